@@ -240,14 +240,32 @@ func (c *Client) showUnchanged(gone *arrival) {
 // moved on, and a slower feed may yet bring an older copy.
 func (c *Client) noteRemoved(s *Space, had []replica.Key) {
 	had = slices.DeleteFunc(had, func(key replica.Key) bool { return s.stored(key) != nil })
-	// A restore may also have put them back where they came from. The children that edits give them are not shown here.
-	c.hidePendingChildren(s, had)
 	if left := (&arrival{Space: s.name, Keys: had, Left: true}); len(had) > 0 && len(c.spaces) > 1 {
 		if earlier := c.arrivals[left.key()]; earlier != nil {
 			left.Keys = append(left.Keys, earlier.Keys...)
 		}
 		c.setArrival(left.key(), left)
 	}
+}
+
+// parentsInBackup returns the parents that queued edits name, if a space had them by the position to which it was restored.
+func (c *Client) parentsInBackup(s *Space, restored uint64) (keys []replica.Key) {
+	for _, e := range c.queue {
+		for i := 0; i < len(e.ops) && e.Space == s.name && restored > 0; i++ {
+			for _, key := range c.parentsIn(e, &e.ops[i]) {
+				if record := s.stored(key); record != nil && record.Born/lens.MaxOps <= restored {
+					keys = append(keys, key)
+				}
+			}
+		}
+	}
+	return keys
+}
+
+// noteReturned is for records that a restore cannot simply have lost, since they had moved in or were older than the backup.
+// Those that the download lacks are elsewhere, so the children that edits give them are not shown here.
+func (c *Client) noteReturned(s *Space, had []replica.Key) {
+	c.hidePendingChildren(s, slices.DeleteFunc(had, func(key replica.Key) bool { return s.stored(key) != nil }))
 }
 
 // arrived returns the records that have moved into a space.
@@ -497,7 +515,8 @@ func (e *Edit) over(space string) *Edit {
 	part := &Edit{Version: e.Version, client: e.client, time: e.time}
 	part.entry.Launch, part.entry.Seq = e.entry.Launch, lens.Retag(e.entry.Launch, e.entry.Seq, e.Space, space)
 	part.entry.Erased, part.entry.Saw, part.entry.Behind = e.entry.Erased, e.entry.Saw, e.entry.Behind
-	part.entry.Gone, part.entry.Identities, part.entry.Fingerprint = e.entry.Gone, e.entry.Identities, e.entry.Fingerprint
+	part.entry.Gone, part.entry.Identities = e.entry.Gone, e.entry.Identities
+	part.entry.Fingerprint, part.entry.Away, part.entry.Left = e.entry.Fingerprint, e.entry.Away, e.entry.Left
 	for _, i := range e.entry.Over[space] {
 		op := e.ops[i]
 		op.Follows = op.Follows.Retag(e.Space, space)

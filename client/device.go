@@ -222,10 +222,13 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 			return nil
 		}
 		known, had, installed := s.replica.Cursor, s.arrived(), c.watchDownload(s)
+		parents := c.parentsInBackup(s, step.Restored)
 		if err := c.installSnapshot(s, step); err != nil {
 			return err
 		}
 		installed()
+		c.noteNamesakes(s, step.Restored)
+		c.noteReturned(s, slices.Concat(had, parents))
 		c.noteRemoved(s, had)
 		c.noteArrivals(s, s.arrived(), known, false)
 		for _, mark := range step.Marks {
@@ -338,6 +341,9 @@ func (c *Client) startOver(epoch uint64) error {
 	for _, e := range c.queue {
 		if e.entry.Verdict != nil {
 			e.promise = newPromise()
+		}
+		if e.seen != 0 { // otherwise it is from before an earlier restore, or knew no record
+			e.ops = c.space(e.Space).withMeant(e)
 		}
 		e.seen, e.entry.journey, e.entry.Parts, e.entry.Read = 0, journey{Left: e.entry.Left || e.entry.Away}, nil, nil
 		e.ops = lens.AfterRestore(e.ops)

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
@@ -91,6 +92,9 @@ func (o *overlay) ground(ops []lens.Op, launch uint64) {
 			records[key] = o.Record(op.Table, op.ID).Clone()
 		}
 		record := records[key]
+		if op.Kind == lens.Create {
+			record.Born = cmp.Or(record.Born, pendingBase*lens.MaxOps)
+		}
 		for j, set := range op.Sets {
 			if op.Kind == lens.Update && set.Base == "" && record.Born != 0 && !t.IsStructure(set.Slot) {
 				base, _ := value.Encode(t.Values(op.ID, record, o, []schema.Slot{set.Slot})[0]) // it came from a fold

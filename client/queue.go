@@ -246,7 +246,7 @@ func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
 	s.view().ground(ops, c.launch)
 	s.followTaken(ops)
 	if s.former != nil { // it still shows what a restore may have lost
-		ops = lens.AfterRestore(ops)
+		ops = lens.AfterRestore(s.withMeant(&Edit{Version: c.version.Number, entry: entry{Fingerprint: c.version.Fingerprint}, ops: ops}))
 	}
 	body := wire.Edit{Seen: s.uncovered(ops, s.seenBy(ops)), Time: uint64(max(0, time.Now().UnixMilli())), Ops: ops}
 	e, err := c.newEdit(c.lastID+1, entry{

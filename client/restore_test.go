@@ -212,3 +212,94 @@ func TestAPendingEditDoesNotShowOnANamesakeThatADownloadBrings(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFirstAdditionToAnEntitysSumHasABase(t *testing.T) {
+	s := newScene(t, 2, "{create: jobs, fields: {customer: string}}",
+		"{extract: jobs, key: customer, into: customers, reference: customer_id}, {add: customers.points, type: int, default: 0, merge: sum}")
+	s.log(lens.Create, "customer_id", "wile")
+	ops := must.Get(s.Update("customers", "wile", map[string]any{"points": 6})).Ops()
+	if len(ops) != 2 || ops[1].Base["points"] != 0.0 {
+		t.Errorf("the ops are %+v", ops)
+	}
+}
+
+const jobsAndPhotos = "{create: jobs, fields: {name: string}}, {create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}"
+
+func TestAPendingChildIsShownAfterARestoreOnlyIfItsParentWasLost(t *testing.T) {
+	for restored, want := range map[uint64]int{1: 1, 2: 0} {
+		s := newScene(t, 1, jobsAndPhotos)
+		s.replica.Cursor = 1
+		s.log(lens.Create, "name", "Pump")
+		must.Get(s.Create("photos", "p", map[string]any{"job": "j"}))
+		s.hearOfRestore()
+		s.sendCatalog()
+		must.Do(t, (*device)(s.client).Snapshot(&wire.Snapshot{Space: s.name, First: true, Cursor: 5, Restored: restored}))
+		if got := len(s.List("photos")); got != want {
+			t.Errorf("with a backup through %d, it shows %d photos", restored, got)
+		}
+	}
+}
+
+func TestAnEditSaysAfterARestoreWhichRecordItMeans(t *testing.T) {
+	s := newScene(t, 1, jobsAndPhotos)
+	s.log(lens.Create, "name", "Pump")
+	s.log(lens.Update, "name", "Old pump")
+	s.write("name", "Valve")
+	must.Get(s.Create("photos", "p", map[string]any{"job": "j"}))
+	s.hearOfRestore()
+	s.write("name", "Tap")
+	want := lens.Meant{Position: 1, Identity: (&lens.Record{Born: lens.MaxOps}).Identity(s.name)}
+	for i, e := range s.client.queue {
+		op := must.Get(s.client.newEdit(e.id, e.entry)).ops[0]
+		if got := op.Meant(s.name, s.client.version.Table("jobs").Slot, "j"); got != want {
+			t.Errorf("edit %d means %+v, want %+v", i, got, want)
+		}
+	}
+}
+
+func TestAPendingChildIsNotShownWhereItsParentHasOnlyPassedThrough(t *testing.T) {
+	s := newScene(t, 1, jobsAndPhotos)
+	s.log(lens.Create, "name", "Pump")
+	e := must.Get(s.Edit(lens.NamedOp{Op: "update", Collection: "jobs", ID: "j", Set: map[string]any{"name": "Valve"}},
+		lens.NamedOp{Op: "create", Collection: "photos", ID: "p", Set: map[string]any{"job": "j"}}))
+	s.client.showAhead(editOn{Edit: e, indexes: []int{0, 1}, ahead: []int{0, 1}}, "a:c") // as when the job arrived there
+	if photos := s.client.Space("a:c").List("photos"); len(photos) > 0 {
+		t.Errorf("the space shows %v without the job", photos)
+	}
+}
+
+func TestAnEntityStaysDeletedIfARestoreLosesItsRecord(t *testing.T) {
+	s := newScene(t, 2, "{create: jobs, fields: {customer: string}}",
+		"{extract: jobs, key: customer, into: customers, reference: customer_id}, {add: customers.note, type: string}")
+	s.log(lens.Create, "customer_id", "wile")
+	first := must.Get(s.Update("customers", "wile", map[string]any{"note": "Lost"}))
+	must.Get(s.Delete("customers", "wile"))
+	s.client.queue = slices.DeleteFunc(s.client.queue, func(e *Edit) bool { return e == first }) // it was acknowledged
+	s.hearOfRestore()
+	s.download()
+	if s.log(lens.Create, "customer_id", "wile"); len(s.List("customers")) > 0 {
+		t.Error("the deleted customer is shown")
+	}
+	must.Get(s.Create("jobs", "k", map[string]any{"customer_id": "wile"}))
+	if ops := must.Get(s.Update("customers", "wile", map[string]any{"note": "Back"})).ops; ops[0].Kind != lens.Restore {
+		t.Errorf("a write to her once she is named again begins with %v", ops[0].Kind)
+	}
+}
+
+func TestAPendingEditToALostRecordDoesNotShowOnAnEarlierOneWithItsID(t *testing.T) {
+	for born, want := range map[uint64]any{1: nil, 3: "Valve"} { // the second has been made again
+		s := newScene(t, 1, jobsAndPhotos)
+		s.replica.Cursor = 4
+		s.log(lens.Create, "name", "Pump")
+		s.write("name", "Valve")
+		s.hearOfRestore()
+		s.sendCatalog()
+		key, record := wire.Key{Table: s.client.version.Table("jobs").Slot, ID: "j"}, &lens.Record{Born: born * lens.MaxOps}
+		packed := wire.PackPage(wire.Key{}, key, 9, []wire.KeyedRecord{{Key: key, Body: string(wire.AppendRecord(nil, record))}})
+		page := string(packed.Append(nil))
+		must.Do(t, (*device)(s.client).Snapshot(&wire.Snapshot{Space: s.name, First: true, Cursor: 9, Page: page, PageBytes: uint64(len(page)), Restored: 2}))
+		if got := s.read("name"); got != want {
+			t.Errorf("a job from position %d shows the name %v, want %v", born, got, want)
+		}
+	}
+}

@@ -3,10 +3,10 @@
 **How it showed.** In the promise check's main run, with seed 8601 on five nodes, the server listed a conflict between two edits of one device. The first wrote a postcode. The second, after a relaunch at a version with one field
 for the address, was a form that showed that postcode and changed it. A colleague had written the city before the first edit, and wrote it again while the form was open. No value was lost.
 
-**Cause.** It has not been traced. It needs both of the colleague's writes, and they must be to the part and not to the whole address.
+**Cause.** A form takes back writes until the field reads as it was shown. The colleague's second write had pruned the first, so it never did, and every write counted as unseen. A colleague's postcode would have clashed in the same way.
 
-**Fix.** None yet, and nothing has been tried.
+**Fix.** A write to one part counts as seen if the form showed that part as it wrote it. The Go client has no forms.
 
-**Test.** `lab/bugs/form-conflicts-with-its-authors-part.test.js`, which is expected to fail.
+**Test.** "a form does not conflict with a part that it showed …" in `js/client/test/forms.test.ts`.
 
 **Cost.** None.

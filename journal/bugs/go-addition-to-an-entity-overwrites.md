@@ -5,8 +5,8 @@ A customer exists only because an order names her. One device adds 5 to her poin
 
 **Cause.** The write is a create of the entity's record and then an update. `overlay.ground` gives an update a base only if the record existed before the edit, so this one has none.
 
-**Fix.** None yet, and nothing has been tried.
+**Fix.** A record that an earlier op of the edit creates counts as existing, so the update has a base. The SDK did not have the mistake.
 
-**Test.** `lab/bugs/go-addition-to-an-entity-overwrites.test.js`, which is expected to fail.
+**Test.** `TestTheFirstAdditionToAnEntitysSumHasABase` in `client/restore_test.go`.
 
 **Cost.** None.

@@ -3,10 +3,10 @@
 **How it showed.** In the promise check's run of restores, with seeds 8612 to 8614. It needs no restore. An edit changes a job and gives it a child, and the job moves twice before the edit has its verdict.
 The device shows the child in the second space without its job, and also in the third. That lasts until the log brings the edit. Nothing stored is wrong.
 
-**Cause.** It has not been traced. An edit that only creates the child does not show the bug.
+**Cause.** The part of an edit that is shown in another space did not say that its records were moving, nor which version had written it. So nothing hid its child when the parent left that space.
 
-**Fix.** None yet, and nothing has been tried.
+**Fix.** It now says both, as the SDK's does.
 
-**Test.** `lab/bugs/go-child-stays-after-two-moves.test.js`, which is expected to fail.
+**Test.** `TestAPendingChildIsNotShownWhereItsParentHasOnlyPassedThrough` in `client/restore_test.go`.
 
 **Cost.** None.

@@ -6,8 +6,8 @@ That lasts until the delete has its verdict. The calls queue nothing.
 **Cause.** The pending delete lies on a record that does not exist. A reader takes that for a missing entity, which any order implies. A writer creates it, and the check of that create finds it deleted.
 [The same loss](restore-strands-an-edit-to-an-entity.md) has the delete itself rejected.
 
-**Fix.** None yet, and nothing has been tried.
+**Fix.** Both clients take a missing entity with a pending delete for a deleted one. If a later reference brings it back, a write to it begins with a restore and a create.
 
-**Test.** `lab/bugs/lost-entity-cannot-be-written.test.js`, which is expected to fail.
+**Test.** "an entity stays deleted if a restore loses its record …" in `js/client/test/restores.test.ts`, and `TestAnEntityStaysDeletedIfARestoreLosesItsRecord` in `client/restore_test.go`.
 
 **Cost.** None.

@@ -5,8 +5,8 @@ without the job, even after their verdicts. Nothing stored is wrong.
 
 **Cause.** It is what [an earlier fix](restore-leaves-a-child-on-show.md) leaves. A device takes a record that the download lacks to have left only if that record had moved into the space.
 
-**Fix.** None yet, and nothing has been tried.
+**Fix.** The last step of a download says where the log ended in the backup. A parent that was there by then, and that the download lacks, cannot have been lost, so both clients hide its pending children. The child of a lost parent still shows.
 
-**Test.** `lab/bugs/restore-leaves-a-child-at-home.test.js`, which is expected to fail.
+**Test.** "a pending child is not shown if its parent had left before the backup …" in `js/client/test/restores.test.ts`, and `TestAPendingChildIsShownAfterARestoreOnlyIfItsParentWasLost` in `client/restore_test.go`.
 
-**Cost.** None.
+**Cost.** A Snapshot frame has one more optional number.

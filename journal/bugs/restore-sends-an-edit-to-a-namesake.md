@@ -5,8 +5,15 @@ In one, the backup has both the move and the second job, and an edit to the firs
 
 **Cause.** The server tells which record an edit is for by its `seen`. A restore sets that to 0 in every queued edit, and the edit then goes to whichever record has the id.
 
-**Fix.** None yet, and nothing has been tried.
+**Fix.** When a device hears of a restore, each op notes which record it means, and which parents: a position at which that had the id, and its identity. So do the SDK's rejected and acknowledged edits, and any edit that is made before the next download.
+A restored space remembers where its log ended in the backup. A position up to there still holds, so the edit follows its record as if there had been no restore. A record from after that is lost. Its edit is rejected as `record_missing`, and kept,
+if it would reach another record that the backup had. It still goes to one that has been made again since.
+A first attempt remembered only the last restore, and seeds 8613 and 8623 broke it with edits that were retried after a second. A space now remembers 64, and checks the record of any position that is later than the first.
+The download tells a device where the backup ended, so it does not show the edit on such a namesake either.
 
-**Test.** `lab/bugs/restore-sends-an-edit-to-a-namesake.test.js`, which is expected to fail.
+Some cases are still open, and `internal/shard/space/known_test.go` shows the first two. An unsafe recovery, or a node's start on an old disk, leaves no such position. Nor can a space tell a lost record that had moved in from a namesake that had moved in and out before the backup.
+And a new record under a lost one's id is taken for that one, made again.
 
-**Cost.** None.
+**Test.** `TestAnEditFromBeforeARestoreReachesNoNamesake` in `internal/shard/space/restored_test.go`, `TestAnEditSaysAfterARestoreWhichRecordItMeans` in `client/restore_test.go`, and "an edit says after a restore which record it means" in `js/client/test/restores.test.ts`.
+
+**Cost.** An op from before a restore grows by about 25 bytes for each record that it needs, unless that would make its edit too large. A restored space has one more row. If such an op's record came after the space's first restore point, the first edit of a run to it ends its batch, since the record must be read.

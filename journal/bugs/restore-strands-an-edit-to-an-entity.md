@@ -5,8 +5,9 @@ The edits are kept, but neither can ever be applied until somebody else writes t
 
 **Cause.** An entity has no record until its first write, which creates one. These devices had seen that record, so their edits had no create, and the restore lost it.
 
-**Fix.** None yet, and nothing has been tried.
+**Fix.** If an edit changes an entity that has no record, and a visible record refers to it, the shard puts the missing create before the edit. That serves both clients, retries, and an edit on top of a first write that was rejected.
+An entity to which nothing refers is still missing. If there are too many records to search, the shard believes the author.
 
-**Test.** `lab/bugs/restore-strands-an-edit-to-an-entity.test.js`, which is expected to fail.
+**Test.** `TestAnEditToAnEntityWhoseFirstWriteWasLostIsAppliedIfTheEntityShows` in `internal/shard/space/aim_test.go`.
 
-**Cost.** None.
+**Cost.** Such an edit takes a bounded search of the referring tables, and ends its batch. The rules judge the create, as they do that of any first write.

@@ -20,6 +20,7 @@ import (
 //     else make its own item the first again.
 //
 // It aims the delete of an entity too. A later reference brings a deleted entity back, so the delete is left out if one reached the server first, unseen.
+// And it gives an entity a record, if that shows only because others refer to it. The edit that made one may have been rejected or lost.
 
 // Aims reports whether a version has a field of either kind, or an entity.
 func (t *Translator) Aims(version uint32) bool {
@@ -85,10 +86,33 @@ func (t *Translator) firstOf(op *Op, from *Origin) *shape {
 func (t *Translator) deletedEntity(op *Op, from *Origin) *composite {
 	if op.Kind != Delete || from.Seen == 0 && (from.Launch == 0 || from.Launch == RetryLaunch) {
 		return nil
-	} else if sh := t.shape(from.Version, op.Table); sh != nil && sh.composite != nil && sh.composite.kind == schema.Entity {
+	}
+	return t.entityOf(op, from)
+}
+
+// entityOf returns the composite of an op's record, if that is an entity.
+func (t *Translator) entityOf(op *Op, from *Origin) *composite {
+	if sh := t.shape(from.Version, op.Table); sh != nil && sh.composite != nil && sh.composite.kind == schema.Entity {
 		return sh.composite
 	}
 	return nil
+}
+
+// unmade returns the first op on each entity that has no record, and that the ops do not create.
+func (t *Translator) unmade(ops []Op, from *Origin, status func(schema.Slot, string) Status) (unmade []Op) {
+	var met map[key]bool
+	for i := range ops {
+		op := &ops[i]
+		if t.entityOf(op, from) == nil || met[key{op.Table, op.ID}] {
+			continue
+		} else if met == nil {
+			met = map[key]bool{}
+		}
+		if met[key{op.Table, op.ID}] = true; op.Kind != Create && status(op.Table, op.ID) == Missing {
+			unmade = append(unmade, *op)
+		}
+	}
+	return unmade
 }
 
 // A Target is a slot of a record, or with no slot the record itself. With its table as the slot, it is the references to the record.
@@ -100,6 +124,9 @@ type Target struct {
 // Targets returns what [Translator.Aim] would have to look at. It reads no record. missed says that the space has
 // edits of others which the author had not seen.
 func (t *Translator) Targets(ops []Op, from *Origin, missed bool, index Index) (targets []Target) {
+	for _, op := range t.unmade(ops, from, index.Status) {
+		targets = append(targets, Target{Table: op.Table, ID: op.ID})
+	}
 	for i := range ops {
 		op := &ops[i]
 		if t.firstOf(op, from) != nil && (missed || op.Repeats() != 0 || op.Kind == Update && index.Status(op.Table, op.ID) == Missing) {
@@ -122,6 +149,9 @@ func (t *Translator) Targets(ops []Op, from *Origin, missed bool, index Index) (
 func (t *Translator) Aim(ops []Op, from *Origin, space Space, isDeferred func(*Op) bool) (_ []Op, ok bool) {
 	d, changed := &draft{Translator: t, version: from.Version, under: space}, false
 	var deletes []Op // of entities
+	unmade := t.unmade(ops, from, func(table schema.Slot, id string) Status { return space.Record(table, id).Status() })
+	d.ops = d.createImplied(slices.DeleteFunc(unmade, func(op Op) bool { return isDeferred(&op) }), from)
+	changed = len(d.ops) > 0
 	for _, op := range ops {
 		aimed := []Op{op}
 		_ = d.look() // it has a space
@@ -150,6 +180,32 @@ func (t *Translator) Aim(ops []Op, from *Origin, space Space, isDeferred func(*O
 		return nil, ok
 	}
 	return slices.DeleteFunc(d.ops, func(op Op) bool { return op.Kind == Delete && spared[key{op.Table, op.ID}] }), true
+}
+
+// createImplied returns the create that a first write begins with, for the entity of each op to which a visible record refers. If
+// there are too many records to search, it believes the author, who has seen the entity.
+func (d *draft) createImplied(unmade []Op, from *Origin) (creates []Op) {
+	space := &meteredSpace{Space: d.under, erased: d.catalog.Erased()}
+	named, searched := map[key]bool{}, map[*composite]bool{}
+	for _, op := range unmade {
+		if c := d.entityOf(&op, from); !searched[c] {
+			searched[c] = true
+			for _, sh := range slices.SortedFunc(maps.Keys(c.referrers), func(a, b *shape) int { return cmp.Compare(a.Identity(), b.Identity()) }) {
+				for _, f := range c.referrers[sh] {
+					reference := f.graph.newReading(f.slot)
+					for id, r := range space.Sweep(sh.Slot) {
+						if of := (subject{id, r, space}); space.spend(foldSteps+mergeSteps*space.weigh(r)) && d.visible(sh, of) {
+							named[key{op.Table, text(d.values(reference, of)[0])}] = true
+						}
+					}
+				}
+			}
+		}
+		if named[key{op.Table, op.ID}] || space.isSpent() {
+			creates = append(creates, Op{Kind: Create, Table: op.Table, ID: op.ID})
+		}
+	}
+	return creates
 }
 
 // spared returns those of some deleted entities to which a visible record has come to refer unseen. References have no

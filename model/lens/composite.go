@@ -211,10 +211,10 @@ func (t *Translator) implied(c *composite, sh *shape, fields []*field, of subjec
 			continue
 		}
 		entity := of.src.Record(c.sources[0].Slot, text(id))
-		if entity.Status() == Missing {
+		if entity.isUnwritten() {
 			entity = &Record{Born: 1, Cells: cmp.Or(entity, &Record{}).Cells} // a device may have pending writes to it
 		} else if entity.Deleted && t.lastSet(of.Record, f) > entity.Deletion.Position {
-			entity = &Record{Born: entity.Born, Cells: entity.Cells}
+			entity = &Record{Born: cmp.Or(entity.Born, 1), Cells: entity.Cells}
 		} else {
 			continue
 		}
@@ -222,6 +222,9 @@ func (t *Translator) implied(c *composite, sh *shape, fields []*field, of subjec
 	}
 	return rows
 }
+
+// isUnwritten reports whether a record is missing, and has no pending delete either, as it may on a device after a restore.
+func (r *Record) isUnwritten() bool { return r == nil || r.Born == 0 && !r.Deleted }
 
 // lastSet returns the position at which a field of a record was last set, or at which the record came into its space if that is later.
 func (t *Translator) lastSet(r *Record, f *field) uint64 {

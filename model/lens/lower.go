@@ -92,7 +92,7 @@ func (d *draft) lower(c *composite, n NamedOp) ([]NamedOp, error) {
 			return []NamedOp{n}, nil
 		}
 		for _, sh := range c.sources {
-			if id := strings.TrimSuffix(n.ID, sh.placeMark()); d.Record(sh.Slot, id).Status() != Missing {
+			if id := strings.TrimSuffix(n.ID, sh.placeMark()); !d.Record(sh.Slot, id).isUnwritten() {
 				n.Collection, n.ID = sh.Name, id
 				return []NamedOp{n}, nil
 			}
@@ -158,10 +158,13 @@ func (d *draft) lowerEntity(c *composite, n NamedOp) ([]NamedOp, error) {
 		return []NamedOp{n}, err
 	}
 	switch _, implied := d.row(c, n.ID, d); {
-	case implied && status == Missing:
-		d.ops = append(d.ops, Op{Kind: Create, Table: sh.Slot, ID: n.ID}) // with no fills, so that it shows what it did
 	case implied:
-		d.ops = append(d.ops, Op{Kind: Restore, Table: sh.Slot, ID: n.ID})
+		if !d.Record(sh.Slot, n.ID).isUnwritten() {
+			d.ops = append(d.ops, Op{Kind: Restore, Table: sh.Slot, ID: n.ID})
+		}
+		if status == Missing {
+			d.ops = append(d.ops, Op{Kind: Create, Table: sh.Slot, ID: n.ID}) // with no fills, so that it shows what it did
+		}
 	case status == Missing:
 		return nil, missing(c, n.ID)
 	}

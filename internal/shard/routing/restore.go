@@ -122,7 +122,14 @@ func (c *Client) RestorePart(ctx context.Context, backup string, part int, from 
 	}
 	in := newImporter(c, space.Import(backup), c.Of)
 	err := space.ReadBackupWithSightings(from,
-		func(item space.Item) error { return in.add(ctx, item) },
+		func(item space.Item) error {
+			for _, each := range item.Restored() {
+				if err := in.add(ctx, each); err != nil {
+					return err
+				}
+			}
+			return nil
+		},
 		func(item space.Item, s *space.Sighting) error { return in.addTo(ctx, s.Home(c.FirstCount()), item) })
 	if err != nil {
 		return err

@@ -489,3 +489,28 @@ func TestAFirstRowThatComesLateMergesWithWhatWasWrittenSince(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEditToAnEntityWhoseFirstWriteWasLostIsAppliedIfTheEntityShows(t *testing.T) {
+	for _, c := range []struct {
+		kind, id string
+		code     lens.Code
+		want     string
+	}{
+		{"update", "Daffy", "", "[Pays cash Pays late]"},
+		{"delete", "Daffy", "", "[Pays late]"},
+		{"update", "Elmer", lens.RecordMissing, "[<nil> Pays late]"},
+	} {
+		d := startWithCustomers(t)
+		d.takeOrder("b", "Daffy")
+		named := op(c.kind, "customers", "Wile", nil)
+		if c.kind == "update" {
+			named.Set = map[string]any{"note": "Pays cash"}
+		}
+		edit := d.madeAt(2, named)
+		edit.Ops[0].ID = c.id // as if its author had seen a record
+		if code := d.sendNew(ana, edit); code != c.code {
+			t.Errorf("to %s %s gets %q", c.kind, c.id, code)
+		}
+		d.lists(2, "customers", "note", c.want)
+	}
+}

@@ -105,6 +105,9 @@ type decision struct {
 	aims    bool                 // its version has fields whose writes may need rewriting: see aim.go
 	settled map[lens.Target]bool // those that the run has written
 
+	meant   map[wire.Key]lens.Meant // by the edit just decoded: see restored.go
+	cleared map[clearance]bool
+
 	forwarding *forwarding // nil unless records have left the space, or are leaving it
 	repack     bool        // the run's bytes hold erased values, or another space's, so they must not be stored even under patches
 }
@@ -276,6 +279,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		// An edit that is not decoded has no ops. It must never be judged by those of the one before.
 		d.edit.Ops, d.guests, d.repack = d.edit.Ops[:0], nil, d.repack || passes || private
 		d.forwarding.nextEdit()
+		d.meant = nil
 		if d.space.aging.erased && !passes {
 			reason = d.dropErasedRecords(&draft, false)
 		}
@@ -294,6 +298,13 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			code, reason = lens.TooLarge, overruledReason
 		default:
 			d.space.seen, d.progress.made = d.edit.Reached(), max(d.progress.made, d.edit.Time)
+			d.noteMeant()
+			if reason, refusal = d.meansLost(seq); refusal != NotRefused {
+				break
+			} else if reason != "" {
+				code = lens.RecordMissing
+				break
+			}
 			repeated, whole = d.dropRepeated(), d.dropReplacedParts()
 			var verdict wire.Rejection
 			if moves, written, verdict, refusal = d.followItems(seq); refusal != NotRefused {
@@ -437,6 +448,7 @@ func (m *machine) log(s *state, change *wire.Change) {
 			m.remember(s.erasureKey(erasureSummary), (&erasures{slots: slots}).append(nil))
 		}
 	}
+	s.fixRestorePoint()
 	s.head = change.Last()
 	room := change.Edits.PackedSize() + len(s.name) + len(change.Subject) + len(change.Author) + 64
 	frame := change.AppendFrame(make([]byte, 0, room))

@@ -340,7 +340,7 @@ func checkMoves(rest string, r *wire.Reader) bool {
 		return len(rest) == number || len(rest) >= number+slot
 	case movesGuest:
 		new(visits).read(r)
-	case movesGone, movesHeard, movesKnown, movesNamesake, movesRefusal, movesSteps:
+	case movesGone, movesHeard, movesKnown, movesNamesake, movesRefusal, movesRestored, movesSteps:
 		r.Uint()
 	case movesTenures:
 		new(tenures).read(r)
@@ -350,6 +350,8 @@ func checkMoves(rest string, r *wire.Reader) bool {
 		return len(rest) >= slot
 	case movesReply:
 		new(Reply).read(r)
+	case movesRestores:
+		new(numbers).read(r)
 	case movesSummary:
 		new(moves).read(r)
 	default:

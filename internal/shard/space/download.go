@@ -503,4 +503,8 @@ func (s *sender) mark(last *wire.Snapshot) {
 		s.reader.fail(decode(string(stored), f.read))
 		last.Forgotten = wire.Forgotten{Through: f.through, Made: f.made}
 	}
+	if s.cursor == 0 {
+		all := s.readRestores(s.reader)
+		last.Restored = all.before(forEver, s.head)
+	}
 }

@@ -364,7 +364,7 @@ func (d *decision) route(op *lens.Op, created map[wire.Key]uint64) uint64 {
 // routeOf returns the departure of a record that the edit just decoded follows. needed says that the edit
 // would be rejected without the record.
 func (d *decision) routeOf(record wire.Key, needed bool) uint64 {
-	s, seen, direct := d.space, d.edit.Reached(), !d.isLate()
+	s, seen, direct := d.space, d.reached(record), !d.isLate()
 	if s.moves.departed == 0 {
 		return 0
 	} else if seen == 0 && d.again != nil {

@@ -35,3 +35,19 @@ func TestALateEditMayLinkTwoRecordsThatMovedByDifferentWays(t *testing.T) {
 		must.KnownBug(t, "the edit is rejected as %s", verdict.Code)
 	}
 }
+
+// Two jobs with one id both move in. The backup is from between them, or there is none, as after an unsafe recovery.
+func TestAnEditToALostRecordReachesNoNamesakeThoughTheSpaceCannotTellThemApart(t *testing.T) {
+	for name, story := range map[string][]string{
+		"both moved in":    {"move in", "leave", "backup", "move in", "edit", "restore"},
+		"no restore point": {"create", "edit", "leave", "create"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			y, edit := playRestore(t, story...)
+			wrong := map[string]string{"both moved in": otherCrew, "no restore point": crew}[name]
+			if y.send(van, crew, edit); y.field(wrong, "j", "notes") == "Leaks" {
+				must.KnownBug(t, "the other job has the edit")
+			}
+		})
+	}
+}

@@ -55,6 +55,8 @@ const (
 	movesOrigin    = 'w' // table, id -> the space that forwarded the edit which created the record, if that skipped this one
 	movesRefusal   = 'f' // -> the time of the last HTTP edit that a delete turned away: see [decision.refusalTime]
 	movesReply     = 'r' // another space -> the Reply to its last move here
+	movesRestored  = 'b' // -> 1, from a restore until the log grows
+	movesRestores  = 'c' // -> the positions at which the log ended in each restored backup
 	movesSummary   = 's' // -> moves
 	movesTenures   = 'u' // table, id -> tenures
 	movesSteps     = 't' // -> how many unlogged steps the space has taken

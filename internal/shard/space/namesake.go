@@ -209,13 +209,13 @@ func (s *state) isErasedFor(record wire.Key, seen uint64) bool {
 // happens once the space no longer forwards by the record's departure.
 func (d *decision) astray() (reason string) {
 	s, f := d.space, d.forwarding
-	if s.moves.departed == 0 || d.edit.Reached() == 0 || d.edit.Reached() >= s.moves.departed {
+	if s.moves.departed == 0 || d.edit.Reached() == 0 && len(d.meant) == 0 || d.edit.Reached() >= s.moves.departed {
 		return ""
 	}
 	for i, op := range slices.Concat(f.away, d.edit.Ops) {
 		for j, record := range append([]wire.Key{recordOf(&op)}, d.links.Load().parentsIn(&op)...) {
 			all, creates := s.tenuresOf(record), j == 0 && op.Kind == lens.Create
-			meant, reached := all.meantBy(d.edit.Reached()), all.present()
+			meant, reached := all.meantBy(d.reached(record)), all.present()
 			if i < len(f.away) {
 				reached = all.at(f.awayBy[i] - 1)
 			}

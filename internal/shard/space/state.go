@@ -59,9 +59,10 @@ type state struct {
 	tended    *tended
 	lastEntry *uint64 // in the machine's recent
 
-	aging aging
-	moves moves
-	seen  uint64 // by the author of the edit that is being decided
+	aging    aging
+	moves    moves
+	restores restores
+	seen     uint64 // by the author of the edit that is being decided
 
 	used    uint64 // by the count of Store.uses
 	weighed int64  // its part of Store.indexed
@@ -102,6 +103,7 @@ func (s *state) load(r *Reader) error {
 	s.head, s.records, s.counted, s.whole = v.head, v.Count(), true, v.head == 0
 	r.decode(s.key(kindAging), s.aging.read)
 	r.decode(s.movesKey(movesSummary), s.moves.read)
+	s.restores = s.readRestores(r)
 	return nil
 }
 

@@ -402,3 +402,27 @@ test("a form that showed a rejected write conflicts with another tab's later one
   for (const { db } of [other, ana]) await db.synced();
   expect(await save()).toEqual(["Theirs"]);
 });
+
+test.each(["its author", "a colleague"])(
+  "a form does not conflict with a part that it showed, and that %s wrote",
+  async (writer) => {
+    const online = { url: cluster.url, spaces: [`north:${randomBytes(4).toString("hex")}`] };
+    const storage = memory();
+    const [newer, bo] = [await launch(2, { ...online, storage }), await launch(2, online)];
+    await bo.inspections.create({ id: "a", title: "Valve", street: "1 Elm", city: "York" });
+    await bo.inspections.update("a", { city: "Hull" });
+    for (const { db } of [bo, newer]) await db.synced();
+    await (writer === "its author" ? newer : bo).inspections.update("a", { postcode: "HU1" });
+    for (const { db } of [newer, bo, newer]) await db.synced();
+    await newer.db.close();
+
+    const ana = await launch(1, { ...online, storage });
+    const shown = ana.inspections.get("a");
+    await bo.inspections.update("a", { city: "Leeds" });
+    for (const { db } of [bo, ana]) await db.synced();
+    await ana.inspections.update(shown, { ...shown, address: "1 Elm, Hull, HU2" });
+    for (const { db } of [ana, bo]) await db.synced();
+    expect(bo.inspections.get("a")).toMatchObject({ city: "Leeds", postcode: "HU2" });
+    expect([ana.db.conflicts, bo.db.conflicts]).toEqual([[], []]);
+  },
+);

@@ -3,7 +3,8 @@
 import { crc32 } from "node:zlib";
 import { expect, test } from "vitest";
 import { tagOf } from "../src/edit/follows.js";
-import { CREATE, makeDiff, NOBODY, SEQ_SPAN, Translator, UPDATE } from "../src/lens/index.js";
+import { CREATE, makeDiff, MAX_OPS, NOBODY, PURGE, SEQ_SPAN } from "../src/lens/index.js";
+import { Translator, UPDATE } from "../src/lens/index.js";
 import type { Bundle, Code, Fields, Op, OpKind } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
 import { decodeEdit, decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
@@ -69,6 +70,12 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
       await line.welcome({ epoch, schema });
       await send(creates);
     },
+    /** Sends a restored space whose log ended at a position in the backup. */
+    async downloadTo(restored: number, ...creates: Op[]) {
+      [line, position] = [await server.accept(), restored];
+      await line.welcome({ epoch, schema });
+      await send(creates, { restored });
+    },
     /** Sends a download which holds the edits that the device has pushed, and gives no verdict. */
     absorb(...creates: Op[]) {
       const [{ launch, seq, edits }] = line.runs;
@@ -82,6 +89,12 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
     },
     accept: () => line.say(verdicts([{ through: position }])),
     pushed: () => ({ run: line.runs[0], ...decodeEdit(line.runs[0].edits[0]).ops[0] }),
+    /** Logs the departure of a record. */
+    depart(op: Op) {
+      const edits = [encodeEdit({ seen: 0, time: 0, ops: [{ ...op, kind: PURGE, sets: [] }] })];
+      const step = { ...change(++position, []), author: "", via: "south:crew" };
+      return line.say({ ...step, version, revision: schema.version, edits });
+    },
     /** Logs the edits that the device has pushed. */
     echo: () => line.say({ ...line.echo(line.runs[0], ++position), revision: schema.version }),
   };
@@ -480,4 +493,101 @@ test("a lost edit that is sent again before the download is not shown twice, and
   expect(jobs.get("j")).toMatchObject(want);
   await download(create);
   expect(jobs.get("j")).toMatchObject(want);
+});
+
+const PHOTOS =
+  "{create: jobs, fields: {name: string}}, {create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}";
+
+test("a pending child is not shown if its parent had left before the backup, and is if that was lost", async () => {
+  const { db, op, log, hear, downloadTo } = await world(inline(PHOTOS));
+  const { photos } = db.space(SPACE);
+  for (const id of ["left", "lost"]) await log(op(CREATE, `jobs/${id}`, {}));
+  await photos.create({ id: "p", job: "left" });
+  await photos.create({ id: "q", job: "lost" });
+  await hear();
+  await downloadTo(1, op(CREATE, "jobs/other", {}));
+  expect(photos.list()).toMatchObject([{ id: "q" }]);
+});
+
+test("a child that is made while its parent's departure is being saved goes with it", async () => {
+  let gate: Promise<void> | undefined;
+  const storage = intercept(memory(), async (commit) => (await gate, commit()));
+  const { db, op, log, depart } = await world(inline(PHOTOS), 1, storage);
+  const [{ photos }, job] = [db.space(SPACE), op(CREATE, "jobs/j", {})];
+  await log(job);
+  let open!: () => void;
+  gate = new Promise((resolve) => (open = resolve));
+  await depart(job);
+  const saved = photos.create({ id: "p", job: "j" });
+  const shown: unknown[] = [];
+  db.space(SPACE).jobs.watchOne("j", (now) => now || shown.push(photos.get("p")));
+  open();
+  await Promise.all([saved, pass()]);
+  expect([...shown, photos.get("p")]).toEqual([undefined, undefined]);
+});
+
+test.each([
+  "pending",
+  "a child",
+  "made after the news",
+  "a child made after the news",
+  "lost",
+  "rejected",
+  "left behind",
+])("an edit says after a restore which record it means (%s)", async (kind) => {
+  const { db, jobs, op, log, depart, echo, reject, hear, download, pushed } = await world(
+    inline(PHOTOS),
+  );
+  const job = op(CREATE, "jobs/j", {});
+  await log(op(CREATE, "jobs/other", {}));
+  await log(job);
+  if (kind.endsWith("after the news")) await hear();
+  if (kind.startsWith("a child")) await db.space(SPACE).photos.create({ job: "j" });
+  else await jobs.update("j", { name: "Pump" });
+  await pass();
+  if (kind === "lost") await echo();
+  if (kind === "rejected") await reject("rule_refused");
+  if (kind === "left behind") await depart(job).then(() => log(job));
+  if (!kind.endsWith("after the news")) await hear();
+  await download(job);
+  await db.setAside[0]?.resend();
+  await db.rejected[0]?.retry();
+  await pass();
+  const tag = tagOf(SPACE) * SEQ_SPAN;
+  const name = tag + ((crc32("j") + job.table) % 2 ** 30);
+  expect(pushed().follows).toContainEqual([2, name + 2 * 2 ** 30, false]);
+  expect(pushed().follows).toContainEqual([tag + 2 * MAX_OPS, name + 3 * 2 ** 30, false]);
+});
+
+test("an entity stays deleted if a restore loses its record, and can be written once it is named again", async () => {
+  const { db, jobs, op, log, echo, hear, download } = await world(
+    inline(
+      "{create: jobs, fields: {customer: string}}",
+      "{extract: jobs, key: customer, into: customers, reference: customer_id}, {add: customers.note, type: string}",
+    ),
+  );
+  const { customers } = db.space(SPACE);
+  const job = op(CREATE, "jobs/j", { customer_id: "wile" });
+  await log(job);
+  await customers.update("wile", { note: "lost" });
+  await pass();
+  await echo();
+  await customers.delete("wile");
+  await hear();
+  await download(job);
+  expect(customers.list()).toEqual([]);
+  await jobs.create({ customer_id: "wile" });
+  await customers.update("wile", { note: "back" });
+  expect(customers.list()).toMatchObject([{ note: "back" }]);
+});
+
+test("a pending edit to a lost record does not show on an earlier one with its id", async () => {
+  const { jobs, op, log, hear, downloadTo } = await world(inline(PHOTOS));
+  const job = op(CREATE, "jobs/j", { name: "Pump" });
+  await log(op(CREATE, "jobs/other", {}));
+  await log(job);
+  await jobs.update("j", { name: "Valve" });
+  await hear();
+  await downloadTo(1, job);
+  expect(jobs.get("j").name).toBe("Pump");
 });

@@ -96,7 +96,8 @@ export class CompositeWriter {
   restore(id: string): void {
     if (this.shape.source!.kind === "items") throw invalid("create a deleted item again instead");
     const holder = this.holder(id);
-    if (this.view.record(holder.slot, id).born) return this.writerOf(holder).restore(id);
+    const { born, deleted } = this.view.record(holder.slot, id);
+    if (born || deleted) return this.writerOf(holder).restore(id);
     for (const source of this.shape.sources!) {
       const record = unmarked(id, source.name.split(".")[1]);
       if (this.view.record(source.slot, record).born) return this.writerOf(source).restore(record);
@@ -154,9 +155,9 @@ export class CompositeWriter {
   /** Creates or restores an entity that was only implied. With no fills, it goes on showing what it did. */
   private materialize({ source, record }: Row): CollectionWriter {
     const { born, deleted } = this.view.record(source.slot, record);
-    if (!born || deleted) {
-      this.write([{ kind: born ? RESTORE : CREATE, table: source.slot, id: record, sets: [] }]);
-    }
+    // It may be both, if a restore has lost the record of one that has a pending delete.
+    if (deleted) this.write([{ kind: RESTORE, table: source.slot, id: record, sets: [] }]);
+    if (!born) this.write([{ kind: CREATE, table: source.slot, id: record, sets: [] }]);
     return this.writerOf(source);
   }
 

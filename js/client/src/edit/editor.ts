@@ -15,6 +15,7 @@ import {
   type QueuedEdit,
   type WrittenEdit,
 } from "../store/layout.js";
+import { withMeant } from "../store/meant.js";
 import { asWritten, dismiss, enqueue } from "../store/queue.js";
 import { withAllRoom } from "../store/repair.js";
 import type { Readable, Transaction } from "../store/rows.js";
@@ -271,7 +272,10 @@ export class Editor {
       const [{ restores }, user] = [device(tx), this.options.user()];
       batch = [...this.unsaved];
       return batch.map(({ edit, followed, held, restores: then }) => {
-        if (then !== restores) edit = { ...edit, seen: 0, ops: edit.ops.map(afterRestore) };
+        if (then !== restores || tx.get(FORMER, edit.space)) {
+          const known = [...views.space(edit.space).lenses.versions.values()];
+          edit = { ...edit, seen: 0, ops: withMeant(tx, edit, known, true).map(afterRestore) };
+        }
         return { edit: { ...edit, user: edit.user || user }, followed, held };
       });
     };

@@ -15,7 +15,7 @@
 
 import { equal, isPlain, valueAt } from "../data.js";
 import { invalid } from "../errors.js";
-import { items, MAX_OPS, put, SEQ_SPAN } from "../lens/index.js";
+import { items, MAX_OPS, NOBODY, put, SEQ_SPAN } from "../lens/index.js";
 import type { Cell, Fields, Shape, ShapeField, Slot, Stamp, Value } from "../lens/index.js";
 import { hashText } from "../store/chunk.js";
 import { device, DISMISSED, REJECTED, type Trace } from "../store/layout.js";
@@ -167,6 +167,7 @@ export class Form {
       if (readsAsShown(end)) return;
       if (this.wasShownBefore(shape, id, field, cells.slice(0, end), shown)) return;
       if (this.wasCovered(cells[end - 1], id, field, shown)) return;
+      if (this.wasShownAsPart(cells[end - 1], slot, shown)) continue;
       // The device's own write may have been merged with somebody else's, whose cell has then gone. That is the
       // one that was missed, whether the merge was made here or, since the form was opened, by the server.
       const isOwn = position >= FIRST_PENDING_POSITION || author === device(this.view.rows).author;
@@ -183,6 +184,14 @@ export class Form {
     }
     this.mayShowLost ||= device(this.view.rows).restores > 0 && !readsAsShown(end);
     if (this.hasNeverShown(shape, id, field, shown)) this.miss(created);
+  }
+
+  /** Reports whether a write is to one part of a field, and the form showed that part as it wrote it. Other parts may have changed since. */
+  private wasShownAsPart(write: Cell, field: Slot, shown: unknown): boolean {
+    const { slot, value, with: merged, contested } = write;
+    if (slot === field || value === null || merged || contested) return false;
+    const whole = { ...NOBODY, slot: field, value: shown as Value };
+    return equal(value, this.view.lenses.reader.slotValue(slot, [whole]));
   }
 
   /**

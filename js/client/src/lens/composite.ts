@@ -86,10 +86,10 @@ export interface Documents {
  * deleted before that. An old app cannot know that a customer was deleted, and its new order must have one.
  */
 function implied(space: Documents, source: Shape, id: string, by: StoredRecord, slot: Slot) {
-  const { born = 0, deletion, cells = [] } = space.record(source, id) ?? {};
+  const { born = 0, deleted, deletion, cells = [] } = space.record(source, id) ?? {};
   const isLater = (position = 0) => !!deletion && position > deletion.position;
   const shows =
-    !born ||
+    (!born && !deleted) ||
     isLater(Math.floor(by.born / MAX_OPS)) ||
     isLater(by.arrived) ||
     by.cells.some((cell) => isLater(cell.position) && space.marks(cell.slot, slot));

@@ -1,7 +1,7 @@
 // The device's copies of spaces: starting one, and giving one up.
 
 import { afterRestore, type Version } from "../lens/index.js";
-import { doubtApplied } from "./applied.js";
+import { changeApplied, doubtApplied } from "./applied.js";
 import {
   AMENDED,
   ARRIVALS,
@@ -16,6 +16,7 @@ import {
   SPACES,
 } from "./layout.js";
 import { applied, chunks, device, noteErasure, UNCHECKED, updateDevice } from "./layout.js";
+import { withMeant } from "./meant.js";
 import { asWritten, dropApplied, isPending } from "./queue.js";
 import type { Readable, Transaction } from "./rows.js";
 
@@ -67,11 +68,12 @@ export function changeEpoch(tx: Transaction, epoch: number, known: Version[]): v
   tx.clear(AMENDED);
   tx.clear(ARRIVALS);
   for (const [space] of tx.all(SPACES)) {
+    changeApplied(tx, space, (edit) => ({ ...edit, ops: withMeant(tx, edit, known) }));
     if (!tx.get(FORMER, space)) tx.put(FORMER, space, fingerprints);
     rewind(tx, space);
     doubtApplied(tx, space);
   }
-  for (const key of editKeys(tx)) unsee(tx, key);
+  for (const key of editKeys(tx)) unsee(tx, key, known);
   for (const [key, trace] of tx.all(DISMISSED)) tx.put(DISMISSED, key, { ...trace, seen: 0 });
 }
 
@@ -80,17 +82,22 @@ export const editKeys = (rows: Readable) =>
   [...rows.all(QUEUE), ...rows.all(REJECTED)].map(([key]) => key);
 
 /** Takes from an edit what a restore has made untrue. Unless it was absorbed, to do so again changes nothing. */
-export function unsee(tx: Transaction, key: string): void {
+export function unsee(tx: Transaction, key: string, known: Version[]): void {
   const [edit, rejected] = [tx.get(QUEUE, key), tx.get(REJECTED, key)];
   const isStale = rejected?.inFormer && !tx.before.get(FORMER, rejected.space);
   if (rejected)
-    tx.put(REJECTED, key, { ...rejected, seen: 0, ...(isStale && { inFormer: false }) });
+    tx.put(REJECTED, key, {
+      ...rejected,
+      ops: withMeant(tx, rejected, known),
+      seen: 0,
+      ...(isStale && { inFormer: false }),
+    });
   if (!edit) return;
   const { author, launch, seq, aside, resent, unnamed } = edit;
   const inFormer = tx.before.get(FORMER, edit.space) ? edit.inFormer : edit.absorbed;
   tx.put(QUEUE, key, {
     ...asWritten({ ...edit, inFormer }),
-    ops: edit.ops.map(afterRestore),
+    ops: withMeant(tx, edit, known, edit.seen > 0 && !edit.left).map(afterRestore),
     seen: 0,
     author,
     launch,

@@ -37,7 +37,8 @@ export class Lenses {
   /** Changes whenever the same cells might give another view. To publish a version as it was bundled changes none. */
   readonly signature: string;
 
-  private readonly versions: Map<number, Version>;
+  /** Those of the catalog and of the bundles. */
+  readonly versions: Map<number, Version>;
   private readonly writers = new Map<string, Translator>();
   private readonly formers = new Map<string, Lenses>();
   private readonly lacksBundle: boolean;

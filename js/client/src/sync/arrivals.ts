@@ -21,7 +21,17 @@
 
 import { entry } from "../data.js";
 import { tagOf } from "../edit/follows.js";
-import { ARRIVE, CREATE, FORWARD, PURGE, REFUSE, SEQ_SPAN, text, reached } from "../lens/index.js";
+import {
+  ARRIVE,
+  CREATE,
+  FORWARD,
+  MAX_OPS,
+  PURGE,
+  REFUSE,
+  SEQ_SPAN,
+  text,
+  reached,
+} from "../lens/index.js";
 import type { Op, StoredRecord, Translator } from "../lens/index.js";
 import { hashText } from "../store/chunk.js";
 import { hidePendingChildren } from "../store/erase.js";
@@ -31,7 +41,7 @@ import { mentioning } from "../store/mentions.js";
 import { isOwn } from "../store/queue.js";
 import type { Readable, Rows, Transaction } from "../store/rows.js";
 import { decodeEdit, decodeRecord, firstKind } from "../wire/bodies.js";
-import type { Change } from "../wire/frames.js";
+import type { Change, Snapshot } from "../wire/frames.js";
 import type { Key } from "../wire/pages.js";
 
 const nameOf = ({ table, id }: Key) => `${table} ${id}`;
@@ -176,18 +186,20 @@ const needed = ({ version, ops }: WrittenEdit, reader: Translator) =>
     .flatMap((op) => [{ table: op.table, id: op.id }, ...parentsIn(op, version, reader)])
     .filter(({ id }) => id);
 
-/** Returns those of them that its space holds. With one space, none can move into view. */
+/** Returns those of them that its space holds. With one space, none can move into view, and only the parents matter. */
 export function heldRecords(rows: Rows, edit: WrittenEdit, reader: Translator) {
-  if (rows.all(SPACES).size < 2) return [];
-  return needed(edit, reader).filter(
-    ({ table, id }) => rows.copy(edit.space).table(table).get(id)?.length,
-  );
+  const keys =
+    rows.all(SPACES).size > 1
+      ? needed(edit, reader)
+      : edit.ops.flatMap((op) => parentsIn(op, edit.version, reader));
+  return keys.filter(({ table, id }) => id && rows.copy(edit.space).table(table).get(id)?.length);
 }
 
 /** Withholds those of these records that have moved between the making of an edit and its place in the queue. */
 export function noteLateEdit(tx: Transaction, key: string, held: Key[], reader: Translator): void {
   const home = tx.get(QUEUE, key)!.space;
   const gone = held.filter((each) => tx.records.arrived(home, each) === undefined);
+  if (gone.length > 0) tx.put(QUEUE, key, { ...tx.get(QUEUE, key)!, left: true });
   for (const [space] of gone.length > 0 ? tx.all(SPACES) : []) {
     const moves = new Map<number, Key[]>();
     for (const each of gone)
@@ -216,9 +228,26 @@ export function noteRemoved(tx: Transaction, space: string, had: [Key, number][]
     tx.put(ARRIVALS, `${space} ${position} left`, { space, position, keys, left: true });
 }
 
-/** Of those records, a restore may have put some back where they came from. The children that edits give them are not shown here. */
-export function noteReturned(tx: Transaction, space: string, had: [Key, number][]): void {
-  const ids = had.flatMap(([key]) => (tx.records.arrived(space, key) === undefined ? key.id : []));
+/** Returns the parents that queued edits name, if a space had them by the position to which it was restored. */
+export function parentsInBackup(tx: Transaction, step: Snapshot, reader: Translator): Key[] {
+  const { space, restored } = step;
+  if (!restored) return [];
+  return [...tx.all(QUEUE)]
+    .flatMap(([, edit]) =>
+      edit.space === space ? edit.ops.flatMap((op) => parentsIn(op, edit.version, reader)) : [],
+    )
+    .filter((key) => {
+      const { born } = decodeRecord(tx.records.peek(space, key));
+      return born && Math.floor(born / MAX_OPS) <= restored;
+    });
+}
+
+/**
+ * Is for records that a restore cannot simply have lost, since they had moved in or were older than the backup.
+ * Those that the download lacks are elsewhere, so the children that edits give them are not shown here.
+ */
+export function noteReturned(tx: Transaction, space: string, had: Key[]): void {
+  const ids = had.flatMap((key) => (tx.records.arrived(space, key) === undefined ? key.id : []));
   hidePendingChildren(tx, space, ids);
 }
 

@@ -254,7 +254,8 @@ export class Connection {
     if (!this.hasMadeRoom) {
       this.hasMadeRoom = true;
       await makeRoom(this.store, true);
-      if (epoch) await prepareForRestore(this.store);
+      if (epoch)
+        await prepareForRestore(this.store, [...session.lenses().catalog.versions.values()]);
     } else if (epoch && epoch !== session.carried.shortage.unsavedEpoch) {
       // The edits that are kept for a restore are wanted now, so a relay has its turn before they are shed.
       this.note(inbox.shift()!);

@@ -12,6 +12,7 @@ import { stagePage, updateDownload } from "../store/download.js";
 import { entomb, hidePendingChildren } from "../store/erase.js";
 import { cursorOf, device, QUEUE, REJECTED, SPACES, type QueuedEdit } from "../store/layout.js";
 import { ERASING, STAGED } from "../store/layout.js";
+import { noteNamesakes } from "../store/meant.js";
 import { dismiss } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
 import { decodeEdit, decodeRecord, encodeRecord, firstKind } from "../wire/bodies.js";
@@ -25,6 +26,7 @@ import {
   noteMove,
   noteRemoved,
   noteReturned,
+  parentsInBackup,
   refused,
   showUnchanged,
   watchDownload,
@@ -202,10 +204,12 @@ export function applyStep(
   const hasOthers = known > 0 && tx.before.all(SPACES).size > 1;
   const arrived = hasOthers || tx.before.all(QUEUE).size > 0 ? [...tx.records.arrivals(space)] : [];
   const installed = watchDownload(tx, space, translator);
+  const parents = parentsInBackup(tx, step, translator);
   if (!install(tx, step)) return;
   installed();
+  if (step.restored) noteNamesakes(tx, space, step.restored, translator);
   if (hasOthers) noteRemoved(tx, space, arrived);
-  noteReturned(tx, space, arrived);
+  noteReturned(tx, space, [...arrived.map(([key]) => key), ...parents]);
   // With one space and no edits, a device can know a record from nowhere else.
   if (tx.before.all(SPACES).size > 1 || tx.before.all(QUEUE).size > 0)
     noteDownload(tx, space, known, translator);

@@ -126,7 +126,7 @@ export class Session {
 
   constructor(
     private readonly rows: Rows,
-    private readonly lenses: () => Lenses,
+    readonly lenses: () => Lenses,
     readonly carried: Carried,
   ) {
     const { user } = carried.pushes;

@@ -382,6 +382,12 @@ export class SpaceView implements Source {
     }
   }
 
+  /** Says that some of a layer's records, or their parents, have left the space. */
+  noteMoving(layer: Layer): void {
+    layer.moving = true;
+    for (const { table, id } of layer.ops) this.table(table).dirty.add(id);
+  }
+
   removeLayer(layer: Layer): void {
     this.rows.deferred.finish();
     this.withholding.delete(layer);

@@ -189,9 +189,11 @@ export class Views {
     for (const veil of this.veils) this.discard(veil);
     const { rows, lenses } = this;
     const stored = (space: string, { table, id }: Key) => rows.copy(space).table(table).get(id);
-    const gone = [...this.unsaved].flatMap(({ view, held = [] }) =>
-      held.filter((key) => !stored(view.name, key)?.length),
-    );
+    const gone = [...this.unsaved].flatMap(({ view, layer, held = [] }) => {
+      const missing = held.filter((key) => !stored(view.name, key)?.length);
+      if (missing.length > 0 && !layer.moving) view.noteMoving(layer);
+      return missing;
+    });
     this.veils = [...(gone.length > 0 ? rows.all(SPACES).keys() : [])].map((space) => {
       const arrived = gone.filter((key) => lenses.decode(stored(space, key)).arrived);
       const ops = arrived.map((key): Op => ({ ...key, kind: PURGE, sets: [] }));

@@ -149,6 +149,8 @@ export interface Snapshot {
   forgotten?: { through: number; made: number };
   /** The marks of the device's other users. */
   shared?: { subject: string; launch: number; next: number }[];
+  /** Where the log ended in the last backup that was restored. */
+  restored?: number;
 }
 
 export const DECIDED = 0;
@@ -402,7 +404,8 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
       forgotten: { through: r.number(), made: r.number() },
       shared: r.list(() => ({ subject: r.text(), launch: r.number(), next: r.number() })),
     }),
-    ...(r.more && { through: readKey(r) }),
+    ...(r.more && { through: [readKey(r)].find(({ table }) => table) }),
+    ...(r.more && { restored: r.number() }),
   }),
   69: (r) => ({ kind: "caughtUp", space: r.text(), cursor: r.number(), ...readMoving(r) }),
   70: (r) => {

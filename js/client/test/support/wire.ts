@@ -61,12 +61,13 @@ function writeFrame(w: Writer, f: Exclude<ServerFrame, LinkFrame>): number {
       w.number(0).bytes(conflicts.finish()); // not compressed
       w.opaque(f.resume);
       w.list(f.marks, (_, mark) => w.number(mark.launch).number(mark.next));
-      if (f.time || f.forgotten || f.shared || f.through) w.number(f.time ?? 0);
-      if (f.forgotten || f.shared || f.through) {
+      if (f.time || f.forgotten || f.shared || f.through || f.restored) w.number(f.time ?? 0);
+      if (f.forgotten || f.shared || f.through || f.restored) {
         w.number(f.forgotten?.through ?? 0).number(f.forgotten?.made ?? 0);
         w.list(f.shared ?? [], (_, m) => w.text(m.subject).number(m.launch).number(m.next));
       }
-      if (f.through) w.number(f.through.table).text(f.through.id);
+      if (f.through || f.restored) w.number(f.through?.table ?? 0).text(f.through?.id ?? "");
+      if (f.restored) w.number(f.restored);
       return 68;
     }
     case "caughtUp":
