@@ -249,11 +249,11 @@ func (c *Client) noteRemoved(s *Space, had []replica.Key) {
 }
 
 // parentsInBackup returns the parents that queued edits name, if a space had them by the position to which it was restored.
-func (c *Client) parentsInBackup(s *Space, restored uint64) (keys []replica.Key) {
+func (c *Client) parentsInBackup(s *Space, restored []uint64) (keys []replica.Key) {
 	for _, e := range c.queue {
-		for i := 0; i < len(e.ops) && e.Space == s.name && restored > 0; i++ {
+		for i := 0; i < len(e.ops) && e.Space == s.name && len(restored) > 0; i++ {
 			for _, key := range c.parentsIn(e, &e.ops[i]) {
-				if record := s.stored(key); record != nil && record.Born/lens.MaxOps <= restored {
+				if record := s.stored(key); record != nil && record.Born/lens.MaxOps <= restored[len(restored)-1] {
 					keys = append(keys, key)
 				}
 			}

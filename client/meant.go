@@ -30,14 +30,15 @@ func (s *Space) withMeant(e *Edit) []lens.Op {
 	return ops
 }
 
-// noteNamesakes follows a download, and keeps queued edits off the namesakes that a restore has brought. Two records are not one
-// that has been made again if the backup, which ended at restored, had either.
-func (c *Client) noteNamesakes(s *Space, restored uint64) {
+// noteNamesakes follows a download, and keeps queued edits off the namesakes that a restore has brought. A record may have been lost
+// in the last restore before its position, if there is one, and any that came after that may be the same one made again.
+func (c *Client) noteNamesakes(s *Space, restored []uint64) {
 	for _, e := range c.queue {
-		for i := 0; i < len(e.ops) && e.Space == s.name && restored > 0; i++ {
+		for i := 0; i < len(e.ops) && e.Space == s.name && len(restored) > 0; i++ {
 			for _, key := range c.neededBy(e, &e.ops[i]) {
 				meant, record := e.ops[i].Meant(s.name, key.Table, key.ID), s.stored(key)
-				if meant.Identity != 0 && record != nil && record.Identity(s.name) != meant.Identity && min(meant.Position, record.Born/lens.MaxOps) <= restored {
+				n, _ := slices.BinarySearch(restored, meant.Position)
+				if meant.Identity != 0 && record != nil && record.Identity(s.name) != meant.Identity && (n == 0 || record.Born/lens.MaxOps <= restored[n-1]) {
 					e.entry.leave(key, meant.Identity)
 					c.saveEdit(e)
 				}

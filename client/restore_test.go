@@ -233,7 +233,7 @@ func TestAPendingChildIsShownAfterARestoreOnlyIfItsParentWasLost(t *testing.T) {
 		must.Get(s.Create("photos", "p", map[string]any{"job": "j"}))
 		s.hearOfRestore()
 		s.sendCatalog()
-		must.Do(t, (*device)(s.client).Snapshot(&wire.Snapshot{Space: s.name, First: true, Cursor: 5, Restored: restored}))
+		must.Do(t, (*device)(s.client).Snapshot(&wire.Snapshot{Space: s.name, First: true, Cursor: 5, Restored: []uint64{restored}}))
 		if got := len(s.List("photos")); got != want {
 			t.Errorf("with a backup through %d, it shows %d photos", restored, got)
 		}
@@ -297,7 +297,7 @@ func TestAPendingEditToALostRecordDoesNotShowOnAnEarlierOneWithItsID(t *testing.
 		key, record := wire.Key{Table: s.client.version.Table("jobs").Slot, ID: "j"}, &lens.Record{Born: born * lens.MaxOps}
 		packed := wire.PackPage(wire.Key{}, key, 9, []wire.KeyedRecord{{Key: key, Body: string(wire.AppendRecord(nil, record))}})
 		page := string(packed.Append(nil))
-		must.Do(t, (*device)(s.client).Snapshot(&wire.Snapshot{Space: s.name, First: true, Cursor: 9, Page: page, PageBytes: uint64(len(page)), Restored: 2}))
+		must.Do(t, (*device)(s.client).Snapshot(&wire.Snapshot{Space: s.name, First: true, Cursor: 9, Page: page, PageBytes: uint64(len(page)), Restored: []uint64{2, 8}}))
 		if got := s.read("name"); got != want {
 			t.Errorf("a job from position %d shows the name %v, want %v", born, got, want)
 		}

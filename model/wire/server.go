@@ -199,8 +199,8 @@ type Snapshot struct {
 	Forgotten Forgotten
 	// Shared has the marks of the device's other users, whose queued edits the new copy may hold too.
 	Shared []SharedMark
-	// Restored is where the log ended in the last backup that was restored, if the download is from cursor 0.
-	Restored uint64
+	// Restored has, in order, where the log ended in each backup that was restored, if the download is from cursor 0.
+	Restored []uint64
 }
 
 // Forgotten says that a device's forgotten launches wrote nothing after a position, nor later by its own clock than Made.
@@ -228,12 +228,15 @@ func (f *Snapshot) append(b []byte) []byte {
 	conflicts := cmp.Or(f.PackedConflicts, Packed{Data: Freeze(plain)})
 	b = conflicts.Append(AppendUint(AppendString(b, f.Log), f.Cursor))
 	b = AppendList(AppendString(b, f.Resume), f.Marks, (*Mark).append)
-	if f.Forgotten == (Forgotten{}) && len(f.Shared) == 0 && f.Through == (Key{}) && f.Restored == 0 {
+	if f.Forgotten == (Forgotten{}) && len(f.Shared) == 0 && f.Through == (Key{}) && len(f.Restored) == 0 {
 		return appendOptional(b, f.Time)
 	}
 	b = AppendUint(AppendUint(AppendUint(b, f.Time), f.Forgotten.Through), f.Forgotten.Made)
-	if b = AppendList(b, f.Shared, (*SharedMark).append); f.Through != (Key{}) || f.Restored != 0 {
-		b = appendOptional(f.Through.Append(b), f.Restored)
+	if b = AppendList(b, f.Shared, (*SharedMark).append); f.Through != (Key{}) || len(f.Restored) > 0 {
+		b = f.Through.Append(b)
+	}
+	if len(f.Restored) > 0 {
+		b = AppendList(b, f.Restored, func(point *uint64, b []byte) []byte { return AppendUint(b, *point) })
 	}
 	return b
 }
@@ -257,7 +260,9 @@ func (f *Snapshot) read(r *Reader) {
 	if f.Through = (Key{}); r.More() {
 		f.Through = ReadKey(r)
 	}
-	f.Restored = readOptional(r)
+	if f.Restored = nil; r.More() {
+		f.Restored = ReadList(r, func(point *uint64, r *Reader) { *point = r.Uint() })
+	}
 }
 
 func (m *SharedMark) append(b []byte) []byte { return m.Mark.append(AppendString(b, m.Subject)) }

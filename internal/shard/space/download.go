@@ -505,6 +505,8 @@ func (s *sender) mark(last *wire.Snapshot) {
 	}
 	if s.cursor == 0 {
 		all := s.readRestores(s.reader)
-		last.Restored = all.before(forEver, s.head)
+		if last.Restored = all.points; all.atHead {
+			last.Restored = append(last.Restored, s.head)
+		}
 	}
 }

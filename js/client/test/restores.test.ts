@@ -74,7 +74,7 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
     async downloadTo(restored: number, ...creates: Op[]) {
       [line, position] = [await server.accept(), restored];
       await line.welcome({ epoch, schema });
-      await send(creates, { restored });
+      await send(creates, { restored: [restored] });
     },
     /** Sends a download which holds the edits that the device has pushed, and gives no verdict. */
     absorb(...creates: Op[]) {

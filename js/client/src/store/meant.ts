@@ -55,13 +55,13 @@ export function withMeant(tx: Transaction, edit: WrittenEdit, known: Version[], 
 }
 
 /**
- * Follows the download of a restored space, and keeps queued edits off the namesakes that it has brought. Two records are
- * not one that has been made again if the backup, which ended at `restored`, had either.
+ * Follows the download of a restored space, and keeps queued edits off the namesakes that it has brought. A record may have been
+ * lost in the last restore before its position, if there is one, and any that came after that may be the same one made again.
  */
 export function noteNamesakes(
   tx: Transaction,
   space: string,
-  restored: number,
+  restored: number[],
   reader: Translator,
 ) {
   for (const [queued, edit] of tx.all(QUEUE)) {
@@ -77,8 +77,9 @@ export function noteNamesakes(
           `${key.table} ${key.id}`,
         ];
         const isAnother = identity && record.born && identityOf(space, record) !== identity;
-        const earlier = Math.min(position, Math.floor(record.born / MAX_OPS));
-        if (!isAnother || earlier > restored || gone.includes(name)) continue;
+        const point = restored.filter((each) => each < position).at(-1) ?? Infinity;
+        if (!isAnother || Math.floor(record.born / MAX_OPS) > point || gone.includes(name))
+          continue;
         gone.push(name);
         identities.push(identity);
         tx.put(QUEUE, queued, { ...edit, gone, identities, left: true });

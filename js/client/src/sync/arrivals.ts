@@ -230,7 +230,7 @@ export function noteRemoved(tx: Transaction, space: string, had: [Key, number][]
 
 /** Returns the parents that queued edits name, if a space had them by the position to which it was restored. */
 export function parentsInBackup(tx: Transaction, step: Snapshot, reader: Translator): Key[] {
-  const { space, restored } = step;
+  const [{ space }, restored] = [step, step.restored?.at(-1)];
   if (!restored) return [];
   return [...tx.all(QUEUE)]
     .flatMap(([, edit]) =>

@@ -149,8 +149,8 @@ export interface Snapshot {
   forgotten?: { through: number; made: number };
   /** The marks of the device's other users. */
   shared?: { subject: string; launch: number; next: number }[];
-  /** Where the log ended in the last backup that was restored. */
-  restored?: number;
+  /** Where the log ended in each backup that was restored, in order. */
+  restored?: number[];
 }
 
 export const DECIDED = 0;
@@ -405,7 +405,7 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
       shared: r.list(() => ({ subject: r.text(), launch: r.number(), next: r.number() })),
     }),
     ...(r.more && { through: [readKey(r)].find(({ table }) => table) }),
-    ...(r.more && { restored: r.number() }),
+    ...(r.more && { restored: r.list(() => r.number()) }),
   }),
   69: (r) => ({ kind: "caughtUp", space: r.text(), cursor: r.number(), ...readMoving(r) }),
   70: (r) => {

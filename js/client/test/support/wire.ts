@@ -67,7 +67,7 @@ function writeFrame(w: Writer, f: Exclude<ServerFrame, LinkFrame>): number {
         w.list(f.shared ?? [], (_, m) => w.text(m.subject).number(m.launch).number(m.next));
       }
       if (f.through || f.restored) w.number(f.through?.table ?? 0).text(f.through?.id ?? "");
-      if (f.restored) w.number(f.restored);
+      if (f.restored) w.list(f.restored, (_, point) => w.number(point));
       return 68;
     }
     case "caughtUp":
