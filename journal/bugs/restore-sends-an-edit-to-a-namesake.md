@@ -13,8 +13,8 @@ The download tells a device where the backup ended, so it does not show the edit
 
 Some cases are still open, and `internal/shard/space/known_test.go` shows the first two. An unsafe recovery, or a node's start on an old disk, leaves no such position. Nor can a space tell a lost record that had moved in from a namesake that had moved in and out before the backup.
 And a new record under a lost one's id is taken for that one, made again.
-Seed 8623 still fails. Its last run had one edit in 2,574 stored on a namesake, which added an item to a list and waited through later restores. That has not been traced.
-Devices also still show a pending edit on a namesake if both records came after the space's first restore, or if the log brings the namesake after the download.
+Seed 8623 also found an edit that was made while the download was being saved, so the SDK notes the records when an edit is made, and not when it is saved.
+That seed still fails, since devices show a pending edit on a namesake if both records came after the space's first restore, or if the log brings the namesake after the download.
 
 **Test.** `TestAnEditFromBeforeARestoreReachesNoNamesake` in `internal/shard/space/restored_test.go`, `TestAnEditSaysAfterARestoreWhichRecordItMeans` in `client/restore_test.go`, and "an edit says after a restore which record it means" in `js/client/test/restores.test.ts`.
 

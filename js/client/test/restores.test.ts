@@ -71,10 +71,11 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
       await send(creates);
     },
     /** Sends a restored space whose log ended at a position in the backup. */
-    async downloadTo(restored: number, ...creates: Op[]) {
+    async downloadTo(restored: number, create: Op, beforeSending?: () => void) {
       [line, position] = [await server.accept(), restored];
       await line.welcome({ epoch, schema });
-      await send(creates, { restored: [restored] });
+      beforeSending?.();
+      await send([create], { restored: [restored] });
     },
     /** Sends a download which holds the edits that the device has pushed, and gives no verdict. */
     absorb(...creates: Op[]) {
@@ -590,4 +591,21 @@ test("a pending edit to a lost record does not show on an earlier one with its i
   await hear();
   await downloadTo(1, job);
   expect(jobs.get("j").name).toBe("Pump");
+});
+
+test("an edit that is made while the download of a restored space is being saved means the old record", async () => {
+  let gate: Promise<void> | undefined;
+  const storage = intercept(memory(), async (commit) => (await gate, commit()));
+  const { jobs, op, log, hear, downloadTo, pushed } = await world(inline(PHOTOS), 1, storage);
+  const job = op(CREATE, "jobs/j", {});
+  await log(op(CREATE, "jobs/other", {}));
+  await log(job);
+  await hear();
+  let open!: () => void;
+  await downloadTo(1, job, () => void (gate = new Promise((resolve) => (open = resolve))));
+  const saved = jobs.update("j", { name: "Valve" });
+  open();
+  await Promise.all([saved, pass()]);
+  await pass();
+  expect(pushed().follows?.map(([position]) => position)).toContain(2);
 });

@@ -121,6 +121,9 @@ export class Editor {
       views.discard(shown);
       throw new ShapeshiftError("too_large", `one edit can take at most ${MAX_EDIT_BYTES} bytes`);
     }
+    // By the time that it is saved, a download may have replaced the records that it is for.
+    if (store.rows.get(FORMER, space))
+      edit.ops = withMeant(store.rows, edit, [...shown.view.lenses.versions.values()], true);
     const saw = writesSeenBy(shown.view, edit);
     if (saw.length > 0) edit.saw = saw;
     const { restores } = device(store.rows);
@@ -272,7 +275,7 @@ export class Editor {
       const [{ restores }, user] = [device(tx), this.options.user()];
       batch = [...this.unsaved];
       return batch.map(({ edit, followed, held, restores: then }) => {
-        if (then !== restores || tx.get(FORMER, edit.space)) {
+        if (then !== restores) {
           const known = [...views.space(edit.space).lenses.versions.values()];
           edit = { ...edit, seen: 0, ops: withMeant(tx, edit, known, true).map(afterRestore) };
         }

@@ -11,7 +11,7 @@ import { identityOf, parentsIn } from "../sync/arrivals.js";
 import { decodeRecord, fitsWhole } from "../wire/bodies.js";
 import { checksum, type Key } from "../wire/pages.js";
 import { QUEUE, type WrittenEdit } from "./layout.js";
-import type { Transaction } from "./rows.js";
+import type { Rows, Transaction } from "./rows.js";
 
 /** Returns the number of the entry that has a record's position. That of its identity is 2^30 more. */
 const numberOf = (space: string, { table, id }: Key) =>
@@ -31,13 +31,22 @@ function neededBy(op: Op, version?: Version): Key[] {
  * Returns an edit's ops with those entries. The store must still hold the records from before the restore.
  * `isCurrent` says that the edit is for those records even if they came after it, unless it notes that its own have gone.
  */
-export function withMeant(tx: Transaction, edit: WrittenEdit, known: Version[], isCurrent = false) {
+export function withMeant(
+  rows: Rows | Transaction,
+  edit: WrittenEdit,
+  known: Version[],
+  isCurrent = false,
+) {
   const { space, gone = [], identities = [] } = edit;
   const version = known.find(({ number }) => number === edit.version);
   const ops = edit.ops.map((op) => {
     let { follows = [] } = op;
     for (const key of neededBy(op, version)) {
-      const record = decodeRecord(tx.records.peek(space, key));
+      const record = decodeRecord(
+        "before" in rows
+          ? rows.records.peek(space, key)
+          : rows.copy(space).table(key.table).get(key.id),
+      );
       const [born, i] = [Math.floor(record.born / MAX_OPS), gone.indexOf(`${key.table} ${key.id}`)];
       const isMeant = born && i < 0 && (isCurrent || born <= reached(edit));
       const meant = isMeant ? [born, identityOf(space, record)] : [reached(edit), identities[i]];
