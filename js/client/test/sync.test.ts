@@ -483,6 +483,25 @@ describe("after a restore, a device whose storage can record nothing", () => {
     expect((await launch(1, { storage })).db.pending).toHaveLength(50);
   });
 
+  test("keeps the edits that another tab has stored again after a second restore", async () => {
+    const { server, storage, db, relay } = await full();
+    const other = await launch(1, { storage, ...server.options, connect: false });
+    await applyAll(relay);
+    await server.accept();
+    db.disconnect();
+    storage.limit = Infinity;
+    other.db.connect();
+    await (await server.accept()).say(close("restored", { epoch: 3 }));
+    const next = await server.accept();
+    await next.welcome({ epoch: 3 });
+    await next.say(page({ a: "Valve" }, { cursor: 1 }));
+    await other.db.close();
+    await pass();
+    await db.leave(SPACE); // which writes a note in the last edit
+    expect(db.pending).toHaveLength(50);
+    expect((await launch(1, { storage })).db.pending).toHaveLength(50);
+  });
+
   test("skips no gap that shows the loss of an edit which it keeps", async () => {
     const { server, storage, db, relay } = await full(true);
     await relay.say(verdicts([{ status: GAP, next: 1 }]));

@@ -289,6 +289,8 @@ export class Store {
 
   private hear({ revision, writes }: Commit): void {
     if (this.closed || revision <= this.revision) return;
+    // That tab may have stored a discarded edit again, for a restore of which this one has not heard.
+    for (const [bucket, key] of writes ?? []) if (bucket === QUEUE) this.discarded.delete(key);
     if (writes && revision === this.revision + 1) return this.advance(revision, writes);
     if (writes) this.early.set(revision, writes);
     // If this fails, the next transaction finds the mirror behind, and tries again.
@@ -324,6 +326,7 @@ export class Store {
     if (this.revision >= 0 && rows.some(([, , value]) => isUnreadable(value))) {
       throw new ShapeshiftError("storage", "the storage is damaged: open it again to repair it");
     }
+    this.discarded.clear(); // the mirror will have only what is stored
     this.advance(revision, this.revision < 0 ? rows : this.rows.diff(rows));
   }
 }
