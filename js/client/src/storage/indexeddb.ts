@@ -1,4 +1,5 @@
 import { openDB, unwrap, wrap, type IDBPDatabase } from "idb";
+import { spaceOfChunks } from "../store/layout.js";
 import { scopeOf, startCommitter, type Request, type Run } from "./committer.js";
 import { compacting } from "./compaction.js";
 import { UNREADABLE } from "./storage.js";
@@ -90,7 +91,7 @@ async function load(run: Run): Promise<{ revision: number; rows: Row[] }> {
     try {
       [revision, keys, values] = await run([getRevision, getKeys, ["rows", "getAll"]]);
     } catch (error) {
-      if (isLostFile(error)) return load(run);
+      if (isLostFile(error) || (isUnknown(error) && values.includes(null))) return load(run);
       throw error;
     }
   }
@@ -104,13 +105,16 @@ async function load(run: Run): Promise<{ revision: number; rows: Row[] }> {
 /** A browser keeps large values in files of their own. Other errors may pass, and the row would be deleted for nothing. */
 const isLostFile = (error: unknown) =>
   ["NotReadableError", "NotFoundError"].includes((error as Error)?.name);
+/** Firefox says no more than this of a lost file. It may also pass, so only records, which the server has, are given up for it. */
+const isUnknown = (error: unknown) => (error as Error)?.name === "UnknownError";
 
 /** It gives null for a row whose file is lost. To read that aborts a transaction, so its neighbours each get their own. */
 async function readRows(run: Run, keys: Key[]): Promise<unknown[]> {
   try {
     return (await run([["rows", "getAll", keys[0], keys.at(-1)]]))[0];
   } catch (error) {
-    if (!isLostFile(error)) throw error;
+    const hasRecords = keys.some(([bucket]) => spaceOfChunks(bucket));
+    if (!isLostFile(error) && !(isUnknown(error) && hasRecords)) throw error;
     if (keys.length === 1) return [null];
     return (await Promise.all(keys.map((key) => readRows(run, [key])))).flat();
   }

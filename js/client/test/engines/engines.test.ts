@@ -11,6 +11,7 @@ import { join } from "node:path";
 import { json } from "node:stream/consumers";
 import { describe, expect, onTestFinished, test } from "vitest";
 import type { Database } from "../../src/index.js";
+import { chunks, QUEUE } from "../../src/store/layout.js";
 import { vectors } from "../lens-scripts.js";
 import { startCluster } from "../support/cluster.js";
 import { scratchDir, SPACE } from "../support/device.js";
@@ -222,6 +223,37 @@ test.runIf(process.env.ENGINES?.includes("firefox")).each(["allows", "forbids"])
     expect(failures).toEqual([300, 300, ...Array(3).fill("QuotaExceededError"), 300, 301, "first"]);
   },
 );
+
+describe.runIf(process.env.ENGINES?.includes("firefox"))("in Firefox, a lost file", () => {
+  async function takesNoOtherRow(bucket: string) {
+    const profile = scratchDir();
+    const vandal = createServer((_, response) => {
+      for (const name of readdirSync(profile, { recursive: true, encoding: "utf8" }))
+        if (/http\+.*\.files\/\d+$/.test(name)) rmSync(join(profile, name));
+      response.end();
+    }).listen(0, "127.0.0.1");
+    onTestFinished(() => void vandal.close());
+    await once(vandal, "listening");
+    const program = `
+    import { indexeddb } from "../../src/storage/indexeddb.js";
+    indexeddb().open().then(async (storage) => {
+      const large = new Uint8Array(2 << 20).map(() => Math.random() * 256);
+      await storage.commit(0, [["a", "", {}], ["${bucket}", "", large], ["z", "", {}]]);
+      await fetch("http://127.0.0.1:${(vandal.address() as AddressInfo).port}", { mode: "no-cors" });
+      const values = (await storage.load()).rows.map(([, , value]) => value.length ?? value);
+      return [...values, await storage.commit(1, [["${bucket}", "", undefined]])];
+    }).catch(String).then((failures) => fetch("/report", { method: "POST", body: JSON.stringify({ failures }) }));`;
+    const visit = (url: string) =>
+      start("firefox-esr", "--headless", "--no-remote", "--profile", profile, url);
+    const { failures } = await inBrowser(null, visit, program);
+    expect(failures).toEqual([{}, { unreadable: true }, {}, 1]);
+  }
+
+  test("of records takes no other row with it", () => takesNoOtherRow(chunks(SPACE)));
+
+  // This is a known issue.
+  test.fails("of an edit takes no other row with it", () => takesNoOtherRow(QUEUE));
+});
 
 describe.runIf(!process.env.ENGINES)("in Chromium", () => {
   const MEDIA = join(import.meta.dirname, "../media");
