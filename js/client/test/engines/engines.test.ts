@@ -194,6 +194,52 @@ describe.each(BROWSERS)("in %s, a tab holds up no other if it stops", (browser) 
   });
 });
 
+/** Here the tab is a real one. Its write waits behind a transaction of the first tab, which ends once it has stopped. */
+async function holdsUpNoOther(command: string, ...args: string[]) {
+  const program = `
+    import { indexeddb } from "../../src/storage/indexeddb.js";
+    const sleep = (ms, value) => new Promise((resolve) => setTimeout(resolve, ms, value));
+    indexeddb().open().then(async (storage) => {
+      const channel = new BroadcastChannel("test");
+      const hear = (word) => new Promise((heard) => (channel.onmessage = ({ data }) => data === word && heard()));
+      if (location.hash) {
+        const calling = setInterval(() => channel.postMessage("open"), 100);
+        await hear("holding");
+        clearInterval(calling);
+        void storage.files.put("photo", Uint8Array.of(1));
+        await sleep(500);
+        channel.postMessage("stopping");
+        await sleep(100);
+        for (const end = Date.now() + 60_000; Date.now() < end; );
+        return;
+      }
+      await hear("open");
+      const db = await new Promise((opened) => (indexedDB.open("shapeshift").onsuccess = ({ target }) => opened(target.result)));
+      const files = db.transaction("files", "readwrite").objectStore("files");
+      let hasStopped = false;
+      const hold = () => hasStopped || (files.get("photo").onsuccess = hold);
+      hold();
+      channel.postMessage("holding");
+      await hear("stopping");
+      hasStopped = await sleep(3000, true);
+      const failures = await Promise.race([storage.files.put("other", Uint8Array.of(1)).then(() => []), sleep(15_000, ["it is held up"])]);
+      await fetch("/report", { method: "POST", body: JSON.stringify({ failures }) });
+    });`;
+  const visit = (url: string) => start(command, ...args, url, `${url}#stops`);
+  expect((await inBrowser(null, visit, program)).failures).toEqual([]);
+}
+
+test.runIf(BROWSERS.includes("firefox"))("in Firefox, a page that stops holds up no other", () =>
+  holdsUpNoOther("firefox-esr", "--headless", "--no-remote"),
+);
+
+// This is a known issue.
+test
+  .runIf(BROWSERS.includes("webkit"))
+  .fails("in WebKit, a page that stops holds up no other", () =>
+    holdsUpNoOther("xvfb-run", "--auto-servernum", miniBrowser()),
+  );
+
 test.runIf(process.env.ENGINES?.includes("firefox")).each(["allows", "forbids"])(
   "in Firefox, a commit that is stale or over the quota leaves nothing, if the page %s workers",
   async (policy) => {
