@@ -618,6 +618,7 @@ These need a second reader.
 
 `relaunchedBeforeTheirDownload` in `js/client/test/storage/damage.test.ts` waited for a stored note that the records may be old. [That note is now the absence of a row](bugs/discarded-edits-are-hidden-until-a-sync.md), so it waits for the edits to have left the storage.
 What its two tests demand is unchanged. A second reader agrees, by reading: only the condition of the wait has changed, and its limit is the same.
+Another reader agrees. The new condition holds no later than the old, the note is still demanded through `details.storage` at the next launch, and the expected failure still fails at its own assertion, since its neighbour passes with the same setup.
 
 ## Respelled words, and the seed of the laws
 

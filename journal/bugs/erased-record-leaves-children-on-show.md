@@ -13,3 +13,6 @@ When the server purges a record or announces its erasure, the device also hides 
 **Test.** The four under "a device that catches up with an erasure" in `js/client/test/erasure.test.ts`, and `TestNoChildShowsWithoutItsErasedParent` in `client/purge_test.go`. The promise check no longer has an allowance for this.
 
 **Cost.** Until it reaches the erasure, a device that is behind lists the children among the deleted records.
+
+**Review.** Without the tombstone, two of the SDK's tests fail, and Go's. Against a real node, an SDK device and a Go client caught up with eight histories: a job that they held or had never seen, that had moved in,
+that was deleted and restored, that had given a child away, or whose id a namesake had taken after it left. After a relaunch both showed just what the server had, and no tombstone hid the namesake. Only the end of each sync was checked.

@@ -9,3 +9,6 @@
 **Test.** "synced ends although each connection answers one question about erasures" in `js/client/test/consistency.test.ts`.
 
 **Cost.** None.
+
+**Review.** The test fails without the fix. We looked, by reading only, for an answer that could count for a later call of `synced()`. There is none: answers are taken only while goals are open, new goals or a restore clear them,
+and a question about other records counts as a new one.

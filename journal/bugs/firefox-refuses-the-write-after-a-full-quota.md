@@ -9,3 +9,5 @@
 **Test.** "in Firefox, a commit that is stale or over the quota leaves nothing" in `js/client/test/engines/engines.test.ts` now goes on writing after the refusal.
 
 **Cost.** None.
+
+**Review.** `make test-browsers` passes, with workers and without. By reading, the transaction that is let go has no requests, so it can neither write nor delete, and the next carries the guards on the revision as usual. No new case was tried.

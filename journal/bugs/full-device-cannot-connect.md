@@ -9,3 +9,6 @@
 **Test.** The three under "a device whose storage can record nothing sends all its edits" in `js/client/test/sync.test.ts`.
 
 **Cost.** None. A device still stores a change of user before it sends anything in that user's name.
+
+**Review.** The three tests fail without the fix. Against a real node, eight devices that had never been online sent 300 additions each over their quota, half of them with six relaunches on the way, and half with a rejected edit.
+Each sum was exact, and the rejection was kept. No other case with tokens was tried.

@@ -9,3 +9,5 @@
 **Test.** "a row whose file the browser has lost takes no other with it" in `js/client/test/engines/engines.test.ts`.
 
 **Cost.** None.
+
+**Review.** We deleted such a file in Firefox, and [every launch failed there too](lost-file-stops-firefox.md). Large rows that another tab kept replacing during a read were never taken for lost, in any of the three browsers. No file was deleted in WebKit.

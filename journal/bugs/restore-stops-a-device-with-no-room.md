@@ -15,3 +15,6 @@ The Go client has no relay, and sends nothing until it has stored the restore. I
 **Test.** Those under "after a restore, a device whose storage can record nothing" in `js/client/test/sync.test.ts`. The last is what is left, and is expected to fail. Against a real node, four devices over their quota sent 400 additions each, and ended with the exact sum.
 
 **Cost.** A second connection, and the queue is sent twice. Files wait until the restore is stored. An acknowledged edit that the device has given up is not offered to be sent again, and the deleted edits have [the same price as before](discarded-edits-are-hidden-until-a-sync.md).
+
+**Review.** Without the relay, four of its tests fail. Against a real node, eight devices sent 300 additions each after a restore, with no room or too little, with and without a rejected edit, and with and without six relaunches on the way.
+Each sum was exact before there was room, and the rejection was kept. But with two tabs and a second restore, [a pending edit could be deleted](discarded-edit-is-deleted-again.md), which is fixed.
