@@ -11,4 +11,6 @@ A device's pending change to 25 then no longer showed, and the sum read 0. Its u
 
 **Cost.** None.
 
-**Review.** Against a real node, in the SDK, we tried two pending writes, a relaunch, and a new order for the entity from either version, each followed by two more additions. The device showed the right sum throughout, and it was exact once the rejected writes had been retried. The Go client was not tried.
+**Review.** Against a real node, in the SDK, we tried two pending writes, a relaunch, and a new order for the entity from either version, each followed by two more additions. The device showed the right sum throughout, and it was exact once the rejected writes had been retried.
+The Go client was then tried in the same way, with and without a relaunch: a pending addition, a restore that lost the entity's record, and two more additions. It showed the right sum throughout.
+At first the server's sum held a rejected addition too, because [a first write to an entity had no base](go-addition-to-an-entity-overwrites.md). With that fixed, all three were applied and the sum was exact.

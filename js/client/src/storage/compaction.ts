@@ -8,6 +8,8 @@ import { deleteDB, openDB } from "idb";
 
 /** Nothing tells when a compaction is over, but that what the site uses falls, or stands still for some polls. */
 const [POLL_MS, STILL_POLLS, MAX_POLLS] = [25, 8, 80];
+/** Compactions that have not helped are tried again after this long, since nothing else may ever free the room. */
+const RETRY_MS = 10_000;
 
 /** Returns a way to make a write that, if the quota refuses it, is tried again once old rows have been freed. */
 export function compacting(name: string): <T>(write: () => Promise<T>) => Promise<T> {
@@ -33,7 +35,9 @@ export function compacting(name: string): <T>(write: () => Promise<T>) => Promis
 
   /** How many compactions may yet help, before something more is written. */
   let untried = spares.length;
+  let compactedAt = 0;
   return async (write) => {
+    if (performance.now() - compactedAt > RETRY_MS) untried = spares.length;
     for (;;) {
       try {
         const result = await write();
@@ -42,6 +46,7 @@ export function compacting(name: string): <T>(write: () => Promise<T>) => Promis
       } catch (error) {
         if ((error as Error)?.name !== "QuotaExceededError" || untried-- <= 0) throw error;
         await compact().catch(() => {});
+        compactedAt = performance.now();
       }
     }
   };

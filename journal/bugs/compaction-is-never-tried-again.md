@@ -1,0 +1,12 @@
+# Once two compactions had not helped, Chromium was never asked for another
+
+**How it showed.** By reading, while we looked for the reason why "edits that fill the quota are all sent, and more can then be saved" had once timed out on a busy machine.
+**We do not know that this was the reason.** That run was from before [the rework of full devices](restore-stops-a-device-with-no-room.md). The test then ended in all of 112 runs of that code and 144 of the new, some on two crowded cores, with pauses, or with hasty polls.
+
+**Cause.** After two [compactions](drained-quota-refuses-edits.md), the adapter asked for no more until a write had succeeded. If it took a third to make room, every write was refused until the next launch.
+
+**Fix.** It asks again once 10 s have passed since the last.
+
+**Test.** `js/client/test/storage/compaction.test.ts`, with a stand-in for the browser.
+
+**Cost.** On a storage that is really full, one write in every 10 s takes about half a second to fail.
