@@ -92,19 +92,26 @@ func partsWorld(t *testing.T, versions ...string) (*world, func(uint32, client.S
 func TestAWriteOnTopTellsAColleagueOfACoveredChangeToAnItem(t *testing.T) {
 	seal := func(qty int) fields { return fields{"parts": []any{fields{"id": "seal", "qty": qty}}} }
 	withHose := fields{"parts": append(seal(1)["parts"].([]any), fields{"id": "hose"})}
-	for name, theirs := range map[string]fields{"he removes it": {"parts": []any{}}, "he changes it": seal(9), "he adds another": withHose} {
+	none := fields{"parts": []any{}}
+	for name, c := range map[string]struct{ start, pending, theirs fields }{
+		"he removes it":               {seal(1), seal(2), none},
+		"he changes it":               {seal(1), seal(2), seal(9)},
+		"he adds another":             {seal(1), seal(2), withHose},
+		"they both add it":            {none, seal(2), seal(9)},
+		"he changes what she removes": {seal(1), none, seal(9)},
+	} {
 		t.Run(name, func(t *testing.T) {
 			w, open := partsWorld(t, "{create: jobs, fields: {parts: {type: array, of: {id: string, qty: int}}}}", "{alter: jobs.parts, type: list}")
 			tablet := client.NewMemory()
 			bo, bos := open(2, client.NewMemory(), "")
 			for _, id := range []string{"j", "gone"} {
-				must.Get(bos.Create("jobs", id, seal(1)))
+				must.Get(bos.Create("jobs", id, c.start))
 			}
 			ana, anas := open(2, tablet, "ana")
 			w.sync(bo, ana)
-			must.Get(anas.Edit(lens.NamedOp{Op: "update", Collection: "jobs", ID: "j", Set: seal(2)}, lens.NamedOp{Op: "update", Collection: "jobs", ID: "gone", Set: seal(2)}))
+			must.Get(anas.Edit(lens.NamedOp{Op: "update", Collection: "jobs", ID: "j", Set: c.pending}, lens.NamedOp{Op: "update", Collection: "jobs", ID: "gone", Set: seal(2)}))
 			ana.Close()
-			must.Get(bos.Update("jobs", "j", theirs))
+			must.Get(bos.Update("jobs", "j", c.theirs))
 			must.Get(bos.Delete("jobs", "gone"))
 			cy, _ := open(2, tablet, "cy") // who sends none of Ana's edits
 			w.sync(bo, cy)

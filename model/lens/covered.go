@@ -46,23 +46,25 @@ func (t *Translator) Covers(stored, shown []Cell, set Set, from *Origin) bool {
 }
 
 // CoversItem is [Translator.Covers] for a list, given the device's pending writes to it in order. A colleague must have removed an
-// item, or changed a field of it, since the first of those that changed that item. What the device has added itself hides nothing.
+// item, or written a field of it, since the first of those that added, changed or removed that item.
 func (t *Translator) CoversItem(stored, shown []Cell, set Set, pending []Set) bool {
 	s := t.slot(set.Slot)
 	theirs, base, ours := itemsByID(t.stateOf(s, stored).value), itemsByID(t.stateOf(s, shown).value), itemsByID(set.Value.Decode())
-	maps.DeleteFunc(base, func(id string, item any) bool { return same(item, ours[id]) || same(item, theirs[id]) })
-	for i := 0; i < len(pending) && len(base) > 0; i++ {
+	open := maps.Clone(base)
+	maps.Copy(open, ours)
+	maps.DeleteFunc(open, func(id string, _ any) bool { return same(base[id], ours[id]) || same(base[id], theirs[id]) })
+	for i := 0; i < len(pending) && len(open) > 0; i++ {
 		if pending[i].Base == "" {
 			return true // it has hidden the whole list
 		}
 		before, after := itemsByID(pending[i].Base.Apply(pending[i].Value).Decode()), itemsByID(pending[i].Value.Decode())
-		for id := range base {
+		for id := range open {
 			if same(before[id], after[id]) {
 				continue
-			} else if before[id] != nil && replacesChange(before[id], theirs[id], base[id], ours[id]) {
+			} else if replacesChange(before[id], theirs[id], base[id], ours[id]) {
 				return true
 			}
-			delete(base, id)
+			delete(open, id)
 		}
 	}
 	return false
@@ -71,9 +73,11 @@ func (t *Translator) CoversItem(stored, shown []Cell, set Set, pending []Set) bo
 // replacesChange reports whether our change to an item that is shown undoes some of theirs to it as it first was. Nil is no item.
 func replacesChange(first, theirs, shown, ours any) bool {
 	if theirs == nil {
-		return ours != nil
+		return first != nil && ours != nil
 	}
-	was, t, b := first.(map[string]any), theirs.(map[string]any), shown.(map[string]any)
+	t := theirs.(map[string]any)
+	was, _ := first.(map[string]any)
+	b, _ := shown.(map[string]any)
 	o, _ := ours.(map[string]any)
 	return slices.ContainsFunc(slices.AppendSeq(slices.Collect(maps.Keys(was)), maps.Keys(t)), func(name string) bool {
 		return !same(t[name], was[name]) && !same(t[name], b[name]) && !same(t[name], o[name]) && !same(b[name], o[name])

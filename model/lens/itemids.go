@@ -108,15 +108,17 @@ func (t *Translator) chosenIDs(sh *shape, of subject) (ids []string) {
 
 // FindItems calls found with each of some ids that an item of a space has, and with the record of that item, until it returns false.
 // Every item counts, since a deleted record may be restored, and an item that shares its id may come to have it alone. An item also
-// has the ids that it takes when it shares its own. The records that are looked at are paid for from bytes, and ended is
-// false if those ran out first.
+// has the ids that it takes when it shares its own. Those ids and the records that are looked at are paid for from bytes, and
+// ended is false if those ran out first.
 func (t *Translator) FindItems(of ItemIDs, src Space, bytes *int, found func(id, record string) bool) (ended bool) {
 	c, wanted, longest := t.composite(of.Version, of.Collection), map[string]bool{}, 0
 	if c == nil {
 		return true
 	}
 	for _, id := range of.IDs {
-		wanted[id], longest = true, max(longest, len(id))
+		if wanted[id] = true; strings.Contains(id, "@") {
+			longest = max(longest, len(id))
+		}
 	}
 	sh := c.sources[0]
 	for record, r := range sweep(src, sh.Slot) {
@@ -124,9 +126,15 @@ func (t *Translator) FindItems(of ItemIDs, src Space, bytes *int, found func(id,
 			return false
 		}
 		for _, id := range t.chosenIDs(sh, subject{record, r, src}) {
-			for ; len(id) <= longest; id += "@" + record {
+			for {
 				if wanted[id] && !found(strings.Clone(id), strings.Clone(record)) {
 					return true
+				} else if len(id)+len(record) >= longest {
+					break
+				}
+				id += "@" + record
+				if *bytes -= len(id); *bytes < 0 {
+					return false
 				}
 			}
 		}

@@ -1,6 +1,7 @@
 package lens
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -40,18 +41,67 @@ func (t *Translator) PiecedField(set *Set, from *Origin) schema.Slot {
 	s := t.slot(set.Slot)
 	if s == nil || set.Base == "" {
 		return 0
+	} else if forms := t.formsOfList(s, from); forms != nil {
+		return slices.MinFunc(forms, func(a, b *slot) int { return cmp.Compare(a.id, b.id) }).id
 	} else if rule := t.rule(s, from); rule != Text && rule != Members {
 		return 0
 	}
 	return s.origin.id
 }
 
-// ChangedPieces returns, in order, the words or members that a set has more often than its base, and those that it has less often.
-// The pieces of a list are the ids of its items: see [changedIDs].
-func (t *Translator) ChangedPieces(set *Set) (added, removed []string) {
-	if t.IsList(set.Slot) {
-		return changedIDs(set)
+// formsOfList returns the slots that hold the same items as one, if they merge as a list in some of those. Otherwise it returns nil.
+func (t *Translator) formsOfList(s *slot, from *Origin) []*slot {
+	if s.def.Type.Kind != schema.Array {
+		return nil
 	}
+	forms, horizon := []*slot{s}, max(t.era(from).latest, from.Version)
+	for _, h := range s.route {
+		isOfItems := h.items != nil || len(h.from) == 1 && len(h.to) == 1
+		if isOfItems && h.version() <= horizon && slices.Contains(forms, h.from[0]) && h.to[0].def.Type.Kind == schema.Array {
+			forms = append(forms, h.to[0])
+		}
+	}
+	if !slices.ContainsFunc(forms, func(form *slot) bool { return form.def.Type.Keyed && t.rule(form, from) == Members }) {
+		return nil
+	}
+	return forms
+}
+
+func (s *slot) lacksIDs() bool { return s.def.Type.Of.Fields["id"].Kind != schema.String }
+
+// These stand for any item of a form that has ids, and for any of one that has none. No other piece is likely to be spelled like them.
+const (
+	itemWithID    = "\x00item with id"
+	itemWithoutID = "\x00item without id"
+)
+
+// ChangedPieces returns, in order, the words or members that a set has more often than its base, and those that it has less often.
+// The pieces of a list are the ids of its items, in a form that has those: see [changedIDs].
+func (t *Translator) ChangedPieces(set *Set, from *Origin) (added, removed []string) {
+	s := t.slot(set.Slot)
+	forms := t.formsOfList(s, from)
+	if forms == nil {
+		return changedValues(set)
+	}
+	own, other := itemWithID, itemWithoutID
+	if s.lacksIDs() {
+		own, other = other, own
+		added, removed = changedValues(set)
+	} else {
+		added, removed = changedIDs(set)
+	}
+	// An item without an id cannot be matched with one that has an id, so each may be any of the other kind.
+	if slices.ContainsFunc(forms, (*slot).lacksIDs) {
+		if growth := len(piecesOf(set.Value.Decode())) - len(piecesOf(set.Base.Apply(set.Value).Decode())); growth > 0 {
+			added = append(added, other)
+		} else if growth < 0 {
+			removed = append(removed, own)
+		}
+	}
+	return added, removed
+}
+
+func changedValues(set *Set) (added, removed []string) {
 	gains := map[string]int{}
 	for sign, raw := range map[int]value.Raw{1: set.Value, -1: set.Base.Apply(set.Value)} {
 		for _, piece := range piecesOf(raw.Decode()) {
@@ -73,7 +123,7 @@ func (t *Translator) ChangedPieces(set *Set) (added, removed []string) {
 // changedIDs is [Translator.ChangedPieces] for a list. An item whose id was made from its content counts as removed if it was changed.
 // That change brings it along, and the merge would take a later addition of it for another item that is merely alike.
 func changedIDs(set *Set) (added, removed []string) {
-	base, ours := itemsByID(set.Base.Apply(set.Value).Decode()), itemsByID(set.Value.Decode())
+	base, ours := itemsByID(expr.Identify(set.Base.Apply(set.Value).Decode(), "")), itemsByID(expr.Identify(set.Value.Decode(), ""))
 	for _, id := range slices.Sorted(maps.Keys(ours)) {
 		if base[id] == nil {
 			added = append(added, id)
@@ -98,19 +148,33 @@ func itemsByID(list any) map[string]any {
 	return items
 }
 
-// GuessedAdditions returns the ids that were made from their content, of the items that a set adds to a list.
-func (t *Translator) GuessedAdditions(set *Set) []string {
-	if set.Base == "" || !t.IsList(set.Slot) {
-		return nil
+// GuessedAdditions returns the ids that were made from their content, of the items that a set adds to a list, and the slot that has
+// them. An old app's items have the ids that a lens gives them, so there a change looks like an addition unless the array has grown.
+func (t *Translator) GuessedAdditions(set *Set, from *Origin) (list schema.Slot, ids []string) {
+	s := t.slot(set.Slot)
+	if s == nil || set.Base == "" {
+		return 0, nil
 	}
-	added, _ := changedIDs(set)
-	return slices.DeleteFunc(added, func(id string) bool { return !expr.IsGuessed(id) })
+	forms := t.formsOfList(s, from)
+	at := slices.IndexFunc(forms, func(form *slot) bool { return form.def.Type.Keyed })
+	if at < 0 {
+		return 0, nil
+	}
+	items := func(raw value.Raw) map[string]any {
+		return itemsByID(t.stateOf(forms[at], []Cell{{Set: Set{Slot: s.id, Value: raw}}}).value)
+	}
+	base, ours := items(set.Base.Apply(set.Value)), items(set.Value)
+	if at > 0 && len(ours) <= len(base) {
+		return 0, nil
+	}
+	return forms[at].id, slices.DeleteFunc(slices.Sorted(maps.Keys(ours)), func(id string) bool { return base[id] != nil || !expr.IsGuessed(id) })
 }
 
 // AddsTwin reports whether the record has one of those ids already. The merge then keeps both items, although they may be one.
-func (t *Translator) AddsTwin(op *Op, set *Set, src Source) bool {
-	present := itemsByID(t.Values(op.ID, src.Record(op.Table, op.ID), src, []schema.Slot{set.Slot})[0])
-	return slices.ContainsFunc(t.GuessedAdditions(set), func(id string) bool { return present[id] != nil })
+func (t *Translator) AddsTwin(op *Op, set *Set, from *Origin, src Source) bool {
+	list, ids := t.GuessedAdditions(set, from)
+	present := itemsByID(t.Values(op.ID, src.Record(op.Table, op.ID), src, []schema.Slot{list})[0])
+	return slices.ContainsFunc(ids, func(id string) bool { return present[id] != nil })
 }
 
 // Outright returns an edit's ops with some writes replaced by what they would merge to, with no base. Each then overwrites

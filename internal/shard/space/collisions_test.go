@@ -2,6 +2,7 @@ package space
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -98,4 +99,20 @@ func TestNoItemArrivesUnlessTheSearchForItsIDHasEnded(t *testing.T) {
 	expect(IDTaken, lens.Forbidden)
 	d.view(crew, func(v *View) { d.machine.store.config.searchedBytes = v.Record(d.inspection("a").Table, "a").Weight() })
 	expect(TooManyItems, lens.TooLarge)
+}
+
+// A late edit can bring an id of any length, and each item of the new space might have taken suffixes until it was as long.
+func TestTheSearchForItemIDsPaysForItsSuffixes(t *testing.T) {
+	d := startPartsYard(t)
+	d.send(office, crew, d.edit(crew, op("create", "inspections", "a", nil)))
+	d.sendNew(office, d.lowered(partOf("1", "a")))
+	d.view(crew, func(v *View) {
+		d.machine.store.config.searchedBytes = 100_000
+		for id, want := range map[string]Obstacle{strings.Repeat("x", 10_000): NoObstacle, strings.Repeat("@", 10_000): TooManyItems, "1@a@a": IDTaken} {
+			move := CollisionQuestion{Space: crew, Items: []lens.ItemIDs{{Version: 2, Collection: "parts", IDs: []string{id}}}}
+			if found := must.Get(ReadCollisions.Run(v.reader, move)); found.Obstacle != want {
+				t.Errorf("the id %.8s meets the obstacle %d, want %d", id, found.Obstacle, want)
+			}
+		}
+	})
 }

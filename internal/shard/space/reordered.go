@@ -48,7 +48,7 @@ func (d *decision) eachReordered(ops []lens.Op, seq uint64, f func(*lens.Op, *le
 func (d *decision) noteRemovals(ops []lens.Op, seq uint64) {
 	room := maxRemovedPieces
 	d.eachReordered(ops, seq, func(op *lens.Op, set *lens.Set, field schema.Slot) {
-		_, removed := d.translator.Load().ChangedPieces(set)
+		_, removed := d.translator.Load().ChangedPieces(set, d.origin(seq))
 		if len(removed) == 0 {
 			return
 		} else if room -= len(removed); room < 0 {
@@ -75,7 +75,7 @@ func (d *decision) meetRemovals(seq uint64) (written []lens.Op, _ Refusal) {
 		if !isRemoved(somePiece) || d.space.Status(op.Table, op.ID) == lens.Missing {
 			return
 		}
-		added, _ := d.translator.Load().ChangedPieces(set)
+		added, _ := d.translator.Load().ChangedPieces(set, d.origin(seq))
 		if room -= len(added); len(added) > 0 && (room < 0 || slices.ContainsFunc(append(added, everyPiece), isRemoved)) {
 			if writes == nil {
 				writes = map[*lens.Set]bool{}
@@ -99,7 +99,7 @@ func (d *decision) meetTwins(seq uint64) (written []lens.Op, _ Refusal) {
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
 		for j := range op.Sets {
-			if len(t.GuessedAdditions(&op.Sets[j])) > 0 && d.space.Status(op.Table, op.ID) != lens.Missing {
+			if _, ids := t.GuessedAdditions(&op.Sets[j], d.origin(seq)); len(ids) > 0 && d.space.Status(op.Table, op.ID) != lens.Missing {
 				additions[&op.Sets[j]] = op
 			}
 		}
@@ -110,7 +110,7 @@ func (d *decision) meetTwins(seq uint64) (written []lens.Op, _ Refusal) {
 	return d.rewrite(seq, func(v *View) []lens.Op {
 		writes := map[*lens.Set]bool{}
 		for set, op := range additions {
-			writes[set] = t.AddsTwin(op, set, v)
+			writes[set] = t.AddsTwin(op, set, d.origin(seq), v)
 		}
 		return t.Outright(d.edit.Ops, writes, d.origin(seq), v)
 	})

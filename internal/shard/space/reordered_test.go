@@ -107,3 +107,42 @@ func TestTheMarksOfRemovalsCountAgainstTheQuota(t *testing.T) {
 		t.Errorf("marks of over %d bytes count for %d", least, counted)
 	}
 }
+
+// Version 1 has arrays, version 2 shows them as lists, and version 3 gives their items another field.
+func TestAnItemThatIsAddedAfterItsRemovalIsAConflictInAnyVersions(t *testing.T) {
+	for _, fields := range []string{"id: string, state: string", "state: string"} {
+		for remover := range uint32(3) {
+			for adder := range uint32(3) {
+				t.Run(fmt.Sprint(fields, " ", remover+1, " ", adder+1), func(t *testing.T) {
+					y := startYardOf(t, "{create: inspections, fields: {f: {type: array, of: {"+fields+"}}}}",
+						"{alter: inspections.f, type: list}", "{add: inspections.f.tested, type: bool}")
+					y.gets("", office, crew, y.edit(crew, op("create", "inspections", "j", map[string]any{"f": []any{}})))
+					list := func(version uint32) []any {
+						if version == 1 && !strings.HasPrefix(fields, "id") {
+							return []any{map[string]any{"state": "new"}}
+						}
+						return []any{map[string]any{"id": "a", "state": "new"}}
+					}
+					write := func(by Writer, version uint32, from, to []any) {
+						named := change("j", map[string]any{"f": to})
+						named.Base = map[string]any{"f": from}
+						edit := wire.Edit{Ops: lens.AfterRestore(must.Get(y.translator.Load().Resolve(version, []lens.NamedOp{named})))}
+						run := Run{Space: crew, Seq: 1, Version: version, Edits: wire.MakeEdits(string(edit.Append(nil)))}
+						if outcome := y.follow(batchOf(by, run)); outcome.Status != wire.Decided || len(outcome.Rejections) > 0 {
+							t.Fatalf("got %+v", outcome)
+						}
+					}
+					write(van, remover+1, list(remover+1), []any{})
+					write(ana, adder+1, []any{}, list(adder+1))
+					y.view(crew, func(v *View) {
+						doc, _ := y.translator.Load().Get(1, "inspections", "j", v)
+						isTold := func(c lens.Conflict) bool { return c.Lost.Author == van.Author && c.Won.Author == ana.Author }
+						if len(doc["f"].([]any)) != 1 || !slices.ContainsFunc(y.translator.Load().Unmerged(slices.Collect(v.Conflicts(0))...), isTold) {
+							t.Errorf("the list is %v, and the remover must be told", doc["f"])
+						}
+					})
+				})
+			}
+		}
+	}
+}

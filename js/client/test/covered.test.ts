@@ -172,6 +172,21 @@ test.each(Object.keys(LISTS).flatMap((name) => [[name, true] as const, [name, fa
   },
 );
 
+test.each([
+  ["added an item that a colleague has added too", [], [{ id: "seal", qty: 2 }]],
+  ["removed an item that a colleague has changed", [{ id: "seal", qty: 1 }], []],
+])("so it does if her rejected edit has %s", async (_, start, pending) => {
+  const { ana, bo, edit, hear, release } = await oneWay(3, 3);
+  await bo.jobs.update("j", { parts: start });
+  await new Promise<void>((resolve) => ana.jobs.watchOne("j", (job) => job.parts && resolve()));
+  await edit({ parts: pending }, true);
+  await hear({ parts: [{ id: "seal", qty: 9 }] });
+  expect(ana.jobs.get("j").parts).toMatchObject(pending);
+  await ana.jobs.update("j", { parts: [{ id: "seal", qty: 3 }] });
+  const told = await release();
+  expect([bo.jobs.get("j").parts, told.length]).toMatchObject([[{ qty: 3 }], 1]);
+});
+
 const isSeal = ({ id }: { id: string }) => id === "seal";
 
 test("so it does if the colleague has both added and removed the item since her first pending edit", async () => {

@@ -51,11 +51,11 @@ test.each([
   expect(cy.db.conflicts).toEqual([]);
 });
 
-// Ana's addition is rejected, and her change brings the item along. Only her device could prove that the two are one item.
-test("an addition that an admin applies is a conflict if its item is there already", async () => {
-  const space = "north:applied";
-  const options = { url: cluster.url, spaces: [space], schema: generate(2, dir) };
-  const [ana, bo] = [await launch(2, options), await launch(2, options)];
+/** Ana's addition is rejected, and her change brings the item along. Only her device can prove that the two are one item. */
+async function broughtAlong(space: string, version: number) {
+  const device = (version: number) =>
+    launch(version, { url: cluster.url, spaces: [space], schema: generate(version, dir) });
+  const [ana, bo] = [await device(version), await device(2)];
   for (const id of ["j", "gone"]) await bo.jobs.create({ id, tools: [] });
   for (const { db } of [bo, ana]) await db.synced();
   ana.db.disconnect();
@@ -69,17 +69,39 @@ test("an addition that an admin applies is a conflict if its item is there alrea
   ana.db.connect();
   await ana.db.synced();
   for (const conflict of ana.db.conflicts) await conflict.dismiss();
+  return ana;
+}
 
-  const rejections = `${cluster.url}/v1/admin/spaces/${space}/rejections`;
-  const [{ position }] = (await (await fetch(rejections.replace("admin/", ""))).json()).rejections;
-  const body = JSON.stringify({ restore: true });
-  expect((await fetch(`${rejections}/${position}/apply`, { method: "POST", body })).ok).toBe(true);
-  await ana.db.synced();
-  const told = ana.db.conflicts.filter(({ id }) => id === "j");
-  expect([ana.jobs.get("j").tools.length, told.length]).toEqual([2, 1]);
-  await told[0].keep("lost");
-  expect(ana.jobs.get("j").tools).toMatchObject([{ note: "worn" }]);
-});
+test.each([1, 2])(
+  "an app of version %d retries an addition, and has its item once",
+  async (version) => {
+    const ana = await broughtAlong(`north:retried-${version}`, version);
+    await ana.jobs.restore("gone");
+    await ana.db.rejected[0].retry();
+    await ana.db.synced();
+    expect([ana.jobs.get("j").tools, ana.db.rejected]).toMatchObject([[{ note: "worn" }], []]);
+  },
+);
+
+test.each([1, 2])(
+  "an addition that an admin applies is a conflict if its item is there already (version %d)",
+  async (version) => {
+    const space = `north:applied-${version}`;
+    const ana = await broughtAlong(space, version);
+    const rejections = `${cluster.url}/v1/admin/spaces/${space}/rejections`;
+    const [{ position }] = (await (await fetch(rejections.replace("admin/", ""))).json())
+      .rejections;
+    const body = JSON.stringify({ restore: true });
+    expect((await fetch(`${rejections}/${position}/apply`, { method: "POST", body })).ok).toBe(
+      true,
+    );
+    await ana.db.synced();
+    const told = ana.db.conflicts.filter(({ id }) => id === "j");
+    expect([ana.jobs.get("j").tools.length, told.length]).toEqual([2, 1]);
+    await told[0].keep("lost");
+    expect(ana.jobs.get("j").tools).toMatchObject([{ note: "worn" }]);
+  },
+);
 
 test.each([
   [1, 2],

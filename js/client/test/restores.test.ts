@@ -241,7 +241,7 @@ test("an item that a later change has brought along is not added again by a lost
 });
 
 const TOOLS = inline(
-  "{create: jobs, fields: {tools: {type: array, of: {name: string, state: string}}}}",
+  "{create: jobs, fields: {tools: {type: array, of: {name: string, size: int, state: string}}}}",
   "{alter: jobs.tools, type: list, key: name}",
 );
 
@@ -299,6 +299,54 @@ test.each([
     await reject("rule_refused");
     await pass();
     expect([jobs.get("j").tools, db.rejected.length]).toMatchObject([[want], 1]);
+  },
+);
+
+/** Ana retries her saw while her change to it is pending. Bo's addition of another comes before both. */
+async function retriedBesideAColleagues(hers: Fields, his: Fields) {
+  const { db, jobs, op, log, echo, reject } = await world(TOOLS);
+  await log(op(CREATE, "jobs/j", { tools: [] }));
+  await jobs.update("j", (job) => void job.tools.push(hers));
+  const [{ id }] = jobs.get("j").tools;
+  await pass();
+  const changed = jobs.update("j", (job) => void (job.tools[0].state = "worn"));
+  await Promise.all([changed, reject("rule_refused"), pass()]);
+  await pass();
+  await db.rejected[0].retry();
+  await log(op(UPDATE, "jobs/j", { tools: [{ ...his, id }] }, { tools: [] }));
+  await echo();
+  await pass();
+  return jobs.get("j").tools;
+}
+
+test("a retry keeps each field of its item if a colleague adds one with that id first", async () => {
+  const saw = { id: "1", name: "saw", size: 1, state: "new" };
+  const tools = await retriedBesideAColleagues(saw, { ...saw, size: 5 });
+  expect(tools).toMatchObject([{ size: 1, state: "worn" }]);
+});
+
+// This is a known issue.
+test.fails("a retry adds its item if a colleague adds an equal one first", async () => {
+  const saw = { name: "saw", state: "new" };
+  expect(await retriedBesideAColleagues(saw, saw)).toHaveLength(2);
+});
+
+// This is a known issue.
+test.fails(
+  "an old app's retry adds no item twice while its change to the item is pending",
+  async () => {
+    const schema = inline(
+      "{create: jobs, fields: {tools: {type: array, of: {name: string, size: int, state: string}}}}",
+      "{alter: jobs.tools, type: list}",
+    );
+    const { db, jobs, op, log, reject } = await world(schema, 1);
+    await log(op(CREATE, "jobs/j", { tools: [] }));
+    await jobs.update("j", (job) => void job.tools.push({ name: "saw", size: 1, state: "new" }));
+    await pass();
+    const changed = jobs.update("j", (job) => void (job.tools[0].state = "worn"));
+    await Promise.all([changed, reject("rule_refused"), pass()]);
+    await db.rejected[0].retry();
+    expect(jobs.get("j").tools).toHaveLength(1);
   },
 );
 

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
 	"github.com/shapeshift-sync/shapeshift/model/lens/story"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // The reference asks of every unseen write whether it was spared, and knows nothing of chained conflicts or of claims.
@@ -67,7 +68,11 @@ func TestTheReferenceAgreesOnWordsAndMembersOverHTTPAndInHeldEdits(t *testing.T)
 
 // compareConflicts checks that the last edit's conflicts are among those that the reference allows, and include all that it requires.
 func (w *world) compareConflicts(seed uint64, step story.Step, possible []reference.Conflict) {
-	shown := w.player.State.Translator().Unmerged(w.player.Conflicts...)
+	w.compareStored(seed, step, w.player.Conflicts, possible)
+}
+
+func (w *world) compareStored(seed uint64, step story.Step, stored []lens.Conflict, possible []reference.Conflict) {
+	shown := w.player.State.Translator().Unmerged(stored...)
 	for _, c := range shown {
 		if !slices.ContainsFunc(possible, func(p reference.Conflict) bool { return p.Lost.Position == c.Lost.Position }) {
 			w.Errorf("seed %d: the write at %d has not lost to that at %d", seed, c.Lost.Position, step.Position)
@@ -97,14 +102,38 @@ func TestTheReferenceAllowsTheConflictsOfAWholeThatIsRecut(t *testing.T) {
 // Random histories seldom have two writers add one item, or an item that is merely like another.
 func TestTheReferenceAgreesOnTheConflictsOfTheStoriesOfItems(t *testing.T) {
 	for _, script := range must.Get(lenstest.Vectors("../../..")) {
-		// In that one the reference demands a conflict with a write whose value stands. See journal/test-changes.md.
-		if strings.HasPrefix(script.Name, "items") && !strings.HasSuffix(script.Name, "an amendment doubles none") {
+		if strings.HasPrefix(script.Name, "items") {
 			t.Run(script.Name, func(t *testing.T) {
-				w := newWorld(t)
-				w.applied = func(step story.Step, possible []reference.Conflict) { w.compareConflicts(0, step, possible) }
-				w.play(script.Steps)
+				for i, step := range script.Steps {
+					if isAmendment(step) {
+						compareAtTheEnd(t, script.Steps[:i])
+					}
+				}
+				compareAtTheEnd(t, script.Steps)
 			})
 		}
+	}
+}
+
+func isAmendment(step story.Step) bool {
+	return step.Do == story.Migrate && step.Entry.Kind == schema.Amend
+}
+
+// compareAtTheEnd compares each edit's conflicts under the last lenses of some steps, by which the reference judges them. An
+// amendment can show a conflict that was hidden, so it compares them at once as well only if no amendment is still to come.
+func compareAtTheEnd(t *testing.T, steps []story.Step) {
+	w, later := newWorld(t), []func(){}
+	w.applied = func(step story.Step, possible []reference.Conflict) {
+		stored := slices.Clone(w.player.Conflicts)
+		compare := func() { w.compareStored(0, step, stored, possible) }
+		at := slices.IndexFunc(steps, func(s story.Step) bool { return s.Do == story.Edit && s.Position == step.Position })
+		if later = append(later, compare); !slices.ContainsFunc(steps[at:], isAmendment) {
+			compare()
+		}
+	}
+	w.play(steps)
+	for _, compare := range later {
+		compare()
 	}
 }
 

@@ -34,6 +34,11 @@ func TestWhatAnErasureOfFieldsNames(t *testing.T) {
 		`{create: c, fields: {home: {type: object, fields: {rooms: {type: list, of: {city: string, old: string}}}}, ` +
 			`work: {type: object, fields: {desks: {type: list, of: {street: string}}}}}}`, `{remove: c.home.rooms.old}`,
 	}, swapped[2:]...)
+	nested := append([]string{
+		`{create: c, fields: {home: {type: object, fields: {wing: {type: object, fields: {rooms: {type: list, of: {city: string, old: string}}}}}}, ` +
+			`work: {type: object, fields: {rooms: {type: list, of: {street: string}}}}}}`, `{remove: c.home.wing.rooms.old}`,
+	}, swapped[2:]...)
+	relisted := append(listed[:2:2], `{rename: c.home.rooms, to: home.halls}, `+swapped[2], swapped[3])
 	union := []string{`{create: calls, fields: {who: string}}, {create: emails, fields: {who: string}}`, `{union: [calls, emails], into: contacts, by: kind}`}
 	entity := []string{
 		`{create: orders, fields: {customer: string}}`,
@@ -50,6 +55,8 @@ func TestWhatAnErasureOfFieldsNames(t *testing.T) {
 		{respelled, "c.home", "city new old"},
 		{swapped, "c.home", "city new old"},
 		{listed, "c.home", "city new old"},
+		{nested, "c.home", "city new old"},
+		{relisted, "c.home", "city new old"},
 		{shifted, "c.work", "new street"},
 		{emptied, "c.home", "city old"},
 		{collections, "c", "kind name new old"},

@@ -867,3 +867,36 @@ vectors:
     - bo v2 updates: {lines: []}
     - v2 reads: {lines: [{id: "~_seal-1", sku: seal}]}
     - conflicts: []
+---
+about: three apps add an item with one id to a list whose items have gained a field
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {lines: {type: array, of: {id: string, sku: string}}}}]}
+  - {version: 2, steps: [{alter: c.lines, type: list}]}
+  - {version: 3, steps: [{add: c.lines.tested, type: bool}]}
+given:
+  - v1 creates: {lines: []}
+  - ana goes offline
+  - bo goes offline
+  - cy goes offline
+  - ana v3 updates: {lines: [{id: "1", sku: seal}]}
+  - bo v1 updates: {lines: [{id: "1", sku: seal}]}
+vectors:
+  the newest takes it back:
+    - ana v3 updates: {lines: []}
+    - conflicts: [v3 lines over v1 lines]
+  the oldest takes it back after another item has come:
+    - cy v2 updates: {lines: [{id: "2", sku: hose}]}
+    - bo v1 updates: {lines: []}
+    - conflicts: [v1 lines over v3 lines]
+  the third takes it back:
+    - cy v2 updates: {lines: [{id: "1", sku: seal}]}
+    - cy v2 updates: {lines: []}
+    - conflicts: [v2 lines over v1 lines, v2 lines over v3 lines]
+  it is changed and then taken back:
+    - bo v1 updates: {lines: [{id: "1", sku: hose}]}
+    - bo v1 updates: {lines: []}
+    - conflicts: [v1 lines over v3 lines]
+  one who has seen both removes it:
+    - v2 updates: {lines: []}
+    - conflicts: []

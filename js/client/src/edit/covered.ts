@@ -84,20 +84,20 @@ function covers(
 }
 
 /**
- * Is `covers` for a list, given the pending writes to it in order. A colleague must have removed an item, or changed a field
- * of it, since the first of those that changed that item. What the device has added itself hides nothing.
+ * Is `covers` for a list, given the pending writes to it in order. A colleague must have removed an item, or written a field
+ * of it, since the first of those that added, changed or removed that item.
  */
 function coversItem(pending: SlotValue[], ...lists: Value[]): boolean {
   const byId = (list: Value) => new Map(((list ?? []) as Fields[]).map((item) => [item.id, item]));
   const [theirs, shown, ours] = lists.map(byId);
-  return [...shown].some(([id, item]) => {
-    const [their, our] = [theirs.get(id), ours.get(id)];
+  return [...shown.keys(), ...ours.keys()].some((id) => {
+    const [their, item, our] = [theirs, shown, ours].map((items) => items.get(id));
     if (equal(item, our) || equal(item, their)) return false;
     for (const { value, base } of pending) {
       if (!base) return true; // it has hidden the whole list
       const first = byId(applyDiff(base, value)).get(id);
       if (equal(first, byId(value).get(id))) continue;
-      if (!first || !their) return !!first && !!our;
+      if (!their) return !!first && !!our;
       return Object.keys({ ...first, ...their }).some((name) => {
         const [t, was, b, o] = [their, first, item, our].map((each) => each?.[name] ?? null);
         return !equal(b, o) && ![was, b, o].some((each) => equal(t, each));
