@@ -602,17 +602,18 @@ A second reader accepts that, by reading. The old expectation dropped a lost val
 
 ## The stories of items, and the reference
 
-These need a second reader.
-
 | Change | Why |
 |---|---|
-| The reference's conflicts are compared with the server's in the stories of `items.yaml` | This is a new test. It leaves out "an amendment doubles none", where the reference demands a conflict between the fourth write and the fifth, and the server shows none. Both values stand there. We have not found which of the two departs from the specification |
+| The reference's conflicts are compared with the server's in the stories of `items.yaml` | This is a new test. At first it left out "an amendment doubles none", where the reference demanded a conflict that the server did not show |
 | The reference has twins in a list and across slots, and keeps their shares through a write that does not merge | It follows [the fix](bugs/twin-item-of-another-version-goes.md), and demands those conflicts as it does any over a share |
 | The reference allows the author of an item that comes along into a list to be the loser | It already did for an array. See [the bystander](bugs/carried-item-tells-a-bystander.md) |
 | `TestWhoeverRemovedAnItemIsToldIfAnEditOnTopBringsItBack` uses an array that merges, where it used a list | For a list, no device now sends that edit. The same race is played on real devices, with both clients |
 | The expected failures for a doubled item, for a doubt in a race, and for a bystander in a list are ordinary tests | Each has the same story. The first is played against a scripted server |
 | `TestAnAdditionThatComesAfterItsRemovalIsAConflict` counts only the conflicts that the last writer has won, where it expects one | An earlier write's conflict must not pass for it |
 | The checker of restores asks that a removal's loser is no earlier than its winner | It is the mend that is described above |
+
+A second reader has compared these with their diffs, and agrees. Neither side was wrong about the story that was left out. The reference judges every edit by the story's last lenses, and the test asked the server before the amendment.
+After it the server shows that conflict too, as section 8.8 of the specification demands. The test now compares at the end, plays the steps before each amendment as a story of their own, and leaves none out.
 
 ## The wait for discarded edits
 

@@ -11,3 +11,5 @@ The test for an array was tried first, and gave Bo a needless conflict whenever 
 **Test.** "a change to an item of a list, on top of a pending one, meets a colleague who has …" in `js/client/test/covered.test.ts`, and `TestAWriteOnTopTellsAColleagueOfACoveredChangeToAnItem` in `client/covered_test.go`.
 
 **Cost.** If a colleague has written a list under a device's pending edits, a further change to an item goes through those edits once.
+
+**Review.** We tried a pending edit that adds the item, and one that removes it. In both clients [each still overwrote the colleague in silence](covered-twin-or-removal-is-overwritten.md). That is fixed.

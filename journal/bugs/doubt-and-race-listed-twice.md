@@ -11,3 +11,5 @@ That hid a worse bug. The SDK kept only the overwrite, so if the race merged, as
 **Test.** "a doubt about … is told once" in `js/client/test/doubts.test.ts`, and `TestAWriteThatIsInDoubtAndInARaceIsOneConflict` in `client/covered_test.go`.
 
 **Cost.** A device stores one more row for such a write.
+
+**Review.** On a real node, for an array and for a list, we relaunched the device, dismissed the conflict or kept either side, and relaunched it again. The second row never showed, and each side was kept as asked. We found nothing.

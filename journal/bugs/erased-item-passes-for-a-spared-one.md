@@ -9,3 +9,5 @@
 **Test.** `TestAnErasedItemDoesNotPassForOneThatWasSpared` in `internal/edge/api/items_test.go`.
 
 **Cost.** The list of erasures may be longer.
+
+**Review.** We tried two erased items that had left before the backup, one that left after it, and one of each, beside a spared item with a corrected key. To give away only the erased ones never let the erasure through, and to give away the spared one did. We found nothing.

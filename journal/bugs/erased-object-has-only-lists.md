@@ -9,3 +9,5 @@
 **Test.** `TestWhatAnErasureOfFieldsNames` in `model/schema/migration`.
 
 **Cost.** None.
+
+**Review.** We tried a list inside a nested object, beside another object's list of the same name, and a list that is renamed in the version that swaps the objects. Each erasure named the right fields. Both cases are now in the test.

@@ -17,3 +17,5 @@ In the last two cases the item is there in both forms, and to keep the losing si
 and "an addition that an admin applies is a conflict if its item is there already" in `js/client/test/doubts.test.ts`.
 
 **Cost.** An admin's request that adds such an item is decided alone, with a read of its record. It is a conflict even if the item that is there is only alike, and it is listed against each write to the list that the rejected edit had not seen.
+
+**Review.** On a real node we tried a retry, a retry after a dismissal, and an admin, for an old app and a new one, with a key and without. It holds for the new app. [The old app's item was still doubled](old-apps-item-is-doubled.md), which is fixed but for one case.

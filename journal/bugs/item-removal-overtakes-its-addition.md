@@ -11,3 +11,5 @@ Each new mark counts against the quotas of its space and its writer.
 **Test.** The cases of items in `TestAnAdditionThatComesAfterItsRemovalIsAConflict`, and `TestTheMarksOfRemovalsCountAgainstTheQuota`, in `internal/shard/space/reordered_test.go`.
 
 **Cost.** Two marks for each such item, as for a word.
+
+**Review.** We tried each pair of three versions, with items that have ids and with items that have none. In 14 of those 18 cases [the item still came back in silence](removal-overtakes-an-addition-in-another-form.md). That is fixed.

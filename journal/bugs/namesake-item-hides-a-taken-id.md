@@ -10,3 +10,6 @@ While both jobs were live, a late edit could add a photo under the id `1@theirs`
 **Test.** `TestAnItemThatHasANamesakeKeepsItsIDAgainstAnotherSpace` in `internal/edge/api/items_test.go`.
 
 **Cost.** A move is also refused if two items of the new space already share the id of one that it brings.
+
+**Review.** We tried an id with two suffixes, which is found, and a late edit that gives two moved jobs one id, so that one would take the suffixed id of an older item. That item kept its id.
+But [the work on suffixes had no bound](long-item-id-stalls-the-search.md), which is fixed.

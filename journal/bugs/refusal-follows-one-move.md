@@ -9,3 +9,5 @@
 **Test.** `TestARefusalFollowsAFormerHolderThroughEveryMove` in `internal/edge/api/items_test.go`.
 
 **Cost.** A refusal takes one more read for each of the holder's moves.
+
+**Review.** We tried a holder that comes home, one that comes home and leaves again, and ways of three and four moves that visit a space twice. Each refusal named the right space, and to erase the holder there let the erasure through. We found nothing.

@@ -11,3 +11,5 @@ The collections of one search share the 256 MiB, where each had an equal part.
 
 **Cost.** Availability. If the records that have the array take over 256 MiB in one space, no record with such an item can move there, and no late edit can add one. An old app's items have derived ids, and are not affected.
 An index would avoid that, but it would have to cover the arrays that were written before any version extracted them.
+
+**Review.** We read how a move and a batch of late edits share the bound, and tried very long ids. [One of those could make the search outlast its bound](long-item-id-stalls-the-search.md), which is fixed.

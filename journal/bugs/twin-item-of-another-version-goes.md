@@ -13,3 +13,6 @@ The test then showed that `keep("lost")` threw `invalid` for a share whose loser
 `js/client/test/doubts.test.ts` keeps the lost side on real devices.
 
 **Cost.** Two shares for each write to a list that makes twins. For a new app to change the key of a twin counts as removing it.
+
+**Review.** We tried three twins in three versions, of which the last gives the items another field. Each author took theirs back, also after a change to it and after another item had come, and somebody who had seen them all removed it.
+We found nothing. Those stories are now in `items.yaml`, for Go, the SDK and the reference.

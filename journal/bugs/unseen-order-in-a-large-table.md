@@ -9,3 +9,6 @@
 **Test.** `TestADeleteOfAnEntityIsRejectedIfItsOrdersAreTooManyToSearch` in `internal/shard/space/aim_test.go`.
 
 **Cost.** Availability. In a space with that many orders, a device can delete a customer only if it has missed no edit. A retry keeps the edit's cursor, so the delete must be made again after a sync. An HTTP delete with no `seen` needs no search. An index of references would avoid the rejection.
+
+**Review.** We tried an edit that deletes two customers, of which the search spares only one, an edit that also changes an order, and a restart. Each was rejected, and no customer went.
+The cost is as described: one missed order of another customer is enough for a rejection.

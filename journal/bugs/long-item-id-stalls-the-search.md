@@ -1,0 +1,11 @@
+# A late edit with a very long id could keep the search for it running for hours
+
+**How it showed.** By reading, in a review of [the fix for namesakes](namesake-item-hides-a-taken-id.md). An id inside an array may be as long as the edit allows. The search gave each item of the new space one suffix after another until it was that long, which takes gigabytes of copying for each item.
+
+**Cause.** Only the records counted against [the search's bound](search-for-item-ids-stops.md).
+
+**Fix.** The ids with suffixes count too. They are made only up to the length of the longest wanted id that has an `@`.
+
+**Test.** `TestTheSearchForItemIDsPaysForItsSuffixes` in `internal/shard/space/collisions_test.go`.
+
+**Cost.** A search for an id that has an `@` meets its bound sooner.
