@@ -4,9 +4,8 @@
 
 **Cause.** An old app's array has no rule of its own, so its removals were not marked. And a lens over items gives a list a new origin, so two versions marked different fields.
 
-**Fix.** All the forms of a list share their marks. An item with no id goes by its value. It cannot be matched with one that has an id, so a write that shortens one kind of form counts as removing any item that lengthens the other kind.
+**Fix.** All the forms of a list share their marks. An item with no id goes by its value. It cannot be matched with one that has an id, so to remove an item from one kind of form counts as removing any that is added to the other kind.
 
 **Test.** `TestAnItemThatIsAddedAfterItsRemovalIsAConflictInAnyVersions` in `internal/shard/space/reordered_test.go`.
 
 **Cost.** After a restore, an old app's removal and a new app's addition to one list are a conflict even if they are of different items, and so is the reverse. That holds only for edits from before the restore, and where the old app's items have no ids.
-Between those two kinds of form, a write that both adds and removes, and keeps the length, is not matched.

@@ -92,9 +92,15 @@ func (t *Translator) ChangedPieces(set *Set, from *Origin) (added, removed []str
 	}
 	// An item without an id cannot be matched with one that has an id, so each may be any of the other kind.
 	if slices.ContainsFunc(forms, (*slot).lacksIDs) {
-		if growth := len(piecesOf(set.Value.Decode())) - len(piecesOf(set.Base.Apply(set.Value).Decode())); growth > 0 {
+		base, ours := piecesOf(set.Base.Apply(set.Value).Decode()), piecesOf(set.Value.Decode())
+		kept := len(ours) - len(added)
+		if s.lacksIDs() {
+			kept = len(slices.DeleteFunc(expr.Align(ours, base, ""), func(at int) bool { return at < 0 }))
+		}
+		if len(ours) > kept {
 			added = append(added, other)
-		} else if growth < 0 {
+		}
+		if len(base) > kept {
 			removed = append(removed, own)
 		}
 	}
