@@ -76,6 +76,9 @@ func (s *Space) uncovered(ops []lens.Op, seen uint64) uint64 {
 	for i := 0; i < len(ops) && seen < s.replica.Cursor; i++ {
 		op := &ops[i]
 		var followed []lens.Followed
+		if cover != nil && op.Kind == lens.Delete { // it hides the records below its own as well
+			followed = slices.Collect(lens.Follows(cover.entry.Behind).All)
+		}
 		for _, cell := range s.storedCells(op) {
 			if cover == nil || cell.Position <= seen || !s.replaces(op, cell.Slot) {
 				continue

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -56,6 +57,40 @@ func TestAWriteThatReplacesACoveredOneDoesNotConflictWithAnEarlierLaunch(t *test
 			if c.Lost.Author == ana.Author() {
 				t.Errorf("%s: Ana has lost to herself: %+v", how, c)
 			}
+		}
+	}
+}
+
+// Ana changes a part of a job, and launches her app again. Her delete of the job then claims less of the log than has her change,
+// because it also hides a covered write. It must still say that she has seen what is below the job.
+func TestADeleteThatHidesACoveredWriteDoesNotConflictWithAnEarlierLaunchBelowIt(t *testing.T) {
+	dir := t.TempDir()
+	source := "{version: 1, steps: [{create: inspections, fields: {title: string, parts: {type: list, of: {name: string}}}}]}"
+	must.Do(t, os.WriteFile(filepath.Join(dir, "1.yaml"), []byte(source), 0o600))
+	app, storage := must.Get(migration.Catalog(dir)).Bundle(1), NewMemory()
+	ana, bo := offline(t, storage, app, "a:b"), offline(t, NewMemory(), app, "a:b")
+	log := func(c *Client, e *Edit) {
+		must.Do(t, (*device)(c).Change(&wire.Change{Space: "a:b", Position: c.Space("a:b").Cursor() + 1, Version: 1,
+			Author: e.client.identity.Author, Launch: e.entry.Launch, Seq: e.entry.Seq, Edits: wire.MakeEdits(string(e.entry.Body))}))
+	}
+	create(t, ana.Space("a:b"), map[string]any{"title": "Valve"})
+	created := ana.Pending()[0]
+	log(ana, created)
+	log(bo, created)
+
+	earlier := must.Get(ana.Space("a:b").Edit(lens.NamedOp{Op: "create", Collection: "inspections.parts", ID: "p", Parent: "i1", Set: map[string]any{"name": "Seal"}}))
+	ana = offline(t, storage, app)
+	cover := must.Get(ana.Space("a:b").Update("inspections", "i1", map[string]any{"title": "Covers"}))
+	log(ana, must.Get(bo.Space("a:b").Update("inspections", "i1", map[string]any{"title": "Bo's"})))
+	log(ana, earlier)
+	last := must.Get(ana.Space("a:b").Delete("inspections", "i1"))
+	log(ana, cover)
+	if log(ana, last); last.Seen() != 1 {
+		t.Errorf("the delete has seen %d, want 1", last.Seen())
+	}
+	for _, c := range ana.Conflicts() {
+		if c.Lost.Author == ana.Author() {
+			t.Errorf("Ana has lost to herself: %+v", c)
 		}
 	}
 }

@@ -3,11 +3,11 @@
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { afterAll, beforeAll, expect, test } from "vitest";
+import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import WebSocket from "ws";
 import { memory } from "../src/storage/memory.js";
 import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
-import { launch } from "./support/device.js";
+import { launch, scratchDir } from "./support/device.js";
 import { generate } from "./support/schemas.js";
 
 const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
@@ -261,6 +261,38 @@ test("nor with a write of an earlier launch that a colleague has merged with", a
   await again.db.synced();
   const form = { ...shown, log: "his old mine" };
   await again.jobs.update(form, { ...form, note: "Hers", log: "his old" });
+  await again.db.synced();
+  expect(again.db.conflicts.map(({ lost }) => lost.value)).toEqual(["Bo's"]);
+});
+
+test("nor does a delete with what an earlier launch wrote below its record", async () => {
+  const steps = "{create: jobs, fields: {note: string, visits: {type: list, of: {who: string}}}}";
+  const files = scratchDir();
+  writeFileSync(join(files, "1.yaml"), `{version: 1, steps: [${steps}]}`);
+  const { url, stop } = await startCluster("--migrations", files);
+  onTestFinished(stop);
+  const online = { url, schema: generate(1, files) };
+  const options = { ...online, storage: memory() };
+  const [first, bo] = [await launch(1, options), await launch(1, online)];
+  await bo.jobs.create({ id: "j", note: "first" });
+  for (const { db } of [bo, first]) await db.synced();
+  first.db.disconnect();
+  await first.jobs.update("j", { visits: [{ who: "Ana" }] });
+  await first.db.close();
+
+  // An edit to a quarantined space holds up the write behind it, which covers Bo's.
+  await shapeshift("space", "quarantine", "north:blocked", "--url", url);
+  const again = await launch(1, { ...options, connect: false });
+  await again.db.space("north:blocked").jobs.create({ id: "other" });
+  await again.jobs.update("j", { note: "Covers" });
+  await bo.jobs.update("j", { note: "Bo's" });
+  await bo.db.synced();
+  again.db.connect();
+  await new Promise<void>((resolve) => bo.jobs.watchOne("j", (j) => j.visits.length && resolve()));
+  await bo.jobs.create({ id: "last" });
+  await new Promise<void>((resolve) => again.jobs.watchOne("last", (job) => job && resolve()));
+  await again.jobs.delete("j");
+  await shapeshift("space", "release", "north:blocked", "--url", url);
   await again.db.synced();
   expect(again.db.conflicts.map(({ lost }) => lost.value)).toEqual(["Bo's"]);
 });

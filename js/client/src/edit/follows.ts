@@ -132,7 +132,13 @@ export function shownSince(
   const [{ rows, lenses }, { space, seen }] = [view, edit];
   const { author } = device(rows);
   return edit.ops.map(({ kind, table, id, sets }) => {
-    const { cells } = lenses.decode(rows.copy(space).table(table).get(id));
+    const cellsOf = (slot: Slot, key: string) =>
+      lenses.decode(rows.copy(space).table(slot).get(key)).cells;
+    // A delete hides the records below its own as well.
+    const cells =
+      kind === DELETE
+        ? lenses.reader.deletions.family(table, id, view).flatMap((each) => cellsOf(...each))
+        : cellsOf(table, id);
     const replaces = (slot: Slot) =>
       kind === DELETE || sets.some((set) => lenses.reader.marks(set.slot, slot));
     const own = cells

@@ -61,6 +61,18 @@ export class Deletions {
     return this.orders.has(slot) || [...this.below.values()].some(linksBy);
   }
 
+  /** Returns a record, and all that any version puts below it. */
+  family(table: Slot, id: string, source: Source): [Slot, string][] {
+    const found = new Map<string, [Slot, string]>([[`${table} ${id}`, [table, id]]]);
+    for (const [above, parent] of found.values()) {
+      for (const [slot, { table: own }] of this.below.get(above) ?? []) {
+        for (const child of source.children(own, slot, parent))
+          found.set(`${own} ${child.id}`, [own, child.id]);
+      }
+    }
+    return [...found.values()];
+  }
+
   /** Returns a DELETION, unless the delete is sure to have hidden nothing that was unseen. */
   deletion(record: StoredRecord, op: Op, from: Origin, latest: number): Conflict[] {
     const { table, id, follows = [] } = op;
