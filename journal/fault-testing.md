@@ -212,6 +212,45 @@ The 32 violations of P1 and the 4 of P16 were gone. Of the 404 of P12 that remai
 We considered having a node drop the pushes of a connection that has ended. That would throw away edits which reached the server and now exist nowhere else (P16). Nor would it end the race, since the one push in progress may hold 8,192 edits.
 So the node is unchanged, but for a gauge of its undecided pushes. The suite waits for that to be 0, within the same two minutes.
 
+## Runs after the fixes
+
+These shared a 32-core machine whose load average was between 100 and 240, and had about six of its cores for an hour. `make faults` and `make simulate` need about 16 hours of CPU, so **neither was run whole.** Each of their lines was run with fewer seeds, but for the test of erasures.
+
+| Code | Runs | |
+|---|---|---|
+| `77e4aadc` | Seed 8454 with the four long faults, and 8402 and 8406 with moves | **8406 failed** P12: [the history left out a lost value](bugs/same-winner-hides-a-lost-value.md) |
+| `7dbc93bf` | 8700 and 8701 with zones, and 8710 and 8711 with five replicas | Passed |
+| `41cb9fbe` with `45c3d79e` | 8406 again and 8740 to 8745 with moves; 8702 with zones; 8712 with five replicas; 8720 to 8723 with a machine that wakes; 8730 with a zone dead for six minutes; 8750 to 8758 | **8757 failed** P12: [a delete conflicted with its own author](bugs/delete-conflicts-with-its-authors-child.md) |
+| Near `3592b12c` | 8760 and 8761 with moves | Passed |
+| With the fix for 8757 | 8757 again | Passed |
+
+At `41cb9fbe` with `45c3d79e`, no seed of the simulator failed. It ran 2,000 from 108,700 and from 1,108,700; 300 from 2,008,700; and 100 from 3,008,700 and from 4,008,700. From 8,700 it ran 10 with real shards, 40 with moves and one with a death at each step.
+It also grew a cluster of 1,000 nodes. We stopped its planted bugs after 27 of the 43, all of which it had caught.
+On the same code, the first reproductions of [an old disk after a recovery](bugs/old-copy-from-before-a-recovery.md) and of [a lagging replica that leads](bugs/lagging-replica-leads.md) each passed ten times of ten. They used to fail in about half of their runs.
+
+### What the twelve nodes had left open
+
+We ran each of [those](twelve-nodes.md#every-run-of-the-second-pass) to its final checks, on twelve processes. The fleet was a hundredth of its size: 1,800 devices in 24 depots, with 1,000 records a crew unless a row says otherwise.
+The nodes used under two cores together, and were not short of CPU as the first twelve were. So these runs show no stuck fold or lost wake-up, but say nothing of overload. The last is of `41cb9fbe` with `45c3d79e`, and the rest of `7dbc93bf`.
+
+| Run | At full size | Here | Violations |
+|---|---|---|---|
+| The storm's rate for 15 minutes | Folding was unpaid after 11 minutes | It was paid in 2.2 s, after 4.6 million edits | None |
+| One node dead and five restarted in turn, with 2% of connections to spare | A device waited 111 s, and a node took over 15 s to stop | 1.5 s, and 0.3 s | None |
+| One node frozen for 30 s, and later another cut off for 30 s | Devices waited 36 s | 1.6 s | None |
+| Two weeks away | Three shards stalled for 116 s | 0.2 s | **One:** 9% of edits were rejected, where 5% may be |
+| The same, with the scenario's own 5,000 records a crew | | 0.2 s | None |
+
+That violation came of our shrinking the crews: as many deletes fell on a fifth of the records, and the run had checked that each rejection followed one. At this size no link was full, so we [brought the stall about](bugs/entries-wait-behind-downloads.md) in another way.
+
+### The conflict that a device did not report
+
+[That failure](#final-reads-that-began-too-early) still has no known cause, and its history is lost. We played random histories of five devices on three versions. They wrote one field that is split twice, while its records moved, logs were trimmed, and devices were put back to backups.
+Each device's conflicts, about 400 in all for each history, were then compared with the server's.
+
+At `c8debcbf`, which is near the code that failed, one history of 100 failed. That led to [a download that left conflicts out](bugs/download-omits-conflicts-of-moved-writes.md). It is unlikely to be the same bug, since it needs a device that has never written to the space.
+With that fixed, 81 histories passed. No device lacked a conflict in the eleven runs with moves above.
+
 ## Changes to the tests, checked
 
 Whenever a fault test changed, somebody who had not written the change checked that it was as strict as before. **These were not,** and were mended:

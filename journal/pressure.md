@@ -76,4 +76,4 @@ Later runs found four more.
 - **Nodes that had been slow for half a minute never got their shards back** in an overload, because the planner measures no traffic then. Two of twelve led one or two shards while the rest were saturated. They now get their share at once.
 - **A node took 3 to 15 s to stop,** because the store waited for a compaction that was still being slowed down. With another node dead, some shards wait for all of that time. The limit is now lifted on closing.
 - **Three shards gave no verdict for 116 s** when 45,000 devices downloaded their spaces at once. Between two nodes, Raft's larger messages shared one queue with the pages of those downloads. Now large answers join that queue one
-  at a time, and one whose caller has given up is dropped. The cause is reasoned. The next run had a longest stall of 1.8 s, but its devices had missed an hour and not two weeks, so it does not prove the fix.
+  at a time, and one whose caller has given up is dropped. The cause is reasoned. The next run had a longest stall of 1.8 s, but its devices had missed an hour and not two weeks, so it does not prove the fix. We have since [shown that cause, and the fix, on three nodes](bugs/entries-wait-behind-downloads.md).

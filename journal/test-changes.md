@@ -643,3 +643,8 @@ The expected failures in `lab/bugs` for [a hidden edit](bugs/namesake-hides-a-pe
 ## An HTTP write to a namesake
 
 With seed 8643, the run of restores reported an edit on a namesake. An HTTP writer had sent it with no cursor after the second job had taken the id, so nothing said that it was for the first. Those writers now always give a cursor for such a job. The checker is the same. Nobody else has checked this yet.
+
+## The test of a dry run
+
+Nobody else has checked this yet. `TestADryRunCountsWhatBecomesOfRealValues` failed once, at a load of about 200 on 32 cores, having counted two of its three records. By reading, the sample had reached its limit of 300 ms, which the answer reports as incomplete.
+The test now asks again, up to four times, if the answer says so. It demands the same of that answer, and that it is complete.

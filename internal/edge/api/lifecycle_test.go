@@ -39,7 +39,12 @@ func TestADryRunCountsWhatBecomesOfRealValues(t *testing.T) {
 		create("d", `{"title": "d", "status": "gone"}`), op("delete", "inspections", "d", ""),
 	)
 	files = append(files, badSix)
-	s.post("check", model.Check{Files: files}).has(`{"records": 3, "complete": true, "next": null, "versions": [
+	// A sample ends after 300 ms, and says so. On a busy machine even three records can take that long.
+	checked := s.post("check", model.Check{Files: files})
+	for tries := 1; tries < 5 && !decode[model.Checked](checked.body).Complete; tries++ {
+		checked = s.post("check", model.Check{Files: files})
+	}
+	checked.has(`{"records": 3, "complete": true, "next": null, "versions": [
 		{"version": 2},
 		{"lenses": [{"real": {"values": 3, "fellBack": 1, "inexact": 1, "examples": [{"outcome": "exact"},
 			{"outcome": "fell_back", "space": "north:crew", "id": "b", "before": {"status": "ask Sam"}, "after": {"status": "other"}},
