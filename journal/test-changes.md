@@ -620,6 +620,8 @@ After it the server shows that conflict too, as section 8.8 of the specification
 `relaunchedBeforeTheirDownload` in `js/client/test/storage/damage.test.ts` waited for a stored note that the records may be old. [That note is now the absence of a row](bugs/discarded-edits-are-hidden-until-a-sync.md), so it waits for the edits to have left the storage.
 What its two tests demand is unchanged. A second reader agrees, by reading: only the condition of the wait has changed, and its limit is the same.
 Another reader agrees. The new condition holds no later than the old, the note is still demanded through `details.storage` at the next launch, and the expected failure still fails at its own assertion, since its neighbour passes with the same setup.
+Nobody else has checked this yet. `relaunchedBeforeTheirDownload` in `js/client/test/storage/damage.test.ts` waited for a stored note that the records may be old. [That note is now the absence of a row](bugs/discarded-edits-are-hidden-until-a-sync.md), so it waits for the edits to have left the storage.
+What its two tests demand is unchanged.
 
 ## Respelled words, and the seed of the laws
 
@@ -648,3 +650,12 @@ With seed 8643, the run of restores reported an edit on a namesake. An HTTP writ
 
 Nobody else has checked this yet. `TestADryRunCountsWhatBecomesOfRealValues` failed once, at a load of about 200 on 32 cores, having counted two of its three records. By reading, the sample had reached its limit of 300 ms, which the answer reports as incomplete.
 The test now asks again, up to four times, if the answer says so. It demands the same of that answer, and that it is complete.
+`TestLaws` in `model/lens` drew new histories in every run, and was given a fixed seed in CI. A second reader has checked these three changes:
+
+| Change | Finding |
+|---|---|
+| The fixed seed | **It was weaker, and is undone.** We know of no failure that it hid. But this test has found several real bugs just by failing now and then, and the same 60 histories would find no more. A failure prints its seed, and its cause must be fixed |
+| `unaccounted` | It demands a conflict where the lens says that a colleague's piece has gone, and no longer the needless ones. It adds one to the count of unseen writes, so a few writes pass the limit of two, beyond which the reference only allows conflicts. With the rule taken out of the product, 150 random histories still agree with the reference. Only `TestToTakeBackARespelledPieceIsAConflictOnlyIfAColleaguesGoes` was seen to fail |
+| `atRisk` | It takes away no demand. It allows more than is said above: also any conflict of a take-back whose colleague's text exceeds the allowance. CI's random histories of words pass without it, since their texts are short |
+
+The test of held edits after a move now compares the order of the words too, and Go and TypeScript are also compared on texts with very long words. Both are stricter.

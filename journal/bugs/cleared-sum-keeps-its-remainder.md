@@ -10,3 +10,5 @@ Behind a lens that clamps, there were 29 items. Bo changed the boxes and then cl
 **Test.** `TestAWriteOnTopOfAClearedSumBringsBackNoRemainder` in `model/lens/sums_test.go`, and the story "but not a clearing, though the next write is on top of a pending edit" in `spec/vectors/lenses/contests.yaml`.
 
 **Cost.** Nodes and devices must upgrade together.
+
+**Review.** With the condition taken out, the test fails. A second reader ran the laws on 1,000 new histories of a sum, from seed 5100000, and none was broken. Go, TypeScript and the reference have the same condition, and agree on random histories.

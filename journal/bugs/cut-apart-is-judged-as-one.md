@@ -4,8 +4,8 @@
 
 **Cause.** A cut of a word that its author has just added [keeps a cell of its own](respelled-word-cut-again.md). Its conflict does not record that, so whoever reads it joins the two writes and judges them as one. Here the two as one had to guess at a word.
 
-**Fix.** None yet. The conflict is listed before the write knows whether it stays apart, and has no place to say so. The opposite mistake, a clash that is hidden, did not occur in 1,800 histories.
+**Fix.** Once a write has kept its own cell for that reason, it marks the winner of each of its conflicts as apart. A reader joins such a write to no other.
 
-**Test.** `TestACutThatKeepsItsOwnCellIsJudgedAsItWasMerged` in `lab/history/reference/known_test.go`, which is expected to fail.
+**Test.** `TestACutThatKeepsItsOwnCellIsJudgedAsItWasMerged` in `lab/history/reference/chains_test.go`.
 
-**Cost.** None.
+**Cost.** One more byte in such a conflict, for flag 128. Nodes and devices must upgrade together.

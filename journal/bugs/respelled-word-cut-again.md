@@ -13,4 +13,4 @@ We played 6,000 random races of three tablets for texts and for sets, with rejec
 **Test.** `TestAWordThatIsCutAgainGoesThoughAColleagueHasWrittenMeanwhile`, `TestAWordThatIsCutAgainGoesThoughAColleaguesWriteLacksIt` and `TestToTakeBackARespelledPieceIsAConflictOnlyIfAColleaguesGoes` in `model/lens/additions_test.go`, and the stories "a text whose words a lens spells otherwise" in `spec/vectors/lenses/contests.yaml`.
 
 **Cost.** In a race behind a lens, each word that is typed and deleted keeps a cell. If a colleague has added the same piece under another spelling, hers goes and she is told, where it used to stay.
-Past 32 unseen cells of the writer's own version, to delete a word that was just typed can be a needless conflict. [So it can, rarely, if the word repeats](cut-apart-is-judged-as-one.md). Nodes and devices must upgrade together.
+Past 32 unseen cells of the writer's own version, to delete a word that was just typed can be a needless conflict. So it could, rarely, if the word repeats, until [a later fix](cut-apart-is-judged-as-one.md). Nodes and devices must upgrade together.

@@ -8,7 +8,7 @@
 It is shown if the lens says that the write has cut more copies of one than those others. If even these words have no room, it is shown unchecked.
 An earlier attempt showed the conflict whenever the numbers of words said that somebody had cut one, which made a conflict of an ordinary cut.
 
-With a lens or without, [a text remembers only 16 KiB of additions](word-written-anew-long-ago.md).
+[Another rule](word-written-anew-long-ago.md) covers the additions that a text has forgotten.
 
 **Test.** `TestToCutARespelledWordThatWasWrittenAnewIsAConflict` and `TestToCutAnotherCopyOfARespelledWordIsNoConflict` in `model/lens/additions_test.go`.
 

@@ -13,4 +13,4 @@ When it is read, the lens translates the cut, and the conflict is shown only if 
 
 **Cost.** Behind a `convert`, up to four more stored conflicts for a cut that races. Past four colleagues, the wrong one may be told. Nodes and devices must upgrade together.
 
-**Review.** A second reader played 12,000 random races of three tablets in two spellings, half of them with rejected edits, and no colleague's word went in silence. [A long text](respelled-word-in-a-long-text.md) is now covered too. [A word with over 16 KiB of additions after it](word-written-anew-long-ago.md) is not, with a lens or without.
+**Review.** A second reader played 12,000 random races of three tablets in two spellings, half of them with rejected edits, and no colleague's word went in silence. [A long text](respelled-word-in-a-long-text.md) is now covered too. [A word with over 16 KiB of additions after it](word-written-anew-long-ago.md) was not, with a lens or without, and has a fix of its own.

@@ -4,8 +4,12 @@
 
 **Cause.** A text remembers the words of its latest additions, up to 16 KiB. An older addition no longer says which words it had, so Bo's cut looks like that of the copy which he saw.
 
-**Fix.** None yet. To take such an addition for any word would make a conflict of every offline cut in a busy text. To remember more would only move the limit.
+**Fix.** A word can have been written anew only if somebody has cut one. So a text also remembers its last cut, and the last one that this cut's author had missed. A write that has missed both a cut and a forgotten addition is a conflict, if it removes a word that its own backlog did not add.
+That compares no words, so it holds behind any lens. The additions that a write has missed now have 16 KiB of their own, or a long backlog would make the text forget them and then meet this rule.
 
-**Test.** `TestToCutAWordThatWasWrittenAnewLongAgoIsAConflict` in `model/lens/known_test.go`, which is expected to fail.
+To take a forgotten addition for any word would have made a conflict of every cut that races with a large paste. To remember more would only have moved the limit.
 
-**Cost.** None.
+**Test.** `TestToCutAWordThatWasWrittenAnewLongAgoIsAConflict` and `TestACutInABusyTextIsNoConflictIfNoWordCanHaveBeenWrittenAnew` in `model/lens/additions_test.go`. Go and TypeScript play `LongWordsHistory` of `model/lens/lenstest/words.go`.
+
+**Cost.** For somebody who has missed a cut and over 16 KiB of additions, or those of more than 64 writers, to remove an older word is a conflict although it merges. Nearly all of those are needless, and the reference does not model them. The colleague who is named is the author of the latest forgotten addition, who may not be the one who wrote the word.
+A text keeps up to two more shares, and after a race up to 32 KiB of additions. Nodes and devices must upgrade together.

@@ -14,6 +14,9 @@ import (
 //
 // So a text remembers the words that each edit added, as a share whose pieces are a string: an addition. A text repeats its
 // words, so a removal takes somebody's addition only if the numbers of copies say so.
+//
+// An old addition forgets its words. It can have written anew a word that Bo saw only if somebody has cut one since. So a text also
+// remembers its last cuts, and whoever has missed both a cut and a forgotten addition cannot remove a word in silence.
 
 const (
 	// maxAdditions is how many a text keeps. Beyond that, two of one writer become one, but for the last few.
@@ -21,10 +24,38 @@ const (
 	recentAdditions = 16
 	// maxGap keeps the cost of joining two additions exact in a float.
 	maxGap = 1 << 32
+	// cutPieces is the encoded true.
+	cutPieces = value.Raw(rune(value.TagTrue))
 )
 
 // isAddition reports whether the share holds words, joined by spaces. It holds none if there was no room, and then stands for any.
 func (s *Share) isAddition() bool { return s.Pieces.Tag() == value.TagString }
+
+func (s Share) isForgotten() bool { return s.isAddition() && s.Pieces.Text() == "" }
+
+// isCut reports whether the share says only that its write may have removed a word.
+func (s *Share) isCut() bool { return s.Pieces == cutPieces }
+
+// missedCut returns some shares without their cuts, and the latest of those that the write's author had not seen, if there is one.
+func (w *write) missedCut(shares []Share) (others, missed []Share) {
+	for _, share := range shares {
+		if !share.isCut() {
+			others = append(others, share)
+		} else if missed == nil && !w.saw(&share.Stamp) {
+			missed = []Share{share}
+		}
+	}
+	return others, missed
+}
+
+// cutsLeft returns the cuts of a write's cell. One that cuts takes the place of those that its author had seen, since whoever has
+// missed those has missed this one too.
+func (w *write) cutsLeft(isCut bool, old, missed []Share) []Share {
+	if isCut {
+		return append([]Share{{w.cell.Stamp, w.slot.id, cutPieces}}, missed...)
+	}
+	return slices.DeleteFunc(old, func(s Share) bool { return !s.isCut() })
+}
 
 func (s *Share) setWords(words ...string) { s.Pieces, _ = value.Encode(strings.Join(words, " ")) }
 
@@ -34,16 +65,17 @@ type rewording struct {
 	removed map[any]int
 }
 
-// reword returns what a write does to a text, or nil if that is not known.
-func (w *write) reword(cells []Cell, set *Set) *rewording {
+// reword returns what a write does to a text, or nil if that is not known. It also reports whether the write may remove a word.
+func (w *write) reword(cells []Cell, set *Set) (_ *rewording, isCut bool) {
 	if w.rule(w.slot, &w.from) != Text {
-		return nil
+		return nil, false
 	}
 	base, isKnown := w.knownBase(cells, set)
 	if !isKnown {
-		return nil
+		return nil, w.lastOverwritten(cells, w.slot) >= 0
 	}
-	return rewordingOf(text(base), set.Value.Text())
+	change := rewordingOf(text(base), set.Value.Text())
+	return change, len(change.removed) > 0
 }
 
 func rewordingOf(base, ours string) *rewording {
@@ -83,13 +115,15 @@ type removal struct {
 	base, ours any
 	// pieces has the key of each piece that it removes. That is true if the piece may be from a rejected edit.
 	pieces map[any]bool
-	room   int          // for the values that it is compared with
-	taken  map[any]bool // the words that it has removed from people who are told so
+	// cutsOlder says that its own backlog did not add them all.
+	cutsOlder bool
+	room      int          // for the values that it is compared with
+	taken     map[any]bool // the words that it has removed from people who are told so
 }
 
 // takenAdditions returns the shares, latest first, of which the write may have removed a piece that its author took for another copy.
-// It also returns those words. The last cell is the write's, and old is all the shares that have passed to it.
-func (w *write) takenAdditions(cells []Cell, set *Set, index int, old []Share) (found []Share, words map[any]bool) {
+// It also returns those words. The last cell is the write's, and old is the shares that have passed to it, but for the cuts.
+func (w *write) takenAdditions(cells []Cell, set *Set, index int, old []Share, hasMissedCut bool) (found []Share, words map[any]bool) {
 	c, rule := &cells[len(cells)-1], w.rule(w.slot, &w.from)
 	if !c.merges() || w.from.Launch == 0 || rule != Text && (rule != Members || !w.isOnTop()) {
 		return nil, nil
@@ -118,6 +152,9 @@ func (w *write) takenAdditions(cells []Cell, set *Set, index int, old []Share) (
 	}
 	for _, i := range order {
 		found = append(found, r.takenFrom(&cells[i], byCell[i])...)
+	}
+	if i := slices.IndexFunc(missed, Share.isForgotten); i >= 0 && hasMissedCut && r.cutsOlder {
+		found = append(found, missed[i])
 	}
 	return found, r.taken
 }
@@ -150,7 +187,8 @@ func (r *removal) findPieces(set, change *Set, old []Share) {
 	r.pieces = map[any]bool{}
 	for key := range removedBy(change) {
 		if had[key] > has[key] && agreed[key] == 0 {
-			r.pieces[key] = r.isOnTop() && had[key] > has[key]+own[key]
+			isOlder := had[key] > has[key]+own[key]
+			r.pieces[key], r.cutsOlder = r.isOnTop() && isOlder, r.cutsOlder || isOlder
 		}
 	}
 }
@@ -167,7 +205,7 @@ func (r *removal) takenFrom(holder *Cell, shares []Share) (found []Share) {
 			adder[keyOf(p)] = i
 		}
 	}
-	unnamed := slices.IndexFunc(shares, func(s Share) bool { return s.isAddition() && s.Pieces.Text() == "" })
+	unnamed := slices.IndexFunc(shares, Share.isForgotten)
 	mayRespell := r.Translator.slot(holder.Slot).unaltered() != r.slot.unaltered()
 	suspects := maps.Clone(r.pieces)
 	maps.DeleteFunc(suspects, func(key any, mayBeRejected bool) bool {
@@ -250,8 +288,11 @@ func (w *write) additionsLeft(c *Cell, change *rewording, fresh, old []Share, ta
 	for len(left) > maxAdditions {
 		left = joinTwo(left)
 	}
-	for i, room := 0, maxShareBytes; i < len(left); i++ {
-		if room -= len(left[i].Pieces); room < 0 {
+	// The additions that the write has missed have room of their own, so that a long backlog does not make the text forget them.
+	bytes := map[bool]int{}
+	for i := range left {
+		isSeen := left[i].Position == c.Position || w.saw(&left[i].Stamp)
+		if bytes[isSeen] += len(left[i].Pieces); bytes[isSeen] > maxShareBytes {
 			left[i].setWords()
 		}
 	}

@@ -97,6 +97,47 @@ func TestToRemoveAWordThatWasWrittenAnewIsAConflict(t *testing.T) {
 	}
 }
 
+// Cy cuts a word and Ana writes it anew, and then more words than a text remembers. Bo, who has seen none of this, cuts it too.
+func TestToCutAWordThatWasWrittenAnewLongAgoIsAConflict(t *testing.T) {
+	for version, spell := range map[uint32]func(string) string{1: strings.ToLower, 2: strings.ToUpper} {
+		for _, rest := range []string{"", " leaks"} {
+			c := newCrew(map[string]any{"f": "the old pump leaks"}, []string{mergedNotes, upperNotes}[:version]...)
+			bo := c.tablet("bo", 1)
+			c.write(c.tablet("cy", version), "update", map[string]any{"f": spell("the old pump")})
+			c.typeOn(c.tablet("ana", version), spell("leaks"), spell(strings.Join(numbered("word", 4000), " ")+rest))
+			for _, left := range []string{"old pump leaks", "pump leaks", "pump"} { // his own cuts do not hide Cy's
+				c.shown = nil
+				c.write(bo, "update", map[string]any{"f": left})
+			}
+			if !c.isTold("ana") || len(c.shown) != 1 {
+				t.Errorf("Ana writes in version %d, and there are %d conflicts", version, len(c.shown))
+			}
+		}
+	}
+}
+
+// More is added than a text remembers, but no colleague's word can be among those that Bo then removes.
+func TestACutInABusyTextIsNoConflictIfNoWordCanHaveBeenWrittenAnew(t *testing.T) {
+	long := strings.Join(numbered("word", 4000), " ")
+	for name, s := range map[string]struct{ hers, his []string }{
+		"nobody else has cut":       {[]string{"old pump leaks " + long}, []string{"pump leaks", "leaks"}},
+		"he cuts what he has typed": {[]string{"old pump", "old pump " + long}, []string{"th old pump leaks", "the old pump leaks", "old pump leaks"}},
+		"he has added it himself":   {[]string{"old pump drips"}, []string{long + " the old pump leaks", long + " old pump leaks", long[6:] + " old pump leaks"}},
+	} {
+		c := newCrew(map[string]any{"f": "old pump leaks"}, mergedNotes)
+		ana, bo := c.tablet("ana", 1), c.tablet("bo", 1)
+		for _, notes := range s.hers {
+			c.write(ana, "update", map[string]any{"f": notes})
+		}
+		for _, notes := range s.his {
+			c.write(bo, "update", map[string]any{"f": notes})
+		}
+		if len(c.shown) > 0 {
+			t.Errorf("%s: there are %d conflicts", name, len(c.shown))
+		}
+	}
+}
+
 // Bo is away while Ana types on, key by key. He then types too, and cuts words that he has seen, among them some that she uses again.
 func TestToRemoveOtherCopiesOfAWordIsNoConflict(t *testing.T) {
 	for _, versions := range [][]string{{mergedNotes}, {mergedNotes, markedNotes}} {

@@ -22,7 +22,7 @@ type Share struct {
 	Stamp
 	Slot schema.Slot
 	// Pieces is an array of those words or members. It is null if there was no room for them, and then stands for any.
-	// In an addition to a text it is a string.
+	// In an addition to a text it is a string, and in a cut it is true.
 	Pieces value.Raw
 }
 

@@ -108,14 +108,16 @@ func TestOnlyItsAuthorIsToldOfAnItemThatComesAlongIntoAnArrayThatMerges(t *testi
 	}
 }
 
-// Cy cuts a word and Ana writes it anew, and then more words than a text remembers. Bo, who has seen none of this, cuts it too.
-func TestToCutAWordThatWasWrittenAnewLongAgoIsAConflict(t *testing.T) {
-	c := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes)
-	bo := c.tablet("bo", 1)
-	c.write(c.tablet("cy", 1), "update", map[string]any{"f": "pump"})
-	c.typeOn(c.tablet("ana", 1), "leaks", strings.Join(numbered("word", 4000), " "))
-	if c.write(bo, "update", map[string]any{"f": "pump"}); !c.isTold("ana") && !strings.Contains(c.tablet("", 1).read()["f"].(string), "leaks") {
-		must.KnownBug(t, "the word goes, with no conflict")
+// Bo cuts a word in an edit that is rejected. He writes it again and cuts it again, and has missed more words of Ana's than a text remembers.
+func TestAWordThatIsCutAgainGoesThoughTheTextHasForgottenAnAddition(t *testing.T) {
+	c := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes, upperNotes)
+	bo := c.tablet("bo", 2)
+	c.write(c.tablet("ana", 1), "update", map[string]any{"f": strings.Join(numbered("word", 4000), " ") + " pump leaks"})
+	c.draft(bo, "PUMP", true)
+	c.draft(bo, "PUMP LEAKS", false)
+	c.draft(bo, "PUMP", false)
+	if strings.Contains(c.tablet("", 1).read()["f"].(string), "leaks") && len(c.shown) == 0 {
+		must.KnownBug(t, "the word stays, with no conflict")
 	}
 }
 

@@ -220,7 +220,9 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 
 // finish pushes the write's cell, and passes on to it what the cells before it knew of other people's work. The write's conflicts start at first.
 func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, first int) ([]Cell, []Conflict) {
-	fresh, old, change := w.newShares(cells, set, index), w.takeShares(cells), w.reword(cells, set)
+	fresh, passed := w.newShares(cells, set, index), w.takeShares(cells)
+	old, missedCut := w.missedCut(passed)
+	change, isCut := w.reword(cells, set)
 	fresh, w.shares = append(fresh, w.twinShares(cells, set, index)...), old
 	var replaced *Merge
 	for i := len(cells) - 1; w.cell.merges() && i >= 0; i-- {
@@ -234,6 +236,12 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 		cells = append(slices.DeleteFunc(cells, func(c Cell) bool { return w.overwrites(&c) }), w.cell)
 	} else if w.cell.sums() {
 		cells = w.pushSum(cells)
+	} else if w.cell.contested() && !w.cell.tracked() && w.cutsOwnAddition(cells) {
+		cells = append(cells, w.cell)
+		for i := first; i < len(conflicts); i++ {
+			won := &conflicts[i].Won
+			won.Apart = won.contested() && !won.tracked()
+		}
 	} else {
 		cells = w.append(cells)
 	}
@@ -242,16 +250,16 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 		c.Merge = new(*c.Merge)
 		c.Merge.Earlier = w.earlier(replaced, &c.Merge.With)
 	}
-	if fresh == nil && old == nil && change == nil {
+	if fresh == nil && passed == nil && change == nil && !isCut {
 		return cells, conflicts
 	}
-	taken, words := w.takenAdditions(cells, set, index, old)
+	taken, words := w.takenAdditions(cells, set, index, old, missedCut != nil)
 	additions := slices.DeleteFunc(slices.Clone(old), func(s Share) bool { return !s.isAddition() })
 	old = slices.DeleteFunc(old, func(s Share) bool { return s.isAddition() })
 	conflicts = w.listTaken(c, set, slices.Concat(w.takenShares(c, set, old), w.takenTwins(c, set, old), taken), conflicts, first)
 	conflicts = w.listRespelled(cells, set, index, slices.Concat(old, additions), conflicts, first)
 	shares := w.sharesLeft(c, set, fresh, old)
-	c.Shares = sharesOf(append(shares, w.additionsLeft(c, change, fresh, additions, words)...))
+	c.Shares = sharesOf(slices.Concat(shares, w.additionsLeft(c, change, fresh, additions, words), w.cutsLeft(isCut, passed, missedCut)))
 	return cells, conflicts
 }
 
@@ -450,9 +458,9 @@ func (w *write) sharedRule(s *slot) Rule {
 }
 
 // append appends the write's cell. With no rival it continues none: its author knows how the earlier one merged, and the two together
-// might take back a change that the record held all along. For that reason it also stays apart if it cuts what the earlier one added.
+// might take back a change that the record held all along.
 func (w *write) append(cells []Cell) []Cell {
-	if w.cell.contested() && !w.cell.tracked() && (!w.meetsUnseen(cells) || w.cutsOwnAddition(cells)) {
+	if w.cell.contested() && !w.cell.tracked() && !w.meetsUnseen(cells) {
 		return append(cells, w.cell)
 	}
 	cells, _ = w.push(cells, w.cell)
@@ -463,7 +471,7 @@ func (w *write) append(cells []Cell) []Cell {
 // a backlog of writes over one unseen cell keeps two cells, and not one for each write. push reports
 // whether the cell continued its own author's last write.
 func (t *Translator) push(cells []Cell, c Cell) (_ []Cell, continued bool) {
-	if !c.contested() {
+	if !c.contested() || c.Apart {
 		return append(cells, c), false
 	} else if c.tracked() {
 		return t.pushTracked(cells, c), false

@@ -93,6 +93,8 @@ type Cell struct {
 	Set
 	// Reported says that the cell has lost a conflict, which therefore holds its value.
 	Reported bool
+	// Apart says, of the winner of a conflict, that it has not continued its author's last cell: see [write.cutsOwnAddition].
+	Apart bool
 	// Merge is nil unless the write met others that its author had not seen. It is never changed.
 	Merge *Merge
 	// Shares is nil unless this is the last cell of a set or a text: see [Share].

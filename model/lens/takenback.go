@@ -199,6 +199,14 @@ func (l *pieceList) addWords(at Piece, was, is []threeway.Word) {
 	}
 	l.add(at, pieceChanged, "")
 	touched := touchedWords(was, is, pairs)
+	// If a held edit added a word beside these, the merge could put the two in either order.
+	for i := 1; i < len(is); i++ {
+		if pairs[i] < 0 && pairs[i-1] >= 0 {
+			touched[is[i-1].Text] = true
+		} else if pairs[i] >= 0 && pairs[i-1] < 0 {
+			touched[is[i].Text] = true
+		}
+	}
 	for _, word := range slices.Sorted(maps.Keys(touched)) {
 		if touched[word] {
 			l.add(at, pieceChanged, word)
@@ -274,13 +282,14 @@ func (t *Translator) WithoutPieces(set Set, isNoted func(Piece) bool) (_ Set, ch
 // Overtaken returns a held write to a text as it would be if it had been made after some later writes of its device. Its base is what
 // those make of its base, and its value what they make of its value. That is exact however often a word repeats, which pieces are not.
 //
-// It takes the work from room, in bytes. It reports false if that runs out, or if no later write to the text can be followed.
+// It takes the work from room, in bytes. It reports false if that runs out, or if a later write to the text cannot be followed.
 func (t *Translator) Overtaken(held *Set, later iter.Seq2[*Op, *Origin], room *int) (_ Set, ok bool) {
 	s, base, ours, isText := t.sidesOf(held)
 	if !isText || s.hasPieces() {
 		return Set{}, false
 	}
 	sides := [...]Record{{Born: 1, Cells: []Cell{{Set: Set{Slot: s.id, Value: base}}}}, {Born: 1, Cells: []Cell{{Set: Set{Slot: s.id, Value: ours}}}}}
+	isWritten := false
 	for op, from := range later {
 		for i, set := range op.Sets {
 			if other := t.slot(set.Slot); other == nil || other.origin != s.origin {
@@ -293,13 +302,16 @@ func (t *Translator) Overtaken(held *Set, later iter.Seq2[*Op, *Origin], room *i
 				}
 				t.Update(&sides[n], &Op{Kind: Update, Table: op.Table, ID: op.ID, Sets: op.Sets[i : i+1], Follows: op.Follows}, 0, from)
 			}
-			ok = true
+			isWritten = true
 		}
+	}
+	if !isWritten {
+		return *held, true
 	}
 	was, is := t.stateOf(s, sides[0].Cells), t.stateOf(s, sides[1].Cells)
 	base, _ = value.Encode(was.value) // they came from a fold
 	ours, _ = value.Encode(is.value)
-	return Set{s.id, ours, value.MakeDiff(base, ours)}, ok && !was.untranslated && !is.untranslated
+	return Set{s.id, ours, value.MakeDiff(base, ours)}, !was.untranslated && !is.untranslated
 }
 
 // laterWrites reports whether a device's later writes have done something.

@@ -69,6 +69,7 @@ const (
 	cellWith     // then the stamp of a write that its value includes
 	cellOthers   // then those of the earlier ones, and its shares
 	cellCurrent  // see [lens.Merge]
+	cellApart    // only in a conflict
 	cellFlags
 )
 
@@ -76,6 +77,9 @@ const (
 func appendCell(c *lens.Cell, b []byte) []byte {
 	b = append(AppendUint(b, c.Slot), 0)
 	flags := len(b) - 1
+	if c.Apart {
+		b = AppendUint(b[:flags], cellApart) // the other flags are in its first byte
+	}
 	b = append(append(b, c.Value...), c.Base...)
 	if c.Reported {
 		b[flags] |= cellReported
@@ -124,7 +128,7 @@ func readCell(c *lens.Cell, r *Reader) {
 	if c.Reported = flags&cellReported != 0; flags >= cellFlags {
 		r.Fail()
 	}
-	if flags&cellBase != 0 {
+	if c.Apart = flags&cellApart != 0; flags&cellBase != 0 {
 		c.Base = readBase(r)
 	}
 	if flags&(cellContests|cellWith) != 0 {

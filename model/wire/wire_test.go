@@ -203,6 +203,7 @@ func TestEditsAndRecordsComeBack(t *testing.T) {
 
 func TestACellKeepsItsEarlierWritersAndItsShares(t *testing.T) {
 	want := lens.Conflict{Table: 4096, ID: "i1", Won: record.Cells[0]}
+	want.Won.Apart, want.Won.Reported = true, true
 	want.Lost = lens.Cell{Stamp: bo, Set: record.Cells[0].Set, Merge: &lens.Merge{With: ana, Earlier: []lens.Stamp{bo, ana}},
 		Shares: &lens.Shares{{Stamp: ana, Slot: 4097, Pieces: raw([]any{"a"})}, {Stamp: bo, Slot: 4097, Pieces: value.Null}}}
 	var got lens.Conflict

@@ -24,7 +24,7 @@ func TestAHeldEditEndsWithTheTextThatItsDeviceLastShowed(t *testing.T) {
 	}
 }
 
-// After a move the log cannot be followed. The text must still have the words that its device last showed, or else somebody is told.
+// After a move the log cannot be followed. The text must still have the words that its device last showed, in their order, or else somebody is told.
 func TestAHeldEditMiscountsNoWordInSilenceThoughItsRecordHasMoved(t *testing.T) {
 	for seed := range *backlogs {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -32,8 +32,7 @@ func TestAHeldEditMiscountsNoWordInSilenceThoughItsRecordHasMoved(t *testing.T) 
 			y.tour("j", crew, otherCrew)
 			y.mend()
 			got, isKept := y.field(otherCrew, "j", "f"), slices.ContainsFunc(y.keptIn(crew), func(k *Kept) bool { return k.Code == lens.TooLarge })
-			sorted := func(text string) []string { return slices.Sorted(strings.FieldsSeq(text)) }
-			if !slices.Equal(sorted(got), sorted(last)) && !isKept && len(y.conflictsIn(otherCrew)) == 0 {
+			if !slices.Equal(strings.Fields(got), strings.Fields(last)) && !isKept && len(y.conflictsIn(otherCrew)) == 0 {
 				t.Errorf("%sends as %q", story, got)
 			}
 		})
@@ -41,7 +40,7 @@ func TestAHeldEditMiscountsNoWordInSilenceThoughItsRecordHasMoved(t *testing.T) 
 }
 
 func TestAHeldEditIsOnlyKeptIfItsRecordHasMovedAndItsWordsAreInDoubt(t *testing.T) {
-	for last, isInDoubt := range map[string]bool{"Seal is very very worn": true, "Seal is worn": false, "Seal is very worn and is wet": false} {
+	for last, isInDoubt := range map[string]bool{"Seal is very very worn": true, "Seal is very badly worn": true, "Seal is worn": false, "Seal is very worn and is wet": false} {
 		y := holdFirst(t, mergedText, "Seal is worn", "Seal is very worn", last)
 		y.tour("j", crew, otherCrew)
 		y.mend()
@@ -110,4 +109,15 @@ func TestAHeldEditWaitsIfItsDeviceWritesAfterTheLeaderHasReadIt(t *testing.T) {
 // The second held edit starts from the text that the applied ones have left. As one cell with those, it would start from one that the record never had.
 func TestAHeldEditDoesNotContinueALaterOneOfItsDevice(t *testing.T) {
 	playHeldBacklog(t, 323, shouting)
+}
+
+// The device has learnt that its first edit is held. It writes the text on top of a second one, which is held too. Nothing has moved.
+func TestAHeldEditIsAppliedThoughItsDeviceWritesOnTopOfAnother(t *testing.T) {
+	y := holdFirst(t, mergedText, "the seal is worn", "the seal of the pump is worn")
+	y.gets(lens.RuleUndecided, van, crew, y.edit(crew, change("j", map[string]any{"notes": "held too"})))
+	later := onTopOf(2, y.edit(crew, rewriting("the seal is worn", "the seal is worn and wet")))
+	later.Seen = y.keptIn(crew)[1].Position - 1
+	y.gets("", van, crew, later)
+	y.mend()
+	y.holds(crew, "j", "f", "the seal of the pump is worn and wet")
 }

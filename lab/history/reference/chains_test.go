@@ -51,6 +51,13 @@ func TestTheReferenceKeepsAShareThatARejectedEditWouldHaveEnded(t *testing.T) {
 	playConflicts(t, lenstest.WordsHistory(rand.New(rand.NewPCG(90, 1)).IntN, 40))
 }
 
+// The write at 100 cuts a word that its author's last one added, and so keeps a cell of its own. It merges, but the two as one cell would not.
+func TestACutThatKeepsItsOwnCellIsJudgedAsItWasMerged(t *testing.T) {
+	w := newWorld(t)
+	w.applied = func(step story.Step, possible []reference.Conflict) { w.compareConflicts(383, step, possible) }
+	w.play(lenstest.WordsHistory(rand.New(rand.NewPCG(383, 1)).IntN, 200))
+}
+
 // The write at 20 has seen the last two in its text, which its device made under two launches, but not those that they merged with.
 func TestTheReferenceAgreesOnAClashAfterTwoLaunchesOfOneDevice(t *testing.T) {
 	w := newWorld(t)

@@ -73,6 +73,27 @@ func MixedWordsHistory(d Dice, edits int) []story.Step {
 	return steps
 }
 
+// LongWordsHistory is a [WordsHistory] whose new words are so long that a text soon forgets its additions.
+func LongWordsHistory(d Dice, edits int) []story.Step {
+	padding := strings.Repeat("0", 3000)
+	lengthen := func(raw value.Raw) value.Raw {
+		if raw.Tag() == value.TagString {
+			raw, _ = value.Encode(strings.NewReplacer("w", "w"+padding, "W", "W"+padding).Replace(raw.Text()))
+		}
+		return raw
+	}
+	steps := WordsHistory(d, edits)
+	for _, step := range steps {
+		for _, op := range step.Ops {
+			set, short := &op.Sets[0], op.Sets[0].Value
+			if set.Value = lengthen(short); set.Base != "" {
+				set.Base = value.MakeDiff(lengthen(set.Base.Apply(short)), set.Value)
+			}
+		}
+	}
+	return steps
+}
+
 // changeWords adds a word to a text or a set, or removes one, or does both.
 func (d Dice) changeWords(old any, fresh string, isSet bool) value.Raw {
 	text, _ := old.(string)

@@ -3,6 +3,9 @@
 //
 // So a text remembers the words that each edit added, as a share whose pieces are a string: an addition. A text repeats
 // its words, so a removal takes somebody's addition only if the numbers of copies say so.
+//
+// An old addition forgets its words. It can have written anew a word that Bo saw only if somebody has cut one since. So a text also
+// remembers its last cuts, and whoever has missed both a cut and a forgotten addition cannot remove a word in silence.
 
 import { counter, piecesOf, removedBy, unaltered } from "./agreed.js";
 import type { Slot, Value } from "./catalog.js";
@@ -24,6 +27,9 @@ const MAX_GAP = 2 ** 32;
 export type Addition = Share & { pieces: string };
 
 export const isAddition = (share: Share): share is Addition => typeof share.pieces === "string";
+
+/** A cut says only that its write may have removed a word. */
+export const isCut = (share: Share) => share.pieces === true;
 
 /** The words that a write adds to a text, and how often it removes each. */
 export type Rewording = [added: string[], removed: Map<string, number>];
@@ -59,12 +65,13 @@ export interface Removal {
   rule: Rule;
   seen: number;
   isOnTop: boolean;
+  hasMissedCut: boolean;
   saw(stamp: Stamp): boolean;
 }
 
 /**
  * Returns the shares, latest first, of which a write may have removed a piece that its author took for another copy.
- * It adds the keys of those pieces to `keys`. `old` is all the shares that have passed to the write.
+ * It adds the keys of those pieces to `keys`. `old` is the shares that have passed to the write, but for the cuts.
  */
 export function takenAdditions(write: Removal, old: Share[], keys: Set<string>): Share[] {
   const { nodes, cells, set, rule } = write;
@@ -74,6 +81,7 @@ export function takenAdditions(write: Removal, old: Share[], keys: Set<string>):
   const change = cell.contested ? cell : set;
   const removed = removedPieces(write, change, old);
   if (removed.length === 0) return [];
+  const doubted = removed.map(([key, isOlder]) => [key, write.isOnTop && isOlder] as const);
   // Each addition is counted in the first cell that includes it.
   const byCell = new Map<Cell, Share[]>();
   for (const share of missed) {
@@ -88,7 +96,7 @@ export function takenAdditions(write: Removal, old: Share[], keys: Set<string>):
     const added = counter(pieces);
     const unnamed = shares.findIndex((share) => share.pieces === "");
     const mayRespell = unaltered(nodes.get(slot)!) !== unaltered(node);
-    const suspects = removed.filter(
+    const suspects = doubted.filter(
       ([key, mayBeRejected]) =>
         (rule === TEXT && added(key)) || (mayBeRejected && (mayRespell || unnamed >= 0)),
     );
@@ -115,12 +123,15 @@ export function takenAdditions(write: Removal, old: Share[], keys: Set<string>):
     }
     taken.push(...shares.filter((_, i) => told.has(i)));
   }
+  const forgotten = missed.find((share) => share.pieces === "");
+  if (forgotten && write.hasMissedCut && removed.some(([, isOlder]) => isOlder))
+    taken.push(forgotten);
   return taken;
 }
 
 /**
- * Returns the keys of the pieces that both a write and the change that its cell makes remove, and whether each may be from
- * a rejected edit. It leaves out unseen words that a merge has kept once, which have shares of their own.
+ * Returns the keys of the pieces that both a write and the change that its cell makes remove, and whether each is older than
+ * what its backlog has added. It leaves out unseen words that a merge has kept once, which have shares of their own.
  */
 function removedPieces(write: Removal, change: SlotValue, old: Share[]): [string, boolean][] {
   const { set, rule, seen } = write;
@@ -132,7 +143,7 @@ function removedPieces(write: Removal, change: SlotValue, old: Share[]): [string
   const [had, has] = [applyDiff(set.base!, set.value), set.value].map(counter);
   return [...removedBy(change)]
     .filter((key) => !agreed(key) && had(key) > has(key))
-    .map((key) => [key, write.isOnTop && had(key) > has(key) + own(key)]);
+    .map((key) => [key, had(key) > has(key) + own(key)]);
 }
 
 /**
@@ -145,6 +156,7 @@ export function additionsLeft(
   fresh: Share[],
   old: Addition[],
   ends: (share: Share, key: string) => boolean,
+  saw: (stamp: Stamp) => boolean,
 ): Addition[] {
   const agreed = counter(fresh.flatMap((share) => piecesOf(share.pieces)));
   const added = change?.[0].filter((word) => !agreed(keyOf(word))).join(" ");
@@ -162,8 +174,12 @@ export function additionsLeft(
     }
   }
   while (left.length > MAX_ADDITIONS) joinTwo(left);
-  let room = MAX_ADDITION_BYTES;
-  return left.map((share) => ((room -= sizeOf(share.pieces)) < 0 ? unnamed(share) : share));
+  // The additions that the write has missed have room of their own, so that a long backlog does not make the text forget them.
+  const bytes = [0, 0];
+  return left.map((share) => {
+    const side = share.position === cell.position || saw(share) ? 0 : 1;
+    return (bytes[side] += sizeOf(share.pieces)) > MAX_ADDITION_BYTES ? unnamed(share) : share;
+  });
 }
 
 const unnamed = (share: Addition): Addition => ({ ...share, pieces: "" });

@@ -8,7 +8,7 @@
 //   to make at once.
 
 import { entry, equal } from "../data.js";
-import { additionsLeft, isAddition, reword, takenAdditions, type Rewording } from "./additions.js";
+import { additionsLeft, isAddition, isCut, reword, takenAdditions } from "./additions.js";
 import {
   counter,
   mayRespell,
@@ -154,32 +154,44 @@ export function join(
   const fresh = write && conflicts ? write.newShares(set, index, merges(kept)) : [];
   const names = write && conflicts && write.namer(kept);
   if (write && names) fresh.push(...write.twinShares(set, index, names));
-  const old = takeShares(cells, node);
-  const change = conflicts && rewording(rules, cells, node, set, from);
+  const passed = takeShares(cells, node);
+  const isSeen = (stamp: Stamp) => saw(from, stamp, op.follows);
+  const [old, cuts] = [passed.filter((share) => !isCut(share)), passed.filter(isCut)];
+  const missedCut = cuts.filter((cut) => !isSeen(cut)).slice(0, 1);
+  const isText = conflicts && rules.rule(node.slot, from) === TEXT;
+  const former = isText ? knownBase(cells, node, set) : undefined;
+  const change = former === undefined ? former : reword(former, set.value);
+  const mayCut = change ? change[1].size > 0 : isText && lastOverwritten(cells, node) >= 0;
   const replaced = merges(kept) ? lastOfSlot(cells, set.slot) : undefined;
   if (horizon && empties(node, kept, horizon)) {
     const others = cells.filter(({ slot }) => !node.marks.has(slot));
     cells.splice(0, cells.length, ...others, makeCell(from, set.slot, kept.value));
   } else if (write && sums(kept)) write.pushSum();
-  else if (write && kept.contested && !isTracked(kept)) write.append(old);
-  else push(rules.nodes, cells, kept);
+  else if (!write || !kept.contested || isTracked(kept)) push(rules.nodes, cells, kept);
+  else if (write.append(old)) {
+    for (const c of conflicts?.slice(earlier) ?? [])
+      if (c.won.contested && !isTracked(c.won)) c.won = { ...c.won, apart: true };
+  }
   const pushed = cells.at(-1)!;
   if (write && replaced?.with && pushed.with) write.nameEarlier(pushed, replaced);
-  if (!fresh[0] && !old[0] && !change) return;
-  if (!conflicts) return void (cells[cells.length - 1] = { ...pushed, shares: old });
+  if (!fresh[0] && !passed[0] && !change && !mayCut) return;
+  if (!conflicts) return void (cells[cells.length - 1] = { ...pushed, shares: passed });
   const [others, words] = [old.filter((share) => !isAddition(share)), new Set<string>()];
   if (write && merges(pushed)) {
     const taken = others[0] ? write.takenShares(others, takenBack(pushed, set)) : [];
     if (names && others[0]) taken.push(...write.takenTwins(others, pushed, set, names));
-    taken.push(...write.takenAdditions(old, set, index, words));
+    taken.push(...write.takenAdditions(old, set, index, words, missedCut.length > 0));
     write.listTaken(taken, set, conflicts, earlier!);
     if (old[0] && from.launch && takenBack(pushed, set).size > 0)
       write.listRespelled([...others, ...old.filter(isAddition)], set, index, conflicts, earlier!);
   }
-  const ends = (share: Share, key: string) => words.has(key) || saw(from, share, op.follows);
-  const isOwn = (share: Share) => share.position > from.seen && saw(from, share, op.follows);
+  const ends = (share: Share, key: string) => words.has(key) || isSeen(share);
+  const isOwn = (share: Share) => share.position > from.seen && isSeen(share);
   const shares = fresh[0] || others[0] ? sharesLeft(pushed, set, fresh, others, isOwn) : [];
-  shares.push(...additionsLeft(pushed, change, fresh, old.filter(isAddition), ends));
+  shares.push(...additionsLeft(pushed, change, fresh, old.filter(isAddition), ends, isSeen));
+  // A cut takes the place of those that its author had seen, since whoever has missed those has missed this one too.
+  if (mayCut) shares.push({ ...stampOf(cell), slot: set.slot, pieces: true }, ...missedCut);
+  else shares.push(...cuts);
   if (shares[0]) cells[cells.length - 1] = { ...pushed, shares };
 }
 
@@ -191,18 +203,6 @@ function knownBase(cells: Cell[], node: SlotNode, { base, value }: SlotValue): V
   if (base) return applyDiff(base, value);
   const last = cells[lastOverwritten(cells, node)];
   return last?.slot === node.slot && !last.contested ? last.value : undefined;
-}
-
-/** Returns what a write does to a text, if that is known. */
-function rewording(
-  rules: Rules,
-  cells: Cell[],
-  node: SlotNode,
-  set: SlotValue,
-  from: Origin,
-): Rewording | undefined {
-  const base = rules.rule(node.slot, from) === TEXT ? knownBase(cells, node, set) : undefined;
-  return base === undefined ? base : reword(base, set.value);
 }
 
 function lastOfSlot(cells: readonly Cell[], slot: Slot): Cell | undefined {
@@ -442,13 +442,19 @@ class Write {
     });
   }
 
-  takenAdditions(old: Share[], set: SlotValue, index: number, words: Set<string>): Share[] {
+  takenAdditions(
+    old: Share[],
+    set: SlotValue,
+    index: number,
+    words: Set<string>,
+    hasMissedCut: boolean,
+  ): Share[] {
     const [{ rules, cells, from }, isOnTop] = [this, this.isOnTop()];
     const rule = rules.rule(set.slot, from);
     if (from.launch === 0 || (rule !== TEXT && (rule !== SET || !isOnTop))) return [];
     const saw = (stamp: Stamp) => this.saw(stamp);
     const write = { nodes: rules.nodes, cells, set, index, rule, seen: from.seen, isOnTop, saw };
-    return takenAdditions(write, old, words);
+    return takenAdditions({ ...write, hasMissedCut }, old, words);
   }
 
   /**
@@ -667,8 +673,9 @@ class Write {
    * and the two together might take back a change that the record held all along. For that reason it also
    * stays apart if it cuts what the earlier one added, unless a colleague may have added that too. None has
    * if the last cell that it has missed may have more copies than its author began with, and no share accounts for them.
+   * It reports whether it has cut such a piece.
    */
-  append(shares: Share[]): void {
+  append(shares: Share[]): boolean {
     const { rules, cells, cell, node } = this;
     const [rule, last] = [ownRuleOf(cell), cells[lastOverwritten(cells, node)]];
     // A share that a merge has given to both sides shows only that both had the piece.
@@ -692,9 +699,10 @@ class Write {
     };
     const mayCut =
       (rule === TEXT || rule === SET) && !node.def.type.keyed && last?.slot === cell.slot;
-    const isApart = () => mayCut && last.contested && cutsAddition(last, cell, mayBeColleagues);
-    if (this.raced && !isApart()) push(rules.nodes, cells, cell);
+    const isApart = mayCut && !!last.contested && cutsAddition(last, cell, mayBeColleagues);
+    if (this.raced && !isApart) push(rules.nodes, cells, cell);
     else cells.push(cell);
+    return isApart;
   }
 
   /** Whether the write has a rival. */
@@ -1159,7 +1167,7 @@ export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
     return false;
   }
   cells.push(cell);
-  if (!cell.contested) return false;
+  if (!cell.contested || cell.apart) return false;
   const node = nodes.get(cell.slot)!;
   const i = lastOverwritten(cells, node, cells.length - 1);
   const earlier = cells[i];

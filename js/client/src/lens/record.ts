@@ -131,6 +131,8 @@ export const NOBODY: Origin = {
 export interface Cell extends Stamp, SlotValue {
   /** It has lost a conflict, which therefore holds its value. */
   reported?: boolean;
+  /** In a conflict: the winner has cut what its author's last cell added, and so has not continued that. */
+  apart?: boolean;
   /** In a conflict: it has no value, or a large one about whose items a much smaller write left a doubt. */
   omitted?: boolean;
   /** The slots whose earlier values the fold tries to keep, in ascending order, with their rules. */
@@ -155,8 +157,8 @@ export interface Cell extends Stamp, SlotValue {
 /** Says that a write added some words or members. */
 export interface Share extends Stamp {
   slot: Slot;
-  /** Null if there was no room for them, and then it stands for any. In an addition to a text it is a string. */
-  pieces: Value[] | string | null;
+  /** Null if there was no room for them, and then it stands for any. In an addition to a text it is a string, and in a cut it is true. */
+  pieces: Value[] | string | true | null;
 }
 
 /** The cells that still matter, in log order. A list item is a record too. */

@@ -1,0 +1,11 @@
+# A held edit to a text is only kept although nothing has moved, if its device has another one held
+
+**How it showed.** An edit that added "of the pump" to a text was held, and its device learnt that. A second edit was held too, and on top of that one the device added two words to the text. Once the rule had been mended, the first edit was rejected as `too_large`.
+
+**Cause.** The last write left marks, since it might have shown a held edit. The log showed that it had not shown the first, but that answer looked like a failure to follow the log. So [the marks decided](held-word-repeated-after-a-move.md), and "the" repeats.
+
+**Fix.** If the log is whole and no later write has overtaken a held one, that is an exact answer, and the write is applied as it is.
+
+**Test.** `TestAHeldEditIsAppliedThoughItsDeviceWritesOnTopOfAnother` in `internal/shard/space/overtaken_test.go`.
+
+**Cost.** The run of such an edit carries its two texts once more.
