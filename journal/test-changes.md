@@ -654,7 +654,7 @@ The test now asks again, up to four times, if the answer says so. It demands the
 
 | Change | Finding |
 |---|---|
-| The fixed seed | **It was weaker, and is undone.** We know of no failure that it hid. But this test has found several real bugs just by failing now and then, and the same 60 histories would find no more. A failure prints its seed, and its cause must be fixed |
+| The fixed seed | **It was weaker, and is undone.** This test has found several real bugs just by failing now and then, and the same 60 histories would find no more. Indeed, about 2,700 new ones found [another](bugs/tracked-write-changes-a-merge.md), which is now fixed. A failure prints its seed, and its cause must be fixed |
 | `unaccounted` | It demands a conflict where the lens says that a colleague's piece has gone, and no longer the needless ones. It adds one to the count of unseen writes, so a few writes pass the limit of two, beyond which the reference only allows conflicts. With the rule taken out of the product, 150 random histories still agree with the reference. Only `TestToTakeBackARespelledPieceIsAConflictOnlyIfAColleaguesGoes` was seen to fail |
 | `atRisk` | It takes away no demand. It allows more than is said above: also any conflict of a take-back whose colleague's text exceeds the allowance. CI's random histories of words pass without it, since their texts are short |
 

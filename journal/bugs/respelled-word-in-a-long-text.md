@@ -14,3 +14,5 @@ An earlier attempt showed the conflict whenever the numbers of words said that s
 
 **Cost.** A cut that races behind a `convert` may store up to 32 KiB more, and less for the later ops of an edit. If the large text was last written in another version than the addition, its other copies cannot be counted, and to cut a word that a colleague has also added is a needless conflict.
 The reference allows that conflict. Nodes and devices must upgrade together.
+
+**Review.** With the words at risk taken out, the test fails. A second reader played over 1,600 random races of three tablets in two spellings, half of them with rejected edits, and two thirds with additions of 1,500 or 7,000 bytes. A colleague's word went in silence only with the largest additions, once the text had [forgotten hers](word-cut-again-far-behind.md).

@@ -121,6 +121,18 @@ func TestAWordThatIsCutAgainGoesThoughTheTextHasForgottenAnAddition(t *testing.T
 	}
 }
 
+// Ana and Bo add one word, in two spellings. Cy then adds more words than a text remembers, and Bo, who has seen neither, takes his back.
+func TestToTakeBackARespelledWordThatTheTextHasForgottenIsAConflict(t *testing.T) {
+	c := newCrew(map[string]any{"f": "pump"}, mergedNotes, upperNotes)
+	bo := c.tablet("bo", 1)
+	c.draft(c.tablet("ana", 2), "PUMP GAS", false)
+	c.draft(bo, "pump gas", false)
+	c.draft(c.tablet("cy", 2), strings.Join(numbered("WORD", 4000), " ")+" PUMP GAS", false)
+	if c.draft(bo, "pump", false); !strings.Contains(c.tablet("", 1).read()["f"].(string), "gas") && len(c.shown) == 0 {
+		must.KnownBug(t, "the word goes, with no conflict")
+	}
+}
+
 // A sum is held in fractions, and two versions count it in different whole units. Somebody who has seen everything writes 789.
 func TestAnAdditionToAnIntReadsAsWrittenOverFractionsThatRound(t *testing.T) {
 	var w world

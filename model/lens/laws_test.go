@@ -51,6 +51,17 @@ func TestLaws(t *testing.T) {
 	}
 }
 
+// The write at 50 is tracked, and follows a tracked cell of its slot. A contest in another field has read that one since.
+func TestATrackedWriteLeavesACellThatAContestHasRead(t *testing.T) {
+	histories := rapid.Custom(func(t *rapid.T) []story.Step {
+		return lenstest.History(func(n int) int { return rapid.IntRange(0, n-1).Draw(t, "choice") }, editsPerHistory)
+	})
+	w := world{arbitrary: true}
+	for law, evidence := range w.play(histories.Example(777445097)) {
+		t.Errorf("broken: %s: %s", law, evidence)
+	}
+}
+
 // Rapid favours small choices, and so small trees. Even dice reach the large ones.
 func TestLawsOnLargeTrees(t *testing.T) {
 	for seed := range uint64(60) {

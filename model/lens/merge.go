@@ -519,10 +519,13 @@ func absorb(cells []Cell, i int, c Cell, ours any) []Cell {
 // isRead reports whether the contest of one of some cells, other than a sum, reads what a write to s sets. To take
 // such a write away from under it would change how it merged.
 func (t *Translator) isRead(s *slot, cells []Cell) bool {
-	return slices.ContainsFunc(cells, func(c Cell) bool {
-		other := t.slotIn(s.graph, c.Slot)
-		return other != nil && c.contested() && !c.sums() && slices.ContainsFunc(t.contest(other, c.Merge).from, s.sets)
-	})
+	return slices.ContainsFunc(cells, func(c Cell) bool { return !c.sums() && t.reads(&c, s) })
+}
+
+// reads reports whether a cell has a contest that reads what a write to s sets.
+func (t *Translator) reads(c *Cell, s *slot) bool {
+	other := t.slotIn(s.graph, c.Slot)
+	return other != nil && c.contested() && slices.ContainsFunc(t.contest(other, c.Merge).from, s.sets)
 }
 
 // ownRule returns the rule by which the fold merges c in its own slot.

@@ -86,6 +86,10 @@ func (t *Translator) pushTracked(cells []Cell, c Cell) []Cell {
 	if i < 0 || cells[i].Slot != c.Slot || !cells[i].tracked() {
 		return append(cells, c)
 	}
+	// To take a cell away from under a contest that has read it would change how that merged.
+	if slices.ContainsFunc(cells[i+1:], func(later Cell) bool { return !later.tracked() && t.reads(&later, s) }) {
+		return append(cells, c)
+	}
 	converts := s.converts(c.Merge.Horizon)
 	if converts != s.converts(cells[i].Merge.Horizon) {
 		return append(cells, c) // the earlier change was not rebased, and now would be

@@ -1163,7 +1163,13 @@ const ownRuleOf = (cell: Cell) => cell.contested?.find(([s]) => s === cell.slot)
  */
 export function push(nodes: Nodes, cells: Cell[], cell: Cell): boolean {
   if (isTracked(cell)) {
-    pushTracked(nodes.get(cell.slot)!, cells, cell);
+    const node = nodes.get(cell.slot)!;
+    pushTracked(
+      node,
+      cells,
+      cell,
+      (later) => !isTracked(later) && contestReads(nodes, node, later),
+    );
     return false;
   }
   cells.push(cell);
@@ -1213,7 +1219,11 @@ function absorb(cells: Cell[], i: number, value: Value): void {
 
 /** Reports whether the contest of a cell, other than a sum, reads what a write to a slot sets. */
 function isReadBy(nodes: Nodes, node: SlotNode, cell: Cell): boolean {
-  if (!cell.contested || !nodes.has(cell.slot) || sums(cell)) return false;
+  return !sums(cell) && contestReads(nodes, node, cell);
+}
+
+function contestReads(nodes: Nodes, node: SlotNode, cell: Cell): boolean {
+  if (!cell.contested || !nodes.has(cell.slot)) return false;
   return new Contest(nodes, cell).from.some(({ slot }) => node.marks.has(slot));
 }
 

@@ -99,10 +99,17 @@ export const empties = (node: SlotNode, cell: Cell, horizon: number) =>
  * Appends a tracked cell. It takes the place of the one that it follows, whoever wrote that, if one
  * change from that cell's base says as much as the two.
  */
-export function pushTracked(node: SlotNode, cells: Cell[], cell: Cell): void {
+export function pushTracked(
+  node: SlotNode,
+  cells: Cell[],
+  cell: Cell,
+  readsIt: (later: Cell) => boolean,
+): void {
   const earlier = cells.filter(({ slot }) => node.marks.has(slot)).at(-1);
   cells.push(cell);
   if (earlier?.slot !== cell.slot || !isTracked(earlier)) return;
+  // To take a cell away from under a contest that has read it would change how that merged.
+  if (cells.slice(cells.indexOf(earlier) + 1, -1).some(readsIt)) return;
   // If the earlier change was not rebased, it must not become so.
   const rebases = converts(node, cell.horizon!);
   if (rebases !== converts(node, earlier.horizon!)) return;

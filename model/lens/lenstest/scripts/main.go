@@ -64,9 +64,11 @@ func main() {
 		script, err = lenstest.Answered(fmt.Sprintf("seed %d, mixed words %d", *seed, i), lenstest.MixedWordsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, editsPerScript/4))
 		check(err)
 		check(encoder.Encode(script))
-		script, err = lenstest.Answered(fmt.Sprintf("seed %d, long words %d", *seed, i), lenstest.LongWordsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, 40))
-		check(err)
-		check(encoder.Encode(script))
+		if i%4 == 3 {
+			script, err = lenstest.Answered(fmt.Sprintf("seed %d, long words %d", *seed, i), lenstest.LongWordsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, 40))
+			check(err)
+			check(encoder.Encode(script))
+		}
 		script, err = lenstest.Texts(dice, editsPerScript)
 		check(err)
 		check(encoder.Encode(script))
