@@ -599,6 +599,7 @@ A second reader has read the changes in `model/lens`, and finds them as strict. 
 `TestTwoLossesOfOneEditInOneFieldAreKeptOnce` gave the Go client two conflicts that had one winning value and two lost ones, and demanded that it drop the first. [That was the bug](bugs/same-winner-hides-a-lost-value.md), so the test is gone,
 and its neighbour now demands that both be kept. The pair that it stood for is no longer stored. "The server and a device list once a clash of such an edit" is unchanged, and shows that for the lenses of both languages.
 A second reader accepts that, by reading. The old expectation dropped a lost value, and the neighbour keeps its two cases and gains this one.
+Another reader agrees. The neighbour fails if the old rule is put back, and the test of a clash that is listed once still passes.
 
 ## The stories of items, and the reference
 
@@ -648,8 +649,10 @@ With seed 8643, the run of restores reported an edit on a namesake. An HTTP writ
 
 ## The test of a dry run
 
-Nobody else has checked this yet. `TestADryRunCountsWhatBecomesOfRealValues` failed once, at a load of about 200 on 32 cores, having counted two of its three records. By reading, the sample had reached its limit of 300 ms, which the answer reports as incomplete.
+`TestADryRunCountsWhatBecomesOfRealValues` failed once, at a load of about 200 on 32 cores, having counted two of its three records. By reading, the sample had reached its limit of 300 ms, which the answer reports as incomplete.
 The test now asks again, up to four times, if the answer says so. It demands the same of that answer, and that it is complete.
+A second reader accepts that. A wrong answer that says it is complete still fails at once, and the test still fails if the limit is set to zero. It would now miss only a sample that is sometimes incomplete for no reason.
+The test's last request, which tries an amendment, has the same limit and is not repeated.
 `TestLaws` in `model/lens` drew new histories in every run, and was given a fixed seed in CI. A second reader has checked these three changes:
 
 | Change | Finding |

@@ -10,3 +10,5 @@ A review of [the fix that brought claims](item-move-is-split-between-spaces.md) 
 **Test.** `TestABaseOfTheWrongTypeIsNotClaimed` in `internal/shard/space/items_away_test.go`.
 
 **Cost.** None.
+
+**Review.** Its test fails with the fix undone. By reading, the whole base is now checked against its slot's type. The server survived [384 other forged bases](plain-namesakes-panic.md), but we did not search their logs.

@@ -11,3 +11,6 @@ and the device caught up by a download and not by the log, it was never told. Th
 **Test.** `TestADownloadHasTheConflictsOfWritesThatHaveMovedIn` in `internal/shard/space/download_test.go`.
 
 **Cost.** In a space that has had a move, a new device's download also reads the stored conflicts, and brings a small entry for each delete. It always did for a device that had written.
+
+**Review.** Its test fails with the fix undone. We also tried a conflict from before the move, two moves in a row, and a record that left and came back. Each download has the device's conflicts, and lacks them without the fix.
+A download after a delete of the record is right too. Every arrival writes the row that the fix looks for. We did not try a move in the middle of a download, an erasure or a restore.

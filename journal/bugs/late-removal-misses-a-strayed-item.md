@@ -10,3 +10,6 @@ The same happened if the part's new job had left, and another job had taken its 
 **Test.** `TestALateRemovalOfAnItemThatStrayedInTwoStepsIsRejected` and the one after it in `internal/shard/space/items_away_test.go`.
 
 **Cost.** A late removal of an item that no longer exists is rejected, and not ignored, if the item's last record has since been in another space.
+
+**Review.** Both tests fail with the fix undone. We tried 192 histories: eight paths of up to four moves among three jobs, some with returns, in one edit or several, after which the jobs left one by one in eleven ways, or stayed.
+The late removal always took effect, was a conflict, or was rejected. It was rejected in 122 of them, and never if all the jobs had stayed.

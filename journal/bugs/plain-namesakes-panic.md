@@ -9,3 +9,5 @@
 **Test.** `TestNamesakesThatArePlainValuesAreToldApart` in `internal/shard/space/items_test.go`.
 
 **Cost.** None.
+
+**Review.** Its test panics with the fix undone. We looked for a like panic with 384 late moves whose forged bases held strings, nulls, numbers, arrays or malformed items, with and without a race and a move of their records. There was none.

@@ -12,3 +12,6 @@ the loser's edit had [written the field twice](one-clash-listed-twice.md), but i
 `TestAnEditThatWritesAFieldTwiceKeepsEachValueThatWasLost` in `client/queue_test.go` has the Go client's part.
 
 **Cost.** Such writes are listed with two conflicts.
+
+**Review.** The Go client's test fails with the old rule, and the SDK's two tests pass. We compared the server's list and both clients by reading, and found no way for a conflict to replace one that has lost another value.
+The SDK compares a conflict with every earlier one of the same two edits, the server with the last and the Go client with the first. So if one edit collides three times, they may differ in whether they list a lost value twice. We played no new histories.

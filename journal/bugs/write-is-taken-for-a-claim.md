@@ -10,3 +10,6 @@ A review of [the fix that brought claims](item-move-is-split-between-spaces.md) 
 **Test.** `TestAWriteToAnotherArrayIsNotTakenForAClaim` in `internal/shard/space/items_away_test.go`.
 
 **Cost.** None.
+
+**Review.** Its test fails with the fix undone. We also tried an edit that has a claim's form within one array: it fills in an item that had only an id, changes another, and removes the first.
+The other's change is kept, whether it has an op of its own or shares the first, and whether or not the job has left.

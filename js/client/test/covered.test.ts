@@ -297,6 +297,47 @@ test("nor does a delete with what an earlier launch wrote below its record", asy
   expect(again.db.conflicts.map(({ lost }) => lost.value)).toEqual(["Bo's"]);
 });
 
+/** Returns what Bo has lost, if Ana's rejected edit covered his write to a job or its visit, and she then deleted the job. */
+async function deleteOverACoveredWrite(collection: "jobs" | "visits") {
+  const steps = [
+    "{create: jobs, fields: {note: string}}",
+    "{create: visits, fields: {note: string, job: {type: ref, to: jobs, on_delete: cascade}}}",
+  ];
+  const files = scratchDir();
+  writeFileSync(join(files, "1.yaml"), `{version: 1, steps: [${steps}]}`);
+  const { url, stop } = await startCluster("--migrations", files);
+  onTestFinished(stop);
+  const online = { url, schema: generate(1, files) };
+  const [ana, bo] = [await launch(1, online), await launch(1, online)];
+  const [space] = ana.db.spaces;
+  for (const id of ["j", "gone"]) await bo.jobs.create({ id });
+  await bo.db.space(space).visits.create({ id: "j", job: "j" });
+  for (const { db } of [bo, ana]) await db.synced();
+
+  await shapeshift("space", "quarantine", "north:blocked", "--url", url);
+  await ana.db.space("north:blocked").jobs.create({ id: "other" });
+  await ana.db.transact(space, (all) => {
+    all[collection].update("j", { note: "Covers" });
+    all.jobs.update("gone", { note: "Too late" });
+  });
+  await bo.db.space(space)[collection].update("j", { note: "Bo's" });
+  await bo.jobs.delete("gone");
+  await new Promise<void>((resolve) => ana.jobs.watchOne("gone", (job) => job || resolve()));
+  await ana.jobs.delete("j");
+  await shapeshift("space", "release", "north:blocked", "--url", url);
+  for (const { db } of [ana, bo]) await db.synced();
+  return bo.db.conflicts.filter(({ id, outcome }) => id === "j" && outcome === "lost");
+}
+
+test("a delete tells a colleague of a covered write to its record", async () => {
+  expect(await deleteOverACoveredWrite("jobs")).toHaveLength(1);
+});
+
+// A known issue: see the README.
+test.fails("a delete tells a colleague of a covered write below its record", async () => {
+  expect(await deleteOverACoveredWrite("visits")).toHaveLength(1);
+});
+
 // The record "k" moves away after Bo's write, and another takes its id. Ana sees that one.
 test.each([
   ["on top of a pending edit", "never"],
