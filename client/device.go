@@ -195,7 +195,7 @@ func (c *Client) recognise(change *wire.Change) {
 				e.entry.end(keyOf(&e.ops[j]))
 			}
 		}
-		e.entry.Logged, e.entry.Away = true, forwarded[i]
+		e.entry.Logged, e.entry.ShownUntil, e.entry.Away = true, change.Position+i, forwarded[i]
 		c.saveEdit(e)
 		if applied[i] {
 			c.decide(e, nil, change.Position+i)
@@ -245,6 +245,9 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 func (c *Client) absorb(s *Space, subject string, mark wire.Mark) {
 	for e := range c.writtenBy(s.name, mark.Launch, mark.Next) {
 		if c.identity.Subjects[e.entry.User] == subject {
+			if !e.entry.Logged {
+				e.entry.ShownUntil = s.replica.Cursor
+			}
 			e.entry.Logged, e.entry.Away = true, e.entry.Away || s.mayHaveGone(e)
 			c.saveEdit(e)
 		}

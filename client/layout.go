@@ -251,7 +251,7 @@ func (c *Client) rewind(s *Space, queue []*Edit) error {
 		} else if e.Space != s.name && !e.entry.Away {
 			return false
 		}
-		e.entry.Logged, e.entry.journey = was.Logged, was.journey
+		e.entry.Logged, e.entry.ShownUntil, e.entry.journey = was.Logged, was.ShownUntil, was.journey
 		lacksOnlyVerdict := e.isWhollyApplied() && bytes.Equal(e.entry.Body, was.Body)
 		if c.saveEdit(e); lacksOnlyVerdict || bytes.Equal(c.unsaved[editKey(e.id)], stored[editKey(e.id)]) {
 			delete(c.unsaved, editKey(e.id)) // or no commit would fit until the whole queue fits twice

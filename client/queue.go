@@ -73,6 +73,8 @@ type entry struct {
 	// Logged is set once the device's copy of the space has passed the edit, so that it no longer
 	// belongs in the overlay.
 	Logged bool `json:"logged,omitempty"`
+	// ShownUntil is the position at which that happened. Edits that have seen it were not made on top of this one.
+	ShownUntil uint64 `json:"shownUntil,omitempty"`
 	// InFormer is set if it was Logged when a restore came, so that it is not shown again on the records from before that.
 	InFormer bool `json:"inFormer,omitempty"`
 	// Aside is set while the edit is neither shown nor sent.

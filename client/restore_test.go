@@ -195,6 +195,41 @@ func TestAnEditSaysAfterARestoreThatItRestsOnARejectedCreate(t *testing.T) {
 	}
 }
 
+// The log tells of the rejection before the verdict does, and Ana changes the record that she then sees.
+func TestAnEditDoesNotRestOnARejectedCreateThatIsNoLongerShown(t *testing.T) {
+	s := newScene(t, 1, "{create: jobs, fields: {name: string}}")
+	c, create := s.client, must.Get(s.Create("jobs", "j", nil))
+	s.log(lens.Create, "name", "Bo's")
+	onTop := must.Get(s.Update("jobs", "j", map[string]any{"name": "Pump"}))
+	launch, seq, record := create.entry.Launch, create.entry.Seq, wire.Key(keyOf(&create.ops[0]))
+	refusal := wire.Edit{Ops: []lens.Op{{Kind: lens.Refuse, ID: string(lens.IDTaken)}}}
+	must.Do(t, (*device)(c).Change(&wire.Change{Space: s.name, Position: 2, Author: c.identity.Author, Launch: launch, Seq: seq,
+		Version: 1, Revision: s.catalog.Revision(), Edits: wire.MakeEdits(string(refusal.Append(nil)))}))
+	later := must.Get(s.Update("jobs", "j", map[string]any{"name": "Valve"}))
+	must.Do(t, (*device)(c).Outcome(&wire.Run{Space: s.name, Launch: launch, Seq: seq, Edits: wire.MakeEdits("")},
+		&wire.Outcome{Status: wire.Decided, Rejections: []wire.Rejection{{Seq: seq, Count: 1, Code: lens.IDTaken, Taken: []wire.Key{record}}}}))
+	for _, e := range []*Edit{onTop, later} {
+		if follows := slices.Collect(e.ops[0].Follows.All); slices.Contains(follows, lens.Uncreated(s.name, record.Table, "j")) != (e == onTop) {
+			t.Errorf("edit %d follows %v", e.entry.Seq, follows)
+		}
+	}
+}
+
+// The device's copy of this space lags, and still has the job as it was created, with no origin.
+func TestAPendingChangeShowsOnItsRecordInTheSpaceWhereThatWasCreated(t *testing.T) {
+	s := newScene(t, 1, "{create: jobs, fields: {name: string}}")
+	s.log(lens.Create, "name", "Pump")
+	s.write("name", "Valve")
+	e := s.client.queue[0]
+	key := keyOf(&e.ops[0])
+	// It was sent to another space, which has told of the record's return there and of its leaving again.
+	e.Space, e.entry.Over, s.overlay = "a:other", map[string][]int{s.name: {0}}, nil
+	e.entry.leave(key, s.stored(key).Identity(s.name))
+	if got := s.read("name"); got != "Valve" {
+		t.Errorf("the name is %v", got)
+	}
+}
+
 func TestAPendingEditDoesNotShowOnANamesakeThatADownloadBrings(t *testing.T) {
 	for want, record := range map[any]*lens.Record{
 		nil:     {Born: 5 * lens.MaxOps},

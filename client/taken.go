@@ -38,8 +38,8 @@ func (c *Client) noteTaken(e *Edit) {
 	c.saveIdentity()
 }
 
-// noteUncreated has the edits behind a rejected one say which of their records it has failed to create. The server knows that
-// too, but a restore can make it forget.
+// noteUncreated has the edits that were made on top of a rejected one say which of their records it has failed to create. The server
+// knows that too, but a restore can make it forget.
 func (c *Client) noteUncreated(rejected *Edit, taken []wire.Key) {
 	for _, record := range taken {
 		uncreated := lens.Uncreated(rejected.Space, record.Table, record.ID)
@@ -49,7 +49,8 @@ func (c *Client) noteUncreated(rejected *Edit, taken []wire.Key) {
 				len(follows) < lens.MaxFollows && !slices.Contains(follows, uncreated)
 		}
 		for _, e := range c.queue {
-			if e.id <= rejected.id || e.Space != rejected.Space || e.entry.User != rejected.entry.User || !slices.ContainsFunc(e.ops, needs) {
+			isOnTop := e.id > rejected.id && (!rejected.entry.Logged || e.seen < rejected.entry.ShownUntil)
+			if !isOnTop || e.Space != rejected.Space || e.entry.User != rejected.entry.User || !slices.ContainsFunc(e.ops, needs) {
 				continue
 			}
 			e.ops = slices.Clone(e.ops)

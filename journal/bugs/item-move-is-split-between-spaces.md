@@ -17,5 +17,5 @@ To restate the item takes both records, and no space has both.
 
 **Test.** `internal/shard/space/items_away_test.go` plays each race with the jobs leaving in eleven ways, and an amendment. `lab/bugs/item-move-is-split-between-spaces.test.js` has what is left, and is expected to fail.
 
-**Cost.** A move's command has the notes, as far as they fit in its 4 MiB. A joined move is rejected, and kept, if either record has since gone on alone. The writes are not joined if the edit also changes something else in the later record.
+**Cost.** A move's command has the notes, as far as they fit in its 4 MiB. A joined move [parts again](item-move-is-rejected-after-two-moves.md) if either record has since gone on alone. The writes are not joined if the edit also changes something else in the later record.
 Where the writes part, a race can leave the item in two spaces, with a conflict or with the verdict `partly_applied`. An item that has nothing but an id gets no claim.

@@ -11,4 +11,7 @@ A carrier skips a space by the same rule. What the edit may name as a parent is 
 
 **Test.** `TestALateEditSparesTheChildOfANamesakeThatHasMoved` in `internal/shard/space/guests_test.go`. Each half of the fix has cases that fail without it. In 2,000 random tours, no edit now reaches the other job's photo.
 
-**Cost.** Format: a guest's row lists up to 64 moves, and so does the answer to a read of stays. An edit from before all of those has the old, wider claim.
+**Cost.** Format: a guest's row lists up to 64 moves, and so does the answer to a read of stays. An edit from before all of those kept the old, wider claim, until [a later fix](late-edit-follows-a-much-moved-namesake.md).
+
+**Review.** We played 500 random tours of one job with no namesake through four spaces, some with over 140 moves, between four late edits that created and changed its photos. None was rejected, and each reached its record.
+A namesake that made 63 round trips was spared, but [one that made 64 was not](late-edit-follows-a-much-moved-namesake.md). That is fixed.

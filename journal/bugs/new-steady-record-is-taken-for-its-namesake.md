@@ -10,3 +10,5 @@ Her next edit to the job on her screen went to the other one, and nobody was tol
 **Test.** "a new job that is held steady gets its edits after it has left" in `js/client/test/moves.test.ts`.
 
 **Cost.** None.
+
+**Review.** We had the record first stored with none of the device's writes: by a create with no values, by a colleague's create, and by a download. With no namesake at all, [a transaction was then refused](new-steady-record-is-taken-to-have-left.md). That is fixed for the first two.

@@ -7,6 +7,6 @@ The job then came back and left again. The first space's feed told of that while
 
 **Fix.** Both clients compare the record's identity, which they work out if it has no `origin`. The fault came with [the identities](pending-edit-shows-on-a-namesake-that-moved-in.md).
 
-**Test.** "a pending change stays on a photo in the space where that was created" in `js/client/test/moves.test.ts`, which replaces the expected failure. No test shows it in the Go client.
+**Test.** "a pending change stays on a photo in the space where that was created" in `js/client/test/moves.test.ts`, which replaces the expected failure. In Go, `TestAPendingChangeShowsOnItsRecordInTheSpaceWhereThatWasCreated` in `client/restore_test.go`, which sets up the queue directly.
 
 **Cost.** None.

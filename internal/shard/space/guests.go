@@ -46,7 +46,7 @@ func (all visits) claim(came *passage, exact bool) uint64 {
 		return 0
 	case !exact:
 		return all[len(all)-1]
-	case slices.Contains(all, came.began) || len(all) == maxAddresses && came.began < all[0]:
+	case slices.Contains(all, came.began):
 		return came.began
 	}
 	return 0
@@ -85,7 +85,7 @@ func (d *decision) trespass() (reason string) {
 				mayTouch = mayTouch || d.leftBy(parent, d.onwardRoute(record))
 			}
 		}
-		if !mayTouch {
+		if !mayTouch || d.hasLostTrack(record) {
 			return trespassOn(record)
 		} else if op.Kind == lens.Create {
 			if d.guests == nil {
@@ -95,6 +95,20 @@ func (d *decision) trespass() (reason string) {
 		}
 	}
 	return ""
+}
+
+// hasLostTrack reports whether the space has forgotten the departure that the edit just decoded should follow, and the oldest that
+// it remembers was that of a namesake, of the record or of the one with which it went.
+func (d *decision) hasLostTrack(record wire.Key) bool {
+	address := d.space.address(record)
+	if len(address) < maxAddresses || d.onwardRoute(record) != address[0] {
+		return false
+	}
+	return slices.ContainsFunc([]wire.Key{record, d.departureAt(address[0]).root}, func(each wire.Key) bool {
+		all := d.space.tenuresOf(each)
+		meant := all.meantBy(d.came.base + 1)
+		return meant != nil && !areOfOneRecord(meant, all.at(address[0]-1))
+	})
 }
 
 // admitGuests stores the guests that the edit just applied has created, here or further on its way. An edit that is
@@ -160,7 +174,24 @@ func areOfOneRecord(a, b *tenure) bool {
 func (d *decision) guestsMove(record wire.Key, exact bool) uint64 {
 	var all visits
 	d.space.err = cmp.Or(d.space.err, d.recall(d.space.guestKey(record).rest(d.came.from), all.read))
+	if exact && len(all) == maxAddresses && d.came.began < all[0] && !d.mayBeOfNamesake(record) {
+		return d.came.began // so many moves have overtaken the edit that its own is forgotten
+	}
 	return max(all.claim(&d.came, exact), d.guests[record])
+}
+
+// mayBeOfNamesake reports whether the id of a record, of one above it, or of the one with which it went, has changed hands here.
+func (d *decision) mayBeOfNamesake(record wire.Key) bool {
+	s, found := d.space, []wire.Key{record}
+	if route := d.onwardRoute(record); route != 0 {
+		found = append(found, d.departureAt(route).root)
+	}
+	for i := 0; i < min(len(found), maxAncestors); i++ {
+		if s.has(found[i]) {
+			found = append(found, s.parentsOf(found[i], d.links.Load().binding)...)
+		}
+	}
+	return slices.ContainsFunc(found, s.hasChangedHands)
 }
 
 // leftBy reports whether the record that the edit just decoded would follow, and not a namesake, went with a departure.

@@ -71,6 +71,65 @@ func TestARejectedCreateGivesNoClaimOnTheChildOfAnotherJob(t *testing.T) {
 	}
 }
 
+// overtaken sends the van's next edit on its way, and has a job go to and fro more often than is remembered before that arrives.
+func (y *yard) overtaken(edit wire.Edit, loop ...string) []wire.Rejection {
+	y.sent[yardWriter{van, crew}]++
+	b := batchOf(van, Run{Space: crew, Seq: y.sent[yardWriter{van, crew}], Version: 1, Edits: wire.MakeEdits(string(edit.Append(nil)))})
+	y.execute(b.Command())
+	d, pin := y.findWay(b)
+	d.Pinned(y.execute(pin))
+	for range maxAddresses + 1 {
+		y.tour("j", loop...)
+	}
+	return y.follow(d.Batches[0]).Rejections
+}
+
+func TestALateEditThatManyMovesOvertakeReachesItsOwnRecordAndNoNamesakes(t *testing.T) {
+	y := startYard(t, "j")
+	y.gets("", office, crew, y.edit(crew, photoOf("p", "j")))
+	changed := y.edit(crew, latePhoto("p"))
+	y.tour("j", crew, otherCrew, thirdCrew)
+	if rejections := y.overtaken(changed, thirdCrew, otherCrew, thirdCrew); rejections != nil || y.urlOf(thirdCrew, "p") != "late" {
+		t.Errorf("the photo has %v, and the verdict is %v", y.urlOf(thirdCrew, "p"), rejections)
+	}
+
+	y = startYard(t, "j")
+	made, changed := y.edit(crew, photoOf("p", "j")), y.edit(crew, latePhoto("p"))
+	y.tour("j", crew, otherCrew, thirdCrew, fourthCrew)
+	y.gets("", office, thirdCrew, y.edit(thirdCrew, op("create", "inspections", "j", nil), photoOf("p", "j")))
+	y.send(van, crew, made)
+	if y.overtaken(changed, thirdCrew, otherCrew, thirdCrew); y.urlOf(thirdCrew, "p") == "late" {
+		t.Error("the other job's photo has changed")
+	}
+}
+
+// The namesake goes to and fro until its space has forgotten the departure of the van's job.
+func TestALateEditSparesTheChildOfANamesakeThatHasMovedMoreOftenThanIsRemembered(t *testing.T) {
+	const fourth, fifth = "crew/fourth", "crew/fifth"
+	for _, loop := range [][]string{{thirdCrew, otherCrew}, {otherCrew, thirdCrew}, {otherCrew, fifth}} {
+		for _, isEarly := range []bool{true, false} {
+			y := startYard(t, "j")
+			photo := photoOf("p", "j")
+			photo.Set = latePhoto("p").Set
+			edits := []wire.Edit{y.edit(crew, photo), y.edit(crew, latePhoto("p"))}
+			y.tour("j", crew, otherCrew, thirdCrew, fourth)
+			y.gets("", office, loop[0], y.edit(loop[0], op("create", "inspections", "j", nil), photoOf("p", "j")))
+			if isEarly {
+				y.send(van, crew, edits[0])
+				edits = edits[1:]
+			}
+			for range maxAddresses + 1 {
+				y.tour("j", loop[0], loop[1], loop[0])
+			}
+			for _, edit := range edits {
+				if verdict := y.send(van, crew, edit); y.urlOf(loop[0], "p") == "late" {
+					t.Errorf("after %v, with an early create %v, the verdict is %q, and the other job's photo has changed", loop, isEarly, verdict.Code)
+				}
+			}
+		}
+	}
+}
+
 // The van's job goes along a way. The office makes another job "j" with a photo "p", in a space that the first has left, and
 // that one moves too. The van's create of a photo "p" is rejected on the way, and its update must not reach the office's.
 func TestALateEditSparesTheChildOfANamesakeThatHasMoved(t *testing.T) {

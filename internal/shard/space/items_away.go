@@ -95,15 +95,19 @@ func (d *decision) divertItemMoves(moves []lens.ItemMove) (verdict wire.Rejectio
 	})
 	if len(moves) == 0 {
 		return verdict
-	} else if d.isLate() {
-		return splitAgain // if its writes were joined, what its author had seen no longer tells which departure each must follow
 	}
 	parted := map[wire.Key]bool{}
 	for _, m := range moves {
 		from, to := ends(m)
 		parted[from], parted[to] = true, true
 	}
-	d.join(parted)
+	// If a late edit's writes were joined, what its author had seen no longer tells a record from its namesakes. They are not
+	// joined again, since beyond its first move an edit has a claim only on what has come by its own passage.
+	if !d.isLate() {
+		d.join(parted)
+	} else if slices.ContainsFunc(slices.Collect(maps.Keys(parted)), d.space.hasChangedHands) {
+		return splitAgain
+	}
 	taken := map[wire.Key]map[string]bool{}
 	for _, m := range moves {
 		if from, to := ends(m); cmp.Or(f.joined[routes[from]], routes[from]) == cmp.Or(f.joined[routes[to]], routes[to]) {

@@ -88,6 +88,31 @@ func TestARaceOverAnItemIsToldWhereverItsRecordsHaveGone(t *testing.T) {
 	}
 }
 
+// Both jobs go to the other crew, and one or both then go on.
+func TestALateMoveOfAnItemFollowsRecordsThatHaveMovedTwice(t *testing.T) {
+	for _, gone := range []string{"ab", "ba"} {
+		for _, onward := range []string{"a", "b", "ab", "ba"} {
+			for _, isRaced := range []bool{false, true} {
+				d := startDepot(t, part("p", "worn")).meeting()
+				move, removal := d.lowered(moving("p", "b")), d.lowered(op("delete", "parts", "p", nil))
+				d.giveAway(gone)
+				for _, id := range onward {
+					d.tour(string(id), otherCrew, thirdCrew)
+				}
+				if isRaced {
+					d.sendNew(bo, removal)
+				}
+				code := d.sendNew(ana, move)
+				isTold := code != "" || d.isTold() || len(d.translator.Load().Unmerged(d.conflictsIn(thirdCrew)...)) > 0
+				if isTold != isRaced || !isRaced && d.holding() != "b" {
+					t.Errorf("after %s and %s have gone, with a race %v, the verdict is %q, %q have parts, and told is %v",
+						gone, onward, isRaced, code, d.holding(), isTold)
+				}
+			}
+		}
+	}
+}
+
 // The other crew had a job b of its own, and gave it to a third, between the arrivals of Ana's jobs.
 func TestALateMoveOfAnItemDoesNotFollowANamesakeOfItsRecord(t *testing.T) {
 	d := startDepot(t, part("p", "")).meeting()

@@ -108,6 +108,12 @@ func (s *state) tenuresOf(record wire.Key) (all tenures) {
 	return all
 }
 
+// hasChangedHands reports whether more than one record may have had an id in the space.
+func (s *state) hasChangedHands(record wire.Key) bool {
+	all := s.tenuresOf(record)
+	return s.hasMadeNamesake(record) || slices.ContainsFunc(all, func(t tenure) bool { return t.shared || t.identity != all[0].identity })
+}
+
 func (v *View) tenuresOf(record wire.Key) (all tenures) {
 	v.reader.decode(v.tenuresKey(record), all.read)
 	return all

@@ -185,6 +185,11 @@ func (p *party) onward(s *stays, came *passage) (position uint64) {
 	isTheirs := func(record int, exact bool) bool {
 		return s.records[record].guest[came.from].claim(came, exact) == 0 && !isFree(record)
 	}
+	for i, t := range s.records {
+		if len(t.address) == maxAddresses && next(i) == t.address[0] {
+			return 0 // see [decision.hasLostTrack]
+		}
+	}
 	created := map[int]bool{}
 	for _, op := range p.ops {
 		if isTheirs(op.record, came.from != p.batches[0].Via) || slices.ContainsFunc(op.parents, func(parent int) bool { return isTheirs(parent, false) }) {

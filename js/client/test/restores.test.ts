@@ -4,7 +4,7 @@ import { crc32 } from "node:zlib";
 import { expect, test } from "vitest";
 import { tagOf } from "../src/edit/follows.js";
 import { CREATE, makeDiff, MAX_OPS, NOBODY, PURGE, SEQ_SPAN } from "../src/lens/index.js";
-import { Translator, UPDATE } from "../src/lens/index.js";
+import { REFUSE, Translator, UPDATE } from "../src/lens/index.js";
 import type { Bundle, Code, Fields, Op, OpKind } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
 import { decodeEdit, decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
@@ -87,6 +87,12 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
     reject(code: Code, taken?: Op[]) {
       const rejections = [{ seq: line.runs[0].seq, count: 1, code, reason: "no", taken }];
       return line.say(verdicts([{ through: position, rejections }]));
+    },
+    /** Logs that it has been rejected. */
+    refuse() {
+      const ops: Op[] = [{ kind: REFUSE, table: 0, id: "id_taken", sets: [] }];
+      const edits = [encodeEdit({ seen: 0, time: 0, ops })];
+      return line.say({ ...line.echo(line.runs[0], ++position), revision: schema.version, edits });
     },
     accept: () => line.say(verdicts([{ through: position }])),
     pushed: () => ({ run: line.runs[0], ...decodeEdit(line.runs[0].edits[0]).ops[0] }),
@@ -511,6 +517,51 @@ test("an edit says after a restore that it rests on a rejected create, and so do
   await db.rejected[1].retry();
   await pass();
   expect(noted()).toEqual([[uncreated], []]);
+});
+
+test.each(["the log", "a download"])(
+  "an edit does not rest on a rejected create that %s had taken off the screen before its verdict",
+  async (how) => {
+    const { db, op, log, refuse, absorb, reject, pushed } = await world(
+      inline(
+        "{create: jobs, fields: {kind: string, value: string}}",
+        `{partition: jobs, into: alarms, where: 'kind == "alarm"'}`,
+      ),
+    );
+    const create = op(CREATE, "alarms/x", { kind: "alarm" });
+    const { jobs, alarms } = db.space(SPACE);
+    await jobs.create({ id: "x", kind: "tag" });
+    await pass();
+    if (how === "the log") await log(create).then(refuse);
+    else await absorb(create);
+    await alarms.update("x", { value: "red" });
+    await reject("id_taken", [create]);
+    expect(pushed().follows?.filter(([, seq]) => seq >= SEQ_SPAN) ?? []).toEqual([]);
+  },
+);
+
+test.each([
+  ["its author's create, which has no values", true],
+  ["a colleague's create", true],
+  ["a download, where it may be a namesake", false],
+])("a new job that is held steady is first stored by %s", async (how, isKnown) => {
+  const w = await world(inline("{create: jobs, fields: {name: string}}"));
+  const { db, jobs, op, log } = w;
+  await log(op(CREATE, "jobs/first", {}));
+  const end = db.steady();
+  await jobs.create({ id: "new" });
+  await pass();
+  await jobs.update("new", { name: "Pump" });
+  if (!isKnown) await w.absorb(op(CREATE, "jobs/new", {}));
+  else if (how.startsWith("its")) await w.echo();
+  else await log(op(CREATE, "jobs/new", { name: "Bo's" }));
+  await log(op(CREATE, "jobs/later", {}));
+  const both = db.transact(SPACE, ({ jobs }) =>
+    ["new", "later"].forEach((id) => jobs.update(id, { name: "Valve" })),
+  );
+  if (isKnown) await both;
+  else await expect(both).rejects.toMatchObject({ code: "invalid" });
+  end();
 });
 
 test("a pending edit does not show on a namesake that a download brings", async () => {

@@ -44,16 +44,16 @@ export function withHeard({ rows, name, lenses }: SpaceView, ops: readonly Op[])
   });
 }
 
-/** Has the edits behind a rejected one say that it has failed to create a record. */
+/** Has the edits that were made on top of a rejected one say that it has failed to create a record. */
 export function noteUncreated(tx: Transaction, rejected: string, { table, id }: Key): void {
-  const { space, user } = tx.get(QUEUE, rejected)!;
+  const { space, user, shownUntil = Infinity } = tx.get(QUEUE, rejected)!;
   const uncreated: Follows = [
     [1 + checksum(encodeUtf8(id)), table + tagOf(space) * SEQ_SPAN, false],
   ];
   const noted = (op: Op) =>
     op.id === id || op.sets.some(({ value }) => value === id) ? following(op, uncreated) : op;
   for (const [key, edit] of mentioning(tx, [id])) {
-    if (key > rejected && edit.space === space && edit.user === user)
+    if (key > rejected && edit.space === space && edit.user === user && edit.seen < shownUntil)
       tx.put(QUEUE, key, { ...edit, ops: edit.ops.map(noted) });
   }
 }

@@ -93,6 +93,6 @@ export function install(tx: Transaction, { space, cursor, time }: Snapshot): boo
   tx.records.install(space);
   tx.delete(DAMAGED, space);
   tx.delete(FORMER, space);
-  tx.put(SPACES, space, { cursor, time });
+  tx.put(SPACES, space, { cursor, time, downloaded: cursor });
   return true;
 }

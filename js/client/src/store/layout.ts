@@ -65,6 +65,8 @@ export interface QueuedEdit extends WrittenEdit {
   through?: number;
   /** The server's cells show whatever effect it had, but its verdict has not come. */
   absorbed?: boolean;
+  /** Edits that have seen this position were made once it was no longer shown. */
+  shownUntil?: number;
   /** Set while it is neither shown nor sent. */
   aside?: SetAsideReason;
   /** Its records may have left its space, so it stays until a barrier that began after its verdict. */
@@ -138,6 +140,8 @@ export interface StoredConflict extends Conflict {
 /** A space of which the device keeps a copy. */
 export interface SpaceCopy {
   cursor: number;
+  /** The cursor of its last download. The log has brought all that is later. */
+  downloaded?: number;
   /** Of the change at the cursor. By it a lone node can tell that it has since lost that change. */
   time?: number;
   download?: Download;

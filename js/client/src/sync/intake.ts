@@ -78,7 +78,8 @@ export function applyChanges(tx: Transaction, all: Change[], translator: Transla
     get: (table, id) => tx.records.get(space, table, id),
     put: (table, id, body) => tx.records.put(space, table, id, body),
   });
-  tx.put(SPACES, space, { cursor: lastOf(last), time: last.time });
+  const { downloaded } = tx.get(SPACES, space) ?? {};
+  tx.put(SPACES, space, { cursor: lastOf(last), time: last.time, downloaded });
   if (moved) showUnchanged(tx, moved, translator);
   for (const change of changes)
     if (change.author === device(tx).author) absorbChange(tx, change, by);
@@ -164,7 +165,8 @@ function absorbChange(tx: Transaction, change: Change, by: Speaker): void {
     const kind = firstKind(body);
     if (via) tx.put(QUEUE, key, { ...forwarded(edit, space, body), passed: true });
     else if (kind === FORWARD) tx.put(QUEUE, key, absorbed(forwarded(edit, space, body), true));
-    else tx.put(QUEUE, key, kind === REFUSE ? refused(edit) : undefined);
+    else if (kind !== REFUSE) tx.delete(QUEUE, key);
+    else tx.put(QUEUE, key, { ...refused(edit), shownUntil: change.position + edit.seq - first });
   }
 }
 
@@ -222,8 +224,13 @@ export function applyStep(
     // A server that checks no tokens has one subject for all users.
     const isSpeakers = edit.user === by.user || by.subject === "";
     const next = isSpeakers ? marks.get(edit.launch) : shared.get(`${edit.launch} ${edit.user}`);
-    if (edit.seq < (next ?? 0))
-      tx.put(QUEUE, key, absorbed(edit, edit.away || mayHaveGone(tx, edit)));
+    if (edit.seq >= (next ?? 0)) continue;
+    const { shownUntil = step.cursor } = edit;
+    tx.put(
+      QUEUE,
+      key,
+      extended(absorbed(edit, edit.away || mayHaveGone(tx, edit)), { shownUntil }),
+    );
   }
 }
 

@@ -176,11 +176,19 @@ export class Views {
     if (restack) this.restack();
     this.veil();
     // A record that was pinned before its create was logged is known by the device's own writes, when it first comes.
+    // It may have none yet. But if the log brings it, the pending edits to it would say so had another left before it.
     for (const pin of this.pins.values()) {
       if (pin.born) continue;
-      const { born, arrived, cells } = this.storedIn(pin.view.name, pin.layer.ops[0]);
-      const isMine = !arrived && cells.some(({ author }) => author === device(this.rows).author);
-      if (born) pin.born = isMine ? born : -1;
+      const [{ view }, [op]] = [pin, pin.layer.ops];
+      const { born, arrived, cells } = this.storedIn(view.name, op);
+      if (!born) continue;
+      const isWritten = cells.some(({ author }) => author === device(this.rows).author);
+      const isAwaited =
+        Math.floor(born / MAX_OPS) > (this.rows.get(SPACES, view.name)?.downloaded ?? 0) &&
+        [...this.queued.values()].some(
+          ({ layer }) => !layer.gone && view.layersOf(op.table, op.id)?.has(layer),
+        );
+      pin.born = !arrived && (isWritten || isAwaited) ? born : -1;
     }
   }
 
