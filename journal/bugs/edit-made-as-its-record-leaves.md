@@ -4,10 +4,10 @@
 with the move. That lasted until the verdict. The server gave each to the right job.
 With seed 8655 the cluster was restored while such an edit was pending, and it was then applied to the second job. The test does the same if a backup, a restore and a sync are added at its end.
 
-**Cause.** By reading, it is that of [the child that stayed on show](child-made-as-its-parent-leaves.md): a departure notes its records only in the edits that are already in the queue.
+**Cause.** It is that of [the child that stayed on show](child-made-as-its-parent-leaves.md): a departure notes its records only in the edits that are already in the queue.
 
-**Fix.** None yet, and nothing has been tried.
+**Fix.** An edit notes the identities of its records, and of their parents, when it is made. If one has gone or changed by the time that the edit is queued, the edit says so, as an earlier one would. The view does the same while the edit is being saved.
 
-**Test.** `lab/bugs/edit-made-as-its-record-leaves.test.js`, which is expected to fail.
+**Test.** "an edit that is made while its record's departure is being saved stays off a namesake" in `js/client/test/restores.test.ts`, which replaces the expected failure.
 
-**Cost.** None.
+**Cost.** An edit decodes each of its records at least twice more.

@@ -626,6 +626,31 @@ test("a child that is made while its parent's departure is being saved goes with
   expect([...shown, photos.get("p")]).toEqual([undefined, undefined]);
 });
 
+test.each(["after it", "with it"])(
+  "an edit that is made while its record's departure is being saved stays off a namesake that comes %s",
+  async (when) => {
+    let gate: Promise<void> | undefined;
+    const storage = intercept(memory(), async (commit) => (await gate, commit()));
+    const { jobs, op, log, load, depart } = await world(inline(PHOTOS), 1, storage);
+    const [first, second] = ["First", "Second"].map((name) => op(CREATE, "jobs/j", { name }));
+    await log(op(CREATE, "jobs/other", {}));
+    await log(first);
+    let open!: () => void;
+    gate = new Promise((resolve) => (open = resolve));
+    await (when === "with it" ? load(second) : depart(first));
+    const saved = jobs.update("j", { name: "For the first" });
+    const openFirst = open;
+    gate = new Promise((resolve) => (open = resolve));
+    openFirst();
+    await pass();
+    expect(jobs.get("j")?.name).toBe(when === "with it" ? "Second" : undefined);
+    open();
+    await Promise.all([saved, pass()]);
+    if (when === "after it") await log(second);
+    expect(jobs.get("j").name).toBe("Second");
+  },
+);
+
 test.each([
   "pending",
   "a child",

@@ -20,13 +20,12 @@ import { asWritten, dismiss, enqueue } from "../store/queue.js";
 import { withAllRoom } from "../store/repair.js";
 import type { Readable, Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
-import { heldRecords, noteLateEdit } from "../sync/arrivals.js";
+import { heldRecords, noteLateEdit, type Held } from "../sync/arrivals.js";
 import type { Edit, Verdict } from "../types.js";
 import { writesSeenBy } from "../view/sight.js";
 import type { Shown, Views } from "../view/views.js";
 import { fitsWhole } from "../wire/bodies.js";
 import { MAX_EDIT_BYTES } from "../wire/frames.js";
-import type { Key } from "../wire/pages.js";
 import { lessBrought } from "./brought.js";
 import { coveredWrites } from "./covered.js";
 import { following, PendingWrites, shownSince, type Followed, type Sight } from "./follows.js";
@@ -44,7 +43,7 @@ interface Made {
   edit: WrittenEdit;
   followed?: Followed;
   /** The records that it needs and that its space then held. One may move while it is being saved. */
-  held?: Key[];
+  held?: Held[];
 }
 
 interface Unsaved extends Made {

@@ -44,6 +44,9 @@ import { decodeEdit, decodeRecord, firstKind } from "../wire/bodies.js";
 import type { Change, Snapshot } from "../wire/frames.js";
 import type { Key } from "../wire/pages.js";
 
+/** A record that a space held when an edit was made. */
+export type Held = Key & { identity: number };
+
 const nameOf = ({ table, id }: Key) => `${table} ${id}`;
 
 /**
@@ -55,6 +58,11 @@ export const identityOf = (space: string, { born, origin }: StoredRecord) =>
 
 const identityIn = (tx: Transaction, space: string, key: Key) =>
   identityOf(space, decodeRecord(tx.records.peek(space, key)));
+
+export function storedIdentity(rows: Rows, space: string, { table, id }: Key): number {
+  const body = rows.copy(space).table(table).get(id);
+  return body?.length ? identityOf(space, decodeRecord(body)) : 0;
+}
 
 /** Notes that a record has left an edit's space. The edit is for the first with its id to do so. */
 function leave(tx: Transaction, key: string, record: Key, identity: number): void {
@@ -186,19 +194,24 @@ const needed = ({ version, ops }: WrittenEdit, reader: Translator) =>
     .flatMap((op) => [{ table: op.table, id: op.id }, ...parentsIn(op, version, reader)])
     .filter(({ id }) => id);
 
-/** Returns those of them that its space holds. With one space, none can move into view, and only the parents matter. */
-export function heldRecords(rows: Rows, edit: WrittenEdit, reader: Translator) {
-  const keys =
-    rows.all(SPACES).size > 1
-      ? needed(edit, reader)
-      : edit.ops.flatMap((op) => parentsIn(op, edit.version, reader));
-  return keys.filter(({ table, id }) => id && rows.copy(edit.space).table(table).get(id)?.length);
-}
+/** Returns those of them that its space holds. */
+export const heldRecords = (rows: Rows, edit: WrittenEdit, reader: Translator): Held[] =>
+  needed(edit, reader)
+    .map(({ table, id }) => ({
+      table,
+      id,
+      identity: storedIdentity(rows, edit.space, { table, id }),
+    }))
+    .filter(({ identity }) => identity);
 
-/** Withholds those of these records that have moved between the making of an edit and its place in the queue. */
-export function noteLateEdit(tx: Transaction, key: string, held: Key[], reader: Translator): void {
+/** Notes those of these records that have left between the making of an edit and its place in the queue, and withholds them where they are. */
+export function noteLateEdit(tx: Transaction, key: string, held: Held[], reader: Translator): void {
   const home = tx.get(QUEUE, key)!.space;
-  const gone = held.filter((each) => tx.records.arrived(home, each) === undefined);
+  for (const each of held)
+    if (identityIn(tx, home, each) !== each.identity) leave(tx, key, each, each.identity);
+  const gone = held
+    .filter((each) => tx.records.arrived(home, each) === undefined)
+    .map(({ table, id }) => ({ table, id }));
   if (gone.length > 0) tx.put(QUEUE, key, { ...tx.get(QUEUE, key)!, left: true });
   for (const [space] of gone.length > 0 ? tx.all(SPACES) : []) {
     const moves = new Map<number, Key[]>();

@@ -20,6 +20,7 @@ import { Lenses } from "../store/lenses.js";
 import { isOwn } from "../store/queue.js";
 import { mayRead } from "../store/readers.js";
 import { changedCopy, type Rows } from "../store/rows.js";
+import { storedIdentity, type Held } from "../sync/arrivals.js";
 import type { Key } from "../wire/pages.js";
 import { SpaceView, type Layer } from "./space-view.js";
 
@@ -28,7 +29,7 @@ export interface Shown {
   readonly view: SpaceView;
   layer: Layer;
   /** While it is unsaved, the records that it needs and that its space then held. */
-  held?: readonly Key[];
+  held?: readonly Held[];
 }
 
 const pinKey = (space: string, { table, id }: Op) => `${space} ${table} ${id}`;
@@ -199,12 +200,17 @@ export class Views {
     const stored = (space: string, { table, id }: Key) => rows.copy(space).table(table).get(id);
     const gone = [...this.unsaved].flatMap(({ view, layer, held = [] }) => {
       const missing = held.filter((key) => !stored(view.name, key)?.length);
-      if (missing.length > 0 && !layer.moving) view.noteMoving(layer);
+      const left = held.filter((key) => key.identity !== storedIdentity(rows, view.name, key));
+      if (left.length > 0 && layer.seen && !layer.gone) {
+        layer.gone = left.map(({ table, id }) => `${table} ${id}`);
+        layer.identities = left.map(({ identity }) => identity);
+        view.noteMoving(layer);
+      } else if (missing.length > 0 && !layer.moving) view.noteMoving(layer);
       return missing;
     });
     this.veils = [...(gone.length > 0 ? rows.all(SPACES).keys() : [])].map((space) => {
       const arrived = gone.filter((key) => lenses.decode(stored(space, key)).arrived);
-      const ops = arrived.map((key): Op => ({ ...key, kind: PURGE, sets: [] }));
+      const ops = arrived.map(({ table, id }): Op => ({ table, id, kind: PURGE, sets: [] }));
       return this.show({ space, version: lenses.version, ops, seen: 0 });
     });
     for (const veil of this.veils) this.unsaved.add(veil);
