@@ -566,6 +566,12 @@ In `js/client/test/moves.test.ts`, the two expected failures for [a copied form]
 The test that a form which is saved on a namesake gives a conflict has the same expectations, but takes its copy from another device, since a copy that the device had handed out is now refused.
 A second reader finds them as strict, by reading. The form's old expectation allowed a conflict, and the new one demands a refusal. The pending edit keeps its assertion, in two spaces, and must also show once its record is back.
 The lab's story is now played in parts, for the server and for each client, and no longer from end to end.
+A third reader agrees, and has run that story from end to end once more. It passes.
+
+`lab/bugs/pending-change-leaves-an-older-copy.test.js` was replaced by "a pending change stays on a photo in the space where that was created". A second reader finds that it has the same steps and the same demand, and that it fails without the fix.
+Both would have passed if the photo had vanished, so the new one now demands the corrected value.
+
+`lab/bugs/edit-made-as-its-record-leaves.test.js` stopped failing with [its fix](bugs/edit-made-as-its-record-leaves.md). Its replacement in `js/client/test/restores.test.ts` has a scripted server, makes the same demand, and adds a namesake that comes by a download. Nobody else has checked it yet.
 
 ## Two searches that end at a bound
 

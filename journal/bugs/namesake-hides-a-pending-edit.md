@@ -10,3 +10,5 @@ The device shows the moved job with the edit's new children, but without the upd
 **Test.** "a pending edit and its new photo show on the job that has left, and not on its namesake" in `js/client/test/moves.test.ts`, and `TestAPendingEditAndItsNewChildShowOnTheRecordThatHasLeftAndNotOnItsNamesake` in `client/namesake_test.go`.
 
 **Cost.** None.
+
+**Review.** The case that first showed it no longer does, and [the random tours](pending-edit-shows-on-a-namesake-that-moved-in.md) hid no edit in either client.

@@ -10,3 +10,5 @@ The job then came back and left again. The first space's feed told of that while
 **Test.** "a pending change stays on a photo in the space where that was created" in `js/client/test/moves.test.ts`, which replaces the expected failure. In Go, `TestAPendingChangeShowsOnItsRecordInTheSpaceWhereThatWasCreated` in `client/restore_test.go`, which sets up the queue directly.
 
 **Cost.** None.
+
+**Review.** The test of each client fails if the comparison uses `origin` again, and the case that first showed it no longer does. In [the random tours](pending-edit-shows-on-a-namesake-that-moved-in.md), a job that came back to the space where it was created kept its pending changes.

@@ -10,3 +10,5 @@ Until the log brings the edit, the device shows the child as the second job's. T
 **Test.** "a pending edit and its new photo show on the job that has left, and not on its namesake" in `js/client/test/moves.test.ts`, and `TestAPendingEditAndItsNewChildShowOnTheRecordThatHasLeftAndNotOnItsNamesake` in `client/namesake_test.go`.
 
 **Cost.** A queued edit may name more records that have gone.
+
+**Review.** The case that first showed it no longer does. In [the random tours](pending-edit-shows-on-a-namesake-that-moved-in.md), each pending photo showed with its job and not with the namesake, in either client. We tried no grandchildren.

@@ -11,3 +11,7 @@ That also holds in another space, and if the device learns of the departure from
 In Go, `TestAPendingEditDoesNotShowOnANamesakeThatHasMovedIn` and `TestAPendingEditDoesNotShowOnANamesakeThatADownloadBrings`.
 
 **Cost.** Format: 9 bytes in each record that has moved. A download reads the records of pending edits twice more. If a side of a conflict is kept while its record is not on the device, that edit shows only once it is applied, since its identity is not known.
+
+**Review.** On a real node we played random tours of a job through three spaces, 24 with the SDK and 40 with the Go client. The device followed two of the spaces, and changed the job and gave it photos while its queue was held up.
+In half of the tours, a namesake could be created where the job had been. After each move the job showed all of those edits, and the namesake none. No namesake moved in these tours, and none had a restore.
+An edit that was made [just as its record left](edit-made-as-its-record-leaves.md) got no identity, which has since been fixed.

@@ -13,4 +13,4 @@ and "an edit says after a restore that it rests on a rejected create, and so doe
 
 **Cost.** Format: the records at the end of a Verdicts frame and in a receipt, about 13 bytes in each such op, and one more mark. A device of an earlier protocol is not told. Nor is one whose edit was only partly applied, because a move had divided it.
 
-**Review.** We read the server and both clients, and tried the orders in which the log, a download and the verdict can tell of the rejection. If the verdict came last, [an edit to the other record was wrongly rejected](edit-rests-on-a-create-it-never-saw.md). That is fixed. We ran no real restore.
+**Review.** We read the server and both clients, and tried the orders in which the log, a download and the verdict can tell of the rejection. If the verdict came last, [an edit to the other record was wrongly rejected](edit-rests-on-a-create-it-never-saw.md). That is fixed. With a real restore we ran only the case that first showed it, which no longer does.

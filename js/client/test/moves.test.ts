@@ -896,7 +896,7 @@ test("a pending change stays on a photo in the space where that was created", as
   await jobs(north).create({ id: "last", title: "Last" });
   const next = await open(north); // so its copy of the south lags
   await shown(next, north, "last");
-  expect(next.db.space(south).photos.get("p")?.url).not.toBe("first");
+  expect(next.db.space(south).photos.get("p")?.url).toBe("corrected");
   await quarantine(blocked, false);
 });
 
