@@ -571,7 +571,8 @@ A third reader agrees, and has run that story from end to end once more. It pass
 `lab/bugs/pending-change-leaves-an-older-copy.test.js` was replaced by "a pending change stays on a photo in the space where that was created". A second reader finds that it has the same steps and the same demand, and that it fails without the fix.
 Both would have passed if the photo had vanished, so the new one now demands the corrected value.
 
-`lab/bugs/edit-made-as-its-record-leaves.test.js` stopped failing with [its fix](bugs/edit-made-as-its-record-leaves.md). Its replacement in `js/client/test/restores.test.ts` has a scripted server, makes the same demand, and adds a namesake that comes by a download. Nobody else has checked it yet.
+`lab/bugs/edit-made-as-its-record-leaves.test.js` stopped failing with [its fix](bugs/edit-made-as-its-record-leaves.md). Its replacement in `js/client/test/restores.test.ts` has a scripted server, makes the same demand, and adds a namesake that comes by a download.
+In "a job that moves while an edit to it is being saved is not shown without the edit", the scripted server now gives the moved job an origin, as a real one always does. Without one, its two copies were two records. Its demands are the same. Nobody else has checked these two yet.
 
 ## Two searches that end at a bound
 

@@ -370,7 +370,7 @@ test("a job that moves while an edit to it is being saved is not shown without t
     const ops = [{ ...job(schema, kind, "a", "status", ""), sets: [] }];
     const body = new Writer().raw(encodeEdit({ seen: 0, time: 0, ops }));
     if (kind === ARRIVE)
-      body.bytes(encodeRecord({ ...decodeRecord(undefined), born: 4096 })).number(0);
+      body.bytes(encodeRecord({ ...decodeRecord(undefined), born: 4096, origin: 7 })).number(0);
     return { ...logged(schema, position, []), edits: [body.finish()], author: "", via: "east:a" };
   };
   await line.say(move(ARRIVE, 1));
