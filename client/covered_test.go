@@ -143,3 +143,29 @@ func TestAWriteThatIsInDoubtAndInARaceIsOneConflict(t *testing.T) {
 		t.Errorf("the conflicts are %+v", cy.Conflicts())
 	}
 }
+
+// Ana's pending removal of a seal hides that Bo has cleared its quantity. The removal is rejected, and she has added the seal again.
+// This is a known issue.
+func TestAWriteOnTopTellsAColleagueWhoHasClearedAFieldOfARemovedItem(t *testing.T) {
+	seal := func(qty any) fields { return fields{"parts": []any{fields{"id": "seal", "qty": qty}}} }
+	w, open := partsWorld(t, "{create: jobs, fields: {parts: {type: array, of: {id: string, qty: int}}}}", "{alter: jobs.parts, type: list}")
+	tablet := client.NewMemory()
+	bo, bos := open(2, client.NewMemory(), "")
+	for _, id := range []string{"j", "gone"} {
+		must.Get(bos.Create("jobs", id, seal(1)))
+	}
+	ana, anas := open(2, tablet, "ana")
+	w.sync(bo, ana)
+	must.Get(anas.Edit(lens.NamedOp{Op: "update", Collection: "jobs", ID: "j", Set: fields{"parts": []any{}}}, lens.NamedOp{Op: "update", Collection: "jobs", ID: "gone", Set: seal(2)}))
+	ana.Close()
+	must.Get(bos.Update("jobs", "j", seal(nil)))
+	must.Get(bos.Delete("jobs", "gone"))
+	cy, _ := open(2, tablet, "cy") // who sends none of Ana's edits
+	w.sync(bo, cy)
+	cy.Close()
+	ana, anas = open(2, tablet, "ana")
+	must.Get(anas.Update("jobs", "j", seal(3)))
+	if w.sync(ana, bo); !slices.ContainsFunc(bo.Conflicts(), func(c client.Conflict) bool { return c.ID == "j" }) {
+		must.KnownBug(t, "the seal has a quantity again, and Bo is not told")
+	}
+}

@@ -622,6 +622,7 @@ Another reader agrees. The neighbour fails if the old rule is put back, and the 
 
 A second reader has compared these with their diffs, and agrees. Neither side was wrong about the story that was left out. The reference judges every edit by the story's last lenses, and the test asked the server before the amendment.
 After it the server shows that conflict too, as section 8.8 of the specification demands. The test now compares at the end, plays the steps before each amendment as a story of their own, and leaves none out.
+Another reader has checked that rewritten test, and accepts it. Edits with no amendment to come are compared at once, as before, and the others both before the amendment and after it. With the stored conflicts withheld it fails, in the story that was left out too.
 
 ## The wait for discarded edits
 

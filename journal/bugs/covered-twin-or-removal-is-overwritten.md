@@ -10,3 +10,6 @@ She then writes the seal with a quantity of 3. Her first edit is rejected, the s
 **Test.** "so it does if her rejected edit has …" in `js/client/test/covered.test.ts`, and two cases of `TestAWriteOnTopTellsAColleagueOfACoveredChangeToAnItem` in `client/covered_test.go`.
 
 **Cost.** None.
+
+**Review.** The tests of both clients fail without the fix. In the Go client we tried eight more stories, in which Ana adds again what she has removed, or changes or removes what both have added.
+Bo kept each value that she had not seen, or was told. But [if he has cleared a field, she fills it in silence](covered-clearing-of-an-item-is-undone.md).

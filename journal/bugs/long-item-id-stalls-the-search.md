@@ -9,3 +9,6 @@
 **Test.** `TestTheSearchForItemIDsPaysForItsSuffixes` in `internal/shard/space/collisions_test.go`.
 
 **Cost.** A search for an id that has an `@` meets its bound sooner.
+
+**Review.** The test fails without the fix. Ids with up to 500 suffixes are found, and ids that end in the middle of a suffix are not. Ten searches, two of them with an id of 1 MiB, took under half a second in all. We found no stall and no missed id.
+The cost is steep for such ids: one of 40,000 bytes with an `@` uses up the whole bound on a single item of a record whose id has one letter.

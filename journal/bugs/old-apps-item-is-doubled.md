@@ -13,3 +13,6 @@ One case is open. If the change is still pending at the retry, an item with no k
 "an old app's retry adds no item twice while its change to the item is pending" in `js/client/test/restores.test.ts` is expected to fail.
 
 **Cost.** As for a new app.
+
+**Review.** Both tests of version 1 fail without the fix: the retry without its part in the SDK, and the admin's request without its part in the server. On a real node we tried seven stories with each.
+It holds for two different additions, two changes, and an addition at the front. [Three cases still double the item in silence](old-apps-item-is-doubled-beside-others.md).

@@ -10,3 +10,6 @@ The saw has size 5, and nobody is told. Two plain additions would have been a co
 **Test.** "a retry keeps each field of its item if a colleague adds one with that id first" in `js/client/test/restores.test.ts`.
 
 **Cost.** If a colleague changes any of those fields between the pending change and the retry, the retry puts it back, with a conflict.
+
+**Review.** The test fails without the fix. Against a scripted server we gave Bo's item another size, key or state, left a field null on either side, and made the two equal. We played each until the retry was logged, which the test does not.
+Each had the same size and name, and as many conflicts, as two plain additions. We found nothing.

@@ -146,3 +146,56 @@ func TestAnItemThatIsAddedAfterItsRemovalIsAConflictInAnyVersions(t *testing.T) 
 		}
 	}
 }
+
+// One of the two writes keeps the length of the list. Version 1 has no ids, and version 3 has.
+func TestAnItemThatIsAddedAfterItWasReplacedIsAConflictInAnotherForm(t *testing.T) {
+	for _, versions := range [][2]uint32{{1, 3}, {3, 1}} {
+		remover, adder := versions[0], versions[1]
+		if !isToldOfASaw(t, toolsWrite{remover, "saw new", "drill bent"}, toolsWrite{adder, "", "saw new"}) {
+			t.Errorf("version %d replaces the saw, and is not told that version %d adds it", remover, adder)
+		}
+		if !isToldOfASaw(t, toolsWrite{remover, "saw new", ""}, toolsWrite{adder, "hose old", "saw new"}) {
+			t.Errorf("version %d removes the saw, and is not told that version %d replaces a hose with it", remover, adder)
+		}
+	}
+}
+
+// A toolsWrite goes from one list to another. Each is empty, or has one tool, which is given as its kind and its state.
+type toolsWrite struct {
+	version  uint32
+	from, to string
+}
+
+// isToldOfASaw plays two writes from before a restore, and reports whether the first has lost to the second in a conflict.
+// Version 2 renames a field of the items, and version 3 shows them as a list.
+func isToldOfASaw(t *testing.T, first, second toolsWrite) (isTold bool) {
+	y := startYardOf(t, "{create: inspections, fields: {f: {type: array, of: {kind: string, state: string}}}}",
+		"{rename: inspections.f.state, to: wear}", "{alter: inspections.f, type: list}")
+	list := func(version uint32, tool string) []any {
+		if tool == "" {
+			return []any{}
+		}
+		kind, state, _ := strings.Cut(tool, " ")
+		forms := []map[string]any{{"kind": kind, "state": state}, {"kind": kind, "wear": state}, {"id": kind, "kind": kind, "wear": state}}
+		return []any{forms[version-1]}
+	}
+	resolve := func(version uint32, named lens.NamedOp) []lens.Op {
+		return must.Get(y.translator.Load().Resolve(version, []lens.NamedOp{named}))
+	}
+	y.gets("", office, crew, wire.Edit{Ops: resolve(3, op("create", "inspections", "j", map[string]any{"f": list(3, second.from)}))})
+	for i, w := range []toolsWrite{first, second} {
+		named := change("j", map[string]any{"f": list(w.version, w.to)})
+		named.Base = map[string]any{"f": list(w.version, w.from)}
+		edit := wire.Edit{Ops: lens.AfterRestore(resolve(w.version, named))}
+		run := Run{Space: crew, Seq: 1, Version: w.version, Edits: wire.MakeEdits(string(edit.Append(nil)))}
+		if outcome := y.follow(batchOf([]Writer{van, ana}[i], run)); outcome.Status != wire.Decided || len(outcome.Rejections) > 0 {
+			t.Fatalf("got %+v", outcome)
+		}
+	}
+	y.view(crew, func(v *View) {
+		isTold = slices.ContainsFunc(y.translator.Load().Unmerged(slices.Collect(v.Conflicts(0))...), func(c lens.Conflict) bool {
+			return c.Lost.Author == van.Author && c.Won.Author == ana.Author
+		})
+	})
+	return isTold
+}

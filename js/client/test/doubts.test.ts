@@ -51,19 +51,28 @@ test.each([
   expect(cy.db.conflicts).toEqual([]);
 });
 
+const SAW = { kind: "saw", note: "new" };
+
 /** Ana's addition is rejected, and her change brings the item along. Only her device can prove that the two are one item. */
-async function broughtAlong(space: string, version: number) {
+async function broughtAlong(
+  space: string,
+  version: number,
+  [start, added, changed]: object[][] = [[], [SAW]],
+) {
   const device = (version: number) =>
     launch(version, { url: cluster.url, spaces: [space], schema: generate(version, dir) });
   const [ana, bo] = [await device(version), await device(2)];
-  for (const id of ["j", "gone"]) await bo.jobs.create({ id, tools: [] });
+  for (const id of ["j", "gone"]) await bo.jobs.create({ id, tools: start });
   for (const { db } of [bo, ana]) await db.synced();
   ana.db.disconnect();
   await ana.db.transact(space, ({ jobs }) => {
     jobs.update("gone", { parts: [] });
-    jobs.update("j", { tools: [{ kind: "saw", note: "new" }] });
+    jobs.update("j", { tools: added });
   });
-  await ana.jobs.update("j", (job) => void (job.tools[0].note = "worn"));
+  await ana.jobs.update(
+    "j",
+    changed ? { tools: changed } : (job) => void (job.tools[0].note = "worn"),
+  );
   const { verdict } = await bo.jobs.delete("gone");
   await verdict;
   ana.db.connect();
@@ -83,23 +92,50 @@ test.each([1, 2])(
   },
 );
 
+async function applyAsAdmin(space: string) {
+  const rejections = `${cluster.url}/v1/admin/spaces/${space}/rejections`;
+  const [{ position }] = (await (await fetch(rejections.replace("admin/", ""))).json()).rejections;
+  const body = JSON.stringify({ restore: true });
+  expect((await fetch(`${rejections}/${position}/apply`, { method: "POST", body })).ok).toBe(true);
+}
+
 test.each([1, 2])(
   "an addition that an admin applies is a conflict if its item is there already (version %d)",
   async (version) => {
     const space = `north:applied-${version}`;
     const ana = await broughtAlong(space, version);
-    const rejections = `${cluster.url}/v1/admin/spaces/${space}/rejections`;
-    const [{ position }] = (await (await fetch(rejections.replace("admin/", ""))).json())
-      .rejections;
-    const body = JSON.stringify({ restore: true });
-    expect((await fetch(`${rejections}/${position}/apply`, { method: "POST", body })).ok).toBe(
-      true,
-    );
+    await applyAsAdmin(space);
     await ana.db.synced();
     const told = ana.db.conflicts.filter(({ id }) => id === "j");
     expect([ana.jobs.get("j").tools.length, told.length]).toEqual([2, 1]);
     await told[0].keep("lost");
     expect(ana.jobs.get("j").tools).toMatchObject([{ note: "worn" }]);
+  },
+);
+
+const WORN = { ...SAW, note: "worn" };
+const HOSE = { kind: "hose", note: "old", size: 7 };
+
+// These are known issues.
+test.fails.each([
+  ["removed another item too", "shorter", [[HOSE], [HOSE, SAW], [WORN]]],
+  ["left an equal item alone", "equal", [[], [SAW, SAW], [WORN, SAW]]],
+])("an old app's retry adds no item twice if its change has %s", async (_, name, lists) => {
+  const ana = await broughtAlong(`north:retried-${name}`, 1, lists);
+  await ana.jobs.restore("gone");
+  await ana.db.rejected[0].retry();
+  await ana.db.synced();
+  expect(ana.jobs.get("j").tools).toHaveLength(lists[2].length);
+});
+
+test.fails(
+  "an old app's addition that an admin applies is a conflict if it replaced an item",
+  async () => {
+    const space = "north:applied-instead";
+    const ana = await broughtAlong(space, 1, [[HOSE], [SAW], [WORN]]);
+    await applyAsAdmin(space);
+    await ana.db.synced();
+    expect(ana.db.conflicts.filter(({ id }) => id === "j")).toHaveLength(1);
   },
 );
 

@@ -1,0 +1,12 @@
+# After a restore, an item that another version has changed or replaced comes back in silence
+
+**How it showed.** In a review of [the fix for a removal in another form](removal-overtakes-an-addition-in-another-form.md). A restore loses Bo's addition of a saw. Ana had seen it and marked it as worn, and her edit comes first. His then adds a second saw, and she is not told of that.
+It takes two forms of the list, of which at least one has no ids. If neither has, and a lens has changed the items between them, the saw also comes back in silence when she has replaced it, or when his addition has replaced another item.
+
+**Cause.** A changed item is marked as removed only by its value or its id, which the other form does not share. The mark that stands for any item is matched only between a form with ids and one without, and a change does not make it.
+
+**Fix.** None yet, and none has been tried. That mark could be matched between any two forms, and be made by a change too. That would cost more needless conflicts after a restore.
+
+**Test.** `TestAnAdditionThatComesAfterAChangeInAnotherFormIsAConflict` in `internal/shard/space/known_test.go`, which is expected to fail.
+
+**Cost.** None.

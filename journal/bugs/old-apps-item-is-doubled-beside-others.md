@@ -1,0 +1,12 @@
+# An old app's addition that is made again still doubles an item, if other items come or go with it
+
+**How it showed.** In a review of [the fix for an old app](old-apps-item-is-doubled.md). An old app adds a saw to an array with no key, and changes it. The addition is rejected, and the change brings the saw along.
+A retry adds the saw again, with no conflict, if the change also removed another item, or if the addition had two equal saws. So does an admin's request, if the addition replaced another item.
+
+**Cause.** The SDK takes an item with no id for changed only if no equal one is left and the array is no shorter. The server looks for a twin only if the array has grown.
+
+**Fix.** None yet, and none has been tried. Both could pair the items as `align` does, instead of comparing lengths.
+
+**Test.** "an old app's retry adds no item twice if its change has …" and "an old app's addition that an admin applies is a conflict if it replaced an item" in `js/client/test/doubts.test.ts`, which are expected to fail.
+
+**Cost.** None.
