@@ -670,3 +670,7 @@ The test's last request, which tries an amendment, has the same limit and is not
 | `atRisk` | It takes away no demand. It allows more than is said above: also any conflict of a take-back whose colleague's text exceeds the allowance. CI's random histories of words pass without it, since their texts are short |
 
 The test of held edits after a move now compares the order of the words too, and Go and TypeScript are also compared on texts with very long words. Both are stricter.
+## A late change and a similar item
+
+`TestAnOldAppsLateChangeToARemovedItemSparesASimilarOne` is an expected failure whose story now ends with a conflict. That story is a vector in `spec/vectors/lenses/items.yaml`, and the test has one that still fails, in which an old app removes the item.
+The reference takes such a write for mistaken, as the specification now does, so it demands a conflict that it used to forbid. Nobody else has checked that yet.

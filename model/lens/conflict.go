@@ -444,6 +444,9 @@ func (t *Translator) Merged(c *Conflict) bool {
 		k := t.contest(won, last.Merge)
 		f := t.foldSlots(k.from, cells[:len(cells)-1])
 		defer f.release()
+		if k.mayMeanRemoved(f, &c.Lost, lost, cells) {
+			return false
+		}
 		keeps, replaced := k.resolve(f, &last.Set)
 		return (c.Lost.Value == "" || !replaced(lost, c.Lost.Value.Decode())) && (keeps(lost) || t.stands(&c.Lost, cells))
 	}

@@ -59,7 +59,7 @@ func TestAnAmendmentKeepsTheIdentityOfAMuchChangedItemThatHasNoKey(t *testing.T)
 	}
 }
 
-// Parts have no key. A new app removes one and creates another much like it, while an old app changes the first.
+// Parts have no key. An old app removes one and a new app creates another much like it, while a second old app changes the first.
 func TestAnOldAppsLateChangeToARemovedItemSparesASimilarOne(t *testing.T) {
 	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string, maker: string, lot: string, colour: string, mm: int}}}}",
 		toCentimetres("jobs.parts", "10.0")+", {extract: jobs.parts, into: parts, parent: job}")
@@ -69,9 +69,8 @@ func TestAnOldAppsLateChangeToARemovedItemSparesASimilarOne(t *testing.T) {
 	}
 	d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "a", Set: job("grey")}, false)
 	cy, twin := d.copy("cy", 1), map[string]any{"sku": "twin", "maker": "Acme", "lot": "1", "colour": "grey", "cm": 20}
+	d.log(d.copy("di", 1), lens.NamedOp{Op: "update", Collection: "jobs", ID: "a", Set: map[string]any{"parts": []any{}}, Base: job("grey")}, false)
 	d.log(d.copy("bo", 2), lens.NamedOp{Op: "create", Collection: "parts", ID: "new", Parent: "a", Set: twin}, false)
-	first := slices.DeleteFunc(d.List(2, "parts"), func(row map[string]any) bool { return row["sku"] != "x" })[0]
-	d.log(d.copy("bo", 2), lens.NamedOp{Op: "delete", Collection: "parts", ID: first["id"].(string), Base: first}, false)
 	d.log(cy, lens.NamedOp{Op: "update", Collection: "jobs", ID: "a", Set: job("red"), Base: job("grey")}, false)
 	if got := measures(d.State); !slices.Contains(got, "twin in a: 200 grey") && len(d.shown) == 0 {
 		must.KnownBug(t, "the parts are %q", got)

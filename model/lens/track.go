@@ -276,6 +276,49 @@ func (t *trial) withIDsOf(other world) world {
 	return w
 }
 
+// mayMeanRemoved reports whether the last of some cells, whose items have no ids, changes one that a lost write to rows had removed.
+// A lens gives such a change to the present item that is most alike, so the write is tried with the removed ones put back.
+// The fold has the record before that cell, and is left so.
+func (k *contest) mayMeanRemoved(f *fold, lost *Cell, rows *slot, cells []Cell) bool {
+	if k.own.def.Type.Keyed || !rows.def.Type.Keyed || !slices.Contains(k.items, rows) {
+		return false
+	}
+	t := trial{contest: k, f: f}
+	t.before = t.save()
+	items, _ := t.at(t.before, rows).value.([]any)
+	items, known, removed := slices.Clone(items), byRowID(items), []string{}
+	for _, c := range cells[:len(cells)-1] {
+		if c.Position != lost.Position || c.Slot != lost.Slot || !c.contested() {
+			continue
+		}
+		base, _ := c.Base.Apply(c.Value).Decode().([]any)
+		stays := byRowID(c.Value.Decode())
+		for _, item := range base {
+			if id := rowID("", item); stays[id] == nil && known[id] == nil {
+				items, removed, known[id] = append(items, item), append(removed, id), item
+			}
+		}
+	}
+	if len(removed) == 0 {
+		return false
+	}
+	defer t.load(t.before)
+	won := &cells[len(cells)-1]
+	t.base = t.write(t.write(t.before, rows, items), k.own, won.Base.Apply(won.Value).Decode())
+	was, is := byRowID(t.at(t.base, rows).value), byRowID(t.at(t.write(t.base, k.own, won.Value.Decode()), rows).value)
+	return slices.ContainsFunc(removed, func(id string) bool { return was[id] != nil && is[id] != nil && !same(was[id], is[id]) })
+}
+
+// byRowID returns the items of a keyed array by their ids.
+func byRowID(array any) map[string]any {
+	items, _ := array.([]any)
+	all := make(map[string]any, len(items))
+	for _, item := range items {
+		all[rowID("", item)] = item
+	}
+	return all
+}
+
 // destroys returns whether the write removes or replaces something, in the items of a slot, that its author cannot see.
 // To undo the write would then not bring that back. Nothing says whether an unseen write put it there, so it may have.
 func (t *trial) destroys() func(*slot) bool {

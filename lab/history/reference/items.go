@@ -215,6 +215,41 @@ func (t *Translator) destroys(c *cell, before slots, slot schema.Slot) bool {
 	return lacks(undone[slot].value, base[slot].value, t.slot(slot).Type.Keyed)
 }
 
+// changesRemoved reports whether a cell whose items have no ids would change one that a lost write has removed, if that were put back.
+func (t *Translator) changesRemoved(c *cell, before slots, lost *cell, met []*cell) bool {
+	if t.slot(c.slot).Type.Keyed || !t.slot(lost.slot).Type.Keyed || !slices.Contains(t.family(c, func(lens, bool) {}), lost.slot) {
+		return false
+	}
+	twin := func(array, item any) any {
+		items, _ := array.([]any)
+		for _, other := range items {
+			if other.(map[string]any)["id"] == item.(map[string]any)["id"] {
+				return other
+			}
+		}
+		return nil
+	}
+	present, _ := before[lost.slot].value.([]any)
+	all := slices.Clone(present)
+	for _, other := range met {
+		base, _ := other.base.([]any)
+		for _, item := range base {
+			if other.Position == lost.Position && other.slot == lost.slot && other.contested != nil && twin(other.value, item) == nil && twin(all, item) == nil {
+				all = append(all, item)
+			}
+		}
+	}
+	if len(all) == len(present) {
+		return false
+	}
+	base := t.writeWithin(t.writeWithin(before, lost.slot, all, c.horizon), c.slot, c.base, c.horizon)
+	ours := t.writeWithin(base, c.slot, c.value, c.horizon)
+	return slices.ContainsFunc(all[len(present):], func(item any) bool {
+		was, is := twin(base[lost.slot].value, item), twin(ours[lost.slot].value, item)
+		return was != nil && is != nil && !reflect.DeepEqual(was, is)
+	})
+}
+
 func lacks(is, was any, keyed bool) bool {
 	switch was := was.(type) {
 	case nil:

@@ -296,7 +296,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		before = maps.Clone(before) // the record's own goes on to hold c
 		m.mistaken = func(lost *cell) bool {
 			has := func(s slots) bool { return reflect.DeepEqual(s[lost.slot].value, lost.value) }
-			return t.destroys(c, before, lost.slot) || t.setsWhole(c, lost.slot) && has(before) && has(saw) && !has(after)
+			return t.destroys(c, before, lost.slot) || t.changesRemoved(c, before, lost, met) || t.setsWhole(c, lost.slot) && has(before) && has(saw) && !has(after)
 		}
 		m.supplants = func(last *cell) bool {
 			rule, isPart := c.contested[last.slot]

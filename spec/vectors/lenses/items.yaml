@@ -459,6 +459,31 @@ vectors:
     - ana v2 updates probes/r~_3knfnr: {note: worn}
     - conflicts: [v2 items over v1 probes, v2 items over v1 probes]
 ---
+about: an old app's late change to an item that has no key, and one much like it
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {name: string, lot: string, make: string, note: string, cm: number}}}}]}
+  - version: 2
+    steps:
+      - {convert: c.probes, from: [cm], to: {m: number}, up: cm / 10.0, down: m * 10.0}
+      - {extract: c.probes, into: probes, parent: job}
+given:
+  - v1 creates: {probes: [{name: north, lot: "7", make: Acme, note: new}]}
+  - ana goes offline
+vectors:
+  it is a conflict if a new app has replaced the item:
+    - v2 creates probes/p: {job: r, name: south, lot: "7", make: Acme, note: new}
+    - v2 deletes probes/r~_rflq9l
+    - ana v1 updates: {probes: [{name: north, lot: "7", make: Acme, note: worn}]}
+    - conflicts: [v1 probes over v2 items]
+  it merges if a new app has corrected the item and removed the other:
+    - v2 creates probes/p: {job: r, name: south, lot: "7", make: Acme, note: new}
+    - v2 updates probes/r~_rflq9l: {lot: "8"}
+    - v2 deletes probes/p
+    - ana v1 updates: {probes: [{name: north, lot: "7", make: Acme, note: worn}]}
+    - v1 reads: {probes: [{name: north, lot: "8", make: Acme, note: worn}]}
+    - conflicts: []
+---
 about: an item comes back under another id
 bases: true
 migrations:

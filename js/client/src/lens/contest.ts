@@ -328,6 +328,40 @@ export class Contest {
   }
 
   /**
+   * Reports whether the cell, whose items have no ids, changes one that a lost write had removed. A lens gives such
+   * a change to the present item that is most alike, so the write is tried with the removed ones put back.
+   */
+  mayMeanRemoved(rows: SlotNode, lost: Cell, earlier: Cell[]): boolean {
+    const { own, cell } = this;
+    if (own.def.type.keyed || !rows.def.type.keyed) return false;
+    if (!this.family().some(({ to }) => to[0] === rows)) return false;
+    const list = (array: Value) => (Array.isArray(array) ? (array as Fields[]) : []);
+    const byId = (array: Value) => new Map(list(array).map((item) => [item.id, item]));
+    const before = this.save();
+    const items = [...list(before.get(rows)!.value)];
+    const [known, present] = [byId(items), items.length];
+    for (const c of earlier) {
+      if (c.position !== lost.position || c.slot !== lost.slot || !c.contested) continue;
+      const stays = byId(c.value);
+      for (const item of list(applyDiff(c.base!, c.value)))
+        if (!stays.has(item.id) && !known.has(item.id)) {
+          known.set(item.id, item);
+          items.push(item);
+        }
+    }
+    if (items.length === present) return false;
+    const seen = applyDiff(cell.base!, cell.value);
+    const base = this.write(this.write(before, rows, items), own, seen);
+    const [was, is] = [base, this.write(base, own, cell.value)].map((w) =>
+      byId(w.get(rows)!.value),
+    );
+    this.load(before);
+    return items
+      .slice(present)
+      .some(({ id }) => was.has(id) && is.has(id) && !equal(was.get(id), is.get(id)));
+  }
+
+  /**
    * Reports whether a lens had to guess at an item that held something which the cell's author could not
    * see. If the nodes do not hold the record as it was before the cell, any item may have.
    */

@@ -1254,6 +1254,7 @@ export function merged(nodes: Nodes, { lost, won, before }: Conflict): boolean {
     const contest = new Contest(nodes, cells.at(-1)!);
     const reads = contest.from.map((node) => ({ node }));
     fold(nodes, reads, cells.slice(0, -1));
+    if (contest.mayMeanRemoved(lostNode, lost, cells.slice(0, -1))) return false;
     const isKept = contest.resolve();
     if (!lost.omitted && contest.replaced(lostNode, lost.value)) return false;
     return isKept(lostNode) || stands(nodes, lost, cells);
