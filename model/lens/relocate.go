@@ -83,6 +83,11 @@ func (t *Translator) itemSources() (sources []*slot) {
 // ExtractsItems reports whether any version can move an item from one record's array to another's.
 func (t *Translator) ExtractsItems() bool { return len(t.extracted) > 0 }
 
+// HasUnerasedItems reports whether a table has an array whose items some version shows as records, and which has not been erased.
+func (t *Translator) HasUnerasedItems(table schema.Slot) bool {
+	return slices.ContainsFunc(t.extracted, func(s *slot) bool { return s.def.Table == table && !slices.Contains(t.catalog.Erased(), s.id) })
+}
+
 // ItemIDs returns the ids of the items that a record, deleted or not, has in the arrays which any version shows as records.
 // They lack the suffix that a row gains when another record has an item with its id.
 func (t *Translator) ItemIDs(table schema.Slot, id string, r *Record) (ids []string) {

@@ -435,7 +435,7 @@ func mayQuote(code lens.Code) bool {
 	return code == lens.Invalid || code == lens.RuleUndecided || code == lens.PartlyApplied
 }
 
-// redactRows redacts the rows that Apply keeps: rejected and held edits, their verdicts, and the rules' excerpts.
+// redactRows redacts the rows that Apply keeps: rejected and held edits, their verdicts, where items have gone, and the rules' excerpts.
 func (s *state) redactRows(v *View, x *redaction) {
 	m, redacted, keeps := s.machine, map[uint64]bool{}, map[uint64]bool{}
 	for kept := range v.KeptAfter(0) {
@@ -476,6 +476,9 @@ func (s *state) redactRows(v *View, x *redaction) {
 		if changed {
 			m.set(k, appendReceipt(receipt[0].Time, receipt[0].Version, receipt[0].Position, verdicts))
 		}
+	}
+	if len(x.slots) > 0 {
+		s.forgetErasedItems(v)
 	}
 	prefix := s.key(kindExcerpt)
 	for k, stored := range v.reader.scan(prefix, nil) {

@@ -46,6 +46,16 @@ func (s *state) forgetItems(record wire.Key) {
 	}
 }
 
+// forgetErasedItems drops the rows of the tables whose arrays have all been erased. An item's id is one of its values.
+func (s *state) forgetErasedItems(v *View) {
+	prefix := s.key(kindItems)
+	for k := range v.reader.scan(prefix, nil) {
+		if record := k.recordKey(len(prefix)); !s.machine.translator.Load().HasUnerasedItems(record.Table) {
+			s.forgetItems(record)
+		}
+	}
+}
+
 // noteItemMoves remembers where the items of an edit that has a verdict are.
 func (d *decision) noteItemMoves(moves []lens.ItemMove) {
 	s := d.space
@@ -54,7 +64,7 @@ func (d *decision) noteItemMoves(moves []lens.ItemMove) {
 	rows := map[wire.Key][]lens.Departure{}
 	for _, m := range moves {
 		record := wire.Key{Table: m.Table, ID: m.From}
-		if !lens.IsID(m.Item) || m.As != "" && !lens.IsID(m.As) || !s.has(record) {
+		if !lens.IsID(m.Item) || m.As != "" && !lens.IsID(m.As) || !s.has(record) || !d.translator.Load().HasUnerasedItems(m.Table) {
 			continue
 		} else if rows[record] == nil {
 			records, rows[record] = append(records, record), s.Departures(m.Table, m.From)

@@ -60,6 +60,9 @@ func (v *View) cargoItems(cargo []lens.Op, room int) (rows []itemsRow, bytes int
 // takeItems stores the rows that a move has brought, and returns their size. Whoever had not seen a departure still has not.
 func (s *state) takeItems(rows []itemsRow, n *lens.Renumbering) (bytes int) {
 	for _, row := range rows {
+		if !s.machine.translator.Load().HasUnerasedItems(row.record.Table) {
+			continue // the other space may have yet to erase them
+		}
 		for i, d := range row.departures {
 			row.departures[i].Position = n.Position(d.Position-1) + 1
 		}

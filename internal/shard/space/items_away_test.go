@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -255,4 +256,34 @@ func TestABaseOfTheWrongTypeIsNotClaimed(t *testing.T) {
 			}
 		}
 	})
+}
+
+// startErasingParts moves a part with a secret id between two jobs that have some arrays, and retires all that shows the parts.
+func startErasingParts(t *testing.T, fields, steps string) depot {
+	d := depot{startYardOf(t, "{create: inspections, fields: {"+fields+"parts: {type: array, of: {id: string, note: string}}}}",
+		steps+"{extract: inspections.parts, into: parts, parent: job}", "{drop: parts}")}.meeting()
+	d.gets("", office, crew, d.edit(crew, op("create", "inspections", "a", map[string]any{"parts": []any{part("SECRET", "")}}), op("create", "inspections", "b", nil)))
+	d.sendNew(bo, d.lowered(moving("SECRET", "b")))
+	d.evolveBy(migration.Retire(d.catalog(), 1))
+	d.evolveBy(migration.Retire(d.catalog(), 2))
+	return d
+}
+
+func (d depot) eraseParts() {
+	d.evolveBy(migration.Erase(d.catalog(), 1, "inspections.parts"))
+	for _, space := range []string{crew, otherCrew} {
+		d.eraseIn(ErasureQuestion{Space: space})
+	}
+	for must.Get(d.store.Step()) {
+	}
+}
+
+func TestTheIDsOfMovedItemsAreErasedWithTheirArray(t *testing.T) {
+	for _, gone := range []string{"", "a"} {
+		d := startErasingParts(t, "", "")
+		d.giveAway(gone)
+		if d.eraseParts(); d.mentions("SECRET") {
+			t.Errorf("with %q gone, the id of a part is left", gone)
+		}
+	}
 }

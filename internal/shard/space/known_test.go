@@ -37,6 +37,13 @@ func TestALateEditMayLinkTwoRecordsThatMovedByDifferentWays(t *testing.T) {
 	}
 }
 
+func TestTheIDsOfMovedItemsAreErasedThoughAnotherArrayStays(t *testing.T) {
+	d := startErasingParts(t, "photos: {type: array, of: {id: string}}, ", "{extract: inspections.photos, into: photos, parent: job}, ")
+	if d.eraseParts(); d.mentions("SECRET") {
+		must.KnownBug(t, "the id of a part is left")
+	}
+}
+
 // Two jobs with one id both move in. The backup is from between them, or there is none, as after an unsafe recovery.
 func TestAnEditToALostRecordReachesNoNamesakeThoughTheSpaceCannotTellThemApart(t *testing.T) {
 	for name, story := range map[string][]string{

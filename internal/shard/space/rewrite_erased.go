@@ -21,7 +21,7 @@ import (
 const compactionsPerDeadline = 60
 
 // valueKinds are the kinds of key that can hold the values of fields.
-var valueKinds = []byte{kindDelivery, kindMention, kindExcerpt, kindConflicts, kindKept, kindLog, kindRejections, kindSealed, kindPage}
+var valueKinds = []byte{kindDelivery, kindMention, kindExcerpt, kindConflicts, kindItems, kindKept, kindLog, kindRejections, kindSealed, kindPage}
 
 func (h *header) redactionIsDue() bool {
 	return h.redacted < h.erased && h.erased <= h.folded && !h.unfinished()
