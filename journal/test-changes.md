@@ -600,6 +600,7 @@ and a rejection still needs its ground. The fifth is weaker by one case, which h
 
 `playNamesakes` in `model/lens/relocate_test.go` counts an edit that the server itself has rejected as told. `TestAnEditOnTopOfRejectedMovesReachesItsOwnItemAndNoNamesake` requires that nobody is told, and so is stricter. The three histories of the expected failure beside it now pass, as ordinary tests, and so do the two cases of `lab/bugs/item-move-is-split-between-spaces.test.js`, which are now in `internal/shard/space/items_away_test.go`.
 A second reader has read the changes in `model/lens`, and finds them as strict. The three histories must now give the exact parts, where a conflict used to excuse them.
+Another has read the change to `playNamesakes`, and agrees. A rejection excuses a wrong result only in the new test of random histories, as any conflict does there.
 
 ## Two conflicts with one winning value
 
@@ -648,7 +649,8 @@ The third is **weaker**. CI plays as many histories as before, but no new ones, 
 With seed 8632 and faulty hardware, the main run reported that a stream of changes had skipped the last edits of a space. Its last request had brought 151 changes and ended after 7.7 s. The one before it had got 429 after 5 s.
 A node that meets a delay after it has sent the status breaks the connection, and the recorder took that for a whole answer. The record does not say how this one ended, so that it was broken off is inferred.
 The recorder now notes a broken connection, and asks again within the same 30 s. An answer that ends properly must still bring all the rest. Nobody else has checked this yet.
-`TestASecondMoveThatCannotBeFollowedIsRejected` in `internal/shard/space/items_test.go` had its large item in the part's first job. [That job's write is now left out](bugs/rule-refuses-an-emptied-write.md), so the edit fitted and was applied. The large item is now in the job to which the late move goes. The test demands the same verdict, and that job still must not get the part. Nobody else has checked that yet.
+`TestASecondMoveThatCannotBeFollowedIsRejected` in `internal/shard/space/items_test.go` had its large item in the part's first job. [That job's write is now left out](bugs/rule-refuses-an-emptied-write.md), so the edit fitted and was applied. The large item is now in the job to which the late move goes. The test demands the same verdict, and that job still must not get the part.
+A second reader finds it as strict: it still fails if an edit that is too large to follow is let through.
 The expected failures in `lab/bugs` for [a hidden edit](bugs/namesake-hides-a-pending-edit.md) and [a pending child](bugs/pending-child-shows-below-a-namesake.md) stopped failing, and one test in each client replaces them.
 
 ## An HTTP write to a namesake

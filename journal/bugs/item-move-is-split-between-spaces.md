@@ -19,3 +19,7 @@ To restate the item takes both records, and no space has both.
 
 **Cost.** A move's command has the notes, as far as they fit in its 4 MiB. A joined move [parts again](item-move-is-rejected-after-two-moves.md) if either record has since gone on alone. The writes are not joined if the edit also changes something else in the later record.
 Where the writes part, a race can leave the item in two spaces, with a conflict or with the verdict `partly_applied`. An item that has nothing but an id gets no claim.
+
+**Review.** Its test of jobs that move together fails if no notes are carried. By reading, the notes share the move's 4 MiB, and every replica stores the same ones, since they come in the command. Notes that do not fit are dropped with no word, and those that do leave less room for marks. We tested neither limit.
+Late moves out of arrays of up to 0.9 MiB went through with their claims. Four things broke. [A write to another array was taken for a claim, and lost](write-is-taken-for-a-claim.md). [A forged base reached the log](claim-logs-a-forged-base.md).
+[A late removal could still miss its item in silence](late-removal-misses-a-strayed-item.md). Those three are fixed. [The notes kept the ids of an erased array's items](moved-item-id-outlives-its-array.md), which is fixed in part.

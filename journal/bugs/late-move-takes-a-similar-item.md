@@ -10,3 +10,6 @@ A late change did the same, if anybody had moved any other item out of that job.
 **Test.** `TestALateEditToARemovedItemIsToldIfItMayReachASimilarOne` in `model/lens/relocate_test.go`.
 
 **Cost.** If an old app has changed the very item, and a new app has then written the array for the first time, such a late edit lists a conflict although it has merged. The guess is still silent if no new app has written the array, or if the similar item has since been moved.
+
+**Review.** Its test fails without the write that has no base. We played 60 stories, with and without a lens that converts: either app removed the part and either added a similar one, or an old app corrected it, and a late edit moved, changed or removed it.
+A new app's part was never taken, even after it had moved. Whenever an old app's similar part was taken, there was a conflict. A corrected part was never doubled.

@@ -24,3 +24,6 @@ To mend that, a namesake would have to arrive under another id than its device s
 `TestAnEditReachesItsOwnItemHoweverNamesakesHaveMoved` in `model/lens/known_test.go` has three of the histories that are left, and is expected to fail.
 
 **Cost.** About 2% of those histories now have an edit that the server rejects, where about 1.5% did. A record may keep a few more departures.
+
+**Review.** Its test of a doubtful change fails without the rejection. We read the new code for orders of maps and for work that is not counted, and found nothing that replicas could disagree on. We played no further random histories.
+With items that are plain values, [the comparison of two namesakes panicked](plain-namesakes-panic.md), which is fixed.

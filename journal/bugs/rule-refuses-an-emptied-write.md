@@ -9,3 +9,5 @@
 **Test.** `TestARuleDoesNotJudgeAWriteThatARelocationHasEmptied` in `internal/shard/space/items_test.go`.
 
 **Cost.** The log no longer shows that such an edit was addressed to the first record. Rules still judge the writes by which the server makes a clash in a record that an item has left. If they refuse one, the edit is rejected and kept.
+
+**Review.** Its test fails without the fix. We made a late move, change and removal of a moved part, under a rule that refused each of the three jobs in turn. Each edit was refused, and changed nothing, exactly if it really wrote that job. Nothing broke.
