@@ -676,3 +676,8 @@ The test of held edits after a move now compares the order of the words too, and
 
 `TestAnOldAppsLateChangeToARemovedItemSparesASimilarOne` is an expected failure whose story now ends with a conflict. That story is a vector in `spec/vectors/lenses/items.yaml`, and the test has one that still fails, in which an old app removes the item.
 The reference takes such a write for mistaken, as the specification now does, so it demands a conflict that it used to forbid. Nobody else has checked that yet.
+
+## A copy from a stream that is broken off
+
+With seed 8652 and faulty hardware, the copy that the main run keeps from a space's changes lacked the last edits to four records of one space. Another request of the same reader for that space had got 429 just before.
+This reader too took an answer that was broken off for a whole one, and now asks again, as `docs/http.md` says to. The record does not say how the answer ended, so this cause is inferred. The copy is compared as before. Nobody else has checked this yet.

@@ -479,9 +479,10 @@ async function copier(space) {
       shape = reshaped;
       after = await readAll();
     }
+    let broken = false;
     const status = await stream(
       `${r.pick(c.nodes).url}/v1/spaces/${space}/changes?version=2&after=${after}&follow=${!last}`,
-      { token, ms: last ? 30000 : 2000 },
+      { token, ms: last ? 30000 : 2000, onBreak: () => (broken = true) },
       apply,
     );
     if (status !== 200) await sleep(200);
@@ -495,7 +496,7 @@ async function copier(space) {
         else copy.delete(id);
       }
     stale.clear();
-    level = last && status === 200;
+    level = last && status === 200 && !broken;
   }
   log("copy", { space, records: [...copy.values()] });
 }
