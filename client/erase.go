@@ -187,10 +187,10 @@ func (c *Client) forget(s *Space, erased map[replica.Key]bool, spared map[replic
 		if e.Space != s.name {
 			continue
 		}
-		// If its author had seen nothing, the server gives an edit to whichever record has the id.
+		// If its author had seen nothing, the server gives an edit to the record that it means, or else to whichever has the id.
 		mayApply := e.seen == 0 && (e.entry.Verdict == nil || e.entry.Verdict.Code == "")
 		isGone := func(key replica.Key) bool {
-			return erased[key] && !spared[key].Has(e.reached()) && !(mayApply && spared[key].InUse())
+			return erased[key] && !spared[key].Has(e.reached()) && !(mayApply && (spared[key].InUse() || spared[key].Has(e.meantAt(key))))
 		}
 		c.redact(e, func(op *lens.Op, set lens.Set) bool {
 			if len(op.Sets) == 1 && c.translator.IsOrder(set.Slot) { // see [lens.OnlyPlaces]

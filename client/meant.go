@@ -30,6 +30,16 @@ func (s *Space) withMeant(e *Edit) []lens.Op {
 	return ops
 }
 
+// meantAt returns a position at which an id stood for the record that an edit from before a restore means, or 0.
+func (e *Edit) meantAt(key replica.Key) uint64 {
+	for i := range e.ops {
+		if meant := e.ops[i].Meant(e.Space, key.Table, key.ID); meant.Position != 0 {
+			return meant.Position
+		}
+	}
+	return 0
+}
+
 // noteNamesakes follows a download, and keeps queued edits off the namesakes that a restore has brought. A record may have been lost
 // in the last restore before its position, if there is one, and any that came after that may be the same one made again.
 func (c *Client) noteNamesakes(s *Space, restored []uint64) {

@@ -338,3 +338,17 @@ func TestAPendingEditToALostRecordDoesNotShowOnAnEarlierOneWithItsID(t *testing.
 		}
 	}
 }
+
+func TestAnEditFromBeforeARestoreOutlivesTheErasureOfANamesake(t *testing.T) {
+	for until, want := range map[uint64]int{1: 0, 2: 1} {
+		s := newScene(t, 1, jobsAndPhotos)
+		s.log(lens.Create, "name", "Pump")
+		e := must.Get(s.Update("jobs", "j", map[string]any{"name": "Valve"}))
+		s.hearOfRestore()
+		job := keyOf(&e.ops[0])
+		s.client.forget(s.Space, map[wire.Key]bool{job: true}, map[wire.Key]wire.Spared{job: {until}})
+		if got := len(e.ops[0].Sets); got != want {
+			t.Errorf("if the erased job had the id from position %d, the edit keeps %d values", until, got)
+		}
+	}
+}

@@ -10,3 +10,5 @@ A customer exists only because an order names her. One device adds 5 to her poin
 **Test.** `TestTheFirstAdditionToAnEntitysSumHasABase` in `client/restore_test.go`.
 
 **Cost.** None.
+
+**Review.** A second reader tried two additions in one first write, a sum whose default is not 0, an entity that the same edit first names, and additions to a new job in the edit that creates it, one of them to a sum that starts from another field. Each had the right base.

@@ -9,4 +9,4 @@ without the job, even after their verdicts. Nothing stored is wrong.
 
 **Test.** "a pending child is not shown if its parent had left before the backup …" in `js/client/test/restores.test.ts`, and `TestAPendingChildIsShownAfterARestoreOnlyIfItsParentWasLost` in `client/restore_test.go`.
 
-**Cost.** A Snapshot frame has one more optional list. A device that has missed two restores may hide the child of a parent that the first had lost, until its verdict.
+**Cost.** A Snapshot frame has one more optional list. A device that has missed two restores may hide the child of a parent that the first had lost, until its verdict. `js/client/test/restores.test.ts` shows that as an expected failure.

@@ -11,11 +11,16 @@ if it would reach another record that the backup had. It still goes to one that 
 A first attempt remembered only the last restore, and seeds 8613 and 8623 broke it with edits that were retried after a second. A space now remembers 64, and checks the record of any position that is later than the first.
 The download tells a device where the backup ended, so it does not show the edit on such a namesake either.
 
-Some cases are still open, and `internal/shard/space/known_test.go` shows the first two. An unsafe recovery, or a node's start on an old disk, leaves no such position. Nor can a space tell a lost record that had moved in from a namesake that had moved in and out before the backup.
+Some cases are still open, and `internal/shard/space/known_test.go` shows them. An unsafe recovery, or a node's start on an old disk, leaves no such position. Nor can a space tell a lost record that had moved in from a namesake that had moved in and out before the backup.
 And a new record under a lost one's id is taken for that one, made again.
 Seed 8623 also found an edit that was made while the download was being saved, so the SDK notes the records when an edit is made, and not when it is saved.
 That seed still fails, since devices show a pending edit on a namesake if both records came after the space's first restore, or if the log brings the namesake after the download.
+`js/client/test/restores.test.ts` shows the first as an expected failure. With seed 8613 it led to a stored error: a device showed its pending item in the list of a namesake, and its user changed the item there. That change went to the item, in the first job.
 
 **Test.** `TestAnEditFromBeforeARestoreReachesNoNamesake` in `internal/shard/space/restored_test.go`, `TestAnEditSaysAfterARestoreWhichRecordItMeans` in `client/restore_test.go`, and "an edit says after a restore which record it means" in `js/client/test/restores.test.ts`.
 
 **Cost.** An op from before a restore grows by about 25 bytes for each record that it needs, unless that would make its edit too large. A restored space has one more row. If such an op's record came after the space's first restore point, the first edit of a run to it ends its batch, since the record must be read.
+
+**Review.** A second reader ran 1,200 random stories of creates, moves among three spaces, and one or two restores against a model, and 870 of them had an edit. None refused or misdirected an edit whose record had been in its space in the backup.
+Edits to lost records [reached namesakes in three more ways](lost-records-edit-reaches-a-newcomer.md), and [an erased namesake took an edit with it](erased-namesake-takes-an-edit-after-a-restore.md). Those are fixed. The edit to a lost record still goes to a later one with its id in 99 stories. It reaches another namesake in five, each after two restores.
+Hostile input was judged by reading only: a forged position leads no further than a forged `seen`, an op has at most 256 entries, and a space keeps 64 points.

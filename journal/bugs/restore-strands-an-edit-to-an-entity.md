@@ -11,3 +11,5 @@ An entity to which nothing refers is still missing. If there are too many record
 **Test.** `TestAnEditToAnEntityWhoseFirstWriteWasLostIsAppliedIfTheEntityShows` in `internal/shard/space/aim_test.go`.
 
 **Cost.** Such an edit takes a bounded search of the referring tables, and ends its batch. The rules judge the create, as they do that of any first write.
+
+**Review.** A second reader sent five more shapes of edit to an entity with no record: two updates, an update and a delete, a restore alone, and two longer ones that mix a restore with an update. Each was applied if an order named the entity, and rejected as missing if none did.

@@ -56,3 +56,6 @@ func (m Meant) CreatedIn(space string) uint64 {
 	}
 	return m.Position - age
 }
+
+// HasHomeOf reports whether two records were created in the same space.
+func (m Meant) HasHomeOf(other Meant) bool { return m.Identity/seqSpan == other.Identity/seqSpan }

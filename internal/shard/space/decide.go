@@ -298,7 +298,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			code, reason = lens.TooLarge, overruledReason
 		default:
 			d.space.seen, d.progress.made = d.edit.Reached(), max(d.progress.made, d.edit.Time)
-			d.noteMeant()
+			d.meant = d.meantBy(&d.edit)
 			if reason, refusal = d.meansLost(seq); refusal != NotRefused {
 				break
 			} else if reason != "" {

@@ -533,7 +533,8 @@ func (d *decision) dropErasedRecords(draft *Draft, forwarded bool) (reason strin
 	}
 	isErased, lookups, hasOrphans := s.isErased, 0, false
 	if !forwarded {
-		isErased = func(record wire.Key) bool { return s.isErasedFor(record, edit.Reached()) }
+		meant := d.meantBy(&edit)
+		isErased = func(record wire.Key) bool { return s.isErasedFor(record, s.reachedBy(&edit, meant[record])) }
 	}
 	x.links, x.covers = d.links.Load(), func(record wire.Key, _ uint64) bool {
 		if lookups++; lookups > maxDraftLookups {
@@ -599,9 +600,9 @@ func (d *decision) passesErased(body string) (passes bool) {
 	if s.moves.departed == 0 || len(body) > maxForwardedBytes || d.edit.Decode(body) != nil {
 		return false
 	}
-	s.seen = d.edit.Reached()
+	s.seen, d.meant = d.edit.Reached(), d.meantBy(&d.edit)
 	d.beginForwarding()
-	isErased := func(record wire.Key) bool { return s.isErasedFor(record, d.edit.Reached()) }
+	isErased := func(record wire.Key) bool { return s.isErasedFor(record, d.reached(record)) }
 	created, version := map[wire.Key]uint64{}, d.catalog().Version(d.run.Version)
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
@@ -618,7 +619,7 @@ func (d *decision) passesErased(body string) (passes bool) {
 		if isErased(recordOf(op)) || op.Kind == lens.Create && slices.ContainsFunc(d.links.Load().parentsIn(op), isErased) {
 			// A device that has heard of the erasure has emptied the op, which must then not be acknowledged.
 			emptied := op.Kind <= lens.Update && len(op.Sets) == 0
-			meant := s.tenuresOf(recordOf(op)).meantBy(d.edit.Reached())
+			meant := s.tenuresOf(recordOf(op)).meantBy(d.reached(recordOf(op)))
 			if passes = route != 0 && d.departureAt(route).to != "" && !emptied && (meant == nil || !meant.died); !passes {
 				return false
 			}

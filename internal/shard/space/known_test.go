@@ -45,14 +45,16 @@ func TestTheIDsOfMovedItemsAreErasedThoughAnotherArrayStays(t *testing.T) {
 }
 
 // Two jobs with one id both move in. The backup is from between them, or there is none, as after an unsafe recovery.
+// Or a new job is made under the id of a lost one, and is taken for that one, made again.
 func TestAnEditToALostRecordReachesNoNamesakeThoughTheSpaceCannotTellThemApart(t *testing.T) {
 	for name, story := range map[string][]string{
-		"both moved in":    {"move in", "leave", "backup", "move in", "edit", "restore"},
-		"no restore point": {"create", "edit", "leave", "create"},
+		"both moved in":        {"move in", "leave", "backup", "move in", "edit", "restore"},
+		"a new one has the id": {"other", "backup", "create", "edit", "restore", "create"},
+		"no restore point":     {"create", "edit", "leave", "create"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			y, edit := playRestore(t, story...)
-			wrong := map[string]string{"both moved in": otherCrew, "no restore point": crew}[name]
+			wrong := map[string]string{"both moved in": otherCrew, "a new one has the id": crew, "no restore point": crew}[name]
 			if y.send(van, crew, edit); y.field(wrong, "j", "notes") == "Leaks" {
 				must.KnownBug(t, "the other job has the edit")
 			}

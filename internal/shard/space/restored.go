@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -63,14 +64,14 @@ func (s *state) fixRestorePoint() {
 	}
 }
 
-// noteMeant finds which records the edit just decoded means, if it is from before a restore.
-func (d *decision) noteMeant() {
-	if d.edit.Seen != 0 || d.isLate() || d.space.restores.before(forEver, d.space.head) == 0 {
-		return
+// meantBy returns the records that an edit means, if it is from before a restore.
+func (d *decision) meantBy(edit *wire.Edit) map[wire.Key]lens.Meant {
+	if edit.Seen != 0 || d.isLate() || d.space.restores.before(forEver, d.space.head) == 0 {
+		return nil
 	}
-	d.meant = map[wire.Key]lens.Meant{}
-	for i := range d.edit.Ops {
-		op := &d.edit.Ops[i]
+	all := map[wire.Key]lens.Meant{}
+	for i := range edit.Ops {
+		op := &edit.Ops[i]
 		for _, record := range append(d.links.Load().parentsIn(op), recordOf(op)) {
 			meant := op.Meant(d.run.Space, record.Table, record.ID)
 			if meant.Position == 0 {
@@ -78,21 +79,27 @@ func (d *decision) noteMeant() {
 			} else if d.space.restores.before(meant.Position, d.space.head) != 0 { // the backup may have had an earlier stay
 				meant.Position = cmp.Or(meant.CreatedIn(d.run.Space), meant.Position)
 			}
-			d.meant[record] = meant
+			all[record] = meant
 		}
 	}
+	return all
 }
 
 // reached returns a position at which an id stood for the record that the edit just decoded means, or 0 if none is known.
 func (d *decision) reached(record wire.Key) uint64 {
-	if position := d.meant[record].Position; position != 0 && position <= d.space.restores.before(forEver, d.space.head) {
-		return position
-	}
-	return d.edit.Reached()
+	return d.space.reachedBy(&d.edit, d.meant[record])
 }
 
-// meansLost says why the edit just decoded is rejected, if it is for a record that a restore has lost, and would reach an
-// earlier one with the same id. Like [decision.takesHidden], it reads records only for the first edit of a batch that is prepaid.
+// reachedBy is [decision.reached] for any edit.
+func (s *state) reachedBy(edit *wire.Edit, meant lens.Meant) uint64 {
+	if meant.Position != 0 && meant.Position <= s.restores.before(forEver, s.head) {
+		return meant.Position
+	}
+	return edit.Reached()
+}
+
+// meansLost says why the edit just decoded is rejected, if it is for a record that a restore has lost, and would reach
+// another one with the same id. Like [decision.takesHidden], it reads records only for the first edit of a batch that is prepaid.
 func (d *decision) meansLost(seq uint64) (reason string, _ Refusal) {
 	if len(d.meant) == 0 {
 		return "", NotRefused
@@ -122,7 +129,7 @@ func (d *decision) meansLost(seq uint64) (reason string, _ Refusal) {
 		v := r.Space(s.name)
 		for _, record := range here {
 			stored, meant := v.Record(record.Table, record.ID), d.meant[record]
-			if stored != nil && stored.Born/lens.MaxOps <= s.restores.before(meant.Position, s.head) && stored.Identity(s.name) != meant.Identity {
+			if stored != nil && stored.Identity(s.name) != meant.Identity && !d.mayBeMadeAgain(record.Table, stored, meant) {
 				reason = lostReason(record)
 				break
 			}
@@ -136,8 +143,20 @@ func (d *decision) meansLost(seq uint64) (reason string, _ Refusal) {
 	return reason, NotRefused
 }
 
+// mayBeMadeAgain reports whether a record may be one that a restore has lost, and that has been made again. It is not if the
+// backup had it. Nor is it if it was made in another space than the lost one, unless it is made wherever its parent or a reference is.
+func (d *decision) mayBeMadeAgain(slot schema.Slot, stored *lens.Record, lost lens.Meant) bool {
+	s := d.space
+	found, point := lens.Meant{Position: s.head, Identity: stored.Identity(s.name)}, s.restores.before(lost.Position, s.head)
+	if created := found.CreatedIn(s.name); stored.Born/lens.MaxOps <= point || created != 0 && created <= point {
+		return false
+	}
+	table := d.catalog().Version(d.run.Version).TableBySlot(slot)
+	return table == nil || table.Source != nil || table.Link != nil || len(table.Refs) > 0 || found.HasHomeOf(lost)
+}
+
 func lostReason(record wire.Key) string {
-	return fmt.Sprintf("record %.60q was lost in a restore, and its id is that of an earlier record", record.ID)
+	return fmt.Sprintf("record %.60q was lost in a restore, and its id is that of another record", record.ID)
 }
 
 // tookAnother reports whether a departure took a record that the space had by a restore point, and that is not the one which is meant.

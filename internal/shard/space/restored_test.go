@@ -44,6 +44,8 @@ func playRestore(t *testing.T, story ...string) (*yard, wire.Edit) {
 			y.tour("j", crew, thirdCrew)
 		case "return":
 			y.tour("j", otherCrew, crew)
+		case "erase":
+			y.erase(y.inspection("j"))
 		case "backup":
 			backup = y.restored(t)
 		case "restore":
@@ -79,6 +81,11 @@ func TestAnEditFromBeforeARestoreReachesNoNamesake(t *testing.T) {
 		"it is lost, and a second restore follows":  {slices.Concat([]string{"create", "backup", "leave", "create", "edit", "restore"}, again), ""},
 		"it left between two restores":              {slices.Concat([]string{"other", "backup", "restore", "create", "edit", "leave", "create"}, again), otherCrew},
 		"it came between two restores":              {slices.Concat([]string{"other", "backup", "restore", "create", "edit"}, again), crew},
+		"it left, and the second is erased":         {[]string{"create", "edit", "leave", "create", "erase", "backup", "restore"}, otherCrew},
+		"it is lost, and the first comes back":      {[]string{"create", "backup", "leave", "create", "edit", "restore", "leave", "return"}, ""},
+		"it is lost, and another moves in":          {[]string{"other", "backup", "create", "edit", "restore", "move in"}, ""},
+		"its arrival is lost, and another is made":  {[]string{"other", "backup", "move in", "edit", "restore", "create"}, ""},
+		"its arrival is made again":                 {[]string{"other", "backup", "other", "move in", "edit", "restore", "move in"}, crew},
 		"it is made again":                          {[]string{"other", "backup", "other", "other", "create", "edit", "restore", "create"}, crew},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -95,5 +102,12 @@ func TestAnEditFromBeforeARestoreReachesNoNamesake(t *testing.T) {
 				})
 			}
 		})
+	}
+}
+
+func TestAnEditToAnErasedRecordLeavesNothingAfterARestore(t *testing.T) {
+	y, edit := playRestore(t, "create", "leave", "create", "edit", "erase", "backup", "restore")
+	if y.gets(lens.RecordErased, van, crew, edit); y.mentions("Leaks") {
+		t.Error("the shard keeps the edit's values")
 	}
 }

@@ -3,7 +3,7 @@
 import { crc32 } from "node:zlib";
 import { expect, test } from "vitest";
 import { tagOf } from "../src/edit/follows.js";
-import { CREATE, makeDiff, MAX_OPS, NOBODY, PURGE, SEQ_SPAN } from "../src/lens/index.js";
+import { CREATE, ERASE, makeDiff, MAX_OPS, NOBODY, PURGE, SEQ_SPAN } from "../src/lens/index.js";
 import { REFUSE, Translator, UPDATE } from "../src/lens/index.js";
 import type { Bundle, Code, Fields, Op, OpKind } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
@@ -24,10 +24,10 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
   const { db, jobs } = await launch(1, { schema: own, storage, ...server.options });
   let [line, position, epoch] = [await server.accept(), 0, 1];
   await line.welcome({ schema });
-  const send = (creates: Op[], rest: Partial<Snapshot> = {}) => {
+  const send = (creates: Op[], rest: Partial<Snapshot> = {}, born = 1) => {
     const records = creates.map((op) => {
       const record = decodeRecord(undefined);
-      reader.apply(record, op, 0, { ...NOBODY, position: 1, version, author: "office" });
+      reader.apply(record, op, 0, { ...NOBODY, position: born, version, author: "office" });
       if (op.id === "moved") record.arrived = 1;
       return { table: op.table, id: op.id, body: encodeRecord(record) };
     });
@@ -76,6 +76,12 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
       await line.welcome({ epoch, schema });
       beforeSending?.();
       await send([create], { restored: [restored] });
+    },
+    /** Sends a space that has been restored several times, with one record that was created at a position. */
+    async downloadAfter(restored: number[], create: Op, born: number) {
+      [line, position] = [await server.accept(), restored.at(-1)!];
+      await line.welcome({ epoch, schema });
+      await send([create], { restored }, born);
     },
     /** Sends a download which holds the edits that the device has pushed, and gives no verdict. */
     absorb(...creates: Op[]) {
@@ -732,4 +738,83 @@ test("an edit that is made while the download of a restored space is being saved
   await Promise.all([saved, pass()]);
   await pass();
   expect(pushed().follows?.map(([position]) => position)).toContain(2);
+});
+
+test.each([true, false])(
+  "a lost addition that is sent again before the download of a second restore is there once (its change is in that backup: %s)",
+  async (isKept) => {
+    const { db, jobs, op, log, echo, hear, download } = await world(TOOLS);
+    const create = op(CREATE, "jobs/j", { tools: [] });
+    await log(create);
+    await jobs.update("j", (job) => void job.tools.push({ name: "saw", state: "new" }));
+    await pass();
+    await echo();
+    await jobs.update("j", (job) => void (job.tools[0].state = "worn"));
+    const { tools } = jobs.get("j");
+    await hear();
+    await download(create);
+    await echo();
+    await hear(3);
+    await db.setAside[0].resend();
+    await download(isKept ? op(CREATE, "jobs/j", { tools }) : create);
+    expect(jobs.get("j").tools).toMatchObject([{ name: "saw", state: isKept ? "worn" : "new" }]);
+  },
+);
+
+test.fails(
+  "a pending edit does not show on a namesake if both records came after an earlier restore",
+  async () => {
+    const { jobs, op, log, hear, downloadAfter } = await world(inline(PHOTOS));
+    await log(op(CREATE, "jobs/other", {}));
+    await log(op(CREATE, "jobs/j", { name: "First" }));
+    await jobs.update("j", { name: "Valve" });
+    await hear();
+    await downloadAfter([1, 4], op(CREATE, "jobs/j", { name: "Second" }), 4);
+    expect(jobs.get("j").name).toBe("Second");
+  },
+);
+
+test.fails(
+  "the child of a lost parent shows on a device that has missed two restores",
+  async () => {
+    const { db, op, log, hear, downloadAfter } = await world(inline(PHOTOS));
+    const { photos } = db.space(SPACE);
+    for (const id of ["other", "lost"]) await log(op(CREATE, `jobs/${id}`, {}));
+    await photos.create({ id: "p", job: "lost" });
+    await hear(3);
+    await downloadAfter([1, 4], op(CREATE, "jobs/other", {}), 1);
+    expect(photos.list()).toMatchObject([{ id: "p" }]);
+  },
+);
+
+test.each([
+  [1, false],
+  [2, true],
+])(
+  "an edit from before a restore is emptied only if its own record is erased (the erased one came at %d)",
+  async (since, isKept) => {
+    const { db, jobs, op, log, hear, download } = await world(inline(PHOTOS));
+    const job = op(CREATE, "jobs/j", {});
+    await log(job);
+    await jobs.update("j", { name: "Valve" });
+    await hear();
+    await download(op(CREATE, "jobs/other", {}));
+    await log({ ...job, kind: ERASE, follows: [[0, since, false]] });
+    await pass();
+    expect(JSON.stringify(db.pending[0].ops).includes("Valve")).toBe(isKept);
+  },
+);
+
+test.fails("a rejected edit from before a restore outlives the erasure of a namesake", async () => {
+  const { db, jobs, op, log, reject, hear, download } = await world(inline(PHOTOS));
+  const job = op(CREATE, "jobs/j", {});
+  await log(job);
+  await jobs.update("j", { name: "Valve" });
+  await pass();
+  await reject("rule_refused");
+  await hear();
+  await download(op(CREATE, "jobs/other", {}));
+  await log({ ...job, kind: ERASE, follows: [[0, 2, false]] });
+  await pass();
+  expect(JSON.stringify(db.rejected[0].ops)).toContain("Valve");
 });

@@ -101,7 +101,8 @@ function isBrought(
   };
 
   // Records from before a restore have the item, and say nothing of the server's.
-  if (rows.get(FORMER, name) || lacks(lenses.decode(rows.copy(name).table(table).get(id)).cells)) {
+  const isFormer = rows.get(FORMER, name);
+  if (isFormer || lacks(lenses.decode(rows.copy(name).table(table).get(id)).cells)) {
     if (slot !== list) return false; // an old app's change may yet go to an item that is only alike
     const first = [...rows.all(QUEUE).values()]
       .flatMap(({ space, aside, absorbed, ops }) =>
@@ -109,10 +110,11 @@ function isBrought(
       )
       .flatMap((op) => (op.table === table && op.id === id ? op.sets : []))
       .find((set) => set.slot === slot && find(set.value));
-    return !!first?.base && changes(first) && PENDING;
+    if (first?.base && changes(first)) return PENDING;
+    if (!isFormer) return false;
   }
-  // Once such a change has been applied, its conflict says what it met.
-  return [...rows.all(CONFLICTS)].some(([key, row]) => {
+  // Once such a change has been applied, its conflict says what it met. A restore may have lost it since, so it then counts as pending.
+  const hasMetNone = [...rows.all(CONFLICTS)].some(([key, row]) => {
     const { space, kind, lost, won, before } = row;
     if (space !== name || row.table !== table || row.id !== id) return false;
     if (won.author !== device(rows).author || !changes(won)) return false;
@@ -121,4 +123,5 @@ function isBrought(
     const chain = new Chain();
     return sequenceTo(rows, key).every((each) => chain.read(each)) && lacks(chain.cells);
   });
+  return hasMetNone && (!isFormer || PENDING);
 }

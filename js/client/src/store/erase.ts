@@ -18,6 +18,7 @@ import type { Key } from "../wire/pages.js";
 import { changeApplied } from "./applied.js";
 import { CONFLICTS, DELETIONS, ERASING, FILES, QUEUE, REJECTED } from "./layout.js";
 import { noteErasure, SENT, UPLOADS, type WrittenEdit } from "./layout.js";
+import { meantBy } from "./meant.js";
 import { mentioning } from "./mentions.js";
 import { filesIn } from "./queue.js";
 import type { Bucket, Readable, Transaction } from "./rows.js";
@@ -140,8 +141,10 @@ export function erase(tx: Transaction, orderSlots: () => ReadonlySet<number>): v
       ops.flatMap(({ table, id }) => (table && id) || []),
     );
     change(QUEUE, (edit, key) => {
-      // If its author had seen nothing, the server gives an edit to whichever record has the id.
-      const goes = (op: Op) => wasErased(op, reached(edit)) && !(edit.seen === 0 && isInUse(op));
+      // If its author had seen nothing, the server gives an edit to the record that it means, or else to whichever has the id.
+      const goes = (op: Op) =>
+        wasErased(op, reached(edit) || (edit.aside ? 0 : meantBy(op, space, op))) &&
+        !(edit.seen === 0 && isInUse(op));
       const erased = edit.ops.flatMap((op, i) => (goes(op) || edit.erased?.includes(i) ? i : []));
       const ops = redact(edit.ops, goes);
       dropUploads(tx, edit, key, ops);

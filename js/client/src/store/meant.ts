@@ -17,6 +17,10 @@ import type { Rows, Transaction } from "./rows.js";
 const numberOf = (space: string, { table, id }: Key) =>
   tagOf(space) * SEQ_SPAN + 2 ** 31 + ((checksum(encodeUtf8(id)) + table) % 2 ** 30);
 
+/** Returns the position that an op has for a record, or with `more` its identity. It is 0 if the op has none. */
+export const meantBy = (op: Op, space: string, key: Key, more = 0) =>
+  op.follows?.find(([, seq]) => seq === numberOf(space, key) + more)?.[0] ?? 0;
+
 /** Returns the parents that an op names, and its own record unless it creates that. */
 function neededBy(op: Op, version?: Version): Key[] {
   const table = version?.tables.find(({ slot }) => slot === op.table);
@@ -78,9 +82,7 @@ export function noteNamesakes(
     const [gone, identities] = [[...(edit.gone ?? [])], [...(edit.identities ?? [])]];
     for (const op of edit.ops) {
       for (const key of [op, ...parentsIn(op, edit.version, reader)]) {
-        const [position, identity] = [0, 2 ** 30].map(
-          (more) => op.follows?.find(([, seq]) => seq === numberOf(space, key) + more)?.[0] ?? 0,
-        );
+        const [position, identity] = [0, 2 ** 30].map((more) => meantBy(op, space, key, more));
         const [record, name] = [
           decodeRecord(tx.records.peek(space, key)),
           `${key.table} ${key.id}`,

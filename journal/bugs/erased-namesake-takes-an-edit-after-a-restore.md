@@ -1,0 +1,15 @@
+# After a restore, the erasure of a namesake takes the values of an edit to another record
+
+**How it showed.** In a review of [the fix for edits that reached a namesake](restore-sends-an-edit-to-a-namesake.md). A job with a pending edit moves away, a second takes its id and is erased, and the cluster is restored.
+The edit was rejected as `record_erased` and lost its values, although its job was alive.
+
+**Cause.** Forwarding asked which record an op means, but erasure still went by `seen`, which a restore makes 0. So did both clients when they heard of an erasure.
+In a space with erased records, the server also routed an edit for a moment by what the edit before it had meant.
+
+**Fix.** The server's check of an arriving edit uses the position that the op means, and both clients spare a queued edit by it. If the server finds that the record is erased after all, its verdict empties the edit.
+An edit that is rejected or set aside still goes by its id alone, since no verdict would follow, and erased values must not stay if its position is one that the restore has lost. The last test below has that case as an expected failure beside it.
+
+**Test.** "it left, and the second is erased" and `TestAnEditToAnErasedRecordLeavesNothingAfterARestore` in `internal/shard/space/restored_test.go`, `TestAnEditFromBeforeARestoreOutlivesTheErasureOfANamesake` in `client/restore_test.go`,
+and "an edit from before a restore is emptied only if its own record is erased" in `js/client/test/restores.test.ts`.
+
+**Cost.** In a restored space with erased records, the server reads the entries of an edit whose `seen` is 0 up to three times.
