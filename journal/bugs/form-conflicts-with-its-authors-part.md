@@ -10,3 +10,6 @@ for the address, was a form that showed that postcode and changed it. A colleagu
 **Test.** "a form does not conflict with a part that it showed …" in `js/client/test/forms.test.ts`.
 
 **Cost.** None.
+
+**Review.** A second reader tried six more stories on real devices. A colleague who changed or cleared the postcode while the form was open still had one conflict, whatever she did to the city before or after.
+There was none if she changed only the other parts, or changed the postcode and put it back.
