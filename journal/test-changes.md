@@ -572,7 +572,8 @@ A third reader agrees, and has run that story from end to end once more. It pass
 Both would have passed if the photo had vanished, so the new one now demands the corrected value.
 
 `lab/bugs/edit-made-as-its-record-leaves.test.js` stopped failing with [its fix](bugs/edit-made-as-its-record-leaves.md). Its replacement in `js/client/test/restores.test.ts` has a scripted server, makes the same demand, and adds a namesake that comes by a download.
-In "a job that moves while an edit to it is being saved is not shown without the edit", the scripted server now gives the moved job an origin, as a real one always does. Without one, its two copies were two records. Its demands are the same. Nobody else has checked these two yet.
+In "a job that moves while an edit to it is being saved is not shown without the edit", the scripted server now gives the moved job an origin, as a real one always does. Without one, its two copies were two records. Its demands are the same.
+A second reader accepts both, by reading. The first has the same order of events and the same demand, and also looks while the edit is being saved, but no longer uses a real node. The second changes no assertion, and one record in two spaces must have one origin.
 
 ## Two searches that end at a bound
 

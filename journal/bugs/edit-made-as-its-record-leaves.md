@@ -11,3 +11,5 @@ With seed 8655 the cluster was restored while such an edit was pending, and it w
 **Test.** "an edit that is made while its record's departure is being saved stays off a namesake" in `js/client/test/restores.test.ts`, which replaces the expected failure. That one, with the restore added, gave the change to the first job on a real node.
 
 **Cost.** An edit decodes each of its records at least twice more.
+
+**Review.** It holds for a record that the device had itself created and has stored, and if the create and the departure are saved one after the other. It [does not if they are saved together, or if the space was empty](edit-to-a-new-record-shows-on-a-namesake.md).

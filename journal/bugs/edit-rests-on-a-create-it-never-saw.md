@@ -10,3 +10,6 @@ When the verdict came, the device noted in that edit that it rested on the creat
 **Test.** "an edit does not rest on a rejected create that the log had taken off the screen before its verdict", and the same for a download, in `js/client/test/restores.test.ts`. `TestAnEditDoesNotRestOnARejectedCreateThatIsNoLongerShown` in `client/restore_test.go`.
 
 **Cost.** One more field in a queued edit, until its verdict.
+
+**Review.** In the SDK, the later edit was also made by a form that had missed a write, under `steady()`, and after a download that followed the log's refusal. None got the note. The Go client was only read, and a restore before the verdict is untested.
+An older fault was found: [an edit that is made while the verdict is being saved](edit-made-as-its-create-is-rejected.md) lacks the note that it should have.

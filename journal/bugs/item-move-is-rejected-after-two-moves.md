@@ -9,3 +9,6 @@
 **Test.** `TestALateMoveOfAnItemFollowsRecordsThatHaveMovedTwice` in `internal/shard/space/items_away_test.go`.
 
 **Cost.** The writes are not joined again if both jobs end in the third space. So such a move has the faults of [one whose writes part](item-move-is-split-between-spaces.md): a race can leave the item in both jobs, with a conflict or a rejection, and an amendment does not repair it.
+
+**Review.** Each order of moves was tried with a further move, a return to either space, and a namesake in each of the three. The part moved, or with a namesake in the second space the whole edit was rejected.
+But [the part is doubled if its job comes back](item-move-is-split-by-a-return.md) to the second space. That fault is also there in the first space, where this fix plays no part. The fix stays, since the author is told, and it had been every such move that failed.

@@ -11,3 +11,6 @@ An edit that has been overtaken keeps its claim only if neither the record's id 
 **Test.** `TestALateEditSparesTheChildOfANamesakeThatHasMovedMoreOftenThanIsRemembered` and `TestALateEditThatManyMovesOvertakeReachesItsOwnRecordAndNoNamesakes` in `internal/shard/space/guests_test.go`.
 
 **Cost.** An edit from before a record's last 64 departures from a space on its way stops there, which takes a few more commits.
+
+**Review.** A namesake left the first, second or third space of the way 63, 64 and 65 times, and had been made there or had moved in. Late updates of the job and of its photo reached their own records after 63, and were otherwise rejected.
+But [a late create of a new photo goes to the namesake](late-child-goes-to-a-much-moved-namesake.md).

@@ -7,6 +7,8 @@ with "one record has left the space, and another has come since", although nothi
 
 **Fix.** It is also the held one if the log has brought it, and the device has a pending edit to it that knows of no departure. A download may have skipped a departure, so there the SDK still needs one of its own writes, and otherwise refuses such a transaction until `steady()` ends.
 
-**Test.** "a new job that is held steady is first stored by" in `js/client/test/restores.test.ts`.
+**Test.** "a new job that is held steady is first stored by" in `js/client/test/restores.test.ts`. What is left is "a new job that is held steady is known in a download that has none of its author's writes", which is expected to fail.
 
 **Cost.** A space's row on the device has the cursor of its last download.
+
+**Review.** The create, its departure and a namesake were brought by the log while one commit was held up, in an empty space and in another. The next edit under `steady()` still claimed a position from before the departure. The refusal after a download is now a known issue.

@@ -92,3 +92,43 @@ func TestAnAdditionThatComesAfterAChangeInAnotherFormIsAConflict(t *testing.T) {
 		})
 	}
 }
+
+// The van's job passes through three spaces. In one, another job takes its id and leaves more often than is remembered.
+func TestALateChildGoesToNoNamesakeThatHasMovedMoreOftenThanIsRemembered(t *testing.T) {
+	for name, space := range map[string]string{"first": crew, "second": otherCrew, "third": thirdCrew} {
+		t.Run(name, func(t *testing.T) {
+			y, photo := startYard(t, "j"), photoOf("p", "j")
+			photo.Set = latePhoto("p").Set
+			made := y.edit(crew, photo)
+			y.tour("j", crew, otherCrew, thirdCrew, "crew/fourth")
+			y.gets("", office, space, y.edit(space, op("create", "inspections", "j", nil)))
+			for range maxAddresses {
+				y.tour("j", space, "crew/fifth", space)
+			}
+			if verdict := y.send(van, crew, made); y.urlOf(space, "p") == "late" {
+				must.KnownBug(t, "the other job has the photo, and the verdict is %q", verdict.Code)
+			}
+		})
+	}
+}
+
+// Ana moves a part from job a to job b offline. Job a leaves the space that has both, and comes back.
+func TestALateMoveOfAnItemFollowsARecordThatHasComeBack(t *testing.T) {
+	for name, story := range map[string]struct {
+		gone string
+		way  []string
+	}{
+		"to their first space":  {"", []string{crew, otherCrew, crew}},
+		"to their second space": {"ab", []string{otherCrew, thirdCrew, otherCrew}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := startDepot(t, part("p", "worn")).meeting()
+			move := d.lowered(moving("p", "b"))
+			d.giveAway(story.gone)
+			d.tour("a", story.way...)
+			if code := d.sendNew(ana, move); code != "" || d.holding() != "b" {
+				must.KnownBug(t, "the verdict is %q, and %q have the part", code, d.holding())
+			}
+		})
+	}
+}

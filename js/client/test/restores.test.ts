@@ -570,6 +570,92 @@ test.each([
   end();
 });
 
+// This is a known issue.
+test.fails(
+  "a new job that is held steady is known in a download that has none of its author's writes",
+  async () => {
+    const { db, jobs, op, log, absorb } = await world(inline(PHOTOS));
+    await log(op(CREATE, "jobs/first", {}));
+    db.steady();
+    await jobs.create({ id: "new" });
+    await pass();
+    await jobs.update("new", { name: "Pump" });
+    await absorb(op(CREATE, "jobs/new", {}));
+    await log(op(CREATE, "jobs/later", {}));
+    await db.transact(SPACE, ({ jobs }) =>
+      ["new", "later"].forEach((id) => jobs.update(id, { name: "Valve" })),
+    );
+  },
+);
+
+// This is a known issue.
+test.fails(
+  "an edit that is made while a rejection is being saved says that it rests on that create",
+  async () => {
+    let gate: Promise<void> | undefined;
+    const storage = intercept(memory(), async (commit) => (await gate, commit()));
+    const schema = inline(
+      "{create: jobs, fields: {kind: string, value: string}}",
+      `{partition: jobs, into: alarms, where: 'kind == "alarm"'}`,
+    );
+    const { jobs, op, reject, hear, download, pushed } = await world(schema, 2, storage);
+    const create = op(CREATE, "alarms/x", { kind: "alarm" });
+    await jobs.create({ id: "x", kind: "tag" });
+    await pass();
+    let open!: () => void;
+    gate = new Promise((resolve) => (open = resolve));
+    await reject("id_taken", [create]);
+    const saved = jobs.update("x", { value: "red" });
+    open();
+    await Promise.all([saved, pass()]);
+    await hear();
+    await download(create);
+    const uncreated = [1 + crc32("x"), create.table + tagOf(SPACE) * SEQ_SPAN, false];
+    expect(pushed().follows).toContainEqual(uncreated);
+  },
+);
+
+// This is a known issue.
+test.fails("an edit to the first record of an empty space stays off a namesake", async () => {
+  const { jobs, op, log, echo, depart } = await world(inline(PHOTOS));
+  const second = op(CREATE, "jobs/j", { name: "Second" });
+  await jobs.create({ id: "j", name: "First" });
+  await pass();
+  await jobs.update("j", { name: "For the first" });
+  await echo();
+  await depart(second);
+  await log(second);
+  expect(jobs.get("j").name).toBe("Second");
+});
+
+// This is a known issue.
+test.fails(
+  "an edit that is made while a new record's create and departure are being saved stays off a namesake",
+  async () => {
+    let gate: Promise<void> | undefined;
+    const storage = intercept(memory(), async (commit) => (await gate, commit()));
+    const { jobs, op, log, echo, depart } = await world(inline(PHOTOS), 1, storage);
+    const second = op(CREATE, "jobs/j", { name: "Second" });
+    await log(op(CREATE, "jobs/other", {}));
+    await jobs.create({ id: "j", name: "First" });
+    await pass();
+    let open!: () => void;
+    gate = new Promise((resolve) => (open = resolve));
+    await log(op(CREATE, "jobs/slow", {})); // so that the next two are saved together
+    await echo();
+    await depart(second);
+    const openFirst = open;
+    gate = new Promise((resolve) => (open = resolve));
+    openFirst();
+    await pass();
+    const saved = jobs.update("j", { name: "For the first" });
+    open();
+    await Promise.all([saved, pass()]);
+    await log(second);
+    expect(jobs.get("j").name).toBe("Second");
+  },
+);
+
 test("a pending edit does not show on a namesake that a download brings", async () => {
   const { jobs, op, log, load } = await world(inline("{create: jobs, fields: {name: string}}"));
   const [j, k] = ["j", "k"].map((id) => op(CREATE, `jobs/${id}`, { name: "Pump" }));

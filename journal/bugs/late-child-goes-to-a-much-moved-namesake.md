@@ -1,0 +1,12 @@
+# A late create of a child goes to a namesake that has moved 64 times
+
+**How it showed.** In the review of [an earlier fix](late-edit-follows-a-much-moved-namesake.md). Ana gave her job a photo offline, and the job passed through three spaces. In one of them another job took its id, and left and came back 64 times.
+Her edit was applied, with no conflict, and the other job had the photo. After 63 times her own job had it.
+
+**Cause.** By reading, `hasLostTrack` looks at the departures of an op's own record, and a new child has none. Nor is it asked in the space to which the edit was sent.
+
+**Fix.** None yet, and none has been tried. The next step is to ask the same of a new child's parents, in every space on the way.
+
+**Test.** `TestALateChildGoesToNoNamesakeThatHasMovedMoreOftenThanIsRemembered` in `internal/shard/space/known_test.go` is expected to fail.
+
+**Cost.** None.
