@@ -10,3 +10,6 @@ That was so for a form that had missed a write, and for any edit if the rejected
 **Test.** The two tests that end in "says that it had heard of a rejected create" and begin "an edit that is made", in `js/client/test/restores.test.ts`.
 
 **Cost.** One more field in a rejected edit.
+
+**Review.** It holds for a form that has missed a write after a large edit, also if that was dismissed or had no values. It does not for the first records of a verdict that names more than 256.
+That is now a known issue, with no fix tried: "an edit says that it had heard of the first of 257 rejected creates" is expected to fail.

@@ -9,3 +9,5 @@
 **Test.** "a form misses another tab's write, although a rejection from before a restore had a later cursor" in `js/client/test/restores.test.ts`.
 
 **Cost.** The news of a restore rewrites up to 1,000 more rows.
+
+**Review.** The rejected edit was also kept, dismissed after the news or after the download, rejected only after the restore, and made between two restores. The form's save never claimed the other tab's write.

@@ -9,3 +9,5 @@
 **Test.** "a pending photo does not show below a namesake of its job that arrives in another space" in `js/client/test/moves.test.ts`, and `TestAPendingChildDoesNotShowBelowANamesakeThatArrivesInAnotherSpace` in `client/namesake_test.go`.
 
 **Cost.** None.
+
+**Review.** On a real node, with the Go client: the child was given to another parent; a second child's parent really moved to that space too; and the namesake left again before the true parent came. Each child showed once, in the right space. The SDK was only read.

@@ -499,6 +499,26 @@ test("a form misses another tab's write, although a rejection from before a rest
   expect(follows.filter(([launch]) => launch)).toEqual([]);
 });
 
+// This is a known issue.
+test.fails("an edit says that it had heard of the first of 257 rejected creates", async () => {
+  const { db, op, log, reject, pushed } = await world(
+    inline(
+      "{create: jobs, fields: {kind: string, value: string}}",
+      `{partition: jobs, into: alarms, where: 'kind == "alarm"'}`,
+    ),
+  );
+  const ids = [...Array(257).keys()].map(String);
+  await db.transact(SPACE, ({ jobs }) => ids.forEach((id) => jobs.create({ id, kind: "tag" })));
+  await pass();
+  const { launch, seq } = pushed().run;
+  const creates = ids.map((id) => op(CREATE, `alarms/${id}`, { kind: "alarm" }));
+  await log(...creates);
+  await reject("id_taken", creates);
+  await db.space(SPACE).alarms.update("0", { value: "checked" });
+  await pass();
+  expect(pushed().follows ?? []).toContainEqual([launch, seq + tagOf(SPACE) * SEQ_SPAN, false]);
+});
+
 test("an edit says after a restore that it rests on a rejected create, and so does its retry", async () => {
   const { db, op, reject, hear, download, pushed } = await world(
     inline(
