@@ -9,3 +9,5 @@
 **Test.** `TestACutThatKeepsItsOwnCellIsJudgedAsItWasMerged` in `lab/history/reference/chains_test.go`.
 
 **Cost.** One more byte in such a conflict, for flag 128. Nodes and devices must upgrade together.
+
+**Review.** The test fails without the fix. Go and TypeScript set, encode and read the flag in the same places, and agree on histories that set it. No new case was written by hand.

@@ -9,3 +9,5 @@
 **Test.** `TestAHeldEditIsOnlyKeptIfItsRecordHasMovedAndItsWordsAreInDoubt` in `internal/shard/space/overtaken_test.go`. The random test beside it now compares the order too, and has passed 1,500 backlogs.
 
 **Cost.** More held edits wait for a person after a move. One who retries such an edit gets the words in the merge's order. A later write leaves two more marks for each place where it adds words.
+
+**Review.** The test fails without the fix. 9,000 random backlogs added, cut and replaced words that never repeat, with and without a lens, and the record moved at any point. In one, [a cut brought two additions together](held-words-swap-after-a-cut.md), and they changed places in silence.

@@ -13,3 +13,5 @@ To take a forgotten addition for any word would have made a conflict of every cu
 
 **Cost.** For somebody who has missed a cut and over 16 KiB of additions, or those of more than 64 writers, to remove an older word is a conflict although it merges. Nearly all of those are needless, and the reference does not model them. The colleague who is named is the author of the latest forgotten addition, who may not be the one who wrote the word.
 A text keeps up to two more shares, and after a race up to 32 KiB of additions. Nodes and devices must upgrade together.
+
+**Review.** The test fails without the fix. In 2,500 random histories, three people cut and added the same few words, with and without a lens, before a fourth who had seen nothing cut some. Each was played with a short addition in between, and with one of 17,000 bytes. All 384 that had a conflict with the short one had one with the long one too. Go and TypeScript agree on histories that reach the new rule. HTTP writes and rejected edits were not tried.
