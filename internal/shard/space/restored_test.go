@@ -17,7 +17,8 @@ func (y *yard) restored(t *testing.T) *yard {
 		items = append(items, item.Restored()...)
 	}
 	const id = Import("backup")
-	r := startRig(t, schema.NewCatalog())
+	r := newRig(t, schema.NewCatalog(), Config{Reads: []Runner{PlanErasure}})
+	t.Cleanup(r.close)
 	r.execute(slices.Concat([][]byte{id.Begin()}, id.Items(items))...)
 	r.publish(y.catalog())
 	r.execute(id.End())
