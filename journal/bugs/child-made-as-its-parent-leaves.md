@@ -10,3 +10,6 @@ The Go client makes and queues an edit under one lock, so it has no such moment.
 **Test.** "a child that is made while its parent's departure is being saved goes with it" in `js/client/test/restores.test.ts`.
 
 **Cost.** Each create of a child looks its parents up.
+
+**Review.** The child was also hidden if a namesake took its parent's id at once, and a child of another job that was made with it stayed. But [a grandchild stays on show](grandchild-made-as-a-record-leaves.md).
+The test fails if the child is not hidden at once.

@@ -13,3 +13,6 @@ An edit that is rejected or set aside still goes by its id alone, since no verdi
 and "an edit from before a restore is emptied only if its own record is erased" in `js/client/test/restores.test.ts`.
 
 **Cost.** In a restored space with erased records, the server reads the entries of an edit whose `seen` is 0 up to three times.
+
+**Review.** The Go client's test fails with its part of the fix undone. In 400 random stories of moves, namesakes and erasures around one restore, the server applied every edit whose record was in the backup and not erased, and kept no value of one whose record was erased.
+But [an edit to a lost record is still emptied by a namesake's erasure](erased-namesake-takes-a-lost-records-edit.md). The clients' parts were read, and given no new cases.

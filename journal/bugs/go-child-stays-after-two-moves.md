@@ -10,3 +10,5 @@ The device shows the child in the second space without its job, and also in the 
 **Test.** `TestAPendingChildIsNotShownWhereItsParentHasOnlyPassedThrough` in `client/restore_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails with the fix undone. An edit with a child and a grandchild was shown in two further spaces in turn, and neither showed either record. The moves were played as in the test, with no server.

@@ -11,3 +11,6 @@ That lasts until the delete has its verdict. The calls queue nothing.
 **Test.** "an entity stays deleted if a restore loses its record …" in `js/client/test/restores.test.ts`, and `TestAnEntityStaysDeletedIfARestoreLosesItsRecord` in `client/restore_test.go`.
 
 **Cost.** None.
+
+**Review.** The SDK's test fails with the reader's part of the fix undone. In both clients the lost entity was then restored and written, and named again and deleted. Each showed what it should.
+The SDK refuses a create of it as deleted. The Go client queues one and shows nothing, as it does without a restore.

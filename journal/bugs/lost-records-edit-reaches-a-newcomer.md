@@ -11,3 +11,6 @@ The second test is not made for entities, items and collections with references,
 **Test.** "it is lost, and the first comes back", "it is lost, and another moves in" and "its arrival is lost, and another is made" in `internal/shard/space/restored_test.go`.
 
 **Cost.** If somebody makes a lost record again by hand in another space than at first, edits to the lost one are rejected and kept.
+
+**Review.** The three cases fail with the fix undone. In 18 of 400 random stories around one restore, the edit still reached a namesake that the backup had or that was made in another space. In nearly all of those, the namesake had left again, as the fix allows.
+In one, it was in the backup, came from the same space as the lost job, and left and returned after the restore. `TestAnEditToALostRecordReachesNoNamesakeThatTheBackupHadAndThatMovesOn` in `internal/shard/space/known_test.go` shows both kinds as expected failures.

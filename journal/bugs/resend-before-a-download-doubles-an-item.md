@@ -10,3 +10,6 @@ The check also called a later change to the item lost. It was not: its author sa
 **Test.** "a lost addition that is sent again before the download of a second restore is there once" in `js/client/test/restores.test.ts`.
 
 **Cost.** If the second restore has lost the change, and a colleague adds just the same item before the addition arrives, the two are one item.
+
+**Review.** The test fails with the fix undone. Further cases had the conflict dismissed, two items in the addition, a second pending change, a change to every field, and the addition sent again after the download.
+Each ran with and without the change in the second backup, and the SDK showed every item once. The server was scripted.

@@ -144,3 +144,28 @@ func TestAHeldEditKeepsItsPlaceThoughItsRecordHasMovedAndACutHasJoinedItsWordsTo
 		must.KnownBug(t, "the text is %q", got)
 	}
 }
+
+// The restore loses the second job, for which the edit was made. The first, which the backup has, is then erased.
+func TestAnEditToALostRecordOutlivesTheErasureOfANamesake(t *testing.T) {
+	y, edit := playRestore(t, "create", "backup", "leave", "create", "edit", "restore", "erase")
+	if code := y.send(van, crew, edit).Code; code == lens.RecordErased {
+		must.KnownBug(t, "the edit loses its values with a job that it was not for")
+	} else if code != lens.RecordMissing {
+		t.Errorf("the verdict is %q", code)
+	}
+}
+
+// The backup has the first job, and the restore loses the one that the edit is for. The first then moves twice.
+func TestAnEditToALostRecordReachesNoNamesakeThatTheBackupHadAndThatMovesOn(t *testing.T) {
+	for wrong, story := range map[string][]string{
+		otherCrew: {"other", "create", "leave", "backup", "create", "second leaves", "create", "edit", "restore", "return", "leave"},
+		crew:      {"other", "move in", "backup", "leave", "return", "leave", "move in", "edit", "restore", "leave", "return"},
+	} {
+		t.Run(wrong, func(t *testing.T) {
+			y, edit := playRestore(t, story...)
+			if y.send(van, crew, edit); y.field(wrong, "j", "notes") == "Leaks" {
+				must.KnownBug(t, "the first job has the edit")
+			}
+		})
+	}
+}

@@ -924,3 +924,22 @@ test.fails("a rejected edit from before a restore outlives the erasure of a name
   await pass();
   expect(JSON.stringify(db.rejected[0].ops)).toContain("Valve");
 });
+
+test.fails(
+  "a grandchild that is made while a record's departure is being saved goes with it",
+  async () => {
+    let gate: Promise<void> | undefined;
+    const storage = intercept(memory(), async (commit) => (await gate, commit()));
+    const TAGS = "{create: tags, fields: {photo: {type: ref, to: photos, on_delete: cascade}}}";
+    const { db, op, log, depart } = await world(inline(`${PHOTOS}, ${TAGS}`), 1, storage);
+    const [{ photos, tags }, job] = [db.space(SPACE), op(CREATE, "jobs/j", {})];
+    await log(job);
+    let open!: () => void;
+    gate = new Promise((resolve) => (open = resolve));
+    await depart(job);
+    const saved = [photos.create({ id: "p", job: "j" }), tags.create({ id: "t", photo: "p" })];
+    open();
+    await Promise.all([...saved, pass()]);
+    expect([...photos.list(), ...tags.list()]).toEqual([]);
+  },
+);

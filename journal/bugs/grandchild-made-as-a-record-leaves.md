@@ -1,0 +1,12 @@
+# A grandchild that is made while a record's departure is being saved stays on show
+
+**How it showed.** In a review of [the fix for a child](child-made-as-its-parent-leaves.md). While the SDK saves a job's departure, an app gives the job a photo, and in a second edit gives the photo a tag.
+The photo is hidden, and the tag is shown without it. So is a tag that is made for the hidden photo later. Both are hidden if they were queued before the departure.
+
+**Cause.** An edit notes only those of its parents that the space has stored. The photo is pending, so the tag's edit notes none, and is not marked.
+
+**Fix.** None yet, and none has been tried.
+
+**Test.** "a grandchild that is made while a record's departure is being saved goes with it" in `js/client/test/restores.test.ts`, as an expected failure.
+
+**Cost.** None.
