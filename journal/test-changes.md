@@ -676,7 +676,9 @@ The test of held edits after a move now compares the order of the words too, and
 ## A late change and a similar item
 
 `TestAnOldAppsLateChangeToARemovedItemSparesASimilarOne` is an expected failure whose story now ends with a conflict. That story is a vector in `spec/vectors/lenses/items.yaml`, and the test has one that still fails, in which an old app removes the item.
-The reference takes such a write for mistaken, as the specification now does, so it demands a conflict that it used to forbid. Nobody else has checked that yet.
+The reference takes such a write for mistaken, as the specification now does, so it demands a conflict that it used to forbid.
+A second reader found it as strict. The reference follows the specification's two new sentences, and `TestTheReferenceAgreesOnTheConflictsOfTheStoriesOfItems` fails if either it or the Go code lacks the rule.
+The expected failure has the same assertion, and still shows the change on the wrong item.
 
 ## A copy from a stream that is broken off
 

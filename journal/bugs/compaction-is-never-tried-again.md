@@ -10,3 +10,6 @@
 **Test.** `js/client/test/storage/compaction.test.ts`, with a stand-in for the browser.
 
 **Cost.** On a storage that is really full, one write in every 10 s takes about half a second to fail.
+
+**Review.** The test fails with the fix undone. With a stand-in for the browser and a storage that stayed full, we made 1 or 20 writes every 100 ms for a minute, while the usage stood still, kept rising or could not be read.
+Every write was refused in the end, and none hung. The longest took 0.4 s if the usage stood still, but 4 s if it kept rising, which is more than the cost above says. We did not try Chromium itself.

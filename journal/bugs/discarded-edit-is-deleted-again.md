@@ -10,3 +10,6 @@ and stored them again, since the cluster might have lost them. The first tab lef
 **Test.** "keeps the edits that another tab has stored again after a second restore" in `js/client/test/sync.test.ts`.
 
 **Cost.** None.
+
+**Review.** The test fails with the fix undone. All 50 edits stayed when the other tab left the space instead, and when the first tab connected again or just closed.
+They did not when the first tab was held up before its deletion: [that is still open](late-discard-ignores-a-second-restore.md). We did not try a lost message between the tabs.

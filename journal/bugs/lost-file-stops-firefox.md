@@ -10,3 +10,6 @@ That is left open for any other row, and so for an encrypted store, whose rows a
 **Test.** The two under "in Firefox, a lost file" in `js/client/test/engines/engines.test.ts`, which `make test-browsers` runs. The second is what is left, and is expected to fail.
 
 **Cost.** In any browser, a passing fault that strikes a row of records twice makes the device download its spaces again, and lack those records until then.
+
+**Review.** In Firefox, the first test passes, and fails with the fix undone. We read the rest and ran no new case. The adapter gives up only a row of records, which it has tried to read by itself,
+and the repair then marks every space as damaged and deletes no readable edit for it. We found no fault.

@@ -11,3 +11,6 @@ A note does not say which array it is of. To drop the other array's notes too wo
 **Test.** `TestTheIDsOfMovedItemsAreErasedWithTheirArray` in `internal/shard/space/items_away_test.go`. `TestTheIDsOfMovedItemsAreErasedThoughAnotherArrayStays` in `known_test.go` there is expected to fail.
 
 **Cost.** The erasure of a field reads the key of each such row, once in each space.
+
+**Review.** The test fails with the fix undone. We played 32 more stories, with and without a conversion before the extraction: racing and rejected moves, jobs that left before or after the move, an erased destination,
+and jobs that left after the erasure or between its publication and its work. No key or value of a space then had the id. By reading, the rows that say who has held an item still have a hash of it.

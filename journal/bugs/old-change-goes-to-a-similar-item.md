@@ -16,3 +16,7 @@ What is left to try is a note of each removal at the server, beside those of mov
 **Test.** "an old app's late change to an item that has no key, and one much like it" in `spec/vectors/lenses/items.yaml`. What is left is in `TestAnOldAppsLateChangeToARemovedItemSparesASimilarOne` in `model/lens/known_test.go`, which is expected to fail.
 
 **Cost.** To read an old app's conflict with such a removal takes three more writes through the lenses. A change to an item that a colleague has changed may be a conflict, if it was more like one that the colleague has removed.
+
+**Review.** The first vector fails with the Go fix undone, and both pass in TypeScript. We played 128 more stories in Go, with and without a conversion, in which the new app's edits kept their bases.
+The old app changed the item once or twice, cleared a field or removed it. Around the removal, the similar item was created before or after, changed or replaced, and either app added a third. Each story in which a change reached the similar item had a conflict.
+A change to an item that had been moved, not removed, followed it. We found nothing new.

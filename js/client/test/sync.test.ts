@@ -433,10 +433,13 @@ describe("after a restore, a device whose storage can record nothing", () => {
   /** It has a backlog of 1.5 MB, and perhaps keeps an edit that was applied before that. */
   async function full(keepsOne = false, canDelete = true) {
     const [server, storage] = [scripted(), quota(Infinity)];
-    const open = async () => ({
-      ...(await storage.open()),
-      ...(!canDelete && { discard: undefined }),
-    });
+    const deletions = { after: Promise.resolve() };
+    const open = async () => {
+      const opened = await storage.open();
+      const discard: typeof opened.discard = (rows) =>
+        deletions.after.then(() => opened.discard!(rows));
+      return { ...opened, discard: canDelete ? discard : undefined };
+    };
     const { db, inspections } = await launch(1, { storage: { open }, ...server.options });
     const first = await server.accept();
     await first.welcome();
@@ -452,7 +455,7 @@ describe("after a restore, a device whose storage can record nothing", () => {
     await (await server.accept()).say(restored);
     const relay = await server.accept();
     await relay.welcome({ epoch: 2 });
-    return { server, storage, db, inspections, relay };
+    return { server, storage, db, inspections, relay, deletions };
   }
 
   test("sends its backlog, which then makes room for the restore", async () => {
@@ -499,6 +502,27 @@ describe("after a restore, a device whose storage can record nothing", () => {
     await pass();
     await db.leave(SPACE); // which writes a note in the last edit
     expect(db.pending).toHaveLength(50);
+    expect((await launch(1, { storage })).db.pending).toHaveLength(50);
+  });
+
+  // This is a known issue.
+  test.fails("keeps them too if this tab was held up as it was about to delete them", async () => {
+    const { server, storage, db, relay, deletions } = await full();
+    const other = await launch(1, { storage, ...server.options, connect: false });
+    let goOn = () => {};
+    deletions.after = new Promise<void>((resolve) => (goOn = resolve));
+    await applyAll(relay);
+    db.disconnect();
+    storage.limit = Infinity;
+    other.db.connect();
+    await (await server.accept()).say(close("restored", { epoch: 3 }));
+    const next = await server.accept();
+    await next.welcome({ epoch: 3 });
+    await next.say(page({ a: "Valve" }, { cursor: 1 }));
+    await other.db.close();
+    goOn();
+    await pass();
+    await db.close();
     expect((await launch(1, { storage })).db.pending).toHaveLength(50);
   });
 
