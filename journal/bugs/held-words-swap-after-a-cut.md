@@ -4,9 +4,8 @@
 
 **Cause.** A later write [marks the words beside those that it adds](held-words-swap-after-a-move.md). "Wet" came to stand beside "very" only through the cut, which left no such mark.
 
-**Fix.** None yet. One was tried, and came too late for a full run of the tests. A later write also marked the two words that its cut joins, and whether it had added any word. A held edit that added or removed one of those two was in doubt if some word had been added, and was only kept.
-That passed the test, all 9,000 backlogs and the other tests of held edits. It kept 3,079 of those backlogs for a person, where 2,974 are kept now.
+**Fix.** A later write also marks the two words that its cut joins. A held edit that added or removed one of those is in doubt if any later write has added a word, and is only kept.
 
-**Test.** `TestAHeldEditKeepsItsPlaceThoughItsRecordHasMovedAndACutHasJoinedItsWordsToOthers` in `internal/shard/space/known_test.go`, which is expected to fail.
+**Test.** `TestAHeldEditIsOnlyKeptIfItsRecordHasMovedAndACutHasJoinedItsWordsToOthers` in `internal/shard/space/overtaken_test.go`.
 
-**Cost.** None yet.
+**Cost.** More held edits wait for a person after a move: 3,079 of those 9,000, where 2,974 had. A later write leaves two more marks for each place where it cuts words, and one if it adds any, so scattered cuts reach the limit on marks sooner.

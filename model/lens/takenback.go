@@ -26,6 +26,7 @@ const (
 	pieceAdded   = '+'
 	pieceRemoved = '-' // or, for a member, replaced
 	pieceChanged = '~' // some piece of its own has changed, or, for a word, one of several copies
+	pieceJoined  = '|' // for a word: those between it and another have been cut
 )
 
 func (p Piece) inner(name string) Piece { return p.with(pieceItself, name) }
@@ -212,6 +213,16 @@ func (l *pieceList) addWords(at Piece, was, is []threeway.Word) {
 			l.add(at, pieceChanged, word)
 		}
 	}
+	// A cut can bring a held edit's word up to one that was added further on.
+	for i := 1; i < len(is); i++ {
+		if pairs[i-1] >= 0 && pairs[i] > pairs[i-1]+1 {
+			l.add(at, pieceJoined, is[i-1].Text)
+			l.add(at, pieceJoined, is[i].Text)
+		}
+	}
+	if slices.Contains(pairs, -1) {
+		l.add(at, pieceAdded, "")
+	}
 }
 
 // touchedWords returns the words that a write adds or removes. Each is true if either of its texts repeats it.
@@ -238,7 +249,7 @@ func touchedWords(was, is []threeway.Word, pairs []int) map[string]bool {
 
 // MayMiscount reports whether the [Translator.Pieces] of later writes are too vague for [Translator.WithoutPieces] to correct a write to a text.
 // They are if one of those was to another version's form of the text. They also are if the write adds or removes a word that
-// repeats, or that the later ones have added or repeated.
+// repeats, or that the later ones have added or repeated, or may have brought beside one that they added.
 func (t *Translator) MayMiscount(set *Set, isNoted func(Piece) bool) bool {
 	s, base, ours, ok := t.sidesOf(set)
 	if !ok || s.hasPieces() || base == ours {
@@ -253,6 +264,8 @@ func (t *Translator) MayMiscount(set *Set, isNoted func(Piece) bool) bool {
 	for word, repeats := range touchedWords(was, is, threeway.PairWords(is, was)) {
 		only := numbered([]string{word})[0] // its name if there is one copy
 		if isNoted(at.with(pieceChanged, word)) || isNoted(at.with(pieceAdded, only)) || repeats && isNoted(at.with(pieceChanged, "")) {
+			return true
+		} else if isNoted(at.with(pieceJoined, word)) && isNoted(at.with(pieceAdded, "")) {
 			return true
 		}
 	}

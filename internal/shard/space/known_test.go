@@ -1,7 +1,6 @@
 package space
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -131,17 +130,6 @@ func TestALateMoveOfAnItemFollowsARecordThatHasComeBack(t *testing.T) {
 				must.KnownBug(t, "the verdict is %q, and %q have the part", code, d.holding())
 			}
 		})
-	}
-}
-
-// A held edit adds "very". The next adds "wet" further on, and the last cuts the words between them. The record then moves.
-func TestAHeldEditKeepsItsPlaceThoughItsRecordHasMovedAndACutHasJoinedItsWordsToOthers(t *testing.T) {
-	y := holdFirst(t, mergedText, "Seal is worn now", "Seal is very worn now", "Seal is very worn wet now", "Seal very wet now")
-	y.tour("j", crew, otherCrew)
-	y.mend()
-	got := strings.Join(strings.Fields(y.field(otherCrew, "j", "f")), " ")
-	if got != "Seal very wet now" && y.keptIn(crew)[0].Reapplied != 0 && len(y.conflictsIn(otherCrew)) == 0 {
-		must.KnownBug(t, "the text is %q", got)
 	}
 }
 

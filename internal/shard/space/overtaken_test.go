@@ -52,6 +52,16 @@ func TestAHeldEditIsOnlyKeptIfItsRecordHasMovedAndItsWordsAreInDoubt(t *testing.
 	}
 }
 
+// The held edit adds "very". The next adds "wet" further on, and the last cuts the words between them.
+func TestAHeldEditIsOnlyKeptIfItsRecordHasMovedAndACutHasJoinedItsWordsToOthers(t *testing.T) {
+	y := holdFirst(t, mergedText, "Seal is worn now", "Seal is very worn now", "Seal is very worn wet now", "Seal very wet now")
+	y.tour("j", crew, otherCrew)
+	y.mend()
+	if kept := y.keptIn(crew)[0]; kept.Code != lens.TooLarge || kept.Reapplied != 0 {
+		t.Errorf("the edit is kept as %s, and the text is %q", kept.Code, y.field(otherCrew, "j", "f"))
+	}
+}
+
 func playHeldBacklog(t *testing.T, seed uint64, lenses ...string) {
 	y, last, story := sendHeldBacklog(t, seed, lenses...)
 	if y.mend(); y.field(crew, "j", "f") != last {
