@@ -46,12 +46,13 @@ func TestCodeCitesPagesThatExist(t *testing.T) {
 	}
 }
 
-func TestTheJournalsIndexIsComplete(t *testing.T) {
-	const index = "journal/README.md"
-	listed := append(links(t, index), index)
-	for _, page := range files(t, ".md") {
-		if path.Dir(page) == "journal" && !slices.Contains(listed, page) {
-			t.Errorf("%s does not list %s", index, page)
+func TestTheJournalsIndexesAreComplete(t *testing.T) {
+	for _, index := range []string{"journal/README.md", "journal/bugs/README.md"} {
+		listed := append(links(t, index), index)
+		for _, page := range files(t, ".md") {
+			if path.Dir(page) == path.Dir(index) && !slices.Contains(listed, page) {
+				t.Errorf("%s does not list %s", index, page)
+			}
 		}
 	}
 }

@@ -220,6 +220,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [If two people remove the same item, the rest of the second one's edit is rejected](both-remove-one-item.md)
 - [Bringing back a record dismissed another user's rejected edits](bringing-back-takes-anothers-edits.md)
 - [A move could leave behind a child's last edit](cargo-read-before-its-catalog.md)
+- [Somebody who lost nothing is told of an item that came along](carried-item-tells-a-bystander.md)
 - [Edits deep in a chain of folders, and samples of a migration check, were charged too little](chains-and-samples-cost-too-little.md)
 - [The stream of changes said that an HTTP edit was made in the year 1](change-made-in-year-one.md)
 - [A follower of `changes` kept an erased record that shared its id in a union](changes-miss-a-namesake-in-a-union.md)
@@ -229,24 +230,33 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [`changes` showed a merged field as it was written, if its edit had a second op on the record](changes-show-an-unmerged-value.md)
 - [A follower of `changes` got no further on a record with a long chain of merges](changes-stall-on-a-long-chain.md)
 - [Two different changes that a newer version cannot tell apart lost one in silence](changes-that-look-the-same.md)
+- [A child that is made while its parent's departure is being saved stays on show](child-made-as-its-parent-leaves.md)
+- [A claim let a writer put a value of the wrong type into the log](claim-logs-a-forged-base.md)
 - [Loose items that a lens had clamped away come back, sixty additions later](clamped-remainder-comes-back.md)
 - [A clash in a text is told to nobody, if the last two writes were its author's own](clash-after-two-own-launches.md)
 - [A caption was replaced, and its conflict did not have it](clash-omits-replaced-item.md)
+- [Loose items come back after a sum was cleared, if the next writer has an edit pending](cleared-sum-keeps-its-remainder.md)
+- [Once two compactions had not helped, Chromium was never asked for another](compaction-is-never-tried-again.md)
 - [A write to one field of a convert clears another that could not be translated](convert-clears-untranslated-neighbour.md)
 - [A record that a converted array has filled cannot be emptied](converted-array-cannot-shrink.md)
 - [A create made an empty depth unreadable for the oldest app](converted-part-fills-an-empty-field.md)
+- [A form that showed a copy of a record is saved on its namesake](copied-form-reaches-a-namesake.md)
 - [A long copy of a quiet shard kept an erased field past the hour](copy-keeps-an-erased-field.md)
 - [A slow copy or backup kept values that had left its node, and were then erased elsewhere](copy-keeps-values-that-have-left.md)
 - [To correct an item's key in an old app drops the fields that it cannot see](corrected-key-drops-hidden-fields.md)
+- [A colleague's change to an item of a list is overwritten in silence, after a pending edit has covered it](covered-change-to-an-item-is-overwritten.md)
 - [An edit that missed a covered write conflicted with its own author](covered-edit-conflicts-with-its-author.md)
 - [An edit went to a record that had left, and not to the one on the screen](covered-edit-reaches-a-namesake.md)
+- [A colleague's item is overwritten in silence, after a pending edit has added or removed the same item](covered-twin-or-removal-is-overwritten.md)
 - [A colleague's value that was never on the screen was overwritten with no conflict](covered-write-is-overwritten.md)
 - [An amendment moved a new job, if a later version had converted its kind](create-ends-its-own-pin.md)
 - [To create a record destroys one of another collection that has the same id](create-takes-hidden-record.md)
 - [A writer whose edit met a frozen record paid for its mover's marks](crewmate-pays-for-marks.md)
 - [An addition to a sum was said to have overwritten a write that it had kept](crowded-needless-conflict.md)
+- [A cut that has merged is shown as a conflict, if it would not have merged together with its author's last write](cut-apart-is-judged-as-one.md)
 - [One bad page among the photos made every edit fail](damaged-files-table-blocks-edits.md)
 - [One bad page in a SQLite file lost every long edit and every photo](damaged-sqlite-loses-long-edits.md)
+- [A delete conflicted with what its own author had written below the record](delete-conflicts-with-its-authors-child.md)
 - [A delete told only the last two of the people whose merged work it hid](delete-tells-only-last-writer.md)
 - [An old app's new order was hidden in a version whose reference cascades, and nobody was told](deleted-entity-hides-later-orders.md)
 - [An old app's new order has no customer, because the customer was once deleted](deleted-entity-hides-new-records.md)
@@ -257,17 +267,23 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A rebuild by `dev` brought back the values of an erased field](dev-rebuild-brings-back-erased-field.md)
 - [Devices kept an erased record's values if another record had its id](device-keeps-erased-record-behind-namesake.md)
 - [An older client took a newer store for a damaged one](device-store-keeps-its-number.md)
+- [A tab deleted a pending edit that another tab had stored again](discarded-edit-is-deleted-again.md)
 - [The SDK could not move a record whose id is `.` or `..`](dot-id-cannot-move.md)
 - [After a long history, to replace an item was a conflict although it hid nothing](doubt-after-long-history.md)
+- [The server lists a write twice if it is both in doubt and in a race](doubt-and-race-listed-twice.md)
 - [After two moves and a download, a device showed an older copy of a record](download-forgets-moved-record.md)
+- [A download left out the conflicts of writes that had moved in](download-omits-conflicts-of-moved-writes.md)
 - [A full browser sent all its edits, and then never finished syncing](download-rewrites-a-full-queue.md)
 - [A quota that had filled with edits refused new ones for good](drained-quota-refuses-edits.md)
+- [Two kinds of edit did not say that they had heard of a rejected create](edit-does-not-say-what-it-had-heard.md)
 - [An edit that is made just after the news of a restore takes in a lost addition](edit-during-download-after-restore.md)
 - [An edit that was applied just before a restore was lost without a word](edit-just-before-restore-is-not-checked.md)
+- [An edit that is made while its record's departure is being saved shows on a namesake](edit-made-as-its-record-leaves.md)
 - [After a field became a sum, an edit brought back a value that had lost a conflict](edit-on-top-adds-up-a-replaced-value.md)
 - [To remove a member from a set had no effect if the device had another edit on its way](edit-on-top-joins-old-cell.md)
 - [An addition gave another result if its device had an edit on its way](edit-on-top-merges-another-field.md)
 - [A write to a list conflicted with its author's own last write](edit-on-top-of-a-long-chain.md)
+- [An edit was rejected for resting on a create that its author no longer saw](edit-rests-on-a-create-it-never-saw.md)
 - [A job that moved at the moment of an edit was shown in its new space without the edit](edit-saved-as-its-record-moves.md)
 - [An edit made while a new token was being fetched was sent in the last user's name](edit-sent-as-other-tabs-user.md)
 - [A device showed its own write on top of later ones](edit-that-partly-left-is-shown-twice.md)
@@ -279,6 +295,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An encrypted SQLite file lost its pending edits to 16 damaged bytes](encrypted-store-loses-edits-to-damage.md)
 - [A late delete of an entity read a whole table while its shard waited](entity-delete-holds-a-shard.md)
 - [A late delete of an entity was refused for a restore that its author never made, or undone for no reason](entity-delete-is-refused-or-undone.md)
+- [Shards gave no verdict while downloads filled the links between nodes](entries-wait-behind-downloads.md)
 - [Erasing again after a restore destroys a child that the erasure had spared](erase-again-takes-a-spared-child.md)
 - [Erasing again after a restore destroys an array's item that the erasure had spared](erase-again-takes-a-spared-item.md)
 - [An erased file's bytes stayed for up to 12 hours if a node died](erased-bytes-outlive-a-dead-node.md)
@@ -286,8 +303,12 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An entity still reads after it has been erased](erased-entity-still-reads.md)
 - [An erasure answers 200 if an item's last holder but one has been erased](erased-holder-hides-an-earlier-one.md)
 - [An edit to a list was rejected if its device heard first that an item had been erased](erased-item-empties-a-placing-edit.md)
+- [Erasing again destroyed a spared item, if another had been given away and erased](erased-item-passes-for-a-spared-one.md)
+- [After a restore, the erasure of a namesake takes the values of an edit to another record](erased-namesake-takes-an-edit-after-a-restore.md)
+- [An erasure lost track of a renamed object that had only lists in it](erased-object-has-only-lists.md)
 - [An erasure of an object follows the wrong one, or loses it](erased-object-is-mistaken.md)
 - [An erasure of an object follows the wrong one, if two have swapped names](erased-object-takes-anothers-name.md)
+- [A device showed the children of an erased record without it](erased-record-leaves-children-on-show.md)
 - [An erased record stayed on a tablet that had stopped following its space](erased-record-stays-in-kept-space.md)
 - [To erase a job took the edits of another that had had its id](erasing-a-namesake-that-moved-in.md)
 - [A repeated erasure of a record that had been in one space twice returned early](erasure-ends-early-in-a-circle.md)
@@ -297,6 +318,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [The erasure of a record with very many children took ever longer, and held up its shard](erasure-of-many-children-crawls.md)
 - [An erasure of very many folders was one round, and a round with long ids held up its shard](erasure-of-many-folders-crawls.md)
 - [To erase a record with very many rejected children held up its shard for seconds](erasure-of-rejected-children-stalls-a-shard.md)
+- [On short connections, `synced()` never ended if there were several questions about erasures](erasure-questions-start-again.md)
 - [An erasure returned while an earlier space still had the record's values and served its photo](erasure-returns-before-first-space.md)
 - [An erasure empties a rejected edit to an item that lives on elsewhere](erasure-takes-edit-to-given-item.md)
 - [A former crew's writer could take a record that only had the id of one that once moved](expired-guest-gives-a-claim.md)
@@ -306,28 +328,39 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [To save a whole record undid a colleague's change to a field that has no lens](fill-loses-its-base.md)
 - [A rolled-back filter hid templates from a version that had derived their sort](filter-hides-records-from-a-formula.md)
 - [In Firefox, a full quota was not recognised](firefox-full-quota-is-not-recognised.md)
+- [In Firefox, the write after a full quota failed with another error](firefox-refuses-the-write-after-a-full-quota.md)
 - [The first addition in boxes lost the loose items of a field that starts from another](first-box-loses-started-items.md)
 - [A late write to an unwrapped field did not show, after somebody had reordered the list over HTTP](first-row-has-lowest-position.md)
 - [A form that was open across an amendment conflicted with the write that it showed](form-across-an-amendment.md)
 - [A form that showed a rejected edit still conflicted with its author](form-conflicts-after-a-dismissed-rejection.md)
+- [An old app's form conflicts with a part that its own author wrote](form-conflicts-with-its-authors-part.md)
 - [A form filled in another record that had taken the id, and nobody was told](form-fills-in-a-namesake.md)
 - [A form conflicted with its author's edit that had been merged](form-on-a-merged-write-conflicts.md)
 - [A form that showed a rejected write conflicted with its author's earlier one](form-on-a-rejected-write-conflicts.md)
 - [A form overwrote another record that had taken the id, and nobody was told](form-overwrites-a-namesake.md)
+- [After a restore, a form overwrote another tab's write with no conflict](form-trusts-a-cursor-from-before-a-restore.md)
 - [After a clock was put back, a form missed a conflict or reported a false one](form-trusts-the-clock.md)
 - [One formula in a table made each conflict of a long chain take some twenty reads](formula-stops-summaries.md)
 - [A write to a sum in fractions reads an eighth less than was written, if another edit is pending](fraction-on-top-reads-short.md)
+- [A device that could write nothing sent nothing under a new token, or on its first connection](full-device-cannot-connect.md)
 - [A gap was skipped for a run that had not met it](gap-skipped-for-another-run.md)
+- [The Go client's first addition to an entity's sum overwrites a colleague's](go-addition-to-an-entity-overwrites.md)
+- [The Go client shows a pending child in a space that its parent has only passed through](go-child-stays-after-two-moves.md)
 - [A Go client whose backlog was larger than its free room could stop syncing for good](go-download-rewrites-a-full-queue.md)
+- [A full Go client stopped sending once its feed had taken the reserve](go-feed-takes-the-reserve.md)
 - [A Go client whose storage was full of edits never got their verdicts](go-full-storage-never-drains.md)
 - [A new part took the place of a tested one, and was shown as tested](guessed-item-is-silent.md)
 - [An amendment moved a repair whose create had been held](held-create-drops-its-pin.md)
 - [A held edit conflicted with its own device's delete, and not with somebody else's](held-edit-blames-the-wrong-delete.md)
+- [A held edit to a text is only kept although nothing has moved, if its device has another one held](held-edit-is-kept-without-a-move.md)
 - [A deleter was not told of a held edit that the delete turned away](held-edit-meets-delete-in-silence.md)
 - [A held edit removed what its author had put back, and lost words that she had kept](held-edit-undoes-what-was-put-back.md)
 - [Held edits went on waiting after their record had been created](held-edit-waits-after-its-create.md)
 - [An item that its author had removed appeared when its held addition was applied](held-item-returns-after-removal.md)
+- [A word that a held edit added or cut is miscounted, if its record has moved since](held-word-repeated-after-a-move.md)
 - [A word that a held edit added is there once, although its author wrote it twice](held-word-repeated.md)
+- [The words of a held edit change places with later ones, if those between them are cut and the record has moved](held-words-swap-after-a-cut.md)
+- [The words of a held edit come after those that were typed behind them, if the record has moved](held-words-swap-after-a-move.md)
 - [A held edit undid part of what its own device had written since](held-write-overwrites-later-part.md)
 - [A held edit undid what its own device had since written in an older version](held-write-undoes-an-older-version.md)
 - [An entity could be erased or moved through a version that does not show its orders](hidden-order-revives-erased-entity.md)
@@ -341,10 +374,13 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An import that was run again overwrote a technician's change to an item](import-overwrites-an-item-of-an-array.md)
 - [A create that may only add took an item back from the record to which it had been moved](import-takes-back-a-moved-item.md)
 - [An item that was put in the middle of a list went to its end](inserted-item-goes-last.md)
+- [An addition that is made again doubles an item, if the device cannot prove that a change brought it along](item-is-doubled-for-want-of-proof.md)
 - [A rule that reads `parent` refuses an item's rightful removal by an old app](item-leaves-list-under-no-parent.md)
 - [Moving an item to another record dropped the fields that the mover could not see](item-move-drops-hidden-fields.md)
 - [Moving an item dropped a field that only older apps have](item-move-drops-older-fields.md)
+- [A late move of an item was rejected once its records had moved twice](item-move-is-rejected-after-two-moves.md)
 - [An item that two people moved ended in both records, and a move undid a colleague's change](item-moved-twice.md)
+- [After a restore, the removal of an item is lost if its addition is sent again later](item-removal-overtakes-its-addition.md)
 - [An item that an old app showed in two records ended in both](item-shown-twice-doubles.md)
 - [Two old apps changed one item, and the list then had it twice](item-with-own-id-doubles.md)
 - [Keeping a side of a conflict after a move undid a change that had merged](keep-after-move-undoes-merged-part.md)
@@ -362,22 +398,31 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A late change to a removed item went to a similar one, and nobody was told](late-change-goes-to-a-similar-item.md)
 - [To clear an unwrapped field deleted a row that its author had never seen](late-clearing-deletes-unseen-row.md)
 - [A writer could erase a colleague's photo whose edit had yet to arrive](late-edit-erases-an-unnamed-file.md)
+- [A late edit overwrote the child of a namesake that had moved 64 times](late-edit-follows-a-much-moved-namesake.md)
+- [A late edit overwrote the child of a namesake that had moved](late-edit-reaches-a-moved-namesakes-child.md)
 - [A late edit overwrote the child of another job that had taken the id](late-edit-reaches-a-namesakes-child.md)
 - [An edit that came after 90 days changed a different job](late-edit-reaches-namesake-after-retention.md)
 - [A late edit reads a space that its author may not](late-edit-reads-the-new-space.md)
 - [A late edit changes the id of an item that the new space already had](late-edit-renames-item-of-new-space.md)
 - [A late edit was rejected for changing the parent that its record had left behind](late-edit-to-other-parent.md)
 - [An unwrapped sum read 5 where it should have read 7](late-first-row-replaces-a-sum.md)
+- [A late move of a removed item took a similar one, and nobody was told](late-move-takes-a-similar-item.md)
+- [A late removal of an item that was in another space did nothing, and nobody was told](late-removal-misses-a-strayed-item.md)
 - [A late save of a whole record was forbidden, for naming the parent that it already had](late-save-repeats-a-parent.md)
 - [Taking back a tag removed a colleague's equal one, after a third person's edit](late-undo-removes-addition.md)
 - [After a migration, an old app's edit of one field of an item put back an earlier value of another](later-convert-undoes-part-of-a-write.md)
 - [The laws failed in one run of seven, on an array that nobody had written](law-expects-memory-of-a-hash.md)
 - [Edits to a space that a device had left went unchecked to a node on an older disk](left-space-has-no-cursor.md)
 - [A few edits of thousands of merging writes stalled a crewmate's device](long-chain-stalls-devices.md)
+- [A late edit with a very long id could keep the search for it running for hours](long-item-id-stalls-the-search.md)
 - [A count that went below zero lost its loose items, beyond a version in boxes](loose-items-lost-below-zero.md)
 - [A new app added one item, and the oldest app lost five](loose-items-on-both-sides-of-boxes.md)
 - [A loser was told again of the same loss while its version could not read the field](loser-told-twice.md)
 - [A lost addition that was sent again vanished, if a colleague had added an equal item and changed it](lost-addition-is-taken-for-a-colleagues.md)
+- [After a restore, a device shows an entity that it has deleted, and fails every write to it](lost-entity-cannot-be-written.md)
+- [In Chromium, one lost file of a large row made every launch fail](lost-file-stops-a-launch.md)
+- [In Firefox, one lost file of a large row made every launch fail](lost-file-stops-firefox.md)
+- [An edit to a record that a restore has lost is applied to one that comes into the space later](lost-records-edit-reaches-a-newcomer.md)
 - [One key of a map made its record unreadable over HTTP](map-key-spoils-a-header.md)
 - [An item was missing from its collection, or an edit went to another record, if an id looked like a marked one](marked-id-hides-a-row.md)
 - [A writer could again keep a crew's records frozen, by moving one with many marks](marks-ahead-freeze-a-move.md)
@@ -398,13 +443,18 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A record that had moved showed a rejected item](moved-record-shows-a-rejected-item.md)
 - [A moved record with an unsent edit showed in neither space](moved-record-with-queued-edit.md)
 - [A merge of notes dropped a newly written "not", and nobody was told](moved-word-drops-not.md)
+- [A moved record is shown without its device's pending change, if another has taken its id](namesake-hides-a-pending-edit.md)
+- [An item that had a namesake could lose its id to another space](namesake-item-hides-a-taken-id.md)
 - [In a map or a nested array, a new item took a removed one's hidden field](nested-item-field-strays.md)
 - [An old app gets round a rule on a list by way of an inner list](nested-orphan-gets-round-rule.md)
 - [An item that an old app had added changed its id at its next edit](new-item-changes-its-id.md)
+- [An edit to a new record that was held steady changed its namesake](new-steady-record-is-taken-for-its-namesake.md)
+- [A new record that was held steady was taken to have left its space](new-steady-record-is-taken-to-have-left.md)
 - [On a busy machine, an edit made after `setToken` in a second tab still went with the old token](new-token-loses-race-to-old-tab.md)
 - [Between the news of a restore and the download, a device hid its colleagues' items](news-of-a-restore-hides-items.md)
 - [A job could not move if its items were numbered from 1](numbered-items-stop-a-move.md)
 - [An old app gets round a rule on an embedded list](old-app-gets-round-rule-on-list.md)
+- [An old app's addition that is made again doubles an item](old-apps-item-is-doubled.md)
 - [Founders on early disks began a second history, although their seeds spanned the zones](old-copies-that-know-their-seeds.md)
 - [A node on an old disk applied a command that the other replicas had refused](old-disk-applies-refused-command.md)
 - [After an amendment, a form could overwrite a colleague with no conflict](old-lens-hides-a-forms-conflict.md)
@@ -422,16 +472,22 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A history in pages said less than a whole one about a record that had left and come back](paged-history-forgets-an-earlier-stay.md)
 - [A panic while serving a stream to another node stopped the whole node](panic-in-a-peer-stream.md)
 - [The edits that followed a rejected create overwrote a part of another collection's record](part-follows-a-refused-create.md)
+- [A pending change to a new child stops showing while its parent moves to and fro](pending-change-leaves-an-older-copy.md)
+- [A pending child shows below another record that has taken its parent's id](pending-child-shows-below-a-namesake.md)
+- [A pending child showed below an unrelated record that arrived in another space](pending-child-shows-in-another-space.md)
 - [The history checker let a pending edit excuse a missing conflict](pending-edit-excuses-a-conflict.md)
+- [A pending edit shows on another record with its id that has moved in](pending-edit-shows-on-a-namesake-that-moved-in.md)
 - [A pending edit showed on another record that had taken the id](pending-edit-shows-on-a-namesake.md)
 - [A device that never stopped editing uploaded no photos](photos-wait-behind-endless-edits.md)
 - [Pieces of a page stayed in the store after the download](pieces-outlive-a-download.md)
 - [To reorder a list next to an erased item rejected the whole edit](placing-an-erased-item-rejects-the-edit.md)
+- [A late edit to one of two namesakes panicked if the items were plain values](plain-namesakes-panic.md)
 - [The readers of an old space see the new one's values, if the writer may read both](readers-see-a-fetched-array.md)
 - [A rebuilt SQLite file lacked edits that the app still had](rebuilt-file-lacks-edits-in-memory.md)
 - [`reconnect()` did nothing in a tab that did not hold the connection](reconnect-in-second-tab.md)
 - [A record whose id is `/` could not be read, moved or erased over HTTP](record-named-slash-is-out-of-reach.md)
 - [A disk from between two unsafe recoveries overruled the later one](recoveries-ordered-by-the-clock.md)
+- [A refused erasure named a space that the former holder had left](refusal-follows-one-move.md)
 - [A refused erasure tells the admin to erase the wrong record](refusal-names-a-holders-namesake.md)
 - [An acknowledged command could be refused on a word that a replica had given before it applied it](refusal-on-an-old-word.md)
 - [A replica that had lost its vote could refuse a command on a word that no longer held](refusal-on-one-round-of-words.md)
@@ -450,6 +506,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An edit of two alike items that had moved could never be applied](relocation-panics-on-twin-items.md)
 - [A tag that its author had removed stayed in the set](removal-cancelled-by-applied-addition.md)
 - [Removing a tag dropped a colleague's unseen addition of it](removal-drops-unseen-addition.md)
+- [After a restore, an item still came back in silence if either app was old, or the list had changed](removal-overtakes-an-addition-in-another-form.md)
 - [After a restore, a removal is lost if its addition is sent again later](removal-overtakes-its-addition.md)
 - [A machine that had been replaced was heard again once the other nodes had restarted](replaced-node-heard-after-restarts.md)
 - [People were told that they had lost a part which nobody had fought over](replaced-write-shown-as-lost.md)
@@ -460,23 +517,33 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A command that had been acknowledged was refused when the log was replayed](replay-refuses-an-acknowledged-command.md)
 - [Installing the fix for a bug could make replicas differ, and lose acknowledged edits](replicas-differ-over-a-refused-command.md)
 - [An erasure or a move takes a record of another collection than the one named](request-takes-record-of-other-collection.md)
+- [A lost addition doubles its item, if it is sent again before the download of a second restore](resend-before-a-download-doubles-an-item.md)
 - [An edit that was sent again was applied after the edits that had been made on top of it](resent-edit-falls-behind.md)
 - [A lost edit that was sent again before the download was shown twice](resent-edit-is-shown-twice.md)
 - [An item is there twice after a restore, if one version added it and another changed it](resent-item-is-doubled.md)
 - [An item was there twice after a restore, if one version both added it and changed it](resent-item-meets-its-own-change.md)
 - [After a full quota had drained, edits were still refused](reserve-blocks-edits-after-a-full-quota.md)
 - [A member that was put back under another spelling is removed by somebody who had not seen that](respelled-member-put-back.md)
+- [A word that is cut for the second time stays, in a race behind a lens that spells it otherwise](respelled-word-cut-again.md)
+- [A respelled word that was written anew is cut in silence, if the colleagues' texts are far larger than the cutter's](respelled-word-in-a-long-text.md)
 - [A word that was written anew under another spelling is cut by somebody who had not seen that](respelled-word-written-anew.md)
 - ["Apply again" could not restore a parent that had moved](restore-after-move-misses-parent.md)
 - [An addition counts twice after a restore, if its field had no value in the backup](restore-counts-twice.md)
+- [After a restore, a change to a rejected create reaches the record that has its id](restore-forgets-a-rejected-create.md)
 - [A restored cluster did not know of the devices that were away](restore-forgets-absent-devices.md)
 - ["Apply again" did not restore a record whose delete had cascaded](restore-ignores-cascading-references.md)
+- [After a restore, a device shows its new child of a moved record in the space where that record was made](restore-leaves-a-child-at-home.md)
 - [After a restore, a device shows its new child of a moved record without that record](restore-leaves-a-child-on-show.md)
 - [A refused `restore` spoke of a table that nobody had made](restore-of-extracted-items-is-obscure.md)
 - [After a restore, an edit is rejected because its author once failed to create its record's id](restore-revives-a-rejected-create.md)
 - [After a restore, a device with a nearly full storage never sent its backlog](restore-rewrites-a-full-queue.md)
+- [After a restore, a pending edit is applied to another record that has its id](restore-sends-an-edit-to-a-namesake.md)
 - [Between the news of a restore and the download, a device showed an edit twice](restore-shows-an-edit-twice.md)
+- [After a restore, a device that could write nothing sent nothing](restore-stops-a-device-with-no-room.md)
+- [After a restore, an edit to an entity is rejected as missing, although every read shows it](restore-strands-an-edit-to-an-entity.md)
 - [The retry of a rejected addition doubles an item that a later change has brought along](retried-item-is-doubled.md)
+- [A retried addition adds nothing if the pending change to its item is rejected too](retried-item-is-lost-with-its-change.md)
+- [A retried item loses its fields to a colleague's item with the same id](retried-item-yields-to-a-twin.md)
 - [A job could never move again after a few large edits had been retried](retries-make-a-record-unmovable.md)
 - [A retry on a field that starts from another gives a wrong total, or loses words](retry-on-started-field.md)
 - [A late edit is forbidden although its record has come back](returned-record-forbids-child.md)
@@ -486,8 +553,11 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An addition lost its remainder behind a lens that rounds to fives](rounding-lens-is-not-noticed.md)
 - [A rule on deleting a part guards nothing](rule-on-part-guards-nothing.md)
 - [A rule refused the move of an item because of an op that the server had added](rule-refuses-a-restatement.md)
+- [A rule refused the later of two moves because of a write that changed nothing](rule-refuses-an-emptied-write.md)
 - [On a busy record, a part was replaced unseen and nobody was told](same-change-hides-loss-in-chain.md)
+- [Of two conflicts with one winning value, only the last was listed](same-winner-hides-a-lost-value.md)
 - [A move held a whole table of the new space in memory](search-for-item-ids-holds-its-table.md)
+- [In a very large collection, a move could still change an item's id](search-for-item-ids-stops.md)
 - [An amendment moved a repair that had been created twice](second-create-ends-a-pin.md)
 - [A second process on a data directory deleted files of the first](second-process-disturbs-the-store.md)
 - [A tab that was opened with a newer token sent its edits under the older one](second-tab-opened-with-newer-token.md)
@@ -511,6 +581,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A device shows only the difference that it wrote to a field which starts from another](started-field-shows-difference.md)
 - [After a restore, a device shows a lost addition in a sum that starts from another field](started-field-shows-lost-addition.md)
 - [In Firefox, a tab that stops in the middle of a commit holds up the others](stopped-tab-blocks-firefox.md)
+- [A tab that stopped while it read the store, or stored a file, held up the others](stopped-tab-blocks-reads-and-files.md)
 - [A new app added a box of 12 to 29 items, and the old app read 36](sum-in-coarser-newer-units.md)
 - [A sum in three units lost its remainder if an addition happened to fill the largest](sum-in-three-units.md)
 - [On a link that kept dropping, `synced()` resolved while the device still held erased values](synced-before-erasures-on-short-connections.md)
@@ -520,8 +591,10 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An item that three people move can end in two records](third-move-doubles-item.md)
 - [The audit's probe of tickets could wait for ever](ticket-probe-misses-a-refusal.md)
 - [After many writes by an old app, a new item took a removed one's hidden field](tracked-cells-limit.md)
+- [A write to a part changes another field, whose merge had read that part](tracked-write-changes-a-merge.md)
 - [After a race, an addition read one off, behind a lens that truncates fractions](truncated-sum-is-one-off.md)
 - [Two people added the same item, one took it back, and the other's went too](twin-item-goes-with-its-double.md)
+- [Two people added the same item, and one took both back, if either app was new or a third had written](twin-item-of-another-version-goes.md)
 - [Two items had one row, and devices disagreed on which it was](twin-items-share-a-row.md)
 - [A deleter was told once of an edit that an HTTP request made several times](twin-refusals-listed-as-one.md)
 - [A deleter was told of too few edits if several HTTP requests repeated one](twin-refusals-of-two-requests.md)
@@ -538,6 +611,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [In a union, the id of an erased or moved record passes to its namesake](union-id-passes-to-namesake.md)
 - [An old app corrects a serial number, and the plant moves into it](unmatched-parts-are-cut-afresh.md)
 - [An edit showed one value until it was saved, and then another](unsaved-edit-on-top-shows-otherwise.md)
+- [In a large table, an unseen order could still lose its customer](unseen-order-in-a-large-table.md)
 - [An order had no customer, because it reached the server just before the customer was deleted](unseen-order-loses-its-entity.md)
 - [A write to a field that is made from child rows is acknowledged and never shows](unwrapped-row-write-unseen.md)
 - [`uploaded()` failed for a photo that had arrived](uploaded-fails-in-a-full-storage.md)
@@ -548,9 +622,11 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A word that is cut for the second time stays, if the first cut was rejected and a colleague has written meanwhile](word-cut-again-in-a-race.md)
 - [A word that is cut for the second time stays, if the first cut was rejected](word-cut-again-stays.md)
 - [A word that was written again never arrived, if its first edit had been rejected](word-written-again-is-lost.md)
+- [A word that was written anew is cut in silence, if over 16 KiB have been added since](word-written-anew-long-ago.md)
 - [After an addition had overflowed, its author wrote 0 and read a huge number](write-after-an-overflow-on-top.md)
 - [A write to an unwrapped field was rejected, because an earlier edit had been](write-after-rejected-first-row.md)
 - [A late write to an unwrapped field stayed hidden behind a row with the position `0`](write-behind-hand-picked-position.md)
+- [A late write to one array was lost if its edit removed an item from another](write-is-taken-for-a-claim.md)
 - [A text that followed its record back replaced a colleague's words](write-loses-its-base-on-the-way-back.md)
 - [A write to a sum that did not translate is added to the hidden figure, if another edit is pending](write-on-top-of-an-untranslated-sum.md)
 - [A writer could have a photo that had moved away counted as erased, which emptied others' edits to it](writer-erases-a-moved-child.md)
@@ -562,31 +638,40 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 
 - [An amendment can double an item that has no key](amend-doubles-item-without-a-key.md)
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
-- [Somebody who lost nothing is told of an item that came along](carried-item-tells-a-bystander.md)
-- [A form that showed a copy of a record is saved on its namesake](copied-form-reaches-a-namesake.md)
+- [After a restore, an item that another version has changed or replaced comes back in silence](change-overtakes-an-addition-in-another-form.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
+- [A colleague's clearing of an item's field is undone in silence, after a pending edit has removed the item](covered-clearing-of-an-item-is-undone.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
+- [A delete hides a covered write below its record, and nobody is told](delete-hides-a-covered-child.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
-- [The server lists a write twice if it is both in doubt and in a race](doubt-and-race-listed-twice.md)
+- [An edit that is made while a rejection is being saved does not say that it rests on that create](edit-made-as-its-create-is-rejected.md)
+- [A pending edit to a device's own new record shows on a namesake](edit-to-a-new-record-shows-on-a-namesake.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
-- [A device shows the children of an erased record without it](erased-record-leaves-children-on-show.md)
+- [An edit to a record that a restore has lost is emptied when a namesake is erased](erased-namesake-takes-a-lost-records-edit.md)
 - [An erasure can be refused for an item of which it would leave nothing](erasure-refused-for-an-item-that-is-gone.md)
+- [An erasure empties a rejected edit to an item that was given on in a later space](erasure-takes-edit-to-item-given-on.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
-- [The Go client's first addition to an entity's sum overwrites a colleague's](go-addition-to-an-entity-overwrites.md)
-- [A word that a held edit added or cut is miscounted, if its record has moved since](held-word-repeated-after-a-move.md)
-- [An addition that is made again doubles an item, if the device cannot prove that a change brought it along](item-is-doubled-for-want-of-proof.md)
+- [A form that showed a refused write conflicts with a value that its author had seen](form-on-a-rejected-write-blames-a-colleague.md)
+- [A grandchild that is made while a record's departure is being saved stays on show](grandchild-made-as-a-record-leaves.md)
+- [After a restore, an HTTP write to a lost record is applied to its namesake](http-write-to-a-lost-record-reaches-a-namesake.md)
+- [An addition to an int reads one less than was written, if the sum is held in fractions that round](int-over-fractions-reads-short.md)
 - [A late move of an item is split in two when its records have gone to another space](item-move-is-split-between-spaces.md)
+- [A late move of an item doubles it if its record has left and come back](item-move-is-split-by-a-return.md)
+- [A late create of a child goes to a namesake that has moved 64 times](late-child-goes-to-a-much-moved-namesake.md)
+- [A tab that is held up deletes pending edits that a second restore has made necessary again](late-discard-ignores-a-second-restore.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
+- [The id of a moved item outlives the erasure of its array](moved-item-id-outlives-its-array.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
+- [An old app's addition that is made again still doubles an item, if other items come or go with it](old-apps-item-is-doubled-beside-others.md)
+- [An old app's late change to a removed item goes to a similar one, and nobody is told](old-change-goes-to-a-similar-item.md)
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
-- [A pending edit shows on another record with its id that has moved in](pending-edit-shows-on-a-namesake-that-moved-in.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
-- [A word that is cut for the second time stays, in a race behind a lens that spells it otherwise](respelled-word-cut-again.md)
-- [A respelled word that was written anew is cut in silence, if the colleagues' texts are far larger than the cutter's](respelled-word-in-a-long-text.md)
-- [After a restore, a change to a rejected create reaches the record that has its id](restore-forgets-a-rejected-create.md)
-- [After a restore, a device that can write nothing sends nothing](restore-stops-a-device-with-no-room.md)
-- [In a very large collection, a move can still change an item's id](search-for-item-ids-stops.md)
-- [In a large table, an unseen order may still lose its customer](unseen-order-in-a-large-table.md)
+- [A lost child that is sent again shows without its moved parent](resent-child-shows-without-its-parent.md)
+- [A retried item is taken for an equal one that a colleague has just added](retried-item-is-taken-for-an-equal-one.md)
+- [A word that a retried edit adds is there once, if its device has added the same word beside it](retried-word-is-there-once.md)
+- [After a restore, only the first of two additions that undo a removal is told of](second-resent-addition-undoes-a-removal.md)
+- [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
+- [A word that is cut for the second time stays, if its author has missed over 16 KiB of additions](word-cut-again-far-behind.md)
