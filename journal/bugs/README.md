@@ -654,6 +654,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A form that showed a refused write conflicts with a value that its author had seen](form-on-a-rejected-write-blames-a-colleague.md)
 - [A grandchild that is made while a record's departure is being saved stays on show](grandchild-made-as-a-record-leaves.md)
+- [A held edit that reorders words misplaces a later word, if the record has moved](held-reordering-misplaces-a-word.md)
 - [After a restore, an HTTP write to a lost record is applied to its namesake](http-write-to-a-lost-record-reaches-a-namesake.md)
 - [An addition to an int reads one less than was written, if the sum is held in fractions that round](int-over-fractions-reads-short.md)
 - [A late move of an item is split in two when its records have gone to another space](item-move-is-split-between-spaces.md)

@@ -12,6 +12,8 @@ With the fix, all twenty cases ran once on 32 cores at a load average of about 7
 others was 186 ms. At a load of about 30, three runs of those two gave 98 to 115 ms and 68 to 112 ms. It has not been tried on a newly started
 virtual machine, where it first showed.
 
+At `cc811a7` all twenty cases held in one run, on 32 cores that were nearly idle for its first two thirds. The worst p99 was 164 ms, in `packed`. `bytes` gave 79 ms and `churn` 80.
+
 **Test.** `make bench-contain FLAGS='-attacks bytes'`. It fails if the p99 is over 250 ms.
 
 **Cost.** More CPU for each live edit. [The earlier measurements](../live-edits.md#the-results) put huge pages at 7%, and the collector's pace was one
