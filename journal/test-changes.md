@@ -631,8 +631,6 @@ Another reader has checked that rewritten test, and accepts it. Edits with no am
 `relaunchedBeforeTheirDownload` in `js/client/test/storage/damage.test.ts` waited for a stored note that the records may be old. [That note is now the absence of a row](bugs/discarded-edits-are-hidden-until-a-sync.md), so it waits for the edits to have left the storage.
 What its two tests demand is unchanged. A second reader agrees, by reading: only the condition of the wait has changed, and its limit is the same.
 Another reader agrees. The new condition holds no later than the old, the note is still demanded through `details.storage` at the next launch, and the expected failure still fails at its own assertion, since its neighbour passes with the same setup.
-Nobody else has checked this yet. `relaunchedBeforeTheirDownload` in `js/client/test/storage/damage.test.ts` waited for a stored note that the records may be old. [That note is now the absence of a row](bugs/discarded-edits-are-hidden-until-a-sync.md), so it waits for the edits to have left the storage.
-What its two tests demand is unchanged.
 
 ## Respelled words, and the seed of the laws
 
@@ -643,20 +641,25 @@ It also allows, without demanding it, a conflict over [a word at risk](bugs/resp
 A second reader has compared these with their diffs. The first trades conflicts that were demanded of every foreign share for those in which the lens shows a loss, so it demands fewer and also rules the others out.
 The second is weaker, and it stands: it applies only where the texts exceed the allowance, and a word that was really taken must still be told.
 The third is **weaker**. CI plays as many histories as before, but no new ones, and new ones have found several bugs. No failing history is hidden that we know of, since the one that is open has an expected failure. It stands only if `make test-long` is run as well.
-`TestLaws` in `model/lens` drew new histories in every run, and now has a fixed seed in CI. `make test-long` still draws new ones. Nobody else has checked these three changes yet.
 
 ## A stream that is broken off
 
 With seed 8632 and faulty hardware, the main run reported that a stream of changes had skipped the last edits of a space. Its last request had brought 151 changes and ended after 7.7 s. The one before it had got 429 after 5 s.
 A node that meets a delay after it has sent the status breaks the connection, and the recorder took that for a whole answer. The record does not say how this one ended, so that it was broken off is inferred.
-The recorder now notes a broken connection, and asks again within the same 30 s. An answer that ends properly must still bring all the rest. Nobody else has checked this yet.
+The recorder now notes a broken connection, and asks again within the same 30 s. An answer that ends properly must still bring all the rest.
+A second reader finds it as strict. The limit of 30 s and the checker are the same, so a stream that is broken off every time still fails for the edits that it lacks. Against a stand-in server, an answer that ended properly was not taken for a broken one, and one that was cut off was.
+The server does break the connection for this purpose (`internal/edge/api/server.go`). That this is what happened with seed 8632 remains an inference.
+
 `TestASecondMoveThatCannotBeFollowedIsRejected` in `internal/shard/space/items_test.go` had its large item in the part's first job. [That job's write is now left out](bugs/rule-refuses-an-emptied-write.md), so the edit fitted and was applied. The large item is now in the job to which the late move goes. The test demands the same verdict, and that job still must not get the part.
 A second reader finds it as strict: it still fails if an edit that is too large to follow is let through.
 The expected failures in `lab/bugs` for [a hidden edit](bugs/namesake-hides-a-pending-edit.md) and [a pending child](bugs/pending-child-shows-below-a-namesake.md) stopped failing, and one test in each client replaces them.
 
 ## An HTTP write to a namesake
 
-With seed 8643, the run of restores reported an edit on a namesake. An HTTP writer had sent it with no cursor after the second job had taken the id, so nothing said that it was for the first. Those writers now always give a cursor for such a job. The checker is the same. Nobody else has checked this yet.
+With seed 8643, the run of restores reported an edit on a namesake. An HTTP writer had sent it with no cursor after the second job had taken the id, so nothing said that it was for the first. Those writers now always give a cursor for such a job. The checker is the same.
+
+A second reader accepts that, although **the load is a little narrower**. The old run demanded what no server could know, and the random choices are drawn as before. But a cursor is now given for every job whose id a namesake may take, and for its children, even before one has.
+So no write without a cursor meets a namesake, and nothing here checks that it goes to the record that has the id now. One write in five to the other jobs, including those that move, still has none.
 
 ## The test of a dry run
 
@@ -683,4 +686,5 @@ The expected failure has the same assertion, and still shows the change on the w
 ## A copy from a stream that is broken off
 
 With seed 8652 and faulty hardware, the copy that the main run keeps from a space's changes lacked the last edits to four records of one space. Another request of the same reader for that space had got 429 just before.
-This reader too took an answer that was broken off for a whole one, and now asks again, as `docs/http.md` says to. The record does not say how the answer ended, so this cause is inferred. The copy is compared as before. Nobody else has checked this yet.
+This reader too took an answer that was broken off for a whole one, and now asks again, as `docs/http.md` says to. The record does not say how the answer ended, so this cause is inferred. The copy is compared as before.
+A second reader finds it as strict: the copy is compared after the first answer that ends properly, and a line that is skipped is still missed, since the cursor has passed it. The reader asks again without a limit, as it already did after 429 and 503, so a node that broke off every answer would hang the run, and would not pass it.
