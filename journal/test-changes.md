@@ -688,3 +688,7 @@ The expected failure has the same assertion, and still shows the change on the w
 With seed 8652 and faulty hardware, the copy that the main run keeps from a space's changes lacked the last edits to four records of one space. Another request of the same reader for that space had got 429 just before.
 This reader too took an answer that was broken off for a whole one, and now asks again, as `docs/http.md` says to. The record does not say how the answer ended, so this cause is inferred. The copy is compared as before.
 A second reader finds it as strict: the copy is compared after the first answer that ends properly, and a line that is skipped is still missed, since the cursor has passed it. The reader asks again without a limit, as it already did after 429 and 503, so a node that broke off every answer would hang the run, and would not pass it.
+
+## A tracked cell that a contest has read
+
+The reference now [keeps such a cell](bugs/reference-drops-a-cell-that-was-read.md), as the specification says. So it allows a second conflict with that cell, which it used to forbid, and it folds the record with that cell in place.

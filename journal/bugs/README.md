@@ -487,6 +487,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [`reconnect()` did nothing in a tab that did not hold the connection](reconnect-in-second-tab.md)
 - [A record whose id is `/` could not be read, moved or erased over HTTP](record-named-slash-is-out-of-reach.md)
 - [A disk from between two unsafe recoveries overruled the later one](recoveries-ordered-by-the-clock.md)
+- [The reference dropped a tracked cell that the specification keeps](reference-drops-a-cell-that-was-read.md)
 - [A refused erasure named a space that the former holder had left](refusal-follows-one-move.md)
 - [A refused erasure tells the admin to erase the wrong record](refusal-names-a-holders-namesake.md)
 - [An acknowledged command could be refused on a word that a replica had given before it applied it](refusal-on-an-old-word.md)

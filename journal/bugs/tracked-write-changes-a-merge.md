@@ -8,6 +8,6 @@
 
 **Test.** `TestATrackedWriteLeavesACellThatAContestHasRead` in `model/lens/laws_test.go`.
 
-**Cost.** One more cell for each such race. Nodes and devices must upgrade together.
+**Cost.** One more cell for each such race. Its author [may be told twice](reference-drops-a-cell-that-was-read.md) that its value was overwritten. Nodes and devices must upgrade together.
 
 **Review.** The test fails without the fix. Go and TypeScript have the same condition, and agree on histories that meet it. `TestLaws` passed over 1,000 new histories with real lenses, and as many with arbitrary functions. No new case was written by hand.

@@ -29,10 +29,13 @@ func (t *Translator) memories(slot schema.Slot, horizon uint32) (most int) {
 }
 
 // track makes a plain cell a tracked one if it should be, and returns the earlier cell whose place it then takes, or nil.
-func (t *Translator) track(c *cell, base *any, met []*cell, from *Origin, m *meeting) *cell {
+func (t *Translator) track(c *cell, base *any, met, alive []*cell, from *Origin, m *meeting) *cell {
 	horizon := max(from.Latest, from.Version)
 	if t.slot(c.slot) != nil && t.slot(c.slot).Type.Of == nil {
-		return cmp.Or(from.Then, t).trackWhole(c, met, horizon)
+		if earlier := cmp.Or(from.Then, t).trackWhole(c, met, horizon); earlier != nil && !t.isReadSince(earlier, c, alive) {
+			return earlier
+		}
+		return nil
 	}
 	memories := t.memories(c.slot, horizon)
 	if c.contested != nil || c.with != nil || memories == 0 || !slices.ContainsFunc(met, func(other *cell) bool { return other.slot != c.slot }) {
@@ -46,7 +49,7 @@ func (t *Translator) track(c *cell, base *any, met []*cell, from *Origin, m *mee
 	}
 	c.base, c.contested, c.horizon = *base, map[schema.Slot]schema.MergeRule{c.slot: tracking}, horizon
 	m.doubts = cmp.Or(t.doubts(c, met), m.doubts)
-	if last.slot != c.slot || !last.tracked() || t.memories(c.slot, last.horizon) != memories ||
+	if last.slot != c.slot || !last.tracked() || t.memories(c.slot, last.horizon) != memories || t.isReadSince(last, c, alive) ||
 		!reflect.DeepEqual(last.value, c.base) || !composes(last.base, c.base, c.value, memories > 1, t.names(c.slot, horizon)) {
 		return nil
 	}

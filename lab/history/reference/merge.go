@@ -311,7 +311,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	if t.empties(c, max(from.Latest, from.Version)) {
 		isMet := func(other *cell) bool { return slices.Contains(marks, other.slot) }
 		r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isMet), slices.DeleteFunc(r.alive, isMet), nil
-	} else if earlier := t.track(c, alone, met, from, &m); earlier != nil {
+	} else if earlier := t.track(c, alone, met, r.alive, from, &m); earlier != nil {
 		isEarlier := func(other *cell) bool { return other == earlier }
 		r.cells, r.alive, r.folds = slices.DeleteFunc(r.cells, isEarlier), slices.DeleteFunc(r.alive, isEarlier), nil
 	}
@@ -486,13 +486,21 @@ func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool, from *Origi
 
 // isRead reports whether one of some contested cells, other than a sum, reads a slot that c marks.
 func (t *Translator) isRead(c *cell, later []*cell) bool {
-	return slices.ContainsFunc(later, func(other *cell) bool {
-		if other.contested == nil || other.sums() {
-			return false
-		}
-		reads, _ := t.reach(other)
-		return slices.ContainsFunc(t.marks(c.slot), func(s schema.Slot) bool { return slices.Contains(reads, s) })
-	})
+	return slices.ContainsFunc(later, func(other *cell) bool { return !other.sums() && t.contestReads(other, c) })
+}
+
+// isReadSince reports whether a contested cell after earlier, other than a tracked one, reads a slot that c marks.
+func (t *Translator) isReadSince(earlier, c *cell, alive []*cell) bool {
+	return slices.ContainsFunc(alive[slices.Index(alive, earlier)+1:], func(other *cell) bool { return !other.tracked() && t.contestReads(other, c) })
+}
+
+// contestReads reports whether other is contested, and reads a slot that c marks.
+func (t *Translator) contestReads(other, c *cell) bool {
+	if other.contested == nil {
+		return false
+	}
+	reads, _ := t.reach(other)
+	return slices.ContainsFunc(t.marks(c.slot), func(s schema.Slot) bool { return slices.Contains(reads, s) })
 }
 
 // reach returns the slots that a contested cell reads, and those that it may change.

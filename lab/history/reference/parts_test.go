@@ -22,27 +22,40 @@ type partWrite struct {
 
 // playParts plays some writes to one record on both implementations. With long names, a write soon has a chained conflict.
 func playParts(w *world, nameBytes int, writes ...partWrite) {
-	catalog, steps := schema.NewCatalog(), []story.Step(nil)
-	for _, source := range []string{
+	playSplits(w, nameBytes, map[string]uint32{"postcode": 1, "district": 2, "sector": 2}, []string{
 		"{version: 1, steps: [{create: c, fields: {postcode: string}}]}",
-		`{version: 2, steps: [{split: c.postcode, into: [district, sector], pattern: '^(?P<district>[a-z]+)-(?P<sector>[0-9]+)$'}]}`,
-	} {
+		"{version: 2, steps: [" + splitPostcode + "]}",
+	}, writes)
+}
+
+const splitPostcode = `{split: c.postcode, into: [district, sector], pattern: '^(?P<district>[a-z]+)-(?P<sector>[0-9]+)$'}`
+
+// playAddresses is [playParts] for a postcode that is itself a part of an address.
+func playAddresses(w *world, writes ...partWrite) {
+	playSplits(w, 0, map[string]uint32{"address": 1, "street": 2, "postcode": 2, "district": 3, "sector": 3}, []string{
+		"{version: 1, steps: [{create: c, fields: {address: string}}]}",
+		`{version: 2, steps: [{split: c.address, into: [street, postcode], separator: ", ", rest: street}]}`,
+		"{version: 3, steps: [" + splitPostcode + "]}",
+	}, writes)
+}
+
+// playSplits plays each write at the version that versions gives for its field.
+func playSplits(w *world, nameBytes int, versions map[string]uint32, migrations []string, writes []partWrite) {
+	catalog, steps := schema.NewCatalog(), []story.Step(nil)
+	for _, source := range migrations {
 		entry, _, err := migration.Publish(catalog, must.Get(migration.Parse("test.yaml", []byte(source))))
 		catalog, steps = must.Get(catalog.Apply(must.Get(entry, err))), append(steps, story.Step{Do: story.Migrate, Entry: &entry})
 	}
 	translator := must.Get(lens.New(catalog))
 	for i, write := range writes {
-		op, version := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{write.field: write.value}}, uint32(2)
-		if write.field == "postcode" {
-			version = 1
-		}
+		op, version := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{write.field: write.value}}, versions[write.field]
 		if i == 0 {
 			op.Op = "create"
 		} else if write.base != "" {
 			op.Base = map[string]any{write.field: write.base}
 		}
 		steps = append(steps, story.Step{Do: story.Edit, Version: version, Ops: must.Get(translator.Resolve(version, []lens.NamedOp{op})),
-			Position: uint64(i + 1), Author: write.author + strings.Repeat("x", nameBytes), Launch: 1, Seen: write.seen, Revision: 2})
+			Position: uint64(i + 1), Author: write.author + strings.Repeat("x", nameBytes), Launch: 1, Seen: write.seen, Revision: uint64(len(migrations))})
 	}
 	w.play(steps)
 }
@@ -111,4 +124,19 @@ func TestAnUnchangedPartThatPutsAnOldValueBackIsAConflict(t *testing.T) {
 	if district := w.space.Read(w.last, 2, "c", "r")["r"]["district"]; district != "b" && (len(told) != 1 || told[0].Lost.Position != 2) {
 		t.Errorf("the district is %v, and the conflicts are %v", district, told)
 	}
+}
+
+// Bo's street merges by reading Ana's postcode, so her cell outlasts his first postcode, and may lose to his second too.
+func TestTheReferenceKeepsATrackedCellThatAContestHasRead(t *testing.T) {
+	w := newWorld(t)
+	w.applied = func(step story.Step, possible []reference.Conflict) { w.compareConflicts(0, step, possible) }
+	playAddresses(w,
+		partWrite{"office", "address", "High St, unsplit", "", 0},
+		partWrite{"ana", "address", "Mill 0, unsplit", "High St, unsplit", 1},
+		partWrite{"bo", "district", "b", "", 1},
+		partWrite{"ana", "postcode", "p 2", "", 1},
+		partWrite{"bo", "street", "Low 3", "High St", 1},
+		partWrite{"bo", "postcode", "p 4", "", 1},
+		partWrite{"bo", "postcode", "p 5", "", 1},
+	)
 }
