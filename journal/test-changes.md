@@ -692,3 +692,4 @@ A second reader finds it as strict: the copy is compared after the first answer 
 ## A tracked cell that a contest has read
 
 The reference now [keeps such a cell](bugs/reference-drops-a-cell-that-was-read.md), as the specification says. So it allows a second conflict with that cell, which it used to forbid, and it folds the record with that cell in place.
+A second reader finds it as strict: it allows only that repeated conflict, and demands what it did. The new test fails without the change, but has no arrays. That reader also found that the specification gave the condition only for arrays, and it now gives it for texts too.
