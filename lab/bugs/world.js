@@ -133,6 +133,13 @@ export class World {
     return reply.status === 404 ? undefined : answer;
   }
 
+  quarantine(space, quarantined) {
+    return fetch(`${this.url}/v1/admin/spaces/${space}/quarantine`, {
+      method: "POST",
+      body: show({ quarantined }),
+    });
+  }
+
   get(version, collection, id) {
     return this.http(`records/${collection}/${encodeURIComponent(id)}?version=${version}`);
   }
@@ -251,11 +258,14 @@ class Device {
     return this;
   }
 
+  on() {
+    if (this.online) return;
+    this.online = true;
+    this.db.reconnect();
+  }
+
   async sync() {
-    if (!this.online) {
-      this.online = true;
-      this.db.reconnect();
-    }
+    this.on();
     await this.db.synced();
   }
 }

@@ -1,6 +1,7 @@
 package space
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -166,6 +167,38 @@ func TestAnEditToALostRecordReachesNoNamesakeThatTheBackupHadAndThatMovesOn(t *t
 			if y.send(van, crew, edit); y.field(wrong, "j", "notes") == "Leaks" {
 				must.KnownBug(t, "the first job has the edit")
 			}
+		})
+	}
+}
+
+// No command of an erasure may leave a folder whose parent has gone, since every read until the next would show it (P2).
+func TestAnErasureLeavesNoChildWithoutItsParent(t *testing.T) {
+	for name, children := range map[string]struct{ before, racing int }{
+		"one is made after the plan": {0, 1},
+		"they need two commands":     {addedRecords, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			y := startYardOf(t, `{create: inspections, fields: {within: {type: ref, to: inspections, on_delete: cascade}}}`)
+			y.gets("", office, crew, y.edit(crew, op("create", "inspections", "root", nil)))
+			create := func(count int) {
+				var ops []lens.NamedOp
+				for i := range count {
+					ops = append(ops, op("create", "inspections", strconv.Itoa(i), map[string]any{"within": "root"}))
+				}
+				if count > 0 {
+					y.gets("", office, crew, y.edit(crew, ops...))
+				}
+			}
+			create(children.before)
+			root := y.inspection("root")
+			plan := must.Get(PlanErasure.Answer(must.Get(y.Query(must.Get(PlanErasure.Query(ErasureQuestion{Space: crew, Root: root}))))))
+			create(children.racing)
+			y.execute(plan.Add(crew, "ops", 1))
+			y.view(crew, func(v *View) {
+				if v.IsErased(root) && v.Count() > 0 {
+					must.KnownBug(t, "the root has gone, and %d of its children are left", v.Count())
+				}
+			})
 		})
 	}
 }

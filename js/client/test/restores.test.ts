@@ -101,6 +101,8 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
       return line.say({ ...line.echo(line.runs[0], ++position), revision: schema.version, edits });
     },
     accept: () => line.say(verdicts([{ through: position }])),
+    /** Accepts it at a position that the feed has yet to reach. */
+    acceptAhead: (by: number) => line.say(verdicts([{ through: position + by }])),
     pushed: () => ({ run: line.runs[0], ...decodeEdit(line.runs[0].edits[0]).ops[0] }),
     /** Logs the departure of a record. */
     depart(op: Op) {
@@ -941,5 +943,21 @@ test.fails(
     open();
     await Promise.all([...saved, pass()]);
     expect([...photos.list(), ...tags.list()]).toEqual([]);
+  },
+);
+
+// This is a known issue. The restore has lost the job, and a colleague's create has come again just before this edit.
+test.fails(
+  "an edit is shown once it is acknowledged, though a restore had lost its job",
+  async () => {
+    const { db, jobs, op, log, hear, download, acceptAhead } = await world(inline(USED));
+    const other = op(CREATE, "jobs/other", {});
+    await log(other);
+    await log(op(CREATE, "jobs/j", {}));
+    await hear();
+    await jobs.update("j", { used: 1 });
+    await download(other);
+    await acceptAhead(2);
+    expect(db.pending.length > 0 || jobs.get("j")?.used === 1).toBe(true);
   },
 );

@@ -1,0 +1,14 @@
+# An erasure purges a record before some of its children
+
+**How it showed.** In the promise check with faulty hardware, with seed 8803. A device showed a photo without its job. The log has the photo's create at position 1652, the purge of the job and its other photos at 1653,
+and the purge of that photo at 1657, 0.3 s later. The device was right about the log: the space itself held a photo without a job.
+
+**Cause.** The first command of an erasure purges what its plan has found, and the root is among that. A child that was made after the plan was read is left for the next plan. So is every child that does not fit in one command of 1,024 records.
+A missing parent hides no child, so until the next command any read at a version with a cascading reference shows the child. A version that has it as a list's item does not.
+If the erasing node dies in between, that lasts until another carries on.
+
+**Fix.** None yet. Either a record must be purged after all that is below it, or its children must be hidden from the first command on.
+
+**Test.** Both cases of `TestAnErasureLeavesNoChildWithoutItsParent` in `internal/shard/space/known_test.go` are expected to fail.
+
+**Cost.** None.

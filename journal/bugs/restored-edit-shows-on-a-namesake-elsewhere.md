@@ -1,0 +1,14 @@
+# After a restore, a device shows a pending edit on a namesake in another space
+
+**How it showed.** In the promise check's runs of restores, with seeds 8806, 8807, 9006 and 9007, on the SDK and the Go client alike. Two jobs had one id, and each had moved into the space that held it. Devices showed their pending edits to one on the other.
+The server gave each edit to the right job. The restore need not have lost anything.
+In a few reads the edit was no longer pending, since an edit that is shown in another space stays there from its verdict until the next barrier.
+
+**Cause.** A restore sets each pending edit's `seen` to 0. `editsTo` in `arrivals.ts` and `arrivals.go` takes the record in the edit's own space for a namesake of an arrival only if it had come there by `seen`.
+No record that has moved in passes that test, so the edit is taken to be for the arrival in the other space. The edit names its record's identity, but only `noteNamesakes` reads that, and only for the edit's own space.
+
+**Fix.** None yet. An edit should be shown on an arrival only if that has the identity which the edit names.
+
+**Test.** The first test in `lab/bugs/restore-misplaces-a-pending-edit.test.js` is expected to fail.
+
+**Cost.** None.
