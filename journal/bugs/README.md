@@ -650,6 +650,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A pending edit to a device's own new record shows on a namesake](edit-to-a-new-record-shows-on-a-namesake.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
 - [An edit to a record that a restore has lost is emptied when a namesake is erased](erased-namesake-takes-a-lost-records-edit.md)
+- [An erasure purges a record before some of its children](erasure-purges-a-parent-before-its-child.md)
 - [An erasure can be refused for an item of which it would leave nothing](erasure-refused-for-an-item-that-is-gone.md)
 - [An erasure empties a rejected edit to an item that was given on in a later space](erasure-takes-edit-to-item-given-on.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
@@ -671,9 +672,14 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
+- [The Go client shows the rejected part of an edit after its verdict](rejected-part-stays-on-show.md)
 - [A lost child that is sent again shows without its moved parent](resent-child-shows-without-its-parent.md)
+- [The news of a restore takes a pending edit off a record that has moved](restore-hides-an-edit-to-a-moved-record.md)
+- [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
+- [After a restore, a device shows a pending edit on a namesake in another space](restored-edit-shows-on-a-namesake-elsewhere.md)
 - [A retried item is taken for an equal one that a colleague has just added](retried-item-is-taken-for-an-equal-one.md)
 - [A word that a retried edit adds is there once, if its device has added the same word beside it](retried-word-is-there-once.md)
 - [After a restore, only the first of two additions that undo a removal is told of](second-resent-addition-undoes-a-removal.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
+- [An acknowledged edit is not shown until its lost record has come again](verdict-comes-before-a-lost-record.md)
 - [A word that is cut for the second time stays, if its author has missed over 16 KiB of additions](word-cut-again-far-behind.md)
