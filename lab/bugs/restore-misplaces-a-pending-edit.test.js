@@ -65,3 +65,49 @@ knownBug("the news of a restore leaves a pending edit on a record that has moved
   await ana.sync();
   assert.deepEqual([...shown], ["Leaks"], `its notes were in turn ${show([...shown])}`);
 });
+
+/** Ana edits the pump offline. It moves away, and a valve takes its id. */
+async function replacedPump(w) {
+  await write(w, "create", NORTH, "Pump");
+  const ana = await w.device(1, [NORTH]);
+  await editOffline(w, ana, NORTH);
+  const { left } = await move(w, NORTH, SOUTH);
+  await write(w, "create", NORTH, "Valve", { seen: left });
+  return ana;
+}
+
+knownBug(
+  "the news of a restore leaves a pending edit off a namesake in its own space",
+  async () => {
+    const w = await start();
+    const ana = await replacedPump(w);
+    await w.quarantine(BLOCKED, true);
+    ana.on();
+    if ((await shows(ana, NORTH, "Valve")).notes) throw new Error("it shows before the restore");
+    ana.off();
+    await w.quarantine(BLOCKED, false);
+    w.backup();
+    await w.restore();
+    const shown = new Set();
+    ana.db.space(NORTH).jobs.watchOne("x", (job) => job && shown.add(job.notes));
+    await ana.sync();
+    assert.deepEqual([...shown], [null], `the valve's notes were in turn ${show([...shown])}`);
+  },
+);
+
+knownBug(
+  "after a second restore, a pending edit stays off a namesake in its own space",
+  async () => {
+    const w = await start();
+    await w.post(1, { op: "create", collection: "jobs", id: "older", set: {} }, { space: NORTH });
+    w.backup();
+    await w.restore();
+    const ana = await replacedPump(w);
+    w.backup();
+    await w.restore();
+    await w.quarantine(BLOCKED, true);
+    ana.on();
+    const valve = await shows(ana, NORTH, "Valve");
+    assert.equal(valve.notes, null, `the valve shows the edit to the pump: ${show(valve)}`);
+  },
+);

@@ -69,7 +69,9 @@ export class World {
     [this.url] = JSON.parse(line).urls;
   }
 
+  /** It takes the place of any earlier backup. */
   backup() {
+    fs.rmSync(join(this.dir, "backup"), { recursive: true, force: true });
     this.cli("backup", join(this.dir, "backup"));
   }
 

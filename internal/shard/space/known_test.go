@@ -202,3 +202,31 @@ func TestAnErasureLeavesNoChildWithoutItsParent(t *testing.T) {
 		})
 	}
 }
+
+// A job goes from the crew to a third space and back. It gets a folder, and goes there again by way of another space.
+// The erasure comes back to the crew from each of those two, and a device can read the crew's log between the visits (P2).
+func TestAnErasureLeavesNoChildInAnEarlierSpacesLogWithoutItsParent(t *testing.T) {
+	y := startYardOf(t, `{create: inspections, fields: {within: {type: ref, to: inspections, on_delete: cascade}}}`)
+	y.gets("", office, crew, y.edit(crew, op("create", "inspections", "job", nil)))
+	y.tour("job", crew, thirdCrew, crew)
+	y.gets("", office, crew, y.edit(crew, op("create", "inspections", "folder", map[string]any{"within": "job"})))
+	y.tour("job", crew, otherCrew, thirdCrew)
+	q := ErasureQuestion{Space: thirdCrew, Root: y.inspection("job")}
+	y.eraseIn(q)
+	plan := must.Get(PlanErasure.Answer(must.Get(y.Query(must.Get(PlanErasure.Query(q))))))
+	y.eraseIn(ErasureQuestion{Space: crew, Root: q.Root, Next: thirdCrew, Records: plan.Incomers, Identities: plan.Identities})
+	y.steps()
+	y.view(crew, func(v *View) {
+		exists := map[string]bool{}
+		for change := range v.Log(0) {
+			for _, edit := range v.edits(change) {
+				for _, op := range edit.Ops {
+					exists[op.ID] = op.Kind != lens.Purge
+				}
+				if exists["folder"] && !exists["job"] {
+					must.KnownBug(t, "at position %d the log has the folder, and not the job", change.Position)
+				}
+			}
+		}
+	})
+}
