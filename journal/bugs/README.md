@@ -653,6 +653,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An erasure purges a record before some of its children](erasure-purges-a-parent-before-its-child.md)
 - [An erasure can be refused for an item of which it would leave nothing](erasure-refused-for-an-item-that-is-gone.md)
 - [An erasure empties a rejected edit to an item that was given on in a later space](erasure-takes-edit-to-item-given-on.md)
+- [An erasure empties a record's log in an earlier space before that of its children](erasure-visits-an-earlier-space-twice.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A form that showed a refused write conflicts with a value that its author had seen](form-on-a-rejected-write-blames-a-colleague.md)
 - [A grandchild that is made while a record's departure is being saved stays on show](grandchild-made-as-a-record-leaves.md)
@@ -677,6 +678,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [The news of a restore takes a pending edit off a record that has moved](restore-hides-an-edit-to-a-moved-record.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [After a restore, a device shows a pending edit on a namesake in another space](restored-edit-shows-on-a-namesake-elsewhere.md)
+- [After a restore that lost nothing, a device shows a pending edit on a namesake in its own space](restored-edit-shows-on-a-namesake-here.md)
 - [A retried item is taken for an equal one that a colleague has just added](retried-item-is-taken-for-an-equal-one.md)
 - [A word that a retried edit adds is there once, if its device has added the same word beside it](retried-word-is-there-once.md)
 - [After a restore, only the first of two additions that undo a removal is told of](second-resent-addition-undoes-a-removal.md)
