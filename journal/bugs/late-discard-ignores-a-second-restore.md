@@ -6,8 +6,9 @@ The test holds up the storage's `discard`. We have not seen it in a browser, whe
 
 **Cause.** Unlike a commit, `discard` does not check the storage's revision. So it acts on what the tab knew when it decided to delete.
 
-**Fix.** None yet, and none has been tried. The deletion could read the revision in its own transaction, and do nothing if that has changed.
+**Fix.** `discard` now takes the revision at which the tab decided, and deletes nothing at any other. IndexedDB reads it in the same transaction, since a storage that is over its quota can take no write.
+That also covers the acknowledged edits that are kept for a restore, which were shed by the same call. A connection that has been overtaken by a restore no longer offers any edits for deletion.
 
-**Test.** "keeps them too if this tab was held up as it was about to delete them" in `js/client/test/sync.test.ts`, which is expected to fail.
+**Test.** "keeps them too if this tab was held up as it was about to delete them" in `js/client/test/sync.test.ts`, and "discards rows only at the revision that is expected" in `js/client/test/storage/conformance.ts`.
 
-**Cost.** None.
+**Cost.** An adapter of an app's own that has `discard` must take and return the revision. In Chromium this one transaction stays open until its page has read the revision, so a page that stops just then holds up the other tabs.

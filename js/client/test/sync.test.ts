@@ -436,8 +436,8 @@ describe("after a restore, a device whose storage can record nothing", () => {
     const deletions = { after: Promise.resolve() };
     const open = async () => {
       const opened = await storage.open();
-      const discard: typeof opened.discard = (rows) =>
-        deletions.after.then(() => opened.discard!(rows));
+      const discard: typeof opened.discard = (rows, expected) =>
+        deletions.after.then(() => opened.discard!(rows, expected));
       return { ...opened, discard: canDelete ? discard : undefined };
     };
     const { db, inspections } = await launch(1, { storage: { open }, ...server.options });
@@ -505,8 +505,7 @@ describe("after a restore, a device whose storage can record nothing", () => {
     expect((await launch(1, { storage })).db.pending).toHaveLength(50);
   });
 
-  // This is a known issue.
-  test.fails("keeps them too if this tab was held up as it was about to delete them", async () => {
+  test("keeps them too if this tab was held up as it was about to delete them", async () => {
     const { server, storage, db, relay, deletions } = await full();
     const other = await launch(1, { storage, ...server.options, connect: false });
     let goOn = () => {};

@@ -2,9 +2,12 @@
 // stops then holds up all the others. Where `commit()` cannot be trusted, a worker therefore makes the requests. It
 // goes on while its page stands still.
 
-/** A call on an object store. Only `add` and `put` take a value and a key. The others take a key, or the two ends of a range. */
+/**
+ * A call on an object store. `add` and `put` take a value and a key. `expect` takes a key and a number, and aborts the
+ * transaction if another is stored there. The others take a key, or the two ends of a range.
+ */
 export type Request = [store: string, method: Method, ...args: unknown[]];
-type Method = "add" | "put" | "delete" | "get" | "getAll" | "getAllKeys";
+type Method = "add" | "put" | "delete" | "expect" | "get" | "getAll" | "getAllKeys";
 
 /** Makes requests in one transaction, and returns their results. It rejects with the error that aborted that. */
 export type Run = (requests: Request[]) => Promise<any[]>;
@@ -39,10 +42,12 @@ onmessage = ({ data: [id, name, version, requests, stores, mode] }) => {
     }
     do tx = db.transaction(stores, mode, { durability: "strict" });
     while (tx.mode === "cleanup");
-    const made = requests.map(([store, method, a, b]) =>
-      method === "add" || method === "put"
-        ? tx.objectStore(store)[method](a, b)
-        : tx.objectStore(store)[method](b ? IDBKeyRange.bound(a, b) : a));
+    const made = requests.map(([name, method, a, b]) => {
+      const store = tx.objectStore(name);
+      if (method === "add" || method === "put") return store[method](a, b);
+      if (method !== "expect") return store[method](b ? IDBKeyRange.bound(a, b) : a);
+      store.get(a).onsuccess = ({ target }) => (target.result ?? 0) === b || tx.abort();
+    });
     tx.oncomplete = () => end(null, mode === "readonly" ? made.map(({ result }) => result) : []);
     tx.onabort = () => end(tx.error ?? new Error("the transaction was aborted"));
   } catch (error) {

@@ -108,7 +108,8 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
         },
         discard:
           inner.discard &&
-          (async (rows) => inner.discard!(await mapPaced(rows, (row) => seal(row)))),
+          (async (rows, expected) =>
+            inner.discard!(await mapPaced(rows, (row) => seal(row)), expected)),
         close: () => inner.close(),
         lost: inner.lost,
         onRebuilt: (listener) => inner.onRebuilt?.(listener),

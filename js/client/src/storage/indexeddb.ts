@@ -46,11 +46,7 @@ export function indexeddb(name = "shapeshift"): Storage {
         lost,
         load: () => load(run),
         commit: (expected, writes) => withRoom(() => commit(expected, writes, run)),
-        discard: (rows) =>
-          withRoom(async () => {
-            if (rows.length > 0)
-              await run(rows.map(([bucket, key]) => ["rows", "delete", [bucket, key]]));
-          }),
+        discard: (rows, expected) => withRoom(() => discard(rows, expected, run)),
         async close() {
           channel?.close();
           committer?.close();
@@ -148,6 +144,19 @@ async function commit(expected: number, writes: readonly RowWrite[], run: Run) {
   }
 }
 
+/** It cannot have the browser check the revision as a commit does, since that takes a write. */
+async function discard(rows: readonly RowWrite[], expected: number, run: Run) {
+  const deletes = rows.map(([bucket, key]): Request => ["rows", "delete", [bucket, key]]);
+  try {
+    await run([["revision", "expect", 0, expected], ...deletes]);
+    return expected;
+  } catch (error) {
+    const [found = 0] = await run([["revision", "get", 0]]);
+    if (found === expected) throw error;
+    return found as number;
+  }
+}
+
 async function runHere(db: IDBPDatabase, requests: Request[], mayHurry: boolean) {
   const [names, mode] = scopeOf(requests);
   const begin = () => db.transaction(names, mode, { durability: "strict" });
@@ -161,11 +170,16 @@ async function runHere(db: IDBPDatabase, requests: Request[], mayHurry: boolean)
   const note = ({ target }: Event) => (failed ??= (target as IDBRequest).error);
   unwrap(tx).addEventListener("error", note, true);
   try {
-    made = requests.map(([name, method, a, b]) =>
-      method === "add" || method === "put"
-        ? stores[name][method](a, b as IDBValidKey)
-        : stores[name][method](b ? IDBKeyRange.bound(a, b) : (a as IDBValidKey)),
-    );
+    made = requests.map(([name, method, a, b]) => {
+      const store = stores[name];
+      if (method === "add" || method === "put") return store[method](a, b as IDBValidKey);
+      if (method !== "expect")
+        return store[method](b ? IDBKeyRange.bound(a, b) : (a as IDBValidKey));
+      const read = store.get(a as IDBValidKey);
+      read.onsuccess = () => (read.result ?? 0) === b || tx.abort();
+      mayHurry = false;
+      return read;
+    });
     if (mayHurry) tx.commit(); // or else it waits until the page has heard of every request
   } catch (error) {
     // A request that throws, unlike one that fails, would let those before it commit.

@@ -35,9 +35,10 @@ export interface OpenStorage {
   commit(expected: number, writes: readonly RowWrite[], erases?: boolean): Promise<number>;
   /**
    * Deletes rows that can be done without, and leaves the revision alone. It is for a storage that is so far over
-   * its quota that it refuses any commit, since each writes the revision.
+   * its quota that it refuses any commit, since each writes the revision. Like `commit`, it returns the revision
+   * that it found, and does nothing unless that is the one expected.
    */
-  discard?(rows: readonly RowWrite[]): Promise<void>;
+  discard?(rows: readonly RowWrite[], expected: number): Promise<number>;
   close(): Promise<void>;
   /** Resolves if something else deletes the storage while it is open. It then tells other tabs nothing. */
   readonly lost?: Promise<void>;

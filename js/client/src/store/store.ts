@@ -123,7 +123,7 @@ export class Store {
       if (!isFull(error) || !this.storage.discard) return false;
       const tx = new Transaction(this.rows);
       step(tx);
-      await this.storage.discard(tx.writes());
+      if (!(await this.deleteRows(tx.writes(), this.revision))) return false;
       await this.transact(step).catch(() => {});
       return true;
     };
@@ -136,12 +136,25 @@ export class Store {
     return !!this.storage.discard;
   }
 
-  /** Deletes applied edits from the storage, even over its quota. They stay in the mirror, and are not stored again. */
+  /**
+   * Deletes applied edits from the storage, even over its quota. They stay in the mirror, and are not stored again.
+   * It does nothing if there is a commit first, since that may tell of a restore which has lost them.
+   */
   async discard(keys: readonly string[], epoch: number): Promise<void> {
     const rows = keys.map((key): RowWrite => [QUEUE, key, undefined]);
     if (rows.length === 0) return;
-    await this.inTurn(() => guard(() => this.storage.discard!([...rows, [WHOLE, "", undefined]])));
-    for (const key of keys) this.discarded.set(key, epoch);
+    const { revision } = this;
+    if (!(await this.deleteRows([...rows, [WHOLE, "", undefined]], revision))) return;
+    if (this.revision === revision) for (const key of keys) this.discarded.set(key, epoch);
+  }
+
+  /** Reports whether the storage was still at a revision, and so has deleted the rows. */
+  private deleteRows(rows: readonly RowWrite[], expected: number): Promise<boolean> {
+    return this.inTurn(async () => {
+      const found = await guard(() => this.storage.discard!(rows, expected));
+      await this.catchUp(found);
+      return found === expected;
+    });
   }
 
   /** The cluster has been restored, and may have lost the edits of other epochs. So those are stored again. */

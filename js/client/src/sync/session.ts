@@ -301,6 +301,7 @@ export class Session {
 
   /** Returns the applied edits to delete, since a frame does not fit beside them. */
   discard(): string[] {
+    this.checkEpoch(this.rows); // the verdicts that are held in memory are from before any restore
     this.mayDiscard = false;
     return this.carried.shortage.applied((space) => this.feeds.has(space));
   }

@@ -257,6 +257,8 @@ test.runIf(process.env.ENGINES?.includes("firefox")).each(["allows", "forbids"])
       found.push(await storage.files.put("large", noise()).catch(({ name }) => name));
       found.push(await storage.commit(300, writes).catch(({ name }) => name));
       found.push(await storage.commit(300, [["rows", "first", {}]]).catch(({ name }) => name));
+      found.push(await storage.discard([["rows", "first", undefined]], 300));
+      found.push(await storage.discard([["rows", "a", undefined]], 301));
       const { revision, rows } = await storage.load();
       return [...found, revision, ...rows.map(([, key]) => key)];
     }).catch(String).then((failures) => fetch("/report", { method: "POST", body: JSON.stringify({ failures }) }));`;
@@ -266,7 +268,16 @@ test.runIf(process.env.ENGINES?.includes("firefox")).each(["allows", "forbids"])
     const visit = (url: string) =>
       start("firefox-esr", "--headless", "--no-remote", "--profile", profile, url);
     const { failures } = await inBrowser(null, visit, program);
-    expect(failures).toEqual([300, 300, ...Array(3).fill("QuotaExceededError"), 300, 301, "first"]);
+    expect(failures).toEqual([
+      300,
+      300,
+      ...Array(3).fill("QuotaExceededError"),
+      300,
+      301,
+      301,
+      301,
+      "first",
+    ]);
   },
 );
 

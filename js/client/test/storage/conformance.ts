@@ -84,6 +84,18 @@ export function conformance(make: () => Storage): void {
     expect(await contents(storage)).toEqual({ revision: 300, rows: [["a", "k", {}]] });
   });
 
+  test("discards rows only at the revision that is expected, if it can at all", async () => {
+    const storage = await use(make());
+    if (!storage.discard) return;
+    const row: Row = ["a", "k", {}];
+    expect(await storage.discard([["a", "k", undefined]], 0)).toBe(0);
+    await storage.commit(0, [row]);
+    expect(await storage.discard([["a", "k", undefined]], 0)).toBe(1);
+    expect(await contents(storage)).toEqual({ revision: 1, rows: [row] });
+    expect(await storage.discard([["a", "k", undefined]], 1)).toBe(1);
+    expect(await contents(storage)).toEqual({ revision: 1, rows: [] });
+  });
+
   test("holds a device's pending edits through an upgrade", async () => {
     const storage = make();
     const old = await launch(1, { storage });

@@ -40,11 +40,14 @@ export function quota(limit: number) {
           }
           return found;
         },
-        async discard(doomed) {
+        async discard(doomed, expected) {
+          const { revision } = await inner.load();
+          if (revision !== expected) return revision;
           for (const [bucket, key] of doomed) {
             sizes.delete(`${bucket} ${key}`);
             discarded.add(`${bucket} ${key}`);
           }
+          return expected;
         },
         files: {
           get: async (key) => parts.get(key),
