@@ -71,11 +71,11 @@ export function collectionWriter(place: Place, write: Write): CollectionWriter {
       }
       if (typeof target !== "string") {
         if (typeof change === "function") throw invalid("with a record, pass the form's values");
-        if (view.isOfAnother(target, shape, id)) {
+        const form = new Form(view);
+        if (form.isOfAnother(shape, id, target)) {
           const why = "has gone, and another now has its id";
           throw new ShapeshiftError("record_missing", `${shape.name} "${id}" ${why}`);
         }
-        const form = new Form(view);
         const patch = form.patch(shape, id, target, change);
         return write(builder("keep", form.bases).update(shape, id, patch).finish(), form);
       }

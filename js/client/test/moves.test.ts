@@ -4,6 +4,8 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { memory } from "../src/storage/memory.js";
+import { VACATED } from "../src/store/layout.js";
+import { Store } from "../src/store/store.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
 import { launch, scratchDir } from "./support/device.js";
 import { generate, MIGRATIONS } from "./support/schemas.js";
@@ -767,26 +769,51 @@ test("a form is not saved on a namesake with the same values", async () => {
   await jobs.update(jobs.get("x"), { mark: 1 });
 });
 
-/** Returns a copy of x that Ana's app has not been seen to read, as after a relaunch. The id has since changed hands. */
-async function formFromBefore() {
-  const { office, ana } = await relay(NORTH);
-  const shown = { ...office.space(NORTH).jobs.get("x") };
+/** Returns a copy of x, and Ana's app once it has been launched again. The id has changed hands in between. */
+async function formFromBefore(isRemembered: boolean) {
+  const { office, ana: first, options } = await relay(NORTH);
+  const shown = structuredClone(first.space(NORTH).jobs.get("x"));
   await office.space(NORTH).jobs.move("x", SOUTH);
   await office.space(NORTH).jobs.create({ id: "x", title: "Second" });
-  for (const db of [office, ana]) await db.synced();
-  return { office, ana, jobs: ana.space(NORTH).jobs, shown };
+  for (const db of [office, first]) await db.synced();
+  await first.close();
+  const store = await Store.open(options.storage);
+  if (!isRemembered) await store.transact((tx) => tx.clear(VACATED)); // as later departures would
+  await store.close();
+  const { db: ana } = await launch(1, options);
+  await ana.synced();
+  return { office, ana, options, jobs: ana.space(NORTH).jobs, shown };
 }
 
-// This is a known issue.
-test.fails("a form from an earlier launch changes no namesake in silence", async () => {
-  const { ana, jobs, shown } = await formFromBefore();
-  await jobs.update(shown, { mark: 1 }).catch(() => {});
-  await ana.synced();
-  expect(jobs.get("x").mark === null || ana.conflicts.length > 0).toBe(true);
+test("a form from an earlier launch changes no namesake in silence", async () => {
+  const { jobs, shown } = await formFromBefore(true);
+  await expect(jobs.update(shown, { mark: 1 })).rejects.toMatchObject({ code: "record_missing" });
 });
 
+test("a form from an earlier launch is saved on the namesake that it showed", async () => {
+  const { office, ana, options, jobs } = await formFromBefore(true);
+  const second = structuredClone(jobs.get("x"));
+  await ana.close();
+  await office.space(NORTH).jobs.update("x", { title: "Changed", tags: ["b"] });
+  const { db } = await launch(1, options);
+  for (const each of [office, db]) await each.synced();
+  await db.space(NORTH).jobs.update(second, { ...second, mark: 1 });
+  expect(db.space(NORTH).jobs.get("x")).toMatchObject({ title: "Changed", mark: 1 });
+});
+
+// This is a known issue.
+test.fails(
+  "a form changes no namesake in silence once the device has forgotten the departure",
+  async () => {
+    const { ana, jobs, shown } = await formFromBefore(false);
+    await jobs.update(shown, { mark: 1 }).catch(() => {});
+    await ana.synced();
+    expect(jobs.get("x").mark === null || ana.conflicts.length > 0).toBe(true);
+  },
+);
+
 test("a form from an earlier launch that is saved on a namesake tells its author what has been replaced", async () => {
-  const { office, ana, jobs, shown } = await formFromBefore();
+  const { office, ana, jobs, shown } = await formFromBefore(false);
   await jobs.update(shown, { ...shown, title: "Typed" });
   for (const db of [ana, office]) await db.synced();
   for (const db of [ana, office])

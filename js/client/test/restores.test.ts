@@ -687,6 +687,23 @@ test("a pending edit does not show on a namesake that a download brings", async 
   expect(jobs.list()).toMatchObject([{ name: "Pump" }, { name: "Valve" }]);
 });
 
+test.each(["in one download", "in a download and then by the log"])(
+  "a form from an earlier launch is refused if its id has changed hands %s",
+  async (how) => {
+    const [schema, storage] = [inline(PHOTOS), memory()];
+    const { op, log, load } = await world(schema, 1, storage);
+    const [other, second] = ["other", "j"].map((id) => op(CREATE, `jobs/${id}`, {}));
+    await log(other, op(CREATE, "jobs/j", { name: "First" }));
+    if (how === "in one download") await load(other, second);
+    else await load(other).then(() => log(second));
+    const { jobs } = await launch(1, { schema, storage, connect: false });
+    await expect(jobs.update({ id: "j", name: "First" }, { name: "Typed" })).rejects.toMatchObject({
+      code: "record_missing",
+    });
+    await jobs.update({ id: "other", name: "" }, { name: "A form may alter what it shows" });
+  },
+);
+
 test("a lost edit that is sent again before the download is not shown twice, and adds no item twice", async () => {
   const { db, jobs, op, log, echo, hear, gap, download } = await world(
     inline(

@@ -44,6 +44,13 @@ export class Form {
 
   constructor(private readonly view: SpaceView) {}
 
+  /** Reports whether what was shown is of another record than the one that has its id now. */
+  isOfAnother(shape: Shape, id: string, shown: object): boolean {
+    return this.view.isOfAnother(shown, shape, id, (field, value) =>
+      this.hasNeverShown(shape, id, field, value, !shape.readsOthers),
+    );
+  }
+
   /** Returns what the user changed, as a patch to the record as it is now. */
   patch(shape: Shape, id: string, shown: unknown, values: unknown): Fields {
     checkNames(shape, id, values);
@@ -196,15 +203,24 @@ export class Form {
 
   /**
    * Reports whether a field still has the value that its record was created with, and that is not what was shown. The
-   * form was then opened on another record that had the id.
+   * form was then opened on another record that had the id. With `unwritten`, so it was if the create left the field out.
    */
-  private hasNeverShown(shape: Shape, id: string, field: ShapeField, shown: unknown): boolean {
+  private hasNeverShown(
+    shape: Shape,
+    id: string,
+    field: ShapeField,
+    shown: unknown,
+    unwritten = false,
+  ): boolean {
     const { reader } = this.view.lenses;
     const { born, cells } = this.view.record(shape.slot, id);
-    const last = cells.filter(({ slot }) => reader.marks(slot, field.slot)).at(-1);
+    const create = { ...NOBODY, position: Math.floor(born / MAX_OPS) };
+    const last =
+      cells.filter(({ slot }) => reader.marks(slot, field.slot)).at(-1) ??
+      (unwritten ? create : undefined);
     return (
-      last?.position === Math.floor(born / MAX_OPS) &&
-      last.position < FIRST_PENDING_POSITION &&
+      last?.position === create.position &&
+      (unwritten || last.position < FIRST_PENDING_POSITION) &&
       !equal(shown, valueAt(reader.view(shape, id, cells, this.view).fields, field.keys)) &&
       !this.wasShownBefore(shape, id, field, cells, shown) &&
       !this.wasEditedSince(last, id, field.slot)

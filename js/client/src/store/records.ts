@@ -69,6 +69,21 @@ export class RecordWrites {
     }
   }
 
+  /** Lists the records of which a download that has just been installed has another copy or none, as they were. */
+  *replaced(space: string): Iterable<[Key, Uint8Array]> {
+    const [before, after] = [this.tx.before.copy(space), this.copy(space)];
+    const kept = new Map(after.chunks.map((chunk) => [chunk.key, chunk]));
+    for (const chunk of before.chunks) {
+      const [{ table }, same] = [chunk, kept.get(chunk.key)];
+      const current = before.table(table).chunks.get(chunk);
+      if (!current || (same && after.table(table).chunks.get(same) === current)) continue;
+      for (let row = 0; row < chunk.count; row++) {
+        const id = !chunk.replaced[row] && (!same || same.replaced[row]) && chunk.id(row);
+        if (id) yield [{ table, id }, chunk.body(row)];
+      }
+    }
+  }
+
   /** Without a body, it removes the record. The space must have no download staged. */
   put(space: string, table: Slot, id: string, body: Uint8Array = ABSENT): void {
     add(this.changed, space, table, id, body);

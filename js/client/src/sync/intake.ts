@@ -15,6 +15,7 @@ import { ERASING, STAGED } from "../store/layout.js";
 import { noteNamesakes } from "../store/meant.js";
 import { dismiss } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
+import { noteAllVacated, noteVacated } from "../store/vacated.js";
 import { decodeEdit, decodeRecord, encodeRecord, firstKind } from "../wire/bodies.js";
 import { ProtocolError } from "../wire/codec.js";
 import { changesIn, type Change, type ServerFrame, type Snapshot } from "../wire/frames.js";
@@ -121,6 +122,7 @@ function applyOps(
         if (position <= target.asOf(op.table, op.id)) return;
         const table = entry(touched, op.table, () => new Map());
         const record = entry(table, op.id, () => decodeRecord(target.get(op.table, op.id)));
+        if (op.kind === PURGE) noteVacated(tx, space, op, record);
         translator.apply(record, op, index, from, conflicts);
         if (op.kind !== PURGE) return;
         if (author) entomb(record, position);
@@ -209,6 +211,7 @@ export function applyStep(
   const parents = parentsInBackup(tx, step, translator);
   if (!install(tx, step)) return;
   installed();
+  noteAllVacated(tx, space);
   if (step.restored) noteNamesakes(tx, space, step.restored, translator);
   if (hasOthers) noteRemoved(tx, space, arrived);
   noteReturned(tx, space, [...arrived.map(([key]) => key), ...parents]);

@@ -11,13 +11,15 @@
 import { entry, equal, freeze, valueAt } from "../data.js";
 import { MAX_ANCESTORS } from "../lens/family.js";
 import { atCursor, MAX_OPS, NOBODY, PURGE, text, visible } from "../lens/index.js";
-import type { Child, Fields, Op, Shape, Slot, Source, StoredRecord, View } from "../lens/index.js";
+import type { Child, Fields, Op, Shape, ShapeField, Slot, Source } from "../lens/index.js";
+import type { StoredRecord, View } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
 import { isTombstone } from "../store/erase.js";
 import { device, FORMER } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
 import type { Rows } from "../store/rows.js";
 import { Table } from "../store/table.js";
+import { hadNamesake } from "../store/vacated.js";
 import { identityOf, parentsIn } from "../sync/arrivals.js";
 import type { Key } from "../wire/pages.js";
 import { Columns, SHOWN } from "./columns.js";
@@ -249,16 +251,25 @@ export class SpaceView implements Source {
   /**
    * Reports whether what a form showed may be of another record than the one that has its id now, and has just been read.
    * A copy of a document has only its values. If the id has changed hands, those must be ones that this record has shown.
+   * If it did so before this launch had read it, they must not be ones that this record `cannotHaveShown`.
    */
-  isOfAnother(document: object, shape: Shape, id: string): boolean {
+  isOfAnother(
+    document: object,
+    shape: Shape,
+    id: string,
+    cannotHaveShown: (field: ShapeField, value: unknown) => boolean,
+  ): boolean {
     const [was, now] = [provenances.get(document), this.provenanceOf(shape.slot, id)];
     if (was?.[0] === now[0] && was[1]) return areNamesakes(was, now);
     const { former = [], shown = [] } = this.cache(shape).reused.get(id) ?? {};
+    const wasRead = former.some((each) => areNamesakes(each, now));
     return (
-      former.some((each) => areNamesakes(each, now)) &&
-      shape.fields.some(({ keys }) => {
-        const value = valueAt(document, keys);
-        return value !== undefined && !shown.some((each) => equal(value, valueAt(each, keys)));
+      (wasRead || hadNamesake(this.rows, this.name, { table: shape.slot, id }, now[1])) &&
+      shape.fields.some((field) => {
+        const value = valueAt(document, field.keys);
+        if (value === undefined || shown.some((each) => equal(value, valueAt(each, field.keys))))
+          return false;
+        return wasRead || cannotHaveShown(field, value);
       })
     );
   }

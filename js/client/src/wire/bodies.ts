@@ -109,6 +109,12 @@ export function decodeRecord(body: Uint8Array | undefined): StoredRecord {
   return record;
 }
 
+/** Returns what tells which record a body is of, and whether that is deleted. It has no cells. */
+export function decodeHead(body: Uint8Array | undefined): StoredRecord {
+  const [born, state, origin] = body?.length ? readStart(new Reader(body)) : [0, 0];
+  return { born, origin, deleted: state % 2 === 1, cells: [] };
+}
+
 /** Returns the `arrived` of the decoded record, or 0. */
 export function decodeArrived(body: Uint8Array | undefined): number {
   return body?.length ? Math.floor(readStart(new Reader(body))[1] / 2) : 0;
