@@ -514,7 +514,7 @@ func (s *Space) mayHaveGone(e *Edit) bool {
 func (e *Edit) over(space string) *Edit {
 	part := &Edit{Version: e.Version, client: e.client, time: e.time}
 	part.entry.Launch, part.entry.Seq = e.entry.Launch, lens.Retag(e.entry.Launch, e.entry.Seq, e.Space, space)
-	part.entry.Erased, part.entry.Saw, part.entry.Behind = e.entry.Erased, e.entry.Saw, e.entry.Behind
+	part.entry.Erased, part.entry.Parts, part.entry.Saw, part.entry.Behind = e.entry.Erased, e.entry.Parts, e.entry.Saw, e.entry.Behind
 	part.entry.Gone, part.entry.Identities = e.entry.Gone, e.entry.Identities
 	part.entry.Fingerprint, part.entry.Away, part.entry.Left = e.entry.Fingerprint, e.entry.Away, e.entry.Left
 	for _, i := range e.entry.Over[space] {
@@ -756,6 +756,28 @@ func (c *Client) awaitArrivals(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// doubtArrivals follows the news of a restore. What is withheld stays so for as long as the old records are on show.
+func (c *Client) doubtArrivals() {
+	for key, a := range c.arrivals {
+		if a.Left {
+			c.setArrival(key, nil)
+		} else {
+			c.setArrival(key, &arrival{Space: a.Space, Position: a.Position, Keys: a.Keys})
+		}
+	}
+}
+
+// forgetFormer is for a space whose records from before a restore have just been replaced.
+func (c *Client) forgetFormer(s *Space) {
+	c.forgetArrivals(s)
+	for _, e := range c.queue {
+		if e.entry.Over[s.name] != nil {
+			c.showOver(e, s.name, nil)
+			c.saveEdit(e)
+		}
+	}
 }
 
 // forgetArrivals shows all that a space withholds.

@@ -338,9 +338,9 @@ func (c *Client) startOver(epoch uint64) error {
 		}
 		s.replica.Cursor, s.replica.Time = 0, 0
 		c.dropStaged(s)
-		c.forgetArrivals(s)
 		c.saveSpace(s)
 	}
+	c.doubtArrivals()
 	for _, e := range c.queue {
 		if e.entry.Verdict != nil {
 			e.promise = newPromise()
@@ -348,7 +348,8 @@ func (c *Client) startOver(epoch uint64) error {
 		if e.seen != 0 { // otherwise it is from before an earlier restore, or knew no record
 			e.ops = c.space(e.Space).withMeant(e)
 		}
-		e.seen, e.entry.journey, e.entry.Parts, e.entry.Read = 0, journey{Left: e.entry.Left || e.entry.Away}, nil, nil
+		e.entry.journey = journey{Left: e.entry.Left || e.entry.Away, Away: len(e.entry.Over) > 0, Over: e.entry.Over}
+		e.seen, e.entry.Parts, e.entry.Read = 0, nil, nil
 		e.ops = lens.AfterRestore(e.ops)
 		body := wire.Edit{Time: e.time, Ops: e.ops}
 		e.entry.Body, e.entry.Verdict, e.entry.Through, e.entry.Logged = body.Append(nil), nil, 0, false

@@ -176,6 +176,9 @@ func (c *Client) installSnapshot(s *Space, last *wire.Snapshot) error {
 	for key, record := range s.replica.All {
 		c.unsaved[recordKey(s.name, key)] = wire.AppendRecord(nil, record)
 	}
+	if s.former != nil {
+		c.forgetFormer(s)
+	}
 	s.former = nil
 	c.keepConflicts(s.name, found)
 	return nil

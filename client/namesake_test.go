@@ -170,3 +170,35 @@ func TestAPendingChildDoesNotShowBelowANamesakeThatArrivesInAnotherSpace(t *test
 		t.Errorf("its own space shows %v, and the other %v", here, there)
 	}
 }
+
+func TestTheNewsOfARestoreLeavesAPendingEditOnARecordThatHasMoved(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew, southCrew)
+	r.block("north:blocked")
+	must.Get(r.ana.Space(northCrew).Update(inspections, "x", fields{"title": "Ana's"}))
+	r.move("x", northCrew, southCrew)
+	r.hear(southCrew)
+	r.ana.Disconnect()
+	must.Do(t, r.ana.HearOfRestore())
+	r.expect(southCrew, "title", "Ana's")
+	r.hear(southCrew)
+	r.expect(southCrew, "title", "Ana's")
+}
+
+func TestAfterARestoreAPendingEditStaysOffANamesakeInAnotherSpace(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, westCrew, southCrew)
+	r.move("x", northCrew, southCrew)
+	must.Get(r.office.Space(northCrew).Create(inspections, "x", fields{"title": "Valve"}))
+	r.sync(r.office)
+	r.move("x", northCrew, westCrew)
+	r.sync(r.ana)
+	r.block("north:blocked")
+	must.Get(r.ana.Space(westCrew).Update(inspections, "x", fields{"title": "Ana's"}))
+	r.ana.Disconnect()
+	must.Do(t, r.ana.HearOfRestore())
+	for space, want := range map[string]string{southCrew: "Pump", westCrew: "Ana's"} {
+		r.hear(space)
+		r.expect(space, "title", want)
+	}
+}

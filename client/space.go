@@ -120,24 +120,25 @@ func (s *Space) view() *overlay {
 		for _, e := range c.queue {
 			switch {
 			case !c.own(e) || e.entry.Aside || !c.canRead(e):
-			case e.Space == s.name && e.entry.InFormer && s.former != nil:
-			case e.Space == s.name && !e.entry.Logged:
-				s.overlay.apply(e.unerased())
+			case e.Space == s.name && !e.entry.Logged && (!e.entry.InFormer || s.former == nil):
+				s.overlay.apply(e.shown())
 			case e.entry.Over[s.name] != nil:
-				s.overlay.apply(e.over(s.name).unerased())
+				s.overlay.apply(e.over(s.name).shown())
 			}
 		}
 	}
 	return s.overlay
 }
 
-// unerased returns an edit without its ops on records that have been erased.
-func (e *Edit) unerased() *Edit {
-	if e.entry.Erased == nil {
+// shown returns an edit without its ops that have been rejected, or whose records have been erased.
+func (e *Edit) shown() *Edit {
+	if e.entry.Erased == nil && e.entry.Parts == nil {
 		return e
 	}
-	rest := *e
-	rest.ops = slices.DeleteFunc(slices.Clone(e.ops), func(op lens.Op) bool { return slices.Contains(e.entry.Erased, keyOf(&op)) })
+	rest, rejected := *e, e.rejectedParts()
+	rest.ops = slices.DeleteFunc(slices.Clone(e.ops), func(op lens.Op) bool {
+		return slices.Contains(e.entry.Erased, keyOf(&op)) || rejected[wire.Key(keyOf(&op))] != ""
+	})
 	return &rest
 }
 

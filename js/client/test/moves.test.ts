@@ -4,6 +4,7 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { memory } from "../src/storage/memory.js";
+import { changeEpoch } from "../src/store/copies.js";
 import { VACATED } from "../src/store/layout.js";
 import { Store } from "../src/store/store.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
@@ -978,3 +979,40 @@ test.each([".", "..", "/"])("a job whose id is %s can move", async (id) => {
   await inspections.move(id, south);
   expect([inspections.list(), db.space(south).inspections.list()]).toMatchObject([[], [{ id }]]);
 });
+
+/** Launches Ana's app again, offline, as if it had heard of a restore. The node then tells of another, which has lost nothing. */
+async function afterRestore({ ana, options }: Awaited<ReturnType<typeof relay>>) {
+  await ana.close();
+  const store = await Store.open(options.storage);
+  await store.transact((tx) => changeEpoch(tx, 2, options.schema.versions));
+  await store.close();
+  return (await launch(1, { ...options, connect: false })).db;
+}
+
+test("the news of a restore leaves a pending edit on a job that has moved", async () => {
+  const r = await relay(NORTH, SOUTH);
+  await r.block("north:blocked");
+  await r.ana.space(NORTH).jobs.update("x", { title: "Ana's" });
+  await r.office.space(NORTH).jobs.move("x", SOUTH);
+  await r.hear(SOUTH);
+  const ana = await afterRestore(r);
+  expect(ana.space(SOUTH).jobs.get("x").title).toBe("Ana's");
+  await r.office.space(SOUTH).jobs.update("x", { mark: 9 });
+  ana.connect();
+  expect((await r.until(ana, SOUTH, (job) => job?.mark === 9)).title).toBe("Ana's");
+}, 60_000);
+
+test("after a restore, a pending edit stays off a namesake in another space", async () => {
+  const r = await relay(WEST, SOUTH);
+  await r.office.space(NORTH).jobs.move("x", SOUTH);
+  await r.office.space(NORTH).jobs.create({ id: "x" });
+  await r.office.space(NORTH).jobs.move("x", WEST);
+  await r.ana.synced();
+  await r.block("north:blocked");
+  await r.ana.space(WEST).jobs.update("x", { title: "Ana's" });
+  const ana = await afterRestore(r);
+  for (const space of [SOUTH, WEST]) await r.office.space(space).jobs.update("x", { mark: 9 });
+  ana.connect();
+  const jobs = [SOUTH, WEST].map((space) => r.until(ana, space, (job) => job?.mark === 9));
+  expect(await Promise.all(jobs)).toMatchObject([{ title: null }, { title: "Ana's" }]);
+}, 60_000);

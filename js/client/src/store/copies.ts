@@ -34,9 +34,9 @@ export function forget(tx: Transaction, space: string): void {
   if (cursor && last) tx.put(QUEUE, last[0], { ...last[1], read: { cursor, time } });
   tx.records.clear(space);
   tx.clear(applied(space));
-  for (const bucket of [SPACES, DAMAGED, FORMER, READERS, UNCHECKED]) tx.delete(bucket, space);
-  for (const [key, arrival] of tx.all(ARRIVALS))
-    if (arrival.space === space) tx.delete(ARRIVALS, key);
+  forgetFormer(tx, space);
+  for (const bucket of [SPACES, DAMAGED, READERS, UNCHECKED]) tx.delete(bucket, space);
+  forgetArrivals(tx, space);
   dropApplied(tx);
 }
 
@@ -56,7 +56,8 @@ export function discardPages(tx: Transaction, space: string): void {
 
 /**
  * Forgets all that the device believed about a cluster which has since been restored from a backup.
- * The old records stay on show until snapshots replace them, so the old lenses stay too.
+ * The old records stay on show until snapshots replace them, so the old lenses stay too, and so does
+ * what is withheld of those records or shown on top of them.
  */
 export function changeEpoch(tx: Transaction, epoch: number, known: Version[]): void {
   const { restores, epoch: former } = device(tx);
@@ -66,7 +67,8 @@ export function changeEpoch(tx: Transaction, epoch: number, known: Version[]): v
   const fingerprints = Object.fromEntries(known.map((v) => [v.number, v.fingerprint]));
   tx.clear(CATALOG);
   tx.clear(AMENDED);
-  tx.clear(ARRIVALS);
+  for (const [key, { space, position, keys, left }] of tx.all(ARRIVALS))
+    tx.put(ARRIVALS, key, left ? undefined : { space, position, keys });
   for (const [space] of tx.all(SPACES)) {
     changeApplied(tx, space, (edit) => ({ ...edit, ops: withMeant(tx, edit, known) }));
     if (!tx.get(FORMER, space)) tx.put(FORMER, space, fingerprints);
@@ -93,7 +95,7 @@ export function unsee(tx: Transaction, key: string, known: Version[]): void {
       ...(isStale && { inFormer: false }),
     });
   if (!edit) return;
-  const { author, launch, seq, aside, resent, unnamed } = edit;
+  const { author, launch, seq, aside, resent, unnamed, over = {} } = edit;
   const inFormer = tx.before.get(FORMER, edit.space) ? edit.inFormer : edit.absorbed;
   tx.put(QUEUE, key, {
     ...asWritten({ ...edit, inFormer }),
@@ -106,7 +108,24 @@ export function unsee(tx: Transaction, key: string, known: Version[]): void {
     ...(resent && { resent }),
     ...((edit.left || edit.away) && { left: true }),
     ...(unnamed && { unnamed }),
+    ...(Object.keys(over).length > 0 && { over, away: true }),
   });
+}
+
+/** Is for a space whose records from before a restore are being replaced. */
+export function forgetFormer(tx: Transaction, space: string): void {
+  if (!tx.get(FORMER, space)) return;
+  tx.delete(FORMER, space);
+  forgetArrivals(tx, space);
+  for (const [key, edit] of tx.all(QUEUE)) {
+    const { [space]: shown, ...over } = edit.over ?? {};
+    if (shown) tx.put(QUEUE, key, { ...edit, over });
+  }
+}
+
+function forgetArrivals(tx: Transaction, space: string): void {
+  for (const [key, arrival] of tx.all(ARRIVALS))
+    if (arrival.space === space) tx.delete(ARRIVALS, key);
 }
 
 /** Makes the next connection download all of a space. */

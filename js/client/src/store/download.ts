@@ -5,8 +5,8 @@ import type { Slot } from "../lens/index.js";
 import type { Snapshot } from "../wire/frames.js";
 import { cover, decodePage, spanOf, spansOver, unpackPage, type Page } from "../wire/pages.js";
 import type { Chunk } from "./chunk.js";
-import { discardPages, rewind } from "./copies.js";
-import { DAMAGED, FORMER, numbered, pieces, SPACES, type Download } from "./layout.js";
+import { discardPages, forgetFormer, rewind } from "./copies.js";
+import { DAMAGED, numbered, pieces, SPACES, type Download } from "./layout.js";
 import type { Transaction } from "./rows.js";
 
 const downloadOf = (tx: Transaction, space: string) => tx.get(SPACES, space)!.download!;
@@ -92,7 +92,7 @@ export function install(tx: Transaction, { space, cursor, time }: Snapshot): boo
   }
   tx.records.install(space);
   tx.delete(DAMAGED, space);
-  tx.delete(FORMER, space);
+  forgetFormer(tx, space);
   tx.put(SPACES, space, { cursor, time, downloaded: cursor });
   return true;
 }

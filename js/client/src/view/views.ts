@@ -221,7 +221,7 @@ export class Views {
     const edit = this.rows.get(QUEUE, key);
     const shown = this.queued.get(key);
     if (this.late.has(key) || Object.keys(edit?.over ?? {}).length > 0) return false;
-    if (edit && this.belongs(edit)) {
+    if (edit && this.belongs(edit) && !this.isAbsorbed(edit)) {
       if (shown) {
         const { moving, gone } = shown.layer;
         return !moving === !(edit.away || edit.left) && gone?.length === edit.gone?.length;
@@ -238,11 +238,14 @@ export class Views {
   private belongs(edit: QueuedEdit): boolean {
     return (
       isOwn(edit, this.user, this.rows.tab) &&
-      !edit.absorbed &&
-      !(edit.inFormer && this.rows.get(FORMER, edit.space)) &&
       !edit.aside &&
       this.lenses.canRead(edit)
     );
+  }
+
+  /** Reports whether the records that are on show in an edit's own space hold it. */
+  private isAbsorbed({ absorbed, inFormer, space }: QueuedEdit): boolean {
+    return !!(absorbed || (inFormer && this.rows.get(FORMER, space)));
   }
 
   private restack(): void {
@@ -257,9 +260,10 @@ export class Views {
         this.queued.set(key, this.show({ space, version: this.lenses.version, ops, seen: 0 }));
     }
     for (const [key, edit] of this.rows.all(QUEUE)) {
-      if (this.belongs(edit)) this.saved(this.show(edit), key);
+      if (!this.belongs(edit)) continue;
+      if (!this.isAbsorbed(edit)) this.saved(this.show(edit), key);
       for (const [space, indexes] of Object.entries(edit.over ?? {})) {
-        if (!this.belongs({ ...edit, absorbed: space === edit.space && !edit.absorbed })) continue;
+        if (space === edit.space && !this.isAbsorbed(edit)) continue;
         this.queued.set(`${key} ${space}`, this.show({ ...edit, space, seen: 0 }, indexes));
         this.late.add((this.lastKey = key));
       }
