@@ -248,12 +248,22 @@ func (c *Client) noteRemoved(s *Space, had []replica.Key) {
 	}
 }
 
-// parentsInBackup returns the parents that queued edits name, if a space had them by the position to which it was restored.
+// parentsInBackup returns the parents that queued edits name, if a space had them before its log parted from the one that the
+// device has read. That was at the first restore which only one of them has been through, or else at the last, which has been repeated.
 func (c *Client) parentsInBackup(s *Space, restored []uint64) (keys []replica.Key) {
+	if len(restored) == 0 {
+		return nil
+	}
+	parted := restored[len(restored)-1]
+	for _, point := range slices.Concat(restored, s.restored) {
+		if !slices.Contains(restored, point) || !slices.Contains(s.restored, point) {
+			parted = min(parted, point)
+		}
+	}
 	for _, e := range c.queue {
-		for i := 0; i < len(e.ops) && e.Space == s.name && len(restored) > 0; i++ {
+		for i := 0; i < len(e.ops) && e.Space == s.name; i++ {
 			for _, key := range c.parentsIn(e, &e.ops[i]) {
-				if record := s.stored(key); record != nil && record.Born/lens.MaxOps <= restored[len(restored)-1] {
+				if record := s.stored(key); record != nil && record.Born/lens.MaxOps <= parted {
 					keys = append(keys, key)
 				}
 			}

@@ -49,9 +49,10 @@ type identity struct {
 
 // A place is how far the device has got in a space.
 type place struct {
-	Cursor uint64            `json:"cursor"`
-	Time   uint64            `json:"time,omitempty"`
-	Former map[uint32]string `json:"former,omitempty"`
+	Cursor   uint64            `json:"cursor"`
+	Time     uint64            `json:"time,omitempty"`
+	Former   map[uint32]string `json:"former,omitempty"`
+	Restored []uint64          `json:"restored,omitempty"`
 }
 
 func entryKey(revision uint64) string { return fmt.Sprintf("%s/%016x", kindEntry, revision) }
@@ -146,7 +147,7 @@ func (c *Client) saveEdit(e *Edit) { c.saveJSON(editKey(e.id), e.entry) }
 
 func (c *Client) saveSpace(s *Space) {
 	if key := kindSpace + "/" + s.name; s.followed {
-		c.saveJSON(key, place{s.replica.Cursor, s.replica.Time, s.former})
+		c.saveJSON(key, place{s.replica.Cursor, s.replica.Time, s.former, s.restored})
 	} else {
 		c.unsaved[key] = nil
 	}
@@ -179,7 +180,7 @@ func (c *Client) installSnapshot(s *Space, last *wire.Snapshot) error {
 	if s.former != nil {
 		c.forgetFormer(s)
 	}
-	s.former = nil
+	s.former, s.restored = nil, slices.Clone(last.Restored)
 	c.keepConflicts(s.name, found)
 	return nil
 }
@@ -285,7 +286,7 @@ func (c *Client) loadKey(key string, data []byte) (err error) {
 		var at place
 		err = json.Unmarshal(data, &at)
 		s := c.space(name)
-		s.followed, s.replica.Cursor, s.replica.Time, s.former = true, at.Cursor, at.Time, at.Former
+		s.followed, s.replica.Cursor, s.replica.Time, s.former, s.restored = true, at.Cursor, at.Time, at.Former, at.Restored
 		return err
 	case kindRecord:
 		return loadRecord(c.space(name).replica, within, data)

@@ -278,6 +278,32 @@ func TestAPendingChildIsShownAfterARestoreOnlyIfItsParentWasLost(t *testing.T) {
 	}
 }
 
+func TestThePendingChildOfALostParentIsShownOnADeviceThatHasMissedTwoRestores(t *testing.T) {
+	for known, want := range []int{1, 0} { // if the device had been through the first, the parent is in the second backup
+		s, restored := newScene(t, 1, jobsAndPhotos), []uint64{1, 4}
+		must.Do(t, (*device)(s.client).Snapshot(&wire.Snapshot{Space: s.name, First: true, Cursor: 1, Restored: restored[:known]}))
+		s.log(lens.Create, "name", "Pump")
+		must.Get(s.Create("photos", "p", map[string]any{"job": "j"}))
+		s.hearOfRestore()
+		s.sendCatalog()
+		must.Do(t, (*device)(s.client).Snapshot(&wire.Snapshot{Space: s.name, First: true, Cursor: 5, Restored: restored}))
+		if got := len(s.List("photos")); got != want {
+			t.Errorf("a device that knew of %d restores shows %d photos", known, got)
+		}
+	}
+}
+
+func TestAGrandchildThatIsMadeForAHiddenChildIsHiddenToo(t *testing.T) {
+	s := newScene(t, 1, jobsAndPhotos+", {create: tags, fields: {photo: {type: ref, to: photos, on_delete: cascade}}}")
+	s.log(lens.Create, "name", "Pump")
+	must.Get(s.Create("photos", "p", map[string]any{"job": "j"}))
+	must.Do(t, (*device)(s.client).Snapshot(&wire.Snapshot{Space: s.name, First: true, Cursor: 5}))
+	must.Get(s.Create("tags", "t", map[string]any{"photo": "p"}))
+	if shown := append(s.List("photos"), s.List("tags")...); len(shown) > 0 {
+		t.Errorf("it shows %v without the job", shown)
+	}
+}
+
 func TestAnEditSaysAfterARestoreWhichRecordItMeans(t *testing.T) {
 	s := newScene(t, 1, jobsAndPhotos)
 	s.log(lens.Create, "name", "Pump")

@@ -23,6 +23,8 @@ type Space struct {
 	seq      uint64   // of this launch's last edit
 	// former has the fingerprints of the versions that wrote the replica, while that is from before a restore.
 	former map[uint32]string
+	// restored says where its log had ended in each backup from which it was restored, as of its last download.
+	restored []uint64
 }
 
 // Space returns a space. One that is not followed can be edited, but shows only pending edits.
@@ -113,7 +115,7 @@ func (s *Space) Denied() string { return locked(s.client, &s.denied) }
 func (s *Space) view() *overlay {
 	if c := s.client; s.overlay == nil {
 		s.overlay = &overlay{Overlay: lens.Overlay{Under: c.serverCells(s), Top: lens.NewState(c.merger(s))},
-			space: s.name, position: pendingBase, subject: c.identity.Subjects[c.config.User]}
+			space: s.name, position: pendingBase, elsewhere: map[replica.Key]bool{}, subject: c.identity.Subjects[c.config.User]}
 		for key := range s.withheld {
 			s.overlay.Top.Put(key.Table, key.ID, new(lens.Record))
 		}
@@ -149,6 +151,7 @@ type overlay struct {
 	position     uint64 // of the last edit applied
 	subject      string // as the server names the user
 	pending      pendingWrites
+	elsewhere    map[replica.Key]bool // the records that queued edits create, and that have gone with their parents
 }
 
 // pendingBase puts queued edits after any position that the server's cells can have, even those
@@ -170,7 +173,10 @@ func (o *overlay) apply(e *Edit) {
 	}}
 	for i := range e.ops {
 		op := &e.ops[i]
-		if isTombstone(o.Record(op.Table, op.ID)) || e.isElsewhere(op, o) {
+		if isTombstone(o.Record(op.Table, op.ID)) {
+			continue
+		} else if e.isElsewhere(op, o) {
+			o.elsewhere[keyOf(op)] = o.elsewhere[keyOf(op)] || op.Kind == lens.Create
 			continue
 		}
 		if from.Seen = e.seen; e.entry.Saw != nil {
@@ -182,11 +188,14 @@ func (o *overlay) apply(e *Edit) {
 		o.Top.ApplyOp(op, i, &from, nil)
 	}
 	// A record that it creates under one which has left the space will be created where that is.
-	for i := 0; i < len(e.ops) && (e.entry.Away || e.entry.Left); i++ {
+	for i := 0; i < len(e.ops) && (e.entry.Away || e.entry.Left || len(o.elsewhere) > 0); i++ {
 		op := &e.ops[i]
 		parents := slices.DeleteFunc(e.client.parentsIn(e, op), func(parent replica.Key) bool { return parent.ID == "" })
-		if len(parents) > 0 && o.Record(op.Table, op.ID).Born > pendingBase*lens.MaxOps && o.Record(parents[0].Table, parents[0].ID).Status() == lens.Missing {
+		if len(parents) == 0 || o.Record(op.Table, op.ID).Born <= pendingBase*lens.MaxOps || o.Record(parents[0].Table, parents[0].ID).Status() != lens.Missing {
+			continue
+		} else if e.entry.Away || e.entry.Left || o.elsewhere[parents[0]] {
 			o.Top.Put(op.Table, op.ID, new(lens.Record))
+			o.elsewhere[keyOf(op)] = true
 		}
 	}
 }

@@ -396,8 +396,7 @@ test("a pending child is not shown where a restore has taken its parent away", a
   }
 });
 
-// This is a known issue.
-test.fails("nor is a lost child that is sent again", async () => {
+test("nor is a lost child that is sent again", async () => {
   const { db, op, load, echo, hear, download } = await world(
     inline(
       "{create: jobs, fields: {name: string}}, {create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}",
@@ -899,16 +898,40 @@ test.fails(
   },
 );
 
-test.fails(
-  "the child of a lost parent shows on a device that has missed two restores",
-  async () => {
-    const { db, op, log, hear, downloadAfter } = await world(inline(PHOTOS));
-    const { photos } = db.space(SPACE);
-    for (const id of ["other", "lost"]) await log(op(CREATE, `jobs/${id}`, {}));
-    await photos.create({ id: "p", job: "lost" });
-    await hear(3);
-    await downloadAfter([1, 4], op(CREATE, "jobs/other", {}), 1);
-    expect(photos.list()).toMatchObject([{ id: "p" }]);
+test("the child of a lost parent shows on a device that has missed two restores", async () => {
+  const { db, op, log, hear, downloadAfter } = await world(inline(PHOTOS));
+  const { photos } = db.space(SPACE);
+  for (const id of ["other", "lost"]) await log(op(CREATE, `jobs/${id}`, {}));
+  await photos.create({ id: "p", job: "lost" });
+  await hear(3);
+  await downloadAfter([1, 4], op(CREATE, "jobs/other", {}), 1);
+  expect(photos.list()).toMatchObject([{ id: "p" }]);
+});
+
+test("a child is hidden if its parent had left before the backup of a later restore", async () => {
+  const { db, op, log, hear, downloadAfter } = await world(inline(PHOTOS));
+  const [{ photos }, other] = [db.space(SPACE), op(CREATE, "jobs/other", {})];
+  await hear();
+  await downloadAfter([1], other, 1);
+  await log(op(CREATE, "jobs/left", {}));
+  await photos.create({ id: "p", job: "left" });
+  await hear(3);
+  await downloadAfter([1, 4], other, 1);
+  expect(photos.list()).toEqual([]);
+});
+
+test.each(["is free", "has been taken"])(
+  "a grandchild that is made for a hidden child is hidden too, if the record's id %s",
+  async (how) => {
+    const TAGS = "{create: tags, fields: {photo: {type: ref, to: photos, on_delete: cascade}}}";
+    const { db, op, log, depart } = await world(inline(`${PHOTOS}, ${TAGS}`));
+    const [{ photos, tags }, job] = [db.space(SPACE), op(CREATE, "jobs/j", {})];
+    await log(job);
+    await photos.create({ id: "p", job: "j" });
+    await depart(job);
+    if (how !== "is free") await log(job);
+    await tags.create({ id: "t", photo: "p" });
+    expect([...photos.list(), ...tags.list()]).toEqual([]);
   },
 );
 
@@ -944,24 +967,21 @@ test.fails("a rejected edit from before a restore outlives the erasure of a name
   expect(JSON.stringify(db.rejected[0].ops)).toContain("Valve");
 });
 
-test.fails(
-  "a grandchild that is made while a record's departure is being saved goes with it",
-  async () => {
-    let gate: Promise<void> | undefined;
-    const storage = intercept(memory(), async (commit) => (await gate, commit()));
-    const TAGS = "{create: tags, fields: {photo: {type: ref, to: photos, on_delete: cascade}}}";
-    const { db, op, log, depart } = await world(inline(`${PHOTOS}, ${TAGS}`), 1, storage);
-    const [{ photos, tags }, job] = [db.space(SPACE), op(CREATE, "jobs/j", {})];
-    await log(job);
-    let open!: () => void;
-    gate = new Promise((resolve) => (open = resolve));
-    await depart(job);
-    const saved = [photos.create({ id: "p", job: "j" }), tags.create({ id: "t", photo: "p" })];
-    open();
-    await Promise.all([...saved, pass()]);
-    expect([...photos.list(), ...tags.list()]).toEqual([]);
-  },
-);
+test("a grandchild that is made while a record's departure is being saved goes with it", async () => {
+  let gate: Promise<void> | undefined;
+  const storage = intercept(memory(), async (commit) => (await gate, commit()));
+  const TAGS = "{create: tags, fields: {photo: {type: ref, to: photos, on_delete: cascade}}}";
+  const { db, op, log, depart } = await world(inline(`${PHOTOS}, ${TAGS}`), 1, storage);
+  const [{ photos, tags }, job] = [db.space(SPACE), op(CREATE, "jobs/j", {})];
+  await log(job);
+  let open!: () => void;
+  gate = new Promise((resolve) => (open = resolve));
+  await depart(job);
+  const saved = [photos.create({ id: "p", job: "j" }), tags.create({ id: "t", photo: "p" })];
+  open();
+  await Promise.all([...saved, pass()]);
+  expect([...photos.list(), ...tags.list()]).toEqual([]);
+});
 
 // This is a known issue. The restore has lost the job, and a colleague's create has come again just before this edit.
 test.fails(

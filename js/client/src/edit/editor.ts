@@ -20,7 +20,7 @@ import { asWritten, dismiss, enqueue } from "../store/queue.js";
 import { withAllRoom } from "../store/repair.js";
 import type { Readable, Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
-import { heldRecords, noteLateEdit, type Held } from "../sync/arrivals.js";
+import { hasParentMovedIn, heldRecords, noteLateEdit, type Held } from "../sync/arrivals.js";
 import type { Edit, Verdict } from "../types.js";
 import { writesSeenBy } from "../view/sight.js";
 import type { Shown, Views } from "../view/views.js";
@@ -42,7 +42,7 @@ export type Write = (
 interface Made {
   edit: WrittenEdit;
   followed?: Followed;
-  /** The records that it needs and that its space then held. One may move while it is being saved. */
+  /** The records that it needs and that its space then held. One may move while it is being saved. It is unset if the edit is made again. */
   held?: Held[];
 }
 
@@ -114,6 +114,7 @@ export class Editor {
     const edit: WrittenEdit = { space, user, version, fingerprint, seen, ops, time: Date.now() };
     if (this.options.awaitsUser()) edit.unnamed = store.rows.tab;
     if (shown.layer.gone) edit.gone = shown.layer.gone;
+    if (hasParentMovedIn(store.rows, edit, views.lenses.reader)) edit.parentMovedIn = true;
     const fitted = fitsWhole(edit);
     if (!fitted) edit.ops = views.lenses.reader.lighten(ops);
     if (!fitted && !fitsWhole(edit)) {
@@ -330,7 +331,8 @@ export class Editor {
         numbering.last.set(space, seq);
         // Another tab, or this same commit, may have queued more since the edit was made.
         const ops = following(edit, numbering.launch, this.followed(tx, made));
-        const key = enqueue(tx, { ...edit, ops, launch: numbering.launch, seq });
+        const left = edit.parentMovedIn && !made.held && { left: true };
+        const key = enqueue(tx, { ...edit, ...left, ops, launch: numbering.launch, seq });
         noteLateEdit(tx, key, made.held ?? [], views.lenses.reader);
         return key;
       });

@@ -13,6 +13,7 @@ import {
   QUEUE,
   READERS,
   REJECTED,
+  RESTORED,
   SPACES,
 } from "./layout.js";
 import { applied, chunks, device, noteErasure, UNCHECKED, updateDevice } from "./layout.js";
@@ -35,7 +36,7 @@ export function forget(tx: Transaction, space: string): void {
   tx.records.clear(space);
   tx.clear(applied(space));
   forgetFormer(tx, space);
-  for (const bucket of [SPACES, DAMAGED, READERS, UNCHECKED]) tx.delete(bucket, space);
+  for (const bucket of [SPACES, DAMAGED, RESTORED, READERS, UNCHECKED]) tx.delete(bucket, space);
   forgetArrivals(tx, space);
   dropApplied(tx);
 }

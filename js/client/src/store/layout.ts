@@ -51,6 +51,8 @@ export interface WrittenEdit {
   gone?: readonly string[];
   /** The identities of those, by which each is known if it arrives anywhere. */
   identities?: readonly number[];
+  /** It gives a child to a record that had moved into its space. If it is made again and that is missing, it is elsewhere. */
+  parentMovedIn?: boolean;
   /** The records from before a restore hold it, so it is not shown on them again. */
   inFormer?: boolean;
 }
@@ -235,6 +237,8 @@ export const DAMAGED: Bucket<{ behind?: boolean }> = "damaged";
 export const WHOLE: Bucket<object> = "whole";
 /** The spaces whose records are from before a restore, each with the fingerprints that the versions then had. */
 export const FORMER: Bucket<Record<number, string>> = "former";
+/** By space, where its log had ended in each backup from which it was restored, as of its last download. */
+export const RESTORED: Bucket<{ points: number[] }> = "restored";
 /** By collection, the fields that the queries of the last launch used. */
 export const QUERIED: Bucket<{ paths: string[] }> = "queried";
 /** By space, the users to whom the server has sent it. */

@@ -80,8 +80,9 @@ export function* undecided(rows: Readable, user: string): Iterable<[string, Queu
 
 /** Returns an edit without what the queue or a verdict has added to it. */
 export function asWritten(edit: WrittenEdit): WrittenEdit {
-  const { space, user, version, fingerprint, seen, ops, time, inFormer } = edit;
-  return { space, user, version, fingerprint, seen, ops, time, ...(inFormer && { inFormer }) };
+  const { space, user, version, fingerprint, seen, ops, time, inFormer, parentMovedIn } = edit;
+  const notes = { ...(inFormer && { inFormer }), ...(parentMovedIn && { parentMovedIn }) };
+  return { space, user, version, fingerprint, seen, ops, time, ...notes };
 }
 
 /** Records that the space's log holds an edit, at or before `through`. */

@@ -35,12 +35,12 @@ import {
 import type { Op, StoredRecord, Translator } from "../lens/index.js";
 import { hashText } from "../store/chunk.js";
 import { hidePendingChildren } from "../store/erase.js";
-import { ARRIVALS, device, QUEUE, SPACES } from "../store/layout.js";
+import { ARRIVALS, device, QUEUE, RESTORED, SPACES } from "../store/layout.js";
 import type { Arrival, QueuedEdit, WrittenEdit } from "../store/layout.js";
 import { mentioning } from "../store/mentions.js";
 import { isOwn } from "../store/queue.js";
 import type { Readable, Rows, Transaction } from "../store/rows.js";
-import { decodeEdit, decodeRecord, firstKind } from "../wire/bodies.js";
+import { decodeArrived, decodeEdit, decodeRecord, firstKind } from "../wire/bodies.js";
 import type { Change, Snapshot } from "../wire/frames.js";
 import type { Key } from "../wire/pages.js";
 
@@ -204,6 +204,16 @@ export const heldRecords = (rows: Rows, edit: WrittenEdit, reader: Translator): 
     }))
     .filter(({ identity }) => identity);
 
+/** Reports whether an edit gives a child to a record that has moved into its space. */
+export const hasParentMovedIn = (
+  rows: Rows,
+  { space, version, ops }: WrittenEdit,
+  reader: Translator,
+) =>
+  ops
+    .flatMap((op) => parentsIn(op, version, reader))
+    .some(({ table, id }) => decodeArrived(rows.copy(space).table(table).get(id)));
+
 /** Notes those of these records that have left between the making of an edit and its place in the queue, and withholds them where they are. */
 export function noteLateEdit(tx: Transaction, key: string, held: Held[], reader: Translator): void {
   const home = tx.get(QUEUE, key)!.space;
@@ -241,10 +251,16 @@ export function noteRemoved(tx: Transaction, space: string, had: [Key, number][]
     tx.put(ARRIVALS, `${space} ${position} left`, { space, position, keys, left: true });
 }
 
-/** Returns the parents that queued edits name, if a space had them by the position to which it was restored. */
+/**
+ * Returns the parents that queued edits name, if a space had them before its log parted from the one that the device has read.
+ * That was at the first restore which only one of them has been through, or else at the last, which has been repeated.
+ */
 export function parentsInBackup(tx: Transaction, step: Snapshot, reader: Translator): Key[] {
-  const [{ space }, restored] = [step, step.restored?.at(-1)];
-  if (!restored) return [];
+  const { space, restored: points = [] } = step;
+  const known = tx.get(RESTORED, space)?.points ?? [];
+  if (!points[0]) return [];
+  const unshared = [...points, ...known].filter((n) => !points.includes(n) || !known.includes(n));
+  const restored = Math.min(points.at(-1)!, ...unshared);
   return [...tx.all(QUEUE)]
     .flatMap(([, edit]) =>
       edit.space === space ? edit.ops.flatMap((op) => parentsIn(op, edit.version, reader)) : [],

@@ -11,7 +11,7 @@ import { beginDownload, getStaged, install, stagedAsOf } from "../store/download
 import { stagePage, updateDownload } from "../store/download.js";
 import { entomb, hidePendingChildren } from "../store/erase.js";
 import { cursorOf, device, QUEUE, REJECTED, SPACES, type QueuedEdit } from "../store/layout.js";
-import { ERASING, STAGED } from "../store/layout.js";
+import { ERASING, RESTORED, STAGED } from "../store/layout.js";
 import { noteNamesakes } from "../store/meant.js";
 import { dismiss } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
@@ -212,6 +212,7 @@ export function applyStep(
   if (!install(tx, step)) return;
   installed();
   noteAllVacated(tx, space);
+  tx.put(RESTORED, space, step.restored?.[0] ? { points: step.restored } : undefined);
   if (step.restored) noteNamesakes(tx, space, step.restored, translator);
   if (hasOthers) noteRemoved(tx, space, arrived);
   noteReturned(tx, space, [...arrived.map(([key]) => key), ...parents]);

@@ -10,7 +10,7 @@
 
 import { entry, equal, freeze, valueAt } from "../data.js";
 import { MAX_ANCESTORS } from "../lens/family.js";
-import { atCursor, MAX_OPS, NOBODY, PURGE, text, visible } from "../lens/index.js";
+import { atCursor, CREATE, MAX_OPS, NOBODY, PURGE, text, visible } from "../lens/index.js";
 import type { Child, Fields, Op, Shape, ShapeField, Slot, Source } from "../lens/index.js";
 import type { StoredRecord, View } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
@@ -549,19 +549,25 @@ export class SpaceView implements Source {
     return ids;
   }
 
-  /** Reports whether a pending edit creates a record under one that has left the space, or has been purged. */
+  /** Reports whether a pending edit creates a record under one that has left the space, has been purged, or has gone with its own parent. */
   private hasGoneWithParent(shape: Shape, id: string, source: Source, depth = 0): boolean {
-    const layers = this.table(shape.slot).layers.get(id);
-    if (!layers || depth > MAX_ANCESTORS || ![...layers.keys()].some(({ moving }) => moving))
-      return false;
+    const layers = shape.ties[0] && this.layersOf(shape.slot, id);
+    if (!layers || depth > MAX_ANCESTORS) return false;
     const record = this.peek(shape.slot, id);
     const tie = shape.ties.find(({ slot }) => text(record, slot));
     if (!tie || record.born < FIRST_PENDING_POSITION * MAX_OPS) return false;
     const parent = text(record, tie.slot);
+    if (source.record(tie.to.slot, parent)?.born)
+      return this.hasGoneWithParent(tie.to, parent, source, depth + 1);
     return (
-      !source.record(tie.to.slot, parent)?.born ||
-      this.hasGoneWithParent(tie.to, parent, source, depth + 1)
+      [...layers.keys()].some(({ moving }) => moving) ||
+      this.isCreatedElsewhere(tie.to.slot, parent)
     );
+  }
+
+  /** Is for a record that is not on show, and reports whether a pending edit creates it all the same. */
+  private isCreatedElsewhere(table: Slot, id: string): boolean {
+    return [...(this.layersOf(table, id) ?? [])].some(([{ ops }, [i]]) => ops[i].kind === CREATE);
   }
 
   /** Returns a record without caching it. */

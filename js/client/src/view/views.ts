@@ -236,11 +236,7 @@ export class Views {
   }
 
   private belongs(edit: QueuedEdit): boolean {
-    return (
-      isOwn(edit, this.user, this.rows.tab) &&
-      !edit.aside &&
-      this.lenses.canRead(edit)
-    );
+    return isOwn(edit, this.user, this.rows.tab) && !edit.aside && this.lenses.canRead(edit);
   }
 
   /** Reports whether the records that are on show in an edit's own space hold it. */
