@@ -182,6 +182,22 @@ func TestAnEditSaysAfterARestoreThatItHadHeardOfARejectedCreate(t *testing.T) {
 	}
 }
 
+func TestAnEditSaysThatItHadHeardOfTheFirstOfManyRejectedCreates(t *testing.T) {
+	s := newScene(t, 1, "{create: jobs, fields: {name: string}}")
+	ops := []lens.NamedOp{{Op: "create", Collection: "jobs", ID: "j"}}
+	for i := range maxTaken {
+		ops = append(ops, lens.NamedOp{Op: "create", Collection: "jobs", ID: fmt.Sprint(i)})
+	}
+	launch, seq := must.Get(s.Edit(ops...)).Number()
+	must.Do(t, (*device)(s.client).Outcome(&wire.Run{Space: s.name, Launch: launch, Seq: seq, Edits: wire.MakeEdits("")},
+		&wire.Outcome{Status: wire.Decided, Rejections: []wire.Rejection{{Seq: seq, Count: 1, Code: lens.IDTaken}}}))
+	s.log(lens.Create, "name", "Pump")
+	update := must.Get(s.Update("jobs", "j", map[string]any{"name": "Valve"}))
+	if follows := slices.Collect(update.ops[0].Follows.All); !slices.Contains(follows, lens.Heard(s.name, launch, seq)) {
+		t.Errorf("it follows %v", follows)
+	}
+}
+
 func TestAnEditSaysAfterARestoreThatItRestsOnARejectedCreate(t *testing.T) {
 	s := newScene(t, 1, "{create: jobs, fields: {name: string}}")
 	create := must.Get(s.Edit(lens.NamedOp{Op: "create", Collection: "jobs", ID: "j"}, lens.NamedOp{Op: "create", Collection: "jobs", ID: "k"}))

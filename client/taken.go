@@ -11,7 +11,7 @@ import (
 // A create is rejected if a record on the other side of a partition has its id, and so are the edits that were made on top of it.
 // A later edit to that other record says that it is not one of those, since after a restore its seen cannot: see [lens.Heard].
 
-// maxTaken is how many such creates are remembered.
+// maxTaken is how many such creates are remembered, unless the last edit had more.
 const maxTaken = 1000
 
 // A takenCreate names one. It holds no id, since no erasure reaches it.
@@ -34,7 +34,7 @@ func (c *Client) noteTaken(e *Edit) {
 			all = append(all, takenCreate{hashOfID(e.Space, op.ID), e.entry.Launch, e.entry.Seq})
 		}
 	}
-	c.identity.Taken = all[max(len(all)-maxTaken, 0):]
+	c.identity.Taken = all[max(len(all)-max(maxTaken, len(e.ops)), 0):]
 	c.saveIdentity()
 }
 

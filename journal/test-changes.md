@@ -693,3 +693,7 @@ A second reader finds it as strict: the copy is compared after the first answer 
 
 The reference now [keeps such a cell](bugs/reference-drops-a-cell-that-was-read.md), as the specification says. So it allows a second conflict with that cell, which it used to forbid, and it folds the record with that cell in place.
 A second reader finds it as strict: it allows only that repeated conflict, and demands what it did. The new test fails without the change, but has no arrays. That reader also found that the specification gave the condition only for arrays, and it now gives it for texts too.
+
+## A form from an earlier launch
+
+Such a form is now [refused](bugs/copied-form-reaches-a-namesake.md) if the device has seen its record go. The test that it "tells its author what has been replaced" and the expected failure beside it now clear that note first, and have the same assertions. Both now really launch the app again.

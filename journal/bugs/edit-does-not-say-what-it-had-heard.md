@@ -12,4 +12,4 @@ That was so for a form that had missed a write, and for any edit if the rejected
 **Cost.** One more field in a rejected edit.
 
 **Review.** It holds for a form that has missed a write after a large edit, also if that was dismissed or had no values. It does not for the first records of a verdict that names more than 256.
-That is now a known issue, with no fix tried: "an edit says that it had heard of the first of 257 rejected creates" is expected to fail.
+[That has since been fixed](many-taken-ids-are-forgotten.md).

@@ -5,8 +5,8 @@ The photo is hidden, and the tag is shown without it. So is a tag that is made f
 
 **Cause.** An edit notes only those of its parents that the space has stored. The photo is pending, so the tag's edit notes none, and is not marked.
 
-**Fix.** None yet, and none has been tried.
+**Fix.** It no longer takes a mark on the grandchild's edit. In both clients, a pending record is hidden whenever its parent is a pending record that is hidden. The Go client had the fault for a tag that was made later.
 
-**Test.** "a grandchild that is made while a record's departure is being saved goes with it" in `js/client/test/restores.test.ts`, as an expected failure.
+**Test.** "a grandchild that is made while a record's departure is being saved goes with it" and "a grandchild that is made for a hidden child is hidden too" in `js/client/test/restores.test.ts`, and `TestAGrandchildThatIsMadeForAHiddenChildIsHiddenToo` in `client/restore_test.go`.
 
-**Cost.** None.
+**Cost.** To show a pending child, the SDK looks up its pending ancestors.

@@ -6,8 +6,8 @@ The device's feed was behind its verdicts. It listed the op on that job as rejec
 **Cause.** A partly applied edit stays in the queue until the server's cells hold its other ops, and `Space.view` applies all of a queued edit. Only `Edit.Ops` looks at `entry.Parts`.
 The SDK takes the rejected ops out of the queued edit, in `rejectParts`.
 
-**Fix.** None yet. The overlay should leave out the rejected parts, both in the edit's own space and where it is shown on a record that has moved.
+**Fix.** The overlay leaves out the ops that were rejected, both in the edit's own space and where it is shown on a record that has moved.
 
-**Test.** `TestTheRejectedPartOfAnEditIsNotShownAfterItsVerdict` in `client/known_test.go` is expected to fail.
+**Test.** `TestTheRejectedPartOfAnEditIsNotShownAfterItsVerdict` in `client/restore_test.go`.
 
 **Cost.** None.

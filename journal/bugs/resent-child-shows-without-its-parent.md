@@ -5,8 +5,8 @@ She sends the photo again, and her device shows it without its job until it has 
 
 **Cause.** The device notes on its queued edits that the parent has gone. `resend()` makes a new edit, which has no such note, and by then the device has forgotten that the parent had moved in.
 
-**Fix.** None yet. To give every such edit the note would also hide the child of a parent that was made in the space and lost, which is meant to show. The note would have to be kept with the lost edit. That has not been tried.
+**Fix.** An edit notes, when it is made, that it gives a child to a record which has moved in. It keeps that note once it is applied, lost or rejected. If it is made again and the parent is missing, the child is hidden. The Go client makes no edit again.
 
-**Test.** "nor is a lost child that is sent again" in `js/client/test/restores.test.ts`, which is expected to fail.
+**Test.** "nor is a lost child that is sent again" in `js/client/test/restores.test.ts`.
 
-**Cost.** None.
+**Cost.** One more field in such an edit.

@@ -6,8 +6,8 @@ After the next restore, two reads 2 s apart showed the job without that item.
 **Cause.** The old records stay on show until their download. But `unsee` in `copies.ts` drops each edit's `over`, which says where else it is shown, and `changeEpoch` forgets the arrivals, so nothing withholds the record.
 It is thus shown without the edit until its space has been downloaded again, and for as long as the device is offline before that. `startOver` in the Go client does the same.
 
-**Fix.** None yet. An edit should stay on the old records of another space for as long as those are on show.
+**Fix.** In both clients, what is withheld of a space's old records, or shown on top of them, now stays so until the download that replaces them.
 
-**Test.** The second test in `lab/bugs/restore-misplaces-a-pending-edit.test.js` is expected to fail.
+**Test.** "the news of a restore leaves a pending edit on a job that has moved" in `js/client/test/moves.test.ts`, and `TestTheNewsOfARestoreLeavesAPendingEditOnARecordThatHasMoved` in `client/namesake_test.go`. The expected failure with a real restore no longer showed the bug, and has been removed.
 
-**Cost.** None.
+**Cost.** A record that was withheld when the news came stays hidden until its space has been downloaded.

@@ -9,7 +9,7 @@ without the job, even after their verdicts. Nothing stored is wrong.
 
 **Test.** "a pending child is not shown if its parent had left before the backup …" in `js/client/test/restores.test.ts`, and `TestAPendingChildIsShownAfterARestoreOnlyIfItsParentWasLost` in `client/restore_test.go`.
 
-**Cost.** A Snapshot frame has one more optional list. A device that has missed two restores may hide the child of a parent that the first had lost, until its verdict. `js/client/test/restores.test.ts` shows that as an expected failure.
+**Cost.** A Snapshot frame has one more optional list. A device that had missed two restores [could hide the child of a lost parent](missed-restores-hide-a-child.md).
 
 **Review.** The Go test fails with the fix undone. Both clients hid a child and a grandchild, whether those were made before or after the news of the restore. In the SDK, the child of a lost child still showed.
 A record that a pending update had put under the parent stayed on show there, as it does after an ordinary departure.

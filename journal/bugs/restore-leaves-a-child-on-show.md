@@ -13,4 +13,4 @@ The child of a parent that was made in the space, and was lost, still shows.
 **Cost.** If the SDK has queued edits at the end of a download, it goes through the old copy once. A parent that had moved in and was lost as well hides its pending children until they have their verdicts.
 
 **Review.** The SDK's test fails without the fix. A child that is made between the news and the download is hidden too, and one that the same edit gives to a parent which stays is still shown.
-A child that the restore has lost, and that is sent again, [shows without its parent](resent-child-shows-without-its-parent.md). That is open. We only read the Go client's part.
+A child that the restore has lost, and that is sent again, [shows without its parent](resent-child-shows-without-its-parent.md). That has since been fixed. We only read the Go client's part.

@@ -46,26 +46,6 @@ knownBug("after a restore, a pending edit stays off a namesake in another space"
   assert.equal(pump.notes, null, `the pump shows the edit to the valve: ${show(pump)}`);
 });
 
-// Ana edits the job, and it moves. She sees her edit on it in its new space, and then hears of the restore.
-knownBug("the news of a restore leaves a pending edit on a record that has moved", async () => {
-  const w = await start();
-  await write(w, "create", NORTH, "Pump");
-  const ana = await w.device(1, [NORTH, SOUTH]);
-  await editOffline(w, ana, NORTH);
-  await w.quarantine(BLOCKED, true);
-  await move(w, NORTH, SOUTH);
-  ana.on();
-  if ((await shows(ana, SOUTH, "Pump")).notes !== "Leaks") throw new Error("it was never shown");
-  ana.off();
-  await w.quarantine(BLOCKED, false);
-  w.backup();
-  await w.restore();
-  const shown = new Set();
-  ana.db.space(SOUTH).jobs.watchOne("x", (job) => job && shown.add(job.notes));
-  await ana.sync();
-  assert.deepEqual([...shown], ["Leaks"], `its notes were in turn ${show([...shown])}`);
-});
-
 /** Ana edits the pump offline. It moves away, and a valve takes its id. */
 async function replacedPump(w) {
   await write(w, "create", NORTH, "Pump");

@@ -500,8 +500,7 @@ test("a form misses another tab's write, although a rejection from before a rest
   expect(follows.filter(([launch]) => launch)).toEqual([]);
 });
 
-// This is a known issue.
-test.fails("an edit says that it had heard of the first of 257 rejected creates", async () => {
+test("an edit says that it had heard of the first of 257 rejected creates", async () => {
   const { db, op, log, reject, pushed } = await world(
     inline(
       "{create: jobs, fields: {kind: string, value: string}}",

@@ -113,7 +113,7 @@ export interface Trace {
   seen: number;
   /** Its own launch and number, and those of the edits that it followed. */
   after: [launch: number, seq: number][];
-  /** The first slots that it wrote, each with a hash of its record's id. */
+  /** The first slots that it wrote, each with a hash of its record's id, and every id that was in its way with the slot 0. */
   wrote: [record: number, slot: number][];
 }
 

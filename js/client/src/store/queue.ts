@@ -160,13 +160,14 @@ export function traceOf({ space, seen, number, ops, taken = [] }: StoredRejectio
   const wrote = ops.flatMap(({ id, sets }): Trace["wrote"] =>
     sets.map(({ slot }) => [hashText(id), slot]),
   );
-  for (const record of taken) wrote.unshift([record, 0]); // so that a large edit does not leave them out
+  wrote.splice(MAX_TRACED_WRITES);
+  for (const record of taken) wrote.push([record, 0]);
   const followed = ops.flatMap(({ follows = [] }) => follows.filter(([launch]) => launch));
   const after = followed
     .slice(-MAX_FOLLOWS)
     .map(([launch, seq]): Trace["after"][0] => [launch, seq]);
   if (number) after.push(number);
-  return { space, seen, after, wrote: wrote.slice(0, MAX_TRACED_WRITES) };
+  return { space, seen, after, wrote };
 }
 
 /** Takes an edit from among the rejected, if it is there, and leaves only its verdict. */
