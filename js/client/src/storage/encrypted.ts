@@ -73,6 +73,7 @@ export function encrypted(storage: Storage, key: Uint8Array): Storage {
         for (const item of items) {
           const start = performance.now();
           results.push(each(item));
+          results.at(-1)!.catch(() => {}); // it is awaited later
           await pace.spend(start);
         }
         return Promise.all(results);

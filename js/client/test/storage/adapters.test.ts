@@ -2,7 +2,7 @@ import "fake-indexeddb/auto";
 import Database from "better-sqlite3";
 import { randomUUID } from "node:crypto";
 import { join } from "node:path";
-import { describe, expect, test } from "vitest";
+import { describe, expect, test, vi } from "vitest";
 import { encrypted } from "../../src/storage/encrypted.js";
 import { expoSqlite } from "../../src/storage/expo-sqlite.js";
 import { indexeddb } from "../../src/storage/indexeddb.js";
@@ -28,6 +28,17 @@ describe.each([
 ])("%s", (_, make) => {
   conformance(make);
   atomicity(make);
+});
+
+test("an encrypted commit that fails just before a pause leaves no rejection unhandled", async () => {
+  const [storage, unhandled] = [await encrypted(memory(), new Uint8Array(32)).open(), vi.fn()];
+  let now = performance.now();
+  const clock = vi.spyOn(performance, "now").mockImplementation(() => (now += 1000));
+  process.on("unhandledRejection", unhandled);
+  await expect(storage.commit(0, [["a", "k", { n: 1n }]])).rejects.toThrow(TypeError);
+  process.off("unhandledRejection", unhandled);
+  clock.mockRestore();
+  expect(unhandled).not.toHaveBeenCalled();
 });
 
 test("a full SQLite file fails the call, and loses nothing", async () => {
