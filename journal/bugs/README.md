@@ -292,6 +292,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An edit to a withheld record changed another that had left](edit-to-withheld-record-reaches-a-namesake.md)
 - [The edits that followed a rejected create overwrote a record of another collection](edits-follow-a-refused-create.md)
 - [Pings and empty frames could keep a node's cores busy at nobody's expense](empty-frames-are-free.md)
+- [An encrypted commit that failed could leave a rejection unhandled](encrypted-commit-leaves-a-rejection-unhandled.md)
 - [An encrypted SQLite file lost its pending edits to 16 damaged bytes](encrypted-store-loses-edits-to-damage.md)
 - [A late delete of an entity read a whole table while its shard waited](entity-delete-holds-a-shard.md)
 - [A late delete of an entity was refused for a restore that its author never made, or undone for no reason](entity-delete-is-refused-or-undone.md)
@@ -349,6 +350,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A Go client whose backlog was larger than its free room could stop syncing for good](go-download-rewrites-a-full-queue.md)
 - [A full Go client stopped sending once its feed had taken the reserve](go-feed-takes-the-reserve.md)
 - [A Go client whose storage was full of edits never got their verdicts](go-full-storage-never-drains.md)
+- [A grandchild that is made while a record's departure is being saved stays on show](grandchild-made-as-a-record-leaves.md)
 - [A new part took the place of a tested one, and was shown as tested](guessed-item-is-silent.md)
 - [An amendment moved a repair whose create had been held](held-create-drops-its-pin.md)
 - [A held edit conflicted with its own device's delete, and not with somebody else's](held-edit-blames-the-wrong-delete.md)
@@ -397,6 +399,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A late change went to an item that had taken the place of its namesake](late-change-goes-to-a-namesake.md)
 - [A late change to a removed item went to a similar one, and nobody was told](late-change-goes-to-a-similar-item.md)
 - [To clear an unwrapped field deleted a row that its author had never seen](late-clearing-deletes-unseen-row.md)
+- [A tab that is held up deletes pending edits that a second restore has made necessary again](late-discard-ignores-a-second-restore.md)
 - [A writer could erase a colleague's photo whose edit had yet to arrive](late-edit-erases-an-unnamed-file.md)
 - [A late edit overwrote the child of a namesake that had moved 64 times](late-edit-follows-a-much-moved-namesake.md)
 - [A late edit overwrote the child of a namesake that had moved](late-edit-reaches-a-moved-namesakes-child.md)
@@ -423,11 +426,13 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [In Chromium, one lost file of a large row made every launch fail](lost-file-stops-a-launch.md)
 - [In Firefox, one lost file of a large row made every launch fail](lost-file-stops-firefox.md)
 - [An edit to a record that a restore has lost is applied to one that comes into the space later](lost-records-edit-reaches-a-newcomer.md)
+- [A device forgot some of the ids that were in the way of one large edit](many-taken-ids-are-forgotten.md)
 - [One key of a map made its record unreadable over HTTP](map-key-spoils-a-header.md)
 - [An item was missing from its collection, or an edit went to another record, if an id looked like a marked one](marked-id-hides-a-row.md)
 - [A writer could again keep a crew's records frozen, by moving one with many marks](marks-ahead-freeze-a-move.md)
 - [After a file had been erased, a busy space took no more edits](measuring-after-an-erased-file.md)
 - [A member that was put back into a set was missing, in silence](member-put-back-is-lost.md)
+- [A device that has missed two restores hides the child of a lost parent](missed-restores-hide-a-child.md)
 - [A move on top of two rejected ones doubled an item](move-after-two-rejected-moves.md)
 - [A move leaves behind a file that only a default names](move-leaves-a-defaults-file.md)
 - [A move changes the id of an item that the new space already had](move-renames-items-of-new-space.md)
@@ -499,6 +504,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A rejected change took effect through the next write to its field](rejected-change-comes-along.md)
 - [An update is rejected because an earlier create of its record was](rejected-create-diverts-an-update.md)
 - [A rejected move takes effect through a later edit, if the other record's array was never set](rejected-move-doubles-item.md)
+- [The Go client shows the rejected part of an edit after its verdict](rejected-part-stays-on-show.md)
 - [Taking back the words of a rejected edit removed a colleague's equal ones](rejected-words-taken-back.md)
 - [A record that is given to a parent which has moved is left with neither](relinked-to-moved-record.md)
 - [One small edit could stall a shard, and a large second move doubled its item](relocation-has-no-bound.md)
@@ -519,6 +525,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Installing the fix for a bug could make replicas differ, and lose acknowledged edits](replicas-differ-over-a-refused-command.md)
 - [An erasure or a move takes a record of another collection than the one named](request-takes-record-of-other-collection.md)
 - [A lost addition doubles its item, if it is sent again before the download of a second restore](resend-before-a-download-doubles-an-item.md)
+- [A lost child that is sent again shows without its moved parent](resent-child-shows-without-its-parent.md)
 - [An edit that was sent again was applied after the edits that had been made on top of it](resent-edit-falls-behind.md)
 - [A lost edit that was sent again before the download was shown twice](resent-edit-is-shown-twice.md)
 - [An item is there twice after a restore, if one version added it and another changed it](resent-item-is-doubled.md)
@@ -532,6 +539,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An addition counts twice after a restore, if its field had no value in the backup](restore-counts-twice.md)
 - [After a restore, a change to a rejected create reaches the record that has its id](restore-forgets-a-rejected-create.md)
 - [A restored cluster did not know of the devices that were away](restore-forgets-absent-devices.md)
+- [The news of a restore takes a pending edit off a record that has moved](restore-hides-an-edit-to-a-moved-record.md)
 - ["Apply again" did not restore a record whose delete had cascaded](restore-ignores-cascading-references.md)
 - [After a restore, a device shows its new child of a moved record in the space where that record was made](restore-leaves-a-child-at-home.md)
 - [After a restore, a device shows its new child of a moved record without that record](restore-leaves-a-child-on-show.md)
@@ -656,14 +664,12 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An erasure empties a record's log in an earlier space before that of its children](erasure-visits-an-earlier-space-twice.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A form that showed a refused write conflicts with a value that its author had seen](form-on-a-rejected-write-blames-a-colleague.md)
-- [A grandchild that is made while a record's departure is being saved stays on show](grandchild-made-as-a-record-leaves.md)
 - [A held edit that reorders words misplaces a later word, if the record has moved](held-reordering-misplaces-a-word.md)
 - [After a restore, an HTTP write to a lost record is applied to its namesake](http-write-to-a-lost-record-reaches-a-namesake.md)
 - [An addition to an int reads one less than was written, if the sum is held in fractions that round](int-over-fractions-reads-short.md)
 - [A late move of an item is split in two when its records have gone to another space](item-move-is-split-between-spaces.md)
 - [A late move of an item doubles it if its record has left and come back](item-move-is-split-by-a-return.md)
 - [A late create of a child goes to a namesake that has moved 64 times](late-child-goes-to-a-much-moved-namesake.md)
-- [A tab that is held up deletes pending edits that a second restore has made necessary again](late-discard-ignores-a-second-restore.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
 - [The id of a moved item outlives the erasure of its array](moved-item-id-outlives-its-array.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
@@ -673,9 +679,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
-- [The Go client shows the rejected part of an edit after its verdict](rejected-part-stays-on-show.md)
-- [A lost child that is sent again shows without its moved parent](resent-child-shows-without-its-parent.md)
-- [The news of a restore takes a pending edit off a record that has moved](restore-hides-an-edit-to-a-moved-record.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [After a restore, a device shows a pending edit on a namesake in another space](restored-edit-shows-on-a-namesake-elsewhere.md)
 - [After a restore that lost nothing, a device shows a pending edit on a namesake in its own space](restored-edit-shows-on-a-namesake-here.md)
