@@ -57,6 +57,11 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
     /** Sends a first download. A record whose id is "moved" has come from another space. */
     load: (...creates: Op[]) => send(creates, { cursor: ++position }),
     hear: (next = 2) => line.say(close("restored", { epoch: (epoch = next), wait: 1000 })),
+    /** Welcomes the device to the restored cluster, and sends no download yet. */
+    async greet() {
+      line = await server.accept();
+      await line.welcome({ epoch, schema });
+    },
     /** Says of the device's first pending edit that the restored cluster lacks those before it. */
     async gap() {
       line = await server.accept();
@@ -995,5 +1000,21 @@ test.fails(
     await download(other);
     await acceptAhead(2);
     expect(db.pending.length > 0 || jobs.get("j")?.used === 1).toBe(true);
+  },
+);
+
+// This is a known issue. The log has refused the edit, but the restore comes before its verdict.
+test.fails(
+  "an edit that a restore gives a second chance is shown once it is acknowledged",
+  async () => {
+    const { db, jobs, op, log, refuse, hear, greet, acceptAhead } = await world(inline(USED));
+    await log(op(CREATE, "jobs/other", {}));
+    await jobs.create({ id: "j" });
+    await pass();
+    await refuse();
+    await hear();
+    await greet();
+    await acceptAhead(1);
+    expect(db.pending.length > 0 || !!jobs.get("j")).toBe(true);
   },
 );

@@ -1,0 +1,12 @@
+# An edit that a restore gives a second chance is hidden until the download
+
+**How it showed.** In the promise check's run of restores, with seed 9014. A device's pending create had left its view before the cluster was lost, as one does whose refusal the feed has brought. The restored cluster applied it.
+In one read the device had that verdict, and did not show the edit.
+
+**Cause.** A refused edit counts as absorbed. At the news of a restore, `unsee` marks each absorbed edit as `inFormer`, so that it is not shown twice on the old records. But those do not hold a refused one.
+
+**Fix.** None yet. Only an edit that the old records hold should be marked so.
+
+**Test.** "an edit that a restore gives a second chance is shown once it is acknowledged" in `js/client/test/restores.test.ts` is expected to fail.
+
+**Cost.** None.
