@@ -678,7 +678,11 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An old app's late change to a removed item goes to a similar one, and nobody is told](old-change-goes-to-a-similar-item.md)
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
+- [After a second restore, a record that was sent again is taken for a namesake](record-sent-again-is-taken-for-a-namesake.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
+- [An edit that a restore gives a second chance is hidden until the download](refused-edit-is-hidden-after-a-restore.md)
+- [An addition that is sent again does nothing if a second restore loses the change that brought its item](resent-addition-rests-on-a-lost-change.md)
+- [An edit that is sent again after a restore changes an earlier record with its id](resent-edit-reaches-an-earlier-namesake.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [After a restore, a device shows a pending edit on a namesake in another space](restored-edit-shows-on-a-namesake-elsewhere.md)
 - [After a restore that lost nothing, a device shows a pending edit on a namesake in its own space](restored-edit-shows-on-a-namesake-here.md)
