@@ -101,6 +101,27 @@ func (t *Translator) ItemIDs(table schema.Slot, id string, r *Record) (ids []str
 	return ids
 }
 
+// AddedItems returns the ids that an op's writes to such arrays have and their bases lack. It passes over arrays with no ids.
+func (t *Translator) AddedItems(op *Op) (ids []string) {
+	for _, set := range op.Sets {
+		if t.itemSource(op, &set) == nil || !t.slot(set.Slot).def.Type.Keyed {
+			continue
+		}
+		had := map[string]bool{}
+		base, _ := set.Base.Apply(set.Value).Decode().([]any)
+		ours, _ := set.Value.Decode().([]any)
+		for _, item := range base {
+			had[rowID(op.ID, item)] = true
+		}
+		for _, item := range ours {
+			if id := rowID(op.ID, item); !had[id] {
+				ids = append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
 // HoldsRows reports whether some version shows the items of a slot as records, which can move between arrays.
 func (t *Translator) HoldsRows(id schema.Slot) bool {
 	s := t.slot(id)

@@ -68,24 +68,49 @@ func (c *Client) eraseAsAsked(ctx context.Context, q space.ErasureQuestion, subj
 
 // findHolder fails with a reason and some advice if a record that stays, in any space, has had an item of one that goes with a root.
 func (e *eraser) findHolder(ctx context.Context, root wire.Key, reason error, advice string) error {
-	type visit struct {
+	return e.followItems(ctx, space.FindHolder, space.HolderQuestion{Space: e.home, Root: root}, func(name string, answer space.HolderAnswer) error {
+		if answer.Holder.ID == "" {
+			return nil
+		}
+		return e.refuseFor(ctx, name, answer, reason, advice)
+	})
+}
+
+// eraseFormerItems erases, in every space where other records have had some items, the edits that name them as they then were.
+func (e *eraser) eraseFormerItems(ctx context.Context, name string, items []space.HeldItem) error {
+	return e.followItems(ctx, space.TraceItems, space.HolderQuestion{Space: name, Items: items}, func(name string, answer space.HolderAnswer) error {
+		q := space.ErasureQuestion{Space: name, Resume: true}
+		for _, item := range answer.Items {
+			q.Items = append(q.Items, item.Hash)
+		}
+		if q.Items == nil {
+			return nil
+		}
+		return (&eraser{Client: e.Client, plan: e.plan, subject: e.subject}).run(ctx, q)
+	})
+}
+
+// followItems asks a space about some items, and then each space from which their records have come, until visit fails.
+func (e *eraser) followItems(ctx context.Context, read space.Read[space.HolderQuestion, space.HolderAnswer], first space.HolderQuestion,
+	visit func(name string, answer space.HolderAnswer) error) error {
+	type step struct {
 		space, next string
 		item        space.HeldItem
 	}
-	asked := map[visit]bool{}
-	for due := []space.HolderQuestion{{Space: e.home, Root: root}}; len(due) > 0 && e.Translator().ExtractsItems(); due = due[1:] {
+	asked := map[step]bool{}
+	for due := []space.HolderQuestion{first}; len(due) > 0 && e.Translator().ExtractsItems(); due = due[1:] {
 		name := due[0].Space
-		answer, err := AskAbout(ctx, e.Client, name, space.FindHolder, due[0])
+		answer, err := AskAbout(ctx, e.Client, name, read, due[0])
 		if err != nil {
 			return err
-		} else if answer.Holder.ID != "" {
-			return e.refuseFor(ctx, name, answer, reason, advice)
+		} else if err := visit(name, answer); err != nil {
+			return err
 		}
 		for _, source := range answer.Sources {
 			var items []space.HeldItem
 			for _, item := range answer.Items {
-				if v := (visit{source, name, item}); !asked[v] {
-					items, asked[v] = append(items, item), true
+				if s := (step{source, name, item}); !asked[s] {
+					items, asked[s] = append(items, item), true
 				}
 			}
 			for some := range slices.Chunk(items, holdersAsked) {
@@ -245,7 +270,7 @@ func appendNew(names []string, name string) []string {
 	return append(names, name)
 }
 
-// eraseElsewhere erases what an erasure names outside its space's own rows: its files, and its records' earlier lives.
+// eraseElsewhere erases what an erasure names outside its space's own rows: its files, and the earlier lives of its records and their items.
 func (e *eraser) eraseElsewhere(ctx context.Context, name string, plan *space.ErasurePlan) error {
 	e.subject = cmp.Or(e.subject, plan.Open.Subject) // a leader carries on in the name of whoever began it
 	e.waiting = append(e.waiting, name)
@@ -255,6 +280,9 @@ func (e *eraser) eraseElsewhere(ctx context.Context, name string, plan *space.Er
 	for i := 0; i < len(plan.Sources) && q.Records != nil; i++ {
 		q.Space = plan.Sources[i]
 		err = errors.Join(err, e.erase(ctx, q))
+	}
+	for some := range slices.Chunk(plan.Formerly, holdersAsked) {
+		err = errors.Join(err, e.eraseFormerItems(ctx, name, some))
 	}
 	return err
 }

@@ -402,6 +402,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.noteRepeated(slices.DeleteFunc(whole, func(op lens.Op) bool { return d.onwardRoute(recordOf(&op)) != 0 }))
 			d.noteRemovals(kept, seq)
 			d.admitGuests(kept)
+			d.space.noteReturns(kept)
 			d.noteItemMoves(moves)
 			d.noteSettled(kept)
 			d.noteReplaced(kept, d.edit.Seen, d.positionOf(seq), markReplaced)

@@ -53,6 +53,7 @@ func roomInRound(records []ErasedRecord) int {
 const (
 	erasureDone     = 'e' // position -> the Erasure that was announced there
 	erasureFile     = 'f' // root, hash -> nothing: see erase_files.go
+	erasureGiven    = 'g' // table, id -> givenItems
 	erasureHolders  = 'h' // table, id, the hash of an item's id, and two numbers if the row is full -> holders
 	erasureLateFile = 'l' // hash -> the subjects whose late edits have named it
 	erasureOpen     = 'o' // table, id -> an Erasure that is under way
@@ -80,13 +81,14 @@ func (v *View) erasures() (s erasures) {
 
 // An Erasure is what one request erases in one space.
 type Erasure struct {
-	Root     wire.Key // the record that was asked for; zero if it erases only fields and files
+	Root     wire.Key // the record that was asked for; zero if it erases only fields, files and items
 	Subject  string
 	Time     uint64 // Unix milliseconds
 	Position uint64 // at which it was announced, or 0 if it has grown since
 	Records  []ErasedRecord
 	Slots    []schema.Slot
 	Files    []string // hashes; an erasure that is under way has only those of this round
+	HasItems bool     // it has marked some: see erase_items.go
 }
 
 // An ErasedRecord names a record, and the position through which its values are erased. That covers the whole log,
@@ -100,7 +102,7 @@ type ErasedRecord struct {
 const forEver = value.MaxSafeInt
 
 // IsEmpty reports whether it erases nothing.
-func (e *Erasure) IsEmpty() bool { return len(e.Records)+len(e.Slots)+len(e.Files) == 0 }
+func (e *Erasure) IsEmpty() bool { return len(e.Records)+len(e.Slots)+len(e.Files) == 0 && !e.HasItems }
 
 func (e *Erasure) append(b []byte) []byte {
 	b = wire.AppendUint(wire.AppendUint(wire.AppendString(e.Root.Append(b), e.Subject), e.Time), e.Position)
@@ -108,14 +110,14 @@ func (e *Erasure) append(b []byte) []byte {
 		return wire.AppendUint(wire.AppendUint(x.Key.Append(b), x.Through), x.Identity)
 	})
 	b = wire.AppendList(b, e.Slots, func(slot *schema.Slot, b []byte) []byte { return wire.AppendUint(b, *slot) })
-	return wire.AppendList(b, e.Files, func(hash *string, b []byte) []byte { return wire.AppendString(b, *hash) })
+	return wire.AppendBool(wire.AppendList(b, e.Files, appendText), e.HasItems)
 }
 
 func (e *Erasure) read(r *wire.Reader) {
 	e.Root, e.Subject, e.Time, e.Position = wire.ReadKey(r), r.Text(), r.Uint(), r.Uint()
 	e.Records = wire.ReadList(r, func(x *ErasedRecord, r *wire.Reader) { *x = ErasedRecord{wire.ReadKey(r), r.Uint(), r.Uint()} })
 	e.Slots = wire.ReadList(r, func(slot *schema.Slot, r *wire.Reader) { *slot = schema.Slot(r.Uint32()) })
-	e.Files = wire.ReadList(r, func(hash *string, r *wire.Reader) { *hash = r.Text() })
+	e.Files, e.HasItems = wire.ReadList(r, readText), r.Bool()
 }
 
 // announcedOps is the most ops that announce an erasure in one edit, or in one step of a download.
@@ -214,7 +216,7 @@ const addedRecords = 1024
 // Add encodes the first command, for what the plan has found. It is refused as [Changed] if that is out of date.
 func (p *ErasurePlan) Add(space, subject string, unixMilli uint64) []byte {
 	more := p.More
-	more.Subject, more.Time, more.Position = subject, unixMilli, p.Head
+	more.Subject, more.Time, more.Position, more.HasItems = subject, unixMilli, p.Head, len(p.Items) > 0
 	more.Records = more.Records[:min(len(more.Records), addedRecords)]
 	if len(p.Items) > addedRecords { // they go first, since a purge may take the last trace of them
 		more.Records = nil
@@ -294,7 +296,7 @@ func (m *machine) erase(r *wire.Reader) (result Result, err error) {
 	case open.Root == wire.Key{} || step == erasureClose && roomInRound(open.Records) > 0:
 		m.forget(k)
 	default:
-		open.Position, open.Files = 0, nil
+		open.Position, open.Files, open.HasItems = 0, nil, false
 		open.Records = slices.DeleteFunc(open.Records, func(record ErasedRecord) bool { return record.Key != open.Root })
 		if m.remember(k, open.append(nil)); open.IsEmpty() {
 			m.forget(k)
@@ -325,16 +327,18 @@ func (s *state) addToErasure(more *Erasure, absent bool) Refusal {
 	for _, record := range more.Records {
 		s.eraseTenures(record)
 	}
-	records, hows := make([]wire.Key, len(purges)), make([]uint64, len(purges))
+	records, hows, given := make([]wire.Key, len(purges)), make([]uint64, len(purges)), make([]givenItems, len(purges))
 	for i := range purges {
 		if records[i], hows[i] = recordOf(&purges[i]), erasedHere; !s.has(records[i]) && len(s.address(records[i])) > 0 {
 			hows[i] = erasedGone
 		}
+		given[i] = s.givenBy(records[i])
 	}
 	s.unindex(records)
 	for i, record := range records {
 		s.forgetExcerpt(rulesKey(record), s.head+1)
 		s.forgetItems(record)
+		s.setGivenBy(record, given[i]) // the rest of the erasure needs it
 		s.markErased(record, hows[i])
 	}
 	if len(purges) > 0 {
@@ -358,6 +362,7 @@ func (s *state) extendErasure(more *Erasure) {
 	open, k := Erasure{Root: more.Root, Subject: more.Subject, Time: more.Time}, s.erasureKey(erasureOpen).record(more.Root)
 	s.err = cmp.Or(s.err, s.machine.recall(k, open.read))
 	open.Records, open.Slots = union(open.Records, more.Records), union(open.Slots, more.Slots)
+	open.HasItems = open.HasItems || more.HasItems
 	for _, hash := range more.Files {
 		s.machine.set(s.waitingKey(more.Root).rest(hash), nil)
 	}
@@ -400,7 +405,7 @@ func (s *state) announce(open *Erasure, now uint64) error {
 	var summary erasures
 	err := m.recall(s.erasureKey(erasureSummary), summary.read)
 	all := m.catalog().Erased()
-	fresh := Erasure{Records: e.Records, Slots: without(e.Slots, all[:min(summary.slots, len(all))])}
+	fresh := Erasure{Records: e.Records, Slots: without(e.Slots, all[:min(summary.slots, len(all))]), HasItems: e.HasItems}
 	if e.Root == (wire.Key{}) {
 		fresh.Records = nil // they have been erased before: see [decision.finishErased]
 	}
@@ -674,6 +679,9 @@ func checkErasure(rest string, r *wire.Reader) bool {
 		key := wire.NewReader(rest[1:])
 		wire.ReadKey(&key)
 		return schema.IsHash(key.Rest())
+	case string(erasureGiven):
+		new(givenItems).read(r)
+		return size >= slot
 	case string(erasureHolders):
 		new(holders).read(r)
 		key := wire.NewReader(rest[min(1+slot, len(rest)):])

@@ -15,6 +15,9 @@ import (
 
 // An HTTP edit to an item of an extracted array need not name the item's record. If it cannot be put into slots, it is kept as it
 // was sent, and only the item's id ties it to an erased record. So an erasure notes a hash of the id of each item that goes with it.
+//
+// An item goes with its last holder, and with no other: see given.go. It may have been in spaces where that record never was, and
+// have had other ids. So the erasure follows it back through its former holders (holders.go), and marks it in each of those spaces.
 
 const itemHashBytes = 16
 
@@ -56,41 +59,141 @@ func (x *redaction) noteItems(set *lens.Set) {
 	}
 }
 
-// searchWithItems is [View.search], and also returns the hashes of the items that go, if the space has yet to note them.
-// Some of those are known from another space.
-func (v *View) searchWithItems(x *redaction, records []ErasedRecord, known []string) (found bool, hashes []string) {
-	t, items := v.reader.translator, map[string]bool{}
-	if !t.ExtractsItems() || len(records) == 0 {
+// searchWithItems is [View.search], and also returns the marks of items that the space has yet to make.
+func (v *View) searchWithItems(x *redaction, q *ErasureQuestion, records []ErasedRecord) (found bool, marks []string) {
+	if !v.reader.translator.ExtractsItems() {
 		return v.search(x, records), nil
 	}
-	for _, hash := range known {
-		items[hash] = true
-	}
-	x.items = items
+	x.items = map[string]bool{}
 	found = v.search(x, records)
-	maps.DeleteFunc(items, func(hash string, _ bool) bool { return v.IsErased(itemMark(hash)) })
-	for _, table := range slices.Sorted(maps.Keys(v.reader.links.holdsItems)) {
-		for id, record := range v.Sweep(table) {
-			if len(items) == 0 {
-				break
-			} else if !x.covers(wire.Key{Table: table, ID: id}, forEver) {
-				for _, item := range t.ItemIDs(table, id, record) { // another record has an item with that id now
-					delete(items, hashOfItem(item))
-				}
-			}
-		}
-	}
-	for row := range v.holdersRows() { // one that was given to a record which has left is no longer shown here
-		if items[row.Hash] && !slices.Contains(known, row.Hash) && v.hasLeft(row.Record) && !v.IsErased(row.Record) && !x.covers(row.Record, forEver) {
-			delete(items, row.Hash)
-		}
-	}
+	items := v.unmarked(v.itemsThatGo(x, q, records), x)
 	x.items, x.isErasedItem = nil, func(id string) bool { return items[hashOfItem(id)] || v.isErasedItem(id) }
 	for kept := range v.KeptAfter(0) {
 		found = kept.JSON != "" && x.draft(&kept.Draft, kept.Version, kept.Position) || found
 	}
 	return found, slices.Sorted(maps.Keys(items))
 }
+
+// itemsThatGo returns the marks of the items whose last holder is one of some records. The redaction has found those in their history.
+func (v *View) itemsThatGo(x *redaction, q *ErasureQuestion, records []ErasedRecord) map[string]bool {
+	items := setOf(q.Items)
+	if len(records) == 0 {
+		return items
+	}
+	had, gifts := x.items, setOf(slices.Concat(q.Items, v.itemsErasedWith(q.Root), v.giftsOf(records)))
+	for mark := range gifts {
+		if hash, isGift := itemOfGift(mark); isGift {
+			delete(had, hash)
+		}
+	}
+	for row := range v.holdersRows() {
+		received := row.holders.lastGift()
+		if !x.covers(row.Record, received) {
+			if v.hasLeft(row.Record) { // the item is no longer shown here, and its gift may have dropped out of the giver's row
+				delete(had, row.Hash)
+			}
+		} else if received != 0 && v.wasErasedAt(row.Record, received) && !gifts[giftMark(row.HeldItem)] {
+			items[row.Hash] = true
+		}
+	}
+	for _, record := range records {
+		if record.Through == forEver {
+			maps.Copy(items, setOf(v.hashesOfItems(record.Key, v.Record(record.Table, record.ID))))
+		}
+	}
+	maps.Copy(items, had)
+	return items
+}
+
+// unmarked takes out of some marks those that the space has, and those of items that a record has now, unless a redaction covers it.
+func (v *View) unmarked(marks map[string]bool, x *redaction) map[string]bool {
+	maps.DeleteFunc(marks, func(mark string, _ bool) bool { return v.IsErased(itemMark(mark)) })
+	for _, table := range slices.Sorted(maps.Keys(v.reader.links.holdsItems)) {
+		if len(marks) == 0 {
+			break
+		}
+		for id, record := range v.Sweep(table) {
+			if holder := (wire.Key{Table: table, ID: id}); x == nil || !x.covers(holder, forEver) {
+				for _, hash := range v.hashesOfItems(holder, record) {
+					delete(marks, hash)
+				}
+			}
+		}
+	}
+	return marks
+}
+
+func hashesOf(ids []string) (hashes []string) {
+	for _, id := range ids {
+		hashes = append(hashes, hashOfItem(id))
+	}
+	return hashes
+}
+
+func (v *View) hashesOfItems(holder wire.Key, record *lens.Record) []string {
+	return hashesOf(v.reader.translator.ItemIDs(holder.Table, holder.ID, record))
+}
+
+func setOf(all []string) map[string]bool {
+	set := make(map[string]bool, len(all))
+	for _, each := range all {
+		set[each] = true
+	}
+	return set
+}
+
+// formerly returns the items that an erasure has marked, as each record had them before it gave them to one that is erased.
+func (v *View) formerly(e *Erasure) (former []HeldItem) {
+	if e.Root == (wire.Key{}) || !v.reader.translator.ExtractsItems() {
+		return nil
+	}
+	x := newRedaction(v.reader.translator.Catalog(), *e)
+	for row := range v.holdersRows() {
+		if x.covers(row.Record, row.holders.lastGift()) && v.IsErased(itemMark(row.Hash)) {
+			former = append(former, row.holders.givers(row.Record.Table)...)
+		}
+	}
+	return former
+}
+
+// givers returns the item as each holder had it, but for those to which only a rejected move would have given it.
+func (all holders) givers(table schema.Slot) (items []HeldItem) {
+	for _, h := range all {
+		if h.gave != 0 {
+			items = append(items, h.held(table))
+		}
+	}
+	return items
+}
+
+// TraceItems answers a [HolderQuestion] with all the forms that its items have had in the space. Without Next, it takes all of them.
+var TraceItems = Read[HolderQuestion, HolderAnswer]{Name: "former items", Run: func(r *Reader, q HolderQuestion) (a HolderAnswer, _ error) {
+	v, known := r.Space(q.Space), map[HeldItem]bool{}
+	add := func(item HeldItem) {
+		if !known[item] {
+			a.Items, known[item] = append(a.Items, item), true
+		}
+	}
+	for _, item := range q.Items {
+		if _, wentThere := r.get(v.goneKey(q.Next, item.Record)); wentThere || q.Next == "" {
+			add(item)
+		}
+	}
+	for i := 0; i < len(a.Items); i++ {
+		item := a.Items[i]
+		for _, stored := range r.scan(v.holdersKey(item.Record).rest(item.Hash), nil) {
+			var all holders
+			r.fail(decode(string(stored), all.read))
+			for _, former := range all.givers(item.Record.Table) {
+				add(former)
+			}
+		}
+	}
+	if len(a.Items) > 0 {
+		a.Sources = v.sources()
+	}
+	return a, nil
+}}
 
 // coversItem reports whether an HTTP writer's op is on an item of an erased record.
 func (x *redaction) coversItem(named any, version *schema.Version, position uint64) bool {

@@ -32,7 +32,8 @@ type ErasureQuestion struct {
 	Records []wire.Key
 	// Identities has, for each of those, the ones that have been erased. If it has none, the last to go there is meant.
 	Identities [][]uint64
-	// Items has the hashes of the items that went with them.
+	// Items has the marks of the items that went with them, and of those that they had given away. If there is no Root,
+	// it has the hashes of items that are to be erased here.
 	Items []string
 }
 
@@ -41,7 +42,7 @@ type ErasurePlan struct {
 	Head    uint64
 	Open    Erasure      // what is under way
 	More    Erasure      // what has yet to be added to that
-	Items   []string     // and the hashes of the items that go with it: see erase_items.go
+	Items   []string     // and the marks of its items: see erase_items.go
 	Waiting WaitingFiles // what its announcement is to take
 	Partial bool         // Open is a full round, so the erasure goes on once that is closed
 	Moved   Departure    // where the root has gone, if it is to be erased there first
@@ -59,6 +60,7 @@ type ErasurePlan struct {
 	// Identities and ErasedItems are for the question about those.
 	Identities  [][]uint64
 	ErasedItems []string
+	Formerly    []HeldItem // the erased items, as other records had them before
 }
 
 // PlanErasure reads that. It goes through all of the space's history.
@@ -74,12 +76,15 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 	r.decode(v.erasureKey(erasureOpen).record(q.Root), p.Open.read)
 	p.Waiting, p.Partial = v.waitingFiles(&p.Open), roomInRound(p.Open.Records) <= 0
 	p.Known = !p.Absent || v.IsErased(q.Root)
-	all := Erasure{Records: slices.Clone(p.Open.Records), Slots: p.Open.Slots}
+	all := Erasure{Records: slices.Clone(p.Open.Records), Slots: p.Open.Slots, HasItems: p.Open.HasItems}
+	hasNewItems := false
 	var summary moves
 	r.decode(v.movesKey(movesSummary), summary.read)
 	switch erased := r.translator.Catalog().Erased(); {
 	case q.Root == wire.Key{}:
 		all.Slots = union(all.Slots, erased[min(v.erasures().slots, len(erased)):])
+		hasNewItems = len(v.unmarked(setOf(q.Items), nil)) > 0
+		all.HasItems = all.HasItems || hasNewItems
 	case q.Next != "":
 		// A record that has arrived there stays here too until its move is finished, and the move may be its parent's.
 		isHere := func(record wire.Key) bool { return v.Record(record.Table, record.ID) != nil }
@@ -108,7 +113,7 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 		}
 		all.Records = append(all.Records, ErasedRecord{Key: q.Root, Through: forEver})
 	}
-	if p.Open.Position != 0 && len(all.Records) == len(p.Open.Records) && len(all.Slots) == len(p.Open.Slots) {
+	if p.Open.Position != 0 && len(all.Records) == len(p.Open.Records) && len(all.Slots) == len(p.Open.Slots) && !hasNewItems {
 		p.Busy, p.Sources = p.Busy || v.redacted < p.Open.Position, v.sources()
 		for _, record := range p.Open.Records {
 			identities := v.tenuresOf(record.Key).erasedIdentities()
@@ -117,8 +122,9 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 			}
 		}
 		if len(p.Sources) > 0 && len(p.Incomers) > 0 {
-			p.ErasedItems = v.itemsErasedWith(q.Root)
+			p.ErasedItems = append(v.itemsErasedWith(q.Root), v.giftsOf(p.Open.Records)...)
 		}
+		p.Formerly = v.formerly(&p.Open)
 		return p, nil
 	} else if all.IsEmpty() {
 		return p, nil
@@ -130,7 +136,7 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 	}
 	x := newRedaction(r.translator.Catalog(), all)
 	x.offered = sync.OnceValue(v.offeredFiles)
-	found, items := v.searchWithItems(x, all.Records, q.Items)
+	found, items := v.searchWithItems(x, &q, all.Records)
 	p.Items, p.Known = items, p.Known || found
 	v.eachDelivered(func(body string) {
 		_, held := x.edit(body, 1)

@@ -52,6 +52,14 @@ func (all *holders) read(r *wire.Reader) {
 	*all = wire.ReadList(r, func(h *holder, r *wire.Reader) { *h = holder{r.Text(), r.Uint(), r.Text(), r.Uint()} })
 }
 
+// lastGift returns the position at which the row's record last received the item, or 0 if only rejected moves have made the row.
+func (all holders) lastGift() (position uint64) {
+	for _, h := range all {
+		position = max(position, h.gave)
+	}
+	return position
+}
+
 // size returns the bytes of a row with its key. One with no holders is not stored.
 func (all holders) size(k key) int {
 	if len(all) == 0 {
@@ -68,6 +76,11 @@ func (s spaceKeys) holdersKey(record wire.Key) key {
 	return s.erasureKey(erasureHolders).slot(record.Table).text(record.ID)
 }
 
+// changesHolder reports whether a move gives an item to another record, or would have if it had not been rejected.
+func changesHolder(m *lens.ItemMove) bool {
+	return !m.Changed && !m.Lingers && m.To != m.From && lens.IsID(m.To) && lens.IsID(m.From)
+}
+
 // noteHolders is for the moves of an edit that has a verdict. One that is rejected is kept, with the array that it would have given the item.
 // It returns by how many bytes the rows have grown.
 func (s *state) noteHolders(moves []lens.ItemMove) (grown int) {
@@ -75,7 +88,7 @@ func (s *state) noteHolders(moves []lens.ItemMove) (grown int) {
 		return s.holdersKey(wire.Key{Table: m.Table, ID: record}).rest(hashOfItem(item))
 	}
 	for i, m := range moves {
-		if m.Changed || m.Lingers || m.To == m.From || !lens.IsID(m.To) || !lens.IsID(m.From) {
+		if !changesHolder(&m) {
 			continue
 		}
 		var all, earlier holders
@@ -126,7 +139,7 @@ type HolderQuestion struct {
 	Root  wire.Key
 	Next  string
 	Items []HeldItem
-	// GivenOn has items that those records have since given away in their last space. An empty Hash does not stand for them.
+	// GivenOn has items that those records have given away. An empty Hash does not stand for them.
 	GivenOn []HeldItem
 	// Arrived, unless it is 0, asks only what has become of Root, which is a holder that arrived at that position.
 	Arrived uint64
@@ -158,7 +171,7 @@ var FindHolder = Read[HolderQuestion, HolderAnswer]{Name: "former holder", Run: 
 		for _, record := range records {
 			add(HeldItem{Record: record})
 		}
-		a.GivenOn = v.givenSinceArrival(records)
+		a.GivenOn = v.givenOn(q.Root, records)
 	}
 	givenOn := map[HeldItem]bool{}
 	for _, item := range a.GivenOn {
@@ -173,11 +186,12 @@ var FindHolder = Read[HolderQuestion, HolderAnswer]{Name: "former holder", Run: 
 		record := a.Items[i].Record
 		prefix := v.holdersKey(record)
 		for k, stored := range r.scan(prefix.clone().rest(a.Items[i].Hash), nil) {
-			if q.Next != "" && a.Items[i].Hash == "" && givenOn[HeldItem{record, string(k[len(prefix):][:2*itemHashBytes])}] {
-				continue
-			}
 			var all holders
 			r.fail(decode(string(stored), all.read))
+			item := HeldItem{record, string(k[len(prefix):][:2*itemHashBytes])}
+			if a.Items[i].Hash == "" && givenOn[item] {
+				continue
+			}
 			for _, h := range all {
 				former := h.held(record.Table)
 				if goes := known[HeldItem{Record: former.Record}]; !goes && !v.wasErasedAt(former.Record, h.position) {
@@ -193,32 +207,6 @@ var FindHolder = Read[HolderQuestion, HolderAnswer]{Name: "former holder", Run: 
 	}
 	return a, nil
 }}
-
-// maxGivenOn bounds a question. An item beyond it counts as if its record still had it.
-const maxGivenOn = 1 << 14
-
-// givenSinceArrival returns the items that some records have given away since they last arrived. That is later than all that
-// they did in any other space. If such an item has come back, its present row leads to the record as to any other holder.
-func (v *View) givenSinceArrival(records []wire.Key) (given []HeldItem) {
-	arrived := map[wire.Key]uint64{}
-	for _, record := range records {
-		if t := v.tenuresOf(record).present(); t != nil {
-			arrived[record] = t.arrived
-		}
-	}
-	if len(arrived) == 0 {
-		return nil
-	}
-	for row := range v.holdersRows() {
-		for _, h := range row.holders {
-			item := h.held(row.Record.Table)
-			if position, hasArrived := arrived[item.Record]; hasArrived && h.gave > position && len(given) < maxGivenOn {
-				given = append(given, item)
-			}
-		}
-	}
-	return given
-}
 
 // describeHolder says where to find the record that had an id at a position. To erase that id here might take another.
 func (v *View) describeHolder(record wire.Key, position uint64) HolderAnswer {

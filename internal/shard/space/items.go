@@ -59,7 +59,7 @@ func (s *state) forgetErasedItems(v *View) {
 // noteItemMoves remembers where the items of an edit that has a verdict are.
 func (d *decision) noteItemMoves(moves []lens.ItemMove) {
 	s := d.space
-	d.standing.written += uint64(s.noteHolders(moves)) // those rows stay for good
+	d.standing.written += uint64(s.noteHolders(moves) + s.noteGifts(moves)) // those rows stay for good
 	var records []wire.Key
 	rows := map[wire.Key][]lens.Departure{}
 	for _, m := range moves {

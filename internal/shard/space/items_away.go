@@ -13,21 +13,24 @@ import (
 // arrays, and each write follows its own record (forward.go). But only a space that gets both writes can tell that they are a move.
 //
 // So if the two records have gone to one space, the writes go there in one parcel. Otherwise the removal from job a gets a
-// claim before it, which is a conflict if the part has gone meanwhile. A record also takes along its row of departures (items.go).
+// claim before it, which is a conflict if the part has gone meanwhile. A record also takes along its row of departures (items.go),
+// and that of the items which it has given away (given.go).
 
-// An itemsRow is that row, as a move carries it.
+// An itemsRow is those two, as a move carries them.
 type itemsRow struct {
 	record     wire.Key
 	departures itemDepartures
+	given      givenItems
 }
 
 func (row *itemsRow) append(b []byte) []byte {
-	return wire.AppendList(row.record.Append(b), row.departures, appendItemDeparture)
+	return row.given.append(wire.AppendList(row.record.Append(b), row.departures, appendItemDeparture))
 }
 
 func (row *itemsRow) read(r *wire.Reader) {
 	row.record = wire.ReadKey(r)
 	row.departures.read(r)
+	row.given.read(r)
 }
 
 // cargoItems returns as many of the rows of a move's records as fit in some bytes, and their size. They name no record that stays,
@@ -44,6 +47,7 @@ func (v *View) cargoItems(cargo []lens.Op, room int) (rows []itemsRow, bytes int
 		if !carried[row.record] || !v.reader.decode(v.itemsKey(row.record), row.departures.read) {
 			continue
 		}
+		row.given = v.givenBy(row.record)
 		for j, d := range row.departures {
 			if !carried[wire.Key{Table: row.record.Table, ID: d.To}] {
 				row.departures[j].To, row.departures[j].As = "", ""
@@ -68,7 +72,7 @@ func (s *state) takeItems(rows []itemsRow, n *lens.Renumbering) (bytes int) {
 		}
 		stored := wire.AppendList(nil, row.departures, appendItemDeparture)
 		s.machine.remember(s.itemsKey(row.record), stored)
-		bytes += len(stored)
+		bytes += len(stored) + s.setGivenBy(row.record, row.given)
 	}
 	return bytes
 }

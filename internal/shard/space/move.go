@@ -488,6 +488,7 @@ func (s *state) dropRecord(k wire.Key, x indexed) {
 	s.dropIndexed(k, x.parent)
 	s.machine.forget(s.excerptKey(rulesKey(k)))
 	s.forgetItems(k)
+	s.setGivenBy(k, nil)
 	s.records--
 }
 

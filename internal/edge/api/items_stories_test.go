@@ -1,0 +1,131 @@
+package api_test
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var photoStories = flag.Int("photo-stories", 6, "how many random stories of gifts, moves and erasures to play")
+
+// A trackedPhoto is all that a story knows of one photo.
+type trackedPhoto struct {
+	id      string
+	holders []string // in order. It goes with the last, even if that has deleted it
+	spaces  []string // those in which it has been
+	deleted bool
+}
+
+func (p *trackedPhoto) holder() string { return p.holders[len(p.holders)-1] }
+
+// A photoStory gives photos to other jobs, moves the jobs and erases them. Each space keeps a rejected edit to each photo that it has had.
+type photoStory struct {
+	*server
+	dice   *rand.Rand
+	spaces [3]string
+	homes  map[string]string // of the jobs that have not been erased
+	photos []*trackedPhoto
+	steps  []string
+}
+
+func (s *photoStory) send(space, edit, verdict string) {
+	s.steps = append(s.steps, space+" "+edit)
+	s.syncedDesk(fmt.Sprint("writer-", len(s.steps)), space).send(2, edit).verdicts(verdict)
+}
+
+func (s *photoStory) noteArrivals() {
+	for _, p := range s.photos {
+		if home := s.homes[p.holder()]; home != "" && !p.deleted && !slices.Contains(p.spaces, home) {
+			p.spaces = append(p.spaces, home)
+			s.send(home, op("update", "photos", p.id, fmt.Sprintf(`{"url": 5, "caption": "Work on %s"}`, p.id)), "invalid")
+		}
+	}
+}
+
+func (s *photoStory) anyJob() string {
+	return slices.Sorted(maps.Keys(s.homes))[s.dice.IntN(len(s.homes))]
+}
+
+func (s *photoStory) step() {
+	job, p, space := s.anyJob(), s.photos[s.dice.IntN(len(s.photos))], s.spaces[s.dice.IntN(len(s.spaces))]
+	home := s.homes[p.holder()]
+	switch n := s.dice.IntN(20); {
+	case n < 7:
+		s.move(job, space)
+	case n == 7:
+		s.erase(job)
+	case p.deleted || home == "" || job == p.holder():
+	case n == 8:
+		p.deleted = true
+		s.send(home, op("delete", "photos", p.id, ""), "applied")
+	default:
+		s.move(job, home)
+		p.holders = append(p.holders, job)
+		s.send(home, give(p.id, job), "applied")
+	}
+}
+
+func (s *photoStory) move(job, to string) {
+	if s.homes[job] != to {
+		s.steps = append(s.steps, "move "+job+" to "+to)
+		s.moveJob(job, s.homes[job], to)
+		s.homes[job] = to
+		s.noteArrivals()
+	}
+}
+
+func (s *photoStory) erase(job string) {
+	s.steps = append(s.steps, "erase "+job)
+	got, want := s.eraseJob(s.homes[job], job, `{"reserve": true}`), http.StatusOK
+	delete(s.homes, job)
+	for _, p := range s.photos {
+		if p.holder() == job && slices.ContainsFunc(p.holders, func(holder string) bool { return s.homes[holder] != "" }) {
+			want = http.StatusUnprocessableEntity
+		}
+	}
+	if got.status != want {
+		s.t.Errorf("the answer is %d, not %d: %s", got.status, want, got.body)
+	}
+	for _, p := range s.photos {
+		for _, space := range p.spaces {
+			isKept := strings.Contains(string(s.get("/v1/spaces/"+space+"/rejections").body), "Work on "+p.id)
+			if lives := s.homes[p.holder()] != ""; isKept != lives {
+				s.t.Errorf("in %s the edit to %s is kept: %t, and its job lives: %t", space, p.id, isKept, lives)
+			}
+		}
+	}
+}
+
+func TestAnItemIsErasedWithItsLastHolderAndNoOther(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*photoStories) {
+		t.Run(fmt.Sprint("seed ", 9600+seed), func(t *testing.T) {
+			t.Parallel()
+			s := photoStory{server: startWithPhotos(t), dice: rand.New(rand.NewPCG(9600, seed)), spaces: crews(t), homes: map[string]string{}}
+			for i, job := range []string{"a", "b", "c", "d"} {
+				p := &trackedPhoto{id: "of-" + job, holders: []string{job}}
+				s.homes[job] = s.spaces[i%2]
+				if s.send(s.homes[job], op("create", "jobs", job, `{}`), "applied"); i < 2 {
+					s.photos = append(s.photos, p)
+					s.send(s.homes[job], op("create", "photos", p.id, fmt.Sprintf(`{"job": %q, "url": %[1]q}`, job)), "applied")
+				}
+			}
+			s.noteArrivals()
+			for steps := 4 + s.dice.IntN(25); len(s.homes) > 0 && !t.Failed(); steps-- {
+				if steps > 0 {
+					s.step()
+				} else {
+					s.erase(s.anyJob())
+				}
+			}
+			if t.Failed() {
+				t.Log(strings.Join(s.steps, "\n"))
+			}
+		})
+	}
+}
