@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"maps"
@@ -9,6 +10,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 var photoStories = flag.Int("photo-stories", 6, "how many random stories of gifts, moves and erasures to play")
@@ -63,11 +68,36 @@ func (s *photoStory) step() {
 	case n == 8:
 		p.deleted = true
 		s.send(home, op("delete", "photos", p.id, ""), "applied")
+	case n < 12:
+		s.move(job, home)
+		s.giveLate(p, job)
 	default:
 		s.move(job, home)
 		p.holders = append(p.holders, job)
 		s.send(home, give(p.id, job), "applied")
 	}
+}
+
+// giveLate has a device give a photo away while it is offline. Both jobs may go to other spaces before it syncs.
+func (s *photoStory) giveLate(p *trackedPhoto, job string) {
+	space := s.homes[job]
+	device := must.Get(client.Open(client.Config{
+		Network: session.Network{URLs: []string{s.url}, Token: func(context.Context) (string, error) { return s.token, nil }},
+		Bundle:  s.node.Shards.Translator().Catalog().Bundle(2), Storage: client.NewMemory(), Spaces: []string{space},
+	}))
+	defer device.Close()
+	must.Do(s.t, device.Sync(s.t.Context()))
+	device.Disconnect()
+	must.Get(device.Space(space).Update("photos", p.id, map[string]any{"job": job}))
+	for _, each := range []string{p.holder(), job} {
+		s.move(each, s.spaces[s.dice.IntN(len(s.spaces))])
+	}
+	s.steps = append(s.steps, space+" gives "+p.id+" to "+job+", late")
+	device.Connect()
+	must.Do(s.t, device.Sync(s.t.Context()))
+	p.holders = append(p.holders, job)
+	s.get("/v1/spaces/" + s.homes[job] + "/records/photos/" + p.id + "?version=2").has(fmt.Sprintf(`{"job": %q}`, job))
+	s.noteArrivals()
 }
 
 func (s *photoStory) move(job, to string) {
@@ -107,13 +137,11 @@ func TestAnItemIsErasedWithItsLastHolderAndNoOther(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", 9600+seed), func(t *testing.T) {
 			t.Parallel()
 			s := photoStory{server: startWithPhotos(t), dice: rand.New(rand.NewPCG(9600, seed)), spaces: crews(t), homes: map[string]string{}}
-			for i, job := range []string{"a", "b", "c", "d"} {
-				p := &trackedPhoto{id: "of-" + job, holders: []string{job}}
-				s.homes[job] = s.spaces[i%2]
-				if s.send(s.homes[job], op("create", "jobs", job, `{}`), "applied"); i < 2 {
-					s.photos = append(s.photos, p)
-					s.send(s.homes[job], op("create", "photos", p.id, fmt.Sprintf(`{"job": %q, "url": %[1]q}`, job)), "applied")
-				}
+			for i, job := range []string{"a", "b"} { // one has a photo from a new app, and the other one from an old app
+				s.homes[job], s.homes[job+job] = s.spaces[i], s.spaces[i]
+				_, ids := photographed(t, s.server, s.spaces[i], job, job+job)
+				at := slices.IndexFunc(ids[job], func(id string) bool { return strings.HasPrefix(id, "of-") == (i == 0) })
+				s.photos = append(s.photos, &trackedPhoto{id: ids[job][at], holders: []string{job}})
 			}
 			s.noteArrivals()
 			for steps := 4 + s.dice.IntN(25); len(s.homes) > 0 && !t.Failed(); steps-- {

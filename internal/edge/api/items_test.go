@@ -507,3 +507,27 @@ func TestAnErasedItemDoesNotPassForOneThatWasSpared(t *testing.T) {
 	giveFirst(restored, "right")
 	restored.eraseJob(space, "wrong", again).has(`{}`)
 }
+
+// The job "between" has a photo from "first", moves, gives the photo on, and moves again. Nothing of it is then in another record's history.
+func TestAnErasureIsNotRefusedForAnItemThatWasGivenOnBetweenTwoMoves(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithPhotos(t), crews(t)
+	givenOnInALaterSpace(t, s, spaces)
+	s.moveJob("between", spaces[1], spaces[2])
+	s.eraseJob(spaces[2], "between", "").has(`{}`)
+}
+
+// The photo lives on with "last", which has never been in the space that keeps the edit.
+func TestAnErasureKeepsARejectedEditToAnItemThatWasGivenOnInALaterSpace(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithPhotos(t), crews(t)
+	givenOnInALaterSpace(t, s, spaces)
+	s.desk("cleo", spaces[0]).send(2, op("update", "photos", "of-first", `{"url": 5, "caption": "Work"}`))
+	s.get("/v1/spaces/" + spaces[0] + "/rejections").says("Work")
+	s.eraseJob(spaces[1], "between", "").has(`{}`)
+	s.eraseJob(spaces[0], "first", "").has(`{}`)
+	s.get("/v1/spaces/" + spaces[0] + "/rejections").says("Work")
+	s.eraseJob(spaces[1], "last", "").has(`{}`)
+	s.get("/v1/spaces/" + spaces[0] + "/rejections").omits("Work")
+	s.desk("dee", spaces[0]).send(2, op("update", "photos", "of-first", `{"caption": "Work"}`)).verdicts("record_erased")
+}

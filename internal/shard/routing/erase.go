@@ -90,7 +90,7 @@ func (e *eraser) eraseFormerItems(ctx context.Context, name string, items []spac
 	})
 }
 
-// followItems asks a space about some items, and then each space from which their records have come, until visit fails.
+// followItems asks a space about some items, and then each space to which its answer leads, until visit fails.
 func (e *eraser) followItems(ctx context.Context, read space.Read[space.HolderQuestion, space.HolderAnswer], first space.HolderQuestion,
 	visit func(name string, answer space.HolderAnswer) error) error {
 	type step struct {
@@ -106,16 +106,22 @@ func (e *eraser) followItems(ctx context.Context, read space.Read[space.HolderQu
 		} else if err := visit(name, answer); err != nil {
 			return err
 		}
-		for _, source := range answer.Sources {
-			var items []space.HeldItem
-			for _, item := range answer.Items {
-				if s := (step{source, name, item}); !asked[s] {
-					items, asked[s] = append(items, item), true
+		ask := func(q space.HolderQuestion, items []space.HeldItem) {
+			var fresh []space.HeldItem
+			for _, item := range items {
+				if s := (step{q.Space, q.Next, item}); !asked[s] {
+					fresh, asked[s] = append(fresh, item), true
 				}
 			}
-			for some := range slices.Chunk(items, holdersAsked) {
-				due = append(due, space.HolderQuestion{Space: source, Next: name, Items: some, GivenOn: answer.GivenOn})
+			for q.Items = range slices.Chunk(fresh, holdersAsked) {
+				due = append(due, q)
 			}
+		}
+		for _, source := range answer.Sources {
+			ask(space.HolderQuestion{Space: source, Next: name, GivenOn: answer.GivenOn}, answer.Items)
+		}
+		for later, items := range answer.Onward {
+			ask(space.HolderQuestion{Space: later, Onward: true}, items)
 		}
 	}
 	return nil
@@ -281,7 +287,7 @@ func (e *eraser) eraseElsewhere(ctx context.Context, name string, plan *space.Er
 		q.Space = plan.Sources[i]
 		err = errors.Join(err, e.erase(ctx, q))
 	}
-	for some := range slices.Chunk(plan.Formerly, holdersAsked) {
+	for some := range slices.Chunk(plan.Received, holdersAsked) {
 		err = errors.Join(err, e.eraseFormerItems(ctx, name, some))
 	}
 	return err

@@ -142,25 +142,15 @@ func setOf(all []string) map[string]bool {
 	return set
 }
 
-// formerly returns the items that an erasure has marked, as each record had them before it gave them to one that is erased.
-func (v *View) formerly(e *Erasure) (former []HeldItem) {
+// received returns the items that an erasure has marked, and that its records had been given by others.
+func (v *View) received(e *Erasure) (items []HeldItem) {
 	if e.Root == (wire.Key{}) || !v.reader.translator.ExtractsItems() {
 		return nil
 	}
 	x := newRedaction(v.reader.translator.Catalog(), *e)
 	for row := range v.holdersRows() {
-		if x.covers(row.Record, row.holders.lastGift()) && v.IsErased(itemMark(row.Hash)) {
-			former = append(former, row.holders.givers(row.Record.Table)...)
-		}
-	}
-	return former
-}
-
-// givers returns the item as each holder had it, but for those to which only a rejected move would have given it.
-func (all holders) givers(table schema.Slot) (items []HeldItem) {
-	for _, h := range all {
-		if h.gave != 0 {
-			items = append(items, h.held(table))
+		if at := row.holders.lastGift(); at != 0 && x.covers(row.Record, at) && v.IsErased(itemMark(row.Hash)) {
+			items = append(items, row.HeldItem)
 		}
 	}
 	return items
@@ -168,15 +158,18 @@ func (all holders) givers(table schema.Slot) (items []HeldItem) {
 
 // TraceItems answers a [HolderQuestion] with all the forms that its items have had in the space. Without Next, it takes all of them.
 var TraceItems = Read[HolderQuestion, HolderAnswer]{Name: "former items", Run: func(r *Reader, q HolderQuestion) (a HolderAnswer, _ error) {
-	v, known := r.Space(q.Space), map[HeldItem]bool{}
-	add := func(item HeldItem) {
+	v, known, away := r.Space(q.Space), map[HeldItem]bool{}, map[wire.Key][]HeldItem{}
+	add := func(item HeldItem, wasAway bool) {
+		if wasAway {
+			away[item.Record] = append(away[item.Record], item)
+		}
 		if !known[item] {
 			a.Items, known[item] = append(a.Items, item), true
 		}
 	}
 	for _, item := range q.Items {
 		if _, wentThere := r.get(v.goneKey(q.Next, item.Record)); wentThere || q.Next == "" {
-			add(item)
+			add(item, q.Onward)
 		}
 	}
 	for i := 0; i < len(a.Items); i++ {
@@ -184,16 +177,34 @@ var TraceItems = Read[HolderQuestion, HolderAnswer]{Name: "former items", Run: f
 		for _, stored := range r.scan(v.holdersKey(item.Record).rest(item.Hash), nil) {
 			var all holders
 			r.fail(decode(string(stored), all.read))
-			for _, former := range all.givers(item.Record.Table) {
-				add(former)
+			for _, h := range all {
+				if h.gave != 0 { // or else only a rejected move would have given it the item
+					add(h.held(item.Record.Table), h.wasAway)
+				}
 			}
 		}
 	}
 	if len(a.Items) > 0 {
-		a.Sources = v.sources()
+		a.Sources, a.Onward = v.sources(), v.whereTaken(away)
 	}
 	return a, nil
 }}
+
+// whereTaken returns the items of some records, under each space to which their record has gone from this one.
+func (v *View) whereTaken(items map[wire.Key][]HeldItem) map[string][]HeldItem {
+	if len(items) == 0 {
+		return nil
+	}
+	taken, prefix := map[string][]HeldItem{}, v.movesKey(movesGone)
+	for k := range v.reader.scan(prefix, nil) {
+		rest := wire.NewReader(string(k[len(prefix):]))
+		to := rest.Text()
+		if some := items[key(rest.Rest()).recordKey(0)]; some != nil {
+			taken[to] = append(taken[to], some...)
+		}
+	}
+	return taken
+}
 
 // coversItem reports whether an HTTP writer's op is on an item of an erased record.
 func (x *redaction) coversItem(named any, version *schema.Version, position uint64) bool {

@@ -60,7 +60,7 @@ type ErasurePlan struct {
 	// Identities and ErasedItems are for the question about those.
 	Identities  [][]uint64
 	ErasedItems []string
-	Formerly    []HeldItem // the erased items, as other records had them before
+	Received    []HeldItem // the erased items that other records have had before
 }
 
 // PlanErasure reads that. It goes through all of the space's history.
@@ -124,7 +124,7 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 		if len(p.Sources) > 0 && len(p.Incomers) > 0 {
 			p.ErasedItems = append(v.itemsErasedWith(q.Root), v.giftsOf(p.Open.Records)...)
 		}
-		p.Formerly = v.formerly(&p.Open)
+		p.Received = v.received(&p.Open)
 		return p, nil
 	} else if all.IsEmpty() {
 		return p, nil

@@ -23,6 +23,7 @@ type holder struct {
 	position uint64
 	item     string // see [nameOfItem]: a move can change the item's id
 	gave     uint64 // the position of the last such move that was applied, or 0
+	wasAway  bool   // the record had left the space before such a move, so it had the item in later ones too
 }
 
 // derivedItem begins the name of an item whose id is derived from its values.
@@ -44,12 +45,13 @@ type holders []holder
 
 func (all holders) append(b []byte) []byte {
 	return wire.AppendList(b, all, func(h *holder, b []byte) []byte {
-		return wire.AppendUint(wire.AppendString(wire.AppendUint(wire.AppendString(b, h.id), h.position), h.item), h.gave)
+		b = wire.AppendString(wire.AppendUint(wire.AppendString(b, h.id), h.position), h.item)
+		return wire.AppendBool(wire.AppendUint(b, h.gave), h.wasAway)
 	})
 }
 
 func (all *holders) read(r *wire.Reader) {
-	*all = wire.ReadList(r, func(h *holder, r *wire.Reader) { *h = holder{r.Text(), r.Uint(), r.Text(), r.Uint()} })
+	*all = wire.ReadList(r, func(h *holder, r *wire.Reader) { *h = holder{r.Text(), r.Uint(), r.Text(), r.Uint(), r.Bool()} })
 }
 
 // lastGift returns the position at which the row's record last received the item, or 0 if only rejected moves have made the row.
@@ -95,7 +97,7 @@ func (s *state) noteHolders(moves []lens.ItemMove) (grown int) {
 		from, to := keyOf(&m, m.From, m.Item), keyOf(&m, m.To, cmp.Or(m.As, m.Item))
 		last := holder{id: m.From, position: m.Position, item: nameOfItem(m.From, m.Item)}
 		if !m.Undone {
-			last.gave = m.Position
+			last.gave, last.wasAway = m.Position, !s.has(wire.Key{Table: m.Table, ID: m.From})
 			s.err = cmp.Or(s.err, s.machine.recall(from, earlier.read))
 		}
 		s.err = cmp.Or(s.err, s.machine.recall(to, all.read))
@@ -108,7 +110,7 @@ func (s *state) noteHolders(moves []lens.ItemMove) (grown int) {
 			if at := slices.IndexFunc(all, isSame); at < 0 {
 				all = append(all, h)
 			} else {
-				all[at].gave = max(all[at].gave, h.gave)
+				all[at].gave, all[at].wasAway = max(all[at].gave, h.gave), all[at].wasAway || h.wasAway
 			}
 		}
 		row := all.append(nil)
@@ -143,6 +145,8 @@ type HolderQuestion struct {
 	GivenOn []HeldItem
 	// Arrived, unless it is 0, asks only what has become of Root, which is a holder that arrived at that position.
 	Arrived uint64
+	// Onward says that the records of Items may have taken them on to later spaces.
+	Onward bool
 }
 
 // A HolderAnswer has such a record, or else what to ask of the spaces from which any record has come.
@@ -154,6 +158,7 @@ type HolderAnswer struct {
 	Items   []HeldItem
 	GivenOn []HeldItem
 	Sources []string
+	Onward  map[string][]HeldItem // what to ask of such later spaces
 }
 
 // FindHolder is that read.
