@@ -424,7 +424,7 @@ func (s *state) announce(open *Erasure, now uint64) error {
 		}
 		x.tenuresOf = func(record wire.Key) tenures { return known[record] }
 		v := r.Space(s.name)
-		x.isErasedItem = v.isErasedItem
+		x.isErasedItem, x.gaveAway = v.isErasedItem, v.gaveAway
 		s.redactRows(v, x)
 		return nil
 	})
@@ -552,6 +552,7 @@ func (d *decision) dropErasedRecords(draft *Draft, forwarded bool) (reason strin
 		return erased
 	}
 	if len(d.run.Drafts) <= len(d.run.Refused) { // otherwise the node has found the items, in another space
+		x.gaveAway = s.gaveAway
 		x.isErasedItem = func(id string) bool {
 			lookups++
 			erased := lookups <= maxDraftLookups && s.isErased(itemMark(hashOfItem(id)))

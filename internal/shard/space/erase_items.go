@@ -67,7 +67,8 @@ func (v *View) searchWithItems(x *redaction, q *ErasureQuestion, records []Erase
 	x.items = map[string]bool{}
 	found = v.search(x, records)
 	items := v.unmarked(v.itemsThatGo(x, q, records), x)
-	x.items, x.isErasedItem = nil, func(id string) bool { return items[hashOfItem(id)] || v.isErasedItem(id) }
+	x.items, x.gaveAway = nil, v.gaveAway
+	x.isErasedItem = func(id string) bool { return items[hashOfItem(id)] || v.isErasedItem(id) }
 	for kept := range v.KeptAfter(0) {
 		found = kept.JSON != "" && x.draft(&kept.Draft, kept.Version, kept.Position) || found
 	}
@@ -219,14 +220,15 @@ func (x *redaction) coversItem(named any, version *schema.Version, position uint
 	if len(sources) == 0 || sources[0].Source.Kind != schema.Items {
 		return false
 	}
-	holders := lens.HoldersNamedBy(id)
-	if set, _ := op["set"].(map[string]any); op["op"] == lens.Create.String() {
+	holders, isNew := lens.HoldersNamedBy(id), op["op"] == lens.Create.String()
+	if set, _ := op["set"].(map[string]any); isNew {
 		parent, _ := set[sources[0].Source.Parent].(string)
 		holders = []string{parent}
 	} else if x.isErasedItem(id) {
 		return true
 	}
 	return slices.ContainsFunc(holders, func(holder string) bool {
-		return lens.IsID(holder) && x.covers(wire.Key{Table: sources[0].Slot, ID: holder}, position)
+		item := HeldItem{wire.Key{Table: sources[0].Slot, ID: holder}, hashOfItem(id)} // an item keeps its id when it moves
+		return lens.IsID(holder) && x.covers(item.Record, position) && (isNew || !x.gaveAway(item))
 	})
 }

@@ -144,7 +144,7 @@ var SearchDrafts = Read[SearchQuestion, SearchAnswer]{Name: "search drafts", Run
 		}
 	}
 	fields, records := newRedaction(catalog, Erasure{Slots: catalog.Erased()}), newRedaction(catalog)
-	records.files, records.links = fields.files, r.links
+	records.files, records.links, records.gaveAway = fields.files, r.links, v.gaveAway
 	isErasedFor := func(edit *wire.Edit, record wire.Key) bool {
 		if meant := known[record].meantBy(edit.Reached()); meant != nil {
 			return meant.erased

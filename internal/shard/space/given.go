@@ -139,3 +139,12 @@ func (v *View) giftsOf(records []ErasedRecord) (marks []string) {
 	}
 	return marks
 }
+
+// gaveAway reports whether an erased record had given an item away, here or in any other space.
+func (v *View) gaveAway(item HeldItem) bool {
+	return v.IsErased(itemMark(giftMark(item))) || slices.Contains(v.givenBy(item.Record), item.Hash)
+}
+
+func (s *state) gaveAway(item HeldItem) bool {
+	return s.isErased(itemMark(giftMark(item))) || slices.Contains(s.givenBy(item.Record), item.Hash)
+}

@@ -26,6 +26,7 @@ type redaction struct {
 	// items, if it is set, gets the hashes of the ids in the arrays of erased records. isErasedItem is for drafts: see erase_items.go.
 	items        map[string]bool
 	isErasedItem func(id string) bool
+	gaveAway     func(HeldItem) bool // set with isErasedItem: see given.go
 }
 
 func newRedaction(catalog *schema.Catalog, erasures ...Erasure) *redaction {
