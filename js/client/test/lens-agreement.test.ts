@@ -2,12 +2,14 @@
 // histories. LENS_FUZZ_EDITS and LENS_FUZZ_SEED make the second test longer, or different.
 
 import { isDeepStrictEqual } from "node:util";
-import { describe, expect, test } from "vitest";
+import { describe, expect, test, type TestContext } from "vitest";
 import { Player, randomScripts, vectors, type Script } from "./lens-scripts.js";
 
 const EDITS = Number(process.env.LENS_FUZZ_EDITS ?? 1_500);
 const SEED = Number(process.env.LENS_FUZZ_SEED ?? 1);
-const TIME_LIMIT_MS = 300_000 + 10 * EDITS;
+/** A longer run is made of rounds, each with its own limit, so that a round which fails or stalls is named. */
+const ROUND_EDITS = 1_500;
+const TIME_LIMIT_MS = 315_000;
 
 function play({ name, steps }: Script): void {
   const player = new Player();
@@ -36,9 +38,15 @@ describe("vectors", () => {
   });
 });
 
-test("agrees with Go on random histories", { timeout: TIME_LIMIT_MS }, async ({ annotate }) => {
+for (let skip = 0; skip < EDITS; skip += ROUND_EDITS) {
+  const name = `agrees with Go on random histories, from edit ${skip}`;
+  const edits = Math.min(ROUND_EDITS, EDITS - skip);
+  test(name, { timeout: TIME_LIMIT_MS }, (context) => playRound(skip, edits, context));
+}
+
+async function playRound(skip: number, edits: number, { annotate }: TestContext) {
   const counts: Record<string, number> = {};
-  for await (const script of randomScripts(EDITS, SEED)) {
+  for await (const script of randomScripts(skip + edits, SEED, skip)) {
     play(script);
     for (const step of script.name === "texts" ? [] : script.steps) {
       const empty = ["{}", "[]", "null"].includes(JSON.stringify(step.want));
@@ -48,9 +56,9 @@ test("agrees with Go on random histories", { timeout: TIME_LIMIT_MS }, async ({ 
   }
   await annotate(JSON.stringify(counts));
   // Agreeing on nothing but rejections and empty answers would prove little.
-  expect(counts["edit: applied"]).toBeGreaterThan(EDITS / 2);
+  expect(counts["edit: applied"]).toBeGreaterThan(edits / 2);
   const rejections = ["edit: invalid", "edit: record_missing", "edit: record_deleted"];
   expect(Object.keys(counts)).toEqual(
     expect.arrayContaining(["reads", "flags", "conflicts", "compares", ...rejections]),
   );
-});
+}

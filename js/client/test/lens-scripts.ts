@@ -52,8 +52,12 @@ export function vectors(): Script[] {
   return lines.trimEnd().split("\n").map(parse);
 }
 
-export async function* randomScripts(edits: number, seed: number): AsyncGenerator<Script> {
-  const args = [...TOOL, `-edits=${edits}`, `-seed=${seed}`];
+export async function* randomScripts(
+  edits: number,
+  seed: number,
+  skip = 0,
+): AsyncGenerator<Script> {
+  const args = [...TOOL, `-edits=${edits}`, `-seed=${seed}`, `-skip=${skip}`];
   const tool = spawn("go", args, { cwd: root(), stdio: ["ignore", "pipe", "inherit"] });
   const closed = once(tool, "close");
   try {

@@ -20,6 +20,7 @@ const editsPerScript = 200
 func main() {
 	root := flag.String("root", ".", "the root of the repository")
 	edits := flag.Int("edits", 0, "how many random edits to make")
+	skip := flag.Int("skip", 0, "how many of those edits to leave out, since an earlier run has made them")
 	seed := flag.Uint64("seed", 1, "the seed of the random histories")
 	flag.Parse()
 	debug.SetGCPercent(400)
@@ -33,7 +34,7 @@ func main() {
 			check(encoder.Encode(script))
 		}
 	}
-	for i := 0; i*editsPerScript < *edits; i++ {
+	for i := (*skip + editsPerScript - 1) / editsPerScript; i*editsPerScript < *edits; i++ {
 		dice := rand.New(rand.NewPCG(*seed, uint64(i))).IntN
 		script, err := lenstest.Random(fmt.Sprintf("seed %d, history %d", *seed, i), dice, editsPerScript)
 		check(err)
