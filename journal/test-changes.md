@@ -697,3 +697,8 @@ A second reader finds it as strict: it allows only that repeated conflict, and d
 ## A form from an earlier launch
 
 Such a form is now [refused](bugs/copied-form-reaches-a-namesake.md) if the device has seen its record go. The test that it "tells its author what has been replaced" and the expected failure beside it now clear that note first, and have the same assertions. Both now really launch the app again.
+
+## A long comparison of the lenses is played in rounds
+
+`make test-long` could not pass: its 30,000 edits [take far longer than their one limit](bugs/long-comparison-cannot-end.md) of 600 s. They are now 20 rounds of 1,500, with the same histories. Each has the limit of 315 s that `make test` has for as many, and must meet the final assertions by itself.
+The long run as a whole therefore has more time. Nothing changes in `make test`.

@@ -8,6 +8,6 @@
 
 **Test.** `TestAnErasureFindsAnItemsFormerHolderWhateverHasHappenedSince` and `TestAnErasureSaysThatAnItemIsInAnotherRecordsHistory` in `internal/edge/api`.
 
-**Cost.** A space keeps a small row for each item that has moved, for good. Where arrays are extracted, an erasure takes two more reads in each of its spaces. `erase again` fails for such a record, though it erases it. The check [errs towards 422](erasure-refused-for-an-item-that-is-gone.md): it does not know that the log has dropped the values, or that the item has been given on in a later space, or that the record is a namesake of the one that had it.
+**Cost.** A space keeps a small row for each item that has moved, for good. Where arrays are extracted, an erasure takes two more reads in each of its spaces. `erase again` fails for such a record, though it erases it. The check [errs towards 422](erasure-refused-for-an-item-that-is-gone.md): it does not know that the log has dropped the values, or that the record is a namesake of the one that had it.
 
-**Review.** Both tests fail without the check. A photo that was given to a job made in the same edit was found, and so was the target of a rejected move. Three things were wrong, and are fixed: [a 200 once a holder in between had been erased](erased-holder-hides-an-earlier-one.md), [advice that destroyed a namesake](refusal-names-a-holders-namesake.md), and [rows that no quota counted](moved-items-escape-the-quota.md). [The needless 422](erasure-refused-for-an-item-that-is-gone.md) is open.
+**Review.** Both tests fail without the check. A photo that was given to a job made in the same edit was found, and so was the target of a rejected move. Three things were wrong, and are fixed: [a 200 once a holder in between had been erased](erased-holder-hides-an-earlier-one.md), [advice that destroyed a namesake](refusal-names-a-holders-namesake.md), and [rows that no quota counted](moved-items-escape-the-quota.md). [The needless 422](erasure-refused-for-an-item-that-is-gone.md) was fixed later.

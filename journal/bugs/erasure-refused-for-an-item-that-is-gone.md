@@ -4,13 +4,13 @@
 
 **Cause.** [The check](erasure-hides-a-former-holder.md) knows that a record has had an item, and not whether the item's values are still there. Nor did an earlier space learn that the item was given on.
 
-**Fix.** None yet for an item that was given on in a space which the record has since left, or whose values are gone. The first story is fixed. The erasure tells the earlier spaces which items its records have given away since they last arrived, and those spaces pass over them.
-That needs no comparison of two spaces' positions, since the present stay is later than every other. If such an item has come back, its own row lists the record as a former holder, and the check follows that as it does any other.
-In 150 random stories of gifts, moves and erasures, the needless refusals fell from 28 to 3, and no erasure wrongly answered 200.
+**Fix.** A record now [carries the list of the items that it has given away](erasure-takes-edit-to-item-given-on.md), and an item that comes back is taken off it. So the check passes over those items in every space, with no need to order one stay against another.
+That replaces a rule which knew only of the gifts since the record's last arrival.
 
-A gift in an earlier stay may be older than a receipt in another space, and nothing orders the two. To search the holder for the values needs what [the trial of cutting an item out](moved-item-outlives-erasure.md) lacked: a way to know the item in an old app's writes. A needless refusal is the safer mistake.
+The 422 stays if the log has dropped the former holder's values, since that is not the only place for them. Its present cells may have the item in an old version's slot or in a base, and so may its conflicts and the devices that have it.
+Nothing [tells the item in an old app's write](moved-item-outlives-erasure.md), so the server cannot show that they are gone. That refusal belongs to the same open bug.
 
-**Test.** `TestAnErasureIsNotRefusedForAnItemThatWasGivenOnBetweenTwoMoves` in `internal/edge/api/known_test.go` is expected to fail. `TestAnErasureIsNotRefusedForAnItemThatWasGivenOnInALaterSpace` and
-`TestAnErasureIsRefusedForAnItemThatWasGivenOnAndHasComeBack` in `internal/edge/api/items_test.go` show what is fixed.
+**Test.** `TestAnErasureIsNotRefusedForAnItemThatWasGivenOnBetweenTwoMoves`, `TestAnErasureIsNotRefusedForAnItemThatWasGivenOnInALaterSpace` and
+`TestAnErasureIsRefusedForAnItemThatWasGivenOnAndHasComeBack` in `internal/edge/api/items_test.go`. `TestAnItemIsErasedWithItsLastHolderAndNoOther` checks each answer of random stories against a model.
 
-**Cost.** Two kinds of row have one more number. The check for a record that has moved reads its space's rows of moved items. Where it still refuses, `reserve` erases the record all the same, but the answer is 422, and `erase again` counts it as failed.
+**Cost.** That of the list.

@@ -10,4 +10,4 @@
 
 **Cost.** The plan of an erasure reads the space's rows of moved items.
 
-**Review.** Its test fails without it. In 150 random stories of gifts, moves and erasures, no kept edit outlived an erasure of its photo that answered 200. But an edit is still emptied [if the item was given on in a later space](erasure-takes-edit-to-item-given-on.md), which is open.
+**Review.** Its test fails without it. In 150 random stories of gifts, moves and erasures, no kept edit outlived an erasure of its photo that answered 200. But an edit was still emptied [if the item was given on in a later space](erasure-takes-edit-to-item-given-on.md).

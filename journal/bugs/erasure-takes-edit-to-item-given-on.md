@@ -4,10 +4,14 @@
 
 **Cause.** An earlier space [spares an item](erasure-takes-edit-to-given-item.md) only if it knows that another record has it.
 
-**Fix.** None yet. We built a trial in which the erasure told the earlier spaces which items had been given on. It kept this edit, and in 150 random stories the edits that were wrongly emptied fell from 17 to 3.
-But the second job had never been in the first space, so its own erasure did not go there. That answered 200 and left the edit's values, which breaks P18 and is worse, so we did not keep the trial.
-A fix must have an erasure follow each item, as well as each record, to all the spaces that it has been in, and go on with that after a failure.
+The reverse happened too. The erasure of an item's last holder went only to the spaces where that record had been, and so it could answer 200 and leave such an edit elsewhere.
+And if the item's id was derived from its first record's, the erasure of that record took the edit even within one space. Of 100 random stories, 44 went wrong in the first two ways.
 
-**Test.** `TestAnErasureKeepsARejectedEditToAnItemThatWasGivenOnInALaterSpace` in `internal/edge/api/known_test.go`, which is expected to fail.
+**Fix.** An item is erased with its last holder, and with no other. A record has a row of the items that it has given away and not got back, which it takes along when it moves (`given.go`). Its erasure spares those, and tells the earlier spaces, which store that in case they must carry on alone.
+The last holder's erasure follows each item back through the rows of its former holders, and erases it in every space on the way, under each id that it has had. That comes before the erasure is closed, so a leader repeats it after a failure.
+An earlier trial had only the first half, and left the edit's values for good.
 
-**Cost.** None yet.
+**Test.** `TestAnErasureKeepsARejectedEditToAnItemThatWasGivenOnInALaterSpace` in `internal/edge/api/items_test.go`. `TestAnItemIsErasedWithItsLastHolderAndNoOther` beside it plays random gifts, late gifts, deletes, moves and erasures against a model, and checks every answer and every space's kept edits. Use `-photo-stories` for more.
+
+**Cost.** The formats of the disk, of backups and between nodes change. A record keeps 16 bytes for each item that it has given away. It keeps only the last 4,096, and a move that is nearly too large leaves them behind; an item that is dropped in that way is treated as before.
+An erasure whose items have had other holders takes a few more commands in each space where those were, and waits if one of them is quarantined.

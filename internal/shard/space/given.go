@@ -76,7 +76,7 @@ func (s *state) noteGifts(moves []lens.ItemMove) (grown int) {
 		isGiven[item] = gives
 	}
 	for _, m := range moves {
-		if changesHolder(&m) && !m.Undone || m.To == "" { // that is the half of a move whose other is for another space
+		if changesHolder(&m) && !m.Undone || m.To == "" && m.Item != "" { // that is the half of a move whose other is for another space
 			note(wire.Key{Table: m.Table, ID: m.From}, m.Item, true)
 			note(wire.Key{Table: m.Table, ID: m.To}, cmp.Or(m.As, m.Item), false)
 		}
