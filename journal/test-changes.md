@@ -702,3 +702,7 @@ Such a form is now [refused](bugs/copied-form-reaches-a-namesake.md) if the devi
 
 `make test-long` could not pass: its 30,000 edits [take far longer than their one limit](bugs/long-comparison-cannot-end.md) of 600 s. They are now 20 rounds of 1,500, with the same histories. Each has the limit of 315 s that `make test` has for as many, and must meet the final assertions by itself.
 The long run as a whole therefore has more time. Nothing changes in `make test`.
+
+## The dry run's samples have no limit on time in their test
+
+`TestADryRunCountsWhatBecomesOfRealValues` asked up to five times for its first sample, and its last could still reach the limit of 300 ms. It now sets that limit to an hour, and asks once for each. Its assertions are the same.

@@ -63,7 +63,7 @@ func (s *Server) runCheck(c *call, in model.Check) error {
 	if err != nil {
 		return err
 	}
-	run := check.DryRun{Sweep: check.Sweep{Sample: !in.All}}
+	run := check.DryRun{Sweep: check.Sweep{Sample: !in.All, Within: s.SweepWithin}}
 	if run.Proposal, err = check.Propose(catalog, files, in.Amend); err != nil {
 		return refused(err)
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,7 +32,8 @@ func (s *server) post(verb string, body any) answer {
 func TestADryRunCountsWhatBecomesOfRealValues(t *testing.T) {
 	t.Parallel()
 	files := must.Get(admin.LoadFiles(fernhollow + "migrations"))
-	s := start(t, func(c *node.Config) { c.Migrations = c.Migrations[:1] })
+	// On a busy machine even three records can outlast the usual limit on a sample.
+	s := start(t, func(c *node.Config) { c.Migrations, c.API.SweepWithin = c.Migrations[:1], time.Hour })
 	s.write(1, "w", 1,
 		create("a", `{"title": "a", "status": "open", "location": "53.5,-1.25", "depth_cm": 120, "pressure_psi": 33.3, "inspector": "Ana"}`),
 		create("b", `{"title": "b", "status": "ask Sam", "location": "unknown"}`),
@@ -39,12 +41,7 @@ func TestADryRunCountsWhatBecomesOfRealValues(t *testing.T) {
 		create("d", `{"title": "d", "status": "gone"}`), op("delete", "inspections", "d", ""),
 	)
 	files = append(files, badSix)
-	// A sample ends after 300 ms, and says so. On a busy machine even three records can take that long.
-	checked := s.post("check", model.Check{Files: files})
-	for tries := 1; tries < 5 && !decode[model.Checked](checked.body).Complete; tries++ {
-		checked = s.post("check", model.Check{Files: files})
-	}
-	checked.has(`{"records": 3, "complete": true, "next": null, "versions": [
+	s.post("check", model.Check{Files: files}).has(`{"records": 3, "complete": true, "next": null, "versions": [
 		{"version": 2},
 		{"lenses": [{"real": {"values": 3, "fellBack": 1, "inexact": 1, "examples": [{"outcome": "exact"},
 			{"outcome": "fell_back", "space": "north:crew", "id": "b", "before": {"status": "ask Sam"}, "after": {"status": "other"}},

@@ -56,6 +56,8 @@ type Options struct {
 	RequestsPerSecond int
 	// Wait is how long a request waits for a shard. The default is [DefaultWait].
 	Wait time.Duration
+	// SweepWithin is how long a dry run may read one shard's records for one answer. The default is 300 ms.
+	SweepWithin time.Duration
 }
 
 // Config is what a server is made from.

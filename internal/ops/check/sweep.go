@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"errors"
@@ -56,6 +57,7 @@ func ParsePlace(text string, shards int) (p Place, err error) {
 type Sweep struct {
 	Sample bool
 	After  Place
+	Within time.Duration // if it is set, in place of maxSweep
 }
 
 // Swept says how far a sweep got.
@@ -87,7 +89,7 @@ func (s Sweep) run(r *space.Reader, tables []schema.Slot, visit func(found)) (sw
 	if len(tables) == 0 {
 		return Swept{Progress: 1}
 	}
-	names, room, deadline := slices.Collect(r.Spaces("")), pageRecords, time.Now().Add(maxSweep)
+	names, room, deadline := slices.Collect(r.Spaces("")), pageRecords, time.Now().Add(cmp.Or(s.Within, maxSweep))
 	if s.Sample {
 		room = sampleRecords
 		rand.Shuffle(len(names), func(i, j int) { names[i], names[j] = names[j], names[i] })
