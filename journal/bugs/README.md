@@ -320,8 +320,10 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An erasure of very many folders was one round, and a round with long ids held up its shard](erasure-of-many-folders-crawls.md)
 - [To erase a record with very many rejected children held up its shard for seconds](erasure-of-rejected-children-stalls-a-shard.md)
 - [On short connections, `synced()` never ended if there were several questions about erasures](erasure-questions-start-again.md)
+- [An erasure can be refused for an item of which it would leave nothing](erasure-refused-for-an-item-that-is-gone.md)
 - [An erasure returned while an earlier space still had the record's values and served its photo](erasure-returns-before-first-space.md)
 - [An erasure empties a rejected edit to an item that lives on elsewhere](erasure-takes-edit-to-given-item.md)
+- [An erasure empties a rejected edit to an item that was given on in a later space](erasure-takes-edit-to-item-given-on.md)
 - [A former crew's writer could take a record that only had the id of one that once moved](expired-guest-gives-a-claim.md)
 - [The expiry of a parent gives its child's id to a namesake](expired-parent-passes-on-an-id.md)
 - [The Expo example could not open a damaged database](expo-example-cannot-repair.md)
@@ -417,6 +419,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [The laws failed in one run of seven, on an array that nobody had written](law-expects-memory-of-a-hash.md)
 - [Edits to a space that a device had left went unchecked to a node on an older disk](left-space-has-no-cursor.md)
 - [A few edits of thousands of merging writes stalled a crewmate's device](long-chain-stalls-devices.md)
+- [The long comparison of Go and TypeScript seemed to hang](long-comparison-cannot-end.md)
 - [A late edit with a very long id could keep the search for it running for hours](long-item-id-stalls-the-search.md)
 - [A count that went below zero lost its loose items, beyond a version in boxes](loose-items-lost-below-zero.md)
 - [A new app added one item, and the oldest app lost five](loose-items-on-both-sides-of-boxes.md)
@@ -659,8 +662,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
 - [An edit to a record that a restore has lost is emptied when a namesake is erased](erased-namesake-takes-a-lost-records-edit.md)
 - [An erasure purges a record before some of its children](erasure-purges-a-parent-before-its-child.md)
-- [An erasure can be refused for an item of which it would leave nothing](erasure-refused-for-an-item-that-is-gone.md)
-- [An erasure empties a rejected edit to an item that was given on in a later space](erasure-takes-edit-to-item-given-on.md)
 - [An erasure empties a record's log in an earlier space before that of its children](erasure-visits-an-earlier-space-twice.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A form that showed a refused write conflicts with a value that its author had seen](form-on-a-rejected-write-blames-a-colleague.md)
