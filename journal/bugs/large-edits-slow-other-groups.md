@@ -14,7 +14,8 @@ virtual machine, where it first showed.
 
 At `cc811a7` all twenty cases held in one run, on 32 cores that were nearly idle for its first two thirds. The worst p99 was 164 ms, in `packed`. `bytes` gave 79 ms and `churn` 80.
 
-**Test.** `make bench-contain FLAGS='-attacks bytes'`. It fails if the p99 is over 250 ms.
+**Test.** Two tests in `internal/ops/cli/memory_test.go` count the bytes that the kernel would have to clear, beside a heap of 512 MiB. Without the fix, `TestANodeLeavesNoMoreRoomForGarbageThanGoDoes` finds room for 2,065 MiB of garbage where Go leaves 514,
+and `TestANodeDoesNotAskForHugePages` finds 8 GiB marked for huge pages. `make bench-contain FLAGS='-attacks bytes'` measures the effect, and fails if the p99 is over 250 ms.
 
 **Cost.** More CPU for each live edit. [The earlier measurements](../live-edits.md#the-results) put huge pages at 7%, and the collector's pace was one
 of five changes that together saved 12%. Published figures of throughput were measured with both.
