@@ -706,3 +706,6 @@ The long run as a whole therefore has more time. Nothing changes in `make test`.
 ## The dry run's samples have no limit on time in their test
 
 `TestADryRunCountsWhatBecomesOfRealValues` asked up to five times for its first sample, and its last could still reach the limit of 300 ms. It now sets that limit to an hour, and asks once for each. Its assertions are the same.
+## A line of large answers for each method
+
+The outbox no longer has one count of the bytes of [answers that wait](bugs/verdicts-wait-behind-downloads.md). So the test that a post waits for one large answer now ends by asserting that no line is left, where it asserted that this count was 0. It expects the same order.

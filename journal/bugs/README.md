@@ -628,6 +628,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A write to a field that is made from child rows is acknowledged and never shows](unwrapped-row-write-unseen.md)
 - [`uploaded()` failed for a photo that had arrived](uploaded-fails-in-a-full-storage.md)
 - [To save an unchanged value with `create` overwrites what the version cannot show](upsert-overwrites-unseen-detail.md)
+- [A push with many rejections got no verdict while downloads filled the links between nodes](verdicts-wait-behind-downloads.md)
 - [The simulator took a shard for whole a moment before a replica had its vote back](whole-before-the-vote-is-back.md)
 - [An old app corrects the number of a flat, and the city becomes "5 High St"](whole-write-recuts-parts.md)
 - [A device shows the new children of a moved record that it withholds](withheld-record-shows-children.md)

@@ -17,3 +17,7 @@ Each is one run, and about as many downloads finished in both. The first run kep
 **Test.** `TestAPostWaitsForOneLargeAnswerAndCancelledAnswersAreNotSent` in `internal/replication/peer/peer_test.go`, which fails with the fix taken out. The run above takes 100 s, and is not kept.
 
 **Cost.** None.
+
+**Review.** We looked for what else a verdict needs that could wait behind the pages, and broke the fix: [a large answer to a proposal still did](verdicts-wait-behind-downloads.md), for as long as the downloads lasted.
+With that fixed, 3,000 random sequences of posts, answers, cancellations and writes lost no message, kept each flow in order, and never had two answers of one method ahead of an entry.
+Streams still share the queue of large entries. By reading, a copy of a shard has at most 4 MiB in it and a backup 2 MiB for each shard, while the feed may have 64 MiB. We did not run those on a narrow link.

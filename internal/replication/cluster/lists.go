@@ -53,7 +53,7 @@ func (n *Node) queryDirectory(ctx context.Context, q directory.Query) (answer di
 	}
 	body, err := json.Marshal(q)
 	if err == nil {
-		body, err = n.query(ctx, placement.Directory, body)
+		body, err = n.query(ctx, placement.Directory, methodQuery, body)
 	}
 	if err == nil {
 		err = json.Unmarshal(body, &answer)

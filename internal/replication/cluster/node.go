@@ -192,6 +192,10 @@ const (
 	methodHeartbeat = "cluster.heartbeat"
 	methodState     = "cluster.state"
 	methodDirective = "cluster.directive"
+
+	// Downloads have methods of their own, since a large answer waits only for those of its own method.
+	methodDownload      = "cluster.download"
+	methodRelayDownload = "cluster.relay-download"
 )
 
 func (n *Node) serve() {
@@ -199,10 +203,12 @@ func (n *Node) serve() {
 	n.peers.HandleStream(methodCopy, n.serveCopy)
 	n.peers.Handle(methodPropose, n.serveReplica((*worker).propose))
 	n.peers.Handle(methodQuery, n.serveReplica((*worker).query))
+	n.peers.Handle(methodDownload, n.serveReplica((*worker).query))
 	n.peers.Handle(methodPeek, n.serveReplica((*worker).peek))
 	n.peers.Handle(methodDecider, n.answerDecider)
 	n.peers.Handle(methodLeads, n.serveReplica((*worker).claim))
 	n.peers.Handle(methodRelay, n.serveRelay)
+	n.peers.Handle(methodRelayDownload, n.serveRelay)
 	n.peers.Handle(methodHeartbeat, serveJSON(n.answerHeartbeat))
 	n.peers.Handle(methodState, serveJSON(n.answerState))
 	n.peers.HandleGuest(methodDirective, serveJSON(n.answerDirective))

@@ -33,7 +33,11 @@ func (r relay) Call(ctx context.Context, addr, method string, request []byte) ([
 		return n.peers.Call(ctx, addr, method, request)
 	}
 	wrapped := wire.AppendString(wire.AppendString(wire.AppendString(nil, addr), method), wire.Freeze(request))
-	return n.peers.Call(ctx, others[rand.N(len(others))], methodRelay, wrapped)
+	through := methodRelay
+	if method == methodDownload {
+		through = methodRelayDownload
+	}
+	return n.peers.Call(ctx, others[rand.N(len(others))], through, wrapped)
 }
 
 // isDown reports whether the link to a node is down, and if so has it dialled again.
@@ -50,7 +54,7 @@ func (n *Node) serveRelay(ctx context.Context, wrapped []byte) ([]byte, error) {
 	addr, method, request := strings.Clone(r.Text()), r.Text(), r.Text()
 	if err := r.Done(); err != nil {
 		return nil, err
-	} else if method == methodRelay || n.layout.Load().Node(addr) == nil || n.isDown(addr) {
+	} else if method == methodRelay || method == methodRelayDownload || n.layout.Load().Node(addr) == nil || n.isDown(addr) {
 		return nil, replica.ErrNotHere
 	}
 	answer, err := n.peers.Call(ctx, addr, method, []byte(request))

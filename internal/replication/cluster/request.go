@@ -82,10 +82,10 @@ func (n *Node) Query(ctx context.Context, shard uint32, req []byte) ([]byte, err
 	if err != nil {
 		return nil, err
 	}
-	return n.query(ctx, group, req)
+	return n.query(ctx, group, methodQuery, req)
 }
 
-func (n *Node) query(ctx context.Context, group uint64, req []byte) ([]byte, error) {
+func (n *Node) query(ctx context.Context, group uint64, method string, req []byte) ([]byte, error) {
 	if v := n.groups[group].view.Load(); v != nil && v.Current && !v.worker.lagging.Load() {
 		if answer, err := v.worker.queryWithin(ctx, localTimeout, req); !worthRepeating(err) {
 			return answer, err
@@ -93,16 +93,19 @@ func (n *Node) query(ctx context.Context, group uint64, req []byte) ([]byte, err
 			time.AfterFunc(laggingFor, func() { v.worker.lagging.Store(false) })
 		}
 	}
-	return n.atLeader(ctx, n.peers.Era(), group, methodQuery, (*worker).query, req)
+	return n.atLeader(ctx, n.peers.Era(), group, method, (*worker).query, req)
 }
 
-// QueryLeader is Query, but always asks the leader's Machine, so that every node gets the same replica's answer.
-func (n *Node) QueryLeader(ctx context.Context, shard uint32, req []byte) ([]byte, error) {
+// Download is Query for a page of a download. However many of those wait for a link, other answers pass them.
+// With atLeader it always asks the leader's Machine, so that every node gets the same replica's answer.
+func (n *Node) Download(ctx context.Context, shard uint32, req []byte, atLeader bool) ([]byte, error) {
 	group, err := n.awaitShard(ctx, shard)
 	if err != nil {
 		return nil, err
+	} else if !atLeader {
+		return n.query(ctx, group, methodDownload, req)
 	}
-	return n.atLeader(ctx, n.peers.Era(), group, methodQuery, (*worker).query, req)
+	return n.atLeader(ctx, n.peers.Era(), group, methodDownload, (*worker).query, req)
 }
 
 // QueryStale is Query for an answer that may lack the latest commands. It saves the round trips that would rule that out.

@@ -29,8 +29,24 @@ func TestOneBrokenLinkLeavesNoShardOutOfReach(t *testing.T) {
 	for i := range 3 {
 		f.write(i, 1)
 		must.Do(t, f.node(i).Append(f.context(), address(i), 0, nil))
+		for shard := range uint32(f.base.Shards) {
+			must.Do(t, f.complete(shard, func() ([]byte, error) { return f.node(i).Download(f.context(), shard, nil, true) }))
+		}
 	}
 	f.verify()
+}
+
+// A large answer waits for all those of its own method, so downloads may share none with other queries.
+func TestDownloadsDoNotUseTheMethodOfOtherQueries(t *testing.T) {
+	f := newFleet(t, 3, cluster.Config{Shards: 1})
+	for i := range 3 {
+		f.node(i).Peers().Handle("cluster.query", func(context.Context, []byte) ([]byte, error) { return nil, errors.New("a query") })
+	}
+	for i := range 3 {
+		if _, err := f.node(i).Download(f.context(), 0, nil, true); err != nil {
+			t.Errorf("node %d: %v", i, err)
+		}
+	}
 }
 
 func TestASplitIsPlacedOnlyOnNodesThatAnswerAndHaveRoom(t *testing.T) {

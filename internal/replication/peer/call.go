@@ -196,7 +196,7 @@ func (l *link) serveCall(m message) {
 	l.serving[m.id] = cancel
 	go func() {
 		defer l.cancelCall(m.id)
-		answer := message{kind: kindAnswer, id: m.id}
+		answer := message{kind: kindAnswer, id: m.id, answers: m.method}
 		var err error
 		if answer.body, err = l.network.answer(ctx, h, m.body); err != nil {
 			answer.kind, answer.body = kindFailure, []byte(err.Error())

@@ -54,6 +54,8 @@ type message struct {
 	body   []byte
 	// unhurried is not sent. It lets a small message wait for company.
 	unhurried bool
+	// answers is not sent either. It is the method of the call that an answer is for.
+	answers string
 }
 
 func appendFrame(b []byte, m message) []byte {

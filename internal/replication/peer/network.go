@@ -8,8 +8,8 @@
 //
 //   - Every frame is checksummed. A bad frame closes its link.
 //   - No sender ever blocks. Queues have byte limits, and overflow is an error.
-//   - Large messages are cut into pieces, and small ones pass between the pieces. No other message waits behind more
-//     than one large answer.
+//   - Large messages are cut into pieces, and small ones pass between the pieces. Of the large answers of one
+//     method, only one is ever ahead of a message that is not among them.
 //   - A link that hears nothing for about 1.5 s is closed, and its calls and streams fail.
 //   - Nodes of different clusters, or with no protocol in common, never talk. A node that has no cluster yet, or is
 //     in another era of it, can reach only the methods registered with HandleGuest.

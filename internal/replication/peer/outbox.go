@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxLinkQueueBytes bounds the large answers that wait to be written to one link, and likewise all the rest.
+	// maxLinkQueueBytes bounds the large answers of one method that wait to be written to a link, and likewise all else that waits.
 	maxLinkQueueBytes = 256 << 20
 	// maxFlowQueueBytes bounds the large messages of one flow that wait to be written.
 	maxFlowQueueBytes = 64 << 20
@@ -28,8 +28,8 @@ type flow struct {
 // An outbox holds what a link has yet to write. Small messages are framed at once into the fast
 // buffer. Large ones, and any that must follow one, wait in the slow queue.
 //
-// Large answers join that queue one at a time. They are mostly downloads, and when thousands of devices want
-// those, Raft's entries must neither wait behind them all nor find the link full.
+// The large answers of each method join that queue one at a time. When thousands of devices want downloads, Raft's
+// entries and the answers of other methods must neither wait behind them all nor find the link full.
 type outbox struct {
 	wake chan struct{}
 
@@ -37,13 +37,17 @@ type outbox struct {
 	fast         []byte
 	slow         []waiting
 	slowBytes    int
-	answers      []waiting // large ones that have yet to join slow
-	answerBytes  int
-	answering    bool         // slow has an answer in it
-	sent         int          // bytes of slow[0]'s body already taken
-	flowBytes    map[flow]int // what each flow has in the slow queue
-	ride         *time.Timer  // wakes the writer for the unhurried messages in fast
+	lines        map[string]*line // for each method that has an answer in slow
+	sent         int              // bytes of slow[0]'s body already taken
+	flowBytes    map[flow]int     // what each flow has in the slow queue
+	ride         *time.Timer      // wakes the writer for the unhurried messages in fast
 	waitsForRide bool
+}
+
+// A line is the large answers of one method that have yet to join the slow queue.
+type line struct {
+	answers []waiting
+	bytes   int
 }
 
 type waiting struct {
@@ -69,14 +73,16 @@ func (o *outbox) put(m message, f flow) error {
 	if len(m.body) > 0 && (len(o.fast)+o.slowBytes > maxLinkQueueBytes || ahead > maxFlowQueueBytes) {
 		return ErrOverflow
 	}
-	switch w := (waiting{m, f}); {
+	switch w, l := (waiting{m, f}), o.lines[m.answers]; {
 	case !large && ahead == 0:
 		o.fast = appendFrame(o.fast, m)
-	case m.kind == kindAnswer && o.answerBytes > maxLinkQueueBytes:
+	case m.kind == kindAnswer && l == nil:
+		o.lines[m.answers] = new(line)
+		o.queue(w)
+	case m.kind == kindAnswer && l.bytes > maxLinkQueueBytes:
 		return ErrOverflow
 	case m.kind == kindAnswer:
-		o.answers, o.answerBytes = append(o.answers, w), o.answerBytes+w.cost()
-		o.admitAnswer()
+		l.answers, l.bytes = append(l.answers, w), l.bytes+w.cost()
 	default:
 		if !large {
 			w.body = bytes.Clone(m.body)
@@ -100,13 +106,16 @@ func (o *outbox) queue(w waiting) {
 	}
 }
 
-func (o *outbox) admitAnswer() {
-	if !o.answering && len(o.answers) > 0 {
-		w := o.answers[0]
-		o.answers[0], o.answers = waiting{}, o.answers[1:]
-		o.answering, o.answerBytes = true, o.answerBytes-w.cost()
-		o.queue(w)
+// admitAnswer queues the next answer of a method, once the one before it has been written.
+func (o *outbox) admitAnswer(method string) {
+	l := o.lines[method]
+	if len(l.answers) == 0 {
+		delete(o.lines, method)
+		return
 	}
+	w := l.answers[0]
+	l.answers[0], l.answers, l.bytes = waiting{}, l.answers[1:], l.bytes-w.cost()
+	o.queue(w)
 }
 
 // withdraw drops the answer to a call that has been cancelled, unless it is on its way. Otherwise a link that is
@@ -114,9 +123,11 @@ func (o *outbox) admitAnswer() {
 func (o *outbox) withdraw(id uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if i := slices.IndexFunc(o.answers, func(w waiting) bool { return w.id == id }); i >= 0 {
-		o.answerBytes -= o.answers[i].cost()
-		o.answers = slices.Delete(o.answers, i, i+1)
+	for _, l := range o.lines {
+		if i := slices.IndexFunc(l.answers, func(w waiting) bool { return w.id == id }); i >= 0 {
+			l.bytes -= l.answers[i].cost()
+			l.answers = slices.Delete(l.answers, i, i+1)
+		}
 	}
 }
 
@@ -164,8 +175,7 @@ func (o *outbox) appendSlow(b []byte) []byte {
 		delete(o.flowBytes, w.flow)
 	}
 	if w.kind == kindAnswer {
-		o.answering = false
-		o.admitAnswer()
+		o.admitAnswer(w.answers)
 	}
 	return b
 }

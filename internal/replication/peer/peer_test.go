@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -14,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -390,7 +392,7 @@ func TestSmallMessagesPassLargeOnesOfOtherFlows(t *testing.T) {
 }
 
 func TestAPostWaitsForOneLargeAnswerAndCancelledAnswersAreNotSent(t *testing.T) {
-	o := outbox{wake: make(chan struct{}, 1), flowBytes: map[flow]int{}}
+	o := outbox{wake: make(chan struct{}, 1), flowBytes: map[flow]int{}, lines: map[string]*line{}}
 	body := make([]byte, 1<<20)
 	for id, name := range []string{"first", "second", "cancelled", "last"} {
 		_ = o.put(message{kind: kindAnswer, id: uint64(id), method: name, body: body}, flow{})
@@ -401,9 +403,34 @@ func TestAPostWaitsForOneLargeAnswerAndCancelledAnswersAreNotSent(t *testing.T) 
 	for b, more := []byte(nil), true; more; written.Write(b) {
 		b, more = o.take(nil)
 	}
-	if got := fmt.Sprintf("%q", methodsIn(&written)); got != `["first" "entries" "second" "last"]` || o.answerBytes+o.slowBytes != 0 {
-		t.Errorf("the order is %s, and %d bytes are left", got, o.answerBytes+o.slowBytes)
+	if got := fmt.Sprintf("%q", methodsIn(&written)); got != `["first" "entries" "second" "last"]` || len(o.lines)+o.slowBytes != 0 {
+		t.Errorf("the order is %s, and %d bytes and %d lines are left", got, o.slowBytes, len(o.lines))
 	}
+}
+
+func TestALargeAnswerWaitsForOneAnswerOfAnotherMethod(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := &Network{ctx: t.Context(), links: map[*link]struct{}{}}
+		n.Handle("download", echo)
+		n.Handle("propose", echo)
+		l := n.newLinkLocked("node:1", false)
+		for id, method := range []string{"download", "download", "download", "propose", "propose"} {
+			l.serveCall(message{kind: kindCall, id: uint64(id), method: method, body: patterned(pieceBytes + 1)})
+			synctest.Wait()
+		}
+		var written bytes.Buffer
+		for b, more := []byte(nil), true; more; written.Write(b) {
+			b, more = l.outbox.take(nil)
+		}
+		var order []uint64
+		reader := frameReader{in: bufio.NewReader(&written)}
+		for m, err := reader.readMessage(); err == nil; m, err = reader.readMessage() {
+			order = append(order, m.id)
+		}
+		if !slices.Equal(order, []uint64{0, 3, 1, 4, 2}) {
+			t.Errorf("the calls were answered in the order %v", order)
+		}
+	})
 }
 
 // BenchmarkPosts reports how many posts share one write, at 20,000 posts a second.

@@ -95,11 +95,8 @@ func Ask[Q, A any](ctx context.Context, c *Client, shard uint32, read space.Read
 
 // pullFrom asks this node's replica of a shard if that will do, and otherwise the leader.
 func (c *Client) pullFrom(ctx context.Context, shard uint32, pull space.Pull) (space.Pulled, error) {
-	query := c.node.Query
-	if pull.AtLeader = pull.AtLeader || pull.Snapshot || pull.Resume != ""; pull.AtLeader {
-		query = c.node.QueryLeader
-	}
-	encoded, err := query(ctx, shard, pull.Query())
+	pull.AtLeader = pull.AtLeader || pull.Snapshot || pull.Resume != ""
+	encoded, err := c.node.Download(ctx, shard, pull.Query(), pull.AtLeader)
 	if err != nil {
 		return space.Pulled{}, err
 	}
