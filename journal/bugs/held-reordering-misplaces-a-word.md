@@ -3,10 +3,14 @@
 **How it showed.** In a review of [the fix for a cut](held-words-swap-after-a-cut.md), in 32 of about 2,600 random backlogs. A held edit changed "worn seal" to "seal worn", and the next added "badly" at the end. The record moved.
 Once the rule had been mended, the text was "seal badly worn", and nobody was told. None of the 32 lost or doubled a word. The three that we also played without the move were then right.
 
-**Cause.** It has not been traced. A later write marks the words beside those that it adds. A reordering can be read as a move of either word, so the marked one is probably not the one that the held edit is taken to have moved.
+**Cause.** A later write marks the words beside those that it adds, and a held edit is in doubt if it adds or removes one of those. But to swap two words is to move the one or the other, and the merges need not choose as the marks did.
+The same holds if a later write moves a word, or copies one that stands beside the held edit's.
 
-**Fix.** None yet, and none has been tried. A held edit that removes a word and adds it elsewhere could be in doubt after any later write to the text.
+**Fix.** The marks are trusted only if no word can be paired in two ways. If the device has written the text again, a held edit that moves a word is in doubt, and is only kept. So is any held edit, if the later writes have moved
+a word of its text, or have added or cut a copy of one. Writes that only append may repeat any word, since they leave one way to pair the others.
 
-**Test.** `TestAHeldEditThatReordersWordsKeepsTheirOrderThoughItsRecordHasMoved` in `internal/shard/space/known_test.go`, which is expected to fail.
+Of 2,000 random backlogs that cut, add and move words, 20 had ended wrongly in silence. A first version of the rule, which left out copies, failed in one of 15,000. This one failed in none of 20,000.
 
-**Cost.** None.
+**Test.** `TestAHeldEditIsOnlyKeptIfItsRecordHasMovedAndSoHasAWord` and `TestAHeldEditMisplacesNoWordInSilenceThoughItsRecordHasMoved` in `internal/shard/space/overtaken_test.go`.
+
+**Cost.** More held edits wait for a person after a move: about seven in ten of those backlogs, where six had. The check looks up two marks for each word of the text, and a later write leaves one more mark, and one for each word that repeats.

@@ -27,6 +27,8 @@ const (
 	pieceRemoved = '-' // or, for a member, replaced
 	pieceChanged = '~' // some piece of its own has changed, or, for a word, one of several copies
 	pieceJoined  = '|' // for a word: those between it and another have been cut
+	pieceRepeats = '*' // for a word: one of several copies has been added or cut
+	pieceWithin  = '^' // for a text: it has changed elsewhere than at its end
 )
 
 func (p Piece) inner(name string) Piece { return p.with(pieceItself, name) }
@@ -200,6 +202,14 @@ func (l *pieceList) addWords(at Piece, was, is []threeway.Word) {
 	}
 	l.add(at, pieceChanged, "")
 	touched := touchedWords(was, is, pairs)
+	for _, word := range slices.Sorted(maps.Keys(touched)) {
+		if touched[word] {
+			l.add(at, pieceRepeats, word)
+		}
+	}
+	if len(is) < len(was) || !slices.Equal(is[:len(was)], was) {
+		l.add(at, pieceWithin, "")
+	}
 	// If a held edit added a word beside these, the merge could put the two in either order.
 	for i := 1; i < len(is); i++ {
 		if pairs[i] < 0 && pairs[i-1] >= 0 {
@@ -249,7 +259,8 @@ func touchedWords(was, is []threeway.Word, pairs []int) map[string]bool {
 
 // MayMiscount reports whether the [Translator.Pieces] of later writes are too vague for [Translator.WithoutPieces] to correct a write to a text.
 // They are if one of those was to another version's form of the text. They also are if the write adds or removes a word that
-// repeats, or that the later ones have added or repeated, or may have brought beside one that they added.
+// repeats, or that the later ones have repeated, or may have brought beside one that they added. And they are if either has moved a
+// word, or the later ones have copied one: the merges may then pair the words otherwise than the marks did.
 func (t *Translator) MayMiscount(set *Set, isNoted func(Piece) bool) bool {
 	s, base, ours, ok := t.sidesOf(set)
 	if !ok || s.hasPieces() || base == ours {
@@ -260,12 +271,24 @@ func (t *Translator) MayMiscount(set *Set, isNoted func(Piece) bool) bool {
 			return true
 		}
 	}
-	at, was, is := pieceOf(s), threeway.Words(text(base.Decode())), threeway.Words(text(ours.Decode()))
-	for word, repeats := range touchedWords(was, is, threeway.PairWords(is, was)) {
-		only := numbered([]string{word})[0] // its name if there is one copy
-		if isNoted(at.with(pieceChanged, word)) || isNoted(at.with(pieceAdded, only)) || repeats && isNoted(at.with(pieceChanged, "")) {
+	at := pieceOf(s)
+	if !isNoted(at.with(pieceChanged, "")) {
+		return false
+	}
+	was, is := threeway.Words(text(base.Decode())), threeway.Words(text(ours.Decode()))
+	copies := map[string]int{} // in the two texts together
+	for _, word := range slices.Concat(was, is) {
+		copies[word.Text]++
+	}
+	for word := range touchedWords(was, is, threeway.PairWords(is, was)) {
+		if copies[word] > 1 || isNoted(at.with(pieceChanged, word)) || isNoted(at.with(pieceJoined, word)) && isNoted(at.with(pieceAdded, "")) {
 			return true
-		} else if isNoted(at.with(pieceJoined, word)) && isNoted(at.with(pieceAdded, "")) {
+		}
+	}
+	isWithin := isNoted(at.with(pieceWithin, ""))
+	for word := range copies {
+		only := numbered([]string{word})[0] // its name if there is one copy
+		if isNoted(at.with(pieceAdded, only)) || isWithin && isNoted(at.with(pieceRepeats, word)) {
 			return true
 		}
 	}

@@ -2,7 +2,6 @@ package space
 
 import (
 	"strconv"
-	"strings"
 	"testing"
 	"time"
 
@@ -132,17 +131,6 @@ func TestALateMoveOfAnItemFollowsARecordThatHasComeBack(t *testing.T) {
 				must.KnownBug(t, "the verdict is %q, and %q have the part", code, d.holding())
 			}
 		})
-	}
-}
-
-// A held edit puts two words in the other order, and the next adds one after them. The record then moves.
-func TestAHeldEditThatReordersWordsKeepsTheirOrderThoughItsRecordHasMoved(t *testing.T) {
-	y := holdFirst(t, mergedText, "worn seal", "seal worn", "seal worn badly")
-	y.tour("j", crew, otherCrew)
-	y.mend()
-	got := strings.Join(strings.Fields(y.field(otherCrew, "j", "f")), " ")
-	if got != "seal worn badly" && y.keptIn(crew)[0].Reapplied != 0 && len(y.conflictsIn(otherCrew)) == 0 {
-		must.KnownBug(t, "the text is %q", got)
 	}
 }
 

@@ -62,6 +62,59 @@ func TestAHeldEditIsOnlyKeptIfItsRecordHasMovedAndACutHasJoinedItsWordsToOthers(
 	}
 }
 
+func TestAHeldEditIsOnlyKeptIfItsRecordHasMovedAndSoHasAWord(t *testing.T) {
+	for name, texts := range map[string][]any{
+		"in the held edit":       {"worn seal", "seal worn", "seal worn badly"},
+		"in a later one":         {"a b c d", "a b new c d", "a c d b new"},
+		"by a cut and a paste":   {"a b c", "a new b c", "new b c", "new b a c"},
+		"by a paste and a cut":   {"a b c", "a new b c", "a new b a c", "new b a c"},
+		"by a copy":              {"a b", "a new b", "a new", "old a a new"},
+		"past a word that stays": {"a b c", "b a c", "b a new c"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			y := holdFirst(t, mergedText, texts...)
+			y.tour("j", crew, otherCrew)
+			y.mend()
+			if kept := y.keptIn(crew)[0]; kept.Code != lens.TooLarge || kept.Reapplied != 0 {
+				t.Errorf("the edit is kept as %s, and the text is %q", kept.Code, y.field(otherCrew, "j", "f"))
+			}
+		})
+	}
+}
+
+// Unlike those of [sendHeldBacklog], these words seldom repeat, so many of the held edits are applied.
+func TestAHeldEditMisplacesNoWordInSilenceThoughItsRecordHasMoved(t *testing.T) {
+	for seed := range *backlogs {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 7))
+			words := []string{"a", "b", "c", "d", "e", "f"}[:2+random.IntN(5)]
+			texts := []any{strings.Join(words, " ")}
+			for n := range 2 + random.IntN(3) {
+				for i := range 1 + random.IntN(2) {
+					word, at, how := fmt.Sprintf("new%d%d", n, i), random.IntN(len(words)+1), random.IntN(6)
+					if at < len(words) && how < 3 { // it is cut, moved or copied
+						word = words[at]
+						if how < 2 {
+							words = slices.Delete(words, at, at+1)
+						}
+					}
+					if how > 0 {
+						words = slices.Insert(words, random.IntN(len(words)+1), word)
+					}
+				}
+				texts = append(texts, strings.Join(words, " "))
+			}
+			y := holdFirst(t, mergedText, texts...)
+			y.tour("j", crew, otherCrew)
+			y.mend()
+			got := y.field(otherCrew, "j", "f")
+			if !slices.Equal(strings.Fields(got), words) && y.keptIn(crew)[0].Code != lens.TooLarge && len(y.conflictsIn(otherCrew)) == 0 {
+				t.Errorf("%q ends as %q", texts, got)
+			}
+		})
+	}
+}
+
 func playHeldBacklog(t *testing.T, seed uint64, lenses ...string) {
 	y, last, story := sendHeldBacklog(t, seed, lenses...)
 	if y.mend(); y.field(crew, "j", "f") != last {
