@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
@@ -22,13 +23,19 @@ type firstWrite struct {
 
 func (p *pendingWrites) noteFirst(e *Edit) {
 	if p.first == nil {
-		p.first = map[replica.Key][]firstWrite{}
+		p.first, p.deletes = map[replica.Key][]firstWrite{}, map[replica.Key]*Edit{}
 	}
 	if e.Space != "" { // one that is shown from another space has that one's numbers
 		p.behind = lens.Follows(e.entry.Behind)
 	}
 	for i := range e.ops {
 		key := keyOf(&e.ops[i])
+		switch e.ops[i].Kind {
+		case lens.Delete:
+			p.deletes[key] = e
+		case lens.Restore:
+			delete(p.deletes, key)
+		}
 		for _, set := range e.ops[i].Sets {
 			if at := slices.IndexFunc(p.first[key], func(w firstWrite) bool { return w.Slot == set.Slot }); at >= 0 {
 				p.first[key][at].all = append(p.first[key][at].all, set)
@@ -69,9 +76,11 @@ func (e *Edit) wasBehind(stamp *lens.Stamp) bool {
 func (s *Space) uncovered(ops []lens.Op, seen uint64) uint64 {
 	var cover *Edit
 	for i := range ops {
-		if position, by := s.firstCovered(&ops[i]); by != nil && position <= seen {
-			seen, cover = position-1, by
-		}
+		s.eachCovered(&ops[i], func(position uint64, by *Edit) {
+			if by != nil && position <= seen {
+				seen, cover = position-1, by
+			}
+		})
 	}
 	for i := 0; i < len(ops) && seen < s.replica.Cursor; i++ {
 		op := &ops[i]
@@ -104,7 +113,33 @@ func (e *Edit) reached() uint64 {
 	return max(e.seen, e.ops[0].Cursor())
 }
 
-// firstCovered returns the position of the first such write that one op replaces, and the edit that covers it, if any.
+// eachCovered calls f with [Space.firstCovered] for each record whose writes an op replaces. A delete hides the records below its
+// own as well. If one of those has a pending delete, that has covered all the later writes there and further down.
+func (s *Space) eachCovered(op *lens.Op, f func(position uint64, by *Edit)) {
+	view, records := s.view(), []replica.Key{keyOf(op)}
+	hiddenBy := map[replica.Key]*Edit{keyOf(op): nil}
+	for i := 0; i < len(records); i++ {
+		key := records[i]
+		own, by := &lens.Op{Kind: op.Kind, Table: key.Table, ID: key.ID, Sets: op.Sets}, hiddenBy[key]
+		f(s.firstCovered(own))
+		for _, cell := range s.storedCells(own) {
+			if by != nil && cell.Position > by.seen && !by.wasBehind(&cell.Stamp) {
+				f(cell.Position, by)
+			}
+		}
+		if op.Kind != lens.Delete || len(view.pending.first)+len(view.pending.deletes) == 0 {
+			continue
+		}
+		for table, id := range s.client.translator.Below(key.Table, key.ID, view) {
+			child := replica.Key{Table: table, ID: id}
+			if _, isMet := hiddenBy[child]; !isMet && s.stored(child).Status() != lens.Deleted {
+				hiddenBy[child], records = cmp.Or(view.pending.deletes[child], by), append(records, child)
+			}
+		}
+	}
+}
+
+// firstCovered returns the position of the first such write that an op replaces in its own record, and the edit that covers it, if any.
 func (s *Space) firstCovered(op *lens.Op) (position uint64, by *Edit) {
 	t, view, stored := s.client.translator, s.view(), s.stored(keyOf(op))
 	if stored == nil {

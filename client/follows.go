@@ -21,6 +21,8 @@ type pendingWrites struct {
 	behind lens.Follows
 	// first has the first write to each slot.
 	first map[replica.Key][]firstWrite
+	// deletes has the edit that deletes each record, unless a later one restores it.
+	deletes map[replica.Key]*Edit
 }
 
 type pendingWrite struct {

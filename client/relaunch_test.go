@@ -94,3 +94,51 @@ func TestADeleteThatHidesACoveredWriteDoesNotConflictWithAnEarlierLaunchBelowIt(
 		}
 	}
 }
+
+// Ana's pending edit keeps Bo's write off her screen, and she then deletes the job. The pending edit is rejected, so it is never logged (P12).
+func TestADeleteTellsAColleagueOfACoveredWriteBelowItsRecord(t *testing.T) {
+	dir := t.TempDir()
+	source := `{version: 1, steps: [{create: inspections, fields: {title: string}},
+		{create: parts, fields: {title: string, of: {type: ref, to: inspections, on_delete: cascade}}},
+		{create: tests, fields: {title: string, of: {type: ref, to: parts, on_delete: cascade}}}]}`
+	must.Do(t, os.WriteFile(filepath.Join(dir, "1.yaml"), []byte(source), 0o600))
+	app := must.Get(migration.Catalog(dir)).Bundle(1)
+	named := func(op, collection, id string, set map[string]any) lens.NamedOp {
+		return lens.NamedOp{Op: op, Collection: collection, ID: id, Set: set}
+	}
+	write := func(collection, title string) lens.NamedOp {
+		return named("update", collection, "x", map[string]any{"title": title})
+	}
+	removal := named("delete", "parts", "x", nil)
+	for name, c := range map[string]struct {
+		pending, theirs lens.NamedOp
+		conflicts       int
+	}{
+		"the job itself":              {write("inspections", "Covers"), write("inspections", "Bo's"), 1},
+		"a part":                      {write("parts", "Covers"), write("parts", "Bo's"), 1},
+		"a test of a part":            {write("tests", "Covers"), write("tests", "Bo's"), 1},
+		"a part that she has deleted": {removal, write("parts", "Bo's"), 1},
+		"a test of that part":         {removal, write("tests", "Bo's"), 1},
+		"a new test of that part":     {removal, named("create", "tests", "new", map[string]any{"of": "x"}), 1},
+		"a write that she saw":        {write("tests", "Covers"), write("parts", "Bo's"), 0},
+		"one above what she deleted":  {removal, write("inspections", "Bo's"), 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ana, bo := offline(t, NewMemory(), app, "a:b"), offline(t, NewMemory(), app, "a:b")
+			log := func(e *Edit) {
+				for _, c := range []*Client{ana, bo} {
+					must.Do(t, (*device)(c).Change(&wire.Change{Space: "a:b", Position: c.Space("a:b").Cursor() + 1, Version: 1,
+						Author: e.client.identity.Author, Launch: e.entry.Launch, Seq: e.entry.Seq, Edits: wire.MakeEdits(string(e.entry.Body))}))
+				}
+			}
+			of := map[string]any{"of": "x"}
+			log(must.Get(bo.Space("a:b").Edit(named("create", "inspections", "x", nil), named("create", "parts", "x", of), named("create", "tests", "x", of))))
+			must.Get(ana.Space("a:b").Edit(c.pending))
+			log(must.Get(bo.Space("a:b").Edit(c.theirs)))
+			log(must.Get(ana.Space("a:b").Delete("inspections", "x")))
+			if got := len(bo.Conflicts()); got != c.conflicts {
+				t.Errorf("Bo has %d conflicts, want %d", got, c.conflicts)
+			}
+		})
+	}
+}

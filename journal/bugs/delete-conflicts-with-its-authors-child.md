@@ -11,5 +11,5 @@ Both clients looked for those in the deleted record alone, but a delete hides th
 
 **Cost.** In the SDK, such a delete reads the records below its own.
 
-**Review.** The Go test fails with the fix undone, and the SDK's passes. We then put the covered write itself below the deleted record, and found [an older bug in both clients](delete-hides-a-covered-child.md), which is open.
+**Review.** The Go test fails with the fix undone, and the SDK's passes. We then put the covered write itself below the deleted record, and found [an older bug in both clients](delete-hides-a-covered-child.md), which has since been fixed.
 By reading, an op names at most 256 edits, and the SDK names each write and not each launch. So the needless conflict may remain if an earlier launch had more writes than that below the record. We did not try that.

@@ -3,10 +3,10 @@
 **How it showed.** In the promise check's main run with faulty hardware, with seed 8652, the server listed a conflict between a job's first note and a form's. The device had read that note, and replaced it in an edit
 that a rule refused. The form was saved nearly four seconds before that verdict. No value was lost. The test gives the same conflict, and that they have one cause is inferred.
 
-**Cause.** By reading, the log can tell of a refusal before the verdict does. The edit then no longer shows, and is not yet among the rejected ones, where [the earlier fix](form-on-a-rejected-write-conflicts.md) looks for the value that the form showed.
+**Cause.** The log can tell of a refusal before the verdict does. The edit then no longer shows, and is not yet among the rejected ones, where [the earlier fix](form-on-a-rejected-write-conflicts.md) looks for the value that the form showed.
 
-**Fix.** None yet, and nothing has been tried.
+**Fix.** The form also looks among the queued edits that have left the screen without a verdict. Those are the ones that the log or a download has told of, and the ones that have been set aside, which had the same fault.
 
-**Test.** `lab/bugs/form-on-a-rejected-write-blames-a-colleague.test.js`, which is expected to fail.
+**Test.** "a form whose value was … does not conflict with … before that" in `js/client/test/forms.test.ts`.
 
-**Cost.** None.
+**Cost.** A form whose field has changed under it reads the queue when it is saved. An edit that is set aside and then dismissed leaves no trace, so a form that showed it still has the needless conflict.

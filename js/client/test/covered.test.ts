@@ -297,11 +297,15 @@ test("nor does a delete with what an earlier launch wrote below its record", asy
   expect(again.db.conflicts.map(({ lost }) => lost.value)).toEqual(["Bo's"]);
 });
 
-/** Returns what Bo has lost, if Ana's rejected edit covered his write to a job or its visit, and she then deleted the job. */
-async function deleteOverACoveredWrite(collection: "jobs" | "visits") {
+/**
+ * Returns what Bo has lost by a write to a job or to a record below it, if Ana then deleted the job. Her rejected edit
+ * had written the same record, or else it had deleted one.
+ */
+async function deleteOverACoveredWrite(collection: string, deleted?: string) {
   const steps = [
     "{create: jobs, fields: {note: string}}",
     "{create: visits, fields: {note: string, job: {type: ref, to: jobs, on_delete: cascade}}}",
+    "{create: readings, fields: {note: string, visit: {type: ref, to: visits, on_delete: cascade}}}",
   ];
   const files = scratchDir();
   writeFileSync(join(files, "1.yaml"), `{version: 1, steps: [${steps}]}`);
@@ -312,12 +316,14 @@ async function deleteOverACoveredWrite(collection: "jobs" | "visits") {
   const [space] = ana.db.spaces;
   for (const id of ["j", "gone"]) await bo.jobs.create({ id });
   await bo.db.space(space).visits.create({ id: "j", job: "j" });
+  await bo.db.space(space).readings.create({ id: "j", visit: "j" });
   for (const { db } of [bo, ana]) await db.synced();
 
   await shapeshift("space", "quarantine", "north:blocked", "--url", url);
   await ana.db.space("north:blocked").jobs.create({ id: "other" });
   await ana.db.transact(space, (all) => {
-    all[collection].update("j", { note: "Covers" });
+    if (deleted) all[deleted].delete("j");
+    else all[collection].update("j", { note: "Covers" });
     all.jobs.update("gone", { note: "Too late" });
   });
   await bo.db.space(space)[collection].update("j", { note: "Bo's" });
@@ -333,9 +339,16 @@ test("a delete tells a colleague of a covered write to its record", async () => 
   expect(await deleteOverACoveredWrite("jobs")).toHaveLength(1);
 });
 
-// A known issue: see the README.
-test.fails("a delete tells a colleague of a covered write below its record", async () => {
+test("a delete tells a colleague of a covered write below its record", async () => {
   expect(await deleteOverACoveredWrite("visits")).toHaveLength(1);
+});
+
+test.each([
+  ["visits", "visits", 1],
+  ["readings", "visits", 1],
+  ["visits", "readings", 0],
+])("a write to %s, if a rejected edit had deleted %s, has %d conflicts", async (to, deleted, n) => {
+  expect(await deleteOverACoveredWrite(to, deleted)).toHaveLength(n);
 });
 
 // The record "k" moves away after Bo's write, and another takes its id. Ana sees that one.

@@ -7,7 +7,7 @@ import fc from "fast-check";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { memory } from "../src/storage/memory.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
-import { launch, scratchDir } from "./support/device.js";
+import { backUp, launch, scratchDir } from "./support/device.js";
 import { generate, jobs, MIGRATIONS } from "./support/schemas.js";
 
 let cluster: Cluster;
@@ -269,6 +269,60 @@ test.each(["a colleague", "another tab"])(
     expect(await save()).toEqual(["Theirs"]);
   },
 );
+
+// An edit of a version that is not published holds up Ana's queue, and a copy of her device sends the edit behind it.
+// So the log tells her device of the refusal before any verdict does, as when an answer is lost.
+test.each([
+  ["refused in the log", "a colleague's"],
+  ["refused in the log", "its author's"],
+  ["set aside", "a colleague's"],
+])("a form whose value was %s does not conflict with %s before that", async (fate, whose) => {
+  const dir = scratchDir();
+  const steps = ["{create: jobs, fields: {note: string}}", "{add: jobs.rank, type: int}"];
+  writeFileSync(join(dir, "1.yaml"), `{version: 1, steps: [${steps[0]}]}`);
+  const { url, stop } = await startCluster("--migrations", dir);
+  onTestFinished(stop);
+  writeFileSync(join(dir, "2.yaml"), `{version: 2, steps: [${steps[1]}]}`);
+  const options = { url, schema: generate(1, dir), storage: memory() };
+  const [first, bo] = [
+    await launch(1, options),
+    await launch(1, { ...options, storage: memory() }),
+  ];
+  for (const id of ["j", "gone"]) await bo.jobs.create({ id });
+  for (const { db } of [bo, first]) await db.synced();
+  await (whose === "its author's" ? first : bo).jobs.update("j", { note: "first" });
+  for (const { db } of [bo, first]) await db.synced();
+  await first.db.close();
+  await bo.jobs.delete("gone");
+  await bo.db.synced();
+
+  const newer = await launch(2, { ...options, schema: generate(2, dir), connect: false });
+  await newer.db.space("north:other").jobs.create({ id: "p", rank: 1 });
+  if (fate === "set aside") await newer.jobs.update("j", { note: "bad", rank: 1 });
+  await newer.db.close();
+  const { db, jobs } = await launch(1, { ...options, connect: false });
+  if (fate !== "set aside") {
+    await db.transact(db.spaces[0], (all) => {
+      for (const id of ["j", "gone"]) all.jobs.update(id, { note: "bad" });
+    });
+  }
+  const form = jobs.get("j");
+  expect(form.note).toBe("bad");
+  if (fate === "set aside") await db.pending[1].setAside();
+  else {
+    const copy = await launch(1, { ...options, storage: await backUp(options.storage) });
+    await copy.db.pending[0].setAside();
+    await copy.db.synced();
+  }
+  db.connect();
+  await new Promise<void>((back) => jobs.watchOne("j", (job) => job.note === "first" && back()));
+  expect(db.rejected).toEqual([]);
+  await jobs.update(form, { ...form, note: "good" });
+  await db.pending[0].setAside();
+  for (const each of [db, bo.db]) await each.synced();
+  expect(bo.jobs.get("j").note).toBe("good");
+  expect([...db.conflicts, ...bo.db.conflicts].filter(({ id }) => id === "j")).toEqual([]);
+});
 
 /** Each has a field's first value, a rejected one, the one that is then saved, and what is stored. */
 const COVERED = {

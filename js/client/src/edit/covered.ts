@@ -15,16 +15,33 @@ type Writes = [SlotValue, number, SlotValue[]];
 
 /** Returns the positions of the writes which an op of a new layer replaces, and which pending edits have kept off the screen. */
 export function coveredWrites(view: SpaceView, layer: Layer, op: Op, user: string): number[] {
+  // A delete hides the records below its own as well. If one of those has a pending delete, that
+  // has covered all the writes there and further down which are later than its cursor.
+  const records = new Map([[`${op.table} ${op.id}`, [op, Infinity] as [Op, number]]]);
+  for (const [above, since] of op.kind === DELETE ? records.values() : []) {
+    for (const [table, id] of view.lenses.reader.deletions.children(above.table, above.id, view)) {
+      const last = [...(view.layersOf(table, id) ?? [])].at(-1)?.[0];
+      const hidden = view.record(table, id).deleted ? last?.seen : since;
+      if (hidden !== undefined && !records.has(`${table} ${id}`))
+        records.set(`${table} ${id}`, [{ ...op, table, id }, hidden]);
+    }
+  }
+  return [...records.values()].flatMap((each) => coveredIn(view, layer, user, ...each));
+}
+
+/** Is `coveredWrites` for the op's own record, which has not been on the screen since some position. */
+function coveredIn(view: SpaceView, layer: Layer, user: string, op: Op, since: number): number[] {
   const { rows, lenses, name } = view;
   const [{ reader }, { table, id }] = [lenses, op];
-  const pending = view.layersOf(table, id);
-  if (!pending) return [];
+  const pending = view.layersOf(table, id) ?? [];
+  const [first] = pending;
+  const earliest = Math.min(first?.[0].seen ?? since, since);
+  if (earliest === Infinity) return [];
   const { cells, arrived = 0 } = lenses.decode(rows.copy(name).table(table).get(id));
   const isOwn = ({ author, launch }: Cell) => {
     const known = author === device(rows).author && rows.get(LAUNCHES, String(launch));
     return known && [user, ""].includes(known.user);
   };
-  const [[{ seen: earliest }]] = pending;
   const others = cells.filter((cell) => cell.position > earliest && !isOwn(cell));
   if (others.length === 0) return [];
 
@@ -33,7 +50,7 @@ export function coveredWrites(view: SpaceView, layer: Layer, op: Op, user: strin
     for (const set of indexes.flatMap((i) => ops[i].sets))
       entry(firsts, set.slot, (): Writes => [set, seen, []])[2].push(set);
   }
-  return [...firsts.values()].flatMap(([{ slot, value, base }, seen, all]) =>
+  const covered = [...firsts.values()].flatMap(([{ slot, value, base }, seen, all]) =>
     (op.kind === DELETE ? [{ slot, value: null }] : op.sets).flatMap((set) => {
       const unseen = others.filter((c) => c.position > seen && reader.marks(c.slot, set.slot));
       const shown = () => view.record(table, id).cells;
@@ -53,6 +70,7 @@ export function coveredWrites(view: SpaceView, layer: Layer, op: Op, user: strin
       return isCovered ? unseen.slice(arrived > seen ? -1 : 0).map((c) => c.position) : [];
     }),
   );
+  return [...covered, ...others.map((c) => c.position).filter((position) => position > since)];
 }
 
 /** Reports whether a write replaces something that the stored cells hold and the shown ones do not. One that merges replaces nothing, unless it is to a list. */

@@ -18,8 +18,8 @@ import { invalid } from "../errors.js";
 import { items, MAX_OPS, NOBODY, put, SEQ_SPAN } from "../lens/index.js";
 import type { Cell, Fields, Shape, ShapeField, Slot, Stamp, Value } from "../lens/index.js";
 import { hashText } from "../store/chunk.js";
-import { device, DISMISSED, REJECTED, type Trace } from "../store/layout.js";
-import { traceOf } from "../store/queue.js";
+import { device, DISMISSED, QUEUE, REJECTED, type Trace } from "../store/layout.js";
+import { traceOf, type Traced } from "../store/queue.js";
 import { FIRST_PENDING_POSITION, type SpaceView } from "../view/space-view.js";
 import { detach } from "./draft.js";
 import { tagOf } from "./follows.js";
@@ -260,11 +260,24 @@ export class Form {
    */
   private wasEditedSince(write: Stamp, id: string, field: Slot): boolean {
     const [{ rows, lenses }, record] = [this.view, hashText(id)];
-    return [...[...rows.all(REJECTED).values()].map(traceOf), ...rows.all(DISMISSED).values()].some(
+    return [...this.unshown(write).map(traceOf), ...rows.all(DISMISSED).values()].some(
       (trace) =>
         this.wasMadeAfter(trace, write) &&
         trace.wrote?.some(([each, slot]) => each === record && lenses.reader.marks(slot, field)),
     );
+  }
+
+  /**
+   * Returns the edits, other than that of a write, which a form may have shown and the record may lack. Those are the rejected ones,
+   * and those that have left the screen without a verdict: the log can tell of a refusal first, and an edit can be set aside.
+   */
+  private unshown({ launch, seq }: Stamp): Traced[] {
+    const { rows } = this.view;
+    const undecided = [...rows.all(QUEUE).values()]
+      .filter((e) => (e.absorbed || e.aside) && e.through === undefined)
+      .filter((e) => e.launch !== launch || e.seq !== seq % SEQ_SPAN)
+      .map((e): Traced => ({ ...e, number: [e.launch, e.seq] }));
+    return [...rows.all(REJECTED).values(), ...undecided];
   }
 
   /** Reports whether a rejected edit was made on top of one of the device's own writes. A clock could not tell. */
@@ -289,7 +302,7 @@ export class Form {
     const { rows, name, lenses } = this.view;
     if (lenses.reader.mayMerge(field.node)) return false;
     const isOwn = write.author === device(rows).author;
-    for (const rejected of rows.all(REJECTED).values()) {
+    for (const rejected of this.unshown(write)) {
       const { space, seen, ops } = rejected;
       for (const op of space === name ? ops : []) {
         if (op.id !== id) continue;

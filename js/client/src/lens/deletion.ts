@@ -64,13 +64,16 @@ export class Deletions {
   /** Returns a record, and all that any version puts below it. */
   family(table: Slot, id: string, source: Source): [Slot, string][] {
     const found = new Map<string, [Slot, string]>([[`${table} ${id}`, [table, id]]]);
-    for (const [above, parent] of found.values()) {
-      for (const [slot, { table: own }] of this.below.get(above) ?? []) {
-        for (const child of source.children(own, slot, parent))
-          found.set(`${own} ${child.id}`, [own, child.id]);
-      }
-    }
+    for (const parent of found.values())
+      for (const child of this.children(...parent, source)) found.set(child.join(" "), child);
     return [...found.values()];
+  }
+
+  /** Returns the records that any version puts just below one, even if they are deleted. */
+  children(table: Slot, id: string, source: Source): [Slot, string][] {
+    return [...(this.below.get(table) ?? [])].flatMap(([slot, { table: own }]) =>
+      source.children(own, slot, id).map((child): [Slot, string] => [own, child.id]),
+    );
   }
 
   /** Returns a DELETION, unless the delete is sure to have hidden nothing that was unseen. */

@@ -156,7 +156,9 @@ export function without(edit: QueuedEdit, others: readonly Op[]): QueuedEdit {
 
 const MAX_TRACED_WRITES = 256;
 
-export function traceOf({ space, seen, number, ops, taken = [] }: StoredRejection): Trace {
+export type Traced = Omit<StoredRejection, keyof Grounds>;
+
+export function traceOf({ space, seen, number, ops, taken = [] }: Traced): Trace {
   const wrote = ops.flatMap(({ id, sets }): Trace["wrote"] =>
     sets.map(({ slot }) => [hashText(id), slot]),
   );
