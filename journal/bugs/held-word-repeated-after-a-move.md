@@ -17,4 +17,4 @@ We tried two narrower rules. They left a word miscounted in 22 of 600 random bac
 
 **Review.** A second reader looked for ordinary edits that meet this rejection, and found [one with no move at all](held-edit-is-kept-without-a-move.md). Words could also [end in the wrong order](held-words-swap-after-a-move.md). Both are fixed.
 In about 1% of random backlogs with a move, the text ends with a space too many. We retried kept edits from the device and as an admin, once and twice, and after a move there and back. Each was applied once with all its fields, and prose ended as the device had shown it.
-But a retry of the edit in this story [still leaves one "very"](retried-word-is-there-once.md), which is open.
+But a retry of the edit in this story [still left one "very"](retried-word-is-there-once.md), which is now a conflict.

@@ -15,4 +15,4 @@ We played 6,000 random races of three tablets for texts and for sets, with rejec
 **Cost.** In a race behind a lens, each word that is typed and deleted keeps a cell. If a colleague has added the same piece under another spelling, hers goes and she is told, where it used to stay.
 Past 32 unseen cells of the writer's own version, to delete a word that was just typed can be a needless conflict. So it could, rarely, if the word repeats, until [a later fix](cut-apart-is-judged-as-one.md). Nodes and devices must upgrade together.
 
-**Review.** With the conditions on a cell taken out, the tests fail, and so does the last without the rule for a write with no base. A second reader played over 1,600 random races of three tablets in two spellings, half of them with rejected edits, and two thirds with additions of 1,500 or 7,000 bytes. A word stayed in silence only with the largest additions, once the text had [forgotten one](word-cut-again-far-behind.md), and that is open.
+**Review.** With the conditions on a cell taken out, the tests fail, and so does the last without the rule for a write with no base. A second reader played over 1,600 random races of three tablets in two spellings, half of them with rejected edits, and two thirds with additions of 1,500 or 7,000 bytes. A word stayed in silence only with the largest additions, once the text had [forgotten one](word-cut-again-far-behind.md), and that has since been fixed.

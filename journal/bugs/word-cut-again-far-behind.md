@@ -3,10 +3,12 @@
 **How it showed.** As [before](respelled-word-cut-again.md), Bo cut a word in an edit that was rejected, wrote it again and cut it again. He had missed 4,000 words of Ana's. The word stayed, and there was no conflict. His rejected cut was still listed.
 The opposite happens too. If Ana has added the same word under another spelling, and a third write keeps his two apart, his cut takes hers in silence.
 
-**Cause.** An addition that the text has forgotten stands for any word. So the word may be Ana's, and his two writes become one cell, which leaves it alone. If they stay apart, no lens can find her word in a forgotten addition, and [the rule for those](word-written-anew-long-ago.md) spares a word that he has added himself.
+**Cause.** An addition that the text has forgotten stands for any word. So the word could be Ana's, and his two writes became one cell, which left it alone. If they stayed apart, no lens could find her word in a forgotten addition, and [the rule for those](word-written-anew-long-ago.md) spared a word that he had added himself.
 
-**Fix.** None yet. To keep the two apart would remove a word of hers in silence instead. To make that a conflict would give one to everybody who types a word and deletes it in a race with a large paste, since a write does not know that an earlier one was rejected. Neither has been tried in code.
+**Fix.** A text now [remembers a stray](retried-word-is-there-once.md), which is a write on top of an edit that the record may lack. After one, a forgotten addition no longer joins Bo's two writes, so his cut is made, and the author of that addition is told.
+A take-back that stays apart for any other reason is also a conflict, if it has missed a forgotten addition that a lens may spell otherwise. To type a word and delete it in a race with a large paste is still one cell, with no conflict.
 
-**Test.** `TestAWordThatIsCutAgainGoesThoughTheTextHasForgottenAnAddition` and `TestToTakeBackARespelledWordThatTheTextHasForgottenIsAConflict` in `model/lens/known_test.go`, which are expected to fail.
+**Test.** `TestAWordThatIsCutAgainGoesThoughTheTextHasForgottenAnAddition` and `TestToTakeBackARespelledWordThatTheTextHasForgottenIsAConflict` in `model/lens/additions_test.go`. Go and TypeScript play `LongWordsHistory`, since a vector would need 16 KiB of words.
 
-**Cost.** None.
+**Cost.** Most of these conflicts are needless. They take a lens, over 16 KiB of missed additions, and either a rejection or a colleague's write in the middle of the backlog. If over 512 words have been added, the merge matches none of them.
+It then takes the word that Bo typed again for a second copy, and the first stays, as his rejected cut left it, but with the conflict. Nodes and devices must upgrade together.

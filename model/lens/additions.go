@@ -115,10 +115,10 @@ type removal struct {
 	base, ours any
 	// pieces has the key of each piece that it removes. That is true if the piece may be from a rejected edit.
 	pieces map[any]bool
-	// cutsOlder says that its own backlog did not add them all.
-	cutsOlder bool
-	room      int          // for the values that it is compared with
-	taken     map[any]bool // the words that it has removed from people who are told so
+	// cutsOlder says that its own backlog did not add them all, and cutsOwn that it may have added some.
+	cutsOlder, cutsOwn bool
+	room               int          // for the values that it is compared with
+	taken              map[any]bool // the words that it has removed from people who are told so
 }
 
 // takenAdditions returns the shares, latest first, of which the write may have removed a piece that its author took for another copy.
@@ -153,7 +153,11 @@ func (w *write) takenAdditions(cells []Cell, set *Set, index int, old []Share, h
 	for _, i := range order {
 		found = append(found, r.takenFrom(&cells[i], byCell[i])...)
 	}
-	if i := slices.IndexFunc(missed, Share.isForgotten); i >= 0 && hasMissedCut && r.cutsOlder {
+	// A word of its own may be one that a colleague added too. The merge has then given both a share, unless only a lens could tell.
+	mayBeShared := func(s *Share) bool {
+		return r.cutsOwn && c.contested() && (w.stray != nil || w.Translator.slot(s.Slot).unaltered() != w.slot.unaltered())
+	}
+	if i := slices.IndexFunc(missed, func(s Share) bool { return s.isForgotten() && (hasMissedCut && r.cutsOlder || mayBeShared(&s)) }); i >= 0 {
 		found = append(found, missed[i])
 	}
 	return found, r.taken
@@ -172,7 +176,7 @@ func (w *write) holderOf(cells []Cell, share *Share) int {
 // has kept once, which have shares of their own.
 func (r *removal) findPieces(set, change *Set, old []Share) {
 	had, has := count(set.Base.Apply(set.Value).Decode()), count(set.Value.Decode())
-	own, agreed := map[any]int{}, map[any]int{}
+	own, agreed, forgetsOwn := map[any]int{}, map[any]int{}, false
 	for _, share := range old {
 		counts, isAgreed := own, !share.isAddition() && r.rule == Text
 		if share.Position <= r.from.Seen || isAgreed == r.saw(&share.Stamp) {
@@ -180,6 +184,7 @@ func (r *removal) findPieces(set, change *Set, old []Share) {
 		} else if isAgreed {
 			counts = agreed
 		}
+		forgetsOwn = forgetsOwn || share.isForgotten()
 		for _, p := range piecesOf(share.Pieces.Decode()) {
 			counts[keyOf(p)]++
 		}
@@ -189,6 +194,7 @@ func (r *removal) findPieces(set, change *Set, old []Share) {
 		if had[key] > has[key] && agreed[key] == 0 {
 			isOlder := had[key] > has[key]+own[key]
 			r.pieces[key], r.cutsOlder = r.isOnTop() && isOlder, r.cutsOlder || isOlder
+			r.cutsOwn = r.cutsOwn || own[key] > 0 || forgetsOwn
 		}
 	}
 }

@@ -439,3 +439,46 @@ func TestAClashIsToldThoughTheLastTwoWritesWereItsAuthorsOwn(t *testing.T) {
 		}
 	}
 }
+
+// Bo cuts a word in an edit that is rejected. He writes it again and cuts it again, and has missed more words of Ana's than a text remembers.
+// If he only types a word and deletes it, nothing is in doubt.
+func TestAWordThatIsCutAgainGoesThoughTheTextHasForgottenAnAddition(t *testing.T) {
+	for name, c := range map[string]struct {
+		hers       []string
+		isRejected bool
+		end        string
+	}{
+		"long words":   {numbered(strings.Repeat("o", 1000), 20), true, "19 pump"},
+		"no rejection": {numbered(strings.Repeat("o", 1000), 20), false, "19 pump leaks"},
+		// The merge matches no words across so many, and so takes his for a second copy.
+		"many words": {numbered("word", 4000), true, "99 pump leaks"},
+	} {
+		crew := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes, upperNotes)
+		bo := crew.tablet("bo", 2)
+		crew.write(crew.tablet("ana", 1), "update", map[string]any{"f": strings.Join(c.hers, " ") + " pump leaks"})
+		if c.isRejected {
+			crew.draft(bo, "PUMP", true)
+			crew.draft(bo, "PUMP LEAKS", false)
+			crew.draft(bo, "PUMP", false)
+		} else {
+			crew.write(bo, "update", map[string]any{"f": "PUMP LEAKS GAS"})
+			crew.draft(bo, "PUMP LEAKS GAS OIL", false)
+			crew.draft(bo, "PUMP LEAKS", false)
+		}
+		if notes := crew.tablet("", 1).read()["f"].(string); !strings.HasSuffix(notes, c.end) || (len(crew.shown) > 0) != c.isRejected {
+			t.Errorf("%s: the notes end in %q, and there are %d conflicts", name, notes[len(notes)-20:], len(crew.shown))
+		}
+	}
+}
+
+// Ana and Bo add one word, in two spellings. Cy then adds more words than a text remembers, and Bo, who has seen neither, takes his back.
+func TestToTakeBackARespelledWordThatTheTextHasForgottenIsAConflict(t *testing.T) {
+	c := newCrew(map[string]any{"f": "pump"}, mergedNotes, upperNotes)
+	bo := c.tablet("bo", 1)
+	c.draft(c.tablet("ana", 2), "PUMP GAS", false)
+	c.draft(bo, "pump gas", false)
+	c.draft(c.tablet("cy", 2), strings.Join(numbered("WORD", 4000), " ")+" PUMP GAS", false)
+	if c.draft(bo, "pump", false); !strings.Contains(c.tablet("", 1).read()["f"].(string), "gas") && len(c.shown) == 0 {
+		t.Error("the word goes, with no conflict")
+	}
+}

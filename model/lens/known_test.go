@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -104,31 +103,6 @@ func TestAnAmendmentRepairsEachOfManyItemsThatWereMovedToOneRecord(t *testing.T)
 func TestOnlyItsAuthorIsToldOfAnItemThatComesAlongIntoAnArrayThatMerges(t *testing.T) {
 	if told := carry("{alter: c.f, merge: list}", []any{}, []any{map[string]any{"id": "hose", "qty": 1}}); len(told) > 1 {
 		must.KnownBug(t, "%q are told", told)
-	}
-}
-
-// Bo cuts a word in an edit that is rejected. He writes it again and cuts it again, and has missed more words of Ana's than a text remembers.
-func TestAWordThatIsCutAgainGoesThoughTheTextHasForgottenAnAddition(t *testing.T) {
-	c := newCrew(map[string]any{"f": "pump leaks"}, mergedNotes, upperNotes)
-	bo := c.tablet("bo", 2)
-	c.write(c.tablet("ana", 1), "update", map[string]any{"f": strings.Join(numbered("word", 4000), " ") + " pump leaks"})
-	c.draft(bo, "PUMP", true)
-	c.draft(bo, "PUMP LEAKS", false)
-	c.draft(bo, "PUMP", false)
-	if strings.Contains(c.tablet("", 1).read()["f"].(string), "leaks") && len(c.shown) == 0 {
-		must.KnownBug(t, "the word stays, with no conflict")
-	}
-}
-
-// Ana and Bo add one word, in two spellings. Cy then adds more words than a text remembers, and Bo, who has seen neither, takes his back.
-func TestToTakeBackARespelledWordThatTheTextHasForgottenIsAConflict(t *testing.T) {
-	c := newCrew(map[string]any{"f": "pump"}, mergedNotes, upperNotes)
-	bo := c.tablet("bo", 1)
-	c.draft(c.tablet("ana", 2), "PUMP GAS", false)
-	c.draft(bo, "pump gas", false)
-	c.draft(c.tablet("cy", 2), strings.Join(numbered("WORD", 4000), " ")+" PUMP GAS", false)
-	if c.draft(bo, "pump", false); !strings.Contains(c.tablet("", 1).read()["f"].(string), "gas") && len(c.shown) == 0 {
-		must.KnownBug(t, "the word goes, with no conflict")
 	}
 }
 

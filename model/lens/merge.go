@@ -168,11 +168,12 @@ type write struct {
 	deferred bool
 	survey   *survey
 	shares   []Share // those that have passed to it
+	stray    *Share  // the last of its text, if that is later than its cursor
 }
 
 // join appends the cell for one set of an op, and its conflicts. It does not prune.
 func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origin, list listing, conflicts []Conflict) ([]Cell, []Conflict) {
-	w := write{t, t.slot(set.Slot), Cell{Stamp: from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}, op, *from, false, false, list.survey, nil}
+	w := write{t, t.slot(set.Slot), Cell{Stamp: from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}, op, *from, false, false, list.survey, nil, nil}
 	if w.slot == nil {
 		return append(cells, w.cell), conflicts
 	} else if w.slot.condition != nil { // a pin, which only follows from the create's other sets
@@ -221,6 +222,11 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 // finish pushes the write's cell, and passes on to it what the cells before it knew of other people's work. The write's conflicts start at first.
 func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, first int) ([]Cell, []Conflict) {
 	fresh, passed := w.newShares(cells, set, index), w.takeShares(cells)
+	passed, stray := w.takeStray(passed)
+	if w.strays(cells, set) {
+		stray = []Share{{w.cell.Stamp, w.slot.id, strayPieces}}
+	}
+	conflicts = w.findRetried(cells, set, index, conflicts, first)
 	old, missedCut := w.missedCut(passed)
 	change, isCut := w.reword(cells, set)
 	fresh, w.shares = append(fresh, w.twinShares(cells, set, index)...), old
@@ -250,7 +256,7 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 		c.Merge = new(*c.Merge)
 		c.Merge.Earlier = w.earlier(replaced, &c.Merge.With)
 	}
-	if fresh == nil && passed == nil && change == nil && !isCut {
+	if fresh == nil && passed == nil && stray == nil && change == nil && !isCut {
 		return cells, conflicts
 	}
 	taken, words := w.takenAdditions(cells, set, index, old, missedCut != nil)
@@ -259,7 +265,7 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 	conflicts = w.listTaken(c, set, slices.Concat(w.takenShares(c, set, old), w.takenTwins(c, set, old), taken), conflicts, first)
 	conflicts = w.listRespelled(cells, set, index, slices.Concat(old, additions), conflicts, first)
 	shares := w.sharesLeft(c, set, fresh, old)
-	c.Shares = sharesOf(slices.Concat(shares, w.additionsLeft(c, change, fresh, additions, words), w.cutsLeft(isCut, passed, missedCut)))
+	c.Shares = sharesOf(slices.Concat(shares, w.additionsLeft(c, change, fresh, additions, words), w.cutsLeft(isCut, passed, missedCut), stray))
 	return cells, conflicts
 }
 

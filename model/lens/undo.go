@@ -55,7 +55,7 @@ func (w *write) cutsOwnAddition(cells []Cell) bool {
 // mayBeColleagues reports whether a colleague may have added a piece, of which the write's author began with so many copies. None has if
 // the write has missed nothing. Nor has one if the last cell that it has missed may have more copies, and no unseen share accounts for them.
 // If a lens spells a colleague's piece otherwise, that goes too, and she is told: see [write.listRespelled].
-// A share that a merge has given to both sides shows only that both had the piece.
+// A share that a merge has given to both sides shows only that both had the piece. After a stray, so does a forgotten addition, whose author is told.
 func (w *write) mayBeColleagues(cells []Cell, key any, copies int) bool {
 	i := len(cells) - 1
 	for i >= 0 && cells[i].Position > w.from.Seen && !w.misses(&cells[i]) {
@@ -74,7 +74,7 @@ func (w *write) mayBeColleagues(cells []Cell, key any, copies int) bool {
 			return false
 		}
 		pieces := count(s.Pieces.Decode())
-		return (len(pieces) == 0 || pieces[key] > 0) &&
+		return (len(pieces) == 0 && w.stray == nil || pieces[key] > 0) &&
 			!slices.ContainsFunc(cells, func(c Cell) bool { return c.Position == s.Position && c.Slot != s.Slot && w.overwrites(&c) })
 	})
 }

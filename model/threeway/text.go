@@ -19,6 +19,17 @@ import (
 // Theirs may be far longer than the other two, which the writer has paid for. So it is only scanned, and never
 // cut into a list of words.
 func Text(base, theirs, ours any) (merged any, clashed, ok bool) {
+	merged, clashed = mergeText(base, theirs, ours, false)
+	return merged, clashed, true
+}
+
+// OtherText is [Text] with the other guess wherever both sides add words in one place: it keeps all of them, ours first.
+func OtherText(base, theirs, ours any) any {
+	merged, _ := mergeText(base, theirs, ours, true)
+	return merged
+}
+
+func mergeText(base, theirs, ours any, isOther bool) (merged any, clashed bool) {
 	old := slices.Collect(words(text(base)))
 	sides := [2][]hunk{diffWords(old, text(theirs)), diffWords(old, text(ours))}
 	slide(old, sides[0], sides[1])
@@ -52,10 +63,13 @@ func Text(base, theirs, ours any) (merged any, clashed, ok bool) {
 			}
 		}
 		switch their, our := here[0], here[1]; {
-		case hasPrefix(our.text, their.text):
+		case isOther && (their.to > i || our.to <= i):
+			emit(our.text)
+			emit(their.text)
+		case !isOther && hasPrefix(our.text, their.text):
 			emit(our.text)
 			agree(their.text)
-		case hasPhrase(their.text, our.text):
+		case !isOther && hasPhrase(their.text, our.text):
 			emit(their.text)
 			agree(our.text)
 		case their.to > i && our.to == i: // what was put before a word goes before what replaced it
@@ -70,9 +84,9 @@ func Text(base, theirs, ours any) (merged any, clashed, ok bool) {
 		}
 	}
 	if clashed = len(doubts) > 0; out.Len() == 0 && ours == nil {
-		return nil, clashed, true
+		return nil, clashed
 	}
-	return out.String(), clashed, true
+	return out.String(), clashed
 }
 
 // hasPhrase reports whether a run of words has another in it, which has at least two real words. One

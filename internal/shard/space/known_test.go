@@ -63,21 +63,6 @@ func TestAnEditToALostRecordReachesNoNamesakeThoughTheSpaceCannotTellThemApart(t
 	}
 }
 
-// An edit adds a word and is rejected. The next adds the same word beside it, and is applied. The first is then retried.
-func TestARetriedEditAddsAWordThatItsDeviceHasAddedOnceMore(t *testing.T) {
-	y := startYardOf(t, "{create: inspections, fields: {notes: string, risk: int, f: {"+mergedText+"}}}")
-	y.send(office, crew, y.edit(crew, op("create", "inspections", "j", map[string]any{"f": "Seal is worn"})))
-	y.publishRules(closedNotes)
-	first := y.edit(crew, rewriting("Seal is worn", "Seal is very worn", "notes", "refused"))
-	second := onTopOf(1, y.edit(crew, rewriting("Seal is very worn", "Seal is very very worn")))
-	verdict := y.gets(lens.RuleRefused, van, crew, first)
-	y.gets("", van, crew, second)
-	y.publishRules()
-	if y.gets("", van, crew, y.retried(van, crew, verdict, first)); y.field(crew, "j", "f") != "Seal is very very worn" && len(y.conflictsIn(crew)) == 0 {
-		must.KnownBug(t, "the text is %q", y.field(crew, "j", "f"))
-	}
-}
-
 // A restore has lost the addition of a saw. A colleague's write, which had seen it, comes before it is made again.
 func TestAnAdditionThatComesAfterAChangeInAnotherFormIsAConflict(t *testing.T) {
 	for name, writes := range map[string][2]toolsWrite{

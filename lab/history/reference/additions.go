@@ -51,6 +51,18 @@ func (r *record) takeAdditions(t *Translator, c *cell, set Set, met []*cell, onT
 		}
 	}
 	had, has, b, o := pieces(*set.Base), pieces(set.Value), pieces(base), pieces(ours)
+	cutsOwn, forgetsOwn := false, slices.ContainsFunc(all, func(a addition) bool {
+		return a.words == nil && slices.Contains(marks, a.slot) && a.Position > from.Seen && from.Saw(a.Stamp)
+	})
+	for word := range b {
+		agreed := func(s share) bool { return s.piece == word && slices.Contains(marks, s.slot) && !from.Saw(s.Stamp) }
+		cutsOwn = cutsOwn || o[word] < b[word] && has[word] < had[word] && (own[word] > has[word] || forgetsOwn) && !slices.ContainsFunc(r.shares, agreed)
+	}
+	if i := slices.IndexFunc(all, func(a addition) bool {
+		return a.words == nil && slices.Contains(marks, a.slot) && !from.Saw(a.Stamp) && (r.strayFor(t, c, from) != nil || t.unaltered(a.slot) != t.unaltered(c.slot))
+	}); i >= 0 && cutsOwn && c.contested != nil {
+		taken = append(taken, all[i].Stamp)
+	}
 	for holder, additions := range missed {
 		var merged any
 		if _, isText := holder.value.(string); isText && rule == schema.MergeText {

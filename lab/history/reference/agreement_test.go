@@ -149,6 +149,7 @@ func (w *world) edit(step story.Step) {
 	for _, op := range step.Ops {
 		plain := reference.Op{Kind: op.Kind.String(), Key: reference.Key{Table: op.Table, ID: op.ID}}
 		plain.OnTop = slices.ContainsFunc(slices.Collect(op.Follows.All), func(e lens.Followed) bool { return e.Shown || e.Seq == 0 })
+		plain.Repeats = op.Repeats() != 0
 		for _, set := range op.Sets {
 			plain.Sets = append(plain.Sets, reference.Set{Slot: set.Slot, Value: set.Value.Decode()})
 			if valid && set.Base != "" {

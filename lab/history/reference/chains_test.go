@@ -73,6 +73,14 @@ func TestTheReferenceAgreesOnWordsAndMembersOverHTTPAndInHeldEdits(t *testing.T)
 	}
 }
 
+func TestTheReferenceAgreesOnTheConflictsOfRetriedWords(t *testing.T) {
+	for seed := range *histories {
+		w := newWorld(t)
+		w.applied = func(step story.Step, possible []reference.Conflict) { w.compareConflicts(seed, step, possible) }
+		w.play(lenstest.RetriedWordsHistory(rand.New(rand.NewPCG(seed, 1)).IntN, 40))
+	}
+}
+
 // compareConflicts checks that the last edit's conflicts are among those that the reference allows, and include all that it requires.
 func (w *world) compareConflicts(seed uint64, step story.Step, possible []reference.Conflict) {
 	w.compareStored(seed, step, w.player.Conflicts, possible)

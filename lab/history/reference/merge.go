@@ -26,6 +26,8 @@ type Origin struct {
 	Head, Latest uint32
 	// Then has the lenses as they stood there. It may be nil, unless one between numbers, a split or a merge has since been amended.
 	Then *Translator
+
+	repeats bool // see [Op]
 }
 
 // marks returns the slots that a write to one sets.
@@ -223,7 +225,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	for _, other := range r.alive {
 		if slices.Contains(marks, other.slot) && !t.conditions[set.Slot] {
 			met = append(met, other)
-			if other.Position > from.Seen && (other.contested != nil && !other.tracked() || other.with != nil || !from.Saw(other.Stamp) || from.Launch == 0 && other.slot != set.Slot) {
+			if other.Position > from.Seen && (other.contested != nil && !other.tracked() || other.with != nil || !from.Saw(other.Stamp) || from.repeats || from.Launch == 0 && other.slot != set.Slot) {
 				m.rivals = append(m.rivals, other)
 			}
 		}
@@ -319,6 +321,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 	set.Base = given
 	m.respelled, m.atRisk = r.respelled(t, table, c, set, from)
 	m.taken = r.share(t, c, set, met, onTop, from)
+	r.noteStray(t, c, set, met, onTop, from)
 	return m
 }
 

@@ -48,6 +48,8 @@ type Op struct {
 	Key
 	Sets  []Set // in ascending order of slot
 	OnTop bool
+	// Repeats says that it makes a rejected op again, and so is on top too.
+	Repeats bool
 }
 
 // A Key names a record.

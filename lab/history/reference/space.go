@@ -51,6 +51,7 @@ type record struct {
 	shares   []share // the latest first
 	// additions are the other shares of its texts, the latest of each field first.
 	additions []addition
+	strays    []share // the last of each text
 	// writers has, for each slot, the last cell that marked it and did not leave its value in place.
 	writers map[schema.Slot]*cell
 	// folds keeps each translator's fold so far. It saves starting again for each read, no more.
@@ -203,7 +204,13 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 			op.Sets = t.createAgain(was, op.Sets)
 		}
 		r := s.begin(t, op, i, from)
+		from := new(*from)
+		from.repeats = op.Repeats
 		for _, set := range t.pinsLast(op) {
+			var retried []Conflict
+			if op.Repeats {
+				retried = r.retried(t, set, from)
+			}
 			m := r.join(t, op.Table, set, op.OnTop, from)
 			r.cells[len(r.cells)-1].fill = op.Kind == Create && len(m.met) == 0 && t.fillsPart(set)
 			owed := map[schema.Slot]bool{} // the slot's last write stands, so an earlier one must answer for what was lost
@@ -227,6 +234,10 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 						paid = paid || answers && stamp == &lost.Stamp && lost.slot == set.Slot
 					}
 				}
+			}
+			for _, c := range retried {
+				c.Key, c.Required = op.Key, !slices.ContainsFunc(conflicts, func(told Conflict) bool { return told.Key == op.Key && told.Lost == c.Lost })
+				conflicts = append(conflicts, c)
 			}
 			for _, stamp := range m.taken {
 				// If the write has clashed with that one too, or with many, only some of these are told.

@@ -66,7 +66,9 @@ func (r *record) addedUnseen(t *Translator, c *cell, piece string, from *Origin)
 		})
 	}
 	if c.contested[c.slot] == schema.MergeText {
-		return slices.ContainsFunc(r.additions, func(a addition) bool { return (a.words == nil || a.words[piece] > 0) && counts(a.Stamp, a.slot) })
+		return slices.ContainsFunc(r.additions, func(a addition) bool {
+			return (a.words == nil && r.strayFor(t, c, from) == nil || a.words[piece] > 0) && counts(a.Stamp, a.slot)
+		})
 	}
 	return slices.ContainsFunc(r.shares, func(s share) bool { return s.piece == piece && counts(s.Stamp, s.slot) })
 }

@@ -13,7 +13,12 @@ import (
 
 // WordsHistory is a [History] of one text or set, in which backlogs add and remove words that often repeat. Some of their
 // edits never reach the log, as if they had been rejected. A second version may spell the words otherwise.
-func WordsHistory(d Dice, edits int) []story.Step {
+func WordsHistory(d Dice, edits int) []story.Step { return wordsHistory(d, edits, false) }
+
+// RetriedWordsHistory is a [WordsHistory] in which the rejected edits are made again later.
+func RetriedWordsHistory(d Dice, edits int) []story.Step { return wordsHistory(d, edits, true) }
+
+func wordsHistory(d Dice, edits int, retries bool) []story.Step {
 	g := &generator{Dice: d, catalog: schema.NewCatalog(), drafts: map[uint32][]draft{}}
 	isSet := d.oneIn(3)
 	field, lenses := object{"type": "string", "merge": "text"}, [][2]string{{"f", "f"}, {"f.upperAscii()", "f.lowerAscii()"}}
@@ -30,7 +35,13 @@ func WordsHistory(d Dice, edits int) []story.Step {
 		follows lens.Follows
 	}
 	tablets, away := make([]*tablet, choose(d, 3, 3, 90)), choose(d, 4, 40)
+	var rejected []story.Step
 	for n := range edits {
+		if retries && len(rejected) > 0 && d.oneIn(4) {
+			step := rejected[0]
+			step.Position, g.edits, rejected = g.edits+1, g.edits+1, rejected[1:]
+			g.steps = append(g.steps, step)
+		}
 		who := d(len(tablets))
 		isNew := tablets[who] == nil || d.oneIn(away)
 		if isNew {
@@ -50,6 +61,9 @@ func WordsHistory(d Dice, edits int) []story.Step {
 		if op.Sets[0].Value = t.shows; n == 0 {
 			op.Kind = lens.Create
 		} else if d.oneIn(6) {
+			op.Sets[0].Base, op.Follows = value.MakeDiff(base, t.shows), lens.MakeFollows(lens.Followed{Launch: uint64(n)})
+			rejected = append(rejected, t.step)
+			rejected[len(rejected)-1].Ops = []lens.Op{op}
 			continue
 		} else if !isNew || !d.oneIn(8) {
 			op.Sets[0].Base = value.MakeDiff(base, t.shows)

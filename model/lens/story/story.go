@@ -121,6 +121,9 @@ func (s *story) line(phrase string, arg *yaml.Node) error {
 		delete(s.offline, author)
 		return nil
 	}
+	if author, ok := strings.CutSuffix(phrase, " retries"); ok {
+		return s.retry(author)
+	}
 	switch phrase {
 	case "publish":
 		return s.publish(arg)
@@ -222,6 +225,20 @@ func (s *story) edit(author string, version uint32, named ...lens.NamedOp) error
 	}
 	s.steps = append(s.steps, step)
 	return err
+}
+
+// retry makes the first op of an author's last rejected edit again. The others are those that had it rejected.
+func (s *story) retry(author string) error {
+	for _, step := range slices.Backward(s.steps) {
+		if step.Do == Edit && step.Author == author && step.Want != Applied && len(step.Ops) > 0 {
+			s.position++
+			step.Ops, step.Named = s.translator.Again(step.Ops[:1], step.Version, step.Position), step.Named[:1]
+			step.Want, step.Position, step.Revision = Applied, s.position, s.catalog.Revision()
+			s.steps = append(s.steps, step)
+			return nil
+		}
+	}
+	return errors.New("that author has no rejected edit")
 }
 
 // spaceOf returns the records as an author has them: what it has seen, and then its own edits.

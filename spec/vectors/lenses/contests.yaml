@@ -1071,6 +1071,48 @@ vectors:
     - conflicts: []
     - v1 reads: {notes: old pump leaks}
 ---
+about: a rejected change to a text that is retried after others on top of it
+migrations:
+  - {version: 1, steps: [{create: c, fields: {notes: {type: string, merge: text}}}]}
+  - {version: 2, steps: [{convert: c.notes, to: {notes: string}, up: notes.upperAscii(), down: notes.lowerAscii()}]}
+bases: true
+given:
+  - v1 creates: {notes: seal is worn}
+  - bo starts a backlog
+  - bo v1 edits: [{op: update, collection: c, id: r, set: {notes: seal is very worn}}, {op: delete, collection: c, id: none}]
+  - rejected: record_missing
+vectors:
+  the same word beside it is a conflict, whose lost side has both:
+    - bo v1 writes: {notes: seal is very very worn}
+    - bo retries
+    - conflicts: [v1 notes over v1 notes]
+    - v1 compares: [{lost: {notes: seal is very very worn}, won: {notes: seal is very worn}}]
+  so is another word, whose lost side has the other order:
+    - bo v1 writes: {notes: seal is very badly worn}
+    - bo retries
+    - v1 compares: [{lost: {notes: seal is very badly worn}, won: {notes: seal is badly very worn}}]
+  a change elsewhere is none:
+    - bo v1 writes: {notes: seal is very worn and very wet}
+    - bo retries
+    - conflicts: []
+    - v1 reads: {notes: seal is very worn and very wet}
+  the same word is a conflict after a colleague's write through a lens:
+    - ana v2 writes: {notes: OLD SEAL IS WORN}
+    - bo v1 writes: {notes: seal is very very worn}
+    - bo retries
+    - v1 compares: [{lost: {notes: old seal is very very worn}, won: {notes: old seal is very worn}}]
+  and a change elsewhere is still none:
+    - ana v2 writes: {notes: OLD SEAL IS WORN}
+    - bo v1 writes: {notes: seal is very worn and very wet}
+    - bo retries
+    - conflicts: []
+    - v1 reads: {notes: old seal is very worn and very wet}
+  a word that a colleague has typed meanwhile is there once:
+    - ana v1 writes: {notes: seal is very worn}
+    - bo retries
+    - conflicts: []
+    - v1 reads: {notes: seal is very worn}
+---
 about: a member that is removed again, after the first removal was rejected
 migrations:
   - {version: 1, steps: [{create: c, fields: {tags: {type: array, of: string, merge: set}}}]}

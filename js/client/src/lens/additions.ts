@@ -66,6 +66,8 @@ export interface Removal {
   seen: number;
   isOnTop: boolean;
   hasMissedCut: boolean;
+  /** Whether a stray has come since its cursor. */
+  hasStray: boolean;
   saw(stamp: Stamp): boolean;
 }
 
@@ -123,27 +125,35 @@ export function takenAdditions(write: Removal, old: Share[], keys: Set<string>):
     }
     taken.push(...shares.filter((_, i) => told.has(i)));
   }
-  const forgotten = missed.find((share) => share.pieces === "");
-  if (forgotten && write.hasMissedCut && removed.some(([, isOlder]) => isOlder))
-    taken.push(forgotten);
-  return taken;
+  const mayBeAnew = write.hasMissedCut && removed.some(([, isOlder]) => isOlder);
+  const cutsOwn = cell.contested && removed.some(([, , isOwn]) => isOwn);
+  // A word of its own may be one that a colleague added too. The merge has then given both a share, unless only a lens could tell.
+  const mayBeShared = ({ slot }: Share) =>
+    cutsOwn && (write.hasStray || unaltered(nodes.get(slot)!) !== unaltered(node));
+  const forgotten = missed.find((s) => s.pieces === "" && (mayBeAnew || mayBeShared(s)));
+  return forgotten ? [...taken, forgotten] : taken;
 }
 
 /**
- * Returns the keys of the pieces that both a write and the change that its cell makes remove, and whether each is older than
- * what its backlog has added. It leaves out unseen words that a merge has kept once, which have shares of their own.
+ * Returns the keys of the pieces that both a write and the change that its cell makes remove, whether each is older than
+ * what its backlog has added, and whether that may have added a copy. It leaves out unseen words that a merge has kept once, which have shares of their own.
  */
-function removedPieces(write: Removal, change: SlotValue, old: Share[]): [string, boolean][] {
+function removedPieces(
+  write: Removal,
+  change: SlotValue,
+  old: Share[],
+): [string, boolean, boolean][] {
   const { set, rule, seen } = write;
   const among = (isMeant: (share: Share) => boolean) =>
     counter(old.filter(isMeant).flatMap((share) => piecesOf(share.pieces)));
   const isAgreed = (share: Share) => rule === TEXT && !isAddition(share);
   const agreed = among((share) => isAgreed(share) && !write.saw(share));
-  const own = among((share) => !isAgreed(share) && share.position > seen && write.saw(share));
+  const isOwn = (share: Share) => !isAgreed(share) && share.position > seen && write.saw(share);
+  const [own, forgetsOwn] = [among(isOwn), old.some((s) => s.pieces === "" && isOwn(s))];
   const [had, has] = [applyDiff(set.base!, set.value), set.value].map(counter);
   return [...removedBy(change)]
     .filter((key) => !agreed(key) && had(key) > has(key))
-    .map((key) => [key, had(key) > has(key) + own(key)]);
+    .map((key) => [key, had(key) > has(key) + own(key), own(key) > 0 || forgetsOwn]);
 }
 
 /**

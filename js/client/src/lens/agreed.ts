@@ -113,7 +113,9 @@ export function sharesLeft(
       ended.has(key) ||
       (undone?.has(key) && isOwn(share)) ||
       (share.slot === cell.slot && has?.(key) === 0);
-    const pieces = share.pieces && piecesOf(share.pieces).filter((piece) => !isGone(keyOf(piece)));
+    const pieces = share.pieces
+      ? piecesOf(share.pieces).filter((piece) => !isGone(keyOf(piece)))
+      : null;
     if (pieces?.length !== 0) left.push({ ...share, pieces });
   }
   // Two stand for those that have no place, since one may be the remover's own.

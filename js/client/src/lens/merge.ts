@@ -46,6 +46,7 @@ import type { Hop, SlotNode } from "./route.js";
 import { MAX_MERGED_BYTES, roomFor, slackOf, tooBulky } from "./rules.js";
 import { affordable, keyOf, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
 import type { Shape } from "./shape.js";
+import { isStray, retriedSides, strays } from "./stray.js";
 import {
   adds,
   addsUp,
@@ -156,9 +157,16 @@ export function join(
   if (write && names) fresh.push(...write.twinShares(set, index, names));
   const passed = takeShares(cells, node);
   const isSeen = (stamp: Stamp) => saw(from, stamp, op.follows);
-  const [old, cuts] = [passed.filter((share) => !isCut(share)), passed.filter(isCut)];
+  const [old, cuts] = [passed.filter((s) => !isCut(s) && !isStray(s)), passed.filter(isCut)];
+  let stray = passed.find(isStray);
+  if (write && stray && stray.position > from.seen) write.stray = stray;
   const missedCut = cuts.filter((cut) => !isSeen(cut)).slice(0, 1);
   const isText = conflicts && rules.rule(node.slot, from) === TEXT;
+  if (write && isText && set.base && write.isOnTop()) {
+    write.findRetried(set, index, conflicts, earlier!);
+    if (strays(cells, node, set, from.seen))
+      stray = { ...stampOf(cell), slot: set.slot, pieces: false };
+  }
   const former = isText ? knownBase(cells, node, set) : undefined;
   const change = former === undefined ? former : reword(former, set.value);
   const mayCut = change ? change[1].size > 0 : isText && lastOverwritten(cells, node) >= 0;
@@ -192,6 +200,7 @@ export function join(
   // A cut takes the place of those that its author had seen, since whoever has missed those has missed this one too.
   if (mayCut) shares.push({ ...stampOf(cell), slot: set.slot, pieces: true }, ...missedCut);
   else shares.push(...cuts);
+  if (stray) shares.push(stray);
   if (shares[0]) cells[cells.length - 1] = { ...pushed, shares };
 }
 
@@ -284,6 +293,8 @@ class Write {
   private clashed = false;
   /** It would have been merged at once, but for the size of what it met. */
   private deferred = false;
+  /** The last of its text, if that is later than its cursor. */
+  stray?: Share;
   /** The units of the lenses at the edit's place in the log. */
   private readonly measured = ({ slot }: SlotNode) => this.rules.era(this.from).units?.[slot];
 
@@ -454,7 +465,7 @@ class Write {
     if (from.launch === 0 || (rule !== TEXT && (rule !== SET || !isOnTop))) return [];
     const saw = (stamp: Stamp) => this.saw(stamp);
     const write = { nodes: rules.nodes, cells, set, index, rule, seen: from.seen, isOnTop, saw };
-    return takenAdditions({ ...write, hasMissedCut }, old, words);
+    return takenAdditions({ ...write, hasMissedCut, hasStray: !!this.stray }, old, words);
   }
 
   /**
@@ -467,6 +478,20 @@ class Write {
       if (conflicts.length < most && !tellsOf(conflicts.slice(first), share))
         conflicts.push(this.takenFrom(share, set));
     }
+  }
+
+  /** Appends the conflict of a retry with a stray, if their merge has to guess. The write's conflicts start at `first`. */
+  findRetried(set: SlotValue, index: number, conflicts: Conflict[], first: number): void {
+    const { rules, cells, node, from, stray } = this;
+    if (!stray || !repeated(this.op)[0] || from.launch === RETRY_LAUNCH) return;
+    const isAlike = ({ slot }: Cell | Share) =>
+      node.marks.has(slot) && unaltered(rules.nodes.get(slot)!) === unaltered(node);
+    const since = cells.filter((c) => c.position > from.seen && isAlike(c));
+    const sides = retriedSides(set, index, isAlike(stray) ? since : undefined);
+    if (!sides || tellsOf(conflicts.slice(first), stray)) return;
+    const conflict = this.takenFrom(stray, set);
+    [conflict.lost.value, conflict.won.value] = sides;
+    conflicts.push(conflict);
   }
 
   private takenFrom(share: Share, { slot, value, base }: SlotValue): Conflict {
@@ -678,13 +703,14 @@ class Write {
   append(shares: Share[]): boolean {
     const { rules, cells, cell, node } = this;
     const [rule, last] = [ownRuleOf(cell), cells[lastOverwritten(cells, node)]];
-    // A share that a merge has given to both sides shows only that both had the piece.
+    // A share that a merge has given to both sides shows only that both had the piece. After a stray, so does a
+    // forgotten addition, whose author is told.
     const isAdded = (key: string) =>
       shares.some(
         (s) =>
           !this.saw(s) &&
           isAddition(s) === (rule === TEXT) &&
-          (!s.pieces || counter(s.pieces)(key) > 0) &&
+          ((!s.pieces && !this.stray) || counter(s.pieces)(key) > 0) &&
           !cells.some(
             (c) => c.position === s.position && c.slot !== s.slot && node.marks.has(c.slot),
           ),
@@ -719,7 +745,7 @@ class Write {
    * edit of its device had made while that had no verdict. A rejected edit that is made again no longer says
    * so, and counts too. From 110 to 111 must add 1 to a sum, even if the edit that made 110 was rejected.
    */
-  private isOnTop(): boolean {
+  isOnTop(): boolean {
     return followsPending(this.op) && this.rules.rule(this.node.slot, this.from) !== LAST;
   }
 

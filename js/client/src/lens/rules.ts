@@ -21,7 +21,7 @@ export type Merged = [value: Value, clashed?: boolean];
  */
 const RULES: [MergeRule?, string[]?, ((...sides: Value[]) => Merged | undefined)?][] = [
   [],
-  ["text", ["string"], mergeText],
+  ["text", ["string"], (base, theirs, ours) => mergeText(base, theirs, ours)],
   ["sum", ["int", "number"], mergeSum],
   ["set", ["array"], mergeSet],
   ["list", ["array"], mergeList],

@@ -31,8 +31,15 @@ const ENDS_CLAUSE = /[.,;:!?\n、。]/;
  *
  * A word of the base is dropped if either side dropped it, and every word that either side added is
  * kept. So where both changed the same word, both of the new ones appear, theirs first.
+ *
+ * With `isOther` it makes the other guess wherever both sides add words in one place: it keeps all of them, ours first.
  */
-export function mergeText(base: Value, theirs: Value, ours: Value): [Value, clashed: boolean] {
+export function mergeText(
+  base: Value,
+  theirs: Value,
+  ours: Value,
+  isOther = false,
+): [Value, clashed: boolean] {
   const old = words(base);
   const sides = [theirs, ours].map((side) => diffWords(old, words(side)));
   slide(old, sides[0], sides[1]);
@@ -52,10 +59,11 @@ export function mergeText(base: Value, theirs: Value, ours: Value): [Value, clas
       return hunks.at(-1)?.from === i ? hunks.pop()! : { from: i, to: i, words: [] };
     });
     dropped = Math.max(dropped, their.to, our.to);
-    if (their.words.every((word, n) => word === our.words[n])) {
+    if (isOther && (their.to > i || our.to === i)) [our.words, their.words].forEach(emit);
+    else if (!isOther && their.words.every((word, n) => word === our.words[n])) {
       emit(our.words);
       agree(their.words);
-    } else if (hasPhrase(their.words, our.words)) {
+    } else if (!isOther && hasPhrase(their.words, our.words)) {
       emit(their.words);
       agree(our.words);
     }

@@ -65,6 +65,9 @@ func main() {
 		script, err = lenstest.Answered(fmt.Sprintf("seed %d, mixed words %d", *seed, i), lenstest.MixedWordsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, editsPerScript/4))
 		check(err)
 		check(encoder.Encode(script))
+		script, err = lenstest.Answered(fmt.Sprintf("seed %d, retried words %d", *seed, i), lenstest.RetriedWordsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, editsPerScript/4))
+		check(err)
+		check(encoder.Encode(script))
 		if i%4 == 3 {
 			script, err = lenstest.Answered(fmt.Sprintf("seed %d, long words %d", *seed, i), lenstest.LongWordsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, 40))
 			check(err)
