@@ -277,10 +277,11 @@ test.each([
   ["refused in the log", "its author's"],
   ["set aside", "a colleague's"],
 ])("a form whose value was %s does not conflict with %s before that", async (fate, whose) => {
-  const dir = scratchDir();
+  const [dir, published] = [scratchDir(), scratchDir()];
   const steps = ["{create: jobs, fields: {note: string}}", "{add: jobs.rank, type: int}"];
-  writeFileSync(join(dir, "1.yaml"), `{version: 1, steps: [${steps[0]}]}`);
-  const { url, stop } = await startCluster("--migrations", dir);
+  for (const each of [dir, published])
+    writeFileSync(join(each, "1.yaml"), `{version: 1, steps: [${steps[0]}]}`);
+  const { url, stop } = await startCluster("--migrations", published);
   onTestFinished(stop);
   writeFileSync(join(dir, "2.yaml"), `{version: 2, steps: [${steps[1]}]}`);
   const options = { url, schema: generate(1, dir), storage: memory() };
