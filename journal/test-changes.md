@@ -709,3 +709,12 @@ The long run as a whole therefore has more time. Nothing changes in `make test`.
 ## A line of large answers for each method
 
 The outbox no longer has one count of the bytes of [answers that wait](bugs/verdicts-wait-behind-downloads.md). So the test that a post waits for one large answer now ends by asserting that no line is left, where it asserted that this count was 0. It expects the same order.
+
+## The size of the core, after the fixes for retried words
+
+The core may now take 131,000 bytes, which is weaker. The fixes for [retried words](bugs/retried-word-is-there-once.md), [covered writes below a delete](bugs/delete-hides-a-covered-child.md) and forms took it to 130,566.
+
+## The reference knows of retries
+
+An op may now say that it repeats a rejected one. The reference then takes its author's own cells for rivals, as section 7 of the specification does, and asks for [the conflict with a stray](bugs/retried-word-is-there-once.md).
+It also asks for [the conflict of a take-back with a forgotten addition](bugs/word-cut-again-far-behind.md). It used to forbid both.

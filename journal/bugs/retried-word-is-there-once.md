@@ -11,5 +11,5 @@ This also tells of words in the wrong order, as "badly very" for "very badly". S
 
 **Test.** `internal/shard/space/retried_test.go`, the stories "a rejected change to a text that is retried after others on top of it" in `spec/vectors/lenses/contests.yaml`, and `RetriedWordsHistory`, which Go, TypeScript and the reference play.
 
-**Cost.** A text keeps one more share. A backlog that races with a colleague leaves a stray too, so a retry that then adds words in the same place as somebody else is a conflict, which names that backlog's author. So is any retry after a stray in a
+**Cost.** A text keeps one more share. The SDK's core passes 130,000 bytes. A backlog that races with a colleague leaves a stray too, so a retry that then adds words in the same place as somebody else is a conflict, which names that backlog's author. So is any retry after a stray in a
 version that converts the text, or after more than about 64 KiB that it has not paid for. The two sides are then the retry's base and value, as they are for a cut. Nodes and devices must upgrade together.
