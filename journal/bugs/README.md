@@ -257,6 +257,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [One bad page among the photos made every edit fail](damaged-files-table-blocks-edits.md)
 - [One bad page in a SQLite file lost every long edit and every photo](damaged-sqlite-loses-long-edits.md)
 - [A delete conflicted with what its own author had written below the record](delete-conflicts-with-its-authors-child.md)
+- [A delete hides a covered write below its record, and nobody is told](delete-hides-a-covered-child.md)
 - [A delete told only the last two of the people whose merged work it hid](delete-tells-only-last-writer.md)
 - [An old app's new order was hidden in a version whose reference cascades, and nobody was told](deleted-entity-hides-later-orders.md)
 - [An old app's new order has no customer, because the customer was once deleted](deleted-entity-hides-new-records.md)
@@ -339,6 +340,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An old app's form conflicts with a part that its own author wrote](form-conflicts-with-its-authors-part.md)
 - [A form filled in another record that had taken the id, and nobody was told](form-fills-in-a-namesake.md)
 - [A form conflicted with its author's edit that had been merged](form-on-a-merged-write-conflicts.md)
+- [A form that showed a refused write conflicts with a value that its author had seen](form-on-a-rejected-write-blames-a-colleague.md)
 - [A form that showed a rejected write conflicted with its author's earlier one](form-on-a-rejected-write-conflicts.md)
 - [A form overwrote another record that had taken the id, and nobody was told](form-overwrites-a-namesake.md)
 - [After a restore, a form overwrote another tab's write with no conflict](form-trusts-a-cursor-from-before-a-restore.md)
@@ -361,6 +363,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A held edit removed what its author had put back, and lost words that she had kept](held-edit-undoes-what-was-put-back.md)
 - [Held edits went on waiting after their record had been created](held-edit-waits-after-its-create.md)
 - [An item that its author had removed appeared when its held addition was applied](held-item-returns-after-removal.md)
+- [A held edit that reorders words misplaces a later word, if the record has moved](held-reordering-misplaces-a-word.md)
 - [A word that a held edit added or cut is miscounted, if its record has moved since](held-word-repeated-after-a-move.md)
 - [A word that a held edit added is there once, although its author wrote it twice](held-word-repeated.md)
 - [The words of a held edit change places with later ones, if those between them are cut and the record has moved](held-words-swap-after-a-cut.md)
@@ -556,6 +559,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [The retry of a rejected addition doubles an item that a later change has brought along](retried-item-is-doubled.md)
 - [A retried addition adds nothing if the pending change to its item is rejected too](retried-item-is-lost-with-its-change.md)
 - [A retried item loses its fields to a colleague's item with the same id](retried-item-yields-to-a-twin.md)
+- [A word that a retried edit adds is there once, if its device has added the same word beside it](retried-word-is-there-once.md)
 - [A job could never move again after a few large edits had been retried](retries-make-a-record-unmovable.md)
 - [A retry on a field that starts from another gives a wrong total, or loses words](retry-on-started-field.md)
 - [A late edit is forbidden although its record has come back](returned-record-forbids-child.md)
@@ -632,6 +636,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [The simulator took a shard for whole a moment before a replica had its vote back](whole-before-the-vote-is-back.md)
 - [An old app corrects the number of a flat, and the city becomes "5 High St"](whole-write-recuts-parts.md)
 - [A device shows the new children of a moved record that it withholds](withheld-record-shows-children.md)
+- [A word that is cut for the second time stays, if its author has missed over 16 KiB of additions](word-cut-again-far-behind.md)
 - [A word that is cut for the second time stays, if the first cut was rejected and a colleague has written meanwhile](word-cut-again-in-a-race.md)
 - [A word that is cut for the second time stays, if the first cut was rejected](word-cut-again-stays.md)
 - [A word that was written again never arrived, if its first edit had been rejected](word-written-again-is-lost.md)
@@ -655,7 +660,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [A colleague's clearing of an item's field is undone in silence, after a pending edit has removed the item](covered-clearing-of-an-item-is-undone.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
-- [A delete hides a covered write below its record, and nobody is told](delete-hides-a-covered-child.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
 - [An edit that is made while a rejection is being saved does not say that it rests on that create](edit-made-as-its-create-is-rejected.md)
@@ -665,8 +669,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An erasure purges a record before some of its children](erasure-purges-a-parent-before-its-child.md)
 - [An erasure empties a record's log in an earlier space before that of its children](erasure-visits-an-earlier-space-twice.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
-- [A form that showed a refused write conflicts with a value that its author had seen](form-on-a-rejected-write-blames-a-colleague.md)
-- [A held edit that reorders words misplaces a later word, if the record has moved](held-reordering-misplaces-a-word.md)
 - [After a restore, an HTTP write to a lost record is applied to its namesake](http-write-to-a-lost-record-reaches-a-namesake.md)
 - [An addition to an int reads one less than was written, if the sum is held in fractions that round](int-over-fractions-reads-short.md)
 - [A late move of an item is split in two when its records have gone to another space](item-move-is-split-between-spaces.md)
@@ -689,8 +691,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [After a restore, a device shows a pending edit on a namesake in another space](restored-edit-shows-on-a-namesake-elsewhere.md)
 - [After a restore that lost nothing, a device shows a pending edit on a namesake in its own space](restored-edit-shows-on-a-namesake-here.md)
 - [A retried item is taken for an equal one that a colleague has just added](retried-item-is-taken-for-an-equal-one.md)
-- [A word that a retried edit adds is there once, if its device has added the same word beside it](retried-word-is-there-once.md)
 - [After a restore, only the first of two additions that undo a removal is told of](second-resent-addition-undoes-a-removal.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [An acknowledged edit is not shown until its lost record has come again](verdict-comes-before-a-lost-record.md)
-- [A word that is cut for the second time stays, if its author has missed over 16 KiB of additions](word-cut-again-far-behind.md)
