@@ -4,14 +4,14 @@
 
 **Cause.** The item's id is a hash of its converted content, so the amendment changes it. A contested cell names the item by the id that its author saw, and so seems to change one that has been removed.
 
-**Fix.** None yet for an item that has changed much, and a fix for any other. When converted items are merged, one whose guessed id the author never saw takes the id of one that seems to have gone, if it keeps more than half of that one's values.
-Of 300 random histories of items with five fields, 56 had read wrongly after the amendment, and none now does. But the amended field counts as changed. If unseen writes have changed more, so that only half is left, the item is still doubled.
-To give every item the id of its likeliest pair was tried too, and passed those histories. It was given up because it would send a change to any item that shared one value with a removed one, even with no amendment.
-What is left is not silent. The item comes back as any does that was changed and removed, so the amendment makes a conflict appear. On a real node the server and both devices showed it, and so it was in each of the 5 of 1,500 further random races that read wrongly.
+**Fix.** When converted items are merged, one whose guessed id the author never saw takes the id of one that seems to have gone, if it keeps more than half of that one's values. At first the amended field counted as changed, so an item of which unseen writes had changed more was still doubled.
+The items that are left are now aligned once more without the converted fields, and those count as kept. So an amendment cannot make an item less like its former self. The specification, Go, TypeScript and the reference agree.
 
-**Test.** "writes to converted items have raced" in `spec/vectors/lenses/items.yaml`, and the random histories in `model/lens/restate_test.go`. `TestAnAmendmentKeepsTheIdentityOfAMuchChangedItemThatHasNoKey` in `model/lens/known_test.go` is expected to fail.
+Merely to leave those fields out still doubled 7 of 2,000 random races, and none is doubled now. To give every item the id of its likeliest pair was given up, because it would send a change to any item that shared one value with a removed one.
 
-**Cost.** In such an array, if an old app removes an item and later adds one much like it, an unseen change to the first goes to the second. That was already so until a new app had written the array.
+**Test.** The two stories of writes that "have raced" in `spec/vectors/lenses/items.yaml`. `TestAnAmendmentKeepsTheIdentityOfAMuchChangedItemThatHasNoKey` and the random races of `TestAnAmendmentNeverDoublesAnItemThatHasNoKey` are in `model/lens/restate_test.go`.
 
-**Review.** We had an old app replace a part with a similar one, in one write and in two, before and after a new app had written the array, and then sent a late change or removal of the first.
+**Cost.** In such an array, if an old app removes an item and later adds one much like it, an unseen change to the first goes to the second. That was already so until a new app had written the array. Items that differ in their converted fields now count as more alike. A change that follows an item by its likeness is a conflict, so an amendment can still make one appear.
+
+**Review.** This was of the first part of the fix. We had an old app replace a part with a similar one, in one write and in two, before and after a new app had written the array, and then sent a late change or removal of the first.
 The cost above was silent in one case that had been a conflict. [It is a conflict again](late-change-goes-to-a-similar-item.md).

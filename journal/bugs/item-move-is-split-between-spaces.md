@@ -6,20 +6,21 @@ With no race, the part moved, but [an amendment](amend-misses-a-moved-item.md) t
 **Cause.** Each record forwards its own part of a late edit. The new space logs one edit that removes an item and another that adds one, so it sees no move to [relocate](item-moved-twice.md) or to restate.
 The notes of where a record's items had gone were also dropped when it left. So a late removal of an item that a colleague had moved did nothing, and nobody was told.
 
-**Fix.** None yet for an amendment if the two records end in different spaces, and a fix for the rest (`internal/shard/space/items_away.go`).
+**Fix.** See `internal/shard/space/items_away.go` and `items_brought.go`.
 
 - If both records have gone to one space, the two writes go there as one edit, by the earlier departure. Its author counts as having seen nothing of the later record, which does no harm to a write that has a base.
 - A record takes its notes along. One that names a record which stays behind only says that the item has gone. A late move or removal of such an item is rejected, and kept.
 - If the writes must part, the removal gets a claim before it: a write of the item over a base that has only its id. The new space leaves that out if the item is still there. Otherwise it is a conflict or a rejection.
+- If they part behind a converting lens, the space first finds out which version had written each value of the item. If its first record has left, the node that proposes the edit asks the space which now has that. The answer goes with the addition, and whichever space decides that restates the item. If there is no answer, since the item has gone, the record gets [a note that makes an amendment fail](amend-misses-a-moved-item.md).
 
 To reject every move whose writes must part would have been simpler, and would have covered amendments. But nobody has raced with most such moves, and the author's next change to the item would then have doubled it.
-To restate the item takes both records, and no space has both.
 
-**Test.** `internal/shard/space/items_away_test.go` plays each race with the jobs leaving in eleven ways, and an amendment. `lab/bugs/item-move-is-split-between-spaces.test.js` has what is left, and is expected to fail.
+**Test.** `internal/shard/space/items_away_test.go` plays each race with the jobs leaving in eleven ways, and an amendment after they have left in fifty. `js/client/test/arrays.test.ts` has the amendment on a real node.
 
 **Cost.** A move's command has the notes, as far as they fit in its 4 MiB. A joined move [parts again](item-move-is-rejected-after-two-moves.md) if either record has since gone on alone. The writes are not joined if the edit also changes something else in the later record.
 Where the writes part, a race can leave the item in two spaces, with a conflict or with the verdict `partly_applied`. An item that has nothing but an id gets no claim.
+A parted move behind a converting lens takes one more proposal, and a read for each space that its first record has been in. A batch has a new field for the answer, and there is a new refusal.
 
-**Review.** Its test of jobs that move together fails if no notes are carried. By reading, the notes share the move's 4 MiB, and every replica stores the same ones, since they come in the command. Notes that do not fit are dropped with no word, and those that do leave less room for marks. We tested neither limit.
+**Review.** This was of the first part of the fix. Its test of jobs that move together fails if no notes are carried. By reading, the notes share the move's 4 MiB, and every replica stores the same ones, since they come in the command. Notes that do not fit are dropped with no word, and those that do leave less room for marks. We tested neither limit.
 Late moves out of arrays of up to 0.9 MiB went through with their claims. Four things broke. [A write to another array was taken for a claim, and lost](write-is-taken-for-a-claim.md). [A forged base reached the log](claim-logs-a-forged-base.md).
 [A late removal could still miss its item in silence](late-removal-misses-a-strayed-item.md). Those three are fixed. [The notes kept the ids of an erased array's items](moved-item-id-outlives-its-array.md), which is fixed in part.

@@ -4,10 +4,10 @@
 The addition to b was applied, and the removal from a was rejected as `id_taken`, "two items with one id have been in its record". So both jobs had the part, and the verdict was `partly_applied`.
 So it is in their first space, and in a second to which both have gone. In the second the whole edit used to be rejected, until that fix.
 
-**Cause.** The writes part, since the removal follows the job's departure. It comes back to the space where the addition has been applied. Why that space then counts two items has not been traced.
+**Cause.** The writes part, since the removal follows the job's departure. The first space applied the addition, and noted that the part had gone from job a to job b, since it had a job a again. When the removal came back, that note led to one part and the job itself to another.
 
-**Fix.** None yet, and none has been tried. The writes need not part if the job is back.
+**Fix.** A space notes nothing about a record whose write it passes on. That is left to the space which decides the write. The note could as well have landed on a namesake of the job.
 
-**Test.** `TestALateMoveOfAnItemFollowsARecordThatHasComeBack` in `internal/shard/space/known_test.go` is expected to fail.
+**Test.** `TestALateMoveOfAnItemFollowsARecordThatHasComeBack` in `internal/shard/space/items_away_test.go`. Either job or both come back, in their first space or their second, with and without a race.
 
-**Cost.** None.
+**Cost.** None. The writes still part, so a race has [the outcomes of any parted move](item-move-is-split-between-spaces.md).

@@ -5,18 +5,19 @@ A review of [the same fault in a new app's change](late-change-goes-to-a-similar
 
 **Cause.** An old app's write has no ids. The lens gives each item of its base the id of the present item with which it shares most, so a replaced item looks just like a corrected one.
 
-**Fix.** None yet where the cells have no trace of the removed item, and a fix for the story above. If a new app's removal has kept its base, the late write is tried once more with the removed items put back.
-If it then changes one of them, it is a conflict with the removal, which has both sides. The change still goes to the similar item. Go, TypeScript and the reference agree.
+**Fix.** No rule that reads only cells can tell the two apart, so the server keeps a tally of each write that adds or removes items with no key (`model/lens/removals.go`). It is in the record's row of departures, holds only counts, and moves with the record. A write with no base leaves its length, from which a removal follows.
 
-We played 72 stories. The 30 in which a new app had removed the item now have a conflict, and the 30 ordinary merges still have none. The 12 in which an old app had removed it are still silent.
-So is a removal that has kept no base. One does so only if it was pending on top of another edit, or if a lens converts the items and an old app has written the array. Even then, the base lacks an item that a new app had created since.
-Those cells are just what a correction of the item leaves, so no rule that reads only cells can tell the two apart. To call every such pair a doubt would make a conflict of each ordinary merge of two changes to one item.
-What is left to try is a note of each removal at the server, beside those of moves. A `key` avoids the bug.
+If more items have been removed unseen than a late write's base has lost, one that the lens would pair has been replaced. If the counts say which, the changed item comes back beside the similar one, as any item does that is changed and removed. Otherwise the change goes to the similar one. Either way the write has no base, and so is a conflict with both sides.
 
-**Test.** "an old app's late change to an item that has no key, and one much like it" in `spec/vectors/lenses/items.yaml`. What is left is in `TestAnOldAppsLateChangeToARemovedItemSparesASimilarOne` in `model/lens/known_test.go`, which is expected to fail.
+An earlier part of the fix stays, for a device's own view: if a new app's removal has kept its base, the late write is tried once more with the removed items put back, and is a conflict if it then changes one.
 
-**Cost.** To read an old app's conflict with such a removal takes three more writes through the lenses. A change to an item that a colleague has changed may be a conflict, if it was more like one that the colleague has removed.
+**Test.** `TestAnOldAppsLateChangeToARemovedItemSparesASimilarOne` in `model/lens/removals_test.go` plays 36 stories, and the test after it 2,000 random ones, in which an ordinary merge must also stay free of conflicts. `TestARecordRemembersThatItemsHaveBeenRemoved` is in `internal/shard/space/items_away_test.go`.
+The earlier part has "an old app's late change to an item that has no key, and one much like it" in `spec/vectors/lenses/items.yaml`.
 
-**Review.** The first vector fails with the Go fix undone, and both pass in TypeScript. We played 128 more stories in Go, with and without a conversion, in which the new app's edits kept their bases.
+**Cost.** Each such addition or removal rewrites a small row, whose format has changed, and a late change that has missed a removal reads its record. Counts cannot tell a replacement from a correction that came with the addition and removal of another item, so that is a conflict too, and shows the item twice.
+A record keeps 64 tallies apart. For a writer who has missed more, any earlier removal counts as unseen. One write that replaces an item with a similar one is still a correction, since nothing says otherwise.
+To read an old app's conflict with a new app's removal takes three more writes through the lenses.
+
+**Review.** This was of the first part of the fix. The first vector fails with the Go fix undone, and both pass in TypeScript. We played 128 more stories in Go, with and without a conversion, in which the new app's edits kept their bases.
 The old app changed the item once or twice, cleared a field or removed it. Around the removal, the similar item was created before or after, changed or replaced, and either app added a third. Each story in which a change reached the similar item had a conflict.
 A change to an item that had been moved, not removed, followed it. We found nothing new.

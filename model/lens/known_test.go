@@ -9,7 +9,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // These tests show bugs that are still open. See the known issues in the README.
@@ -32,70 +31,26 @@ func TestAChainThatNobodyEndsStaysWithinItsQuota(t *testing.T) {
 	}
 }
 
-// A part has no key, so its id comes from what a wrong lens made of it. Old apps race to change it, and so does a new one. The
-// amendment and the change that the new app missed then leave only half of its fields as that saw them.
-func TestAnAmendmentKeepsTheIdentityOfAMuchChangedItemThatHasNoKey(t *testing.T) {
-	versions := func(divisor string) *lens.Translator {
-		return extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string, maker: string, colour: string, mm: int}}}}",
-			toCentimetres("jobs.parts", divisor)+", {extract: jobs.parts, into: parts, parent: job}")
-	}
-	d := &stockroom{State: lens.NewState(versions("1.0")), left: map[string][]lens.Departure{}}
-	write := func(by *tablet, op, maker, colour string) {
-		job, _ := by.Get(1, "jobs", "a")
-		part := map[string]any{"sku": "x", "maker": maker, "colour": colour, "mm": 200}
-		d.log(by, lens.NamedOp{Op: op, Collection: "jobs", ID: "a", Set: map[string]any{"parts": []any{part}}, Base: job}, false)
-	}
-	write(d.copy("cy", 1), "create", "Acme", "grey")
-	bo := d.copy("bo", 1)
-	write(d.copy("cy", 1), "update", "Acme", "red")
-	write(bo, "update", "Bolt", "grey")
-	ana := d.copy("ana", 2)
-	write(d.copy("cy", 1), "update", "Bolt", "blue")
-	row := ana.List(2, "parts")[0]
-	d.log(ana, lens.NamedOp{Op: "update", Collection: "parts", ID: row["id"].(string), Set: map[string]any{"cm": 30}, Base: row}, false)
-	if d.SetTranslator(versions("10.0")); len(measures(d.State)) != 1 {
-		must.KnownBug(t, "one part reads %q", measures(d.State))
-	}
-}
-
-// Parts have no key. An old app removes one and a new app creates another much like it, while a second old app changes the first.
-func TestAnOldAppsLateChangeToARemovedItemSparesASimilarOne(t *testing.T) {
-	translator := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string, maker: string, lot: string, colour: string, mm: int}}}}",
-		toCentimetres("jobs.parts", "10.0")+", {extract: jobs.parts, into: parts, parent: job}")
-	d := &stockroom{State: lens.NewState(translator), left: map[string][]lens.Departure{}}
-	job := func(colour string) map[string]any {
-		return map[string]any{"parts": []any{map[string]any{"sku": "x", "maker": "Acme", "lot": "1", "colour": colour, "mm": 200}}}
-	}
-	d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "a", Set: job("grey")}, false)
-	cy, twin := d.copy("cy", 1), map[string]any{"sku": "twin", "maker": "Acme", "lot": "1", "colour": "grey", "cm": 20}
-	d.log(d.copy("di", 1), lens.NamedOp{Op: "update", Collection: "jobs", ID: "a", Set: map[string]any{"parts": []any{}}, Base: job("grey")}, false)
-	d.log(d.copy("bo", 2), lens.NamedOp{Op: "create", Collection: "parts", ID: "new", Parent: "a", Set: twin}, false)
-	d.log(cy, lens.NamedOp{Op: "update", Collection: "jobs", ID: "a", Set: job("red"), Base: job("grey")}, false)
-	if got := measures(d.State); !slices.Contains(got, "twin in a: 200 grey") && len(d.shown) == 0 {
-		must.KnownBug(t, "the parts are %q", got)
-	}
-}
-
-// Each part that a new app moves into a job leaves two cells there, until it takes too long to restate another.
-func TestAnAmendmentRepairsEachOfManyItemsThatWereMovedToOneRecord(t *testing.T) {
-	const count = 45
-	versions := func(divisor string) *lens.Translator {
-		return extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string, sku: string, mm: int}}}}",
-			toCentimetres("jobs.parts", divisor)+", {extract: jobs.parts, into: parts, parent: job}")
-	}
-	d := &stockroom{State: lens.NewState(versions("1.0")), left: map[string][]lens.Departure{}}
+// The mover has missed a write to the array, whose cells must therefore stay.
+func TestAnAmendmentRepairsManyItemsWhoseMoverHadMissedAWrite(t *testing.T) {
+	t.Parallel()
+	d := &stockroom{State: lens.NewState(measuredJobs("id: string, ", "1.0")), left: map[string][]lens.Departure{}}
 	d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "b"}, false)
-	for n := range count {
-		id := fmt.Sprint(n)
-		d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: id, Set: map[string]any{"parts": []any{map[string]any{"id": id, "sku": id, "mm": 200}}}}, false)
-		d.log(d.copy("ana", 2), lens.NamedOp{Op: "update", Collection: "parts", ID: id, Set: map[string]any{"job": "b"}}, false)
-	}
-	job, _ := versions("10.0").Get(1, "jobs", "b", d.State)
-	for n, part := range asArray(job["parts"]) {
-		if mm := fmt.Sprint(part.(map[string]any)["mm"]); mm != "200" {
-			must.KnownBug(t, "part %d of 200 mm reads %s", n+1, mm)
-			return
+	var ana *tablet
+	want := moveMany(d, 40, true, func() *tablet {
+		if ana == nil {
+			ana = d.copy("ana", 2)
+			d.log(d.copy("bo", 2), lens.NamedOp{Op: "create", Collection: "parts", ID: "his", Parent: "b"}, false)
 		}
+		return ana
+	})
+	d.SetTranslator(measuredJobs("id: string, ", "10.0"))
+	if got := measures(d.State); len(got) != len(want)+1 {
+		t.Errorf("the parts are %q", got)
+	} else if !slices.Equal(got[:len(want)], want) && !d.isUnrestated("b") {
+		t.Errorf("the job has no note, and its parts are %q", got)
+	} else if d.isUnrestated("b") {
+		must.KnownBug(t, "the last part reads %q, want %q", got[len(want)-1], want[len(want)-1])
 	}
 }
 

@@ -32,10 +32,16 @@ type Departure struct {
 	// Lingers says that the item had left already, and that the edit changed it here. Until that has its verdict, its
 	// device shows the item here as well as where it is, even once it has seen the move.
 	Lingers bool
+	// Tally is zero unless there is no Item: see removals.go.
+	Tally
+	// Unrestated, with no Item and no counts, says that an amendment would not repair some item of the tally's array: see restate.go.
+	Unrestated bool
 }
 
 // Supersedes reports whether a record that has d needs an older departure no longer.
-func (d Departure) Supersedes(old Departure) bool { return d.Topic() == old.Topic() }
+func (d Departure) Supersedes(old Departure) bool {
+	return d.Array == 0 && d.Topic() == old.Topic()
+}
 
 // Topic returns what d shares with each departure that it supersedes. Two items that leave under one id arrive under different ones.
 func (d Departure) Topic() Departure {
@@ -132,21 +138,32 @@ func (t *Translator) HoldsRows(id schema.Slot) bool {
 type ItemEdit struct {
 	*Translator
 	meter
-	ops    []Op
-	from   *Origin
-	log    DepartureLog
-	left   map[key][]Departure
-	writes []*arrayWrite // those that have bases
+	ops           []Op
+	from          *Origin
+	log           DepartureLog
+	left, tallies map[key][]Departure // of items that have moved, and with no item
+	writes        []*arrayWrite       // those that have bases
 	// These are set by a relocation: see [ItemEdit.MustFollow] and [ItemEdit.TakesBack].
 	mustFollow, takesBack, displaces, missesItem, mistakes bool
+	// copyings are the writes that may need a restatement: see restate.go.
+	copyings []copying
+	// MayLeave, if it is set, reports whether the ops on a record may be decided later and elsewhere, when that has changed.
+	MayLeave func(table schema.Slot, id string) bool
 }
 
 // ItemEdit reads no record.
 func (t *Translator) ItemEdit(ops []Op, from *Origin, log DepartureLog) *ItemEdit {
-	e := &ItemEdit{Translator: t, ops: ops, from: from, log: log, left: map[key][]Departure{}}
+	e := &ItemEdit{Translator: t, ops: ops, from: from, log: log, left: map[key][]Departure{}, tallies: map[key][]Departure{}}
 	if len(ops) == 1 {
-		writesItems := slices.ContainsFunc(ops[0].Sets, func(set Set) bool { return t.itemSource(&ops[0], &set) != nil })
-		if !writesItems || len(e.departures(key{ops[0].Table, ops[0].ID})) == 0 {
+		matters := func(set Set) bool {
+			rows := t.itemSource(&ops[0], &set)
+			if rows == nil {
+				return false
+			}
+			_, isGuessed := rows.guessedBy()
+			return len(e.departures(recordKey(&ops[0]))) > 0 || isGuessed
+		}
+		if !slices.ContainsFunc(ops[0].Sets, matters) {
 			return e
 		}
 	}
@@ -154,12 +171,18 @@ func (t *Translator) ItemEdit(ops []Op, from *Origin, log DepartureLog) *ItemEdi
 	return e
 }
 
-// departures returns those from a record.
+// departures returns those of items from a record.
 func (e *ItemEdit) departures(record key) []Departure {
 	all, known := e.left[record]
 	if !known {
-		all = e.log.Departures(record.table, record.id)
-		e.left[record], e.steps = all, e.steps+departureSteps*len(all)
+		for _, d := range e.log.Departures(record.table, record.id) {
+			if e.steps += departureSteps; d.Array == 0 {
+				all = append(all, d)
+			} else {
+				e.tallies[record] = append(e.tallies[record], d)
+			}
+		}
+		e.left[record] = all
 	}
 	e.steps += glanceSteps * (1 + len(all))
 	return all
@@ -180,6 +203,8 @@ type arrayWrite struct {
 	paired []int
 	// claims has the ids of the items for which the write is a claim: see [ItemEdit.Claimed].
 	claims []string
+	// goneAlready is how many of the items that it removes are not there to be removed.
+	goneAlready int
 	// rewritten says that base or ours may no longer be what the set has.
 	rewritten bool
 }
@@ -386,12 +411,12 @@ func idsOf(left []Departure) map[string]bool {
 	return ids
 }
 
-// Moves returns the moves of items that the edit makes, as it was sent.
+// Moves returns the moves of items that the edit makes, and its tallies, as it was sent.
 func (e *ItemEdit) Moves() (moves []ItemMove) {
 	for _, w := range e.writes {
-		moves = append(moves, w.moves(w.base, &e.from.Stamp)...)
+		moves = append(append(moves, w.moves(w.base, &e.from.Stamp)...), e.tallyOf(w)...)
 	}
-	return moves
+	return append(moves, e.wholeTallies()...)
 }
 
 // moves returns those of the items that a write takes from its base, as that was sent.
@@ -424,7 +449,7 @@ func (e *ItemEdit) MovesIfRejected() (moves []ItemMove) {
 		}
 	}
 	for _, m := range e.Moves() {
-		if _, known := e.left[key{m.Table, m.To}]; known { // or else the steps were spent first
+		if _, known := e.left[key{m.Table, m.To}]; known && m.Array == 0 { // or else the steps were spent first
 			if m.From, m.To, m.Undone = m.To, m.From, true; m.As != "" {
 				m.Item, m.As = m.As, m.Item
 			}
@@ -479,7 +504,7 @@ func (e *ItemEdit) MayMistake() bool { return e.mistakes }
 func (e *ItemEdit) MayRelocate() bool {
 	return slices.ContainsFunc(e.writes, func(w *arrayWrite) bool {
 		return len(w.goesTo) > 0 && (e.from.Seen+1 < e.from.Position || e.ops[w.op].followsPending() || w.slot.converts(e.catalog.Latest())) ||
-			w.claims != nil || e.meetsMoved(w) || e.steps > MaxUnpaidSteps
+			w.claims != nil || e.meetsMoved(w) || e.mayChangeRemoved(w) || e.steps > MaxUnpaidSteps
 	})
 }
 
@@ -523,9 +548,17 @@ type relocation struct {
 	arrays  map[key]map[*slot][]any
 	ops     []Op
 	moves   []ItemMove
-	// copyings are the writes that may need a restatement: see restate.go.
-	copyings []copying
-	sources  map[itemAt][]itemAt // where each item that has arrived may have been before the edit
+	// These are for restatements: see restate.go.
+	sources   map[itemAt][]itemAt // where each item that has arrived may have been before the edit
+	brought   map[itemAt][]Set    // what had been written of each whose first record is in another space
+	foldSteps map[key]int         // what it took to read each record
+}
+
+func (e *ItemEdit) relocation(space Whereabouts) *relocation {
+	return &relocation{
+		ItemEdit: e, space: space, records: map[key]*Record{}, waiting: map[key][]emitted{}, arrays: map[key]map[*slot][]any{},
+		sources: map[itemAt][]itemAt{}, brought: map[itemAt][]Set{}, foldSteps: map[key]int{},
+	}
 }
 
 // An emitted op has its index in the rewritten edit.
@@ -538,9 +571,7 @@ type emitted struct {
 // An item that the edit moves or removes is taken from there too, as a conflict with whoever had moved it. It reports false if
 // that would take too long. Afterwards e no longer has the edit as it was sent.
 func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok bool) {
-	r := relocation{ItemEdit: e, space: space, records: map[key]*Record{}, waiting: map[key][]emitted{}, arrays: map[key]map[*slot][]any{}}
-	writes := e.writes
-	r.sources = map[itemAt][]itemAt{}
+	r, writes := e.relocation(space), e.writes
 	e.mustFollow = e.mayRemoveMoved()
 	outdated := r.outdated()
 	for i, op := range e.ops {
@@ -555,13 +586,14 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 			if w.rewritten {
 				w.paired = nil
 			}
-			if (outdated[w] || r.meetsMoved(w)) && r.record(w.record).Status() == Live {
+			if (outdated[w] || r.meetsMoved(w) || r.mayChangeRemoved(w)) && r.record(w.record).Status() == Live {
 				before := len(r.ops)
 				if r.relocate(w, &op); len(r.ops) > before && len(w.goesTo) == 0 && len(w.arrived) == 0 && expr.Equal(w.base, w.ours) {
 					set.Slot = 0 // other ops have taken its place, and a rule should not judge a write that its author never made
 					continue
 				}
 			}
+			r.moves = append(r.moves, r.tallyOf(w)...)
 			if moves = append(moves, w.moves(base, &e.from.Stamp)...); len(w.arrived) > 0 {
 				r.copyings, e.displaces = append(r.copyings, copying{w.record, w, false}), e.displaces || r.displaces(w, &op)
 			}
@@ -582,7 +614,7 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 	for i := range moves { // an id may be part of a record, whose memory is not the caller's to keep
 		moves[i].Item, moves[i].As = strings.Clone(moves[i].Item), strings.Clone(moves[i].As)
 	}
-	r.restate(moves)
+	moves = slices.Concat(moves, r.restate(moves), e.wholeTallies())
 	return r.ops, moves, true
 }
 
@@ -733,6 +765,8 @@ type place struct {
 	doubtful bool
 	// alike says that the writer knows no item by its id, which is fixed. It may be a new one that merely resembles the writer's.
 	alike bool
+	// replaced says that it is alike, and that as many items have been removed as it takes for it to be another.
+	replaced bool
 	// content is the item without its id, once it has been found. Alike items have their ids from their order, which a removal changes.
 	content string
 }
@@ -889,6 +923,7 @@ func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
 			return item
 		}, every)
 	}
+	r.doubtReplaced(w, found, all)
 	namesakes := map[string][]int{}
 	for i, at := range all {
 		if id := cmp.Or(at.was, at.id); !strings.Contains(id, derivedMark) {
@@ -1027,6 +1062,9 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		if found = i >= 0; !found && fate < 0 && r.hasStrayed(w, op, n) {
 			r.missesItem = true
 		}
+		if !found && fate < 0 && !moves && w.slot.def.Type.Keyed {
+			w.goneAlready++
+		}
 		r.mistakes = r.mistakes || found && at.doubtful
 		switch {
 		case r.isSpent():
@@ -1088,6 +1126,9 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 			}
 		}
 		switch {
+		case at.replaced && fate >= 0: // it comes back, as does any item that is changed and removed
+			r.emitWrite(op, at.record, Set{Slot: w.slot.id, Value: encodeArray(append(slices.Clip(present), changed))})
+			base, ours[fate], r.copyings = append(base, changed), changed, append(r.copyings, copying{at.record, w, true})
 		case at.alike && fate >= 0: // a write with no base is a conflict with those that have made it doubtful
 			r.emitWrite(op, at.record, Set{Slot: w.slot.id, Value: encodeArray(slices.Replace(slices.Clone(present), i, i+1, merged))})
 			base, ours[fate], r.copyings = append(base, merged), merged, append(r.copyings, copying{at.record, w, true})
@@ -1218,6 +1259,8 @@ func (r *relocation) remove(w *arrayWrite, op *Op, at place, was any, to itemAt)
 	}
 	if r.emitWrite(op, at.record, set); to.id != "" {
 		r.depart(at, to)
+	} else if w.isKeyless(was) {
+		r.moves = append(r.moves, r.tally(at.record, w.slot, Tally{Removed: 1})...)
 	}
 }
 

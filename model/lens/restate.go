@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // An old app measures a part as 200 mm, and a wrong lens shows that as 200 cm. A new app moves the part to another job, and so
@@ -13,6 +14,9 @@ import (
 // A server therefore ends such an edit with a restatement: an op that writes 200 mm again, in the old app's slot of the new job,
 // with a base that lacks it. Under the present lens that changes nothing. Under an amended one, it is the value that counts.
 // The same goes for the items that stay in an array which a relocation writes with no base.
+//
+// If the item's first record is in another space, that space is asked what had been written: see [ItemEdit.RestateArrivals].
+// If an item cannot be restated, its new record gets a note of that, so that an amendment can say what it has not repaired.
 //
 // To tell which side wrote a field, a record is folded with blank lenses, whose expressions all give null. What is left was written.
 
@@ -30,12 +34,13 @@ type copying struct {
 }
 
 // restate adds the restatements for the edit's moves, and for the writes that it has made with no base, until the steps are spent.
-func (r *relocation) restate(moves []ItemMove) {
+// It returns the notes of the records for which it could not.
+func (r *relocation) restate(moves []ItemMove) (notes []ItemMove) {
 	sources := r.sources
 	for _, m := range moves {
-		if from, to := (itemAt{key{m.Table, m.From}, m.Item}), (itemAt{key{m.Table, m.To}, m.arrivesAs()}); !m.Changed && !m.isPrivate() {
+		if from, to := (itemAt{key{m.Table, m.From}, m.Item}), (itemAt{key{m.Table, m.To}, m.arrivesAs()}); !m.Changed && !m.isPrivate() && m.Array == 0 {
 			if sources[to] = slices.Concat(sources[to], sources[from], []itemAt{from}); !r.spend(glanceSteps * len(sources[to])) {
-				return
+				break
 			}
 		}
 	}
@@ -45,12 +50,15 @@ func (r *relocation) restate(moves []ItemMove) {
 	}
 	before, done := map[array]map[string]any{}, map[array]bool{}
 	for _, c := range r.copyings {
-		if r.isSpent() || done[array{c.record, c.write.slot}] && !c.whole {
+		if done[array{c.record, c.write.slot}] && !c.whole {
 			continue
 		}
 		done[array{c.record, c.write.slot}] = true
 		for _, far := range r.beyondConversions(c.write.slot) {
-			r.restateIn(c, far, func(item itemAt) any {
+			isRestated := r.restateIn(c, far, func(item itemAt) any {
+				if i := slices.IndexFunc(r.brought[item], func(set Set) bool { return set.Slot == far.id }); i >= 0 {
+					return r.brought[item][i].Value.Decode()
+				}
 				candidates := sources[item]
 				if c.whole {
 					candidates = append(slices.Clip(candidates), item)
@@ -65,8 +73,111 @@ func (r *relocation) restate(moves []ItemMove) {
 				}
 				return nil
 			})
+			if !isRestated {
+				notes = append(notes, r.unrestated(c.record, c.write.slot))
+			}
 		}
 	}
+	for _, c := range r.copyings {
+		if done[array{c.record, c.write.slot}] {
+			done[array{c.record, c.write.slot}] = false
+			r.rewriteIfLong(c)
+		}
+	}
+	return notes
+}
+
+// unrestated returns the note that a record has an item which an amendment would not repair.
+func (t *Translator) unrestated(record key, s *slot) ItemMove {
+	return ItemMove{record.table, record.id, Departure{Tally: Tally{Array: t.rowsFor(s).id}, Unrestated: true}}
+}
+
+// Unrestated returns the notes that the edit needs if it is logged with no restatement.
+func (e *ItemEdit) Unrestated() (notes []ItemMove) {
+	add := func(record key, s *slot) {
+		if s.converts(e.catalog.Latest()) {
+			notes = append(notes, e.unrestated(record, s))
+		}
+	}
+	for _, w := range e.writes {
+		if len(w.arrived) > 0 {
+			add(w.record, w.slot)
+		}
+	}
+	for _, c := range e.copyings {
+		add(c.record, c.write.slot)
+	}
+	return notes
+}
+
+// An Arrival is an item that an edit brings to a record from one whose write is decided in another space.
+type Arrival struct {
+	Table        schema.Slot
+	Record, Item string      // the ids of the new record, and of the item's row there
+	Slot         schema.Slot // that the edit writes
+	// Written has the item as [Translator.Written] gives it. It is empty if that could not be found out.
+	Written []Set
+}
+
+// ArrivalsOf returns the arrival, so far with nothing written, of each of some moves that some ops make. It has no slot
+// unless a lens converts the item.
+func (t *Translator) ArrivalsOf(moves []ItemMove, ops []Op) (arrivals []Arrival) {
+	slots := map[itemAt]schema.Slot{}
+	for _, op := range ops {
+		for _, set := range op.Sets {
+			if s := t.slot(set.Slot); t.HoldsRows(set.Slot) && s.def.Type.Keyed && len(t.beyondConversions(s)) > 0 {
+				items, _ := set.Value.Decode().([]any)
+				for _, item := range items {
+					slots[itemAt{recordKey(&op), rowID(op.ID, item)}] = s.id
+				}
+			}
+		}
+	}
+	for _, m := range moves {
+		arrivals = append(arrivals, Arrival{Table: m.Table, Record: m.To, Item: m.arrivesAs(), Slot: slots[itemAt{key{m.Table, m.To}, m.arrivesAs()}]})
+	}
+	return arrivals
+}
+
+// Unrestated returns the note that an arrival needs if it is not restated.
+func (t *Translator) Unrestated(a *Arrival) ItemMove {
+	return t.unrestated(key{a.Table, a.Record}, t.slot(a.Slot))
+}
+
+// Written returns, by the ids of their rows, the items of a record's slot as each version beyond a conversion has them, without
+// the values that a lens had computed. It leaves out what it takes too long to tell.
+func (t *Translator) Written(space Whereabouts, table schema.Slot, id string, rows schema.Slot) map[string][]Set {
+	r, all := relocation{ItemEdit: &ItemEdit{Translator: t}, space: space}, map[string][]Set{}
+	if !t.HoldsRows(rows) {
+		return nil
+	}
+	for _, far := range t.beyondConversions(t.slot(rows)) {
+		for row, item := range r.writtenItems(key{table, id}, t.slot(rows), far) {
+			if raw, err := value.Encode(item); err == nil {
+				all[row] = append(all[row], Set{Slot: far.id, Value: raw})
+			}
+		}
+	}
+	return all
+}
+
+// RestateArrivals returns the restatements with which to end the edit, for some items that it brings, and the notes of those that have none.
+func (e *ItemEdit) RestateArrivals(space Whereabouts, arrivals []Arrival) (restatements []Op, notes []ItemMove) {
+	r, writes := e.relocation(space), e.arrayWrites(e.ops)
+	for _, op := range e.ops {
+		r.emit(op)
+	}
+	for _, a := range arrivals {
+		record := key{a.Table, a.Record}
+		i := slices.IndexFunc(writes, func(w *arrayWrite) bool { return w.record == record && w.slot.id == a.Slot })
+		if i < 0 || len(a.Written) < len(e.beyondConversions(writes[i].slot)) {
+			notes = append(notes, e.Translator.Unrestated(&a))
+		} else {
+			r.brought[itemAt{record, a.Item}], r.copyings = a.Written, append(r.copyings, copying{record, writes[i], false})
+		}
+	}
+	notes = append(notes, r.restate(nil)...)
+	return r.ops[len(e.ops):], notes
 }
 
 // beyondConversions returns, nearest first, the slots in which versions show the items of s with some fields converted.
@@ -103,43 +214,108 @@ func (r *relocation) writtenItems(at key, rows, far *slot) map[string]any {
 }
 
 // restateIn adds the restatement for one slot of a record, if it needs one. written gives an item as it was before the edit.
-func (r *relocation) restateIn(c copying, far *slot, written func(itemAt) any) {
+// It reports false if the record may need one and has none.
+func (r *relocation) restateIn(c copying, far *slot, written func(itemAt) any) bool {
+	if r.isSpent() {
+		return false
+	}
 	w, record := c.write, r.record(c.record)
+	if record.Status() != Live {
+		return true // the write is rejected, or follows its record
+	}
 	start := r.steps
 	shown := r.arraysIn(record.Cells, false, w.rows, far, w.slot)
 	if r.steps+3*(r.steps-start) > maxRelocationSteps {
-		return // the three other folds would not fit
+		return false // the three other folds would not fit
 	}
+	r.foldSteps[c.record] = max(r.foldSteps[c.record], r.steps-start)
 	blank := r.arraysIn(record.Cells, true, w.rows, far)
-	if record.Status() != Live || shown == nil || blank == nil || len(shown[0]) != len(blank[0]) {
-		return
+	if shown == nil || blank == nil || len(shown[0]) != len(blank[0]) {
+		return false
 	}
 	base, ours := slices.Clone(shown[1]), slices.Clone(shown[1])
 	for i, row := range shown[0] {
 		base[i], ours[i] = restated(shown[1][i], blank[1][i], written(itemAt{c.record, rowID(c.record.id, row)}))
 	}
 	if same(base, ours) || !r.spend(alignSteps*weigh(ours)) {
-		return
+		return !r.isSpent()
 	}
-	// Its base is the record as it stands, so it is on top of no pending edit, and repeats none.
+	op, after := r.restatement(c, arraySet(far, base, ours)), record.Clone()
+	if !r.tryOn(after, &op, len(r.ops)) {
+		return false
+	}
+	// A lens finds an item that has no key by its likeness, and must not take it for another, now or after an amendment.
+	nowShown, nowBlank := r.arraysIn(after.Cells, false, w.rows, far, w.slot), r.arraysIn(after.Cells, true, w.rows)
+	hasID := func(a, b any) bool { return rowID("", a) == rowID("", b) }
+	if !slices.EqualFunc(shown, nowShown, isAlike) || nowBlank == nil || !slices.EqualFunc(blank[0], nowBlank[0], hasID) {
+		return false
+	}
+	r.records[c.record], r.ops = after, append(r.ops, op)
+	return true
+}
+
+func isAlike(a, b []any) bool { return !lacks(a, b, false) && !lacks(b, a, false) }
+
+// restatement returns an op whose base is the record as it stands. So it is on top of no pending edit, and repeats none.
+func (r *relocation) restatement(c copying, set Set) Op {
+	op := r.ItemEdit.ops[c.write.op]
 	var follows []Followed
-	for e := range r.ItemEdit.ops[w.op].Follows.All {
+	for e := range op.Follows.All {
 		if e.Seq != 0 {
 			follows = append(follows, Followed{Launch: e.Launch, Seq: e.Seq})
 		}
 	}
-	op := Op{Kind: Update, Table: c.record.table, ID: c.record.id, Sets: []Set{arraySet(far, base, ours)}, Follows: MakeFollows(follows...)}
-	after := record.Clone()
-	if !far.def.Type.Holds(op.Sets[0].Value) || !far.def.Type.Holds(op.Sets[0].Base.Apply(op.Sets[0].Value)) || !r.spend(r.stepsToApply(after, &op)) {
+	return Op{Kind: Update, Table: c.record.table, ID: c.record.id, Sets: []Set{set}, Follows: MakeFollows(follows...)}
+}
+
+// tryOn applies a restatement to a copy of its record, unless it is not of its slot's type or the steps run out.
+func (r *relocation) tryOn(record *Record, op *Op, index int) bool {
+	set, of := op.Sets[0], &r.slot(op.Sets[0].Slot).def.Type
+	if !of.Holds(set.Value) || set.Base != "" && !of.Holds(set.Base.Apply(set.Value)) || !r.spend(r.stepsToApply(record, op)) {
+		return false
+	}
+	r.Update(record, op, index, r.from)
+	return true
+}
+
+// rewriteIfLong keeps a run of moves from making an array too slow to restate, since each leaves two cells. It empties the array,
+// which drops its cells, and writes it again: whole in the mover's slot, and then in each other what only that side had written.
+//
+// The new cells are the mover's, whose later edits would take them as seen. So the mover must have seen all that they stand for.
+func (r *relocation) rewriteIfLong(c copying) {
+	if r.foldSteps[c.record] < maxRelocationSteps/64 || r.isSpent() || r.MayLeave != nil && r.MayLeave(c.record.table, c.record.id) {
+		return
+	} else if r.space.Record(c.record.table, c.record.id).Status() != Live {
+		return // the edit creates it, perhaps in another space
+	}
+	own, record := c.write.slot, r.record(c.record)
+	family := slices.DeleteFunc((&contest{own: own, horizon: r.catalog.Latest()}).family(), func(s *slot) bool { return !s.shown })
+	empty := r.restatement(c, Set{Slot: r.beyondConversions(own)[0].id, Value: encodeArray(nil)})
+	mover := write{Translator: r.Translator, slot: own, op: &empty, from: *r.from}
+	hasStart := func(h *hop) bool { return h.items != nil && h.items.Start != nil } // a blank lens does not tell where that was used
+	mustStay := func(c Cell) bool { return mover.misses(&c) || c.Shares != nil && mover.overwrites(&c) }
+	if slices.ContainsFunc(own.route, hasStart) || slices.ContainsFunc(record.Cells, mustStay) {
 		return
 	}
-	// A lens finds an item that has no key by its likeness, and must not take it for another, now or after an amendment.
-	r.Update(after, &op, len(r.ops), r.from)
-	nowShown, nowBlank := r.arraysIn(after.Cells, false, w.rows, far, w.slot), r.arraysIn(after.Cells, true, w.rows)
-	isAlike := func(a, b []any) bool { return !lacks(a, b, false) && !lacks(b, a, false) }
-	hasID := func(a, b any) bool { return rowID("", a) == rowID("", b) }
-	if slices.EqualFunc(shown, nowShown, isAlike) && nowBlank != nil && slices.EqualFunc(blank[0], nowBlank[0], hasID) {
-		r.records[c.record], r.ops = after, append(r.ops, op)
+	shown, written := r.arraysIn(record.Cells, false, family...), r.arraysIn(record.Cells, true, family...)
+	if shown == nil || written == nil || len(shown[0]) != len(written[0]) {
+		return
+	}
+	after, ops := record.Clone(), []Op{empty, r.restatement(c, arraySet(own, nil, shown[0]))}
+	isSound := r.tryOn(after, &ops[0], len(r.ops)) && r.tryOn(after, &ops[1], len(r.ops)+1)
+	for i := 1; isSound && i < len(family); i++ {
+		blank := r.arraysIn(after.Cells, true, family[i])
+		if blank == nil {
+			return
+		} else if base, ours := restated(shown[i], blank[0], written[i]); !same(base, ours) {
+			ops = append(ops, r.restatement(c, arraySet(family[i], base.([]any), ours.([]any))))
+			isSound = r.tryOn(after, &ops[len(ops)-1], len(r.ops)+len(ops)-1)
+		}
+	}
+	isAsWritten := func(a, b []any) bool { return !lacks(a, b, true) && !lacks(b, a, true) } // an id may come from computed values
+	if isSound && len(after.Cells) < len(record.Cells) && slices.EqualFunc(shown, r.arraysIn(after.Cells, false, family...), isAlike) &&
+		slices.EqualFunc(written, r.arraysIn(after.Cells, true, family...), isAsWritten) {
+		r.records[c.record], r.ops = after, append(r.ops, ops...)
 	}
 }
 
@@ -183,9 +359,13 @@ func (t *Translator) restates(version uint32, id schema.Slot) bool {
 	return len(shapes) > 0 && !slices.ContainsFunc(shapes, func(sh *shape) bool { return sh.bySlot[id] != nil })
 }
 
-// WithoutRestatements returns the ops of a relocated edit that its version could have written. The edit is sound with only those.
+// WithoutRestatements returns the ops of a relocated edit before its first restatement. The edit is sound with only those, and the
+// others together change no view.
 func (t *Translator) WithoutRestatements(version uint32, ops []Op) []Op {
-	return slices.DeleteFunc(slices.Clone(ops), func(op Op) bool { return t.IsRestatement(version, &op) })
+	if first := slices.IndexFunc(ops, func(op Op) bool { return t.IsRestatement(version, &op) }); first >= 0 {
+		return slices.Clone(ops[:first])
+	}
+	return slices.Clone(ops)
 }
 
 // IsRestatement reports whether a server has added an op to an edit of some version. No edit that passes [Translator.Validate] has one.

@@ -121,3 +121,115 @@ func playMeasures(translator *lens.Translator, hasIDs bool, seed uint64) (d *sto
 	}
 	return d, story
 }
+
+// moveMany has a new app move many parts into job b, and returns the lengths that they were given, in millimetres. It measures every
+// third itself, after the move.
+func moveMany(d *stockroom, count int, hasIDs bool, mover func() *tablet) (want []string) {
+	for n := range count {
+		sku := fmt.Sprintf("%03d", n)
+		part := map[string]any{"sku": sku, "lot": sku, "mm": 200 + n}
+		if hasIDs {
+			part["id"] = sku
+		}
+		d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: sku, Set: map[string]any{"parts": []any{part}}}, false)
+	}
+	for n := range count {
+		sku, mm := fmt.Sprintf("%03d", n), 200+n
+		update := func(set map[string]any) {
+			ana := mover()
+			row := slices.DeleteFunc(ana.List(2, "parts"), func(row map[string]any) bool { return row["sku"] != sku })[0]
+			d.log(ana, lens.NamedOp{Op: "update", Collection: "parts", ID: row["id"].(string), Set: set, Base: row}, false)
+		}
+		if update(map[string]any{"job": "b"}); n%3 == 0 {
+			update(map[string]any{"cm": 5})
+			mm = 50
+		}
+		want = append(want, fmt.Sprint(sku, " in b: ", mm, " <nil>"))
+	}
+	return want
+}
+
+func measuredJobs(id, divisor string) *lens.Translator {
+	return extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {"+id+"sku: string, lot: string, mm: int}}}}",
+		toCentimetres("jobs.parts", divisor)+", {extract: jobs.parts, into: parts, parent: job}")
+}
+
+func (d *stockroom) isUnrestated(job string) bool {
+	return slices.ContainsFunc(d.left[job], func(d lens.Departure) bool { return d.Unrestated })
+}
+
+// Each part that a new app moves into a job would leave two cells there, until it took too long to restate another.
+func TestAnAmendmentRepairsEachOfManyItemsThatWereMovedToOneRecord(t *testing.T) {
+	t.Parallel()
+	for _, id := range []string{"id: string, ", ""} {
+		d := &stockroom{State: lens.NewState(measuredJobs(id, "1.0")), left: map[string][]lens.Departure{}}
+		d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "b"}, false)
+		want := moveMany(d, 60, id != "", func() *tablet { return d.copy("ana", 2) })
+		if d.SetTranslator(measuredJobs(id, "10.0")); !slices.Equal(measures(d.State), want) || d.isUnrestated("b") || len(d.shown) > 0 {
+			t.Errorf("with %q the parts are %q, with %d conflicts", id, measures(d.State), len(d.shown))
+		}
+	}
+}
+
+// A part has no key, so its id comes from what a wrong lens made of it. Old apps race to change it, and so does a new one. The
+// amendment and the change that the new app missed then leave only half of its fields as that saw them.
+func TestAnAmendmentKeepsTheIdentityOfAMuchChangedItemThatHasNoKey(t *testing.T) {
+	versions := func(divisor string) *lens.Translator {
+		return extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string, maker: string, colour: string, mm: int}}}}",
+			toCentimetres("jobs.parts", divisor)+", {extract: jobs.parts, into: parts, parent: job}")
+	}
+	d := &stockroom{State: lens.NewState(versions("1.0")), left: map[string][]lens.Departure{}}
+	write := func(by *tablet, op, maker, colour string) {
+		job, _ := by.Get(1, "jobs", "a")
+		part := map[string]any{"sku": "x", "maker": maker, "colour": colour, "mm": 200}
+		d.log(by, lens.NamedOp{Op: op, Collection: "jobs", ID: "a", Set: map[string]any{"parts": []any{part}}, Base: job}, false)
+	}
+	write(d.copy("cy", 1), "create", "Acme", "grey")
+	bo := d.copy("bo", 1)
+	write(d.copy("cy", 1), "update", "Acme", "red")
+	write(bo, "update", "Bolt", "grey")
+	ana := d.copy("ana", 2)
+	write(d.copy("cy", 1), "update", "Bolt", "blue")
+	row := ana.List(2, "parts")[0]
+	d.log(ana, lens.NamedOp{Op: "update", Collection: "parts", ID: row["id"].(string), Set: map[string]any{"cm": 30}, Base: row}, false)
+	if d.SetTranslator(versions("10.0")); fmt.Sprint(measures(d.State)) != "[x in a: 300 blue]" {
+		t.Errorf("one part reads %q", measures(d.State))
+	}
+}
+
+// Tablets of both versions race to change one part that has few fields and no key. An amendment must not change how many there are.
+func TestAnAmendmentNeverDoublesAnItemThatHasNoKey(t *testing.T) {
+	t.Parallel()
+	for _, fields := range [][]string{{"sku"}, {"sku", "colour"}, {"sku", "colour", "maker"}, {"sku", "colour", "maker", "lot"}} {
+		versions := func(divisor string) *lens.Translator {
+			return extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {mm: int, "+strings.Join(fields, ": string, ")+": string}}}}",
+				toCentimetres("jobs.parts", divisor)+", {extract: jobs.parts, into: parts, parent: job}")
+		}
+		wrong, right := versions("1.0"), versions("10.0")
+		for seed := range uint64(500) {
+			random, d := rand.New(rand.NewPCG(seed, 8)), &stockroom{State: lens.NewState(wrong), left: map[string][]lens.Departure{}}
+			part := map[string]any{"mm": 200}
+			for _, name := range fields {
+				part[name] = "x"
+			}
+			d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "a", Set: map[string]any{"parts": []any{part}}}, false)
+			tablets, story := []*tablet{d.copy("ana", 2), d.copy("bo", 2), d.copy("cy", 1), d.copy("di", 1)}, []string{}
+			for n := 0; n < 6 && len(measures(d.State)) == 1; n++ {
+				who := random.IntN(len(tablets))
+				if random.IntN(2) == 0 {
+					tablets[who] = d.copy(tablets[who].name, tablets[who].version)
+				}
+				by, set := tablets[who], map[string]any{[]string{"mm", "cm"}[tablets[who].version-1]: 1000*(n+1) + who}
+				if i := random.IntN(len(fields)); i > 0 {
+					set = map[string]any{fields[i]: fmt.Sprint(n)}
+				}
+				story = append(story, fmt.Sprint(by.name, ", who has seen ", by.seen, ", sets ", set, " at ", d.position+1))
+				shelf{d}.do(by, "update", "x", set)
+			}
+			before := measures(d.State)
+			if d.SetTranslator(right); len(before) == 1 && len(measures(d.State)) != 1 {
+				t.Errorf("with %q and seed %d, %q reads %q after\n%s", fields, seed, before, measures(d.State), strings.Join(story, "\n"))
+			}
+		}
+	}
+}

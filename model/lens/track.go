@@ -201,10 +201,15 @@ func (t *trial) mergeItems() (after world, clashed, ok bool) {
 	if keyed == nil {
 		return nil, false, false
 	}
-	theirs := slices.Clone(t.before)
+	theirs, converted := slices.Clone(t.before), []string{}
+	for _, h := range t.own.route {
+		if h.remembers() && len(h.to) > 1 && t.within(h) && slices.Contains(t.items, h.to[0]) {
+			converted = append(converted, h.items.Changes()...)
+		}
+	}
 	for _, s := range t.items {
 		if s.def.Type.Keyed && t.own.converts(t.horizon) {
-			theirs[slices.Index(t.from, s)].value = threeway.WithFormerIDs(t.at(t.before, s).value, t.at(t.base, s).value)
+			theirs[slices.Index(t.from, s)].value = threeway.WithFormerIDs(t.at(t.before, s).value, t.at(t.base, s).value, converted)
 		}
 	}
 	isGuess := t.own.converts(t.horizon) && !same(t.at(theirs, keyed).value, t.at(t.before, keyed).value)

@@ -93,9 +93,11 @@ func (j *Judge) Edit(ops []lens.Op, from *lens.Origin) Verdict {
 	}
 	clear(j.touched)
 	j.orphans = j.orphans[:0]
+	restates := false
 	for i := 0; i < len(ops) && j.verdict.Code != lens.RuleRefused && j.Steps >= 0; i++ {
+		restates = restates || j.Book.t.IsRestatement(from.Version, &ops[i])
 		if tb := j.Book.tables[ops[i].Table]; tb != nil {
-			j.op(tb, &ops[i], i, from)
+			j.op(tb, &ops[i], i, from, restates)
 		}
 	}
 	for _, o := range j.orphans {
@@ -134,14 +136,14 @@ func (j *Judge) Written() iter.Seq2[Key, *Excerpt] {
 	}
 }
 
-func (j *Judge) op(tb *table, op *lens.Op, index int, from *lens.Origin) {
+func (j *Judge) op(tb *table, op *lens.Op, index int, from *lens.Origin, restates bool) {
 	c := change{table: tb, before: j.current(tb, op.ID), sets: op.Sets}
 	c.after = j.apply(tb, c.before, op, index, from)
 	j.touched[Key{tb.slot, op.ID}] = c.after
 	// To make room for an item, a device gives new positions to others that its user never touched.
 	onlyPlaces := tb.list != nil && op.Kind == lens.Update && len(op.Sets) == 1 && op.Sets[0].Slot == tb.list.Order
-	// A restatement changes nothing, and comes with a write to the same record that has been judged.
-	if !onlyPlaces && !j.Book.t.IsRestatement(from.Version, op) {
+	// The ops from the first restatement on together change nothing, and come with a write to the same record that has been judged.
+	if !onlyPlaces && !restates {
 		j.judge(&c)
 		j.judgeRelink(c)
 	}

@@ -82,7 +82,12 @@ func withDerivedIDs(present, base []any) []any {
 
 // WithFormerIDs returns an array in which an item has the id that it had in a base, if it surely is the same one. That is only
 // for ids which were guessed from an item's content, and which the other array lacks: an amendment changes those.
-func WithFormerIDs(present, base any) any {
+// It also changes the fields that a lens converts, so the items that are left are aligned once more without those, which count as kept.
+func WithFormerIDs(present, base any, converted []string) any {
+	return withFormerIDs(withFormerIDs(present, base, nil), base, converted)
+}
+
+func withFormerIDs(present, base any, ignored []string) any {
 	strays := func(array, other any) (places []int, items []any) {
 		others, _ := other.([]any)
 		taken := map[any]bool{}
@@ -92,7 +97,9 @@ func WithFormerIDs(present, base any) any {
 		all, _ := array.([]any)
 		for i, item := range all {
 			if id, _ := item.(map[string]any)["id"].(string); expr.IsGuessed(id) && !taken[id] {
-				places, items = append(places, i), append(items, either(item.(map[string]any), map[string]any{"id": nil}))
+				rest := maps.Clone(item.(map[string]any))
+				maps.DeleteFunc(rest, func(name string, _ any) bool { return name == "id" || slices.Contains(ignored, name) })
+				places, items = append(places, i), append(items, rest)
 			}
 		}
 		return places, items
@@ -106,8 +113,13 @@ func WithFormerIDs(present, base any) any {
 	for i, at := range expr.Align(come, gone, "") {
 		if at < 0 {
 			continue
-		} else if _, doubt := Sure(gone[at:at+1], come[i:i+1]); !doubt {
-			items[is[i]] = either(come[i].(map[string]any), map[string]any{"id": base.([]any)[was[at]].(map[string]any)["id"]})
+		}
+		former, kept := base.([]any)[was[at]].(map[string]any), map[string]any{}
+		for _, name := range ignored {
+			kept[name] = former[name]
+		}
+		if _, doubt := Sure([]any{either(gone[at].(map[string]any), kept)}, []any{either(come[i].(map[string]any), kept)}); !doubt {
+			items[is[i]] = either(items[is[i]].(map[string]any), map[string]any{"id": former["id"]})
 		}
 	}
 	return items

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/check"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
@@ -80,6 +81,7 @@ func (s *Server) evolveOne(c *call, version uint32, done string, command command
 	if !changed {
 		result.Note = "already " + done
 	}
+	result.MayMissItems = strings.HasPrefix(done, "amended") && check.MayMissItems(s.Shards.Translator(), version)
 	return s.replyEvolved(c, result)
 }
 

@@ -283,3 +283,21 @@ func overlay(sets ...model.Document) model.Document {
 	}
 	return sum
 }
+
+// Job b has too many parts for another to be restated.
+func TestAnAmendmentListsTheRecordsThatItCouldNotRepair(t *testing.T) {
+	t.Parallel()
+	convert := func(by int) model.File {
+		return version(2, fmt.Sprintf("{convert: inspections.parts, from: [mm], to: {cm: number}, up: double(mm) / %d.0, down: int(cm * %[1]d.0)}", by),
+			"{extract: inspections.parts, into: parts, parent: job}")
+	}
+	s := startWith(t, version(1, "{create: inspections, fields: {parts: {type: array, of: {id: string, mm: int}}}}"), convert(1))
+	var many []string
+	for n := range 4000 {
+		many = append(many, fmt.Sprintf(`{"id": "%d", "mm": 1}`, n))
+	}
+	s.write(1, "old", 1, create("a", `{"parts": [{"id": "p", "mm": 200}, {"id": "q", "mm": 200}]}`), create("b", `{"parts": [`+strings.Join(many, ",")+`]}`), create("c", `{}`))
+	s.write(2, "new", 1, op("update", "parts", "q", `{"job": "c"}`), op("update", "parts", "p", `{"job": "b"}`))
+	s.post("amend", model.Amend{File: convert(10)}).has(`{"results": [{"mayMissItems": true}]}`)
+	s.get("/v1/admin/catalog/impact?version=2").has(`{"complete": true, "unrepaired": [{"space": "north:crew", "collection": "inspections", "id": "b"}]}`)
+}

@@ -168,6 +168,9 @@ func printImpact(out io.Writer, impact model.Impact) {
 		fmt.Fprintf(out, "  no other version sees %s%s: %s%s\n", when(held.Partly, "all of "), held.Field, plural(held.Values, "value"),
 			when(impact.Sampled, " in a sample of "+plural(impact.Records, "record")))
 	}
+	for _, record := range impact.Unrepaired {
+		fmt.Fprintf(out, "  an amendment does not repair every item that was moved to %s %q in %s\n", record.Collection, record.ID, record.Space)
+	}
 	version := impact.Versions[0].Version
 	if !impact.Complete {
 		fmt.Fprintf(out,

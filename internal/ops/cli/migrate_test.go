@@ -3,7 +3,9 @@ package cli_test
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -34,5 +36,25 @@ func TestNothingIsPublishedIfRealValuesCannotBeTried(t *testing.T) {
 	}
 	if out, err := publish("--allow-loss"); err != nil || !published.Load() || !strings.Contains(out, "no real value was tried") {
 		t.Errorf("with --allow-loss, published is %t, the error is %v, and it said: %s", published.Load(), err, out)
+	}
+}
+
+func TestAnAmendmentFailsUnlessItHasRepairedEveryMovedItem(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "0002.yaml")
+	if err := os.WriteFile(file, []byte("version: 2\nsteps: []\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for impact, want := range map[string]string{
+		`"complete": true`:  "",
+		`"complete": false`: "could not be checked",
+		`"complete": true, "unrepaired": [{"space": "crew:1", "collection": "jobs", "id": "b"}]`: `moved to jobs "b" in crew:1`,
+	} {
+		cluster := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			_, _ = w.Write([]byte(`{"results": [{"version": 2, "mayMissItems": true}], "versions": [{"version": 2}], ` + impact + `}`))
+		}))
+		out, err := exec.Command(localtest.Binary(t), "migrate", "amend", file, "--url", cluster.URL).CombinedOutput()
+		if cluster.Close(); (err != nil) != (want != "") || !strings.Contains(string(out), want) {
+			t.Errorf("with %s the error is %v, and it said: %s", impact, err, out)
+		}
 	}
 }

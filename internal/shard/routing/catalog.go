@@ -103,7 +103,7 @@ var catalogAfter = space.Read[uint64, shardCatalog]{
 
 // Reads are the reads that a Client needs every store to have.
 var Reads = []space.Runner{
-	catalogAfter, space.Measure, space.Holds, space.Where, space.ReadDelivery, space.ReadStays, space.ReadExcerpts, space.Prepare, space.ReadHeld, space.CountHeld,
+	catalogAfter, space.Measure, space.Holds, space.Where, space.ReadDelivery, space.ReadStays, space.ReadWritten, space.ReadExcerpts, space.Prepare, space.ReadHeld, space.CountHeld,
 	space.PlanErasure, space.FindHolder, space.TraceItems, space.ListErasures, space.ReadErased, space.SearchDrafts, space.ReadRepeats, space.ReadMarks, space.ReadCollisions, space.ReadClaims,
 }
 

@@ -66,6 +66,17 @@ func (c *Client) supply(ctx context.Context, shard uint32, batch *space.Batch, s
 		if s.Account.Spend(budget.Ops(len(batch.Excerpts))); err != nil {
 			return nil, err
 		}
+	case space.Untraced:
+		err := batch.Trace(lack, func(q space.WrittenQuestion) (space.Verbatim, error) {
+			if err := s.Account.Pace(ctx, prepaidWork); err != nil {
+				return space.Verbatim{}, err
+			}
+			q.PaidFor = payer
+			return AskAbout(ctx, c, q.Space, space.ReadWritten, q)
+		})
+		if err != nil {
+			return nil, err
+		}
 	case space.Leaving, space.Forwarding:
 		if lack.Refusal == space.Leaving {
 			_, _, err = c.deliver(ctx, space.DeliveryOf(name, space.Writer{}), s.Account)

@@ -225,7 +225,7 @@ func (c *Client) decide(ctx context.Context, shard uint32, batch *space.Batch, s
 			return outcomes, err
 		}
 		switch result.Refusal {
-		case space.Unmeasured, space.Unsearched, space.Unclaimed, space.Unread, space.Costly, space.Leaving, space.Forwarding:
+		case space.Unmeasured, space.Unsearched, space.Unclaimed, space.Unread, space.Untraced, space.Costly, space.Leaving, space.Forwarding:
 		default:
 			decided, err := outcomesOf(shard, result)
 			return append(outcomes, decided...), err
@@ -233,7 +233,7 @@ func (c *Client) decide(ctx context.Context, shard uint32, batch *space.Batch, s
 		// The last run lacks something. It and those after it are proposed again, with that.
 		if last := len(result.Outcomes) - 1; last > 0 {
 			outcomes, batch.Runs = append(outcomes, result.Outcomes[:last]...), batch.Runs[last:]
-			batch.Skip, batch.Measured, batch.Search, batch.Prepaid = false, nil, nil, false
+			batch.Skip, batch.Measured, batch.Search, batch.Brought, batch.Prepaid = false, nil, nil, nil, false
 		}
 		batch.Excerpts, batch.Finish = nil, ""
 		if done, err = c.supply(ctx, shard, batch, s, result); err != nil {

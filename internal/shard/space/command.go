@@ -56,6 +56,8 @@ type Batch struct {
 	Measured *Measurement
 	// Search is likewise of the first run's drafts.
 	Search *Search
+	// Brought is likewise of the items that its edits move between spaces, or has come with edits that were passed on.
+	Brought []brought
 	// Finish, unless it is empty, is the command that finishes the delivery of the first run's earlier edits. It is
 	// carried out first, which saves a commit.
 	Finish string
@@ -111,6 +113,9 @@ func (b *Batch) Command() []byte {
 	if b.Search != nil {
 		out = b.Search.append(out)
 	}
+	if len(b.Brought) > 0 {
+		out = wire.AppendList(out, b.Brought, (*brought).append)
+	}
 	if b.Measured != nil {
 		out = b.Measured.append(out)
 	}
@@ -121,6 +126,7 @@ const (
 	flagTrimmed = 1 << iota
 	flagOnlyNew
 	flagSearch
+	flagBrought
 )
 
 func (b *Batch) flags() (flags uint64) {
@@ -132,6 +138,9 @@ func (b *Batch) flags() (flags uint64) {
 	}
 	if b.Search != nil {
 		flags |= flagSearch
+	}
+	if len(b.Brought) > 0 {
+		flags |= flagBrought
 	}
 	return flags
 }
@@ -163,7 +172,7 @@ func (b *Batch) read(r *wire.Reader) {
 	if flags&flagSearch != 0 {
 		b.Search = new(Search)
 	}
-	if b.Trimmed, b.OnlyNew, b.Finish = flags&flagTrimmed != 0, flags&flagOnlyNew != 0, r.Text(); flags != b.flags() {
+	if b.Trimmed, b.OnlyNew, b.Finish = flags&flagTrimmed != 0, flags&flagOnlyNew != 0, r.Text(); flags&^flagBrought != b.flags() {
 		r.Fail()
 	}
 	if b.Forwarded.read(r); b.Via != "" && len(b.Runs) != 1 {
@@ -171,6 +180,11 @@ func (b *Batch) read(r *wire.Reader) {
 	}
 	if b.Search != nil {
 		b.Search.read(r)
+	}
+	if flags&flagBrought != 0 {
+		if b.Brought = wire.ReadList(r, (*brought).read); len(b.Brought) == 0 {
+			r.Fail()
+		}
 	}
 	if r.More() {
 		b.Measured = new(Measurement)
@@ -253,6 +267,7 @@ const (
 
 	Faulted    // see [ErrFault]; the first runs of a batch may have been decided, but have no outcomes
 	Unsearched // the run's large drafts must be searched first: see [SearchDrafts]
+	Untraced   // an edit moves items out of records that have left: see [Batch.Trace]; the run's first edits may have been decided
 )
 
 // A Result is what became of a command.
@@ -262,7 +277,7 @@ type Result struct {
 	Outcomes []wire.Outcome
 	Refusal  Refusal
 	Unread   []rules.Key
-	Reply    string // see [DecodeReply], [Delivery.Pinned] and [Delivery.Laid]
+	Reply    string // see [DecodeReply], [Batch.Trace], [Delivery.Pinned] and [Delivery.Laid]
 }
 
 func (res *Result) append(b []byte) []byte {

@@ -59,7 +59,7 @@ func (m *machine) decideBatch(b *Batch) (result Result, err error) {
 			return Result{}, err
 		}
 		d.outcome.Next, d.outcome.Through = d.progress.decided+1, d.progress.through
-		result.Outcomes, result.Unread = append(result.Outcomes, d.outcome), d.unread
+		result.Outcomes, result.Unread, result.Reply = append(result.Outcomes, d.outcome), d.unread, d.untraced
 		if result.Refusal != NotRefused || d.outcome.Status != wire.Decided {
 			break
 		}
@@ -109,6 +109,7 @@ type decision struct {
 	cleared map[clearance]bool
 
 	forwarding *forwarding // nil unless records have left the space, or are leaving it
+	untraced   string      // see [Untraced]
 	repack     bool        // the run's bytes hold erased values, or another space's, so they must not be stored even under patches
 }
 
@@ -267,7 +268,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		var code lens.Code
 		var reason string
 		var taken []wire.Key
-		var repeated bool
+		var repeated, restated bool
 		draft := Draft{Body: body}
 		known := refused.Seek(seq)
 		if i := len(d.run.Refused) - len(refused); known != nil && i < len(d.run.Drafts) {
@@ -338,6 +339,8 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 				code = lens.RecordMissing
 			} else if verdict = d.divertItemMoves(moves); verdict.Code != "" {
 				code, reason = verdict.Code, verdict.Reason
+			} else if moves, restated, refusal = d.restateParted(seq, moves); refusal != NotRefused {
+				break
 			} else if reason, taken, refusal = d.takesHidden(seq); refusal != NotRefused {
 				break
 			} else if reason != "" {
@@ -353,7 +356,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			refusal = Unmeasured
 			break
 		}
-		altered := repeated || whole != nil || len(kept) < len(d.edit.Ops) || d.forwarding.diverted()
+		altered := repeated || restated || whole != nil || len(kept) < len(d.edit.Ops) || d.forwarding.diverted()
 		if code == "" {
 			code, reason, refusal = d.obey(kept, seq, body)
 		} else if (code == lens.RecordMissing || code == lens.RecordDeleted) && d.awaits(version) {
@@ -403,7 +406,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.noteRemovals(kept, seq)
 			d.admitGuests(kept)
 			d.space.noteReturns(kept)
-			d.noteItemMoves(moves)
+			d.noteItemMoves(moves, true)
 			d.noteSettled(kept)
 			d.noteReplaced(kept, d.edit.Seen, d.positionOf(seq), markReplaced)
 			d.ruling.accept()

@@ -261,6 +261,9 @@ type forwarding struct {
 	awayBy []uint64
 	// joined has, for a departure whose ops go in the parcel of another, that one: see items_away.go.
 	joined map[uint64]uint64
+	// parted has its moves of items whose two writes take different ways, and brought those that go on: see items_brought.go.
+	parted  []lens.ItemMove
+	brought []brought
 }
 
 // A parcel is the parts of consecutive edits that follow one departure.
@@ -268,6 +271,7 @@ type parcel struct {
 	position uint64
 	seq      uint64 // of the first
 	bodies   []string
+	brought  []brought
 }
 
 // awaitsDelivery reports whether the run's writer has edits on their way to another space.
@@ -496,10 +500,22 @@ func (f *forwarding) hasParcels() bool { return f != nil && len(f.parcels) > 0 }
 // diverted reports whether some ops of the edit just decoded do not stay.
 func (f *forwarding) diverted() bool { return f != nil && len(f.away) > 0 }
 
+// routes returns the departure that the ops on each record follow, for those that do not stay.
+func (f *forwarding) routes() map[wire.Key]uint64 {
+	if !f.diverted() {
+		return nil
+	}
+	routes := map[wire.Key]uint64{}
+	for i := range f.away {
+		routes[recordOf(&f.away[i])] = f.awayBy[i]
+	}
+	return routes
+}
+
 // nextEdit forgets the ops of the last edit.
 func (f *forwarding) nextEdit() {
 	if f != nil {
-		f.away, f.awayBy, f.joined = f.away[:0], f.awayBy[:0], nil
+		f.away, f.awayBy, f.joined, f.parted, f.brought = f.away[:0], f.awayBy[:0], nil, nil, nil
 	}
 }
 
@@ -538,6 +554,11 @@ func (d *decision) forward(seq uint64, applied []lens.Op) (logged []lens.Op) {
 		}
 		body := (&wire.Edit{Seen: seen, Time: d.edit.Time, Ops: parts[route]}).Append(nil)
 		p.bodies, f.parts, f.bytes = append(p.bodies, wire.Freeze(body)), append(f.parts, seq), f.bytes+len(body)
+		for _, b := range f.brought {
+			if cmp.Or(f.joined[b.route], b.route) == route {
+				p.brought, f.bytes = append(p.brought, b), f.bytes+len(b.append(nil))
+			}
+		}
 	}
 	if len(applied) > 0 {
 		f.parts = append(f.parts, seq)
@@ -555,7 +576,7 @@ func (d *decision) dispatch() bool {
 		went := d.departureAt(p.position)
 		delivery.Batches = append(delivery.Batches, Batch{
 			Subject: d.of.Subject, Author: d.of.Author, Time: d.time, Heavy: d.of.Heavy, Quotas: d.of.Quotas, Writer: d.caller,
-			OnlyNew: d.of.OnlyNew,
+			OnlyNew: d.of.OnlyNew, Brought: p.brought,
 			Forwarded: Forwarded{
 				Via: cmp.Or(d.of.Via, d.run.Space), From: d.run.Space, Position: d.space.head, Path: d.pathOf(p.position),
 				Came: went.passage(d.run.Space, max(d.forwarding.known, d.came.base)),

@@ -2,6 +2,7 @@ package space
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -21,13 +22,20 @@ type itemDepartures []lens.Departure
 func appendItemDeparture(d *lens.Departure, b []byte) []byte {
 	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, d.Item), d.To), d.Position)
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(wire.AppendString(b, d.Author), d.Undone), d.Changed), d.Lingers)
-	return wire.AppendString(b, d.As)
+	if b = wire.AppendString(b, d.As); d.Item == "" {
+		b = wire.AppendBool(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, d.Array), d.Removed), d.Added), d.Whole)
+		b = wire.AppendBool(b, d.Unrestated)
+	}
+	return b
 }
 
 func (all *itemDepartures) read(r *wire.Reader) {
 	*all = wire.ReadList(r, func(d *lens.Departure, r *wire.Reader) {
 		d.Item, d.To, d.Position, d.Author, d.Undone, d.Changed = r.Text(), r.Text(), r.Uint(), r.Text(), r.Bool(), r.Bool()
-		d.Lingers, d.As = r.Bool(), r.Text()
+		if d.Lingers, d.As = r.Bool(), r.Text(); d.Item == "" {
+			d.Tally = lens.Tally{Array: schema.Slot(r.Uint32()), Removed: int(r.Uint()), Added: int(r.Uint()), Whole: r.Bool()}
+			d.Unrestated = r.Bool()
+		}
 	})
 }
 
@@ -56,15 +64,17 @@ func (s *state) forgetErasedItems(v *View) {
 	}
 }
 
-// noteItemMoves remembers where the items of an edit that has a verdict are.
-func (d *decision) noteItemMoves(moves []lens.ItemMove) {
+// noteItemMoves remembers where the items of an edit that has a verdict are. If a write follows its record, the notes on that
+// are left to the space which decides the write, even if the record has come back.
+func (d *decision) noteItemMoves(moves []lens.ItemMove, isApplied bool) {
 	s := d.space
 	d.standing.written += uint64(s.noteHolders(moves) + s.noteGifts(moves)) // those rows stay for good
 	var records []wire.Key
 	rows := map[wire.Key][]lens.Departure{}
+	routes := d.forwarding.routes()
 	for _, m := range moves {
 		record := wire.Key{Table: m.Table, ID: m.From}
-		if !lens.IsID(m.Item) || m.As != "" && !lens.IsID(m.As) || !s.has(record) || !d.translator.Load().HasUnerasedItems(m.Table) {
+		if isApplied && routes[record] != 0 || m.Array == 0 && !lens.IsID(m.Item) || m.As != "" && !lens.IsID(m.As) || !s.has(record) || !d.translator.Load().HasUnerasedItems(m.Table) {
 			continue
 		} else if rows[record] == nil {
 			records, rows[record] = append(records, record), s.Departures(m.Table, m.From)
@@ -73,9 +83,11 @@ func (d *decision) noteItemMoves(moves []lens.ItemMove) {
 	}
 	for _, record := range records {
 		var kept []lens.Departure
-		all, bytes, topics := rows[record], 0, map[lens.Departure]bool{}
-		for i := len(all) - 1; i >= 0 && bytes < maxDeparturesBytes; i-- {
-			if topic := all[i].Topic(); !topics[topic] {
+		all, bytes, topics := lens.MergeOldTallies(rows[record]), 0, map[lens.Departure]bool{}
+		for i := range slices.Backward(all) {
+			if topic := all[i].Topic(); all[i].Array != 0 {
+				kept = append(kept, all[i])
+			} else if !topics[topic] && bytes < maxDeparturesBytes {
 				topics[topic], kept, bytes = true, append(kept, all[i]), bytes+len(appendItemDeparture(&all[i], nil))
 			}
 		}
@@ -86,9 +98,12 @@ func (d *decision) noteItemMoves(moves []lens.ItemMove) {
 
 // noteRejectedMoves is for an edit that has just been rejected.
 func (d *decision) noteRejectedMoves(body string, seq uint64) {
+	for _, a := range d.broughtBy(seq) { // the edit may yet be applied, as a held one or by an admin
+		d.noteItemMoves([]lens.ItemMove{d.translator.Load().Unrestated(&a.Arrival)}, false)
+	}
 	if edit, t := new(wire.Edit), d.translator.Load(); t.ExtractsItems() && len(d.edit.Ops) > 0 && edit.Decode(body) == nil {
 		items := t.ItemEdit(edit.Ops, d.origin(seq), d.space)
-		d.noteItemMoves(items.MovesIfRejected())
+		d.noteItemMoves(items.MovesIfRejected(), false)
 		d.itemSteps += items.Steps()
 	}
 }
@@ -109,6 +124,7 @@ func (d *decision) followItems(seq uint64) (moves []lens.ItemMove, written []len
 		return nil, nil, verdict, NotRefused
 	}
 	edit := t.ItemEdit(d.edit.Ops, d.origin(seq), d.space)
+	edit.MayLeave = func(table schema.Slot, id string) bool { return d.mayFollow(wire.Key{Table: table, ID: id}) }
 	var claimed []lens.ItemMove
 	if d.isLate() {
 		claimed = edit.Claimed()
@@ -138,19 +154,43 @@ func (d *decision) followItems(seq uint64) (moves []lens.ItemMove, written []len
 	} else if fits && edit.MissesItem() {
 		return nil, nil, strayed, NotRefused
 	}
-	isTooLarge := func() bool {
-		return len(ops) > lens.MaxOps || len((&wire.Edit{Ops: ops}).Append(nil)) > max(wire.MaxEditBytes, len(d.edit.Append(nil)))
-	}
-	if fits && isTooLarge() {
-		ops = t.WithoutRestatements(d.run.Version, ops)
-		fits = !isTooLarge()
+	if fits && d.outgrows(ops) {
+		ops, moves = t.WithoutRestatements(d.run.Version, ops), append(moves, edit.Unrestated()...)
+		fits = !d.outgrows(ops)
 	}
 	if !fits {
 		if edit.MustFollow() {
 			verdict = unfollowed
 		}
-		return asSent, nil, verdict, NotRefused
+		return append(asSent, edit.Unrestated()...), nil, verdict, NotRefused
 	}
 	written, d.edit.Ops = d.edit.Ops, ops
 	return append(moves, claimed...), written, verdict, d.loadExcerpts(ops)
+}
+
+// outgrows reports whether some ops are too large to take the place of those just decoded.
+func (d *decision) outgrows(ops []lens.Op) bool {
+	return len(ops) > lens.MaxOps || len((&wire.Edit{Ops: ops}).Append(nil)) > max(wire.MaxEditBytes, len(d.edit.Append(nil)))
+}
+
+// mayFollow reports whether a record has left the space since the author of the edit just decoded last heard of it.
+func (d *decision) mayFollow(record wire.Key) bool {
+	address := d.space.address(record)
+	return len(address) > 0 && address[len(address)-1] > d.edit.Seen
+}
+
+// Unrestated ranges over the records, each with one of its arrays, that have an item which an amendment would not repair.
+func (v *View) Unrestated() iter.Seq2[wire.Key, schema.Slot] {
+	return func(yield func(wire.Key, schema.Slot) bool) {
+		prefix := v.key(kindItems)
+		for k, stored := range v.reader.scan(prefix, nil) {
+			var all itemDepartures
+			v.reader.fail(decode(string(stored), all.read))
+			for _, d := range all {
+				if d.Unrestated && !yield(k.recordKey(len(prefix)), d.Array) {
+					return
+				}
+			}
+		}
+	}
 }

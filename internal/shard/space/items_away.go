@@ -89,10 +89,7 @@ func (d *decision) divertItemMoves(moves []lens.ItemMove) (verdict wire.Rejectio
 	if !f.diverted() || len(moves) == 0 {
 		return verdict
 	}
-	routes := map[wire.Key]uint64{}
-	for i := range f.away {
-		routes[recordOf(&f.away[i])] = f.awayBy[i]
-	}
+	routes := f.routes()
 	ends := func(m lens.ItemMove) (from, to wire.Key) {
 		return wire.Key{Table: m.Table, ID: m.From}, wire.Key{Table: m.Table, ID: m.To}
 	}
@@ -117,9 +114,12 @@ func (d *decision) divertItemMoves(moves []lens.ItemMove) (verdict wire.Rejectio
 	}
 	taken := map[wire.Key]map[string]bool{}
 	for _, m := range moves {
-		if from, to := ends(m); cmp.Or(f.joined[routes[from]], routes[from]) == cmp.Or(f.joined[routes[to]], routes[to]) {
+		from, to := ends(m)
+		if cmp.Or(f.joined[routes[from]], routes[from]) == cmp.Or(f.joined[routes[to]], routes[to]) {
 			continue
-		} else if taken[from] == nil {
+		}
+		f.parted = append(f.parted, m)
+		if taken[from] == nil {
 			taken[from] = map[string]bool{m.Item: true}
 		} else {
 			taken[from][m.Item] = true

@@ -2,6 +2,7 @@ package space
 
 import (
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 
@@ -172,20 +173,49 @@ func TestAClaimChangesNothingIfItsItemIsStillThere(t *testing.T) {
 	}
 }
 
+// An old app has measured part p, and a new one part q. Each job goes its own way before their moves arrive.
 func TestAnAmendmentRepairsAnItemWhoseMoveHasFollowedItsRecords(t *testing.T) {
-	for _, gone := range []string{"ab", "ba"} {
-		d := startMeasuredDepot(t, map[string]any{"id": "p", "mm": 200}).meeting()
-		move := d.lowered(moving("p", "b"))
-		d.giveAway(gone)
-		d.sendNew(ana, move)
-		amended := must.Get(lens.New(catalogOf("{create: inspections, fields: {parts: {type: array, of: {id: string, note: string, mm: int}}}}",
-			"{convert: inspections.parts, from: [mm], to: {cm: number}, up: double(mm) / 100.0, down: int(cm * 100.0)}, {extract: inspections.parts, into: parts, parent: job}")))
-		d.view(otherCrew, func(v *View) {
-			if job, _ := amended.Get(1, "inspections", "b", v); fmt.Sprint(job["parts"]) != "[map[id:p mm:200]]" {
-				t.Errorf("after %s have gone, a part of 200 mm reads %v", gone, job["parts"])
+	amended := must.Get(lens.New(catalogOf("{create: inspections, fields: {parts: {type: array, of: {id: string, note: string, mm: int}}}}",
+		"{convert: inspections.parts, from: [mm], to: {cm: number}, up: double(mm) / 100.0, down: int(cm * 100.0)}, {extract: inspections.parts, into: parts, parent: job}")))
+	ways := [][]string{{crew}, {crew, otherCrew}, {crew, thirdCrew}, {crew, otherCrew, thirdCrew}, {crew, otherCrew, crew}}
+	for _, a := range ways {
+		for _, b := range ways {
+			for _, order := range []string{"ab", "ba"} {
+				d := startMeasuredDepot(t, map[string]any{"id": "p", "mm": 200}, map[string]any{"id": "q", "mm": 10}).meeting()
+				d.sendNew(bo, d.lowered(op("update", "parts", "q", map[string]any{"cm": 3})))
+				move, way := d.lowered(moving("p", "b"), moving("q", "b")), map[rune][]string{'a': a, 'b': b}
+				for step := 1; step < 3; step++ {
+					for _, id := range order {
+						if step < len(way[id]) {
+							d.tour(string(id), way[id][step-1:step+1]...)
+						}
+					}
+				}
+				code := d.sendNew(ana, move)
+				d.view(b[len(b)-1], func(v *View) {
+					job, _ := amended.Get(1, "inspections", "b", v)
+					if got := fmt.Sprint(job["parts"]); got != "[map[id:p mm:200] map[id:q mm:300]]" || code != "" || len(maps.Collect(v.Unrestated())) > 0 {
+						t.Errorf("by the ways %v and %v in the order %s, the verdict is %q, and parts of 200 mm and 3 cm read %s", a, b, order, code, got)
+					}
+				})
 			}
-		})
+		}
 	}
+}
+
+// The part is no longer in the job that has left, so nothing says who had measured it.
+func TestARecordNotesAnItemWhoseFirstRecordCannotTellOfIt(t *testing.T) {
+	d := startMeasuredDepot(t, map[string]any{"id": "p", "mm": 200}).meeting()
+	move := d.lowered(moving("p", "b"))
+	d.sendNew(bo, d.lowered(op("delete", "parts", "p", nil)))
+	d.giveAway("a")
+	d.sendNew(ana, move)
+	d.giveAway("b")
+	d.view(otherCrew, func(v *View) {
+		if records := maps.Collect(v.Unrestated()); len(records) != 1 || records[d.inspection("b")] == 0 {
+			t.Errorf("the records are %v", records)
+		}
+	})
 }
 
 // A part goes from job a by way of b to c, and then the site of the first two leaves. Its moves may have one position there.
@@ -284,6 +314,51 @@ func TestTheIDsOfMovedItemsAreErasedWithTheirArray(t *testing.T) {
 		d.giveAway(gone)
 		if d.eraseParts(); d.mentions("SECRET") {
 			t.Errorf("with %q gone, the id of a part is left", gone)
+		}
+	}
+}
+
+func TestALateMoveOfAnItemFollowsARecordThatHasComeBack(t *testing.T) {
+	for gone, way := range map[string][]string{"": {crew, otherCrew, crew}, "ab": {otherCrew, thirdCrew, otherCrew}} {
+		for _, back := range []string{"a", "b", "ab"} {
+			for race, edit := range map[string]lens.NamedOp{"": {}, "a removal": op("delete", "parts", "p", nil), "a move": moving("p", "c")} {
+				d := startDepot(t, part("p", "worn")).meeting()
+				move := d.lowered(moving("p", "b"))
+				if race != "" {
+					d.sendNew(bo, d.lowered(edit))
+				}
+				d.giveAway(gone)
+				for _, id := range back {
+					d.tour(string(id), way...)
+				}
+				code := d.sendNew(ana, move)
+				if isTold := code != "" || d.isTold(); isTold != (race != "") || race == "" && d.holding() != "b" {
+					t.Errorf("after %q, with %q gone and %s back, the verdict is %q, %q have parts, and told is %v", race, gone, back, code, d.holding(), isTold)
+				}
+			}
+		}
+	}
+}
+
+// Parts have no key. One is replaced by a similar one, and many others come and go, before the job leaves.
+func TestARecordRemembersThatItemsHaveBeenRemoved(t *testing.T) {
+	for _, others := range []int{0, 40} {
+		d := depot{startYardOf(t, "{create: inspections, fields: {parts: {type: array, of: {sku: string, maker: string, lot: string, colour: string}}}}",
+			"{extract: inspections.parts, into: parts, parent: job}")}.meeting()
+		part := func(sku, colour string) any {
+			return map[string]any{"sku": sku, "maker": "Acme", "lot": "1", "colour": colour}
+		}
+		d.gets("", van, crew, d.edit(crew, op("create", "inspections", "a", map[string]any{"parts": []any{part("x", "grey")}})))
+		late := d.edit(crew, replacing([]any{part("x", "grey")}, part("x", "red")))
+		d.gets("", office, crew, d.edit(crew, replacing([]any{part("x", "grey")})))
+		d.sendNew(bo, d.lowered(op("create", "parts", "new", map[string]any{"job": "a", "sku": "twin", "maker": "Acme", "lot": "1", "colour": "grey"})))
+		for range others {
+			d.sendNew(bo, d.lowered(op("create", "parts", "other", map[string]any{"job": "a"})))
+			d.sendNew(bo, d.lowered(op("delete", "parts", "other", nil)))
+		}
+		d.giveAway("a")
+		if d.gets("", van, crew, late); !d.isTold() {
+			t.Errorf("after %d more removals nobody is told, and the parts are %s", others, d.field(otherCrew, "a", "parts"))
 		}
 	}
 }

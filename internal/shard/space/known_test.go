@@ -98,27 +98,6 @@ func TestALateChildGoesToNoNamesakeThatHasMovedMoreOftenThanIsRemembered(t *test
 	}
 }
 
-// Ana moves a part from job a to job b offline. Job a leaves the space that has both, and comes back.
-func TestALateMoveOfAnItemFollowsARecordThatHasComeBack(t *testing.T) {
-	for name, story := range map[string]struct {
-		gone string
-		way  []string
-	}{
-		"to their first space":  {"", []string{crew, otherCrew, crew}},
-		"to their second space": {"ab", []string{otherCrew, thirdCrew, otherCrew}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			d := startDepot(t, part("p", "worn")).meeting()
-			move := d.lowered(moving("p", "b"))
-			d.giveAway(story.gone)
-			d.tour("a", story.way...)
-			if code := d.sendNew(ana, move); code != "" || d.holding() != "b" {
-				must.KnownBug(t, "the verdict is %q, and %q have the part", code, d.holding())
-			}
-		})
-	}
-}
-
 // The restore loses the second job, for which the edit was made. The first, which the backup has, is then erased.
 func TestAnEditToALostRecordOutlivesTheErasureOfANamesake(t *testing.T) {
 	y, edit := playRestore(t, "create", "backup", "leave", "create", "edit", "restore", "erase")

@@ -48,7 +48,7 @@ func (deaf) Corrupt(uint32)                  {}
 
 func newRig(t failer, catalog *schema.Catalog, config Config) *rig {
 	config.Dir, config.FS, config.Observer, config.CacheBytes = "state", vfs.NewCrashableMem(), deaf{}, cmp.Or(config.CacheBytes, 1<<20)
-	config.Reads, config.Stepped = append(config.Reads, Measure, Expiry, ReadExcerpts, Prepare, ReadHeld, ReadDelivery, ReadStays, ReadMarks, SearchDrafts), true
+	config.Reads, config.Stepped = append(config.Reads, Measure, Expiry, ReadExcerpts, Prepare, ReadHeld, ReadDelivery, ReadStays, ReadWritten, ReadMarks, SearchDrafts), true
 	config.Uncontained = true
 	r := &rig{t: t, config: config, next: map[Writer]uint64{}}
 	r.open()

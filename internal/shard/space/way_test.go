@@ -44,6 +44,11 @@ func (r *rig) follow(b Batch) wire.Outcome {
 			question := must.Get(ReadExcerpts.Query(ExcerptQuestion{Space: b.Runs[0].Space, Revision: result.Revision, Records: result.Unread}))
 			r.check(b.TakeExcerpts(must.Get(ReadExcerpts.Answer(must.Get(r.Query(question))))))
 			continue
+		} else if result.Refusal == Untraced {
+			r.check(b.Trace(result, func(q WrittenQuestion) (Verbatim, error) {
+				return ReadWritten.Answer(must.Get(r.Query(must.Get(ReadWritten.Query(q)))))
+			}))
+			continue
 		} else if result.Refusal == Unsearched {
 			r.search(&b)
 			continue

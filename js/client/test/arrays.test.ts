@@ -485,6 +485,39 @@ test("an amendment repairs a moved item, and spares one that the new app measure
   expect([v1.conflicts, v2.conflicts]).toEqual([[], []]);
 });
 
+test.each(["a", "b"])(
+  "an amendment repairs an item whose move was parted by job %s leaving",
+  async (gone) => {
+    const { v2, old, now, sync, amend, seal, cluster } = await mismeasured();
+    v2.disconnect();
+    await now.parts.update(seal, { job: "b" });
+    await old.jobs.move(gone, "other:crew");
+    v2.connect();
+    await sync();
+    await amend(inCentimetres("10.0"));
+    const space = gone === "b" ? "other:crew" : SPACE;
+    const answer = await fetch(`${cluster.url}/v1/spaces/${space}/records/jobs?version=1`);
+    const { records } = await answer.json();
+    expect(records.at(-1).parts).toContainEqual({ name: "seal", mm: 200 });
+  },
+);
+
+test("an amendment repairs each of many items that a device moved offline", async () => {
+  const { v1, v2, old, now, sync, amend } = await mismeasured();
+  const parts = Array.from({ length: 42 }, (_, n) => ({ name: `part ${n}`, mm: 100 + n }));
+  await old.jobs.create({ id: "c", parts });
+  await sync();
+  v2.disconnect();
+  for (const { id, job } of now.parts.list().toSorted((a, b) => a.cm - b.cm)) {
+    if (job === "c") await now.parts.update(id, { job: "b" });
+  }
+  v2.connect();
+  await sync();
+  await amend(inCentimetres("10.0"));
+  expect(old.jobs.get("b")!.parts).toEqual([{ name: "valve", mm: 50 }, ...parts]);
+  expect([v1.conflicts, v2.conflicts]).toEqual([[], []]);
+});
+
 test("a clash with an edit that moved a converted item is told once, and can be settled", async () => {
   const { v1, v2, old, now, sync, seal } = await mismeasured();
   v1.disconnect();

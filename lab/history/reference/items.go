@@ -156,8 +156,12 @@ func (t *Translator) family(c *cell, hop func(l lens, up bool)) []schema.Slot {
 // mergeItems returns the outcome by items, or nil if there is none.
 func (t *Translator) mergeItems(c *cell, base, before, ours slots) (after slots, clashed bool) {
 	theirs, renamed, remembered := maps.Clone(before), false, map[schema.Slot]schema.Slot{}
+	var converted []string
 	family := t.family(c, func(l lens, up bool) {
 		from, to := l.sides(up)
+		if len(from) > 1 && len(to) > 1 {
+			converted = append(converted, l.itemsUp.Changes()...)
+		}
 		if len(from) > 1 {
 			remembered[from[1]] = to[0]
 		}
@@ -167,7 +171,7 @@ func (t *Translator) mergeItems(c *cell, base, before, ours slots) (after slots,
 	})
 	for _, slot := range family {
 		if !renamed && t.slot(slot).Type.Keyed && t.memories(c.slot, c.horizon) > 1 {
-			theirs[slot] = held{value: threeway.WithFormerIDs(before[slot].value, base[slot].value), untranslated: before[slot].untranslated}
+			theirs[slot] = held{value: threeway.WithFormerIDs(before[slot].value, base[slot].value, converted), untranslated: before[slot].untranslated}
 		}
 		items, isArray := before[slot].value.([]any)
 		if ids, _ := theirs[slot].value.([]any); renamed && isArray && len(items) == len(ids) {

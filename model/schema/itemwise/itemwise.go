@@ -70,6 +70,14 @@ func (d *Direction) RunBlank(in, out []any) {
 // Computes reports whether the direction has expressions, which may fail or be wrong.
 func (d *Direction) Computes() bool { return len(d.compute) > 0 }
 
+// Changes returns the fields of the outermost items that the lens takes away, gives or changes inside.
+func (d *Direction) Changes() []string {
+	if len(d.Route) > 0 {
+		return d.Route[:1]
+	}
+	return slices.Concat(d.from, d.to)
+}
+
 // DropsIDs reports whether the direction leads to items that have no ids of their own.
 func (d *Direction) DropsIDs() bool {
 	return d.source.Keyed && slices.Contains(d.from, "id") && len(d.Route) == 0

@@ -440,6 +440,31 @@ vectors:
   an amendment doubles none:
     - v1 reads: {probes: [{name: north, lot: "7", make: Bolt, note: bent, cm: 200}]}
 ---
+about: writes to a converted item that has few fields have raced, and its id comes from its content
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {name: string, make: string, note: string, cm: number}}}}]}
+  - version: 2
+    steps:
+      - {convert: c.probes, from: [cm], to: {m: number}, up: cm / 10.0, down: m * 10.0}
+      - {extract: c.probes, into: probes, parent: job}
+given:
+  - v1 creates: {probes: [{name: north, make: Acme, note: new, cm: 120}]}
+  - ana goes offline
+  - v1 updates: {probes: [{name: north, make: Acme, note: worn, cm: 120}]}
+  - ana v1 updates: {probes: [{name: north, make: Bolt, note: new, cm: 120}]}
+  - bo goes offline
+  - v1 updates: {probes: [{name: north, make: Bolt, note: bent, cm: 120}]}
+  - bo v2 updates probes/r~_1vaw3cb: {m: 2}
+  - amend:
+      version: 2
+      steps:
+        - {convert: c.probes, from: [cm], to: {m: number}, up: cm / 100.0, down: m * 100.0}
+        - {extract: c.probes, into: probes, parent: job}
+vectors:
+  the field that an amendment has changed counts as kept:
+    - v1 reads: {probes: [{name: north, make: Bolt, note: bent, cm: 200}]}
+---
 about: an old app has removed a converted item that has no key, and then added one much like it
 bases: true
 migrations:

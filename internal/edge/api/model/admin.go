@@ -69,6 +69,8 @@ type Result struct {
 	Version uint32 `json:"version"`
 	Changed bool   `json:"changed"`
 	Note    string `json:"note"`
+	// MayMissItems says that an amendment may have left moved items as they were. The version's [Impact] lists their records.
+	MayMissItems bool `json:"mayMissItems,omitempty"`
 }
 
 // Spaces is a page of the cluster's spaces, by shard and then by name.

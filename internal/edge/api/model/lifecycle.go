@@ -56,8 +56,17 @@ type Impact struct {
 	// Records is how many were looked at to count their values: all, unless Sampled.
 	Records uint64 `json:"records"`
 	Sampled bool   `json:"sampled"`
+	// Unrepaired has records with a moved item that an amendment of the version does not repair: the first hundred of each shard.
+	Unrepaired []Unrepaired `json:"unrepaired,omitempty"`
 	// Complete is false if some shard did not answer in time. The counts are then too low.
 	Complete bool `json:"complete"`
+}
+
+// Unrepaired names a record that has an item whose converted values were copied as they were shown.
+type Unrepaired struct {
+	Space      string `json:"space"`
+	Collection string `json:"collection"`
+	ID         string `json:"id"`
 }
 
 // Usage is how much one version has been used.

@@ -258,10 +258,17 @@ export class Contest {
     const keyed = starts.find((node, i) => node?.def.type.keyed && cell.contested![i][1] === SET);
     if (!keyed || hops.length === 0 || starts.includes(undefined)) return undefined;
     let theirs: World = new Map(before);
+    // An amendment changes the converted fields too, so the items that are left are aligned once more without those.
+    const converted = hops.flatMap(({ items, from, to }) => {
+      if (!items || from.length < 2 || to.length < 2) return [];
+      const { route, older = [], newer = [] } = items.lens;
+      return route?.[0] ?? [...older, ...newer];
+    });
     for (const node of converts(own, cell.horizon!) ? family : []) {
       if (!node.def.type.keyed) continue;
-      const state = before.get(node)!;
-      theirs.set(node, { ...state, value: withFormerIds(state.value, base.get(node)!.value) });
+      const [state, seen] = [before.get(node)!, base.get(node)!.value];
+      const value = withFormerIds(withFormerIds(state.value, seen), seen, converted);
+      theirs.set(node, { ...state, value });
     }
     let isGuess = !equal(theirs.get(keyed)!.value, before.get(keyed)!.value);
     for (const { items, to } of hops) {

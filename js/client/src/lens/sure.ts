@@ -114,8 +114,9 @@ function resembles(was: Value, is: Value, inPlace: boolean, holders: Map<string,
 /**
  * Returns an array in which an item has the id that it had in a base, if it surely is the same one. That is
  * only for ids which were guessed from an item's content, and which the other array lacks: an amendment changes those.
+ * The fields that are `ignored` do not align items, and count as kept.
  */
-export function withFormerIds(present: Value, base: Value): Value {
+export function withFormerIds(present: Value, base: Value, ignored: string[] = []): Value {
   const [is, was] = [present, base].map(objects);
   const strays = (items: Value[], others: Value[]) => {
     const taken = new Set(others.map((item) => at(item, "id")));
@@ -125,12 +126,17 @@ export function withFormerIds(present: Value, base: Value): Value {
   };
   const [come, gone] = [strays(is, was), strays(was, is)];
   if (come.length === 0 || gone.length === 0) return present;
-  const withId = (item: Value, id: Value = null) => ({ ...(item as Fields), id });
-  const pairs = align([come.map((item) => withId(item)), gone.map((item) => withId(item))]);
+  const rest = (item: Value): Fields =>
+    Object.fromEntries(
+      Object.entries(item as Fields).filter(([name]) => name !== "id" && !ignored.includes(name)),
+    );
+  const pairs = align([come.map(rest), gone.map(rest)]);
   const ids = new Map<Value, Value>();
   for (const [i, j] of pairs.entries()) {
-    const former = j < 0 ? undefined : [withId(gone[j])];
-    if (former && sure(former, [withId(come[i])]) === former) ids.set(come[i], at(gone[j], "id"));
+    if (j < 0) continue;
+    const kept = Object.fromEntries(ignored.map((name) => [name, at(gone[j], name)]));
+    const [former, item] = [gone[j], come[i]].map((each) => [{ ...rest(each), ...kept }]);
+    if (sure(former, item) === former) ids.set(come[i], at(gone[j], "id"));
   }
-  return is.map((item) => (ids.has(item) ? withId(item, ids.get(item)) : item));
+  return is.map((item) => (ids.has(item) ? { ...(item as Fields), id: ids.get(item)! } : item));
 }

@@ -97,9 +97,8 @@ async function shutOut(version) {
 /** @param {number} version */
 async function impact(version) {
   /** @type {Api.Impact} */
-  const { versions, only, records, sampled, complete } = await get("admin/catalog/impact", {
-    version,
-  });
+  const answer = await get("admin/catalog/impact", { version });
+  const { versions, only, records, sampled, complete, unrepaired } = answer;
   /** @param {"edits" | "devices"} figure */
   const sum = (figure) => count(versions.reduce((total, usage) => total + usage[figure], 0));
   const held = (only ?? []).map(({ field, values }) => [
@@ -120,6 +119,12 @@ async function impact(version) {
       stat("Devices", sum("devices")),
     ),
     !complete && notice("warn", "Some shards did not answer, so these figures are too low."),
+    unrepaired &&
+      notice(
+        "bad",
+        "An amendment does not repair every item that was moved to these records: ",
+        unrepaired.map(({ space, collection, id }) => `${collection} ${id} in ${space}`).join(", "),
+      ),
     held.length > 0 &&
       notice(
         "plain",
