@@ -8,22 +8,21 @@
 - Both items leave one record in turn, under the same id. The second departure supersedes the first.
 - A relocated change gives its item an id that another has in the same write, where only a rejected edit had put that one. The array is then stored whole.
 
-**Fix.** None yet for some races, of which nearly all end with a conflict, and a fix for the three ways above. [Three other causes](move-after-two-rejected-moves.md) had been fixed before.
+**Fix.** None yet for a removed item that two edits bring back, which is a conflict, and a fix for the rest. A first fix mended those three ways one by one, and left 3 silent faults in 130,000 histories, and many more that had a conflict about something else. Two rules now close the family (`model/lens/namesakes.go`).
 
-- If an item arrives under another id than its mover gave it, the server notes that for the mover's later edits.
-- A departure no longer supersedes one whose item arrived under another id. A move leaves a departure only in the record from which the item really goes, and under its real id too.
-- If two items may be meant, the edit goes to the one that has all the values of its base which the other has, and more. If neither does, it is rejected, and kept.
-- An item that only a rejected move had put into a write is left out of it, if its id is really another's.
-- A move on top of a pending edit is rejected if it would replace a namesake, even if somebody has written that array unseen. The conflict with that write had not said that an item was lost.
+- No move brings an item into a record under an id that another has, or has had. It gains a suffix instead. For that, a record remembers the hashes of the last 256 ids that have been removed from it, if old apps choose them. A record and an id then name one item for good, and the departures lead to where it is.
+- A device may know an item by another record or id, since its move was rejected or the server chose the id. Each such arrival leaves a note, and the device's latest says what it means. A move leaves a departure only under the item's real id.
 
-We played random histories of three to six edits by two devices, with a quarter of the edits rejected. Before, 41 of 30,000 ended wrongly with no conflict and no rejection. Now 3 of 130,000 others do, each with six edits and a race. We have not found their cause.
-Of 20,000, 53 still end wrongly with a conflict, which may be about something else. In one kind, a device's writes to one array are kept as one cell, so to remove an item and bring its namesake reads as a change of the first.
-To mend that, a namesake would have to arrive under another id than its device shows. We did not examine the other kinds. Items whose ids are unique in their space are not affected.
+An app can still create an item under an id that another has had. An edit then goes to the one that has all the values of its base which the other has, and more. If neither does, it is rejected, and kept. So is a move on top of a pending edit that would replace a namesake.
 
-**Test.** `TestAnEditReachesItsOwnItemAfterANamesakeHasHadItsID` and the two after it in `model/lens/relocate_test.go`, and `TestAChangeThatMayBeForEitherOfTwoNamesakesIsRejected` in `internal/shard/space/items_test.go`.
-`TestAnEditReachesItsOwnItemHoweverNamesakesHaveMoved` in `model/lens/known_test.go` has three of the histories that are left, and is expected to fail.
+We played histories of three to eight edits by two devices, with a quarter of the edits rejected. Of those in which the server rejected none itself, 58 in 8,000 had ended wrongly, and none in 60,000 does. We then added removals, syncs, an old app and a third namesake, and compared each history with the same one for unique ids.
+One in 20,000 differs. The part had gained a suffix and been removed, and two late edits each brought it back, under the id that it knew. Both were conflicts. To join them, the note of a removal would have to say where the item has come back.
 
-**Cost.** About 2% of those histories now have an edit that the server rejects, where about 1.5% did. A record may keep a few more departures.
+**Test.** `model/lens/namesakes_test.go` has the stories and the comparison. `TestAnEditReachesItsOwnItemAfterANamesakeHasHadItsID` and the two after it are in `model/lens/relocate_test.go`, and `TestAChangeThatMayBeForEitherOfTwoNamesakesIsRejected` is in `internal/shard/space/items_test.go`.
+`TestAnItemThatGainedASuffixComesBackOnce` in `model/lens/known_test.go` is expected to fail.
 
-**Review.** Its test of a doubtful change fails without the rejection. We read the new code for orders of maps and for work that is not counted, and found nothing that replicas could disagree on. We played no further random histories.
+**Cost.** An item's id may gain a suffix at the server that its mover's device had not given it. That also befalls one which an old app had cut from a record and added to another, if a new app moves it back. Every write to an extracted array is now decoded, and a removal rewrites the record's row of departures.
+About 3% of those histories have an edit that the server rejects, nearly always on top of a rejected move.
+
+**Review.** This was of the first part of the fix. Its test of a doubtful change fails without the rejection. We read the new code for orders of maps and for work that is not counted, and found nothing that replicas could disagree on. We played no further random histories.
 With items that are plain values, [the comparison of two namesakes panicked](plain-namesakes-panic.md), which is fixed.

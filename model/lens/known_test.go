@@ -49,8 +49,8 @@ func TestAnAmendmentRepairsManyItemsWhoseMoverHadMissedAWrite(t *testing.T) {
 		t.Errorf("the parts are %q", got)
 	} else if !slices.Equal(got[:len(want)], want) && !d.isUnrestated("b") {
 		t.Errorf("the job has no note, and its parts are %q", got)
-	} else if d.isUnrestated("b") {
-		must.KnownBug(t, "the last part reads %q, want %q", got[len(want)-1], want[len(want)-1])
+	} else if !slices.Equal(got[:len(want)], want) {
+		must.KnownBug(t, "the last parts read %q, want %q", got[len(want)-3:len(want)], want[len(want)-3:])
 	}
 }
 
@@ -69,18 +69,18 @@ func TestAnAdditionToAnIntReadsAsWrittenOverFractionsThatRound(t *testing.T) {
 	}
 }
 
-// Each story is of two parts with one id, in jobs a and b: see [playNamesakes]. The first ends with no conflict, and the others with one that does not say what has gone wrong.
-func TestAnEditReachesItsOwnItemHoweverNamesakesHaveMoved(t *testing.T) {
-	for name, story := range map[string]string{
-		"a change reaches the other item":                                                  "bo y a, bo x b, bo y b, bo x 4, ana y a, ana x 6",
-		"a change that has lost a clash shows in the namesake that takes its item's place": "bo x 1, ana x 2, ana x c, ana y a",
-		"an item is doubled": "bo x c, bo y e, bo y c, ana y e, ana y b",
-	} {
-		t.Run(name, func(t *testing.T) {
-			if got, want, _ := playNamesakes(story); got != want {
-				must.KnownBug(t, "the parts are %s, want %s", got, want)
-			}
-		})
+// Bo moves a part to where its namesake was, so it gains a suffix. Ana removes it, and two edits then bring it back, each under the id that it knows.
+func TestAnItemThatGainedASuffixComesBackOnce(t *testing.T) {
+	d := newTwin("p", "p", "r")
+	d.edit(1, "x", nil, false)
+	d.edit(1, "y", map[string]any{"job": "a"}, false)
+	d.edit(0, "y", nil, false)
+	d.edit(2, "y", map[string]any{"size": 7}, false)
+	d.edit(1, "y", map[string]any{"job": "b"}, false)
+	if got := partsAt(d.State, 1); len(d.shown) == 0 {
+		t.Errorf("the parts are %q, with no conflict", got)
+	} else if len(got) != 2 {
+		must.KnownBug(t, "the parts are %q", got)
 	}
 }
 

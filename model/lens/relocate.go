@@ -3,6 +3,7 @@ package lens
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 
@@ -36,6 +37,8 @@ type Departure struct {
 	Tally
 	// Unrestated, with no Item and no counts, says that an amendment would not repair some item of the tally's array: see restate.go.
 	Unrestated bool
+	// Gone, likewise, is the hash of the id of an item that has been removed from it: see namesakes.go.
+	Gone uint32
 }
 
 // Supersedes reports whether a record that has d needs an older departure no longer.
@@ -154,19 +157,6 @@ type ItemEdit struct {
 // ItemEdit reads no record.
 func (t *Translator) ItemEdit(ops []Op, from *Origin, log DepartureLog) *ItemEdit {
 	e := &ItemEdit{Translator: t, ops: ops, from: from, log: log, left: map[key][]Departure{}, tallies: map[key][]Departure{}}
-	if len(ops) == 1 {
-		matters := func(set Set) bool {
-			rows := t.itemSource(&ops[0], &set)
-			if rows == nil {
-				return false
-			}
-			_, isGuessed := rows.guessedBy()
-			return len(e.departures(recordKey(&ops[0]))) > 0 || isGuessed
-		}
-		if !slices.ContainsFunc(ops[0].Sets, matters) {
-			return e
-		}
-	}
 	e.writes = e.arrayWrites(ops)
 	return e
 }
@@ -414,7 +404,7 @@ func idsOf(left []Departure) map[string]bool {
 // Moves returns the moves of items that the edit makes, and its tallies, as it was sent.
 func (e *ItemEdit) Moves() (moves []ItemMove) {
 	for _, w := range e.writes {
-		moves = append(append(moves, w.moves(w.base, &e.from.Stamp)...), e.tallyOf(w)...)
+		moves = append(append(append(moves, w.moves(w.base, &e.from.Stamp)...), e.tallyOf(w)...), e.goneBy(w)...)
 	}
 	return append(moves, e.wholeTallies()...)
 }
@@ -504,7 +494,7 @@ func (e *ItemEdit) MayMistake() bool { return e.mistakes }
 func (e *ItemEdit) MayRelocate() bool {
 	return slices.ContainsFunc(e.writes, func(w *arrayWrite) bool {
 		return len(w.goesTo) > 0 && (e.from.Seen+1 < e.from.Position || e.ops[w.op].followsPending() || w.slot.converts(e.catalog.Latest())) ||
-			w.claims != nil || e.meetsMoved(w) || e.mayChangeRemoved(w) || e.steps > MaxUnpaidSteps
+			w.claims != nil || e.meetsMoved(w) || e.meetsNamesake(w) || e.mayChangeRemoved(w) || e.steps > MaxUnpaidSteps
 	})
 }
 
@@ -586,14 +576,14 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 			if w.rewritten {
 				w.paired = nil
 			}
-			if (outdated[w] || r.meetsMoved(w) || r.mayChangeRemoved(w)) && r.record(w.record).Status() == Live {
+			if (outdated[w] || r.meetsMoved(w) || r.meetsNamesake(w) || r.mayChangeRemoved(w)) && r.record(w.record).Status() == Live {
 				before := len(r.ops)
 				if r.relocate(w, &op); len(r.ops) > before && len(w.goesTo) == 0 && len(w.arrived) == 0 && expr.Equal(w.base, w.ours) {
 					set.Slot = 0 // other ops have taken its place, and a rule should not judge a write that its author never made
 					continue
 				}
 			}
-			r.moves = append(r.moves, r.tallyOf(w)...)
+			r.moves = append(append(r.moves, r.tallyOf(w)...), r.goneBy(w)...)
 			if moves = append(moves, w.moves(base, &e.from.Stamp)...); len(w.arrived) > 0 {
 				r.copyings, e.displaces = append(r.copyings, copying{w.record, w, false}), e.displaces || r.displaces(w, &op)
 			}
@@ -937,6 +927,7 @@ func (r *relocation) places(w *arrayWrite, op *Op) map[int]place {
 			found[n] = at
 		}
 	}
+	r.traceChosen(w, op, found)
 	return found
 }
 
@@ -1080,6 +1071,11 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 			// It has been removed, and the move brings it back. To bring it back here first makes that a conflict.
 			present := r.array(w.record, w.slot)
 			r.emitWrite(op, w.record, arraySet(w.slot, append(slices.Clip(present), w.like(map[string]any{}, was)), append(slices.Clip(present), was)))
+			if id := rowID(to.record.id, to.ours[to.index]); isChosen(id) {
+				id = r.freeID(w, op, r.lastPlace(w, was), to, id)
+				r.rename(to, id)
+				to.ours[to.index], to.rewritten = withID(to.ours[to.index], id), true
+			}
 			base = append(base, was)
 			continue
 		}
@@ -1100,7 +1096,7 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		if trouble.Clashed && origin != at.record && w.slot.def.Type.Keyed {
 			r.clashIn(origin, w, op, at.id, was, is, changed)
 		}
-		if at.record != w.record {
+		if at.record != w.record || isChosen(at.id) && at.id != rowID(w.record.id, w.base[n]) {
 			delete(w.goesTo, n) // it leaves no departure here, where that would be taken for a namesake's
 		}
 		if moves && at.record == to.record {
@@ -1114,6 +1110,9 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 			// If only a rejected move had renamed it, it takes the id by which its author's later edits know it.
 			if merged = withID(merged, at.id); at.record == w.record || at.undone || to.hasOther(at.id) {
 				merged = w.like(merged, to.ours[to.index])
+			}
+			if id := rowID(to.record.id, merged); isChosen(id) {
+				merged = withID(merged, r.freeID(w, op, itemAt{at.record, at.id}, to, id))
 			}
 			arrival := itemAt{to.record, rowID(to.record.id, merged)}
 			r.rename(to, arrival.id)
@@ -1261,12 +1260,15 @@ func (r *relocation) remove(w *arrayWrite, op *Op, at place, was any, to itemAt)
 		r.depart(at, to)
 	} else if w.isKeyless(was) {
 		r.moves = append(r.moves, r.tally(at.record, w.slot, Tally{Removed: 1})...)
+	} else {
+		r.moves = append(r.moves, r.gone(w, itemAt{at.record, at.id})...)
 	}
 }
 
 // rename notes that an item arrives under another id than its mover gave it, and than that mover's later edits know it by.
 func (r *relocation) rename(to arrival, id string) {
-	if known := rowID(to.record.id, to.ours[to.index]); known != id {
+	known := rowID(to.record.id, to.ours[to.index])
+	if _, wasAlias := r.lastAlias(itemAt{to.record, known}, math.MaxUint64); known != id || wasAlias && isChosen(id) {
 		d := Departure{Item: known, To: to.record.id, As: id, Position: r.from.Position, Author: r.from.Author, Undone: true}
 		r.moves = append(r.moves, ItemMove{to.record.table, to.record.id, d})
 	}

@@ -23,16 +23,17 @@ type Tally struct {
 const maxTallies = 64
 
 // MergeOldTallies makes one of the oldest tallies of each array. A writer who has missed any of those has then missed them all.
-// It keeps one note for each array that is unrestated.
+// It also drops repeats of the other notes that have no item, and the oldest ids that have gone.
 func MergeOldTallies(all []Departure) []Departure {
 	counts, oldest := map[schema.Slot]int{}, map[schema.Slot]*Departure{}
-	unrestated := map[schema.Slot]bool{}
+	known, gone := map[Departure]bool{}, map[schema.Slot]int{}
 	for i, d := range slices.Backward(all) {
-		if d.Unrestated {
-			if unrestated[d.Array] {
+		if d.Unrestated || d.Gone != 0 {
+			if known[d] || d.Gone != 0 && gone[d.Array] == maxGone {
 				all[i] = Departure{}
+			} else if known[d] = true; d.Gone != 0 {
+				gone[d.Array]++
 			}
-			unrestated[d.Array] = true
 			continue
 		}
 		if counts[d.Array]++; d.Array == 0 || counts[d.Array] < maxTallies {

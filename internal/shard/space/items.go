@@ -24,7 +24,7 @@ func appendItemDeparture(d *lens.Departure, b []byte) []byte {
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(wire.AppendString(b, d.Author), d.Undone), d.Changed), d.Lingers)
 	if b = wire.AppendString(b, d.As); d.Item == "" {
 		b = wire.AppendBool(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, d.Array), d.Removed), d.Added), d.Whole)
-		b = wire.AppendBool(b, d.Unrestated)
+		b = wire.AppendUint(wire.AppendBool(b, d.Unrestated), d.Gone)
 	}
 	return b
 }
@@ -34,7 +34,7 @@ func (all *itemDepartures) read(r *wire.Reader) {
 		d.Item, d.To, d.Position, d.Author, d.Undone, d.Changed = r.Text(), r.Text(), r.Uint(), r.Text(), r.Bool(), r.Bool()
 		if d.Lingers, d.As = r.Bool(), r.Text(); d.Item == "" {
 			d.Tally = lens.Tally{Array: schema.Slot(r.Uint32()), Removed: int(r.Uint()), Added: int(r.Uint()), Whole: r.Bool()}
-			d.Unrestated = r.Bool()
+			d.Unrestated, d.Gone = r.Bool(), r.Uint32()
 		}
 	})
 }

@@ -68,7 +68,9 @@ func (s *state) takeItems(rows []itemsRow, n *lens.Renumbering) (bytes int) {
 			continue // the other space may have yet to erase them
 		}
 		for i, d := range row.departures {
-			row.departures[i].Position = n.Position(d.Position-1) + 1
+			if d.Position != 0 {
+				row.departures[i].Position = n.Position(d.Position-1) + 1
+			}
 		}
 		stored := wire.AppendList(nil, row.departures, appendItemDeparture)
 		s.machine.remember(s.itemsKey(row.record), stored)
