@@ -200,6 +200,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An addition to an empty sum was short by the default of other units](addition-to-an-empty-sum-is-short.md)
 - [Ordinary additions to a sum kept a cell each, until the record's quota was full](additions-fill-the-quota.md)
 - [An amendment changed the default unit of a record that a new app had created](amend-changes-default-of-part.md)
+- [An amendment can double an item that has no key](amend-doubles-item-without-a-key.md)
 - [An amendment did not repair the untouched items of an array that has no key](amend-misses-items-without-a-key.md)
 - [An amendment moved a new repair to the other side of a partition](amend-moves-created-record.md)
 - [An amendment moved a new repair to the jobs, because it had since been given a part](amend-moves-record-whose-pin-lapsed.md)
@@ -386,6 +387,8 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Moving an item to another record dropped the fields that the mover could not see](item-move-drops-hidden-fields.md)
 - [Moving an item dropped a field that only older apps have](item-move-drops-older-fields.md)
 - [A late move of an item was rejected once its records had moved twice](item-move-is-rejected-after-two-moves.md)
+- [A late move of an item is split in two when its records have gone to another space](item-move-is-split-between-spaces.md)
+- [A late move of an item doubles it if its record has left and come back](item-move-is-split-by-a-return.md)
 - [An item that two people moved ended in both records, and a move undid a colleague's change](item-moved-twice.md)
 - [After a restore, the removal of an item is lost if its addition is sent again later](item-removal-overtakes-its-addition.md)
 - [An item that an old app showed in two records ended in both](item-shown-twice-doubles.md)
@@ -466,6 +469,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A job could not move if its items were numbered from 1](numbered-items-stop-a-move.md)
 - [An old app gets round a rule on an embedded list](old-app-gets-round-rule-on-list.md)
 - [An old app's addition that is made again doubles an item](old-apps-item-is-doubled.md)
+- [An old app's late change to a removed item goes to a similar one, and nobody is told](old-change-goes-to-a-similar-item.md)
 - [Founders on early disks began a second history, although their seeds spanned the zones](old-copies-that-know-their-seeds.md)
 - [A node on an old disk applied a command that the other replicas had refused](old-disk-applies-refused-command.md)
 - [After an amendment, a form could overwrite a colleague with no conflict](old-lens-hides-a-forms-conflict.md)
@@ -654,7 +658,6 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 
 Each file says what was tried, or why no fix is possible. A few bugs above were fixed only in part, and the README lists what is left of those too.
 
-- [An amendment can double an item that has no key](amend-doubles-item-without-a-key.md)
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [After a restore, an item that another version has changed or replaced comes back in silence](change-overtakes-an-addition-in-another-form.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
@@ -671,15 +674,12 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [After a restore, an HTTP write to a lost record is applied to its namesake](http-write-to-a-lost-record-reaches-a-namesake.md)
 - [An addition to an int reads one less than was written, if the sum is held in fractions that round](int-over-fractions-reads-short.md)
-- [A late move of an item is split in two when its records have gone to another space](item-move-is-split-between-spaces.md)
-- [A late move of an item doubles it if its record has left and come back](item-move-is-split-by-a-return.md)
 - [A late create of a child goes to a namesake that has moved 64 times](late-child-goes-to-a-much-moved-namesake.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
 - [The id of a moved item outlives the erasure of its array](moved-item-id-outlives-its-array.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
 - [An old app's addition that is made again still doubles an item, if other items come or go with it](old-apps-item-is-doubled-beside-others.md)
-- [An old app's late change to a removed item goes to a similar one, and nobody is told](old-change-goes-to-a-similar-item.md)
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
 - [After a second restore, a record that was sent again is taken for a namesake](record-sent-again-is-taken-for-a-namesake.md)
