@@ -168,7 +168,7 @@ func (c *Client) AdoptCluster() error {
 	defer c.Connect()
 	return c.update(func() error {
 		c.identity.Cluster = 0
-		return c.startOver(0)
+		return c.startOver(0, true)
 	})
 }
 

@@ -63,7 +63,7 @@ func (d *device) Fill(batch *session.Batch) {
 			Space: e.Space, Launch: e.entry.Launch, Seq: e.entry.Seq,
 			Version: e.Version, Fingerprint: e.entry.Fingerprint,
 		}
-		if !batch.Add(&head, wire.Freeze(e.entry.Body)) {
+		if !batch.Add(&head, e.sentBody()) {
 			return
 		}
 	}
@@ -227,7 +227,7 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 			return err
 		}
 		installed()
-		c.noteNamesakes(s, step.Restored)
+		c.noteNamesakes(s)
 		c.noteReturned(s, slices.Concat(had, parents))
 		c.noteRemoved(s, had)
 		c.noteArrivals(s, s.arrived(), known, false)
@@ -310,7 +310,7 @@ func (e *Edit) isWhollyApplied() bool {
 func (d *device) Restored(epoch uint64) error {
 	c := (*Client)(d)
 	return c.update(func() error {
-		if err := c.startOver(epoch); err != nil || c.commit() == nil {
+		if err := c.startOver(epoch, false); err != nil || c.commit() == nil {
 			return err
 		}
 		return c.commitEditsFirst() // if it is cut short, the next connection is told of the restore again
@@ -319,13 +319,14 @@ func (d *device) Restored(epoch uint64) error {
 
 // startOver forgets all that the device believed about the cluster's history. Its records stay on show
 // until snapshots replace them, so the old lenses stay too. Its queue is sent again.
-func (c *Client) startOver(epoch uint64) error {
+func (c *Client) startOver(epoch uint64, adopted bool) error {
 	former := c.keepFormerCatalog()
 	clear(c.unsavedEntries)
 	for revision := range c.catalog.Revision() {
 		c.unsaved[entryKey(revision+1)] = nil
 	}
 	c.identity.Epoch, c.restores, c.installs = epoch, c.restores+1, c.installs+1
+	c.identity.Adopted = adopted
 	c.saveIdentity()
 	for _, e := range c.queue {
 		if c.space(e.Space).former == nil {
@@ -334,7 +335,7 @@ func (c *Client) startOver(epoch uint64) error {
 	}
 	for _, s := range c.spaces {
 		if s.replica.Cursor > 0 {
-			s.former = former
+			s.former, s.formerCursor = former, s.replica.Cursor
 		}
 		s.replica.Cursor, s.replica.Time = 0, 0
 		c.dropStaged(s)
@@ -345,14 +346,17 @@ func (c *Client) startOver(epoch uint64) error {
 		if e.entry.Verdict != nil {
 			e.promise = newPromise()
 		}
-		if e.seen != 0 { // otherwise it is from before an earlier restore, or knew no record
-			e.ops = c.space(e.Space).withMeant(e)
-		}
+		e.ops = c.fromBefore(e.ops, e.reached())
 		e.entry.journey = journey{Left: e.entry.Left || e.entry.Away, Away: len(e.entry.Over) > 0, Over: e.entry.Over}
 		e.seen, e.entry.Parts, e.entry.Read = 0, nil, nil
 		e.ops = lens.AfterRestore(e.ops)
 		body := wire.Edit{Time: e.time, Ops: e.ops}
 		e.entry.Body, e.entry.Verdict, e.entry.Through, e.entry.Logged = body.Append(nil), nil, 0, false
+		c.saveEdit(e)
+	}
+	for _, e := range c.rejected {
+		e.ops = c.fromBefore(e.ops, e.reached())
+		e.entry.Body = (&wire.Edit{Seen: e.seen, Time: e.time, Ops: e.ops}).Append(nil)
 		c.saveEdit(e)
 	}
 	return c.setCatalog(schema.NewCatalog())

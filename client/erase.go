@@ -20,7 +20,7 @@ func (c *Client) erase(s *Space, change *wire.Change) error {
 		return nil
 	}
 	erased := map[replica.Key]bool{} // a field has its slot for a table, and no id
-	spared := map[replica.Key]wire.Spared{}
+	spared, stays := map[replica.Key]wire.Spared{}, map[replica.Key]lens.Stays{}
 	for _, body := range change.Edits.All {
 		var edit wire.Edit
 		if err := edit.Decode(body); err != nil {
@@ -29,10 +29,11 @@ func (c *Client) erase(s *Space, change *wire.Change) error {
 		for _, op := range edit.Ops {
 			if op.Kind == lens.Erase {
 				erased[keyOf(&op)], spared[keyOf(&op)] = true, wire.SparedBy(&op)
+				stays[keyOf(&op)] = op.Meant.Stays()
 			}
 		}
 	}
-	c.forget(s, erased, spared)
+	c.forget(s, erased, spared, stays)
 	return nil
 }
 
@@ -85,15 +86,18 @@ func (c *Client) askAboutErasures(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			erased, spared := map[replica.Key]bool{}, map[replica.Key]wire.Spared{}
+			erased, spared, stays := map[replica.Key]bool{}, map[replica.Key]wire.Spared{}, map[replica.Key]lens.Stays{}
 			for i, key := range answer.Keys {
 				if erased[key] = true; i < len(answer.Since) {
 					spared[key] = append(spared[key], answer.Since[i])
 				}
+				if i < len(answer.Stays) {
+					stays[key] = append(stays[key], answer.Stays[i]...)
+				}
 			}
 			err = c.update(func() error {
 				if s := c.space(name); c.holdsAny(s, erased) {
-					c.forget(s, erased, spared)
+					c.forget(s, erased, spared, stays)
 				}
 				return nil
 			})
@@ -146,7 +150,7 @@ func (c *Client) eachKept(f func(space string, record replica.Key, slot schema.S
 }
 
 // forget drops the values of some records and fields.
-func (c *Client) forget(s *Space, erased map[replica.Key]bool, spared map[replica.Key]wire.Spared) {
+func (c *Client) forget(s *Space, erased map[replica.Key]bool, spared map[replica.Key]wire.Spared, stays map[replica.Key]lens.Stays) {
 	if len(erased) == 0 {
 		return
 	}
@@ -187,19 +191,27 @@ func (c *Client) forget(s *Space, erased map[replica.Key]bool, spared map[replic
 		if e.Space != s.name {
 			continue
 		}
-		// If its author had seen nothing, the server gives an edit to the record that it means, or else to whichever has the id.
+		// If it has no seen and names no known record, the server gives an edit to whichever has the id.
 		mayApply := e.seen == 0 && (e.entry.Verdict == nil || e.entry.Verdict.Code == "")
-		isGone := func(key replica.Key) bool {
-			return erased[key] && !spared[key].Has(e.reached()) && !(mayApply && (spared[key].InUse() || spared[key].Has(e.meantAt(key))))
+		isGone := func(op *lens.Op) bool {
+			key, named := keyOf(op), op.Meant.Record()
+			before, restored := op.Meant.Before()
+			if !erased[key] || e.seen != 0 && !restored {
+				return erased[key] && !spared[key].Has(e.reached())
+			}
+			if isErased, sure := stays[key].Erased(named, before, func(position uint64) bool { return !spared[key].Has(position) }); sure {
+				return isErased
+			}
+			return !mayApply || !spared[key].InUse() && !(named.Identity == 0 && spared[key].Has(before))
 		}
 		c.redact(e, func(op *lens.Op, set lens.Set) bool {
 			if len(op.Sets) == 1 && c.translator.IsOrder(set.Slot) { // see [lens.OnlyPlaces]
 				return false
 			}
-			return isGone(keyOf(op)) || erased[replica.Key{Table: set.Slot}]
+			return isGone(op) || erased[replica.Key{Table: set.Slot}]
 		})
 		for i := range e.ops {
-			if key := keyOf(&e.ops[i]); isGone(key) && !slices.Contains(e.entry.Erased, key) {
+			if key := keyOf(&e.ops[i]); isGone(&e.ops[i]) && !slices.Contains(e.entry.Erased, key) {
 				e.entry.Erased = append(e.entry.Erased, key)
 				c.expireOver(e)
 				c.saveEdit(e)

@@ -45,14 +45,17 @@ type identity struct {
 	Epoch    uint64            `json:"epoch"`
 	Subjects map[string]string `json:"subjects"` // of each user's tokens
 	Taken    []takenCreate     `json:"taken,omitempty"`
+	// Adopted says that the epoch last changed because the device went over to another cluster, whose records have other identities.
+	Adopted bool `json:"adopted,omitempty"`
 }
 
 // A place is how far the device has got in a space.
 type place struct {
-	Cursor   uint64            `json:"cursor"`
-	Time     uint64            `json:"time,omitempty"`
-	Former   map[uint32]string `json:"former,omitempty"`
-	Restored []uint64          `json:"restored,omitempty"`
+	Cursor       uint64            `json:"cursor"`
+	Time         uint64            `json:"time,omitempty"`
+	Former       map[uint32]string `json:"former,omitempty"`
+	Restored     []uint64          `json:"restored,omitempty"`
+	FormerCursor uint64            `json:"formerCursor,omitempty"`
 }
 
 func entryKey(revision uint64) string { return fmt.Sprintf("%s/%016x", kindEntry, revision) }
@@ -147,7 +150,7 @@ func (c *Client) saveEdit(e *Edit) { c.saveJSON(editKey(e.id), e.entry) }
 
 func (c *Client) saveSpace(s *Space) {
 	if key := kindSpace + "/" + s.name; s.followed {
-		c.saveJSON(key, place{s.replica.Cursor, s.replica.Time, s.former, s.restored})
+		c.saveJSON(key, place{s.replica.Cursor, s.replica.Time, s.former, s.restored, s.formerCursor})
 	} else {
 		c.unsaved[key] = nil
 	}
@@ -287,6 +290,7 @@ func (c *Client) loadKey(key string, data []byte) (err error) {
 		err = json.Unmarshal(data, &at)
 		s := c.space(name)
 		s.followed, s.replica.Cursor, s.replica.Time, s.former, s.restored = true, at.Cursor, at.Time, at.Former, at.Restored
+		s.formerCursor = at.FormerCursor
 		return err
 	case kindRecord:
 		return loadRecord(c.space(name).replica, within, data)

@@ -3,65 +3,95 @@ package client
 import (
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// withMeant returns an edit's ops, each saying which record and which parents it means: see [lens.Meant].
-// The space must still hold its records from before the restore.
-func (s *Space) withMeant(e *Edit) []lens.Op {
-	ops := slices.Clone(e.ops)
+// withMeant returns the ops of a new edit, each saying which records it is for: see [lens.Meant].
+func (s *Space) withMeant(ops []lens.Op) []lens.Op {
+	c, created := s.client, map[replica.Key]bool{}
+	fresh := lens.Named{Identity: lens.NewIdentity(xxh3.Hash(wire.AppendUint(wire.AppendUint([]byte(s.name), c.launch), s.seq))), New: true}
+	var movedIn bool
+	named := func(key replica.Key) lens.Named {
+		switch record := s.view().Record(key.Table, key.ID); {
+		case c.version.IsEntity(key.Table) || isTombstone(record):
+		case record.Status() == lens.Missing && created[key]:
+			return fresh
+		case record.Status() == lens.Missing:
+		case record.Born >= pendingBase*lens.MaxOps:
+			return lens.Named{Identity: record.Origin, New: true}
+		default:
+			movedIn = movedIn || record.Arrived != 0
+			return lens.Named{Identity: record.Identity(s.name)}
+		}
+		return lens.Named{}
+	}
 	for i := range ops {
 		op := &ops[i]
-		for _, key := range s.client.neededBy(e, op) {
-			meant := lens.Meant{Position: e.reached()}
-			if i := slices.Index(e.entry.Gone, key); i >= 0 {
-				meant.Identity = e.entry.Identities[i]
-			} else if record := s.stored(key); record != nil && (key == keyOf(op) || !e.entry.Left || record.Born/lens.MaxOps <= e.reached()) {
-				meant = lens.Meant{Position: record.Born / lens.MaxOps, Identity: record.Identity(s.name)}
-			}
-			op.SetMeant(s.name, key.Table, key.ID, meant)
+		movedIn = false
+		created[keyOf(op)] = created[keyOf(op)] || op.Kind == lens.Create
+		op.Meant = op.Meant.WithRecord(named(keyOf(op)))
+		for link, parent := range op.Parents(c.version.TableBySlot(op.Table).Parents()) {
+			op.Meant = op.Meant.WithParent(link.Slot, named(replica.Key{Table: link.Table, ID: parent}))
+		}
+		if movedIn {
+			op.Meant = op.Meant.WithMovedIn()
 		}
 	}
-	if len((&wire.Edit{Time: e.time, Ops: ops}).Append(nil)) > wire.MaxEditBytes {
-		return e.ops
+	if s.former != nil {
+		return c.fromBefore(ops, s.formerCursor)
 	}
 	return ops
 }
 
-// meantAt returns a position at which an id stood for the record that an edit from before a restore means, or 0.
-func (e *Edit) meantAt(key replica.Key) uint64 {
-	for i := range e.ops {
-		if meant := e.ops[i].Meant(e.Space, key.Table, key.ID); meant.Position != 0 {
-			return meant.Position
-		}
+// fromBefore is for ops from before the last change of epoch, whose author had read as far as a position. Another cluster's records
+// have other identities.
+func (c *Client) fromBefore(ops []lens.Op, position uint64) []lens.Op {
+	if c.identity.Adopted {
+		return lens.ByID(ops)
 	}
-	return 0
+	marked := slices.Clone(ops)
+	for i := range marked {
+		marked[i].Meant = marked[i].Meant.WithBefore(position)
+	}
+	if len((&wire.Edit{Time: value.MaxSafeInt, Ops: lens.AfterRestore(marked)}).Append(nil)) > wire.MaxEditBytes {
+		return ops
+	}
+	return marked
 }
 
-// noteNamesakes follows a download, and keeps queued edits off the namesakes that a restore has brought. A record may have been lost
-// in the last restore before its position, if there is one, and any that came after that may be the same one made again.
-func (c *Client) noteNamesakes(s *Space, restored []uint64) {
+// sentBody leaves out what the edit's seen says already.
+func (e *Edit) sentBody() string {
+	if e.seen == 0 {
+		return wire.Freeze(e.entry.Body)
+	}
+	return wire.Freeze((&wire.Edit{Seen: e.seen, Time: e.time, Ops: lens.ByID(e.ops)}).Append(nil))
+}
+
+// noteNamesakes follows a download, and keeps queued edits from before a restore off the namesakes that it has brought.
+func (c *Client) noteNamesakes(s *Space) {
 	for _, e := range c.queue {
-		for i := 0; i < len(e.ops) && e.Space == s.name && len(restored) > 0; i++ {
-			for _, key := range c.neededBy(e, &e.ops[i]) {
-				meant, record := e.ops[i].Meant(s.name, key.Table, key.ID), s.stored(key)
-				n, _ := slices.BinarySearch(restored, meant.Position)
-				if meant.Identity != 0 && record != nil && record.Identity(s.name) != meant.Identity && (n == 0 || record.Born/lens.MaxOps <= restored[n-1]) {
-					e.entry.leave(key, meant.Identity)
+		for i := 0; i < len(e.ops) && e.Space == s.name && e.seen == 0; i++ {
+			op := &e.ops[i]
+			note := func(key replica.Key, named lens.Named) {
+				if record := s.stored(key); named.Identity != 0 && !named.New && record != nil && !record.Is(s.name, named.Identity) {
+					e.entry.leave(key, named.Identity)
 					c.saveEdit(e)
 				}
 			}
+			if op.Kind != lens.Create {
+				note(keyOf(op), op.Meant.Record())
+			}
+			if !c.canRead(e) {
+				continue
+			}
+			for link, parent := range op.Parents(c.translator.Catalog().Version(e.Version).TableBySlot(op.Table).Parents()) {
+				note(replica.Key{Table: link.Table, ID: parent}, op.Meant.Parent(link.Slot))
+			}
 		}
 	}
-}
-
-// neededBy returns the records that an op takes to exist.
-func (c *Client) neededBy(e *Edit, op *lens.Op) []replica.Key {
-	keys := slices.DeleteFunc(c.parentsIn(e, op), func(parent replica.Key) bool { return parent.ID == "" })
-	if op.Kind != lens.Create {
-		keys = append(keys, keyOf(op))
-	}
-	return keys
 }

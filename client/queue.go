@@ -247,8 +247,8 @@ func (c *Client) pending(e *Edit) bool { return c.own(e) && e.entry.Verdict == n
 func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
 	s.view().ground(ops, c.launch)
 	s.followTaken(ops)
-	if s.former != nil { // it still shows what a restore may have lost
-		ops = lens.AfterRestore(s.withMeant(&Edit{Version: c.version.Number, entry: entry{Fingerprint: c.version.Fingerprint}, ops: ops}))
+	if ops = s.withMeant(ops); s.former != nil { // it still shows what a restore may have lost
+		ops = lens.AfterRestore(ops)
 	}
 	body := wire.Edit{Seen: s.uncovered(ops, s.seenBy(ops)), Time: uint64(max(0, time.Now().UnixMilli())), Ops: ops}
 	e, err := c.newEdit(c.lastID+1, entry{

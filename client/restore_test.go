@@ -328,11 +328,28 @@ func TestAnEditSaysAfterARestoreWhichRecordItMeans(t *testing.T) {
 	must.Get(s.Create("photos", "p", map[string]any{"job": "j"}))
 	s.hearOfRestore()
 	s.write("name", "Tap")
-	want := lens.Meant{Position: 1, Identity: (&lens.Record{Born: lens.MaxOps}).Identity(s.name)}
+	want := lens.Named{Identity: (&lens.Record{Born: lens.MaxOps}).Identity(s.name)}
 	for i, e := range s.client.queue {
 		op := must.Get(s.client.newEdit(e.id, e.entry)).ops[0]
-		if got := op.Meant(s.name, s.client.version.Table("jobs").Slot, "j"); got != want {
+		got := op.Meant.Record()
+		if op.Kind == lens.Create {
+			got = op.Meant.Parent(s.client.version.Table("photos").Parents()[0].Slot)
+		}
+		if _, restored := op.Meant.Before(); got != want || !restored {
 			t.Errorf("edit %d means %+v, want %+v", i, got, want)
+		}
+	}
+}
+
+func TestAnEditNamesNoIdentityToAClusterThatHasBeenAdopted(t *testing.T) {
+	s := newScene(t, 1, jobsAndPhotos)
+	s.log(lens.Create, "name", "Pump")
+	s.write("name", "Valve")
+	must.Do(t, s.client.update(func() error { return s.client.startOver(0, true) }))
+	s.write("name", "Tap")
+	for i, e := range s.client.queue {
+		if got := must.Get(s.client.newEdit(e.id, e.entry)).ops[0].Meant; got != "" {
+			t.Errorf("edit %d names %+v", i, got.Record())
 		}
 	}
 }
@@ -375,6 +392,9 @@ func TestAPendingEditToALostRecordDoesNotShowOnAnEarlierOneWithItsID(t *testing.
 		s.hearOfRestore()
 		s.sendCatalog()
 		key, record := wire.Key{Table: s.client.version.Table("jobs").Slot, ID: "j"}, &lens.Record{Born: born * lens.MaxOps}
+		if want != nil {
+			record.Origin = s.stored(key).Identity(s.name)
+		}
 		packed := wire.PackPage(wire.Key{}, key, 9, []wire.KeyedRecord{{Key: key, Body: string(wire.AppendRecord(nil, record))}})
 		page := string(packed.Append(nil))
 		must.Do(t, (*device)(s.client).Snapshot(&wire.Snapshot{Space: s.name, First: true, Cursor: 9, Page: page, PageBytes: uint64(len(page)), Restored: []uint64{2, 8}}))
@@ -391,7 +411,8 @@ func TestAnEditFromBeforeARestoreOutlivesTheErasureOfANamesake(t *testing.T) {
 		e := must.Get(s.Update("jobs", "j", map[string]any{"name": "Valve"}))
 		s.hearOfRestore()
 		job := keyOf(&e.ops[0])
-		s.client.forget(s.Space, map[wire.Key]bool{job: true}, map[wire.Key]wire.Spared{job: {until}})
+		s.client.forget(s.Space, map[wire.Key]bool{job: true}, map[wire.Key]wire.Spared{job: {until}},
+			map[wire.Key]lens.Stays{job: {{Position: 1, Identity: e.ops[0].Meant.Record().Identity}}})
 		if got := len(e.ops[0].Sets); got != want {
 			t.Errorf("if the erased job had the id from position %d, the edit keeps %d values", until, got)
 		}

@@ -22,7 +22,8 @@ type Space struct {
 	overlay  *overlay // nil until a read needs it
 	seq      uint64   // of this launch's last edit
 	// former has the fingerprints of the versions that wrote the replica, while that is from before a restore.
-	former map[uint32]string
+	former       map[uint32]string
+	formerCursor uint64 // how far the device had read then
 	// restored says where its log had ended in each backup from which it was restored, as of its last download.
 	restored []uint64
 }

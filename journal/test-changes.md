@@ -718,3 +718,10 @@ The core may now take 131,000 bytes, which is weaker. The fixes for [retried wor
 
 An op may now say that it repeats a rejected one. The reference then takes its author's own cells for rivals, as section 7 of the specification does, and asks for [the conflict with a stray](bugs/retried-word-is-there-once.md).
 It also asks for [the conflict of a take-back with a forgotten addition](bugs/word-cut-again-far-behind.md). It used to forbid both.
+## Identities
+
+A lost record now counts as made again only if [its create is the same](bugs/positions-cannot-tell-namesakes-apart.md). So "it is made again" and "its arrival is made again" in `TestAnEditFromBeforeARestoreReachesNoNamesake`, and
+`TestAPendingEditToALostRecordDoesNotShowOnAnEarlierOneWithItsID`, give the second record the first one's identity. The old story of the first, with a new record, now demands a rejection.
+The tests of both clients that an edit says which record it means read the identity from its new place, and those of erasures give the erase op its identities. The expected failure of an HTTP write to a lost record is now one story of a test in Go.
+`TestACursorFromALostHistoryHidesNoConflict` wrote with a lost cursor to records that came after the loss, which [is now rejected](bugs/http-write-to-a-lost-record-reaches-a-namesake.md). It now writes to older records that others have changed since. The cursor is still first ahead of the log and then overtaken, and the same conflicts are demanded.
+The SDK's core may take 132,000 bytes, where it had 131,000. This is weaker. Identities took it to 131,188.

@@ -112,7 +112,7 @@ func TestACursorFromALostHistoryHidesNoConflict(t *testing.T) {
 		must.Get(s.Submit(s.ctx, crew, model.Edits{Version: 1, Writer: writer, Edits: []model.Edit{edit}}))
 		return len(must.Get(admin.Get[model.Conflicts](s.ctx, s.Client, "/v1/spaces/"+crew+"/conflicts?version=1")).Conflicts)
 	}
-	s.write("kept", 1)
+	s.write("kept", 2)
 	putBack := s.copyDisks(only)
 	s.up(only)
 	s.write("lost", 3)
@@ -120,11 +120,12 @@ func TestACursorFromALostHistoryHidesNoConflict(t *testing.T) {
 	putBack()
 	s.up(only)
 
-	s.write("new", 2)
-	if retitle("ahead-of-the-log", "new0", lost) != 1 || retitle("overtaken", "new1", lost) != 2 {
+	retitle("first", "kept0", head())
+	retitle("second", "kept1", head())
+	if retitle("ahead-of-the-log", "kept0", lost) != 1 || retitle("overtaken", "kept1", lost) != 2 {
 		t.Error("a write that its author had not seen was overwritten quietly")
 	}
-	if retitle("up-to-date", "new1", head()) != 2 {
+	if retitle("up-to-date", "kept1", head()) != 2 {
 		t.Error("a good cursor was not believed")
 	}
 }

@@ -307,6 +307,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An erasure answers 200 if an item's last holder but one has been erased](erased-holder-hides-an-earlier-one.md)
 - [An edit to a list was rejected if its device heard first that an item had been erased](erased-item-empties-a-placing-edit.md)
 - [Erasing again destroyed a spared item, if another had been given away and erased](erased-item-passes-for-a-spared-one.md)
+- [An edit to a record that a restore has lost is emptied when a namesake is erased](erased-namesake-takes-a-lost-records-edit.md)
 - [After a restore, the erasure of a namesake takes the values of an edit to another record](erased-namesake-takes-an-edit-after-a-restore.md)
 - [An erasure lost track of a renamed object that had only lists in it](erased-object-has-only-lists.md)
 - [An erasure of an object follows the wrong one, or loses it](erased-object-is-mistaken.md)
@@ -378,6 +379,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A removal over HTTP takes a colleague's unseen addition in silence](http-removal-of-unseen-addition.md)
 - [Sending a record back over HTTP wrote 0 over a value that its version could not show](http-save-writes-stand-in.md)
 - [An HTTP write on top of one that a restore has lost counts that twice](http-write-takes-in-lost-addition.md)
+- [After a restore, an HTTP write to a lost record is applied to its namesake](http-write-to-a-lost-record-reaches-a-namesake.md)
 - [An import changed the line endings within a cell, and cut a long fraction of a second](import-changes-line-endings.md)
 - [An import that was run again overwrote a technician's change to an item](import-overwrites-an-item-of-an-array.md)
 - [A create that may only add took an item back from the record to which it had been moved](import-takes-back-a-moved-item.md)
@@ -406,6 +408,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A large rejected edit was not kept once anything had been erased](large-rejected-edit-is-not-kept.md)
 - [A late change went to an item that had taken the place of its namesake](late-change-goes-to-a-namesake.md)
 - [A late change to a removed item went to a similar one, and nobody was told](late-change-goes-to-a-similar-item.md)
+- [A late create of a child goes to a namesake that has moved 64 times](late-child-goes-to-a-much-moved-namesake.md)
 - [To clear an unwrapped field deleted a row that its author had never seen](late-clearing-deletes-unseen-row.md)
 - [A tab that is held up deletes pending edits that a second restore has made necessary again](late-discard-ignores-a-second-restore.md)
 - [A writer could erase a colleague's photo whose edit had yet to arrive](late-edit-erases-an-unnamed-file.md)
@@ -497,10 +500,12 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Pieces of a page stayed in the store after the download](pieces-outlive-a-download.md)
 - [To reorder a list next to an erased item rejected the whole edit](placing-an-erased-item-rejects-the-edit.md)
 - [A late edit to one of two namesakes panicked if the items were plain values](plain-namesakes-panic.md)
+- [After a restore, positions cannot tell which record an edit is for](positions-cannot-tell-namesakes-apart.md)
 - [The readers of an old space see the new one's values, if the writer may read both](readers-see-a-fetched-array.md)
 - [A rebuilt SQLite file lacked edits that the app still had](rebuilt-file-lacks-edits-in-memory.md)
 - [`reconnect()` did nothing in a tab that did not hold the connection](reconnect-in-second-tab.md)
 - [A record whose id is `/` could not be read, moved or erased over HTTP](record-named-slash-is-out-of-reach.md)
+- [After a second restore, a record that was sent again is taken for a namesake](record-sent-again-is-taken-for-a-namesake.md)
 - [A disk from between two unsafe recoveries overruled the later one](recoveries-ordered-by-the-clock.md)
 - [The reference dropped a tracked cell that the specification keeps](reference-drops-a-cell-that-was-read.md)
 - [A refused erasure named a space that the former holder had left](refusal-follows-one-move.md)
@@ -538,6 +543,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A lost child that is sent again shows without its moved parent](resent-child-shows-without-its-parent.md)
 - [An edit that was sent again was applied after the edits that had been made on top of it](resent-edit-falls-behind.md)
 - [A lost edit that was sent again before the download was shown twice](resent-edit-is-shown-twice.md)
+- [An edit that is sent again after a restore changes an earlier record with its id](resent-edit-reaches-an-earlier-namesake.md)
 - [An item is there twice after a restore, if one version added it and another changed it](resent-item-is-doubled.md)
 - [An item was there twice after a restore, if one version both added it and changed it](resent-item-meets-its-own-change.md)
 - [After a full quota had drained, edits were still refused](reserve-blocks-edits-after-a-full-quota.md)
@@ -662,19 +668,20 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [After a restore, an item that another version has changed or replaced comes back in silence](change-overtakes-an-addition-in-another-form.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [A colleague's clearing of an item's field is undone in silence, after a pending edit has removed the item](covered-clearing-of-an-item-is-undone.md)
+- [After an unsafe recovery, a create changes an earlier record with its id](create-after-a-recovery-changes-a-namesake.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
 - [An edit that is made while a rejection is being saved does not say that it rests on that create](edit-made-as-its-create-is-rejected.md)
 - [A pending edit to a device's own new record shows on a namesake](edit-to-a-new-record-shows-on-a-namesake.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
-- [An edit to a record that a restore has lost is emptied when a namesake is erased](erased-namesake-takes-a-lost-records-edit.md)
 - [An erasure purges a record before some of its children](erasure-purges-a-parent-before-its-child.md)
 - [An erasure empties a record's log in an earlier space before that of its children](erasure-visits-an-earlier-space-twice.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
-- [After a restore, an HTTP write to a lost record is applied to its namesake](http-write-to-a-lost-record-reaches-a-namesake.md)
 - [An addition to an int reads one less than was written, if the sum is held in fractions that round](int-over-fractions-reads-short.md)
 - [A late create of a child goes to a namesake that has moved 64 times](late-child-goes-to-a-much-moved-namesake.md)
+- [A late move of an item is split in two when its records have gone to another space](item-move-is-split-between-spaces.md)
+- [A late move of an item doubles it if its record has left and come back](item-move-is-split-by-a-return.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
 - [The id of a moved item outlives the erasure of its array](moved-item-id-outlives-its-array.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
@@ -682,11 +689,9 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An old app's addition that is made again still doubles an item, if other items come or go with it](old-apps-item-is-doubled-beside-others.md)
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
-- [After a second restore, a record that was sent again is taken for a namesake](record-sent-again-is-taken-for-a-namesake.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [An edit that a restore gives a second chance is hidden until the download](refused-edit-is-hidden-after-a-restore.md)
 - [An addition that is sent again does nothing if a second restore loses the change that brought its item](resent-addition-rests-on-a-lost-change.md)
-- [An edit that is sent again after a restore changes an earlier record with its id](resent-edit-reaches-an-earlier-namesake.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [After a restore, a device shows a pending edit on a namesake in another space](restored-edit-shows-on-a-namesake-elsewhere.md)
 - [After a restore that lost nothing, a device shows a pending edit on a namesake in its own space](restored-edit-shows-on-a-namesake-here.md)

@@ -5,8 +5,9 @@ The cluster is restored, and the first job is erased. The edit is rejected as `r
 
 **Cause.** The position that the edit means is one that the restore has lost, so the check for erased records goes by the id alone. It does not compare the records' identities.
 
-**Fix.** None yet, and none has been tried. One must still empty an edit whose lost record was made again and then erased.
+**Fix.** [Records now have lasting identities](positions-cannot-tell-namesakes-apart.md). When one is erased, the space notes its identities. An edit that names another is rejected as `record_missing` and kept, and so is one that the space had kept already.
+A lost record that is made again by the same create has the same identity, so its edits are erased with it. They are also erased if the erasure reserves the id, as `erase again` does.
 
-**Test.** `TestAnEditToALostRecordOutlivesTheErasureOfANamesake` in `internal/shard/space/known_test.go`, as an expected failure.
+**Test.** "it is lost, and the first is erased" in `internal/shard/space/restored_test.go`. In `identity_test.go` beside it, `TestAKeptEditToALostRecordOutlivesTheErasureOfANamesake`, `TestAnEditToALostRecordIsErasedWithIt` and `TestAnErasureThatReservesAnIDTakesTheEditsToALostRecordToo`.
 
-**Cost.** None.
+**Cost.** An erasure reads each record that it purges, and keeps one more row for it.

@@ -7,10 +7,10 @@ The edit was rejected as `record_erased` and lost its values, although its job w
 In a space with erased records, the server also routed an edit for a moment by what the edit before it had meant.
 
 **Fix.** The server's check of an arriving edit uses the position that the op means, and both clients spare a queued edit by it. If the server finds that the record is erased after all, its verdict empties the edit.
-An edit that is rejected or set aside still goes by its id alone, since no verdict would follow, and erased values must not stay if its position is one that the restore has lost. The last test below has that case as an expected failure beside it.
+That left edits that were rejected or set aside, since no verdict would follow. [Records now have lasting identities](positions-cannot-tell-namesakes-apart.md), which have replaced those positions. An erasure tells devices which identities have had the id, so they judge every edit by the one that it names.
 
 **Test.** "it left, and the second is erased" and `TestAnEditToAnErasedRecordLeavesNothingAfterARestore` in `internal/shard/space/restored_test.go`, `TestAnEditFromBeforeARestoreOutlivesTheErasureOfANamesake` in `client/restore_test.go`,
-and "an edit from before a restore is emptied only if its own record is erased" in `js/client/test/restores.test.ts`.
+and "an edit from before a restore is emptied only if its own record is erased" in `js/client/test/restores.test.ts`, with the test after it for rejected and set-aside edits.
 
 **Cost.** In a restored space with erased records, the server reads the entries of an edit whose `seen` is 0 up to three times.
 

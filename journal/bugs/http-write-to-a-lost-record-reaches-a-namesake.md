@@ -5,8 +5,11 @@ The restore had lost that job, and the addition was applied to the first, in its
 
 **Cause.** A cursor from a lost history counts as having seen nothing, so the write is taken for a late edit to the record that left. [The fix for devices](restore-sends-an-edit-to-a-namesake.md) does not cover HTTP.
 
-**Fix.** None yet, and nothing has been tried.
+**Fix.** An HTTP writer names no [identities](positions-cannot-tell-namesakes-apart.md), and a cursor of one position cannot stand for those of a whole page. So a cursor now ends with the last position at which any id of its space passed from one record to another.
+For a lost cursor, the node finds by the times in the log where the two histories part. The write is applied only to records that had come by then, or that its own request creates. If an id changed hands after that, in the lost history, no record is known to be the one that was read.
+A write that could reach another record is rejected as `record_missing`, and kept, and its reason says to read again.
 
-**Test.** `lab/bugs/http-write-to-a-lost-record-reaches-a-namesake.test.js`, which is expected to fail.
+**Test.** `TestAnHTTPWriteWithALostCursorReachesNoNamesake` in `internal/ops/backup/moves_test.go`.
 
-**Cost.** None.
+**Cost.** Some writes with lost cursors are rejected although their record is the right one: one that a device has made again since, or any in a space where an id changed hands in the lost history. A lost cursor takes a binary search of the log.
+A cursor with no time, such as a bare position, still counts as none, and such a write goes by its id.

@@ -5,8 +5,8 @@ Her edit was applied, with no conflict, and the other job had the photo. After 6
 
 **Cause.** By reading, `hasLostTrack` looks at the departures of an op's own record, and a new child has none. Nor is it asked in the space to which the edit was sent.
 
-**Fix.** None yet, and none has been tried. The next step is to ask the same of a new child's parents, in every space on the way.
+**Fix.** Every space on the way now asks the same of the parent with which a new child goes. The edit is rejected and kept if that parent's departure has been forgotten, and the oldest that is remembered was a namesake's.
 
-**Test.** `TestALateChildGoesToNoNamesakeThatHasMovedMoreOftenThanIsRemembered` in `internal/shard/space/known_test.go` is expected to fail.
+**Test.** `TestALateChildGoesToNoNamesakeThatHasMovedMoreOftenThanIsRemembered` in `internal/shard/space/guests_test.go`.
 
-**Cost.** None.
+**Cost.** A forwarded edit looks up the departures of each parent that it names.

@@ -6,8 +6,8 @@ Two of them were to an entity. In another case a device hid the child that its o
 **Cause.** A record's identity is the position of its create, so the record gets another when it is sent again. The server and the device allow for that only if the record is newer than the restore that they take to have lost it.
 That is the last restore before the edit's position, which may be a later one than that which lost the record.
 
-**Fix.** None yet. A create should keep its identity when it is sent again.
+**Fix.** [Records now have lasting identities](positions-cannot-tell-namesakes-apart.md), and a create keeps its own when it is sent again. An entity is known by its id alone.
 
-**Test.** The second test in `lab/bugs/restore-mistakes-a-record.test.js` is expected to fail.
+**Test.** The random stories of `internal/shard/space/identity_test.go` send lost creates again between several restores. The story that showed it with real devices passed too.
 
 **Cost.** None.

@@ -5,8 +5,8 @@ A restore brought back the first job alone. The device sent its lost edit again,
 
 **Cause.** An applied edit is given its record's identity only at the news of a restore, by `withMeant`, from what the device then stores. The record had left by then, and `asWritten` keeps no `identities`. With no identity, `meansLost` lets the edit pass.
 
-**Fix.** None yet. An op should name its record's identity when it is made.
+**Fix.** [Records now have lasting identities](positions-cannot-tell-namesakes-apart.md), and an op names them when it is made.
 
-**Test.** The first test in `lab/bugs/restore-mistakes-a-record.test.js` is expected to fail.
+**Test.** "an edit says after a restore which record it means (lost, and left behind)" in `js/client/test/restores.test.ts`. The story that showed it with real devices passed too.
 
 **Cost.** None.

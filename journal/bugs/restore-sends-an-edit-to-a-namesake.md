@@ -11,11 +11,10 @@ if it would reach another record that the backup had. It still goes to one that 
 A first attempt remembered only the last restore, and seeds 8613 and 8623 broke it with edits that were retried after a second. A space now remembers 64, and checks the record of any position that is later than the first.
 The download tells a device where the backup ended, so it does not show the edit on such a namesake either.
 
-Some cases are still open, and `internal/shard/space/known_test.go` shows them. An unsafe recovery, or a node's start on an old disk, leaves no such position. Nor can a space tell a lost record that had moved in from a namesake that had moved in and out before the backup.
-And a new record under a lost one's id is taken for that one, made again.
+That left an unsafe recovery and a start on an old disk, which leave no such position, a lost record that had moved in, and a new record under a lost one's id. [Records now have lasting identities](positions-cannot-tell-namesakes-apart.md), which close those and have replaced the positions.
 Seed 8623 also found an edit that was made while the download was being saved, so the SDK notes the records when an edit is made, and not when it is saved.
-That seed still fails, since devices show a pending edit on a namesake if both records came after the space's first restore, or if the log brings the namesake after the download.
-`js/client/test/restores.test.ts` shows the first as an expected failure. With seed 8613 it led to a stored error: a device showed its pending item in the list of a namesake, and its user changed the item there. That change went to the item, in the first job.
+That seed still failed, since devices showed a pending edit on a namesake if both records came after the space's first restore, or if the log brings the namesake after the download.
+With seed 8613 that led to a stored error: a device showed its pending item in the list of a namesake, and its user changed the item there. That change went to the item, in the first job.
 
 **Test.** `TestAnEditFromBeforeARestoreReachesNoNamesake` in `internal/shard/space/restored_test.go`, `TestAnEditSaysAfterARestoreWhichRecordItMeans` in `client/restore_test.go`, and "an edit says after a restore which record it means" in `js/client/test/restores.test.ts`.
 

@@ -1,61 +1,201 @@
 package lens
 
 import (
-	"hash/crc32"
+	"cmp"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// An edit's seen says which of the records that have had an id it is for. A restore makes seen 0, since the positions after the
-// backup are given out again. So an op from before a restore says which record its author meant, and which parents.
+// Several records may have one id, in turn or in different spaces. An edit's seen says which of them it is for, but a restore
+// makes seen 0, since the positions after the backup are given out again.
+//
+// So a create gives its record an identity, which no move changes, and which is the same if the create is sent again. Every
+// op names the identity of its record, and of each parent that it sets. If two devices each create one id, the second
+// create changes the first one's record, which then has both identities. An entity is known by its id alone.
 
-// Meant is a record as a device knew it before a restore.
-type Meant struct {
-	Position uint64 // at which it had the id in the edit's space
-	Identity uint64 // see [Record.Identity]; it is 0 if the device does not know
+// Meant says which records an op is for. It is a list of the same form as [Follows]. Each entry has a key in place of
+// a launch: one of those below, or the slot that holds a parent's id.
+type Meant string
+
+const (
+	meantRecord   = 0
+	meantPosition = 1
+	meantShared   = 2
+	meantMovedIn  = 3
+)
+
+// A Named is a record as an op's author knew it. It is zero if the author did not have the record.
+type Named struct {
+	Identity uint64
+	// New says that only the author's own pending create had made the record, so the server may have another with its id.
+	New bool
 }
 
-// meantEntries returns the entries that hold those two numbers. Each has the space's own tag, and a number that no edit reaches.
-func meantEntries(space string, table schema.Slot, id string, m Meant) (position, identity Followed) {
-	name := (uint64(crc32.ChecksumIEEE([]byte(id))) + uint64(table)) % (1 << 30)
-	return Heard(space, m.Position, 2<<30+name), Heard(space, m.Identity, 3<<30+name)
-}
+// leastIdentity is the least that a record's body can hold.
+const leastIdentity = 3
 
-// Meant returns what an op to a space says of a record. The result has no position if it says nothing.
-func (op *Op) Meant(space string, table schema.Slot, id string) (m Meant) {
-	position, identity := meantEntries(space, table, id, m)
-	for e := range op.Follows.All {
-		if e.Seq == position.Seq {
-			m.Position = e.Launch
-		} else if e.Seq == identity.Seq {
-			m.Identity = e.Launch
+// maxAliases is how many later identities a record keeps.
+const maxAliases = 32
+
+// NewIdentity makes an identity from a hash. It need only differ from those of records with the same id.
+// It is below those that [Record.Identity] makes from positions.
+func NewIdentity(hash uint64) uint64 { return max(hash%seqSpan, leastIdentity) }
+
+func (m Meant) find(key uint64) (_ Named, found bool) {
+	for e := range Follows(m).All {
+		if e.Launch == key {
+			return Named{e.Seq, e.Shown}, true
 		}
+	}
+	return Named{}, false
+}
+
+func (m Meant) with(key uint64, n Named) Meant {
+	if _, found := m.find(key); found {
+		return m
+	}
+	return m + Meant(MakeFollows(Followed{key, n.Identity, n.New}))
+}
+
+// Record returns the op's own record.
+func (m Meant) Record() Named { return m.Parent(meantRecord) }
+
+// Parent returns the record whose id the op sets in a slot.
+func (m Meant) Parent(link schema.Slot) Named {
+	n, _ := m.find(uint64(link))
+	return n
+}
+
+// WithRecord names the op's own record, unless it is named already.
+func (m Meant) WithRecord(n Named) Meant { return m.WithParent(meantRecord, n) }
+
+// WithParent is WithRecord for a parent.
+func (m Meant) WithParent(link schema.Slot, n Named) Meant {
+	if n.Identity == 0 {
+		return m
+	}
+	return m.with(uint64(link), n)
+}
+
+// Before reports whether the op is from before a restore, and returns how far its author had read then, or 0.
+func (m Meant) Before() (position uint64, restored bool) {
+	n, restored := m.find(meantPosition)
+	return n.Identity, restored
+}
+
+// WithBefore says that, unless an earlier restore has.
+func (m Meant) WithBefore(position uint64) Meant {
+	return m.with(meantPosition, Named{Identity: position})
+}
+
+// Shared reports whether the op is an HTTP writer's, whose cursor is from a history that the cluster has lost. It is then only
+// for records that had their ids by the result, up to which the two histories are the same.
+func (m Meant) Shared() (position uint64, isLost bool) {
+	n, isLost := m.find(meantShared)
+	return n.Identity, isLost
+}
+
+// WithShared says that.
+func (m Meant) WithShared(position uint64) Meant {
+	return m.with(meantShared, Named{Identity: position})
+}
+
+// MovedIn reports whether a record that the op names had come from another space.
+func (m Meant) MovedIn() bool {
+	_, found := m.find(meantMovedIn)
+	return found
+}
+
+// WithMovedIn says that.
+func (m Meant) WithMovedIn() Meant { return m.with(meantMovedIn, Named{}) }
+
+// MarshalJSON writes the list as the TypeScript SDK holds it.
+func (m Meant) MarshalJSON() ([]byte, error) { return Follows(m).MarshalJSON() }
+
+// ByID returns ops that name no identity but those which their creates give.
+func ByID(ops []Op) []Op {
+	ops = slices.Clone(ops)
+	for i := range ops {
+		op := &ops[i]
+		named := op.Meant.Record()
+		if op.Meant = ""; op.Kind == Create {
+			op.Meant = op.Meant.WithRecord(named)
+		}
+	}
+	return ops
+}
+
+// Identity tells a record of a space from any other that has had its id, there or elsewhere. If its create gave it none, that
+// is made from where and when it was created. It is 0 for a missing record.
+func (r *Record) Identity(space string) uint64 {
+	if r.Status() == Missing {
+		return 0
+	}
+	return cmp.Or(r.Origin, tagOf(space)*seqSpan+r.Born%seqSpan)
+}
+
+// Is reports whether a record of a space has an identity, as its first or as an alias.
+func (r *Record) Is(space string, identity uint64) bool {
+	return r.Status() != Missing && (r.Identity(space) == identity || slices.Contains(r.Aliases, identity))
+}
+
+// identify comes before a create is applied. An HTTP writer's later ops name no identity, so its create adds no alias.
+func (r *Record) identify(op *Op, from *Origin) {
+	switch named := op.Meant.Record(); {
+	case named.Identity < leastIdentity:
+	case r.Born == 0:
+		r.Origin = named.Identity
+	case named.New && from.Launch != 0 && named.Identity != r.Origin && !slices.Contains(r.Aliases, named.Identity):
+		r.Aliases = append(slices.Clip(r.Aliases[max(len(r.Aliases)+1-maxAliases, 0):]), named.Identity)
+	}
+}
+
+// A Stay says that the record with an identity had an id in a space at a position.
+type Stay struct{ Position, Identity uint64 }
+
+// Stays are those of the records with one id that have left a space, or have been erased there.
+type Stays []Stay
+
+// AnyLost is the identity of a stay which says that an erasure was also meant for any record with the id that a restore has lost.
+const AnyLost = 1
+
+// Meant returns them as an op of kind [Erase] has them.
+func (all Stays) Meant() (m Meant) {
+	for _, stay := range all {
+		m += Meant(MakeFollows(Followed{Launch: stay.Position, Seq: stay.Identity}))
 	}
 	return m
 }
 
-// SetMeant has an op say which record it means, unless it does already.
-func (op *Op) SetMeant(space string, table schema.Slot, id string, m Meant) {
-	if m.Position == 0 || op.Meant(space, table, id).Position != 0 || len(slices.Collect(op.Follows.All)) > MaxFollows-3 {
-		return
+// Stays undoes [Stays.Meant].
+func (m Meant) Stays() (all Stays) {
+	for e := range Follows(m).All {
+		all = append(all, Stay{e.Launch, e.Seq})
 	}
-	position, identity := meantEntries(space, table, id, m)
-	if m.Identity != 0 {
-		op.Follows = MakeFollows(identity) + op.Follows
-	}
-	op.Follows = MakeFollows(position) + op.Follows
+	return all
 }
 
-// CreatedIn returns the position at which the record was created, if that was in a space, and otherwise 0. An identity has only
-// the low bits of that, so it is the last position that fits them.
-func (m Meant) CreatedIn(space string) uint64 {
-	age := (m.Position - m.Identity/MaxOps) % (seqSpan / MaxOps)
-	if m.Identity/seqSpan != tagOf(space) || age > m.Position {
-		return 0
+// Find returns the position of an identity, or 0.
+func (all Stays) Find(identity uint64) uint64 {
+	if i := slices.IndexFunc(all, func(stay Stay) bool { return stay.Identity == identity }); i >= 0 {
+		return all[i].Position
 	}
-	return m.Position - age
+	return 0
 }
 
-// HasHomeOf reports whether two records were created in the same space.
-func (m Meant) HasHomeOf(other Meant) bool { return m.Identity/seqSpan == other.Identity/seqSpan }
+// Erased reports whether a record that an op names has been erased, given whether the one at each position has. The op's author
+// had read as far as before. If the result is not sure, the op goes by its id.
+//
+// That is so if the id has been reserved for a record that a restore has lost, or no known record has been erased under it.
+// It is also so if the op's record is new, and its author cannot have known the erased one, with which it would have merged.
+func (all Stays) Erased(n Named, before uint64, erasedAt func(position uint64) bool) (erased, sure bool) {
+	if n.Identity == 0 {
+		return false, false
+	} else if position := all.Find(n.Identity); position != 0 {
+		return erasedAt(position), true
+	} else if all.Find(AnyLost) != 0 {
+		return false, false
+	}
+	return false, slices.ContainsFunc(all, func(stay Stay) bool { return (!n.New || stay.Position <= before) && erasedAt(stay.Position) })
+}

@@ -1,7 +1,6 @@
 package lens
 
 import (
-	"cmp"
 	"hash/crc32"
 	"slices"
 	"strings"
@@ -48,15 +47,6 @@ func (t *Translator) Renumber(arrivals []Op, from, to string, base uint64) Renum
 		}
 	}
 	return n
-}
-
-// Identity tells a record of a space from any other that has had its id, there or elsewhere. It says where and when the record
-// was created, and no move changes it. It is 0 for a missing record.
-func (r *Record) Identity(space string) uint64 {
-	if r.Status() == Missing {
-		return 0
-	}
-	return cmp.Or(r.Origin, tagOf(space)*seqSpan+r.Born%seqSpan)
 }
 
 // A device's numbers stay below seqSpan, and what is above that is a tag. There is room for so many tags.

@@ -2,6 +2,7 @@ package lens
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -60,6 +61,8 @@ type Op struct {
 	Sets  []Set       `json:"sets,omitempty"` // in ascending order of slot; empty for Delete and Restore
 	// Follows names the device's own pending edits whose writes the record showed to the op's author.
 	Follows Follows `json:"follows,omitempty"`
+	// Meant says which of the records that have had their ids the op is for.
+	Meant Meant `json:"meant,omitempty"`
 	// Refused is, in an op of kind Refuse, the ops of the edit that was rejected.
 	Refused []Op `json:"refused,omitempty"`
 	// Carried is, in an op of kind Arrive, what has arrived.
@@ -76,6 +79,18 @@ type Carried struct {
 func (op *Op) DropBases() {
 	for i := range op.Sets {
 		op.Sets[i].Base = ""
+	}
+}
+
+// Parents ranges over those of some links in which op sets an id, each with that id.
+func (op *Op) Parents(links []schema.Link) iter.Seq2[schema.Link, string] {
+	return func(yield func(schema.Link, string) bool) {
+		for _, link := range links {
+			i := slices.IndexFunc(op.Sets, func(set Set) bool { return set.Slot == link.Slot })
+			if i >= 0 && op.Sets[i].Value.Text() != "" && !yield(link, op.Sets[i].Value.Text()) {
+				return
+			}
+		}
 	}
 }
 
@@ -108,8 +123,10 @@ type Record struct {
 	Born uint64
 	// Arrived is the position at which the record moved into its space, or 0 if it was created there.
 	Arrived uint64
-	// Origin is its [Record.Identity], once it has moved.
-	Origin  uint64
+	// Origin is its [Record.Identity], if its create gave it one or it has moved.
+	Origin uint64
+	// Aliases are the identities of the later creates that it has taken in. They are never changed in place.
+	Aliases []uint64
 	Deleted bool
 	// Deletion is the stamp of the delete, for as long as the record is deleted.
 	Deletion Stamp

@@ -21,6 +21,12 @@ type Source struct {
 	Fixed []Slot `json:"fixed,omitempty"`
 }
 
+// IsEntity reports whether a table holds entities.
+func (v *Version) IsEntity(slot Slot) bool {
+	table := v.TableBySlot(slot)
+	return table != nil && table.Source != nil && table.Source.Kind == Entity
+}
+
 // SourceKind says how a table gives records to a composite.
 type SourceKind string
 

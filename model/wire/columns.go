@@ -7,7 +7,7 @@ import (
 )
 
 // A backlog compresses a quarter better when like is next to like, so its bodies are taken apart into
-// columns: one for the times, one for the ids, one for the values of each slot, and one for all the rest,
+// columns: one for the times, one for the ids and identities, one for the values of each slot, and one for all the rest,
 // which repeats almost exactly. The data is the length of each column, and then the columns.
 // Taking them apart loses nothing, and what comes back is validated like any other body.
 const (
@@ -101,9 +101,11 @@ func fromColumns(count int, data string, arena *Arena) (string, error) {
 // appendOpFromColumns undoes [opToColumns]. If any column is wrong, shapes or ids has failed.
 func appendOpFromColumns(row []byte, shapes, ids *Reader, values *[valueColumns]string) []byte {
 	shape, id := shapes.rest, ids.rest
-	shapes.Uint() // kind
+	kind := shapes.Uint()
 	shapes.Uint() // table
-	ids.Text()
+	if ids.Text(); kind > hasMeant {
+		ids.Text()
+	}
 	row = append(append(row, shapes.since(shape)...), ids.since(id)...)
 	shape = shapes.rest
 	shapes.Text() // follows
@@ -122,9 +124,11 @@ func appendOpFromColumns(row []byte, shapes, ids *Reader, values *[valueColumns]
 
 // opToColumns moves one op from a row.
 func opToColumns(row *Reader, to *[columns][]byte) {
-	shapes := AppendUint(to[columnShapes], row.Uint()) // kind
-	shapes = AppendUint(shapes, row.Uint())            // table
-	to[columnIDs] = AppendString(to[columnIDs], row.Text())
+	kind := row.Uint()
+	shapes := AppendUint(AppendUint(to[columnShapes], kind), row.Uint()) // and table
+	if to[columnIDs] = AppendString(to[columnIDs], row.Text()); kind > hasMeant {
+		to[columnIDs] = AppendString(to[columnIDs], row.Text())
+	}
 	shapes = AppendString(shapes, row.Text()) // follows
 	sets := row.Count()
 	for shapes = AppendUint(shapes, sets); sets > 0 && !row.failed; sets-- {

@@ -53,8 +53,15 @@ func (e *Edit) Trimmed(body string, t *lens.Translator) (_ string, trimmed bool)
 	return Freeze(e.Append(make([]byte, 0, len(body)))), true
 }
 
+// hasMeant is added to the kind of an op whose id is followed by a [lens.Meant].
+const hasMeant = 16
+
 func appendOp(op *lens.Op, b []byte) []byte {
-	b = AppendString(AppendUint(AppendUint(b, op.Kind), op.Table), op.ID)
+	if op.Meant == "" {
+		b = AppendString(AppendUint(AppendUint(b, op.Kind), op.Table), op.ID)
+	} else {
+		b = AppendString(AppendString(AppendUint(AppendUint(b, op.Kind+hasMeant), op.Table), op.ID), op.Meant)
+	}
 	b = AppendUint(AppendString(b, op.Follows), len(op.Sets))
 	for _, set := range op.Sets {
 		b = appendBase(append(AppendUint(b, set.Slot), set.Value...), set.Base)
@@ -92,8 +99,13 @@ func (e *Edit) readOps(r *Reader, last lens.OpKind) {
 	e.Ops, e.sets, e.cursor = e.Ops[:0], e.sets[:0], 0
 	for n := r.Count(); n > 0 && !r.failed; n-- {
 		kind := r.Uint()
-		op := lens.Op{Kind: lens.OpKind(kind), Table: readSlot(r), ID: r.Text(), Follows: readFollows(r)}
-		if kind < uint64(lens.Create) || kind > uint64(last) {
+		op := lens.Op{Table: readSlot(r), ID: r.Text()}
+		if kind > hasMeant {
+			if kind, op.Meant = kind-hasMeant, ReadMeant(r); op.Meant == "" {
+				r.Fail()
+			}
+		}
+		if op.Kind, op.Follows = lens.OpKind(kind), readFollows(r); kind < uint64(lens.Create) || kind > uint64(last) {
 			r.Fail()
 		}
 		if op.Follows != "" {
@@ -135,7 +147,7 @@ func Forwarded(body string) bool { return beginsWith(body, lens.Forward) }
 func beginsWith(body string, kind lens.OpKind) bool {
 	r := NewReader(body)
 	_, _, ops := r.Uint(), r.Uint(), r.Uint()
-	return ops > 0 && r.Uint() == uint64(kind)
+	return ops > 0 && r.Uint()%hasMeant == uint64(kind)
 }
 
 func appendBase(b []byte, base value.Diff) []byte {
@@ -164,5 +176,8 @@ func readFollows(r *Reader) lens.Follows {
 	}
 	return follows
 }
+
+// ReadMeant reads one as a string.
+func ReadMeant(r *Reader) lens.Meant { return lens.Meant(readFollows(r)) }
 
 func readSlot(r *Reader) schema.Slot { return schema.Slot(r.Uint32()) }

@@ -1,8 +1,13 @@
 package wire
 
 import (
+	"cmp"
+
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
+
+// noOrigin holds the place of the origin of a record that has only aliases.
+const noOrigin = 2
 
 // AppendRecord appends the body of a record.
 func AppendRecord(b []byte, record *lens.Record) []byte {
@@ -10,8 +15,11 @@ func AppendRecord(b []byte, record *lens.Record) []byte {
 	if record.Deleted {
 		state++
 	}
-	if record.Origin != 0 { // no record that exists has a Born of 0, and no other has a state above 1
-		b = AppendUint(AppendUint(b, uint64(0)), record.Origin)
+	if record.Origin != 0 || len(record.Aliases) > 0 { // no record that exists has a Born of 0, and no other has a state above 1
+		b = AppendUint(append(b, 0), cmp.Or(record.Origin, noOrigin))
+	}
+	for _, alias := range record.Aliases {
+		b = AppendUint(append(b, 0), alias)
 	}
 	if b = AppendUint(AppendUint(b, record.Born), state); record.Deleted {
 		b = appendStamp(b, &record.Deletion)
@@ -25,9 +33,15 @@ func DecodeRecord(body string, record *lens.Record) error {
 	born, state := r.Uint(), r.Uint()
 	var origin uint64
 	if born == 0 && state > 1 {
-		origin, born, state = state, r.Uint(), r.Uint()
+		if origin, born, state = state, r.Uint(), r.Uint(); origin == noOrigin {
+			origin = 0
+		}
 	}
-	*record = lens.Record{Born: born, Origin: origin, Arrived: state / 2, Deleted: state%2 == 1, Cells: record.Cells[:0]}
+	var aliases []uint64
+	for born == 0 && state > 1 {
+		aliases, born, state = append(aliases, state), r.Uint(), r.Uint()
+	}
+	*record = lens.Record{Born: born, Origin: origin, Aliases: aliases, Arrived: state / 2, Deleted: state%2 == 1, Cells: record.Cells[:0]}
 	if record.Deleted {
 		record.Deletion = readStamp(&r)
 	}

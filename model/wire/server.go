@@ -305,14 +305,19 @@ type Erased struct {
 	// Last is, in an answer to one who may read the space, the position of its last erasure. A device whose copy
 	// is from before that follows the space until it is not.
 	Last uint64
+	// Stays has, in an answer, those of each record's key, where that first comes.
+	Stays []lens.Stays
 }
 
 func (*Erased) kind() byte { return kindErased }
 
 func (f *Erased) append(b []byte) []byte {
 	b = AppendList(AppendString(AppendUint(b, f.ID), f.Space), f.Keys, (*Key).Append)
-	if b = AppendList(b, f.Since, func(n *uint64, b []byte) []byte { return AppendUint(b, *n) }); f.Last != 0 {
+	if b = AppendList(b, f.Since, func(n *uint64, b []byte) []byte { return AppendUint(b, *n) }); f.Last != 0 || len(f.Stays) > 0 {
 		b = AppendUint(b, f.Last)
+	}
+	if len(f.Stays) > 0 {
+		b = AppendList(b, f.Stays, func(all *lens.Stays, b []byte) []byte { return AppendString(b, all.Meant()) })
 	}
 	return b
 }
@@ -321,6 +326,9 @@ func (f *Erased) read(r *Reader) {
 	f.ID, f.Space, f.Keys = r.Uint(), r.Text(), ReadList(r, func(k *Key, r *Reader) { *k = ReadKey(r) })
 	if f.Since = ReadList(r, func(n *uint64, r *Reader) { *n = r.Uint() }); r.More() {
 		f.Last = r.Uint()
+	}
+	if f.Stays = nil; r.More() {
+		f.Stays = ReadList(r, func(all *lens.Stays, r *Reader) { *all = ReadMeant(r).Stays() })
 	}
 }
 

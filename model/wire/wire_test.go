@@ -141,6 +141,10 @@ func TestBytesHaveNotChanged(t *testing.T) {
 		"edits in columns": hex.EncodeToString(backlog.Append(nil)),
 		"record body":      hex.EncodeToString(wire.AppendRecord(nil, &record)),
 	}
+	named := wire.Edit{Ops: []lens.Op{{Kind: lens.Update, Table: 4096, ID: "i1",
+		Meant: lens.Meant("").WithRecord(lens.Named{Identity: 77, New: true}).WithParent(4097, lens.Named{Identity: 1 << 40}).WithBefore(300)}}}
+	golden["named edit body"] = hex.EncodeToString(named.Append(nil))
+	golden["record body with aliases"] = hex.EncodeToString(wire.AppendRecord(nil, &lens.Record{Born: 7 * lens.MaxOps, Aliases: []uint64{77, 78}}))
 	for _, frame := range frames {
 		golden[reflect.TypeOf(frame).Elem().Name()] = hex.EncodeToString(wire.AppendFrame(nil, frame))
 	}

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -48,7 +49,7 @@ func (s *Server) edits(c *call) error {
 		return err
 	}
 	verdicts := make([]model.Verdict, 0, len(in.Edits))
-	in.created = map[string]bool{}
+	in.created, in.earlier.writer = map[string]bool{}, fmt.Sprintf("%q %q %q", space, c.grant.Subject, in.Writer)
 	for len(verdicts) < len(in.Edits) {
 		proposal := routing.Submission{
 			Subject: c.grant.Subject, Author: in.Writer, Caller: in.Version, Account: c.tab.Account,
@@ -123,7 +124,7 @@ func (s *Server) checkVersions(ctx context.Context, space string, in *submission
 // Its bases may show that history too, and after a restore so may those of an edit with no cursor.
 func (s *Server) forgetLostCursors(c *call, space string, edits []unreadEdit) error {
 	identity := s.Cluster.Identity()
-	trusted := map[model.Cursor]bool{}
+	trusted, shared := map[model.Cursor]bool{}, map[model.Cursor]*uint64{}
 	for i := range edits {
 		if seen := edits[i].Seen; seen.Position > 0 {
 			trusted[seen] = true
@@ -142,13 +143,15 @@ func (s *Server) forgetLostCursors(c *call, space string, edits []unreadEdit) er
 		if err != nil {
 			return err
 		}
-		for _, cursor := range lost {
-			delete(trusted, cursor)
+		for _, each := range lost {
+			delete(trusted, each.Cursor)
+			shared[each.Cursor] = each.Shared
 		}
 	}
 	restored := identity.Epoch != s.Shards.Translator().Catalog().FirstEpoch()
 	for i := range edits {
 		if !trusted[edits[i].Seen] {
+			edits[i].shared, edits[i].before = shared[edits[i].Seen], edits[i].Seen.Position
 			edits[i].Seen, edits[i].adrift = model.Cursor{}, restored || edits[i].Seen.Position > 0
 		}
 	}

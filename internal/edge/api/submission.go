@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -49,6 +50,34 @@ type earlierEdits struct {
 	unreadable uint64            // the number of the first whose records are not known
 	// taken has the records that were not created since others have their ids, with the number of the edit that tried.
 	taken map[lens.Name]uint64
+
+	writer string // names the space, the subject and the writer
+	// identities has those of the records that they create, if the cursor of any edit so far has been lost.
+	identities map[wire.Key]lens.Named
+}
+
+// identify gives each record that an edit creates an identity, which is the same if the edit is sent again. If the edit's cursor
+// has been lost, its ops say so, and name the records that the request has created.
+func (all *earlierEdits) identify(version *schema.Version, e *unreadEdit, ops []lens.Op) {
+	if e.shared != nil && all.identities == nil {
+		all.identities = map[wire.Key]lens.Named{}
+	}
+	for i := range ops {
+		op := &ops[i]
+		record := wire.Key{Table: op.Table, ID: op.ID}
+		if op.Kind == lens.Create && !version.IsEntity(op.Table) {
+			op.Meant = op.Meant.WithRecord(lens.Named{Identity: lens.NewIdentity(xxh3.HashStringSeed(all.writer, e.Seq)), New: true})
+			if all.identities != nil && all.identities[record].Identity == 0 {
+				all.identities[wire.Key{Table: op.Table, ID: strings.Clone(op.ID)}] = op.Meant.Record()
+			}
+		}
+		if table := version.TableBySlot(op.Table); e.shared != nil && table != nil {
+			op.Meant = op.Meant.WithShared(*e.shared).WithBefore(e.before).WithRecord(all.identities[record])
+			for link, parent := range op.Parents(table.Parents()) {
+				op.Meant = op.Meant.WithParent(link.Slot, all.identities[wire.Key{Table: link.Table, ID: parent}])
+			}
+		}
+	}
 }
 
 // checkTaken notes the records that an edit could not create. It refuses one that goes on to change such a record, or its
@@ -117,6 +146,9 @@ type unreadEdit struct {
 	private bool
 	// adrift says that its bases may show writes which the cluster has lost.
 	adrift bool
+	// shared is set if its cursor is from such a history: see [reads.LostCursor].
+	shared *uint64
+	before uint64 // the position of that cursor
 }
 
 func (e *unreadEdit) tooLarge() bool { return len(e.Ops) > maxOpsBytes || e.weight > maxOpsWeight }
@@ -204,6 +236,7 @@ func (e *unreadEdit) encode(t *lens.Translator, earlier *earlierEdits) encoded {
 		}
 		return out
 	}
+	earlier.identify(t.Catalog().Version(e.Version), e, edit.Ops)
 	if body := edit.Fitted(t); len(body) <= wire.MaxEditBytes && len(edit.Ops) <= lens.MaxOps {
 		out.body = wire.Freeze(body)
 	} else {

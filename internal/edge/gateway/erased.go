@@ -56,6 +56,8 @@ func (c *conn) answerErased(id uint64, q space.ErasedQuestion) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.asking = false
-	answer.ID, answer.Space = id, q.Space
+	if answer.ID, answer.Space = id, q.Space; c.hello.Protocol < wire.Protocol {
+		answer.Stays = nil
+	}
 	c.enqueue(encode(&answer))
 }

@@ -12,10 +12,12 @@ import (
 	"net/url"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -213,5 +215,65 @@ func TestARecordThatMovesBetweenTwoMomentsOfOnePartIsRestoredToOneSpace(t *testi
 				t.Errorf("after %d copies, the record's notes are %v", copies.Load(), notes)
 			}
 		})
+	}
+}
+
+// Each story is of the job j in a space of its own. The writer reads at "read", and writes with that cursor once all is over.
+func TestAnHTTPWriteWithALostCursorReachesNoNamesake(t *testing.T) {
+	t.Parallel()
+	stories := []struct {
+		kept, lost, later string
+		want              lens.Code
+	}{
+		{"create", "read", "", ""},
+		{"create read", "", "leave", ""},
+		{"create leave create", "other read", "", ""},
+		{"create leave", "create read", "", lens.RecordMissing},
+		{"create", "leave create read", "", lens.RecordMissing},
+		{"other", "create read", "create", lens.RecordMissing},
+		{"create", "read", "leave create", lens.RecordMissing},
+	}
+	old, restored := start(t, local.Config{Shards: 1, Migrations: migrations}), start(t, local.Config{Shards: 1})
+	cursors, writers := make([]model.Cursor, len(stories)), 0
+	play := func(s *site, i int, steps string) {
+		space := fmt.Sprint("crew:", i)
+		for step := range strings.FieldsSeq(steps) {
+			var now model.Cursor
+			if log, err := s.Do(s.ctx, http.MethodGet, "/v1/spaces/"+space+"/records/inspections?version=1", nil); err == nil {
+				now = must.Get(model.ParseCursor(log.Header.Get(model.CursorHeader)))
+				must.Do(t, log.Body.Close())
+			}
+			switch writers++; step {
+			case "read":
+				cursors[i] = now
+			case "leave":
+				must.Get(s.Move(s.ctx, space, "inspections", "j", 1, space+"-away"))
+			default:
+				create := edit(1, "create", map[string]string{"create": "j", "other": "other"}[step], fields{"title": "Pump"})
+				create.Seen = now
+				s.write(space, fmt.Sprint("office-", writers), create)
+			}
+		}
+	}
+	for i, story := range stories {
+		play(old, i, story.kept)
+	}
+	taken := old.backUp()
+	for i, story := range stories {
+		play(old, i, story.lost)
+	}
+	must.Do(t, taken.Restore(restored.ctx, restored.Client, quiet))
+	for i, story := range stories {
+		play(restored, i, story.later)
+		write := edit(1, "update", "j", fields{"notes": "Leaks"})
+		write.Seen = cursors[i]
+		if verdict := restored.write(fmt.Sprint("crew:", i), "jo", write)[0]; verdict.Code != story.want {
+			t.Errorf("%+v got %+v", story, verdict)
+		}
+	}
+	again, write := edit(1, "create", "k", fields{"title": "Valve"}), edit(2, "update", "k", fields{"notes": "Leaks"})
+	again.Seen, write.Seen = cursors[4], cursors[4]
+	if verdict := restored.write("crew:4", "al", again, write)[1]; verdict.Code != "" {
+		t.Errorf("a write to the request's own record got %+v", verdict)
 	}
 }

@@ -40,7 +40,7 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 		if wire.Rejected(edit.body) || edit.changesNothing() {
 			continue
 		}
-		cursor := model.Cursor{Position: edit.position(), Epoch: s.Epoch, Time: edit.change.Time}
+		cursor := model.Cursor{Position: edit.position(), Epoch: s.Epoch, Time: edit.change.Time, Reused: min(s.Reused(), edit.position())}
 		change, stale := model.Change{Cursor: cursor, Origin: edit.origin(), Ops: []model.Translated{}}, s.newStaleness(dependencies)
 		for i := range edit.ops {
 			op := &edit.ops[i]

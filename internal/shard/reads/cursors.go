@@ -2,6 +2,7 @@ package reads
 
 import (
 	"cmp"
+	"sort"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -18,20 +19,41 @@ type CursorQuestion struct {
 	OnlyCopy bool
 }
 
+// A LostCursor is not a place in the space's present history.
+type LostCursor struct {
+	Cursor model.Cursor
+	// Shared is a position by which a record must have come, to be surely the one that the cursor's reader knew by its id.
+	// It is unset if the cursor has no time, or is so old that the log cannot tell.
+	Shared *uint64
+}
+
 // LostCursors returns those of the cursors that are not places in the space's present history.
-var LostCursors = space.Read[CursorQuestion, []model.Cursor]{
+var LostCursors = space.Read[CursorQuestion, []LostCursor]{
 	Name: "lost cursors",
-	Run: func(r *space.Reader, q CursorQuestion) (lost []model.Cursor, _ error) {
+	Run: func(r *space.Reader, q CursorQuestion) (lost []LostCursor, _ error) {
 		v := r.Space(q.Space)
 		for _, c := range q.Cursors {
 			// A bare position is taken to be from the first epoch.
 			if cmp.Or(c.Epoch, r.Translator().Catalog().FirstEpoch()) != q.Epoch || c.Position > v.Head() ||
 				replaced(v, c.Position, c.Time) || q.OnlyCopy && c.Position <= v.Floor() {
-				lost = append(lost, c)
+				lost = append(lost, LostCursor{c, shared(v, c)})
 			}
 		}
 		return lost, nil
 	},
+}
+
+// shared finds where the two histories part. Whatever has been logged since they did is later than the cursor.
+func shared(v *space.View, c model.Cursor) *uint64 {
+	floor, last := v.Floor(), min(c.Position, v.Head())
+	if c.Time == 0 || floor != 0 && last <= floor {
+		return nil
+	}
+	position := floor + uint64(sort.Search(int(last-floor), func(i int) bool { return v.TimeAt(floor+1+uint64(i)) > c.Time }))
+	if c.Reused > position {
+		position = 0
+	}
+	return &position
 }
 
 // replaced reports whether the log holds another change at a position than the one made at that time.

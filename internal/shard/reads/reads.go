@@ -227,5 +227,5 @@ func Retired(catalog *schema.Catalog, version uint32) *model.Problem {
 }
 
 func (s *scene) cursor(position uint64) *model.Cursor {
-	return &model.Cursor{Position: position, Epoch: s.Epoch, Time: s.TimeAt(position)}
+	return &model.Cursor{Position: position, Epoch: s.Epoch, Time: s.TimeAt(position), Reused: min(s.Reused(), position)}
 }

@@ -59,7 +59,7 @@ func (c *Client) EraseChildless(ctx context.Context, name string, record wire.Ke
 }
 
 func (c *Client) eraseAsAsked(ctx context.Context, q space.ErasureQuestion, subject string, reserve bool) (spaces []string, err error) {
-	e := eraser{Client: c, plan: c.planErasure, subject: subject, reserve: reserve, wholly: !reserve}
+	e := eraser{Client: c, plan: c.planErasure, subject: subject, reserve: reserve, wholly: !reserve, forLost: reserve}
 	if err = e.run(ctx, q); err == nil { // it may have been given an item since it was asked about
 		err = e.findHolder(ctx, q.Root, ErrItemLeft, "only an erasure of that one removes them")
 	}
@@ -149,6 +149,7 @@ type eraser struct {
 	plan    func(context.Context, space.ErasureQuestion) (space.ErasurePlan, error) // a test moves records between its calls
 	subject string
 	reserve bool
+	forLost bool   // see [space.ErasurePlan.Reserves]
 	wholly  bool   // it must not begin if it would fail with [ErrItemLeft]
 	home    string // the space to which it has followed the root
 	spaces  []string
@@ -215,6 +216,7 @@ func (e *eraser) erase(ctx context.Context, q space.ErasureQuestion) error {
 					return err
 				}
 			}
+			plan.Reserves = e.forLost
 			command, mine, e.spaces = plan.Add(q.Space, e.subject, now()), true, appendNew(e.spaces, q.Space)
 		case !mine && !plan.Busy: // the record has been here twice
 			return nil

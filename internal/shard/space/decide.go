@@ -105,8 +105,8 @@ type decision struct {
 	aims    bool                 // its version has fields whose writes may need rewriting: see aim.go
 	settled map[lens.Target]bool // those that the run has written
 
-	meant   map[wire.Key]lens.Meant // by the edit just decoded: see restored.go
-	cleared map[clearance]bool
+	targets   map[wire.Key]target   // of the edit just decoded, if it has no seen: see identity.go
+	occupants map[wire.Key]occupant // those that the run has read
 
 	forwarding *forwarding // nil unless records have left the space, or are leaving it
 	untraced   string      // see [Untraced]
@@ -280,7 +280,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		// An edit that is not decoded has no ops. It must never be judged by those of the one before.
 		d.edit.Ops, d.guests, d.repack = d.edit.Ops[:0], nil, d.repack || passes || private
 		d.forwarding.nextEdit()
-		d.meant = nil
+		d.targets = nil
 		if d.space.aging.erased && !passes {
 			reason = d.dropErasedRecords(&draft, false)
 		}
@@ -299,11 +299,8 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			code, reason = lens.TooLarge, overruledReason
 		default:
 			d.space.seen, d.progress.made = d.edit.Reached(), max(d.progress.made, d.edit.Time)
-			d.meant = d.meantBy(&d.edit)
-			if reason, refusal = d.meansLost(seq); refusal != NotRefused {
-				break
-			} else if reason != "" {
-				code = lens.RecordMissing
+			d.findTargets()
+			if code, reason, refusal = d.meansLost(seq); refusal != NotRefused || code != "" {
 				break
 			}
 			repeated, whole = d.dropRepeated(), d.dropReplacedParts()
@@ -396,7 +393,9 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.noteRejectedMoves(body, seq)
 			logged = d.refusal(version, code)
 		} else if code == "" {
-			d.noteNamesakes(kept)
+			d.noteNamesakes(kept, d.positionOf(seq))
+			d.noteRemade(kept, d.positionOf(seq))
+			d.noteOccupants(kept, d.positionOf(seq))
 			d.noteCreated(kept)
 			d.noteAwaited(kept)
 			d.space.note(kept, d.positionOf(seq))

@@ -340,10 +340,16 @@ func checkMoves(rest string, r *wire.Reader) bool {
 		return len(rest) == number || len(rest) >= number+slot
 	case movesGuest:
 		new(visits).read(r)
-	case movesGone, movesHeard, movesKnown, movesNamesake, movesRefusal, movesRestored, movesSteps:
+	case movesGone, movesHeard, movesKnown, movesNamesake, movesRefusal, movesRestored, movesReused, movesSteps:
 		r.Uint()
 	case movesTenures:
 		new(tenures).read(r)
+		return len(rest) >= slot
+	case movesRemade:
+		new(remade).read(r)
+		return len(rest) >= slot
+	case movesStays:
+		new(history).readStays(r)
 		return len(rest) >= slot
 	case movesOrigin:
 		r.Text()

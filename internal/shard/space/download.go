@@ -423,7 +423,7 @@ func (s *sender) sendErasures() (log string, done bool) {
 		return wire.Freeze(wire.AppendFrame(nil, &wire.Change{Space: s.name, Position: s.exact, Edits: edits}))
 	}
 	for e := range s.eachErasure(max(s.erased+1, s.told)-1, s.exact) {
-		for i, op := range e.ops(s.spared) {
+		for i, op := range e.ops(s.spared, s.historyOf) {
 			if e.Position == s.told && uint64(i) < s.toldOps {
 				continue
 			} else if len(ops) == announcedOps {
@@ -437,7 +437,7 @@ func (s *sender) sendErasures() (log string, done bool) {
 		}
 	}
 	if s.told != 0 { // a device takes fields out of its records only once it has them all
-		ops = append(ops, (&Erasure{Slots: s.reader.translator.Catalog().Erased()}).ops(nil)...)
+		ops = append(ops, (&Erasure{Slots: s.reader.translator.Catalog().Erased()}).ops(nil, nil)...)
 	}
 	if len(ops) == 0 {
 		return "", true

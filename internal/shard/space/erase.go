@@ -124,9 +124,11 @@ func (e *Erasure) read(r *wire.Reader) {
 const announcedOps = 2 * lens.MaxOps
 
 // ops returns the ops that announce it. That of a record says which edits are for its namesakes, so that a device spares those.
-func (e *Erasure) ops(spared func(wire.Key) wire.Spared) (ops []lens.Op) {
+func (e *Erasure) ops(spared func(wire.Key) wire.Spared, historyOf func(wire.Key) history) (ops []lens.Op) {
 	for _, record := range e.Records {
-		ops = append(ops, lens.Op{Kind: lens.Erase, Table: record.Table, ID: record.ID, Follows: spared(record.Key).Follows()})
+		ops = append(ops, lens.Op{
+			Kind: lens.Erase, Table: record.Table, ID: record.ID, Follows: spared(record.Key).Follows(), Meant: historyOf(record.Key).stays.Meant(),
+		})
 	}
 	for _, slot := range e.Slots {
 		ops = append(ops, lens.Op{Kind: lens.Erase, Table: slot})
@@ -221,7 +223,8 @@ func (p *ErasurePlan) Add(space, subject string, unixMilli uint64) []byte {
 	if len(p.Items) > addedRecords { // they go first, since a purge may take the last trace of them
 		more.Records = nil
 	}
-	return wire.AppendList(wire.AppendBool(more.command(erasureAdd, space), p.Absent), p.Items[:min(len(p.Items), addedRecords)], appendText)
+	b := wire.AppendList(wire.AppendBool(more.command(erasureAdd, space), p.Absent), p.Items[:min(len(p.Items), addedRecords)], appendText)
+	return wire.AppendBool(b, p.Reserves)
 }
 
 // Added takes out of the plan what [ErasurePlan.Add] has added, and reports whether there is more for it to add.
@@ -262,6 +265,7 @@ func (m *machine) erase(r *wire.Reader) (result Result, err error) {
 	if step == erasureAdd && r.More() {
 		items = wire.ReadList(r, readText)
 	}
+	reserves := step == erasureAdd && r.More() && r.Bool()
 	var files WaitingFiles
 	if step == erasureAnnounce && r.More() {
 		files.read(r)
@@ -281,6 +285,9 @@ func (m *machine) erase(r *wire.Reader) (result Result, err error) {
 	switch {
 	case step == erasureAdd:
 		result.Refusal = s.addToErasure(&given, absent)
+		for i := 0; i < len(given.Records) && reserves && result.Refusal == NotRefused; i++ {
+			s.addStays(given.Records[i].Key, s.head, lens.AnyLost)
+		}
 		for i := 0; i < len(items) && result.Refusal == NotRefused; i++ {
 			s.beginErasing()
 			s.markErased(itemMark(items[i]), goesWith(given.Root))
@@ -334,6 +341,7 @@ func (s *state) addToErasure(more *Erasure, absent bool) Refusal {
 		}
 		given[i] = s.givenBy(records[i])
 	}
+	s.endStays(records)
 	s.unindex(records)
 	for i, record := range records {
 		s.forgetExcerpt(rulesKey(record), s.head+1)
@@ -394,7 +402,7 @@ func (s *state) announce(open *Erasure, now uint64) error {
 	if roomInRound(e.Records) <= 0 {
 		e.Records = slices.DeleteFunc(slices.Clone(e.Records), func(record ErasedRecord) bool { return record.Key == e.Root })
 	}
-	ops := e.ops(s.spared)
+	ops := e.ops(s.spared, s.historyOf)
 	for ; len(ops) > announcedOps; ops = ops[announcedOps:] {
 		s.logOwn(now, ops[:announcedOps])
 	}
@@ -418,11 +426,16 @@ func (s *state) announce(open *Erasure, now uint64) error {
 		return err
 	}
 	return m.read(func(r *Reader) error {
-		x, known := newRedaction(m.catalog(), fresh), map[wire.Key]tenures{}
+		x, known := newRedaction(m.catalog(), fresh), map[wire.Key]history{}
 		for _, record := range fresh.Records {
-			known[record.Key] = s.tenuresOf(record.Key)
+			known[record.Key] = s.historyOf(record.Key)
 		}
-		x.tenuresOf = func(record wire.Key) tenures { return known[record] }
+		x.erasedFor = func(edit *wire.Edit) func(wire.Key) (erased, sure bool) {
+			namings := r.links.namings(edit)
+			return func(record wire.Key) (erased, sure bool) {
+				return known[record].erased(namings[record], edit.Reached(), true)
+			}
+		}
 		v := r.Space(s.name)
 		x.isErasedItem, x.gaveAway = v.isErasedItem, v.gaveAway
 		s.redactRows(v, x)
@@ -538,8 +551,7 @@ func (d *decision) dropErasedRecords(draft *Draft, forwarded bool) (reason strin
 	}
 	isErased, lookups, hasOrphans := s.isErased, 0, false
 	if !forwarded {
-		meant := d.meantBy(&edit)
-		isErased = func(record wire.Key) bool { return s.isErasedFor(record, s.reachedBy(&edit, meant[record])) }
+		isErased = d.erasedFor(&edit)
 	}
 	x.links, x.covers = d.links.Load(), func(record wire.Key, _ uint64) bool {
 		if lookups++; lookups > maxDraftLookups {
@@ -606,9 +618,10 @@ func (d *decision) passesErased(body string) (passes bool) {
 	if s.moves.departed == 0 || len(body) > maxForwardedBytes || d.edit.Decode(body) != nil {
 		return false
 	}
-	s.seen, d.meant = d.edit.Reached(), d.meantBy(&d.edit)
+	s.seen = d.edit.Reached()
+	d.findTargets()
 	d.beginForwarding()
-	isErased := func(record wire.Key) bool { return s.isErasedFor(record, d.reached(record)) }
+	isErased := d.erasedFor(&d.edit)
 	created, version := map[wire.Key]uint64{}, d.catalog().Version(d.run.Version)
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]

@@ -39,20 +39,22 @@ type ErasureQuestion struct {
 
 // An ErasurePlan is the answer to an [ErasureQuestion].
 type ErasurePlan struct {
-	Head    uint64
-	Open    Erasure      // what is under way
-	More    Erasure      // what has yet to be added to that
-	Items   []string     // and the marks of its items: see erase_items.go
-	Waiting WaitingFiles // what its announcement is to take
-	Partial bool         // Open is a full round, so the erasure goes on once that is closed
-	Moved   Departure    // where the root has gone, if it is to be erased there first
-	Origin  string       // if the root has only skipped this space, the one that forwarded the edit which creates it
-	Child   wire.Key     // see [ErasureQuestion]
-	Item    string       // likewise, the id of a spared item
-	Unsure  bool         // that item only may be one
-	Lost    bool         // the root has left or expired, and the space cannot tell what has become of it
-	Absent  bool         // the space does not have the root
-	Known   bool         // it has it, has erased it, or has some trace of it
+	// Reserves is for the caller to set, if the erasure is also meant for any record with the id that a restore has lost.
+	Reserves bool
+	Head     uint64
+	Open     Erasure      // what is under way
+	More     Erasure      // what has yet to be added to that
+	Items    []string     // and the marks of its items: see erase_items.go
+	Waiting  WaitingFiles // what its announcement is to take
+	Partial  bool         // Open is a full round, so the erasure goes on once that is closed
+	Moved    Departure    // where the root has gone, if it is to be erased there first
+	Origin   string       // if the root has only skipped this space, the one that forwarded the edit which creates it
+	Child    wire.Key     // see [ErasureQuestion]
+	Item     string       // likewise, the id of a spared item
+	Unsure   bool         // that item only may be one
+	Lost     bool         // the root has left or expired, and the space cannot tell what has become of it
+	Absent   bool         // the space does not have the root
+	Known    bool         // it has it, has erased it, or has some trace of it
 	// Busy says that some of the values are on their way to another space, or that this replica has yet to redact its log.
 	Busy     bool
 	Sources  []string   // the spaces from which any record has come here
@@ -502,6 +504,7 @@ var ReadErased = Read[ErasedQuestion, wire.Erased]{Name: "erased", Run: func(r *
 			if times == nil {
 				times = wire.Spared{0}
 			}
+			a.Stays = append(append(a.Stays, v.historyOf(record).stays), make([]lens.Stays, len(times)-1)...)
 			a.Keys, a.Since = append(a.Keys, slices.Repeat([]wire.Key{record}, len(times))...), append(a.Since, times...)
 		}
 	}

@@ -145,14 +145,19 @@ var SearchDrafts = Read[SearchQuestion, SearchAnswer]{Name: "search drafts", Run
 	}
 	fields, records := newRedaction(catalog, Erasure{Slots: catalog.Erased()}), newRedaction(catalog)
 	records.files, records.links, records.gaveAway = fields.files, r.links, v.gaveAway
-	isErasedFor := func(edit *wire.Edit, record wire.Key) bool {
-		if meant := known[record].meantBy(edit.Reached()); meant != nil {
-			return meant.erased
+	erasedFor := func(edit *wire.Edit) func(wire.Key) bool {
+		namings := r.links.namings(edit)
+		return func(record wire.Key) bool {
+			h := history{tenures: known[record]}
+			if namings[record].Identity != 0 && (erased[record] || h.anyErased()) {
+				h = v.historyOf(record)
+			}
+			isErased, _ := h.erased(namings[record], edit.Reached(), erased[record])
+			return isErased
 		}
-		return erased[record]
 	}
 	noteOrphans := func(edit *wire.Edit, isNew func(wire.Key) bool) { // as [decision.dropErasedRecords] does
-		isErased := func(record wire.Key) bool { return isErasedFor(edit, record) }
+		isErased := erasedFor(edit)
 		for i := range edit.Ops {
 			if op := &edit.Ops[i]; op.Kind == lens.Create && slices.ContainsFunc(r.links.parentsIn(op), isErased) && isNew(recordOf(op)) {
 				erased[recordOf(op)] = true
@@ -176,7 +181,7 @@ var SearchDrafts = Read[SearchQuestion, SearchAnswer]{Name: "search drafts", Run
 		if edit.Decode(draft.Body) != nil {
 			edit = wire.Edit{}
 		}
-		isErased := func(record wire.Key) bool { return isErasedFor(&edit, record) }
+		isErased := erasedFor(&edit)
 		records.covers = func(record wire.Key, _ uint64) bool {
 			if isErased(record) && left.Record == "" {
 				left.Record = record.ID

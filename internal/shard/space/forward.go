@@ -538,6 +538,7 @@ func (d *decision) forward(seq uint64, applied []lens.Op) (logged []lens.Op) {
 		}
 		if went.renumber(d.translator.Load(), d.run.Space, &op); op.Kind == lens.Create {
 			d.space.addAddress(record, route, went.to)
+			d.noteForwardedCreate(&op, route)
 		}
 		if !d.space.aging.erased { // otherwise see [decision.finishErased]
 			finding(d.space.mayHaveFile).mentionsIn(f.away[i:i+1], route, d.space.keepMention) // its device uploads its files here

@@ -78,7 +78,7 @@ func (d *decision) trespass() (reason string) {
 		mayTouch := isGuest || d.isFree(record)
 		for _, parent := range parents {
 			parentsMove := d.moveOf(parent, false)
-			if parentsMove == 0 && !d.isFree(parent) && !d.isAtHome(parent) && !(isGuest && d.isBelow(record, parent)) {
+			if parentsMove == 0 && !d.isFree(parent) && !d.isAtHome(parent) && !(isGuest && d.isBelow(record, parent)) || d.hasLostTrack(parent) {
 				return trespassOn(parent)
 			} else if parentsMove != 0 && !isGuest {
 				// Somebody here may have made the same child, which has since left with its parent.

@@ -159,3 +159,22 @@ func TestALateEditSparesTheChildOfANamesakeThatHasMoved(t *testing.T) {
 		})
 	}
 }
+
+// The van's job passes through three spaces. In one, another job takes its id and leaves more often than is remembered.
+func TestALateChildGoesToNoNamesakeThatHasMovedMoreOftenThanIsRemembered(t *testing.T) {
+	for name, space := range map[string]string{"first": crew, "second": otherCrew, "third": thirdCrew} {
+		t.Run(name, func(t *testing.T) {
+			y, photo := startYard(t, "j"), photoOf("p", "j")
+			photo.Set = latePhoto("p").Set
+			made := y.edit(crew, photo)
+			y.tour("j", crew, otherCrew, thirdCrew, "crew/fourth")
+			y.gets("", office, space, y.edit(space, op("create", "inspections", "j", nil)))
+			for range maxAddresses {
+				y.tour("j", space, "crew/fifth", space)
+			}
+			if verdict := y.send(van, crew, made); y.urlOf(space, "p") == "late" {
+				t.Errorf("the other job has the photo, and the verdict is %q", verdict.Code)
+			}
+		})
+	}
+}

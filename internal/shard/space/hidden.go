@@ -109,7 +109,7 @@ func (d *decision) followsTaken() (reason string) {
 		}
 		for _, record := range needed {
 			creates := func(op lens.Op) bool { return op.Kind == lens.Create && recordOf(&op) == record }
-			if t.HidesIn(d.run.Version, record.Table) && (d.missesTaken(op, record) || d.isUncreated(op, record)) &&
+			if t.HidesIn(d.run.Version, record.Table) && !d.targets[record].found && (d.missesTaken(op, record) || d.isUncreated(op, record)) &&
 				!slices.ContainsFunc(d.edit.Ops, creates) {
 				return fmt.Sprintf("%.80q was never created, since another record has its id", record.ID)
 			}

@@ -45,24 +45,6 @@ func TestTheIDsOfMovedItemsAreErasedThoughAnotherArrayStays(t *testing.T) {
 	}
 }
 
-// Two jobs with one id both move in. The backup is from between them, or there is none, as after an unsafe recovery.
-// Or a new job is made under the id of a lost one, and is taken for that one, made again.
-func TestAnEditToALostRecordReachesNoNamesakeThoughTheSpaceCannotTellThemApart(t *testing.T) {
-	for name, story := range map[string][]string{
-		"both moved in":        {"move in", "leave", "backup", "move in", "edit", "restore"},
-		"a new one has the id": {"other", "backup", "create", "edit", "restore", "create"},
-		"no restore point":     {"create", "edit", "leave", "create"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			y, edit := playRestore(t, story...)
-			wrong := map[string]string{"both moved in": otherCrew, "a new one has the id": crew, "no restore point": crew}[name]
-			if y.send(van, crew, edit); y.field(wrong, "j", "notes") == "Leaks" {
-				must.KnownBug(t, "the other job has the edit")
-			}
-		})
-	}
-}
-
 // A restore has lost the addition of a saw. A colleague's write, which had seen it, comes before it is made again.
 func TestAnAdditionThatComesAfterAChangeInAnotherFormIsAConflict(t *testing.T) {
 	for name, writes := range map[string][2]toolsWrite{
@@ -74,50 +56,6 @@ func TestAnAdditionThatComesAfterAChangeInAnotherFormIsAConflict(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			if !isToldOfASaw(t, writes[0], writes[1]) {
 				must.KnownBug(t, "the new saw is back beside the other tool, and the colleague is not told")
-			}
-		})
-	}
-}
-
-// The van's job passes through three spaces. In one, another job takes its id and leaves more often than is remembered.
-func TestALateChildGoesToNoNamesakeThatHasMovedMoreOftenThanIsRemembered(t *testing.T) {
-	for name, space := range map[string]string{"first": crew, "second": otherCrew, "third": thirdCrew} {
-		t.Run(name, func(t *testing.T) {
-			y, photo := startYard(t, "j"), photoOf("p", "j")
-			photo.Set = latePhoto("p").Set
-			made := y.edit(crew, photo)
-			y.tour("j", crew, otherCrew, thirdCrew, "crew/fourth")
-			y.gets("", office, space, y.edit(space, op("create", "inspections", "j", nil)))
-			for range maxAddresses {
-				y.tour("j", space, "crew/fifth", space)
-			}
-			if verdict := y.send(van, crew, made); y.urlOf(space, "p") == "late" {
-				must.KnownBug(t, "the other job has the photo, and the verdict is %q", verdict.Code)
-			}
-		})
-	}
-}
-
-// The restore loses the second job, for which the edit was made. The first, which the backup has, is then erased.
-func TestAnEditToALostRecordOutlivesTheErasureOfANamesake(t *testing.T) {
-	y, edit := playRestore(t, "create", "backup", "leave", "create", "edit", "restore", "erase")
-	if code := y.send(van, crew, edit).Code; code == lens.RecordErased {
-		must.KnownBug(t, "the edit loses its values with a job that it was not for")
-	} else if code != lens.RecordMissing {
-		t.Errorf("the verdict is %q", code)
-	}
-}
-
-// The backup has the first job, and the restore loses the one that the edit is for. The first then moves twice.
-func TestAnEditToALostRecordReachesNoNamesakeThatTheBackupHadAndThatMovesOn(t *testing.T) {
-	for wrong, story := range map[string][]string{
-		otherCrew: {"other", "create", "leave", "backup", "create", "second leaves", "create", "edit", "restore", "return", "leave"},
-		crew:      {"other", "move in", "backup", "leave", "return", "leave", "move in", "edit", "restore", "leave", "return"},
-	} {
-		t.Run(wrong, func(t *testing.T) {
-			y, edit := playRestore(t, story...)
-			if y.send(van, crew, edit); y.field(wrong, "j", "notes") == "Leaks" {
-				must.KnownBug(t, "the first job has the edit")
 			}
 		})
 	}
@@ -181,4 +119,16 @@ func TestAnErasureLeavesNoChildInAnEarlierSpacesLogWithoutItsParent(t *testing.T
 			}
 		}
 	})
+}
+
+// The van has seen the first job leave, and has made a second. An unsafe recovery brings the first back, and leaves no restore point.
+func TestACreateThatIsSentAfterAnUnsafeRecoveryChangesNoEarlierRecordWithItsID(t *testing.T) {
+	y := startYard(t, "j")
+	recovered := y.restoredBy(t, func(item Item) []Item { return []Item{item} })
+	y.tour("j", crew, otherCrew)
+	edit := y.edit(crew, op("create", "inspections", "j", map[string]any{"notes": "Second"}))
+	edit.Seen, edit.Ops[0].Meant = 0, lens.Meant("").WithRecord(lens.Named{Identity: 7, New: true}).WithBefore(edit.Seen)
+	if recovered.send(van, crew, edit); recovered.field(crew, "j", "notes") == "Second" {
+		must.KnownBug(t, "the first job has the second one's notes")
+	}
 }

@@ -57,6 +57,9 @@ const (
 	movesReply     = 'r' // another space -> the Reply to its last move here
 	movesRestored  = 'b' // -> 1, from a restore until the log grows
 	movesRestores  = 'c' // -> the positions at which the log ended in each restored backup
+	movesRemade    = 'm' // table, id -> remade
+	movesReused    = 'e' // -> the position at which a record last took the id of another
+	movesStays     = 'i' // table, id -> lens.Stays
 	movesSummary   = 's' // -> moves
 	movesTenures   = 'u' // table, id -> tenures
 	movesSteps     = 't' // -> how many unlogged steps the space has taken
@@ -497,6 +500,7 @@ func (m *machine) finishMove(s *state, mv *Move, reply *Reply, now uint64) {
 	if s.moves.leaving = (wire.Key{}); reply.Obstacle == NoObstacle {
 		s.moves.departed = s.head + 1
 		var purges []lens.Op
+		s.endStays(reply.records)
 		s.unindex(reply.records)
 		for _, record := range reply.records {
 			s.addAddress(record, s.moves.departed, mv.To)

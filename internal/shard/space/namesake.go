@@ -158,6 +158,9 @@ func (s *state) beginTenure(record wire.Key, identity uint64) {
 	} else if s.isErased(record) {
 		all = append(all, tenure{until: s.head, erased: true, died: true})
 	}
+	if len(all) > 0 && all[len(all)-1].identity != identity {
+		s.noteReuse(s.head + 1)
+	}
 	for i := range all { // an erasure that had lost its trail may have been wrong
 		all[i].erased = all[i].erased && all[i].identity != identity
 	}
@@ -203,25 +206,20 @@ func (s *state) eraseTenures(record ErasedRecord) {
 	s.beginErasing()
 }
 
-// isErasedFor reports whether the record that an edit is for has been erased, by how much its author had seen.
-func (s *state) isErasedFor(record wire.Key, seen uint64) bool {
-	if t := s.tenuresOf(record).meantBy(seen); t != nil {
-		return t.erased
-	}
-	return s.isErased(record)
-}
-
 // astray returns why the edit just diverted is rejected, if it would reach a namesake of a record that it is for. That
 // happens once the space no longer forwards by the record's departure.
 func (d *decision) astray() (reason string) {
 	s, f := d.space, d.forwarding
-	if s.moves.departed == 0 || d.edit.Reached() == 0 && len(d.meant) == 0 || d.edit.Reached() >= s.moves.departed {
+	if s.moves.departed == 0 || d.edit.Reached() == 0 && len(d.targets) == 0 || d.edit.Reached() >= s.moves.departed {
 		return ""
 	}
 	for i, op := range slices.Concat(f.away, d.edit.Ops) {
 		for j, record := range append([]wire.Key{recordOf(&op)}, d.links.Load().parentsIn(&op)...) {
 			all, creates := s.tenuresOf(record), j == 0 && op.Kind == lens.Create
 			meant, reached := all.meantBy(d.reached(record)), all.present()
+			if t := d.targets[record]; t.found {
+				meant, creates = all.at(t.position), false
+			}
 			if i < len(f.away) {
 				reached = all.at(f.awayBy[i] - 1)
 			}
@@ -230,7 +228,7 @@ func (d *decision) astray() (reason string) {
 			case creates: // its author cannot have known the earlier record, and may go on to change this one
 				meant.shared = true
 				s.setTenures(record, all)
-			case i < len(f.away) && j == 0, i >= len(f.away) && s.has(record):
+			case i < len(f.away) && (j == 0 || d.onwardRoute(record) == f.awayBy[i]), i >= len(f.away) && s.has(record):
 				return fmt.Sprintf("record %.60q has moved to another space, and another now has its id", record.ID)
 			}
 		}
@@ -261,8 +259,8 @@ func (s *state) forgetNamesake(record wire.Key) {
 	}
 }
 
-// noteNamesakes comes before the space takes in the ops of an applied edit.
-func (d *decision) noteNamesakes(ops []lens.Op) {
+// noteNamesakes comes before the space takes in the ops of an applied edit at a position.
+func (d *decision) noteNamesakes(ops []lens.Op, position uint64) {
 	s := d.space
 	for i := 0; i < len(ops) && (s.moves.departed != 0 || s.aging.tombstones); i++ {
 		record := recordOf(&ops[i])
@@ -273,6 +271,9 @@ func (d *decision) noteNamesakes(ops []lens.Op) {
 		if expired := all.present(); expired != nil {
 			expired.until, expired.died = s.head, true
 			s.setTenures(record, all)
+		}
+		if len(all) > 0 {
+			s.noteReuse(position)
 		}
 		if d.isLate() { // it has come from another space, as a record that arrives does
 			s.forgetNamesake(record)

@@ -19,8 +19,8 @@ type redaction struct {
 	covers  func(record wire.Key, position uint64) bool
 	slots   []schema.Slot
 	files   map[string]bool // the hashes of the files that the values which it has taken out named
-	// tenuresOf, if it is set, says which of the records that have had an id a draft is for: see namesake.go.
-	tenuresOf func(wire.Key) tenures
+	// erasedFor, if it is set, says whether the record with an id that a draft is for has been erased: see [history.erased].
+	erasedFor func(*wire.Edit) func(wire.Key) (erased, sure bool)
 	// offered, if it is set, gives the hashes of the space's files. A value names one of those by its bare hash too.
 	offered func() map[string]bool
 	// items, if it is set, gets the hashes of the ids in the arrays of erased records. isErasedItem is for drafts: see erase_items.go.
@@ -213,11 +213,12 @@ func (x *redaction) draft(d *Draft, version uint32, position uint64) bool {
 	}
 	covers := x.covers
 	defer func() { x.covers = covers }()
-	x.covers = func(record wire.Key, position uint64) bool {
-		if meant := x.meantBy(&edit, record); meant != nil {
-			return meant.erased
+	if x.erasedFor != nil {
+		isErased := x.erasedFor(&edit)
+		x.covers = func(record wire.Key, position uint64) bool {
+			erased, sure := isErased(record)
+			return sure && erased || !sure && covers(record, position)
 		}
-		return covers(record, position)
 	}
 	if orphaned := x.orphans(&edit.Ops, position); !x.work(&edit.Ops, position) && !orphaned {
 		return false
@@ -226,13 +227,6 @@ func (x *redaction) draft(d *Draft, version uint32, position uint64) bool {
 		d.Body = wire.Freeze(edit.Append(nil))
 	}
 	return true
-}
-
-func (x *redaction) meantBy(edit *wire.Edit, record wire.Key) *tenure {
-	if x.tenuresOf == nil {
-		return nil
-	}
-	return x.tenuresOf(record).meantBy(edit.Reached())
 }
 
 // orphans drops the ops of a rejected edit on the children of erased records whose ids no record can have. Such an id

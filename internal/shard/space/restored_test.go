@@ -11,10 +11,12 @@ import (
 )
 
 // restored returns a new shard that has taken in a backup of this one.
-func (y *yard) restored(t *testing.T) *yard {
+func (y *yard) restored(t *testing.T) *yard { return y.restoredBy(t, Item.Restored) }
+
+func (y *yard) restoredBy(t *testing.T, restored func(Item) []Item) *yard {
 	var items []Item
 	for _, item := range itemsOf(y.rig) {
-		items = append(items, item.Restored()...)
+		items = append(items, restored(item)...)
 	}
 	const id = Import("backup")
 	r := newRig(t, schema.NewCatalog(), Config{Reads: []Runner{PlanErasure}})
@@ -25,21 +27,35 @@ func (y *yard) restored(t *testing.T) *yard {
 	return &yard{r, maps.Clone(y.sent)}
 }
 
+// createAs returns an edit that creates the job j with an identity.
+func (y *yard) createAs(space string, identity uint64) wire.Edit {
+	edit := y.edit(space, op("create", "inspections", "j", nil))
+	edit.Ops[0].Meant = edit.Ops[0].Meant.WithRecord(lens.Named{Identity: identity, New: true})
+	return edit
+}
+
 // playRestore plays a story of the job j, and returns the edit that is made at "edit". What is between "backup" and "restore" is lost.
 func playRestore(t *testing.T, story ...string) (*yard, wire.Edit) {
 	y := startYardOf(t, "{create: inspections, fields: {notes: string}}")
 	var backup *yard
 	var edit wire.Edit
+	identity := uint64(100)
 	for _, step := range story {
 		switch step {
-		case "create":
-			y.gets("", office, crew, y.edit(crew, op("create", "inspections", "j", nil)))
+		case "create", "create again":
+			if step == "create" {
+				identity++
+			}
+			y.gets("", office, crew, y.createAs(crew, identity))
 		case "other":
 			y.gets("", office, crew, y.edit(crew, op("create", "inspections", "other", nil)))
 		case "leave":
 			y.tour("j", crew, otherCrew)
-		case "move in":
-			y.gets("", office, thirdCrew, y.edit(thirdCrew, op("create", "inspections", "j", nil)))
+		case "move in", "move in again":
+			if step == "move in" {
+				identity++
+			}
+			y.gets("", office, thirdCrew, y.createAs(thirdCrew, identity))
 			y.tour("j", thirdCrew, crew)
 		case "second leaves":
 			y.tour("j", crew, thirdCrew)
@@ -56,7 +72,7 @@ func playRestore(t *testing.T, story ...string) (*yard, wire.Edit) {
 			y.view(crew, func(v *View) {
 				op := &edit.Ops[0]
 				record := v.Record(op.Table, op.ID)
-				op.SetMeant(crew, op.Table, op.ID, lens.Meant{Position: record.Born / lens.MaxOps, Identity: record.Identity(crew)})
+				op.Meant = op.Meant.WithRecord(lens.Named{Identity: record.Identity(crew)}).WithBefore(v.head)
 			})
 		}
 	}
@@ -86,8 +102,14 @@ func TestAnEditFromBeforeARestoreReachesNoNamesake(t *testing.T) {
 		"it is lost, and the first comes back":      {[]string{"create", "backup", "leave", "create", "edit", "restore", "leave", "return"}, ""},
 		"it is lost, and another moves in":          {[]string{"other", "backup", "create", "edit", "restore", "move in"}, ""},
 		"its arrival is lost, and another is made":  {[]string{"other", "backup", "move in", "edit", "restore", "create"}, ""},
-		"its arrival is made again":                 {[]string{"other", "backup", "other", "move in", "edit", "restore", "move in"}, crew},
-		"it is made again":                          {[]string{"other", "backup", "other", "other", "create", "edit", "restore", "create"}, crew},
+		"its arrival is made again":                 {[]string{"other", "backup", "other", "move in", "edit", "restore", "move in again"}, crew},
+		"it is made again":                          {[]string{"other", "backup", "other", "other", "create", "edit", "restore", "create again"}, crew},
+		"it is lost, and a new one has the id":      {[]string{"other", "backup", "create", "edit", "restore", "create"}, ""},
+		"it is lost, and both moved in":             {[]string{"move in", "leave", "backup", "move in", "edit", "restore"}, ""},
+		"it is lost, and the first is erased":       {[]string{"create", "backup", "leave", "create", "edit", "restore", "erase"}, ""},
+		"it is lost, and the first moves on":        {[]string{"other", "create", "leave", "backup", "create", "second leaves", "create", "edit", "restore", "return", "leave"}, ""},
+		"it is lost, and the first had moved in":    {[]string{"other", "move in", "backup", "leave", "return", "leave", "move in", "edit", "restore", "leave", "return"}, ""},
+		"it left before an unsafe recovery":         {[]string{"create", "edit", "leave", "create"}, otherCrew},
 	} {
 		t.Run(name, func(t *testing.T) {
 			y, edit := playRestore(t, c.story...)

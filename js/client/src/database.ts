@@ -270,7 +270,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     if (this.status !== "different-cluster")
       throw invalid("the device has met no different cluster");
     await this.store.transact((tx) => {
-      changeEpoch(tx, 0, [...this.views.lenses.catalog.versions.values()]);
+      changeEpoch(tx, 0, [...this.views.lenses.catalog.versions.values()], true);
       updateDevice(tx, { cluster: 0 });
     });
     this.link.restart();

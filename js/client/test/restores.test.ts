@@ -4,7 +4,7 @@ import { crc32 } from "node:zlib";
 import { expect, test } from "vitest";
 import { tagOf } from "../src/edit/follows.js";
 import { CREATE, ERASE, makeDiff, MAX_OPS, NOBODY, PURGE, SEQ_SPAN } from "../src/lens/index.js";
-import { REFUSE, Translator, UPDATE } from "../src/lens/index.js";
+import { meant, readBefore, REFUSE, Translator, UPDATE } from "../src/lens/index.js";
 import type { Bundle, Code, Fields, Op, OpKind } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
 import { decodeEdit, decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
@@ -793,6 +793,7 @@ test.each([
   "lost",
   "rejected",
   "left behind",
+  "lost, and left behind",
 ])("an edit says after a restore which record it means (%s)", async (kind) => {
   const { db, jobs, op, log, depart, echo, reject, hear, download, pushed } = await world(
     inline(PHOTOS),
@@ -804,18 +805,18 @@ test.each([
   if (kind.startsWith("a child")) await db.space(SPACE).photos.create({ job: "j" });
   else await jobs.update("j", { name: "Pump" });
   await pass();
-  if (kind === "lost") await echo();
+  if (kind.startsWith("lost")) await echo();
   if (kind === "rejected") await reject("rule_refused");
-  if (kind === "left behind") await depart(job).then(() => log(job));
+  if (kind.endsWith("left behind")) await depart(job).then(() => log(job));
   if (!kind.endsWith("after the news")) await hear();
   await download(job);
   await db.setAside[0]?.resend();
   await db.rejected[0]?.retry();
   await pass();
   const tag = tagOf(SPACE) * SEQ_SPAN;
-  const name = tag + ((crc32("j") + job.table) % 2 ** 30);
-  expect(pushed().follows).toContainEqual([2, name + 2 * 2 ** 30, false]);
-  expect(pushed().follows).toContainEqual([tag + 2 * MAX_OPS, name + 3 * 2 ** 30, false]);
+  const key = kind.startsWith("a child") ? pushed().sets[0].slot : 0;
+  expect(meant(pushed(), key)).toEqual([tag + 2 * MAX_OPS, false]);
+  expect(readBefore(pushed())).toBe(2);
 });
 
 test("an entity stays deleted if a restore loses its record, and can be written once it is named again", async () => {
@@ -865,7 +866,7 @@ test("an edit that is made while the download of a restored space is being saved
   open();
   await Promise.all([saved, pass()]);
   await pass();
-  expect(pushed().follows?.map(([position]) => position)).toContain(2);
+  expect(meant(pushed())[0]).toBe(tagOf(SPACE) * SEQ_SPAN + 2 * MAX_OPS);
 });
 
 test.each([true, false])(
@@ -889,18 +890,15 @@ test.each([true, false])(
   },
 );
 
-test.fails(
-  "a pending edit does not show on a namesake if both records came after an earlier restore",
-  async () => {
-    const { jobs, op, log, hear, downloadAfter } = await world(inline(PHOTOS));
-    await log(op(CREATE, "jobs/other", {}));
-    await log(op(CREATE, "jobs/j", { name: "First" }));
-    await jobs.update("j", { name: "Valve" });
-    await hear();
-    await downloadAfter([1, 4], op(CREATE, "jobs/j", { name: "Second" }), 4);
-    expect(jobs.get("j").name).toBe("Second");
-  },
-);
+test("a pending edit does not show on a namesake if both records came after an earlier restore", async () => {
+  const { jobs, op, log, hear, downloadAfter } = await world(inline(PHOTOS));
+  await log(op(CREATE, "jobs/other", {}));
+  await log(op(CREATE, "jobs/j", { name: "First" }));
+  await jobs.update("j", { name: "Valve" });
+  await hear();
+  await downloadAfter([1, 4], op(CREATE, "jobs/j", { name: "Second" }), 4);
+  expect(jobs.get("j").name).toBe("Second");
+});
 
 test("the child of a lost parent shows on a device that has missed two restores", async () => {
   const { db, op, log, hear, downloadAfter } = await world(inline(PHOTOS));
@@ -951,24 +949,61 @@ test.each([
     await jobs.update("j", { name: "Valve" });
     await hear();
     await download(op(CREATE, "jobs/other", {}));
-    await log({ ...job, kind: ERASE, follows: [[0, since, false]] });
+    const own = tagOf(SPACE) * SEQ_SPAN + MAX_OPS;
+    await log({ ...job, kind: ERASE, follows: [[0, since, false]], meant: [[1, own, false]] });
     await pass();
     expect(JSON.stringify(db.pending[0].ops).includes("Valve")).toBe(isKept);
   },
 );
 
-test.fails("a rejected edit from before a restore outlives the erasure of a namesake", async () => {
-  const { db, jobs, op, log, reject, hear, download } = await world(inline(PHOTOS));
-  const job = op(CREATE, "jobs/j", {});
+test.each([
+  ["rejected", "a namesake"],
+  ["rejected", "its record"],
+  ["rejected", "an id that nothing has"],
+  ["set aside", "a namesake"],
+  ["set aside", "its record"],
+  ["set aside", "an id that nothing has"],
+])("an edit that is %s at a restore goes by its identity when %s is erased", async (kind, what) => {
+  const { db, jobs, op, log, echo, reject, hear, download } = await world(inline(PHOTOS));
+  const job: Op = { ...op(CREATE, "jobs/j", {}), meant: [[0, 77, true]] };
   await log(job);
   await jobs.update("j", { name: "Valve" });
   await pass();
-  await reject("rule_refused");
+  await (kind === "rejected" ? reject("rule_refused") : echo());
   await hear();
   await download(op(CREATE, "jobs/other", {}));
-  await log({ ...job, kind: ERASE, follows: [[0, 2, false]] });
+  const identity = what === "a namesake" ? 78 : 77;
+  await log({ ...job, kind: ERASE, meant: what.startsWith("an id") ? [] : [[1, identity, false]] });
   await pass();
-  expect(JSON.stringify(db.rejected[0].ops)).toContain("Valve");
+  const [{ ops }] = kind === "rejected" ? db.rejected : db.setAside;
+  expect(JSON.stringify(ops).includes("Valve")).toBe(what === "a namesake");
+});
+
+test("a create keeps its identity when it is sent again, and later edits name that", async () => {
+  const { db, jobs, op, log, echo, accept, hear, download, pushed } = await world(inline(PHOTOS));
+  await log(op(CREATE, "jobs/other", {}));
+  await jobs.create({ id: "j" });
+  await pass();
+  const [identity] = meant(pushed());
+  expect(identity).toBeGreaterThan(0);
+  await echo();
+  await accept();
+  await jobs.update("j", { name: "Valve" });
+  await pass();
+  expect(pushed().meant).toBeUndefined(); // its `seen` says which job it is for
+  await hear();
+  await download(op(CREATE, "jobs/other", {}));
+  await pass();
+  expect(meant(pushed())).toEqual([identity, false]);
+  await echo();
+  await accept();
+  await db.setAside[0].resend();
+  await pass();
+  expect([pushed().kind, meant(pushed()), readBefore(pushed())]).toEqual([
+    CREATE,
+    [identity, true],
+    1,
+  ]);
 });
 
 test("a grandchild that is made while a record's departure is being saved goes with it", async () => {

@@ -164,6 +164,8 @@ test("the examples here are all of those in the specification", () => {
         "edit body",
         "refusal body",
         "record body",
+        "named edit body",
+        "record body with aliases",
         "Snapshot 2",
         "page",
         "Segment",
@@ -224,6 +226,20 @@ test("edit and record bodies are as specified", () => {
   expect(decodeEdit(golden("edit body"))).toEqual({ seen: 300, time, ops });
   expect(encodeRecord(record)).toEqual(golden("record body"));
   expect(decodeRecord(golden("record body"))).toEqual(record);
+});
+
+test("identities are as specified", () => {
+  const meant = [
+    [0, 77, true],
+    [4097, 2 ** 40, false],
+    [1, 300, false],
+  ] as const;
+  const edit = { seen: 0, time: 0, ops: [{ kind: 2, ...i1, sets: [], meant } satisfies Op] };
+  const record = { born: 7 * 4096, aliases: [77, 78], deleted: false, cells: [] };
+  expect(encodeEdit(edit)).toEqual(golden("named edit body"));
+  expect(decodeEdit(golden("named edit body"))).toEqual(edit);
+  expect(encodeRecord(record)).toEqual(golden("record body with aliases"));
+  expect(decodeRecord(golden("record body with aliases"))).toEqual(record);
 });
 
 test("a refusal holds the ops of the edit that was rejected", () => {

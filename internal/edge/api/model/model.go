@@ -94,7 +94,11 @@ func (k Kind) With(format string, args ...any) *Problem {
 // from backup the same position holds another edit. It also carries the time of the change there, if
 // the log has it, because putting back an older copy of a disk begins no epoch. As text it is
 // "17.e3k9.tm5x2"; a bare position is taken to be from the cluster's first epoch.
-type Cursor struct{ Position, Epoch, Time uint64 }
+type Cursor struct {
+	Position, Epoch, Time uint64
+	// Reused is the last position at which a record may have taken the id of another, if one has. It follows ".r".
+	Reused uint64
+}
 
 // cursorBase keeps cursors short.
 const cursorBase = 36
@@ -107,18 +111,25 @@ func (c Cursor) String() string {
 	if c.Time != 0 {
 		text += ".t" + strconv.FormatUint(c.Time, cursorBase)
 	}
+	if c.Reused != 0 {
+		text += ".r" + strconv.FormatUint(c.Reused, cursorBase)
+	}
 	return text
 }
 
 // ParseCursor reads what [Cursor.String] wrote.
 func ParseCursor(text string) (c Cursor, err error) {
-	front, time, hasTime := strings.Cut(text, ".t")
+	front, reused, hasReused := strings.Cut(text, ".r")
+	front, time, hasTime := strings.Cut(front, ".t")
 	position, epoch, hasEpoch := strings.Cut(front, ".e")
 	if c.Position, err = strconv.ParseUint(position, 10, 64); err == nil && hasEpoch {
 		c.Epoch, err = strconv.ParseUint(epoch, cursorBase, 64)
 	}
 	if err == nil && hasTime {
 		c.Time, err = strconv.ParseUint(time, cursorBase, 64)
+	}
+	if err == nil && hasReused {
+		c.Reused, err = strconv.ParseUint(reused, cursorBase, 64)
 	}
 	if err != nil || c.Position > value.MaxSafeInt {
 		return Cursor{}, fmt.Errorf("%.40q is not a cursor", text)

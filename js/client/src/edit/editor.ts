@@ -11,11 +11,12 @@ import {
   cursorOf,
   device,
   FORMER,
+  FORMER_CURSOR,
   QUEUE,
   type QueuedEdit,
   type WrittenEdit,
 } from "../store/layout.js";
-import { withMeant } from "../store/meant.js";
+import { fromBefore } from "../store/meant.js";
 import { asWritten, dismiss, enqueue } from "../store/queue.js";
 import { withAllRoom } from "../store/repair.js";
 import type { Readable, Transaction } from "../store/rows.js";
@@ -30,6 +31,7 @@ import { lessBrought } from "./brought.js";
 import { coveredWrites } from "./covered.js";
 import { following, PendingWrites, shownSince, type Followed, type Sight } from "./follows.js";
 import { stillHeard, withHeard } from "./heard.js";
+import { withMeant } from "./meant.js";
 import type { Form } from "./form.js";
 
 /** Adds ops to the edit that is being made. `form` is given if they rest on an older view, or if their records have gone. */
@@ -121,9 +123,10 @@ export class Editor {
       views.discard(shown);
       throw new ShapeshiftError("too_large", `one edit can take at most ${MAX_EDIT_BYTES} bytes`);
     }
-    // By the time that it is saved, a download may have replaced the records that it is for.
-    if (store.rows.get(FORMER, space))
-      edit.ops = withMeant(store.rows, edit, [...shown.view.lenses.versions.values()], true);
+    if (store.rows.get(FORMER, space)) {
+      const read = store.rows.get(FORMER_CURSOR, space)?.cursor;
+      edit.ops = fromBefore(edit, device(store.rows).adopted, read);
+    }
     const saw = writesSeenBy(shown.view, edit);
     if (saw.length > 0) edit.saw = saw;
     const { restores } = device(store.rows);
@@ -241,6 +244,7 @@ export class Editor {
         if (!open) throw new ShapeshiftError("invalid", "the edit is over; it cannot be async");
         if (form?.gone) shown.layer.gone = form.gone;
         if (ops.length > 0) check(shown, ops);
+        ops = withMeant(shown, ops);
         if (form?.mayShowLost || shown.view.rows.get(FORMER, space)) ops = ops.map(afterRestore);
         for (const position of form?.missed ?? []) sight?.missed.add(position);
         for (const position of form?.covered ?? []) sight?.covered.add(position);
@@ -272,13 +276,11 @@ export class Editor {
     const { views, verdict, onChange } = this.options;
     let batch: Unsaved[] = [];
     const take = (tx: Transaction) => {
-      const [{ restores }, user] = [device(tx), this.options.user()];
+      const [{ restores, adopted }, user] = [device(tx), this.options.user()];
       batch = [...this.unsaved];
       return batch.map(({ edit, followed, held, restores: then }) => {
-        if (then !== restores) {
-          const known = [...views.space(edit.space).lenses.versions.values()];
-          edit = { ...edit, seen: 0, ops: withMeant(tx, edit, known, true).map(afterRestore) };
-        }
+        if (then !== restores)
+          edit = { ...edit, seen: 0, ops: fromBefore(edit, adopted).map(afterRestore) };
         return { edit: { ...edit, user: edit.user || user }, followed, held };
       });
     };

@@ -11,6 +11,7 @@
 export * from "./catalog.js";
 export * from "./conflict.js";
 export * from "./diff.js";
+export * from "./meant.js";
 export * from "./record.js";
 export { SUM } from "./rules.js";
 export { holds, put, zero } from "./values.js";

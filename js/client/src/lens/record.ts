@@ -82,6 +82,8 @@ export interface Op {
   sets: SlotValue[];
   /** The device's own pending edits whose writes the record showed to the op's author. */
   follows?: Follows;
+  /** Which of the records that have had their ids it is for: see meant.ts. In an op of kind ERASE, positions and the identities that had the id at each. */
+  meant?: Follows;
   /** In an op of kind REFUSE, the ops of the edit that was rejected. */
   refused?: Op[];
   /** In an op of kind ARRIVE, the record. */
@@ -167,8 +169,10 @@ export interface StoredRecord {
   born: number;
   /** The position at which it moved into its space. It is unset if it was created there. */
   arrived?: number;
-  /** Its identity, once it has moved (sync/arrivals.ts). */
+  /** Its identity, if its create gave it one or it has moved (sync/arrivals.ts). */
   origin?: number;
+  /** The identities of the later creates that it has taken in. */
+  aliases?: readonly number[];
   deleted: boolean;
   /** The stamp of the delete, for as long as the record is deleted. */
   deletion?: Stamp;

@@ -10,6 +10,7 @@ import { at } from "./itemwise.js";
 import { Formulas, Reading } from "./formula.js";
 import { keeping, rewrite } from "./keep.js";
 import { join, lastOverwritten, merged } from "./merge.js";
+import { identify } from "./meant.js";
 import { followsPending, hasPieces, isRebased } from "./rebase.js";
 import {
   bornKey,
@@ -258,7 +259,7 @@ export class Translator {
   apply(record: StoredRecord, op: Op, index: number, from: Origin, conflicts?: Conflict[]): void {
     if (op.deletions) conflicts?.push(...op.deletions);
     if (op.carried)
-      return void Object.assign(record, { origin: undefined }, op.carried, {
+      return void Object.assign(record, { origin: undefined, aliases: undefined }, op.carried, {
         arrived: from.position,
       });
     const { cells } = record;
@@ -267,12 +268,14 @@ export class Translator {
     const creates = op.kind === CREATE || op.sets.some(isPin);
     const isSecond = creates && (op.kind !== CREATE || record.born);
     const sets = isSecond ? this.formulas.createAgain(cells, op.sets) : op.sets;
+    if (op.kind === CREATE) identify(record, op, from);
     if (op.kind === CREATE) record.born ||= from.position * MAX_OPS + index;
     if (op.kind === PURGE)
       Object.assign(record, {
         born: 0,
         arrived: undefined,
         origin: undefined,
+        aliases: undefined,
         deleted: false,
         deletion: undefined,
         cells: [],

@@ -10,6 +10,7 @@ import {
   DAMAGED,
   DISMISSED,
   FORMER,
+  FORMER_CURSOR,
   QUEUE,
   READERS,
   REJECTED,
@@ -17,7 +18,7 @@ import {
   SPACES,
 } from "./layout.js";
 import { applied, chunks, device, noteErasure, UNCHECKED, updateDevice } from "./layout.js";
-import { withMeant } from "./meant.js";
+import { fromBefore } from "./meant.js";
 import { asWritten, dropApplied, isPending } from "./queue.js";
 import type { Readable, Transaction } from "./rows.js";
 
@@ -36,7 +37,8 @@ export function forget(tx: Transaction, space: string): void {
   tx.records.clear(space);
   tx.clear(applied(space));
   forgetFormer(tx, space);
-  for (const bucket of [SPACES, DAMAGED, RESTORED, READERS, UNCHECKED]) tx.delete(bucket, space);
+  for (const bucket of [SPACES, DAMAGED, FORMER_CURSOR, RESTORED, READERS, UNCHECKED])
+    tx.delete(bucket, space);
   forgetArrivals(tx, space);
   dropApplied(tx);
 }
@@ -60,23 +62,29 @@ export function discardPages(tx: Transaction, space: string): void {
  * The old records stay on show until snapshots replace them, so the old lenses stay too, and so does
  * what is withheld of those records or shown on top of them.
  */
-export function changeEpoch(tx: Transaction, epoch: number, known: Version[]): void {
+export function changeEpoch(
+  tx: Transaction,
+  epoch: number,
+  known: Version[],
+  adopted?: true,
+): void {
   const { restores, epoch: former } = device(tx);
   if (former === epoch) return;
-  updateDevice(tx, { epoch, restores: restores + 1 });
+  updateDevice(tx, { epoch, restores: restores + 1, adopted });
   if (known.length > 0) tx.put(BUNDLES, "former catalog", { version: 0, versions: known });
   const fingerprints = Object.fromEntries(known.map((v) => [v.number, v.fingerprint]));
   tx.clear(CATALOG);
   tx.clear(AMENDED);
   for (const [key, { space, position, keys, left }] of tx.all(ARRIVALS))
     tx.put(ARRIVALS, key, left ? undefined : { space, position, keys });
-  for (const [space] of tx.all(SPACES)) {
-    changeApplied(tx, space, (edit) => ({ ...edit, ops: withMeant(tx, edit, known) }));
+  for (const [space, { cursor }] of tx.all(SPACES)) {
+    if (!tx.get(FORMER, space)) tx.put(FORMER_CURSOR, space, { cursor });
+    changeApplied(tx, space, (edit) => ({ ...edit, ops: fromBefore(edit, adopted) }));
     if (!tx.get(FORMER, space)) tx.put(FORMER, space, fingerprints);
     rewind(tx, space);
     doubtApplied(tx, space);
   }
-  for (const key of editKeys(tx)) unsee(tx, key, known);
+  for (const key of editKeys(tx)) unsee(tx, key, adopted);
   for (const [key, trace] of tx.all(DISMISSED)) tx.put(DISMISSED, key, { ...trace, seen: 0 });
 }
 
@@ -85,13 +93,13 @@ export const editKeys = (rows: Readable) =>
   [...rows.all(QUEUE), ...rows.all(REJECTED)].map(([key]) => key);
 
 /** Takes from an edit what a restore has made untrue. Unless it was absorbed, to do so again changes nothing. */
-export function unsee(tx: Transaction, key: string, known: Version[]): void {
+export function unsee(tx: Transaction, key: string, adopted?: boolean): void {
   const [edit, rejected] = [tx.get(QUEUE, key), tx.get(REJECTED, key)];
   const isStale = rejected?.inFormer && !tx.before.get(FORMER, rejected.space);
   if (rejected)
     tx.put(REJECTED, key, {
       ...rejected,
-      ops: withMeant(tx, rejected, known),
+      ops: fromBefore(rejected, adopted),
       seen: 0,
       ...(isStale && { inFormer: false }),
     });
@@ -100,7 +108,7 @@ export function unsee(tx: Transaction, key: string, known: Version[]): void {
   const inFormer = tx.before.get(FORMER, edit.space) ? edit.inFormer : edit.absorbed;
   tx.put(QUEUE, key, {
     ...asWritten({ ...edit, inFormer }),
-    ops: withMeant(tx, edit, known, edit.seen > 0 && !edit.left).map(afterRestore),
+    ops: fromBefore(edit, adopted).map(afterRestore),
     seen: 0,
     author,
     launch,

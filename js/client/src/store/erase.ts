@@ -6,7 +6,9 @@ import {
   ERASE,
   makeCell,
   MAX_OPS,
+  meant,
   reached,
+  readBefore,
   type Cell,
   type Op,
   type SlotValue,
@@ -18,13 +20,15 @@ import type { Key } from "../wire/pages.js";
 import { changeApplied } from "./applied.js";
 import { CONFLICTS, DELETIONS, ERASING, FILES, QUEUE, REJECTED } from "./layout.js";
 import { noteErasure, SENT, UPLOADS, type WrittenEdit } from "./layout.js";
-import { meantBy } from "./meant.js";
 import { mentioning } from "./mentions.js";
 import { filesIn } from "./queue.js";
 import type { Bucket, Readable, Transaction } from "./rows.js";
 
 /** An op that ends with this position is for an id that has outlived the erased record. */
 const FAR_POSITION = 2 ** 50;
+
+/** An op that lists this identity is also for any record with its id that a restore has lost. */
+const ANY_LOST = 1;
 
 /**
  * An erasure turns a record's earlier ops in the log into purges. A device that is behind meets those before the erasure
@@ -80,15 +84,16 @@ export function erasureQuestions(rows: Readable, hasFeed: (space: string) => boo
 }
 
 /** Takes in the answer to one. Every answer names all the erased fields, so most call for nothing. */
-export function noteErased(tx: Transaction, { space, keys, since }: Erased): void {
+export function noteErased(tx: Transaction, { space, keys, since, stays }: Erased): void {
   const erased = new Set(keys.map(({ table, id }) => `${table} ${id}`));
   for (const [within, { table, id }, slot] of keys.length > 0 ? keptValues(tx) : []) {
     if (within !== space || !(erased.has(`${table} ${id}`) || erased.has(`${slot} `))) continue;
     const times = new Map<string, [number, number, boolean][]>();
     const ops = keys.map((key, i): Op => {
+      const isSame = ({ table, id }: Key) => table === key.table && id === key.id;
       const follows = entry(times, `${key.table} ${key.id}`, () => []);
       follows.push([0, since[i] ?? 0, false]);
-      return { ...key, kind: ERASE, sets: [], follows };
+      return { ...key, kind: ERASE, sets: [], follows, meant: stays?.[keys.findIndex(isSame)] };
     });
     return tx.put(ERASING, space, { ops: [...(tx.get(ERASING, space)?.ops ?? []), ...ops] });
   }
@@ -123,6 +128,18 @@ export function erase(tx: Transaction, orderSlots: () => ReadonlySet<number>): v
       const later = timesOf(key)?.filter(([, at]) => at > seen).length;
       return later !== undefined && (seen === 0 || later % 2 === 0);
     };
+    // An edit with no `seen`, or from before a restore, goes by the identity that it names, if that tells. It does not if the id was
+    // reserved for a lost record, or if the op's record is new and would have merged with the erased one, which its author cannot have known.
+    const held = new Map(ops.map(({ table, id, meant = [] }) => [`${table} ${id}`, meant]));
+    const isErased = (op: Op, { seen }: WrittenEdit) => {
+      const [[identity, isNew], before] = [meant(op), readBefore(op)];
+      if (!identity || (seen && before === undefined)) return;
+      const all = held.get(`${op.table} ${op.id}`) ?? [];
+      const own = all.find(([, each]) => each === identity);
+      if (own) return wasErased(op, own[0]);
+      if (all.some(([, each]) => each === ANY_LOST)) return;
+      if (all.some(([at]) => (!isNew || at <= (before ?? 0)) && wasErased(op, at))) return false;
+    };
     // The server drops an op that only gives an erased item a position. It would reject the edit for an empty one.
     const onlyPlaces = ({ sets }: Op) => sets.length === 1 && orderSlots().has(sets[0].slot);
     const redact = (ops: readonly Op[], goes: (op: Op) => boolean) =>
@@ -141,25 +158,28 @@ export function erase(tx: Transaction, orderSlots: () => ReadonlySet<number>): v
       ops.flatMap(({ table, id }) => (table && id) || []),
     );
     change(QUEUE, (edit, key) => {
-      // If its author had seen nothing, the server gives an edit to the record that it means, or else to whichever has the id.
+      // If it has no `seen` and names no known record, the server gives an edit to whichever has the id.
       const goes = (op: Op) =>
-        wasErased(op, reached(edit) || (edit.aside ? 0 : meantBy(op, space, op))) &&
-        !(edit.seen === 0 && isInUse(op));
+        isErased(op, edit) ??
+        (wasErased(op, reached(edit) || (!edit.aside && !meant(op)[0] && readBefore(op)) || 0) &&
+          !(edit.seen === 0 && isInUse(op)));
       const erased = edit.ops.flatMap((op, i) => (goes(op) || edit.erased?.includes(i) ? i : []));
       const ops = redact(edit.ops, goes);
       dropUploads(tx, edit, key, ops);
       return { ...edit, ops, ...(erased.length > 0 && { erased }) };
     });
     change(REJECTED, (edit) => {
-      const ops = redact(edit.ops, (op) => wasErased(op, reached(edit)));
+      const ops = redact(edit.ops, (op) => isErased(op, edit) ?? wasErased(op, reached(edit)));
       const hasLost = ops.some(({ sets }, i) => sets.length < edit.ops[i].sets.length);
       // The reason may have quoted a value.
       return { ...edit, ops, ...(edit.code === "invalid" && hasLost && { reason: "erased" }) };
     });
     changeApplied(tx, space, (edit) => ({
       ...edit,
-      ops: redact(edit.ops, (op) =>
-        wasErased(op, reached(edit) || (isInUse(op) && edit.after) || 0),
+      ops: redact(
+        edit.ops,
+        (op) =>
+          isErased(op, edit) ?? wasErased(op, reached(edit) || (isInUse(op) && edit.after) || 0),
       ),
     }));
     for (const bucket of [CONFLICTS, DELETIONS])

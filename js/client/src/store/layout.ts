@@ -23,6 +23,8 @@ export interface Device {
   epoch: number;
   /** How many times the epoch has changed. */
   restores: number;
+  /** Set if it last changed because the device went over to another cluster. */
+  adopted?: boolean;
   /** How many edits have ever been queued. */
   edits: number;
   /** No queued edit with a higher key has a verdict, so a backlog need not be searched for one. */
@@ -239,6 +241,9 @@ export const WHOLE: Bucket<object> = "whole";
 export const FORMER: Bucket<Record<number, string>> = "former";
 /** By space, where its log had ended in each backup from which it was restored, as of its last download. */
 export const RESTORED: Bucket<{ points: number[] }> = "restored";
+
+/** By space, how far the device had read the records that it keeps from before a restore. */
+export const FORMER_CURSOR: Bucket<{ cursor: number }> = "former cursor";
 /** By collection, the fields that the queries of the last launch used. */
 export const QUERIED: Bucket<{ paths: string[] }> = "queried";
 /** By space, the users to whom the server has sent it. */

@@ -5,7 +5,6 @@
 
 import { isPlain } from "../data.js";
 import { isFull } from "../errors.js";
-import type { Version } from "../lens/index.js";
 import { isUnreadable, type Row } from "../storage/storage.js";
 import { shedApplied } from "./applied.js";
 import { discardPages, editKeys, markDamaged, unsee } from "./copies.js";
@@ -71,11 +70,11 @@ export async function makeRoom(store: Store, keepDownloads = false): Promise<voi
 }
 
 /** Does a few at a time what a restore does to every edit, since they may not all fit a second time. It stops if one alone does not. */
-export async function prepareForRestore(store: Store, known: Version[]): Promise<void> {
+export async function prepareForRestore(store: Store): Promise<void> {
   const keys = editKeys(store.rows).filter((key) => !store.rows.get(QUEUE, key)?.absorbed);
   for (let count = 64; count > 0 && keys.length > 0;) {
     await store
-      .transact((tx) => keys.slice(0, count).forEach((key) => unsee(tx, key, known)))
+      .transact((tx) => keys.slice(0, count).forEach((key) => unsee(tx, key)))
       .then(
         () => keys.splice(0, count),
         () => (count >>= 1),

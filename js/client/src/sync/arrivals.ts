@@ -50,11 +50,15 @@ export type Held = Key & { identity: number };
 const nameOf = ({ table, id }: Key) => `${table} ${id}`;
 
 /**
- * Tells a record of a space from any other that has had its id, there or elsewhere. It says where and when the record was
- * created, and no move changes it. It is 0 for a missing record.
+ * Tells a record of a space from any other that has had its id, there or elsewhere. If its create gave it none, that is
+ * made from where and when it was created. It is 0 for a missing record.
  */
 export const identityOf = (space: string, { born, origin }: StoredRecord) =>
   born && (origin ?? tagOf(space) * SEQ_SPAN + (born % SEQ_SPAN));
+
+/** Reports whether a record of a space has an identity, as its first or as an alias. */
+export const isRecord = (space: string, record: StoredRecord, identity: number) =>
+  !!record.born && (identityOf(space, record) === identity || !!record.aliases?.includes(identity));
 
 const identityIn = (tx: Transaction, space: string, key: Key) =>
   identityOf(space, decodeRecord(tx.records.peek(space, key)));

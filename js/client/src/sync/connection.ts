@@ -254,8 +254,7 @@ export class Connection {
     if (!this.hasMadeRoom) {
       this.hasMadeRoom = true;
       await makeRoom(this.store, true);
-      if (epoch)
-        await prepareForRestore(this.store, [...session.lenses().catalog.versions.values()]);
+      if (epoch) await prepareForRestore(this.store);
     } else if (epoch && epoch !== session.carried.shortage.unsavedEpoch) {
       // The edits that are kept for a restore are wanted now, so a relay has its turn before they are shed.
       this.note(inbox.shift()!);

@@ -213,7 +213,7 @@ export function applyStep(
   installed();
   noteAllVacated(tx, space);
   tx.put(RESTORED, space, step.restored?.[0] ? { points: step.restored } : undefined);
-  if (step.restored) noteNamesakes(tx, space, step.restored, translator);
+  if (step.restored) noteNamesakes(tx, space, translator);
   if (hasOthers) noteRemoved(tx, space, arrived);
   noteReturned(tx, space, [...arrived.map(([key]) => key), ...parents]);
   // With one space and no edits, a device can know a record from nowhere else.

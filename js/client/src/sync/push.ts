@@ -1,7 +1,7 @@
 // The queue on its way to the server as pushes, and what their Verdicts do to it.
 
 import { noteUncreated } from "../edit/heard.js";
-import type { Translator } from "../lens/index.js";
+import { byId, type Translator } from "../lens/index.js";
 import { checkGap } from "../store/applied.js";
 import { device, QUEUE, type QueuedEdit } from "../store/layout.js";
 import {
@@ -299,7 +299,8 @@ function cut(
       left++;
       continue;
     }
-    let body = encodeEdit(trim ? { ...edit, ops: trim.trim(edit.ops) } : edit);
+    const ops = edit.seen ? edit.ops.map(byId) : edit.ops; // `seen` says the rest
+    let body = encodeEdit({ ...edit, ops: trim ? trim.trim(ops) : ops });
     if (body.length > MAX_EDIT_BYTES) body = new Uint8Array();
     const size = body.length + 3; // with its length
     const joins = continues(runs.at(-1), edit) && runBytes + size <= RUN_BYTES;

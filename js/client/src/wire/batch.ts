@@ -1,10 +1,10 @@
 // The edits of a run or a change, as they travel: compressed once, by the device that made them.
 //
 // A backlog compresses a quarter better when like is next to like, so its bodies are first taken apart
-// into columns: one for the times, one for the ids, one for the values of each slot, and one for all
+// into columns: one for the times, one for the ids and identities, one for the values of each slot, and one for all
 // the rest, which repeats almost exactly. docs/protocol.md has the layout.
 
-import { skipBase } from "./bodies.js";
+import { HAS_MEANT, skipBase } from "./bodies.js";
 import { ProtocolError, Reader, Writer } from "./codec.js";
 import { pack, readPacked, unpack, writePacked } from "./packed.js";
 
@@ -104,8 +104,10 @@ function fromColumns(data: Reader, count: number): Uint8Array[] {
 /** Copies one op, field by field. It serves both ways: for a row, every column is the same place. */
 function moveOp(from: Reader[], to: Writer[]): void {
   const [shapes, out] = [from[SHAPES], to[SHAPES]];
-  out.number(shapes.number()).number(shapes.number()); // kind and table
+  const kind = shapes.number();
+  out.number(kind).number(shapes.number()); // and table
   to[IDS].bytes(from[IDS].bytes());
+  if (kind > HAS_MEANT) to[IDS].bytes(from[IDS].bytes());
   out.bytes(shapes.bytes()); // follows
   const sets = shapes.number();
   out.number(sets);

@@ -79,31 +79,45 @@ export function firstKind(body: Uint8Array): number {
 }
 
 /** Catching up encodes thousands of records, and growing a new buffer for each would cost as much again. */
+/** Holds the place of the origin of a record that has only aliases. */
+const NO_ORIGIN = 2;
+
 const recordWriter = new Writer();
 
 export function encodeRecord(record: StoredRecord): Uint8Array {
-  const { born, arrived = 0, origin, deleted, deletion, cells } = record;
+  const { born, arrived = 0, origin, aliases = [], deleted, deletion, cells } = record;
   const w = recordWriter.clear();
-  if (origin) w.number(0).number(origin);
+  if (origin || aliases[0])
+    for (const n of [origin ?? NO_ORIGIN, ...aliases]) w.number(0).number(n);
   w.number(born).number(2 * arrived + Number(deleted));
   if (deleted) writeStamp(w, deletion ?? NOBODY);
   return writeCells(w, cells).finish();
 }
 
-/** Reads the start of a record's body. Only one that has moved begins with 0 and its origin. */
-function readStart(r: Reader): [born: number, state: number, origin?: number] {
-  const [born, state] = [r.number(), r.number()];
-  return !born && state > 1 ? [r.number(), r.number(), state] : [born, state];
+/** Reads the start of a record's body. It begins with 0 and an identity for its origin, and for each alias. */
+function readStart(r: Reader, identities?: number[]): [born: number, state: number] {
+  for (;;) {
+    const [born, state] = [r.number(), r.number()];
+    if (born || state < 2) return [born, state];
+    identities?.push(state);
+  }
+}
+
+function readHead(r: Reader): StoredRecord {
+  const identities: number[] = [];
+  const [born, state] = readStart(r, identities);
+  const record: StoredRecord = { born, deleted: state % 2 === 1, cells: [] };
+  if (state > 1) record.arrived = Math.floor(state / 2);
+  if (identities[0] > NO_ORIGIN) record.origin = identities[0];
+  if (identities[1]) record.aliases = identities.slice(1);
+  return record;
 }
 
 /** Without a body, returns a record that has not been created. */
 export function decodeRecord(body: Uint8Array | undefined): StoredRecord {
   if (!body) return { born: 0, deleted: false, cells: [] };
   const r = new Reader(body);
-  const [born, state, origin] = readStart(r);
-  const record: StoredRecord = { born, deleted: state % 2 === 1, cells: [] };
-  if (state > 1) record.arrived = Math.floor(state / 2);
-  if (origin) record.origin = origin;
+  const record = readHead(r);
   if (record.deleted) record.deletion = readStamp(r);
   readCells(r, record.cells);
   return record;
@@ -111,8 +125,7 @@ export function decodeRecord(body: Uint8Array | undefined): StoredRecord {
 
 /** Returns what tells which record a body is of, and whether that is deleted. It has no cells. */
 export function decodeHead(body: Uint8Array | undefined): StoredRecord {
-  const [born, state, origin] = body?.length ? readStart(new Reader(body)) : [0, 0];
-  return { born, origin, deleted: state % 2 === 1, cells: [] };
+  return body?.length ? readHead(new Reader(body)) : decodeRecord(undefined);
 }
 
 /** Returns the `arrived` of the decoded record, or 0. */
@@ -169,15 +182,25 @@ export function readConflict(r: Reader): Conflict {
   return before.length > 0 ? { ...sides, before } : sides;
 }
 
-function writeOp(w: Writer, { kind, table, id, follows = [], sets }: Op): void {
-  writeFollows(w.number(kind).number(table).text(id), follows);
+/** Is added to the kind of an op whose id is followed by its `meant`. */
+export const HAS_MEANT = 16;
+
+function writeOp(w: Writer, { kind, table, id, meant, follows = [], sets }: Op): void {
+  w.number(meant?.[0] ? kind + HAS_MEANT : kind)
+    .number(table)
+    .text(id);
+  if (meant?.[0]) writeFollows(w, meant);
+  writeFollows(w, follows);
   w.list(sets, (w, { slot, value, base }) => writeBase(w.number(slot).value(value), base));
 }
 
 function readOp(r: Reader): Op {
-  const [kind, table, id, follows] = [r.number() as OpKind, r.number(), r.text(), readFollows(r)];
+  const [first, table, id] = [r.number(), r.number(), r.text()];
+  const meant = first > HAS_MEANT && readFollows(r);
+  const [kind, follows] = [(meant ? first - HAS_MEANT : first) as OpKind, readFollows(r)];
   if (kind < CREATE || kind > ERASE) throw new ProtocolError(`no op has kind ${kind}`);
   const op: Op = { kind, table, id, sets: r.list(readSet) };
+  if (meant) op.meant = meant;
   if (kind === ARRIVE) {
     const [record, conflicts] = [decodeRecord(r.bytes()), new Reader(r.bytes())];
     const isItsDelete = (c: Conflict) =>
@@ -199,7 +222,7 @@ function writeFollows(w: Writer, follows: Follows): void {
   w.bytes(list.finish());
 }
 
-function readFollows(outer: Reader): Follows {
+export function readFollows(outer: Reader): Follows {
   const follows: Follows[number][] = [];
   for (const r = new Reader(outer.bytes()); r.more;) {
     const [launch, number] = [r.number(), r.number()];

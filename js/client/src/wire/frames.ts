@@ -1,14 +1,14 @@
 // The frames of the device protocol. A device encodes its own and decodes the server's. A few go both ways.
 
-import type { Code, Conflict } from "../lens/index.js";
+import type { Code, Conflict, Follows } from "../lens/index.js";
 import { decodeUtf8 } from "../platform.js";
 import { readEdits, writeEdits } from "./batch.js";
-import { readConflict } from "./bodies.js";
+import { readConflict, readFollows } from "./bodies.js";
 import { ProtocolError, Reader, Writer } from "./codec.js";
 import { readPacked, unpack } from "./packed.js";
 import { checksum, readKey, unpackSegment, type Key } from "./pages.js";
 
-export const PROTOCOL = 5;
+export const PROTOCOL = 6;
 export const PATH = "/v1/sync";
 
 export { MAX_EDIT_BYTES } from "./bodies.js";
@@ -85,6 +85,8 @@ export interface Erased {
   since: number[];
   /** In an answer, the position of the space's last erasure. */
   last?: number;
+  /** In an answer, for each record, the `meant` of the op that would announce its erasure. */
+  stays?: Follows[];
 }
 
 export type DeviceFrame =
@@ -361,6 +363,7 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
     keys: r.list(readKey),
     since: r.list(() => r.number()),
     last: r.more ? r.number() : undefined,
+    stays: r.more ? r.list(readFollows) : undefined,
   }),
   65: (r) => ({
     kind: "welcome",

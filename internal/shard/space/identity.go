@@ -1,0 +1,387 @@
+package space
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// Suppose that pump-7 moves away, that a namesake takes its id, and that the cluster is then restored. An edit from before the
+// restore has no seen to say which of the two it is for, and goes by the identity that it names: see [lens.Meant].
+//
+// A record that is here has its identity with it. When one leaves or is erased, the space notes a position at which it had its
+// id. That stands in for the edit's seen, so the edit follows its record, or is erased with it, as if there had been no restore.
+// If the space knows the identity in neither way, the record has been lost, and the edit reaches no other.
+
+func (s spaceKeys) staysKey(record wire.Key) key { return s.movesKey(movesStays).record(record) }
+
+// A history is what a space knows of the records that have had an id.
+type history struct {
+	tenures
+	stays lens.Stays
+}
+
+func (h *history) readStays(r *wire.Reader) { h.stays = wire.ReadMeant(r).Stays() }
+
+func (s *state) historyOf(record wire.Key) (h history) {
+	h.tenures = s.tenuresOf(record)
+	s.err = cmp.Or(s.err, s.machine.recall(s.staysKey(record), h.readStays))
+	return h
+}
+
+func (v *View) historyOf(record wire.Key) (h history) {
+	h.tenures = v.tenuresOf(record)
+	v.reader.decode(v.staysKey(record), h.readStays)
+	return h
+}
+
+// addStays notes that some identities had an id at a position. It keeps as many as there are addresses.
+func (s *state) addStays(record wire.Key, position uint64, identities ...uint64) {
+	all := slices.DeleteFunc(s.historyOf(record).stays, func(stay lens.Stay) bool { return slices.Contains(identities, stay.Identity) })
+	for _, identity := range identities {
+		all = append(all, lens.Stay{Position: position, Identity: identity})
+	}
+	s.machine.remember(s.staysKey(record), wire.AppendString(nil, all[max(len(all)-maxAddresses, 0):].Meant()))
+}
+
+// An occupant is the record that has an id now.
+type occupant struct {
+	came       uint64
+	identities []uint64
+}
+
+// readOccupants returns those of some records that the space had when it was last committed.
+func (s *state) readOccupants(records []wire.Key) map[wire.Key]occupant {
+	found := map[wire.Key]occupant{}
+	s.err = cmp.Or(s.machine.readSpace(s.name, func(r *Reader) error {
+		r.essential = true
+		v := r.Space(s.name)
+		for _, record := range records {
+			if stored := v.Record(record.Table, record.ID); stored.Status() != lens.Missing {
+				found[record] = occupant{max(stored.Arrived, stored.Born/lens.MaxOps), append(slices.Clone(stored.Aliases), stored.Identity(s.name))}
+			}
+		}
+		return nil
+	}), s.err)
+	return found
+}
+
+// endStays comes before some records leave or are erased. All must be committed.
+func (s *state) endStays(records []wire.Key) {
+	occupants := s.readOccupants(records)
+	for _, record := range records {
+		if h, found := occupants[record]; found {
+			s.addStays(record, h.came, h.identities...)
+		}
+	}
+}
+
+// noteForwardedCreate lets the ops that name a device's create follow it by a route.
+func (d *decision) noteForwardedCreate(op *lens.Op, route uint64) {
+	named := op.Meant.Record()
+	if named.New && d.run.Launch != 0 && d.space.historyOf(recordOf(op)).stays.Find(named.Identity) == 0 {
+		d.space.addStays(recordOf(op), route-1, named.Identity)
+	}
+}
+
+// A naming is what an edit that has no seen says of one of its records.
+type naming struct {
+	lens.Named
+	movedIn       bool // see [lens.Meant.MovedIn]
+	creates       bool
+	restored      bool   // the edit is from before a restore,
+	before        uint64 // and its author had read so far
+	hasLostCursor bool   // see [lens.Meant.Shared]
+	shared        uint64
+}
+
+// namings returns those of an edit, of which the first for each record counts.
+func (l *links) namings(edit *wire.Edit) (all map[wire.Key]naming) {
+	for i := range edit.Ops {
+		op := &edit.Ops[i]
+		if op.Meant == "" {
+			continue
+		}
+		shared, hasLostCursor := op.Meant.Shared()
+		if edit.Seen != 0 && !hasLostCursor { // its seen has then been inferred from its bases
+			continue
+		} else if all == nil {
+			all = map[wire.Key]naming{}
+		}
+		before, restored := op.Meant.Before()
+		add := func(record wire.Key, named lens.Named, creates bool) {
+			if _, found := all[record]; !found {
+				all[record] = naming{named, op.Meant.MovedIn(), creates, restored, before, hasLostCursor, shared}
+			}
+		}
+		add(recordOf(op), op.Meant.Record(), op.Kind == lens.Create)
+		for link, parent := range op.Parents(l.binding[op.Table]) {
+			add(wire.Key{Table: link.Table, ID: parent}, op.Meant.Parent(link.Slot), false)
+		}
+	}
+	return all
+}
+
+// erased reports whether the record that an edit is for has been erased, by what it names or else by how far its author had
+// read. reserved says whether the id has been. If the result is not sure, only the id says which record that is.
+func (h history) erased(n naming, reached uint64, reserved bool) (erased, sure bool) {
+	at := func(position uint64) bool {
+		if t := h.meantBy(position); t != nil {
+			return t.erased
+		}
+		return reserved
+	}
+	if erased, sure = h.stays.Erased(n.Named, n.before, at); sure {
+		return erased, true
+	}
+	return at(reached), h.meantBy(reached) != nil
+}
+
+// erasedFor returns a function that reports whether the record with an id which an edit is for has been erased.
+func (d *decision) erasedFor(edit *wire.Edit) func(wire.Key) bool {
+	s, namings := d.space, d.namingsOf(edit)
+	return func(record wire.Key) bool {
+		n, reached := namings[record], edit.Reached()
+		if n.hasLostCursor {
+			n = naming{}
+		} else if n.Identity == 0 {
+			reached = cmp.Or(reached, s.placeOf(n))
+		}
+		erased, _ := s.historyOf(record).erased(n, reached, s.isErased(record))
+		return erased
+	}
+}
+
+// namingsOf returns none for a late edit, which has been given a seen on its way.
+func (d *decision) namingsOf(edit *wire.Edit) map[wire.Key]naming {
+	if d.isLate() {
+		return nil
+	}
+	all := d.links.Load().namings(edit)
+	for record, n := range all {
+		if identity := d.space.remadeAs(record, n); identity != 0 {
+			n.Identity = identity
+			all[record] = n
+		}
+	}
+	return all
+}
+
+// Suppose that Ana and Bo each create the drug aspirin, and that a restore loses both creates. Ana's is lost for good, and Bo's is
+// sent again. It would have merged with hers, so the edits that name her record are for his. That is not so if he had seen
+// her record leave. He had then read further than anybody who edited it here.
+
+// A remade is a record that has taken in a create from before a restore, and had never moved by then.
+type remade struct {
+	identity uint64 // of that create
+	before   uint64 // how far its author had read; the least, if there have been several
+	came     uint64
+}
+
+func (m *remade) read(r *wire.Reader) { *m = remade{r.Uint(), r.Uint(), r.Uint()} }
+
+func (s *state) remadeOf(record wire.Key) (m remade) {
+	s.err = cmp.Or(s.err, s.machine.recall(s.movesKey(movesRemade).record(record), m.read))
+	return m
+}
+
+// noteRemade comes before the space takes in the ops of an applied edit at a position.
+func (d *decision) noteRemade(ops []lens.Op, position uint64) {
+	for i := 0; i < len(ops) && d.targets != nil; i++ {
+		s, record := d.space, recordOf(&ops[i])
+		t, now := d.targets[record], remade{came: position}
+		if ops[i].Kind != lens.Create || !t.restored || len(s.tenuresOf(record)) > 0 {
+			continue
+		} else if s.has(record) {
+			now.came = d.occupants[record].came
+		}
+		if now.identity, now.before = t.Identity, t.before; s.has(record) && t.hasLostCursor { // it has added no alias
+			continue
+		} else if was := s.remadeOf(record); now.identity != 0 && (was.came != now.came || was.before > now.before) {
+			s.machine.remember(s.movesKey(movesRemade).record(record), wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, now.identity), now.before), now.came))
+		}
+	}
+}
+
+// remadeAs returns the identity of the record that has been made in place of one which a restore has lost, or 0.
+func (s *state) remadeAs(record wire.Key, n naming) uint64 {
+	point := s.restores.before(n.before, s.head)
+	if point == 0 || n.Identity == 0 || n.New || n.movedIn {
+		return 0
+	} else if m := s.remadeOf(record); m.came > point && m.before < n.before && !s.hasChangedHands(record) {
+		return m.identity
+	}
+	return 0
+}
+
+// placeOf returns what stands in for seen if the space does not know a record by its identity, or 0.
+func (s *state) placeOf(n naming) uint64 {
+	switch {
+	case s.restores.before(n.before, s.head) == 0:
+		return min(n.before, s.head)
+	case n.creates: // its author had seen all that the backup has
+		return s.head
+	case n.before <= s.restores.before(forEver, s.head):
+		return n.before
+	}
+	return 0
+}
+
+// A target is the record with an id that the edit just decoded is for.
+type target struct {
+	naming
+	position uint64 // at which it had the id, or 0 if none is known
+	found    bool   // by its identity, among the stays
+}
+
+// isInDoubt reports whether a record may have a namesake that an edit would reach. Otherwise its identity is not worth a read.
+func (s *state) isInDoubt(record wire.Key, n naming) bool {
+	return n.restored || n.hasLostCursor || n.Identity != 0 && !n.creates && s.moves.departed != 0 && len(s.tenuresOf(record)) > 0
+}
+
+// findTargets follows the decoding of an edit.
+func (d *decision) findTargets() {
+	s := d.space
+	d.targets = nil
+	for record, n := range d.namingsOf(&d.edit) {
+		if !s.isInDoubt(record, n) {
+			continue
+		} else if d.targets == nil {
+			d.targets = map[wire.Key]target{}
+		}
+		h, t := s.historyOf(record), target{naming: n}
+		switch t.position = h.stays.Find(n.Identity); {
+		case n.hasLostCursor:
+			t.position = 0
+		case t.position != 0:
+			if t.found = true; h.present() != nil && areOfOneRecord(h.at(t.position), h.present()) { // it has come back
+				t.position = s.head
+			}
+		case n.Identity == 0 || n.creates:
+			t.position = s.placeOf(n)
+		default:
+			t.position = s.head
+		}
+		d.targets[record] = t
+	}
+}
+
+// reached returns a position at which an id stood for the record that the edit just decoded is for, or 0 if none is known.
+func (d *decision) reached(record wire.Key) uint64 {
+	return cmp.Or(d.targets[record].position, d.edit.Reached())
+}
+
+// meansLost says why the edit just decoded is rejected, if it is for a record that the space has never had or a restore has lost,
+// and would reach another. A create may change a record that has its id, unless its author had seen that one leave.
+func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, _ Refusal) {
+	s := d.space
+	for _, record := range slices.SortedFunc(maps.Keys(d.targets), wire.Key.Compare) {
+		t := d.targets[record]
+		if t.found || t.Identity == 0 && !t.hasLostCursor {
+			continue
+		}
+		var here occupant
+		if known := true; s.has(record) {
+			if here, known = d.occupantOf(record, seq); !known {
+				return "", "", Costly
+			}
+		}
+		switch isHere := here.came != 0; {
+		case slices.Contains(here.identities, t.Identity):
+			t.position, t.found = s.head, true
+			d.targets[record] = t
+		case t.hasLostCursor:
+			if d.mayBeAnother(record, t, here) {
+				return lens.RecordMissing, fmt.Sprintf(lostCursorReason, record.ID), NotRefused
+			}
+		case t.creates:
+			if s.isErased(record) || isHere && d.hadCome(record, here, s.restores.before(t.before, s.head)) {
+				return lens.IDTaken, fmt.Sprintf("a restore has given the id %.60q back to an earlier record", record.ID), NotRefused
+			}
+		case isHere || s.isErased(record) || d.onwardRoute(record) != 0:
+			return lens.RecordMissing, fmt.Sprintf("record %.60q was lost in a restore or never created, and its id is that of another record", record.ID), NotRefused
+		}
+	}
+	return "", "", NotRefused
+}
+
+const lostCursorReason = "the cursor is from before a restore, and %.60q may now be the id of another record: read it again"
+
+// hadCome reports whether the record that has an id had been in the space by a position.
+func (d *decision) hadCome(record wire.Key, here occupant, position uint64) bool {
+	return here.came <= position || slices.ContainsFunc(d.space.historyOf(record).stays, func(stay lens.Stay) bool {
+		return stay.Position <= position && slices.Contains(here.identities, stay.Identity)
+	})
+}
+
+// mayBeAnother reports whether the op of an HTTP writer with a lost cursor would reach a record that it cannot be known to have read.
+// A create may change one that has come since, as it may any that its author has not seen.
+func (d *decision) mayBeAnother(record wire.Key, t target, here occupant) bool {
+	if t.creates && t.shared != 0 {
+		return false
+	}
+	d.beginForwarding()
+	route := d.routeOf(record, !t.creates)
+	if route == 0 {
+		return here.came != 0 && !d.hadCome(record, here, t.shared)
+	}
+	h := d.space.historyOf(record)
+	return !slices.ContainsFunc(h.stays, func(stay lens.Stay) bool {
+		return (stay.Position <= t.shared || stay.Identity == t.Identity) && areOfOneRecord(h.at(stay.Position), h.at(route-1))
+	})
+}
+
+// An HTTP writer names no identities. So its cursor says when an id last passed from one record to another. If that was in a history
+// which has been lost, nobody can tell which records it had read.
+
+// noteReuse notes the position of an edit that gives a record the id of another.
+func (s *state) noteReuse(position uint64) {
+	s.machine.remember(s.movesKey(movesReused), wire.AppendUint(nil, position))
+}
+
+// Reused returns the position at which a record last took the id of another, or 0.
+func (v *View) Reused() (position uint64) {
+	v.reader.decode(v.movesKey(movesReused), func(r *wire.Reader) { position = r.Uint() })
+	return position
+}
+
+// occupantOf returns the record that has an id. Like [decision.takesHidden], it reads only for the first edit of a batch that is
+// prepaid. It then reads those of the next edits too, up to as many as one edit may have.
+func (d *decision) occupantOf(record wire.Key, seq uint64) (h occupant, known bool) {
+	if d.occupants == nil && d.mayRead && seq == d.firstSeq {
+		wanted := map[wire.Key]naming{}
+		var edit wire.Edit
+		for i, body := range d.bodies.All {
+			if len(wanted) >= lens.MaxOps {
+				break
+			} else if d.run.Seq+uint64(i) >= seq && edit.Decode(body) == nil {
+				maps.Copy(wanted, d.namingsOf(&edit))
+			}
+		}
+		maps.DeleteFunc(wanted, func(record wire.Key, n naming) bool { return !d.space.has(record) })
+		d.occupants = d.space.readOccupants(slices.SortedFunc(maps.Keys(wanted), wire.Key.Compare))
+	}
+	h, known = d.occupants[record]
+	return h, known
+}
+
+// noteOccupants comes before the space takes in the ops of an applied edit at a position. It spares the run's later edits a read.
+func (d *decision) noteOccupants(ops []lens.Op, position uint64) {
+	for i := 0; i < len(ops) && (d.occupants != nil || d.targets != nil); i++ {
+		record, identity := recordOf(&ops[i]), ops[i].Meant.Record().Identity
+		if ops[i].Kind != lens.Create {
+			continue
+		} else if d.occupants == nil {
+			d.occupants = map[wire.Key]occupant{}
+		}
+		if !d.space.has(record) && identity != 0 {
+			d.occupants[record] = occupant{position, []uint64{identity}}
+		} else if !slices.Contains(d.occupants[record].identities, identity) {
+			delete(d.occupants, record) // it may have a new alias
+		}
+	}
+}

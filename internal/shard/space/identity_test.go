@@ -1,0 +1,285 @@
+package space
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A namesakes is a shard in whose three spaces every job has the id j, and a model of it.
+type namesakes struct {
+	*yard
+	jobs  map[uint64]string    // by its first identity, the space of each job that has not been erased
+	first map[uint64]uint64    // by any identity, the first of the job that has it
+	knows map[knownIn]struct{} // the identities that each space has had
+	spent map[string]bool      // the spaces in which the id has been erased
+}
+
+type knownIn struct {
+	space    string
+	identity uint64
+}
+
+var threeCrews = []string{crew, otherCrew, thirdCrew}
+
+func (n *namesakes) jobIn(space string) uint64 {
+	for job, at := range n.jobs {
+		if at == space {
+			return job
+		}
+	}
+	return 0
+}
+
+func (n *namesakes) arrive(job uint64, space string) {
+	n.jobs[job] = space
+	for identity, first := range n.first {
+		if first == job {
+			n.knows[knownIn{space, identity}] = struct{}{}
+		}
+	}
+}
+
+// create makes a job, or gives the one that is there an alias.
+func (n *namesakes) create(space string, identity uint64) {
+	n.gets("", office, space, n.createAs(space, identity))
+	if n.first[identity] = n.jobIn(space); n.first[identity] == 0 {
+		n.first[identity] = identity
+	}
+	n.arrive(n.first[identity], space)
+}
+
+// copied returns what a restore brings back. After an unsafe recovery, the spaces do not know where their logs had ended.
+func (n *namesakes) copied(t *testing.T, isUnsafe bool) *namesakes {
+	y := n.restoredBy(t, func(item Item) []Item {
+		if isUnsafe {
+			return []Item{item}
+		}
+		return item.Restored()
+	})
+	return &namesakes{y, maps.Clone(n.jobs), maps.Clone(n.first), maps.Clone(n.knows), maps.Clone(n.spent)}
+}
+
+// check sends an edit that names an identity. It must reach the job that has that, or else nothing.
+func (n *namesakes) check(t *testing.T, to knownIn, edit wire.Edit, text string) {
+	want, wantIn := lens.RecordMissing, ""
+	if _, isKnown := n.knows[to]; isKnown {
+		if want, wantIn = "", n.jobs[n.first[to.identity]]; wantIn == "" {
+			want = lens.RecordErased
+		}
+	}
+	if verdict := n.send(van, to.space, edit); verdict.Code != want {
+		t.Fatalf("%s, for %v, has the verdict %+v, want %q", text, to, verdict, want)
+	}
+	for _, space := range threeCrews {
+		n.view(space, func(v *View) {
+			if doc, _ := n.translator.Load().Get(1, "inspections", "j", v); mentionsText(doc, text) != (space == wantIn) {
+				t.Fatalf("%s is for %v, and %s has %v", text, to, space, doc)
+			}
+		})
+	}
+	if n.mentions(text) == (want == lens.RecordErased) {
+		t.Fatalf("%s has the code %q, and whether the shard keeps it is wrong", text, want)
+	}
+}
+
+func mentionsText(doc map[string]any, text string) bool {
+	return strings.Contains(fmt.Sprint(doc), text)
+}
+
+func playNamesakes(t *testing.T, seed uint64) {
+	r := rand.New(rand.NewPCG(seed, 0))
+	n := &namesakes{startYard(t), map[uint64]string{}, map[uint64]uint64{}, map[knownIn]struct{}{}, map[string]bool{}}
+	for _, space := range threeCrews {
+		n.execute(MeetCommand(space, van.Subject, Quotas{}, 0))
+		n.gets("", office, space, n.edit(space, op("create", "inspections", "other", nil)))
+	}
+	var backups []*namesakes
+	var created []knownIn
+	var pending []func()
+	for step := range 40 {
+		space, other := threeCrews[r.IntN(3)], threeCrews[r.IntN(3)]
+		job, isFree := n.jobIn(space), func(space string) bool { return n.jobIn(space) == 0 && !n.spent[space] }
+		switch dice := r.IntN(20); {
+		case dice < 3 && (isFree(space) || job != 0 && dice == 0):
+			created = append(created, knownIn{space, uint64(100 + step)})
+			n.create(space, uint64(100+step))
+			t.Log("create", created[len(created)-1])
+		case dice == 3 && len(created) > 0:
+			if lost := created[r.IntN(len(created))]; n.first[lost.identity] == 0 && !n.spent[lost.space] {
+				n.create(lost.space, lost.identity)
+				t.Log("create again", lost)
+			}
+		case dice > 3 && dice < 10 && job != 0 && isFree(other):
+			n.tour("j", space, other)
+			n.arrive(job, other)
+			t.Log("move", job, "to", other)
+		case dice == 10 && job != 0:
+			n.eraseIn(ErasureQuestion{Space: space, Root: n.inspection("j")})
+			delete(n.jobs, job)
+			n.spent[space] = true
+			t.Log("erase", job)
+		case dice == 11 || dice == 12:
+			backups = append(backups, n.copied(t, r.IntN(3) == 0))
+			t.Log("backup", len(backups)-1)
+		case dice == 13 && len(backups) > 0:
+			i := r.IntN(len(backups))
+			n = backups[i].copied(t, true)
+			t.Log("restore", i)
+		case dice > 13 && job != 0:
+			text, to := fmt.Sprintf("edit %d.", step), knownIn{space, job}
+			edit := n.edit(space, note("j", text))
+			meant := lens.Meant("").WithRecord(lens.Named{Identity: job})
+			if dice%2 == 0 {
+				photo := photoOf(fmt.Sprint("p", step), "j")
+				photo.Set = map[string]any{"url": text}
+				edit = n.edit(space, photo)
+				link := n.catalog().Version(1).TableBySlot(edit.Ops[0].Table).Link.Slot
+				meant = lens.Meant("").WithRecord(lens.Named{Identity: 99, New: true}).WithParent(link, lens.Named{Identity: job})
+			}
+			edit.Seen, edit.Ops[0].Meant = 0, meant.WithBefore(edit.Seen)
+			pending = append(pending, func() { n.check(t, to, edit, text) })
+			t.Log(text, to)
+		}
+	}
+	n.crash()
+	for _, send := range pending {
+		send()
+	}
+}
+
+func TestAnEditReachesOnlyTheRecordThatItNamesInRandomStories(t *testing.T) {
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { playNamesakes(t, 9100+seed) })
+	}
+}
+
+// The van had seen the first job leave, and has made a second. The restore brings the first back, or leaves it away.
+func TestACreateThatIsSentAfterARestoreChangesNoEarlierRecordWithItsID(t *testing.T) {
+	for name, want := range map[string]lens.Code{"it is back": lens.IDTaken, "it is away": "", "it is erased": lens.IDTaken} {
+		t.Run(name, func(t *testing.T) {
+			y := startYard(t, "j")
+			backup := y.restored(t)
+			if y.tour("j", crew, otherCrew); name == "it is away" {
+				backup = y.restored(t)
+			}
+			edit := y.edit(crew, op("create", "inspections", "j", map[string]any{"notes": "Second"}))
+			edit.Seen, edit.Ops[0].Meant = 0, lens.Meant("").WithRecord(lens.Named{Identity: 7, New: true}).WithBefore(edit.Seen)
+			if y = backup; name == "it is erased" {
+				y.erase(y.inspection("j"))
+			}
+			if y.gets(want, van, crew, edit); want == "" {
+				y.holds(crew, "j", "notes", "Second")
+				y.holds(otherCrew, "j", "notes", "<nil>")
+			} else if !y.mentions("Second") {
+				t.Error("the edit is not kept")
+			}
+		})
+	}
+}
+
+// The office and the van each create the job, and the van goes on to change it. The restore has lost both creates.
+func TestTwoCreatesOfOneIDAreOneRecordAfterARestore(t *testing.T) {
+	y := startYard(t, "other").restored(t)
+	send := func(w Writer, identity uint64, named lens.NamedOp) {
+		edit := y.edit(crew, named)
+		edit.Seen, edit.Ops[0].Meant = 0, lens.Meant("").WithRecord(lens.Named{Identity: identity, New: true}).WithBefore(9)
+		y.gets("", w, crew, edit)
+	}
+	send(office, 7, op("create", "inspections", "j", nil))
+	send(van, 8, op("create", "inspections", "j", nil))
+	y.tour("j", crew, otherCrew)
+	y.gets("", office, crew, y.createAs(crew, 9))
+	send(van, 8, note("j", "Leaks"))
+	y.holds(otherCrew, "j", "notes", "Leaks")
+}
+
+// The first job's create is lost for good. The van edits that job having read through 5, and a second create comes again.
+func TestAnEditToALostRecordGoesToOneThatWouldHaveMergedWithIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		read    uint64 // by the author of the second create
+		movedIn bool
+		then    string
+		want    lens.Code
+	}{
+		"it had not seen the first":   {3, false, "", ""},
+		"and its job has left":        {3, false, "leave", ""},
+		"and its job is erased":       {3, false, "erase", lens.RecordErased},
+		"and a third has the id":      {3, false, "leave create", lens.RecordMissing},
+		"it had seen the first leave": {6, false, "", lens.RecordMissing},
+		"the first had moved in":      {3, true, "", lens.RecordMissing},
+	} {
+		t.Run(name, func(t *testing.T) {
+			y := startYard(t, "other").restored(t)
+			create, edit := y.createAs(crew, 8), y.edit(crew, note("j", "Leaks"))
+			create.Seen, create.Ops[0].Meant = 0, create.Ops[0].Meant.WithBefore(c.read)
+			if edit.Seen, edit.Ops[0].Meant = 0, lens.Meant("").WithRecord(lens.Named{Identity: 7}).WithBefore(5); c.movedIn {
+				edit.Ops[0].Meant = edit.Ops[0].Meant.WithMovedIn()
+			}
+			y.gets("", office, crew, create)
+			for step := range strings.FieldsSeq(c.then) {
+				map[string]func(){
+					"leave":  func() { y.tour("j", crew, otherCrew) },
+					"erase":  func() { y.erase(y.inspection("j")) },
+					"create": func() { y.gets("", office, crew, y.createAs(crew, 9)) },
+				}[step]()
+			}
+			y.gets(c.want, van, crew, edit)
+		})
+	}
+}
+
+func TestAKeptEditToALostRecordOutlivesTheErasureOfANamesake(t *testing.T) {
+	y, edit := playRestore(t, "create", "backup", "leave", "create", "edit", "restore")
+	y.gets(lens.RecordMissing, van, crew, edit)
+	if y.erase(y.inspection("j")); !y.mentions("Leaks") {
+		t.Error("the kept edit has lost its values")
+	}
+}
+
+// An operator repeats the erasure of a job that the backup lacks, or somebody makes the job again before it is erased.
+func TestAnEditToALostRecordIsErasedWithIt(t *testing.T) {
+	for _, end := range [][]string{{"erase"}, {"create again", "erase"}} {
+		y, edit := playRestore(t, slices.Concat([]string{"other", "backup", "create", "edit", "restore"}, end)...)
+		if y.gets(lens.RecordErased, van, crew, edit); y.mentions("Leaks") {
+			t.Errorf("after %v, the shard keeps the edit's values", end)
+		}
+	}
+}
+
+// The second job was erased after the backup, and an operator repeats that.
+func TestAnErasureThatReservesAnIDTakesTheEditsToALostRecordToo(t *testing.T) {
+	y, edit := playRestore(t, "create", "backup", "leave", "create", "edit", "restore")
+	plan := must.Get(PlanErasure.Answer(must.Get(y.Query(must.Get(PlanErasure.Query(ErasureQuestion{Space: crew, Root: y.inspection("j")}))))))
+	plan.Reserves = true
+	y.execute(plan.Add(crew, "ops", 1))
+	if y.gets(lens.RecordErased, van, crew, edit); y.mentions("Leaks") {
+		t.Error("the shard keeps the edit's values")
+	}
+}
+
+func TestABacklogFromBeforeARestoreIsDecidedInOneBatch(t *testing.T) {
+	y := startYard(t, "a", "b", "c").restored(t)
+	var bodies []string
+	for _, id := range []string{"a", "b", "c"} {
+		edit := y.edit(crew, note(id, "Leaks"))
+		y.view(crew, func(v *View) {
+			op := &edit.Ops[0]
+			op.Meant = op.Meant.WithRecord(lens.Named{Identity: v.Record(op.Table, id).Identity(crew)}).WithBefore(3)
+		})
+		edit.Seen = 0
+		bodies = append(bodies, string(edit.Append(nil)))
+	}
+	b := batchOf(van, Run{Space: crew, Seq: 1, Version: 1, Edits: wire.MakeEdits(bodies...)})
+	b.Prepaid = true
+	if outcome := y.execute(b.Command()).Outcomes[0]; outcome.Next != 4 || len(outcome.Rejections) > 0 {
+		t.Errorf("got %+v", outcome)
+	}
+}

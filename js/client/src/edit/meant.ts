@@ -1,0 +1,38 @@
+// A new op names the records that it is for, as the view shows them: see lens/meant.ts.
+
+import { CREATE, MAX_OPS, meant, naming, newIdentity, text, withMovedIn } from "../lens/index.js";
+import type { Named, Op } from "../lens/index.js";
+import { randomNumber } from "../random.js";
+import { isTombstone } from "../store/erase.js";
+import { identityOf } from "../sync/arrivals.js";
+import { FIRST_PENDING_POSITION } from "../view/space-view.js";
+import type { Shown } from "../view/views.js";
+
+/** Returns ops that are about to be added to an edit. If the edit's records have gone, what the view has under their ids is not named. */
+export function withMeant({ view, layer }: Shown, ops: readonly Op[]): Op[] {
+  const created = new Map<string, Named>();
+  let movedIn = false;
+  const shapeOf = (table: number) => view.lenses.reader.shape(layer.version, table);
+  const named = (table: number, id: string, creates?: boolean): Named | undefined => {
+    if (!id || shapeOf(table)?.source?.kind === "entity") return;
+    const [record, name] = [view.record(table, id), `${table} ${id}`];
+    if (!record.born || layer.gone) {
+      if (creates && !created.has(name)) created.set(name, [newIdentity(randomNumber()), true]);
+      return created.get(name);
+    }
+    if (isTombstone(record)) return;
+    movedIn ||= !!record.arrived;
+    if (record.born < FIRST_PENDING_POSITION * MAX_OPS)
+      return [identityOf(view.name, record), false];
+    return record.origin ? [record.origin, true] : undefined;
+  };
+  return ops.map((op) => {
+    movedIn = false;
+    // A create that is made again keeps its identity.
+    if (op.kind === CREATE && meant(op)[0]) created.set(`${op.table} ${op.id}`, meant(op));
+    op = naming(op, named(op.table, op.id, op.kind === CREATE));
+    for (const { slot, to } of shapeOf(op.table)?.ties ?? [])
+      op = naming(op, named(to.slot, text({ cells: op.sets }, slot)), slot);
+    return movedIn ? withMovedIn(op) : op;
+  });
+}

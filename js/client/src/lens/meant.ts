@@ -1,0 +1,55 @@
+// Several records may have one id, in turn or in different spaces. An edit's `seen` says which of them it is for, but a
+// restore makes `seen` 0. So a create gives its record an identity, and every op names that of its record and of each parent
+// that it sets. If two devices each create one id, the record has both identities. An entity is known by its id alone.
+
+import { SEQ_SPAN } from "./conflict.js";
+import { CREATE, type Op, type Origin, type StoredRecord } from "./record.js";
+
+/** The keys of an op's `meant`, besides the slots that hold its parents' ids. */
+const [RECORD, BEFORE, MOVED_IN] = [0, 1, 3];
+/** The least that a record's body can hold. */
+const LEAST_IDENTITY = 3;
+const MAX_ALIASES = 32;
+
+/** `isNew` says that only the author's own pending create had made the record, so the server may have another with its id. */
+export type Named = readonly [identity: number, isNew: boolean];
+
+/** Makes an identity from a random number. It need only differ from those of records with the same id. */
+export const newIdentity = (random: number) => Math.max(random % SEQ_SPAN, LEAST_IDENTITY);
+
+const find = (op: Op, key: number) => op.meant?.find(([each]) => each === key);
+
+/** Returns the op's own record, or the parent in a slot, as its author knew it. The identity is 0 if it is not named. */
+export function meant(op: Op, key = RECORD): Named {
+  const [, identity = 0, isNew = false] = find(op, key) ?? [];
+  return [identity, isNew];
+}
+
+/** Has an op name its own record, or the parent in a slot, unless it does already. */
+export const naming = (op: Op, named: Named | undefined, key = RECORD): Op =>
+  !named || find(op, key) ? op : { ...op, meant: [...(op.meant ?? []), [key, ...named]] };
+
+/** If an op is from before a restore, returns how far its author had read then, or 0. */
+export const readBefore = (op: Op) => find(op, BEFORE)?.[1];
+
+/** Has an op say that, unless an earlier restore has. */
+export const withBefore = (op: Op, position: number) => naming(op, [position, false], BEFORE);
+
+/** Has an op say that a record which it names had come from another space. */
+export const withMovedIn = (op: Op) => naming(op, [0, false], MOVED_IN);
+
+/** Returns an op that names no identity but that which it gives, if it is a create. */
+export function byId(op: Op): Op {
+  if (!op.meant) return op;
+  const { meant: _, ...rest } = op;
+  return naming(rest, op.kind === CREATE && find(op, RECORD) ? meant(op) : undefined);
+}
+
+/** Comes before a create is applied. An HTTP writer's later ops name no identity, so its create adds no alias. */
+export function identify(record: StoredRecord, op: Op, from: Origin): void {
+  const [[identity, isNew], { born, origin, aliases = [] }] = [meant(op), record];
+  if (identity < LEAST_IDENTITY) return;
+  if (!born) record.origin = identity;
+  else if (isNew && from.launch && identity !== origin && !aliases.includes(identity))
+    record.aliases = [...aliases, identity].slice(-MAX_ALIASES);
+}
