@@ -11,12 +11,12 @@ It works in both directions, so a value that a newer version wrote also survives
 
 The restatement is not an op of the edit's version. Its conflicts are hidden, since the move beside it has the same ones, and it is left out of the work that a refusal keeps.
 
-Each move leaves two cells, so the steps used to run out at the 39th item that was moved into one record. Once an array is slow to fold, the server now empties it, which drops its cells, and writes it again: whole in the mover's slot, and then in each other slot what only that side had written. It does so only if every version then reads the same, with the lenses as they are and with blank ones.
+Each move leaves two cells, so the steps used to run out at the 39th item that was moved into one record. Once an array is slow to fold, the server now empties it, which drops its cells, and writes it again: whole in the mover's slot, and then in each other slot what only that side had written. It does so only if every version then reads the same, with the lenses as they are and with blank ones. It does so after a few moves, since a rule that reads the array otherwise met its limit of 64 KiB at the tenth, and the move was held.
 
 Wherever a restatement is left out, the record gets a note of that. `migrate amend` and `migrate rollback --amend` then fail, after the amendment has taken effect, and list those records. They also fail if a shard could not be asked.
 
 **Test.** `TestAnAmendmentRepairsAnItemThatWasMoved` in `model/lens/restate_test.go`. The test beside it plays random races of three versions under a wrong lens and under the right one, and compares them after the amendment.
-`js/client/test/arrays.test.ts` has the case on a real node, and a clash with such an edit. `TestAnAmendmentRepairsEachOfManyItemsThatWereMovedToOneRecord` moves 60.
+`js/client/test/arrays.test.ts` has the case on a real node, and a clash with such an edit. `TestAnAmendmentRepairsEachOfManyItemsThatWereMovedToOneRecord` moves 60, and `TestAnArrayThatIsWrittenAfreshStillMerges` in `internal/shard/space/items_test.go` adds a rule and late edits.
 `TestAnAmendmentListsTheRecordsThatItCouldNotRepair` in `internal/edge/api` and `TestAnAmendmentFailsUnlessItHasRepairedEveryMovedItem` in `internal/ops/cli` have the failure. `TestAnAmendmentRepairsManyItemsWhoseMoverHadMissedAWrite` in `model/lens/known_test.go` is expected to fail.
 
 **Cost.** Each move behind a converting lens reads its records, and so starts a proposal of its own. It logs the array once more, or up to three times when that is written afresh. The log and a record's history show those ops. A later conflict with a value in an array that was written afresh names the mover, and not whoever had entered it. Nodes and devices must upgrade together.

@@ -283,7 +283,7 @@ func (r *relocation) tryOn(record *Record, op *Op, index int) bool {
 //
 // The new cells are the mover's, whose later edits would take them as seen. So the mover must have seen all that they stand for.
 func (r *relocation) rewriteIfLong(c copying) {
-	if r.foldSteps[c.record] < maxRelocationSteps/64 || r.isSpent() || r.MayLeave != nil && r.MayLeave(c.record.table, c.record.id) {
+	if r.foldSteps[c.record] < maxRelocationSteps/256 || r.isSpent() || r.MayLeave != nil && r.MayLeave(c.record.table, c.record.id) {
 		return
 	} else if r.space.Record(c.record.table, c.record.id).Status() != Live {
 		return // the edit creates it, perhaps in another space

@@ -448,6 +448,40 @@ func TestARuleDoesNotJudgeARestatement(t *testing.T) {
 	}
 }
 
+// Ana moves so many parts that job b is written afresh. No rule judges that, and Bo's late changes still merge or clash.
+func TestAnArrayThatIsWrittenAfreshStillMerges(t *testing.T) {
+	var parts []any
+	for n := range 20 {
+		parts = append(parts, map[string]any{"id": fmt.Sprint(n), "mm": 200})
+	}
+	d := startMeasuredDepot(t, parts...)
+	d.send(office, crew, d.edit(crew, change("b", map[string]any{"parts": []any{part("own", "")}})))
+	noting := func(note string) lens.NamedOp {
+		named := op("update", "parts", "own", map[string]any{"note": note})
+		named.Base = map[string]any{"note": ""}
+		return named
+	}
+	merging, clashing := d.lowered(op("create", "parts", "new", map[string]any{"job": "b"})), d.lowered(noting("his"))
+	d.sendNew(ana, d.lowered(noting("hers")))
+	d.publishRules(`{name: count, collection: inspections, on: update, allow: "size(after.parts) <= size(before.parts) + 1"}`)
+	for n := range parts {
+		if code := d.sendNew(ana, d.lowered(moving(fmt.Sprint(n), "b"))); code != "" {
+			t.Fatalf("the verdict on move %d is %q: %s", n, code, d.keptIn(crew)[0].Reason)
+		}
+	}
+	d.view(crew, func(v *View) {
+		if cells := len(v.Record(d.inspection("b").Table, "b").Cells); cells >= 2*len(parts) {
+			t.Errorf("job b has %d cells", cells)
+		}
+	})
+	if d.sendNew(bo, merging); d.isTold() || strings.Count(d.field(crew, "b", "parts"), "id:") != len(parts)+2 {
+		t.Errorf("told is %v, and the parts are %s", d.isTold(), d.field(crew, "b", "parts"))
+	}
+	if d.sendNew(bo, clashing); !d.isTold() {
+		t.Error("nobody is told of the clash")
+	}
+}
+
 // Bo has moved the part first. Ana's move then takes it from his job, and has nothing left to write in its first.
 func TestARuleDoesNotJudgeAWriteThatARelocationHasEmptied(t *testing.T) {
 	d := startDepot(t, part("p", ""))
