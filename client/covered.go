@@ -121,6 +121,9 @@ func (s *Space) eachCovered(op *lens.Op, f func(position uint64, by *Edit)) {
 	for i := 0; i < len(records); i++ {
 		key := records[i]
 		own, by := &lens.Op{Kind: op.Kind, Table: key.Table, ID: key.ID, Sets: op.Sets}, hiddenBy[key]
+		if i == 0 {
+			own = op // so that it can be disputed
+		}
 		f(s.firstCovered(own))
 		for _, cell := range s.storedCells(own) {
 			if by != nil && cell.Position > by.seen && !by.wasBehind(&cell.Stamp) {
@@ -140,6 +143,7 @@ func (s *Space) eachCovered(op *lens.Op, f func(position uint64, by *Edit)) {
 }
 
 // firstCovered returns the position of the first such write that an op replaces in its own record, and the edit that covers it, if any.
+// It disputes each of the op's writes that would merge with such a one in silence.
 func (s *Space) firstCovered(op *lens.Op) (position uint64, by *Edit) {
 	t, view, stored := s.client.translator, s.view(), s.stored(keyOf(op))
 	if stored == nil {
@@ -160,16 +164,15 @@ func (s *Space) firstCovered(op *lens.Op) (position uint64, by *Edit) {
 					covered = cell.Position
 				}
 			}
-			if covered == 0 || position != 0 && position <= covered {
+			if covered == 0 {
 				continue
 			}
 			held, _ := value.Encode(t.Values(op.ID, stored, view, []schema.Slot{first.Slot})[0]) // it came from a fold
-			shown := view.Record(op.Table, op.ID).Cells
-			if set.Slot == first.Slot && t.IsList(set.Slot) {
-				if t.CoversItem(stored.Cells, shown, set, first.all) {
-					position, by = covered, first.edit
-				}
-			} else if (first.Base == "" || first.Base.Apply(first.Value) != held) && t.Covers(stored.Cells, shown, set, &from) {
+			cover := t.Covering(stored.Cells, view.Record(op.Table, op.ID).Cells, set, first.all, held, &from)
+			if cover == lens.Masked && op.Kind != lens.Delete {
+				op.Dispute(set.Slot)
+			}
+			if cover != lens.Uncovered && (position == 0 || covered < position) {
 				position, by = covered, first.edit
 			}
 		}

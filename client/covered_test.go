@@ -144,28 +144,73 @@ func TestAWriteThatIsInDoubtAndInARaceIsOneConflict(t *testing.T) {
 	}
 }
 
-// Ana's pending removal of a seal hides that Bo has cleared its quantity. The removal is rejected, and she has added the seal again.
-// This is a known issue.
-func TestAWriteOnTopTellsAColleagueWhoHasClearedAFieldOfARemovedItem(t *testing.T) {
-	seal := func(qty any) fields { return fields{"parts": []any{fields{"id": "seal", "qty": qty}}} }
-	w, open := partsWorld(t, "{create: jobs, fields: {parts: {type: array, of: {id: string, qty: int}}}}", "{alter: jobs.parts, type: list}")
+// A coverStory is about the parts of a job. Ana's first edit is rejected, and she makes her second once Bo's has reached her tablet.
+type coverStory struct {
+	start, first, theirs, second []any
+	isLost                       bool // Bo must be told
+	isUnheard                    bool // his edit does not reach her tablet
+}
+
+func (c coverStory) play(t *testing.T, anas, bos uint32, versions ...string) {
+	w, open := partsWorld(t, append([]string{"{create: jobs, fields: {parts: {type: array, of: {id: string, sku: string, qty: int}}}}"}, versions...)...)
 	tablet := client.NewMemory()
-	bo, bos := open(2, client.NewMemory(), "")
+	bo, boSpace := open(bos, client.NewMemory(), "")
 	for _, id := range []string{"j", "gone"} {
-		must.Get(bos.Create("jobs", id, seal(1)))
+		must.Get(boSpace.Create("jobs", id, fields{"parts": c.start}))
 	}
-	ana, anas := open(2, tablet, "ana")
+	ana, space := open(anas, tablet, "ana")
 	w.sync(bo, ana)
-	must.Get(anas.Edit(lens.NamedOp{Op: "update", Collection: "jobs", ID: "j", Set: fields{"parts": []any{}}}, lens.NamedOp{Op: "update", Collection: "jobs", ID: "gone", Set: seal(2)}))
+	must.Get(space.Edit(lens.NamedOp{Op: "update", Collection: "jobs", ID: "j", Set: fields{"parts": c.first}},
+		lens.NamedOp{Op: "update", Collection: "jobs", ID: "gone", Set: fields{"parts": parts("spare", 1)}}))
 	ana.Close()
-	must.Get(bos.Update("jobs", "j", seal(nil)))
-	must.Get(bos.Delete("jobs", "gone"))
-	cy, _ := open(2, tablet, "cy") // who sends none of Ana's edits
-	w.sync(bo, cy)
-	cy.Close()
-	ana, anas = open(2, tablet, "ana")
-	must.Get(anas.Update("jobs", "j", seal(3)))
-	if w.sync(ana, bo); !slices.ContainsFunc(bo.Conflicts(), func(c client.Conflict) bool { return c.ID == "j" }) {
-		must.KnownBug(t, "the seal has a quantity again, and Bo is not told")
+	must.Get(boSpace.Update("jobs", "j", fields{"parts": c.theirs}))
+	must.Get(boSpace.Delete("jobs", "gone"))
+	if w.sync(bo); !c.isUnheard {
+		cy, _ := open(anas, tablet, "cy") // who sends none of Ana's edits
+		w.sync(cy)
+		cy.Close()
+	}
+	ana, space = open(anas, tablet, "ana")
+	must.Get(space.Update("jobs", "j", fields{"parts": c.second}))
+	w.sync(ana, bo)
+	if told := slices.DeleteFunc(bo.Conflicts(), func(c client.Conflict) bool { return c.ID != "j" }); (len(told) == 1) != c.isLost || len(told) > 1 {
+		t.Errorf("Bo's conflicts are %+v", told)
+	}
+}
+
+// parts returns an array, given the id and the quantity of each item.
+func parts(pairs ...any) []any {
+	items := []any{}
+	for pair := range slices.Chunk(pairs, 2) {
+		items = append(items, fields{"id": pair[0], "sku": pair[0], "qty": pair[1]})
+	}
+	return items
+}
+
+// Ana's pending removal of a seal hides that Bo has cleared its quantity. The removal is rejected, and she has added the seal again.
+func TestAWriteOnTopTellsAColleagueWhoHasClearedAFieldOfARemovedItem(t *testing.T) {
+	for name, c := range map[string]coverStory{
+		"with another quantity":  {parts("seal", 1), parts(), parts("seal", nil), parts("seal", 3), true, false},
+		"with the same quantity": {parts("seal", 1), parts(), parts("seal", nil), parts("seal", 1), true, false},
+		"before she has heard":   {parts("seal", 1), parts(), parts("seal", nil), parts("seal", 3), true, true},
+		"with no quantity":       {parts("seal", 1), parts(), parts("seal", nil), parts("seal", nil), false, false},
+	} {
+		for _, versions := range [][2]uint32{{2, 2}, {1, 2}, {2, 1}, {1, 1}} {
+			t.Run(fmt.Sprint(name, versions), func(t *testing.T) { c.play(t, versions[0], versions[1], "{alter: jobs.parts, type: list}") })
+		}
+	}
+}
+
+// Ana changes a seal on top of a rejected edit, which brings it along.
+func TestAnItemThatComesAlongTellsOnlyAColleagueWhoHadRemovedIt(t *testing.T) {
+	for name, c := range map[string]coverStory{
+		"he had removed it":   {parts("hose", 1, "seal", 1), parts("hose", 1, "seal", 2), parts("hose", 1), parts("hose", 1, "seal", 3), true, false},
+		"he had never had it": {parts(), parts("seal", 2), parts("hose", 1), parts("hose", 1, "seal", 3), false, false},
+	} {
+		for _, kind := range []string{"merge: list", "merge: set", "type: list"} {
+			for _, versions := range [][2]uint32{{2, 2}, {1, 2}, {2, 1}} {
+				t.Run(fmt.Sprint(name, ", ", kind, versions), func(t *testing.T) { c.play(t, versions[0], versions[1], "{alter: jobs.parts, "+kind+"}") })
+			}
+		}
 	}
 }

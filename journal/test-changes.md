@@ -725,3 +725,10 @@ A lost record now counts as made again only if [its create is the same](bugs/pos
 The tests of both clients that an edit says which record it means read the identity from its new place, and those of erasures give the erase op its identities. The expected failure of an HTTP write to a lost record is now one story of a test in Go.
 `TestACursorFromALostHistoryHidesNoConflict` wrote with a lost cursor to records that came after the loss, which [is now rejected](bugs/http-write-to-a-lost-record-reaches-a-namesake.md). It now writes to older records that others have changed since. The cursor is still first ahead of the log and then overtaken, and the same conflicts are demanded.
 The SDK's core may take 132,000 bytes, where it had 131,000. This is weaker. Identities took it to 131,188.
+## Items that are retried or come along
+
+`TestWhoeverRemovedAnItemIsToldIfAnEditOnTopBringsItBack` wrote an op by hand that claimed to have seen a covered removal, in an array that merges. [No client makes that op now](bugs/last-writer-is-named-as-the-loser.md).
+It is replaced by tests of the same story on both real clients, which demand that the remover is told. The reference allows the author as the loser in any array, and the conflicts of a disputed write. It demands neither.
+"a retry adds its item after all if a pending change that has kept none is rejected too" expected the rejected values, and now expects those of the addition.
+The reproductions in `lab/bugs` of a second addition that is sent again, and of one that rests on a lost change, passed and have given way to tests beside the code.
+These fixes take the SDK's core to 132,081 bytes, so the guard on its size is raised from 131,000 to 133,000.

@@ -224,6 +224,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Somebody who lost nothing is told of an item that came along](carried-item-tells-a-bystander.md)
 - [Edits deep in a chain of folders, and samples of a migration check, were charged too little](chains-and-samples-cost-too-little.md)
 - [The stream of changes said that an HTTP edit was made in the year 1](change-made-in-year-one.md)
+- [After a restore, an item that another version has changed or replaced comes back in silence](change-overtakes-an-addition-in-another-form.md)
 - [A follower of `changes` kept an erased record that shared its id in a union](changes-miss-a-namesake-in-a-union.md)
 - [A follower that lagged kept the children of a deleted record for good](changes-miss-an-expired-child.md)
 - [A follower of `changes` had an empty list for a record whose items came first](changes-miss-items-older-than-their-record.md)
@@ -246,6 +247,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A slow copy or backup kept values that had left its node, and were then erased elsewhere](copy-keeps-values-that-have-left.md)
 - [To correct an item's key in an old app drops the fields that it cannot see](corrected-key-drops-hidden-fields.md)
 - [A colleague's change to an item of a list is overwritten in silence, after a pending edit has covered it](covered-change-to-an-item-is-overwritten.md)
+- [A colleague's clearing of an item's field is undone in silence, after a pending edit has removed the item](covered-clearing-of-an-item-is-undone.md)
 - [An edit that missed a covered write conflicted with its own author](covered-edit-conflicts-with-its-author.md)
 - [An edit went to a record that had left, and not to the one on the screen](covered-edit-reaches-a-namesake.md)
 - [A colleague's item is overwritten in silence, after a pending edit has added or removed the same item](covered-twin-or-removal-is-overwritten.md)
@@ -338,6 +340,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [The first addition in boxes lost the loose items of a field that starts from another](first-box-loses-started-items.md)
 - [A late write to an unwrapped field did not show, after somebody had reordered the list over HTTP](first-row-has-lowest-position.md)
 - [A form that was open across an amendment conflicted with the write that it showed](form-across-an-amendment.md)
+- [A form that showed a rejected addition saves it, if nobody has written the field since the create](form-carries-a-rejected-item.md)
 - [A form that showed a rejected edit still conflicted with its author](form-conflicts-after-a-dismissed-rejection.md)
 - [An old app's form conflicts with a part that its own author wrote](form-conflicts-with-its-authors-part.md)
 - [A form filled in another record that had taken the id, and nobody was told](form-fills-in-a-namesake.md)
@@ -406,6 +409,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A small edit replaced a colleague's large one, although the two could merge](large-merges-overwrite.md)
 - [An addition overwrote a sum, because the same edit had rewritten a long text](large-queued-edit-loses-all-bases.md)
 - [A large rejected edit was not kept once anything had been erased](large-rejected-edit-is-not-kept.md)
+- [The last writer is named as the loser of an item that came along, in an array that merges or has a long history](last-writer-is-named-as-the-loser.md)
 - [A late change went to an item that had taken the place of its namesake](late-change-goes-to-a-namesake.md)
 - [A late change to a removed item went to a similar one, and nobody was told](late-change-goes-to-a-similar-item.md)
 - [A late create of a child goes to a namesake that has moved 64 times](late-child-goes-to-a-much-moved-namesake.md)
@@ -471,6 +475,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Between the news of a restore and the download, a device hid its colleagues' items](news-of-a-restore-hides-items.md)
 - [A job could not move if its items were numbered from 1](numbered-items-stop-a-move.md)
 - [An old app gets round a rule on an embedded list](old-app-gets-round-rule-on-list.md)
+- [An old app's addition that is made again still doubles an item, if other items come or go with it](old-apps-item-is-doubled-beside-others.md)
 - [An old app's addition that is made again doubles an item](old-apps-item-is-doubled.md)
 - [An old app's late change to a removed item goes to a similar one, and nobody is told](old-change-goes-to-a-similar-item.md)
 - [Founders on early disks began a second history, although their seeds spanned the zones](old-copies-that-know-their-seeds.md)
@@ -540,6 +545,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Installing the fix for a bug could make replicas differ, and lose acknowledged edits](replicas-differ-over-a-refused-command.md)
 - [An erasure or a move takes a record of another collection than the one named](request-takes-record-of-other-collection.md)
 - [A lost addition doubles its item, if it is sent again before the download of a second restore](resend-before-a-download-doubles-an-item.md)
+- [An addition that is sent again does nothing if a second restore loses the change that brought its item](resent-addition-rests-on-a-lost-change.md)
 - [A lost child that is sent again shows without its moved parent](resent-child-shows-without-its-parent.md)
 - [An edit that was sent again was applied after the edits that had been made on top of it](resent-edit-falls-behind.md)
 - [A lost edit that was sent again before the download was shown twice](resent-edit-is-shown-twice.md)
@@ -568,6 +574,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [After a restore, an edit to an entity is rejected as missing, although every read shows it](restore-strands-an-edit-to-an-entity.md)
 - [The retry of a rejected addition doubles an item that a later change has brought along](retried-item-is-doubled.md)
 - [A retried addition adds nothing if the pending change to its item is rejected too](retried-item-is-lost-with-its-change.md)
+- [A retried item is taken for an equal one that a colleague has just added](retried-item-is-taken-for-an-equal-one.md)
 - [A retried item loses its fields to a colleague's item with the same id](retried-item-yields-to-a-twin.md)
 - [A word that a retried edit adds is there once, if its device has added the same word beside it](retried-word-is-there-once.md)
 - [A job could never move again after a few large edits had been retried](retries-make-a-record-unmovable.md)
@@ -586,6 +593,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [In a very large collection, a move could still change an item's id](search-for-item-ids-stops.md)
 - [An amendment moved a repair that had been created twice](second-create-ends-a-pin.md)
 - [A second process on a data directory deleted files of the first](second-process-disturbs-the-store.md)
+- [After a restore, only the first of two additions that undo a removal is told of](second-resent-addition-undoes-a-removal.md)
 - [A tab that was opened with a newer token sent its edits under the older one](second-tab-opened-with-newer-token.md)
 - [An edit that wrote a text twice hid the word that a colleague had lost](second-write-hides-a-lost-word.md)
 - [A merge of text dropped or moved words where two sentences end alike, in silence](sentences-that-end-alike.md)
@@ -665,7 +673,6 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 Each file says what was tried, or why no fix is possible. A few bugs above were fixed only in part, and the README lists what is left of those too.
 
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
-- [After a restore, an item that another version has changed or replaced comes back in silence](change-overtakes-an-addition-in-another-form.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [A colleague's clearing of an item's field is undone in silence, after a pending edit has removed the item](covered-clearing-of-an-item-is-undone.md)
 - [After an unsafe recovery, a create changes an earlier record with its id](create-after-a-recovery-changes-a-namesake.md)
@@ -684,15 +691,18 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
 - [An old app's addition that is made again still doubles an item, if other items come or go with it](old-apps-item-is-doubled-beside-others.md)
+- [An old app's late change to a removed item goes to a similar one, and nobody is told](old-change-goes-to-a-similar-item.md)
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [An edit that a restore gives a second chance is hidden until the download](refused-edit-is-hidden-after-a-restore.md)
 - [An addition that is sent again does nothing if a second restore loses the change that brought its item](resent-addition-rests-on-a-lost-change.md)
+- [An edit that is sent again after a restore changes an earlier record with its id](resent-edit-reaches-an-earlier-namesake.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [After a restore, a device shows a pending edit on a namesake in another space](restored-edit-shows-on-a-namesake-elsewhere.md)
 - [After a restore that lost nothing, a device shows a pending edit on a namesake in its own space](restored-edit-shows-on-a-namesake-here.md)
 - [A retried item is taken for an equal one that a colleague has just added](retried-item-is-taken-for-an-equal-one.md)
 - [After a restore, only the first of two additions that undo a removal is told of](second-resent-addition-undoes-a-removal.md)
+- [A word that a retried edit adds is there once, if its device has added the same word beside it](retried-word-is-there-once.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [An acknowledged edit is not shown until its lost record has come again](verdict-comes-before-a-lost-record.md)

@@ -5,8 +5,9 @@ It takes two forms of the list, of which at least one has no ids. If neither has
 
 **Cause.** A changed item is marked as removed only by its value or its id, which the other form does not share. The mark that stands for any item is matched only between a form with ids and one without, and a change does not make it.
 
-**Fix.** None yet, and none has been tried. That mark could be matched between any two forms, and be made by a change too. That would cost more needless conflicts after a restore.
+**Fix.** Each form with no ids has its own mark for any item, and those with ids share one. An edit from before a restore makes it if it removes or changes an item.
+Such an edit in any other form is a conflict if it adds an item, or has one that cannot be followed for sure from its base.
 
-**Test.** `TestAnAdditionThatComesAfterAChangeInAnotherFormIsAConflict` in `internal/shard/space/known_test.go`, which is expected to fail.
+**Test.** `TestAnAdditionThatComesAfterAChangeInAnotherFormIsAConflict` and `TestChangesInTwoFormsThatAddNoItemAreNoConflictAfterARestore`, in `internal/shard/space/reordered_test.go`.
 
-**Cost.** None.
+**Cost.** After a restore, a change to one item and a later addition of another are a conflict, if both edits are from before the restore, they are in different forms, and some form has no ids. Both changes stand.

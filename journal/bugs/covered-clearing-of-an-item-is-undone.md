@@ -5,8 +5,12 @@ Her removal is rejected, her quantity fills the field, and Bo is not told.
 
 **Cause.** An item that is missing from her screen counts as one whose fields are all null, so his null passes for a value that she has seen. We ran the Go client, and the SDK has the same rule.
 
-**Fix.** None yet, and none has been tried. Both clients could leave out the comparison with the screen where that lacks the item.
+**Fix.** To lower the cursor is not enough, since her base lacks the seal, and the merge takes his null for a field that nobody has set. So both clients also mark the write as [disputed](../../spec/lenses.md#810-disputes), which makes it a conflict.
+They now look at the items for an old app too, through the lens that gives those their ids.
 
-**Test.** `TestAWriteOnTopTellsAColleagueWhoHasClearedAFieldOfARemovedItem` in `client/covered_test.go`, which is expected to fail.
+The same was silent if his clearing had not reached her device at all. So a write on top of a pending edit also counts as disputed if it adds an item that an unseen write has, and fills a field which is null there.
+That goes by the item's id or key. An item with neither is not merged with the one that she adds, so its field stays empty.
 
-**Cost.** None.
+**Test.** `TestAWriteOnTopTellsAColleagueWhoHasClearedAFieldOfARemovedItem` in `client/covered_test.go`, "so it does if she has removed an item whose field he has cleared …" in `js/client/test/covered.test.ts`, and `spec/vectors/lenses/disputes.yaml`.
+
+**Cost.** If her removal is applied after all, Bo is told twice: of the removal, and of the addition. If two people add an item with one id, and the later is on top of a pending edit and sets more fields, that is a conflict although nothing is lost.

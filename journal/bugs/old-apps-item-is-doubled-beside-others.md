@@ -5,8 +5,9 @@ A retry adds the saw again, with no conflict, if the change also removed another
 
 **Cause.** The SDK takes an item with no id for changed only if no equal one is left and the array is no shorter. The server looks for a twin only if the array has grown.
 
-**Fix.** None yet, and none has been tried. Both could pair the items as `align` does, instead of comparing lengths.
+**Fix.** The SDK pairs the items of a change with those of its base, and with what the record held, as the merge does. The server no longer compares lengths: any item whose id the base lacks may be a twin.
 
-**Test.** "an old app's retry adds no item twice if its change has …" and "an old app's addition that an admin applies is a conflict if it replaced an item" in `js/client/test/doubts.test.ts`, which are expected to fail.
+**Test.** "an old app's retry adds no item twice if its change has …" and "an old app's addition that an admin applies is a conflict if it replaced an item" in `js/client/test/doubts.test.ts`.
+`js/client/test/retries.test.ts` plays 192 such stories on a real node, and counts the items.
 
-**Cost.** None.
+**Cost.** An old app's change to an item that an admin applies is now decided alone too, with a read of its record.

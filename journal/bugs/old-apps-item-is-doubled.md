@@ -7,10 +7,10 @@ If the addition was then retried, or applied by an admin, the array had the saw 
 
 **Fix.** Both take the ids from that lens. A retry leaves the item out if the change's conflict proves that it came along, and an admin's request is a conflict.
 
-One case is open. If the change is still pending at the retry, an item with no key is doubled as before. We tried to take that change for proof, as a new app does. But an old app's change can go to a colleague's item that is only alike, and the addition was then lost in silence.
+If the change was still pending at the retry, an item with no key was doubled as before. An old app's change can go to a colleague's item that is only alike, so it is no proof. Such a retry now [waits for the change](retried-item-is-taken-for-an-equal-one.md).
 
 **Test.** "an app of version 1 retries an addition, and has its item once", and version 1 of "an addition that an admin applies …", in `js/client/test/doubts.test.ts`.
-"an old app's retry adds no item twice while its change to the item is pending" in `js/client/test/restores.test.ts` is expected to fail.
+"an old app's retry adds no item twice while its change to the item is pending" is in `js/client/test/restores.test.ts`.
 
 **Cost.** As for a new app.
 

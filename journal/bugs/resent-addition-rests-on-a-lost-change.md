@@ -6,8 +6,8 @@ The item came only when the same device sent a later change to it again. An app 
 **Cause.** `lessBrought` takes the item out of the addition if a conflict proves that the device's own change has brought it along. It allows for a restore only if the device has already heard of it.
 Here the edit was still pending when a second restore lost that change, and nothing puts the item back into it.
 
-**Fix.** None yet. The edit should add its item wherever the record lacks it, or be worked out again after a restore.
+**Fix.** The edit remembers which items have been left out of it. A restore makes it [wait for the download](retried-item-is-taken-for-an-equal-one.md), and it is then worked out again. So it is if it is rejected or lost, and made once more.
 
-**Test.** `lab/bugs/resent-addition-rests-on-a-later-edit.test.js` is expected to fail.
+**Test.** "a retry that has left its item out adds it after all, if a restore loses the change" in `js/client/test/restores.test.ts`.
 
-**Cost.** None.
+**Cost.** Such an edit, and those behind it, are not sent until the restored space has been downloaded.

@@ -5,8 +5,11 @@ Only the first was a conflict, and to keep the losing side of that leaves the se
 
 **Cause.** By reading, [such an addition overwrites the field](removal-overtakes-its-addition.md), which tells those who had written it. The second overwrites only its own author's first.
 
-**Fix.** None yet, and nothing has been tried.
+**Fix.** An op can now mark a write as [disputed](../../spec/lenses.md#810-disputes). Such a write merges as usual, and is always a conflict: with the writes that its author had not seen, or else with the last one, even its author's own.
+The shard logs such an addition in that way, with the present value as its base. The record then still names the remover, who is told of each addition. So does an addition that an admin applies.
+It was also silent if the adder had written the field after the removal, and before sending the addition again. That is now a conflict with that write.
 
-**Test.** `lab/bugs/second-resent-addition-undoes-a-removal.test.js`, which is expected to fail.
+**Test.** `TestEachAdditionThatComesAfterItsRemovalIsAConflict` in `internal/shard/space/reordered_test.go`. `spec/vectors/lenses/disputes.yaml` and random histories hold Go, TypeScript and the reference to the rule.
 
-**Cost.** None.
+**Cost.** It changes what a device and a node make of the log, so they must upgrade together. Each such addition is listed against up to four writers of the field, and not only the remover.
+If the field names more than four, the first addition overwrites them all, as before. Each later one is then a conflict with its author's earlier write, of which only that device and the space's list tell.

@@ -208,6 +208,7 @@ func (d *device) made(edit *client.Edit, intent *history.Edit) {
 	follows := edit.Follows()
 	for i, op := range edit.Ops() {
 		intent.Ops[i].Base, intent.Ops[i].OnTop = op.Base, history.IsOnTop(follows[i])
+		intent.Ops[i].Disputed = history.Disputed(follows[i])
 	}
 	if d.config.Moves {
 		intent.Over, intent.Reached = history.Over(intent, follows, d.spaces), history.Reached(follows[0])

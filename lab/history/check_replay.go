@@ -80,7 +80,7 @@ func (r *replay) step(p *place) {
 		made, err := r.resolve(e.Version, e.Ops)
 		kept := r.state.Kept(t, e.Version, made)
 		for i := range min(len(kept), len(logged)) {
-			logged[i].OnTop = kept[i].OnTop // which a witness is not shown
+			logged[i].OnTop, logged[i].Disputed = kept[i].OnTop, kept[i].Disputed // which a witness is not shown
 		}
 		if !p.applied() {
 			r.checkRejection(e, made, err)

@@ -1,6 +1,9 @@
 package history
 
-import "github.com/shapeshift-sync/shapeshift/model/lens"
+import (
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
 
 // This file alone imports package lens, and only for the plain types that clients hold, and the way that they are numbered.
 
@@ -47,4 +50,14 @@ func IsOnTop(follows lens.Follows) bool {
 		}
 	}
 	return false
+}
+
+// Disputed returns the slots whose writes are disputed in an op that follows these entries.
+func Disputed(follows lens.Follows) (slots []schema.Slot) {
+	for f := range follows.All {
+		if slot := schema.Slot(f.Launch); uint64(slot) == f.Launch && (&lens.Op{Follows: lens.MakeFollows(f)}).Disputes(slot) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
 }

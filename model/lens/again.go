@@ -69,6 +69,9 @@ func (t *Translator) Again(ops []Op, version uint32, ticket uint64) []Op {
 			op.Follows += MakeFollows(AtCursor(cursor))
 		}
 		for j, set := range op.Sets {
+			if ops[i].Disputes(set.Slot) {
+				op.Dispute(set.Slot)
+			}
 			if tag := set.Value.Tag(); repeats == 0 && (tag >= value.TagUint && tag <= value.TagFloat || t.setsSum(set.Slot, version)) && !op.fills(&set) {
 				op.Sets[j].Base = ""
 			}

@@ -245,7 +245,7 @@ func (w *write) takenShares(c *Cell, set *Set, shares []Share) (found []Share) {
 func (w *write) listTaken(c *Cell, set *Set, shares []Share, conflicts []Conflict, first int) []Conflict {
 	most := len(conflicts) + maxTakenShares
 	for _, share := range shares {
-		if len(conflicts) < most && !tellsOf(conflicts[first:], &share) {
+		if len(conflicts) < most && !tellsOf(conflicts[first:], share.Position) {
 			conflicts = append(conflicts, w.takenFrom(&share, set))
 		}
 	}
@@ -260,9 +260,9 @@ func (w *write) takenFrom(share *Share, set *Set) Conflict {
 	}
 }
 
-// tellsOf reports whether one of some conflicts is with the edit of a share, and no merge can hide it.
-func tellsOf(conflicts []Conflict, share *Share) bool {
-	return slices.ContainsFunc(conflicts, func(c Conflict) bool { return c.Lost.Position == share.Position && !c.Won.contested() })
+// tellsOf reports whether one of some conflicts is with the edit at a position, and no merge can hide it.
+func tellsOf(conflicts []Conflict, position uint64) bool {
+	return slices.ContainsFunc(conflicts, func(c Conflict) bool { return c.Lost.Position == position && !c.Won.contested() })
 }
 
 // A respelling is some pieces that were added unseen, in a slot whose lens may spell them otherwise.
@@ -279,7 +279,7 @@ func (w *write) respellings(cells []Cell, shares []Share, told []Conflict) (foun
 	isText := func(id schema.Slot) bool { return w.Translator.slot(id).def.Type.Kind == schema.String }
 	for _, share := range shares {
 		other := w.Translator.slot(share.Slot)
-		if w.saw(&share.Stamp) || other.unaltered() == w.slot.unaltered() || tellsOf(told, &share) {
+		if w.saw(&share.Stamp) || other.unaltered() == w.slot.unaltered() || tellsOf(told, share.Position) {
 			continue
 		} else if other.def.Type.Kind == schema.Array {
 			found = append(found, respelling{Share: share})
@@ -307,7 +307,7 @@ func (w *write) unaccounted(cells []Cell, set *Set, shares []Share, told []Confl
 	for i >= 0 && (!w.overwrites(&cells[i]) || cells[i].contested()) {
 		i--
 	}
-	if i < 0 || w.saw(&cells[i].Stamp) || !w.mayRespell(cells[i].Slot) || tellsOf(told, &Share{Stamp: cells[i].Stamp}) {
+	if i < 0 || w.saw(&cells[i].Stamp) || !w.mayRespell(cells[i].Slot) || tellsOf(told, cells[i].Position) {
 		return nil
 	}
 	holder, removed, words := &cells[i], takenBack(&cells[len(cells)-1], set), []any(nil)

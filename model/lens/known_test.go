@@ -54,13 +54,6 @@ func TestAnAmendmentRepairsManyItemsWhoseMoverHadMissedAWrite(t *testing.T) {
 	}
 }
 
-// Only Ana's rejected edit ever had the seal, so Bo has lost nothing.
-func TestOnlyItsAuthorIsToldOfAnItemThatComesAlongIntoAnArrayThatMerges(t *testing.T) {
-	if told := carry("{alter: c.f, merge: list}", []any{}, []any{map[string]any{"id": "hose", "qty": 1}}); len(told) > 1 {
-		must.KnownBug(t, "%q are told", told)
-	}
-}
-
 // A sum is held in fractions, and two versions count it in different whole units. Somebody who has seen everything writes 789.
 func TestAnAdditionToAnIntReadsAsWrittenOverFractionsThatRound(t *testing.T) {
 	var w world

@@ -176,7 +176,9 @@ func (p *pass) losses(c *Conflict) (shown []Conflict) {
 		if i < 0 || !carries(&c.Won, p.stateOf(won, context[1:]).value) {
 			return nil
 		}
-		return []Conflict{{Table: c.Table, ID: c.ID, Won: c.Won, Lost: Cell{Stamp: cells[i].Stamp, Set: Set{Slot: cells[i].Slot, Value: cells[i].Value}}}}
+		carried := Conflict{Table: c.Table, ID: c.ID, Won: c.Won, Lost: Cell{Stamp: cells[i].Stamp, Set: Set{Slot: cells[i].Slot, Value: cells[i].Value}}}
+		carried.blameAuthor(won, c.Follows)
+		return []Conflict{carried}
 	}
 	for _, i := range slices.Compact(suspects) {
 		lost := &cells[i]

@@ -221,6 +221,9 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 
 // finish pushes the write's cell, and passes on to it what the cells before it knew of other people's work. The write's conflicts start at first.
 func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, first int) ([]Cell, []Conflict) {
+	if w.op.Disputes(set.Slot) || w.refills(cells, set) {
+		conflicts = w.listDisputes(cells, set, conflicts, first)
+	}
 	fresh, passed := w.newShares(cells, set, index), w.takeShares(cells)
 	passed, stray := w.takeStray(passed)
 	if w.strays(cells, set) {

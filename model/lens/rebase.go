@@ -28,16 +28,18 @@ func (c *Cell) rebased() bool { return c.ownRule() == rebasing }
 func (s *slot) hasPieces() bool { return s.def.Type.Of != nil || s.def.Type.Kind == schema.JSON }
 
 // parts returns the slots at which a write can merge apart from its own: the fields that lenses cut from it, and any form of it that has a rule.
-func (w *write) parts(horizon uint32) (parts []Contest) {
-	reached := []*slot{w.slot}
-	for _, h := range w.slot.route {
+func (w *write) parts(horizon uint32) []Contest { return w.slot.parts(horizon, w.sharedRule) }
+
+func (s *slot) parts(horizon uint32, ruleOf func(*slot) Rule) (parts []Contest) {
+	reached := []*slot{s}
+	for _, h := range s.route {
 		if h.version() > horizon || !slices.ContainsFunc(h.from, func(s *slot) bool { return slices.Contains(reached, s) }) || len(h.from) > 1 && len(h.to) == 1 && h.items == nil {
 			continue
 		}
 		for i, s := range h.to {
 			if h.items != nil && i > 0 {
 				break // a memory
-			} else if rule := w.sharedRule(s); rule != Last || h.items == nil && len(h.to) > 1 {
+			} else if rule := ruleOf(s); rule != Last || h.items == nil && len(h.to) > 1 {
 				parts = append(parts, Contest{s.id, rule})
 			}
 			reached = append(reached, s)
@@ -134,19 +136,20 @@ func (w *write) findCarried(cells []Cell, diff value.Diff, list listing, conflic
 	if len(c.Before) == 0 && w.lastOverwritten(cells, s) >= 0 {
 		c = w.chained(cells, list.chains)
 		c.Won = won
-	} else if w.sawAllRemovals() {
-		c.Lost.Stamp, c.Lost.Version = won.Stamp, lost.Version // which says how to read the value
+	} else {
+		c.blameAuthor(s, w.op.Follows)
 	}
 	return append(conflicts, c)
 }
 
-// sawAllRemovals reports whether only its author's own edit can have had an item that a write brings along, so that nobody else
-// loses anything. Had a pending edit hidden a colleague's removal, the write would not claim to have seen that: see [Translator.Covers].
-// Nothing says so for a field that is cut up, or that merges and is no list, or for an edit whose base is older than its cursor.
-func (w *write) sawAllRemovals() bool {
-	isCut := func(part Contest) bool { return w.Translator.slot(part.Slot).origin != w.slot.origin }
-	isWatched := w.rule(w.slot, &w.from) == Last || w.slot.def.Type.Keyed
-	return w.from.Launch != RetryLaunch && w.op.Repeats() == 0 && isWatched && !slices.ContainsFunc(w.parts(w.horizon()), isCut)
+// blameAuthor makes the author of a write to s its own loser, if only its own edit can have had the item that it brings along.
+// Had a pending edit hidden a colleague's removal, the write would not claim to have seen that: see [Translator.Covering].
+// Nothing says so for a field that is cut up, or for an edit whose base is older than its cursor.
+func (c *Conflict) blameAuthor(s *slot, follows Follows) {
+	cut := s.parts(c.Won.Merge.Horizon, func(*slot) Rule { return Last })
+	if version := c.Lost.Version; c.Won.Launch != RetryLaunch && (&Op{Follows: follows}).Repeats() == 0 && len(cut) == 0 {
+		c.Lost.Stamp, c.Lost.Version = c.Won.Stamp, version // which says how to read the value
+	}
 }
 
 // carries reports whether a rebased write does more than make its own change to a value. A held edit that changes

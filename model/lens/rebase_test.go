@@ -366,17 +366,30 @@ const staysArray, becomesList = "{add: c.other, type: int}", "{alter: c.f, type:
 
 // Only Ana's rejected edit ever had the seal, so Bo has lost nothing.
 func TestOnlyItsAuthorIsToldOfAnItemThatComesAlong(t *testing.T) {
-	for _, kind := range []string{staysArray, becomesList} {
+	for _, kind := range []string{staysArray, becomesList, "{alter: c.f, merge: list}", "{alter: c.f, merge: set}"} {
 		if told := carry(kind, []any{}, []any{map[string]any{"id": "hose", "qty": 1}}); !slices.Equal(told, []string{"ana"}) {
 			t.Errorf("after %s, %q are told", kind, told)
 		}
 	}
 }
 
-// Ana's pending change hid Bo's removal of the seal from her. In an array or a list her edit would say so, but in an array that merges it does not.
-func TestWhoeverRemovedAnItemIsToldIfAnEditOnTopBringsItBack(t *testing.T) {
-	hose := map[string]any{"id": "hose", "qty": 1}
-	if told := carry("{alter: c.f, merge: list}", []any{hose, map[string]any{"id": "seal", "qty": 1}}, []any{hose}); !slices.Contains(told, "bo") {
-		t.Errorf("only %q are told", told)
+// So it is if the record has too many cells for the conflict to hold, and its loser is found when it is read.
+func TestOnlyItsAuthorIsToldOfAnItemThatComesAlongAfterALongHistory(t *testing.T) {
+	c := newCrew(map[string]any{"f": []any{}}, "{create: c, fields: {f: {type: array, of: {id: string, qty: int}}}}", becomesList)
+	var tablets []*tablet
+	for n := range 40 {
+		tablets = append(tablets, c.tablet(fmt.Sprint("tablet-", n), uint32(1+n%2)))
+	}
+	for n, by := range tablets {
+		c.write(by, "update", map[string]any{"f": []any{map[string]any{"id": fmt.Sprint(n), "qty": 1}}})
+	}
+	withSeal := func(qty int) map[string]any {
+		return map[string]any{"f": append(c.tablet("", 2).read()["f"].([]any), map[string]any{"id": "seal", "qty": qty})}
+	}
+	ops := must.Get(c.Translator().Resolve(2, []lens.NamedOp{{Op: "update", Collection: "c", ID: "r", Set: withSeal(3), Base: withSeal(2)}}))
+	ops[0].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
+	stored := must.Get(c.Edit(ops, &lens.Origin{Seen: 49, Revision: 2, Stamp: lens.Stamp{Position: 50, Version: 2, Author: "ana", Launch: 1, Seq: 2}}))
+	if told := c.Translator().Unmerged(stored...); stored[0].Kind != lens.Chained || len(told) != 1 || told[0].Lost.Author != "ana" {
+		t.Errorf("the first conflict is of kind %d, and they stand for %+v", stored[0].Kind, told)
 	}
 }

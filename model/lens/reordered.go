@@ -2,17 +2,19 @@ package lens
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/threeway"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // After a restore, edits may come in another order than they were made in. Ana has seen Bo's tag and removed it, but the
 // restored record lacks it. If her edit comes first it removes nothing, and his then adds the tag again. Nobody can tell that
-// from an addition which she had never seen. So a server lets the addition stand, and logs it in a form that is a conflict.
+// from an addition which she had never seen. So a server lets the addition stand, and logs it as disputed.
 
 // MayBeReordered reports whether an op is a device's, and may have been made before a restore: see [AfterRestore].
 func MayBeReordered(op *Op, seen, launch uint64) bool {
@@ -69,39 +71,46 @@ func (t *Translator) formsOfList(s *slot, from *Origin) []*slot {
 
 func (s *slot) lacksIDs() bool { return s.def.Type.Of.Fields["id"].Kind != schema.String }
 
-// These stand for any item of a form that has ids, and for any of one that has none. No other piece is likely to be spelled like them.
-const (
-	itemWithID    = "\x00item with id"
-	itemWithoutID = "\x00item without id"
-)
+// anyItem returns the piece that stands for any item of a form, among some forms of one list. The forms that have ids share one.
+// No other piece is likely to be spelled like it.
+func (s *slot) anyItem(forms []*slot) string {
+	if !s.lacksIDs() {
+		return "\x00item with id"
+	} else if !slices.ContainsFunc(forms, func(form *slot) bool { return form.lacksIDs() && form.id < s.id }) {
+		return "\x00item without id"
+	}
+	return fmt.Sprint("\x00item without id ", s.id)
+}
 
 // ChangedPieces returns, in order, the words or members that a set has more often than its base, and those that it has less often.
 // The pieces of a list are the ids of its items, in a form that has those: see [changedIDs].
 func (t *Translator) ChangedPieces(set *Set, from *Origin) (added, removed []string) {
 	s := t.slot(set.Slot)
 	forms := t.formsOfList(s, from)
-	if forms == nil {
-		return changedValues(set)
-	}
-	own, other := itemWithID, itemWithoutID
-	if s.lacksIDs() {
-		own, other = other, own
+	if forms == nil || s.lacksIDs() {
 		added, removed = changedValues(set)
 	} else {
 		added, removed = changedIDs(set)
 	}
-	// An item without an id cannot be matched with one that has an id, so each may be any of the other kind.
-	if slices.ContainsFunc(forms, (*slot).lacksIDs) {
-		base, ours := piecesOf(set.Base.Apply(set.Value).Decode()), piecesOf(set.Value.Decode())
-		kept := len(ours) - len(added)
-		if s.lacksIDs() {
-			kept = len(slices.DeleteFunc(expr.Align(ours, base, ""), func(at int) bool { return at < 0 }))
+	if !slices.ContainsFunc(forms, (*slot).lacksIDs) {
+		return added, removed
+	}
+	// An item without an id cannot be matched with one in another form. So each that comes may be any that has gone or changed there.
+	base, ours := piecesOf(set.Base.Apply(set.Value).Decode()), piecesOf(set.Value.Decode())
+	pairs, unchanged := threeway.Pair(ours, base), 0
+	for i, at := range pairs {
+		if at >= 0 && same(ours[i], base[at]) {
+			unchanged++
 		}
-		if len(ours) > kept {
-			added = append(added, other)
-		}
-		if len(base) > kept {
-			removed = append(removed, own)
+	}
+	if unchanged < len(base) {
+		removed = append(removed, s.anyItem(forms))
+	}
+	if _, mayBeNew := threeway.Sure(base, ours); mayBeNew || slices.Contains(pairs, -1) {
+		for _, form := range forms {
+			if piece := form.anyItem(forms); piece != s.anyItem(forms) && !slices.Contains(added, piece) {
+				added = append(added, piece)
+			}
 		}
 	}
 	return added, removed
@@ -154,26 +163,30 @@ func itemsByID(list any) map[string]any {
 	return items
 }
 
-// GuessedAdditions returns the ids that were made from their content, of the items that a set adds to a list, and the slot that has
-// them. An old app's items have the ids that a lens gives them, so there a change looks like an addition unless the array has grown.
-func (t *Translator) GuessedAdditions(set *Set, from *Origin) (list schema.Slot, ids []string) {
-	s := t.slot(set.Slot)
-	if s == nil || set.Base == "" {
-		return 0, nil
-	}
+// listOf returns the first form of an array whose items merge by their ids, or nil.
+func (t *Translator) listOf(s *slot, from *Origin) *slot {
 	forms := t.formsOfList(s, from)
-	at := slices.IndexFunc(forms, func(form *slot) bool { return form.def.Type.Keyed })
-	if at < 0 {
+	if at := slices.IndexFunc(forms, func(form *slot) bool { return form.def.Type.Keyed }); at >= 0 {
+		return forms[at]
+	}
+	return nil
+}
+
+// itemsAs returns, by id, the items that a value of one form has in a list.
+func (t *Translator) itemsAs(list *slot, form schema.Slot, raw value.Raw) map[string]any {
+	return itemsByID(t.stateOf(list, []Cell{{Set: Set{Slot: form, Value: raw}}}).value)
+}
+
+// GuessedAdditions returns the ids that were made from their content, of the items that a set adds to a list, and the slot that has
+// them. An old app's items have the ids that a lens gives them, so there an item that has changed counts as added.
+func (t *Translator) GuessedAdditions(set *Set, from *Origin) (_ schema.Slot, ids []string) {
+	s := t.slot(set.Slot)
+	if s == nil || set.Base == "" || t.listOf(s, from) == nil {
 		return 0, nil
 	}
-	items := func(raw value.Raw) map[string]any {
-		return itemsByID(t.stateOf(forms[at], []Cell{{Set: Set{Slot: s.id, Value: raw}}}).value)
-	}
-	base, ours := items(set.Base.Apply(set.Value)), items(set.Value)
-	if at > 0 && len(ours) <= len(base) {
-		return 0, nil
-	}
-	return forms[at].id, slices.DeleteFunc(slices.Sorted(maps.Keys(ours)), func(id string) bool { return base[id] != nil || !expr.IsGuessed(id) })
+	list := t.listOf(s, from)
+	base, ours := t.itemsAs(list, s.id, set.Base.Apply(set.Value)), t.itemsAs(list, s.id, set.Value)
+	return list.id, slices.DeleteFunc(slices.Sorted(maps.Keys(ours)), func(id string) bool { return base[id] != nil || !expr.IsGuessed(id) })
 }
 
 // AddsTwin reports whether the record has one of those ids already. The merge then keeps both items, although they may be one.
@@ -183,9 +196,9 @@ func (t *Translator) AddsTwin(op *Op, set *Set, from *Origin, src Source) bool {
 	return slices.ContainsFunc(ids, func(id string) bool { return present[id] != nil })
 }
 
-// Outright returns an edit's ops with some writes replaced by what they would merge to, with no base. Each then overwrites
-// the writes that its author had not seen, which is a conflict. It returns nil if none of those writes changes its field.
-func (t *Translator) Outright(ops []Op, writes map[*Set]bool, from *Origin, space Space) []Op {
+// Disputed returns an edit's ops with some writes disputed. Each is replaced by the change that its merge would make to the record,
+// so that to keep the losing side takes back just that. It returns nil if none of those writes changes its field.
+func (t *Translator) Disputed(ops []Op, writes map[*Set]bool, from *Origin, space Space) []Op {
 	d, changed := &draft{Translator: t, version: from.Version, under: space}, false
 	_ = d.look() // it has a space
 	records := map[key]bool{}
@@ -194,7 +207,7 @@ func (t *Translator) Outright(ops []Op, writes map[*Set]bool, from *Origin, spac
 			records[key{op.Table, op.ID}] = records[key{op.Table, op.ID}] || writes[&op.Sets[j]]
 		}
 	}
-	outright := slices.Clone(ops)
+	disputed := slices.Clone(ops)
 	for i, op := range ops {
 		if !records[key{op.Table, op.ID}] {
 			continue
@@ -203,18 +216,40 @@ func (t *Translator) Outright(ops []Op, writes map[*Set]bool, from *Origin, spac
 		d.Top.Put(op.Table, op.ID, before.Clone())
 		d.Top.ApplyOp(&op, i, from, nil)
 		after := subject{op.ID, d.Record(op.Table, op.ID), d}
-		outright[i].Sets = slices.Clone(op.Sets)
+		disputed[i].Sets = slices.Clone(op.Sets)
 		for j := range op.Sets {
-			if s := t.slot(op.Sets[j].Slot); writes[&op.Sets[j]] {
-				if merged := d.values(s.graph.newReading(s), after)[0]; !same(merged, d.values(s.graph.newReading(s), before)[0]) {
-					raw, _ := value.Encode(merged) // it came from a fold
-					outright[i].Sets[j], changed = Set{Slot: s.id, Value: raw}, true
-				}
+			s := t.slot(op.Sets[j].Slot)
+			if !writes[&op.Sets[j]] {
+				continue
 			}
+			present, merged := d.values(s.graph.newReading(s), before)[0], d.values(s.graph.newReading(s), after)[0]
+			if same(merged, present) {
+				continue
+			}
+			was, _ := value.Encode(present) // both came from a fold
+			is, _ := value.Encode(merged)
+			set := Set{Slot: s.id, Value: is}
+			if t.countUnseen(before.Cells, s, &op, from) <= maxDisputes { // or else it overwrites them all, which tells each
+				set.Base = value.MakeDiff(was, is)
+			}
+			disputed[i].Sets[j], changed = set, true
+			disputed[i].Dispute(s.id)
 		}
 	}
 	if !changed {
 		return nil
 	}
-	return outright
+	return disputed
+}
+
+// countUnseen counts the writes that an op's write to s overwrites, and that its author had not seen.
+func (t *Translator) countUnseen(cells []Cell, s *slot, op *Op, from *Origin) (count int) {
+	for i := range cells {
+		for _, stamp := range cells[i].writers() {
+			if s.sets(t.slot(cells[i].Slot)) && !from.saw(&stamp, op.Follows) {
+				count++
+			}
+		}
+	}
+	return count
 }

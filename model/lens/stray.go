@@ -51,7 +51,7 @@ func (w *write) takeStray(shares []Share) (others, last []Share) {
 // findRetried appends the conflict of a retry with a stray, if their merge has to guess. The lost side is then the other guess, if there is one to show.
 // The write's conflicts start at first.
 func (w *write) findRetried(cells []Cell, set *Set, index int, conflicts []Conflict, first int) []Conflict {
-	if w.stray == nil || set.Base == "" || w.op.Repeats() == 0 || w.from.Launch == RetryLaunch || w.rule(w.slot, &w.from) != Text || tellsOf(conflicts[first:], w.stray) {
+	if w.stray == nil || set.Base == "" || w.op.Repeats() == 0 || w.from.Launch == RetryLaunch || w.rule(w.slot, &w.from) != Text || tellsOf(conflicts[first:], w.stray.Position) {
 		return conflicts
 	}
 	base, ours := text(set.Base.Apply(set.Value).Decode()), set.Value.Text()

@@ -45,22 +45,6 @@ func TestTheIDsOfMovedItemsAreErasedThoughAnotherArrayStays(t *testing.T) {
 	}
 }
 
-// A restore has lost the addition of a saw. A colleague's write, which had seen it, comes before it is made again.
-func TestAnAdditionThatComesAfterAChangeInAnotherFormIsAConflict(t *testing.T) {
-	for name, writes := range map[string][2]toolsWrite{
-		"replaced in another old version": {{1, "saw new", "drill bent"}, {2, "", "saw new"}},
-		"changed in another old version":  {{1, "saw new", "saw worn"}, {2, "", "saw new"}},
-		"changed by an old app":           {{1, "saw new", "saw worn"}, {3, "", "saw new"}},
-		"changed by a new app":            {{3, "saw new", "saw worn"}, {1, "", "saw new"}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			if !isToldOfASaw(t, writes[0], writes[1]) {
-				must.KnownBug(t, "the new saw is back beside the other tool, and the colleague is not told")
-			}
-		})
-	}
-}
-
 // No command of an erasure may leave a folder whose parent has gone, since every read until the next would show it (P2).
 func TestAnErasureLeavesNoChildWithoutItsParent(t *testing.T) {
 	for name, children := range map[string]struct{ before, racing int }{

@@ -86,7 +86,7 @@ func (d *decision) meetRemovals(seq uint64) (written []lens.Op, _ Refusal) {
 	if writes == nil {
 		return nil, NotRefused
 	}
-	return d.rewrite(seq, func(v *View) []lens.Op { return d.translator.Load().Outright(d.edit.Ops, writes, d.origin(seq), v) })
+	return d.rewrite(seq, func(v *View) []lens.Op { return d.translator.Load().Disputed(d.edit.Ops, writes, d.origin(seq), v) })
 }
 
 // meetTwins is [decision.meetRemovals] for a rejected edit that an admin applies. A later change may have brought along an item
@@ -112,6 +112,6 @@ func (d *decision) meetTwins(seq uint64) (written []lens.Op, _ Refusal) {
 		for set, op := range additions {
 			writes[set] = t.AddsTwin(op, set, d.origin(seq), v)
 		}
-		return t.Outright(d.edit.Ops, writes, d.origin(seq), v)
+		return t.Disputed(d.edit.Ops, writes, d.origin(seq), v)
 	})
 }

@@ -160,6 +160,72 @@ func TestAnItemThatIsAddedAfterItWasReplacedIsAConflictInAnotherForm(t *testing.
 	}
 }
 
+// A restore has lost the addition of a saw. A colleague's write, which had seen it, comes before it is made again.
+func TestAnAdditionThatComesAfterAChangeInAnotherFormIsAConflict(t *testing.T) {
+	for name, writes := range map[string][2]toolsWrite{
+		"replaced in another old version": {{1, "saw new", "drill bent"}, {2, "", "saw new"}},
+		"changed in another old version":  {{1, "saw new", "saw worn"}, {2, "", "saw new"}},
+		"changed by an old app":           {{1, "saw new", "saw worn"}, {3, "", "saw new"}},
+		"added in the place of another":   {{1, "saw new", ""}, {2, "hose old", "saw new"}},
+		"changed by a new app":            {{3, "saw new", "saw worn"}, {1, "", "saw new"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if !isToldOfASaw(t, writes[0], writes[1]) {
+				t.Error("the new saw is back beside the other tool, and the colleague is not told")
+			}
+		})
+	}
+}
+
+func TestChangesInTwoFormsThatAddNoItemAreNoConflictAfterARestore(t *testing.T) {
+	if isToldOfASaw(t, toolsWrite{1, "saw new", "axe new"}, toolsWrite{3, "saw new", "saw worn"}) {
+		t.Error("the colleague is told, although both changes stand")
+	}
+}
+
+// Ana has removed some tags that a restore has lost. Bo then sends their additions again, one in each edit.
+func TestEachAdditionThatComesAfterItsRemovalIsAConflict(t *testing.T) {
+	tags := []any{"gas", "wet", "oil", "ice", "mud", "tar"}
+	for name, c := range map[string]struct {
+		version   uint32 // Bo's
+		hasSynced bool   // he has first written the field, having seen her edit
+		loser     string
+	}{
+		"in her version":      {1, false, van.Author},
+		"in another version":  {2, false, van.Author},
+		"after his own write": {1, true, ana.Author},
+	} {
+		t.Run(name, func(t *testing.T) {
+			y := startYardOf(t, "{create: inspections, fields: {f: {type: array, of: string, merge: set}}}", "{rename: inspections.f, to: g}")
+			y.gets("", office, crew, y.edit(crew, op("create", "inspections", "j", map[string]any{"f": []any{}})))
+			write := func(by Writer, version uint32, seen uint64, from, to []any) {
+				field := []string{"f", "g"}[version-1]
+				named := change("j", map[string]any{field: to})
+				named.Base = map[string]any{field: from}
+				edit := wire.Edit{Seen: seen, Ops: lens.AfterRestore(must.Get(y.translator.Load().Resolve(version, []lens.NamedOp{named})))}
+				y.sent[yardWriter{by, crew}]++
+				run := Run{Space: crew, Seq: y.sent[yardWriter{by, crew}], Version: version, Edits: wire.MakeEdits(string(edit.Append(nil)))}
+				if outcome := y.follow(batchOf(by, run)); outcome.Status != wire.Decided || len(outcome.Rejections) > 0 {
+					t.Fatalf("got %+v", outcome)
+				}
+			}
+			write(van, 1, 0, tags, []any{})
+			if c.hasSynced {
+				write(ana, 1, 2, []any{}, []any{"new"})
+			}
+			for i := range tags {
+				write(ana, c.version, 0, tags[:i], tags[:i+1])
+			}
+			y.view(crew, func(v *View) {
+				told := y.translator.Load().Unmerged(slices.Collect(v.Conflicts(0))...)
+				if told = slices.DeleteFunc(told, func(found lens.Conflict) bool { return found.Lost.Author != c.loser }); len(told) != len(tags) {
+					t.Errorf("%s is told of %d additions", c.loser, len(told))
+				}
+			})
+		})
+	}
+}
+
 // A toolsWrite goes from one list to another. Each is empty, or has one tool, which is given as its kind and its state.
 type toolsWrite struct {
 	version  uint32

@@ -14,7 +14,7 @@ const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
 let cluster: Cluster;
 beforeAll(async () => {
   const steps = [
-    "{create: jobs, fields: {note: string, log: {type: string, merge: text}, other: string, address: string, extra: json, hours: {type: int, merge: sum}, parts: {type: array, of: {id: string, qty: int, note: string}}}}",
+    "{create: jobs, fields: {note: string, log: {type: string, merge: text}, other: string, address: string, extra: json, hours: {type: int, merge: sum}, parts: {type: array, of: {id: string, qty: int, note: string}}, bins: {type: array, of: {id: string, qty: int}, merge: list}}}",
     '{split: jobs.address, into: [street, city], separator: ", ", rest: street}',
     "{alter: jobs.parts, type: list}",
   ];
@@ -187,25 +187,59 @@ test.each([
   expect([bo.jobs.get("j").parts, told.length]).toMatchObject([[{ qty: 3 }], 1]);
 });
 
+test.each([1, 3])(
+  "so it does if she has removed an item whose field he has cleared, and adds it again (version %d)",
+  async (version) => {
+    const { ana, bo, edit, hear, release } = await oneWay(version, 3);
+    await bo.jobs.update("j", { parts: [{ id: "seal", qty: 1 }] });
+    await new Promise<void>((resolve) => ana.jobs.watchOne("j", (job) => job.parts && resolve()));
+    await edit({ parts: [] }, true);
+    await hear({ parts: [{ id: "seal", qty: null }] });
+    await ana.jobs.update("j", { parts: [{ id: "seal", qty: 3 }] });
+    expect(await release()).toHaveLength(1);
+    await bo.db.conflicts.find(({ id }) => id === "j")!.keep("lost");
+    expect(bo.jobs.get("j").parts.map(({ qty }: { qty?: number }) => qty ?? null)).toEqual([null]);
+  },
+);
+
+test.each([
+  ["tells a colleague who had removed it unseen", [{ id: "seal", qty: 1 }], 1],
+  ["tells nobody else if only a rejected edit had added it", [], 0],
+])("an item that comes along into an array that merges %s", async (_, bins, told) => {
+  const { ana, bo, edit, hear, release } = await oneWay();
+  await bo.jobs.update("j", { bins });
+  await new Promise<void>((resolve) => ana.jobs.watchOne("j", (job) => job.bins && resolve()));
+  await edit({ bins: [{ id: "seal", qty: 2 }] }, true);
+  await hear({ bins: [{ id: "hose", qty: 7 }] });
+  await ana.jobs.update("j", (job) => void (job.bins.find(isSeal).qty = 3));
+  expect(await release()).toHaveLength(told);
+  expect(ana.db.conflicts.filter(({ id }) => id === "j")).toHaveLength(1);
+});
+
 const isSeal = ({ id }: { id: string }) => id === "seal";
 
-test("so it does if the colleague has both added and removed the item since her first pending edit", async () => {
-  const { ana, bo, edit, hear, release } = await oneWay(3, 3);
-  const until = (length: number) =>
-    new Promise<void>((resolve) =>
-      ana.jobs.watchOne("j", (job) => job.parts?.length === length && resolve()),
-    );
-  await bo.jobs.update("j", { parts: [{ id: "hose", qty: 1 }] });
-  await until(1);
-  await edit({ parts: [{ id: "hose", qty: 2 }] }, true);
-  await bo.jobs.update("j", (job) => void job.parts.push({ id: "seal", qty: 1 }));
-  await until(2);
-  const withSeal = (qty: number) => ({ parts: [ana.jobs.get("j").parts[0], { id: "seal", qty }] });
-  await edit(withSeal(2), true);
-  await hear({ parts: [{ id: "hose", qty: 1 }] });
-  await ana.jobs.update("j", withSeal(3));
-  expect(await release()).toHaveLength(1);
-});
+test.each([1, 3])(
+  "so it does if the colleague has both added and removed the item since her first pending edit (version %d)",
+  async (version) => {
+    const { ana, bo, edit, hear, release } = await oneWay(version, 3);
+    const until = (length: number) =>
+      new Promise<void>((resolve) =>
+        ana.jobs.watchOne("j", (job) => job.parts?.length === length && resolve()),
+      );
+    await bo.jobs.update("j", { parts: [{ id: "hose", qty: 1 }] });
+    await until(1);
+    await edit({ parts: [{ id: "hose", qty: 2 }] }, true);
+    await bo.jobs.update("j", (job) => void job.parts.push({ id: "seal", qty: 1 }));
+    await until(2);
+    const withSeal = (qty: number) => ({
+      parts: [ana.jobs.get("j").parts[0], { id: "seal", qty }],
+    });
+    await edit(withSeal(2), true);
+    await hear({ parts: [{ id: "hose", qty: 1 }] });
+    await ana.jobs.update("j", withSeal(3));
+    expect(await release()).toHaveLength(1);
+  },
+);
 
 test("an item that only a rejected edit had added to a list tells nobody but its author", async () => {
   const { ana, bo, edit, hear, release } = await oneWay(3, 3);

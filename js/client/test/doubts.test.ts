@@ -116,10 +116,10 @@ test.each([1, 2])(
 const WORN = { ...SAW, note: "worn" };
 const HOSE = { kind: "hose", note: "old", size: 7 };
 
-// These are known issues.
-test.fails.each([
+test.each([
   ["removed another item too", "shorter", [[HOSE], [HOSE, SAW], [WORN]]],
   ["left an equal item alone", "equal", [[], [SAW, SAW], [WORN, SAW]]],
+  ["left an equal item before it", "second", [[], [SAW, SAW], [SAW, WORN]]],
 ])("an old app's retry adds no item twice if its change has %s", async (_, name, lists) => {
   const ana = await broughtAlong(`north:retried-${name}`, 1, lists);
   await ana.jobs.restore("gone");
@@ -128,16 +128,13 @@ test.fails.each([
   expect(ana.jobs.get("j").tools).toHaveLength(lists[2].length);
 });
 
-test.fails(
-  "an old app's addition that an admin applies is a conflict if it replaced an item",
-  async () => {
-    const space = "north:applied-instead";
-    const ana = await broughtAlong(space, 1, [[HOSE], [SAW], [WORN]]);
-    await applyAsAdmin(space);
-    await ana.db.synced();
-    expect(ana.db.conflicts.filter(({ id }) => id === "j")).toHaveLength(1);
-  },
-);
+test("an old app's addition that an admin applies is a conflict if it replaced an item", async () => {
+  const space = "north:applied-instead";
+  const ana = await broughtAlong(space, 1, [[HOSE], [SAW], [WORN]]);
+  await applyAsAdmin(space);
+  await ana.db.synced();
+  expect(ana.db.conflicts.filter(({ id }) => id === "j")).toHaveLength(1);
+});
 
 test.each([
   [1, 2],

@@ -5,6 +5,7 @@ import { expect, test } from "vitest";
 import { tagOf } from "../src/edit/follows.js";
 import { CREATE, ERASE, makeDiff, MAX_OPS, NOBODY, PURGE, SEQ_SPAN } from "../src/lens/index.js";
 import { meant, readBefore, REFUSE, Translator, UPDATE } from "../src/lens/index.js";
+import { applyDiff, disputes } from "../src/lens/index.js";
 import type { Bundle, Code, Fields, Op, OpKind } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
 import { decodeEdit, decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
@@ -301,25 +302,23 @@ test.each([
 });
 
 test.each([
-  ["has kept a field", { state: "worn" }, { name: "saw", state: "new" }],
-  ["has kept none", { name: "awl", state: "worn" }, { name: "awl", state: "worn" }],
-])(
-  "a retry adds its item after all if a pending change that %s is rejected too",
-  async (_, to, want) => {
-    const { db, jobs, op, log, reject } = await world(TOOLS);
-    await log(op(CREATE, "jobs/j", { tools: [] }));
-    await jobs.update("j", (job) => void job.tools.push({ name: "saw", state: "new" }));
-    await pass();
-    const changed = jobs.update("j", (job) => void Object.assign(job.tools[0], to));
-    await Promise.all([changed, reject("rule_refused"), pass()]);
-    await pass();
-    await db.rejected[0].retry();
-    expect(jobs.get("j").tools).toMatchObject([to]);
-    await reject("rule_refused");
-    await pass();
-    expect([jobs.get("j").tools, db.rejected.length]).toMatchObject([[want], 1]);
-  },
-);
+  ["has kept a field", { state: "worn" }],
+  ["has kept none", { name: "awl", state: "worn" }],
+])("a retry adds its item after all if a pending change that %s is rejected too", async (_, to) => {
+  const { db, jobs, op, log, reject } = await world(TOOLS);
+  await log(op(CREATE, "jobs/j", { tools: [] }));
+  await jobs.update("j", (job) => void job.tools.push({ name: "saw", state: "new" }));
+  await pass();
+  const changed = jobs.update("j", (job) => void Object.assign(job.tools[0], to));
+  await Promise.all([changed, reject("rule_refused"), pass()]);
+  await pass();
+  await db.rejected[0].retry();
+  expect(jobs.get("j").tools).toMatchObject([to]);
+  await reject("rule_refused");
+  await pass();
+  const want = { name: "saw", state: "new" };
+  expect([jobs.get("j").tools, db.rejected.length]).toMatchObject([[want], 1]);
+});
 
 /** Ana retries her saw while her change to it is pending. Bo's addition of another comes before both. */
 async function retriedBesideAColleagues(hers: Fields, his: Fields) {
@@ -344,30 +343,81 @@ test("a retry keeps each field of its item if a colleague adds one with that id 
   expect(tools).toMatchObject([{ size: 1, state: "worn" }]);
 });
 
-// This is a known issue.
-test.fails("a retry adds its item if a colleague adds an equal one first", async () => {
+test("a retry adds its item if a colleague adds an equal one first", async () => {
   const saw = { name: "saw", state: "new" };
   expect(await retriedBesideAColleagues(saw, saw)).toHaveLength(2);
 });
 
-// This is a known issue.
-test.fails(
-  "an old app's retry adds no item twice while its change to the item is pending",
-  async () => {
-    const schema = inline(
-      "{create: jobs, fields: {tools: {type: array, of: {name: string, size: int, state: string}}}}",
-      "{alter: jobs.tools, type: list}",
-    );
-    const { db, jobs, op, log, reject } = await world(schema, 1);
-    await log(op(CREATE, "jobs/j", { tools: [] }));
-    await jobs.update("j", (job) => void job.tools.push({ name: "saw", size: 1, state: "new" }));
-    await pass();
-    const changed = jobs.update("j", (job) => void (job.tools[0].state = "worn"));
-    await Promise.all([changed, reject("rule_refused"), pass()]);
-    await db.rejected[0].retry();
-    expect(jobs.get("j").tools).toHaveLength(1);
-  },
-);
+test("an old app's retry adds no item twice while its change to the item is pending", async () => {
+  const schema = inline(
+    "{create: jobs, fields: {tools: {type: array, of: {name: string, size: int, state: string}}}}",
+    "{alter: jobs.tools, type: list}",
+  );
+  const { db, jobs, op, log, reject } = await world(schema, 1);
+  await log(op(CREATE, "jobs/j", { tools: [] }));
+  await jobs.update("j", (job) => void job.tools.push({ name: "saw", size: 1, state: "new" }));
+  await pass();
+  const changed = jobs.update("j", (job) => void (job.tools[0].state = "worn"));
+  await Promise.all([changed, reject("rule_refused"), pass()]);
+  await db.rejected[0].retry();
+  expect(jobs.get("j").tools).toHaveLength(1);
+});
+
+/** Ana has retried her saw, while her change to it has been sent and has no verdict. */
+async function waitingRetry() {
+  const w = await world(TOOLS);
+  const create = w.op(CREATE, "jobs/j", { tools: [] });
+  await w.log(create);
+  await w.jobs.update("j", (job) => void job.tools.push({ name: "saw", state: "new" }));
+  await pass();
+  const changed = w.jobs.update("j", (job) => void (job.tools[0].state = "worn"));
+  await Promise.all([changed, w.reject("rule_refused"), pass()]);
+  await pass();
+  await w.db.rejected[0].retry();
+  const added = () => {
+    const [{ value, base }] = w.pushed().sets;
+    return (value as Fields[]).length - (applyDiff(base!, value) as Fields[]).length;
+  };
+  return { ...w, create, added, seq: () => w.pushed().run.seq };
+}
+
+test("a retry is sent only once the log has told what the change to its item has met", async () => {
+  const { acceptAhead, echo, seq, added } = await waitingRetry();
+  await acceptAhead(1);
+  await pass();
+  expect(seq()).toBe(2);
+  await echo();
+  await pass();
+  expect([seq(), added()]).toEqual([3, 0]);
+});
+
+test("a retry that waits through a restore adds its item if the change is then rejected", async () => {
+  const { jobs, create, hear, download, reject, seq, added } = await waitingRetry();
+  await hear();
+  await download(create);
+  await reject("rule_refused");
+  await pass();
+  expect([seq(), added(), jobs.get("j").tools]).toMatchObject([3, 1, [{ state: "new" }]]);
+});
+
+test("a retry that has left its item out adds it after all, if a restore loses the change", async () => {
+  const { jobs, create, echo, hear, download, added } = await waitingRetry();
+  await echo();
+  await pass();
+  expect(added()).toBe(0);
+  await hear();
+  await download(create);
+  await pass();
+  expect([added(), jobs.get("j").tools]).toMatchObject([1, [{ state: "new" }]]);
+});
+
+test("a retry whose record has left adds its item, and is disputed", async () => {
+  const { create, depart, accept, pushed, added } = await waitingRetry();
+  await depart(create);
+  await accept();
+  await pass();
+  expect([added(), disputes(pushed()).length]).toEqual([1, 1]);
+});
 
 test("a retry adds no item twice once the conflict of its change has been dismissed", async () => {
   const { db, jobs, op, log, echo, reject } = await world(TOOLS);

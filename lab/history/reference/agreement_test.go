@@ -25,6 +25,20 @@ func TestTheReferenceAgreesOnArrays(t *testing.T) {
 	}
 }
 
+func TestTheReferenceAgreesOnDisputedWrites(t *testing.T) {
+	for seed := range uint64(15) {
+		for _, history := range []func(lenstest.Dice, int) []story.Step{lenstest.ItemsHistory, lenstest.WordsHistory} {
+			w := newWorld(t)
+			w.applied = func(step story.Step, possible []reference.Conflict) {
+				w.compareStored(seed, step, w.player.Conflicts, possible)
+			}
+			if w.play(lenstest.WithDisputes(history(rand.New(rand.NewPCG(seed, 0)).IntN, 14))); t.Failed() {
+				t.Fatalf("with seed %d", seed)
+			}
+		}
+	}
+}
+
 func TestTheReferenceAgreesOnSums(t *testing.T) {
 	for seed := range uint64(150) {
 		if newWorld(t).play(lenstest.SumsHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 30)); t.Failed() {
@@ -151,6 +165,9 @@ func (w *world) edit(step story.Step) {
 		plain.OnTop = slices.ContainsFunc(slices.Collect(op.Follows.All), func(e lens.Followed) bool { return e.Shown || e.Seq == 0 })
 		plain.Repeats = op.Repeats() != 0
 		for _, set := range op.Sets {
+			if op.Disputes(set.Slot) {
+				plain.Disputed = append(plain.Disputed, set.Slot)
+			}
 			plain.Sets = append(plain.Sets, reference.Set{Slot: set.Slot, Value: set.Value.Decode()})
 			if valid && set.Base != "" {
 				plain.Sets[len(plain.Sets)-1].Base = new(set.Base.Apply(set.Value).Decode())

@@ -40,6 +40,8 @@ type NamedOp struct {
 	Base       map[string]any `json:"base,omitempty"`
 	// OnTop says that its bases show an edit of its device that had no verdict yet, or that it repeats a rejected op.
 	OnTop bool `json:"onTop,omitempty"`
+	// Disputed are the slots whose writes it marks as disputed.
+	Disputed []schema.Slot `json:"disputed,omitempty"`
 }
 
 // An Op is an op in slots.
@@ -49,7 +51,8 @@ type Op struct {
 	Sets  []Set // in ascending order of slot
 	OnTop bool
 	// Repeats says that it makes a rejected op again, and so is on top too.
-	Repeats bool
+	Repeats  bool
+	Disputed []schema.Slot
 }
 
 // A Key names a record.
@@ -77,7 +80,7 @@ func (t *Translator) Resolve(version uint32, named []NamedOp) ([]Op, error) {
 		if table == nil {
 			return nil, fmt.Errorf("version %d has no %s", version, n.Collection)
 		}
-		ops[i] = Op{Kind: n.Op, Key: Key{table.Slot, n.ID}, OnTop: n.OnTop}
+		ops[i] = Op{Kind: n.Op, Key: Key{table.Slot, n.ID}, OnTop: n.OnTop, Disputed: n.Disputed}
 		if err := t.resolve(version, table, n, &ops[i]); err != nil {
 			return nil, fmt.Errorf("%s %s: %w", n.Collection, n.ID, err)
 		}

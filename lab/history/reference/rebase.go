@@ -8,7 +8,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/threeway"
 )
 
-// This file is section 8.9 of the spec.
+// This file is sections 8.9 and 8.10 of the spec.
 
 // rebasing stands in a rebased cell for the rule of its own slot.
 const rebasing schema.MergeRule = "rebased"
@@ -80,4 +80,61 @@ func (r *record) carries(t *Translator, table schema.Slot, c *cell, base any, me
 		return &cell{Stamp: c.Stamp, value: t.slot(c.slot).Default}
 	}
 	return met[len(met)-1]
+}
+
+// disputed returns the conflicts that a set has if it is disputed, or if it refills an item: see section 8.10. own is its cell.
+func (t *Translator) disputed(op *Op, set Set, own *cell, m *meeting, from *Origin) (conflicts []Conflict) {
+	isDisputed, met := slices.Contains(op.Disputed, set.Slot), m.met
+	if len(met) == 0 {
+		return nil
+	}
+	last := met[len(met)-1]
+	if !isDisputed && (!op.OnTop || m.replaces || !t.refills(set, own, last)) {
+		return nil
+	}
+	missedLast := false
+	for _, c := range met {
+		for _, stamp := range append(slices.Clip(c.earlier), c.with, &c.Stamp) {
+			if stamp != nil && !from.Saw(*stamp) {
+				conflicts, missedLast = append(conflicts, Conflict{op.Key, *stamp, from.Stamp, c.value, false, false}), c == last
+			}
+		}
+	}
+	if !isDisputed && !missedLast {
+		return nil
+	} else if len(conflicts) == 0 {
+		return []Conflict{{op.Key, last.Stamp, from.Stamp, last.value, false, false}}
+	}
+	return conflicts[max(0, len(conflicts)-4):]
+}
+
+// refills reports whether a set, whose cell is own, adds an item that the last cell has too, and gives a value to a field which is null there.
+func (t *Translator) refills(set Set, own, last *cell) bool {
+	names, ourType, theirType := t.namer(own), t.slot(own.slot).Type.Of, t.slot(last.slot).Type.Of
+	if names == nil || set.Base == nil || ourType == nil || theirType == nil {
+		return false
+	}
+	find := func(array any, name string) object {
+		items, _ := array.([]any)
+		for _, item := range slices.Backward(items) {
+			if names([]any{item})[name] > 0 {
+				return item.(object)
+			}
+		}
+		return nil
+	}
+	for name := range names(set.Value) {
+		ours, theirs := find(set.Value, name), find(last.value, name)
+		for filled := range ourType.Fields {
+			for cleared := range theirType.Fields {
+				_, theyHave := theirType.Fields[filled]
+				_, weHave := ourType.Fields[cleared]
+				mayBeOne := filled != "id" && cleared != "id" && (filled == cleared || !theyHave && !weHave)
+				if mayBeOne && theirs != nil && find(*set.Base, name) == nil && ours[filled] != nil && theirs[cleared] == nil {
+					return true
+				}
+			}
+		}
+	}
+	return false
 }

@@ -85,13 +85,13 @@ func (r *record) share(t *Translator, c *cell, set Set, met []*cell, onTop bool,
 	return taken
 }
 
-// twins is "Twins" in the spec, for a cell that merges. It returns its new shares, and the writes whose shares it takes.
-func (r *record) twins(t *Translator, c *cell, set Set, met []*cell, from *Origin) (shares []share, taken []Stamp) {
+// namer returns what counts the names of an array's items, as "Twins" in the spec has them for a cell that merges. It is nil if they have none.
+func (t *Translator) namer(c *cell) func(any) map[string]int {
 	contested := slices.Sorted(maps.Keys(c.contested))
 	at := slices.IndexFunc(contested, func(s schema.Slot) bool { return t.slot(s).Type.Keyed })
 	isKeyed := t.slot(c.slot).Type.Keyed
 	if at < 0 && !isKeyed {
-		return nil, nil
+		return nil
 	}
 	fields, list := []string{"id"}, c.slot
 	if !isKeyed {
@@ -102,7 +102,7 @@ func (r *record) twins(t *Translator, c *cell, set Set, met []*cell, from *Origi
 			fields = append(fields, l.Items.Key)
 		}
 	}
-	names := func(v any) map[string]int {
+	return func(v any) map[string]int {
 		var all []any
 		items, _ := v.([]any)
 		for _, item := range items {
@@ -115,6 +115,14 @@ func (r *record) twins(t *Translator, c *cell, set Set, met []*cell, from *Origi
 			}
 		}
 		return pieces(all)
+	}
+}
+
+// twins is "Twins" in the spec, for a cell that merges. It returns its new shares, and the writes whose shares it takes.
+func (r *record) twins(t *Translator, c *cell, set Set, met []*cell, from *Origin) (shares []share, taken []Stamp) {
+	names := t.namer(c)
+	if names == nil {
+		return nil, nil
 	}
 	b, began, o := names(*set.Base), names(c.base), names(set.Value)
 	if c.contested == nil {

@@ -239,6 +239,7 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 				c.Key, c.Required = op.Key, !slices.ContainsFunc(conflicts, func(told Conflict) bool { return told.Key == op.Key && told.Lost == c.Lost })
 				conflicts = append(conflicts, c)
 			}
+			conflicts = append(conflicts, t.disputed(&op, set, r.cells[len(r.cells)-1], &m, from)...)
 			for _, stamp := range m.taken {
 				// If the write has clashed with that one too, or with many, only some of these are told.
 				alone := len(m.taken) <= 4 && !slices.ContainsFunc(conflicts, func(c Conflict) bool { return c.Key == op.Key && c.Lost == stamp })
@@ -256,11 +257,9 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 			}
 			if m.carries != nil {
 				conflicts = append(conflicts, Conflict{op.Key, m.carries.Stamp, from.Stamp, m.carries.value, false, false})
-				if t.rule(set.Slot, from) == "" || t.slot(set.Slot).Type.Keyed { // it may have only its own author as the loser
-					own := from.Stamp
-					own.Version = m.carries.Version
-					conflicts = append(conflicts, Conflict{op.Key, own, from.Stamp, m.carries.value, false, false})
-				}
+				own := from.Stamp // it may have only its own author as the loser
+				own.Version = m.carries.Version
+				conflicts = append(conflicts, Conflict{op.Key, own, from.Stamp, m.carries.value, false, false})
 			}
 			for _, c := range m.met {
 				c.done = c.done || from.Saw(c.Stamp) && m.undoes(t, c, r.cells[len(r.cells)-1])

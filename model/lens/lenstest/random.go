@@ -353,3 +353,13 @@ func (g *generator) value(table schema.Table, slot schema.Slot) value.Raw {
 	}
 	return value.Null // it was too deep
 }
+
+// WithDisputes marks the first write of every third edit of a history as disputed. That changes conflicts, and no value.
+func WithDisputes(steps []story.Step) []story.Step {
+	for _, step := range steps {
+		if step.Do == story.Edit && step.Position%3 == 0 && len(step.Ops[0].Sets) > 0 {
+			step.Ops[0].Dispute(step.Ops[0].Sets[0].Slot)
+		}
+	}
+	return steps
+}

@@ -71,6 +71,7 @@ type story struct {
 	bases    bool
 	offline  map[string]uint64 // what each offline author has seen
 	pending  map[string]bool   // the authors whose edits are each on top of the last
+	disputed string            // the author whose writes are disputed
 	written  map[string]bool   // ids
 }
 
@@ -114,6 +115,10 @@ func (s *story) line(phrase string, arg *yaml.Node) error {
 	}
 	if author, ok := strings.CutSuffix(phrase, " starts a backlog"); ok {
 		s.offline[author], s.pending[author] = s.position, true
+		return nil
+	}
+	if author, ok := strings.CutSuffix(phrase, " is disputed"); ok {
+		s.disputed = author
 		return nil
 	}
 	if author, ok := strings.CutSuffix(phrase, " comes back"); ok {
@@ -217,6 +222,9 @@ func (s *story) edit(author string, version uint32, named ...lens.NamedOp) error
 	for n, op := range ops {
 		if s.pending[author] && slices.ContainsFunc(s.steps, func(e Step) bool { return e.Do == Edit && e.Author == author && e.Position > seen }) {
 			ops[n].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
+		}
+		for i := 0; author != "" && author == s.disputed && i < len(op.Sets); i++ {
+			ops[n].Dispute(op.Sets[i].Slot)
 		}
 		for i := 0; s.bases && op.Kind == lens.Update && i < len(op.Sets); i++ {
 			set := &op.Sets[i]

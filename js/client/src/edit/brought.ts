@@ -3,125 +3,221 @@
 //
 // But the saw that the record has may be Bo's, who has added one just like it. Ana's is then still to be added. So the device
 // must have proof that its own change found no such item. Without that it adds the item, since one too many is not lost work.
+//
+// While that change is pending there can be no proof. The addition then shows as the device presumes that it will turn out,
+// and waits in the queue until the change has been decided.
 
 import { equal } from "../data.js";
-import { applyDiff, Chain, CHAINED, makeDiff, NOBODY } from "../lens/index.js";
+import { GUESSED } from "../expr/items.js";
+import { applyDiff, Chain, CHAINED, disputing, makeDiff, NOBODY } from "../lens/index.js";
 import type { Fields, Op, Slot, SlotValue, Translator, Value } from "../lens/index.js";
+import { pair } from "../lens/track.js";
 import { sequenceTo } from "../store/conflicts.js";
-import { CONFLICTS, device, FORMER, QUEUE, REJECTED } from "../store/layout.js";
-import type { StoredConflict, WrittenEdit } from "../store/layout.js";
-import type { Readable } from "../store/rows.js";
+import { CONFLICTS, cursorOf, device, FORMER, QUEUE, REJECTED } from "../store/layout.js";
+import type { QueuedEdit, StoredConflict, WrittenEdit } from "../store/layout.js";
+import type { Lenses } from "../store/lenses.js";
+import { undecided } from "../store/queue.js";
+import type { Readable, Transaction } from "../store/rows.js";
 import type { SpaceView } from "../view/space-view.js";
 
-const PENDING = "pending";
-
 const idOf = (item: Value) => (item as { id?: Value } | null)?.id;
-const itemsIn = (array: Value) => (Array.isArray(array) ? (array as Value[]) : []);
-const idsIn = (reader: Translator, list: Slot, cells: Cells) =>
-  itemsIn(reader.slotValue(list, cells)).map(idOf);
+const itemsIn = (array: Value) => (Array.isArray(array) ? (array as Fields[]) : []);
 
 type Cells = Parameters<Translator["slotValue"]>[1];
 
 /** Returns the slot in which the items of an array have ids, if there is one. */
-const listOf = (reader: Translator, slot: Slot) =>
+export const listOf = (reader: Translator, slot: Slot) =>
   [slot, ...reader.nodes.keys()].find(
-    (each) => reader.nodes.get(each)?.def.type.keyed && (each === slot || reader.marks(slot, each)),
+    (each) =>
+      reader.nodes.get(slot)?.def.type.kind === "array" &&
+      reader.nodes.get(each)!.def.type.keyed &&
+      (each === slot || reader.marks(slot, each)),
   );
 
-/** Returns an op that is made again, and no longer adds the items which a change of this device has brought along. */
-export function lessBrought(view: SpaceView, edit: WrittenEdit, op: Op): Op {
-  if (!view.lenses.canRead(edit)) return op;
-  const { reader } = view.lenses;
-  const sets = op.sets.map((set) => {
-    const { slot, value, base } = set;
-    const list = base && Array.isArray(value) && listOf(reader, slot);
-    if (!list) return set;
-    view.refresh();
-    const { cells } = view.record(op.table, op.id);
-    const held = itemsIn(reader.slotValue(slot, cells));
-    const present = new Map(idsIn(reader, list, cells).map((id, i) => [id, held[i]]));
-    // An old app's items have the ids that a lens gives them.
-    const idsOf = (items: Value) => idsIn(reader, list, [{ ...NOBODY, slot, value: items }]);
-    const before = [...itemsIn(applyDiff(base, value))];
-    const [count, had, ids] = [before.length, new Set(idsOf(before)), idsOf(value)];
-    const after = value.map((item, i) => {
-      const now = present.get(ids[i]);
-      const proof = now && !had.has(ids[i]) && isBrought(view, op, slot, list, item, ids[i]);
-      const [was, is] = proof === PENDING ? asChange(item as Fields, now as Fields) : [item, item];
-      if (proof) before.splice(i, 0, was);
-      return is;
-    });
-    return before.length > count ? { ...set, value: after, base: makeDiff(before, after) } : set;
+/** An item that an edit adds to some form of a list. */
+interface Addition {
+  op: Op;
+  place: [op: number, slot: Slot, index: number];
+  item: Fields;
+  /** Its id does not come from its content, so any item that has that id is this one. */
+  isNamed: boolean;
+  /** Returns the item of a record that it is, or may be. */
+  findIn(cells: Cells): Fields | undefined;
+  /** Reports whether a write changes it. Given the cells that the write has met, they must also lack it. */
+  isChangedBy(set: SlotValue, met?: Cells): boolean;
+}
+
+function additionsOf(lenses: Lenses, edit: WrittenEdit): Addition[] {
+  const { reader } = lenses;
+  return (lenses.canRead(edit) ? edit.ops : []).flatMap((op, at) =>
+    op.sets.flatMap(({ slot, value, base }) => {
+      const list = base && Array.isArray(value) && listOf(reader, slot);
+      if (!list) return [];
+      const idsIn = (cells: Cells) => itemsIn(reader.slotValue(list, cells)).map(idOf);
+      // An old app's items have the ids that a lens gives them.
+      const idsOf = (slot: Slot, value: Value) => idsIn([{ ...NOBODY, slot, value }]);
+      const former = itemsIn(applyDiff(base, value));
+      const had = new Set(idsOf(slot, former));
+      return idsOf(slot, value).flatMap((id, index): Addition[] => {
+        if (had.has(id)) return [];
+        const [item, isNamed] = [itemsIn(value)[index], !String(id).startsWith(GUESSED)];
+        /** An id that a lens makes from an item's content may change with it, so there it goes by its likeness to one of some items. */
+        const find = (cells: Cells, form: Slot, items: Value[], i: number) => {
+          const held = itemsIn(reader.slotValue(form, cells));
+          const isAlike = !isNamed && form !== list;
+          return held[isAlike ? pair(held, items).indexOf(i) : idsIn(cells).indexOf(id)];
+        };
+        const findIn = (cells: Cells) => find(cells, slot, [...former, item], former.length);
+        const isChangedBy = (set: SlotValue, met?: Cells) => {
+          if (!set.base || !reader.marks(set.slot, list)) return false;
+          const [before, after] = [applyDiff(set.base, set.value), set.value].map(itemsIn);
+          const was = idsOf(set.slot, before).indexOf(id);
+          const is = was < 0 ? -1 : pair(after, before).indexOf(was);
+          if (is < 0 || equal(after[is], before[was])) return false;
+          return !met || !find(met, set.slot, before, was);
+        };
+        return [{ op, place: [at, slot, index], item, isNamed, findIn, isChangedBy }];
+      });
+    }),
+  );
+}
+
+/** Returns some ops with the write of one addition changed. */
+const revised = (
+  ops: readonly Op[],
+  { place: [at, slot] }: Addition,
+  to: (set: SlotValue) => SlotValue,
+) =>
+  ops.map((op, i) =>
+    i === at ? { ...op, sets: op.sets.map((set) => (set.slot === slot ? to(set) : set)) } : op,
+  );
+
+const baseOf = ({ base, value }: SlotValue) => [...itemsIn(applyDiff(base!, value))];
+
+/** Returns some ops with an item in their base too, so that they do not add it. `now` is what has become of it. */
+function leavingOut(ops: readonly Op[], added: Addition, now: Fields): Op[] {
+  const [{ item }, [, , index]] = [added, added.place];
+  const changed = Object.keys({ ...item, ...now }).filter((name) => !equal(item[name], now[name]));
+  return revised(ops, added, (set) => {
+    const base = baseOf(set);
+    base.splice(index, 0, item);
+    return {
+      ...set,
+      base: makeDiff(base, set.value),
+      leftOut: [[index, changed], ...(set.leftOut ?? [])],
+    };
   });
-  return { ...op, sets };
+}
+
+/** Returns an edit as it was before any items were left out of it. */
+function withAllItems(edit: WrittenEdit): WrittenEdit {
+  const restore = ({ leftOut, ...set }: SlotValue) => {
+    if (!leftOut || !set.base) return set;
+    const base = baseOf(set);
+    for (const [index] of leftOut) base.splice(Math.min(index, base.length - 1), 1);
+    return { ...set, base: makeDiff(base, set.value) };
+  };
+  return { ...edit, ops: edit.ops.map((op) => ({ ...op, sets: op.sets.map(restore) })) };
+}
+
+/** Returns an edit that is made again, and no longer adds the items which a change of this device has brought along, or will. */
+export function lessBrought(view: SpaceView, again: WrittenEdit): WrittenEdit {
+  const [{ rows, lenses, name }, edit] = [view, withAllItems(again)];
+  // Records from before a restore have the item, and say nothing of the server's.
+  const isFormer = !!rows.get(FORMER, name);
+  let [{ ops }, waits] = [edit, false];
+  view.refresh();
+  for (const added of additionsOf(lenses, edit)) {
+    const { op, findIn, isChangedBy } = added;
+    const layers = [...(view.layersOf(op.table, op.id) ?? [])];
+    const isPending = layers.some(([{ ops }, at]) =>
+      at.some((i) => ops[i].sets.some((set) => isChangedBy(set))),
+    );
+    const isProved = hasMetNone(rows, name, added);
+    waits ||= isPending || (isProved && isFormer);
+    const stored = lenses.decode(rows.copy(name).table(op.table).get(op.id));
+    const willHave = isPending && (added.isNamed || isFormer || !findIn(stored.cells));
+    const now = findIn(view.record(op.table, op.id).cells);
+    if (now && (isProved || willHave)) ops = leavingOut(ops, added, now);
+  }
+  return { ...edit, ops, ...(waits && { waits }) };
 }
 
 /**
- * A pending change may yet be rejected, and the item must then come after all. So this returns a change that brings it along too,
- * and leaves it alone if it is there: it sets the fields that the pending ones have kept. If they have kept none, it repeats them.
- * The item that it meets may be a colleague's with the same id, so it must set all of those.
+ * Decides what the first of a user's pending edits adds, if it has been waiting for those before it. `isFollowed` says whether the
+ * device will hear what those did in a space. Where it cannot tell, the edit adds its item and is a conflict.
  */
-function asChange(item: Fields, now: Fields): [Fields, Fields] {
-  const isKept = (name: string) =>
-    name !== "id" && item[name] !== null && equal(item[name], now[name]);
-  const kept = Object.keys(item).filter(isKept);
-  const blank = Object.fromEntries(kept.map((name) => [name, null]));
-  return kept.length > 0 ? [{ ...item, ...blank }, item] : [item, now];
+export function settleRetry(
+  tx: Transaction,
+  user: string,
+  lenses: () => Lenses,
+  isFollowed: (space: string) => boolean,
+): void {
+  const [[key, waiting] = []] = undecided(tx, user);
+  if (!key || !waiting?.waits) return;
+  const { waits: _, ...queued } = waiting;
+  const { space } = queued;
+  const isUnread = ({ through = 0, space: other }: QueuedEdit) =>
+    other === space && through > cursorOf(tx, space);
+  const isBehind = !!tx.get(FORMER, space) || [...tx.all(QUEUE)].some(([, e]) => isUnread(e));
+  if (isBehind && isFollowed(space)) return;
+  const edit = withAllItems(queued);
+  let { ops } = edit;
+  for (const added of additionsOf(lenses(), edit)) {
+    const [{ op, item }, [at, slot, index]] = [added, added.place];
+    const { cells } = lenses().decode(tx.records.get(space, op.table, op.id));
+    const { leftOut } = queued.ops[at].sets.find((set) => set.slot === slot)!;
+    const [changed, now] = [leftOut?.find(([i]) => i === index)?.[1], added.findIn(cells)];
+    if (isBehind || cells.length === 0) {
+      if (changed) ops = ops.map((each, i) => (i === at ? disputing(each, slot) : each));
+    } else if (now && hasMetNone(tx, space, added)) {
+      ops = leavingOut(ops, added, now);
+    } else if (now && added.isNamed && changed && !isChangeRejected(tx, space, added)) {
+      // The change has gone to a colleague's twin of the item, and must not be undone.
+      const kept = Object.fromEntries(changed.map((name) => [name, now[name] ?? null]));
+      ops = revised(ops, added, (set) => {
+        const value = itemsIn(set.value).map((each, i) =>
+          i === index ? { ...item, ...kept } : each,
+        );
+        return { ...set, value, base: makeDiff(baseOf(set), value) };
+      });
+    }
+  }
+  tx.put(QUEUE, key, { ...queued, ops });
 }
+
+const isChangeRejected = (tx: Transaction, name: string, { op, isChangedBy }: Addition) =>
+  [...tx.all(REJECTED)].some(
+    ([, { space, ops }]) =>
+      space === name &&
+      ops.some(
+        ({ table, id, sets }) =>
+          table === op.table && id === op.id && sets.some((set) => isChangedBy(set)),
+      ),
+  );
 
 /** Reports whether a conflict may be that proof for an edit which can still be made again. It is then kept, even if it is dismissed. */
 export const mayProve = (rows: Pick<Readable, "all">, { space, table, id, won }: StoredConflict) =>
   !!won.base &&
   Array.isArray(won.value) &&
-  [...rows.all(REJECTED), ...[...rows.all(QUEUE)].filter(([, edit]) => edit.aside)].some(
+  [
+    ...rows.all(REJECTED),
+    ...[...rows.all(QUEUE)].filter(([, edit]) => edit.aside || edit.waits),
+  ].some(
     ([, edit]) => edit.space === space && edit.ops.some((op) => op.table === table && op.id === id),
   );
 
-/** Reports whether the device has changed an item that the record did not have. It says `PENDING` if that change is. */
-function isBrought(
-  view: SpaceView,
-  { table, id }: Op,
-  slot: Slot,
-  list: Slot,
-  item: Value,
-  itemId: Value | undefined,
-) {
-  const { rows, lenses, name } = view;
-  const find = (items: Value) =>
-    itemsIn(items).find((each) => (idOf(item) ? idOf(each) === idOf(item) : equal(each, item)));
-  const lacks = (cells: Cells) => !idsIn(lenses.reader, list, cells).includes(itemId);
-  const changes = ({ slot: written, value, base }: SlotValue) => {
-    const before = base ? applyDiff(base, value) : [item];
-    const [was, is] = [find(before), find(value)];
-    // An item with no id has been changed if it is gone, and the array is no shorter.
-    const isChanged = idOf(item)
-      ? !!is && !equal(was, is)
-      : !!base && !is && itemsIn(value).length >= itemsIn(before).length;
-    return written === slot && !!was && isChanged;
-  };
-
-  // Records from before a restore have the item, and say nothing of the server's.
-  const isFormer = rows.get(FORMER, name);
-  if (isFormer || lacks(lenses.decode(rows.copy(name).table(table).get(id)).cells)) {
-    if (slot !== list) return false; // an old app's change may yet go to an item that is only alike
-    const first = [...rows.all(QUEUE).values()]
-      .flatMap(({ space, aside, absorbed, ops }) =>
-        space !== name || aside || absorbed ? [] : ops,
-      )
-      .flatMap((op) => (op.table === table && op.id === id ? op.sets : []))
-      .find((set) => set.slot === slot && find(set.value));
-    if (first?.base && changes(first)) return PENDING;
-    if (!isFormer) return false;
-  }
-  // Once such a change has been applied, its conflict says what it met. A restore may have lost it since, so it then counts as pending.
-  const hasMetNone = [...rows.all(CONFLICTS)].some(([key, row]) => {
-    const { space, kind, lost, won, before } = row;
-    if (space !== name || row.table !== table || row.id !== id) return false;
-    if (won.author !== device(rows).author || !changes(won)) return false;
+/** Reports whether the device has changed an item that the record did not have. The conflict of such a change says what it met. */
+function hasMetNone(rows: Readable, name: string, added: Addition): boolean {
+  const { op, isChangedBy } = added;
+  return [...rows.all(CONFLICTS)].some(([key, { space, table, id, kind, lost, won, before }]) => {
+    if (space !== name || table !== op.table || id !== op.id) return false;
+    if (won.author !== device(rows).author || !isChangedBy(won)) return false;
     if (kind !== CHAINED)
-      return before?.length ? lacks(before) : lost.slot === slot && lacks([lost]);
+      return before?.length
+        ? isChangedBy(won, before)
+        : lost.slot === won.slot && !lost.omitted && isChangedBy(won, [lost]);
     const chain = new Chain();
-    return sequenceTo(rows, key).every((each) => chain.read(each)) && lacks(chain.cells);
+    return sequenceTo(rows, key).every((each) => chain.read(each)) && isChangedBy(won, chain.cells);
   });
-  return hasMetNone && (!isFormer || PENDING);
 }

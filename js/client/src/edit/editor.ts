@@ -5,7 +5,8 @@
 // is not yet saved fails with it, since any of them may have been built on one that failed.
 
 import { ShapeshiftError } from "../errors.js";
-import { afterRestore, decide, MAX_OPS, repeated, withCursor, type Op } from "../lens/index.js";
+import { afterRestore, decide, MAX_OPS, repeated, withCursor } from "../lens/index.js";
+import { disputes, disputing, type Op, type Slot } from "../lens/index.js";
 import { randomNumber } from "../random.js";
 import {
   cursorOf,
@@ -176,12 +177,12 @@ export class Editor {
       if (!rejected) throw new ShapeshiftError("invalid", "it has been dismissed or retried");
       const { views } = this.options;
       const { space, version, ticket } = rejected;
-      const rest = rejected.ops.map((op) => lessBrought(views.space(space), rejected, op));
+      const edit = lessBrought(views.space(space), asWritten(rejected));
       const ops = views.lenses.reader
-        .again(rest, version, ticket)
-        .map((op, i) => stillHeard(space, rest[i], op));
+        .again(edit.ops, version, ticket)
+        .map((op, i) => stillHeard(space, edit.ops[i], op));
       // With a new time, the server can tell it from any edit that it has had and forgotten.
-      return [{ edit: { ...asWritten(rejected), ops, time: Date.now() } }];
+      return [{ edit: { ...edit, ops, time: Date.now() } }];
     };
     await this.commit(take, ([fresh]) => (verdict = this.options.verdict(fresh)));
     return { verdict };
@@ -201,13 +202,12 @@ export class Editor {
         if (aside !== "restored") return [];
         lost.push(key);
         // The edits that it followed are gone, or have new numbers.
-        const view = this.options.views.space(edit.space);
-        const ops = edit.ops.map((op) =>
-          afterRestore(
-            stillHeard(edit.space, op, { ...lessBrought(view, edit, op), follows: repeated(op) }),
-          ),
-        );
-        return { edit: { ...asWritten(edit), ops } };
+        const again = lessBrought(this.options.views.space(edit.space), asWritten(edit));
+        const ops = again.ops.map((op) => {
+          const follows = [...repeated(op), ...disputes(op)];
+          return afterRestore(stillHeard(edit.space, op, { ...op, follows }));
+        });
+        return { edit: { ...again, ops } };
       });
     };
     await this.commit(take, (fresh) => {
@@ -248,12 +248,15 @@ export class Editor {
         if (form?.mayShowLost || shown.view.rows.get(FORMER, space)) ops = ops.map(afterRestore);
         for (const position of form?.missed ?? []) sight?.missed.add(position);
         for (const position of form?.covered ?? []) sight?.covered.add(position);
-        for (const op of ops) {
-          for (const position of coveredWrites(shown.view, shown.layer, op, this.options.user())) {
+        ops = ops.map((op) => {
+          const [{ view, layer }, user] = [shown, this.options.user()];
+          const dispute = (slot: Slot) => void (op = disputing(op, slot));
+          for (const position of coveredWrites(view, layer, op, user, dispute)) {
             sight?.missed.add(position);
-            shown.layer.seen = Math.min(shown.layer.seen, position - 1);
+            layer.seen = Math.min(layer.seen, position - 1);
           }
-        }
+          return op;
+        });
         // An edit that is made again is as old as it says. A form is for the record that is on show now.
         const age = form?.seen ?? Infinity;
         if (sight && !form?.missed) sight.cursor = Math.min(sight.cursor, age);

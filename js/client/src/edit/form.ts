@@ -36,7 +36,7 @@ export class Form {
   readonly missed = new Set<number>();
   /** The positions of the device's own writes on top of which the form may have shown a rejected one. */
   readonly covered = new Set<number>();
-  /** It showed a value that no write accounts for, and a restore may have lost the one that did. */
+  /** It showed a value that no write accounts for, and the one that did may have been rejected, or lost by a restore. */
   mayShowLost = false;
 
   /** What the user was shown in each field that they changed. */
@@ -189,7 +189,10 @@ export class Form {
       if (wasShown) this.seen = Math.min(this.seen, position - 1);
       else this.miss(logged);
     }
-    this.mayShowLost ||= device(this.view.rows).restores > 0 && !readsAsShown(end);
+    const mayHaveLost =
+      device(this.view.rows).restores > 0 ||
+      (end > 0 && this.wasEditedSince(cells[end - 1], id, slot));
+    this.mayShowLost ||= mayHaveLost && !readsAsShown(end);
     if (this.hasNeverShown(shape, id, field, shown)) this.miss(created);
   }
 

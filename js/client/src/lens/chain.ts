@@ -24,7 +24,7 @@ import { Contest } from "./contest.js";
 import { applyDiff } from "./diff.js";
 import { fold, slotsOf, summarize } from "./fold.js";
 import { lastOverwritten, merged, push } from "./merge.js";
-import { carries, isRebased } from "./rebase.js";
+import { blameAuthor, carries, isRebased } from "./rebase.js";
 import type { Cell, Stamp } from "./record.js";
 import type { SlotNode } from "./route.js";
 import { without } from "./undo.js";
@@ -144,7 +144,8 @@ export class Pass {
       const last = cells[lastOverwritten(cells, own)];
       fold(nodes, [{ node: own }], context);
       if (!last || !carries(won, own.value)) return [];
-      return [{ kind: OVERWRITE, table, id, lost: makeCell(last, last.slot, last.value), won }];
+      const lost = makeCell(last, last.slot, last.value);
+      return [blameAuthor({ kind: OVERWRITE, table, id, lost, won }, own, follows)];
     }
     const hasRules = won.contested?.some(([, rule]) => rule);
     const shown = [...suspects]

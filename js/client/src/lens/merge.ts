@@ -32,15 +32,15 @@ import {
   stampOf,
   unseenIn,
 } from "./conflict.js";
-import { contestsLike, stampsLostTo, unmarked, type Conflict } from "./conflict.js";
+import { contestsLike, stampsLostTo, unmarked, writersOf, type Conflict } from "./conflict.js";
 import { Contest } from "./contest.js";
 import { applyDiff, diffSize, isFill, makeDiff, sizeOf, utf8Length, type Diff } from "./diff.js";
 import { dependencies, fold } from "./fold.js";
 import { GUESSED, identify } from "../expr/items.js";
 import { at } from "./itemwise.js";
 import { carries, followsPending, hasPieces, isRebased, mergeChanges } from "./rebase.js";
-import { partsOf, REBASING, RETRY_LAUNCH } from "./rebase.js";
-import { CREATE, NOBODY, repeated, UPDATE } from "./record.js";
+import { blameAuthor, partsOf, REBASING, RETRY_LAUNCH } from "./rebase.js";
+import { CREATE, isDisputed, NOBODY, repeated, UPDATE } from "./record.js";
 import type { Cell, Op, Origin, Share, SlotValue, Stamp } from "./record.js";
 import type { Hop, SlotNode } from "./route.js";
 import { MAX_MERGED_BYTES, roomFor, slackOf, tooBulky } from "./rules.js";
@@ -108,6 +108,9 @@ const MAX_TAKEN_SHARES = 4;
 /** Bounds what a cell spends on naming its writers. A counter may have thousands that have all missed each other. */
 const MAX_EARLIER = 256;
 
+/** The most conflicts that a write has for being disputed. */
+const MAX_DISPUTES = 4;
+
 /** The conflicts in one list are a sequence, in which each record has a chain. */
 const sequences = new WeakMap<Conflict[], Map<string, Chain>>();
 
@@ -149,6 +152,8 @@ export function join(
     );
   }
   if (!node) return void cells.push(kept);
+  if (conflicts && (isDisputed(op, set.slot) || (write && write.refills(set, kept))))
+    new Write(rules, cells, node, cell, op, from).listDisputes(set, conflicts, earlier!);
 
   // The cell takes over what those before it knew of other people's work. A caller that wants no conflicts
   // does not keep its cells, and needs only what colleagues have added, so it passes the shares on as they are.
@@ -862,24 +867,55 @@ class Write {
     const lost = last ?? makeCell(cell, node.slot, node.def.default ?? null);
     const conflict = inDoubt(rules.nodes, cells, lost, won, this.op);
     if (last && !conflict.before) return [{ ...this.chained(sequence), won }];
-    if (!this.sawAllRemovals()) return [conflict];
-    const { subject, author, launch, seq, position, time } = cell;
-    Object.assign(conflict.lost, { subject, author, launch, seq, position, time });
-    return [conflict];
+    return [blameAuthor(conflict, node, this.op.follows)];
   }
 
   /**
-   * Reports whether only its author's own edit can have had an item that the write brings along. Had a
-   * pending edit hidden a colleague's removal, the write would not claim to have seen that.
+   * Reports whether the write may undo a clearing, and so counts as disputed. Ana removes a seal and adds it again, and the
+   * removal is rejected. Her base lacks the seal, so a merge would take the quantity that Bo has cleared for one that nobody had set.
    */
-  private sawAllRemovals(): boolean {
-    const { rules, node, from } = this;
-    return (
-      from.launch !== RETRY_LAUNCH &&
-      !this.op.follows?.some(([, seq]) => !seq) &&
-      (rules.rule(node.slot, from) === LAST || !!node.def.type.keyed) &&
-      [...this.parts().keys()].every((slot) => rules.nodes.get(slot)!.origin === node.origin)
+  refills({ base, value }: SlotValue, kept: Cell): boolean {
+    const { cells, node, rules } = this;
+    const names = base && followsPending(this.op) && this.namer(kept);
+    const last = names && cells[lastOverwritten(cells, node)];
+    if (!last || writersOf(last).every((stamp) => this.saw(stamp))) return false;
+    const [had, ours, theirs] = [applyDiff(base, value), value, last.value].map(
+      (array) =>
+        new Map(
+          piecesOf(array).flatMap((item) => [...names([item]).keys()].map((key) => [key, item])),
+        ),
     );
+    const [own, other] = [node, rules.nodes.get(last.slot)!].map(({ def }) =>
+      Object.keys(def.type.of?.fields ?? {}).filter((name) => name !== "id"),
+    );
+    return [...ours].some(([key, item]) => {
+      if (had.has(key) || !theirs.has(key)) return false;
+      const filled = own.filter((name) => at(item, name) !== null);
+      const cleared = other.filter((name) => at(theirs.get(key)!, name) === null);
+      // A field that only we have may be another form of one that only they have.
+      const hasOwn = filled.some((name) => !other.includes(name));
+      return cleared.some((name) => filled.includes(name) || (hasOwn && !own.includes(name)));
+    });
+  }
+
+  /**
+   * Appends the conflicts of a disputed write. They are with the last writes that it overwrites unseen, or else with
+   * the last that it overwrites at all, which may be its author's own. The write's other conflicts start at `first`.
+   */
+  listDisputes({ slot, value }: SlotValue, conflicts: Conflict[], first: number): void {
+    const [{ cell, node }, { table, id }] = [this, this.op];
+    const met = this.cells.filter((c) => node.marks.has(c.slot));
+    const unseen = met.flatMap((c) =>
+      writersOf(c).flatMap((stamp) => (this.saw(stamp) ? [] : makeCell(stamp, c.slot, c.value))),
+    );
+    const room = SMALL_VALUE_BYTES + 2 * sizeOf(value);
+    const won = makeCell(cell, slot, sizeOf(cell.value, room) > room ? value : cell.value);
+    for (const c of unseen[0] ? unseen.slice(-MAX_DISPUTES) : met.slice(-1)) {
+      const lost = makeCell(c, c.slot, c.value);
+      if (sizeOf(c.value, room) > room) Object.assign(lost, { value: null, omitted: true });
+      if (!tellsOf(conflicts.slice(first), c))
+        conflicts.push({ kind: OVERWRITE, table, id, lost, won });
+    }
   }
 
   private parts() {
@@ -1298,7 +1334,7 @@ export function merged(nodes: Nodes, { lost, won, before }: Conflict): boolean {
 }
 
 /** Reports whether one of some conflicts is with the edit of a share, and no merge can hide it. */
-const tellsOf = (conflicts: Conflict[], share: Share) =>
+const tellsOf = (conflicts: Conflict[], share: Stamp) =>
   conflicts.some(({ lost, won }) => lost.position === share.position && !won.contested);
 
 /** Reports whether the change from one cell to another removes a piece of a share, as the share's slot spells it. Words have a holder. */

@@ -5,8 +5,9 @@
 
 import { MAX_SLOTS, type Value } from "./catalog.js";
 import { Changes } from "./changes.js";
+import { stampOf, type Conflict } from "./conflict.js";
 import { applyDiff } from "./diff.js";
-import { MAX_FOLLOWS, UPDATE, type Cell, type Op } from "./record.js";
+import { MAX_FOLLOWS, UPDATE, type Cell, type Fields, type Follows, type Op } from "./record.js";
 import type { SlotNode } from "./route.js";
 import { holds } from "./values.js";
 import { LAST, type Merged, type Rule } from "./rules.js";
@@ -51,6 +52,26 @@ export function partsOf(own: SlotNode, horizon: number, ruleOf: (node: SlotNode)
   }
   return parts;
 }
+
+/**
+ * Makes the author of a write its own loser, if only its own edit can have had the item that it brings along. Had a pending
+ * edit hidden a colleague's removal, the write would not claim to have seen that. Nothing says so for a field that is cut up,
+ * or for an edit whose base is older than its cursor.
+ */
+export function blameAuthor(conflict: Conflict, own: SlotNode, follows: Follows = []): Conflict {
+  const { lost, won } = conflict;
+  const isLate = won.launch === RETRY_LAUNCH || follows.some(([, seq]) => !seq);
+  if (isLate || partsOf(own, won.horizon!, () => LAST).size > 0) return conflict;
+  return { ...conflict, lost: { ...lost, ...stampOf(won), version: lost.version } };
+}
+
+/** Returns those items of an array that have ids. */
+export const itemsById = (list: Value) =>
+  new Map(
+    (Array.isArray(list) ? (list as Fields[]) : []).flatMap((item) =>
+      typeof item?.id === "string" ? [[item.id, item] as const] : [],
+    ),
+  );
 
 /** Is the merge of a rebased cell's own slot. A value with no pieces can merge only by its parts. */
 export function mergeChanges(node: SlotNode, ...sides: [Value, Value, Value]): Merged | undefined {

@@ -65,6 +65,11 @@ export interface SlotValue {
   value: Value;
   /** The value that the author saw in the slot, as a difference from `value`. */
   base?: Diff;
+  /**
+   * In a device's own edit, the items that it would add, and that have been put in its base as well (edit/brought.ts).
+   * Each has its index, and its fields that have changed since. This is never sent.
+   */
+  leftOut?: [index: number, changed: string[]][];
 }
 
 /**
@@ -280,6 +285,23 @@ export const withCursor = (op: Op, cursor: number): Op =>
   atCursor(op)[0]
     ? op
     : { ...op, follows: [...(op.follows ?? []), [0, CURSOR_BASE + cursor, false]] };
+
+// A device or a server may know more than a merge does, and mark a write as disputed. It is then a conflict
+// whatever the merge makes of it. The entry names its slot in place of a launch, with a number that no edit has.
+
+const DISPUTED_SEQ = CURSOR_BASE - 1;
+
+/** Returns the entries that mark an op's writes as disputed. */
+export const disputes = ({ follows = [] }: Op) =>
+  follows.filter(([slot, seq]) => slot && seq % CURSOR_BASE === DISPUTED_SEQ);
+
+export const isDisputed = (op: Op, slot: Slot) =>
+  !!op.follows && disputes(op).some(([each]) => each === slot);
+
+export const disputing = (op: Op, slot: Slot): Op =>
+  isDisputed(op, slot)
+    ? op
+    : { ...op, follows: [...(op.follows ?? []), [slot, DISPUTED_SEQ, false]] };
 
 /** Returns how far an edit's device had read, which says what records it is for. A restore makes it 0. */
 export const reached = ({ seen, ops: [op] }: { seen: number; ops: readonly Op[] }) =>

@@ -24,6 +24,7 @@ import {
   text,
   repeated,
   atCursor,
+  disputes,
   withoutBases,
 } from "./record.js";
 import type { Cell, ConflictSide, Fields, NamedConflict, Op, Origin, SlotValue } from "./record.js";
@@ -167,7 +168,7 @@ export class Translator {
       const follows = repeated(op);
       if (ticket && !follows[0]) follows.push([ticket, 0, false]);
       const kept = follows[0] ? op : withoutBases(op, (set) => adds(set) && !fills(op, set));
-      return { ...kept, follows: follows.concat(atCursor(op)) };
+      return { ...kept, follows: follows.concat(atCursor(op), disputes(op)) };
     });
   }
 

@@ -117,6 +117,10 @@ export function unsee(tx: Transaction, key: string, adopted?: boolean): void {
     ...(resent && { resent }),
     ...((edit.left || edit.away) && { left: true }),
     ...(unnamed && { unnamed }),
+    // The change that had brought an item along may have been lost.
+    ...((edit.waits || edit.ops.some(({ sets }) => sets.some((set) => set.leftOut))) && {
+      waits: true,
+    }),
     ...(Object.keys(over).length > 0 && { over, away: true }),
   });
 }

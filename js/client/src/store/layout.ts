@@ -57,6 +57,8 @@ export interface WrittenEdit {
   parentMovedIn?: boolean;
   /** The records from before a restore hold it, so it is not shown on them again. */
   inFormer?: boolean;
+  /** It is not sent until the edits before it have been decided, since what it adds depends on those (edit/brought.ts). */
+  waits?: boolean;
 }
 
 /** An edit stays in the queue until it has its verdict and the server's cells hold it. */

@@ -295,6 +295,7 @@ function cut(
   let resent = false;
   for (const [key, edit] of queue) {
     if (key <= after) continue;
+    if (edit.waits) break; // what it adds depends on the edits before it
     if (left > 0) {
       left++;
       continue;

@@ -6,6 +6,7 @@
 // Nothing here needs to outlive the connection: the next one plans afresh from the store. What is
 // carried over only saves bytes. Pushes are sent by the channel, which lies under the session.
 
+import { settleRetry } from "../edit/brought.js";
 import { LEVEL } from "../expr/index.js";
 import type { Entry } from "../lens/index.js";
 import { keepApplied, shedApplied } from "../store/applied.js";
@@ -119,6 +120,8 @@ export class Session {
   private hasAsked = false;
   private blocked = false;
   private toldCursors = false;
+  /** The key of the last waiting edit for whose sake a Sync has gone. */
+  private awaited?: string;
   /** The storage is too full to keep applied edits in case of a restore. */
   private frugal: boolean;
   /** It is too full for the feeds as well, so the connection only sends the queue. */
@@ -202,7 +205,11 @@ export class Session {
     if (due) this.asked = barriers();
     if (leaves.length > 0) this.forgetBarriers();
     const syncs = allFollowed ? this.planMoves() : [];
-    if (syncs.length === 0 && (due || leaves.length > 0)) syncs.push(this.nextSync());
+    // An edit that waits is settled as frames are recorded. None may be coming, if the app has set aside the edits before it.
+    const [[front, edit] = []] = undecided(this.rows, pushes.user);
+    const waits = edit?.waits && front !== this.awaited && this.welcomed && allFollowed;
+    if (waits) this.awaited = front;
+    if (syncs.length === 0 && (due || leaves.length > 0 || waits)) syncs.push(this.nextSync());
     return [...frames, ...syncs];
   }
 
@@ -292,6 +299,8 @@ export class Session {
       }
     }
     if (!this.starved) this.carried.shortage.record(tx);
+    const isFollowed = (space: string) => !this.starved && this.feeds.has(space);
+    settleRetry(tx, this.speaker.user, this.lenses, isFollowed);
     dropApplied(tx);
     if (!this.frugal) keepApplied(tx);
     else if (!this.starved) shedApplied(tx); // or a frame that it skips would need room too

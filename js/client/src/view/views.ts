@@ -30,6 +30,8 @@ export interface Shown {
   layer: Layer;
   /** While it is unsaved, the records that it needs and that its space then held. */
   held?: readonly Held[];
+  /** Its ops are to change, once the edits before it have been decided. */
+  waits?: boolean;
 }
 
 const pinKey = (space: string, { table, id }: Op) => `${space} ${table} ${id}`;
@@ -224,6 +226,7 @@ export class Views {
     if (edit && this.belongs(edit) && !this.isAbsorbed(edit)) {
       if (shown) {
         const { moving, gone } = shown.layer;
+        if (shown.waits && !edit.waits) return false;
         return !moving === !(edit.away || edit.left) && gone?.length === edit.gone?.length;
       }
       if (key <= this.lastKey || this.unsaved.size > 0) return false;
@@ -284,6 +287,7 @@ export class Views {
       | "away"
       | "left"
       | "erased"
+      | "waits"
     >,
     indexes?: readonly number[],
   ): Shown {
@@ -292,6 +296,6 @@ export class Views {
     const shown = (indexes ?? (erased && [...ops.keys()]))?.filter((i) => !erased?.includes(i));
     const layer = view.addLayer(edit.version, shown?.map((i) => ops[i]) ?? ops, edit.seen, edit);
     layer.moving = edit.away || edit.left;
-    return { view, layer };
+    return { view, layer, waits: edit.waits };
   }
 }

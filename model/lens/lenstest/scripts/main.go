@@ -48,6 +48,14 @@ func main() {
 		script, err = lenstest.Answered(fmt.Sprintf("seed %d, items %d", *seed, i), lenstest.ItemsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, editsPerScript/16))
 		check(err)
 		check(encoder.Encode(script))
+		history := lenstest.ItemsHistory
+		if i%2 == 1 {
+			history = lenstest.WordsHistory
+		}
+		disputed := history(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, editsPerScript/16)
+		script, err = lenstest.Answered(fmt.Sprintf("seed %d, disputes %d", *seed, i), lenstest.WithDisputes(disputed))
+		check(err)
+		check(encoder.Encode(script))
 		script, err = lenstest.Answered(fmt.Sprintf("seed %d, sums %d", *seed, i), lenstest.SumsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, editsPerScript/4))
 		check(err)
 		check(encoder.Encode(script))

@@ -1,0 +1,109 @@
+package lens
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// A merge sees only a base and two values. A device or a server may know more: that an addition may be the very one which a
+// colleague has removed, or that a pending edit has hidden what the write undoes. It then marks the write as disputed. Such a
+// write merges as any other does, and is a conflict whatever the merge makes of it.
+
+// disputedSeq is the number in the entry of follows that names a disputed slot in place of a launch. No launch makes so many edits.
+const disputedSeq = seqSpan - 1
+
+// maxDisputes is the most conflicts that a write has for being disputed.
+const maxDisputes = 4
+
+func (e Followed) isDispute() bool { return e.Launch != 0 && e.Seq%seqSpan == disputedSeq }
+
+// Disputes reports whether the op's write to a slot is disputed.
+func (op *Op) Disputes(slot schema.Slot) bool {
+	for e := range op.Follows.All {
+		if e.Launch == uint64(slot) && e.isDispute() {
+			return true
+		}
+	}
+	return false
+}
+
+// Dispute marks the op's write to a slot as disputed. If the op follows as many edits as it may, the oldest makes room.
+func (op *Op) Dispute(slot schema.Slot) {
+	if !op.Disputes(slot) {
+		follows := append(slices.Collect(op.Follows.All), Followed{Launch: uint64(slot), Seq: disputedSeq})
+		op.Follows = MakeFollows(follows[max(0, len(follows)-MaxFollows):]...)
+	}
+}
+
+// refills reports whether a write may undo a clearing, and so counts as disputed. Ana removes a seal and adds it again, and the
+// removal is rejected. Her base lacks the seal, so a merge would take the quantity that Bo has cleared for one that nobody had set.
+func (w *write) refills(cells []Cell, set *Set) bool {
+	if set.Base == "" || !w.op.followsPending() {
+		return false
+	}
+	names, last := w.namer(), w.lastOverwritten(cells, w.slot)
+	if names == nil || last < 0 || !w.misses(&cells[last]) {
+		return false
+	}
+	byName := func(array value.Raw) map[any]map[string]any {
+		items := map[any]map[string]any{}
+		for _, item := range piecesOf(array.Decode()) {
+			for _, name := range names([]any{item}) {
+				items[keyOf(name)] = item.(map[string]any)
+			}
+		}
+		return items
+	}
+	had, added := byName(set.Base.Apply(set.Value)), byName(set.Value)
+	maps.DeleteFunc(added, func(name any, _ map[string]any) bool { return had[name] != nil })
+	own, other := w.slot.def.Type.Of, w.Translator.slot(cells[last].Slot).def.Type.Of
+	if len(added) == 0 || own == nil || other == nil {
+		return false
+	}
+	for name, theirs := range byName(cells[last].Value) {
+		for field, v := range added[name] {
+			_, isShared := other.Fields[field]
+			for cleared := range other.Fields {
+				_, isKnown := own.Fields[cleared]
+				// A field that only we have may be another form of one that only they have.
+				if v != nil && field != "id" && cleared != "id" && theirs[cleared] == nil && (field == cleared || !isShared && !isKnown) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// listDisputes appends the conflicts of a disputed write. They are with the last writes that it overwrites unseen, or else with
+// the last that it overwrites at all, which may be its author's own. The write's other conflicts start at first.
+func (w *write) listDisputes(cells []Cell, set *Set, conflicts []Conflict, first int) []Conflict {
+	last := w.lastOverwritten(cells, w.slot)
+	var found []Conflict
+	for i := last; i >= 0 && cells[i].Position > w.from.Seen && len(found) < maxDisputes; i-- {
+		for _, stamp := range slices.Backward(cells[i].writers()) {
+			if len(found) < maxDisputes && w.overwrites(&cells[i]) && !w.saw(&stamp) {
+				found = append(found, w.overwrite(&cells[i], stamp))
+			}
+		}
+	}
+	if last >= 0 && len(found) == 0 {
+		found = append(found, w.overwrite(&cells[last], cells[last].Stamp))
+	}
+	room := smallValueBytes + 2*len(set.Value)
+	for _, c := range slices.Backward(found) {
+		if len(c.Lost.Value) > room {
+			c.Lost.Value = ""
+		}
+		if len(c.Won.Value) > room {
+			c.Won.Value = set.Value
+		}
+		if !tellsOf(conflicts[first:], c.Lost.Position) {
+			conflicts = append(conflicts, c)
+		}
+	}
+	return conflicts
+}
