@@ -674,7 +674,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
-- [A colleague's clearing of an item's field is undone in silence, after a pending edit has removed the item](covered-clearing-of-an-item-is-undone.md)
 - [After an unsafe recovery, a create changes an earlier record with its id](create-after-a-recovery-changes-a-namesake.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
@@ -690,19 +689,12 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [The id of a moved item outlives the erasure of its array](moved-item-id-outlives-its-array.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
-- [An old app's addition that is made again still doubles an item, if other items come or go with it](old-apps-item-is-doubled-beside-others.md)
-- [An old app's late change to a removed item goes to a similar one, and nobody is told](old-change-goes-to-a-similar-item.md)
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [An edit that a restore gives a second chance is hidden until the download](refused-edit-is-hidden-after-a-restore.md)
-- [An addition that is sent again does nothing if a second restore loses the change that brought its item](resent-addition-rests-on-a-lost-change.md)
-- [An edit that is sent again after a restore changes an earlier record with its id](resent-edit-reaches-an-earlier-namesake.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [After a restore, a device shows a pending edit on a namesake in another space](restored-edit-shows-on-a-namesake-elsewhere.md)
 - [After a restore that lost nothing, a device shows a pending edit on a namesake in its own space](restored-edit-shows-on-a-namesake-here.md)
-- [A retried item is taken for an equal one that a colleague has just added](retried-item-is-taken-for-an-equal-one.md)
-- [After a restore, only the first of two additions that undo a removal is told of](second-resent-addition-undoes-a-removal.md)
-- [A word that a retried edit adds is there once, if its device has added the same word beside it](retried-word-is-there-once.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [An acknowledged edit is not shown until its lost record has come again](verdict-comes-before-a-lost-record.md)
