@@ -141,15 +141,16 @@ func (d *device) onFeed(name string, handle func(*Client, *Space) error) error {
 func (d *device) Change(change *wire.Change) error {
 	return d.onFeed(change.Space, func(c *Client, s *Space) error {
 		var gone *arrival
+		var leaving map[replica.Key]bool
 		if change.IsMove() {
-			gone = c.noteDeparture(s, change)
+			gone, leaving = c.noteDeparture(s, change), s.leavingBy(change)
 		}
 		touched, conflicts, err := s.replica.Advance(change)
 		if err != nil {
 			return err
 		}
 		if slices.ContainsFunc(touched, func(key replica.Key) bool { return s.stored(key) == nil }) {
-			c.notePurges(s, change)
+			c.notePurges(s, change, leaving)
 		}
 		for _, key := range touched {
 			c.unsaved[recordKey(s.name, key)] = nil

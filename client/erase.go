@@ -41,16 +41,16 @@ func (c *Client) erase(s *Space, change *wire.Change) error {
 //
 // An erasure turns a record's earlier ops in the log into purges. A device that is behind meets those before the erasure
 // itself, which takes the children too. So until then it keeps a tombstone: a deleted record with no values.
-func (c *Client) notePurges(s *Space, change *wire.Change) {
+func (c *Client) notePurges(s *Space, change *wire.Change, leaving map[replica.Key]bool) {
 	var purged []replica.Key
 	for i, body := range change.Edits.All {
 		var edit wire.Edit
-		if change.IsMove() || body == "" || edit.Decode(body) != nil {
+		if body == "" || edit.Decode(body) != nil {
 			continue
 		}
 		for _, op := range edit.Ops {
 			switch {
-			case op.Kind != lens.Purge:
+			case op.Kind != lens.Purge || leaving[keyOf(&op)]:
 			case change.IsPurge():
 				purged = append(purged, keyOf(&op))
 			case s.stored(keyOf(&op)) == nil:
@@ -59,6 +59,22 @@ func (c *Client) notePurges(s *Space, change *wire.Change) {
 		}
 	}
 	c.hidePendingChildren(s, purged)
+}
+
+// leavingBy returns the records that a move is about to take from the space. Only a record that is here can leave, so the move's
+// purge of any other is an arrival that an erasure has emptied.
+func (s *Space) leavingBy(move *wire.Change) map[replica.Key]bool {
+	leaving := map[replica.Key]bool{}
+	for _, body := range move.Edits.All {
+		var edit wire.Edit
+		if edit.Decode(body) != nil {
+			continue
+		}
+		for _, op := range edit.Ops {
+			leaving[keyOf(&op)] = op.Kind == lens.Purge && s.stored(keyOf(&op)) != nil
+		}
+	}
+	return leaving
 }
 
 func isTombstone(r *lens.Record) bool {

@@ -40,3 +40,28 @@ func TestNoChildShowsWithoutItsErasedParent(t *testing.T) {
 		t.Errorf("it still holds %v", key)
 	}
 }
+
+// A job has come with a photo, and its erasure has emptied its arrival. The photo is erased later, or was given to another job.
+func TestNoChildShowsWithoutAParentWhoseArrivalHasBeenErased(t *testing.T) {
+	c := offline(t, NewMemory(), bundle(t, 5), "a:b")
+	space := c.Space("a:b")
+	hearMove := func(ops ...lens.Op) {
+		must.Do(t, (*device)(c).Change(&wire.Change{Space: "a:b", Position: space.Cursor() + 1, Via: "a:c", Version: 5,
+			Edits: wire.MakeEdits(string((&wire.Edit{Ops: ops}).Append(nil)))}))
+	}
+	creates := must.Get(c.translator.Resolve(5, []lens.NamedOp{
+		{Op: "create", Collection: "inspections", ID: "x", Set: map[string]any{"title": "Valve"}},
+		{Op: "create", Collection: "photos", ID: "p", Set: map[string]any{"inspection_id": "x", "url": "a"}},
+	}))
+	purge := func(op lens.Op) lens.Op { return lens.Op{Kind: lens.Purge, Table: op.Table, ID: op.ID} }
+	photo := new(lens.Carried)
+	c.translator.Apply(&photo.Record, &creates[1], 1, &lens.Origin{Stamp: lens.Stamp{Position: 1, Version: 5}}, nil)
+	hearMove(purge(creates[0]), lens.Op{Kind: lens.Arrive, Table: creates[1].Table, ID: "p", Carried: photo})
+	if got := append(space.List("inspections"), space.List("photos")...); len(got) > 0 {
+		t.Errorf("the device shows %v", got)
+	}
+	hearMove(purge(creates[0]), purge(creates[1]))
+	for key := range space.replica.All {
+		t.Errorf("once both have left, it still holds %v", key)
+	}
+}

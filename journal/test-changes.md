@@ -732,3 +732,8 @@ It is replaced by tests of the same story on both real clients, which demand tha
 "a retry adds its item after all if a pending change that has kept none is rejected too" expected the rejected values, and now expects those of the addition.
 The reproductions in `lab/bugs` of a second addition that is sent again, and of one that rests on a lost change, passed and have given way to tests beside the code.
 These fixes take the SDK's core to 132,081 bytes, so the guard on its size is raised from 131,000 to 133,000.
+## Children of a record that is being erased
+
+Two expected failures became tests of other things, since [their](bugs/erasure-purges-a-parent-before-its-child.md) [fixes](bugs/erasure-visits-an-earlier-space-twice.md) hide a child and do not remove it sooner.
+`TestAnErasureLeavesNoChildWithoutItsParent` now counts the records that a version shows, and not those in the index. It also checks that none is left at the end.
+`TestAnErasureLeavesNoChildInAnEarlierSpacesLogWithoutItsParent` looked at the log. In its place each client is given such a log, and must not show the child.

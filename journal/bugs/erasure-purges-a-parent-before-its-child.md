@@ -7,8 +7,10 @@ and the purge of that photo at 1657, 0.3 s later. The device was right about the
 A missing parent hides no child, so until the next command any read at a version with a cascading reference shows the child. A version that has it as a list's item does not.
 If the erasing node dies in between, that lasts until another carries on.
 
-**Fix.** None yet. Either a record must be purged after all that is below it, or its children must be hidden from the first command on.
+**Fix.** The command that purges a record now leaves an empty deleted record in its place, as an expiry does, if its collection can hide others. That hides whatever is still below it, on the nodes and on devices.
+It is only in the log and the pages, so edits to the record are rejected as before. It is purged just before the erasure is announced.
+To purge the root last would have let a writer hold the erasure up by adding children, and the root move away meanwhile.
 
-**Test.** Both cases of `TestAnErasureLeavesNoChildWithoutItsParent` in `internal/shard/space/known_test.go` are expected to fail.
+**Test.** Both cases of `TestAnErasureLeavesNoChildWithoutItsParent` in `internal/shard/space/erase_rounds_test.go`.
 
-**Cost.** None.
+**Cost.** Three more ops in the log for each erased record of such a collection. Until the announcement, it is listed among the deleted records, with its id alone.

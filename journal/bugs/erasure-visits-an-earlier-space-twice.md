@@ -7,8 +7,9 @@ The space announced the erasure of 18 records, and 1.2 s later that of five more
 But it redacted all of the job's stays. `withDescendants` leaves out the later children, since they have left for another space. Until the second visit, the log has their arrival or create, and a purge in place of the job's.
 A purge in a move's change leaves no [tombstone](erased-record-leaves-children-on-show.md), and a device takes such an arrival for a departure, so it withholds nothing either.
 
-**Fix.** None yet. A visit should take the children of every stay that it redacts, or redact only the stays that it has come for.
+**Fix.** The log cannot always lose a child with its parent, since a child that was given another parent stays in it for good. So both clients now keep a tombstone for an emptied arrival too.
+Only a record that is in a space can leave it, so a move's purge of one that the device lacks is such an arrival. The record's departure, or its erasure, then removes the tombstone.
 
-**Test.** `TestAnErasureLeavesNoChildInAnEarlierSpacesLogWithoutItsParent` in `internal/shard/space/known_test.go` is expected to fail.
+**Test.** `TestNoChildShowsWithoutAParentWhoseArrivalHasBeenErased` in `client/purge_test.go`, and "shows no child of a record whose arrival has been emptied" in `js/client/test/erasure.test.ts`.
 
 **Cost.** None.

@@ -313,6 +313,9 @@ func (m *machine) erase(r *wire.Reader) (result Result, err error) {
 }
 
 // addToErasure purges the records of a plan that was read at more.Position. absent says that it did not find the root.
+//
+// A record may have children that the plan missed, or that a later command takes. A missing parent would not hide those. So, as
+// when it expires, an empty deleted record stands in for it. That is not in the index, and it is purged before the announcement.
 func (s *state) addToErasure(more *Erasure, absent bool) Refusal {
 	s.seen = s.head
 	if absent && s.has(more.Root) {
@@ -341,6 +344,12 @@ func (s *state) addToErasure(more *Erasure, absent bool) Refusal {
 		}
 		given[i] = s.givenBy(records[i])
 	}
+	var standIns []lens.Op
+	for _, record := range records {
+		if s.has(record) && s.machine.links.Load().hides[record.Table] {
+			standIns = append(standIns, lens.Op{Kind: lens.Create, Table: record.Table, ID: record.ID}, lens.Op{Kind: lens.Delete, Table: record.Table, ID: record.ID})
+		}
+	}
 	s.endStays(records)
 	s.unindex(records)
 	for i, record := range records {
@@ -351,7 +360,7 @@ func (s *state) addToErasure(more *Erasure, absent bool) Refusal {
 	}
 	if len(purges) > 0 {
 		s.beginErasing()
-		s.logOwn(more.Time, purges)
+		s.logOwn(more.Time, append(purges, standIns...))
 		s.weigh()
 	}
 	s.extendErasure(more)
@@ -397,11 +406,30 @@ func (s *state) logOwn(now uint64, ops []lens.Op) {
 	m.set(s.key(kindName), wire.AppendUint(nil, s.records))
 }
 
+func (s *state) purgeStandIns(records []ErasedRecord, now uint64) {
+	var purges []lens.Op
+	for _, record := range records {
+		if record.Through == forEver && s.machine.links.Load().hides[record.Table] && s.isErased(record.Key) && !s.has(record.Key) {
+			purges = append(purges, lens.Op{Kind: lens.Purge, Table: record.Table, ID: record.ID})
+		}
+	}
+	for some := range slices.Chunk(purges, addedRecords) {
+		s.logOwn(now, some)
+	}
+}
+
+// holds reports whether the space has a record, and not just the empty one that stands in for it during its erasure.
+func (v *View) holds(k wire.Key) bool {
+	record := v.Record(k.Table, k.ID)
+	return record != nil && !(record.Deleted && len(record.Cells) == 0 && v.IsErased(k))
+}
+
 func (s *state) announce(open *Erasure, now uint64) error {
 	m, e := s.machine, *open
 	if roomInRound(e.Records) <= 0 {
 		e.Records = slices.DeleteFunc(slices.Clone(e.Records), func(record ErasedRecord) bool { return record.Key == e.Root })
 	}
+	s.purgeStandIns(e.Records, now)
 	ops := e.ops(s.spared, s.historyOf)
 	for ; len(ops) > announcedOps; ops = ops[announcedOps:] {
 		s.logOwn(now, ops[:announcedOps])

@@ -73,7 +73,7 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 	} else if v.Quarantined() && q.Next == "" {
 		return p, ErrQuarantined
 	}
-	p.Head, p.More.Root, p.Absent = v.head, q.Root, v.Record(q.Root.Table, q.Root.ID) == nil
+	p.Head, p.More.Root, p.Absent = v.head, q.Root, !v.holds(q.Root)
 	p.Open.Root = q.Root
 	r.decode(v.erasureKey(erasureOpen).record(q.Root), p.Open.read)
 	p.Waiting, p.Partial = v.waitingFiles(&p.Open), roomInRound(p.Open.Records) <= 0
@@ -89,8 +89,7 @@ var PlanErasure = Read[ErasureQuestion, ErasurePlan]{Name: "erasure", Run: func(
 		all.HasItems = all.HasItems || hasNewItems
 	case q.Next != "":
 		// A record that has arrived there stays here too until its move is finished, and the move may be its parent's.
-		isHere := func(record wire.Key) bool { return v.Record(record.Table, record.ID) != nil }
-		p.Busy = summary.leaving.ID != "" && slices.ContainsFunc(q.Records, isHere)
+		p.Busy = summary.leaving.ID != "" && slices.ContainsFunc(q.Records, v.holds)
 		wentThere := func(record wire.Key) bool { _, found := r.get(v.goneKey(q.Next, record)); return found }
 		if !slices.ContainsFunc(q.Records, wentThere) {
 			// An erasure that is under way here may be waiting for the one that asks, which must not close it.
@@ -214,7 +213,7 @@ func (v *View) leftFor(q *ErasureQuestion) (left []ErasedRecord) {
 		all := v.tenuresOf(record)
 		add := func(through, identity uint64) {
 			hasHeir := slices.ContainsFunc(all, func(t tenure) bool { return t.until > through && !t.erased })
-			if v.Record(record.Table, record.ID) == nil && !hasHeir && (v.Departure(record).Left <= through || v.IsErased(record)) {
+			if !v.holds(record) && !hasHeir && (v.Departure(record).Left <= through || v.IsErased(record)) {
 				through = forEver
 			}
 			left = append(left, ErasedRecord{record, through, identity})

@@ -3,6 +3,7 @@ package space
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -94,4 +95,51 @@ func (y *yard) eraseInRounds(root wire.Key) (largest int) {
 		}
 	}
 	return largest
+}
+
+// No command of an erasure may leave a folder whose parent has gone, since every read until the next would show it (P2).
+func TestAnErasureLeavesNoChildWithoutItsParent(t *testing.T) {
+	for name, children := range map[string]struct{ before, racing int }{
+		"one is made after the plan": {0, 1},
+		"they need two commands":     {addedRecords, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			y := startYardOf(t, `{create: inspections, fields: {within: {type: ref, to: inspections, on_delete: cascade}}}`)
+			y.gets("", office, crew, y.edit(crew, op("create", "inspections", "root", nil)))
+			create := func(count int) {
+				var ops []lens.NamedOp
+				for i := range count {
+					ops = append(ops, op("create", "inspections", strconv.Itoa(i), map[string]any{"within": "root"}))
+				}
+				if count > 0 {
+					y.gets("", office, crew, y.edit(crew, ops...))
+				}
+			}
+			create(children.before)
+			root := y.inspection("root")
+			plan := must.Get(PlanErasure.Answer(must.Get(y.Query(must.Get(PlanErasure.Query(ErasureQuestion{Space: crew, Root: root}))))))
+			create(children.racing)
+			y.execute(plan.Add(crew, "ops", 1))
+			shown := func() (count int) {
+				y.view(crew, func(v *View) {
+					for id, record := range v.Scan(root.Table, "") {
+						if doc, _ := v.reader.translator.Document(1, root.Table, id, record, v); doc != nil {
+							count++
+						}
+					}
+				})
+				return count
+			}
+			if count := shown(); count > 0 {
+				t.Errorf("the root has gone, and %d of its children show", count)
+			}
+			y.gets(lens.RecordErased, office, crew, y.edit(crew, op("restore", "inspections", "root", nil)))
+			y.eraseInRounds(root)
+			y.view(crew, func(v *View) {
+				for id := range v.Scan(root.Table, "") {
+					t.Errorf("%s is left", id)
+				}
+			})
+		})
+	}
 }

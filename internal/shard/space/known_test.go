@@ -1,7 +1,6 @@
 package space
 
 import (
-	"strconv"
 	"testing"
 	"time"
 
@@ -36,73 +35,6 @@ func TestALateEditMayLinkTwoRecordsThatMovedByDifferentWays(t *testing.T) {
 	if verdict := y.send(van, crew, late); verdict.Code != "" {
 		must.KnownBug(t, "the edit is rejected as %s", verdict.Code)
 	}
-}
-
-func TestTheIDsOfMovedItemsAreErasedThoughAnotherArrayStays(t *testing.T) {
-	d := startErasingParts(t, "photos: {type: array, of: {id: string}}, ", "{extract: inspections.photos, into: photos, parent: job}, ")
-	if d.eraseParts(); d.mentions("SECRET") {
-		must.KnownBug(t, "the id of a part is left")
-	}
-}
-
-// No command of an erasure may leave a folder whose parent has gone, since every read until the next would show it (P2).
-func TestAnErasureLeavesNoChildWithoutItsParent(t *testing.T) {
-	for name, children := range map[string]struct{ before, racing int }{
-		"one is made after the plan": {0, 1},
-		"they need two commands":     {addedRecords, 0},
-	} {
-		t.Run(name, func(t *testing.T) {
-			y := startYardOf(t, `{create: inspections, fields: {within: {type: ref, to: inspections, on_delete: cascade}}}`)
-			y.gets("", office, crew, y.edit(crew, op("create", "inspections", "root", nil)))
-			create := func(count int) {
-				var ops []lens.NamedOp
-				for i := range count {
-					ops = append(ops, op("create", "inspections", strconv.Itoa(i), map[string]any{"within": "root"}))
-				}
-				if count > 0 {
-					y.gets("", office, crew, y.edit(crew, ops...))
-				}
-			}
-			create(children.before)
-			root := y.inspection("root")
-			plan := must.Get(PlanErasure.Answer(must.Get(y.Query(must.Get(PlanErasure.Query(ErasureQuestion{Space: crew, Root: root}))))))
-			create(children.racing)
-			y.execute(plan.Add(crew, "ops", 1))
-			y.view(crew, func(v *View) {
-				if v.IsErased(root) && v.Count() > 0 {
-					must.KnownBug(t, "the root has gone, and %d of its children are left", v.Count())
-				}
-			})
-		})
-	}
-}
-
-// A job goes from the crew to a third space and back. It gets a folder, and goes there again by way of another space.
-// The erasure comes back to the crew from each of those two, and a device can read the crew's log between the visits (P2).
-func TestAnErasureLeavesNoChildInAnEarlierSpacesLogWithoutItsParent(t *testing.T) {
-	y := startYardOf(t, `{create: inspections, fields: {within: {type: ref, to: inspections, on_delete: cascade}}}`)
-	y.gets("", office, crew, y.edit(crew, op("create", "inspections", "job", nil)))
-	y.tour("job", crew, thirdCrew, crew)
-	y.gets("", office, crew, y.edit(crew, op("create", "inspections", "folder", map[string]any{"within": "job"})))
-	y.tour("job", crew, otherCrew, thirdCrew)
-	q := ErasureQuestion{Space: thirdCrew, Root: y.inspection("job")}
-	y.eraseIn(q)
-	plan := must.Get(PlanErasure.Answer(must.Get(y.Query(must.Get(PlanErasure.Query(q))))))
-	y.eraseIn(ErasureQuestion{Space: crew, Root: q.Root, Next: thirdCrew, Records: plan.Incomers, Identities: plan.Identities})
-	y.steps()
-	y.view(crew, func(v *View) {
-		exists := map[string]bool{}
-		for change := range v.Log(0) {
-			for _, edit := range v.edits(change) {
-				for _, op := range edit.Ops {
-					exists[op.ID] = op.Kind != lens.Purge
-				}
-				if exists["folder"] && !exists["job"] {
-					must.KnownBug(t, "at position %d the log has the folder, and not the job", change.Position)
-				}
-			}
-		}
-	})
 }
 
 // The van has seen the first job leave, and has made a second. An unsafe recovery brings the first back, and leaves no restore point.

@@ -307,6 +307,20 @@ describe("a device that catches up with an erasure", () => {
     expect(await shown()).toEqual([]);
   });
 
+  test("shows no child of a record whose arrival has been emptied", async () => {
+    const { line, sent, shown } = await withPhotos();
+    const { sets } = decodeEdit(line.sent("push")[0].runs[0].edits[0]).ops[0];
+    const below = sets.map((set) => (set.value === "a" ? { ...set, value: "b" } : set));
+    const child = { ...sent, id: "child", sets: below };
+    const move = { author: "", via: "north:other" };
+    await line.say({ ...change(3, [op(PURGE, "b")]), ...move });
+    await line.say({ ...change(4, [child]), version: 5 });
+    expect(await shown()).toEqual(["a", "pending", "sent"]);
+    const left = change(5, [op(PURGE, "b"), { ...child, kind: PURGE, sets: [] }]);
+    await line.say({ ...left, ...move }, change(7, [op(CREATE, "b", { title: "Pump" })]));
+    expect(await shown()).toEqual(["a", "b", "pending", "sent"]);
+  });
+
   test("shows no record with no values for a pending restore", async () => {
     const { inspections, line, shown } = await withPhotos();
     await inspections.delete("a");

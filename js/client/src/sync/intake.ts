@@ -123,9 +123,11 @@ function applyOps(
         const table = entry(touched, op.table, () => new Map());
         const record = entry(table, op.id, () => decodeRecord(target.get(op.table, op.id)));
         if (op.kind === PURGE) noteVacated(tx, space, op, record);
+        // Only a record that is here can leave. So a move's purge of any other is an arrival that an erasure has emptied.
+        const isEmptied = author || (change.via && !record.born);
         translator.apply(record, op, index, from, conflicts);
         if (op.kind !== PURGE) return;
-        if (author) entomb(record, position);
+        if (isEmptied) entomb(record, position);
         else if (!change.via) purged.push(op.id);
       });
     });
