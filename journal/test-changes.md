@@ -701,7 +701,9 @@ Such a form is now [refused](bugs/copied-form-reaches-a-namesake.md) if the devi
 ## A long comparison of the lenses is played in rounds
 
 `make test-long` could not pass: its 30,000 edits [take far longer than their one limit](bugs/long-comparison-cannot-end.md) of 600 s. They are now 20 rounds of 1,500, with the same histories. Each has the limit of 315 s that `make test` has for as many, and must meet the final assertions by itself.
-The long run as a whole therefore has more time. Nothing changes in `make test`.
+The long run as a whole therefore has more time.
+At a load of over 200 on 32 cores, some rounds then took longer than that by the clock. So the 315 s now count the test process's own time on the processor, in `make test` too, and the clock's limit is half an hour.
+That is **weaker** in one way: if the Go tool stalls or is slow, the round fails only after that half hour.
 
 ## The dry run's samples have no limit on time in their test
 

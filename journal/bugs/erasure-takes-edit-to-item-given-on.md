@@ -11,7 +11,7 @@ And if the item's id was derived from its first record's, the erasure of that re
 The last holder's erasure follows each item back through the rows of its former holders, and erases it in every space on the way, under each id that it has had. That comes before the erasure is closed, so a leader repeats it after a failure.
 An earlier trial had only the first half, and left the edit's values for good.
 
-**Test.** `TestAnErasureKeepsARejectedEditToAnItemThatWasGivenOnInALaterSpace` in `internal/edge/api/items_test.go`. `TestAnItemIsErasedWithItsLastHolderAndNoOther` beside it plays random gifts, late gifts, deletes, moves and erasures against a model, and checks every answer and every space's kept edits. Use `-photo-stories` for more.
+**Test.** `TestAnErasureKeepsARejectedEditToAnItemThatWasGivenOnInALaterSpace` in `internal/edge/api/items_test.go`. `TestAnItemIsErasedWithItsLastHolderAndNoOther` beside it plays random gifts, late gifts, deletes, moves and erasures against a model, and checks every answer and every space's kept edits. Use `-photo-stories` for more. Once we also cut short each of the 320 erasures of 80 stories, and the leaders finished them all.
 
 **Cost.** The formats of the disk, of backups and between nodes change. A record keeps 16 bytes for each item that it has given away. It keeps only the last 4,096, and a move that is nearly too large leaves them behind; an item that is dropped in that way is treated as before.
 An erasure whose items have had other holders takes a few more commands in each space where those were, and waits if one of them is quarantined.

@@ -7,6 +7,8 @@
 **Fix.** None yet for an edit that comes over half an hour after the upload. Until then the file is now left alone, and an edit that names it keeps it.
 No wait can be long enough. If the admin uploaded the file for Mallory's edit, it is the erased record's, and must be gone in an hour (P18). If it is for an edit of tomorrow, it must stay. The server has seen the same requests in both cases.
 To count an admin as any other uploader was tried, and `TestAnErasedRecordLeavesNoValueInAnyFileOfAnyNode` then never saw the file go. An admin that still has the bytes can upload them again once its edit has named them.
+Nor can the server keep the bytes in a form that only the admin's later edit could open. All that this edit adds is the hash, which the space keeps and announces so as to refuse the file.
+So no fix is possible unless an upload says which edit it is for. Without that, one of two promises must give way, and P18 says that it overrides P1.
 
 **Test.** `TestALateEditSparesAFileThatAnAdminUploadedLongAgo` in `internal/shard/space/known_test.go` is expected to fail. `TestAnAdminHasHalfAnHourToNameAFileThatALateEditNamesToo` in `internal/shard/space/erase_files_test.go` shows what is fixed.
 

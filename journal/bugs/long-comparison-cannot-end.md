@@ -6,7 +6,7 @@
 Each side folds a chain of dozens of racing writes again, and the longest such step took 0.5 s. A device does that only for a conflict whose sides the app asks for.
 The run has 38 such histories, and over 1,000 others. The generator had gained several kinds since the limit was set, at 10 ms for each edit.
 
-**Fix.** The test was wrong. A long run is now made of rounds, each as long as the run in `make test` and with its limit. A round that stalls is named, and can be run alone.
+**Fix.** The test was wrong. A long run is now made of rounds, each as long as the run in `make test` and with its limit. That limit now counts the processor's time, since rounds passed it on an overloaded machine. A round that stalls is named, and can be run alone.
 
 **Test.** "agrees with Go on random histories" in `js/client/test/lens-agreement.test.ts`.
 

@@ -17,6 +17,10 @@ We built a trial that cut the item out of every value and base that the former h
 
 The last two corrupt live data, so we did not keep it. A fix must replay the former holder to follow the item from write to write, which it cannot do from before the log's floor. It must also replace that record on every device at one position, cut their queued and applied edits, and cut each late edit of an old app, which only a hash of the erased content could identify.
 
+A second trial did not look for the item. It replaced the former holder's cells with one that has the array's present value, as a purge of that record's past would. It ran 500 random stories with a key and 500 without, in the lenses alone, and each had two late edits to other items.
+Every one of those edits carried the erased item, since a write has the whole array. With an old app's, in 367 stories of each kind, the item was in the record's cells again. In the other 133, an amendment of a lens no longer repaired the items that stayed, since what had been written was gone.
+So to drop the past does not spare us the search in late edits, and it corrupts the neighbours. We did not keep it either.
+
 **Test.** `lab/bugs/moved-item-outlives-erasure.test.js`, whose two cases are expected to fail.
 
 **Cost.** To be rid of the values, an admin must erase the former holder too.

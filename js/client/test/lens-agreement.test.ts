@@ -9,7 +9,9 @@ const EDITS = Number(process.env.LENS_FUZZ_EDITS ?? 1_500);
 const SEED = Number(process.env.LENS_FUZZ_SEED ?? 1);
 /** A longer run is made of rounds, each with its own limit, so that a round which fails or stalls is named. */
 const ROUND_EDITS = 1_500;
-const TIME_LIMIT_MS = 315_000;
+/** It counts the processor's time, since a busy machine can make a round several times as long. */
+const WORK_LIMIT_MS = 315_000;
+const STALL_LIMIT_MS = 1_800_000;
 
 function play({ name, steps }: Script): void {
   const player = new Player();
@@ -41,20 +43,23 @@ describe("vectors", () => {
 for (let skip = 0; skip < EDITS; skip += ROUND_EDITS) {
   const name = `agrees with Go on random histories, from edit ${skip}`;
   const edits = Math.min(ROUND_EDITS, EDITS - skip);
-  test(name, { timeout: TIME_LIMIT_MS }, (context) => playRound(skip, edits, context));
+  test(name, { timeout: STALL_LIMIT_MS }, (context) => playRound(skip, edits, context));
 }
 
 async function playRound(skip: number, edits: number, { annotate }: TestContext) {
   const counts: Record<string, number> = {};
+  const began = process.cpuUsage();
   for await (const script of randomScripts(skip + edits, SEED, skip)) {
     play(script);
+    const { user, system } = process.cpuUsage(began);
+    expect((user + system) / 1000, `ms of work through ${script.name}`).toBeLessThan(WORK_LIMIT_MS);
     for (const step of script.name === "texts" ? [] : script.steps) {
       const empty = ["{}", "[]", "null"].includes(JSON.stringify(step.want));
       const outcome = step.do === "edit" ? `edit: ${step.want}` : step.do + (empty ? ": none" : "");
       counts[outcome] = (counts[outcome] ?? 0) + 1;
     }
   }
-  await annotate(JSON.stringify(counts));
+  await annotate(JSON.stringify({ ...counts, workMs: process.cpuUsage(began).user / 1000 }));
   // Agreeing on nothing but rejections and empty answers would prove little.
   expect(counts["edit: applied"]).toBeGreaterThan(edits / 2);
   const rejections = ["edit: invalid", "edit: record_missing", "edit: record_deleted"];
