@@ -5,12 +5,12 @@ A review of [the fix that lets a move carry those rows](item-move-is-split-betwe
 
 **Cause.** A record has a row that says where its items have gone, by their ids. Only the erasure of the record dropped it. But an item's id is part of its array's value.
 
-**Fix.** None yet if the collection has another extracted array that is not erased. Otherwise the erasure drops the rows, and their keys are compacted with the others that can hold values. No later edit or move stores one.
-A note does not say which array it is of. To drop the other array's notes too would let a late removal miss its item in silence, so a fix needs the slot in each note.
+**Fix.** Each note in such a row now has the slot of its array. The erasure drops the notes on that array, and their keys are compacted with the others that can hold values. No later edit or move stores one.
+The first fix dropped whole rows, and so could do nothing if the collection had another extracted array that stayed.
 
-**Test.** `TestTheIDsOfMovedItemsAreErasedWithTheirArray` in `internal/shard/space/items_away_test.go`. `TestTheIDsOfMovedItemsAreErasedThoughAnotherArrayStays` in `known_test.go` there is expected to fail.
+**Test.** `TestTheIDsOfMovedItemsAreErasedWithTheirArray` and `TestTheIDsOfMovedItemsAreErasedThoughAnotherArrayStays` in `internal/shard/space/items_away_test.go`.
 
-**Cost.** The erasure of a field reads the key of each such row, once in each space.
+**Cost.** A note has a few more bytes. The erasure of a field reads each such row, once in each space.
 
-**Review.** The test fails with the fix undone. We played 32 more stories, with and without a conversion before the extraction: racing and rejected moves, jobs that left before or after the move, an erased destination,
+**Review.** This was of the first fix. The test fails with the fix undone. We played 32 more stories, with and without a conversion before the extraction: racing and rejected moves, jobs that left before or after the move, an erased destination,
 and jobs that left after the erasure or between its publication and its work. No key or value of a space then had the id. By reading, the rows that say who has held an item still have a hash of it.

@@ -25,6 +25,8 @@ type Departure struct {
 	As       string // the row's id there, if that is another: one that two items share gains a suffix, which a move keeps
 	Position uint64 // of the edit
 	Author   string // likewise
+	// Of is the slot from which a version shows the item as a record. The item's id is among that array's values, and is erased with them.
+	Of schema.Slot
 	// Undone says that the item never left To: the edit that would have brought it here was rejected. Or it
 	// is here, under another id than that edit gave it.
 	Undone bool
@@ -48,7 +50,7 @@ func (d Departure) Supersedes(old Departure) bool {
 
 // Topic returns what d shares with each departure that it supersedes. Two items that leave under one id arrive under different ones.
 func (d Departure) Topic() Departure {
-	if d.To, d.Position = "", 0; !d.isPrivate() {
+	if d.To, d.Position, d.Of = "", 0, 0; !d.isPrivate() {
 		d.Author = ""
 	}
 	return d
@@ -92,9 +94,9 @@ func (t *Translator) itemSources() (sources []*slot) {
 // ExtractsItems reports whether any version can move an item from one record's array to another's.
 func (t *Translator) ExtractsItems() bool { return len(t.extracted) > 0 }
 
-// HasUnerasedItems reports whether a table has an array whose items some version shows as records, and which has not been erased.
-func (t *Translator) HasUnerasedItems(table schema.Slot) bool {
-	return slices.ContainsFunc(t.extracted, func(s *slot) bool { return s.def.Table == table && !slices.Contains(t.catalog.Erased(), s.id) })
+// IsOfErasedArray reports whether a departure or a tally is about an array that has been erased, and so must not be kept.
+func (t *Translator) IsOfErasedArray(d Departure) bool {
+	return slices.Contains(t.catalog.Erased(), cmp.Or(d.Array, d.Of))
 }
 
 // ItemIDs returns the ids of the items that a record, deleted or not, has in the arrays which any version shows as records.
@@ -183,7 +185,8 @@ type arrayWrite struct {
 	*meter
 	op, set    int // indexes
 	record     key
-	slot, rows *slot // its own, and one that has the items' ids
+	slot, rows *slot       // its own, and one that has the items' ids
+	of         schema.Slot // see [Departure]
 	base, ours []any
 	// goesTo has, by index in the base, each item that the edit puts into another record.
 	goesTo map[int]arrival
@@ -243,7 +246,7 @@ func (e *ItemEdit) arrayWrites(ops []Op) (writes []*arrayWrite) {
 			if base != value.Null && !s.def.Type.Holds(base) {
 				continue
 			}
-			w := &arrayWrite{meter: &e.meter, op: i, set: j, record: key{ops[i].Table, ops[i].ID}, slot: s, rows: rows, goesTo: map[int]arrival{}, arrived: map[int]bool{}}
+			w := &arrayWrite{meter: &e.meter, op: i, set: j, record: key{ops[i].Table, ops[i].ID}, slot: s, rows: rows, of: rows.id, goesTo: map[int]arrival{}, arrived: map[int]bool{}}
 			w.base, _ = base.Decode().([]any)
 			w.ours, _ = set.Value.Decode().([]any)
 			if writes = append(writes, w); !s.def.Type.Keyed {
@@ -413,7 +416,7 @@ func (e *ItemEdit) Moves() (moves []ItemMove) {
 func (w *arrayWrite) moves(base []any, by *Stamp) (moves []ItemMove) {
 	for _, n := range slices.Sorted(maps.Keys(w.goesTo)) {
 		to := w.goesTo[n]
-		d := Departure{Item: rowID(w.record.id, base[n]), To: to.record.id, Position: by.Position, Author: by.Author}
+		d := Departure{Item: rowID(w.record.id, base[n]), To: to.record.id, Position: by.Position, Author: by.Author, Of: w.of}
 		if as := rowID(d.To, to.ours[to.index]); as != d.Item {
 			d.As = as
 		}
@@ -434,7 +437,7 @@ func (e *ItemEdit) MovesIfRejected() (moves []ItemMove) {
 		mayShow := w.mayBeOneOf(shown)
 		for _, d := range left {
 			if !d.Changed && !d.Undone && mayShow(d) {
-				moves = append(moves, ItemMove{w.record.table, w.record.id, Departure{Item: d.Item, To: d.To, As: d.As, Position: e.from.Position, Author: e.from.Author, Lingers: true}})
+				moves = append(moves, ItemMove{w.record.table, w.record.id, Departure{Item: d.Item, To: d.To, As: d.As, Position: e.from.Position, Author: e.from.Author, Of: w.of, Lingers: true}})
 			}
 		}
 	}
@@ -577,8 +580,12 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 				w.paired = nil
 			}
 			if (outdated[w] || r.meetsMoved(w) || r.meetsNamesake(w) || r.mayChangeRemoved(w)) && r.record(w.record).Status() == Live {
-				before := len(r.ops)
-				if r.relocate(w, &op); len(r.ops) > before && len(w.goesTo) == 0 && len(w.arrived) == 0 && expr.Equal(w.base, w.ours) {
+				before, noted := len(r.ops), len(r.moves)
+				r.relocate(w, &op)
+				for ; noted < len(r.moves); noted++ {
+					r.moves[noted].Of = w.of
+				}
+				if len(r.ops) > before && len(w.goesTo) == 0 && len(w.arrived) == 0 && expr.Equal(w.base, w.ours) {
 					set.Slot = 0 // other ops have taken its place, and a rule should not judge a write that its author never made
 					continue
 				}
@@ -998,7 +1005,7 @@ func (e *ItemEdit) Claimed() (moves []ItemMove) {
 			bare, _ := claim.base[n].(map[string]any)
 			if fate < 0 && len(bare) == 1 && rowID("", bare) == rowID("", w.base[n]) && !expr.Equal(bare, w.base[n]) {
 				claim.claims = append(claim.claims, rowID(w.record.id, bare))
-				moves = append(moves, ItemMove{w.record.table, w.record.id, Departure{Item: rowID(w.record.id, bare), Position: e.from.Position, Author: e.from.Author}})
+				moves = append(moves, ItemMove{w.record.table, w.record.id, Departure{Item: rowID(w.record.id, bare), Position: e.from.Position, Author: e.from.Author, Of: w.of}})
 			}
 		}
 	}

@@ -20,7 +20,7 @@ const maxDeparturesBytes = 64 << 10
 type itemDepartures []lens.Departure
 
 func appendItemDeparture(d *lens.Departure, b []byte) []byte {
-	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, d.Item), d.To), d.Position)
+	b = wire.AppendUint(wire.AppendString(wire.AppendString(wire.AppendUint(b, d.Of), d.Item), d.To), d.Position)
 	b = wire.AppendBool(wire.AppendBool(wire.AppendBool(wire.AppendString(b, d.Author), d.Undone), d.Changed), d.Lingers)
 	if b = wire.AppendString(b, d.As); d.Item == "" {
 		b = wire.AppendBool(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, d.Array), d.Removed), d.Added), d.Whole)
@@ -31,6 +31,7 @@ func appendItemDeparture(d *lens.Departure, b []byte) []byte {
 
 func (all *itemDepartures) read(r *wire.Reader) {
 	*all = wire.ReadList(r, func(d *lens.Departure, r *wire.Reader) {
+		d.Of = schema.Slot(r.Uint32())
 		d.Item, d.To, d.Position, d.Author, d.Undone, d.Changed = r.Text(), r.Text(), r.Uint(), r.Text(), r.Bool(), r.Bool()
 		if d.Lingers, d.As = r.Bool(), r.Text(); d.Item == "" {
 			d.Tally = lens.Tally{Array: schema.Slot(r.Uint32()), Removed: int(r.Uint()), Added: int(r.Uint()), Whole: r.Bool()}
@@ -54,14 +55,27 @@ func (s *state) forgetItems(record wire.Key) {
 	}
 }
 
-// forgetErasedItems drops the rows of the tables whose arrays have all been erased. An item's id is one of its values.
+// forgetErasedItems drops the notes on the arrays that have been erased.
 func (s *state) forgetErasedItems(v *View) {
 	prefix := s.key(kindItems)
-	for k := range v.reader.scan(prefix, nil) {
-		if record := k.recordKey(len(prefix)); !s.machine.translator.Load().HasUnerasedItems(record.Table) {
-			s.forgetItems(record)
+	for k, stored := range v.reader.scan(prefix, nil) {
+		var all itemDepartures
+		v.reader.fail(decode(string(stored), all.read))
+		if slices.ContainsFunc(all, v.reader.translator.IsOfErasedArray) {
+			s.setDepartures(k.recordKey(len(prefix)), all)
 		}
 	}
+}
+
+// setDepartures stores a record's row, but for the notes on erased arrays, and returns its size.
+func (s *state) setDepartures(record wire.Key, all []lens.Departure) (bytes int) {
+	if all = slices.DeleteFunc(all, s.machine.translator.Load().IsOfErasedArray); len(all) == 0 {
+		s.machine.forget(s.itemsKey(record))
+		return 0
+	}
+	stored := wire.AppendList(nil, all, appendItemDeparture)
+	s.machine.remember(s.itemsKey(record), stored)
+	return len(stored)
 }
 
 // noteItemMoves remembers where the items of an edit that has a verdict are. If a write follows its record, the notes on that
@@ -74,7 +88,7 @@ func (d *decision) noteItemMoves(moves []lens.ItemMove, isApplied bool) {
 	routes := d.forwarding.routes()
 	for _, m := range moves {
 		record := wire.Key{Table: m.Table, ID: m.From}
-		if isApplied && routes[record] != 0 || m.Array == 0 && !lens.IsID(m.Item) || m.As != "" && !lens.IsID(m.As) || !s.has(record) || !d.translator.Load().HasUnerasedItems(m.Table) {
+		if isApplied && routes[record] != 0 || m.Array == 0 && !lens.IsID(m.Item) || m.As != "" && !lens.IsID(m.As) || !s.has(record) {
 			continue
 		} else if rows[record] == nil {
 			records, rows[record] = append(records, record), s.Departures(m.Table, m.From)
@@ -92,7 +106,7 @@ func (d *decision) noteItemMoves(moves []lens.ItemMove, isApplied bool) {
 			}
 		}
 		slices.Reverse(kept)
-		s.machine.remember(s.itemsKey(record), wire.AppendList(nil, kept, appendItemDeparture))
+		s.setDepartures(record, kept)
 	}
 }
 

@@ -44,10 +44,11 @@ func (v *View) cargoItems(cargo []lens.Op, room int) (rows []itemsRow, bytes int
 	}
 	for i := range cargo {
 		row := itemsRow{record: recordOf(&cargo[i])}
-		if !carried[row.record] || !v.reader.decode(v.itemsKey(row.record), row.departures.read) {
+		if !carried[row.record] {
+			continue
+		} else if row.given = v.givenBy(row.record); !v.reader.decode(v.itemsKey(row.record), row.departures.read) && row.given == nil {
 			continue
 		}
-		row.given = v.givenBy(row.record)
 		for j, d := range row.departures {
 			if !carried[wire.Key{Table: row.record.Table, ID: d.To}] {
 				row.departures[j].To, row.departures[j].As = "", ""
@@ -64,17 +65,12 @@ func (v *View) cargoItems(cargo []lens.Op, room int) (rows []itemsRow, bytes int
 // takeItems stores the rows that a move has brought, and returns their size. Whoever had not seen a departure still has not.
 func (s *state) takeItems(rows []itemsRow, n *lens.Renumbering) (bytes int) {
 	for _, row := range rows {
-		if !s.machine.translator.Load().HasUnerasedItems(row.record.Table) {
-			continue // the other space may have yet to erase them
-		}
 		for i, d := range row.departures {
 			if d.Position != 0 {
 				row.departures[i].Position = n.Position(d.Position-1) + 1
 			}
 		}
-		stored := wire.AppendList(nil, row.departures, appendItemDeparture)
-		s.machine.remember(s.itemsKey(row.record), stored)
-		bytes += len(stored) + s.setGivenBy(row.record, row.given)
+		bytes += s.setDepartures(row.record, row.departures) + s.setGivenBy(row.record, row.given)
 	}
 	return bytes
 }

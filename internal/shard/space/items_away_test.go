@@ -3,6 +3,7 @@ package space
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 
@@ -289,11 +290,13 @@ func TestABaseOfTheWrongTypeIsNotClaimed(t *testing.T) {
 }
 
 // startErasingParts moves a part with a secret id between two jobs that have some arrays, and retires all that shows the parts.
-func startErasingParts(t *testing.T, fields, steps string) depot {
+func startErasingParts(t *testing.T, fields, steps string, edits ...lens.NamedOp) depot {
 	d := depot{startYardOf(t, "{create: inspections, fields: {"+fields+"parts: {type: array, of: {id: string, note: string}}}}",
 		steps+"{extract: inspections.parts, into: parts, parent: job}", "{drop: parts}")}.meeting()
 	d.gets("", office, crew, d.edit(crew, op("create", "inspections", "a", map[string]any{"parts": []any{part("SECRET", "")}}), op("create", "inspections", "b", nil)))
-	d.sendNew(bo, d.lowered(moving("SECRET", "b")))
+	for _, edit := range append(edits, moving("SECRET", "b")) {
+		d.sendNew(bo, d.lowered(edit))
+	}
 	d.evolveBy(migration.Retire(d.catalog(), 1))
 	d.evolveBy(migration.Retire(d.catalog(), 2))
 	return d
@@ -305,6 +308,29 @@ func (d depot) eraseParts() {
 		d.eraseIn(ErasureQuestion{Space: space})
 	}
 	for must.Get(d.store.Step()) {
+	}
+}
+
+// A photo has moved too. A late removal still needs the note on that.
+func TestTheIDsOfMovedItemsAreErasedThoughAnotherArrayStays(t *testing.T) {
+	for _, gone := range []string{"", "a", "ab"} {
+		d := startErasingParts(t, "photos: {type: array, of: {id: string}}, ", "{extract: inspections.photos, into: photos, parent: job}, ",
+			op("create", "photos", "PHOTO", map[string]any{"job": "a"}), op("update", "photos", "PHOTO", map[string]any{"job": "b"}))
+		d.giveAway(gone)
+		d.eraseParts()
+		var noted []string
+		for _, space := range []string{crew, otherCrew} {
+			d.view(space, func(v *View) {
+				var all itemDepartures
+				v.reader.decode(v.itemsKey(d.inspection("a")), all.read)
+				for _, note := range all {
+					noted = append(noted, note.Item)
+				}
+			})
+		}
+		if d.mentions("SECRET") || !slices.Contains(noted, "PHOTO") {
+			t.Errorf("with %q gone, the notes are on %q, and the part's id is left: %t", gone, noted, d.mentions("SECRET"))
+		}
 	}
 }
 
