@@ -2,6 +2,8 @@
 
 **How it showed.** By reading, while we looked for the reason why "edits that fill the quota are all sent, and more can then be saved" had once timed out on a busy machine.
 **We do not know that this was the reason.** That run was from before [the rework of full devices](restore-stops-a-device-with-no-room.md). The test then ended in all of 112 runs of that code and 144 of the new, some on two crowded cores, with pauses, or with hasty polls.
+We later slowed it down in 12 more runs, and none stalled or had a write refused after its sync. It makes 1,350 to 1,900 commits one after another, and its time is in proportion to theirs: 12 to 19 s as it is, 30 s with the page's processor six times slower, and 94 s at twenty times.
+If each question about the usage takes a second, it takes a minute. Its limit is 120 s, so a machine that is only slow can reach that, but we cannot show that this happened. The test now prints how far it got if it fails.
 
 **Cause.** After two [compactions](drained-quota-refuses-edits.md), the adapter asked for no more until a write had succeeded. If it took a third to make room, every write was refused until the next launch.
 

@@ -9,7 +9,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { json } from "node:stream/consumers";
-import { describe, expect, onTestFinished, test } from "vitest";
+import { describe, expect, onTestFailed, onTestFinished, test } from "vitest";
 import type { Database } from "../../src/index.js";
 import { chunks, QUEUE } from "../../src/store/layout.js";
 import { vectors } from "../lens-scripts.js";
@@ -362,18 +362,27 @@ describe.runIf(!process.env.ENGINES)("in Chromium", () => {
 
   test("edits that fill the quota are all sent, and more can then be saved", async () => {
     const page = await (await browser(4e6))();
+    // If it runs out of time, this tells a slow machine from a device that has stopped.
+    const [began, progress] = [Date.now(), [] as string[]];
+    page.on("console", (line) => progress.push(`${Date.now() - began} ms: ${line.text()}`));
+    onTestFailed(() => console.error(progress.slice(-20).join("\n")));
     const problem = await page.evaluate(async (space) => {
       const { db } = globalThis as unknown as Globals;
       const { jobs } = db.space(space);
-      const write = () =>
-        jobs.update("x", { title: crypto.getRandomValues(new Uint32Array(100)).join("") });
+      let writes = 0;
+      const write = () => {
+        if (++writes % 200 === 0) console.log(`${writes} writes`);
+        return jobs.update("x", { title: crypto.getRandomValues(new Uint32Array(100)).join("") });
+      };
       await jobs.create({ id: "x" });
       await db.synced();
       db.disconnect();
       let problem: string | undefined;
       while (!problem) await write().catch((error) => (problem = error.cause.name));
+      console.log("full");
       db.connect();
       await db.synced();
+      console.log("synced");
       db.disconnect();
       // One may be refused while a busy machine is still compacting.
       for (let saved = 0; saved < 300;)
