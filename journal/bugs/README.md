@@ -324,11 +324,13 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [The erasure of a record with very many children took ever longer, and held up its shard](erasure-of-many-children-crawls.md)
 - [An erasure of very many folders was one round, and a round with long ids held up its shard](erasure-of-many-folders-crawls.md)
 - [To erase a record with very many rejected children held up its shard for seconds](erasure-of-rejected-children-stalls-a-shard.md)
+- [An erasure purges a record before some of its children](erasure-purges-a-parent-before-its-child.md)
 - [On short connections, `synced()` never ended if there were several questions about erasures](erasure-questions-start-again.md)
 - [An erasure can be refused for an item of which it would leave nothing](erasure-refused-for-an-item-that-is-gone.md)
 - [An erasure returned while an earlier space still had the record's values and served its photo](erasure-returns-before-first-space.md)
 - [An erasure empties a rejected edit to an item that lives on elsewhere](erasure-takes-edit-to-given-item.md)
 - [An erasure empties a rejected edit to an item that was given on in a later space](erasure-takes-edit-to-item-given-on.md)
+- [An erasure empties a record's log in an earlier space before that of its children](erasure-visits-an-earlier-space-twice.md)
 - [A former crew's writer could take a record that only had the id of one that once moved](expired-guest-gives-a-claim.md)
 - [The expiry of a parent gives its child's id to a namesake](expired-parent-passes-on-an-id.md)
 - [The Expo example could not open a damaged database](expo-example-cannot-repair.md)
@@ -459,6 +461,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A conflict was listed again after its record had moved](moved-conflict-listed-again.md)
 - [An entity that is moved stays behind without its values](moved-entity-stays-behind.md)
 - [A device that has moved an item has a conflict with itself after a relaunch](moved-item-conflicts-with-its-mover.md)
+- [The id of a moved item outlives the erasure of its array](moved-item-id-outlives-its-array.md)
 - [The rows of moved items counted against no quota](moved-items-escape-the-quota.md)
 - [A device showed a wrong sum while its edit followed a record to another space](moved-pending-edit-reads-wrongly.md)
 - [A record that had moved showed a rejected item](moved-record-shows-a-rejected-item.md)
@@ -682,12 +685,9 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A pending edit to a device's own new record shows on a namesake](edit-to-a-new-record-shows-on-a-namesake.md)
 - [A device hides its pending edit to a record that another writer's create has made again](edit-to-a-remade-record-is-hidden.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
-- [An erasure purges a record before some of its children](erasure-purges-a-parent-before-its-child.md)
-- [An erasure empties a record's log in an earlier space before that of its children](erasure-visits-an-earlier-space-twice.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [An addition to an int reads one less than was written, if the sum is held in fractions that round](int-over-fractions-reads-short.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
-- [The id of a moved item outlives the erasure of its array](moved-item-id-outlives-its-array.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
