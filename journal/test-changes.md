@@ -739,3 +739,6 @@ These fixes take the SDK's core to 132,081 bytes, so the guard on its size is ra
 Two expected failures became tests of other things, since [their](bugs/erasure-purges-a-parent-before-its-child.md) [fixes](bugs/erasure-visits-an-earlier-space-twice.md) hide a child and do not remove it sooner.
 `TestAnErasureLeavesNoChildWithoutItsParent` now counts the records that a version shows, and not those in the index. It also checks that none is left at the end.
 `TestAnErasureLeavesNoChildInAnEarlierSpacesLogWithoutItsParent` looked at the log. In its place each client is given such a log, and must not show the child.
+## The laws follow a cell that is no longer informed
+
+A cell [loses that flag](bugs/int-over-fractions-reads-short.md) when an earlier addition is absorbed past it. The laws' unpruned log and their device already drop the absorbed cell, and now also take over that change. They compare as before.

@@ -10,4 +10,4 @@
 
 **Cost.** One more cell for each such write, until one in fractions that is on top of no pending edit ends the chain. Nodes and devices must upgrade together.
 
-**Review.** A second reader ran the laws on 1,800 new histories of a sum. No write in fractions read wrongly. One write to an int did, in a way that this rule does not cover, and [that is open](int-over-fractions-reads-short.md).
+**Review.** A second reader ran the laws on 1,800 new histories of a sum. No write in fractions read wrongly. One write to an int did, in a way that this rule does not cover, and [that has since been fixed](int-over-fractions-reads-short.md).

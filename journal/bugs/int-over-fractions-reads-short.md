@@ -5,13 +5,14 @@
 **Cause.** The write was joined to an earlier addition of its version, which so moved past one in a third version's units. The fractions then rounded another way, and the lens to quarters truncates.
 [The rule against such a move](fraction-on-top-reads-short.md) looks only at the kinds of the two writes, which were both ints.
 
-**Fix.** None yet. Never to join such additions would keep a cell for each while two versions take turns, [until the record's quota is full](additions-fill-the-quota.md), which is worse. The sum itself is right to within 10^-12.
+**Fix.** A cell now says if it adds to such an int and its author had missed nothing. Joined to an earlier addition, it keeps the value that was written, and its base gives way. If the usual merge then gives another reading or loses a unit, the fold adds its difference to the fractions, and
+moves those by as little as makes the int read that value, and never by more than 10^-12 of the sum. A cell loses the flag when an earlier addition moves past it. So the chain is as short as before.
 
-We tried to keep such an addition apart only where fractions lie between its units and those of the one that it would pass. That mends this history, but two versions that take turns then keep a cell for nearly every write: 49 after 53 turns in `TestYearsOfAdditionsLeaveAFewCells`.
-To do so only in a chain of up to 32 cells passes both tests. But a sum that is in use soon has that many, and then has the bug as before, so it would only hide it from its test.
+We played 3,000 histories in which three versions take turns on a sum that starts on a whole unit or a hair from one. A write read wrongly in 789, and in 23 the sum itself lost or gained a unit, as when 312.37 read as 31,236 cents. Now neither happens in any of them.
 
-Two other ways fail on paper. If the joined cell set the int and kept the remainder, a sum that is a hair below a whole quarter would keep nearly a quarter as its remainder, and so become wrong by that much. And to round the sum to 15 digits would make three thirds less than one.
+An earlier attempt kept such additions apart, and left a cell for nearly every write: 49 after 53 turns. To move the fractions of the usual merge still lost a unit in some histories, and always to add in the fractions lost one in a finer int.
 
-**Test.** `TestAnAdditionToAnIntReadsAsWrittenOverFractionsThatRound` in `model/lens/known_test.go`, which is expected to fail.
+**Test.** `TestAnAdditionToAnIntReadsAsWrittenOverFractionsThatRound` and `TestAdditionsInTurnToASumInFractionsReadAsWritten` in `model/lens/sums_test.go`, and the story "a sum in fractions that two versions count in whole units" in `spec/vectors/lenses/contests.yaml`. Go, TypeScript and the reference play `FractionsHistory`.
 
-**Cost.** None.
+**Cost.** A cell has one more flag. If such a cell does not read as written, reading it runs the lenses up to 28 more times. Figures above 2^32 are left as they were. A write that has missed another, or is on top of one that did, is promised no exact reading, and a lens that truncates may still show it one off.
+Nodes and devices must upgrade together.

@@ -19,6 +19,7 @@ type contest struct {
 	horizon   uint32
 	present   era  // the latest, whose lenses the fold runs
 	current   bool // see [Merge]
+	informed  bool // likewise
 	contested []Contest
 	own       *slot
 	ownRule   Rule
@@ -49,7 +50,7 @@ func (t *Translator) contest(s *slot, m *Merge) *contest {
 			k = t.compileContest(s, m)
 			s.contests[i].CompareAndSwap(nil, k)
 			return k
-		} else if k.horizon == m.Horizon && k.current == m.Current && slices.Equal(k.contested, m.Contested) {
+		} else if k.horizon == m.Horizon && k.current == m.Current && k.informed == m.Informed && slices.Equal(k.contested, m.Contested) {
 			return k
 		}
 	}
@@ -57,7 +58,7 @@ func (t *Translator) contest(s *slot, m *Merge) *contest {
 }
 
 func (t *Translator) compileContest(s *slot, m *Merge) *contest {
-	k := &contest{horizon: m.Horizon, current: m.Current, present: t.eras[len(t.eras)-1], contested: slices.Clone(m.Contested), own: s}
+	k := &contest{horizon: m.Horizon, current: m.Current, informed: m.Informed, present: t.eras[len(t.eras)-1], contested: slices.Clone(m.Contested), own: s}
 	k.hop.contest, k.items = k, k.family()
 	var later []*hop
 	reads, writes := s.graph.newSet(), s.graph.newSet()
@@ -172,6 +173,9 @@ func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool, replaced 
 			was := t.at(t.before, s)
 			return t.keeps(best, s) || was.untranslated && same(was, t.at(best.theirs, s)) && same(was, t.at(best.after, s))
 		}
+	}
+	if k.informed {
+		after = t.asWritten(after)
 	}
 	t.leave(after)
 	destroys := t.destroys()

@@ -54,10 +54,10 @@ func TestAnAmendmentRepairsManyItemsWhoseMoverHadMissedAWrite(t *testing.T) {
 	}
 }
 
-// A sum is held in fractions, and two versions count it in different whole units. Somebody who has seen everything writes 789.
-func TestAnAdditionToAnIntReadsAsWrittenOverFractionsThatRound(t *testing.T) {
-	var w world
-	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(900710, 0)).IntN, 30))[aloneIsPlain]; broken {
+// A sum is empty in finer units, and arbitrary lenses make a figure of that. Somebody who has seen everything adds to it, on top of a pending edit.
+func TestAnAdditionOnTopGivesOtherVersionsTheSameThoughALensMakesAFigureOfNothing(t *testing.T) {
+	w := world{arbitrary: true}
+	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(9407700, 0)).IntN, 30))[aloneIsPlain]; broken {
 		must.KnownBug(t, "%s", evidence)
 	}
 }

@@ -82,7 +82,8 @@ func TestLawsOnArrays(t *testing.T) {
 }
 
 func TestLawsOnSums(t *testing.T) {
-	seeds := []uint64{2389, 6634, 7884} // a float rounds a huge addition away from zero; one starts from an empty sum; a null is no remainder
+	seeds := []uint64{2389, 6634, 7884}              // a float rounds a huge addition away from zero; one starts from an empty sum; a null is no remainder
+	seeds = append(seeds, 9401123, 9401323, 9403993) // an informed cell has a huge figure; one is passed by an earlier addition; one follows a clearing
 	for seed := range uint64(200) {
 		seeds = append(seeds, seed)
 	}
@@ -223,6 +224,15 @@ func (w *world) edit(step story.Step) {
 		absorbed := lacking(before[k].Cells, joined[:len(joined)-len(op.Sets)])
 		w.log[k] = append(lacking(w.log[k], absorbed), joined[len(joined)-len(op.Sets):]...)
 		w.device[k] = lacking(w.device[k], absorbed)
+		for _, cells := range [][]lens.Cell{w.log[k], w.device[k]} { // a cell that an absorbed one has passed is no longer informed
+			for j := range cells {
+				if c := &cells[j]; c.Merge != nil && c.Merge.Informed {
+					if at := slices.IndexFunc(joined, func(other lens.Cell) bool { return sameWrite(*c, other) }); at >= 0 {
+						c.Merge = joined[at].Merge
+					}
+				}
+			}
+		}
 		w.forgetEmptied(k, before[k].Cells, joined[len(joined)-len(op.Sets):], absorbed)
 		after := before[k].Clone()
 		w.translator().Apply(after, &op, i, step.Origin(), nil)

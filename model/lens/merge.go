@@ -30,6 +30,9 @@ type Merge struct {
 	// Current says that the cell adds to a sum whose lenses have no scale, and that its author had missed nothing. It gives its
 	// slot its value, as a plain cell does, but keeps the remainders of finer units.
 	Current bool
+	// Informed says that the cell adds to an int that is held in fractions, and that its author had missed nothing. No rounding
+	// may then make its slot read another value: see [trial.asWritten].
+	Informed bool
 	// Earlier are the other such writes that the cell's author had not seen, in order: the last of each writer, up to [maxEarlier].
 	Earlier []Stamp
 
@@ -430,6 +433,7 @@ func (w *write) contest(cells []Cell, diff value.Diff) {
 	}
 	if ownRule == Sum {
 		merge.Current = (!w.isOnTop() || w.extends(cells, diff)) && !w.meetsUnseen(cells) && era.scale(s, merge.Horizon) == 0
+		merge.Informed = w.isInformed(cells, diff, merge.Horizon)
 		if common := w.commonUnits(merge); common != nil {
 			merge.Contested = append(merge.Contested, Contest{common.id, Sum})
 		}

@@ -16,6 +16,9 @@ import (
 // maxTotal bounds the additions that are kept as one cell, well within what an int holds.
 const maxTotal = 1 << 52
 
+// maxInformed is the largest figure of which a rounding error is surely far less than one: see [trial.asWritten].
+const maxInformed = 1 << 32
+
 // longSum is how many cells a sum may have before a current write supersedes some.
 const longSum = 32
 
@@ -163,13 +166,81 @@ func (w *write) pushSum(cells []Cell) []Cell {
 		}
 		total, _, ok := Sum.merge(s, c.Base.Apply(c.Value).Decode(), cells[i].Value.Decode(), c.Value.Decode())
 		if ok && cells[i].adds() && c.adds() && w.addsUp(cells, i, last) {
-			return absorb(cells, i, c, total)
+			return w.joinSums(cells, i, total)
 		}
 	}
 	if c.Merge.Current && c.Value != value.Null {
 		return append(w.withoutSuperseded(cells), c)
 	}
 	return w.append(cells)
+}
+
+// isInformed reports whether the write, whose cell has some horizon, adds to an int that is held in fractions, and its base is what the record shows.
+func (w *write) isInformed(cells []Cell, base value.Diff, horizon uint32) bool {
+	s := w.slot
+	if s.def.Type.Kind != schema.Int || w.cell.Value == value.Null || w.era(&w.from).fractions(s, horizon) == nil || w.meetsUnseen(cells) {
+		return false
+	}
+	i := w.lastOverwritten(cells, s)
+	return !w.isOnTop() || i >= 0 && cells[i].Slot == s.id && cells[i].isInformed() && cells[i].Value == base.Apply(w.cell.Value)
+}
+
+func (c *Cell) isInformed() bool { return c.Merge != nil && c.Merge.Informed }
+
+// joinSums appends the write's cell in place of the sum at index i. That moves the earlier addition past the cells between them,
+// and fractions may then round another way. So an informed cell keeps the value that was written, and its base gives way.
+func (w *write) joinSums(cells []Cell, i int, total any) []Cell {
+	first := cells[i].Base.Apply(cells[i].Value).Decode()
+	for j := i; j < len(cells); j++ {
+		if c := &cells[j]; c.isInformed() && w.overwrites(c) { // its value has included the earlier addition
+			c.Merge = new(*c.Merge)
+			c.Merge.Informed = false
+		}
+	}
+	cells = absorb(cells, i, w.cell, total)
+	if base, _, ok := Sum.merge(w.slot, total, first, w.cell.Value.Decode()); ok && first != nil && w.cell.isInformed() {
+		raw, _ := value.Encode(base) // it fits the slot
+		c := &cells[len(cells)-1]
+		c.Value, c.Base, c.Merge.Informed = w.cell.Value, value.MakeDiff(raw, w.cell.Value), true
+	}
+	return cells
+}
+
+// fractions returns the oldest form of s in which every other's additions can be made, if that is a number and no int, and the lenses have a scale.
+func (e era) fractions(s *slot, horizon uint32) *slot {
+	forms := s.forms(horizon)
+	if f := e.finest(forms, forms); f != nil && f.def.Type.Kind == schema.Number && e.scale(s, horizon) > 0 {
+		return f
+	}
+	return nil
+}
+
+// asWritten returns the world after an informed cell, given the one that merging has chosen. That stands if its own slot reads what was
+// written, and the fractions have gained its difference. Otherwise they gain it, and then move by as little as gives that reading, unless it takes more
+// than a rounding error, as it may after an amendment.
+func (t *trial) asWritten(chosen world) world {
+	f := t.present.fractions(t.own, t.horizon)
+	if f == nil || math.Abs(number(t.at(t.before, t.own))) > maxInformed || math.Abs(number(t.at(t.ours, t.own))) > maxInformed {
+		return chosen
+	} else if slices.ContainsFunc(t.others, func(r rival) bool { return t.at(t.before, r.slot).value == nil }) {
+		return chosen // a sum that was cleared has no remainders
+	}
+	was := number(t.at(t.before, f))
+	sum := was + (number(t.at(t.ours, f)) - number(t.at(t.base, f)))
+	size := max(math.Abs(sum), math.Abs(was))
+	if same(t.at(chosen, t.own), t.at(t.ours, t.own)) && math.Abs(number(t.at(chosen, f))-sum) <= roundingError*size {
+		return chosen
+	}
+	for hair := 0.0; hair <= roundingError; hair = max(2*hair, 0x1p-52) {
+		for _, moved := range [...]float64{sum + float64(hair*size), sum - float64(hair*size)} {
+			if !fits(&f.def.Type, moved) {
+				return chosen
+			} else if after := t.write(t.before, f, moved); same(t.at(after, t.own), t.at(t.ours, t.own)) {
+				return after
+			}
+		}
+	}
+	return chosen
 }
 
 // withoutSuperseded shortens a long chain by the earlier sums of the write's slot. The write's cell is current, so it gives its slot its value
@@ -232,11 +303,13 @@ func (w *write) addsUp(cells []Cell, i, last int) bool {
 	if alone && cells[i].Position > w.from.Seen {
 		scale = max(scale, 1)
 	}
-	total, first, under := c.figures(), last, last
+	total, first, firstChange, under := c.figures(), last, -1, last
 	for ; scale > 0 && under >= 0 && cells[under].adds() && total*scale <= maxTotal; under = w.lastOverwritten(cells[:under], s) {
-		total, first = total+cells[under].figures(), under
+		if total, first = total+cells[under].figures(), under; cells[under].changesSum() {
+			firstChange = under
+		}
 	}
-	// The first addition replaces an empty value, and so must stay the first.
+	// The first addition replaces an empty value, and so must stay the first. One of 0 may leave it empty for the next.
 	isNumber, start := false, Set{Slot: s.origin.id, Value: s.origin.fallback}
 	if under >= 0 {
 		_, isNumber = cells[under].Value.Decode().(float64)
@@ -248,7 +321,7 @@ func (w *write) addsUp(cells []Cell, i, last int) bool {
 		era.finest([]*slot{from}, s.forms(c.Merge.Horizon)) != nil {
 		most = float64(total*scale) + figure(start.Value)
 	}
-	return scale > 0 && most <= maxTotal && (alone || isNumber || first < i)
+	return scale > 0 && most <= maxTotal && (alone || isNumber || first < i && firstChange != i)
 }
 
 // sums reports whether the fold merges c as a sum in its own slot.
@@ -256,6 +329,12 @@ func (c *Cell) sums() bool { return c.ownRule() == Sum }
 
 // adds reports whether c is a sum that makes only a difference. One that is current, or that clears its slot, sets a value.
 func (c *Cell) adds() bool { return c.sums() && c.Value != value.Null && !c.Merge.Current }
+
+// changesSum reports whether an addition is of anything but 0.
+func (c *Cell) changesSum() bool {
+	base, _ := c.Base.Apply(c.Value).Decode().(float64)
+	return c.Value.Decode() != any(base)
+}
 
 func (c *Cell) figures() float64 { return figure(c.Value) + figure(c.Base.Apply(c.Value)) }
 

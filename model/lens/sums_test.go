@@ -10,6 +10,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
+	"github.com/shapeshift-sync/shapeshift/model/lens/story"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // Two additions race through a lens, and their total is too large for an int, so the later one stands and both writers are told. An
@@ -261,5 +263,39 @@ func TestAWriteOnTopOfAClearedSumBringsBackNoRemainder(t *testing.T) {
 	var w world
 	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(901129, 0)).IntN, 30))[aloneIsPlain]; broken {
 		t.Error(evidence)
+	}
+}
+
+// A sum is held in fractions, and two versions count it in different whole units. Somebody who has seen everything writes 789.
+func TestAnAdditionToAnIntReadsAsWrittenOverFractionsThatRound(t *testing.T) {
+	var w world
+	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(900710, 0)).IntN, 30))[aloneIsPlain]; broken {
+		t.Error(evidence)
+	}
+}
+
+// A sum is cleared, and a racing addition of 0 leaves it empty. The next addition so replaces its default, and must stay before those of other versions.
+func TestTheFirstAdditionToAnEmptySumStaysFirstAfterOneOfZero(t *testing.T) {
+	var w world
+	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(9400355, 0)).IntN, 30))[aloneIsPlain]; broken {
+		t.Error(evidence)
+	}
+}
+
+// Versions take turns at a sum in fractions, which starts on a whole unit or a hair from one, and each author has seen everything.
+func TestAdditionsInTurnToASumInFractionsReadAsWritten(t *testing.T) {
+	for seed := range uint64(*additions / 4) {
+		var player story.Player
+		for _, step := range lenstest.FractionsHistory(rand.New(rand.NewPCG(seed, 9)).IntN, 20) {
+			if must.Get(player.Do(step)); step.Do != story.Edit {
+				continue
+			}
+			op := step.Ops[0]
+			record := player.State.Record(op.Table, op.ID)
+			got := player.State.Translator().Values(op.ID, record, nil, []schema.Slot{op.Sets[0].Slot})[0]
+			if want := op.Sets[0].Value.Decode(); got != want || len(record.Cells) > 5 {
+				t.Fatalf("seed %d: the write of %v at %d reads %v, and leaves %d cells", seed, want, step.Position, got, len(record.Cells))
+			}
+		}
 	}
 }

@@ -84,6 +84,7 @@ const (
 	cellOthers   // then those of the earlier ones, and its shares
 	cellCurrent  // see [lens.Merge]
 	cellApart    // only in a conflict
+	cellInformed // see [lens.Merge]
 	cellFlags
 )
 
@@ -91,8 +92,15 @@ const (
 func appendCell(c *lens.Cell, b []byte) []byte {
 	b = append(AppendUint(b, c.Slot), 0)
 	flags := len(b) - 1
+	var high uint64
 	if c.Apart {
-		b = AppendUint(b[:flags], cellApart) // the other flags are in its first byte
+		high |= cellApart
+	}
+	if c.Merge != nil && c.Merge.Informed {
+		high |= cellInformed
+	}
+	if high != 0 {
+		b = AppendUint(b[:flags], high) // the other flags are in its first byte
 	}
 	b = append(append(b, c.Value...), c.Base...)
 	if c.Reported {
@@ -149,7 +157,7 @@ func readCell(c *lens.Cell, r *Reader) {
 		c.Merge = new(lens.Merge)
 	}
 	if flags&cellContests != 0 {
-		c.Merge.Horizon, c.Merge.Current = r.Uint32(), flags&cellCurrent != 0
+		c.Merge.Horizon, c.Merge.Current, c.Merge.Informed = r.Uint32(), flags&cellCurrent != 0, flags&cellInformed != 0
 		c.Merge.Contested = ReadList(r, func(k *lens.Contest, r *Reader) { k.Slot, k.Rule = readSlot(r), lens.Rule(r.Uint()) })
 	}
 	if flags&cellWith != 0 {

@@ -47,6 +47,18 @@ func TestTheReferenceAgreesOnSums(t *testing.T) {
 	}
 }
 
+func TestTheReferenceAgreesOnAnAdditionOfZeroToAnEmptySum(t *testing.T) {
+	newWorld(t).play(lenstest.SumsHistory(rand.New(rand.NewPCG(9400355, 0)).IntN, 30))
+}
+
+func TestTheReferenceAgreesOnSumsInFractions(t *testing.T) {
+	for seed := range uint64(60) {
+		if newWorld(t).play(lenstest.FractionsHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 20)); t.Failed() {
+			t.Fatalf("with seed %d", seed)
+		}
+	}
+}
+
 func TestTheReferenceAgreesOnLongChainsOfAdditions(t *testing.T) {
 	for seed := range uint64(12) {
 		if newWorld(t).play(lenstest.TurnsHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 70)); t.Failed() {

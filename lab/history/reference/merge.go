@@ -280,6 +280,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		base := c.base
 		if c.current = c.sums() && !raced && (!onTop || c.extends(met)) && then.scale(c) == 0; c.sums() {
 			then.contestCommon(c, from)
+			c.informed = !raced && (!onTop || c.extendsInformed(met)) && c.value != nil && t.slot(c.slot).Type.Kind == schema.Int && then.fractions(c) != 0
 		}
 		if earlier := then.absorb(c, met, r.alive, raced, from, r.mayBeColleagues(t, c, met, from)); earlier != nil {
 			c.include(earlier, from)
@@ -471,6 +472,7 @@ func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool, from *Origi
 	rebased := c.contested[c.slot] == rebasing
 	widens := rebased != (earlier.contested[c.slot] == rebasing) ||
 		(rebased || c.contested[c.slot] == "") && slices.ContainsFunc(c.starts(), func(s schema.Slot) bool { return !slices.Contains(earlier.starts(), s) })
+	written := c.value
 	if sum != nil {
 		c.value = sum
 	} else if earlier.Author != c.Author || !raced || !reflect.DeepEqual(earlier.value, c.base) || t.takesBack(c, earlier.base) || widens || knows ||
@@ -483,6 +485,15 @@ func (t *Translator) absorb(c *cell, met, alive []*cell, raced bool, from *Origi
 	c.base, c.contested, c.horizon, c.with = earlier.base, contested, max(c.horizon, earlier.horizon), earlier.with
 	if earlier.Author != c.Author {
 		c.with = &earlier.Stamp
+	}
+	for _, passed := range met[slices.Index(met, earlier):] {
+		passed.informed = false
+	}
+	if c.informed = c.informed && earlier.base != nil; c.informed {
+		var base any
+		if base, c.informed = t.merge(schema.MergeSum, c.slot, sum, earlier.base, written); c.informed {
+			c.base, c.value = base, written
+		}
 	}
 	return earlier
 }
@@ -686,6 +697,9 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 	}
 	if !c.current && (c.sums() || len(c.starts()) == 1) && before[own].untranslated && same(before[own].value, base[own].value) {
 		after, theirs = write(before, own, c.value), base
+	}
+	if written := t.asWritten(c, before, base, ours, after); written != nil {
+		after = written
 	}
 	spared := func(slot schema.Slot) bool {
 		stays := before[slot].untranslated && same(before[slot], theirs[slot]) && same(before[slot], after[slot])

@@ -37,6 +37,7 @@ type cell struct {
 	horizon   uint32
 	fill      bool // a create wrote it for a part that it left out
 	current   bool // it adds to a sum with no scale, and its author had missed nothing
+	informed  bool // likewise, but it adds to an int that is held in fractions
 	with      *Stamp
 	earlier   []*Stamp // the other unseen writes that it includes
 	kept      bool     // it kept the earlier value of its own slot

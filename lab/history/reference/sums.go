@@ -114,6 +114,51 @@ func (c *cell) extends(met []*cell) bool {
 	return len(met) > 0 && met[len(met)-1].current && met[len(met)-1].slot == c.slot && c.base != nil && reflect.DeepEqual(met[len(met)-1].value, c.base)
 }
 
+// extendsInformed is [cell.extends] for a last cell that is informed.
+func (c *cell) extendsInformed(met []*cell) bool {
+	return len(met) > 0 && met[len(met)-1].informed && met[len(met)-1].slot == c.slot && reflect.DeepEqual(met[len(met)-1].value, c.base)
+}
+
+// fractions returns the oldest form that is common to all of a cell's, if that has the type number and the scale is not 0. Otherwise it returns 0.
+func (t *Translator) fractions(c *cell) schema.Slot {
+	if common := t.common(c, t.forms(c)); t.scale(c) > 0 && t.slot(common[0]).Type.Kind == schema.Number {
+		return common[0]
+	}
+	return 0
+}
+
+// asWritten returns the slots after a cell, if it is informed and a rounding error at most keeps the chosen ones from being right.
+func (t *Translator) asWritten(c *cell, before, base, ours, chosen slots) slots {
+	if !c.informed || t.fractions(c) == 0 || max(figure(before[c.slot].value), figure(c.value)) > 1<<32 ||
+		slices.ContainsFunc(c.starts()[1:], func(s schema.Slot) bool { return before[s].value == nil }) {
+		return nil
+	}
+	slot, figures := t.fractions(c), []float64{}
+	for _, s := range []slots{before, base, ours} {
+		n, isNumber := s[slot].value.(float64)
+		if figures = append(figures, n); !isNumber || s[slot].untranslated {
+			return nil
+		}
+	}
+	sum := figures[0] + (figures[2] - figures[1])
+	tries, size := []float64{sum}, max(math.Abs(sum), math.Abs(figures[0]))
+	if n, isNumber := chosen[slot].value.(float64); isNumber && !chosen[slot].untranslated && math.Abs(n-sum) <= 1e-12*size && same(chosen[c.slot], ours[c.slot]) {
+		return nil
+	}
+	for power := -52; power <= -40; power++ {
+		hair := math.Ldexp(size, power)
+		tries = append(tries, sum+hair, sum-hair)
+	}
+	for _, n := range tries {
+		if math.IsInf(n, 0) {
+			break
+		} else if after := t.writeWithin(before, slot, n, c.horizon); same(after[c.slot], ours[c.slot]) {
+			return after
+		}
+	}
+	return nil
+}
+
 // withRemainders returns the slots after a sum has written a total and left each finer slot its remainder, and whether that loses nothing.
 func (t *Translator) withRemainders(c *cell, before slots, total any) (_ slots, isWhole bool) {
 	number := func(h held) float64 {
@@ -214,7 +259,8 @@ func (t *Translator) addend(c *cell, met []*cell, raced bool, seen uint64) *cell
 		most = float64(total*scale) + figure(under)
 	}
 	_, isNumber := under.(float64)
-	if scale > 0 && most <= 1<<52 && (alone || first > 0 && isNumber || earlier != met[first]) {
+	changes := slices.IndexFunc(met[first:], func(m *cell) bool { return m.value != m.base && (m.base != nil || m.value != 0.0) })
+	if scale > 0 && most <= 1<<52 && (alone || first > 0 && isNumber || earlier != met[first] && earlier != met[first+max(changes, 0)]) {
 		return earlier
 	}
 	return nil

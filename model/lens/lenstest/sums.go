@@ -82,3 +82,30 @@ func turns(d Dice, edits int, lenses ...[2]string) []story.Step {
 	}
 	return g.steps
 }
+
+// FractionsHistory is a [History] of one sum in fractions, to which versions that count it in different whole units add in turn. None has missed anything.
+func FractionsHistory(d Dice, edits int) []story.Step {
+	g := &generator{Dice: d, catalog: schema.NewCatalog(), drafts: map[uint32][]draft{}}
+	g.publish(1, 0, []object{{"create": "c", "fields": object{"n": object{"type": "number", "merge": "sum"}}}})
+	for number := uint32(2); number <= 4; number++ {
+		units := choose(d, [2]string{"* 4.0", "/ 4.0"}, [2]string{"* 3.0", "/ 3.0"}, [2]string{"* 100.0", "/ 100.0"}, [2]string{"/ 12.0", "* 12.0"}, [2]string{"* 1.0", "* 1.0"})
+		g.publish(number, 1, []object{{"convert": "c.n", "to": object{"n": "int"}, "up": "int(n " + units[0] + ")", "down": "double(n) " + units[1]}})
+	}
+	for n := range edits {
+		step := story.Step{Do: story.Edit, Version: uint32(2 + d(3)), Author: fmt.Sprint("tablet-", n), Launch: 1, Seen: g.edits}
+		if step.Position, step.Revision = g.edits+1, g.catalog.Revision(); n == 0 {
+			step.Version = 1
+		}
+		table := g.catalog.Version(step.Version).Tables[0]
+		op := lens.Op{Kind: lens.Create, Table: table.Slot, ID: ids[0], Sets: []lens.Set{{Slot: table.Fields[0].Slot}}}
+		op.Sets[0].Value, _ = value.Encode(choose(d, 252.25, 252.24999999999997, 251.99999999999997, 252, 250.29))
+		if n > 0 {
+			base := story.BaseOf(g.translator, story.ShownTo(&step, g.translator, g.steps, op.Table, op.ID), op.Sets[0].Slot)
+			op.Sets[0].Value, _ = value.Encode(base.Decode().(float64) + float64(d(9)-2))
+			op.Kind, op.Sets[0].Base = lens.Update, value.MakeDiff(base, op.Sets[0].Value)
+		}
+		step.Ops = []lens.Op{op}
+		g.edits, g.steps = g.edits+1, append(g.steps, step)
+	}
+	return g.steps
+}

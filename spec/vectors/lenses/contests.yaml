@@ -1156,6 +1156,22 @@ vectors:
     - v1 reads: {n: 5003000029}
     - v1 keeps: [v1 n, v2 n]
 ---
+about: a sum in fractions that two versions count in whole units
+migrations:
+  - {version: 1, steps: [{create: c, fields: {n: {type: number, merge: sum}}}]}
+  - {version: 2, steps: [{convert: c.n, to: {n: int}, up: int(n * 4.0), down: double(n) / 4.0}]}
+  - {version: 3, steps: [{convert: c.n, to: {n: int}, up: n / 576, down: n * 576}]}
+bases: true
+vectors:
+  an addition reads as written, though to join it to an earlier one makes the fractions round another way:
+    - v1 creates: {n: 63.249999999999993}
+    - v2 writes: {n: 254}
+    - v3 writes: {n: 1}
+    - v2 reads: {n: 831}
+    - v2 writes: {n: 833}
+    - v2 reads: {n: 833}
+    - v1 keeps: [v1 n, v3 n, v2 n]
+---
 about: a sum in items and in twelfths
 migrations:
   - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}}}]}

@@ -160,7 +160,14 @@ export const stampsLostTo = (cell: Cell, won: Cell, missed: Missed) =>
 
 export const unmarked = (cells: Cell[]): Cell[] =>
   cells.map(
-    ({ with: _with, earlier: _earlier, shares: _shares, reported: _reported, ...cell }) => cell,
+    ({
+      with: _with,
+      earlier: _earlier,
+      shares: _shares,
+      reported: _reported,
+      informed: _informed,
+      ...cell
+    }) => cell,
   );
 
 export function stampOf({ position, version, subject, author, launch, seq, time }: Stamp): Stamp {

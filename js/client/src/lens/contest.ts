@@ -14,7 +14,8 @@ import { mergeChanges, REBASING } from "./rebase.js";
 import type { Cell, Fields } from "./record.js";
 import { cross, LOOSE, sourceOf, stateOf, type Hop, type SlotNode, type State } from "./route.js";
 import { LAST, merge, mergeItems, sameButForRounding, SET, SUM, type Rule } from "./rules.js";
-import { isFiner, scaleOf } from "./sums.js";
+import { ROUNDING_ERROR } from "./rules.js";
+import { fractionsOf, isFiner, scaleOf } from "./sums.js";
 import { sure, withFormerIds } from "./sure.js";
 import { recut, type Parts } from "./text.js";
 import { converts, lacks, mergeItemsLike, rebase, remembers, TRACKING } from "./track.js";
@@ -120,7 +121,7 @@ export class Contest {
 
     const [merged, clashed] = this.mergeItems() ?? [];
     const best = merged ? undefined : this.choose();
-    this.leave(merged ?? best!.after);
+    this.leave(merged ?? ((cell.informed && this.asWritten(best!.after)) || best!.after));
     // A slot that stays untranslated holds nobody's write. The one that made it so has answered for that.
     const kept = (outcome: Outcome, node: SlotNode) => {
       const was = this.before.get(node)!;
@@ -132,6 +133,36 @@ export class Contest {
     };
     return (node) =>
       this.before.has(node) && (best ? kept(best, node) : !clashed) && !this.destroys(node);
+  }
+
+  /**
+   * Returns the world after an informed cell: its difference is added to the fractions, which then move by as little as makes
+   * its own slot read what was written. There is none if the chosen one has done as much, or if it takes more than a rounding
+   * error, as it may after an amendment.
+   */
+  private asWritten(chosen: World): World | undefined {
+    const { own, before } = this;
+    const fractions = fractionsOf(presentUnits, own, this.cell.horizon!);
+    // A rounding error of a larger figure could be whole units.
+    const isLarge = [before, this.ours].some(
+      (world) => Math.abs(numberIn(world.get(own)!)) > 2 ** 32,
+    );
+    // A sum that was cleared has no remainders.
+    const isCleared = [...this.others.keys()].some((node) => before.get(node)!.value === null);
+    if (!fractions || isLarge || isCleared) return;
+    const [base, was, ours] = this.sides(fractions).map(numberIn);
+    const sum = was + (ours - base);
+    const size = Math.max(Math.abs(sum), Math.abs(was));
+    const isRead = (world: World) => equal(world.get(own), this.ours.get(own));
+    const error = Math.abs(numberIn(chosen.get(fractions)!) - sum);
+    if (isRead(chosen) && error <= ROUNDING_ERROR * size) return;
+    for (let hair = 0; hair <= ROUNDING_ERROR; hair = 2 * hair || Number.EPSILON) {
+      for (const moved of [sum + hair * size, sum - hair * size]) {
+        if (!isFinite(moved)) return;
+        const after = this.write(before, fractions, moved);
+        if (isRead(after)) return after;
+      }
+    }
   }
 
   /** A sum is best added in the author's own units, unless those are too coarse for the other side's. */

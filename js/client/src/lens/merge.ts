@@ -54,6 +54,7 @@ import {
   figure,
   finest,
   formsOf,
+  fractionsOf,
   isFiner,
   scaleOf,
   sums,
@@ -686,8 +687,7 @@ class Write {
           (areDifferences &&
             addsUp(this.measured, node, cell, earlier, met, this.from.seen, this.raced)))
       ) {
-        cells.push(cell);
-        return absorb(cells, i, total[0]);
+        return this.joinSums(i, total[0]);
       }
     }
     if (cell.current && cell.value !== null) {
@@ -696,6 +696,24 @@ class Write {
       return void cells.push(cell);
     }
     this.append([]);
+  }
+
+  /**
+   * Appends the write's cell in place of the sum at an index. That moves the earlier addition past the cells between them, and
+   * fractions may then round another way. So an informed cell keeps the value that was written, and its base gives way.
+   */
+  private joinSums(i: number, total: Value): void {
+    const { cells, cell, node } = this;
+    const first = applyDiff(cells[i].base!, cells[i].value);
+    for (let j = i; j < cells.length; j++) {
+      const { informed, ...rest } = cells[j];
+      if (informed && node.marks.has(rest.slot)) cells[j] = rest; // its value has included the earlier addition
+    }
+    cells.push(cell);
+    absorb(cells, i, total);
+    const { value, informed } = cell;
+    const base = informed && first !== null && merge(SUM, node.def.type, total, first, value);
+    if (base) Object.assign(cells.at(-1)!, { value, base: makeDiff(base[0], value), informed });
   }
 
   /**
@@ -1017,12 +1035,12 @@ class Write {
     if (ownRule === SUM) this.contestSum();
   }
 
-  /** Reports whether the last cell that the write overwrites is current, and holds its base. That shows that the record does. */
-  private extends(): boolean {
+  /** Reports whether the last cell that the write overwrites is current, or else informed, and holds its base. That shows that the record does. */
+  private extends(kind: "current" | "informed" = "current"): boolean {
     const { cells, cell, node } = this;
     const last = cells[lastOverwritten(cells, node)];
     return (
-      !!last?.current &&
+      !!last?.[kind] &&
       last.value !== null &&
       last.slot === cell.slot &&
       equal(last.value, applyDiff(cell.base!, cell.value))
@@ -1030,14 +1048,16 @@ class Write {
   }
 
   /**
-   * Says whether a sum is current, and contests a slot in which its contested ones can all be added. Boxes
+   * Says whether a sum is current or informed, and contests a slot in which its contested ones can all be added. Boxes
    * of 12 and of 10 add up only as single items.
    */
   private contestSum(): void {
     const { cell, node, measured } = this;
     const [contested, horizon] = [cell.contested!, cell.horizon!];
-    const isInformed = !this.raced && (!this.isOnTop() || this.extends());
-    if (isInformed && scaleOf(measured, node, horizon) === 0) cell.current = true;
+    const kind = scaleOf(measured, node, horizon) ? "informed" : "current";
+    const addsToInt = node.def.type.kind === "int" && cell.value !== null;
+    const isApt = kind === "current" || (addsToInt && fractionsOf(measured, node, horizon));
+    if (isApt && !this.raced && (!this.isOnTop() || this.extends(kind))) cell[kind] = true;
     const [rules, forms] = [new Map(contested), formsOf(node, horizon)];
     const starts = forms.filter(({ slot }) => rules.get(slot) === SUM);
     const common = starts[0] && finest(measured, [...starts, ...forms], starts)?.slot;

@@ -151,6 +151,8 @@ export interface Cell extends Stamp, SlotValue {
    * value, as a plain cell does, and keeps the remainder of finer units only if the record holds its base.
    */
   current?: boolean;
+  /** It adds to an int that is held in fractions, and its author had missed nothing. No rounding may then make its slot read another value. */
+  informed?: boolean;
   /** The last write by somebody else that the value includes. */
   with?: Stamp;
   /** The other such writes that its author had not seen, in order: the last of each writer. */

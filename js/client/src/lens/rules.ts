@@ -50,7 +50,7 @@ export const affordable = (base: Value, ours: Value) =>
   sizeOf(base) <= MERGE_SLACK_BYTES + 2 * sizeOf(ours);
 
 /** The share by which a number may change on its way through a unit conversion and back. */
-const ROUNDING_ERROR = 1e-12;
+export const ROUNDING_ERROR = 1e-12;
 
 export const sameButForRounding = (was: unknown, is: unknown) =>
   typeof was === "number" && typeof is === "number"

@@ -80,6 +80,13 @@ export function scaleOf(measured: Measured, node: SlotNode, horizon: number): nu
   return scale > 0 && finest(measured, forms, forms) ? scale : 0;
 }
 
+/** Returns the oldest form in which every other's additions can be made, if that is a number and no int, and the lenses have a scale. */
+export function fractionsOf(measured: Measured, node: SlotNode, horizon: number) {
+  const forms = formsOf(node, horizon);
+  const found = finest(measured, forms, forms);
+  return found?.def.type.kind === "number" && scaleOf(measured, node, horizon) ? found : undefined;
+}
+
 /** Reports whether the fold merges a cell as a sum in its own slot. */
 export const sums = (cell: Cell | undefined) =>
   !!cell?.contested?.some(([slot, rule]) => slot === cell.slot && rule === SUM);
@@ -130,8 +137,10 @@ export function addsUp(
     from.origin === node.origin &&
     measuredScale > 0 &&
     finest(measured, [from], formsOf(node, cell.horizon!));
-  // The first addition replaces an empty value, and so must stay the first.
-  const mayMove = isAlone || typeof met[under]?.value === "number" || met[under + 1] !== earlier;
+  // The first addition replaces an empty value, and so must stay the first. One of 0 may leave it empty for the next.
+  const run = met.slice(under + 1);
+  const firsts = [run[0], run.find(({ base, value }) => value !== (applyDiff(base!, value) ?? 0))];
+  const mayMove = isAlone || typeof met[under]?.value === "number" || !firsts.includes(earlier);
   return mayMove && (isLargest ? total * scale + start : (total + start) * scale) <= MAX_TOTAL;
 }
 

@@ -255,13 +255,14 @@ function readBase(r: Reader): Diff | undefined {
 
 /** The flags of a cell. Most cells have none. What the last four announce follows the value. */
 const [REPORTED, OMITTED, BASE, CONTESTED, WITH, OTHERS] = [1, 2, 4, 8, 16, 32];
-const [CURRENT, APART] = [64, 128];
+const [CURRENT, APART, INFORMED] = [64, 128, 256];
 
 function writeCell(w: Writer, cell: Cell): void {
   const { slot, value, reported, omitted, base, contested } = cell;
   let flags = (reported ? REPORTED : 0) | (omitted ? OMITTED : 0) | (base ? BASE : 0);
   if (cell.current) flags |= CURRENT;
   if (cell.apart) flags |= APART;
+  if (cell.informed) flags |= INFORMED;
   const others = cell.earlier || cell.shares ? OTHERS : 0;
   w.number(slot).number(flags | (contested ? CONTESTED : 0) | (cell.with ? WITH : 0) | others);
   if (!omitted) w.value(value);
@@ -307,6 +308,7 @@ function readMarks(r: Reader, flags: number, cell: Cell): void {
   if (flags & OMITTED) cell.omitted = true;
   if (flags & CURRENT) cell.current = true;
   if (flags & APART) cell.apart = true;
+  if (flags & INFORMED) cell.informed = true;
   if (flags & BASE) cell.base = readBase(r);
   if (flags & CONTESTED) {
     cell.horizon = r.number();
