@@ -196,6 +196,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Any bug that a writer could reach cost a whole shard, or stopped its nodes](a-bug-costs-a-whole-shard.md)
 - [A bug that one device's connection met would have stopped the node](a-bug-in-the-gateway-stops-the-node.md)
 - [After two additions had raced, somebody wrote 1 and read a huge number](addition-after-a-raced-sum.md)
+- [A sum is too large, if an addition of 0 came first after it was cleared](addition-after-zero-loses-its-place.md)
 - [A device showed its own addition twice in a record that came back](addition-shown-twice-after-return.md)
 - [An addition to an empty sum was short by the default of other units](addition-to-an-empty-sum-is-short.md)
 - [Ordinary additions to a sum kept a cell each, until the record's quota was full](additions-fill-the-quota.md)
@@ -389,6 +390,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An import that was run again overwrote a technician's change to an item](import-overwrites-an-item-of-an-array.md)
 - [A create that may only add took an item back from the record to which it had been moved](import-takes-back-a-moved-item.md)
 - [An item that was put in the middle of a list went to its end](inserted-item-goes-last.md)
+- [An addition to an int reads one less than was written, if the sum is held in fractions that round](int-over-fractions-reads-short.md)
 - [An addition that is made again doubles an item, if the device cannot prove that a change brought it along](item-is-doubled-for-want-of-proof.md)
 - [A rule that reads `parent` refuses an item's rightful removal by an old app](item-leaves-list-under-no-parent.md)
 - [Moving an item to another record dropped the fields that the mover could not see](item-move-drops-hidden-fields.md)
@@ -687,6 +689,10 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [An addition to an int reads one less than was written, if the sum is held in fractions that round](int-over-fractions-reads-short.md)
+- [After a restore, an HTTP write to a lost record is applied to its namesake](http-write-to-a-lost-record-reaches-a-namesake.md)
+- [A late move of an item is split in two when its records have gone to another space](item-move-is-split-between-spaces.md)
+- [A late move of an item doubles it if its record has left and come back](item-move-is-split-by-a-return.md)
+- [A late create of a child goes to a namesake that has moved 64 times](late-child-goes-to-a-much-moved-namesake.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
