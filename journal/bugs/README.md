@@ -677,6 +677,8 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 
 Each file says what was tried, or why no fix is possible. A few bugs above were fixed only in part, and the README lists what is left of those too.
 
+- [An addition on top of a pending edit gives other versions another reading, if a lens has made a figure of an empty sum](addition-on-top-of-nothing-reads-otherwise.md)
+- [An amendment can double an item that has no key](amend-doubles-item-without-a-key.md)
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [After an unsafe recovery, a create changes an earlier record with its id](create-after-a-recovery-changes-a-namesake.md)

@@ -10,3 +10,6 @@ can lose again (section 7 of the specification). The reference had dropped it, a
 **Test.** `TestTheReferenceKeepsATrackedCellThatAContestHasRead` in `lab/history/reference/parts_test.go`.
 
 **Cost.** None. The repeated conflict is a cost of the earlier fix.
+
+**Review.** The test fails without the fix. By reading, the condition is that of Go and of sections 8.4 and 8.8, for texts and for arrays. The reference and Go agreed on the views and conflicts of 3,000 new races over an address and its parts, and on the views of 400 new histories of arrays.
+But those also pass without the fix, so they show only that it broke nothing. We found no history that needs its half for arrays.

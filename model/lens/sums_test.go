@@ -299,3 +299,14 @@ func TestAdditionsInTurnToASumInFractionsReadAsWritten(t *testing.T) {
 		}
 	}
 }
+
+// The items have been cleared. Ana writes 5 boxes in an edit that is rejected, and adds one on top of that.
+func TestAnAdditionOnTopOfARejectedOneStartsFromASumThatWasClearedInFinerUnits(t *testing.T) {
+	c := newCrew(map[string]any{"f": 29}, "{create: c, fields: {f: {type: int, merge: sum}}}", "{convert: c.f, to: {f: int}, up: f / 12, down: f * 12}")
+	c.write(c.tablet("bo", 1), "update", map[string]any{"f": nil})
+	ana := c.tablet("ana", 2)
+	c.draft(ana, 5, true)
+	if c.draft(ana, 6, false); c.tablet("", 2).read()["f"] != 1.0 {
+		t.Errorf("there are %v boxes", c.tablet("", 2).read()["f"])
+	}
+}
