@@ -678,7 +678,6 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 Each file says what was tried, or why no fix is possible. A few bugs above were fixed only in part, and the README lists what is left of those too.
 
 - [An addition on top of a pending edit gives other versions another reading, if a lens has made a figure of an empty sum](addition-on-top-of-nothing-reads-otherwise.md)
-- [An amendment can double an item that has no key](amend-doubles-item-without-a-key.md)
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [After an unsafe recovery, a create changes an earlier record with its id](create-after-a-recovery-changes-a-namesake.md)
@@ -690,11 +689,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A device hides its pending edit to a record that another writer's create has made again](edit-to-a-remade-record-is-hidden.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
-- [An addition to an int reads one less than was written, if the sum is held in fractions that round](int-over-fractions-reads-short.md)
-- [After a restore, an HTTP write to a lost record is applied to its namesake](http-write-to-a-lost-record-reaches-a-namesake.md)
-- [A late move of an item is split in two when its records have gone to another space](item-move-is-split-between-spaces.md)
-- [A late move of an item doubles it if its record has left and come back](item-move-is-split-by-a-return.md)
-- [A late create of a child goes to a namesake that has moved 64 times](late-child-goes-to-a-much-moved-namesake.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
