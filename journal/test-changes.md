@@ -742,3 +742,7 @@ Two expected failures became tests of other things, since [their](bugs/erasure-p
 ## The laws follow a cell that is no longer informed
 
 A cell [loses that flag](bugs/int-over-fractions-reads-short.md) when an earlier addition is absorbed past it. The laws' unpruned log and their device already drop the absorbed cell, and now also take over that change. They compare as before.
+
+## The size of the core, after the fix for sums in fractions
+
+The core may now take 134,000 bytes, which is weaker. [That fix](bugs/int-over-fractions-reads-short.md) took it to 133,218.

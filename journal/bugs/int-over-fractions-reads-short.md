@@ -14,5 +14,5 @@ An earlier attempt kept such additions apart, and left a cell for nearly every w
 
 **Test.** `TestAnAdditionToAnIntReadsAsWrittenOverFractionsThatRound` and `TestAdditionsInTurnToASumInFractionsReadAsWritten` in `model/lens/sums_test.go`, and the story "a sum in fractions that two versions count in whole units" in `spec/vectors/lenses/contests.yaml`. Go, TypeScript and the reference play `FractionsHistory`.
 
-**Cost.** A cell has one more flag, and the SDK's core passes 131,000 bytes. If such a cell does not read as written, reading it runs the lenses up to 28 more times. Figures above 2^32 are left as they were. A write that has missed another, or is on top of one that did, is promised no exact reading, and a lens that truncates may still show it one off.
+**Cost.** A cell has one more flag, and the SDK's core passes 133,000 bytes. If such a cell does not read as written, reading it runs the lenses up to 28 more times. Figures above 2^32 are left as they were. A write that has missed another, or is on top of one that did, is promised no exact reading, and a lens that truncates may still show it one off.
 The fractions after a write on top may now differ in their last digit from those after one that is not, as in one of 3,000 histories, and law 9 says so. Nodes and devices must upgrade together.

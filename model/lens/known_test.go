@@ -62,14 +62,6 @@ func TestAnAdditionOnTopGivesOtherVersionsTheSameThoughALensMakesAFigureOfNothin
 	}
 }
 
-// A sum is empty in finer units, and arbitrary lenses make a figure of that. Somebody who has seen everything adds to it, on top of a pending edit.
-func TestAnAdditionOnTopGivesOtherVersionsTheSameThoughALensMakesAFigureOfNothing(t *testing.T) {
-	w := world{arbitrary: true}
-	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(9407700, 0)).IntN, 30))[aloneIsPlain]; broken {
-		must.KnownBug(t, "%s", evidence)
-	}
-}
-
 // Bo moves a part to where its namesake was, so it gains a suffix. Ana removes it, and two edits then bring it back, each under the id that it knows.
 func TestAnItemThatGainedASuffixComesBackOnce(t *testing.T) {
 	d := newTwin("p", "p", "r")
