@@ -10,4 +10,4 @@ The run has 38 such histories, and over 1,000 others. The generator had gained s
 
 **Test.** "agrees with Go on random histories" in `js/client/test/lens-agreement.test.ts`.
 
-**Cost.** `make test-long` takes about half an hour.
+**Cost.** `make test-long` takes about an hour of one processor. All of its 20 rounds then agreed, and the longest took 227 s of that.
