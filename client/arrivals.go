@@ -399,7 +399,7 @@ type placedKey struct {
 }
 
 // editsTo returns the queued edits that were made to an arrival's records before it, and adds to those records the
-// children that the edits create. The spaces in level cannot hold an old copy of one, but only a namesake.
+// children that the edits create. An op's names say which record it is for. Failing those, the spaces in level cannot hold an old copy of one, but only a namesake.
 func (c *Client) editsTo(a *arrival, level map[string]bool) (edits []editOn) {
 	known := map[replica.Key]bool{}
 	for _, key := range a.Keys {
@@ -410,27 +410,33 @@ func (c *Client) editsTo(a *arrival, level map[string]bool) (edits []editOn) {
 		if e.Space == a.Space && e.reached() >= a.Position {
 			continue
 		}
-		has := func(key replica.Key) bool {
-			if unrelated[placedKey{e.Space, key}] {
+		has := func(named namedKey) bool {
+			key := named.Key
+			if !known[key] {
 				return false
-			} else if !known[key] || !level[e.Space] || e.Space == a.Space {
-				return known[key]
+			}
+			// A pending create changes whichever record has its id in its own space, and follows that one if it leaves.
+			record, hasGone := c.space(a.Space).stored(key), slices.Contains(e.entry.Gone, key)
+			if named.Identity != 0 && record != nil && !(named.New && (hasGone || e.Space == a.Space)) {
+				return record.Is(a.Space, named.Identity)
+			} else if unrelated[placedKey{e.Space, key}] {
+				return false
 			}
 			home := c.space(e.Space).stored(key)
-			return home == nil || home.Arrived > e.reached() || slices.Contains(e.entry.Gone, key)
+			return !level[e.Space] || e.Space == a.Space || home == nil || home.Arrived > e.reached() || hasGone
 		}
 		on := editOn{Edit: e}
 		for i := range e.ops {
 			op := &e.ops[i]
 			if op.Kind == lens.Create {
-				parents := slices.DeleteFunc(c.parentsIn(e, op), func(parent replica.Key) bool { return !known[parent] })
+				parents := slices.DeleteFunc(c.namedParents(e, op), func(parent namedKey) bool { return !known[parent.Key] })
 				if isBelow := slices.ContainsFunc(parents, has); !isBelow && len(parents) > 0 {
 					unrelated[placedKey{e.Space, keyOf(op)}] = true
 				} else if isBelow && !known[keyOf(op)] {
 					known[keyOf(op)], a.Keys = true, append(slices.Clip(a.Keys), keyOf(op))
 				}
 			}
-			if has(keyOf(op)) {
+			if has(namedKey{keyOf(op), op.Meant.Record()}) {
 				on.indexes = append(on.indexes, i)
 			}
 		}

@@ -228,7 +228,6 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 			return err
 		}
 		installed()
-		c.noteNamesakes(s)
 		c.noteReturned(s, slices.Concat(had, parents))
 		c.noteRemoved(s, had)
 		c.noteArrivals(s, s.arrived(), known, false)

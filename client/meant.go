@@ -72,26 +72,42 @@ func (e *Edit) sentBody() string {
 	return wire.Freeze((&wire.Edit{Seen: e.seen, Time: e.time, Ops: lens.ByID(e.ops)}).Append(nil))
 }
 
-// noteNamesakes follows a download, and keeps queued edits from before a restore off the namesakes that it has brought.
-func (c *Client) noteNamesakes(s *Space) {
-	for _, e := range c.queue {
-		for i := 0; i < len(e.ops) && e.Space == s.name && e.seen == 0; i++ {
-			op := &e.ops[i]
-			note := func(key replica.Key, named lens.Named) {
-				if record := s.stored(key); named.Identity != 0 && !named.New && record != nil && !record.Is(s.name, named.Identity) {
-					e.entry.leave(key, named.Identity)
-					c.saveEdit(e)
-				}
-			}
-			if op.Kind != lens.Create {
-				note(keyOf(op), op.Meant.Record())
-			}
-			if !c.canRead(e) {
-				continue
-			}
-			for link, parent := range op.Parents(c.translator.Catalog().Version(e.Version).TableBySlot(op.Table).Parents()) {
-				note(replica.Key{Table: link.Table, ID: parent}, op.Meant.Parent(link.Slot))
-			}
-		}
+// A namedKey is a record that an op needs, with what the op says of it.
+type namedKey struct {
+	replica.Key
+	lens.Named
+}
+
+// namedParents returns the parents of the record that an op creates.
+func (c *Client) namedParents(e *Edit, op *lens.Op) (parents []namedKey) {
+	if op.Kind != lens.Create || !c.canRead(e) {
+		return nil
 	}
+	for link, id := range op.Parents(c.translator.Catalog().Version(e.Version).TableBySlot(op.Table).Parents()) {
+		parents = append(parents, namedKey{replica.Key{Table: link.Table, ID: id}, op.Meant.Parent(link.Slot)})
+	}
+	return parents
+}
+
+// isFor reports whether an op is for the record that has its id here, and for those that have its parents' ids, as far as its
+// names tell. A create of a new record changes whichever has the id, as it will on the server, unless a restore has brought that back.
+func (e *Edit) isFor(op *lens.Op, o *overlay) bool {
+	isAnother := func(parent namedKey) bool {
+		record := o.Record(parent.Table, parent.ID)
+		return parent.Identity != 0 && record.Status() != lens.Missing && !record.Is(o.space, parent.Identity)
+	}
+	named, record := op.Meant.Record(), o.Record(op.Table, op.ID)
+	switch {
+	case named.Identity != 0 && record.Is(o.space, named.Identity):
+		return true
+	case op.Kind != lens.Create:
+		return named.Identity == 0
+	case slices.ContainsFunc(e.client.namedParents(e, op), isAnother):
+		return false
+	case named.Identity == 0 || record.Status() == lens.Missing:
+		return true
+	}
+	before, _ := op.Meant.Before()
+	isBack := func(point uint64) bool { return record.Born/lens.MaxOps <= point && point < before }
+	return named.New && !slices.ContainsFunc(e.client.space(o.space).restored, isBack)
 }

@@ -184,3 +184,21 @@ func TestTheNewsOfARestoreLeavesAPendingEditOnARecordThatHasMoved(t *testing.T) 
 	r.hear(southCrew)
 	r.expect(southCrew, "title", "Ana's")
 }
+
+func TestAfterARestoreAPendingEditStaysOffANamesakeInAnotherSpace(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, westCrew, southCrew)
+	r.move("x", northCrew, southCrew)
+	must.Get(r.office.Space(northCrew).Create(inspections, "x", fields{"title": "Valve"}))
+	r.sync(r.office)
+	r.move("x", northCrew, westCrew)
+	r.sync(r.ana)
+	r.block("north:blocked")
+	must.Get(r.ana.Space(westCrew).Update(inspections, "x", fields{"title": "Ana's"}))
+	r.ana.Disconnect()
+	must.Do(t, r.ana.HearOfRestore())
+	for space, want := range map[string]string{southCrew: "Pump", westCrew: "Ana's"} {
+		r.hear(space)
+		r.expect(space, "title", want)
+	}
+}

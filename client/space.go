@@ -176,7 +176,7 @@ func (o *overlay) apply(e *Edit) {
 		op := &e.ops[i]
 		if isTombstone(o.Record(op.Table, op.ID)) {
 			continue
-		} else if e.isElsewhere(op, o) {
+		} else if !e.isFor(op, o) || e.isElsewhere(op, o) {
 			o.elsewhere[keyOf(op)] = o.elsewhere[keyOf(op)] || op.Kind == lens.Create
 			continue
 		}

@@ -1001,3 +1001,18 @@ test("the news of a restore leaves a pending edit on a job that has moved", asyn
   ana.connect();
   expect((await r.until(ana, SOUTH, (job) => job?.mark === 9)).title).toBe("Ana's");
 }, 60_000);
+
+test("after a restore, a pending edit stays off a namesake in another space", async () => {
+  const r = await relay(WEST, SOUTH);
+  await r.office.space(NORTH).jobs.move("x", SOUTH);
+  await r.office.space(NORTH).jobs.create({ id: "x" });
+  await r.office.space(NORTH).jobs.move("x", WEST);
+  await r.ana.synced();
+  await r.block("north:blocked");
+  await r.ana.space(WEST).jobs.update("x", { title: "Ana's" });
+  const ana = await afterRestore(r);
+  for (const space of [SOUTH, WEST]) await r.office.space(space).jobs.update("x", { mark: 9 });
+  ana.connect();
+  const jobs = [SOUTH, WEST].map((space) => r.until(ana, space, (job) => job?.mark === 9));
+  expect(await Promise.all(jobs)).toMatchObject([{ title: null }, { title: "Ana's" }]);
+}, 60_000);

@@ -690,8 +690,7 @@ test.fails(
   },
 );
 
-// This is a known issue.
-test.fails("an edit to the first record of an empty space stays off a namesake", async () => {
+test("an edit to the first record of an empty space stays off a namesake", async () => {
   const { jobs, op, log, echo, depart } = await world(inline(PHOTOS));
   const second = op(CREATE, "jobs/j", { name: "Second" });
   await jobs.create({ id: "j", name: "First" });
@@ -703,33 +702,29 @@ test.fails("an edit to the first record of an empty space stays off a namesake",
   expect(jobs.get("j").name).toBe("Second");
 });
 
-// This is a known issue.
-test.fails(
-  "an edit that is made while a new record's create and departure are being saved stays off a namesake",
-  async () => {
-    let gate: Promise<void> | undefined;
-    const storage = intercept(memory(), async (commit) => (await gate, commit()));
-    const { jobs, op, log, echo, depart } = await world(inline(PHOTOS), 1, storage);
-    const second = op(CREATE, "jobs/j", { name: "Second" });
-    await log(op(CREATE, "jobs/other", {}));
-    await jobs.create({ id: "j", name: "First" });
-    await pass();
-    let open!: () => void;
-    gate = new Promise((resolve) => (open = resolve));
-    await log(op(CREATE, "jobs/slow", {})); // so that the next two are saved together
-    await echo();
-    await depart(second);
-    const openFirst = open;
-    gate = new Promise((resolve) => (open = resolve));
-    openFirst();
-    await pass();
-    const saved = jobs.update("j", { name: "For the first" });
-    open();
-    await Promise.all([saved, pass()]);
-    await log(second);
-    expect(jobs.get("j").name).toBe("Second");
-  },
-);
+test("an edit that is made while a new record's create and departure are being saved stays off a namesake", async () => {
+  let gate: Promise<void> | undefined;
+  const storage = intercept(memory(), async (commit) => (await gate, commit()));
+  const { jobs, op, log, echo, depart } = await world(inline(PHOTOS), 1, storage);
+  const second = op(CREATE, "jobs/j", { name: "Second" });
+  await log(op(CREATE, "jobs/other", {}));
+  await jobs.create({ id: "j", name: "First" });
+  await pass();
+  let open!: () => void;
+  gate = new Promise((resolve) => (open = resolve));
+  await log(op(CREATE, "jobs/slow", {})); // so that the next two are saved together
+  await echo();
+  await depart(second);
+  const openFirst = open;
+  gate = new Promise((resolve) => (open = resolve));
+  openFirst();
+  await pass();
+  const saved = jobs.update("j", { name: "For the first" });
+  open();
+  await Promise.all([saved, pass()]);
+  await log(second);
+  expect(jobs.get("j").name).toBe("Second");
+});
 
 test("a pending edit does not show on a namesake that a download brings", async () => {
   const { jobs, op, log, load } = await world(inline("{create: jobs, fields: {name: string}}"));

@@ -2,11 +2,11 @@
 // remembers the last records to have gone, and looks harder at a form whose id is that of one (edit/form.ts).
 
 import type { StoredRecord } from "../lens/index.js";
-import { identityOf } from "../sync/arrivals.js";
+import { identityOf, isRecord } from "../sync/arrivals.js";
 import { decodeHead } from "../wire/bodies.js";
 import type { Key } from "../wire/pages.js";
 import { hashText } from "./chunk.js";
-import { COUNTERS, VACATED } from "./layout.js";
+import { COUNTERS, device, FORMER, VACATED } from "./layout.js";
 import type { Readable, Transaction } from "./rows.js";
 
 const MAX_VACATED = 1000;
@@ -23,16 +23,22 @@ export function noteVacated(tx: Transaction, space: string, key: Key, record: St
 
 /** Does so for those that a download has just taken away, or replaced by others. */
 export function noteAllVacated(tx: Transaction, space: string): void {
+  if (device(tx).adopted && tx.before.get(FORMER, space)) return; // the same records have other identities
   for (const [key, body] of tx.records.replaced(space)) {
     const [before, after] = [body, tx.records.peek(space, key)].map(decodeHead);
-    if (identityOf(space, before) !== identityOf(space, after)) noteVacated(tx, space, key, before);
+    if (!isRecord(space, after, identityOf(space, before))) noteVacated(tx, space, key, before);
   }
 }
 
 /** Reports whether another record is known to have had a record's id. */
-export function hadNamesake(rows: Readable, space: string, key: Key, identity: number): boolean {
+export function hadNamesake(
+  rows: Readable,
+  space: string,
+  key: Key,
+  record: StoredRecord,
+): boolean {
   const hash = hashOf(space, key);
   return [...rows.all(VACATED)].some(
-    ([, note]) => note.hash === hash && note.identity !== identity,
+    ([, note]) => note.hash === hash && !isRecord(space, record, note.identity),
   );
 }

@@ -26,13 +26,14 @@ import {
   CREATE,
   FORWARD,
   MAX_OPS,
+  meant,
   PURGE,
   REFUSE,
   SEQ_SPAN,
   text,
   reached,
 } from "../lens/index.js";
-import type { Op, StoredRecord, Translator } from "../lens/index.js";
+import type { Named, Op, StoredRecord, Translator } from "../lens/index.js";
 import { hashText } from "../store/chunk.js";
 import { hidePendingChildren } from "../store/erase.js";
 import { ARRIVALS, device, QUEUE, RESTORED, SPACES } from "../store/layout.js";
@@ -40,7 +41,7 @@ import type { Arrival, QueuedEdit, WrittenEdit } from "../store/layout.js";
 import { mentioning } from "../store/mentions.js";
 import { isOwn } from "../store/queue.js";
 import type { Readable, Rows, Transaction } from "../store/rows.js";
-import { decodeArrived, decodeEdit, decodeRecord, firstKind } from "../wire/bodies.js";
+import { decodeArrived, decodeEdit, decodeHead, decodeRecord, firstKind } from "../wire/bodies.js";
 import type { Change, Snapshot } from "../wire/frames.js";
 import type { Key } from "../wire/pages.js";
 
@@ -187,9 +188,13 @@ function showOver(tx: Transaction, key: string, space: string, ops: number[], ah
 }
 
 /** Returns the parents of the record that an op creates. */
-export function parentsIn({ kind, table, sets }: Op, version: number, reader: Translator): Key[] {
-  const ties = (kind === CREATE && reader.shape(version, table)?.ties) || [];
-  return ties.map(({ slot, to }) => ({ table: to.slot, id: text({ cells: sets }, slot) }));
+export function parentsIn(op: Op, version: number, reader: Translator) {
+  const ties = (op.kind === CREATE && reader.shape(version, op.table)?.ties) || [];
+  return ties.map(({ slot, to }) => ({
+    table: to.slot,
+    id: text({ cells: op.sets }, slot),
+    named: meant(op, slot),
+  }));
 }
 
 /** Returns the records that an edit changes, or gives a child. */
@@ -317,8 +322,8 @@ function withhold(tx: Transaction, arrival: Arrival, known: number, reader: Tran
 
 /**
  * Returns the queued edits that were made to an arrival's records before it, each with the indexes of those ops.
- * It adds to the records the children that the edits create. A space in `level` cannot hold an old copy of one,
- * but only a namesake, which is the record that an edit is for unless that has gone.
+ * It adds to the records the children that the edits create. An op's names say which record it is for. Failing those, a space
+ * in `level` cannot hold an old copy of one, but only a namesake, which is the record that an edit is for unless that has gone.
  */
 function editsTo(tx: Transaction, arrival: Arrival, reader: Translator, level: string[]) {
   const known = new Set(arrival.keys.map(nameOf));
@@ -332,11 +337,20 @@ function editsTo(tx: Transaction, arrival: Arrival, reader: Translator, level: s
     const [{ space, version, ops }, seen] = [edit, reached(edit)];
     if (space === arrival.space && seen >= arrival.position) continue;
     const mayBeNamesake = space !== arrival.space && level.includes(space);
-    const has = (k: Key) =>
-      known.has(nameOf(k)) &&
-      !unrelated.has(`${space} ${nameOf(k)}`) &&
-      (!(mayBeNamesake && tx.records.arrived(space, k)! <= seen) ||
-        !!edit.gone?.includes(nameOf(k)));
+    const has = ({ named: [identity, isNew], ...k }: Key & { named: Named }) => {
+      if (!known.has(nameOf(k))) return false;
+      const [record, hasGone] = [
+        decodeHead(tx.records.peek(arrival.space, k)),
+        !!edit.gone?.includes(nameOf(k)),
+      ];
+      // A pending create changes whichever record has its id in its own space, and follows that one if it leaves.
+      if (identity && record.born && !(isNew && (hasGone || space === arrival.space)))
+        return isRecord(arrival.space, record, identity);
+      return (
+        !unrelated.has(`${space} ${nameOf(k)}`) &&
+        (hasGone || !(mayBeNamesake && tx.records.arrived(space, k)! <= seen))
+      );
+    };
     const indexes = ops.flatMap((op, i) => {
       const { table, id } = op;
       const parents = parentsIn(op, version, reader).filter((k) => known.has(nameOf(k)));
@@ -346,7 +360,7 @@ function editsTo(tx: Transaction, arrival: Arrival, reader: Translator, level: s
         known.add(nameOf(op));
         arrival.keys = [...arrival.keys, { table, id }];
       }
-      return has(op) ? i : [];
+      return has({ table, id, named: meant(op) }) ? i : [];
     });
     if (indexes.length > 0) edits.push([key, edit, indexes]);
   }

@@ -12,7 +12,6 @@ import { stagePage, updateDownload } from "../store/download.js";
 import { entomb, hidePendingChildren } from "../store/erase.js";
 import { cursorOf, device, QUEUE, REJECTED, SPACES, type QueuedEdit } from "../store/layout.js";
 import { ERASING, RESTORED, STAGED } from "../store/layout.js";
-import { noteNamesakes } from "../store/meant.js";
 import { dismiss } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
 import { noteAllVacated, noteVacated } from "../store/vacated.js";
@@ -215,7 +214,6 @@ export function applyStep(
   installed();
   noteAllVacated(tx, space);
   tx.put(RESTORED, space, step.restored?.[0] ? { points: step.restored } : undefined);
-  if (step.restored) noteNamesakes(tx, space, translator);
   if (hasOthers) noteRemoved(tx, space, arrived);
   noteReturned(tx, space, [...arrived.map(([key]) => key), ...parents]);
   // With one space and no edits, a device can know a record from nowhere else.

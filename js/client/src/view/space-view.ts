@@ -10,17 +10,19 @@
 
 import { entry, equal, freeze, valueAt } from "../data.js";
 import { MAX_ANCESTORS } from "../lens/family.js";
-import { atCursor, CREATE, MAX_OPS, NOBODY, PURGE, text, visible } from "../lens/index.js";
+import { atCursor, CREATE, MAX_OPS, meant, NOBODY, PURGE, readBefore } from "../lens/index.js";
+import { SEQ_SPAN, text, visible } from "../lens/index.js";
 import type { Child, Fields, Op, Shape, ShapeField, Slot, Source } from "../lens/index.js";
 import type { StoredRecord, View } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
 import { isTombstone } from "../store/erase.js";
-import { device, FORMER } from "../store/layout.js";
+import { device, FORMER, RESTORED } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
 import type { Rows } from "../store/rows.js";
 import { Table } from "../store/table.js";
 import { hadNamesake } from "../store/vacated.js";
-import { identityOf, parentsIn } from "../sync/arrivals.js";
+import { identityOf, isRecord, parentsIn } from "../sync/arrivals.js";
+import { decodeHead } from "../wire/bodies.js";
 import type { Key } from "../wire/pages.js";
 import { Columns, SHOWN } from "./columns.js";
 import { Composed } from "./composed.js";
@@ -41,17 +43,18 @@ const MAX_TRACKED_CHANGES = 512;
 
 const NO_RECORDS = new Table();
 
+/** Reports whether a record exists, and not only by a pending create. */
+export const isLogged = ({ born }: StoredRecord) =>
+  born > 0 && born < FIRST_PENDING_POSITION * MAX_OPS;
+
 /**
- * Which record a document is of. Its identity is 0 until its create is logged. It holds only within a scope, which is a
- * table and one history of the log: after a restore, the same record may be created again.
+ * Which record a document is of. An identity that was made from a position holds only in one history of the log, since after
+ * a restore the same record may be created again. Any other holds for as long as the device has the same cluster.
  */
-type Provenance = readonly [scope: string, identity: number];
+type Provenance = readonly [table: Slot, era: number, identity: number];
 
 /** By the fields of a document. */
 const provenances = new WeakMap<object, Provenance>();
-
-const areNamesakes = (was: Provenance | undefined, [scope, identity]: Provenance) =>
-  was?.[0] === scope && was[1] > 0 && was[1] !== identity;
 
 /** How many records and documents are remembered for an id that has changed hands. */
 const MAX_KEPT = 64;
@@ -86,7 +89,7 @@ class TableCache {
   readonly dirty = new Set<string>();
   /** For each reference by which children have been asked for, the records that may hold each id. */
   readonly referrers = new Map<Slot, Map<string, Set<string>>>();
-  /** The records whose pending edits show a formula's value, which may come from other records. */
+  /** The records whose pending edits depend on other records, as when they show a formula's value. */
   readonly grounded = new Set<string>();
   /** The key of the last chunk whose records have been taken as changed. */
   lastChunk: string;
@@ -156,6 +159,7 @@ export class SpaceView implements Source {
       const record = this.peek(table, id);
       if (text(record, link) !== parent) continue;
       for (const shape of shapes) this.cache(shape).readFor.set(id, parent);
+      if (!isLogged(record) && this.isBelowNamesake(table, id, record, this)) continue;
       children.push({ id, record });
     }
     return children;
@@ -229,9 +233,9 @@ export class SpaceView implements Source {
       this.hasGoneWithParent(shape, id, source) || this.isBelowWithheld(shape, record, source)
         ? undefined
         : this.lenses.reader.document(shape, id, record, source);
-    const [before, now] = [cached?.view?.fields, this.provenanceOf(shape.slot, id, record)];
+    const [before, holder] = [cached?.view?.fields, this.holderOf(shape.slot, id, record)];
     const was = before && provenances.get(before);
-    const isAnother = areNamesakes(was, now);
+    const isAnother = this.isNamesake(was, shape, holder);
     if (isAnother)
       reused.set(id, {
         former: [was!, ...(reused.get(id)?.former ?? [])].slice(0, MAX_KEPT),
@@ -239,7 +243,8 @@ export class SpaceView implements Source {
       });
     if (view) {
       view.fields = !isAnother && equal(before, view.fields) ? before! : freeze(view.fields);
-      provenances.set(view.fields, now);
+      const identity = identityOf(this.name, holder);
+      provenances.set(view.fields, [shape.slot, this.eraOf(identity), identity]);
       const shown = reused.get(id)?.shown;
       if (shown && shown[0] !== view.fields)
         shown.length = Math.min(shown.unshift(view.fields), MAX_KEPT);
@@ -259,12 +264,16 @@ export class SpaceView implements Source {
     id: string,
     cannotHaveShown: (field: ShapeField, value: unknown) => boolean,
   ): boolean {
-    const [was, now] = [provenances.get(document), this.provenanceOf(shape.slot, id)];
-    if (was?.[0] === now[0] && was[1]) return areNamesakes(was, now);
+    const holder = this.holderOf(shape.slot, id);
+    const known = this.isNamesake(provenances.get(document), shape, holder);
+    if (known !== undefined) return known;
     const { former = [], shown = [] } = this.cache(shape).reused.get(id) ?? {};
-    const wasRead = former.some((each) => areNamesakes(each, now));
+    const wasRead = former.some((each) => this.isNamesake(each, shape, holder));
+    const isNoted =
+      shape.source?.kind !== "entity" &&
+      hadNamesake(this.rows, this.name, { table: shape.slot, id }, holder);
     return (
-      (wasRead || hadNamesake(this.rows, this.name, { table: shape.slot, id }, now[1])) &&
+      (wasRead || isNoted) &&
       shape.fields.some((field) => {
         const value = valueAt(document, field.keys);
         if (value === undefined || shown.some((each) => equal(value, valueAt(each, field.keys))))
@@ -274,11 +283,28 @@ export class SpaceView implements Source {
     );
   }
 
-  private provenanceOf(table: Slot, id: string, record = this.peek(table, id)): Provenance {
-    const isLogged = record.born && record.born < FIRST_PENDING_POSITION * MAX_OPS;
-    const logged = isLogged ? record : this.lenses.decode(this.table(table).stored.get(id));
-    const history = device(this.rows).restores - Number(!!this.rows.get(FORMER, this.name));
-    return [`${table} ${history}`, identityOf(this.name, logged)];
+  /** Returns the record that has an id, even if it is withheld. One that has no identity yet counts as missing. */
+  private holderOf(table: Slot, id: string, record = this.peek(table, id)): StoredRecord {
+    return record.origin || isLogged(record)
+      ? record
+      : decodeHead(this.table(table).stored.get(id));
+  }
+
+  private eraOf(identity: number): number {
+    const { cluster, restores } = device(this.rows);
+    return identity < SEQ_SPAN ? cluster : restores - Number(!!this.rows.get(FORMER, this.name));
+  }
+
+  /** Reports whether a record is another than a document was of. It returns nothing if there is no telling. */
+  private isNamesake(was: Provenance | undefined, { slot }: Shape, record: StoredRecord) {
+    const [table, era, identity] = was ?? [];
+    if (!identity || table !== slot || era !== this.eraOf(identity)) return undefined;
+    return !isRecord(this.name, record, identity);
+  }
+
+  /** Reports whether the record that has an id under a layer has an identity. */
+  isUnder({ position }: Layer, { table, id }: Key, identity: number): boolean {
+    return isRecord(this.name, this.merge(table, id, position), identity);
   }
 
   /** Reports whether the server has made a record below one that the device withholds, since that arrived. */
@@ -555,7 +581,8 @@ export class SpaceView implements Source {
     if (!layers || depth > MAX_ANCESTORS) return false;
     const record = this.peek(shape.slot, id);
     const tie = shape.ties.find(({ slot }) => text(record, slot));
-    if (!tie || record.born < FIRST_PENDING_POSITION * MAX_OPS) return false;
+    if (!tie || !record.born || isLogged(record)) return false;
+    if (this.isBelowNamesake(shape.slot, id, record, source)) return true;
     const parent = text(record, tie.slot);
     if (source.record(tie.to.slot, parent)?.born)
       return this.hasGoneWithParent(tie.to, parent, source, depth + 1);
@@ -563,6 +590,23 @@ export class SpaceView implements Source {
       [...layers.keys()].some(({ moving }) => moving) ||
       this.isCreatedElsewhere(tie.to.slot, parent)
     );
+  }
+
+  /** Reports whether a pending op has given a record a parent whose id is now another's. */
+  private isBelowNamesake(table: Slot, id: string, record: StoredRecord, source: Source): boolean {
+    const ops = [...(this.layersOf(table, id) ?? [])].flatMap(([{ ops }, indexes]) =>
+      indexes.map((i) => ops[i]),
+    );
+    return !!this.shape(table)?.ties.some(({ slot, to }) => {
+      const last = ops.filter(({ sets }) => sets.some((set) => set.slot === slot)).at(-1);
+      return last && this.isAnother(source.record(to.slot, text(record, slot)), last, slot);
+    });
+  }
+
+  /** Reports whether a record exists, and is not the one that an op names as its own or as the parent in a slot. */
+  private isAnother(record: StoredRecord | undefined, op: Op, slot?: Slot): boolean {
+    const [identity] = meant(op, slot);
+    return !!identity && !!record?.born && !isRecord(this.name, record, identity);
   }
 
   /** Is for a record that is not on show, and reports whether a pending edit creates it all the same. */
@@ -608,7 +652,8 @@ export class SpaceView implements Source {
     const from = { ...NOBODY, launch: 1, position, version, author, seen, revision: Infinity };
     // An op names the edits that it follows only once it is saved, and must show the same before.
     const [op, last] = [ops[index], record.cells.at(-1)];
-    if (layer.gone && this.isElsewhere(op, record, layer)) return;
+    if (!this.isFor(record, layer, index) || (layer.gone && this.isElsewhere(op, record, layer)))
+      return;
     const sets = this.lenses.reader.ground(op, record, () => {
       this.table(op.table).grounded.add(op.id);
       return this.before(layer, index);
@@ -624,6 +669,30 @@ export class SpaceView implements Source {
       isOnTop ? { ...op, follows: [[0, 1, true]] } : op,
       index,
       from,
+    );
+  }
+
+  /**
+   * Reports whether an op is for a record, as far as its names tell. A create of a new one changes whichever has the id, as
+   * it will on the server, unless that has another parent or a restore has brought it back.
+   */
+  private isFor(record: StoredRecord, layer: Layer, index: number): boolean {
+    const op = layer.ops[index];
+    const [identity, isNew] = meant(op);
+    if (!identity || isRecord(this.name, record, identity)) return true;
+    if (op.kind !== CREATE || !record.born) return op.kind === CREATE;
+    this.table(op.table).grounded.add(op.id);
+    const { points = [] } = this.rows.get(RESTORED, this.name) ?? {};
+    return (
+      isNew &&
+      !points.some((point) => record.born < (point + 1) * MAX_OPS && point < readBefore(op)!) &&
+      !this.shape(op.table)?.ties.some(({ slot, to }) =>
+        this.isAnother(
+          this.merge(to.slot, text({ cells: op.sets }, slot), layer.position, index),
+          op,
+          slot,
+        ),
+      )
     );
   }
 
@@ -659,7 +728,10 @@ export class SpaceView implements Source {
         this.expire(shape.parent!, readFor.get(id)!);
       // If it was not cached, it may have been anything: a query can list children from the index.
       const moved =
-        from !== to || !before?.born !== !after.born || before?.deleted !== after.deleted;
+        from !== to ||
+        before?.born !== after.born ||
+        before.deleted !== after.deleted ||
+        !equal(before.aliases, after.aliases);
       if (moved) this.expireChildren(shape, id);
     }
   }

@@ -20,9 +20,9 @@ import { Lenses } from "../store/lenses.js";
 import { isOwn } from "../store/queue.js";
 import { mayRead } from "../store/readers.js";
 import { changedCopy, type Rows } from "../store/rows.js";
-import { storedIdentity, type Held } from "../sync/arrivals.js";
+import { identityOf, storedIdentity, type Held } from "../sync/arrivals.js";
 import type { Key } from "../wire/pages.js";
-import { SpaceView, type Layer } from "./space-view.js";
+import { isLogged, SpaceView, type Layer } from "./space-view.js";
 
 /** An edit as a view shows it. */
 export interface Shown {
@@ -50,7 +50,7 @@ export class Views {
   /** Unsaved layers that hide the new copy of a record which has moved while an edit to it is being saved. */
   private veils: Shown[] = [];
   /** By record, an unsaved layer that shows it as the device last edited it: see `Database.steady`. */
-  private readonly pins = new Map<string, Shown & { born: number }>();
+  private readonly pins = new Map<string, Shown>();
 
   constructor(
     private readonly rows: Rows,
@@ -102,12 +102,21 @@ export class Views {
     let [left, newest] = [Infinity, 0];
     for (const op of this.pins.size > 0 ? ops : []) {
       const pin = this.pins.get(pinKey(space, op));
-      const { born } = this.storedIn(space, op);
-      if (pin && pin.born !== born) left = Math.min(left, pin.layer.seen);
-      else newest = Math.max(newest, Math.floor(born / MAX_OPS));
+      if (pin && this.mayHaveLeft(pin)) left = Math.min(left, pin.layer.seen);
+      else newest = Math.max(newest, Math.floor(this.storedIn(space, op).born / MAX_OPS));
     }
     if (newest > left) throw invalid("one record has left the space, and another has come since");
     return left;
+  }
+
+  /** A pending record that has no identity is known by its id alone. */
+  private mayHaveLeft({ view, layer }: Shown): boolean {
+    const [op] = layer.ops;
+    const record = op.carried!;
+    return (
+      (!!record.origin || isLogged(record)) &&
+      !view.isUnder(layer, op, identityOf(view.name, record))
+    );
   }
 
   private storedIn(space: string, { table, id }: Key) {
@@ -130,8 +139,7 @@ export class Views {
       };
       if (earlier) this.discard(earlier);
       const seen = earlier?.layer.seen ?? cursorOf(this.rows, view.name);
-      const shown = this.show({ space: view.name, version: layer.version, ops: [whole], seen });
-      const pin = { ...shown, born: earlier?.born ?? this.storedIn(view.name, op).born };
+      const pin = this.show({ space: view.name, version: layer.version, ops: [whole], seen });
       this.pins.set(key, pin);
       this.unsaved.add(pin);
       view.refresh();
@@ -178,21 +186,6 @@ export class Views {
     }
     if (restack) this.restack();
     this.veil();
-    // A record that was pinned before its create was logged is known by the device's own writes, when it first comes.
-    // It may have none yet. But if the log brings it, the pending edits to it would say so had another left before it.
-    for (const pin of this.pins.values()) {
-      if (pin.born) continue;
-      const [{ view }, [op]] = [pin, pin.layer.ops];
-      const { born, arrived, cells } = this.storedIn(view.name, op);
-      if (!born) continue;
-      const isWritten = cells.some(({ author }) => author === device(this.rows).author);
-      const isAwaited =
-        Math.floor(born / MAX_OPS) > (this.rows.get(SPACES, view.name)?.downloaded ?? 0) &&
-        [...this.queued.values()].some(
-          ({ layer }) => !layer.gone && view.layersOf(op.table, op.id)?.has(layer),
-        );
-      pin.born = !arrived && (isWritten || isAwaited) ? born : -1;
-    }
   }
 
   /** Once such an edit is in the queue, the store withholds the copy itself. */
