@@ -410,20 +410,23 @@ func (c *Client) editsTo(a *arrival, level map[string]bool) (edits []editOn) {
 		if e.Space == a.Space && e.reached() >= a.Position {
 			continue
 		}
+		// A pending create changes whichever record has had its id in its own space, unless a restore has come between.
+		mayMerge := e.Space == a.Space || !e.isFromBefore() && (!level[e.Space] || e.entry.Left)
 		has := func(named namedKey) bool {
 			key := named.Key
 			if !known[key] {
 				return false
 			}
-			// A pending create changes whichever record has its id in its own space, and follows that one if it leaves.
-			record, hasGone := c.space(a.Space).stored(key), slices.Contains(e.entry.Gone, key)
-			if named.Identity != 0 && record != nil && !(named.New && (hasGone || e.Space == a.Space)) {
-				return record.Is(a.Space, named.Identity)
+			record := c.space(a.Space).stored(key)
+			if named.Identity != 0 && record.Is(a.Space, named.Identity) {
+				return true
+			} else if named.Identity != 0 && record != nil && !(named.New && mayMerge) {
+				return false
 			} else if unrelated[placedKey{e.Space, key}] {
 				return false
 			}
 			home := c.space(e.Space).stored(key)
-			return !level[e.Space] || e.Space == a.Space || home == nil || home.Arrived > e.reached() || hasGone
+			return !level[e.Space] || e.Space == a.Space || home == nil || home.Arrived > e.reached() || slices.Contains(e.entry.Gone, key)
 		}
 		on := editOn{Edit: e}
 		for i := range e.ops {

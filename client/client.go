@@ -86,6 +86,7 @@ type Client struct {
 	reserved       bool    // the storage is known to hold the reserve
 	erasing        bool    // the storage has yet to be rid of old copies of erased values
 	decided        []*Edit // verdicts that the app has not been told
+	ahead          []*Edit // those whose verdicts the app is not told yet: see [Client.isAhead]
 	changed        chan struct{}
 }
 
@@ -269,8 +270,16 @@ func (c *Client) update(change func() error) error {
 	if err == nil {
 		err = c.commit()
 	}
-	decided := c.decided
-	c.decided = nil
+	var decided []*Edit
+	all := append(c.ahead, c.decided...)
+	c.ahead, c.decided = nil, nil
+	for _, edit := range all {
+		if c.isAhead(edit) {
+			c.ahead = append(c.ahead, edit)
+		} else {
+			decided = append(decided, edit)
+		}
+	}
 	verdicts, promises := make([]Verdict, len(decided)), make([]*promise, len(decided))
 	for i, edit := range decided {
 		verdicts[i], promises[i] = *edit.entry.Verdict, edit.promise

@@ -191,7 +191,7 @@ func (c *Client) recognise(change *wire.Change) {
 			c.noteEnded(e, e.Space, bodies[i])
 		} else {
 			c.expireOver(e)
-			e.entry.journey = journey{}
+			e.entry.journey, e.entry.Refused = journey{}, !applied[i]
 			for j := 0; j < len(e.ops) && !applied[i]; j++ { // no copy of a record that has moved is to show it
 				e.entry.end(keyOf(&e.ops[j]))
 			}
@@ -330,7 +330,7 @@ func (c *Client) startOver(epoch uint64, adopted bool) error {
 	c.saveIdentity()
 	for _, e := range c.queue {
 		if c.space(e.Space).former == nil {
-			e.entry.InFormer = e.entry.Logged
+			e.entry.InFormer = e.entry.Logged && !e.entry.Refused
 		}
 	}
 	for _, s := range c.spaces {
@@ -343,12 +343,12 @@ func (c *Client) startOver(epoch uint64, adopted bool) error {
 	}
 	c.doubtArrivals()
 	for _, e := range c.queue {
-		if e.entry.Verdict != nil {
+		if e.entry.Verdict != nil && !slices.Contains(c.ahead, e) {
 			e.promise = newPromise()
 		}
 		e.ops = c.fromBefore(e.ops, e.reached())
 		e.entry.journey = journey{Left: e.entry.Left || e.entry.Away, Away: len(e.entry.Over) > 0, Over: e.entry.Over}
-		e.seen, e.entry.Parts, e.entry.Read = 0, nil, nil
+		e.seen, e.entry.Parts, e.entry.Read, e.entry.Refused = 0, nil, nil, false
 		e.ops = lens.AfterRestore(e.ops)
 		body := wire.Edit{Time: e.time, Ops: e.ops}
 		e.entry.Body, e.entry.Verdict, e.entry.Through, e.entry.Logged = body.Append(nil), nil, 0, false
@@ -359,5 +359,6 @@ func (c *Client) startOver(epoch uint64, adopted bool) error {
 		e.entry.Body = (&wire.Edit{Seen: e.seen, Time: e.time, Ops: e.ops}).Append(nil)
 		c.saveEdit(e)
 	}
+	c.ahead = nil
 	return c.setCatalog(schema.NewCatalog())
 }

@@ -24,6 +24,9 @@ func (s *Space) withMeant(ops []lens.Op) []lens.Op {
 		case record.Status() == lens.Missing:
 		case record.Born >= pendingBase*lens.MaxOps:
 			return lens.Named{Identity: record.Origin, New: true}
+		case len(record.Aliases) > 0 && c.translator.HidesIn(c.version.Number, key.Table) && !s.stored(key).Is(s.name, record.Aliases[len(record.Aliases)-1]):
+			// A pending create may be all that has put the record on this side of a partition, and would then be rejected.
+			return lens.Named{Identity: record.Aliases[len(record.Aliases)-1], New: true}
 		default:
 			movedIn = movedIn || record.Arrived != 0
 			return lens.Named{Identity: record.Identity(s.name)}
@@ -70,6 +73,27 @@ func (e *Edit) sentBody() string {
 		return wire.Freeze(e.entry.Body)
 	}
 	return wire.Freeze((&wire.Edit{Seen: e.seen, Time: e.time, Ops: lens.ByID(e.ops)}).Append(nil))
+}
+
+// isFromBefore reports whether an edit was made on the records from before a restore.
+func (e *Edit) isFromBefore() (restored bool) {
+	if len(e.ops) > 0 {
+		_, restored = e.ops[0].Meant.Before()
+	}
+	return restored
+}
+
+// isAhead reports whether an edit has been applied to a record that a restore had lost, and that the feed has yet to bring again.
+// The app could not see it, so it counts as pending until then.
+func (c *Client) isAhead(e *Edit) bool {
+	if !e.isWhollyApplied() || e.entry.Logged || e.entry.Left || e.entry.Erased != nil || !e.isFromBefore() {
+		return false
+	}
+	s := c.space(e.Space)
+	return s.followed && s.denied == "" && s.replica.Cursor < e.entry.Through && slices.ContainsFunc(e.ops, func(op lens.Op) bool {
+		named := op.Meant.Record()
+		return named.Identity != 0 && !named.New && s.stored(keyOf(&op)) == nil
+	})
 }
 
 // A namedKey is a record that an op needs, with what the op says of it.

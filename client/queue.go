@@ -73,6 +73,8 @@ type entry struct {
 	// Logged is set once the device's copy of the space has passed the edit, so that it no longer
 	// belongs in the overlay.
 	Logged bool `json:"logged,omitempty"`
+	// Refused says that the log has done that by refusing the edit.
+	Refused bool `json:"refused,omitempty"`
 	// ShownUntil is the position at which that happened. Edits that have seen it were not made on top of this one.
 	ShownUntil uint64 `json:"shownUntil,omitempty"`
 	// InFormer is set if it was Logged when a restore came, so that it is not shown again on the records from before that.
@@ -174,7 +176,7 @@ func (e *Edit) Follows() (follows []lens.Follows) {
 func (c *Client) Pending() []*Edit {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(c.queue), func(e *Edit) bool { return !c.pending(e) })
+	return slices.DeleteFunc(slices.Clone(c.queue), func(e *Edit) bool { return !c.pending(e) && !(c.own(e) && c.isAhead(e)) })
 }
 
 // Rejected returns the user's rejected edits. They are kept until they are dismissed.
@@ -320,7 +322,7 @@ func (c *Client) renumber(e *Edit) {
 		}
 		e.entry.Body = (&wire.Edit{Seen: e.seen, Time: e.time, Ops: e.ops}).Fitted(c.translator)
 	}
-	e.entry.Launch, e.entry.Logged, e.entry.Ended = nextLaunch(e.entry.Launch), false, nil
+	e.entry.Launch, e.entry.Logged, e.entry.Refused, e.entry.Ended = nextLaunch(e.entry.Launch), false, false, nil
 	c.space(e.Space).overlay = nil
 	c.saveEdit(e)
 }

@@ -383,24 +383,98 @@ func TestAnEntityStaysDeletedIfARestoreLosesItsRecord(t *testing.T) {
 	}
 }
 
-func TestAPendingEditToALostRecordDoesNotShowOnAnEarlierOneWithItsID(t *testing.T) {
-	for born, want := range map[uint64]any{1: nil, 3: "Valve"} { // the second has been made again
+// downloadJob sends the catalog again, and a restored space that has only a job.
+func (s scene) downloadJob(record *lens.Record) {
+	s.sendCatalog()
+	key := wire.Key{Table: s.client.version.Table("jobs").Slot, ID: "j"}
+	packed := wire.PackPage(wire.Key{}, key, 9, []wire.KeyedRecord{{Key: key, Body: string(wire.AppendRecord(nil, record))}})
+	page := string(packed.Append(nil))
+	must.Do(s.T, (*device)(s.client).Snapshot(&wire.Snapshot{Space: s.name, First: true, Cursor: 9, Page: page, PageBytes: uint64(len(page)), Restored: []uint64{2, 8}}))
+}
+
+// echo logs one of the device's own edits with a body.
+func (s scene) echo(e *Edit, body []byte) {
+	must.Do(s.T, (*device)(s.client).Change(&wire.Change{Space: s.name, Position: s.Cursor() + 1, Author: s.client.identity.Author,
+		Launch: e.entry.Launch, Seq: e.entry.Seq, Version: 1, Revision: s.catalog.Revision(), Edits: wire.MakeEdits(string(body))}))
+}
+
+func TestAPendingEditToALostRecordDoesNotShowOnAnotherWithItsID(t *testing.T) {
+	for _, isSame := range []bool{false, true} { // the second has been made again
+		for _, born := range []uint64{1, 3} {
+			s := newScene(t, 1, jobsAndPhotos)
+			s.replica.Cursor = 4
+			s.log(lens.Create, "name", "Pump")
+			e := must.Get(s.Update("jobs", "j", map[string]any{"name": "Valve"}))
+			must.Get(s.Create("photos", "p", map[string]any{"job": "j"}))
+			s.hearOfRestore()
+			record := &lens.Record{Born: born * lens.MaxOps}
+			if isSame {
+				record.Origin = e.ops[0].Meant.Record().Identity
+			}
+			s.downloadJob(record)
+			if name, photos := s.read("name"), s.List("photos"); (name != nil) != isSame || (len(photos) > 0) != isSame {
+				t.Errorf("a job from position %d (the same: %v) shows the name %v and %v", born, isSame, name, photos)
+			}
+		}
+	}
+}
+
+func TestAPendingCreateShowsOnNoRecordThatARestoreHasBroughtBack(t *testing.T) {
+	for born, want := range map[uint64]any{1: nil, 3: "Valve"} {
 		s := newScene(t, 1, jobsAndPhotos)
 		s.replica.Cursor = 4
-		s.log(lens.Create, "name", "Pump")
-		s.write("name", "Valve")
+		must.Get(s.Create("jobs", "j", map[string]any{"name": "Valve"}))
 		s.hearOfRestore()
-		s.sendCatalog()
-		key, record := wire.Key{Table: s.client.version.Table("jobs").Slot, ID: "j"}, &lens.Record{Born: born * lens.MaxOps}
-		if want != nil {
-			record.Origin = s.stored(key).Identity(s.name)
+		if s.downloadJob(&lens.Record{Born: born * lens.MaxOps}); s.read("name") != want {
+			t.Errorf("a job from position %d shows the name %v, want %v", born, s.read("name"), want)
 		}
-		packed := wire.PackPage(wire.Key{}, key, 9, []wire.KeyedRecord{{Key: key, Body: string(wire.AppendRecord(nil, record))}})
-		page := string(packed.Append(nil))
-		must.Do(t, (*device)(s.client).Snapshot(&wire.Snapshot{Space: s.name, First: true, Cursor: 9, Page: page, PageBytes: uint64(len(page)), Restored: []uint64{2, 8}}))
-		if got := s.read("name"); got != want {
-			t.Errorf("a job from position %d shows the name %v, want %v", born, got, want)
-		}
+	}
+}
+
+func TestAnEditToTheFirstRecordOfAnEmptySpaceStaysOffANamesake(t *testing.T) {
+	s := newScene(t, 1, jobsAndPhotos)
+	create := must.Get(s.Create("jobs", "j", map[string]any{"name": "First"}))
+	s.write("name", "For the first")
+	s.echo(create, create.entry.Body)
+	if s.downloadJob(&lens.Record{Born: 3 * lens.MaxOps}); s.read("name") != nil {
+		t.Errorf("the namesake shows the name %v", s.read("name"))
+	}
+}
+
+func TestAnEditThatTheLogHadRefusedIsShownAgainAfterARestore(t *testing.T) {
+	s := newScene(t, 1, jobsAndPhotos)
+	e := must.Get(s.Create("jobs", "j", map[string]any{"name": "Pump"}))
+	s.echo(e, (&wire.Edit{Ops: []lens.Op{{Kind: lens.Refuse, ID: string(lens.IDTaken)}}}).Append(nil))
+	before := s.read("name")
+	if s.hearOfRestore(); before != nil || s.read("name") != "Pump" {
+		t.Errorf("it shows the name %v, and after the restore %v", before, s.read("name"))
+	}
+}
+
+func TestAnEditIsPendingUntilItsLostRecordHasComeAgain(t *testing.T) {
+	s, told := newScene(t, 1, jobsAndPhotos), 0
+	s.client.config.OnVerdict = func(*Edit, Verdict) { told++ }
+	s.log(lens.Create, "name", "Pump")
+	e := must.Get(s.Update("jobs", "j", map[string]any{"name": "Valve"}))
+	s.hearOfRestore()
+	s.download()
+	must.Do(t, (*device)(s.client).Outcome(&wire.Run{Space: s.name, Launch: e.entry.Launch, Seq: e.entry.Seq, Edits: wire.MakeEdits("")},
+		&wire.Outcome{Status: wire.Decided, Through: 2}))
+	if len(s.client.Pending()) != 1 || told != 0 {
+		t.Error("the edit is acknowledged, and is not shown")
+	}
+	s.log(lens.Create, "name", "Pump")
+	if s.echo(e, e.entry.Body); len(s.client.Pending()) != 0 || told != 1 || s.read("name") != "Valve" {
+		t.Errorf("%d edits are pending, %d verdicts have been told, and the name is %v", len(s.client.Pending()), told, s.read("name"))
+	}
+}
+
+func TestAnEditOnTopOfACreateThatMayBeRejectedNamesThat(t *testing.T) {
+	s := newScene(t, 2, "{create: jobs, fields: {kind: string, name: string}}", `{partition: jobs, into: alarms, where: 'kind == "alarm"'}`)
+	create := must.Get(s.Create("jobs", "j", map[string]any{"kind": "tag"}))
+	s.log(lens.Create, "name", "Bo's")
+	if got, want := must.Get(s.Update("jobs", "j", map[string]any{"name": "Ana's"})).ops[0].Meant.Record(), create.ops[0].Meant.Record(); got != want {
+		t.Errorf("it names %v, want %v", got, want)
 	}
 }
 

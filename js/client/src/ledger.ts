@@ -5,11 +5,13 @@ import { Conflicts } from "./conflicts.js";
 import { entry, equal, freeze } from "./data.js";
 import type { Editor } from "./edit/editor.js";
 import { invalid } from "./errors.js";
+import { meant, readBefore } from "./lens/index.js";
 import type { RowWrite } from "./storage/storage.js";
 import { BUNDLES, CATALOG, device, DISMISSED, QUEUE, REJECTED } from "./store/layout.js";
-import { READERS } from "./store/layout.js";
+import { cursorOf, READERS } from "./store/layout.js";
 import type { QueuedEdit, StoredRejection, WrittenEdit } from "./store/layout.js";
 import { dismiss, dropSetAside, isOwn, isPending, setEditAside } from "./store/queue.js";
+import { mayRead } from "./store/readers.js";
 import type { Bucket } from "./store/rows.js";
 import type { Store } from "./store/store.js";
 import type { EditInfo, PendingEdit, RejectedEdit } from "./types.js";
@@ -127,11 +129,33 @@ export class Ledger {
     const queued = this.store.rows.get(QUEUE, key);
     if (queued && queued.through === undefined) return;
     const rejected = this.store.rows.get(REJECTED, key) ?? this.store.rows.get(DISMISSED, key);
+    if (queued && this.isAhead(key, queued)) return;
     const verdict: Verdict = rejected
       ? { status: "rejected", code: rejected.code, reason: rejected.reason }
       : { status: "applied" };
     if (queued || rejected || certain) this.awaited.get(key)?.give(verdict);
     this.awaited.delete(key);
+  }
+
+  /**
+   * Reports whether an edit has been applied to a record that a restore had lost, and that the feed has yet to bring again.
+   * The app could not see it, so it counts as pending until then.
+   */
+  private isAhead(
+    key: string,
+    { space, ops, through, absorbed, left, erased }: QueuedEdit,
+  ): boolean {
+    const { rows } = this.store;
+    if (through === undefined || absorbed || left || erased || readBefore(ops[0]) === undefined)
+      return false;
+    if (rows.get(REJECTED, key) || rows.get(DISMISSED, key) || !mayRead(rows, space, this.user))
+      return false;
+    const view = this.views.space(space);
+    view.refresh();
+    return (
+      cursorOf(rows, space) < through &&
+      ops.some((op) => meant(op)[0] && !view.record(op.table, op.id).born)
+    );
   }
 
   private presentEdit(key: string, edit: WrittenEdit): EditInfo {
@@ -153,7 +177,8 @@ export class Ledger {
   }
 
   private presentPending(key: string, edit: QueuedEdit): PendingEdit | undefined {
-    if (!isOwn(edit, this.user, this.store.rows.tab) || !isPending(edit)) return undefined;
+    if (!isOwn(edit, this.user, this.store.rows.tab)) return undefined;
+    if (!isPending(edit) && !this.isAhead(key, edit)) return undefined;
     return {
       ...this.presentEdit(key, edit),
       verdict: this.verdict(key),

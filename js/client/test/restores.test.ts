@@ -7,6 +7,7 @@ import { CREATE, ERASE, makeDiff, MAX_OPS, NOBODY, PURGE, SEQ_SPAN } from "../sr
 import { meant, readBefore, REFUSE, Translator, UPDATE } from "../src/lens/index.js";
 import { applyDiff, disputes } from "../src/lens/index.js";
 import type { Bundle, Code, Fields, Op, OpKind } from "../src/lens/index.js";
+import { naming } from "../src/lens/meant.js";
 import { memory } from "../src/storage/memory.js";
 import { decodeEdit, decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
 import type { Snapshot } from "../src/wire/frames.js";
@@ -198,7 +199,7 @@ test("such a sum starts from its children as the edit will find them", async () 
   );
   const { parts } = db.space(SPACE);
   const part = (id: string, size: number) => op(CREATE, `parts/${id}`, { job: "j", size });
-  const creates = [op(CREATE, "jobs/j", {}), part("a", 1)];
+  const creates = [op(CREATE, "jobs/j", {}), part("a", 1)].map((each) => naming(each, [77, true]));
   await log(...creates);
   await log(part("lost", 10));
   await parts.create({ id: "earlier", job: "j", size: 100 });
@@ -645,38 +646,35 @@ test.each([
   end();
 });
 
-// This is a known issue.
-test.fails(
-  "a new job that is held steady is known in a download that has none of its author's writes",
-  async () => {
-    const { db, jobs, op, log, absorb } = await world(inline(PHOTOS));
-    await log(op(CREATE, "jobs/first", {}));
-    db.steady();
-    await jobs.create({ id: "new" });
-    await pass();
-    await jobs.update("new", { name: "Pump" });
-    await absorb(op(CREATE, "jobs/new", {}));
-    await log(op(CREATE, "jobs/later", {}));
-    await db.transact(SPACE, ({ jobs }) =>
-      ["new", "later"].forEach((id) => jobs.update(id, { name: "Valve" })),
-    );
-  },
-);
+test("a new job that is held steady is known in a download that has none of its author's writes", async () => {
+  const { db, jobs, op, log, absorb, pushed } = await world(inline(PHOTOS));
+  await log(op(CREATE, "jobs/first", {}));
+  db.steady();
+  await jobs.create({ id: "new" });
+  await pass();
+  await jobs.update("new", { name: "Pump" });
+  await absorb(pushed());
+  await log(op(CREATE, "jobs/later", {}));
+  await db.transact(SPACE, ({ jobs }) =>
+    ["new", "later"].forEach((id) => jobs.update(id, { name: "Valve" })),
+  );
+});
 
-// This is a known issue.
-test.fails(
-  "an edit that is made while a rejection is being saved says that it rests on that create",
-  async () => {
+test.each(["before", "after"])(
+  "an edit that is made while a rejection is being saved names that create, if the log brings the other record %s it",
+  async (when) => {
     let gate: Promise<void> | undefined;
     const storage = intercept(memory(), async (commit) => (await gate, commit()));
     const schema = inline(
       "{create: jobs, fields: {kind: string, value: string}}",
       `{partition: jobs, into: alarms, where: 'kind == "alarm"'}`,
     );
-    const { jobs, op, reject, hear, download, pushed } = await world(schema, 2, storage);
+    const { db, jobs, op, log, reject, hear, download, pushed } = await world(schema, 2, storage);
     const create = op(CREATE, "alarms/x", { kind: "alarm" });
     await jobs.create({ id: "x", kind: "tag" });
     await pass();
+    const rejected = meant(pushed());
+    if (when === "before") await log(create);
     let open!: () => void;
     gate = new Promise((resolve) => (open = resolve));
     await reject("id_taken", [create]);
@@ -685,8 +683,7 @@ test.fails(
     await Promise.all([saved, pass()]);
     await hear();
     await download(create);
-    const uncreated = [1 + crc32("x"), create.table + tagOf(SPACE) * SEQ_SPAN, false];
-    expect(pushed().follows).toContainEqual(uncreated);
+    expect([meant(pushed()), db.space(SPACE).alarms.get("x").value]).toEqual([rejected, null]);
   },
 );
 
@@ -1067,34 +1064,28 @@ test("a grandchild that is made while a record's departure is being saved goes w
   expect([...photos.list(), ...tags.list()]).toEqual([]);
 });
 
-// This is a known issue. The restore has lost the job, and a colleague's create has come again just before this edit.
-test.fails(
-  "an edit is shown once it is acknowledged, though a restore had lost its job",
-  async () => {
-    const { db, jobs, op, log, hear, download, acceptAhead } = await world(inline(USED));
-    const other = op(CREATE, "jobs/other", {});
-    await log(other);
-    await log(op(CREATE, "jobs/j", {}));
-    await hear();
-    await jobs.update("j", { used: 1 });
-    await download(other);
-    await acceptAhead(2);
-    expect(db.pending.length > 0 || jobs.get("j")?.used === 1).toBe(true);
-  },
-);
+// The restore has lost the job, and a colleague's create has come again just before this edit.
+test("an edit is shown once it is acknowledged, though a restore had lost its job", async () => {
+  const { db, jobs, op, log, hear, download, acceptAhead } = await world(inline(USED));
+  const other = op(CREATE, "jobs/other", {});
+  await log(other);
+  await log(op(CREATE, "jobs/j", {}));
+  await hear();
+  await jobs.update("j", { used: 1 });
+  await download(other);
+  await acceptAhead(2);
+  expect(db.pending.length > 0 || jobs.get("j")?.used === 1).toBe(true);
+});
 
-// This is a known issue. The log has refused the edit, but the restore comes before its verdict.
-test.fails(
-  "an edit that a restore gives a second chance is shown once it is acknowledged",
-  async () => {
-    const { db, jobs, op, log, refuse, hear, greet, acceptAhead } = await world(inline(USED));
-    await log(op(CREATE, "jobs/other", {}));
-    await jobs.create({ id: "j" });
-    await pass();
-    await refuse();
-    await hear();
-    await greet();
-    await acceptAhead(1);
-    expect(db.pending.length > 0 || !!jobs.get("j")).toBe(true);
-  },
-);
+// The log has refused the edit, but the restore comes before its verdict.
+test("an edit that a restore gives a second chance is shown once it is acknowledged", async () => {
+  const { db, jobs, op, log, refuse, hear, greet, acceptAhead } = await world(inline(USED));
+  await log(op(CREATE, "jobs/other", {}));
+  await jobs.create({ id: "j" });
+  await pass();
+  await refuse();
+  await hear();
+  await greet();
+  await acceptAhead(1);
+  expect(db.pending.length > 0 || !!jobs.get("j")).toBe(true);
+});

@@ -1,11 +1,11 @@
 // A new op names the records that it is for, as the view shows them: see lens/meant.ts.
 
-import { CREATE, MAX_OPS, meant, naming, newIdentity, text, withMovedIn } from "../lens/index.js";
+import { CREATE, meant, naming, newIdentity, text, withMovedIn } from "../lens/index.js";
 import type { Named, Op } from "../lens/index.js";
 import { randomNumber } from "../random.js";
 import { isTombstone } from "../store/erase.js";
-import { identityOf } from "../sync/arrivals.js";
-import { FIRST_PENDING_POSITION } from "../view/space-view.js";
+import { identityOf, storedHead } from "../sync/arrivals.js";
+import { isLogged } from "../view/space-view.js";
 import type { Shown } from "../view/views.js";
 
 /** Returns ops that are about to be added to an edit. If the edit's records have gone, what the view has under their ids is not named. */
@@ -22,8 +22,11 @@ export function withMeant({ view, layer }: Shown, ops: readonly Op[]): Op[] {
     }
     if (isTombstone(record)) return;
     movedIn ||= !!record.arrived;
-    if (record.born < FIRST_PENDING_POSITION * MAX_OPS)
-      return [identityOf(view.name, record), false];
+    // A pending create may be all that has put the record on this side of a partition, and would then be rejected.
+    const alias = shapeOf(table)?.conditions[0] && record.aliases?.at(-1);
+    if (alias && !storedHead(view.rows, view.name, { table, id }).aliases?.includes(alias))
+      return [alias, true];
+    if (isLogged(record)) return [identityOf(view.name, record), false];
     return record.origin ? [record.origin, true] : undefined;
   };
   return ops.map((op) => {

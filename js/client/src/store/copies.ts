@@ -105,7 +105,9 @@ export function unsee(tx: Transaction, key: string, adopted?: boolean): void {
     });
   if (!edit) return;
   const { author, launch, seq, aside, resent, unnamed, over = {} } = edit;
-  const inFormer = tx.before.get(FORMER, edit.space) ? edit.inFormer : edit.absorbed;
+  const inFormer = tx.before.get(FORMER, edit.space)
+    ? edit.inFormer
+    : edit.absorbed && !edit.refused;
   tx.put(QUEUE, key, {
     ...asWritten({ ...edit, inFormer }),
     ops: fromBefore(edit, adopted).map(afterRestore),

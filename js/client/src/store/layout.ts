@@ -71,6 +71,8 @@ export interface QueuedEdit extends WrittenEdit {
   through?: number;
   /** The server's cells show whatever effect it had, but its verdict has not come. */
   absorbed?: boolean;
+  /** It had none, since the log has refused it. */
+  refused?: boolean;
   /** Edits that have seen this position were made once it was no longer shown. */
   shownUntil?: number;
   /** Set while it is neither shown nor sent. */

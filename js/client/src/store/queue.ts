@@ -198,7 +198,7 @@ export function setEditAside(tx: Transaction, key: string): void {
  * skipped in that launch too, so it stays `resent`. And it now has to name the edits that came before it.
  */
 export function renumber(tx: Transaction, key: string): void {
-  const { absorbed: _, ended: __, shownUntil: ___, ...edit } = tx.get(QUEUE, key)!;
+  const { absorbed: _, ended: __, shownUntil: ___, refused: ____, ...edit } = tx.get(QUEUE, key)!;
   const earlier: Follows = edit.seq > 1 ? [[edit.launch, edit.seq - 1, false]] : [];
   const ops = edit.ops.map((op) => ({
     ...op,

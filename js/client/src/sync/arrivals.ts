@@ -28,6 +28,7 @@ import {
   MAX_OPS,
   meant,
   PURGE,
+  readBefore,
   REFUSE,
   SEQ_SPAN,
   text,
@@ -64,10 +65,11 @@ export const isRecord = (space: string, record: StoredRecord, identity: number) 
 const identityIn = (tx: Transaction, space: string, key: Key) =>
   identityOf(space, decodeRecord(tx.records.peek(space, key)));
 
-export function storedIdentity(rows: Rows, space: string, { table, id }: Key): number {
-  const body = rows.copy(space).table(table).get(id);
-  return body?.length ? identityOf(space, decodeRecord(body)) : 0;
-}
+export const storedHead = (rows: Rows, space: string, { table, id }: Key) =>
+  decodeHead(rows.copy(space).table(table).get(id));
+
+export const storedIdentity = (rows: Rows, space: string, key: Key) =>
+  identityOf(space, storedHead(rows, space, key));
 
 /** Notes that a record has left an edit's space. The edit is for the first with its id to do so. */
 function leave(tx: Transaction, key: string, record: Key, identity: number): void {
@@ -337,15 +339,18 @@ function editsTo(tx: Transaction, arrival: Arrival, reader: Translator, level: s
     const [{ space, version, ops }, seen] = [edit, reached(edit)];
     if (space === arrival.space && seen >= arrival.position) continue;
     const mayBeNamesake = space !== arrival.space && level.includes(space);
+    // A pending create changes whichever record has had its id in its own space, unless a restore has come between.
+    const mayMerge =
+      space === arrival.space ||
+      (readBefore(ops[0]) === undefined && (!mayBeNamesake || edit.left));
     const has = ({ named: [identity, isNew], ...k }: Key & { named: Named }) => {
       if (!known.has(nameOf(k))) return false;
       const [record, hasGone] = [
         decodeHead(tx.records.peek(arrival.space, k)),
         !!edit.gone?.includes(nameOf(k)),
       ];
-      // A pending create changes whichever record has its id in its own space, and follows that one if it leaves.
-      if (identity && record.born && !(isNew && (hasGone || space === arrival.space)))
-        return isRecord(arrival.space, record, identity);
+      if (identity && isRecord(arrival.space, record, identity)) return true;
+      if (identity && record.born && !(isNew && mayMerge)) return false;
       return (
         !unrelated.has(`${space} ${nameOf(k)}`) &&
         (hasGone || !(mayBeNamesake && tx.records.arrived(space, k)! <= seen))
@@ -380,7 +385,14 @@ export function forwarded(edit: QueuedEdit, space: string, body: Uint8Array): Qu
 
 /** Returns an edit that its own space has rejected, which no copy of its records is to show. */
 export function refused(edit: QueuedEdit): QueuedEdit {
-  return { ...edit, absorbed: true, away: false, over: {}, ended: edit.ops.map(nameOf) };
+  return {
+    ...edit,
+    absorbed: true,
+    refused: true,
+    away: false,
+    over: {},
+    ended: edit.ops.map(nameOf),
+  };
 }
 
 /** Reports whether an edit that a download holds may have been forwarded, which a download does not say. */
