@@ -1,5 +1,6 @@
 // What a device shows and writes from the news of a restore until its edits have their verdicts.
 
+import fc from "fast-check";
 import { crc32 } from "node:zlib";
 import { expect, test } from "vitest";
 import { tagOf } from "../src/edit/follows.js";
@@ -1089,3 +1090,70 @@ test("an edit that a restore gives a second chance is shown once it is acknowled
   await acceptAhead(1);
   expect(db.pending.length > 0 || !!jobs.get("j")).toBe(true);
 });
+
+// Each job has a name of its own, which Ana copies into her edits to it. None of those gets a verdict.
+test("in random stories, a pending edit shows on its own job and on no other", async () => {
+  const schema = inline(
+    "{create: jobs, fields: {name: string, note: string}}, {create: photos, fields: {note: string, job: {type: ref, to: jobs, on_delete: cascade}}}",
+  );
+  const steps = [
+    "edit",
+    "edit",
+    "photo",
+    "create",
+    "depart",
+    "download",
+    "restore",
+    "hold",
+    "save",
+  ];
+  const story = fc.array(fc.tuple(fc.constantFrom(...steps), fc.nat(5)), {
+    minLength: 12,
+    maxLength: 30,
+  });
+  const play = async (isOwn: boolean, events: [string, number][]) => {
+    let [gate, open]: [Promise<void>?, (() => void)?] = [];
+    const storage = intercept(memory(), async (commit) => (await gate, commit()));
+    const w = await world(schema, 1, storage);
+    const { jobs, photos } = w.db.space(SPACE);
+    const other = w.op(CREATE, "jobs/other", {});
+    const all = [3, 4, 5].map((n) => naming(w.op(CREATE, "jobs/j", { name: `${n}` }), [n, true]));
+    const [edited, pictured] = [new Set<string>(), [] as string[]];
+    let [here, epoch]: [Op | undefined, number] = [undefined, 1];
+    if (isOwn) {
+      await jobs.create({ id: "j", name: "Ana's" });
+      await pass();
+      all[0] = here = w.pushed();
+      gate = new Promise((resolve) => (open = resolve));
+      await w.echo();
+    }
+    const save = () => (open?.(), (gate = undefined), pass());
+    for (const [step, n] of [...events, ["save", 0] as const]) {
+      const [name, next] = [jobs.get("j")?.name, all[n]];
+      if (step === "edit" && name) void jobs.update("j", { note: edited.add(name) && name });
+      else if (step === "photo" && name)
+        void photos.create({ job: "j", note: pictured.push(name) && name });
+      else if (step === "create" && !here && next) await w.log((here = next));
+      else if (step === "depart" && here) await w.depart(here).then(() => (here = undefined));
+      else if (step === "download") await w.load(other, ...((here = next) ? [here] : []));
+      else if (step === "hold") gate ??= new Promise((resolve) => (open = resolve));
+      else if (step === "save") await save();
+      else if (step === "restore") {
+        await w.hear(++epoch);
+        await save();
+        await w.download(other, ...((here = next) ? [here] : []));
+      }
+      const job = jobs.get("j");
+      if (!job) continue;
+      expect(job.note).toBe(edited.has(job.name) ? job.name : null);
+      expect(photos.list().map(({ note }: Fields) => note)).toEqual(
+        pictured.filter((each) => each === job.name),
+      );
+    }
+    await w.db.close();
+  };
+  await fc.assert(fc.asyncProperty(fc.boolean(), story, play), {
+    seed: 9201,
+    numRuns: +(process.env.STORIES ?? 40),
+  });
+}, 600_000);
