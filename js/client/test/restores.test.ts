@@ -1091,6 +1091,47 @@ test("an edit that a restore gives a second chance is shown once it is acknowled
   expect(db.pending.length > 0 || !!jobs.get("j")).toBe(true);
 });
 
+test.each([
+  [1, null],
+  [3, "Valve"],
+])(
+  "a pending create shows on no job that a restore has brought back (that came at %d)",
+  async (born, name) => {
+    const { jobs, op, log, hear, downloadAfter } = await world(inline(PHOTOS));
+    for (const id of ["a", "b", "c", "d"]) await log(op(CREATE, `jobs/${id}`, {}));
+    await jobs.create({ id: "j", name: "Valve" });
+    await hear();
+    await downloadAfter([2, 8], op(CREATE, "jobs/j", {}), born);
+    expect(jobs.get("j").name).toBe(name);
+  },
+);
+
+test("a pending item does not show in the list of a namesake that a restore has brought", async () => {
+  const { jobs, op, log, hear, download } = await world(TOOLS);
+  const job = op(CREATE, "jobs/j", { tools: [] });
+  await log(naming(job, [77, true]));
+  await jobs.update("j", (job) => void job.tools.push({ name: "saw", state: "new" }));
+  for (const [epoch, identity, count] of [
+    [2, 78, 0],
+    [3, 77, 1],
+  ]) {
+    await hear(epoch);
+    await download(naming(job, [identity, true]));
+    expect(jobs.get("j").tools).toHaveLength(count);
+  }
+});
+
+test("a form that is open across a restore is saved on its job, and on no namesake", async () => {
+  const { jobs, op, log, hear, download } = await world(inline(PHOTOS));
+  const creates = ["j", "k"].map((id) => naming(op(CREATE, `jobs/${id}`, {}), [77, true]));
+  await log(...creates);
+  const [j, k] = jobs.list();
+  await hear();
+  await download(creates[0], naming(op(CREATE, "jobs/k", {}), [78, true]));
+  await jobs.update(j, { name: "Typed" });
+  await expect(jobs.update(k, { name: "Typed" })).rejects.toMatchObject({ code: "record_missing" });
+});
+
 // Each job has a name of its own, which Ana copies into her edits to it. None of those gets a verdict.
 test("in random stories, a pending edit shows on its own job and on no other", async () => {
   const schema = inline(
@@ -1128,6 +1169,14 @@ test("in random stories, a pending edit shows on its own job and on no other", a
       await w.echo();
     }
     const save = () => (open?.(), (gate = undefined), pass());
+    const check = () => {
+      const job = jobs.get("j");
+      if (!job) return;
+      expect(job.note).toBe(edited.has(job.name) ? job.name : null);
+      expect(photos.list().map(({ note }: Fields) => note)).toEqual(
+        pictured.filter((each) => each === job.name),
+      );
+    };
     for (const [step, n] of [...events, ["save", 0] as const]) {
       const [name, next] = [jobs.get("j")?.name, all[n]];
       if (step === "edit" && name) void jobs.update("j", { note: edited.add(name) && name });
@@ -1141,19 +1190,15 @@ test("in random stories, a pending edit shows on its own job and on no other", a
       else if (step === "restore") {
         await w.hear(++epoch);
         await save();
+        check();
         await w.download(other, ...((here = next) ? [here] : []));
       }
-      const job = jobs.get("j");
-      if (!job) continue;
-      expect(job.note).toBe(edited.has(job.name) ? job.name : null);
-      expect(photos.list().map(({ note }: Fields) => note)).toEqual(
-        pictured.filter((each) => each === job.name),
-      );
+      check();
     }
     await w.db.close();
   };
   await fc.assert(fc.asyncProperty(fc.boolean(), story, play), {
     seed: 9201,
-    numRuns: +(process.env.STORIES ?? 40),
+    numRuns: 200,
   });
-}, 600_000);
+}, 60_000);

@@ -701,6 +701,7 @@ export class SpaceView implements Source {
     const hasGone = ({ table, id }: Key) => gone!.includes(`${table} ${id}`);
     const isAnother = (found: StoredRecord) => !identities?.includes(identityOf(this.name, found));
     if (hasGone(op)) return isAnother(record);
+    this.table(op.table).grounded.add(op.id);
     const parents = parentsIn(op, version, this.lenses.reader).filter(hasGone);
     return (
       parents.length > 0 &&
