@@ -746,3 +746,9 @@ A cell [loses that flag](bugs/int-over-fractions-reads-short.md) when an earlier
 ## The size of the core, after the fix for sums in fractions
 
 The core may now take 134,000 bytes, which is weaker. [That fix](bugs/int-over-fractions-reads-short.md) took it to 133,218.
+
+## Pending edits are shown by identity
+
+The expected failure "an edit that is made while a rejection is being saved says that it rests on that create" asked for an entry that is [no longer needed](bugs/edit-made-as-its-create-is-rejected.md). Its replacement asks that the edit names the rejected create, and that it does not show on the other record.
+Two tests sent a download whose records were meant to be the same as before, but had other identities: "such a sum starts from its children as the edit will find them", and that of a new job that is held steady. Those records now keep their identities, and the assertions are the same.
+`TestAPendingEditToALostRecordDoesNotShowOnAnotherWithItsID` has both cases of the test that it replaces, and two more. The expected failures in `lab/bugs/restore-misplaces-a-pending-edit.test.js` have become tests beside the two clients.

@@ -283,6 +283,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Two kinds of edit did not say that they had heard of a rejected create](edit-does-not-say-what-it-had-heard.md)
 - [An edit that is made just after the news of a restore takes in a lost addition](edit-during-download-after-restore.md)
 - [An edit that was applied just before a restore was lost without a word](edit-just-before-restore-is-not-checked.md)
+- [An edit that is made while a rejection is being saved does not say that it rests on that create](edit-made-as-its-create-is-rejected.md)
 - [An edit that is made while its record's departure is being saved shows on a namesake](edit-made-as-its-record-leaves.md)
 - [After a field became a sum, an edit brought back a value that had lost a conflict](edit-on-top-adds-up-a-replaced-value.md)
 - [To remove a member from a set had no effect if the device had another edit on its way](edit-on-top-joins-old-cell.md)
@@ -292,6 +293,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A job that moved at the moment of an edit was shown in its new space without the edit](edit-saved-as-its-record-moves.md)
 - [An edit made while a new token was being fetched was sent in the last user's name](edit-sent-as-other-tabs-user.md)
 - [A device showed its own write on top of later ones](edit-that-partly-left-is-shown-twice.md)
+- [A pending edit to a device's own new record shows on a namesake](edit-to-a-new-record-shows-on-a-namesake.md)
 - [An HTTP edit to an array's item is said to have no record, once its owner is deleted or erased](edit-to-item-of-gone-record.md)
 - [An edit to a new record that was held steady changed another that had left](edit-to-new-steady-record-reaches-a-namesake.md)
 - [An edit to a withheld record changed another that had left](edit-to-withheld-record-reaches-a-namesake.md)
@@ -524,6 +526,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A replica that had lost its vote could refuse a command on a word that no longer held](refusal-on-one-round-of-words.md)
 - [After a bug in Apply, a shard waited for a voter that had never had the command](refusal-waits-for-a-voter-that-knows-nothing.md)
 - [After a bug in Apply, a shard waited for a node that had long been down](refusal-waits-for-every-replica.md)
+- [An edit that a restore gives a second chance is hidden until the download](refused-edit-is-hidden-after-a-restore.md)
 - [Refused work took its cursor along to another space](refused-work-keeps-an-old-cursor.md)
 - [A rejected addition still counted, after its record had moved](rejected-addition-counts-after-move.md)
 - [A rejected change took effect through the next write to its field](rejected-change-comes-along.md)
@@ -577,6 +580,8 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Between the news of a restore and the download, a device showed an edit twice](restore-shows-an-edit-twice.md)
 - [After a restore, a device that could write nothing sent nothing](restore-stops-a-device-with-no-room.md)
 - [After a restore, an edit to an entity is rejected as missing, although every read shows it](restore-strands-an-edit-to-an-entity.md)
+- [After a restore, a device shows a pending edit on a namesake in another space](restored-edit-shows-on-a-namesake-elsewhere.md)
+- [After a restore that lost nothing, a device shows a pending edit on a namesake in its own space](restored-edit-shows-on-a-namesake-here.md)
 - [The retry of a rejected addition doubles an item that a later change has brought along](retried-item-is-doubled.md)
 - [A retried addition adds nothing if the pending change to its item is rejected too](retried-item-is-lost-with-its-change.md)
 - [A retried item is taken for an equal one that a colleague has just added](retried-item-is-taken-for-an-equal-one.md)
@@ -656,6 +661,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [`uploaded()` failed for a photo that had arrived](uploaded-fails-in-a-full-storage.md)
 - [To save an unchanged value with `create` overwrites what the version cannot show](upsert-overwrites-unseen-detail.md)
 - [A push with many rejections got no verdict while downloads filled the links between nodes](verdicts-wait-behind-downloads.md)
+- [An acknowledged edit is not shown until its lost record has come again](verdict-comes-before-a-lost-record.md)
 - [The simulator took a shard for whole a moment before a replica had its vote back](whole-before-the-vote-is-back.md)
 - [An old app corrects the number of a flat, and the city becomes "5 High St"](whole-write-recuts-parts.md)
 - [A device shows the new children of a moved record that it withholds](withheld-record-shows-children.md)
@@ -699,5 +705,10 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [After a restore, a device shows a pending edit on a namesake in another space](restored-edit-shows-on-a-namesake-elsewhere.md)
 - [After a restore that lost nothing, a device shows a pending edit on a namesake in its own space](restored-edit-shows-on-a-namesake-here.md)
+- [An addition that is sent again does nothing if a second restore loses the change that brought its item](resent-addition-rests-on-a-lost-change.md)
+- [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
+- [A retried item is taken for an equal one that a colleague has just added](retried-item-is-taken-for-an-equal-one.md)
+- [After a restore, only the first of two additions that undo a removal is told of](second-resent-addition-undoes-a-removal.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [An acknowledged edit is not shown until its lost record has come again](verdict-comes-before-a-lost-record.md)
+- [A word that is cut for the second time stays, if its author has missed over 16 KiB of additions](word-cut-again-far-behind.md)

@@ -4,7 +4,7 @@
 
 **Cause.** A copy has only the record's values, and those can be the same as its namesake's. And a device is not told whether a record that arrives is the one that left.
 
-**Fix.** In part. Devices now know [a record's identity](pending-edit-shows-on-a-namesake-that-moved-in.md), so the SDK's own object is refused on any namesake: one that has moved in, one that has the same values, and one on a device that has been through an earlier restore.
+**Fix.** In part. Devices now know [a record's identity](pending-edit-shows-on-a-namesake-that-moved-in.md), so the SDK's own object is refused on any namesake: one that has moved in, one that has the same values, and one on a device that has been through a restore, even while the form was open.
 The SDK also notes when the record of a document that it has handed out goes. A copy with that id, which is how a composite's form is saved too, is then accepted only if each of its fields has a value that the present record has shown.
 
 That note is in memory. For a form that outlives a relaunch, the SDK stores a hash and the identity of each of the last 1,000 records to have gone, whether the log or a download took them.

@@ -5,8 +5,9 @@ After a restore, the edit was sent without [the entry that names that record](re
 
 **Cause.** The SDK gives the entry only to the edits that are already in the queue.
 
-**Fix.** None yet, and none has been tried. An edit could look for such a rejection when it is queued, as it [looks for departures](edit-made-as-its-record-leaves.md).
+**Fix.** An op now [names its record](positions-cannot-tell-namesakes-apart.md) when it is made, so it needs no entry that is added later. The rejected create's identity is not that of the record which has the id, and a restored server rejects the edit and keeps it. We ran that last step on a real node.
+If the feed has brought the other record first, the view has merged the pending create into it. In a table with a partition, both clients then name the create and not that record.
 
-**Test.** "an edit that is made while a rejection is being saved says that it rests on that create" in `js/client/test/restores.test.ts` is expected to fail.
+**Test.** "an edit that is made while a rejection is being saved names that create" in `js/client/test/restores.test.ts`, and `TestAnEditOnTopOfACreateThatMayBeRejectedNamesThat` in `client/restore_test.go`.
 
 **Cost.** None.

@@ -6,8 +6,8 @@ So it was if the space had been empty, or if she made the change while the creat
 **Cause.** A departure is not noted in an edit whose `seen` is 0, which is taken to mean a restore. By reading, the Go client has the same condition.
 And an edit that is being saved notes only the identities of stored records, which a pending create has not yet made.
 
-**Fix.** None yet, and none has been tried.
+**Fix.** A pending create now gives its record an identity at once, and [an op shows only on the record that it names](restored-edit-shows-on-a-namesake-here.md). That needs no note of the departure.
 
-**Test.** "an edit to the first record of an empty space stays off a namesake" and "an edit that is made while a new record's create and departure are being saved stays off a namesake", in `js/client/test/restores.test.ts`, are expected to fail.
+**Test.** "an edit to the first record of an empty space stays off a namesake" and "an edit that is made while a new record's create and departure are being saved stays off a namesake" in `js/client/test/restores.test.ts`, and `TestAnEditToTheFirstRecordOfAnEmptySpaceStaysOffANamesake` in `client/restore_test.go`.
 
 **Cost.** None.

@@ -5,10 +5,11 @@ with "one record has left the space, and another has come since", although nothi
 
 **Cause.** The SDK decides once, when a record with the id is first stored, whether it is the held one. It looked only for the device's own writes in it, and the record had none yet.
 
-**Fix.** It is also the held one if the log has brought it, and the device has a pending edit to it that knows of no departure. A download may have skipped a departure, so there the SDK still needs one of its own writes, and otherwise refuses such a transaction until `steady()` ends.
+**Fix.** A first fix took it for the held one if the log had brought it, and still refused such a transaction after a download, which may have skipped a departure.
+Now a pending create [has an identity](positions-cannot-tell-namesakes-apart.md), and the held record is the one that has it, however that has come. The SDK no longer guesses.
 
-**Test.** "a new job that is held steady is first stored by" in `js/client/test/restores.test.ts`. What is left is "a new job that is held steady is known in a download that has none of its author's writes", which is expected to fail.
+**Test.** "a new job that is held steady is first stored by" and "a new job that is held steady is known in a download that has none of its author's writes" in `js/client/test/restores.test.ts`.
 
-**Cost.** A space's row on the device has the cursor of its last download.
+**Cost.** None.
 
-**Review.** The create, its departure and a namesake were brought by the log while one commit was held up, in an empty space and in another. The next edit under `steady()` still claimed a position from before the departure. The refusal after a download is now a known issue.
+**Review.** The create, its departure and a namesake were brought by the log while one commit was held up, in an empty space and in another. The next edit under `steady()` still claimed a position from before the departure. That review was of the first fix.

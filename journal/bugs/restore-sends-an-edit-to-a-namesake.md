@@ -14,7 +14,7 @@ The download tells a device where the backup ended, so it does not show the edit
 That left an unsafe recovery and a start on an old disk, which leave no such position, a lost record that had moved in, and a new record under a lost one's id. [Records now have lasting identities](positions-cannot-tell-namesakes-apart.md), which close those and have replaced the positions.
 Seed 8623 also found an edit that was made while the download was being saved, so the SDK notes the records when an edit is made, and not when it is saved.
 That seed still failed, since devices showed a pending edit on a namesake if both records came after the space's first restore, or if the log brings the namesake after the download.
-With seed 8613 that led to a stored error: a device showed its pending item in the list of a namesake, and its user changed the item there. That change went to the item, in the first job.
+With seed 8613 that led to a stored error: a device showed its pending item in the list of a namesake, and its user changed the item there. That change went to the item, in the first job. Devices now [show an op only on the record that it names](restored-edit-shows-on-a-namesake-here.md).
 
 **Test.** `TestAnEditFromBeforeARestoreReachesNoNamesake` in `internal/shard/space/restored_test.go`, `TestAnEditSaysAfterARestoreWhichRecordItMeans` in `client/restore_test.go`, and "an edit says after a restore which record it means" in `js/client/test/restores.test.ts`.
 

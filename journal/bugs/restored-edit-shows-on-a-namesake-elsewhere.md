@@ -7,8 +7,8 @@ In a few reads the edit was no longer pending, since an edit that is shown in an
 **Cause.** A restore sets each pending edit's `seen` to 0. `editsTo` in `arrivals.ts` and `arrivals.go` takes the record in the edit's own space for a namesake of an arrival only if it had come there by `seen`.
 No record that has moved in passes that test, so the edit is taken to be for the arrival in the other space. The edit names its record's identity, but only `noteNamesakes` reads that, and only for the edit's own space.
 
-**Fix.** None yet. An edit should be shown on an arrival only if that has the identity which the edit names.
+**Fix.** In both clients, an op is for an arrival if that is [the record that it names](positions-cannot-tell-namesakes-apart.md), and not if it is another. Only an op that names none, or a pending create, still goes by positions.
 
-**Test.** The first test in `lab/bugs/restore-misplaces-a-pending-edit.test.js` is expected to fail.
+**Test.** "after a restore, a pending edit stays off a namesake in another space" in `js/client/test/moves.test.ts`, and `TestAfterARestoreAPendingEditStaysOffANamesakeInAnotherSpace` in `client/namesake_test.go`.
 
 **Cost.** None.

@@ -6,8 +6,10 @@ The server gave it to the first.
 **Cause.** There are two. `unsee` in `copies.ts` drops the edit's `gone` and `identities` at the news of a restore, while the old records stay on show until their download.
 After the download, `noteNamesakes` should put those back. But it takes any record that is newer than the last restore before the edit's own for that record, made again. So once a space has been restored, it spares no later namesake at the next restore.
 
-**Fix.** None yet. An edit should be shown only on a record with the identity that it names.
+**Fix.** Both clients now show a pending op only on [the record that it names](positions-cannot-tell-namesakes-apart.md), and a pending child only below the parents that it names. They decide that as they read, so there is no note for a restore or a race to lose, and `noteNamesakes` has gone.
+A create of a new record still shows on whichever has its id, since the server will merge the two, unless a restore has brought that one back.
 
-**Test.** The last two tests in `lab/bugs/restore-misplaces-a-pending-edit.test.js` are expected to fail.
+**Test.** "in random stories, a pending edit shows on its own job and on no other" and the three tests before it in `js/client/test/restores.test.ts`, and `TestAPendingEditToALostRecordDoesNotShowOnAnotherWithItsID` and `TestAPendingCreateShowsOnNoRecordThatARestoreHasBroughtBack` in `client/restore_test.go`.
+The two expected failures with real restores no longer showed the bug, and have been removed. The run of restores with seed 9202 had no edit on a namesake.
 
-**Cost.** None.
+**Cost.** If a create is rejected and a colleague's record has its id, the server may still apply the edits that were made on top of it to that record. The device shows those only once the feed has brought them.

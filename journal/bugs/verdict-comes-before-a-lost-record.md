@@ -6,8 +6,8 @@ The device stored the verdict, and was killed before its feed had brought the cr
 **Cause.** A verdict does not wait for the feed. That does no harm as a rule, since the edit stays on top of the device's copy of its record. Here the device has no copy.
 The check allows the same for an edit that the device has itself sent again, but B3 has no such exception.
 
-**Fix.** None yet. The device could keep the edit pending until its cursor has reached the verdict, if it lacks one of the edit's records.
+**Fix.** If an edit from before a restore is applied while the device lacks one of its records, both clients list it as pending until the feed reaches it, and only then tell the app of its verdict. It is not sent again meanwhile.
 
-**Test.** "an edit is shown once it is acknowledged, though a restore had lost its job" in `js/client/test/restores.test.ts` is expected to fail.
+**Test.** "an edit is shown once it is acknowledged, though a restore had lost its job" in `js/client/test/restores.test.ts`, and `TestAnEditIsPendingUntilItsLostRecordHasComeAgain` in `client/restore_test.go`.
 
-**Cost.** None.
+**Cost.** Such a verdict waits for the feed. In the SDK, if the device keeps the space and does not follow it, that is until it does.

@@ -93,6 +93,6 @@ export function install(tx: Transaction, { space, cursor, time }: Snapshot): boo
   tx.records.install(space);
   tx.delete(DAMAGED, space);
   forgetFormer(tx, space);
-  tx.put(SPACES, space, { cursor, time, downloaded: cursor });
+  tx.put(SPACES, space, { cursor, time });
   return true;
 }

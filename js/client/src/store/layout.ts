@@ -148,8 +148,6 @@ export interface StoredConflict extends Conflict {
 /** A space of which the device keeps a copy. */
 export interface SpaceCopy {
   cursor: number;
-  /** The cursor of its last download. The log has brought all that is later. */
-  downloaded?: number;
   /** Of the change at the cursor. By it a lone node can tell that it has since lost that change. */
   time?: number;
   download?: Download;

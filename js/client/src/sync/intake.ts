@@ -78,8 +78,7 @@ export function applyChanges(tx: Transaction, all: Change[], translator: Transla
     get: (table, id) => tx.records.get(space, table, id),
     put: (table, id, body) => tx.records.put(space, table, id, body),
   });
-  const { downloaded } = tx.get(SPACES, space) ?? {};
-  tx.put(SPACES, space, { cursor: lastOf(last), time: last.time, downloaded });
+  tx.put(SPACES, space, { cursor: lastOf(last), time: last.time });
   if (moved) showUnchanged(tx, moved, translator);
   for (const change of changes)
     if (change.author === device(tx).author) absorbChange(tx, change, by);
