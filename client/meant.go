@@ -83,16 +83,19 @@ func (e *Edit) isFromBefore() (restored bool) {
 	return restored
 }
 
-// isAhead reports whether an edit has been applied to a record that a restore had lost, and that the feed has yet to bring again.
-// The app could not see it, so it counts as pending until then.
+// isAhead reports whether an edit has been applied, and cannot be shown until the feed brings it. It counts as pending until then.
+// That is so if a restore had lost its record, or if it was made on a rejected create and has gone to a colleague's record.
 func (c *Client) isAhead(e *Edit) bool {
-	if !e.isWhollyApplied() || e.entry.Logged || e.entry.Left || e.entry.Erased != nil || !e.isFromBefore() {
+	if !e.isWhollyApplied() || e.entry.Logged || e.entry.Left || e.entry.Erased != nil {
 		return false
 	}
 	s := c.space(e.Space)
 	return s.followed && s.denied == "" && s.replica.Cursor < e.entry.Through && slices.ContainsFunc(e.ops, func(op lens.Op) bool {
-		named := op.Meant.Record()
-		return named.Identity != 0 && !named.New && s.stored(keyOf(&op)) == nil
+		named, stored := op.Meant.Record(), s.stored(keyOf(&op))
+		if !named.New {
+			return named.Identity != 0 && e.isFromBefore() && !stored.Is(s.name, named.Identity)
+		}
+		return op.Kind != lens.Create && stored != nil && !stored.Is(s.name, named.Identity) && !s.view().Record(op.Table, op.ID).Is(s.name, named.Identity)
 	})
 }
 

@@ -469,6 +469,20 @@ func TestAnEditIsPendingUntilItsLostRecordHasComeAgain(t *testing.T) {
 	}
 }
 
+func TestAnEditOnARejectedCreateIsPendingUntilItShowsOnAColleaguesRecord(t *testing.T) {
+	s := newScene(t, 1, jobsAndPhotos)
+	create, update := must.Get(s.Create("jobs", "j", nil)), must.Get(s.Update("jobs", "j", map[string]any{"name": "Ana's"}))
+	s.log(lens.Create, "name", "Bo's")
+	must.Do(t, (*device)(s.client).Outcome(&wire.Run{Space: s.name, Launch: create.entry.Launch, Seq: 1, Edits: wire.MakeEdits("", "")},
+		&wire.Outcome{Status: wire.Decided, Through: 3, Rejections: []wire.Rejection{{Seq: 1, Count: 1, Code: lens.RuleRefused}}}))
+	if len(s.client.Pending()) != 1 {
+		t.Errorf("the edit is acknowledged, and the name is %v", s.read("name"))
+	}
+	if s.echo(update, update.entry.Body); len(s.client.Pending()) != 0 || s.read("name") != "Ana's" {
+		t.Errorf("%d edits are pending, and the name is %v", len(s.client.Pending()), s.read("name"))
+	}
+}
+
 func TestAnEditOnTopOfACreateThatMayBeRejectedNamesThat(t *testing.T) {
 	s := newScene(t, 2, "{create: jobs, fields: {kind: string, name: string}}", `{partition: jobs, into: alarms, where: 'kind == "alarm"'}`)
 	create := must.Get(s.Create("jobs", "j", map[string]any{"kind": "tag"}))

@@ -9,7 +9,7 @@ After the download, `noteNamesakes` should put those back. But it takes any reco
 **Fix.** Both clients now show a pending op only on [the record that it names](positions-cannot-tell-namesakes-apart.md), and a pending child only below the parents that it names. They decide that as they read, so there is no note for a restore or a race to lose, and `noteNamesakes` has gone.
 A create of a new record still shows on whichever has its id, since the server will merge the two, unless a restore has brought that one back.
 
-**Test.** "in random stories, a pending edit shows on its own job and on no other" and the three tests before it in `js/client/test/restores.test.ts`, and `TestAPendingEditToALostRecordDoesNotShowOnAnotherWithItsID` and `TestAPendingCreateShowsOnNoRecordThatARestoreHasBroughtBack` in `client/restore_test.go`.
+**Test.** "in random stories, a pending edit shows on its own job and on no other" and the four tests before it in `js/client/test/restores.test.ts`, and `TestAPendingEditToALostRecordDoesNotShowOnAnotherWithItsID` and `TestAPendingCreateShowsOnNoRecordThatARestoreHasBroughtBack` in `client/restore_test.go`.
 The two expected failures with real restores no longer showed the bug, and have been removed. The run of restores with seed 9202 had no edit on a namesake.
 
-**Cost.** If a create is rejected and a colleague's record has its id, the server may still apply the edits that were made on top of it to that record. The device shows those only once the feed has brought them.
+**Cost.** If a create is rejected and a colleague's record has its id, the server may still apply the edits that were made on top of it to that record. The device shows those only once the feed has brought them, and [lists them as pending until then](verdict-comes-before-a-lost-record.md).

@@ -14,6 +14,7 @@ import { dismiss, dropSetAside, isOwn, isPending, setEditAside } from "./store/q
 import { mayRead } from "./store/readers.js";
 import type { Bucket } from "./store/rows.js";
 import type { Store } from "./store/store.js";
+import { isRecord, storedIdentity } from "./sync/arrivals.js";
 import type { EditInfo, PendingEdit, RejectedEdit } from "./types.js";
 import type { SetAsideEdit, Verdict } from "./types.js";
 import { describe, translate } from "./view/describe.js";
@@ -138,24 +139,24 @@ export class Ledger {
   }
 
   /**
-   * Reports whether an edit has been applied to a record that a restore had lost, and that the feed has yet to bring again.
-   * The app could not see it, so it counts as pending until then.
+   * Reports whether an edit has been applied, and cannot be shown until the feed brings it. It counts as pending until then.
+   * That is so if a restore had lost its record, or if it was made on a rejected create and has gone to a colleague's record.
    */
   private isAhead(
     key: string,
-    { space, ops, through, absorbed, left, erased }: QueuedEdit,
+    { space, ops, through = 0, absorbed, left, erased }: QueuedEdit,
   ): boolean {
     const { rows } = this.store;
-    if (through === undefined || absorbed || left || erased || readBefore(ops[0]) === undefined)
-      return false;
+    if (through <= cursorOf(rows, space) || absorbed || left || erased) return false;
     if (rows.get(REJECTED, key) || rows.get(DISMISSED, key) || !mayRead(rows, space, this.user))
       return false;
     const view = this.views.space(space);
-    view.refresh();
-    return (
-      cursorOf(rows, space) < through &&
-      ops.some((op) => meant(op)[0] && !view.record(op.table, op.id).born)
-    );
+    return ops.some((op) => {
+      const [[identity, isNew], isRestored] = [meant(op), readBefore(op) !== undefined];
+      if (!identity || !(isRestored || (isNew && storedIdentity(rows, space, op)))) return false;
+      view.refresh();
+      return !isRecord(space, view.record(op.table, op.id), identity);
+    });
   }
 
   private presentEdit(key: string, edit: WrittenEdit): EditInfo {

@@ -1132,6 +1132,23 @@ test("a form that is open across a restore is saved on its job, and on no namesa
   await expect(jobs.update(k, { name: "Typed" })).rejects.toMatchObject({ code: "record_missing" });
 });
 
+test("an edit on a rejected create is pending until it shows on a colleague's job", async () => {
+  const { db, jobs, op, log, reject, acceptAhead, echo } = await world(inline(PHOTOS));
+  await jobs.create({ id: "j" });
+  await pass();
+  const { verdict } = await jobs.update("j", { name: "Ana's" });
+  await log(op(CREATE, "jobs/j", { name: "Bo's" }));
+  await reject("rule_refused");
+  await acceptAhead(1);
+  expect([db.pending.length, jobs.get("j").name]).toEqual([1, "Bo's"]);
+  await echo();
+  expect([await verdict, db.pending, jobs.get("j").name]).toEqual([
+    { status: "applied" },
+    [],
+    "Ana's",
+  ]);
+});
+
 // Each job has a name of its own, which Ana copies into her edits to it. None of those gets a verdict.
 test("in random stories, a pending edit shows on its own job and on no other", async () => {
   const schema = inline(
