@@ -660,8 +660,8 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A write to a field that is made from child rows is acknowledged and never shows](unwrapped-row-write-unseen.md)
 - [`uploaded()` failed for a photo that had arrived](uploaded-fails-in-a-full-storage.md)
 - [To save an unchanged value with `create` overwrites what the version cannot show](upsert-overwrites-unseen-detail.md)
-- [A push with many rejections got no verdict while downloads filled the links between nodes](verdicts-wait-behind-downloads.md)
 - [An acknowledged edit is not shown until its lost record has come again](verdict-comes-before-a-lost-record.md)
+- [A push with many rejections got no verdict while downloads filled the links between nodes](verdicts-wait-behind-downloads.md)
 - [The simulator took a shard for whole a moment before a replica had its vote back](whole-before-the-vote-is-back.md)
 - [An old app corrects the number of a flat, and the city becomes "5 High St"](whole-write-recuts-parts.md)
 - [A device shows the new children of a moved record that it withholds](withheld-record-shows-children.md)
@@ -710,5 +710,3 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A retried item is taken for an equal one that a colleague has just added](retried-item-is-taken-for-an-equal-one.md)
 - [After a restore, only the first of two additions that undo a removal is told of](second-resent-addition-undoes-a-removal.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
-- [An acknowledged edit is not shown until its lost record has come again](verdict-comes-before-a-lost-record.md)
-- [A word that is cut for the second time stays, if its author has missed over 16 KiB of additions](word-cut-again-far-behind.md)
