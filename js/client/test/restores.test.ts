@@ -1196,19 +1196,20 @@ test("in random stories, a pending edit shows on its own job and on no other", a
     };
     for (const [step, n] of [...events, ["save", 0] as const]) {
       const [name, next] = [jobs.get("j")?.name, all[n]];
+      if (step === "download" || step === "restore") here = next;
       if (step === "edit" && name) void jobs.update("j", { note: edited.add(name) && name });
       else if (step === "photo" && name)
         void photos.create({ job: "j", note: pictured.push(name) && name });
       else if (step === "create" && !here && next) await w.log((here = next));
       else if (step === "depart" && here) await w.depart(here).then(() => (here = undefined));
-      else if (step === "download") await w.load(other, ...((here = next) ? [here] : []));
+      else if (step === "download") await w.load(other, ...(next ? [next] : []));
       else if (step === "hold") gate ??= new Promise((resolve) => (open = resolve));
       else if (step === "save") await save();
       else if (step === "restore") {
         await w.hear(++epoch);
         await save();
         check();
-        await w.download(other, ...((here = next) ? [here] : []));
+        await w.download(other, ...(next ? [next] : []));
       }
       check();
     }

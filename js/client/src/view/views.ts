@@ -9,7 +9,6 @@ import {
   BUNDLES,
   CATALOG,
   cursorOf,
-  device,
   FORMER,
   QUEUE,
   READERS,
