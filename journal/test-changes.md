@@ -752,4 +752,4 @@ The core may now take 134,000 bytes, which is weaker. [That fix](bugs/int-over-f
 The expected failure "an edit that is made while a rejection is being saved says that it rests on that create" asked for an entry that is [no longer needed](bugs/edit-made-as-its-create-is-rejected.md). Its replacement asks that the edit names the rejected create, and that it does not show on the other record.
 Two tests sent a download whose records were meant to be the same as before, but had other identities: "such a sum starts from its children as the edit will find them", and that of a new job that is held steady. Those records now keep their identities, and the assertions are the same.
 `TestAPendingEditToALostRecordDoesNotShowOnAnotherWithItsID` has both cases of the test that it replaces, and two more. The expected failures in `lab/bugs/restore-misplaces-a-pending-edit.test.js` have become tests beside the two clients.
-The SDK's core may now take 132,000 bytes, which is weaker. These fixes and the identities on which they rest took it to 131,661.
+The SDK's core may now take 134,000 bytes, which is weaker. These fixes took it to 133,251.

@@ -12,4 +12,4 @@ A create of a new record still shows on whichever has its id, since the server w
 **Test.** "in random stories, a pending edit shows on its own job and on no other" and the four tests before it in `js/client/test/restores.test.ts`, and `TestAPendingEditToALostRecordDoesNotShowOnAnotherWithItsID` and `TestAPendingCreateShowsOnNoRecordThatARestoreHasBroughtBack` in `client/restore_test.go`.
 The two expected failures with real restores no longer showed the bug, and have been removed. The run of restores with seed 9202 had no edit on a namesake.
 
-**Cost.** The SDK's core passes 131,000 bytes. If a create is rejected and a colleague's record has its id, the server may still apply the edits that were made on top of it to that record. The device shows those only once the feed has brought them, and [lists them as pending until then](verdict-comes-before-a-lost-record.md).
+**Cost.** The SDK's core passes 133,000 bytes. If a create is rejected and a colleague's record has its id, the server may still apply the edits that were made on top of it to that record. The device shows those only once the feed has brought them, and [lists them as pending until then](verdict-comes-before-a-lost-record.md).
