@@ -690,8 +690,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
-- [An edit that is made while a rejection is being saved does not say that it rests on that create](edit-made-as-its-create-is-rejected.md)
-- [A pending edit to a device's own new record shows on a namesake](edit-to-a-new-record-shows-on-a-namesake.md)
 - [A device hides its pending edit to a record that another writer's create has made again](edit-to-a-remade-record-is-hidden.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
@@ -701,12 +699,5 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
-- [An edit that a restore gives a second chance is hidden until the download](refused-edit-is-hidden-after-a-restore.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
-- [After a restore, a device shows a pending edit on a namesake in another space](restored-edit-shows-on-a-namesake-elsewhere.md)
-- [After a restore that lost nothing, a device shows a pending edit on a namesake in its own space](restored-edit-shows-on-a-namesake-here.md)
-- [An addition that is sent again does nothing if a second restore loses the change that brought its item](resent-addition-rests-on-a-lost-change.md)
-- [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
-- [A retried item is taken for an equal one that a colleague has just added](retried-item-is-taken-for-an-equal-one.md)
-- [After a restore, only the first of two additions that undo a removal is told of](second-resent-addition-undoes-a-removal.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
