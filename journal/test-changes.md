@@ -753,3 +753,7 @@ The expected failure "an edit that is made while a rejection is being saved says
 Two tests sent a download whose records were meant to be the same as before, but had other identities: "such a sum starts from its children as the edit will find them", and that of a new job that is held steady. Those records now keep their identities, and the assertions are the same.
 `TestAPendingEditToALostRecordDoesNotShowOnAnotherWithItsID` has both cases of the test that it replaces, and two more. The expected failures in `lab/bugs/restore-misplaces-a-pending-edit.test.js` have become tests beside the two clients.
 The SDK's core may now take 134,000 bytes, which is weaker. These fixes took it to 133,251.
+
+## Shares under a device's pending edits
+
+The reference now [keeps a record's shares](bugs/checker-forgets-shares-under-pending-edits.md) when it applies pending edits, as it does for logged ones. A read must still equal one of as many states as before, and some of those states have changed. This has not had a second reader.

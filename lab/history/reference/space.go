@@ -328,6 +328,10 @@ func (s *Space) begin(t *Translator, op Op, index int, at *Origin) *record {
 				r.cells = append(r.cells, new(*c)) // a copy, since an edit marks the cells that it meets
 			}
 			r.born, r.deletion, r.alive = under.born, under.deletion, slices.Clone(r.cells)
+			r.shares, r.strays = slices.Clone(under.shares), slices.Clone(under.strays)
+			for _, a := range under.additions {
+				r.additions = append(r.additions, addition{a.Stamp, a.slot, maps.Clone(a.words)})
+			}
 		}
 		s.records[op.Key] = r
 	}
