@@ -757,3 +757,7 @@ The SDK's core may now take 134,000 bytes, which is weaker. These fixes took it 
 ## Shares under a device's pending edits
 
 The reference now [keeps a record's shares](bugs/checker-forgets-shares-under-pending-edits.md) when it applies pending edits, as it does for logged ones. A read must still equal one of as many states as before, and some of those states have changed. This has not had a second reader.
+
+## A part whose whole was replaced by somebody who saw it
+
+The reference [no longer requires a conflict](bugs/checker-wants-a-replaced-part-reported.md) with such a part when a later write meets it. It still allows one, and still requires the conflict with the write that replaced it. This has not had a second reader.

@@ -234,6 +234,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A follower of `changes` got no further on a record with a long chain of merges](changes-stall-on-a-long-chain.md)
 - [Two different changes that a newer version cannot tell apart lost one in silence](changes-that-look-the-same.md)
 - [The checker forgot who had added which words when it worked out a device's read](checker-forgets-shares-under-pending-edits.md)
+- [The checker wanted a conflict for a value that had been replaced knowingly](checker-wants-a-replaced-part-reported.md)
 - [A child that is made while its parent's departure is being saved stays on show](child-made-as-its-parent-leaves.md)
 - [A claim let a writer put a value of the wrong type into the log](claim-logs-a-forged-base.md)
 - [Loose items that a lens had clamped away come back, sixty additions later](clamped-remainder-comes-back.md)

@@ -19,3 +19,6 @@ and `TestANodeDoesNotAskForHugePages` finds 8 GiB marked for huge pages. `make b
 
 **Cost.** More CPU for each live edit. [The earlier measurements](../live-edits.md#the-results) put huge pages at 7%, and the collector's pace was one
 of five changes that together saved 12%. Published figures of throughput were measured with both.
+
+**Review.** We put the old collector and huge pages back, and both tests failed as above. Nothing else in the node sets the collector's pace or asks for huge pages. An operator's own `GOGC`, or a kernel that gives huge pages to every process, can still bring either half of the cause back.
+We did not run the attack again, since the machine was too busy for a p99 to mean anything. So this checks that the cause is gone, and not that P17 holds.

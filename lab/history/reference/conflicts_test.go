@@ -60,3 +60,46 @@ func TestAValueThatHasBeenReplacedIsNotLostAgain(t *testing.T) {
 		}
 	}
 }
+
+// Ana's empty district makes the postcode "-1", which does not split into her values again. Bo sees that postcode and replaces it, so
+// Cy's later write takes nothing from Ana.
+func TestAPartThatItsWholeHasReplacedKnowinglyIsNotLostAgain(t *testing.T) {
+	catalog := schema.NewCatalog()
+	for _, source := range []string{
+		"{version: 1, steps: [{create: c, fields: {postcode: string}}]}",
+		`{version: 2, steps: [{split: c.postcode, into: [district, sector], pattern: '^(?P<district>[a-z]+)-(?P<sector>[0-9]+)$'}]}`,
+	} {
+		entry, _, err := migration.Publish(catalog, must.Get(migration.Parse("test.yaml", []byte(source))))
+		catalog = must.Get(catalog.Apply(must.Get(entry, err)))
+	}
+	translator, space := must.Get(reference.New(catalog.Versions())), reference.NewSpace()
+	var told []string
+	for i, w := range []struct {
+		author, field string
+		version       uint32
+		seen          uint64
+		value, base   any
+	}{
+		{"office", "postcode", 1, 0, "a-1", nil},
+		{"ana", "district", 2, 1, "", "a"},
+		{"bo", "postcode", 1, 2, "none", "-1"},
+		{"cy", "district", 2, 1, "c", "a"},
+	} {
+		op := reference.NamedOp{Op: "create", Collection: "c", ID: "r", Set: map[string]any{w.field: w.value}}
+		if w.base != nil {
+			op.Op, op.Base = "update", map[string]any{w.field: w.base}
+		}
+		ops := must.Get(translator.Resolve(w.version, []reference.NamedOp{op}))
+		ops[0].OnTop = w.author == "bo"
+		from := &reference.Origin{Stamp: reference.Stamp{Position: uint64(i + 1), Version: w.version, Author: w.author, Launch: 1}, Seen: w.seen, Head: 2, Latest: 2,
+			Saw: func(s reference.Stamp) bool { return s.Position <= w.seen }}
+		for _, c := range space.Apply(translator, ops, from) {
+			if c.Required {
+				told = append(told, c.Lost.Author)
+			}
+		}
+	}
+	if !slices.Equal(told, []string{"bo"}) {
+		t.Errorf("%v must be told of a loss, and not Bo alone", told)
+	}
+}

@@ -188,6 +188,7 @@ type meeting struct {
 	// stands reports whether what a rival changed is still there, although its slot was not kept.
 	stands func(*cell) bool
 	// supplants reports whether the write was rebased, and has itself given one of its parts another value than its author saw there.
+	// An author who saw the whole as the record held it has seen the part too, even if the whole does not split into that part again.
 	supplants func(*cell) bool
 	// mistaken reports whether the write replaced a rival's value, which only looks like the one that its author saw.
 	mistaken func(*cell) bool
@@ -304,7 +305,7 @@ func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, fro
 		m.supplants = func(last *cell) bool {
 			rule, isPart := c.contested[last.slot]
 			return c.contested[c.slot] == rebasing && isPart && rule == "" && from.Saw(last.Stamp) &&
-				same(before[last.slot], saw[last.slot]) && !same(before[last.slot], after[last.slot])
+				(same(before[last.slot], saw[last.slot]) || same(before[c.slot], saw[c.slot])) && !same(before[last.slot], after[last.slot])
 		}
 		c.kept = m.kept(c.slot)
 	}
