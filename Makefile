@@ -203,7 +203,7 @@ damage:
 planted-bugs:
 	go run ./lab/faults/plant
 
-# Whole clusters in the simulator, and then the bugs that it must catch. About six hours of CPU.
+# Whole clusters in the simulator, and then the bugs that it must catch. Over ten hours of CPU.
 simulate:
 	go run ./lab/sim/simulate -seeds 100000
 	go run ./lab/sim/simulate -seeds 100000 -seed 1000000

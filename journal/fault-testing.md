@@ -251,6 +251,45 @@ Each device's conflicts, about 400 in all for each history, were then compared w
 At `c8debcbf`, which is near the code that failed, one history of 100 failed. That led to [a download that left conflicts out](bugs/download-omits-conflicts-of-moved-writes.md). It is unlikely to be the same bug, since it needs a device that has never written to the space.
 With that fixed, 81 histories passed. No device lacked a conflict in the eleven runs with moves above.
 
+## Every line at `19ee9150`
+
+We set out to run all of `make faults` and `make simulate`, from binaries that were built once. We had about 14 of 32 cores for 75 minutes, at a load average of 100 to 490.
+**The first line of `make faults` got through 32 of its 200 seeds.** A run of it now takes about nine minutes of CPU, and not 140 s, so that line alone needs about 30 hours. In profiles, most of that was the devices' showing of their pending edits, and the checker.
+The other seven lines ran whole. Most seeds ran as commands of their own, with the line's flags and `--seed`.
+
+| Line of `make faults` | Seeds | Result |
+|---|---|---|
+| 200 runs | 1 to 32 | 30 passed. **13 ran out of time**, and passed when run again. **22 failed** P12: [the checker was wrong](bugs/checker-wants-a-replaced-part-reported.md) |
+| Four long faults | 1 to 4 | Passed |
+| A zone dead and a store stuck, for six minutes each | 1 | Passed |
+| A replaced machine wakes | 1 to 4 | Passed |
+| Zones | 1 to 4 | Passed |
+| Five replicas | 1 to 4 | Passed |
+| Moves | 1 to 20 | 16 passed. **4, 5 and 6 ran out of time.** Run again, 4 and 6 passed. **5 then failed** P2 and P6, **and so did 18**: [the checker was wrong](bugs/checker-forgets-shares-under-pending-edits.md) |
+| Erasures under 20 faults | | Passed |
+
+The four that ran out of time did so in the same minutes, when eleven clusters shared about four cores. Their devices did not drain within the two minutes. With moves, each log grew by 600 entries or more in every whole 10 s of that wait. In seed 13, the devices took up to 77 s
+just to open their stores, and the one that failed had nothing left to send. Those four histories are incomplete, and could not be checked. From then on each run had about two cores, and none ran out of time. To make that change we interrupted seeds 16 to 21, and 7 to 9 with moves, and began them again.
+The history of seed 12 was whole by then, and was checked by itself.
+
+Seven of the ten lines of `make simulate` ran whole, and no seed failed: 10,000 seeds from 2,000,000; 2,000 from 3,000,000 and from 4,000,000; 300 with real shards; 10 with a death at each step; the cluster of 1,000 nodes; and the planted bugs, of which all 43 were caught.
+**The two lines of 100,000 seeds, and the 1,000 seeds with moves, had not finished** when this was written. The first had about 40 minutes of CPU, and the last a few, with no failure. The line from seed 1,000,000 had not begun.
+
+### The twelve nodes at a twentieth of their size
+
+These ran one after another on one cluster of twelve processes, at `3cec160b`: 9,000 devices and 4.5 million records, with room for 920 connections a node. Each reached its final checks, and **none had a violation.**
+The nodes and the generator had three to six cores between them, so this time they were short of CPU. The times of acks say little, since the generator was up to two minutes late. The full size would need about 60 cores and 360 GB of disk.
+
+| Run | At full size | Here |
+|---|---|---|
+| The storm's rate for 15 minutes | Folding was unpaid after 11 minutes | It was paid in 0.3 s, after 23 million edits |
+| One node frozen for 30 s, and later another cut off for 30 s | Devices waited 36 s | The slowest took 8.4 s, and the longest stall was 2.5 s |
+| One node dead and five restarted in turn | A device waited 111 s, and a node took over 15 s to stop | **87 s, and three nodes took over 15 s to stop.** The longest stall was 18.9 s |
+| Two weeks away | Three shards stalled for 116 s | The longest stall was 10.1 s. The slowest device took 126 s |
+
+So the third run's delays came back, at a load average of 450 to 490. Each of the three slow nodes gave up closing its files after 15 s and exited, as it should, and its successor started. The last two stopped in 2 and 7 s, as the load fell.
+We then stopped three more nodes under load, to take their stacks, and each was gone in 3 to 8 s. **So we put the slow stops down to the lack of CPU, but have not seen what they waited for.**
+
 ## Changes to the tests, checked
 
 Whenever a fault test changed, somebody who had not written the change checked that it was as strict as before. **These were not,** and were mended:
