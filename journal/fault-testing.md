@@ -272,8 +272,8 @@ The four that ran out of time did so in the same minutes, when eleven clusters s
 just to open their stores, and the one that failed had nothing left to send. Those four histories are incomplete, and could not be checked. From then on each run had about two cores, and none ran out of time. To make that change we interrupted seeds 16 to 21, and 7 to 9 with moves, and began them again.
 The history of seed 12 was whole by then, and was checked by itself.
 
-Seven of the ten lines of `make simulate` ran whole, and no seed failed: 10,000 seeds from 2,000,000; 2,000 from 3,000,000 and from 4,000,000; 300 with real shards; 10 with a death at each step; the cluster of 1,000 nodes; and the planted bugs, of which all 43 were caught.
-**The two lines of 100,000 seeds, and the 1,000 seeds with moves, had not finished** when this was written. The first had about 40 minutes of CPU, and the last a few, with no failure. The line from seed 1,000,000 had not begun.
+Eight of the ten lines of `make simulate` ran whole, and no seed failed: 10,000 seeds from 2,000,000; 2,000 from 3,000,000 and from 4,000,000; 300 with real shards; 1,000 with moves; 10 with a death at each step; the cluster of 1,000 nodes; and the planted bugs, of which all 43 were caught.
+**The two lines of 100,000 seeds had not finished** when this was written. The first had had about 40 minutes of CPU, with no failure. The line from seed 1,000,000 had not begun.
 
 ### The twelve nodes at a twentieth of their size
 
