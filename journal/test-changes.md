@@ -761,3 +761,6 @@ The reference now [keeps a record's shares](bugs/checker-forgets-shares-under-pe
 ## A part whose whole was replaced by somebody who saw it
 
 The reference [no longer requires a conflict](bugs/checker-wants-a-replaced-part-reported.md) with such a part when a later write meets it. It still allows one, and still requires the conflict with the write that replaced it. This has not had a second reader.
+## An item that comes back twice
+
+The expected failure `TestAnItemThatGainedASuffixComesBackOnce` passed, because the server rejected its last edit. It has [another story](bugs/namesakes-are-confused.md), which shows the bug, and asks the same of it. This has not had a second reader.

@@ -202,6 +202,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Ordinary additions to a sum kept a cell each, until the record's quota was full](additions-fill-the-quota.md)
 - [An amendment changed the default unit of a record that a new app had created](amend-changes-default-of-part.md)
 - [An amendment can double an item that has no key](amend-doubles-item-without-a-key.md)
+- [An amendment did not repair a moved item that two lenses convert](amend-misses-an-item-behind-two-lenses.md)
 - [An amendment did not repair the untouched items of an array that has no key](amend-misses-items-without-a-key.md)
 - [An amendment moved a new repair to the other side of a partition](amend-moves-created-record.md)
 - [An amendment moved a new repair to the jobs, because it had since been given a part](amend-moves-record-whose-pin-lapsed.md)
@@ -395,6 +396,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A create that may only add took an item back from the record to which it had been moved](import-takes-back-a-moved-item.md)
 - [An item that was put in the middle of a list went to its end](inserted-item-goes-last.md)
 - [An addition to an int reads one less than was written, if the sum is held in fractions that round](int-over-fractions-reads-short.md)
+- [An item that an old app had moved changed its id when a new app moved it back](item-comes-back-under-another-id.md)
 - [An addition that is made again doubles an item, if the device cannot prove that a change brought it along](item-is-doubled-for-want-of-proof.md)
 - [A rule that reads `parent` refuses an item's rightful removal by an old app](item-leaves-list-under-no-parent.md)
 - [Moving an item to another record dropped the fields that the mover could not see](item-move-drops-hidden-fields.md)
@@ -490,6 +492,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Founders on early disks began a second history, although their seeds spanned the zones](old-copies-that-know-their-seeds.md)
 - [A node on an old disk applied a command that the other replicas had refused](old-disk-applies-refused-command.md)
 - [After an amendment, a form could overwrite a colleague with no conflict](old-lens-hides-a-forms-conflict.md)
+- [An old removal doubled an item for a writer with no cursor](old-removal-doubles-an-item.md)
 - [An old space keeps a late edit to an erased record's item, once it has dropped its log](old-space-keeps-edit-to-erased-item.md)
 - [A replica whose state was replaced by an older copy could refuse a command that it had applied](older-copy-hides-what-was-applied.md)
 - [Going back to an older SDK deleted the pending edits of an encrypted store](older-sdk-wipes-newer-store.md)
@@ -567,6 +570,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A word that is cut for the second time stays, in a race behind a lens that spells it otherwise](respelled-word-cut-again.md)
 - [A respelled word that was written anew is cut in silence, if the colleagues' texts are far larger than the cutter's](respelled-word-in-a-long-text.md)
 - [A word that was written anew under another spelling is cut by somebody who had not seen that](respelled-word-written-anew.md)
+- [Ten offline moves made an array too large for a rule to read](restatements-hold-edits-under-a-rule.md)
 - ["Apply again" could not restore a parent that had moved](restore-after-move-misses-parent.md)
 - [An addition counts twice after a restore, if its field had no value in the backup](restore-counts-twice.md)
 - [After a restore, a change to a rejected create reaches the record that has its id](restore-forgets-a-rejected-create.md)
@@ -702,4 +706,5 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
+- [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)

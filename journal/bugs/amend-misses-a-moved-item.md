@@ -11,7 +11,7 @@ It works in both directions, so a value that a newer version wrote also survives
 
 The restatement is not an op of the edit's version. Its conflicts are hidden, since the move beside it has the same ones, and it is left out of the work that a refusal keeps.
 
-Each move leaves two cells, so the steps used to run out at the 39th item that was moved into one record. Once an array is slow to fold, the server now empties it, which drops its cells, and writes it again: whole in the mover's slot, and then in each other slot what only that side had written. It does so only if every version then reads the same, with the lenses as they are and with blank ones. It does so after a few moves, since a rule that reads the array otherwise met its limit of 64 KiB at the tenth, and the move was held.
+Each move leaves two cells, so the steps used to run out at the 39th item that was moved into one record. Once an array is slow to fold, the server now empties it, which drops its cells, and writes it again: whole in the mover's slot, and then in each other slot what only that side had written. It does so only if every version then reads the same, with the lenses as they are and with blank ones. It does so after about twenty moves, or after a few if a rule reads the array, since that otherwise met its limit of 64 KiB at the tenth, and the move was held.
 
 Wherever a restatement is left out, the record gets a note of that. `migrate amend` and `migrate rollback --amend` then fail, after the amendment has taken effect, and list those records. They also fail if a shard could not be asked.
 
@@ -31,3 +31,8 @@ unseen change, and with the move still offline. The server and both devices read
 Two things were wrong. [A rule judged the restatement](rule-refuses-a-restatement.md), which is fixed. [A late move that follows its records to another space](item-move-is-split-between-spaces.md) was not restated, which is fixed too.
 The held move also showed a conflict after the amendment, as did a held change of the length, which has no restatement. Each had a base that the wrong lens had made.
 `TestTheWorkOfARefusedMoveHasNoRestatement` and `TestAMoveWithNoRoomForItsRestatementIsStillRelocated` in `internal/shard/space/items_test.go` are new, and each fails without its part of the fix. No test keeps a restatement's side of a conflict.
+
+A second review was of writing an array afresh. We played some thousands of random histories with every possible rewrite and with none, and compared each version's view after each edit. They had six migrations, three kinds of id, late changes, removals and moves by old and new apps, and rejections.
+No view differed before an amendment, so no late edit was lost, reverted or doubled. In a few histories a conflict went missing, and we did not find out whether it had been needed. We ran only the Go code.
+Three things broke: [an item behind two lenses](amend-misses-an-item-behind-two-lenses.md) and [a rule's limit](restatements-hold-edits-under-a-rule.md), which are fixed, and [the loser of a later conflict](rewritten-array-names-the-mover.md), which is fixed in part.
+Where a later version had removed one field of the items and added another, the array was seldom written afresh.

@@ -10,7 +10,7 @@
 
 **Fix.** None yet for a removed item that two edits bring back, which is a conflict, and a fix for the rest. A first fix mended those three ways one by one, and left 3 silent faults in 130,000 histories, and many more that had a conflict about something else. Two rules now close the family (`model/lens/namesakes.go`).
 
-- No move brings an item into a record under an id that another has, or has had. It gains a suffix instead. For that, a record remembers the hashes of the last 256 ids that have been removed from it, if old apps choose them. A record and an id then name one item for good, and the departures lead to where it is.
+- No move brings an item into a record under an id that another has, or has had. It gains a suffix instead. For that, a record remembers the hashes of the last 256 ids that have been removed from it, if old apps choose them. A record and an id then name one item for good, and the departures lead to where it is. [A removal that the mover has seen no longer counts](item-comes-back-under-another-id.md).
 - A device may know an item by another record or id, since its move was rejected or the server chose the id. Each such arrival leaves a note, and the device's latest says what it means. A move leaves a departure only under the item's real id.
 
 An app can still create an item under an id that another has had. An edit then goes to the one that has all the values of its base which the other has, and more. If neither does, it is rejected, and kept. So is a move on top of a pending edit that would replace a namesake.
@@ -21,8 +21,11 @@ One in 20,000 differs. The part had gained a suffix and been removed, and two la
 **Test.** `model/lens/namesakes_test.go` has the stories and the comparison. `TestAnEditReachesItsOwnItemAfterANamesakeHasHadItsID` and the two after it are in `model/lens/relocate_test.go`, and `TestAChangeThatMayBeForEitherOfTwoNamesakesIsRejected` is in `internal/shard/space/items_test.go`.
 `TestAnItemThatGainedASuffixComesBackOnce` in `model/lens/known_test.go` is expected to fail.
 
-**Cost.** An item's id may gain a suffix at the server that its mover's device had not given it. That also befalls one which an old app had cut from a record and added to another, if a new app moves it back. Every write to an extracted array is now decoded, and a removal rewrites the record's row of departures.
+**Cost.** An item's id may gain a suffix at the server that its mover's device had not given it. Every write to an extracted array is now decoded, and a removal rewrites the record's row of departures.
 About 3% of those histories have an edit that the server rejects, nearly always on top of a rejected move.
 
 **Review.** This was of the first part of the fix. Its test of a doubtful change fails without the rejection. We read the new code for orders of maps and for work that is not counted, and found nothing that replicas could disagree on. We played no further random histories.
 With items that are plain values, [the comparison of two namesakes panicked](plain-namesakes-panic.md), which is fixed.
+
+A second review was of the two rules. We played the comparison with unique ids 24,000 more times, with more removals and syncs. Three histories differed: two in which a removed part came back twice, with conflicts, and one in which a namesake was removed.
+That one [is fixed, and so is the suffix that an item gained with no namesake at all](item-comes-back-under-another-id.md). The expected failure had stopped showing its bug, since its last edit was rejected, and has a new story. We did not try erasure or the TypeScript SDK.

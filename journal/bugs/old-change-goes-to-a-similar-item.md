@@ -21,3 +21,5 @@ To read an old app's conflict with a new app's removal takes three more writes t
 **Review.** This was of the first part of the fix. The first vector fails with the Go fix undone, and both pass in TypeScript. We played 128 more stories in Go, with and without a conversion, in which the new app's edits kept their bases.
 The old app changed the item once or twice, cleared a field or removed it. Around the removal, the similar item was created before or after, changed or replaced, and either app added a third. Each story in which a change reached the similar item had a conflict.
 A change to an item that had been moved, not removed, followed it. We found nothing new.
+
+A second review was of the counts. We read them for writers whose cursor says too little, and found that [an old removal doubled an item for one with no cursor](old-removal-doubles-an-item.md), which is fixed. We played no further random stories of replaced items.

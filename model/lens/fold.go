@@ -59,14 +59,14 @@ type fold struct {
 	wanted  slotSet
 	steps   []step // last first
 	in, out []any
-	blank   bool // lenses over items compute nothing: see restate.go
+	blank   schema.Slot // the lens over items that computes nothing, if any, or [everyLens]: see restate.go
 }
 
 var folds = sync.Pool{New: func() any { return new(fold) }}
 
 func newFold(g *graph) *fold {
 	f := folds.Get().(*fold)
-	f.states, f.blank = resize(f.states, len(g.slots)), false
+	f.states, f.blank = resize(f.states, len(g.slots)), 0
 	f.wanted = resize(f.wanted, g.words())
 	return f
 }
@@ -155,7 +155,7 @@ func (f *fold) planHops(route []*hop) {
 
 // run carries values across one lens. It holds all the rules for defaults and failures.
 func (f *fold) run(h *hop) {
-	if f.blank && h.items != nil {
+	if h.items != nil && (f.blank == everyLens || f.blank == h.lens) {
 		f.runBy(h, h.items.RunBlank)
 	} else {
 		f.runBy(h, h.run)

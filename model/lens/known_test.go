@@ -54,6 +54,14 @@ func TestAnAmendmentRepairsManyItemsWhoseMoverHadMissedAWrite(t *testing.T) {
 	}
 }
 
+// So many parts arrive that the array is written afresh, as the mover's.
+func TestTheAuthorOfALostValueIsToldAlthoughItsArrayWasWrittenAfresh(t *testing.T) {
+	t.Parallel()
+	if !clashAfterMoves(30) {
+		must.KnownBug(t, "Bo is not told")
+	}
+}
+
 // A sum is empty in finer units, and arbitrary lenses make a figure of that. Somebody who has seen everything adds to it, on top of a pending edit.
 func TestAnAdditionOnTopGivesOtherVersionsTheSameThoughALensMakesAFigureOfNothing(t *testing.T) {
 	w := world{arbitrary: true}
@@ -62,17 +70,19 @@ func TestAnAdditionOnTopGivesOtherVersionsTheSameThoughALensMakesAFigureOfNothin
 	}
 }
 
-// Bo moves a part to where its namesake was, so it gains a suffix. Ana removes it, and two edits then bring it back, each under the id that it knows.
+// Bo moves a part to where its namesake is, so it gains a suffix, and removes it. Two edits then bring it back, each under the id that it knows.
 func TestAnItemThatGainedASuffixComesBackOnce(t *testing.T) {
 	d := newTwin("p", "p", "r")
-	d.edit(1, "x", nil, false)
+	d.edit(0, "y", map[string]any{"job": "e"}, false)
+	d.tablets[1] = d.copy("bo", 2)
 	d.edit(1, "y", map[string]any{"job": "a"}, false)
-	d.edit(0, "y", nil, false)
-	d.edit(2, "y", map[string]any{"size": 7}, false)
-	d.edit(1, "y", map[string]any{"job": "b"}, false)
+	d.edit(1, "y", nil, false)
+	d.edit(0, "x", map[string]any{"job": "e"}, false)
+	d.edit(2, "y", map[string]any{"size": 6}, false)
+	d.edit(0, "y", map[string]any{"job": "b"}, false)
 	if got := partsAt(d.State, 1); len(d.shown) == 0 {
 		t.Errorf("the parts are %q, with no conflict", got)
-	} else if len(got) != 2 {
+	} else if len(got) != 3 {
 		must.KnownBug(t, "the parts are %q", got)
 	}
 }

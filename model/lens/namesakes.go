@@ -11,10 +11,14 @@ import (
 
 // Jobs a and b may each have a part p. Two rules keep an edit from reaching the wrong one as they move.
 //
-//   - No move brings an item into a record under an id that another has, or has had. It gains a suffix instead.
-//     So a record and an id name one item for good, and the departures lead from there to where it is.
+//   - No move brings an item into a record under an id that another has, or has left it with. It gains a suffix instead.
+//     So a record and an id name one item, and the departures lead from there to where it is.
 //   - A device may know an item by another record or id, since its move was rejected or the server chose the id. Each such
 //     arrival leaves a departure that is undone, and the device's latest says what it means.
+//
+// An old app moves a part by removing it from one job and adding it to another. So once a mover has seen a removal, its item may be
+// the removed one, and keeps its id. The record notes that the id is reused, and an edit from before then is in doubt unless its
+// base has the item just as that is.
 //
 // An app can still create an item under an id that another has had. Those two are told apart by their values: see [relocation.places].
 
@@ -144,11 +148,67 @@ func (r *relocation) freeID(w *arrayWrite, op *Op, at itemAt, to arrival, id str
 			return wanted
 		}
 		last, found := r.destination(w, item)
-		if isUnused := !found && !r.wasRemoved(item) && !r.wasRemoved(last); (isUnused || last == at) && !r.has(w, item) && !to.hasOther(id) {
-			break
+		if last != at && (found || r.missesRemoval(item) || r.missesRemoval(last)) || r.has(w, item) || to.hasOther(id) {
+			continue
+		} else if last != at && (r.wasRemoved(item) || r.wasRemoved(last)) {
+			for _, note := range r.gone(w, item) {
+				note.Added, note.Author = 1, r.from.Author
+				r.moves = append(r.moves, note)
+			}
 		}
+		break
 	}
 	return id
+}
+
+// missesRemoval reports whether an item has been removed after the cursor of the edit's device. An HTTP writer's move starts from the present.
+func (e *ItemEdit) missesRemoval(item itemAt) bool {
+	return e.from.Launch != 0 && e.hasGone(item, func(d Departure) bool { return d.Added == 0 && d.Position > e.from.Seen })
+}
+
+// isReused reports whether a move has brought an item under the id of one that had been removed, after a position.
+// The moves of one author, if that is given, do not count.
+func (e *ItemEdit) isReused(item itemAt, after uint64, author string) bool {
+	return e.hasGone(item, func(d Departure) bool {
+		return d.Added > 0 && d.Position > after && (author == "" || d.Author != author)
+	})
+}
+
+// seenBy returns how much of the log the bases of an op surely include. Those of one that is made again are older than its cursor.
+func (e *ItemEdit) seenBy(op *Op) uint64 {
+	if op.Repeats() != 0 {
+		return 0
+	}
+	return e.from.Seen
+}
+
+// meetsReused reports whether a write changes an item whose id has been reused in its record, unseen.
+func (e *ItemEdit) meetsReused(w *arrayWrite) bool {
+	e.departures(w.record)
+	return slices.ContainsFunc(e.tallies[w.record], func(d Departure) bool { return d.Gone != 0 && d.Added > 0 && d.Position > e.seenBy(&e.ops[w.op]) }) &&
+		slices.ContainsFunc(w.changed(), func(n int) bool {
+			return e.isSpent() || e.isReused(itemAt{w.record, rowID(w.record.id, w.base[n])}, e.seenBy(&e.ops[w.op]), e.from.Author)
+		})
+}
+
+// passesReused reports whether the way to an item of a write's base leads through an id that has been reused since.
+func (r *relocation) passesReused(w *arrayWrite, op *Op, n int) bool {
+	item, isAlias := r.meant(itemAt{w.record, rowID(w.record.id, w.base[n])})
+	after, author := r.seenBy(op), r.from.Author
+	if isAlias {
+		author = ""
+	}
+	for taken := map[itemAt]bool{}; !taken[item] && !r.isSpent(); author = "" {
+		if r.isReused(item, after, author) {
+			return true
+		}
+		d, ok := r.lastMove(item)
+		if taken[item] = true; !ok || d.To == "" || d.Position < after {
+			break
+		}
+		item, after = itemAt{key{item.record.table, d.To}, d.arrivesAs()}, d.Position
+	}
+	return false
 }
 
 // meetsNamesake reports whether a write moves an item to a record that has had an item with its id.
@@ -172,7 +232,7 @@ func (e *ItemEdit) gone(w *arrayWrite, item itemAt) []ItemMove {
 	if _, isGuessed := w.rows.guessedBy(); isGuessed || !isChosen(item.id) {
 		return nil
 	}
-	return []ItemMove{{item.record.table, item.record.id, Departure{Tally: Tally{Array: e.rowsFor(w.slot).id}, Gone: hashOfID(item.id)}}}
+	return []ItemMove{{item.record.table, item.record.id, Departure{Position: e.from.Position, Tally: Tally{Array: e.rowsFor(w.slot).id}, Gone: hashOfID(item.id)}}}
 }
 
 // goneBy returns the notes of the items that a write removes. Those that it moves have their departures.
@@ -194,8 +254,12 @@ func (e *ItemEdit) goneBy(w *arrayWrite) (notes []ItemMove) {
 
 // wasRemoved reports whether an item with some id has been removed from a record.
 func (e *ItemEdit) wasRemoved(item itemAt) bool {
+	return e.hasGone(item, func(Departure) bool { return true })
+}
+
+func (e *ItemEdit) hasGone(item itemAt, meets func(Departure) bool) bool {
 	e.departures(item.record)
 	hash := hashOfID(item.id)
 	e.steps += len(e.tallies[item.record])
-	return slices.ContainsFunc(e.tallies[item.record], func(d Departure) bool { return d.Gone == hash })
+	return slices.ContainsFunc(e.tallies[item.record], func(d Departure) bool { return d.Gone == hash && meets(d) })
 }

@@ -127,3 +127,47 @@ func TestARejectedMoveThatItsDeviceHasDroppedMisleadsNoLaterEdit(t *testing.T) {
 		t.Errorf("the parts are %q", got)
 	}
 }
+
+// No two parts have ever had one id. An old app moves one by two writes, and a new app moves it back.
+func TestAnItemThatAnOldAppHadMovedComesBackUnderItsID(t *testing.T) {
+	d := newTwin("p", "q", "r")
+	cy := d.copy("cy", 1)
+	a, _ := cy.Get(1, "jobs", "a")
+	d.log(cy, lens.NamedOp{Op: "update", Collection: "jobs", ID: "a", Set: map[string]any{"parts": []any{}}, Base: a}, false)
+	d.log(cy, lens.NamedOp{Op: "update", Collection: "jobs", ID: "e", Set: map[string]any{"parts": a["parts"]}}, false)
+	d.tablets[0] = d.copy("ana", 2)
+	d.edit(0, "x", map[string]any{"job": "a"}, false)
+	d.edit(1, "x", map[string]any{"size": 1}, false)
+	if part, _ := d.Get(2, "parts", "p"); fmt.Sprint(part["job"], " ", part["size"]) != "a 1" || len(d.List(2, "parts")) != 3 {
+		t.Errorf("the parts are %v", d.List(2, "parts"))
+	}
+}
+
+// Ana removes a part, and later moves its namesake to where it was. Neither app's late change to the first may reach the second.
+func TestALateChangeToARemovedItemSparesOneThatHasMovedInUnderItsID(t *testing.T) {
+	for _, late := range []int{1, 2} {
+		for _, way := range [][]string{{"a"}, {"a", "e"}} {
+			d := newTwin("p", "p", "r")
+			d.edit(0, "x", nil, false)
+			d.tablets[0] = d.copy("ana", 2)
+			for _, job := range way {
+				d.edit(0, "y", map[string]any{"job": job}, false)
+			}
+			if refused := d.edit(late, "x", map[string]any{"size": 1}, false); !refused {
+				t.Errorf("after moves to %q, tablet %d leaves %q", way, late, partsAt(d.State, 1))
+			}
+		}
+	}
+}
+
+// Bo's tablet shows x in job b under the id that y really has there, since his moves were rejected. Ana has removed x.
+func TestAMoveOfARemovedItemTakesNoNamesakeWithIt(t *testing.T) {
+	d := newTwin("p", "p", "r")
+	d.edit(0, "x", nil, false)
+	d.edit(1, "y", map[string]any{"job": "a"}, true)
+	d.edit(1, "x", map[string]any{"job": "b"}, true)
+	d.edit(1, "x", map[string]any{"job": "a"}, false)
+	if got := partsAt(d.State, 1); !slices.Contains(got, "y in b: <nil> <nil>") {
+		t.Errorf("the parts are %q", got)
+	}
+}

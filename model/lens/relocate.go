@@ -39,7 +39,8 @@ type Departure struct {
 	Tally
 	// Unrestated, with no Item and no counts, says that an amendment would not repair some item of the tally's array: see restate.go.
 	Unrestated bool
-	// Gone, likewise, is the hash of the id of an item that has been removed from it: see namesakes.go.
+	// Gone, likewise, is the hash of the id of an item that has been removed from it. If Added is 1, a move has
+	// since brought an item with that id: see namesakes.go.
 	Gone uint32
 }
 
@@ -154,6 +155,8 @@ type ItemEdit struct {
 	copyings []copying
 	// MayLeave, if it is set, reports whether the ops on a record may be decided later and elsewhere, when that has changed.
 	MayLeave func(table schema.Slot, id string) bool
+	// RuleLimit, if it is set, returns the weight up to which a write rule can read the cells of a slot, or 0 if none reads them.
+	RuleLimit func(table, slot schema.Slot) int
 }
 
 // ItemEdit reads no record.
@@ -497,7 +500,7 @@ func (e *ItemEdit) MayMistake() bool { return e.mistakes }
 func (e *ItemEdit) MayRelocate() bool {
 	return slices.ContainsFunc(e.writes, func(w *arrayWrite) bool {
 		return len(w.goesTo) > 0 && (e.from.Seen+1 < e.from.Position || e.ops[w.op].followsPending() || w.slot.converts(e.catalog.Latest())) ||
-			w.claims != nil || e.meetsMoved(w) || e.meetsNamesake(w) || e.mayChangeRemoved(w) || e.steps > MaxUnpaidSteps
+			w.claims != nil || e.meetsMoved(w) || e.meetsNamesake(w) || e.meetsReused(w) || e.mayChangeRemoved(w) || e.steps > MaxUnpaidSteps
 	})
 }
 
@@ -579,7 +582,7 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 			if w.rewritten {
 				w.paired = nil
 			}
-			if (outdated[w] || r.meetsMoved(w) || r.meetsNamesake(w) || r.mayChangeRemoved(w)) && r.record(w.record).Status() == Live {
+			if (outdated[w] || r.meetsMoved(w) || r.meetsNamesake(w) || r.meetsReused(w) || r.mayChangeRemoved(w)) && r.record(w.record).Status() == Live {
 				before, noted := len(r.ops), len(r.moves)
 				r.relocate(w, &op)
 				for ; noted < len(r.moves); noted++ {
@@ -703,7 +706,7 @@ func (r *relocation) array(record key, s *slot) []any {
 		r.arrays[record] = map[*slot][]any{}
 	}
 	slots := append(slices.DeleteFunc(slices.Clone(r.extracted), func(rows *slot) bool { return rows == s || !s.sets(rows) }), s)
-	for i, state := range r.meteredStates(&r.meter, slots, r.record(record).Cells, false) {
+	for i, state := range r.meteredStates(&r.meter, slots, r.record(record).Cells, 0) {
 		r.arrays[record][slots[i]], _ = state.value.([]any)
 	}
 	return r.arrays[record][s]
@@ -1063,6 +1066,9 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		if !found && fate < 0 && !moves && w.slot.def.Type.Keyed {
 			w.goneAlready++
 		}
+		if id := rowID(w.record.id, was); !found && !isUnchanged && places != nil && isChosen(id) && r.has(w, itemAt{w.record, id}) {
+			r.mistakes = true // it has been removed, and the write would reach a namesake
+		}
 		r.mistakes = r.mistakes || found && at.doubtful
 		switch {
 		case r.isSpent():
@@ -1089,6 +1095,9 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		present := r.array(at.record, w.slot)
 		is := present[i]
 		was = w.like(was, is)
+		isReused := r.isReused(itemAt{at.record, at.id}, r.seenBy(op), r.from.Author)
+		r.mistakes = r.mistakes || !same(was, is) && (isReused && at.undone || r.passesReused(w, op, n)) ||
+			isReused && moves && at.record == to.record && to.hasOther(at.id) // the write still has the removed one
 		var changed any // is nil if the write removes the item
 		if moves {
 			changed, to.rewritten = w.like(to.ours[to.index], is), true
@@ -1169,8 +1178,9 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 // had renamed. They must leave the write, since an array that has one id twice cannot merge.
 func (r *relocation) yielding(w *arrayWrite, places map[int]place) map[int]bool {
 	owners, yielding := map[string]int{}, map[int]bool{}
-	for n, at := range places {
-		if at.record == w.record {
+	for n, item := range w.base {
+		at := places[n]
+		if _, owned := owners[at.id]; at.record == w.record && (!owned || at.id != rowID(w.record.id, item)) {
 			owners[at.id] = n
 		}
 	}

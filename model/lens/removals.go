@@ -29,7 +29,7 @@ func MergeOldTallies(all []Departure) []Departure {
 	known, gone := map[Departure]bool{}, map[schema.Slot]int{}
 	for i, d := range slices.Backward(all) {
 		if d.Unrestated || d.Gone != 0 {
-			if known[d] || d.Gone != 0 && gone[d.Array] == maxGone {
+			if d.Position = 0; known[d] || d.Gone != 0 && gone[d.Array] == maxGone {
 				all[i] = Departure{}
 			} else if known[d] = true; d.Gone != 0 {
 				gone[d.Array]++
@@ -161,7 +161,7 @@ func (e *ItemEdit) mayChangeRemoved(w *arrayWrite) bool {
 }
 
 // doubtReplaced marks the places of the items that a lens would take for present ones, if some must have been replaced.
-// here has the places of the present items.
+// here has the places of the present items. Only a cursor shows that a removal was unseen, so without one that is never sure.
 func (r *relocation) doubtReplaced(w *arrayWrite, found map[int]place, here []place) {
 	missing := r.unseenRemovals(w)
 	if missing == 0 {
@@ -183,7 +183,7 @@ func (r *relocation) doubtReplaced(w *arrayWrite, found map[int]place, here []pl
 	}
 	for n, i := range alike {
 		if at := here[i]; missing > 0 {
-			at.alike, at.replaced, at.content = true, missing == len(alike), w.contentOf(present[i])
+			at.alike, at.replaced, at.content = true, missing == len(alike) && r.seenBy(&r.ItemEdit.ops[w.op]) > 0, w.contentOf(present[i])
 			found[n] = at
 		}
 	}

@@ -139,3 +139,17 @@ func TestAnOldAppsLateChangeNeverReachesAnotherItemInSilence(t *testing.T) {
 		}
 	}
 }
+
+// A writer that sends no cursor may have seen any removal. Its change to a part that a colleague has just corrected must not double that.
+func TestAnOldRemovalDoublesNoItemForAWriterWithNoCursor(t *testing.T) {
+	for name, translator := range shelves() {
+		d := newShelf(translator, "x", "y")
+		d.do(d.copy("bo", 2), "delete", "y", nil)
+		cy := d.copy("cy", 1)
+		d.do(d.copy("bo", 2), "update", "x", map[string]any{"note": "worn"})
+		cy.seen = 0
+		if d.do(cy, "update", "x", map[string]any{"colour": "red"}); len(d.List(2, "parts")) != 1 || d.colours()["x"] != "red" {
+			t.Errorf("%s: the parts are %v", name, d.List(2, "parts"))
+		}
+	}
+}

@@ -193,7 +193,7 @@ func (t *Translator) beyondConversions(s *slot) []*slot {
 }
 
 // arraysIn returns what some slots hold in a record, or nothing unless they all hold arrays of one length.
-func (r *relocation) arraysIn(cells []Cell, blank bool, slots ...*slot) (arrays [][]any) {
+func (r *relocation) arraysIn(cells []Cell, blank schema.Slot, slots ...*slot) (arrays [][]any) {
 	for i, state := range r.meteredStates(&r.meter, slots, cells, blank) {
 		array, _ := state.value.([]any)
 		if arrays = append(arrays, array); state.untranslated || len(arrays[i]) != len(arrays[0]) {
@@ -203,10 +203,62 @@ func (r *relocation) arraysIn(cells []Cell, blank bool, slots ...*slot) (arrays 
 	return arrays
 }
 
+// everyLens makes all the lenses over items blank.
+const everyLens = ^schema.Slot(0)
+
+// writtenIn is [relocation.arraysIn] without the values that a lens has computed.
+//
+// Suppose that millimetres become centimetres, and those metres. With both lenses blank, a write of millimetres changes no
+// centimetres, and so leaves the metres that it should replace. So a value must also stay when each lens alone is blank.
+func (r *relocation) writtenIn(cells []Cell, slots ...*slot) [][]any {
+	written := r.arraysIn(cells, everyLens, slots...)
+	var lenses []schema.Slot
+	for _, h := range slots[0].route {
+		if h.remembers() && len(h.to) > 1 && h.items.Computes() {
+			lenses = append(lenses, h.lens)
+		}
+	}
+	for n := 0; len(lenses) > 1 && written != nil && n < len(lenses); n++ {
+		for i, array := range r.arraysIn(cells, lenses[n], slots...) {
+			written[i] = common(written[i], array, slots[i].def.Type.Keyed).([]any)
+		}
+	}
+	if r.isSpent() {
+		return nil
+	}
+	return written
+}
+
+// common returns a value with null for each part that another has as null. The id of a keyed item stays.
+func common(v, other any, keyed bool) any {
+	switch v := v.(type) {
+	case []any:
+		items := slices.Clone(v)
+		others, _ := other.([]any)
+		for i := 0; len(others) == len(items) && i < len(items); i++ {
+			items[i] = common(items[i], others[i], keyed)
+		}
+		return items
+	case map[string]any:
+		fields := maps.Clone(v)
+		others, _ := other.(map[string]any)
+		for name, field := range v {
+			if !keyed || name != "id" {
+				fields[name] = common(field, others[name], false)
+			}
+		}
+		return fields
+	}
+	if other == nil {
+		return nil
+	}
+	return v
+}
+
 // writtenItems returns the items that a slot held before the edit, by the ids of their rows, without the values that a lens had computed.
 func (r *relocation) writtenItems(at key, rows, far *slot) map[string]any {
 	items, record := map[string]any{}, r.space.Record(at.table, at.id).Clone()
-	shown, written := r.arraysIn(record.Cells, false, rows), r.arraysIn(record.Cells, true, far)
+	shown, written := r.arraysIn(record.Cells, 0, rows), r.writtenIn(record.Cells, far)
 	for i := 0; shown != nil && written != nil && len(shown[0]) == len(written[0]) && i < len(shown[0]); i++ {
 		items[rowID(at.id, shown[0][i])] = written[0][i]
 	}
@@ -224,12 +276,12 @@ func (r *relocation) restateIn(c copying, far *slot, written func(itemAt) any) b
 		return true // the write is rejected, or follows its record
 	}
 	start := r.steps
-	shown := r.arraysIn(record.Cells, false, w.rows, far, w.slot)
+	shown := r.arraysIn(record.Cells, 0, w.rows, far, w.slot)
 	if r.steps+3*(r.steps-start) > maxRelocationSteps {
 		return false // the three other folds would not fit
 	}
 	r.foldSteps[c.record] = max(r.foldSteps[c.record], r.steps-start)
-	blank := r.arraysIn(record.Cells, true, w.rows, far)
+	blank := r.writtenIn(record.Cells, w.rows, far)
 	if shown == nil || blank == nil || len(shown[0]) != len(blank[0]) {
 		return false
 	}
@@ -239,13 +291,15 @@ func (r *relocation) restateIn(c copying, far *slot, written func(itemAt) any) b
 	}
 	if same(base, ours) || !r.spend(alignSteps*weigh(ours)) {
 		return !r.isSpent()
+	} else if r.crowdsRules(c) && !r.mayRewrite(c) {
+		return false
 	}
 	op, after := r.restatement(c, arraySet(far, base, ours)), record.Clone()
 	if !r.tryOn(after, &op, len(r.ops)) {
 		return false
 	}
 	// A lens finds an item that has no key by its likeness, and must not take it for another, now or after an amendment.
-	nowShown, nowBlank := r.arraysIn(after.Cells, false, w.rows, far, w.slot), r.arraysIn(after.Cells, true, w.rows)
+	nowShown, nowBlank := r.arraysIn(after.Cells, 0, w.rows, far, w.slot), r.writtenIn(after.Cells, w.rows)
 	hasID := func(a, b any) bool { return rowID("", a) == rowID("", b) }
 	if !slices.EqualFunc(shown, nowShown, isAlike) || nowBlank == nil || !slices.EqualFunc(blank[0], nowBlank[0], hasID) {
 		return false
@@ -278,33 +332,47 @@ func (r *relocation) tryOn(record *Record, op *Op, index int) bool {
 	return true
 }
 
+// crowdsRules reports whether an array's cells have taken half of what a rule can read of them. Once they take all, edits to the record are held.
+func (r *relocation) crowdsRules(c copying) bool {
+	if r.RuleLimit == nil {
+		return false
+	}
+	limit := r.RuleLimit(c.record.table, c.write.slot.id)
+	array := Record{Cells: slices.DeleteFunc(slices.Clone(r.record(c.record).Cells), func(cell Cell) bool { return !c.write.slot.sets(r.slot(cell.Slot)) })}
+	return limit > 0 && array.Weight() > limit/2
+}
+
+// mayRewrite reports whether an array may be written afresh. The new cells are the mover's, whose later edits would take them
+// as seen. So the mover must have seen all that they stand for.
+func (r *relocation) mayRewrite(c copying) bool {
+	if r.MayLeave != nil && r.MayLeave(c.record.table, c.record.id) || r.space.Record(c.record.table, c.record.id).Status() != Live {
+		return false // the edit follows the record or creates it, perhaps in another space
+	}
+	mover := write{Translator: r.Translator, slot: c.write.slot, op: new(r.restatement(c, Set{})), from: *r.from}
+	hasStart := func(h *hop) bool { return h.items != nil && h.items.Start != nil } // a blank lens does not tell where that was used
+	mustStay := func(c Cell) bool { return mover.misses(&c) || c.Shares != nil && mover.overwrites(&c) }
+	return !slices.ContainsFunc(mover.slot.route, hasStart) && !slices.ContainsFunc(r.record(c.record).Cells, mustStay)
+}
+
 // rewriteIfLong keeps a run of moves from making an array too slow to restate, since each leaves two cells. It empties the array,
 // which drops its cells, and writes it again: whole in the mover's slot, and then in each other what only that side had written.
 //
-// The new cells are the mover's, whose later edits would take them as seen. So the mover must have seen all that they stand for.
+// A late write that clashes with a value of the old cells then names the mover as its loser, so this waits until it is needed.
 func (r *relocation) rewriteIfLong(c copying) {
-	if r.foldSteps[c.record] < maxRelocationSteps/256 || r.isSpent() || r.MayLeave != nil && r.MayLeave(c.record.table, c.record.id) {
+	if r.foldSteps[c.record] == 0 || r.isSpent() || r.foldSteps[c.record] < maxRelocationSteps/16 && !r.crowdsRules(c) || !r.mayRewrite(c) {
 		return
-	} else if r.space.Record(c.record.table, c.record.id).Status() != Live {
-		return // the edit creates it, perhaps in another space
 	}
 	own, record := c.write.slot, r.record(c.record)
 	family := slices.DeleteFunc((&contest{own: own, horizon: r.catalog.Latest()}).family(), func(s *slot) bool { return !s.shown })
 	empty := r.restatement(c, Set{Slot: r.beyondConversions(own)[0].id, Value: encodeArray(nil)})
-	mover := write{Translator: r.Translator, slot: own, op: &empty, from: *r.from}
-	hasStart := func(h *hop) bool { return h.items != nil && h.items.Start != nil } // a blank lens does not tell where that was used
-	mustStay := func(c Cell) bool { return mover.misses(&c) || c.Shares != nil && mover.overwrites(&c) }
-	if slices.ContainsFunc(own.route, hasStart) || slices.ContainsFunc(record.Cells, mustStay) {
-		return
-	}
-	shown, written := r.arraysIn(record.Cells, false, family...), r.arraysIn(record.Cells, true, family...)
+	shown, written := r.arraysIn(record.Cells, 0, family...), r.writtenIn(record.Cells, family...)
 	if shown == nil || written == nil || len(shown[0]) != len(written[0]) {
 		return
 	}
 	after, ops := record.Clone(), []Op{empty, r.restatement(c, arraySet(own, nil, shown[0]))}
 	isSound := r.tryOn(after, &ops[0], len(r.ops)) && r.tryOn(after, &ops[1], len(r.ops)+1)
 	for i := 1; isSound && i < len(family); i++ {
-		blank := r.arraysIn(after.Cells, true, family[i])
+		blank := r.writtenIn(after.Cells, family[i])
 		if blank == nil {
 			return
 		} else if base, ours := restated(shown[i], blank[0], written[i]); !same(base, ours) {
@@ -313,8 +381,8 @@ func (r *relocation) rewriteIfLong(c copying) {
 		}
 	}
 	isAsWritten := func(a, b []any) bool { return !lacks(a, b, true) && !lacks(b, a, true) } // an id may come from computed values
-	if isSound && len(after.Cells) < len(record.Cells) && slices.EqualFunc(shown, r.arraysIn(after.Cells, false, family...), isAlike) &&
-		slices.EqualFunc(written, r.arraysIn(after.Cells, true, family...), isAsWritten) {
+	if isSound && len(after.Cells) < len(record.Cells) && slices.EqualFunc(shown, r.arraysIn(after.Cells, 0, family...), isAlike) &&
+		slices.EqualFunc(written, r.writtenIn(after.Cells, family...), isAsWritten) {
 		r.records[c.record], r.ops = after, append(r.ops, ops...)
 	}
 }

@@ -233,3 +233,39 @@ func TestAnAmendmentNeverDoublesAnItemThatHasNoKey(t *testing.T) {
 		}
 	}
 }
+
+// Millimetres become centimetres, and those metres. A part that an old app had measured is moved by each of the newer versions.
+func TestAnAmendmentRepairsAMovedItemThatTwoLensesConvert(t *testing.T) {
+	versions := func(divisor string) *lens.Translator {
+		return extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {id: string, sku: string, mm: int}}}}",
+			toCentimetres("jobs.parts", divisor)+", {extract: jobs.parts, into: parts, parent: job}",
+			"{convert: parts, from: [cm], to: {m: number}, up: cm / 100.0, down: m * 100.0}")
+	}
+	d := &stockroom{State: lens.NewState(versions("1.0")), left: map[string][]lens.Departure{}}
+	for job, parts := range map[string][]any{"a": {map[string]any{"id": "p", "sku": "x", "mm": 200}}, "b": {}, "c": {}} {
+		d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: job, Set: map[string]any{"parts": parts}}, false)
+	}
+	d.log(d.copy("ana", 3), lens.NamedOp{Op: "update", Collection: "parts", ID: "p", Set: map[string]any{"job": "b"}}, false)
+	d.log(d.copy("bo", 2), lens.NamedOp{Op: "update", Collection: "parts", ID: "p", Set: map[string]any{"job": "c"}}, false)
+	if d.SetTranslator(versions("10.0")); fmt.Sprint(measures(d.State)) != "[x in c: 200 <nil>]" {
+		t.Errorf("a part of 200 mm reads %q", measures(d.State))
+	}
+}
+
+// clashAfterMoves has Bo change a part of job b, and Ana then move some others there. It reports whether Bo is told of Di's late change.
+func clashAfterMoves(count int) bool {
+	d := &stockroom{State: lens.NewState(measuredJobs("id: string, ", "10.0")), left: map[string][]lens.Departure{}}
+	d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "b", Set: map[string]any{"parts": []any{map[string]any{"id": "p", "sku": "x"}}}}, false)
+	di := d.copy("di", 1)
+	d.log(d.copy("bo", 2), lens.NamedOp{Op: "update", Collection: "parts", ID: "p", Set: map[string]any{"lot": "his"}}, false)
+	moveMany(d, count, true, func() *tablet { return d.copy("ana", 2) })
+	job, _ := di.Get(1, "jobs", "b")
+	d.log(di, lens.NamedOp{Op: "update", Collection: "jobs", ID: "b", Set: map[string]any{"parts": []any{map[string]any{"id": "p", "sku": "x", "lot": "hers"}}}, Base: job}, false)
+	return slices.ContainsFunc(d.shown, func(c lens.Conflict) bool { return c.Concerns("bo") })
+}
+
+func TestTheAuthorOfALostValueIsToldAlthoughItemsHaveMovedInBesideIt(t *testing.T) {
+	if !clashAfterMoves(12) {
+		t.Error("Bo is not told")
+	}
+}

@@ -122,7 +122,7 @@ func weighSet(v value.Raw, base value.Diff) int {
 
 // meteredStates is [Translator.statesOf], but gives nothing if the steps run out. Each step of the fold is counted by
 // the values that it meets, since a small cell may merge into a large array.
-func (t *Translator) meteredStates(m *meter, slots []*slot, cells []Cell, blank bool) (states []state) {
+func (t *Translator) meteredStates(m *meter, slots []*slot, cells []Cell, blank schema.Slot) (states []state) {
 	f := t.planFold(slots[0].graph.newReading(slots...).shape, cells)
 	defer f.release()
 	f.blank = blank

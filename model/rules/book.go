@@ -183,6 +183,14 @@ func (b *Book) Concerns(stored schema.Slot) bool {
 	return tb != nil && (len(tb.rules) > 0 || len(tb.slots) > 0 || tb.list != nil)
 }
 
+// Limit returns [MaxExcerptBytes] if the excerpts of a stored table have the cells of a slot, and otherwise 0.
+func (b *Book) Limit(stored, slot schema.Slot) int {
+	if tb := b.tables[stored]; tb != nil && tb.index(slot) >= 0 {
+		return MaxExcerptBytes
+	}
+	return 0
+}
+
 // Excerpted returns the stored tables whose records have excerpts, in order.
 func (b *Book) Excerpted() []schema.Slot {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.tables)), func(slot schema.Slot) bool { return len(b.tables[slot].slots) == 0 })

@@ -139,6 +139,7 @@ func (d *decision) followItems(seq uint64) (moves []lens.ItemMove, written []len
 	}
 	edit := t.ItemEdit(d.edit.Ops, d.origin(seq), d.space)
 	edit.MayLeave = func(table schema.Slot, id string) bool { return d.mayFollow(wire.Key{Table: table, ID: id}) }
+	edit.RuleLimit = d.book.Load().Limit
 	var claimed []lens.ItemMove
 	if d.isLate() {
 		claimed = edit.Claimed()

@@ -96,6 +96,7 @@ func (d *decision) restateParted(seq uint64, moves []lens.ItemMove) (_ []lens.It
 			}
 		}
 		edit := t.ItemEdit(d.edit.Ops, d.origin(seq), d.space)
+		edit.RuleLimit = d.book.Load().Limit
 		restatements, notes := edit.RestateArrivals(v, here)
 		ops, moves = slices.Concat(d.edit.Ops, restatements), append(moves, notes...)
 		return err

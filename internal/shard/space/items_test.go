@@ -482,6 +482,25 @@ func TestAnArrayThatIsWrittenAfreshStillMerges(t *testing.T) {
 	}
 }
 
+// Ana has missed Bo's write to job b, which therefore cannot be written afresh. Her moves must not make it too large for a rule.
+func TestRestatementsLeaveRoomForARuleToReadTheirArray(t *testing.T) {
+	var parts []any
+	for n := range 20 {
+		parts = append(parts, map[string]any{"id": fmt.Sprint(n), "mm": 200})
+	}
+	d := startMeasuredDepot(t, parts...)
+	d.publishRules(`{name: count, collection: inspections, on: update, allow: "size(after.parts) <= 100"}`)
+	seen := d.lowered(moving("0", "b")).Seen
+	d.sendNew(bo, d.lowered(op("create", "parts", "his", map[string]any{"job": "b"})))
+	for n := range parts {
+		move := d.lowered(moving(fmt.Sprint(n), "b"))
+		move.Seen = seen
+		if code := d.sendNew(ana, move); code != "" {
+			t.Fatalf("the verdict on move %d is %q: %s", n, code, d.keptIn(crew)[0].Reason)
+		}
+	}
+}
+
 // Bo has moved the part first. Ana's move then takes it from his job, and has nothing left to write in its first.
 func TestARuleDoesNotJudgeAWriteThatARelocationHasEmptied(t *testing.T) {
 	d := startDepot(t, part("p", ""))
