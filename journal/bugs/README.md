@@ -691,6 +691,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 
 - [An addition on top of a pending edit gives other versions another reading, if a lens has made a figure of an empty sum](addition-on-top-of-nothing-reads-otherwise.md)
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
+- [An amendment sends a change to another item, if items differ only in a converted field](amend-sends-a-change-to-another-item.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [After an unsafe recovery, a create changes an earlier record with its id](create-after-a-recovery-changes-a-namesake.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)

@@ -15,3 +15,6 @@ Merely to leave those fields out still doubled 7 of 2,000 random races, and none
 
 **Review.** This was of the first part of the fix. We had an old app replace a part with a similar one, in one write and in two, before and after a new app had written the array, and then sent a late change or removal of the first.
 The cost above was silent in one case that had been a conflict. [It is a conflict again](late-change-goes-to-a-similar-item.md).
+
+A second review was of the alignment without the converted fields. We played 1,500 random races on three items that differ only in such a field, in Go. An amendment changed the number of items in 27 without it, and in one with it.
+In 101 others [a change went to another item](amend-sends-a-change-to-another-item.md), as it did in 91 before. That is still open.
