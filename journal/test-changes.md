@@ -756,7 +756,8 @@ The SDK's core may now take 134,000 bytes, which is weaker. These fixes took it 
 
 ## Shares under a device's pending edits
 
-The reference now [keeps a record's shares](bugs/checker-forgets-shares-under-pending-edits.md) when it applies pending edits, as it does for logged ones. A read must still equal one of as many states as before, and some of those states have changed. This has not had a second reader.
+The reference now [keeps a record's shares](bugs/checker-forgets-shares-under-pending-edits.md) when it applies pending edits, as it does for logged ones. A read must still equal one of as many states as before, and some of those states have changed.
+A second reader found it as strict. The layer now gives what the log would give for the same edits, and it allows no further state. The review is in that entry.
 
 ## A part whose whole was replaced by somebody who saw it
 

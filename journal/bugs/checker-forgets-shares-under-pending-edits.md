@@ -11,3 +11,7 @@ Whether such a write continues its author's last one depends on the record's *sh
 **Test.** `TestPendingEditsMergeInALayerAsTheyDoInTheLog` in `lab/history/reference/layer_test.go`. It has a text only, so the history of seed 5 is all that shows the fix for sets.
 
 **Cost.** None to the product. The checker copies a little more for each read.
+
+**Review.** The test fails without the fix. So does the recorded history of seed 9301 (`--moves --nodes 3 --faults 12 --rate 600`), on one read of a text, and it passes with the fix and no other change. That device was right too.
+A share holds no pointer and an addition's words are copied, so a layer cannot change the space under it. All that a layer still lacks is `writers`, which decides conflicts and no value.
+We added `TestRandomEditsMergeInALayerAsTheyDoInTheLog`, in which three authors change a text and a set, and the log is cut at every edit. It fails without the fix, on a text. With the fix 500 stories passed, and it keeps 60.
