@@ -765,3 +765,8 @@ The reference [no longer requires a conflict](bugs/checker-wants-a-replaced-part
 ## An item that comes back twice
 
 The expected failure `TestAnItemThatGainedASuffixComesBackOnce` passed, because the server rejected its last edit. It has [another story](bugs/namesakes-are-confused.md), which shows the bug, and asks the same of it. This has not had a second reader.
+
+## Devices make namesakes in the run of restores
+
+Only the office had given a moved job's id to another, and it never sends a create again. Devices now do so too, which [found a bug](bugs/restore-merges-two-namesakes.md). This changes what each seed does, unless the run has `--skip own`.
+The checker lets the create of such a job be rejected as `id_taken` after a restore, since the id can then hold only one of the two. It judges the earlier kinds of edit as before.

@@ -7,10 +7,12 @@ import {
   DEVICES,
   editsOf,
   HTTP_WRITERS,
+  isOwnJob,
   judge,
   mortal,
   plain,
   recordOf,
+  SECOND_INITIAL,
   SPACES,
   VERSIONS,
 } from "./model.mjs";
@@ -93,7 +95,9 @@ export function check(record) {
   for (const x of of("verdict").filter((y) => y.status !== "applied")) {
     const fair =
       x.code === "id_taken"
-        ? edits.get(x.key).op === "create" && /^[pqd]\d/.test(edits.get(x.key).id)
+        ? edits.get(x.key).op === "create" &&
+          (/^[pqd]\d/.test(edits.get(x.key).id) ||
+            (isOwnJob(edits.get(x.key).id) && x.t > firstLoss))
         : x.code === "record_deleted"
           ? deletes(x.key).some((e) => e.t < x.t)
           : x.code === "record_missing" && (x.t > firstLoss || orphaned(x.key));
@@ -270,6 +274,10 @@ export function check(record) {
     "kills in a transaction": of("dies").filter((x) => x.inTransaction).length,
     "edits in Go or over HTTP": saved.filter((x) => !sendsAgain(x.key)).length,
     "of those lost by a restore": lost.length,
+    "namesakes made on devices": saved.filter(({ key }) => {
+      const { op, initial } = edits.get(key);
+      return op === "create" && initial >= SECOND_INITIAL;
+    }).length,
     repeated: repeated.size,
     rejected: rejected.size,
     conflicts: conflicts.length,

@@ -4,7 +4,7 @@ import fs from "node:fs";
 import { createRequire } from "node:module";
 import { pathToFileURL } from "node:url";
 import { now, rng, sdk, sleep } from "../lib.mjs";
-import { choose, collections, judge, SPACES } from "./model.mjs";
+import { choose, collections, judge, newJob, SECOND_INITIAL, SPACES } from "./model.mjs";
 
 const o = JSON.parse(process.argv[2]),
   { a, v, state } = o,
@@ -65,12 +65,34 @@ function read(more) {
   });
 }
 
+// It creates a job for the office to move. Once it shows that job in another space, it gives the id to a new one.
+const madeHere = new Map();
+function ownJob(space, key) {
+  const create = (id, initial) => ({
+      op: "create",
+      c: "jobs",
+      id,
+      initial,
+      values: newJob(v, initial),
+    }),
+    hasLeft = (id) => SPACES.some((x) => db.space(x).jobs.get(id)) && !db.space(space).jobs.get(id),
+    id = madeHere.get(space);
+  if (id && hasLeft(id) && !db.setAside.length) {
+    madeHere.delete(space);
+    return create(id, SECOND_INITIAL + r.int(0, 90));
+  }
+  if (id || r() > 0.1) return;
+  madeHere.set(space, `mobile_${key}`);
+  return create(`mobile_${key}`, r.int(10, 90));
+}
+
 let n = o.launch * 10000;
 async function write() {
   const space = r.pick(SPACES),
     key = `${a}-${++n}`,
     tick = Math.floor((now() - o.began) / 1200),
-    chosen = choose({ a, key, v, s: db.space(space), r, tick });
+    chosen =
+      (o.ownJobs && ownJob(space, key)) || choose({ a, key, v, s: db.space(space), r, tick });
   if (!chosen) return;
   const { values, ...what } = chosen;
   log("edit", { key, space, ...chosen });

@@ -62,6 +62,9 @@ const parts = (v, job) => {
   const [street, city] = v > 1 ? [job.street, job.city] : (job.address ?? "").split(", ");
   return { street, city };
 };
+// A device's own job is moved by the office, and the device then gives its id to another, which has a larger `initial`.
+export const isOwnJob = (id) => id.startsWith("mobile_");
+export const SECOND_INITIAL = 1000;
 export const mortal = (id) => /^c\d*[13]$/.test(id);
 const count = (v, job) => (v > 2 ? job.halves / 2 : job.count);
 
@@ -72,7 +75,11 @@ export function choose({ a, key, v, s, r, tick }) {
     namesakes = jobs
       .filter((x) => x.id.startsWith("mobile-"))
       .toSorted((x, y) => y.initial - x.initial),
-    job = (r() < 0.3 && r.pick(namesakes.slice(0, 2))) || r.pick(jobs),
+    ownJobs = jobs.filter((x) => x.id.startsWith(`mobile_${a}`)),
+    job =
+      (r() < 0.3 && r.pick(namesakes.slice(0, 2))) ||
+      (r() < 0.3 && r.pick(ownJobs)) ||
+      r.pick(jobs),
     add = r.int(1, 9),
     update = (c, rec, values, what) =>
       rec && { op: "update", c, id: rec.id, initial: rec.initial, values, ...what },

@@ -8,8 +8,10 @@ import {
   DEVICES,
   GO_DEVICES,
   HTTP_WRITERS,
+  isOwnJob,
   MIGRATIONS,
   newJob,
+  SECOND_INITIAL,
   SPACES,
   VERSIONS,
 } from "./model.mjs";
@@ -20,7 +22,7 @@ const { values: opt } = parseArgs({
     seed: { type: "string", default: "1" },
     nodes: { type: "string", default: "3" },
     rounds: { type: "string", default: "3" },
-    skip: { type: "string", default: "" }, // Any of restores, faults, kills, moves, namesakes, go and http.
+    skip: { type: "string", default: "" }, // Any of restores, faults, kills, moves, namesakes, own, go and http.
     keep: { type: "boolean" },
   },
 });
@@ -69,6 +71,7 @@ function device(a, state) {
   d.start = () => {
     const o = { a, state, began, seed: opt.seed, dir: w.dir, urls: c.urls, token: w.token(a) };
     Object.assign(o, { launch: ++d.launch, v: d.r.pick(VERSIONS), dieAt: d.r.int(1, 1500) });
+    o.ownJobs = has("moves") && has("own");
     d.p = start(
       process.execPath,
       [`${import.meta.dirname}/device.mjs`, JSON.stringify(o)],
@@ -135,6 +138,24 @@ const namesakes = (async () => {
     if (!left) continue;
     await create(101 + 2 * n, left).then(nap);
     if (m() < 0.3) await move(home, third).then(() => move(second, home));
+  }
+})();
+// Each job that a device has made for the purpose is moved once, and its author then gives its id to another.
+const ownMoves = (async () => {
+  const m = rng(`${opt.seed}/own`),
+    moved = new Set(),
+    call = (path, body) => c.call(path, body, { patience: 0 });
+  for (; has("moves") && has("own") && running; await sleep(200)) {
+    const [from, to] = m.shuffle(SPACES),
+      jobs = `/v1/spaces/${from}/records/jobs`,
+      { body } = await call(`${jobs}?version=1&limit=10000`);
+    for (const { id, initial } of body?.records ?? []) {
+      if (!isOwnJob(id) || initial >= SECOND_INITIAL || moved.has(id)) continue;
+      const path = `${jobs}/${id}/move?version=1`;
+      if ((await call(path, { to })).status !== 200) continue;
+      moved.add(id);
+      log("moved", { path, to });
+    }
   }
 })();
 
@@ -226,7 +247,7 @@ for (let round = 0; round < Number(opt.rounds); round++) {
   await sleep(r.int(500, 6000));
 }
 running = false;
-await Promise.all([...lives, moves, namesakes, ...others.map((x) => x.done)]);
+await Promise.all([...lives, moves, namesakes, ownMoves, ...others.map((x) => x.done)]);
 for (const d of devices) d.tell({ writing: false, mortal: false, online: true });
 await sleep(2000);
 for (const d of devices) await d.up.then(() => d.tell({}));
