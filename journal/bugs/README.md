@@ -706,6 +706,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
+- [A restore that loses two records with one id makes one record of them](restore-merges-two-namesakes.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
