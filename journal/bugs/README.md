@@ -692,7 +692,9 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An addition on top of a pending edit gives other versions another reading, if a lens has made a figure of an empty sum](addition-on-top-of-nothing-reads-otherwise.md)
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [An amendment sends a change to another item, if items differ only in a converted field](amend-sends-a-change-to-another-item.md)
+- [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
+- [The correction of a refused value conflicts with an unrelated change](corrected-edit-conflicts-with-a-bystander.md)
 - [After an unsafe recovery, a create changes an earlier record with its id](create-after-a-recovery-changes-a-namesake.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
@@ -705,8 +707,10 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
+- [A device shows a moved item twice while its change to it waits](pending-change-doubles-a-moved-item.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [A restore that loses two records with one id makes one record of them](restore-merges-two-namesakes.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
+- [After a relaunch, a retry conflicts with the device's own earlier edit](retry-conflicts-with-its-own-device.md)
 - [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
