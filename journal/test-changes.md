@@ -770,3 +770,7 @@ The expected failure `TestAnItemThatGainedASuffixComesBackOnce` passed, because 
 
 Only the office had given a moved job's id to another, and it never sends a create again. Devices now do so too, which [found a bug](bugs/restore-merges-two-namesakes.md). This changes what each seed does, unless the run has `--skip own`.
 The checker lets the create of such a job be rejected as `id_taken` after a restore, since the id can then hold only one of the two. It judges the earlier kinds of edit as before.
+
+## The overload's downloads speak protocol 6
+
+The promise check's main run still greeted the server with protocol 5, so its downloads were refused, and seed 9038 failed P13 for want of one. Only that number has changed.

@@ -8,6 +8,8 @@ import { createRequire } from "node:module";
 import { fileURLToPath } from "node:url";
 import { now, request, sleep, start, unsure } from "./lib.mjs";
 
+const PROTOCOL = 6; // As in docs/protocol.md.
+
 const BIG = Array.from({ length: 8 }, (_, i) => `big${i}:x`),
   noise = (n) => crypto.randomBytes(n).toString("base64").slice(0, n);
 const create = (id, text) => ({ op: "create", collection: "loads", id, set: { text } });
@@ -148,7 +150,20 @@ if (process.argv[1] === fileURLToPath(import.meta.url)) {
       ws.on("open", () =>
         ws.send(
           Buffer.concat([
-            frame(1, 5, token, noise(16).replace(/\W/g, "x"), 2, fingerprint, 1000, 0, 0, 0, "", 0),
+            frame(
+              1,
+              PROTOCOL,
+              token,
+              noise(16).replace(/\W/g, "x"),
+              2,
+              fingerprint,
+              1000,
+              0,
+              0,
+              0,
+              "",
+              0,
+            ),
             frame(2, BIG[i % BIG.length], 0, "", 0),
           ]),
         ),

@@ -7,7 +7,7 @@ import { describe, expect, onTestFinished, test, vi } from "vitest";
 import { CREATE, ERASE, PURGE, UPDATE } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
 import { sqlite } from "../src/storage/sqlite.js";
-import { decodeEdit } from "../src/wire/bodies.js";
+import { decodeEdit, encodeEdit } from "../src/wire/bodies.js";
 import { shapeshift, startCluster } from "./support/cluster.js";
 import { launch, scratchDir, SPACE } from "./support/device.js";
 import { generate, MIGRATIONS } from "./support/schemas.js";
@@ -320,6 +320,19 @@ describe("a device that catches up with an erasure", () => {
     await line.say({ ...left, ...move }, change(7, [op(CREATE, "b", { title: "Pump" })]));
     expect(await shown()).toEqual(["a", "b", "pending", "sent"]);
   });
+
+  // This is a known issue.
+  test.fails(
+    "shows no pending child of a record that was changed, and then moved away",
+    async () => {
+      const { line, sent, shown } = await withPhotos();
+      await line.say(change(3, [op(PURGE, "a")])); // it was an update
+      const ops = [op(PURGE, "a"), { ...sent, kind: PURGE }];
+      const edits = [encodeEdit({ seen: 0, time: 0, ops })];
+      await line.say({ ...change(4, []), edits, author: "", via: "north:other" });
+      expect(await shown()).toEqual([]);
+    },
+  );
 
   test("shows no record with no values for a pending restore", async () => {
     const { inspections, line, shown } = await withPhotos();
