@@ -709,8 +709,10 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
 - [A device shows a moved item twice while its change to it waits](pending-change-doubles-a-moved-item.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
+- [A rejected change to an item comes along with a later one](rejected-change-comes-with-its-item.md)
 - [A restore that loses two records with one id makes one record of them](restore-merges-two-namesakes.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [After a relaunch, a retry conflicts with the device's own earlier edit](retry-conflicts-with-its-own-device.md)
 - [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
+- [A pending child shows without its parent, if that has moved away and been erased](tombstone-is-taken-for-a-namesake.md)
