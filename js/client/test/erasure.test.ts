@@ -4,7 +4,7 @@ import { randomBytes } from "node:crypto";
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, expect, onTestFinished, test, vi } from "vitest";
-import { CREATE, ERASE, PURGE, UPDATE } from "../src/lens/index.js";
+import { CREATE, ERASE, PURGE, UPDATE, type Op } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
 import { sqlite } from "../src/storage/sqlite.js";
 import { decodeEdit, encodeEdit } from "../src/wire/bodies.js";
@@ -327,7 +327,7 @@ describe("a device that catches up with an erasure", () => {
     async () => {
       const { line, sent, shown } = await withPhotos();
       await line.say(change(3, [op(PURGE, "a")])); // it was an update
-      const ops = [op(PURGE, "a"), { ...sent, kind: PURGE }];
+      const ops: Op[] = [op(PURGE, "a"), { ...sent, kind: PURGE }];
       const edits = [encodeEdit({ seen: 0, time: 0, ops })];
       await line.say({ ...change(4, []), edits, author: "", via: "north:other" });
       expect(await shown()).toEqual([]);
