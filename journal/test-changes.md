@@ -727,6 +727,12 @@ A lost record now counts as made again only if [its create is the same](bugs/pos
 The tests of both clients that an edit says which record it means read the identity from its new place, and those of erasures give the erase op its identities. The expected failure of an HTTP write to a lost record is now one story of a test in Go.
 `TestACursorFromALostHistoryHidesNoConflict` wrote with a lost cursor to records that came after the loss, which [is now rejected](bugs/http-write-to-a-lost-record-reaches-a-namesake.md). It now writes to older records that others have changed since. The cursor is still first ahead of the log and then overtaken, and the same conflicts are demanded.
 The SDK's core may take 132,000 bytes, where it had 131,000. This is weaker. Identities took it to 131,188.
+The two expected failures of `lab/bugs/restore-mistakes-a-record.test.js` were deleted as fixed. Their tests are now "an edit says after a restore which record it means (lost, and left behind)" and the random stories of `identity_test.go`.
+
+A second reader accepts these changes. The stories in which a record is made again now describe what a device really sends, and the old one is kept with the stricter demand that no other record is reached. The clients' tests ask for the same identity as before, and fail if none is named.
+`TestACursorFromALostHistoryHidesNoConflict` is as strict: it fails if a lost cursor is believed, and also if only an overtaken one is. The three deleted reproductions pass unchanged. Their successors test the device and the server apart, so only the promise check now plays those stories from end to end.
+Two of the changes had hidden a cost: a write that the old tests applied to a record which was made again is now rejected, if it was made by hand. That is the price of the fix, and its entry says so.
+
 ## Items that are retried or come along
 
 `TestWhoeverRemovedAnItemIsToldIfAnEditOnTopBringsItBack` wrote an op by hand that claimed to have seen a covered removal, in an array that merges. [No client makes that op now](bugs/last-writer-is-named-as-the-loser.md).

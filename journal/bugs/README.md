@@ -256,6 +256,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An edit went to a record that had left, and not to the one on the screen](covered-edit-reaches-a-namesake.md)
 - [A colleague's item is overwritten in silence, after a pending edit has added or removed the same item](covered-twin-or-removal-is-overwritten.md)
 - [A colleague's value that was never on the screen was overwritten with no conflict](covered-write-is-overwritten.md)
+- [After an unsafe recovery, a create changes an earlier record with its id](create-after-a-recovery-changes-a-namesake.md)
 - [An amendment moved a new job, if a later version had converted its kind](create-ends-its-own-pin.md)
 - [To create a record destroys one of another collection that has the same id](create-takes-hidden-record.md)
 - [A writer whose edit met a frozen record paid for its mover's marks](crewmate-pays-for-marks.md)
@@ -283,6 +284,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A download left out the conflicts of writes that had moved in](download-omits-conflicts-of-moved-writes.md)
 - [A full browser sent all its edits, and then never finished syncing](download-rewrites-a-full-queue.md)
 - [A quota that had filled with edits refused new ones for good](drained-quota-refuses-edits.md)
+- [A kept edit outlives the erasure of its record if it names another identity](edit-by-another-name-outlives-erasure.md)
 - [Two kinds of edit did not say that they had heard of a rejected create](edit-does-not-say-what-it-had-heard.md)
 - [An edit that is made just after the news of a restore takes in a lost addition](edit-during-download-after-restore.md)
 - [An edit that was applied just before a restore was lost without a word](edit-just-before-restore-is-not-checked.md)
@@ -347,6 +349,8 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [In Firefox, the write after a full quota failed with another error](firefox-refuses-the-write-after-a-full-quota.md)
 - [The first addition in boxes lost the loose items of a field that starts from another](first-box-loses-started-items.md)
 - [A late write to an unwrapped field did not show, after somebody had reordered the list over HTTP](first-row-has-lowest-position.md)
+- [A writer can divert a record's edits to a namesake that has left](forged-create-diverts-edits.md)
+- [An edit is rejected if many devices have created its record](forgotten-alias-rejects-an-edit.md)
 - [A form that was open across an amendment conflicted with the write that it showed](form-across-an-amendment.md)
 - [A form that showed a rejected addition saves it, if nobody has written the field since the create](form-carries-a-rejected-item.md)
 - [A form that showed a rejected edit still conflicted with its author](form-conflicts-after-a-dismissed-rejection.md)
@@ -555,11 +559,13 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [The work before a page of history or changes had no limit in time](replay-outlasts-its-request.md)
 - [A slow page of changes was never answered if its own reads emptied the cache](replay-progress-is-pushed-out.md)
 - [A command that had been acknowledged was refused when the log was replayed](replay-refuses-an-acknowledged-command.md)
+- [After a restore, writes are rejected although no id has changed hands](replayed-write-is-taken-for-a-namesakes.md)
 - [Installing the fix for a bug could make replicas differ, and lose acknowledged edits](replicas-differ-over-a-refused-command.md)
 - [An erasure or a move takes a record of another collection than the one named](request-takes-record-of-other-collection.md)
 - [A lost addition doubles its item, if it is sent again before the download of a second restore](resend-before-a-download-doubles-an-item.md)
 - [An addition that is sent again does nothing if a second restore loses the change that brought its item](resent-addition-rests-on-a-lost-change.md)
 - [A lost child that is sent again shows without its moved parent](resent-child-shows-without-its-parent.md)
+- [A create that is sent again takes the edits to a later record with its id](resent-create-takes-a-later-namesakes-edits.md)
 - [An edit that was sent again was applied after the edits that had been made on top of it](resent-edit-falls-behind.md)
 - [A lost edit that was sent again before the download was shown twice](resent-edit-is-shown-twice.md)
 - [An edit that is sent again after a restore changes an earlier record with its id](resent-edit-reaches-an-earlier-namesake.md)
@@ -711,8 +717,10 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [A rejected change to an item comes along with a later one](rejected-change-comes-with-its-item.md)
 - [A restore that loses two records with one id makes one record of them](restore-merges-two-namesakes.md)
+- [A space does not always know where the history of a create's author parted from its own](restore-point-is-missing-or-ambiguous.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [After a relaunch, a retry conflicts with the device's own earlier edit](retry-conflicts-with-its-own-device.md)
 - [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [A pending child shows without its parent, if that has moved away and been erased](tombstone-is-taken-for-a-namesake.md)
+- [A create that was applied but not acknowledged takes the edits to a later record with its id](unacknowledged-create-takes-a-namesakes-edits.md)

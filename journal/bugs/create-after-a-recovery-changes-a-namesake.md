@@ -3,12 +3,13 @@
 **How it showed.** While [records were given identities](positions-cannot-tell-namesakes-apart.md). A job leaves, and a device that has seen that creates a second under its id. An unsafe recovery loses the move, and the create is sent again.
 It changes the first job, and so do the edits that name the second.
 
-**Cause.** To create a live id is to update it, so that two devices may create one record. The space tells the two cases apart by whether the record was there before the histories parted, and only a restore from a backup notes where that was.
-By reading, the same missing point lets an edit to a lost record go to an earlier one that had itself been made again, after a restore before the recovery. And an HTTP write whose cursor has no time, such as a bare position or that of a move, goes by its id after any restore.
+**Cause.** To create a live id is to update it, so that two devices may create one record. The space tells the two cases apart by whether the record was there before the histories parted, and only a restore from a backup noted where that was.
 
-**Fix.** None yet. The check was built on restore points, and closes this after a restore from a backup. Without a point, it could only compare the record's position with how far the author had read.
-Positions are given out again, so that would also reject the second of two creates of one record that are both sent again, which is an ordinary edit. The next step is for a shard to note a restore point in each space when the epoch changes. A start on an old disk changes no epoch.
+**Fix.** After an unsafe recovery, a node tells a shard of the new epoch before it proposes anything else to it. The first time that the shard hears so, each of its spaces notes a restore point, as if it had come from a backup. The create is then rejected as `id_taken`, and kept.
 
-**Test.** `TestACreateThatIsSentAfterAnUnsafeRecoveryChangesNoEarlierRecordWithItsID` in `internal/shard/space/known_test.go` is expected to fail.
+That made a second point common, and showed that a create from before the second was taken to have seen all of the log. It made a new record, where it should have followed the one that it had raced with. It now goes by how far its author had read, if the last restore has lost none of that.
+[A start on an old disk](restore-point-is-missing-or-ambiguous.md) changes no epoch, and is still open.
 
-**Cost.** None.
+**Test.** `TestACreateChangesNoRecordThatAnUnsafeRecoveryHasBroughtBack` in `internal/node/override_test.go`. In `internal/shard/space/identity_test.go`, `TestACreateThatIsSentAfterAnUnsafeRecoveryChangesNoEarlierRecordWithItsID` and `TestACreateFollowsTheRecordThatItRacedWithAfterASecondRestore`.
+
+**Cost.** A shard has a new command and a new row. The command writes a row for each space, once for each recovery. In a cluster that has ever been recovered, each node's first proposal to each shard takes one more.

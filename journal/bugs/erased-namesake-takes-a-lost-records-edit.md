@@ -11,3 +11,5 @@ A lost record that is made again by the same create has the same identity, so it
 **Test.** "it is lost, and the first is erased" in `internal/shard/space/restored_test.go`. In `identity_test.go` beside it, `TestAKeptEditToALostRecordOutlivesTheErasureOfANamesake`, `TestAnEditToALostRecordIsErasedWithIt` and `TestAnErasureThatReservesAnIDTakesTheEditsToALostRecordToo`.
 
 **Cost.** An erasure reads each record that it purges, and keeps one more row for it.
+
+**Review.** The tests that an edit is spared fail if the server ignores names. [Two kinds of kept edit were spared wrongly](edit-by-another-name-outlives-erasure.md), which is now fixed.

@@ -10,3 +10,5 @@ Her edit was applied, with no conflict, and the other job had the photo. After 6
 **Test.** `TestALateChildGoesToNoNamesakeThatHasMovedMoreOftenThanIsRemembered` in `internal/shard/space/guests_test.go`.
 
 **Cost.** A forwarded edit looks up the departures of each parent that it names.
+
+**Review.** All three cases fail before the fix. It is the change to `astray` that closes them: without `hasLostTrack` they are still rejected, only with another code. No other story was tried.

@@ -11,7 +11,7 @@ An op with no `seen` goes to the record that it names, or is rejected and kept. 
 - If two devices each create one id on purpose, the second create changes the first one's record, and its identity becomes an alias. So the edits of both reach it.
 - The first of those creates may be lost for good. A first attempt then rejected the edits to its record for ever, which the promise check's run of restores showed with seed 9101. They now go to the record that the second makes, unless its author had seen the first leave.
 - An entity is known by its id alone. An item of an extracted array is written through the record that holds it, and goes by that one's identity.
-- A create is rejected as `id_taken` if the restore has brought back a record that its author had seen leave. Only a restore from a backup can tell that. After an unsafe recovery the create changes that record, as any create of a live id does, with a conflict for each value that it replaces.
+- A create is rejected as `id_taken` if the restore has brought back a record that its author had seen leave. That takes a restore point, which [an unsafe recovery now notes too](create-after-a-recovery-changes-a-namesake.md).
 - A device that goes over to another cluster drops the names, since imported records have new identities. Edits from an older store have none, and go by their ids.
 
 **Test.** `internal/shard/space/identity_test.go` plays 100 random stories of creates, aliases, moves, erasures, restores and unsafe recoveries against a model, and 1,500 passed once. `TestAnEditFromBeforeARestoreReachesNoNamesake` has the stories that were open.
@@ -19,3 +19,8 @@ For the clients, see `TestAnEditSaysAfterARestoreWhichRecordItMeans` in `client/
 
 **Cost.** The formats and both protocols have new numbers. A create grows by 7 bytes and a record by 6, which do not compress. Other ops grow only on the device, and on the wire after a restore. A backlog from before a restore takes one more proposal for each batch, whose records are read.
 The SDK's core has passed 131,000 bytes, and its guard was raised. A move reads its records once more as they leave. If somebody makes a lost record again by hand, after a sync, it is another record, and the edits to the lost one are rejected and kept.
+
+**Review.** The random stories and `TestAnEditFromBeforeARestoreReachesNoNamesake` fail if the server ignores names, and the tests of each client fail if it gives none. The three stories with real devices that the fix deleted from `lab/bugs` were run again, and pass.
+New cases found five bugs, all now fixed: [a wrong record](resent-create-takes-a-later-namesakes-edits.md), [a forged identity](forged-create-diverts-edits.md), [values that outlived an erasure](edit-by-another-name-outlives-erasure.md), and needless rejections
+[with many aliases](forgotten-alias-rejects-an-edit.md) and [after a restore](replayed-write-is-taken-for-a-namesakes.md). [Two restores](restore-point-is-missing-or-ambiguous.md) and [a lost verdict](unacknowledged-create-takes-a-namesakes-edits.md) are still open.
+Older stores, protocol 5 and the adoption of a cluster were only read. A create from an older store has no identity, so if a later restore loses it and it is sent again, the edits that name its first record are rejected and kept.

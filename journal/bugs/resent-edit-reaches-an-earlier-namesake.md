@@ -10,3 +10,5 @@ A restore brought back the first job alone. The device sent its lost edit again,
 **Test.** "an edit says after a restore which record it means (lost, and left behind)" in `js/client/test/restores.test.ts`. The story that showed it with real devices passed too.
 
 **Cost.** None.
+
+**Review.** The story with real devices passes, and the SDK's test fails if it names no identities. With the pump also lost and sent again, [the edit still reached it](resent-create-takes-a-later-namesakes-edits.md), which is now fixed.

@@ -23,6 +23,7 @@ const (
 	meantPosition = 1
 	meantShared   = 2
 	meantMovedIn  = 3
+	meantMade     = 4
 )
 
 // A Named is a record as an op's author knew it. It is zero if the author did not have the record.
@@ -32,15 +33,15 @@ type Named struct {
 	New bool
 }
 
-// leastIdentity is the least that a record's body can hold.
-const leastIdentity = 3
+// LeastIdentity is the least that a record's body can hold.
+const LeastIdentity = 3
 
-// maxAliases is how many later identities a record keeps.
-const maxAliases = 32
+// MaxAliases is how many later identities a record keeps.
+const MaxAliases = 32
 
 // NewIdentity makes an identity from a hash. It need only differ from those of records with the same id.
 // It is below those that [Record.Identity] makes from positions.
-func NewIdentity(hash uint64) uint64 { return max(hash%seqSpan, leastIdentity) }
+func NewIdentity(hash uint64) uint64 { return max(hash%seqSpan, LeastIdentity) }
 
 func (m Meant) find(key uint64) (_ Named, found bool) {
 	for e := range Follows(m).All {
@@ -110,6 +111,15 @@ func (m Meant) MovedIn() bool {
 // WithMovedIn says that.
 func (m Meant) WithMovedIn() Meant { return m.with(meantMovedIn, Named{}) }
 
+// Made reports whether the op is a create that has been applied before, and had not then merged with another.
+func (m Meant) Made() bool {
+	_, found := m.find(meantMade)
+	return found
+}
+
+// WithMade says that.
+func (m Meant) WithMade() Meant { return m.with(meantMade, Named{}) }
+
 // MarshalJSON writes the list as the TypeScript SDK holds it.
 func (m Meant) MarshalJSON() ([]byte, error) { return Follows(m).MarshalJSON() }
 
@@ -143,11 +153,11 @@ func (r *Record) Is(space string, identity uint64) bool {
 // identify comes before a create is applied. An HTTP writer's later ops name no identity, so its create adds no alias.
 func (r *Record) identify(op *Op, from *Origin) {
 	switch named := op.Meant.Record(); {
-	case named.Identity < leastIdentity:
+	case named.Identity < LeastIdentity:
 	case r.Born == 0:
 		r.Origin = named.Identity
 	case named.New && from.Launch != 0 && named.Identity != r.Origin && !slices.Contains(r.Aliases, named.Identity):
-		r.Aliases = append(slices.Clip(r.Aliases[max(len(r.Aliases)+1-maxAliases, 0):]), named.Identity)
+		r.Aliases = append(slices.Clip(r.Aliases[max(len(r.Aliases)+1-MaxAliases, 0):]), named.Identity)
 	}
 }
 
@@ -159,6 +169,9 @@ type Stays []Stay
 
 // AnyLost is the identity of a stay which says that an erasure was also meant for any record with the id that a restore has lost.
 const AnyLost = 1
+
+// AnyAlias is the identity of a stay which says that its record has taken in creates whose identities are not listed.
+const AnyAlias = 2
 
 // Meant returns them as an op of kind [Erase] has them.
 func (all Stays) Meant() (m Meant) {

@@ -276,4 +276,13 @@ func TestAnHTTPWriteWithALostCursorReachesNoNamesake(t *testing.T) {
 	if verdict := restored.write("crew:4", "al", again, write)[1]; verdict.Code != "" {
 		t.Errorf("a write to the request's own record got %+v", verdict)
 	}
+	// A writer replays its lost edits in a request each. That is safe unless an id has changed hands.
+	for i, want := range map[int]lens.Code{0: "", 4: lens.RecordMissing} {
+		again, write := edit(1, "create", "l", fields{"title": "Valve"}), edit(2, "update", "l", fields{"notes": "Leaks"})
+		again.Seen, write.Seen = cursors[i], cursors[i]
+		restored.write(fmt.Sprint("crew:", i), "cy", again)
+		if verdict := restored.write(fmt.Sprint("crew:", i), "cy", write)[0]; verdict.Code != want {
+			t.Errorf("in story %d, a write to the record of an earlier request got %+v", i, verdict)
+		}
+	}
 }

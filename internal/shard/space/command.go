@@ -29,6 +29,7 @@ const (
 	commandTrail
 	commandPrepare
 	commandMarks
+	commandRecovered
 )
 
 // A Writer identifies a source of edits, which numbers its edits to each space. The subject is part of its identity,

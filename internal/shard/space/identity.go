@@ -41,7 +41,9 @@ func (v *View) historyOf(record wire.Key) (h history) {
 
 // addStays notes that some identities had an id at a position. It keeps as many as there are addresses.
 func (s *state) addStays(record wire.Key, position uint64, identities ...uint64) {
-	all := slices.DeleteFunc(s.historyOf(record).stays, func(stay lens.Stay) bool { return slices.Contains(identities, stay.Identity) })
+	all := slices.DeleteFunc(s.historyOf(record).stays, func(stay lens.Stay) bool {
+		return slices.Contains(identities, stay.Identity) && (stay.Identity != lens.AnyAlias || stay.Position == position)
+	})
 	for _, identity := range identities {
 		all = append(all, lens.Stay{Position: position, Identity: identity})
 	}
@@ -53,6 +55,9 @@ type occupant struct {
 	came       uint64
 	identities []uint64
 }
+
+// isCrowded reports whether the record may have forgotten an alias.
+func (h occupant) isCrowded() bool { return len(h.identities) > lens.MaxAliases }
 
 // readOccupants returns those of some records that the space had when it was last committed.
 func (s *state) readOccupants(records []wire.Key) map[wire.Key]occupant {
@@ -74,18 +79,54 @@ func (s *state) readOccupants(records []wire.Key) map[wire.Key]occupant {
 func (s *state) endStays(records []wire.Key) {
 	occupants := s.readOccupants(records)
 	for _, record := range records {
-		if h, found := occupants[record]; found {
+		if h, found := occupants[record]; h.isCrowded() {
+			s.addStays(record, h.came, append(h.identities, lens.AnyAlias)...)
+		} else if found {
 			s.addStays(record, h.came, h.identities...)
 		}
 	}
 }
 
-// noteForwardedCreate lets the ops that name a device's create follow it by a route.
+// noteForwardedCreate lets the ops that name a device's create follow it by a route. A writer chooses that identity. So it is not
+// listed if it may be that of a namesake which is here, or would push out that of a record.
 func (d *decision) noteForwardedCreate(op *lens.Op, route uint64) {
-	named := op.Meant.Record()
-	if named.New && d.run.Launch != 0 && d.space.historyOf(recordOf(op)).stays.Find(named.Identity) == 0 {
-		d.space.addStays(recordOf(op), route-1, named.Identity)
+	s, record, named := d.space, recordOf(op), op.Meant.Record()
+	if !named.New || named.Identity < lens.LeastIdentity || d.run.Launch == 0 {
+		return
+	} else if stays := s.historyOf(record).stays; stays.Find(named.Identity) != 0 {
+		return
+	} else if s.has(record) || len(stays) >= lens.MaxAliases {
+		named.Identity = lens.AnyAlias
 	}
+	s.addStays(record, route-1, named.Identity)
+}
+
+// placeInCrowd is for an op on a record that its author had only from its own create, whose identity the space does not list. It returns
+// a position of the one record that may have taken that create in, or 0. The author cannot have seen that record.
+func (d *decision) placeInCrowd(record wire.Key, t target, here occupant) (position uint64) {
+	if !t.New || t.creates || t.hasLostCursor {
+		return 0
+	} else if here.isCrowded() && t.before < here.came {
+		position = d.space.head
+	}
+	h := d.space.historyOf(record)
+	for _, stay := range h.stays {
+		if stay.Identity != lens.AnyAlias || t.before >= stay.Position {
+			continue
+		} else if position != 0 && !areOfOneRecord(h.at(position), h.at(stay.Position)) {
+			return 0
+		}
+		position = h.latest(stay.Position, d.space.head)
+	}
+	return position
+}
+
+// latest returns the head if the record that had an id at a position has come back, and otherwise that position.
+func (h history) latest(position, head uint64) uint64 {
+	if h.present() != nil && areOfOneRecord(h.at(position), h.present()) {
+		return head
+	}
+	return position
 }
 
 // A naming is what an edit that has no seen says of one of its records.
@@ -93,6 +134,8 @@ type naming struct {
 	lens.Named
 	movedIn       bool // see [lens.Meant.MovedIn]
 	creates       bool
+	made          bool   // see [lens.Meant.Made]
+	lost          uint64 // the identity that the edit names, if that of a remade record has taken its place
 	restored      bool   // the edit is from before a restore,
 	before        uint64 // and its author had read so far
 	hasLostCursor bool   // see [lens.Meant.Shared]
@@ -115,7 +158,7 @@ func (l *links) namings(edit *wire.Edit) (all map[wire.Key]naming) {
 		before, restored := op.Meant.Before()
 		add := func(record wire.Key, named lens.Named, creates bool) {
 			if _, found := all[record]; !found {
-				all[record] = naming{named, op.Meant.MovedIn(), creates, restored, before, hasLostCursor, shared}
+				all[record] = naming{named, op.Meant.MovedIn(), creates, creates && op.Meant.Made(), 0, restored, before, hasLostCursor, shared}
 			}
 		}
 		add(recordOf(op), op.Meant.Record(), op.Kind == lens.Create)
@@ -135,6 +178,9 @@ func (h history) erased(n naming, reached uint64, reserved bool) (erased, sure b
 		}
 		return reserved
 	}
+	if n.hasLostCursor { // an HTTP writer's create may be of a record that it has read
+		n = naming{}
+	}
 	if erased, sure = h.stays.Erased(n.Named, n.before, at); sure {
 		return erased, true
 	}
@@ -146,9 +192,7 @@ func (d *decision) erasedFor(edit *wire.Edit) func(wire.Key) bool {
 	s, namings := d.space, d.namingsOf(edit)
 	return func(record wire.Key) bool {
 		n, reached := namings[record], edit.Reached()
-		if n.hasLostCursor {
-			n = naming{}
-		} else if n.Identity == 0 {
+		if n.Identity == 0 && !n.hasLostCursor {
 			reached = cmp.Or(reached, s.placeOf(n))
 		}
 		erased, _ := s.historyOf(record).erased(n, reached, s.isErased(record))
@@ -164,7 +208,7 @@ func (d *decision) namingsOf(edit *wire.Edit) map[wire.Key]naming {
 	all := d.links.Load().namings(edit)
 	for record, n := range all {
 		if identity := d.space.remadeAs(record, n); identity != 0 {
-			n.Identity = identity
+			n.Identity, n.lost = identity, n.Identity
 			all[record] = n
 		}
 	}
@@ -173,16 +217,22 @@ func (d *decision) namingsOf(edit *wire.Edit) map[wire.Key]naming {
 
 // Suppose that Ana and Bo each create the drug aspirin, and that a restore loses both creates. Ana's is lost for good, and Bo's is
 // sent again. It would have merged with hers, so the edits that name her record are for his. That is not so if he had seen
-// her record leave. He had then read further than anybody who edited it here.
+// her record leave. He had then read further than anybody who edited it here. Nor is it so if his create had made a record of its
+// own before the restore, which must have left before hers came.
 
-// A remade is a record that has taken in a create from before a restore, and had never moved by then.
+// A remade is a record that has taken in a create from before a restore.
 type remade struct {
-	identity uint64 // of that create
+	identity uint64 // of that create, or 0 if the id had come or gone by then
 	before   uint64 // how far its author had read; the least, if there have been several
 	came     uint64
+	made     bool // one of those creates had made a record before the restore
 }
 
-func (m *remade) read(r *wire.Reader) { *m = remade{r.Uint(), r.Uint(), r.Uint()} }
+func (m *remade) append(b []byte) []byte {
+	return wire.AppendBool(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, m.identity), m.before), m.came), m.made)
+}
+
+func (m *remade) read(r *wire.Reader) { *m = remade{r.Uint(), r.Uint(), r.Uint(), r.Bool()} }
 
 func (s *state) remadeOf(record wire.Key) (m remade) {
 	s.err = cmp.Or(s.err, s.machine.recall(s.movesKey(movesRemade).record(record), m.read))
@@ -193,29 +243,42 @@ func (s *state) remadeOf(record wire.Key) (m remade) {
 func (d *decision) noteRemade(ops []lens.Op, position uint64) {
 	for i := 0; i < len(ops) && d.targets != nil; i++ {
 		s, record := d.space, recordOf(&ops[i])
-		t, now := d.targets[record], remade{came: position}
-		if ops[i].Kind != lens.Create || !t.restored || len(s.tenuresOf(record)) > 0 {
+		t, came := d.targets[record], position
+		if ops[i].Kind != lens.Create || !t.restored || t.Identity == 0 {
 			continue
 		} else if s.has(record) {
-			now.came = d.occupants[record].came
+			if came = d.occupants[record].came; came == 0 || t.hasLostCursor { // an HTTP writer adds no alias
+				continue
+			}
 		}
-		if now.identity, now.before = t.Identity, t.before; s.has(record) && t.hasLostCursor { // it has added no alias
-			continue
-		} else if was := s.remadeOf(record); now.identity != 0 && (was.came != now.came || was.before > now.before) {
-			s.machine.remember(s.movesKey(movesRemade).record(record), wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, now.identity), now.before), now.came))
+		was := s.remadeOf(record)
+		now := was
+		if now.came != came {
+			now = remade{came: came}
+		}
+		if len(s.tenuresOf(record)) == 0 && (now.identity == 0 || t.before < now.before) {
+			now.identity, now.before = t.Identity, t.before
+		}
+		if now.made = now.made || t.made; now != was && (now.identity != 0 || now.made) {
+			s.machine.remember(s.movesKey(movesRemade).record(record), now.append(nil))
 		}
 	}
 }
 
 // remadeAs returns the identity of the record that has been made in place of one which a restore has lost, or 0.
 func (s *state) remadeAs(record wire.Key, n naming) uint64 {
-	point := s.restores.before(n.before, s.head)
-	if point == 0 || n.Identity == 0 || n.New || n.movedIn {
+	if !n.restored || n.New || n.movedIn {
 		return 0
-	} else if m := s.remadeOf(record); m.came > point && m.before < n.before && !s.hasChangedHands(record) {
-		return m.identity
 	}
-	return 0
+	m := s.remadeOf(record)
+	mayBe := n.Identity != 0 && !m.made && m.came > s.restores.before(n.before, s.head) && m.before < n.before
+	if n.hasLostCursor { // it is good up to some position only if no id had changed hands since
+		mayBe = n.shared != 0 && m.came > n.shared && m.before <= n.before
+	}
+	if !mayBe || s.hasChangedHands(record) {
+		return 0
+	}
+	return m.identity
 }
 
 // placeOf returns what stands in for seen if the space does not know a record by its identity, or 0.
@@ -229,6 +292,15 @@ func (s *state) placeOf(n naming) uint64 {
 		return n.before
 	}
 	return 0
+}
+
+// mayHaveRaced reports whether the last restore has lost nothing that the author of a create had read, so that the create is for
+// whichever record has come since. It is not if that record was there at an earlier restore, which the author may have missed too.
+func (s *state) mayHaveRaced(h history, n naming) bool {
+	point := s.restores.before(n.before, s.head)
+	return n.before <= s.restores.before(forEver, s.head) && !slices.ContainsFunc(h.stays, func(stay lens.Stay) bool {
+		return stay.Position <= point && areOfOneRecord(h.at(stay.Position), h.at(n.before))
+	})
 }
 
 // A target is the record with an id that the edit just decoded is for.
@@ -254,13 +326,16 @@ func (d *decision) findTargets() {
 			d.targets = map[wire.Key]target{}
 		}
 		h, t := s.historyOf(record), target{naming: n}
+		if n.lost != 0 && n.lost != n.Identity && len(h.stays) < lens.MaxAliases && h.stays.Find(n.lost) == 0 {
+			s.addStays(record, s.remadeOf(record).came, n.lost) // so that an erasure takes the edit, here and on its device
+		}
 		switch t.position = h.stays.Find(n.Identity); {
 		case n.hasLostCursor:
 			t.position = 0
-		case t.position != 0:
-			if t.found = true; h.present() != nil && areOfOneRecord(h.at(t.position), h.present()) { // it has come back
-				t.position = s.head
-			}
+		case t.position != 0 && (!s.has(record) || len(h.tenures) > 0 || len(s.address(record)) > 0): // or else it has expired
+			t.position, t.found = h.latest(t.position, s.head), true
+		case n.creates && s.mayHaveRaced(h, n):
+			t.position = n.before
 		case n.Identity == 0 || n.creates:
 			t.position = s.placeOf(n)
 		default:
@@ -281,7 +356,7 @@ func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, _ Refusal)
 	s := d.space
 	for _, record := range slices.SortedFunc(maps.Keys(d.targets), wire.Key.Compare) {
 		t := d.targets[record]
-		if t.found || t.Identity == 0 && !t.hasLostCursor {
+		if t.found || t.Identity == 0 && (!t.hasLostCursor || d.catalog().Version(d.run.Version).IsEntity(record.Table)) {
 			continue
 		}
 		var here occupant
@@ -290,9 +365,12 @@ func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, _ Refusal)
 				return "", "", Costly
 			}
 		}
-		switch isHere := here.came != 0; {
+		switch isHere, inCrowd := here.came != 0, d.placeInCrowd(record, t, here); {
 		case slices.Contains(here.identities, t.Identity):
 			t.position, t.found = s.head, true
+			d.targets[record] = t
+		case inCrowd != 0:
+			t.position = inCrowd
 			d.targets[record] = t
 		case t.hasLostCursor:
 			if d.mayBeAnother(record, t, here) {
@@ -301,6 +379,8 @@ func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, _ Refusal)
 		case t.creates:
 			if s.isErased(record) || isHere && d.hadCome(record, here, s.restores.before(t.before, s.head)) {
 				return lens.IDTaken, fmt.Sprintf("a restore has given the id %.60q back to an earlier record", record.ID), NotRefused
+			} else if m := s.remadeOf(record); isHere && t.made && m.made && m.came == here.came {
+				return lens.IDTaken, fmt.Sprintf("two records had the id %.60q before a restore, and the other has been made again", record.ID), NotRefused
 			}
 		case isHere || s.isErased(record) || d.onwardRoute(record) != 0:
 			return lens.RecordMissing, fmt.Sprintf("record %.60q was lost in a restore or never created, and its id is that of another record", record.ID), NotRefused

@@ -283,3 +283,155 @@ func TestABacklogFromBeforeARestoreIsDecidedInOneBatch(t *testing.T) {
 		t.Errorf("got %+v", outcome)
 	}
 }
+
+// naming returns an edit to the job j that has no seen, and whose op has some names.
+func (y *yard) naming(meant lens.Meant, named lens.NamedOp) wire.Edit {
+	edit := y.edit(crew, named)
+	edit.Seen, edit.Ops[0].Meant = 0, meant
+	return edit
+}
+
+func known(identity uint64) lens.Meant {
+	return lens.Meant("").WithRecord(lens.Named{Identity: identity})
+}
+func pendingAs(identity uint64) lens.Meant {
+	return lens.Meant("").WithRecord(lens.Named{Identity: identity, New: true})
+}
+
+var createJob = op("create", "inspections", "j", nil)
+
+// Many vans each create the job on their first launch, with no seen. The first to do so then changes it.
+func TestAnEditReachesARecordThatHasForgottenItsAlias(t *testing.T) {
+	for name, c := range map[string]struct{ before, after []string }{
+		"it has moved in": {[]string{crew, otherCrew, crew}, []string{crew}},
+		"and has left":    {[]string{crew, otherCrew, crew}, []string{crew, otherCrew}},
+		"it had left":     {[]string{crew, otherCrew}, []string{otherCrew}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			y := startYard(t, "j")
+			y.tour("j", c.before...)
+			for i := range uint64(70) {
+				y.gets("", van, crew, y.naming(pendingAs(100+i), createJob))
+			}
+			y.tour("j", c.after...)
+			y.gets("", van, crew, y.naming(pendingAs(100), note("j", "Leaks")))
+			y.holds(c.after[len(c.after)-1], "j", "notes", "Leaks")
+		})
+	}
+}
+
+func TestManyLateCreatesDoNotMakeASpaceForgetTheirRecord(t *testing.T) {
+	y := startYard(t, "other")
+	y.gets("", office, crew, y.createAs(crew, 7))
+	y.tour("j", crew, otherCrew)
+	for i := range uint64(70) {
+		y.gets("", van, crew, y.naming(pendingAs(100+i), createJob))
+	}
+	y.gets("", van, crew, y.naming(known(7).WithBefore(2), note("j", "Leaks")))
+	y.holds(otherCrew, "j", "notes", "Leaks")
+}
+
+// A writer sends a late create of the job that has left, with the identity of the one that is here.
+func TestAForgedCreateDivertsNoEditToANamesake(t *testing.T) {
+	for _, identity := range []uint64{0, lens.AnyLost, 8} {
+		y := startYard(t, "j")
+		forged := y.edit(crew, createJob)
+		forged.Ops[0].Meant = lens.Meant(lens.MakeFollows(lens.Followed{Seq: identity, Shown: true}))
+		y.tour("j", crew, otherCrew)
+		y.gets("", office, crew, y.createAs(crew, 8))
+		y.gets("", van, crew, forged)
+		y.gets("", office, crew, y.naming(known(8).WithBefore(99), note("j", "Leaks")))
+		y.holds(crew, "j", "notes", "Leaks")
+		y.view(crew, func(v *View) {
+			if stays := v.historyOf(y.inspection("j")).stays; identity != 8 && len(stays) != 1 {
+				t.Errorf("with the identity %d, the stays are %v", identity, stays)
+			}
+		})
+	}
+}
+
+// The backup lacks the whole space. The first job's create is lost for good, and a second comes again.
+func TestAnEditToALostRecordOfALostSpaceGoesToOneThatWouldHaveMergedWithIt(t *testing.T) {
+	y := startYard(t).restored(t)
+	y.gets("", office, crew, y.naming(pendingAs(8).WithBefore(0), createJob))
+	y.gets("", van, crew, y.naming(known(7).WithBefore(5), note("j", "Leaks")))
+}
+
+// The van's edit names a lost job, and so is for the one that has been made in its place.
+func TestAnEditToARemadeRecordIsErasedWithIt(t *testing.T) {
+	y := startYard(t, "other").restored(t)
+	y.gets("", office, crew, y.naming(pendingAs(8).WithBefore(3), createJob))
+	y.gets("", van, crew, y.naming(known(7).WithBefore(5), note("j", "Applied")))
+	edit := y.edit(crew, note("j", "Leaks"), note("missing", "x"))
+	edit.Seen, edit.Ops[0].Meant = 0, known(7).WithBefore(5)
+	y.gets(lens.RecordMissing, van, crew, edit)
+	if y.erase(y.inspection("j")); y.mentions("Leaks") {
+		t.Error("the kept edit has its values")
+	}
+	y.view(crew, func(v *View) {
+		if v.historyOf(y.inspection("j")).stays.Find(7) == 0 {
+			t.Error("the van is not told that its edits were for the erased job")
+		}
+	})
+}
+
+// An HTTP writer's create is as much an update of a record that it has read.
+func TestAKeptCreateWithALostCursorIsErasedWithItsRecord(t *testing.T) {
+	y := startYard(t, "j").restored(t)
+	edit := y.edit(crew, op("create", "inspections", "j", map[string]any{"notes": "Leaks"}), note("missing", "x"))
+	edit.Seen, edit.Ops[0].Meant = 0, pendingAs(7).WithShared(1).WithBefore(5)
+	y.gets(lens.RecordMissing, office, crew, edit)
+	if y.erase(y.inspection("j")); y.mentions("Leaks") {
+		t.Error("the kept edit has its values")
+	}
+}
+
+func createJobWith(notes string) lens.NamedOp {
+	return op("create", "inspections", "j", map[string]any{"notes": notes})
+}
+
+// The van has seen the first job leave, and has made a second. An unsafe recovery brings the first back.
+func TestACreateThatIsSentAfterAnUnsafeRecoveryChangesNoEarlierRecordWithItsID(t *testing.T) {
+	for _, crashes := range []bool{false, true} {
+		y := startYard(t, "j")
+		if y.execute(RecoveredCommand(5)); crashes {
+			y.crash()
+		}
+		y.gets("", office, crew, y.edit(crew, op("create", "inspections", "k", nil)))
+		y.execute(RecoveredCommand(5)) // by another node
+		y.gets(lens.IDTaken, van, crew, y.naming(pendingAs(7).WithBefore(9), createJobWith("Second")))
+		y.holds(crew, "j", "notes", "<nil>")
+		y.gets("", van, crew, y.naming(pendingAs(8).WithBefore(9), op("create", "inspections", "k", nil)))
+	}
+}
+
+// The van's create races with the office's, whose job then leaves. The second restore loses nothing.
+func TestACreateFollowsTheRecordThatItRacedWithAfterASecondRestore(t *testing.T) {
+	y := startYard(t, "other").restored(t)
+	y.gets("", office, crew, y.edit(crew, note("other", "Read by the van")))
+	y.gets("", office, crew, y.createAs(crew, 8))
+	y.tour("j", crew, otherCrew)
+	y = y.restored(t)
+	y.gets("", van, crew, y.naming(pendingAs(7).WithBefore(2), createJobWith("Leaks")))
+	y.holds(otherCrew, "j", "notes", "Leaks")
+}
+
+// The restore has lost a job, its departure, and a second job with its id. The first is sent again.
+func TestTwoLostRecordsWithOneIDDoNotBecomeOne(t *testing.T) {
+	y := startYard(t, "other").restored(t)
+	y.gets("", office, crew, y.naming(pendingAs(7).WithBefore(1).WithMade(), createJobWith("First")))
+	y.gets(lens.RecordMissing, van, crew, y.naming(known(8).WithBefore(5), note("j", "Leaks")))
+	y.gets(lens.IDTaken, van, crew, y.naming(pendingAs(8).WithBefore(4).WithMade(), createJobWith("Second")))
+	y.holds(crew, "j", "notes", "First")
+	y.gets("", van, crew, y.naming(pendingAs(9).WithBefore(1), createJobWith("Merged")))
+	y.gets("", office, crew, y.naming(pendingAs(7).WithBefore(1).WithMade(), createJob))
+}
+
+// The customer's record has come since the histories parted, but the writer had read the customer that an order implies.
+func TestAWriteWithALostCursorReachesAnEntity(t *testing.T) {
+	d := startWithCustomers(t)
+	edit := d.madeAt(2, op("update", "customers", "Wile", map[string]any{"note": "Pays"}))
+	edit.Seen, edit.Ops[0].Meant = 0, lens.Meant("").WithShared(1).WithBefore(1)
+	d.sendAt(2, Writer{"api", "script", 0}, edit)
+	d.lists(2, "customers", "note", "[Pays]")
+}

@@ -54,6 +54,7 @@ const (
 	kindLedger     = 'q' // space -> ledger
 	kindBounds     = 'r' // -> Bounds
 	kindStanding   = 's' // subject -> standing; and see [decision.spilledKey]
+	kindEpoch      = 't' // -> that of the last unsafe recovery
 	kindForgotten  = 'u' // space, author, subject -> forgotten
 	kindDevice     = 'v' // author, subject -> its last Sighting
 	kindWriter     = 'w' // space, writer -> progress
@@ -65,7 +66,7 @@ const (
 )
 
 // shardsOwnKinds are those that belong to no space.
-var shardsOwnKinds = []byte{kindBarred, kindApplied, kindCatalog, kindImport, kindRunning, kindBounds, kindStanding, kindDevice}
+var shardsOwnKinds = []byte{kindBarred, kindApplied, kindCatalog, kindImport, kindRunning, kindBounds, kindStanding, kindDevice, kindEpoch}
 
 // keyRoom is enough for nearly every key.
 const keyRoom = 96

@@ -37,14 +37,30 @@ func TestALateEditMayLinkTwoRecordsThatMovedByDifferentWays(t *testing.T) {
 	}
 }
 
-// The van has seen the first job leave, and has made a second. An unsafe recovery brings the first back, and leaves no restore point.
-func TestACreateThatIsSentAfterAnUnsafeRecoveryChangesNoEarlierRecordWithItsID(t *testing.T) {
+// The van has seen the first job leave, and has made a second. A start on an old disk brings the first back, and leaves no restore point.
+func TestACreateThatIsSentAfterAStartOnAnOldDiskChangesNoEarlierRecordWithItsID(t *testing.T) {
 	y := startYard(t, "j")
-	recovered := y.restoredBy(t, func(item Item) []Item { return []Item{item} })
+	old := y.restoredBy(t, func(item Item) []Item { return []Item{item} })
 	y.tour("j", crew, otherCrew)
-	edit := y.edit(crew, op("create", "inspections", "j", map[string]any{"notes": "Second"}))
-	edit.Seen, edit.Ops[0].Meant = 0, lens.Meant("").WithRecord(lens.Named{Identity: 7, New: true}).WithBefore(edit.Seen)
-	if recovered.send(van, crew, edit); recovered.field(crew, "j", "notes") == "Second" {
+	if old.send(van, crew, y.naming(pendingAs(7).WithBefore(9), createJobWith("Second"))); old.field(crew, "j", "notes") == "Second" {
 		must.KnownBug(t, "the first job has the second one's notes")
+	}
+}
+
+// The office's create was applied, but it never heard so. Its job left, and the van edited a second. The restore has lost all of that.
+func TestAnEditToALostRecordStaysOffAnEarlierOneWhoseCreateWasNotAcknowledged(t *testing.T) {
+	y := startYard(t, "other").restored(t)
+	y.gets("", office, crew, y.naming(pendingAs(7).WithBefore(1), createJob))
+	if y.send(van, crew, y.naming(known(8).WithBefore(5), note("j", "Leaks"))); y.field(crew, "j", "notes") == "Leaks" {
+		must.KnownBug(t, "the first job has the edit to the second")
+	}
+}
+
+// The van is offline through two restores. The first has lost what it had read, and the office makes the same job between them.
+func TestACreateMergesWithOneThatWasMadeBetweenTwoRestores(t *testing.T) {
+	y := startYard(t, "other").restored(t)
+	y.gets("", office, crew, y.createAs(crew, 8))
+	if y = y.restored(t); y.send(van, crew, y.naming(pendingAs(7).WithBefore(9), createJob)).Code == lens.IDTaken {
+		must.KnownBug(t, "the create is rejected, although its author has never seen that job")
 	}
 }

@@ -238,6 +238,8 @@ func (m *machine) execute(command []byte) (Result, error) {
 		return m.quarantine(command[1:])
 	case len(command) > 0 && command[0] == commandTick:
 		return Result{}, m.tick(command[1:])
+	case len(command) > 0 && command[0] == commandRecovered:
+		return Result{}, m.recovered(new(wire.NewReader(string(command[1:]))))
 	case len(command) > 0 && command[0] == commandExpire:
 		return m.expire(command[1:])
 	case len(command) > 0 && command[0] == commandFiles:

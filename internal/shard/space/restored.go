@@ -1,12 +1,13 @@
 package space
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A space remembers where its log ended in each backup from which it was restored. A position up to the first of those still means
+// A space remembers where its log ended in each backup from which it was restored, and at each unsafe recovery. A position up to the first of those still means
 // what it did. That helps with an op that has no known identity to go by, such as a create: see identity.go.
 
 // maxRestores is how many restores a space remembers.
@@ -41,6 +42,33 @@ func (item Item) Restored() []Item {
 	}
 	note := spaceKeys{0, item.Space()}.movesKey(movesRestored)[len(shardKey(0, 0))-1:]
 	return []Item{item, {string(note), string(wire.AppendUint(nil, 1))}}
+}
+
+// RecoveredCommand encodes the command that must come before any other in the epoch which an unsafe recovery has begun.
+// It takes effect once.
+func RecoveredCommand(epoch uint64) []byte { return wire.AppendUint([]byte{commandRecovered}, epoch) }
+
+func (m *machine) recovered(r *wire.Reader) error {
+	epoch, k := r.Uint(), shardKey(m.shard, kindEpoch)
+	var last uint64
+	if err := errors.Join(r.Done(), m.recall(k, func(r *wire.Reader) { last = r.Uint() }), m.commit()); err != nil || epoch == last {
+		return err
+	}
+	if m.remember(k, wire.AppendUint(nil, epoch)); m.imported.unfinished {
+		return nil
+	}
+	return m.read(func(r *Reader) error {
+		for name := range r.Spaces("") {
+			if m.bounds.reached(Frozen, name) {
+				continue
+			}
+			m.set(spaceKeys{m.shard, name}.movesKey(movesRestored), wire.AppendUint(nil, 1))
+			if s := m.spaces[name]; s != nil {
+				s.restores.atHead = true
+			}
+		}
+		return nil
+	})
 }
 
 // fixRestorePoint comes before the log grows.

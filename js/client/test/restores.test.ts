@@ -1022,6 +1022,24 @@ test.each([
   expect(JSON.stringify(ops).includes("Valve")).toBe(what === "a namesake");
 });
 
+test.each([true, false])(
+  "a create that is sent again says if it had made its record (%s)",
+  async (made) => {
+    const { db, jobs, op, log, echo, accept, hear, download, pushed } = await world(inline(PHOTOS));
+    await log(op(CREATE, "jobs/other", {}));
+    await jobs.create({ id: "j" });
+    await pass();
+    if (!made) await log({ ...op(CREATE, "jobs/j", {}), meant: [[0, 77, true]] });
+    await echo();
+    await accept();
+    await hear();
+    await download(op(CREATE, "jobs/other", {}));
+    await db.setAside[0].resend();
+    await pass();
+    expect(pushed().meant?.some(([key]) => key === 4)).toBe(made);
+  },
+);
+
 test("a create keeps its identity when it is sent again, and later edits name that", async () => {
   const { db, jobs, op, log, echo, accept, hear, download, pushed } = await world(inline(PHOTOS));
   await log(op(CREATE, "jobs/other", {}));

@@ -6,7 +6,7 @@ import { SEQ_SPAN } from "./conflict.js";
 import { CREATE, type Op, type Origin, type StoredRecord } from "./record.js";
 
 /** The keys of an op's `meant`, besides the slots that hold its parents' ids. */
-const [RECORD, BEFORE, MOVED_IN] = [0, 1, 3];
+const [RECORD, BEFORE, MOVED_IN, MADE] = [0, 1, 3, 4];
 /** The least that a record's body can hold. */
 const LEAST_IDENTITY = 3;
 const MAX_ALIASES = 32;
@@ -37,6 +37,9 @@ export const withBefore = (op: Op, position: number) => naming(op, [position, fa
 
 /** Has an op say that a record which it names had come from another space. */
 export const withMovedIn = (op: Op) => naming(op, [0, false], MOVED_IN);
+
+/** Has a create say that it has been applied, and had not merged with another. */
+export const withMade = (op: Op) => naming(op, [0, false], MADE);
 
 /** Returns an op that names no identity but that which it gives, if it is a create. */
 export function byId(op: Op): Op {

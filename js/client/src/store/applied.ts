@@ -11,6 +11,7 @@ import { decodeUtf8, encodeUtf8 } from "../platform.js";
 import { Chunk, encodeChunk, type NamedBytes } from "./chunk.js";
 import { applied, cursorOf, device, FORMER, QUEUE, REJECTED, SPACES, UNCHECKED } from "./layout.js";
 import type { QueuedEdit } from "./layout.js";
+import { asApplied } from "./meant.js";
 import { asWritten, isOwn, without } from "./queue.js";
 import type { Transaction } from "./rows.js";
 
@@ -32,7 +33,7 @@ export function keepApplied(tx: Transaction): void {
   for (const [key, edit] of tx.deleted(QUEUE)) {
     const rejected = tx.get(REJECTED, key);
     if ((rejected && rejected.code !== "partly_applied") || !tx.get(SPACES, edit.space)) continue;
-    const kept = rejected ? without(edit, rejected.ops) : edit;
+    const kept = asApplied(tx, rejected ? without(edit, rejected.ops) : edit);
     const after = edit.absorbed ? edit.seen : cursorOf(tx.before, edit.space);
     entry(bySpace, edit.space, () => []).push(encode(tx, key, kept, after));
   }

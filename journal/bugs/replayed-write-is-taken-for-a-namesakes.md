@@ -1,0 +1,15 @@
+# After a restore, writes are rejected although no id has changed hands
+
+**How it showed.** In the review of [identities](positions-cannot-tell-namesakes-apart.md). Three ordinary writes were rejected as `record_missing`:
+
+- An HTTP writer replays a lost create and then a lost update, in a request each, with the cursors that they had.
+- An HTTP writer with a lost cursor writes to an entity whose record has been made since.
+- A device edits a lost record that a colleague's create has made again, in a space that the backup lacks altogether.
+
+**Cause.** A write with a lost cursor could reach only the records that had come before the histories parted, or that its own request creates. The third case has no restore point, which was taken to mean that nothing had been lost.
+
+**Fix.** Such a write also reaches a record that a create from before the restore has made, if its cursor shows that no id had changed hands. An entity goes by its id. A remade record needs no restore point.
+
+**Test.** `TestAnHTTPWriteWithALostCursorReachesNoNamesake` in `internal/ops/backup/moves_test.go`. In `internal/shard/space/identity_test.go`, `TestAWriteWithALostCursorReachesAnEntity` and `TestAnEditToALostRecordOfALostSpaceGoesToOneThatWouldHaveMergedWithIt`.
+
+**Cost.** None.
