@@ -320,7 +320,7 @@ func (d *device) Restored(epoch uint64) error {
 // startOver forgets all that the device believed about the cluster's history. Its records stay on show
 // until snapshots replace them, so the old lenses stay too. Its queue is sent again.
 func (c *Client) startOver(epoch uint64, adopted bool) error {
-	former := c.keepFormerCatalog()
+	former, formerEpoch := c.keepFormerCatalog(), c.identity.Epoch
 	clear(c.unsavedEntries)
 	for revision := range c.catalog.Revision() {
 		c.unsaved[entryKey(revision+1)] = nil
@@ -335,7 +335,7 @@ func (c *Client) startOver(epoch uint64, adopted bool) error {
 	}
 	for _, s := range c.spaces {
 		if s.replica.Cursor > 0 {
-			s.former, s.formerCursor = former, s.replica.Cursor
+			s.former, s.formerEpoch, s.formerCursor = former, formerEpoch, s.replica.Cursor
 		}
 		s.replica.Cursor, s.replica.Time = 0, 0
 		c.dropStaged(s)
@@ -346,7 +346,7 @@ func (c *Client) startOver(epoch uint64, adopted bool) error {
 		if e.entry.Verdict != nil && !slices.Contains(c.ahead, e) {
 			e.promise = newPromise()
 		}
-		e.ops = c.fromBefore(e.ops, e.reached())
+		e.ops = c.fromBefore(e.ops, formerEpoch, e.reached())
 		e.entry.journey = journey{Left: e.entry.Left || e.entry.Away, Away: len(e.entry.Over) > 0, Over: e.entry.Over}
 		e.seen, e.entry.Parts, e.entry.Read, e.entry.Refused = 0, nil, nil, false
 		e.ops = lens.AfterRestore(e.ops)
@@ -355,7 +355,7 @@ func (c *Client) startOver(epoch uint64, adopted bool) error {
 		c.saveEdit(e)
 	}
 	for _, e := range c.rejected {
-		e.ops = c.fromBefore(e.ops, e.reached())
+		e.ops = c.fromBefore(e.ops, formerEpoch, e.reached())
 		e.entry.Body = (&wire.Edit{Seen: e.seen, Time: e.time, Ops: e.ops}).Append(nil)
 		c.saveEdit(e)
 	}

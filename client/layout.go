@@ -56,6 +56,7 @@ type place struct {
 	Former       map[uint32]string `json:"former,omitempty"`
 	Restored     []uint64          `json:"restored,omitempty"`
 	FormerCursor uint64            `json:"formerCursor,omitempty"`
+	FormerEpoch  uint64            `json:"formerEpoch,omitempty"`
 }
 
 func entryKey(revision uint64) string { return fmt.Sprintf("%s/%016x", kindEntry, revision) }
@@ -150,7 +151,7 @@ func (c *Client) saveEdit(e *Edit) { c.saveJSON(editKey(e.id), e.entry) }
 
 func (c *Client) saveSpace(s *Space) {
 	if key := kindSpace + "/" + s.name; s.followed {
-		c.saveJSON(key, place{s.replica.Cursor, s.replica.Time, s.former, s.restored, s.formerCursor})
+		c.saveJSON(key, place{s.replica.Cursor, s.replica.Time, s.former, s.restored, s.formerCursor, s.formerEpoch})
 	} else {
 		c.unsaved[key] = nil
 	}
@@ -290,7 +291,7 @@ func (c *Client) loadKey(key string, data []byte) (err error) {
 		err = json.Unmarshal(data, &at)
 		s := c.space(name)
 		s.followed, s.replica.Cursor, s.replica.Time, s.former, s.restored = true, at.Cursor, at.Time, at.Former, at.Restored
-		s.formerCursor = at.FormerCursor
+		s.formerCursor, s.formerEpoch = at.FormerCursor, at.FormerEpoch
 		return err
 	case kindRecord:
 		return loadRecord(c.space(name).replica, within, data)

@@ -46,20 +46,20 @@ func (s *Space) withMeant(ops []lens.Op) []lens.Op {
 		}
 	}
 	if s.former != nil {
-		return c.fromBefore(ops, s.formerCursor)
+		return c.fromBefore(ops, s.formerEpoch, s.formerCursor)
 	}
 	return ops
 }
 
-// fromBefore is for ops from before the last change of epoch, whose author had read as far as a position. Another cluster's records
+// fromBefore is for ops from before the last change of epoch, whose author had read as far as a position of an epoch. Another cluster's records
 // have other identities.
-func (c *Client) fromBefore(ops []lens.Op, position uint64) []lens.Op {
+func (c *Client) fromBefore(ops []lens.Op, epoch, position uint64) []lens.Op {
 	if c.identity.Adopted {
 		return lens.ByID(ops)
 	}
 	marked := slices.Clone(ops)
 	for i := range marked {
-		marked[i].Meant = marked[i].Meant.WithBefore(position)
+		marked[i].Meant = marked[i].Meant.WithReadIn(epoch).WithBefore(position)
 	}
 	if len((&wire.Edit{Time: value.MaxSafeInt, Ops: lens.AfterRestore(marked)}).Append(nil)) > wire.MaxEditBytes {
 		return ops

@@ -24,6 +24,7 @@ type Space struct {
 	// former has the fingerprints of the versions that wrote the replica, while that is from before a restore.
 	former       map[uint32]string
 	formerCursor uint64 // how far the device had read then
+	formerEpoch  uint64 // and in which epoch
 	// restored says where its log had ended in each backup from which it was restored, as of its last download.
 	restored []uint64
 }

@@ -24,6 +24,7 @@ const (
 	meantShared   = 2
 	meantMovedIn  = 3
 	meantMade     = 4
+	meantEpoch    = 6
 )
 
 // A Named is a record as an op's author knew it. It is zero if the author did not have the record.
@@ -111,14 +112,27 @@ func (m Meant) MovedIn() bool {
 // WithMovedIn says that.
 func (m Meant) WithMovedIn() Meant { return m.with(meantMovedIn, Named{}) }
 
-// Made reports whether the op is a create that has been applied before, and had not then merged with another.
-func (m Meant) Made() bool {
-	_, found := m.find(meantMade)
-	return found
+// epochTag is short, and is never 0. It tells the histories of a cluster apart, but for a start on an old disk.
+func epochTag(epoch uint64) uint64 { return 1 + epoch%(1<<20) }
+
+// MadeIn returns the tag of the epoch in which a create was last applied, unless it then merged with another. Otherwise it is 0.
+func (m Meant) MadeIn() uint64 { return m.Parent(meantMade).Identity }
+
+// WithMadeIn says that, given the epoch.
+func (m Meant) WithMadeIn(epoch uint64) Meant {
+	return m.with(meantMade, Named{Identity: epochTag(epoch)})
 }
 
-// WithMade says that.
-func (m Meant) WithMade() Meant { return m.with(meantMade, Named{}) }
+// ReadIn returns the tag of the epoch to which [Meant.Before] belongs, or 0 if that is not known.
+func (m Meant) ReadIn() uint64 { return m.Parent(meantEpoch).Identity }
+
+// WithReadIn says that, given the epoch, unless the op is from before an earlier restore.
+func (m Meant) WithReadIn(epoch uint64) Meant {
+	if _, restored := m.Before(); restored || epoch == 0 {
+		return m
+	}
+	return m.with(meantEpoch, Named{Identity: epochTag(epoch)})
+}
 
 // MarshalJSON writes the list as the TypeScript SDK holds it.
 func (m Meant) MarshalJSON() ([]byte, error) { return Follows(m).MarshalJSON() }

@@ -134,7 +134,8 @@ type naming struct {
 	lens.Named
 	movedIn       bool // see [lens.Meant.MovedIn]
 	creates       bool
-	made          bool   // see [lens.Meant.Made]
+	madeIn        uint64 // see [lens.Meant.MadeIn]
+	readIn        uint64 // see [lens.Meant.ReadIn]
 	lost          uint64 // the identity that the edit names, if that of a remade record has taken its place
 	restored      bool   // the edit is from before a restore,
 	before        uint64 // and its author had read so far
@@ -158,7 +159,7 @@ func (l *links) namings(edit *wire.Edit) (all map[wire.Key]naming) {
 		before, restored := op.Meant.Before()
 		add := func(record wire.Key, named lens.Named, creates bool) {
 			if _, found := all[record]; !found {
-				all[record] = naming{named, op.Meant.MovedIn(), creates, creates && op.Meant.Made(), 0, restored, before, hasLostCursor, shared}
+				all[record] = naming{named, op.Meant.MovedIn(), creates, op.Meant.MadeIn(), op.Meant.ReadIn(), 0, restored, before, hasLostCursor, shared}
 			}
 		}
 		add(recordOf(op), op.Meant.Record(), op.Kind == lens.Create)
@@ -218,21 +219,21 @@ func (d *decision) namingsOf(edit *wire.Edit) map[wire.Key]naming {
 // Suppose that Ana and Bo each create the drug aspirin, and that a restore loses both creates. Ana's is lost for good, and Bo's is
 // sent again. It would have merged with hers, so the edits that name her record are for his. That is not so if he had seen
 // her record leave. He had then read further than anybody who edited it here. Nor is it so if his create had made a record of its
-// own before the restore, which must have left before hers came.
+// own in the history that she read, since that must have left before hers came.
 
 // A remade is a record that has taken in a create from before a restore.
 type remade struct {
 	identity uint64 // of that create, or 0 if the id had come or gone by then
 	before   uint64 // how far its author had read; the least, if there have been several
 	came     uint64
-	made     bool // one of those creates had made a record before the restore
+	madeIn   uint64 // the tag of the epoch in which one of those creates had made a record, or 0
 }
 
 func (m *remade) append(b []byte) []byte {
-	return wire.AppendBool(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, m.identity), m.before), m.came), m.made)
+	return wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, m.identity), m.before), m.came), m.madeIn)
 }
 
-func (m *remade) read(r *wire.Reader) { *m = remade{r.Uint(), r.Uint(), r.Uint(), r.Bool()} }
+func (m *remade) read(r *wire.Reader) { *m = remade{r.Uint(), r.Uint(), r.Uint(), r.Uint()} }
 
 func (s *state) remadeOf(record wire.Key) (m remade) {
 	s.err = cmp.Or(s.err, s.machine.recall(s.movesKey(movesRemade).record(record), m.read))
@@ -259,7 +260,7 @@ func (d *decision) noteRemade(ops []lens.Op, position uint64) {
 		if len(s.tenuresOf(record)) == 0 && (now.identity == 0 || t.before < now.before) {
 			now.identity, now.before = t.Identity, t.before
 		}
-		if now.made = now.made || t.made; now != was && (now.identity != 0 || now.made) {
+		if now.madeIn = cmp.Or(now.madeIn, t.madeIn); now != was && (now.identity != 0 || now.madeIn != 0) {
 			s.machine.remember(s.movesKey(movesRemade).record(record), now.append(nil))
 		}
 	}
@@ -271,7 +272,8 @@ func (s *state) remadeAs(record wire.Key, n naming) uint64 {
 		return 0
 	}
 	m := s.remadeOf(record)
-	mayBe := n.Identity != 0 && !m.made && m.came > s.restores.before(n.before, s.head) && m.before < n.before
+	hadLeft := m.madeIn != 0 && (n.readIn == 0 || n.readIn == m.madeIn)
+	mayBe := n.Identity != 0 && !hadLeft && m.came > s.restores.before(n.before, s.head) && m.before < n.before
 	if n.hasLostCursor { // it is good up to some position only if no id had changed hands since
 		mayBe = n.shared != 0 && m.came > n.shared && m.before <= n.before
 	}
@@ -379,7 +381,7 @@ func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, _ Refusal)
 		case t.creates:
 			if s.isErased(record) || isHere && d.hadCome(record, here, s.restores.before(t.before, s.head)) {
 				return lens.IDTaken, fmt.Sprintf("a restore has given the id %.60q back to an earlier record", record.ID), NotRefused
-			} else if m := s.remadeOf(record); isHere && t.made && m.made && m.came == here.came {
+			} else if m := s.remadeOf(record); isHere && t.madeIn != 0 && t.madeIn == m.madeIn && m.came == here.came {
 				return lens.IDTaken, fmt.Sprintf("two records had the id %.60q before a restore, and the other has been made again", record.ID), NotRefused
 			}
 		case isHere || s.isErased(record) || d.onwardRoute(record) != 0:

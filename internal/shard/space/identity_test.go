@@ -419,12 +419,13 @@ func TestACreateFollowsTheRecordThatItRacedWithAfterASecondRestore(t *testing.T)
 // The restore has lost a job, its departure, and a second job with its id. The first is sent again.
 func TestTwoLostRecordsWithOneIDDoNotBecomeOne(t *testing.T) {
 	y := startYard(t, "other").restored(t)
-	y.gets("", office, crew, y.naming(pendingAs(7).WithBefore(1).WithMade(), createJobWith("First")))
+	y.gets("", office, crew, y.naming(pendingAs(7).WithBefore(1).WithMadeIn(1), createJobWith("First")))
 	y.gets(lens.RecordMissing, van, crew, y.naming(known(8).WithBefore(5), note("j", "Leaks")))
-	y.gets(lens.IDTaken, van, crew, y.naming(pendingAs(8).WithBefore(4).WithMade(), createJobWith("Second")))
+	y.gets(lens.RecordMissing, van, crew, y.naming(known(8).WithReadIn(1).WithBefore(5), note("j", "Leaks")))
+	y.gets(lens.IDTaken, van, crew, y.naming(pendingAs(8).WithBefore(4).WithMadeIn(1), createJobWith("Second")))
 	y.holds(crew, "j", "notes", "First")
 	y.gets("", van, crew, y.naming(pendingAs(9).WithBefore(1), createJobWith("Merged")))
-	y.gets("", office, crew, y.naming(pendingAs(7).WithBefore(1).WithMade(), createJob))
+	y.gets("", office, crew, y.naming(pendingAs(7).WithBefore(1).WithMadeIn(1), createJob))
 }
 
 // The customer's record has come since the histories parted, but the writer had read the customer that an order implies.
@@ -434,4 +435,12 @@ func TestAWriteWithALostCursorReachesAnEntity(t *testing.T) {
 	edit.Seen, edit.Ops[0].Meant = 0, lens.Meant("").WithShared(1).WithBefore(1)
 	d.sendAt(2, Writer{"api", "script", 0}, edit)
 	d.lists(2, "customers", "note", "[Pays]")
+}
+
+// One restore has lost a job. The same job was then made by another create, which a second restore has lost.
+func TestRecordsWithOneIDFromTwoLostHistoriesAreOne(t *testing.T) {
+	y := startYard(t, "other").restored(t)
+	y.gets("", office, crew, y.naming(pendingAs(7).WithBefore(1).WithMadeIn(2), createJob))
+	y.gets("", van, crew, y.naming(known(8).WithReadIn(1).WithBefore(5), note("j", "Leaks")))
+	y.gets("", van, crew, y.naming(pendingAs(8).WithBefore(1).WithMadeIn(1), createJob))
 }

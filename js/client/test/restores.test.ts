@@ -1036,7 +1036,9 @@ test.each([true, false])(
     await download(op(CREATE, "jobs/other", {}));
     await db.setAside[0].resend();
     await pass();
-    expect(pushed().meant?.some(([key]) => key === 4)).toBe(made);
+    const [madeIn, readIn] = [meant(pushed(), 4)[0], meant(pushed(), 6)[0]];
+    expect(readIn).toBeGreaterThan(0);
+    expect(madeIn).toBe(made ? readIn : 0);
   },
 );
 

@@ -125,8 +125,8 @@ export class Editor {
       throw new ShapeshiftError("too_large", `one edit can take at most ${MAX_EDIT_BYTES} bytes`);
     }
     if (store.rows.get(FORMER, space)) {
-      const read = store.rows.get(FORMER_CURSOR, space)?.cursor;
-      edit.ops = fromBefore(edit, device(store.rows).adopted, read);
+      const read = store.rows.get(FORMER_CURSOR, space);
+      edit.ops = fromBefore(edit, device(store.rows).adopted, read?.epoch, read?.cursor);
     }
     const saw = writesSeenBy(shown.view, edit);
     if (saw.length > 0) edit.saw = saw;

@@ -6,7 +6,7 @@ import { SEQ_SPAN } from "./conflict.js";
 import { CREATE, type Op, type Origin, type StoredRecord } from "./record.js";
 
 /** The keys of an op's `meant`, besides the slots that hold its parents' ids. */
-const [RECORD, BEFORE, MOVED_IN, MADE] = [0, 1, 3, 4];
+const [RECORD, BEFORE, MOVED_IN, MADE_IN, READ_IN] = [0, 1, 3, 4, 6];
 /** The least that a record's body can hold. */
 const LEAST_IDENTITY = 3;
 const MAX_ALIASES = 32;
@@ -32,14 +32,21 @@ export const naming = (op: Op, named: Named | undefined, key = RECORD): Op =>
 /** If an op is from before a restore, returns how far its author had read then, or 0. */
 export const readBefore = (op: Op) => find(op, BEFORE)?.[1];
 
-/** Has an op say that, unless an earlier restore has. */
-export const withBefore = (op: Op, position: number) => naming(op, [position, false], BEFORE);
+/** A short tag that tells the histories of a cluster apart. */
+const epochTag = (epoch: number): Named => [1 + (epoch % 2 ** 20), false];
+
+/** Has an op say that, and in which epoch if that is known, unless an earlier restore has. */
+export const withBefore = (op: Op, position: number, epoch?: number) =>
+  find(op, BEFORE)
+    ? op
+    : naming(epoch ? naming(op, epochTag(epoch), READ_IN) : op, [position, false], BEFORE);
 
 /** Has an op say that a record which it names had come from another space. */
 export const withMovedIn = (op: Op) => naming(op, [0, false], MOVED_IN);
 
-/** Has a create say that it has been applied, and had not merged with another. */
-export const withMade = (op: Op) => naming(op, [0, false], MADE);
+/** Has a create say in which epoch it was last applied without merging with another. */
+export const withMadeIn = (op: Op, epoch: number) =>
+  naming({ ...op, meant: op.meant?.filter(([key]) => key !== MADE_IN) }, epochTag(epoch), MADE_IN);
 
 /** Returns an op that names no identity but that which it gives, if it is a create. */
 export function byId(op: Op): Op {

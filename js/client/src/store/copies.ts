@@ -78,8 +78,8 @@ export function changeEpoch(
   for (const [key, { space, position, keys, left }] of tx.all(ARRIVALS))
     tx.put(ARRIVALS, key, left ? undefined : { space, position, keys });
   for (const [space, { cursor }] of tx.all(SPACES)) {
-    if (!tx.get(FORMER, space)) tx.put(FORMER_CURSOR, space, { cursor });
-    changeApplied(tx, space, (edit) => ({ ...edit, ops: fromBefore(edit, adopted) }));
+    if (!tx.get(FORMER, space)) tx.put(FORMER_CURSOR, space, { cursor, epoch: former });
+    changeApplied(tx, space, (edit) => ({ ...edit, ops: fromBefore(edit, adopted, former) }));
     if (!tx.get(FORMER, space)) tx.put(FORMER, space, fingerprints);
     rewind(tx, space);
     doubtApplied(tx, space);
@@ -95,11 +95,12 @@ export const editKeys = (rows: Readable) =>
 /** Takes from an edit what a restore has made untrue. Unless it was absorbed, to do so again changes nothing. */
 export function unsee(tx: Transaction, key: string, adopted?: boolean): void {
   const [edit, rejected] = [tx.get(QUEUE, key), tx.get(REJECTED, key)];
+  const { epoch } = device(tx.before);
   const isStale = rejected?.inFormer && !tx.before.get(FORMER, rejected.space);
   if (rejected)
     tx.put(REJECTED, key, {
       ...rejected,
-      ops: fromBefore(rejected, adopted),
+      ops: fromBefore(rejected, adopted, epoch),
       seen: 0,
       ...(isStale && { inFormer: false }),
     });
@@ -110,7 +111,7 @@ export function unsee(tx: Transaction, key: string, adopted?: boolean): void {
     : edit.absorbed && !edit.refused;
   tx.put(QUEUE, key, {
     ...asWritten({ ...edit, inFormer }),
-    ops: fromBefore(edit, adopted).map(afterRestore),
+    ops: fromBefore(edit, adopted, epoch).map(afterRestore),
     seen: 0,
     author,
     launch,

@@ -244,8 +244,8 @@ export const FORMER: Bucket<Record<number, string>> = "former";
 /** By space, where its log had ended in each backup from which it was restored, as of its last download. */
 export const RESTORED: Bucket<{ points: number[] }> = "restored";
 
-/** By space, how far the device had read the records that it keeps from before a restore. */
-export const FORMER_CURSOR: Bucket<{ cursor: number }> = "former cursor";
+/** By space, how far the device had read the records that it keeps from before a restore, and in which epoch. */
+export const FORMER_CURSOR: Bucket<{ cursor: number; epoch?: number }> = "former cursor";
 /** By collection, the fields that the queries of the last launch used. */
 export const QUERIED: Bucket<{ paths: string[] }> = "queried";
 /** By space, the users to whom the server has sent it. */

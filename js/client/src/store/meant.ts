@@ -1,13 +1,18 @@
 // Which records the device's own ops are for: see lens/meant.ts.
 
-import { byId, CREATE, meant, reached, withBefore, withMade } from "../lens/index.js";
+import { byId, CREATE, meant, reached, withBefore, withMadeIn } from "../lens/index.js";
 import { decodeRecord, fitsWhole } from "../wire/bodies.js";
-import type { WrittenEdit } from "./layout.js";
+import { device, type WrittenEdit } from "./layout.js";
 import type { Transaction } from "./rows.js";
 
 /** Returns the ops of an edit from before a change of epoch. An `adopted` cluster's records have other identities. */
-export function fromBefore(edit: WrittenEdit, adopted?: boolean, position = reached(edit)) {
-  const ops = edit.ops.map((op) => (adopted ? byId(op) : withBefore(op, position)));
+export function fromBefore(
+  edit: WrittenEdit,
+  adopted?: boolean,
+  epoch?: number,
+  position = reached(edit),
+) {
+  const ops = edit.ops.map((op) => (adopted ? byId(op) : withBefore(op, position, epoch)));
   return fitsWhole({ ...edit, ops }) ? ops : edit.ops;
 }
 
@@ -18,7 +23,7 @@ export function asApplied<T extends WrittenEdit>(tx: Transaction, edit: T): T {
     const [identity, isNew] = meant(op);
     if (op.kind !== CREATE || !isNew) return op;
     const { origin, aliases } = decodeRecord(tx.records.peek(edit.space, op));
-    return aliases?.length && origin !== identity ? op : withMade(op);
+    return aliases?.length && origin !== identity ? op : withMadeIn(op, device(tx).epoch);
   });
   return fitsWhole({ ...edit, ops }) ? { ...edit, ops } : edit;
 }
