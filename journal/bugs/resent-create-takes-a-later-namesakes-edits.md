@@ -6,7 +6,7 @@ With real devices, the pump had Ana's edit, and nobody was told. When Cy sent he
 **Cause.** The edits to a lost record go to one that would have merged with it. That allowed for a create whose author had seen the lost record leave, but not for one whose own record had left before the lost one came.
 
 **Fix.** When the SDK keeps an applied create, it notes in which epoch the create had made its record, unless it may have been an alias. That record takes no edit to another that was read in the same epoch. Of two such creates, the second is rejected as `id_taken`. Both edits are kept.
-A first attempt noted no epoch. The promise check's run of restores then had edits rejected for ever, with seeds 9740 and 9744, where two creates of one natural key had each been applied in a history of its own.
+A first attempt noted no epoch. The promise check's run of restores then had edits rejected for ever, with seed 9744, where two creates of one natural key seemed each to have been applied in a history of its own.
 If the first device [never heard that its create was applied](unacknowledged-create-takes-a-namesakes-edits.md), it cannot say so.
 
 **Test.** `TestTwoLostRecordsWithOneIDDoNotBecomeOne` and `TestRecordsWithOneIDFromTwoLostHistoriesAreOne` in `internal/shard/space/identity_test.go`, and "a create that is sent again says if it had made its record" in `js/client/test/restores.test.ts`. The story with real devices passes too.

@@ -66,13 +66,18 @@ func (d *decision) noteRemovals(ops []lens.Op, seq uint64) {
 	})
 }
 
+// findsHere reports whether the space has the record that an op is for, and not only a namesake of one that it must follow.
+func (d *decision) findsHere(op *lens.Op) bool {
+	return d.space.Status(op.Table, op.ID) != lens.Missing && (d.space.moves.departed == 0 || d.onwardRoute(recordOf(op)) == 0)
+}
+
 // meetRemovals rewrites the edit just decoded, if it adds what another device may have removed too early. Its results are those of [decision.aim].
 func (d *decision) meetRemovals(seq uint64) (written []lens.Op, _ Refusal) {
 	var writes map[*lens.Set]bool
 	room := maxRemovedPieces
 	d.eachReordered(d.edit.Ops, seq, func(op *lens.Op, set *lens.Set, field schema.Slot) {
 		isRemoved := func(piece string) bool { return d.removedByOthers(op, field, piece) }
-		if !isRemoved(somePiece) || d.space.Status(op.Table, op.ID) == lens.Missing {
+		if !isRemoved(somePiece) || !d.findsHere(op) {
 			return
 		}
 		added, _ := d.translator.Load().ChangedPieces(set, d.origin(seq))
@@ -99,7 +104,7 @@ func (d *decision) meetTwins(seq uint64) (written []lens.Op, _ Refusal) {
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
 		for j := range op.Sets {
-			if _, ids := t.GuessedAdditions(&op.Sets[j], d.origin(seq)); len(ids) > 0 && d.space.Status(op.Table, op.ID) != lens.Missing {
+			if _, ids := t.GuessedAdditions(&op.Sets[j], d.origin(seq)); len(ids) > 0 && d.findsHere(op) {
 				additions[&op.Sets[j]] = op
 			}
 		}

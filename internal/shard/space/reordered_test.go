@@ -265,3 +265,38 @@ func isToldOfASaw(t *testing.T, first, second toolsWrite) (isTold bool) {
 	})
 	return isTold
 }
+
+// The van's job has left, and another has its id. A tool has been removed from that one, and the van adds a tool to its own.
+func TestAnAdditionIsNotMergedWithTheValueOfANamesake(t *testing.T) {
+	y := startYardOf(t, "{create: inspections, fields: {f: {type: array, of: {name: string}}}}", "{alter: inspections.f, type: list, key: name}")
+	tools := func(names ...string) map[string]any {
+		all := []any{}
+		for _, name := range names {
+			all = append(all, map[string]any{"name": name})
+		}
+		return map[string]any{"f": all}
+	}
+	create := func(identity uint64, set map[string]any) {
+		edit := y.edit(crew, op("create", "inspections", "j", set))
+		edit.Ops[0].Meant = pendingAs(identity)
+		y.gets("", office, crew, edit)
+	}
+	write := func(w Writer, identity uint64, base, set map[string]any) {
+		named := change("j", set)
+		named.Base = base
+		edit := y.naming(known(identity).WithBefore(9), named)
+		edit.Ops = lens.AfterRestore(edit.Ops)
+		y.gets("", w, crew, edit)
+	}
+	create(7, tools())
+	y.tour("j", crew, otherCrew)
+	create(8, tools("secret", "saw"))
+	write(Writer{"cy", "tablet-c", 1 << 41}, 8, tools("secret", "saw"), tools("secret"))
+	write(van, 7, tools(), tools("saw"))
+	y.view(otherCrew, func(v *View) {
+		doc, _ := y.translator.Load().Get(1, "inspections", "j", v)
+		if cells := v.Record(y.inspection("j").Table, "j").Cells; fmt.Sprint(doc["f"]) != "[map[name:saw]]" || strings.Contains(fmt.Sprint(cells), "secret") {
+			t.Errorf("the van's job has %v, or one of its cells has a tool of the other", doc["f"])
+		}
+	})
+}
