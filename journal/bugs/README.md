@@ -197,6 +197,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A bug that one device's connection met would have stopped the node](a-bug-in-the-gateway-stops-the-node.md)
 - [After two additions had raced, somebody wrote 1 and read a huge number](addition-after-a-raced-sum.md)
 - [A sum is too large, if an addition of 0 came first after it was cleared](addition-after-zero-loses-its-place.md)
+- [After a restore, an edit carries the array of a namesake to its own record](addition-is-merged-with-a-namesakes-array.md)
 - [A device showed its own addition twice in a record that came back](addition-shown-twice-after-return.md)
 - [An addition to an empty sum was short by the default of other units](addition-to-an-empty-sum-is-short.md)
 - [Ordinary additions to a sum kept a cell each, until the record's quota was full](additions-fill-the-quota.md)
@@ -701,7 +702,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [The correction of a refused value conflicts with an unrelated change](corrected-edit-conflicts-with-a-bystander.md)
-- [After an unsafe recovery, a create changes an earlier record with its id](create-after-a-recovery-changes-a-namesake.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
