@@ -249,6 +249,10 @@ func (a *Applier) Capture(renew func() (Snapshot, error)) (write func(io.Writer)
 	if err != nil {
 		return nil, err
 	}
+	return a.writerOf(snapshot, renew), nil
+}
+
+func (a *Applier) writerOf(snapshot Snapshot, renew func() (Snapshot, error)) func(io.Writer) error {
 	generation := a.generation.Load()
 	return func(w io.Writer) error {
 		out := &trailingWriter{to: w, trusted: func() bool { return a.damage.Load() == nil && a.generation.Load() == generation }}
@@ -265,7 +269,7 @@ func (a *Applier) Capture(renew func() (Snapshot, error)) (write func(io.Writer)
 			return err
 		}
 		return out.send(len(out.held))
-	}, nil
+	}
 }
 
 // copyChunkBytes is the size of the pieces in which a state is sent.

@@ -73,6 +73,8 @@ type Config struct {
 	IsHeavy func(command []byte) bool
 	// Stalls, if set, picks out the commands that take far longer still, and cannot be divided. A leader spaces them out.
 	Stalls func(command []byte) bool
+	// MayWait, if set, picks out the commands that a leader holds back while they outpace a copy: see [Resumable].
+	MayWait func(command []byte) bool
 	// TLS, if set, secures traffic between nodes, with certificates at both ends.
 	TLS *tls.Config
 	// FS, Dial and Cores replace the file system, TCP dialling and /proc/stat. Faults go in through them.

@@ -35,6 +35,9 @@ const (
 	pressedBytesPerSecond = 16 << 20
 	// renewPause is the pause before a sender asks its replica again for a later state.
 	renewPause = 100 * time.Millisecond
+	// A sender looks every pacePause whether its copy is outpaced. If so, the leader holds commands back for holdFor, so a hold ends with its sender.
+	pacePause = 100 * time.Millisecond
+	holdFor   = time.Second
 	// offerTimeout bounds the wait for a copy to begin, and chunkTimeout each wait after that.
 	offerTimeout = 5 * time.Second
 	chunkTimeout = time.Minute
@@ -139,7 +142,8 @@ func (n *Node) serveCopy(ctx context.Context, stream *peer.Stream) {
 	sent := make(chan struct{})
 	// The state is captured between two tasks, and sent beside the later ones.
 	send := func(w *worker, base replica.Base) {
-		write, err := w.applier.Capture(func() (later Snapshot, err error) {
+		snapshot, err := w.applier.snapshot()
+		write := w.applier.writerOf(snapshot, func() (later Snapshot, err error) {
 			if later, base, err = n.laterState(ctx, w, base.Index); err == nil {
 				n.logger.Info("a copy goes on from a later state, so that it keeps no erased values", "group", group, "index", base.Index)
 				_ = stream.Send(base.Append([]byte{laterBase})) // if this fails, so does the next chunk
@@ -148,6 +152,11 @@ func (n *Node) serveCopy(ctx context.Context, stream *peer.Stream) {
 		})
 		n.workers.Go(func() {
 			defer close(sent)
+			if resumable, ok := snapshot.(Resumable); ok && err == nil {
+				pacing, stop := context.WithCancel(ctx)
+				defer stop()
+				n.workers.Go(func() { n.paceCommands(pacing, group, resumable) })
+			}
 			if err == nil {
 				_ = stream.Send(base.Append(nil)) // if this fails, so does the first chunk
 				err = write(&chunkWriter{node: n, ctx: ctx, stream: stream})
@@ -173,6 +182,32 @@ func (n *Node) serveCopy(ctx context.Context, stream *peer.Stream) {
 	case <-sent:
 	case <-ctx.Done():
 	}
+}
+
+// paceCommands has a group's leader hold commands back whenever they outpace a copy, until ctx ends.
+func (n *Node) paceCommands(ctx context.Context, group uint64, copied Resumable) {
+	for told := false; pause.For(ctx, pacePause); {
+		if !copied.IsOutpaced() {
+			continue
+		} else if !told {
+			n.logger.Warn("a shard changes faster than it can be copied, so its edits are slowed until the copy ends", "group", group)
+			told = true
+		}
+		_, _ = n.atLeader(ctx, n.peers.Era(), group, methodHold, (*worker).hold, nil) // it is asked again after the pause
+	}
+}
+
+func (w *worker) hold(context.Context, []byte) ([]byte, error) {
+	if !w.node.groups[w.group].view.Load().leads() {
+		return nil, replica.ErrNotHere
+	}
+	w.heldUntil.Store(new(time.Now().Add(holdFor)))
+	return nil, nil
+}
+
+func (w *worker) holdsBack(cmd []byte) bool {
+	until, mayWait := w.heldUntil.Load(), w.node.config.MayWait
+	return until != nil && mayWait != nil && time.Now().Before(*until) && mayWait(cmd)
 }
 
 // laterState captures the state of a worker's replica again, between two tasks, provided that it has reached an index.

@@ -60,6 +60,9 @@ type Resumable interface {
 	Snapshot
 	// Resume takes over a later Snapshot of the same Machine. The next WriteTo continues the stream, which is then one of that state.
 	Resume(later Snapshot)
+	// IsOutpaced reports whether the state has changed by more than the stream can keep up with. For as long as it says so, the
+	// leader holds back the commands that [Config.MayWait] picks out. It may be called beside the other methods, and must not block.
+	IsOutpaced() bool
 }
 
 // Machines gives a node the Machine of each shard that is placed on it.

@@ -183,6 +183,7 @@ const (
 	methodReplica   = "r" // short: it is on every message between replicas
 	methodPropose   = "p"
 	methodCopy      = "cluster.copy"
+	methodHold      = "cluster.hold"
 	methodQuery     = "cluster.query"
 	methodPeek      = "cluster.peek"
 	methodDecider   = "cluster.decider"
@@ -202,6 +203,7 @@ func (n *Node) serve() {
 	n.peers.HandlePost(methodReplica, n.loop.receive)
 	n.peers.HandleStream(methodCopy, n.serveCopy)
 	n.peers.Handle(methodPropose, n.serveReplica((*worker).propose))
+	n.peers.Handle(methodHold, n.serveReplica((*worker).hold))
 	n.peers.Handle(methodQuery, n.serveReplica((*worker).query))
 	n.peers.Handle(methodDownload, n.serveReplica((*worker).query))
 	n.peers.Handle(methodPeek, n.serveReplica((*worker).peek))

@@ -197,6 +197,46 @@ func TestACopyGoesOnFromALaterStateAndTheLeaderLetsGoOfWhatIsOlder(t *testing.T)
 	})
 }
 
+// Either of the two others may be the sender, and the leader must hear of it.
+func TestALeaderHoldsBackTheCommandsThatOutpaceACopy(t *testing.T) {
+	mayWait := func(command []byte) bool { return bytes.HasPrefix(command, []byte("edit")) }
+	for name, senderLeads := range map[string]bool{"it is the sender": true, "a follower is": false} {
+		t.Run(name, func(t *testing.T) {
+			simulated(t, 3, cluster.Config{Shards: 1, TrimBytes: 1 << 10, MayWait: mayWait}, func(f *fleet) {
+				leader, follower, third := f.roles(0)
+				f.leaveBehind(follower, func() {})
+				copying, finish := context.WithCancel(context.Background())
+				defer finish()
+				sender := leader
+				if !senderLeads {
+					sender = third
+				}
+				f.toys[sender].outdated.Store(new(func() { <-copying.Done() }))
+				f.toys[leader+third-sender].refusesCopies.Store(true)
+				f.start(follower)
+				time.Sleep(15 * time.Second)
+				expect := func(word string, passes bool) {
+					time.Sleep(2 * time.Second)
+					ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+					defer cancel()
+					if _, err := f.node(third).Propose(ctx, 0, []byte(word)); (err == nil) != passes {
+						f.t.Errorf("%s ends with %v", word, err)
+					}
+				}
+				expect("edit-before", true)
+				f.toys[sender].outpaced.Store(true)
+				expect("edit-that-outpaces", false)
+				expect("erasure", true)
+				f.toys[sender].outpaced.Store(false)
+				expect("edit-in-step", true)
+				f.toys[sender].outpaced.Store(true)
+				finish()
+				expect("edit-after-the-copy", true)
+			})
+		})
+	}
+}
+
 // The sender's own state is replaced while its copy waits to go on. The toy panics if it is given an entry that its state includes.
 func TestACopyWhoseSenderIsReplacedBeforeItGoesOnIsBegunAgain(t *testing.T) {
 	simulated(t, 3, cluster.Config{Shards: 1, TrimBytes: 1 << 10, LogAge: 10 * time.Second}, func(f *fleet) {

@@ -35,6 +35,10 @@ type toys struct {
 	beforeRestore atomic.Pointer[func()]
 	// outdated, if set, runs once in a copy, which then goes on from a later state.
 	outdated atomic.Pointer[func()]
+	// outpaced is what each copy says.
+	outpaced atomic.Bool
+	// refusesCopies fails every Snapshot.
+	refusesCopies atomic.Bool
 	// whileRestoring, if set, runs when a Restore has read its stream.
 	whileRestoring atomic.Pointer[func()]
 	// restoreError, if set, fails every Restore, until the state is discarded.
@@ -157,9 +161,13 @@ func (s *toySnapshot) WriteTo(w io.Writer) (int64, error) {
 }
 
 func (s *toySnapshot) Resume(later cluster.Snapshot) { s.state = later.(*toySnapshot).state }
+func (s *toySnapshot) IsOutpaced() bool              { return s.toys.outpaced.Load() }
 func (*toySnapshot) Close() error                    { return nil }
 
 func (t *toy) Snapshot() (cluster.Snapshot, error) {
+	if t.refusesCopies.Load() {
+		return nil, errors.New("the toy sends no copy")
+	}
 	return &toySnapshot{t.toys, t.encode()}, nil
 }
 

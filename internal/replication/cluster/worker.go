@@ -48,6 +48,8 @@ type worker struct {
 
 	flushing sync.WaitGroup
 	lagging  atomic.Bool
+	// heldUntil is when the last hold ends that a copy has asked for: see [Node.paceCommands].
+	heldUntil atomic.Pointer[time.Time]
 
 	wake signal
 	mu   sync.Mutex
@@ -259,6 +261,9 @@ func (w *worker) propose(ctx context.Context, cmd []byte) ([]byte, error) {
 	}
 	if n.room.Load() != roomy && w.group != placement.Directory {
 		return nil, errNoRoom
+	}
+	if w.holdsBack(cmd) {
+		return nil, replica.ErrBusy
 	}
 	if n.config.Stalls != nil && w.group != placement.Directory && n.config.Stalls(cmd) {
 		select {

@@ -115,6 +115,7 @@ func (m *machine) rewrite(space string, work func(*rewrite)) (next header, err e
 	if err != nil || batch.Empty() {
 		return next, err
 	}
+	m.changed.Add(int64(batch.Len()))
 	return next, batch.Commit(pebble.NoSync)
 }
 
@@ -126,6 +127,7 @@ func (w *rewrite) delete(k key)            { _ = w.batch.Delete(k, nil) }
 // header says so.
 func (w *rewrite) spill() {
 	if w.batch.Len() >= w.config.rewriteBytes && w.reader.err == nil {
+		w.reader.machine.changed.Add(int64(w.batch.Len()))
 		w.reader.fail(w.batch.Commit(pebble.NoSync))
 		w.batch.Reset()
 	}

@@ -46,6 +46,7 @@ type machine struct {
 	follows    atomic.Bool // it folds seldom, and leaves downloads to the leader
 	pending    pending
 	faults     faults
+	changed    atomic.Int64 // the bytes that it has written to the store: see transfer.go
 	// handedOver is the hash from which spaces have been deleted, until the store has compacted them away.
 	handedOver atomic.Pointer[uint32]
 	// fieldsErased is a loading, and how many erased slots all the spaces had been found to be rid of then.

@@ -161,6 +161,7 @@ func (m *machine) publish(ripe []ripeSpace) error {
 	p := &m.pending
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	m.changed.Add(int64(m.batch.Len()))
 	// An import brings the keys of other replicas as they are, and in pieces.
 	if m.imported.unfinished || !canWait(m.batch) {
 		m.writeBackLocked()

@@ -32,9 +32,16 @@ import (
 //
 // The changes may take long to send, as when an erased field was in every page. Both ends keep the old values meanwhile. So a pass
 // may hurry: it has the receiver drop all that it has yet to bring up to date, or it stops before it has gained much.
+//
+// If that happens again and again, the shard changes faster than it can be sent. The copy is then paced: edits wait whenever the shard
+// has changed by more than a share of what the pass has sent. A paced pass ends in time even if nothing is erased, so its changes stay few.
 const (
-	// maxHurriedPasses bounds those, or a shard that changes fast could never be repaired while erasures went on.
-	maxHurriedPasses = 4
+	// A copy is paced once so many passes have hurried.
+	pacedAfterPasses = 4
+	// A paced pass sends so many bytes for each that the shard may change.
+	sentPerChanged = 4
+	// maxHurriedPasses makes every copy end, even if erasures alone outpace it, or the two moments take too long to compare.
+	maxHurriedPasses = 8
 
 	maxTransferItemBytes = 1 << 30
 	transferFileBytes    = 64 << 20
@@ -102,6 +109,37 @@ type transfer struct {
 	earlier moment // what the last pass was of, until the changes since have been sent
 	from    key    // the first key that no pass has reached
 	hurried int    // how many passes have hurried
+
+	pace atomic.Pointer[pace] // nil unless the pass is paced
+}
+
+// A pace passes on what a paced pass sends, and counts it.
+type pace struct {
+	io.Writer
+	began   time.Time
+	changed *atomic.Int64
+	allowed atomic.Int64 // what that may reach
+}
+
+func (p *pace) Write(b []byte) (int, error) {
+	n, err := p.Writer.Write(b)
+	p.allowed.Add(int64(n / sentPerChanged))
+	return n, err
+}
+
+// IsOutpaced implements [cluster.Resumable].
+func (t *transfer) IsOutpaced() bool {
+	p := t.pace.Load()
+	return p != nil && p.changed.Load() > p.allowed.Load()
+}
+
+// MayWait reports whether a command is to wait while its shard outpaces a copy. Only edits do, so that erasures go on.
+func MayWait(command []byte) bool { return len(command) > 0 && command[0] == commandBatch }
+
+// isOverdue reports whether a paced pass has gone on for a quarter of [Config.EraseWithin].
+func (t *transfer) isOverdue() bool {
+	p := t.pace.Load()
+	return p != nil && time.Since(p.began) >= t.machine.store.config.EraseWithin/4
 }
 
 func (m *machine) Snapshot() (cluster.Snapshot, error) {
@@ -124,6 +162,12 @@ func (t *transfer) closeEarlier() (err error) {
 }
 
 func (t *transfer) WriteTo(w io.Writer) (int64, error) {
+	if t.hurried >= pacedAfterPasses {
+		p := &pace{Writer: w, began: time.Now(), changed: &t.machine.changed}
+		p.allowed.Store(p.changed.Load())
+		t.pace.Store(p)
+		w = p
+	}
 	t.out, t.written = bufio.NewWriterSize(w, transferBufferBytes), 0
 	err := t.writePass()
 	return t.written, err
@@ -139,7 +183,8 @@ func (t *transfer) writePass() error {
 	}
 	again, wasCut := t.written, !bytes.Equal(t.from, reached)
 	for k, stored := range t.scan(shardKey(t.shard, 0)[:4], t.from) {
-		if hasGained := t.written > 2*again; (hasGained || mayHurry && t.written > again) && t.hasOutlasted(1) {
+		hasGained := t.written > 2*again
+		if (hasGained || mayHurry && t.written > again) && t.hasOutlasted(1) || hasGained && t.isOverdue() {
 			if t.from = k.clone(); wasCut || !hasGained {
 				t.hurried++
 			}

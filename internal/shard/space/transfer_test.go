@@ -228,6 +228,71 @@ func everyRowKeepsChanging(t *testing.T) (longest int) {
 
 func TestAShardIsCopiedThoughErasuresGoOn(t *testing.T) { everyRowKeepsChanging(t) }
 
+// Writers would change every row while the link carries a sixteenth of them, which takes five minutes. Something is erased
+// all the time, or else only after a lull in which a pass could pile changes up.
+func TestACopyOfAShardWhoseEditsOutpaceItKeepsNoErasedValues(t *testing.T) {
+	const rows, rowBytes, anHour = 1024, 16 << 10, 12
+	for name, erasesAt := range map[string]func(write int) bool{
+		"all the time": func(int) bool { return true },
+		"after a lull": func(write int) bool { return write < 50 || write%40 == 0 },
+	} {
+		sender, receiver := startRigWith(t, Config{}), startRigWith(t, Config{transferFileBytes: 100 << 10})
+		for row := range rows {
+			sender.setRow(row, make([]byte, rowBytes))
+		}
+		snapshot, writes, edits, longest := must.Get(sender.Snapshot()).(*transfer), 0, 0, 0
+		erasedAt := map[*compaction]int{}
+		var stream bytes.Buffer
+		link := slowLink{&stream, func() {
+			if writes++; writes > 400 {
+				t.Fatalf("%s: the copy does not end", name)
+			}
+			for i := 0; i < rows/4 && !snapshot.IsOutpaced(); i++ {
+				edits++
+				sender.setRow(edits*7%rows, bytes.Repeat([]byte{byte(writes)}, rowBytes))
+				sender.changed.Add(rowBytes)
+			}
+			for erasure := range erasedAt {
+				erasure.ended.Store(new(erasure.ended.Load().Add(-5 * time.Minute)))
+			}
+			if p := snapshot.pace.Load(); p != nil {
+				p.began = p.began.Add(-5 * time.Minute)
+			}
+			if erasesAt(writes) {
+				erasedAt[sender.store.nextCompaction.Load()] = writes
+				sender.outlast(0)
+			}
+			for _, open := range []moment{snapshot.moment, snapshot.earlier} {
+				if at, isErased := erasedAt[open.next]; isErased {
+					longest = max(longest, writes-at)
+				}
+			}
+		}}
+		var want map[string]string
+		for err := cluster.ErrOutdated; err != nil; {
+			want = sender.allRows()
+			if _, err = snapshot.WriteTo(link); errors.Is(err, cluster.ErrOutdated) {
+				snapshot.Resume(must.Get(sender.Snapshot()))
+			} else {
+				sender.check(err)
+			}
+		}
+		sender.check(snapshot.Close())
+		if receiver.check(receiver.Restore(&stream)); longest >= anHour || snapshot.hurried > pacedAfterPasses+1 || !maps.Equal(receiver.allRows(), want) {
+			t.Errorf("%s: the copy keeps erased values for %d minutes, hurries %d times, and has %d rows", name, 5*longest, snapshot.hurried, len(receiver.allRows()))
+		}
+	}
+}
+
+func TestEditsAndFoldsCountAgainstThePaceOfACopy(t *testing.T) {
+	r := startRigWith(t, Config{})
+	r.write(office, create("x"), note("x", noise(1, 10_000)))
+	edited := r.changed.Load()
+	if r.foldAll(); edited < 5000 || r.changed.Load() < edited+5000 {
+		t.Errorf("the edit counts for %d bytes, and its fold for %d", edited, r.changed.Load()-edited)
+	}
+}
+
 // Half of a shard has been sent when a field is erased, and so every row is written again. To send those takes over an hour.
 func TestACopyKeepsNoErasedValuesAfterAllItsRowsHaveChanged(t *testing.T) {
 	const rows, rowBytes, erasedAt, anHour = 640, 16 << 10, 20, 12 // each write takes five minutes
