@@ -9,7 +9,7 @@ const EDITS = Number(process.env.LENS_FUZZ_EDITS ?? 1_500);
 const SEED = Number(process.env.LENS_FUZZ_SEED ?? 1);
 /** A longer run is made of rounds, each with its own limit, so that a round which fails or stalls is named. */
 const ROUND_EDITS = 1_500;
-/** It counts the processor's time, since a busy machine can make a round several times as long. */
+/** It counts the processor's time in both languages, since a busy machine can make a round several times as long. */
 const WORK_LIMIT_MS = 315_000;
 const STALL_LIMIT_MS = 1_800_000;
 
@@ -49,17 +49,21 @@ for (let skip = 0; skip < EDITS; skip += ROUND_EDITS) {
 async function playRound(skip: number, edits: number, { annotate }: TestContext) {
   const counts: Record<string, number> = {};
   const began = process.cpuUsage();
+  let [goMs, workMs] = [0, 0];
   for await (const script of randomScripts(skip + edits, SEED, skip)) {
     play(script);
     const { user, system } = process.cpuUsage(began);
-    expect((user + system) / 1000, `ms of work through ${script.name}`).toBeLessThan(WORK_LIMIT_MS);
+    goMs = script.workMs ?? goMs;
+    workMs = goMs + (user + system) / 1000;
+    expect(workMs, `ms of work through ${script.name}`).toBeLessThan(WORK_LIMIT_MS);
     for (const step of script.name === "texts" ? [] : script.steps) {
       const empty = ["{}", "[]", "null"].includes(JSON.stringify(step.want));
       const outcome = step.do === "edit" ? `edit: ${step.want}` : step.do + (empty ? ": none" : "");
       counts[outcome] = (counts[outcome] ?? 0) + 1;
     }
   }
-  await annotate(JSON.stringify({ ...counts, workMs: process.cpuUsage(began).user / 1000 }));
+  await annotate(JSON.stringify({ ...counts, workMs, goMs }));
+  expect(goMs).toBeGreaterThan(0);
   // Agreeing on nothing but rejections and empty answers would prove little.
   expect(counts["edit: applied"]).toBeGreaterThan(edits / 2);
   const rejections = ["edit: invalid", "edit: record_missing", "edit: record_deleted"];

@@ -15,6 +15,8 @@ import { encodeUtf8 } from "../src/platform.js";
 export interface Script {
   name: string;
   steps: Step[];
+  /** The processor's time that the Go tool has taken so far, if the script says. */
+  workMs?: number;
 }
 
 export interface Step {
@@ -45,6 +47,7 @@ export interface NamedOp {
 
 /** A function, so that other engines, which get only the player, never call it. */
 const root = () => fileURLToPath(new URL("../../..", import.meta.url));
+const SILENCE_LIMIT_MS = 315_000;
 const TOOL = ["run", "./model/lens/lenstest/scripts"];
 
 export function vectors(): Script[] {
@@ -57,12 +60,19 @@ export async function* randomScripts(
   seed: number,
   skip = 0,
 ): AsyncGenerator<Script> {
-  const args = [...TOOL, `-edits=${edits}`, `-seed=${seed}`, `-skip=${skip}`];
+  const args = [...TOOL, `-edits=${edits}`, `-seed=${seed}`, `-skip=${skip}`, "-timed"];
   const tool = spawn("go", args, { cwd: root(), stdio: ["ignore", "pipe", "inherit"] });
   const closed = once(tool, "close");
+  const stall = () => tool.stdout.destroy(new Error("the Go tool has stalled"));
+  let silence = setTimeout(stall, SILENCE_LIMIT_MS);
   try {
-    for await (const line of createInterface(tool.stdout)) yield parse(line);
+    for await (const line of createInterface(tool.stdout)) {
+      clearTimeout(silence);
+      yield parse(line);
+      silence = setTimeout(stall, SILENCE_LIMIT_MS);
+    }
   } finally {
+    clearTimeout(silence);
     tool.stdout.destroy(); // which ends the tool, if the reader gave up early
   }
   const [code] = await closed;

@@ -11,6 +11,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime/debug"
+	"syscall"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
 )
@@ -22,6 +24,7 @@ func main() {
 	edits := flag.Int("edits", 0, "how many random edits to make")
 	skip := flag.Int("skip", 0, "how many of those edits to leave out, since an earlier run has made them")
 	seed := flag.Uint64("seed", 1, "the seed of the random histories")
+	timed := flag.Bool("timed", false, "follow each group of histories with an empty script that has workMs, the processor's time so far")
 	flag.Parse()
 	debug.SetGCPercent(400)
 
@@ -87,8 +90,17 @@ func main() {
 		script, err = lenstest.Texts(dice, editsPerScript)
 		check(err)
 		check(encoder.Encode(script))
+		if *timed {
+			check(encoder.Encode(map[string]any{"name": "the work in Go", "steps": []any{}, "workMs": work().Milliseconds()}))
+		}
 	}
 	check(out.Flush())
+}
+
+func work() time.Duration {
+	var usage syscall.Rusage
+	check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func check(err error) {
