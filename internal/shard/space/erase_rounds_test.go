@@ -119,6 +119,8 @@ func TestAnErasureLeavesNoChildWithoutItsParent(t *testing.T) {
 			root := y.inspection("root")
 			plan := must.Get(PlanErasure.Answer(must.Get(y.Query(must.Get(PlanErasure.Query(ErasureQuestion{Space: crew, Root: root}))))))
 			create(children.racing)
+			var before uint64
+			y.view(crew, func(v *View) { before = v.head })
 			y.execute(plan.Add(crew, "ops", 1))
 			shown := func() (count int) {
 				y.view(crew, func(v *View) {
@@ -138,6 +140,18 @@ func TestAnErasureLeavesNoChildWithoutItsParent(t *testing.T) {
 			y.view(crew, func(v *View) {
 				for id := range v.Scan(root.Table, "") {
 					t.Errorf("%s is left", id)
+				}
+				// A device that had all the records catches up only now, from the log as the erasure has left it.
+				gone := map[string]bool{}
+				for change := range v.Log(before) {
+					for _, edit := range v.edits(change) {
+						for _, op := range edit.Ops {
+							gone[op.ID] = op.Kind == lens.Purge || op.Kind == lens.Erase
+						}
+					}
+					if left := 1 + children.before + children.racing - len(gone); gone["root"] && left > 0 {
+						t.Errorf("at position %d nothing hides %d children", change.Position, left)
+					}
 				}
 			})
 		})

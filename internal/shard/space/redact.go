@@ -114,8 +114,16 @@ func (x *redaction) edit(body string, position uint64) (_ string, changed bool) 
 	if body == "" || edit.Decode(body) != nil {
 		return body, false
 	}
+	var purged map[wire.Key]bool
 	for i := range edit.Ops {
-		if op := &edit.Ops[i]; op.Kind != lens.Refuse {
+		if op := &edit.Ops[i]; op.Kind == lens.Purge {
+			if purged == nil {
+				purged = map[wire.Key]bool{}
+			}
+			purged[recordOf(op)] = true
+		} else if purged[recordOf(op)] && len(op.Sets) == 0 && (op.Kind == lens.Create || op.Kind == lens.Delete) {
+			continue // an empty deleted record stands in for it, and must still hide its children from a device that is behind
+		} else if op.Kind != lens.Refuse {
 			changed = x.op(op, position) || changed
 		} else if changed = x.work(&op.Refused, position); x.covers(recordOf(op), position) || changed && len(op.Refused) == 0 {
 			return "", true
