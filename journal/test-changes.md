@@ -704,10 +704,14 @@ Such a form is now [refused](bugs/copied-form-reaches-a-namesake.md) if the devi
 The long run as a whole therefore has more time.
 At a load of over 200 on 32 cores, some rounds then took longer than that by the clock. So the 315 s now count the test process's own time on the processor, in `make test` too, and the clock's limit is half an hour.
 That is **weaker** in one way: if the Go tool stalls or is slow, the round fails only after that half hour.
+A second reader found the rounds as strict: they have the same histories, and each must meet the final assertions. But the limit did not count the Go tool at all. It now counts the processor's time of both sides together, which is no less than the clock's time on an idle machine.
+A round also fails if the tool is silent for 315 s. The first round then took 95 s, of which 19 s were in Go. The whole long run has not been repeated with this limit.
 
 ## The dry run's samples have no limit on time in their test
 
 `TestADryRunCountsWhatBecomesOfRealValues` asked up to five times for its first sample, and its last could still reach the limit of 300 ms. It now sets that limit to an hour, and asks once for each. Its assertions are the same.
+A second reader finds it as strict about the counts, and stricter in that it has one try. It no longer shows that the default limit is enough for three records, which it did only on a quiet machine.
+
 ## A line of large answers for each method
 
 The outbox no longer has one count of the bytes of [answers that wait](bugs/verdicts-wait-behind-downloads.md). So the test that a post waits for one large answer now ends by asserting that no line is left, where it asserted that this count was 0. It expects the same order.
@@ -745,6 +749,9 @@ These fixes take the SDK's core to 132,081 bytes, so the guard on its size is ra
 Two expected failures became tests of other things, since [their](bugs/erasure-purges-a-parent-before-its-child.md) [fixes](bugs/erasure-visits-an-earlier-space-twice.md) hide a child and do not remove it sooner.
 `TestAnErasureLeavesNoChildWithoutItsParent` now counts the records that a version shows, and not those in the index. It also checks that none is left at the end.
 `TestAnErasureLeavesNoChildInAnEarlierSpacesLogWithoutItsParent` looked at the log. In its place each client is given such a log, and must not show the child.
+A second reader finds the first weaker than it had to be. The old test demanded that no child outlive its parent, which held for every reader of the log, and the new one looked only at the present state. That [hid a bug](bugs/redaction-purges-the-stand-in.md), and it now reads the redacted log too.
+The second is as strict about what a device shows, though its log is written by hand. We checked by reading that the server writes such a log.
+
 ## The laws follow a cell that is no longer informed
 
 A cell [loses that flag](bugs/int-over-fractions-reads-short.md) when an earlier addition is absorbed past it. The laws' unpruned log and their device already drop the absorbed cell, and now also take over that change. They compare as before.

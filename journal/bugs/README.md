@@ -337,6 +337,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [On short connections, `synced()` never ended if there were several questions about erasures](erasure-questions-start-again.md)
 - [An erasure can be refused for an item of which it would leave nothing](erasure-refused-for-an-item-that-is-gone.md)
 - [An erasure returned while an earlier space still had the record's values and served its photo](erasure-returns-before-first-space.md)
+- [An erasure empties the rejected edits to an earlier namesake and to its items](erasure-takes-edit-to-a-namesakes-item.md)
 - [An erasure empties a rejected edit to an item that lives on elsewhere](erasure-takes-edit-to-given-item.md)
 - [An erasure empties a rejected edit to an item that was given on in a later space](erasure-takes-edit-to-item-given-on.md)
 - [An erasure empties a record's log in an earlier space before that of its children](erasure-visits-an-earlier-space-twice.md)
@@ -529,6 +530,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A record whose id is `/` could not be read, moved or erased over HTTP](record-named-slash-is-out-of-reach.md)
 - [After a second restore, a record that was sent again is taken for a namesake](record-sent-again-is-taken-for-a-namesake.md)
 - [A disk from between two unsafe recoveries overruled the later one](recoveries-ordered-by-the-clock.md)
+- [A device that catches up after an erasure shows a child without its parent](redaction-purges-the-stand-in.md)
 - [The reference dropped a tracked cell that the specification keeps](reference-drops-a-cell-that-was-read.md)
 - [A refused erasure named a space that the former holder had left](refusal-follows-one-move.md)
 - [A refused erasure tells the admin to erase the wrong record](refusal-names-a-holders-namesake.md)
@@ -707,6 +709,8 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
 - [A device hides its pending edit to a record that another writer's create has made again](edit-to-a-remade-record-is-hidden.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
+- [An erasure is refused for an item that another record with its id has received](erasure-refused-for-a-namesakes-item.md)
+- [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)

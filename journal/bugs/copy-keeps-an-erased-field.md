@@ -5,10 +5,10 @@
 **Cause.** A copy that [goes on from a later state](copy-keeps-erased-values.md) always sent all of the changes, and then as much again that was new, however long that took.
 
 **Fix.** A pass may hurry. If the old values have stayed for three quarters of `--erase-within`, the sender tells the receiver to drop every row that it has yet to bring up to date, and lets go of the older state. Those rows then count as unsent. A pass that hurries also stops as soon as its own state is too old.
-At most four passes of one copy hurry, so that every copy ends.
+At most eight passes of one copy hurry, so that every copy ends.
 
 **Test.** `TestACopyKeepsNoErasedValuesAfterAllItsRowsHaveChanged` and `TestACopyWhosePassesAreCutShortEndsAsItsLastMoment` in `internal/shard/space/transfer_test.go`.
 
-**Cost.** The stream of a copy has one more marker. A pass that is cut short throws away rows that may not have changed, so at worst a repair sends the shard four more times.
+**Cost.** The stream of a copy has one more marker. A pass that is cut short throws away rows that may not have changed, so at worst a repair sends the shard eight more times.
 
 **Review.** Its tests fail if no pass may hurry. A second reader ran the test of passes that are cut short with 100 new seeds, with files from 1 KiB to 8 MiB and from no churn to four times as much. Every copy ended as its last state.

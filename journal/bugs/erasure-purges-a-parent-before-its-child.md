@@ -14,3 +14,5 @@ To purge the root last would have let a writer hold the erasure up by adding chi
 **Test.** Both cases of `TestAnErasureLeavesNoChildWithoutItsParent` in `internal/shard/space/erase_rounds_test.go`.
 
 **Cost.** Three more ops in the log for each erased record of such a collection. Until the announcement, it is listed among the deleted records, with its id alone.
+
+**Review.** The stand-in [did not survive the redaction of the log](redaction-purges-the-stand-in.md), so a device that caught up later still showed the child. That is fixed. By reading, the stand-in cannot be moved, since only the index says what is live, and its ops fit in one edit.

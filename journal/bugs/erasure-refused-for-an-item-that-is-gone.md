@@ -14,3 +14,5 @@ Nothing [tells the item in an old app's write](moved-item-outlives-erasure.md), 
 `TestAnErasureIsRefusedForAnItemThatWasGivenOnAndHasComeBack` in `internal/edge/api/items_test.go`. `TestAnItemIsErasedWithItsLastHolderAndNoOther` checks each answer of random stories against a model.
 
 **Cost.** That of the list.
+
+**Review.** In 100 new stories in which moved photos gained suffixes, every answer was right. In 100 in which jobs shared ids, no answer was a wrong 200, but [some were a wrong 422](erasure-refused-for-a-namesakes-item.md).

@@ -13,3 +13,5 @@ Only a record that is in a space can leave it, so a move's purge of one that the
 **Test.** `TestNoChildShowsWithoutAParentWhoseArrivalHasBeenErased` in `client/purge_test.go`, and "shows no child of a record whose arrival has been emptied" in `js/client/test/erasure.test.ts`.
 
 **Cost.** None.
+
+**Review.** We read both clients, and each place where the server logs a purge, for a tombstone that is never removed and would hide a later namesake. A move purges only records that were in the space, so we found none. We ran no new case.

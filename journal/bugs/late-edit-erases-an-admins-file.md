@@ -10,6 +10,9 @@ To count an admin as any other uploader was tried, and `TestAnErasedRecordLeaves
 Nor can the server keep the bytes in a form that only the admin's later edit could open. All that this edit adds is the hash, which the space keeps and announces so as to refuse the file.
 So no fix is possible unless an upload says which edit it is for. Without that, one of two promises must give way, and P18 says that it overrides P1.
 
+A second attempt had the space remember which admin had uploaded the file, and wait for that subject's own edit. The same test failed again, with the late photo still on the disk. Its requests are those of this bug: an erasure, an admin's upload, and another writer's edit to the erased record.
+So who uploaded the file is known, and does not help. What is missing is for whom. The SDK is not affected, since it uploads a file only once its edit has a verdict. An admin who writes over HTTP is safe if it does the same.
+
 **Test.** `TestALateEditSparesAFileThatAnAdminUploadedLongAgo` in `internal/shard/space/known_test.go` is expected to fail. `TestAnAdminHasHalfAnHourToNameAFileThatALateEditNamesToo` in `internal/shard/space/erase_files_test.go` shows what is fixed.
 
 **Cost.** A file's row has one more number. A late edit's file that an admin uploaded, or that a move copied, stays for up to half of `--erase-within`.

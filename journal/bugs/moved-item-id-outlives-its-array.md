@@ -14,3 +14,4 @@ The first fix dropped whole rows, and so could do nothing if the collection had 
 
 **Review.** This was of the first fix. The test fails with the fix undone. We played 32 more stories, with and without a conversion before the extraction: racing and rejected moves, jobs that left before or after the move, an erased destination,
 and jobs that left after the erasure or between its publication and its work. No key or value of a space then had the id. By reading, the rows that say who has held an item still have a hash of it.
+A reader of the second fix followed each place that makes a note, those of removed ids and of suffixes too. Each gives it the slot of its array, and both places that store a row drop the erased ones. That reader ran no new case.

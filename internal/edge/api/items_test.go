@@ -531,3 +531,60 @@ func TestAnErasureKeepsARejectedEditToAnItemThatWasGivenOnInALaterSpace(t *testi
 	s.get("/v1/spaces/" + spaces[0] + "/rejections").omits("Work")
 	s.desk("dee", spaces[0]).send(2, op("update", "photos", "of-first", `{"caption": "Work"}`)).verdicts("record_erased")
 }
+
+func startWithChosenIDs(t *testing.T) *server {
+	return startTwoVersions(t, `{create: jobs, fields: {photos: {type: array, of: {id: string, url: string, caption: string}}}}`,
+		`{extract: jobs.photos, into: photos, parent: job}`)
+}
+
+// createJob has an old app create a job with photos of some ids.
+func (s *server) createJob(space, id string, photos ...string) {
+	var items []string
+	for _, photo := range photos {
+		items = append(items, fmt.Sprintf(`{"id": %q}`, photo))
+	}
+	s.syncedDesk("maker-of-"+id+strings.Join(photos, ""), space).send(1, op("create", "jobs", id, `{"photos": [`+strings.Join(items, ",")+`]}`)).verdicts("applied")
+}
+
+func invalidWorkOn(photo string) string {
+	return op("update", "photos", photo, fmt.Sprintf(`{"url": 5, "caption": "Work on %s"}`, photo))
+}
+
+// The first job has deleted one photo before it leaves, so only the first space knows that it had that.
+func TestAnErasureKeepsRejectedEditsToAnEarlierNamesakeAndItsItems(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithChosenIDs(t), crews(t)
+	s.createJob(spaces[0], "j", "lives", "deleted")
+	s.syncedDesk("ana", spaces[0]).send(2, invalidWorkOn("lives"), invalidWorkOn("deleted"), op("update", "jobs", "j", `{"nonsense": "Work on the job"}`),
+		op("delete", "photos", "deleted", "")).verdicts("invalid", "invalid", "invalid", "applied")
+	s.moveJob("j", spaces[0], spaces[1])
+	s.createJob(spaces[0], "j", "second")
+	s.syncedDesk("bo", spaces[0]).send(2, invalidWorkOn("second")).verdicts("invalid")
+	s.eraseJob(spaces[0], "j", "").has(`{}`)
+	s.get("/v1/spaces/" + spaces[0] + "/rejections").says("Work on lives").says("Work on deleted").says("Work on the job").omits("Work on second")
+	s.eraseJob(spaces[1], "j", "").has(`{}`)
+	s.get("/v1/spaces/" + spaces[0] + "/rejections").omits("Work on")
+}
+
+// withANamesake has a job "j" leave the first space for the second, and another be made in its place. One of them gets a photo from "giver".
+func withANamesake(t *testing.T, firstGetsIt bool) (s *server, spaces [3]string) {
+	s, spaces = startWithChosenIDs(t), crews(t)
+	s.createJob(spaces[0], "giver", "p")
+	s.createJob(spaces[0], "j")
+	if firstGetsIt {
+		s.syncedDesk("ana", spaces[0]).send(2, give("p", "j")).verdicts("applied")
+	}
+	s.moveJob("j", spaces[0], spaces[1])
+	s.createJob(spaces[0], "j", "own")
+	if !firstGetsIt {
+		s.syncedDesk("ana", spaces[0]).send(2, give("p", "j")).verdicts("applied")
+	}
+	return s, spaces
+}
+
+func TestAnErasureIsNotRefusedForAnItemOfAnEarlierNamesake(t *testing.T) {
+	t.Parallel()
+	s, spaces := withANamesake(t, true)
+	s.eraseJob(spaces[0], "j", "").has(`{}`)
+	s.eraseJob(spaces[1], "j", "").says(`jobs \"giver\"`).fails(model.Refused)
+}

@@ -118,7 +118,7 @@ func (e *eraser) followItems(ctx context.Context, read space.Read[space.HolderQu
 			}
 		}
 		for _, source := range answer.Sources {
-			ask(space.HolderQuestion{Space: source, Next: name, GivenOn: answer.GivenOn}, answer.Items)
+			ask(space.HolderQuestion{Space: source, Next: name, GivenOn: answer.GivenOn, Identities: answer.Identities}, answer.Items)
 		}
 		for later, items := range answer.Onward {
 			ask(space.HolderQuestion{Space: later, Onward: true}, items)

@@ -466,6 +466,7 @@ func (s *state) announce(open *Erasure, now uint64) error {
 		}
 		v := r.Space(s.name)
 		x.isErasedItem, x.gaveAway = v.isErasedItem, v.gaveAway
+		x.isNamesakes = func(record wire.Key, position uint64) bool { return s.tenuresOf(record).sparedAt(position) != 0 }
 		s.redactRows(v, x)
 		return nil
 	})

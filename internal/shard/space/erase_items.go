@@ -45,16 +45,59 @@ func (v *View) itemsErasedWith(root wire.Key) (hashes []string) {
 	return hashes
 }
 
-// noteItems notes the ids in a value of an erased record, if that is an array of objects.
-func (x *redaction) noteItems(set *lens.Set) {
-	if def := x.catalog.Slot(set.Slot); def == nil || def.Type.Kind != schema.Array || def.Type.Of.Kind != schema.Object {
-		return
+// noteItems notes the ids in those values of an erased record that are arrays of objects.
+func (x *redaction) noteItems(holder wire.Key, position uint64, cells []lens.Cell) {
+	for i := 0; i < len(cells) && x.noteItem != nil; i++ {
+		if def := x.catalog.Slot(cells[i].Slot); def == nil || def.Type.Kind != schema.Array || def.Type.Of.Kind != schema.Object {
+			continue
+		}
+		items, _ := cells[i].Value.Decode().([]any)
+		for _, item := range items {
+			object, _ := item.(map[string]any)
+			if id, _ := object["id"].(string); id != "" {
+				x.noteItem(hashOfItem(id), holder, position)
+			}
+		}
 	}
-	items, _ := set.Value.Decode().([]any)
-	for _, item := range items {
-		object, _ := item.(map[string]any)
-		if id, _ := object["id"].(string); id != "" {
-			x.items[hashOfItem(id)] = true
+}
+
+func (x *redaction) noteItemsOf(op *lens.Op, position uint64) {
+	for _, set := range op.Sets {
+		x.noteItems(recordOf(op), position, []lens.Cell{{Set: set}})
+	}
+	if op.Carried != nil {
+		x.noteItems(recordOf(op), position, op.Carried.Cells)
+	}
+}
+
+// An erasure also empties the log of any earlier record with the same id, which may live on in another space. That one's items stay.
+// But this was the space's last trace of them, so each gets a mark that begins with leftBy, for that record's own erasure to find.
+func leftBy(record wire.Key, identity uint64) string {
+	return "=" + hashOfItem(string(key{}.number(identity).record(record)))
+}
+
+// tenuresAfter returns those of some records that can hold items, as they will be once the records are erased.
+func (v *View) tenuresAfter(records []ErasedRecord) map[wire.Key]tenures {
+	all := map[wire.Key]tenures{}
+	for _, record := range records {
+		if !v.reader.links.holdsItems[record.Table] {
+			continue
+		} else if all[record.Key] == nil {
+			all[record.Key] = v.tenuresOf(record.Key)
+		}
+		all[record.Key], _ = all[record.Key].erase(record, v.IsErased(record.Key), v.holds(record.Key))
+	}
+	return all
+}
+
+// noteItemsLeft adds the hashes of the items that have such marks, if their records are now to be erased.
+func (v *View) noteItemsLeft(had map[string]bool, all map[wire.Key]tenures) {
+	for record, times := range all {
+		for _, identity := range times.erasedIdentities() {
+			prefix := v.erasureKey(erasureID).record(itemMark(leftBy(record, identity)))
+			for k := range v.reader.scan(prefix, nil) {
+				had[string(k[len(prefix):])] = true
+			}
 		}
 	}
 }
@@ -64,10 +107,17 @@ func (v *View) searchWithItems(x *redaction, q *ErasureQuestion, records []Erase
 	if !v.reader.translator.ExtractsItems() {
 		return v.search(x, records), nil
 	}
-	x.items = map[string]bool{}
+	had, all := map[string]bool{}, v.tenuresAfter(records)
+	x.noteItem = func(hash string, holder wire.Key, position uint64) {
+		if identity := all[holder].sparedAt(position); identity != 0 {
+			hash = leftBy(holder, identity) + hash
+		}
+		had[hash] = true
+	}
 	found = v.search(x, records)
-	items := v.unmarked(v.itemsThatGo(x, q, records), x)
-	x.items, x.gaveAway = nil, v.gaveAway
+	v.noteItemsLeft(had, all)
+	items := v.unmarked(v.itemsThatGo(x, q, records, had), x)
+	x.noteItem, x.gaveAway = nil, v.gaveAway
 	x.isErasedItem = func(id string) bool { return items[hashOfItem(id)] || v.isErasedItem(id) }
 	for kept := range v.KeptAfter(0) {
 		found = kept.JSON != "" && x.draft(&kept.Draft, kept.Version, kept.Position) || found
@@ -75,13 +125,13 @@ func (v *View) searchWithItems(x *redaction, q *ErasureQuestion, records []Erase
 	return found, slices.Sorted(maps.Keys(items))
 }
 
-// itemsThatGo returns the marks of the items whose last holder is one of some records. The redaction has found those in their history.
-func (v *View) itemsThatGo(x *redaction, q *ErasureQuestion, records []ErasedRecord) map[string]bool {
+// itemsThatGo returns the marks of the items whose last holder is one of some records. had has those in their history.
+func (v *View) itemsThatGo(x *redaction, q *ErasureQuestion, records []ErasedRecord, had map[string]bool) map[string]bool {
 	items := setOf(q.Items)
 	if len(records) == 0 {
 		return items
 	}
-	had, gifts := x.items, setOf(slices.Concat(q.Items, v.itemsErasedWith(q.Root), v.giftsOf(records)))
+	gifts := setOf(slices.Concat(q.Items, v.itemsErasedWith(q.Root), v.giftsOf(records)))
 	for mark := range gifts {
 		if hash, isGift := itemOfGift(mark); isGift {
 			delete(had, hash)
@@ -229,6 +279,6 @@ func (x *redaction) coversItem(named any, version *schema.Version, position uint
 	}
 	return slices.ContainsFunc(holders, func(holder string) bool {
 		item := HeldItem{wire.Key{Table: sources[0].Slot, ID: holder}, hashOfItem(id)} // an item keeps its id when it moves
-		return lens.IsID(holder) && x.covers(item.Record, position) && (isNew || !x.gaveAway(item))
+		return lens.IsID(holder) && x.coversNamed(item.Record, position) && (isNew || !x.gaveAway(item))
 	})
 }

@@ -362,7 +362,9 @@ func (v *View) isVacant(child *lineage) bool {
 func (v *View) search(x *redaction, records []ErasedRecord) (found bool) {
 	for _, record := range records {
 		if record.Through == forEver {
-			x.cells(&v.Record(record.Table, record.ID).Clone().Cells, true)
+			cells := v.Record(record.Table, record.ID).Clone().Cells
+			x.noteItems(record.Key, v.head, cells)
+			x.cells(&cells, true)
 		}
 	}
 	for page := range v.pagesFrom(successor(wire.Key{})) {

@@ -62,6 +62,14 @@ func (all holders) lastGift() (position uint64) {
 	return position
 }
 
+// lastMove returns the position of the row's last move, even if that was rejected.
+func (all holders) lastMove() (position uint64) {
+	for _, h := range all {
+		position = max(position, h.position, h.gave)
+	}
+	return position
+}
+
 // size returns the bytes of a row with its key. One with no holders is not stored.
 func (all holders) size(k key) int {
 	if len(all) == 0 {
@@ -143,6 +151,8 @@ type HolderQuestion struct {
 	Items []HeldItem
 	// GivenOn has items that those records have given away. An empty Hash does not stand for them.
 	GivenOn []HeldItem
+	// Identities has those of the records that go, so that the items of an earlier namesake do not count as theirs.
+	Identities []ErasedRecord
 	// Arrived, unless it is 0, asks only what has become of Root, which is a holder that arrived at that position.
 	Arrived uint64
 	// Onward says that the records of Items may have taken them on to later spaces.
@@ -153,12 +163,13 @@ type HolderQuestion struct {
 type HolderAnswer struct {
 	Holder wire.Key
 	// Went is the holder's next departure, if any. Reused says that another record has had its id here.
-	Went    Departure
-	Reused  bool
-	Items   []HeldItem
-	GivenOn []HeldItem
-	Sources []string
-	Onward  map[string][]HeldItem // what to ask of such later spaces
+	Went       Departure
+	Reused     bool
+	Items      []HeldItem
+	GivenOn    []HeldItem
+	Identities []ErasedRecord
+	Sources    []string
+	Onward     map[string][]HeldItem // what to ask of such later spaces
 }
 
 // FindHolder is that read.
@@ -171,14 +182,19 @@ var FindHolder = Read[HolderQuestion, HolderAnswer]{Name: "former holder", Run: 
 	}
 	if q.Arrived != 0 {
 		return v.describeHolder(q.Root, q.Arrived), nil
-	} else if a.GivenOn = q.GivenOn; q.Next == "" {
+	} else if a.GivenOn, a.Identities = q.GivenOn, q.Identities; q.Next == "" {
 		records := v.holdingItems(q.Root)
 		for _, record := range records {
-			add(HeldItem{Record: record})
+			if add(HeldItem{Record: record}); len(a.Identities) < maxGivenOn {
+				a.Identities = append(a.Identities, ErasedRecord{Key: record, Identity: v.identityOf(record)})
+			}
 		}
 		a.GivenOn = v.givenOn(q.Root, records)
 	}
-	givenOn := map[HeldItem]bool{}
+	givenOn, identities := map[HeldItem]bool{}, map[wire.Key]uint64{}
+	for _, record := range a.Identities {
+		identities[record.Key] = record.Identity
+	}
 	for _, item := range a.GivenOn {
 		givenOn[item] = true
 	}
@@ -194,7 +210,8 @@ var FindHolder = Read[HolderQuestion, HolderAnswer]{Name: "former holder", Run: 
 			var all holders
 			r.fail(decode(string(stored), all.read))
 			item := HeldItem{record, string(k[len(prefix):][:2*itemHashBytes])}
-			if a.Items[i].Hash == "" && givenOn[item] {
+			identity, isKnown := identities[record]
+			if a.Items[i].Hash == "" && (givenOn[item] || isKnown && v.tenuresOf(record).cameAfter(identity, all.lastMove())) {
 				continue
 			}
 			for _, h := range all {

@@ -78,6 +78,26 @@ func (all tenures) spared(inUse bool) (times wire.Spared) {
 	return times
 }
 
+// sparedAt returns the identity of the record that had the id at a position, if that has left and has not been erased, or else 0.
+func (all tenures) sparedAt(position uint64) uint64 {
+	if t := all.at(position); t != nil && t.until != forEver && !t.erased && !t.died {
+		return t.identity
+	}
+	return 0
+}
+
+// cameAfter reports whether only other records than one with some identity had had the id by a position.
+func (all tenures) cameAfter(identity, position uint64) bool {
+	for _, t := range all {
+		if t.identity == 0 || t.identity == identity {
+			break
+		} else if t.until > position {
+			return true
+		}
+	}
+	return false
+}
+
 func (all tenures) anyErased() bool {
 	return slices.ContainsFunc(all, func(t tenure) bool { return t.erased })
 }
@@ -180,9 +200,18 @@ func (s *state) endTenure(record wire.Key, began uint64) {
 	s.setTenures(record, all)
 }
 
-// eraseTenures comes before a record is purged. If nothing says which record is meant, it is the last to have had the id.
+// eraseTenures comes before a record is purged.
 func (s *state) eraseTenures(record ErasedRecord) {
-	all, identity := s.tenuresOf(record.Key), record.Identity
+	if all, changed := s.tenuresOf(record.Key).erase(record, s.isErased(record.Key), s.has(record.Key)); changed {
+		s.setTenures(record.Key, all)
+		s.beginErasing()
+	}
+}
+
+// erase marks those of a record, given whether the space has erased its id, and has it. If nothing says which record is meant,
+// it is the last to have had the id.
+func (all tenures) erase(record ErasedRecord, isErased, isHere bool) (_ tenures, changed bool) {
+	identity := record.Identity
 	switch {
 	case identity != 0:
 	case record.Through != forEver: // it had expired, or had only passed through, and so it may have no tenure yet
@@ -191,19 +220,16 @@ func (s *state) eraseTenures(record ErasedRecord) {
 			all = slices.Insert(all, i, tenure{until: record.Through, died: true})
 		}
 		all[i].erased = true
-		s.setTenures(record.Key, all)
-		s.beginErasing()
-		return
-	case len(all) == 0 || s.isErased(record.Key) || s.has(record.Key) && all.present() == nil:
-		return
+		return all, true
+	case len(all) == 0 || isErased || isHere && all.present() == nil:
+		return all, false
 	default:
 		identity = all[len(all)-1].identity
 	}
 	for i := range all {
 		all[i].erased = all[i].erased || all[i].mayBe(identity)
 	}
-	s.setTenures(record.Key, all)
-	s.beginErasing()
+	return all, true
 }
 
 // astray returns why the edit just diverted is rejected, if it would reach a namesake of a record that it is for. That

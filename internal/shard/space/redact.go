@@ -23,8 +23,10 @@ type redaction struct {
 	erasedFor func(*wire.Edit) func(wire.Key) (erased, sure bool)
 	// offered, if it is set, gives the hashes of the space's files. A value names one of those by its bare hash too.
 	offered func() map[string]bool
-	// items, if it is set, gets the hashes of the ids in the arrays of erased records. isErasedItem is for drafts: see erase_items.go.
-	items        map[string]bool
+	// isNamesakes, if it is set, says that at some position an id was that of an earlier record, which has not been erased.
+	isNamesakes func(record wire.Key, position uint64) bool
+	// noteItem, if it is set, gets the hashes of the ids in the arrays of erased records. isErasedItem is for drafts: see erase_items.go.
+	noteItem     func(hash string, holder wire.Key, position uint64)
 	isErasedItem func(id string) bool
 	gaveAway     func(HeldItem) bool // set with isErasedItem: see given.go
 }
@@ -57,9 +59,6 @@ func (x *redaction) noteFiles(encoded string) {
 
 // drops reports whether a write goes: all do if whole is set.
 func (x *redaction) drops(set *lens.Set, whole bool) bool {
-	if whole && x.items != nil {
-		x.noteItems(set)
-	}
 	if whole = whole || slices.Contains(x.slots, set.Slot); whole {
 		x.noteFiles(string(set.Value))
 	}
@@ -77,6 +76,8 @@ func (x *redaction) op(op *lens.Op, position uint64) bool {
 	whole, had := x.covers(recordOf(op), position), len(op.Sets)
 	if op.Kind > lens.Restore && op.Kind != lens.Arrive {
 		return false // it holds no value
+	} else if whole && x.noteItem != nil {
+		x.noteItemsOf(op, position)
 	}
 	op.Sets = slices.DeleteFunc(op.Sets, func(set lens.Set) bool { return x.drops(&set, whole) })
 	changed := len(op.Sets) < had
@@ -156,6 +157,9 @@ func (x *redaction) conflict(c *lens.Conflict) (stays, changed bool) {
 	if c.Kind == lens.Chained && !whole {
 		return true, x.blank(c)
 	}
+	if whole && x.noteItem != nil {
+		x.noteItems(placeOf(c).record, c.Position(), append([]lens.Cell{c.Lost, c.Won}, c.Before...))
+	}
 	lost, won := x.drops(&c.Lost.Set, whole), x.drops(&c.Won.Set, whole)
 	before, work := x.cells(&c.Before, whole), x.work(&c.Work, c.Position())
 	stays = !lost && !won && !(work && len(c.Work) == 0)
@@ -187,7 +191,12 @@ func (x *redaction) coversID(id string, position uint64) bool {
 	if x.tables == nil {
 		x.tables = tablesOf(x.catalog)
 	}
-	return id != "" && slices.ContainsFunc(x.tables, func(table schema.Slot) bool { return x.covers(wire.Key{Table: table, ID: id}, position) })
+	return id != "" && slices.ContainsFunc(x.tables, func(table schema.Slot) bool { return x.coversNamed(wire.Key{Table: table, ID: id}, position) })
+}
+
+// coversNamed is for an edit of which only the position says which record it means.
+func (x *redaction) coversNamed(record wire.Key, position uint64) bool {
+	return x.covers(record, position) && (x.isNamesakes == nil || !x.isNamesakes(record, position))
 }
 
 // tablesOf returns the tables of every version.

@@ -228,8 +228,8 @@ func everyRowKeepsChanging(t *testing.T) (longest int) {
 
 func TestAShardIsCopiedThoughErasuresGoOn(t *testing.T) { everyRowKeepsChanging(t) }
 
-// Writers would change every row while the link carries a sixteenth of them, which takes five minutes. Something is erased
-// all the time, or else only after a lull in which a pass could pile changes up.
+// Writers would change rows 16 times as fast as the link carries them, and each write to the link takes five minutes.
+// Something is erased all the time, or else only after a lull in which a pass could pile changes up.
 func TestACopyOfAShardWhoseEditsOutpaceItKeepsNoErasedValues(t *testing.T) {
 	const rows, rowBytes, anHour = 1024, 16 << 10, 12
 	for name, erasesAt := range map[string]func(write int) bool{
@@ -256,7 +256,9 @@ func TestACopyOfAShardWhoseEditsOutpaceItKeepsNoErasedValues(t *testing.T) {
 				erasure.ended.Store(new(erasure.ended.Load().Add(-5 * time.Minute)))
 			}
 			if p := snapshot.pace.Load(); p != nil {
-				p.began = p.began.Add(-5 * time.Minute)
+				if p.began = p.began.Add(-5 * time.Minute); time.Since(p.began) > time.Hour {
+					t.Fatalf("%s: a paced pass has piled changes up for an hour", name)
+				}
 			}
 			if erasesAt(writes) {
 				erasedAt[sender.store.nextCompaction.Load()] = writes
