@@ -26,7 +26,7 @@ func TestTheReferenceAgreesOnArrays(t *testing.T) {
 }
 
 func TestTheReferenceAgreesOnDisputedWrites(t *testing.T) {
-	for seed := range uint64(15) {
+	for seed := range *histories {
 		for _, history := range []func(lenstest.Dice, int) []story.Step{lenstest.ItemsHistory, lenstest.WordsHistory} {
 			w := newWorld(t)
 			w.applied = func(step story.Step, possible []reference.Conflict) {

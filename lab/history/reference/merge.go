@@ -207,8 +207,8 @@ type meeting struct {
 	respelled map[Stamp]bool
 	// atRisk says that their texts are too large for a conflict, which may then be shown for a doubt.
 	atRisk bool
-	// carries is the cell that a write on top of a rejected edit conflicts with, if it changes an item that the record lacks.
-	carries *cell
+	// carries is the conflict of a write on top of a rejected edit, if it changes an item that the record lacks.
+	carries *Conflict
 }
 
 // undoes reports whether the write has replaced what a cell changed. A plain write to one part leaves the others alone.

@@ -33,53 +33,76 @@ func (t *Translator) isAdrift(c *cell, base any, onTop bool, met []*cell, from *
 	return last.slot != c.slot || last.contested != nil && !last.tracked() || !reflect.DeepEqual(last.value, base)
 }
 
-// rebase makes a write with no rule merge by its pieces or its parts, if it has any.
-func (t *Translator) rebase(c *cell, table schema.Slot, base any, met []*cell, from *Origin) bool {
-	horizon := max(from.Latest, from.Version)
-	reached, parts := []schema.Slot{c.slot}, map[schema.Slot]schema.MergeRule{}
-	t.carry(c.slot, func(l lens, up bool) {
+// parts returns the parts of a slot with their rules, and whether a hop that gives them has several outputs.
+func (t *Translator) parts(own schema.Slot, from *Origin) (parts map[schema.Slot]schema.MergeRule, isCut bool) {
+	reached, parts := []schema.Slot{own}, map[schema.Slot]schema.MergeRule{}
+	t.carry(own, func(l lens, up bool) {
 		inputs, outputs := l.sides(up)
 		if l.Kind == schema.Itemwise {
 			outputs = outputs[:1]
 		} else if len(inputs) > 1 && len(outputs) == 1 {
 			return
 		}
-		if l.version > horizon || !slices.ContainsFunc(inputs, func(s schema.Slot) bool { return slices.Contains(reached, s) }) {
+		if l.version > max(from.Latest, from.Version) || !slices.ContainsFunc(inputs, func(s schema.Slot) bool { return slices.Contains(reached, s) }) {
 			return
 		}
+		isCut = isCut || len(outputs) > 1
 		for _, slot := range outputs {
 			if reached = append(reached, slot); len(outputs) > 1 || t.sharedRule(slot, from) != "" {
 				parts[slot] = t.sharedRule(slot, from)
 			}
 		}
 	})
+	return parts, isCut
+}
+
+// known returns the value of a slot, if that is known without a lens.
+func (t *Translator) known(table, slot schema.Slot, met []*cell) (_ any, ok bool) {
+	if len(met) > 0 {
+		last := met[len(met)-1]
+		return last.value, last.slot == slot && last.contested == nil
+	}
+	return t.blank(table)[slot].value, !slices.ContainsFunc(t.lenses, func(l lens) bool { return slices.Contains(l.Introduces, slot) })
+}
+
+// rebase makes a write with no rule merge by its pieces or its parts, if it has any.
+func (t *Translator) rebase(c *cell, table schema.Slot, base any, met []*cell, from *Origin) bool {
+	parts, _ := t.parts(c.slot, from)
 	if t.rule(c.slot, from) != "" || len(parts) == 0 && !t.hasPieces(c.slot) {
 		return false
 	}
-	theirs, known := t.blank(table)[c.slot].value, !slices.ContainsFunc(t.lenses, func(l lens) bool { return slices.Contains(l.Introduces, c.slot) })
-	if len(met) > 0 {
-		last := met[len(met)-1]
-		theirs, known = last.value, last.slot == c.slot && last.contested == nil
-	}
+	theirs, known := t.known(table, c.slot, met)
 	if merged, ok := t.merge(rebasing, c.slot, base, theirs, c.value); known && ok && len(parts) == 0 {
 		c.value = merged
 	} else if !known || !reflect.DeepEqual(theirs, base) {
 		parts[c.slot] = rebasing
-		c.base, c.contested, c.horizon = base, parts, horizon
+		c.base, c.contested, c.horizon = base, parts, max(from.Latest, from.Version)
 	}
 	return true
 }
 
-// carries returns the cell that a write which is adrift may conflict with. It allows for a conflict that has no room for its context.
-func (r *record) carries(t *Translator, table schema.Slot, c *cell, base any, met []*cell, from *Origin) *cell {
-	_, trouble := threeway.Changes(base, r.fold(t, table)[c.slot].value, c.value)
-	_, worst := threeway.Changes(base, nil, c.value)
-	if !t.hasPieces(c.slot) || !trouble.Carried && !worst.Carried && from.Launch != retryLaunch {
-		return nil
-	} else if len(met) == 0 {
-		return &cell{Stamp: c.Stamp, value: t.slot(c.slot).Default}
+// carries returns the conflict of a write that is adrift, if it may have one. It must be told if the write is at fault for the value
+// that its slot has. One that is only at fault for null is allowed, since a conflict may have no room for its context.
+func (r *record) carries(t *Translator, table schema.Slot, c *cell, base any, met []*cell, from *Origin) *Conflict {
+	isHeld := from.Launch == retryLaunch
+	isAtFault := func(theirs any) bool {
+		_, trouble := threeway.Changes(base, theirs, c.value)
+		return trouble.Carried || trouble.Clashed && isHeld
 	}
-	return met[len(met)-1]
+	_, isKnown := t.known(table, c.slot, met)
+	isShown, mayBeAtFault := isAtFault(r.fold(t, table)[c.slot].value), isHeld || isAtFault(nil)
+	if !t.hasPieces(c.slot) || !isShown && (isKnown || !mayBeAtFault) {
+		return nil
+	}
+	conflict := &Conflict{Lost: c.Stamp, Won: c.Stamp, Value: t.slot(c.slot).Default, Required: isShown && (isKnown || mayBeAtFault)}
+	if len(met) > 0 {
+		last := met[len(met)-1]
+		conflict.Lost.Version, conflict.Value = last.Version, last.value
+		if _, isCut := t.parts(c.slot, from); isHeld || from.repeats || isCut {
+			conflict.Lost = last.Stamp
+		}
+	}
+	return conflict
 }
 
 // disputed returns the conflicts that a set has if it is disputed, or if it refills an item: see section 8.10. own is its cell.

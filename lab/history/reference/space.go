@@ -3,6 +3,7 @@ package reference
 import (
 	"cmp"
 	"maps"
+	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -208,7 +209,7 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 		from := new(*from)
 		from.repeats = op.Repeats
 		for _, set := range t.pinsLast(op) {
-			var retried []Conflict
+			first, retried := len(conflicts), []Conflict(nil)
 			if op.Repeats {
 				retried = r.retried(t, set, from)
 			}
@@ -240,7 +241,13 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 				c.Key, c.Required = op.Key, !slices.ContainsFunc(conflicts, func(told Conflict) bool { return told.Key == op.Key && told.Lost == c.Lost })
 				conflicts = append(conflicts, c)
 			}
-			conflicts = append(conflicts, t.disputed(&op, set, r.cells[len(r.cells)-1], &m, from)...)
+			for _, c := range t.disputed(&op, set, r.cells[len(r.cells)-1], &m, from) {
+				// The write has no second conflict with one edit, and the first may show another value.
+				c.Required = !slices.ContainsFunc(conflicts[first:], func(told Conflict) bool {
+					return told.Lost == c.Lost && !reflect.DeepEqual(told.Value, c.Value)
+				})
+				conflicts = append(conflicts, c)
+			}
 			for _, stamp := range m.taken {
 				// If the write has clashed with that one too, or with many, only some of these are told.
 				alone := len(m.taken) <= 4 && !slices.ContainsFunc(conflicts, func(c Conflict) bool { return c.Key == op.Key && c.Lost == stamp })
@@ -257,10 +264,8 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 				conflicts = append(conflicts, Conflict{op.Key, m.doubts.Stamp, from.Stamp, m.doubts.value, false, false})
 			}
 			if m.carries != nil {
-				conflicts = append(conflicts, Conflict{op.Key, m.carries.Stamp, from.Stamp, m.carries.value, false, false})
-				own := from.Stamp // it may have only its own author as the loser
-				own.Version = m.carries.Version
-				conflicts = append(conflicts, Conflict{op.Key, own, from.Stamp, m.carries.value, false, false})
+				m.carries.Key = op.Key
+				conflicts = append(conflicts, *m.carries)
 			}
 			for _, c := range m.met {
 				c.done = c.done || from.Saw(c.Stamp) && m.undoes(t, c, r.cells[len(r.cells)-1])
