@@ -744,6 +744,16 @@ It is replaced by tests of the same story on both real clients, which demand tha
 "a retry adds its item after all if a pending change that has kept none is rejected too" expected the rejected values, and now expects those of the addition.
 The reproductions in `lab/bugs` of a second addition that is sent again, and of one that rests on a lost change, passed and have given way to tests beside the code.
 These fixes take the SDK's core to 132,081 bytes, so the guard on its size is raised from 131,000 to 133,000.
+
+A second reader finds the replacement as strict. It has the same story in more forms, demands exactly one conflict, and fails in six stories if the Go client does not mark the write. The retry test's new expectation is right: the old one kept values that had been rejected.
+The reference was weaker than it had been, since it allowed two losers in more arrays. It now allows only the loser that section 8.9 names, and demands that conflict and those of section 8.10. It is also held to the vectors of both sections.
+Its tests now fail if the server ignores the mark, names the last writer, or does not tell of an item that comes along.
+
+## A restored space that has kept a change says so
+
+In "a lost addition that is sent again before the download of a second restore is there once", the scripted download held the change but lacked its mark, which tells a device that the change is lost.
+[That now matters](bugs/lost-change-proves-an-item.md), so the script sends the mark, as a server does. The assertion is the same.
+
 ## Children of a record that is being erased
 
 Two expected failures became tests of other things, since [their](bugs/erasure-purges-a-parent-before-its-child.md) [fixes](bugs/erasure-visits-an-earlier-space-twice.md) hide a child and do not remove it sooner.

@@ -278,6 +278,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Devices kept an erased record's values if another record had its id](device-keeps-erased-record-behind-namesake.md)
 - [An older client took a newer store for a damaged one](device-store-keeps-its-number.md)
 - [A tab deleted a pending edit that another tab had stored again](discarded-edit-is-deleted-again.md)
+- [A write that the server disputes is stored with another value than it had merged to](disputed-write-merges-otherwise.md)
 - [The SDK could not move a record whose id is `.` or `..`](dot-id-cannot-move.md)
 - [After a long history, to replace an item was a conflict although it hid nothing](doubt-after-long-history.md)
 - [The server lists a write twice if it is both in doubt and in a race](doubt-and-race-listed-twice.md)
@@ -445,6 +446,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A late save of a whole record was forbidden, for naming the parent that it already had](late-save-repeats-a-parent.md)
 - [Taking back a tag removed a colleague's equal one, after a third person's edit](late-undo-removes-addition.md)
 - [After a migration, an old app's edit of one field of an item put back an earlier value of another](later-convert-undoes-part-of-a-write.md)
+- [A cleared field of an item is filled in silence, if another version has written the list in between](later-write-hides-a-cleared-field.md)
 - [The laws failed in one run of seven, on an array that nobody had written](law-expects-memory-of-a-hash.md)
 - [Edits to a space that a device had left went unchecked to a node on an older disk](left-space-has-no-cursor.md)
 - [A few edits of thousands of merging writes stalled a crewmate's device](long-chain-stalls-devices.md)
@@ -454,6 +456,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A new app added one item, and the oldest app lost five](loose-items-on-both-sides-of-boxes.md)
 - [A loser was told again of the same loss while its version could not read the field](loser-told-twice.md)
 - [A lost addition that was sent again vanished, if a colleague had added an equal item and changed it](lost-addition-is-taken-for-a-colleagues.md)
+- [A retry leaves out its item on the word of a change that a restore has lost](lost-change-proves-an-item.md)
 - [After a restore, a device shows an entity that it has deleted, and fails every write to it](lost-entity-cannot-be-written.md)
 - [In Chromium, one lost file of a large row made every launch fail](lost-file-stops-a-launch.md)
 - [In Firefox, one lost file of a large row made every launch fail](lost-file-stops-firefox.md)
@@ -677,6 +680,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [To save an unchanged value with `create` overwrites what the version cannot show](upsert-overwrites-unseen-detail.md)
 - [An acknowledged edit is not shown until its lost record has come again](verdict-comes-before-a-lost-record.md)
 - [A push with many rejections got no verdict while downloads filled the links between nodes](verdicts-wait-behind-downloads.md)
+- [A device whose storage is full stops sending at a retry that waits](waiting-retry-stalls-a-full-device.md)
 - [The simulator took a shard for whole a moment before a replica had its vote back](whole-before-the-vote-is-back.md)
 - [An old app corrects the number of a flat, and the city becomes "5 High St"](whole-write-recuts-parts.md)
 - [A device shows the new children of a moved record that it withholds](withheld-record-shows-children.md)

@@ -11,3 +11,5 @@ Such an edit in any other form is a conflict if it adds an item, or has one that
 **Test.** `TestAnAdditionThatComesAfterAChangeInAnotherFormIsAConflict` and `TestChangesInTwoFormsThatAddNoItemAreNoConflictAfterARestore`, in `internal/shard/space/reordered_test.go`.
 
 **Cost.** After a restore, a change to one item and a later addition of another are a conflict, if both edits are from before the restore, they are in different forms, and some form has no ids. Both changes stand.
+
+**Review.** The test fails if only a shorter array makes the mark. We played all nine pairs of three versions, with the item changed, replaced or removed, and an addition that did or did not replace another item. The colleague was told in all 72.

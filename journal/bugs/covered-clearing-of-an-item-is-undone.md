@@ -14,3 +14,6 @@ That goes by the item's id or key. An item with neither is not merged with the o
 **Test.** `TestAWriteOnTopTellsAColleagueWhoHasClearedAFieldOfARemovedItem` in `client/covered_test.go`, "so it does if she has removed an item whose field he has cleared …" in `js/client/test/covered.test.ts`, and `spec/vectors/lenses/disputes.yaml`.
 
 **Cost.** If her removal is applied after all, Bo is told twice: of the removal, and of the addition. If two people add an item with one id, and the later is on top of a pending edit and sets more fields, that is a conflict although nothing is lost.
+
+**Review.** We put other writes between the clearing and the addition. One in another version [hid the clearing](later-write-hides-a-cleared-field.md), which is fixed. An applied removal followed by a new addition is no conflict.
+The reference now demands these conflicts.

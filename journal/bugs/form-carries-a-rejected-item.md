@@ -10,3 +10,5 @@ An old app stored both saws, and nobody was told. In a new app the one saw came 
 **Test.** The stories of `js/client/test/retries.test.ts` in which the change is pending and the colleague adds nothing.
 
 **Cost.** None.
+
+**Review.** Eight of eight stories that we ran fail with the fix undone. Forms that also reversed the array or added another item, over three rejected saws, stored each item once.

@@ -14,3 +14,6 @@ That no longer depends on a field's rule, and a chained conflict follows it too.
 and "an item that comes along into an array that merges …" and version 1 of "so it does if the colleague has both added and removed the item …" in `js/client/test/covered.test.ts`.
 
 **Cost.** Such a colleague is told even if her first edit is applied. If an old app's items have neither an id nor a key, a colleague whose write was covered may still be told needlessly.
+
+**Review.** The Go client's test fails in six stories without the mark. The reference now demands this conflict and allows only the loser that the specification names. It agrees with the server on the vectors, on random histories and on 100 races for one record.
+By reading, an edit that an earlier release has queued lacks the mark, so in an array that merges only its author is told.

@@ -11,3 +11,6 @@ A retry adds the saw again, with no conflict, if the change also removed another
 `js/client/test/retries.test.ts` plays 192 such stories on a real node, and counts the items.
 
 **Cost.** An old app's change to an item that an admin applies is now decided alone too, with a read of its record.
+
+**Review.** We played 128 further stories on a real node, half of them on an old app: three equal saws, and a change that also reverses the array, adds another item, is followed by a second change, or has its conflict dismissed.
+Each item was there once. The admin's path was only read.

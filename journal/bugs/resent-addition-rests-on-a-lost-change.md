@@ -11,3 +11,6 @@ Here the edit was still pending when a second restore lost that change, and noth
 **Test.** "a retry that has left its item out adds it after all, if a restore loses the change" in `js/client/test/restores.test.ts`.
 
 **Cost.** Such an edit, and those behind it, are not sent until the restored space has been downloaded.
+
+**Review.** We tried two restores before a download, and a colleague's equal item in the restored space. The second [lost the item](lost-change-proves-an-item.md), which is fixed.
+The test's first assertion looked at the push of the change, and now looks at that of the retry.

@@ -12,4 +12,7 @@ We had first tried to let the retry add such an item as usual. That doubles it w
 
 **Test.** "a retry adds its item if a colleague adds an equal one first", "an old app's retry adds no item twice while its change to the item is pending" and the four tests after it in `js/client/test/restores.test.ts`, and `js/client/test/retries.test.ts`.
 
-**Cost.** Such a retry, and the edits behind it, are sent a round trip later. After a restore they wait for the download. If the storage is too full to record the verdict of the change, they wait for room. With the other fixes for items, it takes the SDK's core past its guard, [which is raised](../test-changes.md#items-that-are-retried-or-come-along).
+**Cost.** Such a retry, and the edits behind it, are sent a round trip later. After a restore they wait for the download. With the other fixes for items, it takes the SDK's core past its guard, [which is raised](../test-changes.md#items-that-are-retried-or-come-along).
+
+**Review.** We tried to stall the wait. It ended after a relaunch, a denial of the space, two restores in a row, and a restore that the storage had no room to record.
+It [did not end on a full device](waiting-retry-stalls-a-full-device.md), which is fixed. The mark could also give an op more entries than a server takes, and now makes room as it does in Go.

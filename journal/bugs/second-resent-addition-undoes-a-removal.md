@@ -13,3 +13,7 @@ It was also silent if the adder had written the field after the removal, and bef
 
 **Cost.** It changes what a device and a node make of the log, so they must upgrade together. Each such addition is listed against up to four writers of the field, and not only the remover.
 If the field names more than four, the first addition overwrites them all, as before. Each later one is then a conflict with its author's earlier write, of which only that device and the space's list tell.
+
+**Review.** The test fails without the mark. We disputed 6,406 writes of random histories, and each was a conflict. Nine [had another value](disputed-write-merges-otherwise.md), which is fixed.
+In 70 readings another version showed something else than after a plain merge, such as a word in another case, since the write is logged in its author's form. Before this fix there were 209.
+By reading, a hostile writer gains little from the mark: it adds at most four conflicts to a write, each bounded by the size of that write, and changes no value.

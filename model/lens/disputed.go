@@ -15,7 +15,7 @@ import (
 // disputedSeq is the number in the entry of follows that names a disputed slot in place of a launch. No launch makes so many edits.
 const disputedSeq = seqSpan - 1
 
-// maxDisputes is the most conflicts that a write has for being disputed.
+// maxDisputes is the most conflicts that a write has for being disputed, and the most cells in which it looks for a clearing.
 const maxDisputes = 4
 
 func (e Followed) isDispute() bool { return e.Launch != 0 && e.Seq%seqSpan == disputedSeq }
@@ -44,8 +44,8 @@ func (w *write) refills(cells []Cell, set *Set) bool {
 	if set.Base == "" || !w.op.followsPending() {
 		return false
 	}
-	names, last := w.namer(), w.lastOverwritten(cells, w.slot)
-	if names == nil || last < 0 || !w.misses(&cells[last]) {
+	names, sources := w.namer(), w.lastSources(cells)
+	if names == nil || !slices.ContainsFunc(sources, w.misses) {
 		return false
 	}
 	byName := func(array value.Raw) map[any]map[string]any {
@@ -59,19 +59,47 @@ func (w *write) refills(cells []Cell, set *Set) bool {
 	}
 	had, added := byName(set.Base.Apply(set.Value)), byName(set.Value)
 	maps.DeleteFunc(added, func(name any, _ map[string]any) bool { return had[name] != nil })
-	own, other := w.slot.def.Type.Of, w.Translator.slot(cells[last].Slot).def.Type.Of
-	if len(added) == 0 || own == nil || other == nil {
+	for i := 0; i < len(sources) && len(added) > 0; i++ {
+		c, items := sources[i], byName(sources[i].Value)
+		for name, ours := range added {
+			if items[name] != nil && w.misses(c) && fillsNull(ours, items[name], w.slot, w.Translator.slot(c.Slot)) {
+				return true
+			}
+		}
+		if i+1 < len(sources) { // an item that this cell has removed is gone, whatever the earlier ones hold
+			former := byName(c.Base.Apply(c.Value))
+			maps.DeleteFunc(added, func(name any, _ map[string]any) bool { return former[name] != nil && items[name] == nil })
+		}
+	}
+	return false
+}
+
+// lastSources returns the last few cells from which the write's slot has its value, the latest first. A contested cell holds only
+// its author's side of a merge, so the one before it counts too.
+func (w *write) lastSources(cells []Cell) (sources []*Cell) {
+	for i := len(cells) - 1; i >= 0 && len(sources) < maxDisputes; i-- {
+		if c := &cells[i]; w.overwrites(c) {
+			if sources = append(sources, c); !c.contested() || c.tracked() {
+				break
+			}
+		}
+	}
+	return sources
+}
+
+// fillsNull reports whether an item of our slot has a value in a field which is null in an item of theirs.
+func fillsNull(ours, theirs map[string]any, ourSlot, theirSlot *slot) bool {
+	own, other := ourSlot.def.Type.Of, theirSlot.def.Type.Of
+	if own == nil || other == nil {
 		return false
 	}
-	for name, theirs := range byName(cells[last].Value) {
-		for field, v := range added[name] {
-			_, isShared := other.Fields[field]
-			for cleared := range other.Fields {
-				_, isKnown := own.Fields[cleared]
-				// A field that only we have may be another form of one that only they have.
-				if v != nil && field != "id" && cleared != "id" && theirs[cleared] == nil && (field == cleared || !isShared && !isKnown) {
-					return true
-				}
+	for field, v := range ours {
+		_, isShared := other.Fields[field]
+		for cleared := range other.Fields {
+			_, isKnown := own.Fields[cleared]
+			// A field that only we have may be another form of one that only they have.
+			if v != nil && field != "id" && cleared != "id" && theirs[cleared] == nil && (field == cleared || !isShared && !isKnown) {
+				return true
 			}
 		}
 	}

@@ -207,22 +207,26 @@ func (t *Translator) Disputed(ops []Op, writes map[*Set]bool, from *Origin, spac
 			records[key{op.Table, op.ID}] = records[key{op.Table, op.ID}] || writes[&op.Sets[j]]
 		}
 	}
+	read := func(s *slot, of subject) any { return d.values(s.graph.newReading(s), of)[0] }
 	disputed := slices.Clone(ops)
 	for i, op := range ops {
 		if !records[key{op.Table, op.ID}] {
 			continue
 		}
 		before := subject{op.ID, d.Record(op.Table, op.ID), d}
-		d.Top.Put(op.Table, op.ID, before.Clone())
-		d.Top.ApplyOp(&op, i, from, nil)
-		after := subject{op.ID, d.Record(op.Table, op.ID), d}
+		apply := func(op *Op) subject {
+			d.Top.Put(op.Table, op.ID, before.Clone())
+			d.Top.ApplyOp(op, i, from, nil)
+			return subject{op.ID, d.Record(op.Table, op.ID), d}
+		}
+		after := apply(&op)
 		disputed[i].Sets = slices.Clone(op.Sets)
 		for j := range op.Sets {
 			s := t.slot(op.Sets[j].Slot)
 			if !writes[&op.Sets[j]] {
 				continue
 			}
-			present, merged := d.values(s.graph.newReading(s), before)[0], d.values(s.graph.newReading(s), after)[0]
+			present, merged := read(s, before), read(s, after)
 			if same(merged, present) {
 				continue
 			}
@@ -235,6 +239,14 @@ func (t *Translator) Disputed(ops []Op, writes map[*Set]bool, from *Origin, spac
 			disputed[i].Sets[j], changed = set, true
 			disputed[i].Dispute(s.id)
 		}
+		// A write that continues its author's last cell merges from that one's base, and may come out otherwise. It is then made whole.
+		tried := apply(&disputed[i])
+		for j, set := range disputed[i].Sets {
+			if s := t.slot(set.Slot); writes[&op.Sets[j]] && !same(read(s, tried), read(s, after)) {
+				disputed[i].Sets[j].Base = ""
+			}
+		}
+		d.Top.Put(op.Table, op.ID, after.Record)
 	}
 	if !changed {
 		return nil

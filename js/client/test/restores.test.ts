@@ -78,6 +78,13 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
       await line.welcome({ epoch, schema });
       await send(creates);
     },
+    /** Sends a restored space whose backup has the edits that the device last pushed. */
+    async downloadWithPushed(create: Op) {
+      const [{ launch, seq, edits }] = line.runs;
+      [line, position] = [await server.accept(), 1];
+      await line.welcome({ epoch, schema });
+      await send([create], { marks: [{ launch, next: seq + edits.length }] });
+    },
     /** Sends a restored space whose log ended at a position in the backup. */
     async downloadTo(restored: number, create: Op, beforeSending?: () => void) {
       [line, position] = [await server.accept(), restored];
@@ -366,8 +373,8 @@ test("an old app's retry adds no item twice while its change to the item is pend
 });
 
 /** Ana has retried her saw, while her change to it has been sent and has no verdict. */
-async function waitingRetry() {
-  const w = await world(TOOLS);
+async function waitingRetry(storage = memory()) {
+  const w = await world(TOOLS, TOOLS.version, storage);
   const create = w.op(CREATE, "jobs/j", { tools: [] });
   await w.log(create);
   await w.jobs.update("j", (job) => void job.tools.push({ name: "saw", state: "new" }));
@@ -403,14 +410,46 @@ test("a retry that waits through a restore adds its item if the change is then r
 });
 
 test("a retry that has left its item out adds it after all, if a restore loses the change", async () => {
-  const { jobs, create, echo, hear, download, added } = await waitingRetry();
+  const { jobs, create, acceptAhead, echo, hear, download, seq, added } = await waitingRetry();
+  await acceptAhead(1);
   await echo();
   await pass();
-  expect(added()).toBe(0);
+  expect([seq(), added()]).toEqual([3, 0]);
   await hear();
   await download(create);
   await pass();
   expect([added(), jobs.get("j").tools]).toMatchObject([1, [{ state: "new" }]]);
+});
+
+test.each([
+  ["the verdict of the change", false],
+  ["what the change has met", true],
+])("a retry does not wait for room to record %s", async (_, hasVerdict) => {
+  let isFull = false;
+  const storage = intercept(memory(), async (commit) => {
+    if (isFull) throw new DOMException("no room", "QuotaExceededError");
+    return commit();
+  });
+  const { jobs, acceptAhead, echo, pushed, seq, added } = await waitingRetry(storage);
+  await jobs.create({ id: "later" });
+  isFull = !hasVerdict;
+  await acceptAhead(1);
+  isFull = true;
+  if (hasVerdict) await echo();
+  await pass(1000);
+  expect([seq(), pushed().run.edits.length]).toEqual([3, 2]);
+  expect([added(), disputes(pushed()).length]).toEqual([1, 1]);
+});
+
+test("a retry adds its item beside a colleague's equal one, if a restore loses the change", async () => {
+  const { db, jobs, op, echo, hear, download, added } = await waitingRetry();
+  const [saw] = jobs.get("j").tools;
+  await echo();
+  await pass();
+  await hear();
+  await download(op(CREATE, "jobs/j", { tools: [{ ...saw, state: "new" }] }));
+  await pass();
+  expect([db.setAside.length, added()]).toEqual([1, 1]);
 });
 
 test("a retry whose record has left adds its item, and is disputed", async () => {
@@ -915,7 +954,7 @@ test("an edit that is made while the download of a restored space is being saved
 test.each([true, false])(
   "a lost addition that is sent again before the download of a second restore is there once (its change is in that backup: %s)",
   async (isKept) => {
-    const { db, jobs, op, log, echo, hear, download } = await world(TOOLS);
+    const { db, jobs, op, log, echo, hear, download, downloadWithPushed } = await world(TOOLS);
     const create = op(CREATE, "jobs/j", { tools: [] });
     await log(create);
     await jobs.update("j", (job) => void job.tools.push({ name: "saw", state: "new" }));
@@ -928,7 +967,7 @@ test.each([true, false])(
     await echo();
     await hear(3);
     await db.setAside[0].resend();
-    await download(isKept ? op(CREATE, "jobs/j", { tools }) : create);
+    await (isKept ? downloadWithPushed(op(CREATE, "jobs/j", { tools })) : download(create));
     expect(jobs.get("j").tools).toMatchObject([{ name: "saw", state: isKept ? "worn" : "new" }]);
   },
 );

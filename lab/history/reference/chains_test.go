@@ -117,7 +117,7 @@ func TestTheReferenceAllowsTheConflictsOfAWholeThatIsRecut(t *testing.T) {
 // Random histories seldom have two writers add one item, or an item that is merely like another.
 func TestTheReferenceAgreesOnTheConflictsOfTheStoriesOfItems(t *testing.T) {
 	for _, script := range must.Get(lenstest.Vectors("../../..")) {
-		if file, _, _ := strings.Cut(script.Name, ":"); strings.HasPrefix(file, "items") || strings.HasPrefix(file, "disputes") || strings.HasPrefix(file, "rebas") {
+		if file, _, _ := strings.Cut(script.Name, ":"); slices.Contains([]string{"items", "rebasing", "disputes"}, file) {
 			t.Run(script.Name, func(t *testing.T) {
 				for i, step := range script.Steps {
 					if isAmendment(step) {

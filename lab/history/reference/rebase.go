@@ -107,34 +107,29 @@ func (r *record) carries(t *Translator, table schema.Slot, c *cell, base any, me
 
 // disputed returns the conflicts that a set has if it is disputed, or if it refills an item: see section 8.10. own is its cell.
 func (t *Translator) disputed(op *Op, set Set, own *cell, m *meeting, from *Origin) (conflicts []Conflict) {
-	isDisputed, met := slices.Contains(op.Disputed, set.Slot), m.met
-	if len(met) == 0 {
+	if len(m.met) == 0 || !slices.Contains(op.Disputed, set.Slot) && (!op.OnTop || m.replaces || !t.refills(set, own, m.met, from)) {
 		return nil
 	}
-	last := met[len(met)-1]
-	if !isDisputed && (!op.OnTop || m.replaces || !t.refills(set, own, last)) {
-		return nil
-	}
-	missedLast := false
-	for _, c := range met {
-		for _, stamp := range append(slices.Clip(c.earlier), c.with, &c.Stamp) {
-			if stamp != nil && !from.Saw(*stamp) {
-				conflicts, missedLast = append(conflicts, Conflict{op.Key, *stamp, from.Stamp, c.value, false, false}), c == last
-			}
+	for _, c := range m.met {
+		for _, stamp := range c.missedBy(from) {
+			conflicts = append(conflicts, Conflict{Key: op.Key, Lost: *stamp, Won: from.Stamp, Value: c.value})
 		}
 	}
-	if !isDisputed && !missedLast {
-		return nil
-	} else if len(conflicts) == 0 {
-		return []Conflict{{op.Key, last.Stamp, from.Stamp, last.value, false, false}}
+	if last := m.met[len(m.met)-1]; len(conflicts) == 0 {
+		return []Conflict{{Key: op.Key, Lost: last.Stamp, Won: from.Stamp, Value: last.value}}
 	}
 	return conflicts[max(0, len(conflicts)-4):]
 }
 
-// refills reports whether a set, whose cell is own, adds an item that the last cell has too, and gives a value to a field which is null there.
-func (t *Translator) refills(set Set, own, last *cell) bool {
-	names, ourType, theirType := t.namer(own), t.slot(own.slot).Type.Of, t.slot(last.slot).Type.Of
-	if names == nil || set.Base == nil || ourType == nil || theirType == nil {
+// missedBy returns, in order, the writes of a cell that an edit's author had not seen.
+func (c *cell) missedBy(from *Origin) []*Stamp {
+	return slices.DeleteFunc(slices.Concat(c.earlier, []*Stamp{c.with, &c.Stamp}), func(s *Stamp) bool { return s == nil || from.Saw(*s) })
+}
+
+// refills reports whether a set, whose cell is own, adds an item that an unseen cell has too, and gives a value to a field which is null there.
+func (t *Translator) refills(set Set, own *cell, met []*cell, from *Origin) bool {
+	names := t.namer(own)
+	if names == nil || set.Base == nil {
 		return false
 	}
 	find := func(array any, name string) object {
@@ -147,15 +142,31 @@ func (t *Translator) refills(set Set, own, last *cell) bool {
 		return nil
 	}
 	for name := range names(set.Value) {
-		ours, theirs := find(set.Value, name), find(last.value, name)
-		for filled := range ourType.Fields {
-			for cleared := range theirType.Fields {
-				_, theyHave := theirType.Fields[filled]
-				_, weHave := ourType.Fields[cleared]
-				mayBeOne := filled != "id" && cleared != "id" && (filled == cleared || !theyHave && !weHave)
-				if mayBeOne && theirs != nil && find(*set.Base, name) == nil && ours[filled] != nil && theirs[cleared] == nil {
-					return true
-				}
+		for _, c := range slices.Backward(met[max(0, len(met)-4):]) {
+			theirs := find(c.value, name)
+			if theirs != nil && find(*set.Base, name) == nil && len(c.missedBy(from)) > 0 && t.fillsNull(own, c, find(set.Value, name), theirs) {
+				return true
+			} else if c.contested == nil || c.tracked() || theirs == nil && find(c.base, name) != nil {
+				break
+			}
+		}
+	}
+	return false
+}
+
+// fillsNull reports whether our item, of one cell, has a value in a field that may be null in theirs, of another.
+func (t *Translator) fillsNull(own, other *cell, ours, theirs object) bool {
+	ourType, theirType := t.slot(own.slot).Type.Of, t.slot(other.slot).Type.Of
+	if ourType == nil || theirType == nil {
+		return false
+	}
+	for filled := range ourType.Fields {
+		for cleared := range theirType.Fields {
+			_, theyHave := theirType.Fields[filled]
+			_, weHave := ourType.Fields[cleared]
+			mayBeOne := filled != "id" && cleared != "id" && (filled == cleared || !theyHave && !weHave)
+			if mayBeOne && ours[filled] != nil && theirs[cleared] == nil {
+				return true
 			}
 		}
 	}

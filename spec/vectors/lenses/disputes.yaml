@@ -63,3 +63,34 @@ vectors:
     - bo v2 updates: {parts: [{id: seal}]}
     - ana v2 updates: {parts: [{id: seal}]}
     - conflicts: []
+  so it is if its author has written the list in between:
+    - ana v1 edits: [{op: update, collection: c, id: r, set: {parts: []}}, {op: delete, collection: c, id: none}]
+    - rejected: record_missing
+    - bo v3 updates: {parts: [{id: seal}]}
+    - ana v1 updates: {parts: [{id: hose, qty: 1}]}
+    - conflicts: []
+    - ana v1 updates: {parts: [{id: hose, qty: 1}, {id: seal, qty: 3}]}
+    - conflicts: [v1 parts over v3 parts]
+  so it is if a third has written the list since:
+    - di goes offline
+    - ana v1 edits: [{op: update, collection: c, id: r, set: {parts: []}}, {op: delete, collection: c, id: none}]
+    - rejected: record_missing
+    - bo v3 updates: {parts: [{id: seal}]}
+    - di v1 updates: {parts: [{id: seal, qty: 1}, {id: hose, qty: 1}]}
+    - conflicts: []
+    - ana v1 updates: {parts: [{id: seal, qty: 3}]}
+    - conflicts: [v1 parts over v3 parts, v1 parts over v1 parts]
+  it is not if its author's removal of the item has been applied:
+    - bo v3 updates: {parts: [{id: seal}]}
+    - ana v1 updates: {parts: []}
+    - ana v1 updates: {parts: [{id: seal, qty: 3}]}
+    - conflicts: []
+  it is not if the field was never set, and the item has been removed:
+    - cy v1 updates: {parts: [{id: seal}]}
+    - ana comes back
+    - ana starts a backlog
+    - bo v3 updates: {parts: [{id: seal}, {id: hose}]}
+    - ana v1 updates: {parts: []}
+    - ana v1 updates: {parts: [{id: valve, qty: 1}]}
+    - ana v1 updates: {parts: [{id: valve, qty: 1}, {id: seal, qty: 3}]}
+    - conflicts: []

@@ -120,6 +120,13 @@ function withAllItems(edit: WrittenEdit): WrittenEdit {
   return { ...edit, ops: edit.ops.map((op) => ({ ...op, sets: op.sets.map(restore) })) };
 }
 
+/** Returns the ops of an edit that cannot wait to hear what a change has met. They add every item, which is a conflict if one was left out. */
+export function opsUnheard(edit: WrittenEdit): Op[] {
+  return withAllItems(edit).ops.map((op, i) =>
+    edit.ops[i].sets.reduce((to, set) => (set.leftOut ? disputing(to, set.slot) : to), op),
+  );
+}
+
 /** Returns an edit that is made again, and no longer adds the items which a change of this device has brought along, or will. */
 export function lessBrought(view: SpaceView, again: WrittenEdit): WrittenEdit {
   const [{ rows, lenses, name }, edit] = [view, withAllItems(again)];
@@ -161,6 +168,7 @@ export function settleRetry(
     other === space && through > cursorOf(tx, space);
   const isBehind = !!tx.get(FORMER, space) || [...tx.all(QUEUE)].some(([, e]) => isUnread(e));
   if (isBehind && isFollowed(space)) return;
+  if (isBehind) return tx.put(QUEUE, key, { ...queued, ops: opsUnheard(queued) });
   const edit = withAllItems(queued);
   let { ops } = edit;
   for (const added of additionsOf(lenses(), edit)) {
@@ -168,7 +176,7 @@ export function settleRetry(
     const { cells } = lenses().decode(tx.records.get(space, op.table, op.id));
     const { leftOut } = queued.ops[at].sets.find((set) => set.slot === slot)!;
     const [changed, now] = [leftOut?.find(([i]) => i === index)?.[1], added.findIn(cells)];
-    if (isBehind || cells.length === 0) {
+    if (cells.length === 0) {
       if (changed) ops = ops.map((each, i) => (i === at ? disputing(each, slot) : each));
     } else if (now && hasMetNone(tx, space, added)) {
       ops = leavingOut(ops, added, now);
@@ -210,8 +218,9 @@ export const mayProve = (rows: Pick<Readable, "all">, { space, table, id, won }:
 /** Reports whether the device has changed an item that the record did not have. The conflict of such a change says what it met. */
 function hasMetNone(rows: Readable, name: string, added: Addition): boolean {
   const { op, isChangedBy } = added;
-  return [...rows.all(CONFLICTS)].some(([key, { space, table, id, kind, lost, won, before }]) => {
-    if (space !== name || table !== op.table || id !== op.id) return false;
+  return [...rows.all(CONFLICTS)].some(([key, row]) => {
+    const { space, table, id, kind, lost, won, before } = row;
+    if (row.undone || space !== name || table !== op.table || id !== op.id) return false;
     if (won.author !== device(rows).author || !isChangedBy(won)) return false;
     if (kind !== CHAINED)
       return before?.length

@@ -895,24 +895,37 @@ class Write {
   refills({ base, value }: SlotValue, kept: Cell): boolean {
     const { cells, node, rules } = this;
     const names = base && followsPending(this.op) && this.namer(kept);
-    const last = names && cells[lastOverwritten(cells, node)];
-    if (!last || writersOf(last).every((stamp) => this.saw(stamp))) return false;
-    const [had, ours, theirs] = [applyDiff(base, value), value, last.value].map(
-      (array) =>
-        new Map(
-          piecesOf(array).flatMap((item) => [...names([item]).keys()].map((key) => [key, item])),
-        ),
-    );
-    const [own, other] = [node, rules.nodes.get(last.slot)!].map(({ def }) =>
-      Object.keys(def.type.of?.fields ?? {}).filter((name) => name !== "id"),
-    );
-    return [...ours].some(([key, item]) => {
-      if (had.has(key) || !theirs.has(key)) return false;
-      const filled = own.filter((name) => at(item, name) !== null);
-      const cleared = other.filter((name) => at(theirs.get(key)!, name) === null);
-      // A field that only we have may be another form of one that only they have.
-      const hasOwn = filled.some((name) => !other.includes(name));
-      return cleared.some((name) => filled.includes(name) || (hasOwn && !own.includes(name)));
+    if (!names) return false;
+    // A contested cell holds only its author's side of a merge, so the one before it counts too.
+    const sources: Cell[] = [];
+    for (let i = cells.length - 1; i >= 0 && sources.length < MAX_DISPUTES; i--) {
+      if (!node.marks.has(cells[i].slot)) continue;
+      sources.push(cells[i]);
+      if (!cells[i].contested || isTracked(cells[i])) break;
+    }
+    const isMissed = (c: Cell) => writersOf(c).some((stamp) => !this.saw(stamp));
+    if (!sources.some(isMissed)) return false;
+    const byName = (array: Value) =>
+      new Map(
+        piecesOf(array).flatMap((item) => [...names([item]).keys()].map((key) => [key, item])),
+      );
+    const fieldsOf = (slot: Slot) =>
+      Object.keys(rules.nodes.get(slot)!.def.type.of?.fields ?? {}).filter((name) => name !== "id");
+    const [added, own] = [byName(value), fieldsOf(kept.slot)];
+    for (const key of byName(applyDiff(base, value)).keys()) added.delete(key);
+    return sources.some((c) => {
+      const [theirs, other] = [byName(c.value), fieldsOf(c.slot)];
+      // An item that this cell has removed is gone, whatever the earlier ones hold.
+      for (const key of c.base ? byName(applyDiff(c.base, c.value)).keys() : [])
+        if (!theirs.has(key)) added.delete(key);
+      return [...added].some(([key, item]) => {
+        if (!theirs.has(key) || !isMissed(c)) return false;
+        const filled = own.filter((name) => at(item, name) !== null);
+        const cleared = other.filter((name) => at(theirs.get(key)!, name) === null);
+        // A field that only we have may be another form of one that only they have.
+        const hasOwn = filled.some((name) => !other.includes(name));
+        return cleared.some((name) => filled.includes(name) || (hasOwn && !own.includes(name)));
+      });
     });
   }
 

@@ -303,7 +303,10 @@ export const isDisputed = (op: Op, slot: Slot) =>
 export const disputing = (op: Op, slot: Slot): Op =>
   isDisputed(op, slot)
     ? op
-    : { ...op, follows: [...(op.follows ?? []), [slot, DISPUTED_SEQ, false]] };
+    : {
+        ...op,
+        follows: [...(op.follows ?? []).slice(1 - MAX_FOLLOWS), [slot, DISPUTED_SEQ, false]],
+      };
 
 /** Returns how far an edit's device had read, which says what records it is for. A restore makes it 0. */
 export const reached = ({ seen, ops: [op] }: { seen: number; ops: readonly Op[] }) =>

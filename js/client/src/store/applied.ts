@@ -9,7 +9,8 @@
 import { entry, extended } from "../data.js";
 import { decodeUtf8, encodeUtf8 } from "../platform.js";
 import { Chunk, encodeChunk, type NamedBytes } from "./chunk.js";
-import { applied, cursorOf, device, FORMER, QUEUE, REJECTED, SPACES, UNCHECKED } from "./layout.js";
+import { applied, CONFLICTS, cursorOf, device, FORMER, QUEUE, REJECTED } from "./layout.js";
+import { SPACES, UNCHECKED } from "./layout.js";
 import type { QueuedEdit } from "./layout.js";
 import { asApplied } from "./meant.js";
 import { asWritten, isOwn, without } from "./queue.js";
@@ -98,19 +99,25 @@ export function checkGap(tx: Transaction, space: string, launch: number, next: n
 
 /** `next` gives the first number of an edit's launch that the cluster lacks, if that is known. */
 function check(tx: Transaction, space: string, next: (edit: Applied) => number | undefined): void {
-  const { restores } = device(tx);
+  const [{ restores }, numbers] = [device(tx), new Set<string>()];
   for (const [rowKey, row] of tx.all(applied(space))) {
     const held = read(row).flatMap(([key, bytes]): NamedBytes[] => {
       const edit = decode(bytes);
       const firstLost = edit.restores === restores ? undefined : next(edit);
       if (firstLost === undefined) return [[key, bytes]];
       if (edit.seq < firstLost) return [encode(tx, key, edit, edit.after)];
+      numbers.add(`${edit.launch} ${edit.seq}`);
       // It has no number. It gets a new one if it is sent again.
       const lost = asWritten({ ...edit, inFormer: !!tx.get(FORMER, space) });
       tx.put(QUEUE, key, { ...lost, seen: 0, launch: 0, seq: 0, aside: "restored" });
       return [];
     });
     tx.put(applied(space), rowKey, encodeChunk(0, held));
+  }
+  for (const [key, row] of tx.all(CONFLICTS)) {
+    const { launch, seq, value } = row.won;
+    if (row.space === space && Array.isArray(value) && numbers.has(`${launch} ${seq}`))
+      tx.put(CONFLICTS, key, { ...row, undone: true });
   }
 }
 

@@ -143,6 +143,8 @@ export interface StoredConflict extends Conflict {
   first?: string;
   /** It had not merged when the device last ran out of room for those that may have. */
   shown?: boolean;
+  /** A restore has lost its winner, so it does not prove that an item has come along (edit/brought.ts). */
+  undone?: boolean;
 }
 
 /** A space of which the device keeps a copy. */

@@ -1,5 +1,6 @@
 // The queue on its way to the server as pushes, and what their Verdicts do to it.
 
+import { opsUnheard } from "../edit/brought.js";
 import { noteUncreated } from "../edit/heard.js";
 import { byId, type Translator } from "../lens/index.js";
 import { checkGap } from "../store/applied.js";
@@ -104,6 +105,7 @@ export class Pushes {
     private readonly rows: Readable,
     readonly user: string,
     private readonly lenses?: () => { reader: Translator },
+    private readonly shortage?: { starved: boolean },
   ) {
     this.restores = device(rows).restores;
   }
@@ -263,7 +265,7 @@ export class Pushes {
     const after = last?.runs.at(-1)!.keys.at(-1) ?? this.passedOver;
     const reader = this.lenses?.().reader;
     const trim = reader === this.refused ? undefined : reader;
-    const { runs, edits, left, resent } = cut(undecided(this.rows, this.user), after, limit, trim);
+    const { runs, edits, left, resent } = cut(this.ready(), after, limit, trim);
     if (edits === 0) {
       if (last) last.left = 0;
       else this.decided = { edits: 0, bytes: 0 };
@@ -281,6 +283,14 @@ export class Pushes {
     });
     return this.flights.at(-1);
   }
+
+  /** Yields the pending edits up to one that waits to hear of those before it. With no room to record the news, none waits. */
+  private *ready(): Iterable<[string, QueuedEdit]> {
+    for (const [key, edit] of undecided(this.rows, this.user)) {
+      if (edit.waits && !this.passedOver && !this.shortage?.starved) return;
+      yield [key, edit.waits ? { ...edit, ops: opsUnheard(edit) } : edit];
+    }
+  }
 }
 
 /** Takes the edits whose keys follow `after`, up to so many bytes but at least one, and counts the rest. */
@@ -295,7 +305,6 @@ function cut(
   let resent = false;
   for (const [key, edit] of queue) {
     if (key <= after) continue;
-    if (edit.waits) break; // what it adds depends on the edits before it
     if (left > 0) {
       left++;
       continue;

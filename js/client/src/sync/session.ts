@@ -71,12 +71,13 @@ export interface Carried {
 }
 
 export function carry(rows: Rows, user: string, lenses?: () => Lenses): Carried {
+  const shortage = new Shortage(rows);
   return {
-    pushes: new Pushes(rows, user, lenses),
+    pushes: new Pushes(rows, user, lenses, shortage),
     inbox: new Inbox(),
     download: new Download(),
     goals: new Goals(),
-    shortage: new Shortage(rows),
+    shortage,
   };
 }
 
@@ -298,9 +299,10 @@ export class Session {
         this.recordFrame(tx, frame);
       }
     }
-    if (!this.starved) this.carried.shortage.record(tx);
-    const isFollowed = (space: string) => !this.starved && this.feeds.has(space);
-    settleRetry(tx, this.speaker.user, this.lenses, isFollowed);
+    if (!this.starved) {
+      this.carried.shortage.record(tx);
+      settleRetry(tx, this.speaker.user, this.lenses, (space) => this.feeds.has(space));
+    }
     dropApplied(tx);
     if (!this.frugal) keepApplied(tx);
     else if (!this.starved) shedApplied(tx); // or a frame that it skips would need room too
