@@ -716,7 +716,10 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An erasure is refused for an item that another record with its id has received](erasure-refused-for-a-namesakes-item.md)
 - [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
+- [To settle a conflict over an item that has moved makes a second item](keep-copies-a-moved-item.md)
+- [To settle a conflict over one item removes others](keep-removes-a-colleagues-item.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
+- [The author of an item's overwritten value is not told, if somebody has since changed another item](loser-of-an-item-is-not-told.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
