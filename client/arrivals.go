@@ -420,7 +420,7 @@ func (c *Client) editsTo(a *arrival, level map[string]bool) (edits []editOn) {
 			record := c.space(a.Space).stored(key)
 			if named.Identity != 0 && record.Is(a.Space, named.Identity) {
 				return true
-			} else if named.Identity != 0 && record != nil && !(named.New && mayMerge) {
+			} else if named.Identity != 0 && record != nil && !isTombstone(record) && !(named.New && mayMerge) {
 				return false
 			} else if unrelated[placedKey{e.Space, key}] {
 				return false

@@ -65,3 +65,23 @@ func TestNoChildShowsWithoutAParentWhoseArrivalHasBeenErased(t *testing.T) {
 		t.Errorf("once both have left, it still holds %v", key)
 	}
 }
+
+// The erasure has emptied a change to the job, and so the device has only a tombstone when the job leaves.
+func TestNoPendingChildShowsOfARecordThatWasChangedAndThenMovedAway(t *testing.T) {
+	c := offline(t, NewMemory(), bundle(t, 5), "a:b")
+	space := c.Space("a:b")
+	hear := func(author, via string, op lens.Op) {
+		must.Do(t, (*device)(c).Change(&wire.Change{Space: "a:b", Position: space.Cursor() + 1, Author: author, Via: via, Version: 5,
+			Edits: wire.MakeEdits(string((&wire.Edit{Ops: []lens.Op{op}}).Append(nil)))}))
+	}
+	create := must.Get(c.translator.Resolve(5, []lens.NamedOp{{Op: "create", Collection: "inspections", ID: "x", Set: map[string]any{"title": "Valve"}}}))[0]
+	create.Meant = create.Meant.WithRecord(lens.Named{Identity: lens.NewIdentity(7), New: true})
+	hear("office", "", create)
+	must.Get(space.Create("photos", "pending", map[string]any{"inspection_id": "x", "url": "b"}))
+	purge := lens.Op{Kind: lens.Purge, Table: create.Table, ID: "x"}
+	hear("office", "", purge)
+	hear("", "a:c", purge)
+	if got := space.List("photos"); len(got) > 0 {
+		t.Errorf("the device shows %v", got)
+	}
+}

@@ -652,6 +652,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A conflict in a large text had neither side's text](text-clash-omits-values.md)
 - [An item that three people move can end in two records](third-move-doubles-item.md)
 - [The audit's probe of tickets could wait for ever](ticket-probe-misses-a-refusal.md)
+- [A pending child shows without its parent, if that has moved away and been erased](tombstone-is-taken-for-a-namesake.md)
 - [After many writes by an old app, a new item took a removed one's hidden field](tracked-cells-limit.md)
 - [A write to a part changes another field, whose merge had read that part](tracked-write-changes-a-merge.md)
 - [After a race, an addition read one off, behind a lens that truncates fractions](truncated-sum-is-one-off.md)
@@ -733,5 +734,4 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [After a relaunch, a retry conflicts with the device's own earlier edit](retry-conflicts-with-its-own-device.md)
 - [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
-- [A pending child shows without its parent, if that has moved away and been erased](tombstone-is-taken-for-a-namesake.md)
 - [A create that was applied but not acknowledged takes the edits to a later record with its id](unacknowledged-create-takes-a-namesakes-edits.md)

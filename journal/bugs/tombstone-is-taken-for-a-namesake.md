@@ -4,10 +4,10 @@
 
 **Cause.** The erasure has emptied the job's update, so the device puts a [tombstone](erased-record-leaves-children-on-show.md) in its place, which lacks the job's identity. The departure comes next.
 Since [ops name their records](positions-cannot-tell-namesakes-apart.md), `editsTo` takes that tombstone for a namesake, and does not note that the photo's parent has left. The departure then removes the tombstone, which was all that hid the photo.
-The erasure hides it again when the feed gets that far. The Go client has the same condition, but was not tried.
+The erasure hides it again when the feed gets that far. The Go client did the same.
 
-**Fix.** None yet. A tombstone should match any name. In a trial in the SDK, that made the test pass.
+**Fix.** In both clients a tombstone now matches any name, since it has no identity.
 
-**Test.** "shows no pending child of a record that was changed, and then moved away" in `js/client/test/erasure.test.ts` is expected to fail. It passes if the update has not been emptied.
+**Test.** "shows no pending child of a record that was changed, and then moved away" in `js/client/test/erasure.test.ts`, and `TestNoPendingChildShowsOfARecordThatWasChangedAndThenMovedAway` in `client/purge_test.go`.
 
 **Cost.** None.

@@ -321,18 +321,14 @@ describe("a device that catches up with an erasure", () => {
     expect(await shown()).toEqual(["a", "b", "pending", "sent"]);
   });
 
-  // This is a known issue.
-  test.fails(
-    "shows no pending child of a record that was changed, and then moved away",
-    async () => {
-      const { line, sent, shown } = await withPhotos();
-      await line.say(change(3, [op(PURGE, "a")])); // it was an update
-      const ops: Op[] = [op(PURGE, "a"), { ...sent, kind: PURGE }];
-      const edits = [encodeEdit({ seen: 0, time: 0, ops })];
-      await line.say({ ...change(4, []), edits, author: "", via: "north:other" });
-      expect(await shown()).toEqual([]);
-    },
-  );
+  test("shows no pending child of a record that was changed, and then moved away", async () => {
+    const { line, sent, shown } = await withPhotos();
+    await line.say(change(3, [op(PURGE, "a")])); // it was an update
+    const ops: Op[] = [op(PURGE, "a"), { ...sent, kind: PURGE }];
+    const edits = [encodeEdit({ seen: 0, time: 0, ops })];
+    await line.say({ ...change(4, []), edits, author: "", via: "north:other" });
+    expect(await shown()).toEqual([]);
+  });
 
   test("shows no record with no values for a pending restore", async () => {
     const { inspections, line, shown } = await withPhotos();

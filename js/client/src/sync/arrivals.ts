@@ -36,7 +36,7 @@ import {
 } from "../lens/index.js";
 import type { Named, Op, StoredRecord, Translator } from "../lens/index.js";
 import { hashText } from "../store/chunk.js";
-import { hidePendingChildren } from "../store/erase.js";
+import { hidePendingChildren, isTombstone } from "../store/erase.js";
 import { ARRIVALS, device, QUEUE, RESTORED, SPACES } from "../store/layout.js";
 import type { Arrival, QueuedEdit, WrittenEdit } from "../store/layout.js";
 import { mentioning } from "../store/mentions.js";
@@ -350,7 +350,9 @@ function editsTo(tx: Transaction, arrival: Arrival, reader: Translator, level: s
         !!edit.gone?.includes(nameOf(k)),
       ];
       if (identity && isRecord(arrival.space, record, identity)) return true;
-      if (identity && record.born && !(isNew && mayMerge)) return false;
+      // A tombstone has no identity, so it may be any record with its id.
+      const isOther = identity && record.born && !(isNew && mayMerge);
+      if (isOther && !isTombstone(decodeRecord(tx.records.peek(arrival.space, k)))) return false;
       return (
         !unrelated.has(`${space} ${nameOf(k)}`) &&
         (hasGone || !(mayBeNamesake && tx.records.arrived(space, k)! <= seen))
