@@ -762,6 +762,10 @@ Two expected failures became tests of other things, since [their](bugs/erasure-p
 A second reader finds the first weaker than it had to be. The old test demanded that no child outlive its parent, which held for every reader of the log, and the new one looked only at the present state. That [hid a bug](bugs/redaction-purges-the-stand-in.md), and it now reads the redacted log too.
 The second is as strict about what a device shows, though its log is written by hand. We checked by reading that the server writes such a log.
 
+## The size of the core, after the fix for tombstones
+
+The core may now take 135,000 bytes, which is weaker. With [that fix](bugs/tombstone-is-taken-for-a-namesake.md) it has 134,108.
+
 ## The laws follow a cell that is no longer informed
 
 A cell [loses that flag](bugs/int-over-fractions-reads-short.md) when an earlier addition is absorbed past it. The laws' unpruned log and their device already drop the absorbed cell, and now also take over that change. They compare as before.

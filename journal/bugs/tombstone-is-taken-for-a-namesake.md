@@ -10,4 +10,4 @@ The erasure hides it again when the feed gets that far. The Go client did the sa
 
 **Test.** "shows no pending child of a record that was changed, and then moved away" in `js/client/test/erasure.test.ts`, and `TestNoPendingChildShowsOfARecordThatWasChangedAndThenMovedAway` in `client/purge_test.go`.
 
-**Cost.** None.
+**Cost.** The guard on the size of the SDK's core is raised to 135,000 bytes.
