@@ -23,6 +23,7 @@ type contest struct {
 	contested []Contest
 	own       *slot
 	ownRule   Rule
+	fractions *slot // those in which own is held, if the cell adds to an int
 	others    []rival
 	items     []*slot // see [contest.family]
 	// later are the hops that follow the contest: those of lenses that were published after the write,
@@ -88,6 +89,9 @@ func (t *Translator) compileContest(s *slot, m *Merge) *contest {
 			k.others = append(k.others, r)
 			walk(other, func(out *slot) bool { return k.mayChange(r, out) })
 		}
+	}
+	if k.ownRule == Sum && !k.current && len(k.others) > 0 && s.def.Type.Kind == schema.Int {
+		k.fractions = k.present.fractions(s, k.horizon)
 	}
 	for i := range reads.indexes {
 		k.from = append(k.from, s.graph.slots[i])
@@ -174,8 +178,10 @@ func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool, replaced 
 			return t.keeps(best, s) || was.untranslated && same(was, t.at(best.theirs, s)) && same(was, t.at(best.after, s))
 		}
 	}
-	if k.informed {
-		after = t.asWritten(after)
+	if k.fractions != nil {
+		if added := t.inFractions(after); added != nil {
+			after, kept = added, func(*slot) bool { return true }
+		}
 	}
 	t.leave(after)
 	destroys := t.destroys()

@@ -2,13 +2,11 @@ package lens_test
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -60,14 +58,6 @@ func TestTheAuthorOfALostValueIsToldAlthoughItsArrayWasWrittenAfresh(t *testing.
 	t.Parallel()
 	if !clashAfterMoves(30) {
 		must.KnownBug(t, "Bo is not told")
-	}
-}
-
-// A sum is empty in finer units, and arbitrary lenses make a figure of that. Somebody who has seen everything adds to it, on top of a pending edit.
-func TestAnAdditionOnTopGivesOtherVersionsTheSameThoughALensMakesAFigureOfNothing(t *testing.T) {
-	w := world{arbitrary: true}
-	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(9407700, 0)).IntN, 30))[aloneIsPlain]; broken {
-		must.KnownBug(t, "%s", evidence)
 	}
 }
 

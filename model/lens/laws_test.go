@@ -84,6 +84,7 @@ func TestLawsOnArrays(t *testing.T) {
 func TestLawsOnSums(t *testing.T) {
 	seeds := []uint64{2389, 6634, 7884}              // a float rounds a huge addition away from zero; one starts from an empty sum; a null is no remainder
 	seeds = append(seeds, 9401123, 9401323, 9403993) // an informed cell has a huge figure; one is passed by an earlier addition; one follows a clearing
+	seeds = append(seeds, 9407265, 978200957)        // the fractions differ by a rounding error after a write on top
 	for seed := range uint64(200) {
 		seeds = append(seeds, seed)
 	}
@@ -384,7 +385,17 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	})
 	slots = slices.DeleteFunc(slots, func(slot schema.Slot) bool { return beyond[slot] })
 	if len(slots) > 0 { // a list may have no fields
-		w.expect(aloneIsPlain, w.translator().Values(op.ID, onTop, nil, slots), w.translator().Values(op.ID, without, nil, slots), step.Position)
+		got, want, was := w.translator().Values(op.ID, onTop, nil, slots), w.translator().Values(op.ID, without, nil, slots), w.translator().Values(op.ID, before, nil, slots)
+		// An informed cell may move the fractions in which its int is held by a rounding error, and one on top need not be informed.
+		for i, slot := range slots {
+			isMoved := func(c lens.Cell) bool {
+				return c.Position == step.Position && c.Merge != nil && c.Merge.Informed && w.translator().Moves(c.Slot, slot)
+			}
+			if w.model.catalog.Slot(slot).Type.Kind == schema.Number && slices.ContainsFunc(without.Cells, isMoved) && isNear(got[i], want[i], []any{was[i], want[i]}) {
+				got[i] = want[i]
+			}
+		}
+		w.expect(aloneIsPlain, got, want, step.Position)
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 // maxTotal bounds the additions that are kept as one cell, well within what an int holds.
 const maxTotal = 1 << 52
 
-// maxInformed is the largest figure of which a rounding error is surely far less than one: see [trial.asWritten].
-const maxInformed = 1 << 32
+// maxInFractions is the largest figure of which a rounding error is surely far less than one: see [trial.inFractions].
+const maxInFractions = 1 << 32
 
 // longSum is how many cells a sum may have before a current write supersedes some.
 const longSum = 32
@@ -124,7 +124,9 @@ func (w *write) finerSum(cells []Cell, base value.Diff) *Cell {
 		return era.isFiner(other, s) && (w.rule(other, &w.from) == Sum || w.comesFromFiner(other))
 	}
 	i := w.lastOverwritten(cells, s)
-	if i >= 0 && (isFiner(cells[i].Slot) || cells[i].sums() && slices.ContainsFunc(cells[i].Merge.Contested, func(k Contest) bool { return isFiner(k.Slot) })) {
+	if i >= 0 && cells[i].Value == value.Null && cells[i].Merge == nil {
+		return nil // a sum that was cleared has no remainders
+	} else if i >= 0 && (isFiner(cells[i].Slot) || cells[i].sums() && slices.ContainsFunc(cells[i].Merge.Contested, func(k Contest) bool { return isFiner(k.Slot) })) {
 		return &cells[i]
 	}
 	var start *Cell
@@ -215,32 +217,35 @@ func (e era) fractions(s *slot, horizon uint32) *slot {
 	return nil
 }
 
-// asWritten returns the world after an informed cell, given the one that merging has chosen. That stands if its own slot reads what was
-// written, and the fractions have gained its difference. Otherwise they gain it, and then move by as little as gives that reading, unless it takes more
-// than a rounding error, as it may after an amendment.
-func (t *trial) asWritten(chosen world) world {
-	f := t.present.fractions(t.own, t.horizon)
-	if f == nil || math.Abs(number(t.at(t.before, t.own))) > maxInformed || math.Abs(number(t.at(t.ours, t.own))) > maxInformed {
-		return chosen
+// inFractions returns the world after an addition to an int that is held in fractions, or nil if the one that merging has chosen stands. That
+// does if the fractions have gained the cell's difference, and the author of an informed cell reads what it wrote. Otherwise they gain it, and then move
+// by as little as gives the int its figure, unless that takes more than a rounding error, as it may after an amendment.
+func (t *trial) inFractions(chosen world) world {
+	f, present, written := t.fractions, number(t.at(t.before, t.own)), number(t.at(t.ours, t.own))
+	if math.Abs(present) > maxInFractions || math.Abs(written) > maxInFractions {
+		return nil
 	} else if slices.ContainsFunc(t.others, func(r rival) bool { return t.at(t.before, r.slot).value == nil }) {
-		return chosen // a sum that was cleared has no remainders
+		return nil // a sum that was cleared has no remainders
+	}
+	if !t.informed {
+		written += present - number(t.at(t.base, t.own))
 	}
 	was := number(t.at(t.before, f))
 	sum := was + (number(t.at(t.ours, f)) - number(t.at(t.base, f)))
 	size := max(math.Abs(sum), math.Abs(was))
-	if same(t.at(chosen, t.own), t.at(t.ours, t.own)) && math.Abs(number(t.at(chosen, f))-sum) <= roundingError*size {
-		return chosen
+	if (!t.informed || number(t.at(chosen, t.own)) == written) && math.Abs(number(t.at(chosen, f))-sum) <= roundingError*size {
+		return nil
 	}
 	for hair := 0.0; hair <= roundingError; hair = max(2*hair, 0x1p-52) {
 		for _, moved := range [...]float64{sum + float64(hair*size), sum - float64(hair*size)} {
 			if !fits(&f.def.Type, moved) {
-				return chosen
-			} else if after := t.write(t.before, f, moved); same(t.at(after, t.own), t.at(t.ours, t.own)) {
+				return nil
+			} else if after := t.write(t.before, f, moved); number(t.at(after, t.own)) == written {
 				return after
 			}
 		}
 	}
-	return chosen
+	return nil
 }
 
 // withoutSuperseded shortens a long chain by the earlier sums of the write's slot. The write's cell is current, so it gives its slot its value

@@ -310,3 +310,38 @@ func TestAnAdditionOnTopOfARejectedOneStartsFromASumThatWasClearedInFinerUnits(t
 		t.Errorf("there are %v boxes", c.tablet("", 2).read()["f"])
 	}
 }
+
+// A sum is empty in finer units, and arbitrary lenses make a figure of that. Somebody who has seen everything adds to it, on top of a pending edit.
+func TestAnAdditionOnTopGivesOtherVersionsTheSameThoughALensMakesAFigureOfNothing(t *testing.T) {
+	w := world{arbitrary: true}
+	if evidence, broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(9407700, 0)).IntN, 30))[aloneIsPlain]; broken {
+		t.Error(evidence)
+	}
+}
+
+// A lens reads 297.34 as 29,733 cents. Whoever adds to those, and whatever they have missed, the sum must not lose the other cent.
+func TestNoAdditionInCentsLosesOne(t *testing.T) {
+	for seed := range uint64(*additions / 4) {
+		var player story.Player
+		want := 0.0
+		for _, step := range lenstest.CentsHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 20) {
+			if must.Get(player.Do(step)); step.Do != story.Edit {
+				continue
+			}
+			op, translator := step.Ops[0], player.State.Translator()
+			set, base := op.Sets[0], 0.0
+			if set.Base != "" {
+				base = set.Base.Apply(set.Value).Decode().(float64)
+			}
+			want += math.Round((set.Value.Decode().(float64) - base) * []float64{100, 1, 10}[step.Version-1])
+			oldest := translator.Catalog().Version(1).Tables[0].Fields[0].Slot
+			read := translator.Values(op.ID, player.State.Record(op.Table, op.ID), nil, []schema.Slot{oldest, set.Slot})
+			isShown := slices.ContainsFunc(player.Conflicts, func(c lens.Conflict) bool { return len(translator.Unmerged(c)) > 0 })
+			if math.Abs(read[0].(float64)*100-want) > 1e-6 || isShown {
+				t.Fatalf("seed %d: the sum at %d is %v, want %v cents; a conflict is shown: %v", seed, step.Position, read[0], want, isShown)
+			} else if step.Version > 1 && step.Seen+1 == step.Position && op.Follows == "" && read[1] != set.Value.Decode() {
+				t.Fatalf("seed %d: the write of %v at %d reads %v", seed, set.Value.Decode(), step.Position, read[1])
+			}
+		}
+	}
+}

@@ -59,6 +59,18 @@ func TestTheReferenceAgreesOnSumsInFractions(t *testing.T) {
 	}
 }
 
+func TestTheReferenceAgreesOnSumsInCents(t *testing.T) {
+	for seed := range uint64(60) {
+		w := newWorld(t)
+		w.applied = func(step story.Step, possible []reference.Conflict) {
+			w.compareStored(seed, step, w.player.Conflicts, possible)
+		}
+		if w.play(lenstest.CentsHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 20)); t.Failed() {
+			t.Fatalf("with seed %d", seed)
+		}
+	}
+}
+
 func TestTheReferenceAgreesOnLongChainsOfAdditions(t *testing.T) {
 	for seed := range uint64(12) {
 		if newWorld(t).play(lenstest.TurnsHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 70)); t.Failed() {

@@ -699,8 +699,8 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 	if !c.current && (c.sums() || len(c.starts()) == 1) && before[own].untranslated && same(before[own].value, base[own].value) {
 		after, theirs = write(before, own, c.value), base
 	}
-	if written := t.asWritten(c, before, base, ours, after); written != nil {
-		after = written
+	if added := t.inFractions(c, before, base, ours, after); added != nil {
+		after, theirs = added, before
 	}
 	spared := func(slot schema.Slot) bool {
 		stays := before[slot].untranslated && same(before[slot], theirs[slot]) && same(before[slot], after[slot])

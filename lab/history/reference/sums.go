@@ -88,7 +88,9 @@ func (t *Translator) finerSum(c *cell, base any, met []*cell, from *Origin) *cel
 	if t.rule(c.slot, from) != schema.MergeSum || c.value == nil || base == nil {
 		return nil
 	} else if len(met) > 0 {
-		if last := met[len(met)-1]; isFiner(last.slot) || last.sums() && slices.ContainsFunc(last.starts(), isFiner) {
+		if last := met[len(met)-1]; last.value == nil && last.contested == nil && last.with == nil {
+			return nil
+		} else if isFiner(last.slot) || last.sums() && slices.ContainsFunc(last.starts(), isFiner) {
 			return last
 		}
 		return nil
@@ -127,9 +129,9 @@ func (t *Translator) fractions(c *cell) schema.Slot {
 	return 0
 }
 
-// asWritten returns the slots after a cell, if it is informed and a rounding error at most keeps the chosen ones from being right.
-func (t *Translator) asWritten(c *cell, before, base, ours, chosen slots) slots {
-	if !c.informed || t.fractions(c) == 0 || max(figure(before[c.slot].value), figure(c.value)) > 1<<32 ||
+// inFractions returns the slots after an addition to an int that is held in fractions, if the chosen ones are wrong and it can do better.
+func (t *Translator) inFractions(c *cell, before, base, ours, chosen slots) slots {
+	if !c.adds() || len(c.contested) == 1 || t.slot(c.slot).Type.Kind != schema.Int || t.fractions(c) == 0 || max(figure(before[c.slot].value), figure(c.value)) > 1<<32 ||
 		slices.ContainsFunc(c.starts()[1:], func(s schema.Slot) bool { return before[s].value == nil }) {
 		return nil
 	}
@@ -140,9 +142,16 @@ func (t *Translator) asWritten(c *cell, before, base, ours, chosen slots) slots 
 			return nil
 		}
 	}
+	wanted := ours[c.slot]
+	if !c.informed {
+		total, ok := t.merge(schema.MergeSum, c.slot, base[c.slot].value, before[c.slot].value, c.value)
+		if wanted = (held{value: total}); !ok || base[c.slot].value == nil || before[c.slot].value == nil || before[c.slot].untranslated {
+			return nil
+		}
+	}
 	sum := figures[0] + (figures[2] - figures[1])
 	tries, size := []float64{sum}, max(math.Abs(sum), math.Abs(figures[0]))
-	if n, isNumber := chosen[slot].value.(float64); isNumber && !chosen[slot].untranslated && math.Abs(n-sum) <= 1e-12*size && same(chosen[c.slot], ours[c.slot]) {
+	if n, isNumber := chosen[slot].value.(float64); isNumber && !chosen[slot].untranslated && math.Abs(n-sum) <= 1e-12*size && (!c.informed || same(chosen[c.slot], wanted)) {
 		return nil
 	}
 	for power := -52; power <= -40; power++ {
@@ -152,7 +161,7 @@ func (t *Translator) asWritten(c *cell, before, base, ours, chosen slots) slots 
 	for _, n := range tries {
 		if math.IsInf(n, 0) {
 			break
-		} else if after := t.writeWithin(before, slot, n, c.horizon); same(after[c.slot], ours[c.slot]) {
+		} else if after := t.writeWithin(before, slot, n, c.horizon); same(after[c.slot], wanted) {
 			return after
 		}
 	}

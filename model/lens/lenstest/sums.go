@@ -109,3 +109,36 @@ func FractionsHistory(d Dice, edits int) []story.Step {
 	}
 	return g.steps
 }
+
+// CentsHistory is a [History] of one sum of money, which later versions count in cents and then in tens of those. Some additions race,
+// and some are on top of a pending edit.
+func CentsHistory(d Dice, edits int) []story.Step {
+	g := &generator{Dice: d, catalog: schema.NewCatalog(), drafts: map[uint32][]draft{}}
+	g.publish(1, 0, []object{{"create": "c", "fields": object{"n": object{"type": "number", "merge": "sum"}}}})
+	g.publish(2, 1, []object{{"convert": "c.n", "to": object{"n": "int"}, "up": "int(n * 100.0)", "down": "double(n) / 100.0"}})
+	g.publish(3, 2, []object{{"convert": "c.n", "to": object{"n": "int"}, "up": "n / 10", "down": "n * 10"}})
+	for n := range edits {
+		step := story.Step{Do: story.Edit, Version: choose[uint32](d, 1, 2, 2, 3, 3), Author: fmt.Sprint("tablet-", n), Launch: 1, Seen: g.edits}
+		if step.Position, step.Revision = g.edits+1, g.catalog.Revision(); n == 0 {
+			step.Version = 1
+		} else if n > 2 && d.oneIn(3) {
+			step.Seen -= uint64(1 + d(2))
+		}
+		table := g.catalog.Version(step.Version).Tables[0]
+		op := lens.Op{Kind: lens.Create, Table: table.Slot, ID: ids[0], Sets: []lens.Set{{Slot: table.Fields[0].Slot}}}
+		op.Sets[0].Value, _ = value.Encode(float64(25000+d(8000)) / 100)
+		if n > 0 {
+			base, added := story.BaseOf(g.translator, story.ShownTo(&step, g.translator, g.steps, op.Table, op.ID), op.Sets[0].Slot), float64(d(40)-10)
+			if step.Version == 1 {
+				added /= 100
+			}
+			op.Sets[0].Value, _ = value.Encode(base.Decode().(float64) + added)
+			if op.Kind, op.Sets[0].Base = lens.Update, value.MakeDiff(base, op.Sets[0].Value); d.oneIn(4) {
+				op.Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
+			}
+		}
+		step.Ops = []lens.Op{op}
+		g.edits, g.steps = g.edits+1, append(g.steps, step)
+	}
+	return g.steps
+}

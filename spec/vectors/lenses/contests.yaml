@@ -1172,6 +1172,20 @@ vectors:
     - v2 reads: {n: 833}
     - v1 keeps: [v1 n, v3 n, v2 n]
 ---
+about: a sum of money that a lens truncates to cents
+migrations:
+  - {version: 1, steps: [{create: c, fields: {n: {type: number, merge: sum}}}]}
+  - {version: 2, steps: [{convert: c.n, to: {n: int}, up: int(n * 100.0), down: double(n) / 100.0}]}
+bases: true
+vectors:
+  an addition that races loses no cent, and is no conflict:
+    - v1 creates: {n: 272.23}
+    - ana goes offline
+    - bo v1 writes: {n: 272.21}
+    - ana v2 writes: {n: 27253}
+    - conflicts: []
+    - v1 reads: {n: 272.50999999999993}
+---
 about: a sum in items and in twelfths
 migrations:
   - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}}}]}

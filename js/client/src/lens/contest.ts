@@ -121,12 +121,14 @@ export class Contest {
 
     const [merged, clashed] = this.mergeItems() ?? [];
     const best = merged ? undefined : this.choose();
-    this.leave(merged ?? ((cell.informed && this.asWritten(best!.after)) || best!.after));
+    const added = best && this.inFractions(best.after);
+    this.leave(merged ?? added ?? best!.after);
     // A slot that stays untranslated holds nobody's write. The one that made it so has answered for that.
     const kept = (outcome: Outcome, node: SlotNode) => {
       const was = this.before.get(node)!;
       const stays = (world: World) => equal(was, world.get(node));
       return (
+        !!added ||
         this.keeps(outcome, node) ||
         (was.untranslated && stays(outcome.theirs) && stays(outcome.after))
       );
@@ -136,26 +138,27 @@ export class Contest {
   }
 
   /**
-   * Returns the world after an informed cell: its difference is added to the fractions, which then move by as little as makes
-   * its own slot read what was written. There is none if the chosen one has done as much, or if it takes more than a rounding
-   * error, as it may after an amendment.
+   * Returns the world after an addition to an int that is held in fractions. They gain its difference, and then move by as little
+   * as gives the int its figure. There is none if they have gained it in the chosen one, and the author of an informed cell reads
+   * what it wrote there. Nor is there if it takes more than a rounding error, as it may after an amendment.
    */
-  private asWritten(chosen: World): World | undefined {
-    const { own, before } = this;
-    const fractions = fractionsOf(presentUnits, own, this.cell.horizon!);
+  private inFractions(chosen: World): World | undefined {
+    const { own, before, cell, others } = this;
+    if (this.ownRule !== SUM || cell.current || own.def.type.kind !== "int" || !others.size) return;
+    const fractions = fractionsOf(presentUnits, own, cell.horizon!);
+    const [seen, present, written] = this.sides(own).map(numberIn);
     // A rounding error of a larger figure could be whole units.
-    const isLarge = [before, this.ours].some(
-      (world) => Math.abs(numberIn(world.get(own)!)) > 2 ** 32,
-    );
+    const isLarge = [present, written].some((n) => Math.abs(n) > 2 ** 32);
     // A sum that was cleared has no remainders.
-    const isCleared = [...this.others.keys()].some((node) => before.get(node)!.value === null);
+    const isCleared = [...others.keys()].some((node) => before.get(node)!.value === null);
     if (!fractions || isLarge || isCleared) return;
     const [base, was, ours] = this.sides(fractions).map(numberIn);
     const sum = was + (ours - base);
     const size = Math.max(Math.abs(sum), Math.abs(was));
-    const isRead = (world: World) => equal(world.get(own), this.ours.get(own));
+    const wanted = cell.informed ? written : written + (present - seen);
+    const isRead = (world: World) => numberIn(world.get(own)!) === wanted;
     const error = Math.abs(numberIn(chosen.get(fractions)!) - sum);
-    if (isRead(chosen) && error <= ROUNDING_ERROR * size) return;
+    if ((!cell.informed || isRead(chosen)) && error <= ROUNDING_ERROR * size) return;
     for (let hair = 0; hair <= ROUNDING_ERROR; hair = 2 * hair || Number.EPSILON) {
       for (const moved of [sum + hair * size, sum - hair * size]) {
         if (!isFinite(moved)) return;

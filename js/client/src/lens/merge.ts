@@ -653,6 +653,7 @@ class Write {
       isFiner(this.measured, rules.nodes.get(slot), node) &&
       (rules.rule(slot, from) === SUM || comesFromFiner(this.measured, node, slot));
     const last = cells[lastOverwritten(cells, node)];
+    if (last?.value === null && !last.contested && !last.with) return []; // a sum that was cleared has no remainders
     const holdsFiner = sums(last) && last.contested!.some(([slot]) => finer(slot));
     if (last) return holdsFiner || finer(last.slot) ? [last] : [];
     let start: Cell[] = [];
