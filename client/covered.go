@@ -133,10 +133,12 @@ func (s *Space) eachCovered(op *lens.Op, f func(position uint64, by *Edit)) {
 		if op.Kind != lens.Delete || len(view.pending.first)+len(view.pending.deletes) == 0 {
 			continue
 		}
-		for table, id := range s.client.translator.Below(key.Table, key.ID, view) {
-			child := replica.Key{Table: table, ID: id}
-			if _, isMet := hiddenBy[child]; !isMet && s.stored(child).Status() != lens.Deleted {
-				hiddenBy[child], records = cmp.Or(view.pending.deletes[child], by), append(records, child)
+		for _, src := range []lens.Source{view, s.replica} { // an edit that takes a record elsewhere may yet be rejected
+			for table, id := range s.client.translator.Below(key.Table, key.ID, src) {
+				child := replica.Key{Table: table, ID: id}
+				if _, isMet := hiddenBy[child]; !isMet && s.stored(child).Status() != lens.Deleted {
+					hiddenBy[child], records = cmp.Or(view.pending.deletes[child], by), append(records, child)
+				}
 			}
 		}
 	}

@@ -100,6 +100,7 @@ func TestADeleteTellsAColleagueOfACoveredWriteBelowItsRecord(t *testing.T) {
 	dir := t.TempDir()
 	source := `{version: 1, steps: [{create: inspections, fields: {title: string}},
 		{create: parts, fields: {title: string, of: {type: ref, to: inspections, on_delete: cascade}}},
+		{create: stock, fields: {of: {type: ref, to: inspections, on_delete: cascade}}},
 		{create: tests, fields: {title: string, of: {type: ref, to: parts, on_delete: cascade}}}]}`
 	must.Do(t, os.WriteFile(filepath.Join(dir, "1.yaml"), []byte(source), 0o600))
 	app := must.Get(migration.Catalog(dir)).Bundle(1)
@@ -108,6 +109,9 @@ func TestADeleteTellsAColleagueOfACoveredWriteBelowItsRecord(t *testing.T) {
 	}
 	write := func(collection, title string) lens.NamedOp {
 		return named("update", collection, "x", map[string]any{"title": title})
+	}
+	refile := func(collection, of string) lens.NamedOp {
+		return named("update", collection, "x", map[string]any{"of": of})
 	}
 	removal := named("delete", "parts", "x", nil)
 	for name, c := range map[string]struct {
@@ -120,6 +124,8 @@ func TestADeleteTellsAColleagueOfACoveredWriteBelowItsRecord(t *testing.T) {
 		"a part that she has deleted": {removal, write("parts", "Bo's"), 1},
 		"a test of that part":         {removal, write("tests", "Bo's"), 1},
 		"a new test of that part":     {removal, named("create", "tests", "new", map[string]any{"of": "x"}), 1},
+		"a part that she has moved":   {refile("parts", "y"), write("parts", "Bo's"), 0},
+		"a part that both have moved": {refile("stock", "z"), refile("stock", "x"), 1},
 		"a write that she saw":        {write("tests", "Covers"), write("parts", "Bo's"), 0},
 		"one above what she deleted":  {removal, write("inspections", "Bo's"), 0},
 	} {
@@ -133,6 +139,7 @@ func TestADeleteTellsAColleagueOfACoveredWriteBelowItsRecord(t *testing.T) {
 			}
 			of := map[string]any{"of": "x"}
 			log(must.Get(bo.Space("a:b").Edit(named("create", "inspections", "x", nil), named("create", "parts", "x", of), named("create", "tests", "x", of))))
+			log(must.Get(bo.Space("a:b").Edit(named("create", "inspections", "y", nil), named("create", "inspections", "z", nil), named("create", "stock", "x", map[string]any{"of": "y"}))))
 			must.Get(ana.Space("a:b").Edit(c.pending))
 			log(must.Get(bo.Space("a:b").Edit(c.theirs)))
 			log(must.Get(ana.Space("a:b").Delete("inspections", "x")))

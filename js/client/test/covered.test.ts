@@ -333,9 +333,9 @@ test("nor does a delete with what an earlier launch wrote below its record", asy
 
 /**
  * Returns what Bo has lost by a write to a job or to a record below it, if Ana then deleted the job. Her rejected edit
- * had written the same record, or else it had deleted one.
+ * had written the same record, or else it had deleted one. With `moves`, both give the visit another job, and his is the one that she deletes.
  */
-async function deleteOverACoveredWrite(collection: string, deleted?: string) {
+async function deleteOverACoveredWrite(collection: string, deleted?: string, moves = false) {
   const steps = [
     "{create: jobs, fields: {note: string}}",
     "{create: visits, fields: {note: string, job: {type: ref, to: jobs, on_delete: cascade}}}",
@@ -348,8 +348,8 @@ async function deleteOverACoveredWrite(collection: string, deleted?: string) {
   const online = { url, schema: generate(1, files) };
   const [ana, bo] = [await launch(1, online), await launch(1, online)];
   const [space] = ana.db.spaces;
-  for (const id of ["j", "gone"]) await bo.jobs.create({ id });
-  await bo.db.space(space).visits.create({ id: "j", job: "j" });
+  for (const id of ["j", "gone", "first", "hers"]) await bo.jobs.create({ id });
+  await bo.db.space(space).visits.create({ id: "j", job: moves ? "first" : "j" });
   await bo.db.space(space).readings.create({ id: "j", visit: "j" });
   for (const { db } of [bo, ana]) await db.synced();
 
@@ -357,10 +357,10 @@ async function deleteOverACoveredWrite(collection: string, deleted?: string) {
   await ana.db.space("north:blocked").jobs.create({ id: "other" });
   await ana.db.transact(space, (all) => {
     if (deleted) all[deleted].delete("j");
-    else all[collection].update("j", { note: "Covers" });
+    else all[collection].update("j", moves ? { job: "hers" } : { note: "Covers" });
     all.jobs.update("gone", { note: "Too late" });
   });
-  await bo.db.space(space)[collection].update("j", { note: "Bo's" });
+  await bo.db.space(space)[collection].update("j", moves ? { job: "j" } : { note: "Bo's" });
   await bo.jobs.delete("gone");
   await new Promise<void>((resolve) => ana.jobs.watchOne("gone", (job) => job || resolve()));
   await ana.jobs.delete("j");
@@ -375,6 +375,10 @@ test("a delete tells a colleague of a covered write to its record", async () => 
 
 test("a delete tells a colleague of a covered write below its record", async () => {
   expect(await deleteOverACoveredWrite("visits")).toHaveLength(1);
+});
+
+test("a delete tells a colleague of a covered write that has put a record below its own", async () => {
+  expect(await deleteOverACoveredWrite("visits", undefined, true)).toHaveLength(1);
 });
 
 test.each([

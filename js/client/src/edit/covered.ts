@@ -5,7 +5,7 @@
 import { entry, equal } from "../data.js";
 import { GUESSED } from "../expr/items.js";
 import { applyDiff, DELETE, NOBODY, type Cell, type Op, type Slot } from "../lens/index.js";
-import type { Fields, SlotValue, Translator, Value } from "../lens/index.js";
+import type { Fields, SlotValue, Source, Translator, Value } from "../lens/index.js";
 import { Changes } from "../lens/changes.js";
 import { itemsById, mergeChanges } from "../lens/rebase.js";
 import { LAST } from "../lens/rules.js";
@@ -39,8 +39,14 @@ export function coveredWrites(
   // A delete hides the records below its own as well. If one of those has a pending delete, that
   // has covered all the writes there and further down which are later than its cursor.
   const records = new Map([[`${op.table} ${op.id}`, [op, Infinity] as [Op, number]]]);
+  // An edit that takes a record elsewhere may yet be rejected.
+  const source: Pick<Source, "children"> = { children: (...of) => view.children(...of, true) };
   for (const [above, since] of op.kind === DELETE ? records.values() : []) {
-    for (const [table, id] of view.lenses.reader.deletions.children(above.table, above.id, view)) {
+    for (const [table, id] of view.lenses.reader.deletions.children(
+      above.table,
+      above.id,
+      source,
+    )) {
       const last = [...(view.layersOf(table, id) ?? [])].at(-1)?.[0];
       const hidden = view.record(table, id).deleted ? last?.seen : since;
       if (hidden !== undefined && !records.has(`${table} ${id}`))

@@ -70,7 +70,7 @@ export class Deletions {
   }
 
   /** Returns the records that any version puts just below one, even if they are deleted. */
-  children(table: Slot, id: string, source: Source): [Slot, string][] {
+  children(table: Slot, id: string, source: Pick<Source, "children">): [Slot, string][] {
     return [...(this.below.get(table) ?? [])].flatMap(([slot, { table: own }]) =>
       source.children(own, slot, id).map((child): [Slot, string] => [own, child.id]),
     );

@@ -151,13 +151,18 @@ export class SpaceView implements Source {
     return this.table(table).layers.get(id);
   }
 
-  children(table: Slot, link: Slot, parent: string): Child[] {
+  /** With `orStored`, it has those too that a pending edit has taken elsewhere. */
+  children(table: Slot, link: Slot, parent: string, orStored = false): Child[] {
     const shapes = this.shapes.filter((each) => each.slot === table && each.link?.slot === link);
     const ids = shapes[0] ? this.childIds(shapes[0], parent) : this.referrers(table, link, parent);
     const children: Child[] = [];
     for (const id of ids) {
       const record = this.peek(table, id);
-      if (text(record, link) !== parent) continue;
+      if (text(record, link) !== parent) {
+        if (orStored && text(this.merge(table, id, 0), link) === parent)
+          children.push({ id, record });
+        continue;
+      }
       for (const shape of shapes) this.cache(shape).readFor.set(id, parent);
       if (!isLogged(record) && this.isBelowNamesake(table, id, record, this)) continue;
       children.push({ id, record });
