@@ -68,6 +68,8 @@ func (w *write) findRetried(cells []Cell, set *Set, index int, conflicts []Confl
 		conflict.Lost.Value, _ = value.Encode(other) // any text can be encoded
 		conflict.Won.Value, _ = value.Encode(merged)
 		return append(conflicts, conflict)
+	} else if threeway.Adjoins(base, theirs, ours) {
+		return append(conflicts, conflict)
 	}
 	had, left := count(theirs), count(merged)
 	for word, copies := range rewordingOf(base, ours).removed {

@@ -29,6 +29,34 @@ func OtherText(base, theirs, ours any) any {
 	return merged
 }
 
+// Adjoins reports whether both sides add words, and no word of the base settles which come first. One that a side has dropped
+// does not, and nor does one that may have been taken for an added copy.
+func Adjoins(base, theirs, ours string) bool {
+	old := slices.Collect(words(base))
+	isLoose, startsAt, added := make([]bool, len(old)+1), make([][2]bool, len(old)+1), map[string]bool{}
+	for n, side := range []string{theirs, ours} {
+		for _, h := range diffWords(old, side) {
+			for i := h.from; i < h.to; i++ {
+				isLoose[i] = true
+			}
+			for word := range words(h.text) {
+				if !isSpace(word[0]) {
+					startsAt[h.from][n], added[word] = true, true
+				}
+			}
+		}
+	}
+	var adds [2]bool // since the last word that settles the order
+	for i, starts := range startsAt {
+		if adds = [2]bool{adds[0] || starts[0], adds[1] || starts[1]}; adds[0] && adds[1] {
+			return true
+		} else if i < len(old) && !isLoose[i] && !isSpace(old[i][0]) && !added[old[i]] {
+			adds = [2]bool{}
+		}
+	}
+	return false
+}
+
 func mergeText(base, theirs, ours any, isOther bool) (merged any, clashed bool) {
 	old := slices.Collect(words(text(base)))
 	sides := [2][]hunk{diffWords(old, text(theirs)), diffWords(old, text(ours))}

@@ -38,6 +38,8 @@ func TestARetryIsAConflictIfItsDeviceHasWrittenInTheSamePlaceOnTopOfIt(t *testin
 		"the same word":    {[]string{"Seal is worn", "Seal is very worn", "Seal is very very worn"}, "Seal is very very worn"},
 		"another after it": {[]string{"Seal is worn", "Seal is very worn", "Seal is very badly worn"}, "Seal is very badly worn"},
 		"the other copy":   {[]string{"Seal is very very worn", "Seal is very worn", "Seal is worn"}, "Seal is very very worn"},
+		"a replaced word":  {[]string{"Seal of the pump", "Seal of the left pump", "Seal of left pump", "Seal of left oil pump"}, "Seal of the pump"},
+		"a copy beside it": {[]string{"the seal", "is the seal", "the is the seal"}, "the seal"},
 		"elsewhere":        {[]string{"Seal is worn", "Seal is very worn", "Seal is very worn and very wet"}, ""},
 		"a cut elsewhere":  {[]string{"the seal of the pump", "seal of the pump", "seal of pump"}, ""},
 	} {

@@ -61,6 +61,8 @@ func (r *record) retried(t *Translator, set Set, from *Origin) []Conflict {
 	merged, _ := mergeText(base, theirs, ours)
 	if other := threeway.OtherText(base, theirs, ours); other != merged {
 		return losing(other)
+	} else if text, _ := theirs.(string); threeway.Adjoins(base, text, ours) {
+		return losing(*set.Base)
 	}
 	th, m, o := pieces(theirs), pieces(merged), pieces(ours)
 	for word, b := range pieces(base) {

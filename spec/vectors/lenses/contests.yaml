@@ -1091,6 +1091,10 @@ vectors:
     - bo v1 writes: {notes: seal is very badly worn}
     - bo retries
     - v1 compares: [{lost: {notes: seal is very badly worn}, won: {notes: seal is badly very worn}}]
+  so is a word that has replaced the one beside it:
+    - bo v1 writes: {notes: seal very badly worn}
+    - bo retries
+    - conflicts: [v1 notes over v1 notes]
   a change elsewhere is none:
     - bo v1 writes: {notes: seal is very worn and very wet}
     - bo retries

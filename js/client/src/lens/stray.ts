@@ -12,7 +12,7 @@ import type { Cell, Share, SlotValue } from "./record.js";
 import type { SlotNode } from "./route.js";
 import { keyOf, roomFor } from "./rules.js";
 import { isTracked } from "./track.js";
-import { mergeText } from "./words.js";
+import { adjoins, mergeText } from "./words.js";
 
 /** A stray says only that its write may have been on top of a rejected edit. */
 export const isStray = (share: Share) => share.pieces === false;
@@ -47,6 +47,7 @@ export function retriedSides(set: SlotValue, index: number, since?: Cell[]): Val
   }
   const sides = [true, false].map((isOther) => mergeText(base, theirs, ours, isOther)[0]);
   if (sides[0] !== sides[1]) return sides;
+  if (adjoins(base, theirs, ours)) return written;
   const [had, left] = [theirs, sides[1]].map(counter);
   for (const [word, copies] of reword(base, ours)[1]) {
     // Both have cut the same copy, and there is another.

@@ -26,6 +26,25 @@ const APART =
 const ENDS_CLAUSE = /[.,;:!?\n、。]/;
 
 /**
+ * Reports whether both sides add words, and no word of the base settles which come first. One that a side has dropped
+ * does not, and nor does one that may have been taken for an added copy.
+ */
+export function adjoins(base: Value, theirs: Value, ours: Value): boolean {
+  const old = words(base);
+  const sides = [theirs, ours].map((side) => diffWords(old, words(side)));
+  const added = new Set(sides.flat().flatMap((hunk) => hunk.words));
+  const settles = old.map((word) => !SPACE.test(word) && !added.has(word));
+  for (const { from, to } of sides.flat()) settles.fill(false, from, to);
+  // Two hunks are in one place if as many words that settle the order come before each.
+  let count = 0;
+  const places = [0, ...settles.map((does) => (count += +does))];
+  const [their, our] = sides.map((hunks) =>
+    hunks.filter((h) => h.words.some((word) => !SPACE.test(word))).map((h) => places[h.from]),
+  );
+  return their.some((place) => our.includes(place));
+}
+
+/**
  * Merges word by word. If the base is "Valve leaks", one side makes it "Old valve leaks" and the
  * other "Valve leaks badly", the result is "Old valve leaks badly".
  *
