@@ -198,6 +198,8 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [After two additions had raced, somebody wrote 1 and read a huge number](addition-after-a-raced-sum.md)
 - [A sum is too large, if an addition of 0 came first after it was cleared](addition-after-zero-loses-its-place.md)
 - [After a restore, an edit carries the array of a namesake to its own record](addition-is-merged-with-a-namesakes-array.md)
+- [An addition in cents loses one, if it has missed another or an earlier one is moved past it](addition-in-cents-loses-one.md)
+- [An addition on top of a pending edit gives other versions another reading, if a lens has made a figure of an empty sum](addition-on-top-of-nothing-reads-otherwise.md)
 - [A device showed its own addition twice in a record that came back](addition-shown-twice-after-return.md)
 - [An addition to an empty sum was short by the default of other units](addition-to-an-empty-sum-is-short.md)
 - [Ordinary additions to a sum kept a cell each, until the record's quota was full](additions-fill-the-quota.md)
@@ -267,6 +269,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [One bad page in a SQLite file lost every long edit and every photo](damaged-sqlite-loses-long-edits.md)
 - [A delete conflicted with what its own author had written below the record](delete-conflicts-with-its-authors-child.md)
 - [A delete hides a covered write below its record, and nobody is told](delete-hides-a-covered-child.md)
+- [A delete hides a record that a covered write has put below it, and nobody is told](delete-hides-a-covered-move.md)
 - [A delete told only the last two of the people whose merged work it hid](delete-tells-only-last-writer.md)
 - [An old app's new order was hidden in a version whose reference cascades, and nobody was told](deleted-entity-hides-later-orders.md)
 - [An old app's new order has no customer, because the customer was once deleted](deleted-entity-hides-new-records.md)
@@ -604,6 +607,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A retried addition adds nothing if the pending change to its item is rejected too](retried-item-is-lost-with-its-change.md)
 - [A retried item is taken for an equal one that a colleague has just added](retried-item-is-taken-for-an-equal-one.md)
 - [A retried item loses its fields to a colleague's item with the same id](retried-item-yields-to-a-twin.md)
+- [A retried word comes back in the wrong order, if its device has replaced or copied the word beside it](retried-word-beside-a-later-one.md)
 - [A word that a retried edit adds is there once, if its device has added the same word beside it](retried-word-is-there-once.md)
 - [A job could never move again after a few large edits had been retried](retries-make-a-record-unmovable.md)
 - [A retry on a field that starts from another gives a wrong total, or loses words](retry-on-started-field.md)
@@ -703,7 +707,6 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 
 Each file says what was tried, or why no fix is possible. A few bugs above were fixed only in part, and the README lists what is left of those too.
 
-- [An addition on top of a pending edit gives other versions another reading, if a lens has made a figure of an empty sum](addition-on-top-of-nothing-reads-otherwise.md)
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [An amendment sends a change to another item, if items differ only in a converted field](amend-sends-a-change-to-another-item.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
@@ -719,6 +722,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [To settle a conflict over an item that has moved makes a second item](keep-copies-a-moved-item.md)
 - [To settle a conflict over one item removes others](keep-removes-a-colleagues-item.md)
+- [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
 - [The author of an item's overwritten value is not told, if somebody has since changed another item](loser-of-an-item-is-not-told.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
@@ -733,5 +737,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [After a relaunch, a retry conflicts with the device's own earlier edit](retry-conflicts-with-its-own-device.md)
 - [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
+- [A retried word comes back in its first place, though its device has moved another word past it](retried-word-is-passed.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [A create that was applied but not acknowledged takes the edits to a later record with its id](unacknowledged-create-takes-a-namesakes-edits.md)

@@ -5,8 +5,8 @@ but other versions read differently than if the write had not been on top of a p
 
 **Cause.** A write on top of an empty slot merges in its own slot alone, so that it counts the empty sum as 0. One that is not on top also merges in the finer units.
 
-**Fix.** None yet. We had both merge in the finer units, which mends these histories. But an addition of one box on top of a rejected write of five then gave six, and not one. Applying an edit runs no lens, so it cannot tell the two cases apart.
+**Fix.** A sum that was cleared has no remainders, so a write that is not on top no longer merges in the finer units either. An earlier attempt had both do so, but an addition of one box on top of a rejected write of five then gave six, and not one.
 
-**Test.** `TestAnAdditionOnTopGivesOtherVersionsTheSameThoughALensMakesAFigureOfNothing` in `model/lens/known_test.go`, which is expected to fail. `TestAnAdditionOnTopOfARejectedOneStartsFromASumThatWasClearedInFinerUnits` in `sums_test.go` has the case that the attempt broke.
+**Test.** `TestAnAdditionOnTopGivesOtherVersionsTheSameThoughALensMakesAFigureOfNothing` in `model/lens/sums_test.go`. `TestAnAdditionOnTopOfARejectedOneStartsFromASumThatWasClearedInFinerUnits` has the case that the earlier attempt broke.
 
-**Cost.** None.
+**Cost.** Nodes and devices must upgrade together.

@@ -10,3 +10,5 @@ If both write to the job itself, he is told. A review of [a fix for such deletes
 **Test.** `TestADeleteTellsAColleagueOfACoveredWriteBelowItsRecord` in `client/relaunch_test.go`, and "a delete tells a colleague of a covered write below its record" and the tests after it in `js/client/test/covered.test.ts`.
 
 **Cost.** A delete reads the records below its own. One that hides a covered write claims less of the log, so it may also conflict with a later write that its author did see, [as before](covered-write-is-overwritten.md).
+
+**Review.** We read both clients side by side, and tried pending edits that give a child another parent. One that covers no write causes no conflict. But a covered write that had itself put a record below the deleted one [was still hidden in silence](delete-hides-a-covered-move.md), in both. That is now fixed.

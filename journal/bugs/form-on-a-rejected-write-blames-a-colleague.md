@@ -10,3 +10,5 @@ that a rule refused. The form was saved nearly four seconds before that verdict.
 **Test.** "a form whose value was … does not conflict with … before that" in `js/client/test/forms.test.ts`.
 
 **Cost.** A form whose field has changed under it reads the queue when it is saved. An edit that is set aside and then dismissed leaves no trace, so a form that showed it still has the needless conflict.
+
+**Review.** The three tests fail without the fix. We looked by reading for a write that the form would now wrongly excuse, as when the edit without a verdict was in fact applied. It excuses only a write that this edit had seen, or one of the device's own that came before it, so we found none. We played no new stories.

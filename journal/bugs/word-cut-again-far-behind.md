@@ -12,3 +12,6 @@ A take-back that stays apart for any other reason is also a conflict, if it has 
 
 **Cost.** Most of these conflicts are needless. They take a lens, over 16 KiB of missed additions, and either a rejection or a colleague's write in the middle of the backlog. If over 512 words have been added, the merge matches none of them.
 It then takes the word that Bo typed again for a second copy, and the first stays, as his rejected cut left it, but with the conflict. Nodes and devices must upgrade together.
+
+**Review.** Both tests fail without the fix. We played 900 new backlogs that type and delete words behind 20 KB of a colleague's. No word stayed or went wrongly in silence. There was no conflict in the colleague's version, or in a plain race through a lens.
+Through a lens there was one in 131 of 150 that another write had interrupted, and in 54 of 150 with rejections. Without the fix those had none and ended rightly, so the cost is as the entry says.

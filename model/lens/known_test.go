@@ -2,11 +2,13 @@ package lens_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -114,5 +116,16 @@ func TestAnAmendmentLeavesAChangeOnItsItemAmongThoseThatDifferOnlyInAConvertedFi
 		t.Errorf("before the amendment the pipes are %q", got)
 	} else if d.SetTranslator(versions("10.0")); !slices.Equal(measures(d.State), want) {
 		must.KnownBug(t, "the pipes are %q, with %d conflicts", measures(d.State), len(d.shown))
+	}
+}
+
+// A lens truncates a sum's fractions, which are a hair from a whole unit. The sum itself is right.
+func TestAnIntOverFractionsReadsAsWrittenOnTopOfAPendingEditAndAcrossZero(t *testing.T) {
+	var w world
+	onTop := w.play(lenstest.CentsHistory(rand.New(rand.NewPCG(9785, 167)).IntN, 20))[aloneIsPlain]
+	w = world{}
+	acrossZero := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(978205931, 0)).IntN, 30))[aloneIsPlain]
+	if onTop != "" || acrossZero != "" {
+		must.KnownBug(t, "on top: %s; across zero: %s", onTop, acrossZero)
 	}
 }

@@ -64,3 +64,11 @@ func TestACreateMergesWithOneThatWasMadeBetweenTwoRestores(t *testing.T) {
 		must.KnownBug(t, "the create is rejected, although its author has never seen that job")
 	}
 }
+
+// On top of a rejected addition, the van cuts the word before it and types that again after it. The two edits leave the text as it was.
+func TestARetriedWordKeepsItsPlaceThoughAnotherHasBeenMovedPastIt(t *testing.T) {
+	y := retryFirst(t, false, "the seal", "the very seal", "very seal", "very the seal")
+	if got := y.field(crew, "j", "f"); got != "very the seal" && len(y.conflictsIn(crew)) == 0 {
+		must.KnownBug(t, "the text is %q", got)
+	}
+}
