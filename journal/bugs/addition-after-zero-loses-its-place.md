@@ -11,4 +11,4 @@ changed 4 boxes to 6, and read 7. The sum was 85 items, where it should have bee
 
 **Cost.** One more cell for such a sum. Nodes and devices must upgrade together.
 
-**Review.** The test fails without the fix. We played the laws on about 15,000 new histories of a sum, which include clearings and additions of 0, and compared 1,500 with the reference. None showed this fault.
+**Review.** The test fails without the fix. We played the laws on about 13,000 new histories of a sum, which include clearings and additions of 0, and compared 1,500 with the reference. None showed this fault.

@@ -15,5 +15,5 @@ Of 2,000 random backlogs that cut, add and move words, 20 had ended wrongly in s
 
 **Cost.** More held edits wait for a person after a move: about seven in ten of those backlogs, where six had. The check looks up two marks for each word of the text, and a later write leaves one more mark, and one for each word that repeats.
 
-**Review.** The six stories fail without the fix. We played 1,200 new backlogs over a sentence in which words repeat, and none ended wrongly in silence. The cost is higher for such prose: of 800 held edits that were not appended to, 540 were only kept, where 386 had been.
+**Review.** The six stories fail without the fix. We played 1,200 new backlogs over a sentence in which words repeat, and none ended wrongly in silence. The cost is higher for such prose: of the 800 that edit within the text, 540 were only kept, where 386 had been.
 Of 300 whose record had not moved, all were applied with no conflict.

@@ -1,7 +1,7 @@
 # An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero
 
 **How it showed.** In 12 of 200 random histories of a sum in cents, as a breach of law 9. Somebody who had seen everything wrote 26,735 on top of a pending edit, and read 26,734. The sum was 267.35, which is right, and which the lens truncates.
-In one of about 15,000 histories of other sums, an addition that crossed zero read two nearer to it, where the law allows one.
+In one of about 13,000 histories of other sums, an addition that crossed zero read two nearer to it, where the law allows one.
 
 **Cause.** [Only an informed cell](int-over-fractions-reads-short.md) moves the fractions so as to read as written. A write on top is one only if it follows another in its own slot, since its base may show a rejected edit. Across zero no small move gives the written figure, so none is made.
 

@@ -17,6 +17,6 @@ An earlier attempt kept such additions apart, and left a cell for nearly every w
 **Cost.** A cell has one more flag, and the SDK's core passes 133,000 bytes. If such a cell does not read as written, reading it runs the lenses up to 28 more times. Figures above 2^32 are left as they were. A write that has missed another, or [is on top of any but an informed one](int-on-top-reads-one-off.md), is promised no exact reading, and a lens that truncates may still show it one off.
 The fractions after a write on top may now differ in their last digit from those after one that is not, as in one of 3,000 histories, and law 9 says so. Nodes and devices must upgrade together.
 
-**Review.** We played 38,400 additions to sums of money in cents, tens of cents, quarters and whole units against exact arithmetic, in turn, in races and on top of rejected edits, with informed cells and without. With them, fewer writes read wrongly (19 against 112) and fewer sums
-were a unit off (367 readings against 1,131). The others stayed within 10^-15 of the true figure either way, about as many were exact, and the records had as many cells. So the fix makes ordinary figures better. But [a cent could still be lost](addition-in-cents-loses-one.md), which is now fixed,
+**Review.** We played 38,400 additions to sums of money in cents, tens of cents, quarters and whole units against exact arithmetic, in turn, in races and on top of rejected edits, with informed cells and without. With them, fewer writes read wrongly (14 against 112) and fewer sums
+were a unit off (367 readings against 1,258). The others stayed within about 10^-15 of the true figure either way, about as many were exact, and the records had as many cells. So the fix makes ordinary figures better. But [a cent could still be lost](addition-in-cents-loses-one.md), which is now fixed,
 and [a write on top can read one off](int-on-top-reads-one-off.md).

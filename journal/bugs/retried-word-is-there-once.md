@@ -14,5 +14,5 @@ This also tells of words in the wrong order, as "badly very" for "very badly". S
 **Cost.** A text keeps one more share. The SDK's core passes 130,000 bytes. A backlog that races with a colleague leaves a stray too, so a retry that then adds words in the same place as somebody else is a conflict, which names that backlog's author. So is any retry after a stray in a
 version that converts the text, or after more than about 64 KiB that it has not paid for. The two sides are then the retry's base and value, as they are for a cut. Nodes and devices must upgrade together.
 
-**Review.** We played 7,200 new backlogs over a sentence in which words repeat, retried by their author or by an admin. About a fifth of those that edit within the text were conflicts, and the merge had guessed wrongly in half of these. Every retry of an appended word after more had been appended was a conflict, and rightly, since the order was wrong.
+**Review.** We played 6,400 new backlogs over a sentence in which words repeat, retried by their author or by an admin. About a fifth of those that edit within the text were conflicts, and the merge had guessed wrongly in half of these. Every retry of an appended word after more had been appended was a conflict, and rightly, since the order was wrong.
 But some words [came back in the wrong order in silence](retried-word-beside-a-later-one.md), which is now fixed [but for one case](retried-word-is-passed.md).
