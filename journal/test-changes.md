@@ -806,12 +806,12 @@ The promise check's main run still greeted the server with protocol 5, so its do
 
 | Change | Finding |
 |---|---|
-| Law 9 lets the fractions in which an int is held differ by a rounding error after a write on top | **Weaker, and it stands.** The difference was at most 2 * 10^-14 of the figure, in 2 of about 5,000 new histories, and [the fix that causes it](bugs/int-over-fractions-reads-short.md) loses fewer whole units than there were without it. But only the specification had changed, so those histories still failed the test. See below |
+| Law 9 lets the fractions in which an int is held differ by a rounding error after a write on top | **Weaker, and it stands.** The difference was at most 2 * 10^-14 of the figure, in 2 of 7,825 new histories, and [the fix that causes it](bugs/int-over-fractions-reads-short.md) loses fewer whole units than there were without it. But only the specification had changed, so those histories still failed the test. See below |
 | The laws follow a cell that is no longer informed | As strict. They take over only the `Merge` of a cell that was informed, and from the same call that tells them which cell was absorbed. Every view is compared as before |
 | The reference knows of retries | It allows more, but only for an op that repeats a rejected one or a take-back behind a forgotten addition, and it then demands the conflict and its lost value. It shares `threeway.OtherText` with the product, so only the vectors and TypeScript check that function. The checker of fault runs marks no op as a retry, and so allows none of a retry's conflicts |
 | The core may take 131,000 and then 134,000 bytes | **Weaker, and it stands.** It is the cost of fixes for wrong answers, and the test is otherwise the same |
 
-`TestLaws` failed in none of 9,000 new histories on that code, and in none of 6,000 after the later fixes to sums. CI plays 60. None of the latter ended with an informed cell, so it is very unlikely to draw [the bug that is still open](bugs/int-on-top-reads-one-off.md).
+`TestLaws` failed in none of 9,000 new histories on that code, and in none of 7,000 after the later fixes to sums. CI plays 60. None of the latter ended with an informed cell, so it is very unlikely to draw [the bug that is still open](bugs/int-on-top-reads-one-off.md).
 
 ## The test of law 9 allows what the specification does
 
