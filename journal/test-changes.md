@@ -817,3 +817,7 @@ The promise check's main run still greeted the server with protocol 5, so its do
 
 If the plain write leaves an informed cell, a slot of the type `number` that it moves may differ after the write on top, by 10^-12 of its value before or after. This is weaker. Every int must still be equal. It has not had a second reader.
 The reference also demands [the conflict of a retry whose words adjoin later ones](bugs/retried-word-beside-a-later-one.md), for which it shares `threeway.Adjoins` with the product.
+
+## The size of the core, after the fixes for cents and for adjoining words
+
+The core may now take 135,000 bytes, which is weaker. [These](bugs/addition-in-cents-loses-one.md) [fixes](bugs/retried-word-beside-a-later-one.md) took it to about 134,300.
