@@ -197,8 +197,8 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A bug that one device's connection met would have stopped the node](a-bug-in-the-gateway-stops-the-node.md)
 - [After two additions had raced, somebody wrote 1 and read a huge number](addition-after-a-raced-sum.md)
 - [A sum is too large, if an addition of 0 came first after it was cleared](addition-after-zero-loses-its-place.md)
-- [After a restore, an edit carries the array of a namesake to its own record](addition-is-merged-with-a-namesakes-array.md)
 - [An addition in cents loses one, if it has missed another or an earlier one is moved past it](addition-in-cents-loses-one.md)
+- [After a restore, an edit carries the array of a namesake to its own record](addition-is-merged-with-a-namesakes-array.md)
 - [An addition on top of a pending edit gives other versions another reading, if a lens has made a figure of an empty sum](addition-on-top-of-nothing-reads-otherwise.md)
 - [A device showed its own addition twice in a record that came back](addition-shown-twice-after-return.md)
 - [An addition to an empty sum was short by the default of other units](addition-to-an-empty-sum-is-short.md)
@@ -720,9 +720,9 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An erasure is refused for an item that another record with its id has received](erasure-refused-for-a-namesakes-item.md)
 - [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
+- [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
 - [To settle a conflict over an item that has moved makes a second item](keep-copies-a-moved-item.md)
 - [To settle a conflict over one item removes others](keep-removes-a-colleagues-item.md)
-- [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
 - [The author of an item's overwritten value is not told, if somebody has since changed another item](loser-of-an-item-is-not-told.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
@@ -735,8 +735,8 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A restore that loses two records with one id makes one record of them](restore-merges-two-namesakes.md)
 - [A space does not always know where the history of a create's author parted from its own](restore-point-is-missing-or-ambiguous.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
+- [A retried word comes back in its first place, though its device has moved another word past it](retried-word-is-passed.md)
 - [After a relaunch, a retry conflicts with the device's own earlier edit](retry-conflicts-with-its-own-device.md)
 - [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
-- [A retried word comes back in its first place, though its device has moved another word past it](retried-word-is-passed.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [A create that was applied but not acknowledged takes the edits to a later record with its id](unacknowledged-create-takes-a-namesakes-edits.md)
