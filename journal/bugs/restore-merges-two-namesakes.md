@@ -6,8 +6,8 @@ In the end seven such pairs were one job each, with the edits of both. Whichever
 **Cause.** To create a live id is to update it, so that two devices may create one record. `meansLost` rejects a create from before a restore only if the record that it meets was in the backup. Here neither was, and neither create says that the other is of another record.
 It happens in both orders. If both had been applied, `resend` sends the first and then the second. If the second was still pending, it goes first by itself, and `resend` then writes the first over it.
 
-**Fix.** None yet. The device knows that it had seen the first record leave when it made the second, so the second create could say so. The space would then have to remember that, in order to reject the first if it comes later.
+**Fix.** None yet for a second create that was pending. If both had been applied, [each now says that it made a record](resent-create-takes-a-later-namesakes-edits.md), and the later one is rejected. A pending one cannot say that. But the device knows that it had seen the first record leave when it made the second, so the second create could say so. The space would then have to remember that, in order to reject the first if it comes later.
 
-**Test.** Both stories in `lab/bugs/restore-merges-two-namesakes.test.js` are expected to fail. `make promises-restores-3` shows the bug as D49, unless it is given `FLAGS="--skip own"`.
+**Test.** `lab/bugs/restore-merges-two-namesakes.test.js` is expected to fail. `TestTwoLostRecordsWithOneIDDoNotBecomeOne` in `internal/shard/space/identity_test.go` has the case that is fixed. `make promises-restores-3` shows the bug as D49, unless it is given `FLAGS="--skip own"`.
 
 **Cost.** None.

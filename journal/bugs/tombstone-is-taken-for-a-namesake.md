@@ -1,6 +1,6 @@
 # A pending child shows without its parent, if that has moved away and been erased
 
-**How it showed.** In the promise check's main run, with seed 9038. Two devices each had a pending photo of a job that was then changed, moved away and erased. As they caught up, each showed the photo without a job for half a second.
+**How it showed.** In the promise check's main run, with seeds 9038, 9039 and 9040. In the first, two devices each had a pending photo of a job that was then changed, moved away and erased. As they caught up, each showed the photo without a job for half a second.
 
 **Cause.** The erasure has emptied the job's update, so the device puts a [tombstone](erased-record-leaves-children-on-show.md) in its place, which lacks the job's identity. The departure comes next.
 Since [ops name their records](positions-cannot-tell-namesakes-apart.md), `editsTo` takes that tombstone for a namesake, and does not note that the photo's parent has left. The departure then removes the tombstone, which was all that hid the photo.
