@@ -5,7 +5,7 @@
 import assert from "node:assert";
 import { knownBug, show, World } from "./world.js";
 
-knownBug("a lost create does not overwrite a later job with its id that was pending", async () => {
+async function twoJobs() {
   const w = await World.start([`{create: jobs, fields: {title: string, notes: string}}`]);
   await w.post(1, { op: "create", collection: "jobs", id: "other" });
   const ana = await w.device(1);
@@ -15,10 +15,45 @@ knownBug("a lost create does not overwrite a later job with its id that was pend
   await w.http("records/jobs/j/move?version=1", { to: "g:other" });
   await ana.sync();
   await ana.off().s.jobs.create({ id: "j", title: "Valve", notes: "Stuck" });
+  return { w, ana };
+}
+
+knownBug("a lost create does not overwrite a later job with its id that was pending", async () => {
+  const { w, ana } = await twoJobs();
   await w.restore();
   await ana.sync();
   await ana.db.resend();
   await ana.sync();
   const [codes, { title }] = [ana.db.rejected.map((x) => x.code), await w.get(1, "jobs", "j")];
   assert.deepEqual([codes, title], [["id_taken"], "Valve"], `got ${show({ codes, title })}`);
+});
+
+// Both creates were applied, so the second is rejected when they are sent again. Until then the device shows one job, as the second.
+knownBug("an edit to a job whose create is sent again stays off an earlier one", async () => {
+  const { w, ana } = await twoJobs();
+  await ana.sync();
+  await w.restore();
+  await ana.sync();
+  await ana.off().db.resend();
+  const shown = ana.s.jobs.get("j").title;
+  await ana.s.jobs.update("j", { notes: `About the ${shown}` });
+  await ana.sync();
+  const { title, notes } = await w.get(1, "jobs", "j");
+  assert.ok(title === shown || notes === "Leaks", `got ${show({ shown, title, notes })}`);
+});
+
+knownBug("a retried edit to the second job stays off the first after two restores", async () => {
+  const { w, ana } = await twoJobs();
+  await ana.sync();
+  await ana.off().s.jobs.update("j", { notes: "About the Valve" });
+  for (let i = 0; i < 2; i++) {
+    await w.restore();
+    await ana.sync();
+    await ana.db.resend();
+    await ana.sync();
+  }
+  await ana.db.rejected.find((x) => x.code === "record_missing").retry();
+  await ana.sync();
+  const { title, notes } = await w.get(1, "jobs", "j");
+  assert.deepEqual([title, notes], ["Pump", "Leaks"], `got ${show({ title, notes })}`);
 });
