@@ -6,9 +6,10 @@ With real devices, the pump had Ana's edit, and nobody was told. When Cy sent he
 **Cause.** The edits to a lost record go to one that would have merged with it. That allowed for a create whose author had seen the lost record leave, but not for one whose own record had left before the lost one came.
 
 **Fix.** When the SDK keeps an applied create, it notes in which epoch the create had made its record, unless it may have been an alias. That record takes no edit to another that was read in the same epoch. Of two such creates, the second is rejected as `id_taken`. Both edits are kept.
+The create also says by which position it was applied, so that it is told from a pending create whose author had read further and seen no record. If it has made its record in several epochs, it counts as made in each.
 A first attempt noted no epoch. The promise check's run of restores then had edits rejected for ever, with seed 9744, where two creates of one natural key seemed each to have been applied in a history of its own.
 If the first device [never heard that its create was applied](unacknowledged-create-takes-a-namesakes-edits.md), it cannot say so.
 
-**Test.** `TestTwoLostRecordsWithOneIDDoNotBecomeOne` and `TestRecordsWithOneIDFromTwoLostHistoriesAreOne` in `internal/shard/space/identity_test.go`, and "a create that is sent again says if it had made its record" in `js/client/test/restores.test.ts`. The story with real devices passes too.
+**Test.** `TestTwoLostRecordsWithOneIDDoNotBecomeOne`, `TestAPendingCreateIsOfAnotherRecordThanOneThatItsAuthorSawLeave`, `TestARecordThatHasBeenMadeInTwoHistoriesTakesNoOthersEdit` and `TestRecordsWithOneIDFromTwoLostHistoriesAreOne` in `internal/shard/space/identity_test.go`, and "a create that is sent again says if it had made its record" in `js/client/test/restores.test.ts`. The story with real devices passes too.
 
-**Cost.** An op's `meant` has two more keys, which add 4 bytes each after a restore, and the row of a remade record one more number. The SDK reads the record of each create that it keeps. If that record had left by then, a create that had merged is taken for one that had not, and may be rejected after a restore.
+**Cost.** An op's `meant` has three more keys, which add about 4 bytes each after a restore, and the row of a remade record four more numbers. The SDK reads the record of each create that it keeps. If that record had left by then, a create that had merged is taken for one that had not, and may be rejected after a restore.

@@ -25,6 +25,7 @@ const (
 	meantMovedIn  = 3
 	meantMade     = 4
 	meantEpoch    = 6
+	meantMadeAt   = 7
 )
 
 // A Named is a record as an op's author knew it. It is zero if the author did not have the record.
@@ -115,12 +116,23 @@ func (m Meant) WithMovedIn() Meant { return m.with(meantMovedIn, Named{}) }
 // epochTag is short, and is never 0. It tells the histories of a cluster apart, but for a start on an old disk.
 func epochTag(epoch uint64) uint64 { return 1 + epoch%(1<<20) }
 
-// MadeIn returns the tag of the epoch in which a create was last applied, unless it then merged with another. Otherwise it is 0.
+// SeveralEpochs is the tag of a create that has made its record in more than one.
+const SeveralEpochs = 1<<20 + 1
+
+// MadeIn returns the tag of the epoch in which a create was applied, unless it then merged with another. Otherwise it is 0.
 func (m Meant) MadeIn() uint64 { return m.Parent(meantMade).Identity }
 
 // WithMadeIn says that, given the epoch.
 func (m Meant) WithMadeIn(epoch uint64) Meant {
 	return m.with(meantMade, Named{Identity: epochTag(epoch)})
+}
+
+// MadeAt returns a position of the epoch [Meant.MadeIn] by which the create had made its record, or 0.
+func (m Meant) MadeAt() uint64 { return m.Parent(meantMadeAt).Identity }
+
+// WithMadeAt says that.
+func (m Meant) WithMadeAt(position uint64) Meant {
+	return m.with(meantMadeAt, Named{Identity: position})
 }
 
 // ReadIn returns the tag of the epoch to which [Meant.Before] belongs, or 0 if that is not known.

@@ -129,17 +129,30 @@ func (h history) latest(position, head uint64) uint64 {
 	return position
 }
 
+// An instant is a position in a history that may have been lost, and the tag of its epoch. It is zero if it is not known.
+type instant struct{ epoch, position uint64 }
+
+// isBy reports whether m is known to be no later than another instant.
+func (m instant) isBy(other instant) bool {
+	return m.epoch != 0 && m.epoch == other.epoch && m.position != 0 && m.position <= other.position
+}
+
+// mayBeIn reports whether m is known, and may be in an epoch.
+func (m instant) mayBeIn(epoch uint64) bool {
+	return m.epoch != 0 && epoch != 0 && (m.epoch == epoch || max(m.epoch, epoch) == lens.SeveralEpochs)
+}
+
 // A naming is what an edit that has no seen says of one of its records.
 type naming struct {
 	lens.Named
 	movedIn       bool // see [lens.Meant.MovedIn]
 	creates       bool
-	madeIn        uint64 // see [lens.Meant.MadeIn]
-	readIn        uint64 // see [lens.Meant.ReadIn]
-	lost          uint64 // the identity that the edit names, if that of a remade record has taken its place
-	restored      bool   // the edit is from before a restore,
-	before        uint64 // and its author had read so far
-	hasLostCursor bool   // see [lens.Meant.Shared]
+	made          instant // see [lens.Meant.MadeIn]
+	readIn        uint64  // see [lens.Meant.ReadIn]
+	lost          uint64  // the identity that the edit names, if that of a remade record has taken its place
+	restored      bool    // the edit is from before a restore,
+	before        uint64  // and its author had read so far
+	hasLostCursor bool    // see [lens.Meant.Shared]
 	shared        uint64
 }
 
@@ -159,7 +172,7 @@ func (l *links) namings(edit *wire.Edit) (all map[wire.Key]naming) {
 		before, restored := op.Meant.Before()
 		add := func(record wire.Key, named lens.Named, creates bool) {
 			if _, found := all[record]; !found {
-				all[record] = naming{named, op.Meant.MovedIn(), creates, op.Meant.MadeIn(), op.Meant.ReadIn(), 0, restored, before, hasLostCursor, shared}
+				all[record] = naming{named, op.Meant.MovedIn(), creates, instant{op.Meant.MadeIn(), op.Meant.MadeAt()}, op.Meant.ReadIn(), 0, restored, before, hasLostCursor, shared}
 			}
 		}
 		add(recordOf(op), op.Meant.Record(), op.Kind == lens.Create)
@@ -226,14 +239,33 @@ type remade struct {
 	identity uint64 // of that create, or 0 if the id had come or gone by then
 	before   uint64 // how far its author had read; the least, if there have been several
 	came     uint64
-	madeIn   uint64 // the tag of the epoch in which one of those creates had made a record, or 0
+	made     instant // when one of those creates had made a record before
+	unseen   instant // if one of them has made this record, when its author saw none with the id
 }
 
 func (m *remade) append(b []byte) []byte {
-	return wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, m.identity), m.before), m.came), m.madeIn)
+	for _, n := range []uint64{m.identity, m.before, m.came, m.made.epoch, m.made.position, m.unseen.epoch, m.unseen.position} {
+		b = wire.AppendUint(b, n)
+	}
+	return b
 }
 
-func (m *remade) read(r *wire.Reader) { *m = remade{r.Uint(), r.Uint(), r.Uint(), r.Uint()} }
+// isOtherThan reports whether a create is of another record. It is if both had made one, or if the author of one had seen the other's leave.
+func (m remade) isOtherThan(n naming) bool {
+	return n.made.mayBeIn(m.made.epoch) || n.made.isBy(m.unseen) || m.made.isBy(n.unseen())
+}
+
+// unseen returns when the author of a create saw no record with its id.
+func (n naming) unseen() instant {
+	if !n.New {
+		return instant{}
+	}
+	return instant{n.readIn, n.before}
+}
+
+func (m *remade) read(r *wire.Reader) {
+	*m = remade{r.Uint(), r.Uint(), r.Uint(), instant{r.Uint(), r.Uint()}, instant{r.Uint(), r.Uint()}}
+}
 
 func (s *state) remadeOf(record wire.Key) (m remade) {
 	s.err = cmp.Or(s.err, s.machine.recall(s.movesKey(movesRemade).record(record), m.read))
@@ -257,10 +289,13 @@ func (d *decision) noteRemade(ops []lens.Op, position uint64) {
 		if now.came != came {
 			now = remade{came: came}
 		}
+		if !s.has(record) {
+			now.unseen = t.unseen()
+		}
 		if len(s.tenuresOf(record)) == 0 && (now.identity == 0 || t.before < now.before) {
 			now.identity, now.before = t.Identity, t.before
 		}
-		if now.madeIn = cmp.Or(now.madeIn, t.madeIn); now != was && (now.identity != 0 || now.madeIn != 0) {
+		if now.made = cmp.Or(now.made, t.made); now != was && now != (remade{came: came}) {
 			s.machine.remember(s.movesKey(movesRemade).record(record), now.append(nil))
 		}
 	}
@@ -272,8 +307,10 @@ func (s *state) remadeAs(record wire.Key, n naming) uint64 {
 		return 0
 	}
 	m := s.remadeOf(record)
-	hadLeft := m.madeIn != 0 && (n.readIn == 0 || n.readIn == m.madeIn)
-	mayBe := n.Identity != 0 && !hadLeft && m.came > s.restores.before(n.before, s.head) && m.before < n.before
+	hadLeft := m.made.mayBeIn(cmp.Or(n.readIn, lens.SeveralEpochs))
+	// A create from the editor's own history was sent after that had been lost, however many restores there have been since.
+	isSince := m.came > s.restores.before(n.before, s.head) || n.readIn != 0 && n.readIn == m.unseen.epoch
+	mayBe := n.Identity != 0 && !hadLeft && isSince && m.before < n.before
 	if n.hasLostCursor { // it is good up to some position only if no id had changed hands since
 		mayBe = n.shared != 0 && m.came > n.shared && m.before <= n.before
 	}
@@ -381,7 +418,7 @@ func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, _ Refusal)
 		case t.creates:
 			if s.isErased(record) || isHere && d.hadCome(record, here, s.restores.before(t.before, s.head)) {
 				return lens.IDTaken, fmt.Sprintf("a restore has given the id %.60q back to an earlier record", record.ID), NotRefused
-			} else if m := s.remadeOf(record); isHere && t.madeIn != 0 && t.madeIn == m.madeIn && m.came == here.came {
+			} else if m := s.remadeOf(record); isHere && m.came == here.came && m.isOtherThan(t.naming) {
 				return lens.IDTaken, fmt.Sprintf("two records had the id %.60q before a restore, and the other has been made again", record.ID), NotRefused
 			}
 		case isHere || s.isErased(record) || d.onwardRoute(record) != 0:

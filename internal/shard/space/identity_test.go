@@ -444,3 +444,31 @@ func TestRecordsWithOneIDFromTwoLostHistoriesAreOne(t *testing.T) {
 	y.gets("", van, crew, y.naming(known(8).WithReadIn(1).WithBefore(5), note("j", "Leaks")))
 	y.gets("", van, crew, y.naming(pendingAs(8).WithBefore(1).WithMadeIn(1), createJob))
 }
+
+// The first job was made at position 2. The second create was still pending, and its author had read that far or not.
+func TestAPendingCreateIsOfAnotherRecordThanOneThatItsAuthorSawLeave(t *testing.T) {
+	for read, want := range map[uint64]lens.Code{1: "", 4: lens.IDTaken} {
+		all := []lens.Meant{pendingAs(7).WithReadIn(1).WithBefore(1).WithMadeIn(1).WithMadeAt(2), pendingAs(8).WithReadIn(1).WithBefore(read)}
+		for first := range all {
+			y := startYard(t, "other").restored(t)
+			y.gets("", office, crew, y.naming(all[first], createJob))
+			y.gets(want, van, crew, y.naming(all[1-first], createJob))
+		}
+	}
+}
+
+// The job is made again after the first restore, and the second has it.
+func TestAnEditToALostRecordReachesOneThatWasRemadeBeforeASecondRestore(t *testing.T) {
+	y := startYard(t, "other").restored(t)
+	y.gets("", office, crew, y.naming(pendingAs(7).WithReadIn(1).WithBefore(1), createJob))
+	y = y.restored(t)
+	y.gets("", van, crew, y.naming(known(8).WithReadIn(1).WithBefore(9), note("j", "Leaks")))
+}
+
+// The first job has been sent again after each of two restores. The edit to the second is from before both.
+func TestARecordThatHasBeenMadeInTwoHistoriesTakesNoOthersEdit(t *testing.T) {
+	y := startYard(t, "other").restored(t)
+	several := lens.Meant(lens.MakeFollows(lens.Followed{Launch: 4, Seq: lens.SeveralEpochs}))
+	y.gets("", office, crew, y.naming(pendingAs(7).WithReadIn(1).WithBefore(1)+several, createJob))
+	y.gets(lens.RecordMissing, van, crew, y.naming(known(8).WithReadIn(1).WithBefore(5), note("j", "Leaks")))
+}

@@ -72,3 +72,12 @@ func TestARetriedWordKeepsItsPlaceThoughAnotherHasBeenMovedPastIt(t *testing.T) 
 		must.KnownBug(t, "the text is %q", got)
 	}
 }
+
+// The office's create is from the first of two lost histories, and had merged with the van's job in the second.
+func TestAnEditReachesARecordThatACreateFromAnEarlierLostHistoryHasRemade(t *testing.T) {
+	y := startYard(t, "other").restored(t)
+	y.gets("", office, crew, y.naming(pendingAs(7).WithReadIn(1).WithBefore(9), createJob))
+	if y.send(van, crew, y.naming(known(8).WithReadIn(2).WithBefore(5), note("j", "Leaks"))).Code == lens.RecordMissing {
+		must.KnownBug(t, "the edit is rejected, since the positions of two histories are compared")
+	}
+}

@@ -1077,7 +1077,7 @@ test.each([true, false])(
     await pass();
     const [madeIn, readIn] = [meant(pushed(), 4)[0], meant(pushed(), 6)[0]];
     expect(readIn).toBeGreaterThan(0);
-    expect(madeIn).toBe(made ? readIn : 0);
+    expect([madeIn, meant(pushed(), 7)[0]]).toEqual(made ? [readIn, 2] : [0, 0]);
   },
 );
 

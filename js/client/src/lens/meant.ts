@@ -6,7 +6,7 @@ import { SEQ_SPAN } from "./conflict.js";
 import { CREATE, type Op, type Origin, type StoredRecord } from "./record.js";
 
 /** The keys of an op's `meant`, besides the slots that hold its parents' ids. */
-const [RECORD, BEFORE, MOVED_IN, MADE_IN, READ_IN] = [0, 1, 3, 4, 6];
+const [RECORD, BEFORE, MOVED_IN, MADE_IN, READ_IN, MADE_AT] = [0, 1, 3, 4, 6, 7];
 /** The least that a record's body can hold. */
 const LEAST_IDENTITY = 3;
 const MAX_ALIASES = 32;
@@ -32,6 +32,9 @@ export const naming = (op: Op, named: Named | undefined, key = RECORD): Op =>
 /** If an op is from before a restore, returns how far its author had read then, or 0. */
 export const readBefore = (op: Op) => find(op, BEFORE)?.[1];
 
+/** The tag of a create that has made its record in more than one epoch. */
+const SEVERAL_EPOCHS = 2 ** 20 + 1;
+
 /** A short tag that tells the histories of a cluster apart. */
 const epochTag = (epoch: number): Named => [1 + (epoch % 2 ** 20), false];
 
@@ -44,9 +47,12 @@ export const withBefore = (op: Op, position: number, epoch?: number) =>
 /** Has an op say that a record which it names had come from another space. */
 export const withMovedIn = (op: Op) => naming(op, [0, false], MOVED_IN);
 
-/** Has a create say in which epoch it was last applied without merging with another. */
-export const withMadeIn = (op: Op, epoch: number) =>
-  naming({ ...op, meant: op.meant?.filter(([key]) => key !== MADE_IN) }, epochTag(epoch), MADE_IN);
+/** Has a create say in which epoch it was applied without merging with another, and by which position. */
+export function withMadeIn(op: Op, epoch: number, position: number): Op {
+  const tag: Named = find(op, MADE_IN) ? [SEVERAL_EPOCHS, false] : epochTag(epoch);
+  op = { ...op, meant: op.meant?.filter(([key]) => key !== MADE_IN && key !== MADE_AT) };
+  return naming(naming(op, tag, MADE_IN), [position, false], MADE_AT);
+}
 
 /** Returns an op that names no identity but that which it gives, if it is a create. */
 export function byId(op: Op): Op {

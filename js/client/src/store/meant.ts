@@ -2,7 +2,7 @@
 
 import { byId, CREATE, meant, reached, withBefore, withMadeIn } from "../lens/index.js";
 import { decodeRecord, fitsWhole } from "../wire/bodies.js";
-import { device, type WrittenEdit } from "./layout.js";
+import { cursorOf, device, type WrittenEdit } from "./layout.js";
 import type { Transaction } from "./rows.js";
 
 /** Returns the ops of an edit from before a change of epoch. An `adopted` cluster's records have other identities. */
@@ -23,7 +23,9 @@ export function asApplied<T extends WrittenEdit>(tx: Transaction, edit: T): T {
     const [identity, isNew] = meant(op);
     if (op.kind !== CREATE || !isNew) return op;
     const { origin, aliases } = decodeRecord(tx.records.peek(edit.space, op));
-    return aliases?.length && origin !== identity ? op : withMadeIn(op, device(tx).epoch);
+    return aliases?.length && origin !== identity
+      ? op
+      : withMadeIn(op, device(tx).epoch, cursorOf(tx, edit.space));
   });
   return fitsWhole({ ...edit, ops }) ? { ...edit, ops } : edit;
 }
