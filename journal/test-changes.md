@@ -797,6 +797,7 @@ The expected failure `TestAnItemThatGainedASuffixComesBackOnce` passed, because 
 
 Only the office had given a moved job's id to another, and it never sends a create again. Devices now do so too, which [found a bug](bugs/restore-merges-two-namesakes.md). This changes what each seed does, unless the run has `--skip own`.
 The checker lets the create of such a job be rejected as `id_taken` after a restore, since the id can then hold only one of the two. It judges the earlier kinds of edit as before.
+The expected failures of that bug in `lab/bugs` that now pass have given way to tests beside the code.
 Of the bug's two expected failures, the one in which both creates had been applied now passes, and has given way to a test beside the code.
 
 ## The overload's downloads speak protocol 6

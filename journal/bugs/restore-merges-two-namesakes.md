@@ -6,12 +6,13 @@ In the end seven such pairs were one job each, with the edits of both. Whichever
 **Cause.** To create a live id is to update it, so that two devices may create one record. `meansLost` rejects a create from before a restore only if the record that it meets was in the backup. Here neither was, and neither create says that the other is of another record.
 It happens in both orders. If both had been applied, `resend` sends the first and then the second. If the second was still pending, it goes first by itself, and `resend` then writes the first over it.
 
-**Fix.** None yet for a second create that was pending. If both had been applied, [each now says that it made a record](resent-create-takes-a-later-namesakes-edits.md), and the later one is rejected. A pending one cannot say that. But the device knows that it had seen the first record leave when it made the second, so the second create could say so. The space would then have to remember that, in order to reject the first if it comes later.
-Seeds 9043 and 9044 then showed two ways in which an edit to the second job still reaches the first, although the second create is rejected:
+**Fix.** None yet for one case. A create that is sent again now [says in which epoch it had made its record, and by which position](resent-create-takes-a-later-namesakes-edits.md). So in both orders the later of the two is rejected as `id_taken`, and kept.
+Seeds 9043 and 9044 then showed two ways in which an edit to the second job still reached the first. One was a retry after another restore, which is fixed too.
 
-- While both creates are pending again, the device shows them as one job, with the second's values and the first's identity. An edit that is made then names the first.
-- A create says only in which history it last made a record. After another restore the first names a later one than the edits to the second do, so by our reading `remadeAs` takes it for the second made again. A retry then changes it.
+What is left is on the device. While both creates are pending again, it shows them as one job, with the second's values and the first's identity. An edit that is made then names the first. The view would have to hide a pending create that the server is sure to reject.
+With seed 9749, before the retry was fixed, the run of restores still ended with edits on namesakes. That run was not traced.
 
-**Test.** Each of the three stories in `lab/bugs/restore-merges-two-namesakes.test.js` is expected to fail. `TestTwoLostRecordsWithOneIDDoNotBecomeOne` in `internal/shard/space/identity_test.go` has the case that is fixed. `make promises-restores-3` shows the bug as D49, unless it is given `FLAGS="--skip own"`.
+**Test.** `lab/bugs/restore-merges-two-namesakes.test.js` is expected to fail. The cases that are fixed are `TestTwoLostRecordsWithOneIDDoNotBecomeOne`, `TestAPendingCreateIsOfAnotherRecordThanOneThatItsAuthorSawLeave` and `TestARecordThatHasBeenMadeInTwoHistoriesTakesNoOthersEdit`
+in `internal/shard/space/identity_test.go`. Their stories with real devices passed too. `make promises-restores-3` can show the bug as D49, unless it is given `FLAGS="--skip own"`.
 
 **Cost.** None.

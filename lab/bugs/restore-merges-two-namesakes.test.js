@@ -1,7 +1,7 @@
 // Promised (docs/moves.md): a record that takes the id of one that has left is another record, and the edits to one reach no other.
 //
 // Ana creates a job, and the office moves it. She sees it go, and gives its id to a second job while she is offline. A restore
-// loses the first, and she sends it again. The id can now hold only one of the jobs, so that create must be rejected and kept.
+// loses both, and she sends them again. The id can now hold only one of the jobs, so the other's edits must be rejected and kept.
 import assert from "node:assert";
 import { knownBug, show, World } from "./world.js";
 
@@ -18,16 +18,6 @@ async function twoJobs() {
   return { w, ana };
 }
 
-knownBug("a lost create does not overwrite a later job with its id that was pending", async () => {
-  const { w, ana } = await twoJobs();
-  await w.restore();
-  await ana.sync();
-  await ana.db.resend();
-  await ana.sync();
-  const [codes, { title }] = [ana.db.rejected.map((x) => x.code), await w.get(1, "jobs", "j")];
-  assert.deepEqual([codes, title], [["id_taken"], "Valve"], `got ${show({ codes, title })}`);
-});
-
 // Both creates were applied, so the second is rejected when they are sent again. Until then the device shows one job, as the second.
 knownBug("an edit to a job whose create is sent again stays off an earlier one", async () => {
   const { w, ana } = await twoJobs();
@@ -40,20 +30,4 @@ knownBug("an edit to a job whose create is sent again stays off an earlier one",
   await ana.sync();
   const { title, notes } = await w.get(1, "jobs", "j");
   assert.ok(title === shown || notes === "Leaks", `got ${show({ shown, title, notes })}`);
-});
-
-knownBug("a retried edit to the second job stays off the first after two restores", async () => {
-  const { w, ana } = await twoJobs();
-  await ana.sync();
-  await ana.off().s.jobs.update("j", { notes: "About the Valve" });
-  for (let i = 0; i < 2; i++) {
-    await w.restore();
-    await ana.sync();
-    await ana.db.resend();
-    await ana.sync();
-  }
-  await ana.db.rejected.find((x) => x.code === "record_missing").retry();
-  await ana.sync();
-  const { title, notes } = await w.get(1, "jobs", "j");
-  assert.deepEqual([title, notes], ["Pump", "Leaks"], `got ${show({ title, notes })}`);
 });
