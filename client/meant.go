@@ -52,10 +52,14 @@ func (s *Space) withMeant(ops []lens.Op) []lens.Op {
 }
 
 // fromBefore is for ops from before the last change of epoch, whose author had read as far as a position of an epoch. Another cluster's records
-// have other identities.
+// have other identities, so to that one every create is of a new record.
 func (c *Client) fromBefore(ops []lens.Op, epoch, position uint64) []lens.Op {
 	if c.identity.Adopted {
-		return lens.ByID(ops)
+		ops = lens.ByID(ops)
+		for i := range ops {
+			ops[i].Meant = lens.Meant("").WithRecord(lens.Named{Identity: ops[i].Meant.Record().Identity, New: true})
+		}
+		return ops
 	}
 	marked := slices.Clone(ops)
 	for i := range marked {
@@ -85,6 +89,7 @@ func (e *Edit) isFromBefore() (restored bool) {
 
 // isAhead reports whether an edit has been applied, and cannot be shown until the feed brings it. It counts as pending until then.
 // That is so if a restore had lost its record, or if it was made on a rejected create and has gone to a colleague's record.
+// So it may be if the records from before a restore are taken to hold it, since a download does not say which edits it has refused.
 func (c *Client) isAhead(e *Edit) bool {
 	if !e.isWhollyApplied() || e.entry.Logged || e.entry.Left || e.entry.Erased != nil {
 		return false
@@ -92,10 +97,12 @@ func (c *Client) isAhead(e *Edit) bool {
 	s := c.space(e.Space)
 	return s.followed && s.denied == "" && s.replica.Cursor < e.entry.Through && slices.ContainsFunc(e.ops, func(op lens.Op) bool {
 		named, stored := op.Meant.Record(), s.stored(keyOf(&op))
-		if !named.New {
-			return named.Identity != 0 && e.isFromBefore() && !stored.Is(s.name, named.Identity)
+		if e.entry.InFormer && s.former != nil {
+			return true
+		} else if !named.New {
+			return named.Identity != 0 && e.isFromBefore() && !s.isMeant(stored, named, op.Meant)
 		}
-		return op.Kind != lens.Create && stored != nil && !stored.Is(s.name, named.Identity) && !s.view().Record(op.Table, op.ID).Is(s.name, named.Identity)
+		return op.Kind != lens.Create && stored != nil && !stored.Is(s.name, named.Identity) && !s.isMeant(s.view().Record(op.Table, op.ID), named, op.Meant)
 	})
 }
 
@@ -119,22 +126,34 @@ func (c *Client) namedParents(e *Edit, op *lens.Op) (parents []namedKey) {
 // isFor reports whether an op is for the record that has its id here, and for those that have its parents' ids, as far as its
 // names tell. A create of a new record changes whichever has the id, as it will on the server, unless a restore has brought that back.
 func (e *Edit) isFor(op *lens.Op, o *overlay) bool {
+	s := e.client.space(o.space)
 	isAnother := func(parent namedKey) bool {
 		record := o.Record(parent.Table, parent.ID)
-		return parent.Identity != 0 && record.Status() != lens.Missing && !record.Is(o.space, parent.Identity)
+		return parent.Identity != 0 && record.Status() != lens.Missing && !s.isMeant(record, parent.Named, op.Meant)
 	}
 	named, record := op.Meant.Record(), o.Record(op.Table, op.ID)
 	switch {
 	case named.Identity != 0 && record.Is(o.space, named.Identity):
 		return true
 	case op.Kind != lens.Create:
-		return named.Identity == 0
+		return named.Identity == 0 || s.isMeant(record, named, op.Meant)
 	case slices.ContainsFunc(e.client.namedParents(e, op), isAnother):
 		return false
 	case named.Identity == 0 || record.Status() == lens.Missing:
 		return true
 	}
-	before, _ := op.Meant.Before()
-	isBack := func(point uint64) bool { return record.Born/lens.MaxOps <= point && point < before }
-	return named.New && !slices.ContainsFunc(e.client.space(o.space).restored, isBack)
+	return (named.New || record.TakesCreate(op.Meant)) && !s.isBack(record, op.Meant)
+}
+
+// isMeant reports whether a name of an op may stand for a record. A record keeps only so many aliases, so the author's own create
+// may be among those that it has forgotten.
+func (s *Space) isMeant(record *lens.Record, named lens.Named, m lens.Meant) bool {
+	mayBe := named.New && record.IsCrowded() || !named.New && record.MayBeRemade(m)
+	return record.Is(s.name, named.Identity) || mayBe && !s.isBack(record, m)
+}
+
+// isBack reports whether a restore has brought back a record that the author of an op had seen leave.
+func (s *Space) isBack(record *lens.Record, m lens.Meant) bool {
+	before, _ := m.Before()
+	return slices.ContainsFunc(s.restored, func(point uint64) bool { return record.Born/lens.MaxOps <= point && point < before })
 }

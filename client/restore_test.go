@@ -419,6 +419,76 @@ func TestAPendingEditToALostRecordDoesNotShowOnAnotherWithItsID(t *testing.T) {
 	}
 }
 
+func TestAPendingEditToALostRecordShowsOnOneThatWillTakeIt(t *testing.T) {
+	for remade, isShown := range map[uint64]bool{0: false, 5: true, 6: false} {
+		s := newScene(t, 1, jobsAndPhotos)
+		s.replica.Cursor = 4
+		s.log(lens.Create, "name", "Pump")
+		s.write("name", "Valve")
+		must.Get(s.Create("photos", "p", map[string]any{"job": "j"}))
+		s.hearOfRestore()
+		s.downloadJob(&lens.Record{Born: 3 * lens.MaxOps, Origin: 78, Remade: remade})
+		if name, photos := s.read("name"), s.List("photos"); (name != nil) != isShown || (len(photos) > 0) != isShown {
+			t.Errorf("a job that takes edits from position %d shows the name %v and %v", remade, name, photos)
+		}
+	}
+}
+
+func TestASecondCreateOfALostRecordShowsOnTheFirstToTakeItsID(t *testing.T) {
+	for remade, want := range map[uint64]any{0: "Valve", lens.Successor: nil} {
+		s := newScene(t, 1, jobsAndPhotos)
+		s.replica.Cursor = 4
+		s.log(lens.Create, "name", "Pump")
+		must.Get(s.Create("jobs", "j", map[string]any{"name": "Valve"}))
+		s.hearOfRestore()
+		if s.downloadJob(&lens.Record{Born: 3 * lens.MaxOps, Origin: 78, Remade: remade}); s.read("name") != want {
+			t.Errorf("a job that takes edits from position %d shows the name %v", remade, s.read("name"))
+		}
+	}
+}
+
+func TestAPendingEditStaysOnARecordThatManyOthersHaveCreatedToo(t *testing.T) {
+	s := newScene(t, 1, jobsAndPhotos)
+	create := must.Get(s.Create("jobs", "j", nil))
+	s.write("name", "Ana's")
+	must.Get(s.Create("photos", "p", map[string]any{"job": "j"}))
+	s.log(lens.Create, "name", "Bo's")
+	s.echo(create, create.entry.Body)
+	record := &lens.Record{Born: lens.MaxOps, Origin: 77}
+	for alias := range uint64(32) {
+		record.Aliases = append(record.Aliases, 100+alias)
+	}
+	if s.downloadJob(record); s.read("name") != "Ana's" || len(s.List("photos")) != 1 {
+		t.Errorf("it shows the name %v and %v", s.read("name"), s.List("photos"))
+	}
+}
+
+func TestAnEditThatADownloadHadAbsorbedIsPendingAfterARestoreUntilItShows(t *testing.T) {
+	s := newScene(t, 1, jobsAndPhotos)
+	s.log(lens.Create, "name", "Pump")
+	e := must.Get(s.Update("jobs", "j", map[string]any{"name": "Valve"}))
+	e.entry.Logged = true // as the marks of a download would say, although the server has refused it
+	s.hearOfRestore()
+	must.Do(t, (*device)(s.client).Outcome(&wire.Run{Space: s.name, Launch: e.entry.Launch, Seq: e.entry.Seq, Edits: wire.MakeEdits("")},
+		&wire.Outcome{Status: wire.Decided, Through: 10}))
+	if len(s.client.Pending()) != 1 {
+		t.Errorf("the edit is acknowledged, and the name is %v", s.read("name"))
+	}
+	if s.downloadJob(&lens.Record{Born: lens.MaxOps}); len(s.client.Pending()) != 0 || s.read("name") != "Valve" {
+		t.Errorf("%d edits are pending, and the name is %v", len(s.client.Pending()), s.read("name"))
+	}
+}
+
+func TestAPendingCreateOfAKnownRecordStaysOnShowInAnAdoptedCluster(t *testing.T) {
+	s := newScene(t, 1, jobsAndPhotos)
+	s.log(lens.Create, "name", "Pump")
+	must.Get(s.Create("jobs", "j", map[string]any{"name": "Valve"}))
+	must.Do(t, s.client.update(func() error { return s.client.startOver(2, true) }))
+	if s.downloadJob(&lens.Record{Born: 3 * lens.MaxOps}); s.read("name") != "Valve" {
+		t.Errorf("it shows the name %v", s.read("name"))
+	}
+}
+
 func TestAPendingCreateShowsOnNoRecordThatARestoreHasBroughtBack(t *testing.T) {
 	for born, want := range map[uint64]any{1: nil, 3: "Valve"} {
 		s := newScene(t, 1, jobsAndPhotos)

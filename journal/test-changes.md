@@ -698,6 +698,8 @@ A second reader finds it as strict: it allows only that repeated conflict, and d
 
 Such a form is now [refused](bugs/copied-form-reaches-a-namesake.md) if the device has seen its record go. The test that it "tells its author what has been replaced" and the expected failure beside it now clear that note first, and have the same assertions. Both now really launch the app again.
 
+A second reader agrees. To clear the note leaves the device as it was before the fix, so the two tests ask what they did, and the case with the note has a stricter test that fails without the fix.
+
 ## A long comparison of the lenses is played in rounds
 
 `make test-long` could not pass: its 30,000 edits [take far longer than their one limit](bugs/long-comparison-cannot-end.md) of 600 s. They are now 20 rounds of 1,500, with the same histories. Each has the limit of 315 s that `make test` has for as many, and must meet the final assertions by itself.
@@ -780,6 +782,9 @@ The expected failure "an edit that is made while a rejection is being saved says
 Two tests sent a download whose records were meant to be the same as before, but had other identities: "such a sum starts from its children as the edit will find them", and that of a new job that is held steady. Those records now keep their identities, and the assertions are the same.
 `TestAPendingEditToALostRecordDoesNotShowOnAnotherWithItsID` has both cases of the test that it replaces, and two more. The expected failures in `lab/bugs/restore-misplaces-a-pending-edit.test.js` have become tests beside the two clients.
 The SDK's core may now take 134,000 bytes, which is weaker. These fixes took it to 133,251.
+
+A second reader agrees. The replacement fails without the fix, in both orders. It no longer asks what the server is told in `follows`, and rests on the server's own tests of a name that it does not know. The two downloads are now what a real server would send, and the one with other identities is still tested, as a possible namesake.
+The new tests beside the clients are mostly scripted, where the four that were removed had real restores. Those four were therefore run again on the fixed code, and none showed its bug.
 
 ## Shares under a device's pending edits
 

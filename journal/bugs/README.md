@@ -195,6 +195,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 
 - [Any bug that a writer could reach cost a whole shard, or stopped its nodes](a-bug-costs-a-whole-shard.md)
 - [A bug that one device's connection met would have stopped the node](a-bug-in-the-gateway-stops-the-node.md)
+- [An edit whose refusal came in a download is acknowledged after a restore, and not shown](absorbed-edit-is-acknowledged-before-it-shows.md)
 - [After two additions had raced, somebody wrote 1 and read a huge number](addition-after-a-raced-sum.md)
 - [A sum is too large, if an addition of 0 came first after it was cleared](addition-after-zero-loses-its-place.md)
 - [An addition in cents loses one, if it has missed another or an earlier one is moved past it](addition-in-cents-loses-one.md)
@@ -203,6 +204,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A device showed its own addition twice in a record that came back](addition-shown-twice-after-return.md)
 - [An addition to an empty sum was short by the default of other units](addition-to-an-empty-sum-is-short.md)
 - [Ordinary additions to a sum kept a cell each, until the record's quota was full](additions-fill-the-quota.md)
+- [A pending create of a known record is hidden in a cluster that the app adopts](adopted-cluster-hides-a-second-create.md)
 - [An amendment changed the default unit of a record that a new app had created](amend-changes-default-of-part.md)
 - [An amendment can double an item that has no key](amend-doubles-item-without-a-key.md)
 - [An amendment did not repair a moved item that two lenses convert](amend-misses-an-item-behind-two-lenses.md)
@@ -264,6 +266,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [To create a record destroys one of another collection that has the same id](create-takes-hidden-record.md)
 - [A writer whose edit met a frozen record paid for its mover's marks](crewmate-pays-for-marks.md)
 - [An addition to a sum was said to have overwritten a write that it had kept](crowded-needless-conflict.md)
+- [A record that many devices have created hides a pending edit, and refuses a form](crowded-record-hides-a-pending-edit.md)
 - [A cut that has merged is shown as a conflict, if it would not have merged together with its author's last write](cut-apart-is-judged-as-one.md)
 - [One bad page among the photos made every edit fail](damaged-files-table-blocks-edits.md)
 - [One bad page in a SQLite file lost every long edit and every photo](damaged-sqlite-loses-long-edits.md)
@@ -304,6 +307,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An edit made while a new token was being fetched was sent in the last user's name](edit-sent-as-other-tabs-user.md)
 - [A device showed its own write on top of later ones](edit-that-partly-left-is-shown-twice.md)
 - [A pending edit to a device's own new record shows on a namesake](edit-to-a-new-record-shows-on-a-namesake.md)
+- [A device hides its pending edit to a record that another writer's create has made again](edit-to-a-remade-record-is-hidden.md)
 - [An HTTP edit to an array's item is said to have no record, once its owner is deleted or erased](edit-to-item-of-gone-record.md)
 - [An edit to a new record that was held steady changed another that had left](edit-to-new-steady-record-reaches-a-namesake.md)
 - [An edit to a withheld record changed another that had left](edit-to-withheld-record-reaches-a-namesake.md)
@@ -610,6 +614,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A retried word comes back in the wrong order, if its device has replaced or copied the word beside it](retried-word-beside-a-later-one.md)
 - [A word that a retried edit adds is there once, if its device has added the same word beside it](retried-word-is-there-once.md)
 - [A job could never move again after a few large edits had been retried](retries-make-a-record-unmovable.md)
+- [A retry is hidden if its author has made its record anew](retry-is-hidden-on-a-record-made-anew.md)
 - [A retry on a field that starts from another gives a wrong total, or loses words](retry-on-started-field.md)
 - [A late edit is forbidden although its record has come back](returned-record-forbids-child.md)
 - [A record could move without the rules having judged it](returning-record-moves-unjudged.md)
@@ -715,7 +720,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
-- [A device hides its pending edit to a record that another writer's create has made again](edit-to-a-remade-record-is-hidden.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
 - [An erasure is refused for an item that another record with its id has received](erasure-refused-for-a-namesakes-item.md)
 - [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)
@@ -730,6 +734,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
 - [A device shows a moved item twice while its change to it waits](pending-change-doubles-a-moved-item.md)
+- [After a restore, a device hides a pending edit if the record that will take it has moved](pending-edit-is-hidden-where-a-device-cannot-tell.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [A rejected change to an item comes along with a later one](rejected-change-comes-with-its-item.md)
 - [A restore that loses two records with one id makes one record of them](restore-merges-two-namesakes.md)

@@ -17,3 +17,6 @@ And a device has no note if it was not following the space, or has seen 1,000 re
 "A form changes no namesake in silence once the device has forgotten the departure" is expected to fail.
 
 **Cost.** Memory for an identity of each record that was read and has gone, and for up to 64 documents of its namesake. A form that passes an altered copy of such a namesake is refused. The store has up to 1,000 more small rows, and the end of a download reads the start of each record that it replaces.
+
+**Review.** The tests of a form from an earlier launch fail with the stored notes undone. Random stories on a real node saved about 40 forms, half of them copies, on records that several devices had created or had deleted and brought back, and none was refused. Nor was a form or a copy that was open across `adoptCluster()`.
+The SDK's own object was wrongly refused on [a record with many aliases](crowded-record-hides-a-pending-edit.md), and on [one that had been made again](edit-to-a-remade-record-is-hidden.md). Both are fixed.

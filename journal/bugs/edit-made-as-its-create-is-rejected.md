@@ -11,3 +11,5 @@ If the feed has brought the other record first, the view has merged the pending 
 **Test.** "an edit that is made while a rejection is being saved names that create" in `js/client/test/restores.test.ts`, and `TestAnEditOnTopOfACreateThatMayBeRejectedNamesThat` in `client/restore_test.go`.
 
 **Cost.** None.
+
+**Review.** Its tests fail with the fix undone. An edit keeps the name of a rejected create through a retry, which [hid it on a record that its author had made anew](retry-is-hidden-on-a-record-made-anew.md). That is fixed.

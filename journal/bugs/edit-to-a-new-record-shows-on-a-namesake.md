@@ -11,3 +11,5 @@ And an edit that is being saved notes only the identities of stored records, whi
 **Test.** "an edit to the first record of an empty space stays off a namesake" and "an edit that is made while a new record's create and departure are being saved stays off a namesake" in `js/client/test/restores.test.ts`, and `TestAnEditToTheFirstRecordOfAnEmptySpaceStaysOffANamesake` in `client/restore_test.go`.
 
 **Cost.** None.
+
+**Review.** Its tests fail with the fix undone. Random stories in which three devices created the same ids on a real node hid no edit. With 34 creators [one was hidden](crowded-record-hides-a-pending-edit.md), which is fixed.

@@ -2,11 +2,13 @@
 
 **How it showed.** In the promise check's run of restores, with seed 9103. In three reads over 2 s, just after a restore, a device did not show its own edit to a drug whose id several writers create. The final state was right.
 
-**Cause.** By reading; the run was not traced further. The edit names [the identity](positions-cannot-tell-namesakes-apart.md) of a lost record, and the download brings one with another identity, so the device takes that for a namesake.
-The server knows that the second create would have merged with the first, and applies the edit. No download says so.
+**Cause.** The edit names [the identity](positions-cannot-tell-namesakes-apart.md) of a lost record, and the download brings one with another identity, so the device takes that for a namesake.
+The server knows that the second create would have merged with the first, and applies the edit. No download said so. We did not trace that run, but a scripted server shows the same, and also that a form which was open on the lost record is refused.
 
-**Fix.** None yet, and no code has been written for it. The record could carry how far the author of its create had read, so that a device can apply the server's rule.
+**Fix.** When the server logs such a create, it adds how far an editor must have read for the record to take its edits. The record keeps that number, so both clients apply the server's own rule to a pending edit and a pending child, and the SDK to a form.
+A pending create of a record that its author already had goes to whichever has the id, if the space has never had another. So the server also marks a record that takes its id from one that has left, and devices show such a create on any that has no mark.
+[A record that has moved since](pending-edit-is-hidden-where-a-device-cannot-tell.md) still hides the edit.
 
-**Test.** None yet. `TestAnEditToALostRecordGoesToOneThatWouldHaveMergedWithIt` in `internal/shard/space/identity_test.go` has the server's side.
+**Test.** `internal/shard/space/remade_test.go`, `TestAPendingEditToALostRecordShowsOnOneThatWillTakeIt` and the test after it in `client/restore_test.go`, and the tests from "brings a job that takes the edits to a lost one" to "a second create of a lost job" in `js/client/test/restores.test.ts`.
 
-**Cost.** None.
+**Cost.** A record that has been made again after a restore grows by about 6 bytes, and its create by about 4. A namesake grows by 11. In a space that any record has left, each create takes two more lookups. With the fixes beside it, the SDK's core grows by several hundred bytes.

@@ -9,3 +9,5 @@
 **Test.** "an encrypted commit that fails just before a pause leaves no rejection unhandled" in `js/client/test/storage/adapters.test.ts`.
 
 **Cost.** None.
+
+**Review.** Its test fails with the fix undone. Loads, commits and discards all seal or unseal their rows through the one function that was changed. No new case was run.

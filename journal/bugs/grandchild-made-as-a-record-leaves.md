@@ -10,3 +10,5 @@ The photo is hidden, and the tag is shown without it. So is a tag that is made f
 **Test.** "a grandchild that is made while a record's departure is being saved goes with it" and "a grandchild that is made for a hidden child is hidden too" in `js/client/test/restores.test.ts`, and `TestAGrandchildThatIsMadeForAHiddenChildIsHiddenToo` in `client/restore_test.go`.
 
 **Cost.** To show a pending child, the SDK looks up its pending ancestors.
+
+**Review.** Its tests fail with the fix undone. In random stories on a real node, no pending child was hidden while its parent was on show. Those had no moves and no grandchildren.

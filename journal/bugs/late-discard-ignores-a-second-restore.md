@@ -12,3 +12,5 @@ That also covers the acknowledged edits that are kept for a restore, which were 
 **Test.** "keeps them too if this tab was held up as it was about to delete them" in `js/client/test/sync.test.ts`, and "discards rows only at the revision that is expected" in `js/client/test/storage/conformance.ts`.
 
 **Cost.** An adapter of an app's own that has `discard` must take and return the revision. In Chromium this one transaction stays open until its page has read the revision, so a page that stops just then holds up the other tabs.
+
+**Review.** The test of IndexedDB fails with the fix undone, and the other fails if the storage ignores the revision. We read both paths in IndexedDB for an empty list of rows, and for an error that comes at the expected revision, and found no fault. No browser was run.

@@ -9,3 +9,6 @@
 **Test.** "an edit says that it had heard of the first of 257 rejected creates" in `js/client/test/restores.test.ts`, and `TestAnEditSaysThatItHadHeardOfTheFirstOfManyRejectedCreates` in `client/restore_test.go`.
 
 **Cost.** About 15 bytes for each such id, for as long as the device remembers the rejection.
+
+**Review.** Its tests fail with the fix undone. In the SDK we rejected 4,096 creates in one edit, and changed the first, a middle and the last of those records, with the rejection kept and dismissed. Each op said what it had heard. By reading, the Go client goes back to 1,000 ids at its next such rejection.
+The SDK took 25 s of processor time to store that verdict on a busy machine. By reading, the cause is older: `noteUncreated` searches the queue once for each id.

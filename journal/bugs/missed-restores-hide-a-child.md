@@ -9,3 +9,5 @@
 **Test.** "the child of a lost parent shows on a device that has missed two restores" and "a child is hidden if its parent had left before the backup of a later restore" in `js/client/test/restores.test.ts`, and `TestThePendingChildOfALostParentIsShownOnADeviceThatHasMissedTwoRestores` in `client/restore_test.go`.
 
 **Cost.** A device stores up to 64 numbers for each restored space. One whose last download was by an older release takes an earlier restore for a new one. It may then show a pending child whose parent has left, until the verdict.
+
+**Review.** Its tests fail with the fix undone. In the SDK we tried lists of 1 to 64 restores, a repeated one, and lists whose first came before and after the parent. The child was shown only where its parent had been lost.

@@ -13,3 +13,4 @@ Now a pending create [has an identity](positions-cannot-tell-namesakes-apart.md)
 **Cost.** None.
 
 **Review.** The create, its departure and a namesake were brought by the log while one commit was held up, in an empty space and in another. The next edit under `steady()` still claimed a position from before the departure. That review was of the first fix.
+The second fix's test fails without it. It holds if a colleague's create comes first. With 34 creators [the transaction was still refused](crowded-record-hides-a-pending-edit.md), which is fixed.

@@ -11,3 +11,5 @@ The SDK takes the rejected ops out of the queued edit, in `rejectParts`.
 **Test.** `TestTheRejectedPartOfAnEditIsNotShownAfterItsVerdict` in `client/restore_test.go`.
 
 **Cost.** None.
+
+**Review.** Its test fails with the fix undone. By reading, the rejected ops are found by their records and not by their places in the edit, so the part that is shown in another space loses the right ones. No new case was run.

@@ -10,3 +10,5 @@ She sends the photo again, and her device shows it without its job until it has 
 **Test.** "nor is a lost child that is sent again" in `js/client/test/restores.test.ts`.
 
 **Cost.** One more field in such an edit.
+
+**Review.** Its test fails with the fix undone. The child also stayed hidden when it was then rejected and retried, and was not shown without its parent after a second restore.

@@ -11,3 +11,5 @@ It is thus shown without the edit until its space has been downloaded again, and
 **Test.** "the news of a restore leaves a pending edit on a job that has moved" in `js/client/test/moves.test.ts`, and `TestTheNewsOfARestoreLeavesAPendingEditOnARecordThatHasMoved` in `client/namesake_test.go`. The expected failure with a real restore no longer showed the bug, and has been removed.
 
 **Cost.** A record that was withheld when the news came stays hidden until its space has been downloaded.
+
+**Review.** Its tests fail with the fix undone. The removed test with a real restore was run again, and does not show the bug. We read what becomes of the kept notes when two spaces are downloaded in either order, or one is forgotten, and found no fault. No new case was run.

@@ -12,3 +12,5 @@ No record that has moved in passes that test, so the edit is taken to be for the
 **Test.** "after a restore, a pending edit stays off a namesake in another space" in `js/client/test/moves.test.ts`, and `TestAfterARestoreAPendingEditStaysOffANamesakeInAnotherSpace` in `client/namesake_test.go`.
 
 **Cost.** None.
+
+**Review.** Its tests fail with the fix undone. The removed test with a real restore was run again, and does not show the bug. An edit to a lost record [stays off one that takes its edits and has moved](pending-edit-is-hidden-where-a-device-cannot-tell.md).

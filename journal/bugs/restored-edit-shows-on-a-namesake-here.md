@@ -13,3 +13,7 @@ A create of a new record still shows on whichever has its id, since the server w
 The two expected failures with real restores no longer showed the bug, and have been removed. The run of restores with seed 9202 had no edit on a namesake.
 
 **Cost.** The SDK's core passes 133,000 bytes. If a create is rejected and a colleague's record has its id, the server may still apply the edits that were made on top of it to that record. The device shows those only once the feed has brought them, and [lists them as pending until then](verdict-comes-before-a-lost-record.md).
+
+**Review.** The SDK's random stories and the other new tests fail with the fix undone. The first of the two Go tests passes on the code from before it, and fails if an op's names are ignored. The two removed tests with real restores were run again, and do not show the bug.
+We then looked for ordinary edits that vanish. Three devices of two versions played 18 random stories of 150 steps on a real node, with natural keys, repeated creates, deletes and their undoing, children, items, entities, forms, relaunches and time offline. About 13,000 checks found no pending edit hidden, and no form was refused.
+A store of `19ee9150` kept its pending edits on show through `adoptCluster()`. Written cases found three regressions, which are fixed: [a record with many aliases](crowded-record-hides-a-pending-edit.md), [a retry](retry-is-hidden-on-a-record-made-anew.md), and [a second create in an adopted cluster](adopted-cluster-hides-a-second-create.md).

@@ -11,3 +11,5 @@ The check allows the same for an edit that the device has itself sent again, but
 **Test.** "an edit is shown once it is acknowledged, though a restore had lost its job" in `js/client/test/restores.test.ts`, and `TestAnEditIsPendingUntilItsLostRecordHasComeAgain` in `client/restore_test.go`.
 
 **Cost.** Such a verdict waits for the feed. In the SDK, if the device keeps the space and does not follow it, that is until it does.
+
+**Review.** Its tests fail with the fix undone. It did not cover [an edit that a download had absorbed](absorbed-edit-is-acknowledged-before-it-shows.md), which is fixed.

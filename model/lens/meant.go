@@ -24,6 +24,7 @@ const (
 	meantShared   = 2
 	meantMovedIn  = 3
 	meantMade     = 4
+	meantRemade   = 5
 	meantEpoch    = 6
 	meantMadeAt   = 7
 )
@@ -146,6 +147,14 @@ func (m Meant) WithReadIn(epoch uint64) Meant {
 	return m.with(meantEpoch, Named{Identity: epochTag(epoch)})
 }
 
+// WithRemade gives a create its record's [Record.Remade], if the list has room.
+func (m Meant) WithRemade(position uint64) Meant {
+	if marked := m.with(meantRemade, Named{Identity: position}); Follows(marked).Valid() {
+		return marked
+	}
+	return m
+}
+
 // MarshalJSON writes the list as the TypeScript SDK holds it.
 func (m Meant) MarshalJSON() ([]byte, error) { return Follows(m).MarshalJSON() }
 
@@ -184,6 +193,32 @@ func (r *Record) identify(op *Op, from *Origin) {
 		r.Origin = named.Identity
 	case named.New && from.Launch != 0 && named.Identity != r.Origin && !slices.Contains(r.Aliases, named.Identity):
 		r.Aliases = append(slices.Clip(r.Aliases[max(len(r.Aliases)+1-MaxAliases, 0):]), named.Identity)
+	}
+}
+
+// IsCrowded reports whether a record may have forgotten an alias.
+func (r *Record) IsCrowded() bool { return r != nil && len(r.Aliases) == MaxAliases }
+
+// MayBeRemade reports whether an op from before a restore may be for r, as a record made in place of the one that it names.
+func (r *Record) MayBeRemade(m Meant) bool {
+	before, _ := m.Before()
+	return r != nil && r.Remade != 0 && r.Remade <= before && r.Arrived == 0 && !m.MovedIn()
+}
+
+// Successor is the [Record.Remade] of a record whose id another has had in its space. Nobody has read so far.
+const Successor = 1 << 50
+
+// TakesCreate reports whether the server will give r a create from before a restore that names another record, unless the restore
+// has brought r back. The space cannot know that other record, since it has had no other with the id.
+func (r *Record) TakesCreate(m Meant) bool {
+	_, restored := m.Before()
+	return restored && r.Remade != Successor && r.Arrived == 0
+}
+
+// noteRemade comes before a create is applied.
+func (r *Record) noteRemade(op *Op) {
+	if remade, found := op.Meant.find(meantRemade); found {
+		r.Remade = remade.Identity
 	}
 }
 

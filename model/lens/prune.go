@@ -39,6 +39,7 @@ func (t *Translator) apply(r *Record, op *Op, index int, from *Origin, list list
 	sets := op.Sets
 	switch op.Kind {
 	case Create:
+		r.noteRemade(op)
 		if r.identify(op, from); r.Born == 0 {
 			r.Born = from.Position*MaxOps + uint64(index)
 		} else {

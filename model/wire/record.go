@@ -2,11 +2,12 @@ package wire
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
-// noOrigin holds the place of the origin of a record that has only aliases.
+// noOrigin holds the place of the origin of a record that has only aliases. After that place, it comes before [lens.Record.Remade].
 const noOrigin = 2
 
 // AppendRecord appends the body of a record.
@@ -15,11 +16,14 @@ func AppendRecord(b []byte, record *lens.Record) []byte {
 	if record.Deleted {
 		state++
 	}
-	if record.Origin != 0 || len(record.Aliases) > 0 { // no record that exists has a Born of 0, and no other has a state above 1
+	if record.Origin != 0 || len(record.Aliases) > 0 || record.Remade != 0 { // no record that exists has a Born of 0, and no other has a state above 1
 		b = AppendUint(append(b, 0), cmp.Or(record.Origin, noOrigin))
 	}
 	for _, alias := range record.Aliases {
 		b = AppendUint(append(b, 0), alias)
+	}
+	if record.Remade != 0 {
+		b = AppendUint(append(b, 0, noOrigin, 0), record.Remade+1)
 	}
 	if b = AppendUint(AppendUint(b, record.Born), state); record.Deleted {
 		b = appendStamp(b, &record.Deletion)
@@ -41,7 +45,13 @@ func DecodeRecord(body string, record *lens.Record) error {
 	for born == 0 && state > 1 {
 		aliases, born, state = append(aliases, state), r.Uint(), r.Uint()
 	}
-	*record = lens.Record{Born: born, Origin: origin, Aliases: aliases, Arrived: state / 2, Deleted: state%2 == 1, Cells: record.Cells[:0]}
+	var remade uint64
+	if i := slices.Index(aliases, noOrigin); i >= 0 {
+		if remade, aliases = aliases[len(aliases)-1]-1, aliases[:i]; i == 0 {
+			aliases = nil
+		}
+	}
+	*record = lens.Record{Born: born, Origin: origin, Aliases: aliases, Remade: remade, Arrived: state / 2, Deleted: state%2 == 1, Cells: record.Cells[:0]}
 	if record.Deleted {
 		record.Deletion = readStamp(&r)
 	}

@@ -145,6 +145,7 @@ func TestBytesHaveNotChanged(t *testing.T) {
 		Meant: lens.Meant("").WithRecord(lens.Named{Identity: 77, New: true}).WithParent(4097, lens.Named{Identity: 1 << 40}).WithBefore(300)}}}
 	golden["named edit body"] = hex.EncodeToString(named.Append(nil))
 	golden["record body with aliases"] = hex.EncodeToString(wire.AppendRecord(nil, &lens.Record{Born: 7 * lens.MaxOps, Aliases: []uint64{77, 78}}))
+	golden["remade record body"] = hex.EncodeToString(wire.AppendRecord(nil, &lens.Record{Born: 7 * lens.MaxOps, Aliases: []uint64{77}, Remade: 1}))
 	for _, frame := range frames {
 		golden[reflect.TypeOf(frame).Elem().Name()] = hex.EncodeToString(wire.AppendFrame(nil, frame))
 	}

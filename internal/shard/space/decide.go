@@ -409,7 +409,8 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.noteSettled(kept)
 			d.noteReplaced(kept, d.edit.Seen, d.positionOf(seq), markReplaced)
 			d.ruling.accept()
-			if restores := d.revive(kept, d.positionOf(seq)); altered || restores != nil {
+			kept, marked := d.markRemade(kept)
+			if restores := d.revive(kept, d.positionOf(seq)); altered || marked || restores != nil {
 				ops := slices.Concat(d.forward(seq, kept), restores)
 				logged = wire.Freeze((&wire.Edit{Seen: d.edit.Seen, Time: d.edit.Time, Ops: ops}).Append(nil))
 			}

@@ -8,13 +8,13 @@ import { invalid } from "./errors.js";
 import { meant, readBefore } from "./lens/index.js";
 import type { RowWrite } from "./storage/storage.js";
 import { BUNDLES, CATALOG, device, DISMISSED, QUEUE, REJECTED } from "./store/layout.js";
-import { cursorOf, READERS } from "./store/layout.js";
+import { cursorOf, FORMER, READERS } from "./store/layout.js";
 import type { QueuedEdit, StoredRejection, WrittenEdit } from "./store/layout.js";
 import { dismiss, dropSetAside, isOwn, isPending, setEditAside } from "./store/queue.js";
 import { mayRead } from "./store/readers.js";
 import type { Bucket } from "./store/rows.js";
 import type { Store } from "./store/store.js";
-import { isRecord, storedIdentity } from "./sync/arrivals.js";
+import { storedIdentity } from "./sync/arrivals.js";
 import type { EditInfo, PendingEdit, RejectedEdit } from "./types.js";
 import type { SetAsideEdit, Verdict } from "./types.js";
 import { describe, translate } from "./view/describe.js";
@@ -141,21 +141,23 @@ export class Ledger {
   /**
    * Reports whether an edit has been applied, and cannot be shown until the feed brings it. It counts as pending until then.
    * That is so if a restore had lost its record, or if it was made on a rejected create and has gone to a colleague's record.
+   * So it may be if the records from before a restore are taken to hold it, since a download does not say which edits it has refused.
    */
   private isAhead(
     key: string,
-    { space, ops, through = 0, absorbed, left, erased }: QueuedEdit,
+    { space, ops, through = 0, absorbed, left, erased, inFormer }: QueuedEdit,
   ): boolean {
     const { rows } = this.store;
     if (through <= cursorOf(rows, space) || absorbed || left || erased) return false;
     if (rows.get(REJECTED, key) || rows.get(DISMISSED, key) || !mayRead(rows, space, this.user))
       return false;
+    if (inFormer && rows.get(FORMER, space)) return true;
     const view = this.views.space(space);
     return ops.some((op) => {
       const [[identity, isNew], isRestored] = [meant(op), readBefore(op) !== undefined];
       if (!identity || !(isRestored || (isNew && storedIdentity(rows, space, op)))) return false;
       view.refresh();
-      return !isRecord(space, view.record(op.table, op.id), identity);
+      return !view.isMeant(view.record(op.table, op.id), op);
     });
   }
 

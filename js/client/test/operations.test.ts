@@ -241,6 +241,36 @@ test("pending edits reach a cluster that the app adopts, whose records replace t
   expect(await restored.log(SPACE)).toHaveLength(1);
 });
 
+test("a pending create of a record that the device had stays on show in a cluster that the app adopts", async () => {
+  const [former, next] = await Promise.all([start(), start()]);
+  const [storage, held] = [memory(), "held:crew"];
+  const [before, office] = [
+    await launch(1, { url: former.url, storage }),
+    await launch(1, { url: next.url }),
+  ];
+  for (const { db, inspections } of [before, office]) {
+    await inspections.create({ id: "a", title: "First" });
+    await db.space(held).inspections.create({ title: "Elsewhere" });
+    await db.synced();
+  }
+  await office.inspections.create({ id: "b", title: "Only in the next" });
+  await office.db.synced();
+  before.db.disconnect();
+  await before.db.space(held).inspections.create({ title: "Holds up the queue" });
+  await before.inspections.create({ id: "a", title: "Again" });
+  await before.db.close();
+  const body = JSON.stringify({ quarantined: true });
+  await fetch(`${next.url}/v1/admin/spaces/${held}/quarantine`, { method: "POST", body });
+
+  const { db, inspections } = await launch(1, { url: next.url, storage });
+  await until(db, () => db.status === "different-cluster");
+  await db.adoptCluster();
+  await new Promise((resolve) =>
+    inspections.watchOne("b", (found: unknown) => found && resolve(found)),
+  );
+  expect([db.pending.length, inspections.get("a").title]).toEqual([2, "Again"]);
+});
+
 test("a device ahead of a backup is told, converges and keeps its pending edits", async () => {
   const [former, restored] = await Promise.all([start(), startCluster("--shards", "3")]);
   onTestFinished(() => restored.stop());

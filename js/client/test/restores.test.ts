@@ -18,6 +18,9 @@ import { inline } from "./support/schemas.js";
 import { change, close, page, pass, scripted, verdicts } from "./support/script.js";
 import { encodePage } from "./support/wire.js";
 
+/** The key under which the server says of a create that its record takes the edits to a lost one. */
+const REMADE = 5;
+
 const USED = "{create: jobs, fields: {used: {type: int, default: 0, merge: sum}}}";
 
 /** A device of one version, and a server that has the whole schema. */
@@ -105,8 +108,8 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
       return send(creates, { marks: [{ launch, next: seq + edits.length }] });
     },
     /** Rejects the first edit that the device has just pushed. */
-    reject(code: Code, taken?: Op[]) {
-      const rejections = [{ seq: line.runs[0].seq, count: 1, code, reason: "no", taken }];
+    reject(code: Code, taken?: Op[], count = 1) {
+      const rejections = [{ seq: line.runs[0].seq, count, code, reason: "no", taken }];
       return line.say(verdicts([{ through: position, rejections }]));
     },
     /** Logs that it has been rejected. */
@@ -1206,6 +1209,162 @@ test("an edit on a rejected create is pending until it shows on a colleague's jo
     [],
     "Ana's",
   ]);
+});
+
+/** Ana has edited a job and given it a photo. A restore has lost that job, and she had read as far as position 4. */
+async function lostJob(id = "j") {
+  const w = await world(inline(PHOTOS));
+  for (const other of ["a", "b", "c"]) await w.log(w.op(CREATE, `jobs/${other}`, {}));
+  await w.log(naming(w.op(CREATE, `jobs/${id}`, {}), [77, true]));
+  const form = w.jobs.get(id);
+  await w.jobs.update(id, { name: "Ana's" });
+  await w.db.space(SPACE).photos.create({ job: id });
+  await w.hear();
+  const shown = () => [w.jobs.get(id).name, w.db.space(SPACE).photos.list().length];
+  const remade = (from: number) =>
+    naming(naming(w.op(CREATE, `jobs/${id}`, {}), [78, true]), [from, false], REMADE);
+  return { ...w, form, shown, remade };
+}
+
+test.each([
+  ["a download", 4, ["Ana's", 1]],
+  ["the log", 4, ["Ana's", 1]],
+  ["a download", 5, [null, 0]],
+  ["the log", 0, [null, 0]],
+])(
+  "%s brings a job that takes the edits to a lost one from position %d",
+  async (how, from, expected) => {
+    const { op, log, downloadAfter, shown, remade } = await lostJob();
+    await downloadAfter([2], how === "the log" ? op(CREATE, "jobs/a", {}) : remade(from), 3);
+    if (how === "the log") await log(remade(from));
+    expect(shown()).toEqual(expected);
+  },
+);
+
+test("a job that has been made again stops showing the edits to a lost one when the log says so", async () => {
+  const { log, downloadAfter, shown, remade } = await lostJob();
+  await downloadAfter([2], remade(4), 3);
+  expect(shown()).toEqual(["Ana's", 1]);
+  await log(remade(0));
+  expect(shown()).toEqual([null, 0]);
+});
+
+test.each([
+  [4, "Typed"],
+  [5, "record_missing"],
+])(
+  "a form is open on a lost job, and another takes its edits from position %d",
+  async (from, want) => {
+    const { jobs, downloadAfter, form, remade } = await lostJob();
+    await downloadAfter([2], remade(from), 3);
+    const saved = jobs.update(form, { name: "Typed" });
+    expect(
+      await saved.then(
+        () => jobs.get("j").name,
+        ({ code }) => code,
+      ),
+    ).toBe(want);
+  },
+);
+
+// This is a known issue. The server will give that job the edits.
+test.fails(
+  "the edits to a lost job show on one that takes them, although it has moved",
+  async () => {
+    const { downloadAfter, shown, remade } = await lostJob("moved");
+    await downloadAfter([2], remade(4), 3);
+    expect(shown()).toEqual(["Ana's", 1]);
+  },
+);
+
+test.each([
+  ["is the first with its id", 0, "Ana's"],
+  ["has taken the id from one that has left", 2 ** 50, null],
+])("a second create of a lost job meets another that %s", async (_, from, name) => {
+  const { jobs, op, log, hear, downloadAfter } = await world(inline(PHOTOS));
+  for (const id of ["a", "b", "j"]) await log(naming(op(CREATE, `jobs/${id}`, {}), [77, true]));
+  await jobs.create({ id: "j", name: "Ana's" });
+  await hear();
+  const other = naming(op(CREATE, "jobs/j", {}), [78, true]);
+  await downloadAfter([2], naming(other, [from, false], REMADE), 3);
+  expect(jobs.get("j").name).toBe(name);
+});
+
+test("an edit that a download had absorbed is pending after a restore, until it shows", async () => {
+  const { db, jobs, op, log, absorb, hear, greet, acceptAhead, download } = await world(
+    inline(PHOTOS),
+  );
+  const create = naming(op(CREATE, "jobs/j", {}), [77, true]);
+  await log(create);
+  await jobs.update("j", { name: "Ana's" });
+  await pass();
+  await absorb(create); // the server has refused it
+  await hear();
+  await greet();
+  await acceptAhead(1);
+  expect([db.pending.length, jobs.get("j").name]).toEqual([1, null]);
+  await download(create);
+  expect(jobs.get("j").name).toBe("Ana's");
+});
+
+test("a retry shows on the job that its author has made in place of a rejected one", async () => {
+  const { db, jobs, op, log, reject } = await world(inline(PHOTOS));
+  const { photos } = db.space(SPACE);
+  await log(op(CREATE, "jobs/other", {}));
+  await jobs.create({ id: "j" });
+  await pass();
+  await jobs.update("j", { name: "Ana's" });
+  await photos.create({ job: "j" });
+  await reject("rule_refused");
+  await pass();
+  await reject("record_missing", undefined, 2);
+  await db.rejected[0].dismiss();
+  await jobs.create({ id: "j" });
+  for (const edit of db.rejected) await edit.retry();
+  expect([jobs.get("j").name, photos.list().length]).toEqual(["Ana's", 1]);
+});
+
+/** Ana creates a job, and so do 33 colleagues, one of them before her. */
+async function crowdedJob(meanwhile: (w: Awaited<ReturnType<typeof world>>) => unknown) {
+  const w = await world(inline(PHOTOS));
+  const create = (n: number) => w.log(naming(w.op(CREATE, "jobs/j", {}), [100 + n, true]));
+  await w.log(w.op(CREATE, "jobs/other", {}));
+  await w.jobs.create({ id: "j" });
+  await pass();
+  await meanwhile(w);
+  await create(0);
+  await w.echo();
+  for (let n = 1; n <= 32; n++) await create(n);
+  return w;
+}
+
+test("a pending edit stays on a job that many others have created too", async () => {
+  const { db, jobs } = await crowdedJob(async ({ db, jobs }) => {
+    await jobs.update("j", { name: "Ana's" });
+    await db.space(SPACE).photos.create({ job: "j" });
+  });
+  expect([jobs.get("j").name, db.space(SPACE).photos.list().length]).toEqual(["Ana's", 1]);
+});
+
+test("a transaction is accepted that holds steady a job that many others have created too", async () => {
+  const { db, op, log } = await crowdedJob(({ db, jobs }) => {
+    db.steady();
+    return jobs.update("j", { name: "Pump" });
+  });
+  await log(op(CREATE, "jobs/later", {}));
+  await db.transact(SPACE, ({ jobs }) =>
+    ["j", "later"].forEach((id) => jobs.update(id, { name: "Valve" })),
+  );
+});
+
+test("a form is saved on a job that many others have created too", async () => {
+  let form!: Fields;
+  const { jobs } = await crowdedJob(async ({ jobs, op, log }) => {
+    form = jobs.get("j");
+    await log(naming(op(CREATE, "jobs/j", { name: "Bo's" }), [99, true]));
+  });
+  await jobs.update(form, { name: "Typed" });
+  expect(jobs.get("j").name).toBe("Typed");
 });
 
 // Each job has a name of its own, which Ana copies into her edits to it. None of those gets a verdict.

@@ -166,6 +166,7 @@ test("the examples here are all of those in the specification", () => {
         "record body",
         "named edit body",
         "record body with aliases",
+        "remade record body",
         "Snapshot 2",
         "page",
         "Segment",
@@ -240,6 +241,9 @@ test("identities are as specified", () => {
   expect(decodeEdit(golden("named edit body"))).toEqual(edit);
   expect(encodeRecord(record)).toEqual(golden("record body with aliases"));
   expect(decodeRecord(golden("record body with aliases"))).toEqual(record);
+  const remade = { ...record, aliases: [77], remade: 1 };
+  expect(encodeRecord(remade)).toEqual(golden("remade record body"));
+  expect(decodeRecord(golden("remade record body"))).toEqual(remade);
 });
 
 test("a refusal holds the ops of the edit that was rejected", () => {

@@ -6,7 +6,7 @@
 
 import { ShapeshiftError } from "../errors.js";
 import { afterRestore, decide, MAX_OPS, repeated, withCursor } from "../lens/index.js";
-import { disputes, disputing, type Op, type Slot } from "../lens/index.js";
+import { disputes, disputing, readBefore, SEQ_SPAN, type Op, type Slot } from "../lens/index.js";
 import { randomNumber } from "../random.js";
 import {
   cursorOf,
@@ -64,6 +64,10 @@ interface Numbering {
   restores: number;
   last: Map<string, number>;
 }
+
+/** An op does not if it is from before a restore, or may say that it rests on a create whose id was taken. */
+const goesById = (op: Op) =>
+  readBefore(op) === undefined && !op.follows?.some(([, seq]) => seq >= SEQ_SPAN);
 
 export interface EditorOptions {
   store: Store;
@@ -181,8 +185,9 @@ export class Editor {
       const ops = views.lenses.reader
         .again(edit.ops, version, ticket)
         .map((op, i) => stillHeard(space, edit.ops[i], op));
+      const loose = rejected.code === "record_missing" && ops.every(goesById) && { loose: true };
       // With a new time, the server can tell it from any edit that it has had and forgotten.
-      return [{ edit: { ...edit, ops, time: Date.now() } }];
+      return [{ edit: { ...edit, ...loose, ops, time: Date.now() } }];
     };
     await this.commit(take, ([fresh]) => (verdict = this.options.verdict(fresh)));
     return { verdict };

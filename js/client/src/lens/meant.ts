@@ -54,6 +54,15 @@ export function withMadeIn(op: Op, epoch: number, position: number): Op {
   return naming(naming(op, tag, MADE_IN), [position, false], MADE_AT);
 }
 
+/** Returns an op that names no record which only a pending create had made, unless it is that create. */
+export const loosened = (op: Op): Op => ({
+  ...op,
+  meant: op.meant?.filter(([key, , isNew]) => !isNew || (key === RECORD && op.kind === CREATE)),
+});
+
+/** Reports whether a record may have forgotten an alias. */
+export const isCrowded = ({ aliases }: StoredRecord) => aliases?.length === MAX_ALIASES;
+
 /** Returns an op that names no identity but that which it gives, if it is a create. */
 export function byId(op: Op): Op {
   if (!op.meant) return op;
@@ -61,9 +70,30 @@ export function byId(op: Op): Op {
   return naming(rest, op.kind === CREATE && find(op, RECORD) ? meant(op) : undefined);
 }
 
+/** Does so for a cluster whose records have other identities. To that one, every create is of a new record. */
+export function forAnotherCluster(op: Op): Op {
+  const { meant: kept, ...rest } = byId(op);
+  return naming(rest, kept && [kept[0][1], true]);
+}
+
+/** The key under which the server gives a create its record's `remade`. */
+const REMADE = 5;
+
+/** Reports whether an op from before a restore may be for a record that has been made in place of the one which it names. */
+export const mayBeRemade = ({ remade, arrived }: StoredRecord, op: Op) =>
+  remade! <= readBefore(op)! && !arrived && !find(op, MOVED_IN);
+
+/** The `remade` of a record whose id another has had in its space. Nobody has read so far. */
+const SUCCESSOR = 2 ** 50;
+
+/** Reports whether a create from before a restore may change a record that it does not name, since the space has had no other. */
+export const takesCreate = ({ remade, arrived }: StoredRecord, op: Op) =>
+  readBefore(op) !== undefined && remade !== SUCCESSOR && !arrived;
+
 /** Comes before a create is applied. An HTTP writer's later ops name no identity, so its create adds no alias. */
 export function identify(record: StoredRecord, op: Op, from: Origin): void {
   const [[identity, isNew], { born, origin, aliases = [] }] = [meant(op), record];
+  if (find(op, REMADE)) record.remade = meant(op, REMADE)[0] || undefined;
   if (identity < LEAST_IDENTITY) return;
   if (!born) record.origin = identity;
   else if (isNew && from.launch && identity !== origin && !aliases.includes(identity))

@@ -180,6 +180,8 @@ export interface StoredRecord {
   origin?: number;
   /** The identities of the later creates that it has taken in. */
   aliases?: readonly number[];
+  /** It takes the edits to a lost record with its id, if their authors had read so far before the restore. */
+  remade?: number;
   deleted: boolean;
   /** The stamp of the delete, for as long as the record is deleted. */
   deletion?: Stamp;

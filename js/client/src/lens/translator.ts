@@ -35,6 +35,8 @@ import { checkOp, compileShapes, parentsOf, type Shape, type ShapeField } from "
 import { converts, isTracked, lacks, remembers } from "./track.js";
 import { put, zero } from "./values.js";
 
+const UNNAMED = { origin: undefined, aliases: undefined, remade: undefined };
+
 /** A catalog, compiled for reading and writing. */
 export class Translator {
   readonly nodes: ReadonlyMap<Slot, SlotNode>;
@@ -260,9 +262,7 @@ export class Translator {
   apply(record: StoredRecord, op: Op, index: number, from: Origin, conflicts?: Conflict[]): void {
     if (op.deletions) conflicts?.push(...op.deletions);
     if (op.carried)
-      return void Object.assign(record, { origin: undefined, aliases: undefined }, op.carried, {
-        arrived: from.position,
-      });
+      return void Object.assign(record, UNNAMED, op.carried, { arrived: from.position });
     const { cells } = record;
     const isPin = ({ slot }: SlotValue) => !!this.nodes.get(slot)?.condition;
     // An update that has a pin is what is left of a create.
@@ -275,8 +275,7 @@ export class Translator {
       Object.assign(record, {
         born: 0,
         arrived: undefined,
-        origin: undefined,
-        aliases: undefined,
+        ...UNNAMED,
         deleted: false,
         deletion: undefined,
         cells: [],

@@ -55,6 +55,8 @@ export interface WrittenEdit {
   identities?: readonly number[];
   /** It gives a child to a record that had moved into its space. If it is made again and that is missing, it is elsewhere. */
   parentMovedIn?: boolean;
+  /** It is the retry of one whose record was missing. The server goes by its ids, so it shows on a record that has been made since. */
+  loose?: boolean;
   /** The records from before a restore hold it, so it is not shown on them again. */
   inFormer?: boolean;
   /** It is not sent until the edits before it have been decided, since what it adds depends on those (edit/brought.ts). */

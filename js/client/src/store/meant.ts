@@ -1,6 +1,13 @@
 // Which records the device's own ops are for: see lens/meant.ts.
 
-import { byId, CREATE, meant, reached, withBefore, withMadeIn } from "../lens/index.js";
+import {
+  CREATE,
+  forAnotherCluster,
+  meant,
+  reached,
+  withBefore,
+  withMadeIn,
+} from "../lens/index.js";
 import { decodeRecord, fitsWhole } from "../wire/bodies.js";
 import { cursorOf, device, type WrittenEdit } from "./layout.js";
 import type { Transaction } from "./rows.js";
@@ -12,7 +19,9 @@ export function fromBefore(
   epoch?: number,
   position = reached(edit),
 ) {
-  const ops = edit.ops.map((op) => (adopted ? byId(op) : withBefore(op, position, epoch)));
+  const ops = edit.ops.map((op) =>
+    adopted ? forAnotherCluster(op) : withBefore(op, position, epoch),
+  );
   return fitsWhole({ ...edit, ops }) ? ops : edit.ops;
 }
 

@@ -12,11 +12,12 @@ import { entry, equal, freeze, valueAt } from "../data.js";
 import { MAX_ANCESTORS } from "../lens/family.js";
 import { atCursor, CREATE, MAX_OPS, meant, NOBODY, PURGE, readBefore } from "../lens/index.js";
 import { SEQ_SPAN, text, visible } from "../lens/index.js";
+import { isCrowded, mayBeRemade, takesCreate } from "../lens/index.js";
 import type { Child, Fields, Op, Shape, ShapeField, Slot, Source } from "../lens/index.js";
 import type { StoredRecord, View } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
 import { isTombstone } from "../store/erase.js";
-import { device, FORMER, RESTORED } from "../store/layout.js";
+import { device, FORMER, FORMER_CURSOR, SPACES, RESTORED } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
 import type { Rows } from "../store/rows.js";
 import { Table } from "../store/table.js";
@@ -50,8 +51,15 @@ export const isLogged = ({ born }: StoredRecord) =>
 /**
  * Which record a document is of. An identity that was made from a position holds only in one history of the log, since after
  * a restore the same record may be created again. Any other holds for as long as the device has the same cluster.
+ * The last two are as in an op: whether only a pending create had made the record, and how far the device had read, unless it had moved in.
  */
-type Provenance = readonly [table: Slot, era: number, identity: number];
+type Provenance = readonly [
+  table: Slot,
+  era: number,
+  identity: number,
+  isNew: boolean,
+  read: number,
+];
 
 /** By the fields of a document. */
 const provenances = new WeakMap<object, Provenance>();
@@ -249,7 +257,10 @@ export class SpaceView implements Source {
     if (view) {
       view.fields = !isAnother && equal(before, view.fields) ? before! : freeze(view.fields);
       const identity = identityOf(this.name, holder);
-      provenances.set(view.fields, [shape.slot, this.eraOf(identity), identity]);
+      const { cursor = 0 } =
+        this.rows.get(this.rows.get(FORMER, this.name) ? FORMER_CURSOR : SPACES, this.name) ?? {};
+      const [era, read] = [this.eraOf(identity), holder.arrived ? 0 : cursor];
+      provenances.set(view.fields, [shape.slot, era, identity, !isLogged(holder), read]);
       const shown = reused.get(id)?.shown;
       if (shown && shown[0] !== view.fields)
         shown.length = Math.min(shown.unshift(view.fields), MAX_KEPT);
@@ -302,14 +313,19 @@ export class SpaceView implements Source {
 
   /** Reports whether a record is another than a document was of. It returns nothing if there is no telling. */
   private isNamesake(was: Provenance | undefined, { slot }: Shape, record: StoredRecord) {
-    const [table, era, identity] = was ?? [];
+    const [table, era, identity, isNew, read] = was ?? [];
     if (!identity || table !== slot || era !== this.eraOf(identity)) return undefined;
-    return !isRecord(this.name, record, identity);
+    const mayBe = isNew ? isCrowded(record) : record.remade! <= read! && !record.arrived;
+    return !mayBe && !isRecord(this.name, record, identity);
   }
 
-  /** Reports whether the record that has an id under a layer has an identity. */
-  isUnder({ position }: Layer, { table, id }: Key, identity: number): boolean {
-    return isRecord(this.name, this.merge(table, id, position), identity);
+  /** Reports whether the record that has an id under a layer may be one that was on show. */
+  isUnder({ position }: Layer, { table, id }: Key, shown: StoredRecord): boolean {
+    const record = this.merge(table, id, position);
+    return (
+      isRecord(this.name, record, identityOf(this.name, shown)) ||
+      (!isLogged(shown) && isCrowded(record))
+    );
   }
 
   /** Reports whether the server has made a record below one that the device withholds, since that arrived. */
@@ -610,8 +626,24 @@ export class SpaceView implements Source {
 
   /** Reports whether a record exists, and is not the one that an op names as its own or as the parent in a slot. */
   private isAnother(record: StoredRecord | undefined, op: Op, slot?: Slot): boolean {
-    const [identity] = meant(op, slot);
-    return !!identity && !!record?.born && !isRecord(this.name, record, identity);
+    return !!record?.born && !this.isMeant(record, op, slot);
+  }
+
+  /** Reports whether an op may be for a record, as its own or as the parent in a slot, as far as its name for that tells. */
+  isMeant(record: StoredRecord, op: Op, slot?: Slot): boolean {
+    const [identity, isNew] = meant(op, slot);
+    if (!identity || isRecord(this.name, record, identity)) return true;
+    // A record keeps only so many aliases, so the author's own create may be among those that it has forgotten.
+    const mayBe = isNew
+      ? isCrowded(record) && (!!slot || op.kind !== CREATE)
+      : mayBeRemade(record, op);
+    return mayBe && !this.isBack(record, op);
+  }
+
+  /** Reports whether a restore has brought back a record that the author of an op had seen leave. */
+  private isBack({ born }: StoredRecord, op: Op): boolean {
+    const { points = [] } = this.rows.get(RESTORED, this.name) ?? {};
+    return points.some((point) => born < (point + 1) * MAX_OPS && point < readBefore(op)!);
   }
 
   /** Is for a record that is not on show, and reports whether a pending edit creates it all the same. */
@@ -683,14 +715,12 @@ export class SpaceView implements Source {
    */
   private isFor(record: StoredRecord, layer: Layer, index: number): boolean {
     const op = layer.ops[index];
-    const [identity, isNew] = meant(op);
-    if (!identity || isRecord(this.name, record, identity)) return true;
+    if (this.isMeant(record, op)) return true;
     if (op.kind !== CREATE || !record.born) return op.kind === CREATE;
     this.table(op.table).grounded.add(op.id);
-    const { points = [] } = this.rows.get(RESTORED, this.name) ?? {};
     return (
-      isNew &&
-      !points.some((point) => record.born < (point + 1) * MAX_OPS && point < readBefore(op)!) &&
+      (meant(op)[1] || takesCreate(record, op)) &&
+      !this.isBack(record, op) &&
       !this.shape(op.table)?.ties.some(({ slot, to }) =>
         this.isAnother(
           this.merge(to.slot, text({ cells: op.sets }, slot), layer.position, index),
@@ -737,6 +767,7 @@ export class SpaceView implements Source {
         from !== to ||
         before?.born !== after.born ||
         before.deleted !== after.deleted ||
+        before.remade !== after.remade ||
         !equal(before.aliases, after.aliases);
       if (moved) this.expireChildren(shape, id);
     }

@@ -2,7 +2,7 @@
 
 import { entry } from "../data.js";
 import { invalid } from "../errors.js";
-import { ARRIVE, MAX_OPS, PURGE, UPDATE, type Bundle, type Op } from "../lens/index.js";
+import { ARRIVE, loosened, MAX_OPS, PURGE, UPDATE, type Bundle, type Op } from "../lens/index.js";
 import type { RowWrite } from "../storage/storage.js";
 import {
   ARRIVALS,
@@ -19,7 +19,7 @@ import { Lenses } from "../store/lenses.js";
 import { isOwn } from "../store/queue.js";
 import { mayRead } from "../store/readers.js";
 import { changedCopy, type Rows } from "../store/rows.js";
-import { identityOf, storedIdentity, type Held } from "../sync/arrivals.js";
+import { storedIdentity, type Held } from "../sync/arrivals.js";
 import type { Key } from "../wire/pages.js";
 import { isLogged, SpaceView, type Layer } from "./space-view.js";
 
@@ -112,10 +112,7 @@ export class Views {
   private mayHaveLeft({ view, layer }: Shown): boolean {
     const [op] = layer.ops;
     const record = op.carried!;
-    return (
-      (!!record.origin || isLogged(record)) &&
-      !view.isUnder(layer, op, identityOf(view.name, record))
-    );
+    return (!!record.origin || isLogged(record)) && !view.isUnder(layer, op, record);
   }
 
   private storedIn(space: string, { table, id }: Key) {
@@ -280,11 +277,12 @@ export class Views {
       | "left"
       | "erased"
       | "waits"
+      | "loose"
     >,
     indexes?: readonly number[],
   ): Shown {
     const view = this.space(edit.space);
-    const { ops, erased } = edit;
+    const [ops, { erased }] = [edit.loose ? edit.ops.map(loosened) : edit.ops, edit];
     const shown = (indexes ?? (erased && [...ops.keys()]))?.filter((i) => !erased?.includes(i));
     const layer = view.addLayer(edit.version, shown?.map((i) => ops[i]) ?? ops, edit.seen, edit);
     layer.moving = edit.away || edit.left;

@@ -78,17 +78,17 @@ export function firstKind(body: Uint8Array): number {
   return ops && r.number();
 }
 
-/** Catching up encodes thousands of records, and growing a new buffer for each would cost as much again. */
-/** Holds the place of the origin of a record that has only aliases. */
+/** Holds the place of the origin of a record that has only aliases. After that place, it comes before `remade`. */
 const NO_ORIGIN = 2;
 
+/** Catching up encodes thousands of records, and growing a new buffer for each would cost as much again. */
 const recordWriter = new Writer();
 
 export function encodeRecord(record: StoredRecord): Uint8Array {
-  const { born, arrived = 0, origin, aliases = [], deleted, deletion, cells } = record;
+  const { born, arrived = 0, origin, aliases = [], remade, deleted, deletion, cells } = record;
   const w = recordWriter.clear();
-  if (origin || aliases[0])
-    for (const n of [origin ?? NO_ORIGIN, ...aliases]) w.number(0).number(n);
+  const later = remade ? [...aliases, NO_ORIGIN, remade + 1] : aliases;
+  if (origin || later[0]) for (const n of [origin ?? NO_ORIGIN, ...later]) w.number(0).number(n);
   w.number(born).number(2 * arrived + Number(deleted));
   if (deleted) writeStamp(w, deletion ?? NOBODY);
   return writeCells(w, cells).finish();
@@ -109,6 +109,8 @@ function readHead(r: Reader): StoredRecord {
   const record: StoredRecord = { born, deleted: state % 2 === 1, cells: [] };
   if (state > 1) record.arrived = Math.floor(state / 2);
   if (identities[0] > NO_ORIGIN) record.origin = identities[0];
+  const mark = identities.indexOf(NO_ORIGIN, 1);
+  if (mark > 0) record.remade = identities.splice(mark)[1] - 1;
   if (identities[1]) record.aliases = identities.slice(1);
   return record;
 }
