@@ -724,6 +724,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An erasure is refused for an item that another record with its id has received](erasure-refused-for-a-namesakes-item.md)
 - [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
+- [An acknowledged edit goes from a copy of its record that has since moved back](forwarded-edit-leaves-a-stale-copy.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
 - [To settle a conflict over an item that has moved makes a second item](keep-copies-a-moved-item.md)
 - [To settle a conflict over one item removes others](keep-removes-a-colleagues-item.md)
