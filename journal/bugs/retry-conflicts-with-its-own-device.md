@@ -2,10 +2,11 @@
 
 **How it showed.** In a random run with deletes and retries. Ana wrote a field twice before she had heard of her first write, and the second edit was rejected. She retried it at a later launch. The server listed a conflict whose two sides were both hers. Without the relaunch it lists none.
 
-**Cause.** This is inferred from the code. The retry keeps the first attempt's `seen`, which is from before her earlier write. It is sent under the new launch, and `retry` in `js/client/src/edit/editor.ts` does not have it follow the edits of the launch that first made it.
+**Cause.** The retry keeps the first attempt's `seen`, which is from before her earlier write. It is sent under the new launch, and `retry` in `js/client/src/edit/editor.ts` did not have it follow the edits of the launch that first made it.
 
-**Fix.** None yet. The retry should follow the edits that came before the rejected one.
+**Fix.** An edit that is made again follows the edits before its first attempt, and each of the device's own writes in its record that `seen` leaves out. That holds for `retry`, and for
+`keep("lost")` of the device's own refused work. A launch that the device does not remember may be a copy's, and is not followed. The Go client has no retry.
 
-**Test.** `lab/bugs/retry-conflicts-with-its-own-device.test.js` is expected to fail.
+**Test.** "after a relaunch, retry conflicts with none of the device's own edits" in `js/client/test/retries.test.ts`, and the same for `keep`.
 
-**Cost.** None.
+**Cost.** Such an op names a few more edits.

@@ -8,7 +8,7 @@
 import { entry, equal, freeze } from "./data.js";
 import { mayProve } from "./edit/brought.js";
 import type { Editor, Write } from "./edit/editor.js";
-import { tagOf } from "./edit/follows.js";
+import { afterOwn, tagOf } from "./edit/follows.js";
 import { invalid } from "./errors.js";
 import { CREATE, DELETE, DELETION, keeping, makeDiff, ticketOf, OVERWRITE } from "./lens/index.js";
 import {
@@ -262,8 +262,9 @@ export class Conflicts {
     const edits = [this.write(space, found.won.version, [bare(RESTORE, found)], age)];
     await edits[0];
     for (const { lost, work, seen } of refusals) {
+      const ticket = ticketOf(lost, tagOf(space));
       edits.push(
-        this.write(space, lost.version, work!, { seen, gone }, ticketOf(lost, tagOf(space))),
+        this.write(space, lost.version, work!, { seen, gone }, ticket, this.share(lost) > 1),
       );
     }
     const made = await Promise.all(edits);
@@ -297,9 +298,11 @@ export class Conflicts {
     ops: Op[],
     age: Parameters<Write>[1],
     ticket?: number,
+    isOurs = false,
   ) {
     // The other side of the conflict may make the same write.
-    const again = this.views.lenses.reader.again(ops, version, ticket);
+    let again = this.views.lenses.reader.again(ops, version, ticket);
+    if (isOurs) again = afterOwn(this.views.space(space), { space, seen: age!.seen!, ops: again });
     return this.editor.edit(space, (write) => write(again, age), version);
   }
 }

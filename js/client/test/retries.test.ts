@@ -4,6 +4,7 @@ import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { afterAll, beforeAll, expect, test } from "vitest";
+import { memory } from "../src/storage/memory.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
 import { launch } from "./support/device.js";
 import { generate } from "./support/schemas.js";
@@ -82,5 +83,36 @@ test.each(STORIES.map((story, n) => [JSON.stringify(story), story, n] as const))
       const states = jobs.get("j").tools.map(({ state }: { state: string }) => state);
       expect(states.sort()).toEqual(want.sort());
     }
+  },
+);
+
+test.each(["retry", "keep"].flatMap((way) => [0, 1].map((later) => [way, later] as const)))(
+  "after a relaunch, %s conflicts with none of the device's own edits, of which %i came later",
+  async (way, later) => {
+    const space = `north:${way}${later}`;
+    const options = { url: cluster.url, spaces: [space], schema: generate(1, dir) };
+    const storage = memory();
+    const [ana, bo] = [await launch(1, { ...options, storage }), await launch(1, options)];
+    for (const id of ["j", "gone"]) await bo.jobs.create({ id });
+    for (const { db } of [bo, ana]) await db.synced();
+    ana.db.disconnect();
+    await bo.jobs.delete("gone");
+    await bo.db.synced();
+    await ana.jobs.update("j", { note: "Buns" });
+    await ana.db.transact(space, ({ jobs }) => {
+      for (const id of ["j", "gone"]) jobs.update(id, { note: "Cakes" });
+    });
+    if (later) await ana.jobs.update("j", { note: "Pies" });
+    ana.db.connect();
+    await ana.db.synced();
+    await ana.db.close();
+
+    const { db, jobs } = await launch(1, { ...options, storage });
+    await db.synced();
+    if (way === "keep") await db.conflicts[0].keep("lost");
+    else await jobs.restore("gone").then(() => db.rejected[0].retry());
+    await db.synced();
+    expect(jobs.get("j").note).toBe("Cakes");
+    expect(db.conflicts.filter(({ kind }) => kind === "overwrite")).toEqual([]);
   },
 );

@@ -30,7 +30,14 @@ import { fitsWhole } from "../wire/bodies.js";
 import { MAX_EDIT_BYTES } from "../wire/frames.js";
 import { lessBrought } from "./brought.js";
 import { coveredWrites } from "./covered.js";
-import { following, PendingWrites, shownSince, type Followed, type Sight } from "./follows.js";
+import {
+  afterOwn,
+  following,
+  PendingWrites,
+  shownSince,
+  type Followed,
+  type Sight,
+} from "./follows.js";
 import { stillHeard, withHeard } from "./heard.js";
 import { withMeant } from "./meant.js";
 import type { Form } from "./form.js";
@@ -180,11 +187,12 @@ export class Editor {
       const rejected = dismiss(tx, key);
       if (!rejected) throw new ShapeshiftError("invalid", "it has been dismissed or retried");
       const { views } = this.options;
-      const { space, version, ticket } = rejected;
+      const { space, version, ticket, number } = rejected;
       const edit = lessBrought(views.space(space), asWritten(rejected));
-      const ops = views.lenses.reader
+      const again = views.lenses.reader
         .again(edit.ops, version, ticket)
         .map((op, i) => stillHeard(space, edit.ops[i], op));
+      const ops = afterOwn(views.space(space), { ...edit, ops: again }, number);
       const loose = rejected.code === "record_missing" && ops.every(goesById) && { loose: true };
       // With a new time, the server can tell it from any edit that it has had and forgotten.
       return [{ edit: { ...edit, ...loose, ops, time: Date.now() } }];

@@ -18,7 +18,14 @@ import {
   type Translator,
 } from "../lens/index.js";
 import { encodeUtf8 } from "../platform.js";
-import { device, numbered, QUEUE, type QueuedEdit, type WrittenEdit } from "../store/layout.js";
+import {
+  device,
+  LAUNCHES,
+  numbered,
+  QUEUE,
+  type QueuedEdit,
+  type WrittenEdit,
+} from "../store/layout.js";
 import { nextLaunch } from "../store/queue.js";
 import type { Readable } from "../store/rows.js";
 import type { SpaceView } from "../view/space-view.js";
@@ -126,7 +133,7 @@ function latest(rows: Readable, launches: ByLaunch): QueuedEdit[] {
  */
 export function shownSince(
   view: SpaceView,
-  edit: WrittenEdit,
+  edit: Pick<WrittenEdit, "space" | "seen" | "ops">,
   { missed, covered }: Sight,
 ): Followed {
   const [{ rows, lenses }, { space, seen }] = [view, edit];
@@ -154,6 +161,25 @@ export function shownSince(
     return new Map(
       own.map(({ launch, seq, position }) => [{ space, launch, seq }, covered.has(position)]),
     );
+  });
+}
+
+/**
+ * Returns the ops of a rejected edit that is made again, each following this device's own writes that its old `seen`
+ * leaves out. Within one launch those go without saying. `first` is the number that the edit had.
+ */
+export function afterOwn(
+  view: SpaceView,
+  edit: Pick<WrittenEdit, "space" | "seen" | "ops">,
+  [launch, seq]: readonly number[] = [0, 0],
+): Op[] {
+  const logged = shownSince(view, edit, { missed: new Set(), covered: new Set() });
+  return edit.ops.map((op, i) => {
+    // A launch that is not remembered may be that of a copy of the device.
+    const own = [...logged[i].keys()].filter((e) => view.rows.get(LAUNCHES, String(e.launch)));
+    if (seq > 1) own.push({ space: edit.space, launch, seq: seq - 1 });
+    const follows = own.map((e): Follows[0] => [e.launch, e.seq, false]).concat(op.follows ?? []);
+    return { ...op, follows: follows.slice(-MAX_FOLLOWS) };
   });
 }
 
