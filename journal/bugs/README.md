@@ -614,6 +614,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A retried word comes back in the wrong order, if its device has replaced or copied the word beside it](retried-word-beside-a-later-one.md)
 - [A word that a retried edit adds is there once, if its device has added the same word beside it](retried-word-is-there-once.md)
 - [A job could never move again after a few large edits had been retried](retries-make-a-record-unmovable.md)
+- [After a relaunch, a retry conflicts with the device's own earlier edit](retry-conflicts-with-its-own-device.md)
 - [A retry is hidden if its author has made its record anew](retry-is-hidden-on-a-record-made-anew.md)
 - [A retry on a field that starts from another gives a wrong total, or loses words](retry-on-started-field.md)
 - [A late edit is forbidden although its record has come back](returned-record-forbids-child.md)
@@ -742,7 +743,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A space does not always know where the history of a create's author parted from its own](restore-point-is-missing-or-ambiguous.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [A retried word comes back in its first place, though its device has moved another word past it](retried-word-is-passed.md)
-- [After a relaunch, a retry conflicts with the device's own earlier edit](retry-conflicts-with-its-own-device.md)
 - [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [A create that was applied but not acknowledged takes the edits to a later record with its id](unacknowledged-create-takes-a-namesakes-edits.md)
