@@ -11,3 +11,6 @@ The server decides each edit once, so it does no harm if the device later works 
 **Test.** "a retry does not wait for room to record …" in `js/client/test/restores.test.ts`.
 
 **Cost.** On a full device such a retry usually adds its item a second time, and is a conflict.
+
+**Review.** Both cases of the test fail without the fix. We tried a link that breaks after the retry has been sent, and a rejection of the change for which there is no room. The retry went out in both, with its item and disputed, and those are now tests.
+By reading, a verdict that fits but for the settled retry is passed over as any other is, and the Go client has no edit that waits.

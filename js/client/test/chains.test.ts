@@ -109,6 +109,20 @@ test("a device stores each cell of a chain once, however its edits come", () => 
   expect(JSON.stringify([...device.rows])).not.toContain(", c, ");
 });
 
+test("a chained conflict that a restore has undone does not follow itself when its write is sent again", () => {
+  const [device, restored] = [new Device(), new Device()];
+  device.takeTurns("i", 200, () => device.store());
+  const [key, row] = [...device.rows.all(CONFLICTS)].sort(byArrival).at(-1)!;
+  device.transact((tx) => tx.put(CONFLICTS, key, { ...row, undone: true }));
+  restored.rows.apply([...device.rows]);
+  restored.takeTurns("i", 200);
+  restored.store();
+  const rows = [...restored.rows.all(CONFLICTS)].sort(byArrival);
+  expect(rows.filter(([key, { after }]) => after === key)).toEqual([]);
+  expect(rows.at(-1)![1]).toMatchObject({ won: row.won, first: row.first });
+  expect(rows.at(-1)![1].undone).toBeUndefined();
+});
+
 test("a read after one more write runs the lenses of a few cells, and not of the whole chain", () => {
   const device = new Device();
   const { record, seen } = device.takeTurns("i", 200);

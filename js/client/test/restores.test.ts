@@ -68,6 +68,12 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
       line = await server.accept();
       await line.welcome({ epoch, schema });
     },
+    /** Breaks the link, and welcomes the device again. */
+    async reconnect() {
+      await line.emit("close");
+      line = await server.accept();
+      await line.welcome({ epoch, schema });
+    },
     /** Says of the device's first pending edit that the restored cluster lacks those before it. */
     async gap() {
       line = await server.accept();
@@ -444,6 +450,26 @@ test.each([
   expect([added(), disputes(pushed()).length]).toEqual([1, 1]);
 });
 
+test.each(["its link breaks", "the change is rejected"])(
+  "a full device sends a waiting retry even if %s",
+  async (event) => {
+    let isFull = false;
+    const storage = intercept(memory(), async (commit) => {
+      if (isFull) throw new DOMException("no room", "QuotaExceededError");
+      return commit();
+    });
+    const { acceptAhead, reject, reconnect, pushed, seq, added } = await waitingRetry(storage);
+    isFull = true;
+    if (event === "its link breaks") {
+      await acceptAhead(1);
+      await pass(1000);
+      await reconnect();
+    } else await reject("rule_refused");
+    await pass(1000);
+    expect([seq(), added(), disputes(pushed()).length]).toEqual([3, 1, 1]);
+  },
+);
+
 test("a retry adds its item beside a colleague's equal one, if a restore loses the change", async () => {
   const { db, jobs, op, echo, hear, download, added } = await waitingRetry();
   const [saw] = jobs.get("j").tools;
@@ -453,6 +479,22 @@ test("a retry adds its item beside a colleague's equal one, if a restore loses t
   await download(op(CREATE, "jobs/j", { tools: [{ ...saw, state: "new" }] }));
   await pass();
   expect([db.setAside.length, added()]).toEqual([1, 1]);
+});
+
+test("so it does if the storage had been too full to keep that change", async () => {
+  const storage = intercept(memory(), async (commit, writes) => {
+    if (writes.some(([bucket, , row]) => bucket.startsWith("applied ") && row))
+      throw new DOMException("no room", "QuotaExceededError");
+    return commit();
+  });
+  const { db, jobs, op, echo, hear, download, seq, added } = await waitingRetry(storage);
+  const [saw] = jobs.get("j").tools;
+  await echo();
+  await pass();
+  await hear();
+  await download(op(CREATE, "jobs/j", { tools: [{ ...saw, state: "new" }] }));
+  await pass();
+  expect([db.setAside.length, seq(), added()]).toEqual([0, 3, 1]);
 });
 
 test("a retry whose record has left adds its item, and is disputed", async () => {

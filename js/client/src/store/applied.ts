@@ -67,8 +67,13 @@ export function changeApplied(tx: Transaction, space: string, to: (edit: Applied
 /** After a restore, notes whose edits to a space have to be checked against it. */
 export function doubtApplied(tx: Transaction, space: string): void {
   const edits = [...tx.all(applied(space))].flatMap(([, row]) => read(row));
-  const users = [...new Set(edits.map(([, bytes]) => decode(bytes).user))];
+  const kept = edits.map(([, bytes]) => decode(bytes));
+  const [users, numbers] = [
+    [...new Set(kept.map(({ user }) => user))],
+    new Set(kept.map(numberOf)),
+  ];
   tx.put(UNCHECKED, space, users.length > 0 ? { users } : undefined);
+  undoProofs(tx, space, (number) => !numbers.has(number)); // nothing will tell whether those are lost
 }
 
 /** Checks all of a user's edits to a space against the marks of its download. */
@@ -106,7 +111,7 @@ function check(tx: Transaction, space: string, next: (edit: Applied) => number |
       const firstLost = edit.restores === restores ? undefined : next(edit);
       if (firstLost === undefined) return [[key, bytes]];
       if (edit.seq < firstLost) return [encode(tx, key, edit, edit.after)];
-      numbers.add(`${edit.launch} ${edit.seq}`);
+      numbers.add(numberOf(edit));
       // It has no number. It gets a new one if it is sent again.
       const lost = asWritten({ ...edit, inFormer: !!tx.get(FORMER, space) });
       tx.put(QUEUE, key, { ...lost, seen: 0, launch: 0, seq: 0, aside: "restored" });
@@ -114,9 +119,17 @@ function check(tx: Transaction, space: string, next: (edit: Applied) => number |
     });
     tx.put(applied(space), rowKey, encodeChunk(0, held));
   }
+  undoProofs(tx, space, (number) => numbers.has(number));
+}
+
+const numberOf = ({ launch, seq }: { launch: number; seq: number }) => `${launch} ${seq}`;
+
+/** Marks the conflicts that some of the device's edits have won in arrays, since those may no longer be in the log. */
+function undoProofs(tx: Transaction, space: string, isLost: (number: string) => boolean): void {
   for (const [key, row] of tx.all(CONFLICTS)) {
-    const { launch, seq, value } = row.won;
-    if (row.space === space && Array.isArray(value) && numbers.has(`${launch} ${seq}`))
+    const { won } = row;
+    const mayProve = won.author === device(tx).author && Array.isArray(won.value);
+    if (row.space === space && mayProve && isLost(numberOf(won)))
       tx.put(CONFLICTS, key, { ...row, undone: true });
   }
 }

@@ -168,8 +168,11 @@ class ConflictRows {
     for (let n = this.repeats.get(stem) ?? 0; ; this.repeats.set(stem, ++n)) {
       const key = n ? `${n}+${stem}` : stem;
       const known = this.tx.get(bucket, key);
-      if (known && equal(writesIn(known), writesIn(row))) return known.undone ? key : undefined;
       if (!known) return key;
+      if (equal(writesIn(known), writesIn(row))) {
+        if (!known.undone) return undefined;
+        if (kind !== CHAINED) return key; // later rows of a sequence rest on the earlier, so those stay
+      }
       const lostTheSame = equal(known.lost.value, lost.value);
       if (kind === OVERWRITE && !known.before && !row.before && lostTheSame) return key;
     }

@@ -145,7 +145,7 @@ export interface StoredConflict extends Conflict {
   first?: string;
   /** It had not merged when the device last ran out of room for those that may have. */
   shown?: boolean;
-  /** A restore has lost its winner, so it does not prove that an item has come along (edit/brought.ts). */
+  /** A restore may have lost its winner, so it does not prove that an item has come along (edit/brought.ts). */
   undone?: boolean;
 }
 
