@@ -717,6 +717,7 @@ A second reader finds it as strict about the counts, and stricter in that it has
 ## A line of large answers for each method
 
 The outbox no longer has one count of the bytes of [answers that wait](bugs/verdicts-wait-behind-downloads.md). So the test that a post waits for one large answer now ends by asserting that no line is left, where it asserted that this count was 0. It expects the same order.
+A second reader found that weaker: the test passed if a cancelled answer's bytes stayed in the count, which would in time make a busy line refuse every answer. It now also asserts that the line's count is 0, and fails in that case.
 
 ## The size of the core, after the fixes for retried words
 
@@ -755,6 +756,7 @@ Its tests now fail if the server ignores the mark, names the last writer, or doe
 
 In "a lost addition that is sent again before the download of a second restore is there once", the scripted download held the change but lacked its mark, which tells a device that the change is lost.
 [That now matters](bugs/lost-change-proves-an-item.md), so the script sends the mark, as a server does. The assertion is the same.
+A second reader finds it as strict. A server sends that mark with every download that holds the change, so the old script was of a case that does not arise. The test still fails if the device ignores its proof, and its other case is unchanged.
 
 ## Children of a record that is being erased
 
@@ -793,7 +795,9 @@ A second reader found it as strict. The layer now gives what the log would give 
 
 ## A part whose whole was replaced by somebody who saw it
 
-The reference [no longer requires a conflict](bugs/checker-wants-a-replaced-part-reported.md) with such a part when a later write meets it. It still allows one, and still requires the conflict with the write that replaced it. This has not had a second reader.
+The reference [no longer requires a conflict](bugs/checker-wants-a-replaced-part-reported.md) with such a part when a later write meets it. It still allows one, and still requires the conflict with the write that replaced it.
+A second reader finds the change right by P12 itself: each conflict that it drops is for a value which had already left the record, by a write whose author had seen it. The review is in that entry.
+
 ## An item that comes back twice
 
 The expected failure `TestAnItemThatGainedASuffixComesBackOnce` passed, because the server rejected its last edit. It has [another story](bugs/namesakes-are-confused.md), which shows the bug, and asks the same of it. This has not had a second reader.

@@ -681,7 +681,9 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An undo had no effect if it put back only a part of one word, number or choice](undo-inside-a-word.md)
 - [Additions that cancelled out left a sum empty, although they had beaten the write that cleared it](undo-over-a-cleared-sum.md)
 - [An old app's undo removed a colleague's addition, where only the new version merges the field](undo-through-a-lens-removes-addition.md)
+- [After a restore, a chained conflict could be stored as its own predecessor](undone-conflict-follows-itself.md)
 - [In a union, the id of an erased or moved record passes to its namesake](union-id-passes-to-namesake.md)
+- [A device that was full leaves out a retry's item on the word of a change that a restore has lost](unkept-change-proves-an-item.md)
 - [An old app corrects a serial number, and the plant moves into it](unmatched-parts-are-cut-afresh.md)
 - [An edit showed one value until it was saved, and then another](unsaved-edit-on-top-shows-otherwise.md)
 - [In a large table, an unseen order could still lose its customer](unseen-order-in-a-large-table.md)
@@ -715,12 +717,15 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [An amendment sends a change to another item, if items differ only in a converted field](amend-sends-a-change-to-another-item.md)
+- [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [The correction of a refused value conflicts with an unrelated change](corrected-edit-conflicts-with-a-bystander.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
+- [A write that the server disputes overwrites its field, if more than four others have written that](disputed-write-overwrites-many.md)
+- [A device hides its pending edit to a record that another writer's create has made again](edit-to-a-remade-record-is-hidden.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
 - [An erasure is refused for an item that another record with its id has received](erasure-refused-for-a-namesakes-item.md)
 - [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)

@@ -10,3 +10,7 @@ Cy's later write met only Bo's values, and had its conflict with him. The refere
 **Test.** `TestAPartThatItsWholeHasReplacedKnowinglyIsNotLostAgain` in `lab/history/reference/conflicts_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails without the fix. P12 speaks of a write that supersedes one which its author had not seen. Ana's district was superseded by Bo, who had seen it, and Cy superseded only Bo. So the promise itself does not ask for the conflict.
+We played 6,000 random stories of seven writes to that postcode and its parts through the reference, with and without the fix, and through the real translator. The fix dropped 50 of 9,115 required conflicts, and added none.
+In none of the 50 did the record still have the loser's value when the winner came. The real translator reported all 9,115. We did not have the history of seed 22.

@@ -10,3 +10,6 @@ The field is filled and Bo is not told. So it was if a third person's write came
 **Test.** The last four stories of `spec/vectors/lenses/disputes.yaml`. Go, TypeScript and the reference also agreed on 1,200 random stories of this kind.
 
 **Cost.** It changes the conflicts that a device and a node find in the log, within the formats of [the earlier fix](covered-clearing-of-an-item-is-undone.md). A clearing behind four such cells is told only if it had reached her device.
+
+**Review.** With three writes of other people between the clearing and the addition, Bo is told. With four, [nobody is](clearing-behind-four-writes.md). That is the limit named above, and it now has an expected failure.
+By reading, Go, TypeScript and the reference stop at the same cell, and each decodes at most four.

@@ -12,7 +12,7 @@ It was also silent if the adder had written the field after the removal, and bef
 **Test.** `TestEachAdditionThatComesAfterItsRemovalIsAConflict` in `internal/shard/space/reordered_test.go`. `spec/vectors/lenses/disputes.yaml` and random histories hold Go, TypeScript and the reference to the rule.
 
 **Cost.** It changes what a device and a node make of the log, so they must upgrade together. Each such addition is listed against up to four writers of the field, and not only the remover.
-If the field names more than four, the first addition overwrites them all, as before. Each later one is then a conflict with its author's earlier write, of which only that device and the space's list tell.
+If the field names more than four, the first addition overwrites them all, as before. Each later one is then a conflict with its author's earlier write, of which only that device and the space's list tell. [That is still open](disputed-write-overwrites-many.md).
 
 **Review.** The test fails without the mark. We disputed 6,406 writes of random histories, and each was a conflict. Nine [had another value](disputed-write-merges-otherwise.md), which is fixed.
 In 70 readings another version showed something else than after a plain merge, such as a word in another case, since the write is logged in its author's form. Before this fix there were 209.

@@ -12,4 +12,9 @@ In the same run, all 16 shards then answered within 1.6 s, and as many downloads
 
 **Test.** `TestALargeAnswerWaitsForOneAnswerOfAnotherMethod` in `internal/replication/peer/peer_test.go`, and `TestDownloadsDoNotUseTheMethodOfOtherQueries` in `internal/replication/cluster/stalls_test.go`. The run above takes 80 s, and is not kept.
 
-**Cost.** The protocol between nodes is now 17. A large entry may wait for one large answer of each method, and not for one in all.
+**Cost.** The protocol between nodes is now 17. A large entry may wait for one large answer of each method, and not for one in all. The answers that wait for a link may take 256 MiB for each method, where they could take that much in all.
+
+**Review.** The first test fails if all answers share a line. In 600 random sequences of answers of three methods, failures, ordered messages, cancellations and writes, none was lost or changed, and each flow and each line kept its order.
+Each method with a line always had exactly one answer in the queue, so none can starve, and no count of bytes drifted. We did not repeat the run on a narrow link.
+The first answer of each method counts towards the limit of all other messages. Two answers of the largest size that the protocol allows, 128 MiB, made the link refuse a post, which one line could not. We know of no method that answers with so much.
+By reading, pages of HTTP reads and exports still share a line with catalogs and other queries, on a node that has no current replica of the shard.

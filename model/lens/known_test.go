@@ -129,3 +129,21 @@ func TestAnIntOverFractionsReadsAsWrittenOnTopOfAPendingEditAndAcrossZero(t *tes
 		must.KnownBug(t, "on top: %s; across zero: %s", onTop, acrossZero)
 	}
 }
+
+// Ana's removal of a seal is rejected, and Bo clears its quantity. Four others then add items, and she adds the seal with a quantity.
+func TestWhoeverClearedAFieldIsToldAlthoughManyHaveWrittenTheListSince(t *testing.T) {
+	if told := refillAfter(3); !slices.Contains(told, "bo") {
+		t.Errorf("after three other writes, only %q are told", told)
+	} else if told = refillAfter(4); !slices.Contains(told, "bo") {
+		must.KnownBug(t, "only %q are told", told)
+	}
+}
+
+// Ana's addition of a word is disputed, in a version that cannot show the case of the others' words.
+func TestAWriteThatAServerDisputesLeavesWhatItsVersionCannotShow(t *testing.T) {
+	if got, want := disputeAfter(4); got != want {
+		t.Errorf("after four other writes the text is %q, want %q", got, want)
+	} else if got, want = disputeAfter(5); got != want {
+		must.KnownBug(t, "the text is %q, want %q", got, want)
+	}
+}

@@ -399,12 +399,13 @@ func TestAPostWaitsForOneLargeAnswerAndCancelledAnswersAreNotSent(t *testing.T) 
 	}
 	_ = o.put(message{kind: kindPost, method: "entries", body: body}, flow{id: 1})
 	o.withdraw(2)
+	answers := o.lines[""]
 	var written bytes.Buffer
 	for b, more := []byte(nil), true; more; written.Write(b) {
 		b, more = o.take(nil)
 	}
-	if got := fmt.Sprintf("%q", methodsIn(&written)); got != `["first" "entries" "second" "last"]` || len(o.lines)+o.slowBytes != 0 {
-		t.Errorf("the order is %s, and %d bytes and %d lines are left", got, o.slowBytes, len(o.lines))
+	if got := fmt.Sprintf("%q", methodsIn(&written)); got != `["first" "entries" "second" "last"]` || len(o.lines) != 0 || o.slowBytes != 0 || answers.bytes != 0 {
+		t.Errorf("the order is %s, and %d bytes and %d lines are left", got, o.slowBytes+answers.bytes, len(o.lines))
 	}
 }
 

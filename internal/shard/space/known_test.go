@@ -81,3 +81,12 @@ func TestAnEditReachesARecordThatACreateFromAnEarlierLostHistoryHasRemade(t *tes
 		must.KnownBug(t, "the edit is rejected, since the positions of two histories are compared")
 	}
 }
+
+// The van's removal of two tags comes first after a restore, and then four others add a tag each. Ana's two additions come last.
+func TestARemoverIsToldOfEachAdditionAlthoughManyHaveWrittenTheField(t *testing.T) {
+	if told := additionsToldAfter(t, 1); told != 2 {
+		t.Errorf("after one other write the van is told of %d additions", told)
+	} else if told = additionsToldAfter(t, 4); told != 2 {
+		must.KnownBug(t, "the van is told of %d additions, want 2", told)
+	}
+}

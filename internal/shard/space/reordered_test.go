@@ -300,3 +300,30 @@ func TestAnAdditionIsNotMergedWithTheValueOfANamesake(t *testing.T) {
 		}
 	})
 }
+
+// additionsToldAfter has the van remove two tags after a restore, some others add one each, and Ana then add those two, one at a
+// time. It returns how many conflicts the van has lost to her.
+func additionsToldAfter(t *testing.T, others int) (told int) {
+	y := startYardOf(t, "{create: inspections, fields: {f: {type: array, of: string, merge: set}}}")
+	y.gets("", office, crew, y.edit(crew, op("create", "inspections", "j", map[string]any{"f": []any{}})))
+	write := func(by Writer, from, to []any) {
+		named := change("j", map[string]any{"f": to})
+		named.Base = map[string]any{"f": from}
+		y.gets("", by, crew, wire.Edit{Ops: lens.AfterRestore(must.Get(y.translator.Load().Resolve(1, []lens.NamedOp{named})))})
+	}
+	write(van, []any{"gas", "wet"}, []any{})
+	for i := range others {
+		name := fmt.Sprint("tablet-", i)
+		write(Writer{name, name, uint64(i+1) << 41}, []any{}, []any{name})
+	}
+	write(ana, []any{}, []any{"gas"})
+	write(ana, []any{"gas"}, []any{"gas", "wet"})
+	y.view(crew, func(v *View) {
+		for _, found := range y.translator.Load().Unmerged(slices.Collect(v.Conflicts(0))...) {
+			if found.Lost.Author == van.Author && found.Won.Author == ana.Author {
+				told++
+			}
+		}
+	})
+	return told
+}
