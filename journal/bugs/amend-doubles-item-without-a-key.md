@@ -17,4 +17,4 @@ Merely to leave those fields out still doubled 7 of 2,000 random races, and none
 The cost above was silent in one case that had been a conflict. [It is a conflict again](late-change-goes-to-a-similar-item.md).
 
 A second review was of the alignment without the converted fields. We played 1,500 random races on three items that differ only in such a field, in Go. An amendment changed the number of items in 27 without it, and in one with it.
-In 101 others [a change went to another item](amend-sends-a-change-to-another-item.md), as it did in 91 before. That is still open.
+In 101 others [a change went to another item](amend-sends-a-change-to-another-item.md), as it did in 91 before. That has a fix of its own.

@@ -5,10 +5,13 @@ In other races one pipe's length replaced another's. Of 1,500 random races on su
 
 **Cause.** The new app's cell names its items by ids that came from the wrong lengths. After the amendment no length matches, so the items are aligned by their other fields, in which the changed pipe is the least like its former self.
 
-**Fix.** None yet. We built one in Go, in `mergeItems`: if the base and the array have one length, and no converted value has changed places, the items take the base's ids by position. All 1,500 races then read rightly, and the vectors passed.
-But it breaks a case that needs no amendment. An old app swaps two parts and measures both again, and a late change to one then goes to the other, with no conflict.
-What is left to try is to pair by position only if the lens has been amended since the cell was written, and each pair is still alike. The fold does not know that yet, and the specification, TypeScript and the reference would have to change with it.
+**Fix.** The catalog still has the lens that an amendment replaced, so the fold asks what that would make of the present items. If a write's base fits that, its items are paired by those values, and the write is merged as if it had been made under the present lens (`model/threeway/amended.go`).
+Where a choice is left, the merge is a conflict: if the base fits both lenses, or if another item has come to have the values or the id that the changed one had. The specification, Go, TypeScript and the reference agree.
 
-**Test.** `TestAnAmendmentLeavesAChangeOnItsItemAmongThoseThatDifferOnlyInAConvertedField` in `model/lens/known_test.go` is expected to fail.
+To pair the items by position was tried first. It broke a case that needs no amendment, in which an old app swaps two parts and measures both again. To store in each cell which lens was in force would not do either, since a device that is offline goes on writing under the former one.
 
-**Cost.** None.
+**Test.** `model/lens/amended_test.go` has the story, and random races with removals, reversals, lengths that differ by the very factor of the mistake, and amendments in the middle. Of 3,000, 1,698 had read otherwise than under a right lens, 728 of them with no conflict. Now 126 do, and each has a conflict.
+The three stories of "items that have no key differ only in a converted field" are in `spec/vectors/lenses/items.yaml`. `lenstest.PipesHistory` compares Go with TypeScript and with the reference, which agreed on 400 histories each.
+
+**Cost.** After an amendment, 1,372 of those races have a conflict that a right lens would not have given, where 1,088 had. Each cell of an array whose lens has been amended runs that lens twice more for each former form of it. The SDK's core is about 1 KB larger.
+Forms are tried one lens at a time, so a write that was made under two wrong lenses, both since amended, is aligned as before. A write that missed nothing, and whose every converted value also fits the present lens, cannot be told from a later one.

@@ -168,7 +168,7 @@ func (k *contest) resolve(f *fold, cell *Set) (keeps func(*slot) bool, replaced 
 	t.writesBase = false
 	t.ours = t.write(t.base, k.own, ours)
 
-	after, clashed, byItems := t.mergeItems()
+	after, clashed, byItems := t.mergeAmended(base, ours)
 	kept := func(*slot) bool { return !clashed }
 	if !byItems {
 		best := t.choose()

@@ -9,7 +9,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // These tests show bugs that are still open. See the known issues in the README.
@@ -88,34 +87,6 @@ func TestAnItemWithNoKeyMovesOutOfABusyArrayThatAnotherHasLeft(t *testing.T) {
 	b.log(bo, lens.NamedOp{Op: "update", Collection: "parts", ID: other["id"].(string), Set: map[string]any{"job": "b"}}, false)
 	if b.race(40); b.move(t) {
 		must.KnownBug(t, "the move is rejected")
-	}
-}
-
-// Three pipes have no key, and differ only in their lengths. An old app changes the maker of the first, and a new app its colour.
-func TestAnAmendmentLeavesAChangeOnItsItemAmongThoseThatDifferOnlyInAConvertedField(t *testing.T) {
-	versions := func(divisor string) *lens.Translator {
-		return extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string, maker: string, colour: string, mm: int}}}}",
-			toCentimetres("jobs.parts", divisor)+", {extract: jobs.parts, into: parts, parent: job}")
-	}
-	d := &stockroom{State: lens.NewState(versions("1.0")), left: map[string][]lens.Departure{}}
-	write := func(op, maker string) {
-		pipe := func(maker string, mm int) any {
-			return map[string]any{"sku": "x", "maker": maker, "colour": "grey", "mm": mm}
-		}
-		job, _ := d.Get(1, "jobs", "a")
-		parts := []any{pipe(maker, 100), pipe("Acme", 200), pipe("Acme", 300)}
-		d.log(d.copy("cy", 1), lens.NamedOp{Op: op, Collection: "jobs", ID: "a", Set: map[string]any{"parts": parts}, Base: job}, false)
-	}
-	write("create", "Acme")
-	ana := d.copy("ana", 2)
-	write("update", "Bolt")
-	row := slices.DeleteFunc(ana.List(2, "parts"), func(row map[string]any) bool { return row["cm"] != 100.0 })[0]
-	d.log(ana, lens.NamedOp{Op: "update", Collection: "parts", ID: row["id"].(string), Set: map[string]any{"colour": "red"}, Base: row}, false)
-	want := []string{"x in a: 100 red", "x in a: 200 grey", "x in a: 300 grey"}
-	if got := measures(d.State); !slices.Equal(got, want) {
-		t.Errorf("before the amendment the pipes are %q", got)
-	} else if d.SetTranslator(versions("10.0")); !slices.Equal(measures(d.State), want) {
-		must.KnownBug(t, "the pipes are %q, with %d conflicts", measures(d.State), len(d.shown))
 	}
 }
 

@@ -24,7 +24,8 @@ type stockroom struct {
 	position uint64
 	left     map[string][]lens.Departure
 	shown    []lens.Conflict
-	refused  bool // it has rejected an edit that it could not relocate
+	stored   []lens.Conflict // those that have merged too
+	refused  bool            // it has rejected an edit that it could not relocate
 }
 
 func (d *stockroom) Departures(_ schema.Slot, id string) []lens.Departure { return d.left[id] }
@@ -43,7 +44,7 @@ func (d *stockroom) log(by *tablet, named lens.NamedOp, rejected bool) {
 
 func (d *stockroom) logAll(by *tablet, edit []lens.NamedOp, rejected bool) {
 	t := d.Translator()
-	ops := must.Get(t.ResolveIn(by.version, edit, by.State, true))
+	ops := must.Get(by.Translator().ResolveIn(by.version, edit, by.State, true))
 	d.position++
 	from := &lens.Origin{Seen: by.seen, Revision: t.Catalog().Revision(), Stamp: lens.Stamp{Position: d.position, Version: by.version, Author: by.name, Launch: 1}}
 	for i := range ops {
@@ -69,7 +70,7 @@ func (d *stockroom) logAll(by *tablet, edit []lens.NamedOp, rejected bool) {
 		for ; last < len(ops); last++ {
 			conflicts = d.ApplyOp(&ops[last], last, from, conflicts)
 		}
-		d.shown = append(d.shown, t.Unmerged(conflicts...)...)
+		d.shown, d.stored = append(d.shown, t.Unmerged(conflicts...)...), append(d.stored, conflicts...)
 	}
 }
 

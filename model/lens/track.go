@@ -177,8 +177,11 @@ func (t *trial) run(h *hop) {
 
 // follow returns the world after a tracked cell.
 func (t *trial) follow(base, ours any) world {
-	if present := t.at(t.before, t.own); !present.untranslated && t.own.converts(t.horizon) {
-		ours = threeway.Rebase(base, present.value, ours)
+	if !t.at(t.before, t.own).untranslated && t.own.converts(t.horizon) {
+		if change, amended := t.amend(base, ours); amended != nil {
+			t, base, ours = amended, change.Base, change.Ours
+		}
+		ours = threeway.Rebase(base, t.at(t.before, t.own).value, ours)
 	}
 	return t.write(t.before, t.own, ours)
 }

@@ -138,6 +138,8 @@ func (t *Translator) addSlots(v *schema.Version, graphs graphs) error {
 		up, down := &hop{from: consumed, to: introduced}, &hop{from: introduced, to: consumed}
 		if err := compileHops(l, up, down); err != nil {
 			return fmt.Errorf("lens %d: %w", i+1, err)
+		} else if err := t.compileFormer(v.Number, l, up, down); err != nil {
+			return fmt.Errorf("lens %d, before an amendment: %w", i+1, err)
 		}
 		up.findSources(l.Up)
 		down.findSources(l.Down)

@@ -25,6 +25,14 @@ func TestTheReferenceAgreesOnArrays(t *testing.T) {
 	}
 }
 
+func TestTheReferenceAgreesOnAlikeItemsAfterAnAmendment(t *testing.T) {
+	for seed := range uint64(30) {
+		if newWorld(t).play(lenstest.PipesHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 8)); t.Failed() {
+			t.Fatalf("with seed %d", seed)
+		}
+	}
+}
+
 func TestTheReferenceAgreesOnDisputedWrites(t *testing.T) {
 	for seed := range *histories {
 		for _, history := range []func(lenstest.Dice, int) []story.Step{lenstest.ItemsHistory, lenstest.WordsHistory} {
@@ -153,7 +161,7 @@ func (w *world) play(steps []story.Step) {
 			entries = append(entries, *step.Entry)
 		}
 	}
-	w.last = must.Get(reference.New(must.Get(schema.Replay(entries)).Versions()))
+	w.last = must.Get(reference.OfCatalog(entries))
 	for i := 0; i < len(steps) && !w.Failed(); i++ {
 		if steps[i].Do == story.Migrate {
 			w.migrate(steps[i])
@@ -172,7 +180,7 @@ func (w *world) migrate(step story.Step) {
 		before = w.compare()
 	}
 	must.Get(w.player.Do(step))
-	w.translator = must.Get(reference.New(w.catalog().Versions()))
+	w.translator = must.Get(reference.OfCatalog(w.catalog().Entries()))
 	after := w.compare()
 	for c := range before {
 		if !reflect.DeepEqual(before[c], after[c]) {

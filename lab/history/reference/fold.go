@@ -23,6 +23,7 @@ import (
 type Translator struct {
 	versions   map[uint32]*schema.Version
 	lenses     []lens               // oldest first
+	former     []lens               // that amendments have replaced, in that order
 	formulas   []formula            // oldest first
 	links      map[schema.Slot]bool // hold a parent's id in some version
 	shown      map[schema.Slot]bool // as a field, by some version
@@ -90,7 +91,28 @@ func compile(nodes []*expr.Node) (programs []*expr.Program, err error) {
 
 // Amended returns a translator that has v in place of the version with its number.
 func (t *Translator) Amended(v *schema.Version) (*Translator, error) {
-	return New(append(slices.Collect(maps.Values(t.versions)), v))
+	amended, err := New(append(slices.Collect(maps.Values(t.versions)), v))
+	if err == nil {
+		amended.former = slices.Concat(t.former, slices.DeleteFunc(slices.Clone(t.lenses), func(l lens) bool { return l.version != v.Number }))
+	}
+	return amended, err
+}
+
+// OfCatalog returns a translator for the versions of a catalog, which knows the lenses that its amendments have replaced.
+func OfCatalog(entries []schema.Entry) (*Translator, error) {
+	var published []*schema.Version
+	for _, e := range entries {
+		if e.Kind == schema.Publish {
+			published = append(published, e.Version)
+		}
+	}
+	t, err := New(published)
+	for _, e := range entries {
+		if err == nil && e.Kind != schema.Publish && e.Version != nil {
+			t, err = t.Amended(e.Version)
+		}
+	}
+	return t, err
 }
 
 // Version returns the version with this number, or nil.

@@ -155,6 +155,11 @@ func (t *Translator) family(c *cell, hop func(l lens, up bool)) []schema.Slot {
 
 // mergeItems returns the outcome by items, or nil if there is none.
 func (t *Translator) mergeItems(c *cell, base, before, ours slots) (after slots, clashed bool) {
+	change, before, isAmended := t.amend(c, before)
+	if isAmended {
+		base = t.writeWithin(before, c.slot, change.Base, c.horizon)
+		ours = t.writeWithin(base, c.slot, change.Ours, c.horizon)
+	}
 	theirs, renamed, remembered := maps.Clone(before), false, map[schema.Slot]schema.Slot{}
 	var converted []string
 	family := t.family(c, func(l lens, up bool) {
@@ -209,7 +214,43 @@ func (t *Translator) mergeItems(c *cell, base, before, ours slots) (after slots,
 	for memory, slot := range remembered {
 		after[memory] = after[slot]
 	}
-	return after, clashed
+	return after, clashed || change.InDoubt
+}
+
+// amend returns a cell's change as its author would have made it under the present lenses, and the record with the ids that the author knows.
+func (t *Translator) amend(c *cell, before slots) (change threeway.Amended, known slots, isAmended bool) {
+	var amendments []threeway.Amendment
+	ways := map[schema.Slot]func(any) any{c.slot: func(v any) any { return v }} // back to the cell's slot, with no memories
+	family := t.family(c, func(l lens, up bool) {
+		from, to := l.sides(up)
+		back := func(l lens, v any) any {
+			in, out := make([]any, len(to)), make([]any, len(from))
+			if in[0] = v; v != nil {
+				l.call(!up, in, out)
+			}
+			return ways[from[0]](out[0])
+		}
+		ways[to[0]] = func(v any) any { return back(l, v) }
+		for _, was := range t.former {
+			if l.Kind == schema.Itemwise && slices.Equal(was.Introduces, l.Introduces) && !(reflect.DeepEqual(was.Up, l.Up) && reflect.DeepEqual(was.Down, l.Down)) {
+				amendments = append(amendments, threeway.Amendment{Now: back(l, before[to[0]].value), Former: back(was, before[to[0]].value)})
+			}
+		}
+	})
+	change, known = threeway.Amend(c.base, before[c.slot].value, c.value, amendments), maps.Clone(before)
+	for _, slot := range family {
+		if items, _ := before[slot].value.([]any); t.slot(slot).Type.Keyed && change.IDs != nil && len(items) == len(change.IDs) {
+			renamed := before[slot]
+			items = slices.Clone(items)
+			for i, id := range change.IDs {
+				item := maps.Clone(items[i].(map[string]any))
+				item["id"], items[i] = id, item
+			}
+			renamed.value = items
+			known[slot] = renamed
+		}
+	}
+	return change, known, len(amendments) > 0
 }
 
 // destroys reports whether a contested cell removes or replaces something in another slot's items that its author cannot see.

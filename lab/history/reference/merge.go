@@ -707,7 +707,8 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 		return keeps(theirs, slot) || stays && !c.tracked() && slices.Contains(reads, slot)
 	}
 	if c.tracked() && t.memories(own, c.horizon) > 1 && !before[own].untranslated {
-		after = write(before, own, threeway.Rebase(c.base, before[own].value, c.value))
+		change, known, _ := t.amend(c, before)
+		after = write(known, own, threeway.Rebase(change.Base, known[own].value, change.Ours))
 	} else if c.tracked() || c.contested[own] == rebasing && same(before[own].value, c.base) {
 		after = write(before, own, c.value)
 	} else if merged, clashed := t.mergeItems(c, base, before, ours); merged != nil {

@@ -4,8 +4,10 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lens/story"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // ItemsHistory is a [History] of one array, in which each step is about its items, and each edit changes a few of them.
@@ -49,4 +51,69 @@ func (d Dice) changeItem(old, fresh []any) []any {
 	}
 	items = slices.Delete(items, at, at+1)
 	return choose(d, items, items, append(slices.Clip(items), old[at]))
+}
+
+// PipesHistory is a [History] of races on items that have no key, and differ only in a length. The lens that converts
+// that is amended on the way, and some edits are still made under the former one.
+func PipesHistory(d Dice, edits int) []story.Step {
+	g, divisor := &generator{Dice: d, catalog: schema.NewCatalog(), drafts: map[uint32][]draft{}}, "1.0"
+	g.drafts[1] = []draft{fixed(object{"create": "c", "fields": object{"rows": object{"type": "array", "of": object{"k": "string", "s": "string", "mm": "int"}}}})}
+	g.drafts[2] = []draft{func() object {
+		return object{"convert": "c.rows", "from": []any{"mm"}, "to": object{"cm": "number"}, "up": "double(mm) / " + divisor, "down": "int(cm * " + divisor + ")"}
+	}, fixed(object{"extract": "c.rows", "into": "rows", "parent": "owner"})}
+	g.publish(1, 0, nil)
+	g.publish(2, 1, nil)
+	former, table := g.translator, g.catalog.Version(1).Tables[0].Slot
+	slots := []schema.Slot{g.catalog.Version(1).Tables[0].Fields[0].Slot, g.catalog.Version(2).Tables[1].Fields[0].Slot}
+	for n := range edits {
+		if divisor = "10.0"; n == edits-2 || n > 0 && g.oneIn(edits) {
+			g.amendVersion(g.catalog.Version(2))
+		}
+		step := story.Step{Do: story.Edit, Version: uint32(1 + d(2)), Position: g.edits + 1, Author: choose(d, "ana", "bo", "cy"), Launch: 1, Revision: g.catalog.Revision()}
+		step.Seen = g.edits - min(max(g.edits, 1)-1, uint64(d(4)))
+		op, items := lens.Op{Kind: lens.Update, Table: table, ID: ids[0]}, []any{}
+		if n == 0 {
+			op.Kind, step.Version = lens.Create, 1
+			for _, mm := range choose(d, []float64{100, 200, 300}, []float64{100, 1000, 10000}, []float64{3000, 200, 300, 20}) {
+				items = append(items, map[string]any{"k": "x", "s": "x", "mm": mm})
+			}
+		}
+		set, base := lens.Set{Slot: slots[step.Version-1]}, value.Null
+		if n > 0 {
+			under := choose(d, former, g.translator)
+			base = story.BaseOf(under, story.ShownTo(&step, under, g.steps, table, op.ID), set.Slot)
+			items, _ = base.Decode().([]any)
+			name := choose(d, "k", "s", []string{"mm", "cm"}[step.Version-1])
+			fresh := map[string]any{name: choose[any](d, "a", "b", "c")}
+			if len(name) == 2 {
+				fresh[name] = float64(10 * (1 + d(9)))
+			}
+			if len(items) > 0 {
+				items = d.changeSome(items, fresh)
+			}
+		}
+		if set.Value, _ = value.Encode(items); n > 0 {
+			set.Base = value.MakeDiff(base, set.Value)
+		}
+		op.Sets = []lens.Set{set}
+		step.Ops, g.edits = []lens.Op{op}, g.edits+1
+		g.steps = append(g.steps, step)
+	}
+	return g.steps
+}
+
+// changeSome returns an array of objects in reverse, or with one of them removed or given some values.
+func (d Dice) changeSome(old []any, values map[string]any) []any {
+	at, items := d(len(old)), slices.Clone(old)
+	switch d(8) {
+	case 0:
+		return slices.Delete(items, at, at+1)
+	case 1:
+		slices.Reverse(items)
+	default:
+		item := maps.Clone(old[at].(map[string]any))
+		maps.Copy(item, values)
+		items[at] = item
+	}
+	return items
 }

@@ -194,8 +194,9 @@ func (g *generator) publish(number, parent uint32, steps []object) {
 }
 
 // amend draws new lens functions for a version. They are dropped if they would change its shape.
-func (g *generator) amend() {
-	v := choose(g.Dice, g.catalog.Versions()...)
+func (g *generator) amend() { g.amendVersion(choose(g.Dice, g.catalog.Versions()...)) }
+
+func (g *generator) amendVersion(v *schema.Version) {
 	if f, err := file(v.Number, v.Parent, g.redraw(v.Number)); err == nil {
 		if e, changed, err := migration.Amend(g.catalog, f); err == nil && changed {
 			_ = g.apply(e) // Amend has tried it

@@ -465,6 +465,47 @@ vectors:
   the field that an amendment has changed counts as kept:
     - v1 reads: {probes: [{name: north, make: Bolt, note: bent, cm: 200}]}
 ---
+about: items that have no key differ only in a converted field, whose lens is amended
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {make: string, note: string, cm: number}}}}]}
+  - version: 2
+    steps:
+      - {convert: c.probes, from: [cm], to: {m: number}, up: cm / 10.0, down: m * 10.0}
+      - {extract: c.probes, into: probes, parent: job}
+vectors:
+  a change that has raced stays on its item:
+    - v1 creates: {probes: [{make: Acme, note: new, cm: 100}, {make: Acme, note: new, cm: 200}, {make: Acme, note: new, cm: 300}]}
+    - ana goes offline
+    - v1 updates: {probes: [{make: Bolt, note: new, cm: 100}, {make: Acme, note: new, cm: 200}, {make: Acme, note: new, cm: 300}]}
+    - ana v2 updates probes/r~_srynj3: {note: worn}
+    - amend:
+        version: 2
+        steps:
+          - {convert: c.probes, from: [cm], to: {m: number}, up: cm / 100.0, down: m * 100.0}
+          - {extract: c.probes, into: probes, parent: job}
+    - v1 reads: {probes: [{make: Bolt, note: worn, cm: 100}, {make: Acme, note: new, cm: 200}, {make: Acme, note: new, cm: 300}]}
+  it does so though the items have changed places:
+    - v1 creates: {probes: [{make: Acme, note: new, cm: 100}, {make: Acme, note: new, cm: 200}, {make: Acme, note: new, cm: 300}]}
+    - ana goes offline
+    - v1 updates: {probes: [{make: Acme, note: new, cm: 300}, {make: Acme, note: new, cm: 200}, {make: Acme, note: new, cm: 100}]}
+    - ana v2 updates probes/r~_srynj3: {note: worn}
+    - amend:
+        version: 2
+        steps:
+          - {convert: c.probes, from: [cm], to: {m: number}, up: cm / 100.0, down: m * 100.0}
+          - {extract: c.probes, into: probes, parent: job}
+    - v1 reads: {probes: [{make: Acme, note: new, cm: 300}, {make: Acme, note: new, cm: 200}, {make: Acme, note: worn, cm: 100}]}
+  it does so though another item has come to read as that one did:
+    - v1 creates: {probes: [{make: Acme, note: new, cm: 100}, {make: Acme, note: new, cm: 1000}]}
+    - v2 updates probes/r~_srynj3: {note: worn}
+    - amend:
+        version: 2
+        steps:
+          - {convert: c.probes, from: [cm], to: {m: number}, up: cm / 100.0, down: m * 100.0}
+          - {extract: c.probes, into: probes, parent: job}
+    - v1 reads: {probes: [{make: Acme, note: worn, cm: 100}, {make: Acme, note: new, cm: 1000}]}
+---
 about: an old app has removed a converted item that has no key, and then added one much like it
 bases: true
 migrations:

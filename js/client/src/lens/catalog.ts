@@ -247,6 +247,8 @@ export interface Era {
   texts?: Record<Slot, TextLens | undefined>;
   /** The keys of the lenses over items, likewise. */
   keys?: Record<Slot, string | undefined>;
+  /** Every form that each of those has had, oldest first. */
+  forms?: Record<Slot, Lens[]>;
 }
 
 /**
@@ -277,19 +279,22 @@ export class Catalog {
         this.versions.set(number, published ? { ...published, ...functionsOf(version) } : version);
       }
       if (kind === "retire") this.retired.add(number);
-      let { head, latest, units, keys, texts } = this.eras.at(-1)!;
+      let { head, latest, units, keys, texts, forms } = this.eras.at(-1)!;
       for (const lens of version?.lenses ?? []) {
         if (lens.units) units = { ...units, [lens.introduces[0]]: lens.units };
         const lowest = Math.min(...lens.introduces);
         if (lens.text || texts?.[lowest]) texts = { ...texts, [lowest]: lens.text };
-        if (lens.items) keys = { ...keys, [lens.introduces[0]]: lens.items.key };
+        if (!lens.items) continue;
+        const [slot] = lens.introduces;
+        keys = { ...keys, [slot]: lens.items.key };
+        forms = { ...forms, [slot]: [...(forms?.[slot] ?? []), lens] };
       }
       if (kind === "publish") head = latest = number;
       for (const v of kind === "rollback" ? this.versions.values() : []) {
         if (v.number === number || this.withdrawn.has(v.parent)) this.withdrawn.add(v.number);
         if (!this.withdrawn.has(v.number)) head = v.number;
       }
-      this.eras.push({ head, latest, units, keys, texts });
+      this.eras.push({ head, latest, units, keys, texts, forms });
     }
   }
 

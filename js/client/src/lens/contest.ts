@@ -8,6 +8,7 @@
 // section 8, has the rules.
 
 import { equal } from "../data.js";
+import { amend, type Amended } from "./amended.js";
 import { MAX_SLOTS, type Slot, type Value } from "./catalog.js";
 import { applyDiff } from "./diff.js";
 import { mergeChanges, REBASING } from "./rebase.js";
@@ -97,10 +98,13 @@ export class Contest {
     this.before = this.save();
     const base = applyDiff(cell.base!, cell.value);
     if (this.ownRule === TRACKING) {
-      const present = this.before.get(own)!;
-      const rebases = !present.untranslated && converts(own, cell.horizon!);
-      const value = rebases ? rebase(base, present.value, cell.value) : cell.value;
-      this.leave(this.write(this.before, own, value));
+      const rebases = !this.before.get(own)!.untranslated && converts(own, cell.horizon!);
+      const [change, before] = (rebases && this.amend(base)) || [
+        { base, ours: cell.value },
+        this.before,
+      ];
+      const value = rebases ? rebase(change.base, before.get(own)!.value, change.ours) : cell.value;
+      this.leave(this.write(before, own, value));
       return () => false;
     }
     if (this.ownRule === REBASING && equal(this.before.get(own)!.value, base)) {
@@ -119,7 +123,7 @@ export class Contest {
     this.writesBase = false;
     this.ours = this.write(this.base, own, cell.value);
 
-    const [merged, clashed] = this.mergeItems() ?? [];
+    const [merged, clashed] = this.mergeItems(base) ?? [];
     const best = merged ? undefined : this.choose();
     const added = best && this.inFractions(best.after);
     this.leave(merged ?? added ?? best!.after);
@@ -284,13 +288,16 @@ export class Contest {
    * Merges an array whose items have ids, in every slot that holds them, so that each side keeps what only
    * its own version can show. It gives nothing unless those slots are all that is contested.
    */
-  private mergeItems(): [after: World, clashed: boolean] | undefined {
-    const { own, cell, before, base, ours } = this;
+  private mergeItems(seen: Value): [after: World, clashed: boolean] | undefined {
+    const { own, cell } = this;
     const hops = own.def.type.of ? this.family() : [];
     const family = [own, ...hops.map(({ to }) => to[0])];
     const starts = cell.contested!.map(([slot]) => family.find((node) => node.slot === slot));
     const keyed = starts.find((node, i) => node?.def.type.keyed && cell.contested![i][1] === SET);
     if (!keyed || hops.length === 0 || starts.includes(undefined)) return undefined;
+    const [change, before] = this.amend(seen) ?? [undefined, this.before];
+    const base = change ? this.write(before, own, change.base) : this.base;
+    const ours = change ? this.write(base, own, change.ours) : this.ours;
     let theirs: World = new Map(before);
     // An amendment changes the converted fields too, so the items that are left are aligned once more without those.
     const converted = hops.flatMap(({ items, from, to }) => {
@@ -309,7 +316,7 @@ export class Contest {
       // Until a newer app writes, an item's id changes with its content. So theirs are given the ids that our author saw.
       const [older, memory] = to.map((node) => before.get(node)!);
       if (items?.dropsIds && memory.value === null && !older.untranslated) {
-        theirs = this.withIdsOf(this.write(base, to[0], older.value), family);
+        theirs = this.withIdsOf(before, this.write(base, to[0], older.value), family);
         isGuess = false;
       }
     }
@@ -334,16 +341,50 @@ export class Contest {
     // This write settles any item on which the slots disagree.
     after = this.write(after, objects[0], after.get(objects[0])!.value);
     for (const { from, to } of hops) if (from[1]) after.set(from[1], after.get(to[0])!);
-    return [after, clashed];
+    return [after, clashed || !!change?.inDoubt];
+  }
+
+  /**
+   * Returns the cell's change as its author would have made it under the present lenses, and the record with the
+   * ids that the author knows. It gives nothing if no lens of the family has been amended.
+   */
+  private amend(base: Value): [Amended, World] | undefined {
+    const { own, cell } = this;
+    const hops = this.family();
+    const bringBack = (hop: Hop | undefined, form: number) => {
+      let value = this.before.get(hop!.to[0])!.value;
+      for (; hop && Array.isArray(value); form = 0) {
+        const [near]: SlotNode[] = hop.from;
+        value = hop.backs[form]([value])[0] as Value;
+        hop = hops.find(({ to }) => to[0] === near);
+      }
+      return value;
+    };
+    const amendments = hops.flatMap((hop) =>
+      hop.backs.slice(1).map((_, i): [Value, Value] => [bringBack(hop, 0), bringBack(hop, i + 1)]),
+    );
+    if (amendments.length === 0) return undefined;
+    const before = new Map(this.before);
+    const change = amend(base, before.get(own)!.value, cell.value, amendments);
+    for (const node of [own, ...hops.map(({ to }) => to[0])]) {
+      const state = before.get(node)!;
+      const items = state.value as Fields[] | null;
+      if (!node.def.type.keyed || !change.ids || items?.length !== change.ids.length) continue;
+      before.set(node, {
+        ...state,
+        value: items.map((item, i) => ({ ...item, id: change.ids![i] })),
+      });
+    }
+    return [change, before];
   }
 
   /**
    * Returns the record before the cell, with the ids that its items have in another world. They take
    * nothing else from that, since it may show what a rejected edit wrote.
    */
-  private withIdsOf(other: World, family: SlotNode[]): World {
+  private withIdsOf(before: World, other: World, family: SlotNode[]): World {
     for (const node of family) {
-      const [items, ids] = [this.before, other].map((w) => w.get(node)!.value as Fields[] | null);
+      const [items, ids] = [before, other].map((w) => w.get(node)!.value as Fields[] | null);
       if (!Array.isArray(items) || items.length !== (ids?.length ?? 0)) continue;
       const value = node.def.type.keyed
         ? items.map((item, i) => ({ ...item, id: ids![i].id ?? null }))

@@ -2,6 +2,7 @@
 
 import {
   MAX_SLOTS,
+  type Era,
   type Slot,
   type SlotDef,
   type TextLens,
@@ -90,6 +91,8 @@ export interface Hop {
   readonly expressions?: Node[];
   /** What `run` runs, in a lens over items. */
   readonly items?: Direction;
+  /** The way back: as it is, and then, in a lens over items, as it was before each amendment. */
+  readonly backs: LensFunction[];
   /** Is set if `run` cuts a text into parts. */
   readonly cuts?: TextLens;
   /** The lowest slot that its lens introduces. */
@@ -102,7 +105,7 @@ interface Edge {
 }
 
 /** Compiles the slots of some versions, which are oldest first. */
-export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
+export function compileSlots(versions: Version[], forms?: Era["forms"]): Map<Slot, SlotNode> {
   const nodes = new Map<Slot, SlotNode>();
   const edges: Edge[] = [];
   const lookUp = (slots: Slot[]) => slots.map((slot) => nodes.get(slot)!);
@@ -117,6 +120,9 @@ export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
       const [older, newer] = [lookUp(lens.consumes), lookUp(lens.introduces)];
       const items = lens.items && itemwise(lens, older[0].def.type, newer[0].def.type);
       const [up, down] = items?.map(({ run }) => run) ?? functions(lens);
+      const former = ((items && forms?.[lens.introduces[0]]) || [])
+        .filter((was) => !equal([was.up, was.down], [lens.up, lens.down]))
+        .map((was) => itemwise(was, older[0].def.type, newer[0].def.type));
       newer[0].altered = lens.kind === "alter";
       newer[0].units = lens.units;
       for (const node of newer) node.amendable = !node.altered || older[0].amendable;
@@ -127,6 +133,7 @@ export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
           from: older,
           to: newer,
           run: up,
+          backs: [down, ...former.map(([, back]) => back.run)],
           lens: Math.min(...lens.introduces),
           cuts: lens.kind === "split" ? lens.text : undefined,
           ...(items ? { items: items[0] } : { expressions: lens.up }),
@@ -135,6 +142,7 @@ export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
           from: newer,
           to: older,
           run: down,
+          backs: [up, ...former.map(([back]) => back.run)],
           lens: Math.min(...lens.introduces),
           cuts: lens.kind === "merge" ? lens.text : undefined,
           ...(items ? { items: items[1] } : { expressions: lens.down }),

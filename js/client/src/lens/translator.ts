@@ -62,7 +62,7 @@ export class Translator {
     private readonly eras: readonly Era[] = [{ head: 0, latest: 0 }],
   ) {
     const oldestFirst = [...versions].sort((a, b) => a.number - b.number);
-    this.nodes = compileSlots(oldestFirst);
+    this.nodes = compileSlots(oldestFirst, eras.at(-1)!.forms);
     this.deletions = new Deletions(oldestFirst);
     const formulas = (this.formulas = new Formulas(this.nodes, oldestFirst));
     const all = oldestFirst.flatMap((v) => v.narrows ?? []);

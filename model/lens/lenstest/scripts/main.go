@@ -51,6 +51,9 @@ func main() {
 		script, err = lenstest.Answered(fmt.Sprintf("seed %d, items %d", *seed, i), lenstest.ItemsHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, editsPerScript/16))
 		check(err)
 		check(encoder.Encode(script))
+		script, err = lenstest.Answered(fmt.Sprintf("seed %d, pipes %d", *seed, i), lenstest.PipesHistory(rand.New(rand.NewPCG(*seed, uint64(i))).IntN, 8))
+		check(err)
+		check(encoder.Encode(script))
 		history := lenstest.ItemsHistory
 		if i%2 == 1 {
 			history = lenstest.WordsHistory

@@ -1,0 +1,91 @@
+package lens
+
+import (
+	"reflect"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/itemwise"
+	"github.com/shapeshift-sync/shapeshift/model/threeway"
+)
+
+// A write to converted items may have been made under a lens that has since been amended, even if it is logged after the
+// amendment. So a lens over items keeps its former functions, and a merge asks which of them the write's base fits.
+
+// compileFormer gives both directions of a lens over items the functions that amendments have replaced, oldest first.
+func (t *Translator) compileFormer(version uint32, l *schema.Lens, up, down *hop) error {
+	for _, e := range t.catalog.Entries() {
+		if e.Version == nil || e.Number != version || l.Items == nil {
+			continue
+		}
+		for _, was := range e.Version.Lenses {
+			if !slices.Equal(was.Introduces, l.Introduces) || reflect.DeepEqual(was.Up, l.Up) && reflect.DeepEqual(was.Down, l.Down) {
+				continue
+			}
+			forth, back, err := itemwise.Compile(&was, up.from[0].def.Type, up.to[0].def.Type)
+			if err != nil {
+				return err
+			}
+			up.former, down.former = append(up.former, forth.Run), append(down.former, back.Run)
+		}
+	}
+	return nil
+}
+
+// amendments returns what the items beyond each amended lens of the family come to in the cell's slot, now and formerly.
+func (t *trial) amendments() (all []threeway.Amendment) {
+	bringBack := func(h *hop, run function) any {
+		v, _ := t.at(t.before, h.to[0]).value.([]any)
+		for v != nil {
+			in, out := make([]any, len(h.to)), make([]any, len(h.from))
+			in[0] = v
+			run(in, out)
+			earlier := t.own.route[:slices.Index(t.own.route, h)]
+			i := slices.IndexFunc(earlier, func(nearer *hop) bool { return nearer.to[0] == h.from[0] })
+			if v, _ = out[0].([]any); i < 0 {
+				break
+			}
+			h, run = earlier[i], earlier[i].back.run
+		}
+		return v
+	}
+	for _, h := range t.own.route {
+		for i := 0; i < len(h.former) && slices.Contains(t.items, h.to[0]); i++ {
+			all = append(all, threeway.Amendment{Now: bringBack(h, h.back.run), Former: bringBack(h, h.back.former[i])})
+		}
+	}
+	return all
+}
+
+// amend returns the cell's change as its author would have made it under the present lenses, and a trial of the record with
+// the ids that the author knows. That is nil if no lens of the family has been amended.
+func (t *trial) amend(base, ours any) (threeway.Amended, *trial) {
+	amendments := t.amendments()
+	if len(amendments) == 0 {
+		return threeway.Amended{}, nil
+	}
+	change, amended := threeway.Amend(base, t.at(t.before, t.own).value, ours, amendments), *t
+	amended.before = slices.Clone(t.before)
+	for _, s := range t.items {
+		if items, _ := t.at(t.before, s).value.([]any); s.def.Type.Keyed && change.IDs != nil && len(items) == len(change.IDs) {
+			items = slices.Clone(items)
+			for i, id := range change.IDs {
+				items[i] = withID(items[i], id)
+			}
+			amended.before[slices.Index(t.from, s)].value = items
+		}
+	}
+	return change, &amended
+}
+
+// mergeAmended is [trial.mergeItems] for that change.
+func (t *trial) mergeAmended(base, ours any) (after world, clashed, ok bool) {
+	change, amended := t.amend(base, ours)
+	if amended == nil {
+		return t.mergeItems()
+	}
+	amended.base = t.write(amended.before, t.own, change.Base)
+	amended.ours = t.write(amended.base, t.own, change.Ours)
+	after, clashed, ok = amended.mergeItems()
+	return after, clashed || change.InDoubt, ok
+}

@@ -1,0 +1,126 @@
+package lens_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+)
+
+// pipes returns the lenses of jobs whose parts have no key, with each divisor as an amendment of the one before.
+func pipes(divisors ...string) *lens.Translator {
+	steps := func(divisor string) string {
+		return toCentimetres("jobs.parts", divisor) + ", {extract: jobs.parts, into: parts, parent: job}"
+	}
+	c := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string, maker: string, colour: string, mm: int}}}}", steps(divisors[0])).Catalog()
+	for _, divisor := range divisors[1:] {
+		entry, _, err := migration.Amend(c, must.Get(migration.Parse("test.yaml", fmt.Appendf(nil, "{version: 2, steps: [%s]}", steps(divisor)))))
+		c = must.Get(c.Apply(must.Get(entry, err)))
+	}
+	return must.Get(lens.New(c))
+}
+
+// Three pipes have no key, and differ only in their lengths. An old app changes the maker of the first, and a new app its colour.
+func TestAnAmendmentLeavesAChangeOnItsItemAmongThoseThatDifferOnlyInAConvertedField(t *testing.T) {
+	d := &stockroom{State: lens.NewState(pipes("1.0")), left: map[string][]lens.Departure{}}
+	write := func(op, maker string) {
+		pipe := func(maker string, mm int) any {
+			return map[string]any{"sku": "x", "maker": maker, "colour": "grey", "mm": mm}
+		}
+		job, _ := d.Get(1, "jobs", "a")
+		parts := []any{pipe(maker, 100), pipe("Acme", 200), pipe("Acme", 300)}
+		d.log(d.copy("cy", 1), lens.NamedOp{Op: op, Collection: "jobs", ID: "a", Set: map[string]any{"parts": parts}, Base: job}, false)
+	}
+	write("create", "Acme")
+	ana := d.copy("ana", 2)
+	write("update", "Bolt")
+	row := slices.DeleteFunc(ana.List(2, "parts"), func(row map[string]any) bool { return row["cm"] != 100.0 })[0]
+	d.log(ana, lens.NamedOp{Op: "update", Collection: "parts", ID: row["id"].(string), Set: map[string]any{"colour": "red"}, Base: row}, false)
+	want := []string{"x in a: 100 red", "x in a: 200 grey", "x in a: 300 grey"}
+	if got := measures(d.State); !slices.Equal(got, want) {
+		t.Errorf("before the amendment the pipes are %q", got)
+	} else if d.SetTranslator(pipes("1.0", "10.0")); !slices.Equal(measures(d.State), want) {
+		t.Errorf("the pipes are %q, with %d conflicts", measures(d.State), len(d.shown))
+	}
+}
+
+// playPipes has tablets of both versions race on pipes that differ only in their lengths, of which one may be ten times another.
+// What they do does not depend on what the lens shows them. The server has the second translator from some point on.
+func playPipes(first, second *lens.Translator, seed uint64) (d *stockroom, story []string) {
+	random := rand.New(rand.NewPCG(seed, 9820))
+	d = &stockroom{State: lens.NewState(first), left: map[string][]lens.Departure{}}
+	var parts []any
+	for _, mm := range [][]int{{100, 200, 300}, {100, 1000, 10000}, {3000, 200, 300, 20}}[seed%3] {
+		parts = append(parts, map[string]any{"sku": "x", "maker": "Acme", "colour": "grey", "mm": mm})
+	}
+	d.log(d.copy("office", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "a", Set: map[string]any{"parts": parts}}, false)
+	tablets := []*tablet{d.copy("ana", 2), d.copy("bo", 2), d.copy("cy", 1), d.copy("di", 1)}
+	for n := range 2 + random.IntN(4) {
+		if random.IntN(6) == 0 {
+			d.SetTranslator(second)
+			story = append(story, "the lens is amended")
+		}
+		who := random.IntN(len(tablets))
+		if random.IntN(3) == 0 {
+			tablets[who] = d.copy(tablets[who].name, tablets[who].version)
+		}
+		by := tablets[who]
+		job, _ := by.Get(1, "jobs", "a")
+		parts, action := slices.Clone(asArray(job["parts"])), random.IntN(8)
+		if len(parts) == 0 {
+			break
+		}
+		i, set := random.IntN(12)%len(parts), map[string]any{[]string{"maker", "colour"}[action%2]: fmt.Sprint(n)}
+		if action < 2 {
+			set = []map[string]any{{"mm": 70 * (n + 11)}, {"cm": 31 + n}}[by.version-1]
+		}
+		story = append(story, fmt.Sprint(by.name, ", who has seen ", by.seen, ", does ", action, " to ", parts[i], " with ", set, " at ", d.position+1))
+		if by.version == 2 {
+			mm := parts[i].(map[string]any)["mm"].(float64)
+			if by.Translator() == second {
+				mm /= 10
+			}
+			row := slices.DeleteFunc(by.List(2, "parts"), func(row map[string]any) bool { return row["cm"] != mm })[0]
+			named := lens.NamedOp{Op: "update", Collection: "parts", ID: row["id"].(string), Set: set, Base: row}
+			if action == 2 {
+				named.Op, named.Set = "delete", nil
+			}
+			d.log(by, named, false)
+			continue
+		}
+		if action == 2 {
+			parts = slices.Delete(parts, i, i+1)
+		} else if action == 3 {
+			slices.Reverse(parts)
+		} else {
+			part := maps.Clone(parts[i].(map[string]any))
+			maps.Copy(part, set)
+			parts[i] = part
+		}
+		d.log(by, lens.NamedOp{Op: "update", Collection: "jobs", ID: "a", Set: map[string]any{"parts": parts}, Base: job}, false)
+	}
+	d.SetTranslator(second)
+	return d, story
+}
+
+// Where the two differ, there must be a conflict.
+func TestAfterAnAmendmentRacesOnAlikeItemsReadAsIfTheLensHadBeenRight(t *testing.T) {
+	t.Parallel()
+	wrong, amended, right := pipes("1.0"), pipes("1.0", "10.0"), pipes("10.0")
+	for seed := range uint64(300) {
+		d, story := playPipes(wrong, amended, seed)
+		model, _ := playPipes(right, right, seed)
+		got, _ := d.Get(1, "jobs", "a")
+		want, _ := model.Get(1, "jobs", "a")
+		if fmt.Sprint(got) != fmt.Sprint(want) && len(amended.Unmerged(d.stored...)) == 0 {
+			t.Errorf("seed %d: %v with no conflict, want %v\n%s", seed, got, want, strings.Join(story, "\n"))
+		}
+	}
+}
