@@ -10,3 +10,5 @@ When [an array was written afresh](amend-misses-a-moved-item.md), the same befel
 **Test.** `TestAnAmendmentRepairsAMovedItemThatTwoLensesConvert` in `model/lens/restate_test.go`. We also played 100 random histories of three versions, with and without ids, under the wrong lens and the right one. Ten had differed after the amendment, and none does.
 
 **Cost.** Behind several such lenses, each blank fold is repeated for each lens, so the steps of a relocation run out sooner. A lens that fails on null makes its fold of no use, and that fold is then passed over.
+
+**Review.** We put three lenses in a row and amended each in turn, after 360 random histories in which the three newer versions moved and measured one part, with an id and without. Each read as it did under lenses that had been right, and no record had a note. These histories had no races.

@@ -14,3 +14,6 @@ The same random histories found two more faults. A move of a removed item, on to
 
 **Cost.** If a namesake does take the id of a removed item, a late change to the removed one is rejected, where it used to bring that back with a conflict. If the two have equal values, the change reaches the namesake.
 Where no two items share an id, a late change is rejected only if its item was removed from its record, moved back there and changed, all unseen.
+
+**Review.** We played 6,000 random histories of parts with ids of their own, which an old app cut and pasted while new apps moved and changed them. None that had no conflict and no rejection lost a change or doubled a part. Eight of those ended with a suffix, and we did not trace them. In 246 the server rejected an edit, so the cost above is not rare where old apps move items.
+On a real node, two new apps and an old one of the TypeScript SDK played 201 random offline histories twice: with two parts that share an id, and with two that do not. In 125 a part ended with a suffix. The two agreed on the device after each edit and on every device at the end, and nothing was rejected.

@@ -24,3 +24,5 @@ A parted move behind a converting lens takes one more proposal, and a read for e
 **Review.** This was of the first part of the fix. Its test of jobs that move together fails if no notes are carried. By reading, the notes share the move's 4 MiB, and every replica stores the same ones, since they come in the command. Notes that do not fit are dropped with no word, and those that do leave less room for marks. We tested neither limit.
 Late moves out of arrays of up to 0.9 MiB went through with their claims. Four things broke. [A write to another array was taken for a claim, and lost](write-is-taken-for-a-claim.md). [A forged base reached the log](claim-logs-a-forged-base.md).
 [A late removal could still miss its item in silence](late-removal-misses-a-strayed-item.md). Those three are fixed. [The notes kept the ids of an erased array's items](moved-item-id-outlives-its-array.md), which is fixed in part.
+
+A second review was of the joined and the parted writes. We played 2,322 random stories, in which three jobs went between three spaces up to five times, returns included, before, between and after a late move and a rival's move, removal or change. Each ended rightly, or with a conflict or a rejection. They had no converting lens, so the question to another space has not been reviewed.

@@ -11,3 +11,5 @@ So it is in their first space, and in a second to which both have gone. In the s
 **Test.** `TestALateMoveOfAnItemFollowsARecordThatHasComeBack` in `internal/shard/space/items_away_test.go`. Either job or both come back, in their first space or their second, with and without a race.
 
 **Cost.** None. The writes still part, so a race has [the outcomes of any parted move](item-move-is-split-between-spaces.md).
+
+**Review.** We played 2,322 random stories, in which three jobs went between three spaces up to five times, returns included, before, between and after a late move and a rival's move, removal or change. None ended with a part doubled, missing or without its change unless there was a conflict or a rejection. A move that nobody had raced for its item was always applied, with no conflict. We did not try namesakes of the jobs.

@@ -10,3 +10,5 @@ A review of [the count of removals](old-change-goes-to-a-similar-item.md) found 
 **Test.** `TestAnOldRemovalDoublesNoItemForAWriterWithNoCursor` in `model/lens/removals_test.go`.
 
 **Cost.** Such a write is still a conflict, although it loses nothing. If the item really was replaced, the change goes to the replacement, with that conflict.
+
+**Review.** We sent the change with no cursor after two earlier removals by an old app or a new one, with and without a converting lens. The part was never doubled, and had the change. Where it had really been replaced, the change went to the replacement with a conflict, as the cost says. We did not try an op that is made again.

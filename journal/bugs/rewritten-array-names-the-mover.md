@@ -7,7 +7,10 @@ A review of [the fix that writes arrays afresh](amend-misses-a-moved-item.md) fo
 
 **Fix.** None yet for an array that must be written afresh. The rewrite now waits until a fold takes a sixteenth of a relocation's steps, or until the array has taken half of what a rule that reads it can read. In a run of 24 moves there had been 18 rewrites, and there is now one.
 
-We also ran with no rewrite at all. Every loser is then told, but an amendment stops repairing at the 39th move, which leaves wrong data, and a rule holds the tenth. To name the right loser, a new cell would have to keep each dropped write's stamp and value, which are what the rewrite is meant to drop.
+We also ran with no rewrite at all. Every loser is then told, but an amendment stops repairing at the 39th move, which leaves wrong data, and a rule holds the tenth.
+
+We then let the emptying keep the cells of each other writer's last edit. That alone told nobody, since the cells of the rewrite end the earlier claims in a chained conflict. With those cells ending no claims either, Bo was told after 25 and 30 moves, also if he had made a second edit.
+That was built only in Go. It changes what Apply does, so the specification, TypeScript and the reference must change with it, and it has not been run against the other tests. Each writer would also keep a cell, so an array with dozens of writers would no longer shrink.
 
 **Test.** `TestTheAuthorOfALostValueIsToldAlthoughItemsHaveMovedInBesideIt` in `model/lens/restate_test.go`. `TestTheAuthorOfALostValueIsToldAlthoughItsArrayWasWrittenAfresh` in `model/lens/known_test.go` is expected to fail.
 

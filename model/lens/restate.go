@@ -291,7 +291,7 @@ func (r *relocation) restateIn(c copying, far *slot, written func(itemAt) any) b
 	}
 	if same(base, ours) || !r.spend(alignSteps*weigh(ours)) {
 		return !r.isSpent()
-	} else if r.crowdsRules(c) && !r.mayRewrite(c) {
+	} else if r.crowdsRules(c) && (!r.mayRewrite(c) || r.outgrowsRules(c, ours)) {
 		return false
 	}
 	op, after := r.restatement(c, arraySet(far, base, ours)), record.Clone()
@@ -340,6 +340,11 @@ func (r *relocation) crowdsRules(c copying) bool {
 	limit := r.RuleLimit(c.record.table, c.write.slot.id)
 	array := Record{Cells: slices.DeleteFunc(slices.Clone(r.record(c.record).Cells), func(cell Cell) bool { return !c.write.slot.sets(r.slot(cell.Slot)) })}
 	return limit > 0 && array.Weight() > limit/2
+}
+
+// outgrowsRules reports whether an array would crowd a rule even if it were written afresh, once on each side of its lenses.
+func (r *relocation) outgrowsRules(c copying, items []any) bool {
+	return encodeArray(items).Weight()*(1+len(r.beyondConversions(c.write.slot))) > r.RuleLimit(c.record.table, c.write.slot.id)/2
 }
 
 // mayRewrite reports whether an array may be written afresh. The new cells are the mover's, whose later edits would take them

@@ -501,6 +501,22 @@ func TestRestatementsLeaveRoomForARuleToReadTheirArray(t *testing.T) {
 	}
 }
 
+// Job b may be written afresh, but comes to have so many parts that a rule could not read it on both sides of the lens.
+func TestAnArrayThatIsWrittenAfreshLeavesRoomForARuleToReadIt(t *testing.T) {
+	t.Parallel()
+	var parts []any
+	for n := range 38 {
+		parts = append(parts, map[string]any{"id": fmt.Sprint(n), "mm": 200})
+	}
+	d := startMeasuredDepot(t, parts...)
+	d.publishRules(`{name: count, collection: inspections, on: update, allow: "size(after.parts) <= 100"}`)
+	for n := range parts {
+		if code := d.sendNew(ana, d.lowered(moving(fmt.Sprint(n), "b"))); code != "" {
+			t.Fatalf("the verdict on move %d is %q: %s", n, code, d.keptIn(crew)[0].Reason)
+		}
+	}
+}
+
 // Bo has moved the part first. Ana's move then takes it from his job, and has nothing left to write in its first.
 func TestARuleDoesNotJudgeAWriteThatARelocationHasEmptied(t *testing.T) {
 	d := startDepot(t, part("p", ""))
