@@ -804,7 +804,7 @@ The expected failure `TestAnItemThatGainedASuffixComesBackOnce` passed, because 
 Three parts is the right number, since this story removes no other. With unique ids there are three, because the last edit is rejected. So a rejection would still satisfy the test, as it did the old one, and whoever sees it pass should check why.
 
 `TestAnAmendmentLeavesAChangeOnItsItemAmongThoseThatDifferOnlyInAConvertedField` is no longer an expected failure. It used to swap in a second catalog, and now makes a real amendment, since [its fix](bugs/amend-sends-a-change-to-another-item.md) reads the former lens. Without the fix it fails in that form too.
-The reference is now given a catalog's former lenses, and calls `threeway.Amend` as the product does, so it does not check that function. The random races against a right lens do. The SDK's core may now take 136,000 bytes, which is weaker. That fix took it to 135,245. This has not had a second reader.
+The reference is now given a catalog's former lenses, and calls `threeway.Amend` as the product does, so it does not check that function. The random races against a right lens do. The SDK's core may now take 137,000 bytes, which is weaker. That fix took it to 136,084. This has not had a second reader.
 
 ## Devices make namesakes in the run of restores
 
