@@ -212,6 +212,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An amendment moved a new repair to the other side of a partition](amend-moves-created-record.md)
 - [An amendment moved a new repair to the jobs, because it had since been given a part](amend-moves-record-whose-pin-lapsed.md)
 - [An amendment moved a new repair, if the condition read a formula or other records](amend-moves-record-with-wider-condition.md)
+- [An amendment sends a change to another item, if items differ only in a converted field](amend-sends-a-change-to-another-item.md)
 - [An amendment that asked for another field moved a new repair which had been given a part](amend-to-another-field-moves-record.md)
 - [An amendment could change which cells a write to an array leaves](amendment-changes-array-cells.md)
 - [An upgrade stranded the pending edits of an app whose migrations had not changed](array-steps-change-fingerprints.md)
@@ -621,6 +622,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A record could move without the rules having judged it](returning-record-moves-unjudged.md)
 - [A word that a held edit removed is there twice if its author has typed it again](retyped-word-stays-twice.md)
 - [A late removal of an item did nothing, after an old app had brought the item back](revived-item-loses-its-id.md)
+- [An array that was written afresh still grew too large for a rule to read](rewritten-array-outgrows-a-rule.md)
 - [An addition lost its remainder behind a lens that rounds to fives](rounding-lens-is-not-noticed.md)
 - [A rule on deleting a part guards nothing](rule-on-part-guards-nothing.md)
 - [A rule refused the move of an item because of an op that the server had added](rule-refuses-a-restatement.md)
@@ -716,7 +718,6 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 Each file says what was tried, or why no fix is possible. A few bugs above were fixed only in part, and the README lists what is left of those too.
 
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
-- [An amendment sends a change to another item, if items differ only in a converted field](amend-sends-a-change-to-another-item.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
