@@ -836,3 +836,8 @@ The reference also demands [the conflict of a retry whose words adjoin later one
 ## The size of the core, after the fixes for cents and for adjoining words
 
 The core may now take 135,000 bytes, which is weaker. [These](bugs/addition-in-cents-loses-one.md) [fixes](bugs/retried-word-beside-a-later-one.md) took it to about 134,300.
+
+## The reference knows who changed each item
+
+It allows a conflict with the author of an unseen change to the item that a write changes, and demands it if the write merged at once and the record has had under 16 such writes.
+It no longer demands one with a writer who has not changed a field that the write changes, if the write meets somebody else's change or is on top of a pending edit. That is weaker, and is what [the fix](bugs/loser-of-an-item-is-not-told.md) is for. It has not had a second reader.

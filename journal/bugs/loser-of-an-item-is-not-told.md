@@ -4,8 +4,11 @@
 
 **Cause.** The array is one value, and Cy's write had seen Ana's, so it replaced her cell. A conflict names the writers of the cells that the winner had missed, and no cell says who last changed each item.
 
-**Fix.** None yet. P12 calls for Ana to be told. Cy has lost nothing.
+**Fix.** Each write to such an array leaves a note of the items and fields that it has changed, and the notes pass from cell to cell (`model/lens/authors.go`, and "Notes" in section 7.1 of the specification).
+An overwrite names the author of each unseen note that it clashes with. It leaves out the other writers if the notes account for every unseen change. Otherwise it names them as before: after a reordering, behind a lens that converts the items, or if an old app's items have no key.
 
-**Test.** In `lab/bugs/settling-a-conflict-over-items.test.js`, the last test is expected to fail.
+A cell keeps 32 notes, each of up to 16 changes, and a chained conflict does not read them. Beyond those bounds only the writers of the cells are told, [which is still open](loser-of-an-item-is-forgotten.md).
 
-**Cost.** None.
+**Test.** `TestTheAuthorOfAnItemsValueIsToldAndNotALaterWriter` and `TestARandomOverwriteOfAnItemTellsItsLastAuthorAndNoBystander` in `model/lens`.
+
+**Cost.** A record holds up to 32 more stamps for each such array, and each write compares its items with its base. The SDK's core is about 1 KB larger. The formats had been raised already.

@@ -7,21 +7,6 @@ import { join } from "node:path";
 import { knownBug, show, World } from "./world.js";
 
 const CASES = {
-  "another item of an extracted array": {
-    field: `lines: {type: array, of: {sku: string, qty: int}}`,
-    step: `{extract: orders.lines, into: lines, parent: order_id, key: sku}`,
-    valid: `lines.all(line, line.qty < 100)`,
-    set: { lines: ["bun", "tea"].map((sku) => ({ sku, qty: 1 })) },
-    anas: [500, 5].map((qty) => (order) => void (order.lines[0].qty = qty)),
-    bos: (order) => void (order.lines[1].qty = 3),
-    anasVersion: 1,
-    merged: {
-      lines: [
-        { sku: "bun", qty: 5 },
-        { sku: "tea", qty: 3 },
-      ],
-    },
-  },
   "another part of a split": {
     field: `name: string`,
     step: `{split: orders.name, into: [first, last], separator: " "}`,

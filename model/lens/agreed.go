@@ -22,7 +22,7 @@ type Share struct {
 	Stamp
 	Slot schema.Slot
 	// Pieces is an array of those words or members. It is null if there was no room for them, and then stands for any.
-	// In an addition to a text it is a string, in a cut it is true, and in a stray it is false.
+	// In an addition to a text it is a string, in a cut it is true, in a stray it is false, and in a note it is an object.
 	Pieces value.Raw
 }
 

@@ -263,11 +263,13 @@ func (c *Cell) stamps() []Stamp {
 	return []Stamp{c.Stamp}
 }
 
-// Writes returns the stamps of all the writes that c names, its shares among them. One may come twice.
+// Writes returns the stamps of all the writes that c names, its shares among them, but for its notes. One may come twice.
 func (c *Cell) Writes() []Stamp {
 	writes := c.writers()
 	for _, share := range c.Shares.All() {
-		writes = append(writes, share.Stamp)
+		if !share.isNote() {
+			writes = append(writes, share.Stamp)
+		}
 	}
 	return writes
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -116,5 +117,17 @@ func TestAWriteThatAServerDisputesLeavesWhatItsVersionCannotShow(t *testing.T) {
 		t.Errorf("after four other writes the text is %q, want %q", got, want)
 	} else if got, want = disputeAfter(5); got != want {
 		must.KnownBug(t, "the text is %q, want %q", got, want)
+	}
+}
+
+func TestTheAuthorOfAnItemsValueIsToldAfterManyOtherChanges(t *testing.T) {
+	d := newOrder()
+	bo := d.copy("bo", 2)
+	d.setPart(d.copy("ana", 2), "0", "qty", 2, false)
+	for n := range 40 {
+		d.setPart(d.copy("cy", 2), strconv.Itoa(10+n), "qty", 1, false)
+	}
+	if losers := d.setPart(bo, "0", "qty", 3, false); !slices.Contains(losers, "ana") {
+		must.KnownBug(t, "the losers are %q", losers)
 	}
 }

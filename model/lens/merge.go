@@ -170,13 +170,14 @@ type write struct {
 	// deferred says that it would have been merged at once, but for the size of what it met.
 	deferred bool
 	survey   *survey
-	shares   []Share // those that have passed to it
-	stray    *Share  // the last of its text, if that is later than its cursor
+	shares   []Share      // those that have passed to it
+	stray    *Share       // the last of its text, if that is later than its cursor
+	items    *arrayChange // nil unless its items have ids in some version
 }
 
 // join appends the cell for one set of an op, and its conflicts. It does not prune.
 func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origin, list listing, conflicts []Conflict) ([]Cell, []Conflict) {
-	w := write{t, t.slot(set.Slot), Cell{Stamp: from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}, op, *from, false, false, list.survey, nil, nil}
+	w := write{t, t.slot(set.Slot), Cell{Stamp: from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}, op, *from, false, false, list.survey, nil, nil, nil}
 	if w.slot == nil {
 		return append(cells, w.cell), conflicts
 	} else if w.slot.condition != nil { // a pin, which only follows from the create's other sets
@@ -184,6 +185,7 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	} else if w.keepsFill(cells, set) {
 		return append(cells, Cell{Stamp: from.Stamp, Set: *set}), conflicts
 	}
+	w.items = w.changesToItems(cells, set)
 	adrift := set.Base != "" && w.isAdrift(cells, set.Base)
 	if adrift {
 		conflicts = w.findCarried(cells, set.Base, list, conflicts)
@@ -208,6 +210,7 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 	}
 	if meetsUnseen {
 		conflicts = w.findConflicts(cells, len(set.Value), list, conflicts)
+		conflicts = w.nameAuthors(cells, len(set.Value), conflicts, first)
 	}
 	if meetsUnseen || merged {
 		w.track(cells, "")
@@ -228,7 +231,8 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 		conflicts = w.listDisputes(cells, set, conflicts, first)
 	}
 	fresh, passed := w.newShares(cells, set, index), w.takeShares(cells)
-	passed, stray := w.takeStray(passed)
+	notes := w.notesLeft(cells, slices.DeleteFunc(slices.Clone(passed), func(s Share) bool { return !s.isNote() }))
+	passed, stray := w.takeStray(slices.DeleteFunc(passed, Share.isNote))
 	if w.strays(cells, set) {
 		stray = []Share{{w.cell.Stamp, w.slot.id, strayPieces}}
 	}
@@ -262,7 +266,8 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 		c.Merge = new(*c.Merge)
 		c.Merge.Earlier = w.earlier(replaced, &c.Merge.With)
 	}
-	if fresh == nil && passed == nil && stray == nil && change == nil && !isCut {
+	if fresh == nil && len(passed) == 0 && stray == nil && change == nil && !isCut {
+		c.Shares = sharesOf(notes)
 		return cells, conflicts
 	}
 	taken, words := w.takenAdditions(cells, set, index, old, missedCut != nil)
@@ -271,7 +276,7 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 	conflicts = w.listTaken(c, set, slices.Concat(w.takenShares(c, set, old), w.takenTwins(c, set, old), taken), conflicts, first)
 	conflicts = w.listRespelled(cells, set, index, slices.Concat(old, additions), conflicts, first)
 	shares := w.sharesLeft(c, set, fresh, old)
-	c.Shares = sharesOf(slices.Concat(shares, w.additionsLeft(c, change, fresh, additions, words), w.cutsLeft(isCut, passed, missedCut), stray))
+	c.Shares = sharesOf(slices.Concat(shares, w.additionsLeft(c, change, fresh, additions, words), w.cutsLeft(isCut, passed, missedCut), stray, notes))
 	return cells, conflicts
 }
 

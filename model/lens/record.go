@@ -112,7 +112,7 @@ type Cell struct {
 	Apart bool
 	// Merge is nil unless the write met others that its author had not seen. It is never changed.
 	Merge *Merge
-	// Shares is nil unless this is the last cell of a set or a text: see [Share].
+	// Shares is nil unless this is the last cell of a set, a text or an array whose items have ids: see [Share].
 	Shares *Shares
 }
 

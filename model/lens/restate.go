@@ -355,7 +355,9 @@ func (r *relocation) mayRewrite(c copying) bool {
 	}
 	mover := write{Translator: r.Translator, slot: c.write.slot, op: new(r.restatement(c, Set{})), from: *r.from}
 	hasStart := func(h *hop) bool { return h.items != nil && h.items.Start != nil } // a blank lens does not tell where that was used
-	mustStay := func(c Cell) bool { return mover.misses(&c) || c.Shares != nil && mover.overwrites(&c) }
+	mustStay := func(c Cell) bool {
+		return mover.misses(&c) || mover.overwrites(&c) && slices.ContainsFunc(c.Shares.All(), func(s Share) bool { return !s.isNote() })
+	}
 	return !slices.ContainsFunc(mover.slot.route, hasStart) && !slices.ContainsFunc(r.record(c.record).Cells, mustStay)
 }
 

@@ -54,6 +54,7 @@ type record struct {
 	// additions are the other shares of its texts, the latest of each field first.
 	additions []addition
 	strays    []share // the last of each text
+	notes     []note  // in order
 	// writers has, for each slot, the last cell that marked it and did not leave its value in place.
 	writers map[schema.Slot]*cell
 	// folds keeps each translator's fold so far. It saves starting again for each read, no more.
@@ -237,6 +238,7 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 					}
 				}
 			}
+			conflicts = append(conflicts[:first], r.nameAuthors(t, set, &m, op.OnTop, from, conflicts[first:])...)
 			for _, c := range retried {
 				c.Key, c.Required = op.Key, !slices.ContainsFunc(conflicts, func(told Conflict) bool { return told.Key == op.Key && told.Lost == c.Lost })
 				conflicts = append(conflicts, c)
@@ -333,7 +335,7 @@ func (s *Space) begin(t *Translator, op Op, index int, at *Origin) *record {
 				r.cells = append(r.cells, new(*c)) // a copy, since an edit marks the cells that it meets
 			}
 			r.born, r.deletion, r.alive = under.born, under.deletion, slices.Clone(r.cells)
-			r.shares, r.strays = slices.Clone(under.shares), slices.Clone(under.strays)
+			r.shares, r.strays, r.notes = slices.Clone(under.shares), slices.Clone(under.strays), slices.Clone(under.notes)
 			for _, a := range under.additions {
 				r.additions = append(r.additions, addition{a.Stamp, a.slot, maps.Clone(a.words)})
 			}

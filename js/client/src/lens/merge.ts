@@ -20,6 +20,7 @@ import {
   takeShares,
   unaltered,
 } from "./agreed.js";
+import { ArrayChange, isNote, keyedForm } from "./authors.js";
 import { MAX_SLOTS, type Era, type Slot, type Value } from "./catalog.js";
 import {
   Chain,
@@ -136,12 +137,17 @@ export function join(
   const mayMeetAny =
     set.base || (conflicts && (node?.def.type.of || (cells.at(-1)?.position ?? 0) > from.seen));
   const write = node && mayMeetAny && new Write(rules, cells, node, cell, op, from);
+  const horizon = node?.def.type.of && Math.max(rules.era(from).latest, from.version);
+  const last = write && conflicts && horizon && cells[lastOverwritten(cells, node)];
+  if (last && keyedForm(node, horizon)) {
+    const sides = [knownBase(cells, node, set), set.value] as const;
+    write.items = new ArrayChange(rules.nodes, rules.era(from), node, op, from, last, ...sides);
+  }
   const isAdrift = write && set.base && write.isAdrift(set.base);
   if (isAdrift) conflicts?.push(...write.findCarried(set.base!, conflicts));
   const earlier = conflicts?.length;
   const isMet = !write || (isAdrift && write.rebase(set.base!, index));
   const base = !isMet && write.meet(set, index, conflicts) ? set.base : undefined;
-  const horizon = node?.def.type.of && Math.max(rules.era(from).latest, from.version);
   let kept = horizon ? track(cells, cell, node!, horizon, base) : cell;
   if (node?.route[0] && node.def.type.kind === "string")
     kept = trackWhole(rules.nodes, cells, cell, rules.era(from));
@@ -161,7 +167,9 @@ export function join(
   const fresh = write && conflicts ? write.newShares(set, index, merges(kept)) : [];
   const names = write && conflicts && write.namer(kept);
   if (write && names) fresh.push(...write.twinShares(set, index, names));
-  const passed = takeShares(cells, node);
+  const inherited = takeShares(cells, node);
+  const passed = inherited.filter((share) => !isNote(share));
+  const notes = (write && write.items?.notesLeft(inherited.filter(isNote))) || [];
   const isSeen = (stamp: Stamp) => saw(from, stamp, op.follows);
   const [old, cuts] = [passed.filter((s) => !isCut(s) && !isStray(s)), passed.filter(isCut)];
   let stray = passed.find(isStray);
@@ -188,7 +196,7 @@ export function join(
   }
   const pushed = cells.at(-1)!;
   if (write && replaced?.with && pushed.with) write.nameEarlier(pushed, replaced);
-  if (!fresh[0] && !passed[0] && !change && !mayCut) return;
+  if (!fresh[0] && !passed[0] && !change && !mayCut && !notes[0]) return;
   if (!conflicts) return void (cells[cells.length - 1] = { ...pushed, shares: passed });
   const [others, words] = [old.filter((share) => !isAddition(share)), new Set<string>()];
   if (write && merges(pushed)) {
@@ -207,6 +215,7 @@ export function join(
   if (mayCut) shares.push({ ...stampOf(cell), slot: set.slot, pieces: true }, ...missedCut);
   else shares.push(...cuts);
   if (stray) shares.push(stray);
+  shares.push(...notes);
   if (shares[0]) cells[cells.length - 1] = { ...pushed, shares };
 }
 
@@ -285,6 +294,11 @@ function recent(cells: Cell[], { marks }: SlotNode): Cell[] {
 const cellBytes = (c: Cell, limit: number) =>
   STAMP_BYTES + utf8Length(c.subject + c.author) + sizeOf(c.value, limit) + diffSize(c.base);
 
+const bytesOf = (conflicts: Conflict[]) =>
+  conflicts
+    .flatMap(({ before = [], lost, won }) => [...before, lost, won])
+    .reduce((sum, cell) => sum + cellBytes(cell, Infinity), 0);
+
 /** Returns the cell that a write would add to some others, which it leaves as they are. */
 export function merging(rules: Rules, cells: readonly Cell[], set: SlotValue, from: Origin): Cell {
   const cell = makeCell(from, set.slot, set.value);
@@ -301,6 +315,8 @@ class Write {
   private deferred = false;
   /** The last of its text, if that is later than its cursor. */
   stray?: Share;
+  /** It is set if conflicts are wanted, and its items have ids in some version. */
+  items?: ArrayChange;
   /** The units of the lenses at the edit's place in the log. */
   private readonly measured = ({ slot }: SlotNode) => this.rules.era(this.from).units?.[slot];
 
@@ -1106,7 +1122,10 @@ class Write {
       : losers.length <= LISTED_CELLS && this.listOverwrites(losers, ALLOWANCE_BYTES + own);
     if (!listed) return void conflicts.push(this.chained(conflicts));
     if (this.clashed) this.addBase(listed.slice(-2));
-    conflicts.push(...(listed[0]?.before ? listed : lastOfEachEdit(listed)));
+    const found = listed[0]?.before ? listed : lastOfEachEdit(listed);
+    const named = this.items?.nameAuthors(found, this.cell) ?? found;
+    const fits = named === found || bytesOf(named) - bytesOf(found) <= ALLOWANCE_BYTES + own;
+    conflicts.push(...(fits ? named : found));
     for (const i of losers) if (!cells[i].reported) cells[i] = { ...cells[i], reported: true };
   }
 

@@ -166,8 +166,8 @@ export interface Cell extends Stamp, SlotValue {
 /** Says that a write added some words or members. */
 export interface Share extends Stamp {
   slot: Slot;
-  /** Null if there was no room for them, and then it stands for any. In an addition to a text it is a string, in a cut it is true, and in a stray it is false. */
-  pieces: Value[] | string | boolean | null;
+  /** Null if there was no room for them, and then it stands for any. In an addition to a text it is a string, in a cut it is true, in a stray it is false, and in a note it is an object. */
+  pieces: Value[] | string | boolean | null | { changed: string[] };
 }
 
 /** The cells that still matter, in log order. A list item is a record too. */
