@@ -114,6 +114,7 @@ func (c *Client) Conflicts() (all []Conflict) {
 			named, ok := c.translator.TranslateConflict(records[found.space](each.Table, each.ID), each, c.version.Number)
 			part := fmt.Sprint(each.Lost.Position, each.Lost.Slot)
 			if ok && each.Concerns(c.identity.Author) && !slices.Contains(found.dismissed, part) {
+				named = c.translator.ComposeConflict(named, c.version.Number, c.space(found.space).replica)
 				shown := Conflict{Space: found.space, NamedConflict: named, key: key, part: part, at: each.Position()}
 				if found.Kind != lens.Deletion {
 					shown.name = lastingName(c.translator, &each)

@@ -5,8 +5,9 @@ For an array's item, `id` is that of the record which holds the array, and `fiel
 
 **Cause.** A conflict is described by the table that stores its cells. Such a collection has no table of its own, and is made from hidden ones.
 
-**Fix.** None yet. The conflict should name the collection and the record as the reader's version shows them.
+**Fix.** None yet for a conflict over several items at once, over an item that one side lacks, or with a delete of the record that holds them. A conflict has one id, so no row could say all that was lost. These keep the hidden name, which the guide to HTTP now explains.
+The rest is fixed. The server and both clients name an entity or a union's record as the reader's version shows it. If the sides of a conflict over an array differ in one item, they name that item and those of its fields, and `set` has just those.
 
-**Test.** `lab/bugs/conflict-names-a-hidden-collection.test.js` is expected to fail.
+**Test.** `js/client/test/composed-conflicts.test.ts` covers what is fixed. `lab/bugs/conflict-names-a-hidden-collection.test.js` has two items, and is expected to fail.
 
-**Cost.** None.
+**Cost.** Such a conflict also has `record`, the id of the stored record, which `id` used to be. The checkers match conflicts by it.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -17,7 +18,7 @@ func Ops(named []lens.NamedOp) (ops []Op) {
 
 // ConflictOf converts a conflict as the client and the HTTP interface report it.
 func ConflictOf(space string, c lens.NamedConflict) Conflict {
-	found := Conflict{Space: space, ID: c.ID, Lost: c.Lost.Position, Won: c.Won.Position, Delete: c.Kind == "delete"}
+	found := Conflict{Space: space, ID: cmp.Or(c.Record, c.ID), Lost: c.Lost.Position, Won: c.Won.Position, Delete: c.Kind == "delete"}
 	if !found.Delete {
 		found.Value, found.Omitted = c.Lost.Value, c.Lost.Omitted
 	}

@@ -353,3 +353,47 @@ func (t *Translator) impliedBy(sh *shape, c Change, is subject) (changes []Chang
 	}
 	return changes
 }
+
+// ComposeConflict turns what a source sees of a conflict into what its composite does. It leaves any other as it is. One over
+// items keeps its names unless its sides differ in just one item that both have, since no one row could then say what was lost.
+func (t *Translator) ComposeConflict(c NamedConflict, version uint32, src Source) NamedConflict {
+	collection, _, _ := strings.Cut(c.Collection, ".")
+	composite := t.composite(version, collection)
+	if composite == nil {
+		return c
+	}
+	i := slices.IndexFunc(composite.sources, func(sh *shape) bool { return sh.Name == c.Collection })
+	if i < 0 {
+		return c
+	}
+	c.Record = c.ID
+	sh, shown := composite.sources[i], c
+	if shown.Collection = collection; composite.kind != schema.Items {
+		shown.ID = sh.rowID(subject{c.ID, nil, src})
+	} else if !sh.narrowToItem(&shown) {
+		return c
+	}
+	return shown
+}
+
+// narrowToItem makes a conflict over an array name the one item, and those of its fields, in which the sides differ.
+func (sh *shape) narrowToItem(c *NamedConflict) bool {
+	lost, won := sh.itemRows(c.ID, c.Lost.Set[schema.ItemsField]), sh.itemRows(c.ID, c.Won.Set[schema.ItemsField])
+	if c.Kind != "overwrite" || !slices.EqualFunc(lost, won, func(a, b Row) bool { return a.ID == b.ID }) {
+		return false
+	}
+	c.Fields, c.Lost.Set, c.Won.Set = nil, map[string]any{}, map[string]any{}
+	for i, row := range lost {
+		if same(row.Document, won[i].Document) {
+			continue
+		} else if c.Fields != nil {
+			return false
+		}
+		for _, name := range slices.Sorted(maps.Keys(row.Document)) {
+			if was, is := row.Document[name], won[i].Document[name]; !same(was, is) {
+				c.ID, c.Fields, c.Lost.Set[name], c.Won.Set[name] = row.ID, append(c.Fields, name), was, is
+			}
+		}
+	}
+	return c.Fields != nil
+}

@@ -21,6 +21,8 @@ type NamedConflict struct {
 	Kind       string `json:"kind"`
 	Collection string `json:"collection"`
 	ID         string `json:"id"`
+	// Record is the id of the stored record, if the collection is made from others. For an item, it is that of the record which holds it.
+	Record string `json:"record,omitempty"`
 	// Fields are those of the reader that both writes set, or that the edit which lost to a delete
 	// set in this record. There may be none.
 	Fields []string     `json:"fields"`

@@ -1209,6 +1209,7 @@ components:
         kind: { type: string, enum: [overwrite, delete] }
         collection: { type: string }
         id: { type: string }
+        record: { type: string, description: "The id of the stored record, if the collection is made from others. For an item, it is that of the record which holds it." }
         fields: { type: array, items: { type: string } }
         lost: &side
           allOf:

@@ -162,6 +162,7 @@ func (s *scene) conflicts(after, end uint64, wanted func(recordKey) bool) (page 
 			for c := range s.t.Expand(loss, s) {
 				if named, shown := s.translateConflict(c, records); shown {
 					room.take(weigh(named.Lost.Set) + weigh(named.Won.Set) + len(c.Lost.Value) + len(c.Won.Value) + 2*weighOps(named.Work))
+					named = s.t.ComposeConflict(named, s.Version, s)
 					if earlier := listed[c.Clash()]; earlier != nil && c.Repeats(&earlier.Conflict) {
 						continue
 					} else if earlier != nil && c.SaysAllOf(&earlier.Conflict) {

@@ -5,11 +5,12 @@
 // and a chained conflict likewise stands for any number of overwrites. A record takes its conflicts along when
 // it moves, so a download of its new space brings them again. Only the last copy of each is shown.
 
-import { entry, equal, freeze } from "./data.js";
+import { entry, equal, freeze, withLazy } from "./data.js";
 import { mayProve } from "./edit/brought.js";
 import type { Editor, Write } from "./edit/editor.js";
 import { afterOwn, tagOf } from "./edit/follows.js";
 import { invalid } from "./errors.js";
+import { contestedItem } from "./lens/composite.js";
 import { CREATE, DELETE, DELETION, keeping, makeDiff, ticketOf, OVERWRITE } from "./lens/index.js";
 import {
   REFUSAL,
@@ -22,6 +23,8 @@ import {
   type Op,
   type Stamp,
 } from "./lens/index.js";
+import type { Fields } from "./lens/record.js";
+import type { Shape } from "./lens/shape.js";
 import type { RowWrite } from "./storage/storage.js";
 import { byArrival, ChainedReader, lastingName, noteSettled, partOf } from "./store/conflicts.js";
 import { BUNDLES, CATALOG, CONFLICTS, cursorOf, DELETIONS, device } from "./store/layout.js";
@@ -177,9 +180,46 @@ export class Conflicts {
           return edit;
         },
       };
+      this.compose(item);
       if (row.kind !== DELETION) this.names.set(item, this.nameOf(found));
       return item;
     });
+  }
+
+  /** Makes a conflict that names a hidden source name its composite, and the row there. */
+  private compose(item: Conflict): void {
+    const view = this.views.space(item.space);
+    const { shapes } = view.lenses;
+    const source = shapes.find(({ name }) => name === item.collection);
+    if (!source?.source) return;
+    const [whole, { kind, collection }] = [{ ...item }, source.source];
+    Object.assign(item, { record: whole.id });
+    if (kind !== "items") {
+      const born = ({ slot }: Shape) => view.record(slot, whole.id).born || Infinity;
+      const isOlder = (s: Shape) => s.source?.collection === collection && born(s) < born(source);
+      const mark = shapes.some(isOlder) ? `@${source.name.split(".")[1]}` : "";
+      return void Object.assign(item, { collection, id: whole.id + mark });
+    } else if (whole.kind !== "overwrite") return;
+    // The sides are put together only when they are asked for, and so is the item.
+    const lazy = withLazy({}, "shown", () => {
+      const row = contestedItem(
+        source,
+        whole.id,
+        whole.lost.set as Fields,
+        whole.won.set as Fields,
+      );
+      const { id, fields, lost, won } = whole;
+      return row
+        ? { ...row, collection }
+        : { collection: whole.collection, id, fields, lost: lost.set, won: won.set };
+    });
+    for (const key of ["collection", "id", "fields"] as const)
+      Object.defineProperty(item, key, { get: () => lazy.shown[key] });
+    for (const side of ["lost", "won"] as const) {
+      const set = { enumerable: true, get: () => lazy.shown[side] };
+      const properties = { ...Object.getOwnPropertyDescriptors(whole[side]), set };
+      Object.assign(item, { [side]: Object.freeze(Object.defineProperties({}, properties)) });
+    }
   }
 
   /**

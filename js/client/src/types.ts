@@ -166,6 +166,8 @@ export interface Conflict {
   readonly kind: "overwrite" | "delete";
   readonly collection: string;
   readonly id: string;
+  /** The id of the stored record, if the collection is made from others. For an item, it is that of the record which holds it. */
+  readonly record?: string;
   /** The fields of this version that both writes set, or that `lost` set in the deleted record. */
   readonly fields: readonly string[];
   /** What became of this device's edit. */

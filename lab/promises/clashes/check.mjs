@@ -15,7 +15,7 @@ export const load = (file) =>
 const show = (x) => JSON.stringify(x)?.slice(0, 700);
 const groups = (list, key) =>
   list.reduce((m, x) => (m.get(key(x))?.push(x) ?? m.set(key(x), [x]), m), new Map());
-const episodeOf = (conflict) => /e\d+\./.exec(conflict.id)?.[0];
+const episodeOf = (conflict) => /e\d+\./.exec(conflict.record ?? conflict.id)?.[0];
 // Conflicts over marks and junk are no part of an episode.
 const fought = (x) => x.kind === "overwrite" && !/^(mark_|junk)/.test(x.lost.field);
 const names = (text, word) => new RegExp(`(?<!\\w)${word}(?!\\w)`).test(JSON.stringify(text));

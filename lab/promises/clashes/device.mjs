@@ -52,10 +52,11 @@ const commands = {
     void (await db.rejected.find((x) => JSON.stringify(x.ops).includes(`"${mark}"`))?.retry()),
   rejected: () => db.rejected.map(({ code, reason, ops }) => ({ code, reason, ops })),
   conflicts: () =>
-    db.conflicts.map(({ kind, collection, id, lost, won }) => ({
+    db.conflicts.map(({ kind, collection, id, record, lost, won }) => ({
       kind,
       collection,
       id,
+      record,
       lost,
       won,
     })),

@@ -2,7 +2,7 @@
 // those of several tables, or implied by references. It is worked out from the documents of its
 // sources, so nothing is stored for it. edit/composite.ts writes to one.
 
-import { entry, valueAt } from "../data.js";
+import { entry, equal, valueAt } from "../data.js";
 import { identify } from "../expr/index.js";
 import type { Slot, Type, Value } from "./catalog.js";
 import { MAX_OPS, type Fields, type StoredRecord, type View } from "./record.js";
@@ -134,4 +134,24 @@ export function compose({ sources, referrers }: Shape, space: Documents): Map<st
     }
   }
   return rows;
+}
+
+/**
+ * Returns the one item in which the two sides of a conflict over an array differ, with those of its fields.
+ * There is none if they differ in more, or if a side lacks it.
+ */
+export function contestedItem(source: Shape, record: string, ...sides: Fields[]) {
+  const [lost, won] = sides.map((fields) =>
+    rowsOf(source, record, { fields, untranslated: [], standIns: [] }).map((r) => r.view.fields),
+  );
+  const [i, other] = lost.flatMap((row, i) => (equal(row, won[i]) ? [] : i));
+  if (i === undefined || other || lost.length !== won.length || lost[i].id !== won[i].id) return;
+  const fields = Object.keys(lost[i]).filter((name) => !equal(lost[i][name], won[i][name]));
+  const pick = (row: Fields) => Object.fromEntries(fields.map((name) => [name, row[name]]));
+  return {
+    id: lost[i].id as string,
+    fields: fields.sort(),
+    lost: pick(lost[i]),
+    won: pick(won[i]),
+  };
 }
