@@ -841,3 +841,7 @@ The core may now take 135,000 bytes, which is weaker. [These](bugs/addition-in-c
 
 It allows a conflict with the author of an unseen change to the item that a write changes, and demands it if the write merged at once and the record has had under 16 such writes.
 It no longer demands one with a writer who has not changed a field that the write changes, if the write meets somebody else's change or is on top of a pending edit. That is weaker, and is what [the fix](bugs/loser-of-an-item-is-not-told.md) is for. It has not had a second reader.
+
+"The server and a device list once a clash of such an edit" had a writer who changed only an item that Ana had not, so she is no longer named. That writer now also reorders the items, and the test expects just what it did.
+
+The checkers match a conflict by its `record`, where it has one, since [its `id` may now be an item's](bugs/conflict-names-a-hidden-collection.md). That is the value which they matched before. These two fixes take the SDK's core up by about 2,000 bytes, and its limit with it, which is weaker.

@@ -11,4 +11,4 @@ A cell keeps 32 notes, each of up to 16 changes, and a chained conflict does not
 
 **Test.** `TestTheAuthorOfAnItemsValueIsToldAndNotALaterWriter` and `TestARandomOverwriteOfAnItemTellsItsLastAuthorAndNoBystander` in `model/lens`.
 
-**Cost.** A record holds up to 32 more stamps for each such array, and each write compares its items with its base. The SDK's core is about 1 KB larger. The formats had been raised already.
+**Cost.** A record holds up to 32 more stamps for each such array, and each write compares its items with its base. The SDK's core is about 1.5 KB larger. The formats had been raised already.

@@ -422,7 +422,8 @@ test.each(["a device", "a request with no base"])(
     ana.connect();
     await ana.synced();
     if (writer === "a device") {
-      await cy.space(SPACE).jobs.update("a", set);
+      // Without a change of order it would be plain that Ana has lost nothing, and she would not be named at all.
+      await cy.space(SPACE).jobs.update("a", { parts: [...set.parts].reverse() });
       cy.connect();
       await cy.synced();
     } else {
