@@ -462,6 +462,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A late edit with a very long id could keep the search for it running for hours](long-item-id-stalls-the-search.md)
 - [A count that went below zero lost its loose items, beyond a version in boxes](loose-items-lost-below-zero.md)
 - [A new app added one item, and the oldest app lost five](loose-items-on-both-sides-of-boxes.md)
+- [The author of an item's overwritten value is not told, if somebody has since changed another item](loser-of-an-item-is-not-told.md)
 - [A loser was told again of the same loss while its version could not read the field](loser-told-twice.md)
 - [A lost addition that was sent again vanished, if a colleague had added an equal item and changed it](lost-addition-is-taken-for-a-colleagues.md)
 - [A retry leaves out its item on the word of a change that a restore has lost](lost-change-proves-an-item.md)
@@ -735,7 +736,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [To settle a conflict over an item that has moved makes a second item](keep-copies-a-moved-item.md)
 - [To settle a conflict over one item removes others](keep-removes-a-colleagues-item.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
-- [The author of an item's overwritten value is not told, if somebody has since changed another item](loser-of-an-item-is-not-told.md)
+- [After dozens of changes to other items, the author of an overwritten value is not told](loser-of-an-item-is-forgotten.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
