@@ -106,7 +106,8 @@ export class Ledger {
   /** Takes in writes that have reached the rows, and who the user now is. */
   update(writes: readonly RowWrite[], user: string): void {
     const buckets = new Set(writes.map(([bucket]) => bucket));
-    const all = user !== this.user || [CATALOG, BUNDLES, READERS].some((each) => buckets.has(each));
+    const all =
+      user !== this.user || [CATALOG, BUNDLES, READERS, FORMER].some((each) => buckets.has(each));
     this.user = user;
     if (this.conflicts.update(writes, user)) this.revision++;
     for (const listing of [this.pending, this.rejected, this.setAside]) {
@@ -120,6 +121,9 @@ export class Ledger {
     for (const [bucket, key] of writes) {
       if (bucket === QUEUE || bucket === REJECTED) this.settle(key, certain);
     }
+    // A download may end the wait of an applied edit, and leave its row as it was.
+    for (const key of buckets.has(FORMER) ? this.awaited.keys() : [])
+      if (this.store.rows.get(QUEUE, key)) this.settle(key, certain);
   }
 
   /**

@@ -1349,7 +1349,28 @@ test("an edit that a download had absorbed is pending after a restore, until it 
   expect(jobs.get("j").name).toBe("Ana's");
 });
 
-test("a retry shows on the job that its author has made in place of a rejected one", async () => {
+test("such an edit has its verdict once it shows, although the feed has yet to bring it", async () => {
+  const { db, jobs, op, log, absorb, hear, greet, acceptAhead, download } = await world(
+    inline(PHOTOS),
+  );
+  const create = naming(op(CREATE, "jobs/j", {}), [77, true]);
+  await log(create);
+  let status: string | undefined;
+  await jobs.update("j", { name: "Ana's" });
+  void db.pending[0].verdict.then((verdict) => (status = verdict.status));
+  await pass();
+  await absorb(create);
+  await hear();
+  await greet();
+  await acceptAhead(1);
+  expect([db.pending.length, status]).toEqual([1, undefined]);
+  await download(create);
+  await pass();
+  expect([db.pending.length, status]).toEqual([0, "applied"]);
+});
+
+/** Ana's create of a job is rejected, and so are her change to it and its photo. She creates it again, and retries those. */
+async function retriedOnANewJob(code: Code) {
   const { db, jobs, op, log, reject } = await world(inline(PHOTOS));
   const { photos } = db.space(SPACE);
   await log(op(CREATE, "jobs/other", {}));
@@ -1359,11 +1380,20 @@ test("a retry shows on the job that its author has made in place of a rejected o
   await photos.create({ job: "j" });
   await reject("rule_refused");
   await pass();
-  await reject("record_missing", undefined, 2);
+  await reject(code, undefined, 2);
   await db.rejected[0].dismiss();
   await jobs.create({ id: "j" });
   for (const edit of db.rejected) await edit.retry();
-  expect([jobs.get("j").name, photos.list().length]).toEqual(["Ana's", 1]);
+  return [jobs.get("j").name, photos.list().length];
+}
+
+test("a retry shows on the job that its author has made in place of a rejected one", async () => {
+  expect(await retriedOnANewJob("record_missing")).toEqual(["Ana's", 1]);
+});
+
+// This is a known issue. The server will give that job the edits.
+test.fails("a retry shows on such a job if it had been forbidden", async () => {
+  expect(await retriedOnANewJob("forbidden")).toEqual(["Ana's", 1]);
 });
 
 /** Ana creates a job, and so do 33 colleagues, one of them before her. */
