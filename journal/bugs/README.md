@@ -695,6 +695,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [`uploaded()` failed for a photo that had arrived](uploaded-fails-in-a-full-storage.md)
 - [To save an unchanged value with `create` overwrites what the version cannot show](upsert-overwrites-unseen-detail.md)
 - [An acknowledged edit is not shown until its lost record has come again](verdict-comes-before-a-lost-record.md)
+- [After a restore, a verdict waits for the feed although the download has shown its edit](verdict-waits-after-its-download.md)
 - [A push with many rejections got no verdict while downloads filled the links between nodes](verdicts-wait-behind-downloads.md)
 - [A device whose storage is full stops sending at a retry that waits](waiting-retry-stalls-a-full-device.md)
 - [The simulator took a shard for whole a moment before a replica had its vote back](whole-before-the-vote-is-back.md)
@@ -731,6 +732,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An erasure is refused for an item that another record with its id has received](erasure-refused-for-a-namesakes-item.md)
 - [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
+- [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
 - [An acknowledged edit goes from a copy of its record that has since moved back](forwarded-edit-leaves-a-stale-copy.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
 - [To settle a conflict over an item that has moved makes a second item](keep-copies-a-moved-item.md)

@@ -10,3 +10,6 @@ The restored cluster applied it. Until the next download she had that verdict, a
 **Test.** "an edit that a download had absorbed is pending after a restore, until it shows" in `js/client/test/restores.test.ts`, and `TestAnEditThatADownloadHadAbsorbedIsPendingAfterARestoreUntilItShows` in `client/restore_test.go`.
 
 **Cost.** The verdict of any edit that the old records hold waits for the download, as does that of a lost edit which is sent again before it.
+
+**Review.** We ended the wait in other ways. The verdict came if the app left the space or lost the right to read it, in both clients. In the SDK it also came after a second restore, and with a download that was past the edit.
+But after a download that was short of the edit, the SDK [still held the verdict back](verdict-waits-after-its-download.md) until the feed had brought it, which is now fixed.

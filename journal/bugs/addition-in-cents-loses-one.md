@@ -11,3 +11,6 @@ and a cell stops being one when an earlier addition moves past it.
 **Test.** `TestNoAdditionInCentsLosesOne` in `model/lens/sums_test.go`, and the story "a sum of money that a lens truncates to cents" in `spec/vectors/lenses/contests.yaml`. The reference plays `CentsHistory` too.
 
 **Cost.** Reading such a cell may run the lenses up to 28 more times. Nodes and devices must upgrade together.
+
+**Review.** We played 2,880 histories of 30 writes with three pairs of lenses, on sums that were negative, near zero or near a million, and with authors up to eight writes behind. No sum lost a cent, and no conflict was shown. Without the fix, sums near zero were wrong 347 times.
+Near zero a write could still [read one off](int-on-top-reads-one-off.md). In three of those histories it did so although it had not itself crossed zero, as it did without the fix. Go and TypeScript agreed on 90 such histories.

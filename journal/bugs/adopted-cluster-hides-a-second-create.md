@@ -10,3 +10,5 @@ After the download the job lacked that change, for as long as the edit was pendi
 **Test.** "a pending create of a record that the device had stays on show in a cluster that the app adopts" in `js/client/test/operations.test.ts`, and `TestAPendingCreateOfAKnownRecordStaysOnShowInAnAdoptedCluster` in `client/restore_test.go`.
 
 **Cost.** Such a create gives its record an alias.
+
+**Review.** In the Go client, we followed the create with a change and a photo, both for a known job and for a new one. All three stayed on show in the adopted cluster, and after a second adoption or a restore of that cluster. We found nothing.

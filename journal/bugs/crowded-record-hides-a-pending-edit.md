@@ -10,3 +10,5 @@ Her pending change and photo left her screen. A form that she had opened on the 
 **Test.** The three tests that end "a job that many others have created too" in `js/client/test/restores.test.ts`, and `TestAPendingEditStaysOnARecordThatManyOthersHaveCreatedToo` in `client/restore_test.go`.
 
 **Cost.** If a new record leaves, and 33 devices create its namesake, a form that was opened before the first was stored is accepted on the second. A pending edit can show there too, if its device has no note of the departure.
+
+**Review.** In the SDK, a pending change and photo stayed on show after each of up to 70 later creates. Once the job had left, they never showed on its namesake, which up to 71 writers created. We found nothing.

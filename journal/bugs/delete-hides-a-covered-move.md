@@ -10,3 +10,6 @@ The delete hid the visit with no conflict, which breaks P12.
 **Test.** "a part that both have moved" in `TestADeleteTellsAColleagueOfACoveredWriteBelowItsRecord` in `client/relaunch_test.go`, and "a delete tells a colleague of a covered write that has put a record below its own" in `js/client/test/covered.test.ts`.
 
 **Cost.** The Go client lists each record's children twice for a delete that has pending edits before it.
+
+**Review.** We tried six more pairs of edits in the Go client. Bo was told if Ana's pending edit had deleted the record or cleared its parent. He was rightly not told if his write had put it elsewhere, or was below a record that she had moved away.
+Nor was he if both had given it the deleted parent, where she saw what she deleted.

@@ -12,3 +12,6 @@ A pending create of a record that its author already had goes to whichever has t
 **Test.** `internal/shard/space/remade_test.go`, `TestAPendingEditToALostRecordShowsOnOneThatWillTakeIt` and the test after it in `client/restore_test.go`, and the tests from "brings a job that takes the edits to a lost one" to "a second create of a lost job" in `js/client/test/restores.test.ts`.
 
 **Cost.** A record that has been made again after a restore grows by about 6 bytes, and its create by about 4. A namesake grows by 11. In a space that any record has left, each create takes two more lookups. With the fixes beside it, the SDK's core grows by several hundred bytes.
+
+**Review.** With the SDK and a scripted server, the pending change and photo stayed on show through a further create, a colleague's write to the same field and a second restore. They did not show on a namesake that came after the remade job had left.
+We found nothing. We did not repeat the run of restores.

@@ -11,3 +11,5 @@ The run has 38 such histories, and over 1,000 others. The generator had gained s
 **Test.** "agrees with Go on random histories" in `js/client/test/lens-agreement.test.ts`.
 
 **Cost.** `make test-long` takes about an hour of one processor. All of its 20 rounds then agreed, and the longest took 227 s of that.
+
+**Review.** We checked that rounds leave out no history and repeat none. Two rounds that meet in the middle of a group of histories gave the same bytes as one run over both. We did not repeat the long run.

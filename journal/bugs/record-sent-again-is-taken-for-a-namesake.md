@@ -11,3 +11,5 @@ That is the last restore before the edit's position, which may be a later one th
 **Test.** The random stories of `internal/shard/space/identity_test.go` send lost creates again between several restores. The story that showed it with real devices passed too.
 
 **Cost.** None.
+
+**Review.** We played 400 more of the server's random stories, with new seeds, and no edit reached another record than it named. We used no real devices.

@@ -10,3 +10,5 @@ The retry gave "of oil left pump", and there was no conflict.
 **Test.** "a replaced word" and "a copy beside it" in `internal/shard/space/retried_test.go`, and "so is a word that has replaced the one beside it" in `spec/vectors/lenses/contests.yaml`.
 
 **Cost.** 1,442 of those retries are conflicts, where 1,284 were. In about half of either number the merge had guessed rightly. The SDK's core passes 134,000 bytes. Nodes and devices must upgrade together.
+
+**Review.** Go and TypeScript work out in different ways whether words adjoin. They agreed on 30,000 random triples of texts with repeated words, runs of spaces, punctuation, Japanese and emoji. In Go a text of 211 KB took 32 ms. We played no further backlogs.

@@ -11,3 +11,5 @@ That leaves out an edit from before a restore, and one whose `follows` may say t
 **Test.** "a retry shows on the job that its author has made in place of a rejected one" in `js/client/test/restores.test.ts`.
 
 **Cost.** One more field in such an edit.
+
+**Review.** The retries also showed after a relaunch, and on a job that a colleague had made. When that job left they went with it, and did not show on its namesake. But [they are still hidden](forbidden-retry-is-hidden.md) if they had been rejected for another reason.

@@ -11,3 +11,6 @@ The erasure hides it again when the feed gets that far. The Go client did the sa
 **Test.** "shows no pending child of a record that was changed, and then moved away" in `js/client/test/erasure.test.ts`, and `TestNoPendingChildShowsOfARecordThatWasChangedAndThenMovedAway` in `client/purge_test.go`.
 
 **Cost.** The guard on the size of the SDK's core is raised to 135,000 bytes.
+
+**Review.** In the SDK, we looked for edits that a tombstone now matches wrongly. A pending change and photo stayed on show on a namesake in another space when the tombstone left.
+Those to the erased job did not show on the next job with its id, and new ones did. We found nothing.

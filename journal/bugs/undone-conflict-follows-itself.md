@@ -10,3 +10,5 @@ The stored row then named itself as the one before it. By reading, whatever next
 **Test.** "a chained conflict that a restore has undone does not follow itself …" in `js/client/test/chains.test.ts`.
 
 **Cost.** None.
+
+**Review.** We marked all of a chain's conflicts as undone, or one in every 2, 3, 7 or 50, and sent its 200 writes again, three times over. No row led back to itself, and the values that lost to a later write were those of a device that had no restore.

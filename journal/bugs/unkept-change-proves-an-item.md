@@ -9,3 +9,5 @@
 **Test.** "so it does if the storage had been too full to keep that change" in `js/client/test/restores.test.ts`.
 
 **Cost.** If the backup has the change but the download does not bring its conflict, such a device adds the item a second time. It does that whenever it lacks proof, since one item too many is not lost work.
+
+**Review.** We played the story with two restores in a row and with a broken link after the download, on a full device and on one with room. The retry added its item each time. We did not try the case under Cost.

@@ -1,0 +1,12 @@
+# After a restore, a verdict waits for the feed although the download has shown its edit
+
+**How it showed.** In the review of [an earlier fix](absorbed-edit-is-acknowledged-before-it-shows.md), with a scripted server. The restored cluster applied an edit, and then sent a download from just before it.
+The edit was on show, but stayed pending with no verdict until the feed had brought it. If the link breaks there, that lasts until the device is online again.
+
+**Cause.** The SDK looked at a verdict again only when its edit's row changed, and such a download leaves that as it was. The Go client looks after every change.
+
+**Fix.** The SDK also looks when the records from before a restore are replaced.
+
+**Test.** "such an edit has its verdict once it shows, although the feed has yet to bring it" in `js/client/test/restores.test.ts`.
+
+**Cost.** None.
