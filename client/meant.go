@@ -24,11 +24,10 @@ func (s *Space) withMeant(ops []lens.Op) []lens.Op {
 		case record.Status() == lens.Missing:
 		case record.Born >= pendingBase*lens.MaxOps:
 			return lens.Named{Identity: record.Origin, New: true}
-		case len(record.Aliases) > 0 && c.translator.HidesIn(c.version.Number, key.Table) && !s.stored(key).Is(s.name, record.Aliases[len(record.Aliases)-1]):
-			// A pending create may be all that has put the record on this side of a partition, and would then be rejected.
+		case s.hasDoubtfulAlias(key, record):
 			return lens.Named{Identity: record.Aliases[len(record.Aliases)-1], New: true}
 		default:
-			movedIn = movedIn || record.Arrived != 0
+			movedIn = movedIn || record.Arrived != 0 || record.Remade == lens.Successor
 			return lens.Named{Identity: record.Identity(s.name)}
 		}
 		return lens.Named{}
@@ -49,6 +48,18 @@ func (s *Space) withMeant(ops []lens.Op) []lens.Op {
 		return c.fromBefore(ops, s.formerEpoch, s.formerCursor)
 	}
 	return ops
+}
+
+// hasDoubtfulAlias reports whether the last alias of a record is that of a pending create which may be rejected. That create may be
+// all that has put the record on this side of a partition. If it is from before a restore, it may be of another record.
+func (s *Space) hasDoubtfulAlias(key replica.Key, record *lens.Record) bool {
+	if len(record.Aliases) == 0 {
+		return false
+	}
+	c, alias := s.client, record.Aliases[len(record.Aliases)-1]
+	makes := func(op lens.Op) bool { return op.Kind == lens.Create && op.Meant.Record().Identity == alias }
+	return !s.stored(key).Is(s.name, alias) && (c.translator.HidesIn(c.version.Number, key.Table) ||
+		slices.ContainsFunc(c.queue, func(e *Edit) bool { return e.isFromBefore() && slices.ContainsFunc(e.ops, makes) }))
 }
 
 // fromBefore is for ops from before the last change of epoch, whose author had read as far as a position of an epoch. Another cluster's records

@@ -447,6 +447,27 @@ func TestASecondCreateOfALostRecordShowsOnTheFirstToTakeItsID(t *testing.T) {
 	}
 }
 
+func TestAnEditNamesAPendingCreateFromBeforeARestoreThatItIsOnTopOf(t *testing.T) {
+	s := newScene(t, 1, jobsAndPhotos)
+	create := must.Get(s.Create("jobs", "j", map[string]any{"name": "Valve"}))
+	s.hearOfRestore()
+	s.downloadJob(&lens.Record{Born: 3 * lens.MaxOps, Origin: 78})
+	e := must.Get(s.Update("jobs", "j", map[string]any{"name": "Old valve"}))
+	if got, want := e.ops[0].Meant.Record(), create.ops[0].Meant.Record(); got != want {
+		t.Errorf("it names %+v, want %+v", got, want)
+	}
+}
+
+func TestAnEditSaysThatItsRecordHadTakenTheIDOfAnother(t *testing.T) {
+	for remade, want := range map[uint64]bool{5: false, lens.Successor: true} {
+		s := newScene(t, 1, jobsAndPhotos)
+		s.downloadJob(&lens.Record{Born: 3 * lens.MaxOps, Origin: 78, Remade: remade})
+		if e := must.Get(s.Update("jobs", "j", map[string]any{"name": "Valve"})); e.ops[0].Meant.MovedIn() != want {
+			t.Errorf("an edit to a job that takes edits from position %d does not say %v", remade, want)
+		}
+	}
+}
+
 func TestAPendingEditStaysOnARecordThatManyOthersHaveCreatedToo(t *testing.T) {
 	s := newScene(t, 1, jobsAndPhotos)
 	create := must.Get(s.Create("jobs", "j", nil))

@@ -105,7 +105,7 @@ func (m Meant) WithShared(position uint64) Meant {
 	return m.with(meantShared, Named{Identity: position})
 }
 
-// MovedIn reports whether a record that the op names had come from another space.
+// MovedIn reports whether a record that the op names had come from another space, or had taken the id of one that had left.
 func (m Meant) MovedIn() bool {
 	_, found := m.find(meantMovedIn)
 	return found
@@ -154,6 +154,9 @@ func (m Meant) WithRemade(position uint64) Meant {
 	}
 	return m
 }
+
+// IsSuccessor reports whether a create says that its record takes the id of one that has left.
+func (m Meant) IsSuccessor() bool { return m.Parent(meantRemade).Identity == Successor }
 
 // MarshalJSON writes the list as the TypeScript SDK holds it.
 func (m Meant) MarshalJSON() ([]byte, error) { return Follows(m).MarshalJSON() }

@@ -300,7 +300,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		default:
 			d.space.seen, d.progress.made = d.edit.Reached(), max(d.progress.made, d.edit.Time)
 			d.findTargets()
-			if code, reason, refusal = d.meansLost(seq); refusal != NotRefused || code != "" {
+			if code, reason, taken, refusal = d.meansLost(seq); refusal != NotRefused || code != "" {
 				break
 			}
 			repeated, whole = d.dropRepeated(), d.dropReplacedParts()

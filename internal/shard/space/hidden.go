@@ -7,12 +7,14 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // Ana, offline, creates the tag "task-7", renames it and deletes it. The space has an alarm with that id, on the other side of
 // a partition. Her create is rejected (see [lens.Translator.Takes]), and her later edits must not reach the alarm either.
-// So the space marks the record with her device and the position of that rejection.
+// So the space marks the record with her device and the position of that rejection. It does the same if her create is from
+// before a restore, and another record with its id has been made again first: see [remade.isOtherThan].
 //
 // A restore may lose the mark. So the verdict names the record, and her device notes that in those edits: see [lens.Uncreated].
 
@@ -40,15 +42,25 @@ func (d *decision) takesHidden(seq uint64) (reason string, taken []wire.Key, _ R
 	if d.space.err != nil {
 		return "", nil, Costly
 	}
+	return reason, d.noteTaken(taken, seq), NotRefused
+}
+
+// noteTaken marks the records that a rejected edit has failed to create, and returns those that its verdict names.
+func (d *decision) noteTaken(taken []wire.Key, seq uint64) []wire.Key {
 	if d.run.Launch == 0 { // an HTTP writer need not say when it has heard the verdict
-		return reason, nil, NotRefused
+		return nil
 	}
 	for i := range taken {
 		taken[i].ID = strings.Clone(taken[i].ID)
 		d.space.addMark(d.takenMark(taken[i], d.positionOf(seq)))
 		d.space.addMark(d.heardMark(taken[i], lens.Heard(d.run.Space, d.run.Launch, d.loggedSeq(seq)), d.positionOf(seq)))
 	}
-	return reason, taken, NotRefused
+	return taken
+}
+
+// mayBeTaken reports whether a create in a table may have been rejected although its device showed it.
+func (d *decision) mayBeTaken(table schema.Slot) bool {
+	return d.space.mayBeRestored() || d.translator.Load().HidesIn(d.run.Version, table)
 }
 
 // takenMark names the space, since its position means nothing in another.
@@ -70,7 +82,7 @@ func (d *decision) createdMark(record wire.Key) mark {
 // noteCreated is for the ops of an applied edit.
 func (d *decision) noteCreated(ops []lens.Op) {
 	for i := range ops {
-		if op := &ops[i]; op.Kind == lens.Create && op.Repeats() != 0 && d.translator.Load().HidesIn(d.run.Version, op.Table) {
+		if op := &ops[i]; op.Kind == lens.Create && op.Repeats() != 0 && d.mayBeTaken(op.Table) {
 			d.space.addMark(d.createdMark(recordOf(op)))
 		}
 	}
@@ -100,8 +112,8 @@ func (d *decision) missesTaken(op *lens.Op, record wire.Key) bool {
 // followsTaken says why the edit just decoded is rejected, if it changes a record that its device took itself to have
 // created, or puts a child under one.
 func (d *decision) followsTaken() (reason string) {
-	t := d.translator.Load()
-	for i := 0; i < len(d.edit.Ops) && t.Hides(d.run.Version); i++ {
+	mayBe := d.space.mayBeRestored() || d.translator.Load().Hides(d.run.Version)
+	for i := 0; i < len(d.edit.Ops) && mayBe; i++ {
 		op := &d.edit.Ops[i]
 		needed := d.links.Load().parentsIn(op)
 		if op.Kind != lens.Create {
@@ -109,7 +121,7 @@ func (d *decision) followsTaken() (reason string) {
 		}
 		for _, record := range needed {
 			creates := func(op lens.Op) bool { return op.Kind == lens.Create && recordOf(&op) == record }
-			if t.HidesIn(d.run.Version, record.Table) && !d.targets[record].found && (d.missesTaken(op, record) || d.isUncreated(op, record)) &&
+			if d.mayBeTaken(record.Table) && !d.targets[record].found && (d.missesTaken(op, record) || d.isUncreated(op, record)) &&
 				!slices.ContainsFunc(d.edit.Ops, creates) {
 				return fmt.Sprintf("%.80q was never created, since another record has its id", record.ID)
 			}

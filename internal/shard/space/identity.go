@@ -142,12 +142,20 @@ func (m instant) mayBeIn(epoch uint64) bool {
 	return m.epoch != 0 && epoch != 0 && (m.epoch == epoch || max(m.epoch, epoch) == lens.SeveralEpochs)
 }
 
+// madeBy returns when a create had made its record. A successor counts as made in every epoch, so it stands in for no lost record.
+func madeBy(m lens.Meant) instant {
+	if m.IsSuccessor() {
+		return instant{lens.SeveralEpochs, lens.Successor}
+	}
+	return instant{m.MadeIn(), m.MadeAt()}
+}
+
 // A naming is what an edit that has no seen says of one of its records.
 type naming struct {
 	lens.Named
 	movedIn       bool // see [lens.Meant.MovedIn]
 	creates       bool
-	made          instant // see [lens.Meant.MadeIn]
+	made          instant // see [madeBy]
 	readIn        uint64  // see [lens.Meant.ReadIn]
 	lost          uint64  // the identity that the edit names, if that of a remade record has taken its place
 	restored      bool    // the edit is from before a restore,
@@ -172,7 +180,7 @@ func (l *links) namings(edit *wire.Edit) (all map[wire.Key]naming) {
 		before, restored := op.Meant.Before()
 		add := func(record wire.Key, named lens.Named, creates bool) {
 			if _, found := all[record]; !found {
-				all[record] = naming{named, op.Meant.MovedIn(), creates, instant{op.Meant.MadeIn(), op.Meant.MadeAt()}, op.Meant.ReadIn(), 0, restored, before, hasLostCursor, shared}
+				all[record] = naming{named, op.Meant.MovedIn(), creates, madeBy(op.Meant), op.Meant.ReadIn(), 0, restored, before, hasLostCursor, shared}
 			}
 		}
 		add(recordOf(op), op.Meant.Record(), op.Kind == lens.Create)
@@ -251,8 +259,10 @@ func (m *remade) append(b []byte) []byte {
 }
 
 // isOtherThan reports whether a create is of another record. It is if both had made one, or if the author of one had seen the other's leave.
+// It is also taken to be if one says that it gives its record the id of one that had left, which the other may have made.
 func (m remade) isOtherThan(n naming) bool {
-	return n.made.mayBeIn(m.made.epoch) || n.made.isBy(m.unseen) || m.made.isBy(n.unseen())
+	return m.made.position == lens.Successor && n.New || n.made.position == lens.Successor && m.unseen.epoch != 0 ||
+		n.made.mayBeIn(m.made.epoch) || n.made.isBy(m.unseen) || m.made.isBy(n.unseen())
 }
 
 // unseen returns when the author of a create saw no record with its id.
@@ -391,7 +401,7 @@ func (d *decision) reached(record wire.Key) uint64 {
 
 // meansLost says why the edit just decoded is rejected, if it is for a record that the space has never had or a restore has lost,
 // and would reach another. A create may change a record that has its id, unless its author had seen that one leave.
-func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, _ Refusal) {
+func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, taken []wire.Key, _ Refusal) {
 	s := d.space
 	for _, record := range slices.SortedFunc(maps.Keys(d.targets), wire.Key.Compare) {
 		t := d.targets[record]
@@ -401,7 +411,7 @@ func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, _ Refusal)
 		var here occupant
 		if known := true; s.has(record) {
 			if here, known = d.occupantOf(record, seq); !known {
-				return "", "", Costly
+				return "", "", nil, Costly
 			}
 		}
 		switch isHere, inCrowd := here.came != 0, d.placeInCrowd(record, t, here); {
@@ -413,19 +423,20 @@ func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, _ Refusal)
 			d.targets[record] = t
 		case t.hasLostCursor:
 			if d.mayBeAnother(record, t, here) {
-				return lens.RecordMissing, fmt.Sprintf(lostCursorReason, record.ID), NotRefused
+				return lens.RecordMissing, fmt.Sprintf(lostCursorReason, record.ID), nil, NotRefused
 			}
 		case t.creates:
 			if s.isErased(record) || isHere && d.hadCome(record, here, s.restores.before(t.before, s.head)) {
-				return lens.IDTaken, fmt.Sprintf("a restore has given the id %.60q back to an earlier record", record.ID), NotRefused
+				return lens.IDTaken, fmt.Sprintf("a restore has given the id %.60q back to an earlier record", record.ID), nil, NotRefused
 			} else if m := s.remadeOf(record); isHere && m.came == here.came && m.isOtherThan(t.naming) {
-				return lens.IDTaken, fmt.Sprintf("two records had the id %.60q before a restore, and the other has been made again", record.ID), NotRefused
+				return lens.IDTaken, fmt.Sprintf("two records had the id %.60q before a restore, and the other has been made again", record.ID),
+					d.noteTaken([]wire.Key{record}, seq), NotRefused
 			}
 		case isHere || s.isErased(record) || d.onwardRoute(record) != 0:
-			return lens.RecordMissing, fmt.Sprintf("record %.60q was lost in a restore or never created, and its id is that of another record", record.ID), NotRefused
+			return lens.RecordMissing, fmt.Sprintf("record %.60q was lost in a restore or never created, and its id is that of another record", record.ID), nil, NotRefused
 		}
 	}
-	return "", "", NotRefused
+	return "", "", nil, NotRefused
 }
 
 const lostCursorReason = "the cursor is from before a restore, and %.60q may now be the id of another record: read it again"

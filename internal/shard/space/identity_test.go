@@ -457,6 +457,47 @@ func TestAPendingCreateIsOfAnotherRecordThanOneThatItsAuthorSawLeave(t *testing.
 	}
 }
 
+// The van has downloaded the restored space, and shows its second create on top of the first. It edits that before the verdict.
+func TestAnEditOnTopOfARejectedCreateStaysOffTheRecordThatHasItsID(t *testing.T) {
+	for _, y := range []*yard{startYard(t, "other").restored(t), startYard(t).restored(t)} {
+		y.gets("", office, crew, y.naming(pendingAs(7).WithBefore(1).WithMadeIn(1), createJobWith("First")))
+		onTop := y.edit(crew, note("j", "About the second"))
+		verdict := y.gets(lens.IDTaken, van, crew, y.naming(pendingAs(8).WithBefore(4).WithMadeIn(1), createJobWith("Second")))
+		if want := []wire.Key{recordOf(&onTop.Ops[0])}; !slices.Equal(verdict.Taken, want) {
+			t.Errorf("the verdict names %v, want %v", verdict.Taken, want)
+		}
+		y.gets(lens.RecordMissing, van, crew, onTop)
+		y.holds(crew, "j", "notes", "First")
+		y.gets("", office, crew, onTop)
+		y.gets("", van, crew, y.naming(known(7).WithBefore(2), note("j", "Made before the restore")))
+		y.gets("", van, crew, y.edit(crew, note("j", "Made after the verdict")))
+	}
+}
+
+// The office's create was applied, but it never heard so. Its job left, and the van made a second. The restore has lost all of that.
+func TestASuccessorStaysApartFromAnEarlierRecordWhoseCreateWasNotAcknowledged(t *testing.T) {
+	all := []lens.Meant{pendingAs(7).WithReadIn(1).WithBefore(1), pendingAs(8).WithReadIn(1).WithBefore(4).WithRemade(lens.Successor)}
+	for first := range all {
+		y := startYard(t, "other").restored(t)
+		y.gets("", office, crew, y.naming(all[first], createJobWith("Stands")))
+		y.gets(lens.RecordMissing, van, crew, y.naming(known(uint64(8-first)).WithReadIn(1).WithBefore(5).WithMovedIn(), note("j", "Leaks")))
+		y.gets(lens.IDTaken, van, crew, y.naming(all[1-first], createJobWith("Rejected")))
+		y.holds(crew, "j", "notes", "Stands")
+	}
+}
+
+// The restore has lost the departure of the first job, so only the second one's create can say that there was one.
+func TestARecordIsASuccessorIfItsCreateSaysSo(t *testing.T) {
+	y := startYard(t, "other").restored(t)
+	create := y.naming(pendingAs(8).WithReadIn(1).WithBefore(4).WithRemade(lens.Successor), createJob)
+	y.gets("", van, crew, create)
+	y.view(crew, func(v *View) {
+		if got := v.Record(create.Ops[0].Table, "j").Remade; got != lens.Successor {
+			t.Errorf("it takes the edits from position %d", got)
+		}
+	})
+}
+
 // The job is made again after the first restore, and the second has it.
 func TestAnEditToALostRecordReachesOneThatWasRemadeBeforeASecondRestore(t *testing.T) {
 	y := startYard(t, "other").restored(t)

@@ -47,15 +47,6 @@ func TestACreateThatIsSentAfterAStartOnAnOldDiskChangesNoEarlierRecordWithItsID(
 	}
 }
 
-// The office's create was applied, but it never heard so. Its job left, and the van edited a second. The restore has lost all of that.
-func TestAnEditToALostRecordStaysOffAnEarlierOneWhoseCreateWasNotAcknowledged(t *testing.T) {
-	y := startYard(t, "other").restored(t)
-	y.gets("", office, crew, y.naming(pendingAs(7).WithBefore(1), createJob))
-	if y.send(van, crew, y.naming(known(8).WithBefore(5), note("j", "Leaks"))); y.field(crew, "j", "notes") == "Leaks" {
-		must.KnownBug(t, "the first job has the edit to the second")
-	}
-}
-
 // The van is offline through two restores. The first has lost what it had read, and the office makes the same job between them.
 func TestACreateMergesWithOneThatWasMadeBetweenTwoRestores(t *testing.T) {
 	y := startYard(t, "other").restored(t)

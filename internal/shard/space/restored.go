@@ -35,6 +35,11 @@ func (all *restores) before(position, head uint64) uint64 {
 	return 0
 }
 
+// mayBeRestored reports whether the space may have lost a history. One that was not in the backup has no restore point.
+func (s *state) mayBeRestored() bool {
+	return s.machine.imported.backup != "" || s.restores.atHead || len(s.restores.points) > 0
+}
+
 // Restored returns what a restore imports for an item of a backup: the item, and for each space a note of the restore.
 func (item Item) Restored() []Item {
 	if item.Key[0] != kindHeader {

@@ -8,7 +8,7 @@ import { CREATE, ERASE, makeDiff, MAX_OPS, NOBODY, PURGE, SEQ_SPAN } from "../sr
 import { meant, readBefore, REFUSE, Translator, UPDATE } from "../src/lens/index.js";
 import { applyDiff, disputes } from "../src/lens/index.js";
 import type { Bundle, Code, Fields, Op, OpKind } from "../src/lens/index.js";
-import { naming } from "../src/lens/meant.js";
+import { naming, SUCCESSOR } from "../src/lens/meant.js";
 import { memory } from "../src/storage/memory.js";
 import { decodeEdit, decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
 import type { Snapshot } from "../src/wire/frames.js";
@@ -128,6 +128,7 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
     /** Accepts it at a position that the feed has yet to reach. */
     acceptAhead: (by: number) => line.say(verdicts([{ through: position + by }])),
     pushed: () => ({ run: line.runs[0], ...decodeEdit(line.runs[0].edits[0]).ops[0] }),
+    lastPushed: () => decodeEdit(line.runs.at(-1)!.edits.at(-1)!).ops,
     /** Logs the departure of a record. */
     depart(op: Op) {
       const edits = [encodeEdit({ seen: 0, time: 0, ops: [{ ...op, kind: PURGE, sets: [] }] })];
@@ -1125,6 +1126,78 @@ test.each([true, false])(
     expect([madeIn, meant(pushed(), 7)[0]]).toEqual(made ? [readIn, 2] : [0, 0]);
   },
 );
+
+test("an edit names the pending create from before a restore that it is on top of", async () => {
+  const { jobs, op, log, hear, greet, download, pushed, lastPushed } = await world(inline(PHOTOS));
+  await log(op(CREATE, "jobs/other", {}));
+  await jobs.create({ id: "j", name: "Valve" });
+  await pass();
+  const own = meant(pushed());
+  await hear();
+  await download(naming(op(CREATE, "jobs/j", {}), [78, true]));
+  await jobs.update("j", { name: "Old valve" });
+  await hear(3);
+  await greet();
+  await pass();
+  const [update] = lastPushed();
+  expect([update.kind, meant(update)]).toEqual([UPDATE, own]);
+});
+
+test.each([
+  ["has left", SUCCESSOR],
+  ["was lost in a restore", 0],
+])("a create says if the last record with its id %s", async (_, said) => {
+  const { jobs, op, log, depart, hear, download, pushed } = await world(inline(PHOTOS));
+  const [job, other] = [op(CREATE, "jobs/j", {}), op(CREATE, "jobs/other", {})];
+  await log(job);
+  if (said) await depart(job);
+  else await hear().then(() => download(other));
+  await jobs.create({ id: "j" });
+  await hear(3);
+  await download(other);
+  await pass();
+  expect(meant(pushed(), REMADE)[0]).toBe(said);
+});
+
+test.each([SUCCESSOR, 0])("edits say if the server has marked their record (%d)", async (mark) => {
+  const { db, jobs, op, log, echo, accept, hear, download, pushed } = await world(inline(PHOTOS));
+  const other = op(CREATE, "jobs/other", {});
+  await log(other);
+  await jobs.create({ id: "j" });
+  await pass();
+  await log(naming(pushed(), [mark, false], REMADE));
+  await echo();
+  await accept();
+  await jobs.update("j", { name: "Valve" });
+  await hear();
+  await download(other);
+  await pass();
+  expect(pushed().meant!.some(([key]) => key === 3)).toBe(!!mark);
+  await echo();
+  await accept();
+  await db.setAside[0].resend();
+  await pass();
+  expect(meant(pushed(), REMADE)[0]).toBe(mark);
+});
+
+test("a child that is added while a download is being stored is withheld with its parent", async () => {
+  let meanwhile: (() => unknown) | undefined;
+  const storage = intercept(memory(), (commit) => {
+    const act = meanwhile;
+    meanwhile = undefined;
+    act?.();
+    return commit();
+  });
+  const schema = inline(PHOTOS);
+  const { db, jobs, op, load, hear, downloadTo } = await world(schema, schema.version, storage);
+  const [{ photos }, job] = [db.space(SPACE), op(CREATE, "jobs/moved", {})];
+  await load(job);
+  await hear();
+  await photos.create({ id: "saved", job: "moved" });
+  await downloadTo(1, job, () => (meanwhile = () => photos.create({ id: "late", job: "moved" })));
+  await pass();
+  expect([db.pending.length, jobs.list(), photos.list()]).toEqual([2, [], []]);
+});
 
 test("a create keeps its identity when it is sent again, and later edits name that", async () => {
   const { db, jobs, op, log, echo, accept, hear, download, pushed } = await world(inline(PHOTOS));

@@ -7,7 +7,7 @@
 import { CREATE, MAX_FOLLOWS, SEQ_SPAN, type Follows, type Op } from "../lens/index.js";
 import { encodeUtf8 } from "../platform.js";
 import { hashText } from "../store/chunk.js";
-import { DISMISSED, QUEUE, REJECTED } from "../store/layout.js";
+import { device, DISMISSED, QUEUE, REJECTED } from "../store/layout.js";
 import { mentioning } from "../store/mentions.js";
 import { traceOf } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
@@ -20,7 +20,7 @@ const MAX_HEARD = 8;
 
 /** Returns the ops of a new edit, each following the rejected creates of its record, or of one that it refers to. */
 export function withHeard({ rows, name, lenses }: SpaceView, ops: readonly Op[]): readonly Op[] {
-  if (!lenses.shapes.some(({ conditions }) => conditions.length > 0)) return ops;
+  if (!device(rows).restores && !lenses.shapes.some(({ conditions }) => conditions[0])) return ops;
   const isTaken = ({ code, space }: { code: string; space?: string }) =>
     code === "id_taken" && space === name;
   const traces = [

@@ -1,9 +1,11 @@
 // A new op names the records that it is for, as the view shows them: see lens/meant.ts.
 
-import { CREATE, meant, naming, newIdentity, text, withMovedIn } from "../lens/index.js";
+import { CREATE, isNewcomer, meant, naming, newIdentity, readBefore } from "../lens/index.js";
+import { asSuccessor, text, withMovedIn } from "../lens/index.js";
 import type { Named, Op } from "../lens/index.js";
 import { randomNumber } from "../random.js";
 import { isTombstone } from "../store/erase.js";
+import { hasSeenLeave } from "../store/vacated.js";
 import { identityOf, storedHead } from "../sync/arrivals.js";
 import { isLogged } from "../view/space-view.js";
 import type { Shown } from "../view/views.js";
@@ -21,9 +23,14 @@ export function withMeant({ view, layer }: Shown, ops: readonly Op[]): Op[] {
       return created.get(name);
     }
     if (isTombstone(record)) return;
-    movedIn ||= !!record.arrived;
-    // A pending create may be all that has put the record on this side of a partition, and would then be rejected.
-    const alias = shapeOf(table)?.conditions[0] && record.aliases?.at(-1);
+    movedIn ||= isNewcomer(record);
+    // A pending create may yet be rejected. It may be all that has put the record on this side of a partition.
+    // If it is from before a restore, it may be of another record.
+    const isRestored = (op: Op) => op.kind === CREATE && readBefore(op) !== undefined;
+    const mayFail = () =>
+      shapeOf(table)?.conditions[0] ||
+      [...(view.layersOf(table, id) ?? [])].some(([{ ops }, [i]]) => isRestored(ops[i]));
+    const alias = record.aliases && mayFail() && record.aliases.at(-1);
     if (alias && !storedHead(view.rows, view.name, { table, id }).aliases?.includes(alias))
       return [alias, true];
     if (isLogged(record)) return [identityOf(view.name, record), false];
@@ -34,6 +41,8 @@ export function withMeant({ view, layer }: Shown, ops: readonly Op[]): Op[] {
     // A create that is made again keeps its identity.
     if (op.kind === CREATE && meant(op)[0]) created.set(`${op.table} ${op.id}`, meant(op));
     op = naming(op, named(op.table, op.id, op.kind === CREATE));
+    const isFirst = op.kind === CREATE && meant(op)[1] && !view.record(op.table, op.id).born;
+    if (isFirst && !layer.gone && hasSeenLeave(view.rows, view.name, op)) op = asSuccessor(op);
     for (const { slot, to } of shapeOf(op.table)?.ties ?? [])
       op = naming(op, named(to.slot, text({ cells: op.sets }, slot)), slot);
     return movedIn ? withMovedIn(op) : op;

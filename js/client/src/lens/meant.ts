@@ -44,7 +44,7 @@ export const withBefore = (op: Op, position: number, epoch?: number) =>
     ? op
     : naming(epoch ? naming(op, epochTag(epoch), READ_IN) : op, [position, false], BEFORE);
 
-/** Has an op say that a record which it names had come from another space. */
+/** Has an op say that a record which it names had come from another space, or had taken the id of another. */
 export const withMovedIn = (op: Op) => naming(op, [0, false], MOVED_IN);
 
 /** Has a create say in which epoch it was applied without merging with another, and by which position. */
@@ -84,11 +84,17 @@ export const mayBeRemade = ({ remade, arrived }: StoredRecord, op: Op) =>
   remade! <= readBefore(op)! && !arrived && !find(op, MOVED_IN);
 
 /** The `remade` of a record whose id another has had in its space. Nobody has read so far. */
-const SUCCESSOR = 2 ** 50;
+export const SUCCESSOR = 2 ** 50;
+
+/** Has a create say that its record takes the id of one that has left, since a restore may make the server forget that. */
+export const asSuccessor = (op: Op) => naming(op, [SUCCESSOR, false], REMADE);
+
+/** Reports whether a record has moved in, or has taken the id of one that had left. No other stands in for it if it is lost. */
+export const isNewcomer = ({ arrived, remade }: StoredRecord) => !!arrived || remade === SUCCESSOR;
 
 /** Reports whether a create from before a restore may change a record that it does not name, since the space has had no other. */
-export const takesCreate = ({ remade, arrived }: StoredRecord, op: Op) =>
-  readBefore(op) !== undefined && remade !== SUCCESSOR && !arrived;
+export const takesCreate = (record: StoredRecord, op: Op) =>
+  readBefore(op) !== undefined && !isNewcomer(record);
 
 /** Comes before a create is applied. An HTTP writer's later ops name no identity, so its create adds no alias. */
 export function identify(record: StoredRecord, op: Op, from: Origin): void {

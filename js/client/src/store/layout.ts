@@ -228,8 +228,8 @@ export const SPACES: Bucket<SpaceCopy> = "spaces";
 /** By space, and by position or first record. */
 export const ARRIVALS: Bucket<Arrival> = "arrivals";
 
-/** The last records to have gone from any space, each as a hash of its place and its identity. */
-export const VACATED: Bucket<{ hash: number; identity: number }> = "vacated";
+/** The last records to have gone from any space, each as a hash of its place and its identity. It has `left` unless a restore took it. */
+export const VACATED: Bucket<{ hash: number; identity: number; left?: boolean }> = "vacated";
 
 /** The spaces that have a download staged, each with the key of its first chunk, and whether the earlier ones stay. */
 export const STAGED: Bucket<{ from: string; keep: boolean }> = "staged";

@@ -1,10 +1,12 @@
 // Which records the device's own ops are for: see lens/meant.ts.
 
 import {
+  asSuccessor,
   CREATE,
   forAnotherCluster,
   meant,
   reached,
+  SUCCESSOR,
   withBefore,
   withMadeIn,
 } from "../lens/index.js";
@@ -31,7 +33,8 @@ export function asApplied<T extends WrittenEdit>(tx: Transaction, edit: T): T {
   const ops = edit.ops.map((op) => {
     const [identity, isNew] = meant(op);
     if (op.kind !== CREATE || !isNew) return op;
-    const { origin, aliases } = decodeRecord(tx.records.peek(edit.space, op));
+    const { origin, aliases, remade } = decodeRecord(tx.records.peek(edit.space, op));
+    if (remade === SUCCESSOR) op = asSuccessor(op);
     return aliases?.length && origin !== identity
       ? op
       : withMadeIn(op, device(tx).epoch, cursorOf(tx, edit.space));

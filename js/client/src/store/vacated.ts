@@ -18,7 +18,8 @@ export function noteVacated(tx: Transaction, space: string, key: Key, record: St
   if (!record.born || record.deleted) return;
   const last = ((tx.get(COUNTERS, VACATED)?.last ?? 0) + 1) % MAX_VACATED;
   tx.put(COUNTERS, VACATED, { last });
-  tx.put(VACATED, String(last), { hash: hashOf(space, key), identity: identityOf(space, record) });
+  const [hash, left] = [hashOf(space, key), !tx.before.get(FORMER, space)];
+  tx.put(VACATED, String(last), { hash, identity: identityOf(space, record), left });
 }
 
 /** Does so for those that a download has just taken away, or replaced by others. */
@@ -28,6 +29,12 @@ export function noteAllVacated(tx: Transaction, space: string): void {
     const [before, after] = [body, tx.records.peek(space, key)].map(decodeHead);
     if (!isRecord(space, after, identityOf(space, before))) noteVacated(tx, space, key, before);
   }
+}
+
+/** Reports whether the device has seen a record with an id leave a space. */
+export function hasSeenLeave(rows: Readable, space: string, key: Key): boolean {
+  const hash = hashOf(space, key);
+  return [...rows.all(VACATED)].some(([, note]) => note.left && note.hash === hash);
 }
 
 /** Reports whether another record is known to have had a record's id. */

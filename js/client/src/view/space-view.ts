@@ -12,7 +12,7 @@ import { entry, equal, freeze, valueAt } from "../data.js";
 import { MAX_ANCESTORS } from "../lens/family.js";
 import { atCursor, CREATE, MAX_OPS, meant, NOBODY, PURGE, readBefore } from "../lens/index.js";
 import { SEQ_SPAN, text, visible } from "../lens/index.js";
-import { isCrowded, mayBeRemade, takesCreate } from "../lens/index.js";
+import { isCrowded, isNewcomer, mayBeRemade, takesCreate } from "../lens/index.js";
 import type { Child, Fields, Op, Shape, ShapeField, Slot, Source } from "../lens/index.js";
 import type { StoredRecord, View } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
@@ -51,7 +51,7 @@ export const isLogged = ({ born }: StoredRecord) =>
 /**
  * Which record a document is of. An identity that was made from a position holds only in one history of the log, since after
  * a restore the same record may be created again. Any other holds for as long as the device has the same cluster.
- * The last two are as in an op: whether only a pending create had made the record, and how far the device had read, unless it had moved in.
+ * The last two are as in an op: whether only a pending create had made the record, and how far the device had read, unless it was a newcomer.
  */
 type Provenance = readonly [
   table: Slot,
@@ -259,7 +259,7 @@ export class SpaceView implements Source {
       const identity = identityOf(this.name, holder);
       const { cursor = 0 } =
         this.rows.get(this.rows.get(FORMER, this.name) ? FORMER_CURSOR : SPACES, this.name) ?? {};
-      const [era, read] = [this.eraOf(identity), holder.arrived ? 0 : cursor];
+      const [era, read] = [this.eraOf(identity), isNewcomer(holder) ? 0 : cursor];
       provenances.set(view.fields, [shape.slot, era, identity, !isLogged(holder), read]);
       const shown = reused.get(id)?.shown;
       if (shown && shown[0] !== view.fields)
@@ -337,13 +337,17 @@ export class SpaceView implements Source {
       for (const { slot, to } of shape.ties) {
         const id = text(below, slot);
         const parent = id && source.record(to.slot, id);
-        const { stored, layers } = this.table(to.slot);
-        if ([...(layers.get(id)?.keys() ?? [])].some((layer) => this.withholding.has(layer))) {
-          if (this.lenses.decode(stored.get(id)).born < record.born) return true;
+        if (this.isWithheld(to.slot, id)) {
+          if (this.lenses.decode(this.table(to.slot).stored.get(id)).born < record.born)
+            return true;
         } else if (parent && queue.length < MAX_ANCESTORS) queue.push({ shape: to, below: parent });
       }
     }
     return false;
+  }
+
+  private isWithheld(table: Slot, id: string): boolean {
+    return [...(this.layersOf(table, id)?.keys() ?? [])].some((each) => this.withholding.has(each));
   }
 
   /** Returns nothing unless the record, or one of its ancestors, is deleted. */
@@ -596,7 +600,7 @@ export class SpaceView implements Source {
     return ids;
   }
 
-  /** Reports whether a pending edit creates a record under one that has left the space, has been purged, or has gone with its own parent. */
+  /** Reports whether a pending edit creates a record under one that has left the space, has been purged, has since been withheld, or has gone with its own parent. */
   private hasGoneWithParent(shape: Shape, id: string, source: Source, depth = 0): boolean {
     const layers = shape.ties[0] && this.layersOf(shape.slot, id);
     if (!layers || depth > MAX_ANCESTORS) return false;
@@ -609,6 +613,8 @@ export class SpaceView implements Source {
       return this.hasGoneWithParent(tie.to, parent, source, depth + 1);
     return (
       [...layers.keys()].some(({ moving }) => moving) ||
+      (this.isWithheld(tie.to.slot, parent) &&
+        [...layers].some(([{ ops }, [i]]) => meant(ops[i], tie.slot)[0])) ||
       this.isCreatedElsewhere(tie.to.slot, parent)
     );
   }
