@@ -162,6 +162,7 @@ func (d *device) Change(change *wire.Change) error {
 		c.keepConflicts(s.name, conflicts)
 		switch {
 		case change.IsMove():
+			s.noteLeft(slices.DeleteFunc(slices.Clone(touched), func(key replica.Key) bool { return !leaving[key] }))
 			c.noteArrivals(s, touched, change.Position-1, true)
 			c.showUnchanged(gone)
 		case change.Author != c.identity.Author:

@@ -45,6 +45,8 @@ type identity struct {
 	Epoch    uint64            `json:"epoch"`
 	Subjects map[string]string `json:"subjects"` // of each user's tokens
 	Taken    []takenCreate     `json:"taken,omitempty"`
+	// Left has a hash for each of the last records that have left a space.
+	Left []uint32 `json:"left,omitempty"`
 	// Adopted says that the epoch last changed because the device went over to another cluster, whose records have other identities.
 	Adopted bool `json:"adopted,omitempty"`
 }
@@ -175,9 +177,14 @@ func (c *Client) installSnapshot(s *Space, last *wire.Snapshot) error {
 	if err != nil {
 		return err
 	}
-	for key := range old.All {
+	var left []replica.Key
+	for key, record := range old.All {
 		c.unsaved[recordKey(s.name, key)] = nil
+		if s.former == nil && !record.Deleted && s.stored(key) == nil { // what a restore has lost has not left
+			left = append(left, key)
+		}
 	}
+	s.noteLeft(left)
 	for key, record := range s.replica.All {
 		c.unsaved[recordKey(s.name, key)] = wire.AppendRecord(nil, record)
 	}

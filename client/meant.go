@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -37,6 +38,9 @@ func (s *Space) withMeant(ops []lens.Op) []lens.Op {
 		movedIn = false
 		created[keyOf(op)] = created[keyOf(op)] || op.Kind == lens.Create
 		op.Meant = op.Meant.WithRecord(named(keyOf(op)))
+		if op.Kind == lens.Create && op.Meant.Record() == fresh && slices.Contains(c.identity.Left, s.hashOf(keyOf(op))) {
+			op.Meant = op.Meant.WithRemade(lens.Successor) // a restore may make the server forget that
+		}
 		for link, parent := range op.Parents(c.version.TableBySlot(op.Table).Parents()) {
 			op.Meant = op.Meant.WithParent(link.Slot, named(replica.Key{Table: link.Table, ID: parent}))
 		}
@@ -48,6 +52,26 @@ func (s *Space) withMeant(ops []lens.Op) []lens.Op {
 		return c.fromBefore(ops, s.formerEpoch, s.formerCursor)
 	}
 	return ops
+}
+
+// maxLeft is how many records that have left are remembered.
+const maxLeft = 1000
+
+func (s *Space) hashOf(key replica.Key) uint32 {
+	return hashOfID(fmt.Sprint(s.name, " ", key.Table), key.ID)
+}
+
+// noteLeft remembers records that have moved away, so that a create can say that it takes the id of one.
+func (s *Space) noteLeft(keys []replica.Key) {
+	if len(keys) == 0 {
+		return
+	}
+	all := s.client.identity.Left
+	for _, key := range keys {
+		all = append(all, s.hashOf(key))
+	}
+	s.client.identity.Left = all[max(len(all)-maxLeft, 0):]
+	s.client.saveIdentity()
 }
 
 // hasDoubtfulAlias reports whether the last alias of a record is that of a pending create which may be rejected. That create may be

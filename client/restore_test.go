@@ -458,6 +458,31 @@ func TestAnEditNamesAPendingCreateFromBeforeARestoreThatItIsOnTopOf(t *testing.T
 	}
 }
 
+func TestACreateSaysThatItsAuthorSawARecordWithItsIDLeave(t *testing.T) {
+	s := newScene(t, 1, jobsAndPhotos)
+	s.log(lens.Create, "name", "Pump")
+	purge := wire.Edit{Ops: []lens.Op{{Kind: lens.Purge, Table: s.client.version.Table("jobs").Slot, ID: "j"}}}
+	must.Do(t, (*device)(s.client).Change(&wire.Change{Space: s.name, Position: s.Cursor() + 1, Via: "a:c",
+		Version: 1, Revision: s.catalog.Revision(), Edits: wire.MakeEdits(string(purge.Append(nil)))}))
+	for id, want := range map[string]bool{"j": true, "k": false} {
+		if e := must.Get(s.Create("jobs", id, nil)); e.ops[0].Meant.IsSuccessor() != want {
+			t.Errorf("the create of %s does not say %v", id, want)
+		}
+	}
+}
+
+func TestACreateSaysThatADownloadHasTakenARecordWithItsIDAway(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		s := newScene(t, 1, jobsAndPhotos)
+		if s.log(lens.Create, "name", "Pump"); isRestored {
+			s.hearOfRestore()
+		}
+		if s.download(); must.Get(s.Create("jobs", "j", nil)).ops[0].Meant.IsSuccessor() == isRestored {
+			t.Errorf("whether a restore has lost the first job is %v, and so is what the create says", isRestored)
+		}
+	}
+}
+
 func TestAnEditSaysThatItsRecordHadTakenTheIDOfAnother(t *testing.T) {
 	for remade, want := range map[uint64]bool{5: false, lens.Successor: true} {
 		s := newScene(t, 1, jobsAndPhotos)

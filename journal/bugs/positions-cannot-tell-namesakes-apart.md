@@ -22,5 +22,5 @@ The SDK's core has passed 131,000 bytes, and its guard was raised. A move reads 
 
 **Review.** The random stories and `TestAnEditFromBeforeARestoreReachesNoNamesake` fail if the server ignores names, and the tests of each client fail if it gives none. The three stories with real devices that the fix deleted from `lab/bugs` were run again, and pass.
 New cases found five bugs, all now fixed: [a wrong record](resent-create-takes-a-later-namesakes-edits.md), [a forged identity](forged-create-diverts-edits.md), [values that outlived an erasure](edit-by-another-name-outlives-erasure.md), and needless rejections
-[with many aliases](forgotten-alias-rejects-an-edit.md) and [after a restore](replayed-write-is-taken-for-a-namesakes.md). [Two restores](restore-point-is-missing-or-ambiguous.md) and [a lost verdict](unacknowledged-create-takes-a-namesakes-edits.md) are still open.
+[with many aliases](forgotten-alias-rejects-an-edit.md) and [after a restore](replayed-write-is-taken-for-a-namesakes.md). [A lost verdict](unacknowledged-create-takes-a-namesakes-edits.md) has since been fixed, and [two restores](restore-point-is-missing-or-ambiguous.md) are still open.
 Older stores, protocol 5 and the adoption of a cluster were only read. A create from an older store has no identity, so if a later restore loses it and it is sent again, the edits that name its first record are rejected and kept.

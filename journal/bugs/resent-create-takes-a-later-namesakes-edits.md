@@ -8,7 +8,7 @@ With real devices, the pump had Ana's edit, and nobody was told. When Cy sent he
 **Fix.** When the SDK keeps an applied create, it notes in which epoch the create had made its record, unless it may have been an alias. That record takes no edit to another that was read in the same epoch. Of two such creates, the second is rejected as `id_taken`. Both edits are kept.
 The create also says by which position it was applied, so that it is told from a pending create whose author had read further and seen no record. If it has made its record in several epochs, it counts as made in each.
 A first attempt noted no epoch. The promise check's run of restores then had edits rejected for ever, with seed 9744, where two creates of one natural key seemed each to have been applied in a history of its own.
-If the first device [never heard that its create was applied](unacknowledged-create-takes-a-namesakes-edits.md), it cannot say so.
+If the first device [never heard that its create was applied](unacknowledged-create-takes-a-namesakes-edits.md), it cannot say so, and the second record says that it is a successor.
 
 **Test.** `TestTwoLostRecordsWithOneIDDoNotBecomeOne`, `TestAPendingCreateIsOfAnotherRecordThanOneThatItsAuthorSawLeave`, `TestARecordThatHasBeenMadeInTwoHistoriesTakesNoOthersEdit` and `TestRecordsWithOneIDFromTwoLostHistoriesAreOne` in `internal/shard/space/identity_test.go`, and "a create that is sent again says if it had made its record" in `js/client/test/restores.test.ts`. The story with real devices passes too.
 

@@ -6,13 +6,16 @@ In the end seven such pairs were one job each, with the edits of both. Whichever
 **Cause.** To create a live id is to update it, so that two devices may create one record. `meansLost` rejects a create from before a restore only if the record that it meets was in the backup. Here neither was, and neither create says that the other is of another record.
 It happens in both orders. If both had been applied, `resend` sends the first and then the second. If the second was still pending, it goes first by itself, and `resend` then writes the first over it.
 
-**Fix.** None yet for one case. A create that is sent again now [says in which epoch it had made its record, and by which position](resent-create-takes-a-later-namesakes-edits.md). So in both orders the later of the two is rejected as `id_taken`, and kept.
+**Fix.** A create that is sent again now [says in which epoch it had made its record, and by which position](resent-create-takes-a-later-namesakes-edits.md). So in both orders the later of the two is rejected as `id_taken`, and kept.
 Seeds 9043 and 9044 then showed two ways in which an edit to the second job still reached the first. One was a retry after another restore, which is fixed too.
 
-What is left is on the device. While both creates are pending again, it shows them as one job, with the second's values and the first's identity. An edit that is made then names the first. The view would have to hide a pending create that the server is sure to reject.
-With seed 9749, before the retry was fixed, the run of restores still ended with edits on namesakes. That run was not traced.
+The other was on the device. While both creates are pending, it shows them as one job, with the later one's values. An edit that was made then went to the earlier one, by its `seen` or by its name. Seeds 9050, 9748 and 9749 each showed that.
+Such an edit is now treated as one on top of a create that is rejected across a partition. The space marks the record, the verdict names it, and the edit names the pending create. So the edit is rejected and kept along with its create.
+That also holds if the record underneath is a colleague's, and in the Go client. The device still shows one job until the verdict.
 
-**Test.** `lab/bugs/restore-merges-two-namesakes.test.js` is expected to fail. The cases that are fixed are `TestTwoLostRecordsWithOneIDDoNotBecomeOne`, `TestAPendingCreateIsOfAnotherRecordThanOneThatItsAuthorSawLeave` and `TestARecordThatHasBeenMadeInTwoHistoriesTakesNoOthersEdit`
-in `internal/shard/space/identity_test.go`. Their stories with real devices passed too. `make promises-restores-3` can show the bug as D49, unless it is given `FLAGS="--skip own"`.
+**Test.** `TestTwoLostRecordsWithOneIDDoNotBecomeOne`, `TestAPendingCreateIsOfAnotherRecordThanOneThatItsAuthorSawLeave`, `TestARecordThatHasBeenMadeInTwoHistoriesTakesNoOthersEdit` and `TestAnEditOnTopOfARejectedCreateStaysOffTheRecordThatHasItsID`
+in `internal/shard/space/identity_test.go`. For the clients, see `TestAnEditNamesAPendingCreateFromBeforeARestoreThatItIsOnTopOf` in `client/restore_test.go`, and "an edit names the pending create from before a restore that it is on top of" in `js/client/test/restores.test.ts`.
+Their stories with real devices passed too.
 
-**Cost.** None.
+**Cost.** In a shard that has been restored or split, each op takes one more lookup for its record and for each parent that it sets. After a restore, the SDK looks through its rejections for each edit.
+If a create from before a restore merges, and a second restore loses it, the edits that were made on top of it while it was pending are rejected until it is sent again.

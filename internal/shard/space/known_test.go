@@ -47,6 +47,15 @@ func TestACreateThatIsSentAfterAStartOnAnOldDiskChangesNoEarlierRecordWithItsID(
 	}
 }
 
+// The office's job had left, and the van, which never had it, made a second. Neither heard its verdict before the restore.
+func TestASuccessorWhoseAuthorNeverHadTheFirstRecordStaysApartFromIt(t *testing.T) {
+	y := startYard(t, "other").restored(t)
+	y.gets("", office, crew, y.naming(pendingAs(7).WithReadIn(1).WithBefore(1), createJob))
+	if y.send(van, crew, y.naming(pendingAs(8).WithReadIn(1).WithBefore(4), createJobWith("Second"))); y.field(crew, "j", "notes") == "Second" {
+		must.KnownBug(t, "the first job has the second one's notes")
+	}
+}
+
 // The van is offline through two restores. The first has lost what it had read, and the office makes the same job between them.
 func TestACreateMergesWithOneThatWasMadeBetweenTwoRestores(t *testing.T) {
 	y := startYard(t, "other").restored(t)
