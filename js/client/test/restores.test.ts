@@ -1018,6 +1018,28 @@ test.each([true, false])(
   },
 );
 
+test("an item is there once if a second restore loses its change and its repeated addition", async () => {
+  const { db, jobs, op, log, echo, accept, hear, download } = await world(TOOLS);
+  const create = op(CREATE, "jobs/j", { tools: [] });
+  await log(create);
+  await jobs.update("j", (job) => void job.tools.push({ name: "saw", state: "new" }));
+  await pass();
+  await echo();
+  await jobs.update("j", (job) => void (job.tools[0].state = "worn"));
+  await hear();
+  await download(create);
+  await echo();
+  await accept();
+  await db.resend();
+  await pass();
+  await echo();
+  await accept();
+  await hear(3);
+  await download(create);
+  expect(await db.resend()).toHaveLength(2);
+  expect(jobs.get("j").tools).toMatchObject([{ name: "saw", state: "worn" }]);
+});
+
 test("a pending edit does not show on a namesake if both records came after an earlier restore", async () => {
   const { jobs, op, log, hear, downloadAfter } = await world(inline(PHOTOS));
   await log(op(CREATE, "jobs/other", {}));

@@ -127,24 +127,39 @@ export function opsUnheard(edit: WrittenEdit): Op[] {
   );
 }
 
-/** Returns an edit that is made again, and no longer adds the items which a change of this device has brought along, or will. */
-export function lessBrought(view: SpaceView, again: WrittenEdit): WrittenEdit {
+/**
+ * Returns an edit that is made again, and no longer adds the items which a change of this device has brought along, or will.
+ * `ahead` has the edits that are being made again just before it, which the view does not show yet.
+ */
+export function lessBrought(
+  view: SpaceView,
+  again: WrittenEdit,
+  ahead: readonly WrittenEdit[] = [],
+): WrittenEdit {
   const [{ rows, lenses, name }, edit] = [view, withAllItems(again)];
   // Records from before a restore have the item, and say nothing of the server's.
   const isFormer = !!rows.get(FORMER, name);
   let [{ ops }, waits] = [edit, false];
+  // A change can be among those only if it had come first before, when an item was left out for it.
+  const cameLater = again.ops.some(({ sets }) => sets.some(({ leftOut }) => leftOut));
+  const earlier = cameLater ? ahead.flatMap((each) => (each.space === name ? each.ops : [])) : [];
   view.refresh();
   for (const added of additionsOf(lenses, edit)) {
     const { op, findIn, isChangedBy } = added;
     const layers = [...(view.layersOf(op.table, op.id) ?? [])];
-    const isPending = layers.some(([{ ops }, at]) =>
-      at.some((i) => ops[i].sets.some((set) => isChangedBy(set))),
-    );
+    const change = earlier
+      .flatMap(({ table, id, sets }) => (table === op.table && id === op.id ? sets : []))
+      .find((set) => isChangedBy(set));
+    const isPending =
+      !!change ||
+      layers.some(([{ ops }, at]) => at.some((i) => ops[i].sets.some((set) => isChangedBy(set))));
     const isProved = hasMetNone(rows, name, added);
     waits ||= isPending || (isProved && isFormer);
     const stored = lenses.decode(rows.copy(name).table(op.table).get(op.id));
     const willHave = isPending && (added.isNamed || isFormer || !findIn(stored.cells));
-    const now = findIn(view.record(op.table, op.id).cells);
+    const now =
+      findIn(view.record(op.table, op.id).cells) ??
+      (change && findIn([{ ...NOBODY, slot: change.slot, value: change.value }]));
     if (now && (isProved || willHave)) ops = leavingOut(ops, added, now);
   }
   return { ...edit, ops, ...(waits && { waits }) };

@@ -207,6 +207,7 @@ export class Editor {
     let edits: Edit[] = [];
     let lost: string[] = [];
     const take = (tx: Transaction) => {
+      const ahead: WrittenEdit[] = [];
       lost = [];
       return keys.flatMap((key) => {
         const { aside, ...edit } = tx.get(QUEUE, key) ?? ({} as QueuedEdit);
@@ -215,7 +216,8 @@ export class Editor {
         if (aside !== "restored") return [];
         lost.push(key);
         // The edits that it followed are gone, or have new numbers.
-        const again = lessBrought(this.options.views.space(edit.space), asWritten(edit));
+        const again = lessBrought(this.options.views.space(edit.space), asWritten(edit), ahead);
+        ahead.push(again);
         const ops = again.ops.map((op) => {
           const follows = [...repeated(op), ...disputes(op)];
           return afterRestore(stillHeard(edit.space, op, { ...op, follows }));
