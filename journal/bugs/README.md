@@ -243,6 +243,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [The checker forgot who had added which words when it worked out a device's read](checker-forgets-shares-under-pending-edits.md)
 - [The checker wanted a conflict for a value that had been replaced knowingly](checker-wants-a-replaced-part-reported.md)
 - [A child that is made while its parent's departure is being saved stays on show](child-made-as-its-parent-leaves.md)
+- [A child that is added while a download is being stored shows without its parent](child-shows-without-its-withheld-parent.md)
 - [A claim let a writer put a value of the wrong type into the log](claim-logs-a-forged-base.md)
 - [Loose items that a lens had clamped away come back, sixty additions later](clamped-remainder-comes-back.md)
 - [A clash in a text is told to nobody, if the last two writes were its author's own](clash-after-two-own-launches.md)
@@ -600,6 +601,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - ["Apply again" did not restore a record whose delete had cascaded](restore-ignores-cascading-references.md)
 - [After a restore, a device shows its new child of a moved record in the space where that record was made](restore-leaves-a-child-at-home.md)
 - [After a restore, a device shows its new child of a moved record without that record](restore-leaves-a-child-on-show.md)
+- [A restore that loses two records with one id makes one record of them](restore-merges-two-namesakes.md)
 - [A refused `restore` spoke of a table that nobody had made](restore-of-extracted-items-is-obscure.md)
 - [After a restore, an edit is rejected because its author once failed to create its record's id](restore-revives-a-rejected-create.md)
 - [After a restore, a device with a nearly full storage never sent its backlog](restore-rewrites-a-full-queue.md)
@@ -634,6 +636,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [In a very large collection, a move could still change an item's id](search-for-item-ids-stops.md)
 - [An amendment moved a repair that had been created twice](second-create-ends-a-pin.md)
 - [A second process on a data directory deleted files of the first](second-process-disturbs-the-store.md)
+- [An item is doubled if a second restore loses both its change and its repeated addition](second-resend-doubles-an-item.md)
 - [After a restore, only the first of two additions that undo a removal is told of](second-resent-addition-undoes-a-removal.md)
 - [A tab that was opened with a newer token sent its edits under the older one](second-tab-opened-with-newer-token.md)
 - [An edit that wrote a text twice hid the word that a colleague had lost](second-write-hides-a-lost-word.md)
@@ -678,6 +681,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A deleter was told of only one of an HTTP request's edits that its delete turned away](two-refusals-listed-as-one.md)
 - [The tests could fail on a machine that had never run them](two-suites-unpack-one-browser.md)
 - [After `cluster destroyed`, two survivors could each take their own log for committed](two-survivors-decree.md)
+- [A create that was applied but not acknowledged takes the edits to a later record with its id](unacknowledged-create-takes-a-namesakes-edits.md)
 - [A part that was saved unchanged put an old value back, and nobody was told](unchanged-part-puts-old-value-back.md)
 - [To save an item unchanged repeated half of its rejected move](unchanged-save-repeats-a-rejected-move.md)
 - [A part that the newest version could not convert was put back by a write to another part](unconverted-part-overwritten.md)
@@ -747,10 +751,9 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [After a restore, a device hides a pending edit if the record that will take it has moved](pending-edit-is-hidden-where-a-device-cannot-tell.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [A rejected change to an item comes along with a later one](rejected-change-comes-with-its-item.md)
-- [A restore that loses two records with one id makes one record of them](restore-merges-two-namesakes.md)
 - [A space does not always know where the history of a create's author parted from its own](restore-point-is-missing-or-ambiguous.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [A retried word comes back in its first place, though its device has moved another word past it](retried-word-is-passed.md)
 - [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
-- [A create that was applied but not acknowledged takes the edits to a later record with its id](unacknowledged-create-takes-a-namesakes-edits.md)
+- [A device that does not remember a departure lets its create merge with that of the record which left](successor-of-a-forgotten-record.md)
