@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/lab/history/reference"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A replay takes one space through its log, and stops at each position that somebody read.
@@ -22,6 +23,15 @@ type replay struct {
 	possible []collision
 	// neverCreated has, for records whose creates were turned away, the deleted records that did it.
 	neverCreated map[reference.Key][]reference.Key
+	unapplied    map[addition]bool // those that have been rejected
+}
+
+// An addition stands for an author's changes to one sum, in one direction.
+type addition struct {
+	author string
+	record reference.Key
+	field  schema.Slot
+	raises bool
 }
 
 // A collision is a conflict that the replay found.
@@ -34,7 +44,7 @@ type collision struct {
 func (c *checker) replay(s *space) {
 	r := &replay{checker: c, space: s, state: reference.NewSpace(),
 		pending: map[*edit][]reference.Op{}, touched: map[string][]*place{},
-		neverCreated: map[reference.Key][]reference.Key{}}
+		neverCreated: map[reference.Key][]reference.Key{}, unapplied: map[addition]bool{}}
 	unread := slices.SortedStableFunc(slices.Values(s.reads), func(a, b *read) int {
 		return cmp.Compare(a.Cursor, b.Cursor)
 	})
@@ -85,6 +95,7 @@ func (r *replay) step(p *place) {
 		if !p.applied() {
 			r.checkRejection(e, made, err)
 			r.noteRefusal(p, made)
+			r.eachAddition(p, made, func(_ *reference.Op, _ schema.Slot, a addition) { r.unapplied[a] = true })
 		} else if !r.loggedAsWritten(p, kept, logged) {
 			r.fail(Durable, "an edit is not logged as it was written", e, p)
 		} else if err == nil && e.Expect == "" && string(p.Ops) == "[]" {
@@ -105,6 +116,12 @@ func (r *replay) step(p *place) {
 	if ground != "" {
 		r.fail(OneVerdict, "an edit was applied that should have been rejected as "+ground, r.story(logged[0].ID, p)...)
 	}
+	// A history does not say which edits an op was on top of, so the dispute of a correction is allowed, and not required.
+	r.eachAddition(p, logged, func(op *reference.Op, slot schema.Slot, a addition) {
+		if a.raises = !a.raises; op.OnTop && r.unapplied[a] {
+			op.Doubted = append(op.Doubted, slot)
+		}
+	})
 	saw := func(s reference.Stamp) bool {
 		return s.Position == p.Position || !r.unseen(r.log[s.Position-1], p.Seen, p.Author, p.edit)
 	}
@@ -114,6 +131,17 @@ func (r *replay) step(p *place) {
 	for _, op := range logged {
 		if places := r.touched[op.ID]; len(places) == 0 || places[len(places)-1] != p {
 			r.touched[op.ID] = append(places, p)
+		}
+	}
+}
+
+// eachAddition calls f for each change to a sum among the ops of the edit at p.
+func (r *replay) eachAddition(p *place, ops []reference.Op, f func(*reference.Op, schema.Slot, addition)) {
+	for i, op := range ops {
+		for _, set := range op.Sets {
+			if field, raises := r.versions.latest().Addition(set, r.origin(p.stamp(), p.Seen, p.Revision, nil)); field != 0 {
+				f(&ops[i], set.Slot, addition{p.Author, op.Key, field, raises})
+			}
 		}
 	}
 }

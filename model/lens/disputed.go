@@ -107,9 +107,13 @@ func fillsNull(ours, theirs map[string]any, ourSlot, theirSlot *slot) bool {
 }
 
 // listDisputes appends the conflicts of a disputed write. They are with the last writes that it overwrites unseen, or else with
-// the last that it overwrites at all, which may be its author's own. The write's other conflicts start at first.
+// the last that it overwrites at all, which may be its author's own. A merged sum conflicts with the figure that was written. The write's other conflicts start at first.
 func (w *write) listDisputes(cells []Cell, set *Set, conflicts []Conflict, first int) []Conflict {
 	last := w.lastOverwritten(cells, w.slot)
+	if w.rule(w.slot, &w.from) == Sum && (last < 0 || w.cell.Value != set.Value) {
+		written := Cell{Stamp: w.from.Stamp, Set: Set{Slot: set.Slot, Value: set.Value}}
+		return append(conflicts, w.overwrite(&written, written.Stamp))
+	}
 	var found []Conflict
 	for i := last; i >= 0 && cells[i].Position > w.from.Seen && len(found) < maxDisputes; i-- {
 		for _, stamp := range slices.Backward(cells[i].writers()) {

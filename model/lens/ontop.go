@@ -3,6 +3,7 @@ package lens
 import (
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -92,4 +93,21 @@ func AfterRestore(ops []Op) []Op {
 		}
 	}
 	return ops
+}
+
+// Addition returns the first slot of the sum that a write changes, and whether the write raises it. The slot is 0 for any other write.
+func (t *Translator) Addition(set *Set, from *Origin) (field schema.Slot, raises bool) {
+	s := t.slot(set.Slot)
+	if s == nil || set.Base == "" || t.rule(s, from) != Sum || !s.def.Type.Holds(set.Value) {
+		return 0, false
+	}
+	base := set.Base.Apply(set.Value)
+	if base != value.Null && !s.def.Type.Holds(base) {
+		return 0, false
+	}
+	was, _ := base.Decode().(float64) // null counts as 0
+	if is, ok := set.Value.Decode().(float64); ok && is != was {
+		return s.origin.id, is > was
+	}
+	return 0, false
 }

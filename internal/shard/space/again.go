@@ -52,6 +52,9 @@ const (
 	markHeard    = 'k' // space, device, launch, number: likewise
 	markCreated  = 'c' // device: likewise
 	markRemoved  = 'm' // slot, piece, and perhaps device: see reordered.go
+	markRaised   = '+' // slot: see corrections.go
+	markLowered  = '-' // slot: likewise
+	markRejected = 'x' // slot, value, base: likewise
 	markHolds    = 'h' // device: see held.go for this and the rest
 	markHeld     = 'e' // device
 	markLastHeld = 'n' // device

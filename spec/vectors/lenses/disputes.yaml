@@ -5,6 +5,7 @@ migrations:
       - create: c
         fields:
           tags: {type: array, of: string, merge: set}
+          used: {type: int, merge: sum}
           parts: {type: array, of: {id: string, qty: int}}
           bolts: {type: array, of: {size: string, qty: int}}
   - version: 2
@@ -38,6 +39,14 @@ vectors:
     - ana is disputed
     - ana v1 updates: {tags: [oil, gas]}
     - v1 compares: [{lost: {tags: [oil]}, won: {tags: [oil, gas]}}]
+  a sum that has merged conflicts with the figure that was written:
+    - ana v1 updates: {used: 10}
+    - ana v1 edits: [{op: update, collection: c, id: r, set: {used: 500}}, {op: delete, collection: c, id: none}]
+    - rejected: record_missing
+    - ana is disputed
+    - ana v1 updates: {used: 12}
+    - v1 compares: [{lost: {used: 12}, won: {used: -478}}]
+    - v1 reads: {used: -478}
   to add an item again is disputed if that fills a field which is null:
     - ana v2 edits: [{op: update, collection: c, id: r, set: {parts: []}}, {op: delete, collection: c, id: none}]
     - rejected: record_missing

@@ -948,7 +948,8 @@ class Write {
 
   /**
    * Appends the conflicts of a disputed write. They are with the last writes that it overwrites unseen, or else with
-   * the last that it overwrites at all, which may be its author's own. The write's other conflicts start at `first`.
+   * the last that it overwrites at all, which may be its author's own. A merged sum conflicts with the figure that was written.
+   * The write's other conflicts start at `first`.
    */
   listDisputes({ slot, value }: SlotValue, conflicts: Conflict[], first: number): void {
     const [{ cell, node }, { table, id }] = [this, this.op];
@@ -958,6 +959,14 @@ class Write {
     );
     const room = SMALL_VALUE_BYTES + 2 * sizeOf(value);
     const won = makeCell(cell, slot, sizeOf(cell.value, room) > room ? value : cell.value);
+    if (this.rules.rule(slot, this.from) === SUM && (!met[0] || cell.value !== value))
+      return void conflicts.push({
+        kind: OVERWRITE,
+        table,
+        id,
+        lost: makeCell(cell, slot, value),
+        won,
+      });
     for (const c of unseen[0] ? unseen.slice(-MAX_DISPUTES) : met.slice(-1)) {
       const lost = makeCell(c, c.slot, c.value);
       if (sizeOf(c.value, room) > room) Object.assign(lost, { value: null, omitted: true });
