@@ -1,6 +1,7 @@
 package lens
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -95,19 +96,19 @@ func AfterRestore(ops []Op) []Op {
 	return ops
 }
 
-// Addition returns the first slot of the sum that a write changes, and whether the write raises it. The slot is 0 for any other write.
-func (t *Translator) Addition(set *Set, from *Origin) (field schema.Slot, raises bool) {
+// Addition returns the first slot of the sum to which a write adds, and the sign of what it adds. The slot is 0 for any other write.
+func (t *Translator) Addition(set *Set, from *Origin) (field schema.Slot, sign int) {
 	s := t.slot(set.Slot)
 	if s == nil || set.Base == "" || t.rule(s, from) != Sum || !s.def.Type.Holds(set.Value) {
-		return 0, false
+		return 0, 0
 	}
 	base := set.Base.Apply(set.Value)
 	if base != value.Null && !s.def.Type.Holds(base) {
-		return 0, false
+		return 0, 0
 	}
 	was, _ := base.Decode().(float64) // null counts as 0
-	if is, ok := set.Value.Decode().(float64); ok && is != was {
-		return s.origin.id, is > was
+	if is, ok := set.Value.Decode().(float64); ok {
+		return s.origin.id, cmp.Compare(is, was)
 	}
-	return 0, false
+	return 0, 0
 }

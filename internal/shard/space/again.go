@@ -52,9 +52,9 @@ const (
 	markHeard    = 'k' // space, device, launch, number: likewise
 	markCreated  = 'c' // device: likewise
 	markRemoved  = 'm' // slot, piece, and perhaps device: see reordered.go
-	markRaised   = '+' // slot: see corrections.go
-	markLowered  = '-' // slot: likewise
+	markIncluded = 'u' // sign, slot: see corrections.go
 	markRejected = 'x' // slot, value, base: likewise
+	markRetries  = 'y' // sign, slot: likewise
 	markHolds    = 'h' // device: see held.go for this and the rest
 	markHeld     = 'e' // device
 	markLastHeld = 'n' // device

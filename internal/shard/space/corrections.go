@@ -15,18 +15,20 @@ import (
 // additions. A write on top that goes the other way is disputed. One that just undoes the rejected write cancels it.
 
 // unappliedMark counts the rejected additions in one direction that the figure of an edit includes.
-func unappliedMark(op *lens.Op, field schema.Slot, raises bool, ticket uint64) mark {
-	what := key{markLowered}
-	if raises {
-		what = key{markRaised}
-	}
-	return mark{recordOf(op), digestOf(what.slot(field)), ticket, 0}
+func unappliedMark(op *lens.Op, field schema.Slot, sign int, ticket uint64) mark {
+	return mark{recordOf(op), digestOf(key{markIncluded, byte(sign)}.slot(field)), ticket, 0}
 }
 
 // rejectedMark says that an addition was rejected, in the edit that first made it.
 func rejectedMark(op *lens.Op, set *lens.Set, ticket uint64) mark {
 	what := key{markRejected}.slot(set.Slot).text(string(set.Value)).rest(string(set.Base.Apply(set.Value)))
 	return mark{recordOf(op), digestOf(what), ticket, 1}
+}
+
+// retriesMark counts the retried additions to a sum in one direction, from when that first mattered. With a ticket, it has the
+// count at which all those that a rejected correction goes against may have been applied.
+func retriesMark(op *lens.Op, field schema.Slot, sign int, ticket uint64) mark {
+	return mark{recordOf(op), digestOf(key{markRetries, byte(sign)}.slot(field)), ticket, 0}
 }
 
 // shownIn returns the tickets of the pending edits that an op's bases include.
@@ -40,18 +42,18 @@ func (d *decision) shownIn(op *lens.Op) (tickets []uint64) {
 }
 
 // unappliedIn returns how many rejected additions in one direction the base of a write includes.
-func (d *decision) unappliedIn(op *lens.Op, field schema.Slot, raises bool) (count uint64) {
+func (d *decision) unappliedIn(op *lens.Op, field schema.Slot, sign int) (count uint64) {
 	for _, ticket := range d.shownIn(op) {
-		count = max(count, d.space.countOf(unappliedMark(op, field, raises, ticket)))
+		count = max(count, d.space.countOf(unappliedMark(op, field, sign, ticket)))
 	}
 	return count
 }
 
 // passOn returns the marks of an edit for one of its additions. They count those in its base, and change more in one direction.
-func (d *decision) passOn(op *lens.Op, field schema.Slot, seq uint64, raises bool, change int) (marks []mark) {
-	for _, direction := range []bool{false, true} {
+func (d *decision) passOn(op *lens.Op, field schema.Slot, seq uint64, sign int, change int) (marks []mark) {
+	for _, direction := range []int{-1, 1} {
 		k := unappliedMark(op, field, direction, d.ticketAt(seq))
-		if k.count = d.unappliedIn(op, field, direction); direction == raises {
+		if k.count = d.unappliedIn(op, field, direction); direction == sign {
 			k.count = uint64(max(int(k.count)+change, 0))
 		}
 		if k.count > 0 {
@@ -70,25 +72,35 @@ func (d *decision) meetCorrections(seq uint64) (marks []mark, changed bool) {
 	kept := d.edit.Ops[:0]
 	for _, op := range d.edit.Ops {
 		given := len(op.Sets)
-		if op.Kind == lens.Update && op.Follows != "" {
+		if op.Kind == lens.Update && (op.Follows != "" || d.isRetry()) {
 			op.Sets = slices.DeleteFunc(op.Sets, func(set lens.Set) bool {
-				field, raises := d.translator.Load().Addition(&set, d.origin(seq))
+				field, sign := d.translator.Load().Addition(&set, d.origin(seq))
 				if field == 0 {
 					return false
-				} else if d.unappliedIn(&op, field, !raises) == 0 {
-					marks = append(marks, d.passOn(&op, field, seq, raises, 0)...)
+				} else if ticket := d.ticketOf(&op); ticket != 0 {
+					if d.space.countOf(retriesMark(&op, field, -sign, 0)) < d.space.countOf(retriesMark(&op, field, -sign, ticket)) {
+						op.Dispute(set.Slot)
+						changed = true
+					}
+					retries := retriesMark(&op, field, sign, 0)
+					if retries.count = d.space.countOf(retries) + 1; retries.count > 1 {
+						marks = append(marks, retries)
+					}
+					return false
+				} else if d.unappliedIn(&op, field, -sign) == 0 {
+					marks = append(marks, d.passOn(&op, field, seq, sign, 0)...)
 					return false
 				}
 				switch undone, ticket := d.undoneBy(&op, &set); {
 				case ticket == 0:
-					marks, changed = append(marks, d.passOn(&op, field, seq, raises, 0)...), true
+					marks, changed = append(marks, d.passOn(&op, field, seq, sign, 0)...), true
 					op.Dispute(set.Slot)
 					return false
 				case d.isRepeated(&op, &undone, ticket): // so there is something to undo
-					marks = append(marks, d.passOn(&op, field, seq, !raises, -1)...)
+					marks = append(marks, d.passOn(&op, field, seq, -sign, -1)...)
 					return false
 				default:
-					marks, changed = append(marks, d.passOn(&op, field, seq, !raises, -1)...), true
+					marks, changed = append(marks, d.passOn(&op, field, seq, -sign, -1)...), true
 					marks = append(marks, d.setMark(&op, &undone, ticket, markBased))
 					return true
 				}
@@ -123,13 +135,19 @@ func (d *decision) noteRejectedAdditions(body string, seq uint64) {
 	for i := range edit.Ops {
 		op := &edit.Ops[i]
 		for j := range op.Sets {
-			field, raises := d.translator.Load().Addition(&op.Sets[j], d.origin(seq))
-			if field == 0 || !d.space.has(recordOf(op)) {
+			field, sign := d.translator.Load().Addition(&op.Sets[j], d.origin(seq))
+			if field == 0 || !d.space.has(recordOf(op)) && (d.space.moves.departed == 0 || d.onwardRoute(recordOf(op)) == 0) {
 				continue
 			}
-			marks := d.passOn(op, field, seq, raises, 1)
-			if op.Repeats() == 0 {
+			marks := d.passOn(op, field, seq, sign, 1)
+			if op.Repeats() == 0 && sign != 0 {
 				marks = append(marks, rejectedMark(op, &op.Sets[j], d.ticketAt(seq)))
+			}
+			if against := d.unappliedIn(op, field, -sign); against > 0 {
+				retries, needed := retriesMark(op, field, -sign, 0), retriesMark(op, field, -sign, d.ticketAt(seq))
+				retries.count = max(d.space.countOf(retries), 1)
+				needed.count = retries.count + against
+				marks = append(marks, retries, needed)
 			}
 			d.addMarks(marks)
 		}

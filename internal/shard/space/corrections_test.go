@@ -40,6 +40,7 @@ func TestToTakeBackSomeOfARejectedAdditionIsAConflictWithTheFigureAsWritten(t *t
 		"a correction":      {[]int{500, 12}, 0, []string{"12 -478"}},
 		"after an addition": {[]int{500, 501, 12}, 0, []string{"12 -478"}},
 		"after a colleague": {[]int{500, 12}, 3, []string{"12 -475"}},
+		"after no change":   {[]int{500, 500, 12}, 0, []string{"12 -478"}},
 		"an addition":       {[]int{500, 501}, 3, nil},
 		"after an undo":     {[]int{500, 10, 9}, 0, nil},
 	} {
@@ -59,6 +60,21 @@ func TestToTakeBackSomeOfARejectedAdditionIsAConflictWithTheFigureAsWritten(t *t
 			y.gets("", van, crew, retry)
 			y.holds(crew, "j", "used", fmt.Sprint(c.figures[len(c.figures)-1]+c.colleagues))
 		})
+	}
+}
+
+func TestARejectedCorrectionIsAConflictOnlyIfItIsRetriedAlone(t *testing.T) {
+	for isAlone, want := range map[bool][]string{true: {"12 -478"}, false: nil} {
+		y, first := mistype(t)
+		y.publishRules(closedNotes)
+		second := onTopOf(1, y.edit(crew, add("j", 500, 12, "notes", "refused too")))
+		second = y.retried(van, crew, y.gets(lens.RuleRefused, van, crew, second), second)
+		if y.publishRules(); !isAlone {
+			y.gets("", van, crew, first)
+		}
+		if y.gets("", van, crew, second); !slices.Equal(y.sidesIn(crew), want) {
+			t.Errorf("the conflicts are %q, want %q", y.sidesIn(crew), want)
+		}
 	}
 }
 
