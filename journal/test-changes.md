@@ -845,3 +845,7 @@ It no longer demands one with a writer who has not changed a field that the writ
 "The server and a device list once a clash of such an edit" had a writer who changed only an item that Ana had not, so she is no longer named. That writer now also reorders the items, and the test expects just what it did.
 
 The checkers match a conflict by its `record`, where it has one, since [its `id` may now be an item's](bugs/conflict-names-a-hidden-collection.md). That is the value which they matched before. These two fixes take the SDK's core up by about 2,000 bytes, and its limit with it, which is weaker.
+## The replay allows the conflict of a correction
+
+A shard now [disputes a write that takes back some of a rejected addition](bugs/corrected-sum-goes-negative.md). A history does not say which edits an op was on top of. So the replay allows that conflict, and does not require it, for a write on top whose author has had
+an addition to the same sum rejected, in the other direction. That is slightly weaker. Values are checked as before. It has not had a second reader.

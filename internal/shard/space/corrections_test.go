@@ -135,3 +135,25 @@ func TestABacklogOfAdditionsEndsWithItsLastFigureOnceAllAreRetried(t *testing.T)
 		})
 	}
 }
+
+// correctElsewhere has the van correct its figure in the space to which the record has moved, before or after the first edit is rejected.
+func correctElsewhere(t *testing.T, movesFirst bool) *yard {
+	y := startYard(t, "j")
+	first := y.edit(crew, add("j", 10, 500), note("never made", "n"))
+	if movesFirst {
+		y.tour("j", crew, otherCrew)
+	}
+	if y.gets(lens.RecordMissing, van, crew, first); !movesFirst {
+		y.tour("j", crew, otherCrew)
+	}
+	second := y.edit(otherCrew, add("j", 500, 12))
+	second.Ops[0].Follows = lens.MakeFollows(lens.Followed{Launch: van.Launch, Seq: lens.Retag(van.Launch, 1, crew, otherCrew), Shown: true})
+	y.gets("", van, otherCrew, second)
+	return y
+}
+
+func TestARejectedAdditionIsRememberedWhenItsRecordMoves(t *testing.T) {
+	if got := correctElsewhere(t, false).sidesIn(otherCrew); !slices.Equal(got, []string{"12 -478"}) {
+		t.Errorf("the conflicts are %q", got)
+	}
+}
