@@ -257,6 +257,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A long copy of a quiet shard kept an erased field past the hour](copy-keeps-an-erased-field.md)
 - [A slow copy or backup kept values that had left its node, and were then erased elsewhere](copy-keeps-values-that-have-left.md)
 - [To correct an item's key in an old app drops the fields that it cannot see](corrected-key-drops-hidden-fields.md)
+- [A correction of a rejected figure made a sum negative](corrected-sum-goes-negative.md)
 - [A colleague's change to an item of a list is overwritten in silence, after a pending edit has covered it](covered-change-to-an-item-is-overwritten.md)
 - [A colleague's clearing of an item's field is undone in silence, after a pending edit has removed the item](covered-clearing-of-an-item-is-undone.md)
 - [An edit that missed a covered write conflicted with its own author](covered-edit-conflicts-with-its-author.md)
@@ -728,6 +729,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [The correction of a refused value conflicts with an unrelated change](corrected-edit-conflicts-with-a-bystander.md)
+- [A correction in a record's new space is no conflict, if the old space rejects the mistake](correction-in-a-new-space-is-silent.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
@@ -753,6 +755,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A rejected change to an item comes along with a later one](rejected-change-comes-with-its-item.md)
 - [A space does not always know where the history of a create's author parted from its own](restore-point-is-missing-or-ambiguous.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
+- [A retried edit to a text leaves a stray space](retried-text-gains-a-space.md)
 - [A retried word comes back in its first place, though its device has moved another word past it](retried-word-is-passed.md)
 - [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
