@@ -848,4 +848,4 @@ The checkers match a conflict by its `record`, where it has one, since [its `id`
 ## The replay allows the conflict of a correction
 
 A shard now [disputes a write that takes back some of a rejected addition](bugs/corrected-sum-goes-negative.md). A history does not say which edits an op was on top of. So the replay allows that conflict, and does not require it, for a write on top whose author has had
-an addition to the same sum rejected, in the other direction. That is slightly weaker. Values are checked as before. It has not had a second reader.
+an earlier addition to the same sum rejected, in the other direction. A first form looked only in the replayed log, which for a moved record lacks rejected edits, and so failed the fault run with the seed 9880. The same history passes this form. The rule is slightly weaker. Values are checked as before. It has not had a second reader.

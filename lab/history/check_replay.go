@@ -23,7 +23,6 @@ type replay struct {
 	possible []collision
 	// neverCreated has, for records whose creates were turned away, the deleted records that did it.
 	neverCreated map[reference.Key][]reference.Key
-	unapplied    map[addition]bool // those that have been rejected
 }
 
 // An addition stands for an author's changes to one sum, in one direction.
@@ -44,7 +43,7 @@ type collision struct {
 func (c *checker) replay(s *space) {
 	r := &replay{checker: c, space: s, state: reference.NewSpace(),
 		pending: map[*edit][]reference.Op{}, touched: map[string][]*place{},
-		neverCreated: map[reference.Key][]reference.Key{}, unapplied: map[addition]bool{}}
+		neverCreated: map[reference.Key][]reference.Key{}}
 	unread := slices.SortedStableFunc(slices.Values(s.reads), func(a, b *read) int {
 		return cmp.Compare(a.Cursor, b.Cursor)
 	})
@@ -95,7 +94,6 @@ func (r *replay) step(p *place) {
 		if !p.applied() {
 			r.checkRejection(e, made, err)
 			r.noteRefusal(p, made)
-			r.eachAddition(p, made, func(_ *reference.Op, _ schema.Slot, a addition) { r.unapplied[a] = true })
 		} else if !r.loggedAsWritten(p, kept, logged) {
 			r.fail(Durable, "an edit is not logged as it was written", e, p)
 		} else if err == nil && e.Expect == "" && string(p.Ops) == "[]" {
@@ -118,7 +116,7 @@ func (r *replay) step(p *place) {
 	}
 	// A history does not say which edits an op was on top of, so the dispute of a correction is allowed, and not required.
 	r.eachAddition(p, logged, func(op *reference.Op, slot schema.Slot, a addition) {
-		if a.raises = !a.raises; op.OnTop && r.unapplied[a] {
+		if a.raises = !a.raises; op.OnTop && r.rejectedBefore(a, p.edit) {
 			op.Doubted = append(op.Doubted, slot)
 		}
 	})
@@ -133,6 +131,23 @@ func (r *replay) step(p *place) {
 			r.touched[op.ID] = append(places, p)
 		}
 	}
+}
+
+// rejectedBefore reports whether an addition was in a rejected edit that its author made before another. That may have been in any space.
+func (r *replay) rejectedBefore(a addition, later *edit) bool {
+	r.findUnapplied.Do(func() {
+		r.unapplied = map[addition]*edit{}
+		for _, author := range r.authors {
+			for _, e := range slices.Backward(author.edits) {
+				if e.place != nil && (!e.place.applied() || e.verdict != nil && e.verdict.Code != "") {
+					made, _ := r.resolve(e.Version, e.Ops) // an invalid edit has none
+					r.eachAddition(e.place, made, func(_ *reference.Op, _ schema.Slot, a addition) { r.unapplied[a] = e })
+				}
+			}
+		}
+	})
+	first := r.unapplied[a]
+	return first != nil && later != nil && cmp.Or(cmp.Compare(first.part, later.part), cmp.Compare(first.Start, later.Start)) <= 0
 }
 
 // eachAddition calls f for each change to a sum among the ops of the edit at p.
