@@ -75,9 +75,11 @@ func (j *journey) end(key replica.Key) {
 	}
 }
 
-// leave notes that a record has left the edit's space. The edit is for the first with its id to do so.
-func (j *journey) leave(key replica.Key, identity uint64) {
-	if !slices.Contains(j.Gone, key) {
+// leave notes that a record has left the edit's space. The edit is for the first with its id to do so. But one that the edit has
+// itself created is not noted, since an older copy of its parent lacks it, and must still show it.
+func (e *Edit) leave(key replica.Key, identity uint64) {
+	creates := func(op lens.Op) bool { return op.Kind == lens.Create && keyOf(&op) == key }
+	if j := &e.entry.journey; !slices.Contains(j.Gone, key) && !(e.entry.Logged && slices.ContainsFunc(e.ops, creates)) {
 		j.Left, j.Gone, j.Identities = true, append(j.Gone, key), append(j.Identities, identity)
 	}
 }
@@ -122,7 +124,7 @@ func (c *Client) watchDownload(s *Space) (installed func()) {
 			for i := range e.ops {
 				for _, key := range e.needs(&e.ops[i]) {
 					if had[key] != 0 && had[key] != s.stored(key).Identity(s.name) {
-						e.entry.leave(key, had[key])
+						e.leave(key, had[key])
 						c.expireOver(e)
 						c.saveEdit(e)
 					}
@@ -318,7 +320,7 @@ func (c *Client) noteDeparture(s *Space, change *wire.Change) *arrival {
 			}
 			for _, key := range on.needs(&on.ops[i]) {
 				if on.Space == s.name && slices.Contains(all, key) && on.seen != 0 {
-					on.entry.leave(key, s.stored(key).Identity(s.name))
+					on.leave(key, s.stored(key).Identity(s.name))
 				}
 			}
 			// Another copy did not show it. That one may have been later and held it, or earlier and not known of it.

@@ -21,6 +21,7 @@ const northCrew, southCrew, westCrew = "north:crew", "south:crew", "west:crew"
 type relay struct {
 	*world
 	ana, office *client.Client
+	tablet      client.Config // Ana's
 	marks       int
 }
 
@@ -30,13 +31,14 @@ func newRelay(t *testing.T, followed ...string) *relay {
 		"{create: photos, fields: {job: {type: ref, to: inspections, on_delete: cascade}}}]}"
 	must.Do(t, os.WriteFile(filepath.Join(dir, "1.yaml"), []byte(source), 0o600))
 	r := &relay{world: &world{t, t.Context(), localtest.Start(t, local.Config{Shards: 2, Migrations: dir}).URLs()[0], northCrew}}
-	open := func(spaces ...string) *client.Client {
+	configure := func(spaces ...string) client.Config {
 		config := r.config(1, client.NewMemory())
 		config.Bundle, config.Spaces = must.Get(migration.Catalog(dir)).Bundle(1), spaces
-		c, _ := r.open(config)
-		return c
+		return config
 	}
-	r.ana, r.office = open(followed...), open(northCrew)
+	r.tablet = configure(followed...)
+	r.ana, _ = r.open(r.tablet)
+	r.office, _ = r.open(configure(northCrew))
 	for _, id := range []string{"x", "y"} {
 		must.Get(r.office.Space(northCrew).Create(inspections, id, fields{"title": "Pump", "tags": []any{"a"}}))
 	}
@@ -117,6 +119,50 @@ func TestAnEditThatHasBeenShownStaysOnARecordThatMovesOn(t *testing.T) {
 		r.move("x", way[0], way[1])
 		r.await(r.ana, way[1], "mark", "Here")
 		r.expect(way[1], "title", "Ana's")
+	}
+}
+
+// Ana's photo follows its job to a space whose feed is behind. Both then come back to her own space, and leave it again.
+func TestANewChildStaysOnAnOldCopyOfItsParent(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew, southCrew)
+	quarantine := func(on bool) { must.Get(admin.New(r.url, "").Quarantine(r.ctx, southCrew, on)) }
+	await := func(c *client.Client, space, collection, id, field, want string) {
+		c.Connect()
+		for changed := c.Changed(); ; changed = c.Changed() {
+			if doc, _ := c.Space(space).Get(collection, id); doc[field] == want {
+				return
+			}
+			<-changed
+		}
+	}
+	release := r.block("north:blocked")
+	must.Get(r.ana.Space(northCrew).Edit(
+		lens.NamedOp{Op: "create", Collection: "photos", ID: "p", Set: fields{"job": "x"}},
+		lens.NamedOp{Op: "update", Collection: inspections, ID: "y", Set: fields{"mark": "Sent"}},
+	))
+	r.move("x", northCrew, southCrew)
+	r.hear(southCrew)
+
+	r.ana.Disconnect()
+	quarantine(true) // which holds its feed back
+	release()
+	r.ana.Connect()
+	await(r.office, northCrew, inspections, "y", "mark", "Sent")
+	r.ana.Disconnect()
+	quarantine(false)
+	must.Do(t, r.office.Follow(southCrew))
+	await(r.office, southCrew, "photos", "p", "job", "x")
+	r.move("x", southCrew, northCrew)
+	r.move("x", northCrew, westCrew)
+	must.Get(r.office.Space(northCrew).Update(inspections, "y", fields{"mark": "Later"}))
+	quarantine(true)
+	await(r.ana, northCrew, inspections, "y", "mark", "Later")
+	must.Do(t, r.ana.Close())
+	r.ana, _ = r.open(r.tablet) // so that the view is made again
+	r.expect(southCrew, "title", "Pump")
+	if doc, _ := r.ana.Space(southCrew).Get("photos", "p"); doc["job"] != "x" {
+		t.Errorf("the old copy of the job has the photo %v", doc)
 	}
 }
 

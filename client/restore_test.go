@@ -243,7 +243,7 @@ func TestAPendingChangeShowsOnItsRecordInTheSpaceWhereThatWasCreated(t *testing.
 	key := keyOf(&e.ops[0])
 	// It was sent to another space, which has told of the record's return there and of its leaving again.
 	e.Space, e.entry.Over, s.overlay = "a:other", map[string][]int{s.name: {0}}, nil
-	e.entry.leave(key, s.stored(key).Identity(s.name))
+	e.leave(key, s.stored(key).Identity(s.name))
 	if got := s.read("name"); got != "Valve" {
 		t.Errorf("the name is %v", got)
 	}

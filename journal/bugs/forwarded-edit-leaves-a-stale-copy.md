@@ -1,14 +1,15 @@
-# An acknowledged edit goes from a copy of its record that has since moved back
+# A new child went from an old copy of its parent
 
 **How it showed.** In the promise check's main run on five nodes, with seed 9048. A device added a photo to a job that had just moved from its first space to a second, and showed the photo on the copy in the second.
-The edit was forwarded and applied there, and the job went back to the first space at once. It then went to a third and back again, and the device was relaunched.
-Half a second after the verdict, the device still showed the copy in the second space, but without the photo. A second later that copy had gone, and the next one had the photo. Nothing stored was wrong.
+The edit was forwarded and applied there, and the job went back to the first space at once, with the photo. It then left again.
+The second space's feed was behind, so the device still showed the copy there, but for a second it showed it without the photo. Nothing stored was wrong.
 
-**Cause.** It is not known. The copy was from before the forwarded edit, so the second space's feed was behind, and the device had stopped showing the edit on top of it.
-The places to look are `showOver`, `forwarded` and `passBarrier` in `js/client/src/sync/arrivals.ts`, when a record comes back to the edit's own space.
+**Cause.** A device notes which of an edit's records have left the edit's space, and then shows an op on such a record only where it finds that very record. The first space's feed told of the photo's arrival and departure, so the photo was noted too.
+The old copy in the second space was from before the photo existed, so the device took the photo to be elsewhere, and hid the op that creates it. The verdict had no part in this.
+The rule is older than the one that a pending op shows only on the record that it names. The Go client had the same mistake, which showed only once it next rebuilt its view.
 
-**Fix.** None yet, and no code has been written for it.
+**Fix.** A record that an edit creates is not noted as having left, if the space's log had the edit before that. The op then goes by its parent, as it did until the photo came home.
 
-**Test.** None yet. It has shown in one read of six main runs.
+**Test.** "a new photo stays on an old copy of its job, when both have come home and left again" in `js/client/test/moves.test.ts`, and `TestANewChildStaysOnAnOldCopyOfItsParent` in `client/moving_view_test.go`.
 
 **Cost.** None.

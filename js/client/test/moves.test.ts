@@ -585,6 +585,52 @@ test("an edit that has been shown stays on a job that moves on", async () => {
   }
 });
 
+test("a new photo stays on an old copy of its job, when both have come home and left again", async () => {
+  const [north, south, west] = ["north:tour", "south:tour", "west:tour"];
+  const [ana, office] = [await device(5, north, south), await device(5, north)];
+  const there = ana.db.space(south);
+  const until = (jobs: typeof ana.inspections, id: string, title: string) =>
+    new Promise((done) => jobs.watchOne(id, (job) => job?.title === title && done(job)));
+  for (const id of ["x", "y"]) await office.inspections.create({ id, title: "Pump" });
+  await office.db.space("north:tour-blocked").inspections.create({ title: "Other" });
+  for (const { db } of [office, ana]) await db.synced();
+  await quarantine("north:tour-blocked", true);
+  await ana.db.space("north:tour-blocked").inspections.create({ title: "Blocks the queue" });
+  await ana.db.transact(north, ({ inspections, photos }) => {
+    photos.create({ id: "p", inspection_id: "x", url: "1" });
+    inspections.update("y", { title: "Sent" });
+  });
+  await office.inspections.move("x", south);
+  await until(there.inspections, "x", "Pump");
+
+  // The edit reaches its own space while the other's feed is held back, and is passed on while Ana is offline.
+  ana.db.disconnect();
+  await quarantine(south, true);
+  await quarantine("north:tour-blocked", false);
+  ana.db.connect();
+  await until(office.inspections, "y", "Sent");
+  ana.db.disconnect();
+  await quarantine(south, false);
+  const cleo = await device(5, south);
+  await new Promise((done) => cleo.photos.watchOne("p", (photo) => photo && done(photo)));
+  await cleo.inspections.move("x", north);
+  await office.db.synced();
+  await office.inspections.move("x", west);
+  await office.inspections.update("y", { title: "Later" });
+  await quarantine(south, true);
+  ana.db.connect();
+  await until(ana.inspections, "y", "Later");
+  expect([there.inspections.list(), there.photos.list()]).toMatchObject([
+    [{ id: "x" }],
+    [{ id: "p" }],
+  ]);
+
+  await quarantine(south, false);
+  ana.db.reconnect();
+  await ana.db.synced();
+  expect([ana.photos.list(), there.photos.list(), ana.db.pending]).toEqual([[], [], []]);
+});
+
 test("a rejected item leaves a pending edit that is shown in another space", async () => {
   const { office, ana, block, hear } = await relay(NORTH, SOUTH);
   const release = await block("north:first");

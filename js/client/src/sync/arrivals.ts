@@ -71,11 +71,15 @@ export const storedHead = (rows: Rows, space: string, { table, id }: Key) =>
 export const storedIdentity = (rows: Rows, space: string, key: Key) =>
   identityOf(space, storedHead(rows, space, key));
 
-/** Notes that a record has left an edit's space. The edit is for the first with its id to do so. */
+/**
+ * Notes that a record has left an edit's space. The edit is for the first with its id to do so. But one that the edit has itself
+ * created is not noted, since an older copy of its parent lacks it, and must still show it.
+ */
 function leave(tx: Transaction, key: string, record: Key, identity: number): void {
   const edit = tx.get(QUEUE, key)!;
   const { seen, gone = [], identities = [] } = edit;
-  if (seen && !gone.includes(nameOf(record)))
+  const creates = (op: Op) => op.kind === CREATE && nameOf(op) === nameOf(record);
+  if (seen && !gone.includes(nameOf(record)) && !(edit.absorbed && edit.ops.some(creates)))
     tx.put(QUEUE, key, {
       ...edit,
       left: true,
