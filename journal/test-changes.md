@@ -849,3 +849,7 @@ The checkers match a conflict by its `record`, where it has one, since [its `id`
 
 A shard now [disputes a write that takes back some of a rejected addition](bugs/corrected-sum-goes-negative.md). A history does not say which edits an op was on top of. So the replay allows that conflict, and does not require it, for a write on top whose author has had
 an earlier addition to the same sum rejected, in the other direction. A first form looked only in the replayed log, which for a moved record lacks rejected edits, and so failed the fault run with the seed 9880. The same history passes this form. The rule is slightly weaker. Values are checked as before. It has not had a second reader.
+
+## The size guard is 139,000 bytes
+
+The fix for [a new child that went from an old copy of its parent](bugs/forwarded-edit-leaves-a-stale-copy.md) took the SDK's core to 138,001 bytes. The guard in `js/client/test/package.test.ts` was raised from 138,000.

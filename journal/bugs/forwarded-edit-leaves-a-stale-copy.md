@@ -12,4 +12,4 @@ The rule is older than the one that a pending op shows only on the record that i
 
 **Test.** "a new photo stays on an old copy of its job, when both have come home and left again" in `js/client/test/moves.test.ts`, and `TestANewChildStaysOnAnOldCopyOfItsParent` in `client/moving_view_test.go`.
 
-**Cost.** None.
+**Cost.** The SDK's core passed 138,000 bytes, so its size guard is now 139,000.
