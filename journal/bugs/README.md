@@ -376,6 +376,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [After a restore, a form overwrote another tab's write with no conflict](form-trusts-a-cursor-from-before-a-restore.md)
 - [After a clock was put back, a form missed a conflict or reported a false one](form-trusts-the-clock.md)
 - [One formula in a table made each conflict of a long chain take some twenty reads](formula-stops-summaries.md)
+- [A new child went from an old copy of its parent](forwarded-edit-leaves-a-stale-copy.md)
 - [A write to a sum in fractions reads an eighth less than was written, if another edit is pending](fraction-on-top-reads-short.md)
 - [A device that could write nothing sent nothing under a new token, or on its first connection](full-device-cannot-connect.md)
 - [A gap was skipped for a run that had not met it](gap-skipped-for-another-run.md)
@@ -739,7 +740,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
-- [An acknowledged edit goes from a copy of its record that has since moved back](forwarded-edit-leaves-a-stale-copy.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
 - [To settle a conflict over an item that has moved makes a second item](keep-copies-a-moved-item.md)
 - [To settle a conflict over one item removes others](keep-removes-a-colleagues-item.md)
