@@ -32,7 +32,9 @@ func (d *decision) takesFrom(record wire.Key) (position uint64, isNews bool) {
 		return 0, false
 	}
 	m := s.remadeOf(record)
-	if s.remadeAs(record, naming{Named: lens.Named{Identity: m.identity}, restored: true, before: forEver}) == 0 {
+	// It goes by an edit from another epoch than the create had made a record in. In that one, either record says that it is a successor.
+	another := 1 + m.made.epoch%(lens.SeveralEpochs-1)
+	if s.remadeAs(record, naming{Named: lens.Named{Identity: m.identity}, restored: true, before: forEver, readIn: another}) == 0 {
 		return 0, m.identity != 0
 	}
 	return min(m.before+1, lens.Successor), true

@@ -24,6 +24,19 @@ func TestARemadeRecordSaysWhichEditsItTakes(t *testing.T) {
 	}
 }
 
+// The create had made its record in the second history, and the edit is from the first.
+func TestARecordThatHasBeenMadeAgainTwiceSaysThatItTakesAnEditFromAnotherHistory(t *testing.T) {
+	y := startYard(t, "other").restored(t)
+	y.gets("", office, crew, y.naming(pendingAs(8).WithReadIn(1).WithBefore(1).WithMadeIn(2), createJob))
+	edit := y.naming(known(7).WithReadIn(1).WithBefore(5), note("j", "Leaks"))
+	y.view(crew, func(v *View) {
+		if !v.Record(edit.Ops[0].Table, "j").MayBeRemade(edit.Ops[0].Meant) {
+			t.Error("a device hides the edit")
+		}
+	})
+	y.gets("", van, crew, edit)
+}
+
 func TestARecordSaysWhetherItTakesACreateOfALostOne(t *testing.T) {
 	for _, hasLeft := range []bool{false, true} {
 		y := startYard(t, "other").restored(t)
