@@ -298,6 +298,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A kept edit outlives the erasure of its record if it names another identity](edit-by-another-name-outlives-erasure.md)
 - [Two kinds of edit did not say that they had heard of a rejected create](edit-does-not-say-what-it-had-heard.md)
 - [An edit that is made just after the news of a restore takes in a lost addition](edit-during-download-after-restore.md)
+- [A device hides its pending edit to a record that has been made again after two restores](edit-is-hidden-on-a-record-made-twice.md)
 - [An edit that was applied just before a restore was lost without a word](edit-just-before-restore-is-not-checked.md)
 - [An edit that is made while a rejection is being saved does not say that it rests on that create](edit-made-as-its-create-is-rejected.md)
 - [An edit that is made while its record's departure is being saved shows on a namesake](edit-made-as-its-record-leaves.md)
