@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/threeway"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -21,9 +22,15 @@ func (t *Translator) keeping(cells []Cell, c *Conflict, side *Cell) []Set {
 	}
 	marked := slices.DeleteFunc(slices.Clone(s.graph.slots), func(other *slot) bool { return !s.sets(other) })
 	after := t.rewritten(cells, side)
+	isInDoubt := c.Won.tracked() || c.Won.rebased()
+	if !isInDoubt && c.Lost.Value != "" && c.Won.Value != "" {
+		if sets, ok := t.keepingItems(cells, c, side); ok {
+			return sets
+		}
+	}
 	// A sum's difference would count twice.
 	isSum := func(s *slot) bool { return t.rule(s, strangerAt(side)) == Sum }
-	if (c.Won.tracked() || c.Won.rebased()) && c.Lost.Value != "" {
+	if isInDoubt && c.Lost.Value != "" {
 		after = t.keepingInDoubt(cells, c, side)
 	} else if c.Lost.Value != "" && c.Won.Value != "" && (len(s.route) > 0 || s.origin.ruled) && !slices.ContainsFunc(marked, isSum) {
 		chosen, other := t.rewritten(t.rewritten(cells, &c.Lost), &c.Won), t.rewritten(t.rewritten(cells, &c.Won), &c.Lost)
@@ -74,6 +81,157 @@ func (t *Translator) keepingInDoubt(cells []Cell, c *Conflict, side *Cell) []Cel
 	}
 	after, _ = change(&c.Won, undone, done)
 	return after
+}
+
+// An itemSet is the items of an array, with their ids in order.
+type itemSet struct {
+	ids  []string
+	byID map[string]any
+}
+
+func (s *itemSet) put(id string, item any) {
+	if _, has := s.byID[id]; !has {
+		s.ids = append(s.ids, id)
+	}
+	s.byID[id] = item
+}
+
+// get returns nil if there is no such item, or no set.
+func (s *itemSet) get(id string) any {
+	if s == nil {
+		return nil
+	}
+	return s.byID[id]
+}
+
+func (s *itemSet) encode() value.Raw {
+	return encodeArray(expr.MapItems(s.ids, s.get))
+}
+
+// itemsIn returns the items that s has in some cells, by the ids that rows gives them, or nil if a lens fails on either.
+func (t *Translator) itemsIn(cells []Cell, s, rows *slot) *itemSet {
+	own, identified := t.stateOf(s, cells), t.stateOf(rows, cells)
+	values, isArray := own.value.([]any)
+	ids := keyed(identified.value)
+	if own.untranslated || identified.untranslated || !isArray && own.value != nil || len(values) != len(ids) {
+		return nil
+	}
+	items := &itemSet{byID: map[string]any{}}
+	for i, item := range ids {
+		items.put(text(item["id"]), values[i])
+	}
+	return items
+}
+
+// keepingItems is [Translator.keeping] for an array that some version shows as records, and reports false for any other. Each side
+// holds a whole array, with whatever others had or had not added by then. So the sides are compared item by item, and only an
+// item that both have changed, in different ways, is written.
+func (t *Translator) keepingItems(cells []Cell, c *Conflict, side *Cell) (_ []Set, ok bool) {
+	s := t.slot(side.Slot)
+	at := slices.IndexFunc(t.extracted, s.sets)
+	if at < 0 || !t.slot(c.Lost.Slot).sets(t.extracted[at]) || !t.slot(c.Won.Slot).sets(t.extracted[at]) {
+		return nil, false
+	}
+	rows := t.extracted[at]
+	for _, cell := range [...]*Cell{&c.Lost, &c.Won, side} {
+		if t.slot(cell.Slot).def.Type.Keyed {
+			rows = t.slot(cell.Slot)
+		}
+	}
+	ground := t.withAllItems(cells, c, rows)
+	read := func(cell *Cell, raw value.Raw) *itemSet {
+		return t.itemsIn(t.rewritten(ground, &Cell{Set: Set{Slot: cell.Slot, Value: raw}}), s, rows)
+	}
+	baseOf := func(cell *Cell) *itemSet {
+		if cell.Base == "" {
+			return nil
+		}
+		return read(cell, cell.Base.Apply(cell.Value))
+	}
+	f := itemFight{lost: read(&c.Lost, c.Lost.Value), won: read(&c.Won, c.Won.Value), base: baseOf(&c.Won)}
+	kept := t.itemsIn(cells, s, rows)
+	if kept == nil || f.lost == nil || f.won == nil || c.Won.Base != "" && f.base == nil {
+		return nil, false
+	}
+	if i := slices.IndexFunc(c.Before, func(b Cell) bool { return b.Position == c.Lost.Position && b.Slot == c.Lost.Slot }); i >= 0 {
+		f.losersBase = baseOf(&c.Before[i])
+	}
+	f.takesAway = f.base == nil && c.Won.Launch > 0 && slices.ContainsFunc(f.lost.ids, func(id string) bool { return f.won.get(id) == nil })
+	present := kept.encode()
+	if f.settle(kept, side == &c.Won); same(kept.encode().Decode(), present.Decode()) {
+		return nil, true
+	}
+	return []Set{{Slot: s.id, Value: kept.encode()}}, true
+}
+
+// withAllItems returns some cells followed by an array of every item that they or a conflict know by its id. An array without
+// ids takes them from the one that it is written over.
+func (t *Translator) withAllItems(cells []Cell, c *Conflict, rows *slot) []Cell {
+	sources, known := [][]Cell{c.Before, cells}, &itemSet{byID: map[string]any{}}
+	for _, cell := range [...]*Cell{&c.Lost, &c.Won} {
+		if t.slot(cell.Slot).def.Type.Keyed {
+			sources = append(sources, t.rewritten(cells, cell))
+		}
+	}
+	for _, source := range sources {
+		if items := t.itemsIn(source, rows, rows); items != nil {
+			for _, id := range items.ids {
+				known.put(id, items.get(id))
+			}
+		}
+	}
+	return t.rewritten(cells, &Cell{Set: Set{Slot: rows.id, Value: known.encode()}})
+}
+
+// An itemFight has the two sides of an overwrite of an array, and the bases of the winner and the loser if they are known.
+type itemFight struct {
+	lost, won, base, losersBase *itemSet
+	// takesAway says that a server has made the winning write, with no base, to take an item away.
+	takesAway bool
+}
+
+// outcomes returns an item as it is if each side wins. They are equal if it was not fought over.
+func (f *itemFight) outcomes(id string) (lost, won any) {
+	was, saw := f.base.get(id), f.losersBase.get(id)
+	if lost, won = f.lost.get(id), f.won.get(id); f.losersBase != nil && same(saw, lost) {
+		return nil, nil
+	} else if was != nil && saw != nil && lost != nil {
+		lost = changedItem(saw, was, lost)
+	}
+	if f.base != nil && (same(was, lost) || same(was, won)) || f.takesAway && won != nil {
+		return nil, nil
+	} else if was != nil && lost != nil && won != nil {
+		return changedItem(was, won, lost), changedItem(was, lost, won)
+	}
+	return lost, won
+}
+
+// settle makes one side stand in the present items.
+func (f *itemFight) settle(kept *itemSet, keepsWinner bool) {
+	ids, side := slices.Clip(f.lost.ids), f.lost
+	if f.base != nil {
+		ids = append(ids, slices.DeleteFunc(slices.Clone(f.base.ids), func(id string) bool { return f.lost.get(id) != nil })...)
+	}
+	for _, id := range ids {
+		to, from := f.outcomes(id)
+		if keepsWinner {
+			from, to, side = to, from, f.won
+		}
+		switch at := slices.Index(kept.ids, id); {
+		case same(from, to):
+		case at >= 0 && to == nil:
+			kept.ids = slices.Delete(kept.ids, at, at+1)
+		case at >= 0 && from != nil:
+			kept.byID[id] = changedItem(from, kept.get(id), to)
+		case at < 0 && from == nil:
+			kept.ids, kept.byID[id] = slices.Insert(kept.ids, min(slices.Index(side.ids, id), len(kept.ids)), id), to
+		}
+	}
+}
+
+func changedItem(base, theirs, ours any) any {
+	merged, _ := threeway.Changes(base, theirs, ours)
+	return merged
 }
 
 // strangerAt returns the origin of a write that is made now, at the version of c, by somebody who has seen nothing.

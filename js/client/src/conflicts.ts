@@ -18,7 +18,9 @@ import {
   MAX_OPS,
   MAX_SLOTS,
   RESTORE,
+  rewrite,
   UPDATE,
+  type Absent,
   type Conflict as Found,
   type Op,
   type Stamp,
@@ -43,6 +45,7 @@ import { changedCopy, type Transaction } from "./store/rows.js";
 import type { Store } from "./store/store.js";
 import type { Conflict, Edit } from "./types.js";
 import { describe } from "./view/describe.js";
+import { changeFound, findItem, rowId } from "./view/moved-items.js";
 import { nameOfWrite } from "./view/sight.js";
 import type { Views } from "./view/views.js";
 
@@ -268,13 +271,32 @@ export class Conflicts {
     const { lost, won, before } = found;
     const cells = shownIn ? record.cells : [...(before ?? [lost]), won];
     const seen = shownIn ? undefined : won.position - (before ? 1 : 0);
-    const sets = keeping(reader, cells, found, side).map(({ slot, value }) => {
+    const ops: Op[] = [];
+    const holders = {
+      ids: () => view.ids(table),
+      cells(holder: string) {
+        const { deleted, cells } = view.record(table, holder);
+        return deleted
+          ? []
+          : rewrite(reader, cells, ...ops.flatMap((op) => (op.id === holder ? op.sets : [])));
+      },
+    };
+    // An item that has moved is changed where it is. It comes back only if to have lost it was to lose the conflict.
+    const absent: Absent = (item, slot, from, to) => {
+      const missing = { record: id, slot, id: item, since: positionOf(found) - 1 };
+      const place = shownIn && findItem(reader, holders, missing);
+      if (place && from) ops.push(changeFound(place, table, slot, from, to));
+      if (from || (place && side === "won")) return undefined;
+      return place ? rowId(id, item) : item;
+    };
+    const sets = keeping(reader, cells, found, side, absent).map(({ slot, value }) => {
       return { slot, value, base: makeDiff(reader.slotValue(slot, cells), value) };
     });
-    if (sets.length === 0) return APPLIED;
-    const writer = reader.restates(found[side]) ? Math.floor(sets[0].slot / MAX_SLOTS) : version;
+    if (sets[0]) ops.push({ kind: UPDATE, table, id, sets });
+    if (ops.length === 0) return APPLIED;
+    const [{ slot }] = ops[0].sets;
+    const writer = reader.restates(found[side]) ? Math.floor(slot / MAX_SLOTS) : version;
     // The lost side of a share is in the winner's slot, which the loser's version may lack.
-    const ops: Op[] = [{ kind: UPDATE, table, id, sets }];
     return this.write(space, reader.validate(writer, ops) ? won.version : writer, ops, {
       seen,
       gone,

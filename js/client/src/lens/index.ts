@@ -21,5 +21,6 @@ export { checkOp } from "./shape.js";
 export * from "./composite.js";
 export { decide, items, meets, NO_RECORDS, position, visible } from "./family.js";
 export type { Child, Item, Source } from "./family.js";
-export { keeping } from "./keep.js";
+export { Changes } from "./changes.js";
+export { itemsIn, keeping, rewrite, type Absent } from "./keep.js";
 export { afterRestore, isRebased } from "./rebase.js";

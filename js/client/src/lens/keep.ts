@@ -6,6 +6,7 @@
 import { equal } from "../data.js";
 import type { Slot, Value } from "./catalog.js";
 import { Changes } from "./changes.js";
+import { keyed } from "./composite.js";
 import { makeCell, type Conflict } from "./conflict.js";
 import { applyDiff, makeDiff } from "./diff.js";
 import { fold } from "./fold.js";
@@ -14,21 +15,32 @@ import { isRebased } from "./rebase.js";
 import { NOBODY, type Cell, type SlotValue } from "./record.js";
 import { SUM } from "./rules.js";
 import { isTracked, trackWhole } from "./track.js";
+import type { Translator } from "./translator.js";
 
 type Cells = readonly Cell[];
 
 /** What the fold holds for one slot. */
 type State = [value: Value, untranslated: boolean];
 
+/** An array's items by their ids, in order. */
+export type Items = Map<string, Value>;
+
+/**
+ * Is given each item that was fought over and that its array no longer has, as the other side and this one would have it.
+ * It returns the id under which the item comes back, if it is to.
+ */
+export type Absent = (id: string, slot: Slot, from?: Value, to?: Value) => string | undefined;
+
 /**
  * Returns the write that makes one side of an overwrite stand in a record that has these cells, or
  * nothing if that side stands already.
  */
 export function keeping(
-  rules: Rules,
+  rules: Translator,
   cells: Cells,
   c: Conflict,
   which: "lost" | "won",
+  absent: Absent = (id, _, from) => (from === undefined ? id : undefined),
 ): SlotValue[] {
   const { nodes } = rules;
   const [{ lost, won }, side] = [c, c[which]];
@@ -49,7 +61,11 @@ export function keeping(
 
   const marked = [...nodes.get(slot)!.marks];
   let after: Cells = rewritten(cells, side);
-  if ((isTracked(won) || isRebased(won)) && !lost.omitted) {
+  const isInDoubt = isTracked(won) || isRebased(won);
+  const items =
+    !isInDoubt && !lost.omitted && !won.omitted && keepingItems(rules, cells, c, side, absent);
+  if (items) return items;
+  if (isInDoubt && !lost.omitted) {
     // The winner had seen the loser. To keep the lost side is to take back the winner's change, and no
     // other. To keep the winner is to make it again if that has been done.
     const undone = c.before ?? rewritten(cells, lost);
@@ -81,6 +97,73 @@ export function keeping(
   const states = statesOf(marked, after);
   if (equal(states, statesOf(marked, cells))) return [];
   return [{ slot, value: states[marked.indexOf(slot)][0] }];
+}
+
+/** Returns the items that a slot has in some cells, by the ids that another gives them, unless a lens fails on either. */
+export function itemsIn(rules: Rules, cells: Cells, slot: Slot, rows: Slot): Items | undefined {
+  const shown = [slot, rows].map((s) => ({ node: rules.nodes.get(s)! }));
+  fold(rules.nodes, shown, cells);
+  const [values, ids] = [shown[0].node.value ?? [], keyed(shown[1].node.value)];
+  if (shown.some(({ node }) => node.untranslated)) return undefined;
+  if (!Array.isArray(values) || values.length !== ids.length) return undefined;
+  return new Map(ids.map(({ id }, i) => [id, values[i]]));
+}
+
+/**
+ * Is {@link keeping} for an array that some version shows as records, and returns nothing for any other. Each side holds a whole
+ * array, with whatever others had or had not added by then. So the sides are compared item by item, and only an item that
+ * both have changed, in different ways, is written.
+ */
+function keepingItems(rules: Translator, cells: Cells, c: Conflict, side: Cell, absent: Absent) {
+  const { lost, won, before = [] } = c;
+  const source = rules.rowsSlot(side.slot);
+  if (!source || !rules.marks(lost.slot, source) || !rules.marks(won.slot, source)) return;
+  const hasIds = ({ slot }: Cell) => rules.nodes.get(slot)!.def.type.keyed;
+  const rows = [side, won, lost].find(hasIds)?.slot ?? source;
+  // An array without ids takes them from the one that it is written over, so that has every item which is known.
+  const sides = [lost, won].filter(hasIds).map((cell) => rewrite(rules, cells, cell));
+  const known = new Map(
+    [before, cells, ...sides].flatMap((all) => [...(itemsIn(rules, all, rows, rows) ?? [])]),
+  );
+  const ground = rewrite(rules, cells, { slot: rows, value: [...known.values()] });
+  const read = (slot: Slot, { slot: written, value }: SlotValue) =>
+    itemsIn(rules, rewrite(rules, ground, { slot: written, value }), slot, rows);
+  const baseOf = (cell?: Cell) =>
+    cell?.base && { ...cell, value: applyDiff(cell.base, cell.value) };
+  const written = before.find((cell) => cell.position === lost.position && cell.slot === lost.slot);
+
+  const keepIn = (slot: Slot): SlotValue[] | undefined => {
+    const present = itemsIn(rules, cells, slot, rows);
+    const [losers, winners, base, losersBase] = [lost, won, baseOf(won), baseOf(written)].map(
+      (set) => set && read(slot, set),
+    );
+    if (!present || !losers || !winners || (won.base && !base)) return undefined;
+    // A device's write with no base is one that a server has made to take an item away.
+    const takesAway = !base && won.launch > 0 && [...losers.keys()].some((id) => !winners.has(id));
+    const kept = [...present];
+    for (const id of new Set([...losers.keys(), ...(base?.keys() ?? [])])) {
+      const [was, saw] = [base?.get(id), losersBase?.get(id)];
+      let [loses, wins] = [losers.get(id), winners.get(id)];
+      if (losersBase && equal(saw, loses)) continue;
+      if (was && saw && loses) loses = new Changes(saw, was, loses).value;
+      if (base ? equal(was, loses) || equal(was, wins) : takesAway && wins) continue;
+      if (was && loses && wins)
+        [loses, wins] = [new Changes(was, wins, loses).value, new Changes(was, loses, wins).value];
+      if (equal(loses, wins)) continue;
+      const [from, to] = side === won ? [loses, wins] : [wins, loses];
+      const at = kept.findIndex(([other]) => other === id);
+      if (at >= 0 && !to) kept.splice(at, 1);
+      else if (at >= 0 && from) kept[at] = [id, new Changes(from, kept[at][1], to!).value];
+      if (at >= 0 || !to) continue;
+      const as = absent(id, slot, from, to);
+      if (!as) continue;
+      if (as !== id && slot !== rows) return keepIn(rows);
+      const place = [...(side === won ? winners : losers).keys()].indexOf(id);
+      kept.splice(place, 0, [id, as === id ? to : { ...(to as object), id: as }]);
+    }
+    return equal(kept, [...present]) ? [] : [{ slot, value: kept.map(([, item]) => item) }];
+  };
+  return keepIn(side.slot);
 }
 
 /** Returns the origin of a write that is made now, at the version of a cell, by somebody who has seen nothing. */

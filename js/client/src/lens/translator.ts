@@ -351,6 +351,11 @@ export class Translator {
     return node.value;
   }
 
+  /** Returns the slot from which some version shows the items of another as records, if any does. */
+  rowsSlot(slot: Slot): Slot | undefined {
+    return this.itemSources.find((rows) => this.marks(slot, rows));
+  }
+
   /**
    * Reports whether a live version holds something in an item of an array that it could not
    * work out from the item as it is in a slot.

@@ -11,13 +11,13 @@
 import { entry, equal, freeze, valueAt } from "../data.js";
 import { MAX_ANCESTORS } from "../lens/family.js";
 import { atCursor, CREATE, MAX_OPS, meant, NOBODY, PURGE, readBefore } from "../lens/index.js";
-import { SEQ_SPAN, text, visible } from "../lens/index.js";
+import { SEQ_SPAN, text, UPDATE, visible, writersOf } from "../lens/index.js";
 import { isCrowded, isNewcomer, mayBeRemade, takesCreate } from "../lens/index.js";
 import type { Child, Fields, Op, Shape, ShapeField, Slot, Source } from "../lens/index.js";
-import type { StoredRecord, View } from "../lens/index.js";
+import type { Stamp, StoredRecord, View } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
 import { isTombstone } from "../store/erase.js";
-import { device, FORMER, FORMER_CURSOR, SPACES, RESTORED } from "../store/layout.js";
+import { cursorOf, device, FORMER, FORMER_CURSOR, SPACES, RESTORED } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
 import type { Rows } from "../store/rows.js";
 import { Table } from "../store/table.js";
@@ -28,6 +28,7 @@ import type { Key } from "../wire/pages.js";
 import { Columns, SHOWN } from "./columns.js";
 import { Composed } from "./composed.js";
 import { Links } from "./links.js";
+import { relocate } from "./moved-items.js";
 import type { Row } from "./query.js";
 import { Readers } from "./readers.js";
 import type { Result } from "./result.js";
@@ -91,6 +92,8 @@ export type Observer = (id?: string) => void;
 class TableCache {
   /** The layers that write to each record, oldest first, with the indexes of their ops. */
   readonly layers = new Map<string, Map<Layer, number[]>>();
+  /** For each record to which an item has moved, the changes to it that an op of a layer makes from another. */
+  readonly visits = new Map<string, [layer: Layer, index: number, Op][]>();
   /** With the layers applied. It has every record that hides or reveals another's document. */
   readonly records = new Map<string, StoredRecord>();
   /** Records that have changed since they were cached. */
@@ -133,6 +136,11 @@ export class SpaceView implements Source {
   private behindStore = false;
   /** The layers that hide records which have moved here. */
   private readonly withholding = new Set<Layer>();
+  /** The layers that write arrays whose items can move, oldest first. */
+  private readonly itemLayers = new Set<Layer>();
+  /** What is left of each op from which moved items have been taken (moved-items.ts). */
+  private readonly relocated = new Map<Op, Op>();
+  private itemsMayHaveMoved = false;
   /** The user may not read the space, so only their own edits are shown. */
   private hidden = false;
 
@@ -432,6 +440,10 @@ export class SpaceView implements Source {
       const index = layer.ops.push(op) - 1;
       const layers = entry(cache.layers, op.id, () => new Map());
       entry(layers, layer, () => []).push(index);
+      if (op.sets.some(({ slot, base }) => base && this.lenses.reader.rowsSlot(slot))) {
+        this.itemLayers.add(layer);
+        this.itemsMayHaveMoved ||= layer.seen < cursorOf(this.rows, this.name);
+      }
       const before =
         this.behindStore || cache.dirty.has(op.id) ? undefined : cache.records.get(op.id);
       if (before) {
@@ -453,6 +465,8 @@ export class SpaceView implements Source {
   removeLayer(layer: Layer): void {
     this.rows.deferred.finish();
     this.withholding.delete(layer);
+    this.itemLayers.delete(layer);
+    this.itemsMayHaveMoved ||= this.relocated.size > 0;
     for (const { table, id } of layer.ops) {
       const { layers, dirty } = this.table(table);
       layers.get(id)?.delete(layer);
@@ -476,12 +490,15 @@ export class SpaceView implements Source {
       if (sameViews) cache.columns?.setLenses(lenses);
       else cache.columns = undefined;
     }
+    this.itemsMayHaveMoved = true;
     this.expireAll();
   }
 
   /** Takes in what has been invalidated. It must come between any change and the next read. */
   refresh(): void {
+    this.itemsMayHaveMoved ||= this.behindStore;
     if (this.behindStore) this.followStore();
+    if (this.itemsMayHaveMoved) this.followItems();
     for (const [table, cache] of this.tables) {
       if (cache.dirty.size === 0) continue;
       for (const id of cache.dirty) {
@@ -549,6 +566,46 @@ export class SpaceView implements Source {
     if (!tracked) this.expireAll();
   }
 
+  /** Works out afresh which pending changes to items are to be shown in other records. */
+  private followItems(): void {
+    this.itemsMayHaveMoved = false;
+    for (const { table, id } of this.relocated.keys()) this.table(table).dirty.add(id);
+    this.relocated.clear();
+    for (const { visits, dirty } of this.tables.values()) {
+      for (const id of visits.keys()) dirty.add(id);
+      visits.clear();
+    }
+    const [{ author }, decoded] = [device(this.rows), new Map<string, StoredRecord>()];
+    for (const layer of this.itemLayers) {
+      layer.ops.forEach((op, index) => {
+        const { table, id } = op;
+        const { stored, visits, dirty } = this.table(table);
+        const record = entry(decoded, `${table} ${id}`, () => this.lenses.decode(stored.get(id)));
+        const seen = seenOf(record, layer);
+        const isMissed = (write: Stamp) => write.position > seen && write.author !== author;
+        if (op.kind !== UPDATE || record.deleted || !this.isFor(record, layer, index)) return;
+        if (!record.cells.some((cell) => writersOf(cell).some(isMissed))) return;
+        const holders = {
+          ids: () => this.ids(table),
+          cells: (holder: string) => {
+            const { deleted, cells } = this.merge(
+              table,
+              holder,
+              layer.position,
+              index + Number(holder !== id),
+            );
+            return deleted ? [] : cells;
+          },
+        };
+        const rest = relocate(this.lenses.reader, op, seen, record.cells, holders, (visit) => {
+          entry(visits, visit.id, () => []).push([layer, index, visit]);
+          dirty.add(visit.id).add(id);
+        });
+        if (rest !== op) this.relocated.set(op, rest);
+      });
+    }
+  }
+
   private doubtGrounded(): void {
     for (const { grounded, dirty } of this.tables.values()) {
       for (const id of grounded) dirty.add(id);
@@ -558,7 +615,8 @@ export class SpaceView implements Source {
 
   /** Returns the records that the device has edited, and those that an ancestor may hide. */
   private doubtful(shape: Shape): Set<string> {
-    const ids = new Set(this.table(shape.slot).layers.keys());
+    const { layers, visits } = this.table(shape.slot);
+    const ids = new Set([...layers.keys(), ...visits.keys()]);
     if (!shape.parent) return ids;
     const parents = this.doubtful(shape.parent);
     for (const id of this.unshown(shape.parent)) parents.add(id);
@@ -664,12 +722,15 @@ export class SpaceView implements Source {
 
   /** It stops before the op with an index in the layer at a position. */
   private merge(table: Slot, id: string, position = Infinity, end = 0): StoredRecord {
-    const { stored, layers } = this.table(table);
+    const { stored, layers, visits } = this.table(table);
     const record = this.lenses.decode(stored.get(id));
+    const steps: [Layer, number, Op?][] = [...(visits.get(id) ?? [])];
     layers.get(id)?.forEach((indexes, layer) => {
-      for (const index of indexes)
-        if ((layer.position - position || index - end) < 0) this.apply(record, layer, index);
+      for (const index of indexes) steps.push([layer, index]);
     });
+    if (visits.has(id)) steps.sort(([a, i], [b, j]) => a.position - b.position || i - j);
+    for (const [layer, index, visit] of steps)
+      if ((layer.position - position || index - end) < 0) this.apply(record, layer, index, visit);
     return record;
   }
 
@@ -687,14 +748,16 @@ export class SpaceView implements Source {
   }
 
   /** Only the server finds conflicts, but a pending edit shows as it would merge if it were sent now. */
-  private apply(record: StoredRecord, layer: Layer, index: number): void {
+  private apply(record: StoredRecord, layer: Layer, index: number, visit?: Op): void {
     if (isTombstone(record)) return;
     const [{ ops, position, version }, seen] = [layer, seenOf(record, layer)];
     const { author } = device(this.rows);
     // Launch 0 would be an HTTP writer's, whose writes merge by another rule.
     const from = { ...NOBODY, launch: 1, position, version, author, seen, revision: Infinity };
+    if (visit)
+      return void this.lenses.reader.apply(record, visit, index, { ...from, seen: position });
     // An op names the edits that it follows only once it is saved, and must show the same before.
-    const [op, last] = [ops[index], record.cells.at(-1)];
+    const [op, last] = [this.relocated.get(ops[index]) ?? ops[index], record.cells.at(-1)];
     if (!this.isFor(record, layer, index) || (layer.gone && this.isElsewhere(op, record, layer)))
       return;
     const sets = this.lenses.reader.ground(op, record, () => {

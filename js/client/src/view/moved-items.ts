@@ -1,0 +1,116 @@
+// An item of an extracted array can move to another record, and a change to it goes along (model/lens/relocate.go).
+//
+// Suppose that Ana has a pending change to a line of order a, and hears that Bo has given the line to order b. To merge her
+// write into a would bring the line back there. So her device takes the line out of that write, and shows her change in b, as
+// the server will make it. Only the server knows the moves, so the device looks for the item among the records that it has.
+
+import { equal } from "../data.js";
+import {
+  applyDiff,
+  Changes,
+  isDerived,
+  itemsIn,
+  makeDiff,
+  rewrite,
+  UPDATE,
+} from "../lens/index.js";
+import type { Cell, Op, Slot, Translator, Value } from "../lens/index.js";
+
+/** The records of one table. */
+export interface Holders {
+  ids(): Iterable<string>;
+  cells(id: string): readonly Cell[];
+}
+
+/** An item that the array in a slot of a record had at some position. */
+interface Missing {
+  record: string;
+  slot: Slot;
+  id: string;
+  since: number;
+  /** As it was then. */
+  item?: Value;
+}
+
+/** Returns the id of an item's row, which is the id that it has once it has moved. */
+export const rowId = (record: string, id: string) => (isDerived(id) ? record + id : id);
+
+/** Returns the one record that has since been given an item, with its items and the index of that one. */
+export function findItem(reader: Translator, holders: Holders, missing: Missing) {
+  const { record, slot, id, since, item } = missing;
+  const rows = reader.rowsSlot(slot)!;
+  const writes = (cells: readonly Cell[]) =>
+    cells
+      .filter((cell) => reader.marks(cell.slot, rows))
+      .flatMap((cell) => [cell, ...(cell.with ? [cell.with] : []), ...(cell.earlier ?? [])])
+      .flatMap(({ position }) => (position > since ? position : []));
+  const left = writes(holders.cells(record));
+  const givesIds = reader.nodes.get(rows)!.route.some(({ items }) => items?.dropsIds);
+  const hasIds = reader.nodes.get(slot)!.def.type.keyed;
+  const found = [...holders.ids()].flatMap((holder) => {
+    const cells = holder === record ? [] : holders.cells(holder);
+    const came = writes(cells);
+    const items = [...((came[0] && itemsIn(reader, cells, slot, rows)) || [])];
+    // Where old apps choose ids, two records may each have an item "1". And an old app's write has no ids to go by.
+    // In both cases, one edit must have written both arrays.
+    const isOneEdit = came.some((position) => left.includes(position));
+    return items.flatMap(([other, value], index) => {
+      const hasId = other === rowId(record, id) && (givesIds || isOneEdit);
+      const isAlike = !hasIds && isOneEdit && !isDerived(other) && equal(value, item);
+      return hasId || isAlike ? { holder, items: items.map(([, each]) => each), index, hasId } : [];
+    });
+  });
+  const [best, second] = found.some(({ hasId }) => hasId)
+    ? found.filter(({ hasId }) => hasId)
+    : found;
+  return second ? undefined : (best as typeof best | undefined);
+}
+
+/** Returns the op that changes an item which has been found, or else removes it. */
+export function changeFound(
+  { holder, items, index }: NonNullable<ReturnType<typeof findItem>>,
+  table: Slot,
+  slot: Slot,
+  from: Value,
+  to?: Value,
+): Op {
+  const changed = to ? [new Changes(from, items[index], to).value] : [];
+  const value = [...items.slice(0, index), ...changed, ...items.slice(index + 1)];
+  return { kind: UPDATE, table, id: holder, sets: [{ slot, value, base: makeDiff(items, value) }] };
+}
+
+/**
+ * Takes out of an op each item that it changes or removes, and that has moved since a position. It gives `emit` the ops that
+ * do so where the items are, and returns what is left. `stored` has the server's cells of its record.
+ */
+export function relocate(
+  reader: Translator,
+  op: Op,
+  since: number,
+  stored: readonly Cell[],
+  holders: Holders,
+  emit: (op: Op) => void,
+): Op {
+  const sets = op.sets.map((set) => {
+    const { slot } = set;
+    const rows = set.base && reader.rowsSlot(slot);
+    if (!rows) return set;
+    const saw = rewrite(reader, stored, { slot, value: applyDiff(set.base!, set.value) });
+    const [held, base, ours] = [stored, saw, rewrite(reader, saw, set)].map((cells) =>
+      itemsIn(reader, cells, slot, rows),
+    );
+    if (!held || !base || !ours) return set;
+    const { size } = base;
+    for (const [id, item] of base) {
+      if (held.has(id) || equal(item, ours.get(id))) continue;
+      if (itemsIn(reader, holders.cells(op.id), slot, rows)?.has(id)) continue; // a pending edit has added it
+      const found = findItem(reader, holders, { record: op.id, slot, id, since, item });
+      if (!found) continue;
+      emit(changeFound(found, op.table, slot, item, ours.get(id)));
+      for (const items of [base, ours]) items.delete(id);
+    }
+    const value = [...ours.values()];
+    return base.size === size ? set : { slot, value, base: makeDiff([...base.values()], value) };
+  });
+  return sets.every((set, i) => set === op.sets[i]) ? op : { ...op, sets };
+}
