@@ -184,9 +184,11 @@ func (w *write) findConflicts(cells []Cell, written int, list listing, conflicts
 				listed = append(listed, w.overwrite(&cells[i], stamp))
 			}
 		}
-		w.addBase(listed[max(len(listed)-2, len(conflicts)):], written)
+		w.addBase(listed[len(conflicts):], written)
 	} else if fits = len(losers) <= listedCells; fits {
-		listed, fits = w.listOverwrites(cells, losers, allowanceBytes+allowanceFactor*written, conflicts)
+		if listed, fits = w.listOverwrites(cells, losers, allowanceBytes+allowanceFactor*written, conflicts); fits {
+			w.nameItems(cells, listed[len(conflicts):])
+		}
 	}
 	if !fits && list.unwanted {
 		return conflicts
@@ -329,9 +331,41 @@ func (c *Cell) bytes() int {
 func (w *write) addBase(clashes []Conflict, written int) {
 	set := w.op.Sets[slices.IndexFunc(w.op.Sets, func(set Set) bool { return set.Slot == w.slot.id })]
 	base := set.Base.Apply(set.Value)
+	if !w.slot.def.Type.Keyed || len(base) > smallValueBytes+2*written {
+		return
+	}
+	diff := value.MakeDiff(base, w.cell.Value)
+	if len(diff) > smallValueBytes {
+		clashes = clashes[max(len(clashes)-2, 0):]
+	}
 	for i := range clashes {
-		if won := &clashes[i].Won; w.slot.def.Type.Keyed && len(base) <= smallValueBytes+2*written {
-			won.Base = value.MakeDiff(base, won.Value)
+		clashes[i].Won.Base = diff
+	}
+}
+
+// nameItems gives the winner of some overwrites of an extracted array, if it has no base, one that tells which items it has changed.
+// That is the array as it was, with only the ids of those. A loser's value may also differ by what others have done since.
+func (w *write) nameItems(cells []Cell, overwrites []Conflict) {
+	hasBase := slices.ContainsFunc(w.op.Sets, func(set Set) bool { return set.Slot == w.slot.id && set.Base != "" })
+	showsRows := func(sh *shape) bool {
+		return sh.Source != nil && sh.Source.Kind == schema.Items && sh.Fields[0].Slot == w.slot.id
+	}
+	if hasBase || w.cell.contested() || !w.slot.def.Type.Keyed || !slices.ContainsFunc(w.shapesOf(w.from.Version, w.slot.def.Table), showsRows) {
+		return
+	}
+	ours, base := map[any]any{}, []any{}
+	for _, item := range keyed(w.cell.Value.Decode()) {
+		ours[item["id"]] = item
+	}
+	for _, item := range keyed(w.stateOf(w.slot, cells).value) {
+		if !same(item, ours[item["id"]]) {
+			item = map[string]any{"id": item["id"]}
+		}
+		base = append(base, item)
+	}
+	if diff := value.MakeDiff(encodeArray(base), w.cell.Value); len(diff) <= smallValueBytes {
+		for i := range overwrites {
+			overwrites[i].Won.Base = diff
 		}
 	}
 }

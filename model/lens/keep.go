@@ -96,6 +96,11 @@ func (s *itemSet) put(id string, item any) {
 	s.byID[id] = item
 }
 
+func (s *itemSet) remove(id string) {
+	s.ids = slices.DeleteFunc(s.ids, func(other string) bool { return other == id })
+	delete(s.byID, id)
+}
+
 // get returns nil if there is no such item, or no set.
 func (s *itemSet) get(id string) any {
 	if s == nil {
@@ -139,26 +144,12 @@ func (t *Translator) keepingItems(cells []Cell, c *Conflict, side *Cell) (_ []Se
 		}
 	}
 	ground := t.withAllItems(cells, c, rows)
-	read := func(cell *Cell, raw value.Raw) *itemSet {
-		return t.itemsIn(t.rewritten(ground, &Cell{Set: Set{Slot: cell.Slot, Value: raw}}), s, rows)
-	}
-	baseOf := func(cell *Cell) *itemSet {
-		if cell.Base == "" {
-			return nil
-		}
-		return read(cell, cell.Base.Apply(cell.Value))
-	}
-	f := itemFight{lost: read(&c.Lost, c.Lost.Value), won: read(&c.Won, c.Won.Value), base: baseOf(&c.Won)}
-	kept := t.itemsIn(cells, s, rows)
-	if kept == nil || f.lost == nil || f.won == nil || c.Won.Base != "" && f.base == nil {
+	kept, fight, whole := t.itemsIn(cells, s, rows), t.fightIn(ground, c, s, rows), t.fightIn(ground, c, rows, rows)
+	if kept == nil || fight == nil || whole == nil {
 		return nil, false
 	}
-	if i := slices.IndexFunc(c.Before, func(b Cell) bool { return b.Position == c.Lost.Position && b.Slot == c.Lost.Slot }); i >= 0 {
-		f.losersBase = baseOf(&c.Before[i])
-	}
-	f.takesAway = f.base == nil && c.Won.Launch > 0 && slices.ContainsFunc(f.lost.ids, func(id string) bool { return f.won.get(id) == nil })
 	present := kept.encode()
-	if f.settle(kept, side == &c.Won); same(kept.encode().Decode(), present.Decode()) {
+	if fight.settle(kept, whole, side == &c.Won); same(kept.encode().Decode(), present.Decode()) {
 		return nil, true
 	}
 	return []Set{{Slot: s.id, Value: kept.encode()}}, true
@@ -186,11 +177,37 @@ func (t *Translator) withAllItems(cells []Cell, c *Conflict, rows *slot) []Cell 
 // An itemFight has the two sides of an overwrite of an array, and the bases of the winner and the loser if they are known.
 type itemFight struct {
 	lost, won, base, losersBase *itemSet
-	// takesAway says that a server has made the winning write, with no base, to take an item away.
-	takesAway bool
 }
 
-// outcomes returns an item as it is if each side wins. They are equal if it was not fought over.
+// fightIn returns a conflict's arrays as s would show them after some cells, or nil if a lens fails on either side.
+func (t *Translator) fightIn(ground []Cell, c *Conflict, s, rows *slot) *itemFight {
+	baseOf := func(cell *Cell, cells []Cell) *itemSet {
+		if cell.Base == "" {
+			return nil
+		}
+		return t.itemsIn(t.rewritten(cells, &Cell{Set: Set{Slot: cell.Slot, Value: cell.Base.Apply(cell.Value)}}), s, rows)
+	}
+	f := &itemFight{lost: t.itemsIn(t.rewritten(ground, &c.Lost), s, rows), won: t.itemsIn(t.rewritten(ground, &c.Won), s, rows), base: baseOf(&c.Won, ground)}
+	if f.lost == nil || f.won == nil {
+		return nil
+	}
+	// Unless the loser's write had itself to merge, its value is what the array then was.
+	isLoser := func(b Cell) bool { return b.Position == c.Lost.Position && b.Slot == c.Lost.Slot && !b.tracked() }
+	if i := slices.IndexFunc(c.Before, isLoser); i >= 0 {
+		f.losersBase = baseOf(&c.Before[i], ground)
+	}
+	// To remove an item is to overwrite all that it has in fields which the remover cannot see.
+	if visible := baseOf(&c.Won, nil); s == rows && f.base != nil && visible != nil && len(visible.ids) == len(f.base.ids) {
+		for i, id := range f.base.ids {
+			if f.won.get(id) == nil {
+				f.base.put(id, withID(visible.get(visible.ids[i]), id))
+			}
+		}
+	}
+	return f
+}
+
+// outcomes returns an item as it is if the loser wins, and if the winner does. It returns neither if it was not fought over.
 func (f *itemFight) outcomes(id string) (lost, won any) {
 	was, saw := f.base.get(id), f.losersBase.get(id)
 	if lost, won = f.lost.get(id), f.won.get(id); f.losersBase != nil && same(saw, lost) {
@@ -198,7 +215,7 @@ func (f *itemFight) outcomes(id string) (lost, won any) {
 	} else if was != nil && saw != nil && lost != nil {
 		lost = changedItem(saw, was, lost)
 	}
-	if f.base != nil && (same(was, lost) || same(was, won)) || f.takesAway && won != nil {
+	if f.base != nil && (same(was, lost) || same(was, won)) {
 		return nil, nil
 	} else if was != nil && lost != nil && won != nil {
 		return changedItem(was, won, lost), changedItem(was, lost, won)
@@ -206,27 +223,40 @@ func (f *itemFight) outcomes(id string) (lost, won any) {
 	return lost, won
 }
 
-// settle makes one side stand in the present items.
-func (f *itemFight) settle(kept *itemSet, keepsWinner bool) {
+// settle makes one side stand in the present items. whole is the same fight in a slot that has ids.
+func (f *itemFight) settle(kept *itemSet, whole *itemFight, keepsWinner bool) {
 	ids, side := slices.Clip(f.lost.ids), f.lost
 	if f.base != nil {
 		ids = append(ids, slices.DeleteFunc(slices.Clone(f.base.ids), func(id string) bool { return f.lost.get(id) != nil })...)
 	}
 	for _, id := range ids {
-		to, from := f.outcomes(id)
+		to, from := f.lost.get(id), f.won.get(id)
+		if to != nil && from != nil {
+			to, from = f.outcomes(id)
+		} else if lost, won := whole.outcomes(id); lost == nil && won == nil {
+			continue // what was lost to a removal may be in a field that this slot lacks
+		}
 		if keepsWinner {
 			from, to, side = to, from, f.won
 		}
 		switch at := slices.Index(kept.ids, id); {
 		case same(from, to):
 		case at >= 0 && to == nil:
-			kept.ids = slices.Delete(kept.ids, at, at+1)
+			kept.remove(id)
 		case at >= 0 && from != nil:
-			kept.byID[id] = changedItem(from, kept.get(id), to)
+			kept.put(id, changedItem(from, kept.get(id), to))
+		case at >= 0 && !keepsWinner && !isStub(whole.base.get(id)) && f.base.get(id) != nil: // it is back already, but may lack the loser's change
+			kept.put(id, changedItem(f.base.get(id), kept.get(id), to))
 		case at < 0 && from == nil:
 			kept.ids, kept.byID[id] = slices.Insert(kept.ids, min(slices.Index(side.ids, id), len(kept.ids)), id), to
 		}
 	}
+}
+
+// isStub reports whether there is no item, or only the id of one.
+func isStub(item any) bool {
+	object, _ := item.(map[string]any)
+	return len(object) <= 1
 }
 
 func changedItem(base, theirs, ours any) any {

@@ -283,7 +283,7 @@ export class Conflicts {
     };
     // An item that has moved is changed where it is. It comes back only if to have lost it was to lose the conflict.
     const absent: Absent = (item, slot, from, to) => {
-      const missing = { record: id, slot, id: item, since: positionOf(found) - 1 };
+      const missing = { record: id, slot, id: item, since: lost.position - 1 };
       const place = shownIn && findItem(reader, holders, missing);
       if (place && from) ops.push(changeFound(place, table, slot, from, to));
       if (from || (place && side === "won")) return undefined;

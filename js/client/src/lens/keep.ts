@@ -126,44 +126,79 @@ function keepingItems(rules: Translator, cells: Cells, c: Conflict, side: Cell, 
     [before, cells, ...sides].flatMap((all) => [...(itemsIn(rules, all, rows, rows) ?? [])]),
   );
   const ground = rewrite(rules, cells, { slot: rows, value: [...known.values()] });
-  const read = (slot: Slot, { slot: written, value }: SlotValue) =>
-    itemsIn(rules, rewrite(rules, ground, { slot: written, value }), slot, rows);
+  const kept = (slot: Slot): SlotValue[] | undefined => {
+    const [present, fight, whole] = [
+      itemsIn(rules, cells, slot, rows),
+      fightIn(rules, ground, c, slot, rows),
+      fightIn(rules, ground, c, rows, rows),
+    ];
+    if (!present || !fight || !whole) return undefined;
+    const items = [...present];
+    for (const id of new Set([...fight.lost.keys(), ...(fight.base?.keys() ?? [])])) {
+      // What was lost to a removal may be in a field that this slot lacks.
+      const both = [fight.lost.get(id), fight.won.get(id)];
+      const [loses, wins] = both.every(Boolean) ? outcomes(fight, id) : both;
+      if (equal(loses, wins) || (!(loses && wins) && !outcomes(whole, id).some(Boolean))) continue;
+      const [from, to] = side === won ? [loses, wins] : [wins, loses];
+      const at = items.findIndex(([other]) => other === id);
+      // If the item is back already, it may still lack the loser's change.
+      const was = from ?? (side === lost && !isStub(whole.base?.get(id)) && fight.base?.get(id));
+      if (at >= 0 && !to) items.splice(at, 1);
+      else if (at >= 0 && was) items[at] = [id, new Changes(was, items[at][1], to!).value];
+      const as = at < 0 && to && absent(id, slot, from, to);
+      if (!as) continue;
+      if (as !== id && slot !== rows) return kept(rows);
+      const place = [...(side === won ? fight.won : fight.lost).keys()].indexOf(id);
+      items.splice(place, 0, [id, as === id ? to : { ...(to as object), id: as }]);
+    }
+    return equal(items, [...present]) ? [] : [{ slot, value: items.map(([, item]) => item) }];
+  };
+  return kept(side.slot);
+}
+
+/** Reports whether there is no item, or only the id of one. */
+const isStub = (item?: Value) => Object.keys(item ?? {}).every((name) => name === "id");
+
+/** The two sides of an overwrite of an array, and the bases of the winner and the loser if they are known. */
+interface Fight {
+  lost: Items;
+  won: Items;
+  base?: Items;
+  losersBase?: Items;
+}
+
+/** Returns a conflict's arrays as a slot would show them after some cells. */
+function fightIn(rules: Rules, ground: Cells, c: Conflict, slot: Slot, rows: Slot) {
+  const read = (set?: SlotValue, cells = ground) =>
+    set && itemsIn(rules, rewrite(rules, cells, set), slot, rows);
   const baseOf = (cell?: Cell) =>
     cell?.base && { ...cell, value: applyDiff(cell.base, cell.value) };
-  const written = before.find((cell) => cell.position === lost.position && cell.slot === lost.slot);
-
-  const keepIn = (slot: Slot): SlotValue[] | undefined => {
-    const present = itemsIn(rules, cells, slot, rows);
-    const [losers, winners, base, losersBase] = [lost, won, baseOf(won), baseOf(written)].map(
-      (set) => set && read(slot, set),
+  // Unless the loser's write had itself to merge, its value is what the array then was.
+  const written = c.before?.find(
+    (cell) => cell.position === c.lost.position && cell.slot === c.lost.slot && !isTracked(cell),
+  );
+  const [lost, won, base, losersBase] = [c.lost, c.won, baseOf(c.won), baseOf(written)].map((set) =>
+    read(set),
+  );
+  if (!lost || !won) return undefined;
+  // To remove an item is to overwrite all that it has in fields which the remover cannot see.
+  const visible = [...((slot === rows && read(baseOf(c.won), [])?.values()) || [])];
+  if (base?.size === visible.length)
+    [...base.keys()].forEach(
+      (id, i) => won.has(id) || base.set(id, { ...(visible[i] as object), id }),
     );
-    if (!present || !losers || !winners || (won.base && !base)) return undefined;
-    // A device's write with no base is one that a server has made to take an item away.
-    const takesAway = !base && won.launch > 0 && [...losers.keys()].some((id) => !winners.has(id));
-    const kept = [...present];
-    for (const id of new Set([...losers.keys(), ...(base?.keys() ?? [])])) {
-      const [was, saw] = [base?.get(id), losersBase?.get(id)];
-      let [loses, wins] = [losers.get(id), winners.get(id)];
-      if (losersBase && equal(saw, loses)) continue;
-      if (was && saw && loses) loses = new Changes(saw, was, loses).value;
-      if (base ? equal(was, loses) || equal(was, wins) : takesAway && wins) continue;
-      if (was && loses && wins)
-        [loses, wins] = [new Changes(was, wins, loses).value, new Changes(was, loses, wins).value];
-      if (equal(loses, wins)) continue;
-      const [from, to] = side === won ? [loses, wins] : [wins, loses];
-      const at = kept.findIndex(([other]) => other === id);
-      if (at >= 0 && !to) kept.splice(at, 1);
-      else if (at >= 0 && from) kept[at] = [id, new Changes(from, kept[at][1], to!).value];
-      if (at >= 0 || !to) continue;
-      const as = absent(id, slot, from, to);
-      if (!as) continue;
-      if (as !== id && slot !== rows) return keepIn(rows);
-      const place = [...(side === won ? winners : losers).keys()].indexOf(id);
-      kept.splice(place, 0, [id, as === id ? to : { ...(to as object), id: as }]);
-    }
-    return equal(kept, [...present]) ? [] : [{ slot, value: kept.map(([, item]) => item) }];
-  };
-  return keepIn(side.slot);
+  return { lost, won, base, losersBase };
+}
+
+/** Returns an item as it is if the loser wins, and if the winner does. It returns neither if it was not fought over. */
+function outcomes({ lost, won, base, losersBase }: Fight, id: string): (Value | undefined)[] {
+  const [was, saw, wins] = [base, losersBase, won].map((items) => items?.get(id));
+  let loses = lost.get(id);
+  if (losersBase && equal(saw, loses)) return [];
+  if (was && saw && loses) loses = new Changes(saw, was, loses).value;
+  if (base && (equal(was, loses) || equal(was, wins))) return [];
+  if (!was || !loses || !wins) return [loses, wins];
+  return [new Changes(was, wins, loses).value, new Changes(was, loses, wins).value];
 }
 
 /** Returns the origin of a write that is made now, at the version of a cell, by somebody who has seen nothing. */

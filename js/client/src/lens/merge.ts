@@ -34,6 +34,7 @@ import {
   unseenIn,
 } from "./conflict.js";
 import { contestsLike, stampsLostTo, unmarked, writersOf, type Conflict } from "./conflict.js";
+import { keyed } from "./composite.js";
 import { Contest } from "./contest.js";
 import { applyDiff, diffSize, isFill, makeDiff, sizeOf, utf8Length, type Diff } from "./diff.js";
 import { dependencies, fold } from "./fold.js";
@@ -1130,7 +1131,8 @@ class Write {
       ? losers.flatMap((i) => this.unseen(cells[i]).map((s) => this.overwrite(cells[i], s)))
       : losers.length <= LISTED_CELLS && this.listOverwrites(losers, ALLOWANCE_BYTES + own);
     if (!listed) return void conflicts.push(this.chained(conflicts));
-    if (this.clashed) this.addBase(listed.slice(-2));
+    if (this.clashed) this.addBase(listed);
+    else this.nameItems(listed);
     const found = listed[0]?.before ? listed : lastOfEachEdit(listed);
     const named = this.items?.nameAuthors(found, this.cell) ?? found;
     const fits = named === found || bytesOf(named) - bytesOf(found) <= ALLOWANCE_BYTES + own;
@@ -1144,7 +1146,25 @@ class Write {
     const base = applyDiff(set.base!, set.value);
     if (!this.node.def.type.keyed || sizeOf(base) > SMALL_VALUE_BYTES + 2 * sizeOf(set.value))
       return;
-    for (const { won } of clashes) won.base = makeDiff(base, won.value);
+    const diff = makeDiff(base, this.cell.value);
+    for (const { won } of diffSize(diff) > SMALL_VALUE_BYTES ? clashes.slice(-2) : clashes)
+      won.base = diff;
+  }
+
+  /** Gives the winner of some overwrites of an extracted array, if it has no base, one that tells which items it has changed. */
+  private nameItems(overwrites: Conflict[]): void {
+    const { rules, cells, cell, node, op } = this;
+    const hasBase = op.sets.some(({ slot, base }) => slot === node.slot && base);
+    const showsRows = ({ source, fields }: Shape) =>
+      source?.kind === "items" && fields[0].slot === node.slot;
+    if (hasBase || cell.contested || !node.def.type.keyed) return;
+    if (!rules.shape(cell.version, node.def.table)?.siblings.some(showsRows)) return;
+    fold(rules.nodes, [{ node }], cells);
+    const before = keyed(node.value);
+    const ours = new Map(keyed(cell.value).map((item) => [item.id, item]));
+    const base = before.map((item) => (equal(item, ours.get(item.id)) ? item : { id: item.id }));
+    const diff = makeDiff(base, cell.value);
+    if (diffSize(diff) <= SMALL_VALUE_BYTES) for (const { won } of overwrites) won.base = diff;
   }
 
   /** Returns a conflict for each loser, if the allowance is enough. */

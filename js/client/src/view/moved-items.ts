@@ -37,7 +37,9 @@ export const rowId = (record: string, id: string) => (isDerived(id) ? record + i
 
 /** Returns the one record that has since been given an item, with its items and the index of that one. */
 export function findItem(reader: Translator, holders: Holders, missing: Missing) {
-  const { record, slot, id, since, item } = missing;
+  const { record, slot, id, item } = missing;
+  // An id that has the record's in it is surely that item's.
+  const since = isDerived(id) && !item ? 0 : missing.since;
   const rows = reader.rowsSlot(slot)!;
   const writes = (cells: readonly Cell[]) =>
     cells

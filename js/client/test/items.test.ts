@@ -1,0 +1,234 @@
+// Conflicts over the items of an extracted array, and pending changes to items that move.
+//
+// Version 1 has an order's lines as an array, and version 2 as a collection.
+
+import { writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { expect, onTestFinished, test } from "vitest";
+import type { Database } from "../src/index.js";
+import { startCluster } from "./support/cluster.js";
+import { launch, scratchDir, SPACE } from "./support/device.js";
+import { generate } from "./support/schemas.js";
+
+interface Line {
+  sku: string;
+  qty: number;
+  order: string;
+}
+
+/** Does the same things to lines at either version. */
+class Clerk {
+  constructor(readonly db: Database) {}
+
+  get space() {
+    return this.db.space(SPACE);
+  }
+
+  lines(): Line[] {
+    const { orders, lines } = this.space;
+    const all =
+      this.db.version === 1
+        ? orders.list().flatMap((o) => (o.lines ?? []).map((l: Line) => ({ ...l, order: o.id })))
+        : lines.list();
+    return all
+      .map(({ sku, qty, order }) => ({ sku, qty, order }))
+      .sort((a, b) => a.sku.localeCompare(b.sku));
+  }
+
+  shown(): string {
+    return this.lines()
+      .map(({ sku, qty, order }) => `${qty} ${sku} in ${order}`)
+      .join(", ");
+  }
+
+  add(sku: string, qty = 1) {
+    if (this.db.version > 1) return this.space.lines.create({ order: "a", sku, qty });
+    return this.space.orders.update("a", (order) => void order.lines.push({ sku, qty }));
+  }
+
+  /** With no change, it removes the line. */
+  change(sku: string, change?: Partial<Line>) {
+    const isIt = (line: { sku?: string }) => line.sku === sku;
+    if (this.db.version > 1) {
+      const [{ id }] = this.space.lines.list({ where: { sku } });
+      return change ? this.space.lines.update(id, change) : this.space.lines.delete(id);
+    }
+    return this.space.orders.update(this.lines().find(isIt)!.order, ({ lines }) => {
+      if (change) Object.assign(lines.find(isIt), change);
+      else lines.splice(lines.findIndex(isIt), 1);
+    });
+  }
+}
+
+async function sync(...clerks: Clerk[]) {
+  for (const { db } of clerks) {
+    db.connect();
+    await db.synced();
+    db.disconnect();
+  }
+}
+
+/** Starts a node with a bun in the first of three orders, and a clerk of each version, who is offline. */
+async function shop(...versions: number[]) {
+  const dir = scratchDir();
+  [
+    "{create: orders, fields: {lines: {type: array, of: {sku: string, qty: int}}}}",
+    "{extract: orders.lines, into: lines, parent: order, key: sku}",
+  ].forEach((steps, i) => {
+    writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${steps}]}`);
+  });
+  const cluster = await startCluster("--shards", "1", "--migrations", dir);
+  onTestFinished(cluster.stop);
+  const hire = async (n: number) =>
+    new Clerk((await launch(n, { schema: generate(n, dir), url: cluster.url })).db);
+  const [office, ...clerks] = await Promise.all([1, ...versions].map(hire));
+  for (const id of ["a", "b", "c"]) await office.space.orders.create({ id, lines: [] });
+  await office.add("bun");
+  await sync(office, ...clerks);
+  const settle = () => sync(...clerks, ...clerks, office);
+  /** Returns the lines as they are once a clerk has kept a side of a conflict. */
+  const keep = async ({ db }: Clerk, side: "lost" | "won", index = -1) => {
+    await settle();
+    await db.conflicts.at(index)!.keep(side);
+    await settle();
+    return office.shown();
+  };
+  /** Holds up a clerk's later edits until the result is called. */
+  const block = async ({ db }: Clerk) => {
+    const quarantine = (quarantined: boolean) =>
+      fetch(`${cluster.url}/v1/admin/spaces/other:slow/quarantine`, {
+        method: "POST",
+        body: JSON.stringify({ quarantined }),
+      });
+    await office.db.space("other:slow").orders.create({});
+    await sync(office);
+    await quarantine(true);
+    await db.space("other:slow").orders.create({});
+    return () => quarantine(false);
+  };
+  return { office, clerks, settle, keep, block };
+}
+
+test.each([
+  ["won", 2],
+  ["lost", 4],
+] as const)("to keep the side that %s leaves the items of a colleague", async (side, qty) => {
+  const { clerks, keep } = await shop(1, 1, 2);
+  const [ana, bo, cy] = clerks;
+  await cy.add("tea");
+  await sync(cy, bo);
+  await bo.change("bun", { qty: 4 });
+  await ana.change("bun", { qty: 2 });
+  await cy.add("jam");
+  await sync(bo, ana, cy);
+  expect(await keep(ana, side)).toBe(`${qty} bun in a, 1 jam in a, 1 tea in a`);
+});
+
+test("to keep the side that lost to a move brings back that item and changes no other", async () => {
+  const { clerks, keep } = await shop(2, 2, 1);
+  const [ana, bo, cy] = clerks;
+  await bo.add("egg");
+  await sync(bo, ana, cy);
+  for (const order of ["b", "a"]) await bo.change("bun", { order });
+  await cy.add("tea");
+  await cy.change("egg");
+  await ana.change("bun", { order: "b" });
+  await sync(bo, cy, ana);
+  expect(await keep(ana, "lost", 0)).toBe("1 bun in a, 1 tea in a");
+});
+
+test.each([
+  [1, "lost", 2],
+  [1, "won", 3],
+  [2, "lost", 2],
+  [2, "won", 3],
+] as const)("version %d keeps the side that %s where the item has gone", async (n, side, qty) => {
+  const { clerks, keep } = await shop(n, 2);
+  const [ana, bo] = clerks;
+  await ana.change("bun", { qty: 2 });
+  await bo.change("bun", { qty: 3 });
+  await sync(ana, bo);
+  await bo.change("bun", { order: "b" });
+  expect(await keep(ana, side)).toBe(`${qty} bun in b`);
+});
+
+test.each([1, 2, 3, 4, 5, 6])(
+  "to keep a side changes only lines that two people wrote (seed %d)",
+  async (seed) => {
+    const random = (n: number) => (seed = (seed * 48271 + 11) % (2 ** 31 - 1)) % n;
+    const { office, clerks, settle, keep } = await shop(1, 2, 1 + random(2));
+    const writers = new Map<string, Set<Clerk>>();
+    for (let step = 0; step < 20; step++) {
+      const [clerk, kind] = [clerks[random(3)], random(10)];
+      const lines = clerk.lines();
+      if (kind < 2) await sync(clerk);
+      else if (kind < 4 || lines.length === 0) await clerk.add(`sku${step}`, step);
+      else {
+        const { sku } = lines[random(lines.length)];
+        const move = clerk.db.version > 1 ? { order: "abc"[random(3)] } : undefined;
+        await clerk.change(sku, kind < 8 ? { qty: 100 + step } : move);
+        writers.set(sku, (writers.get(sku) ?? new Set()).add(clerk));
+      }
+    }
+    await settle();
+    const bystanders = () => office.lines().filter(({ sku }) => (writers.get(sku)?.size ?? 0) < 2);
+    const before = bystanders();
+    for (const clerk of clerks) {
+      if (clerk.db.conflicts.length === 0) continue;
+      await keep(clerk, random(3) ? "lost" : "won", random(clerk.db.conflicts.length));
+      const skus = office.lines().map(({ sku }) => sku);
+      expect([bystanders(), skus]).toEqual([before, [...new Set(skus)]]);
+    }
+  },
+);
+
+test.each([
+  [1, "bun", { qty: 2 }, "1 tea in a, 2 bun in b"],
+  [1, "tea", { qty: 2 }, "1 bun in a, 2 tea in b"],
+  [1, "bun", undefined, "1 tea in a"],
+  [2, "bun", { qty: 2 }, "1 tea in a, 2 bun in b"],
+  [2, "tea", { order: "c" }, "1 bun in a, 1 tea in c"],
+  [2, "bun", undefined, "1 tea in a"],
+])(
+  "version %d shows its change to a moved %s, %j, as the server will make it",
+  async (n, sku, change, want) => {
+    const { office, clerks, settle, block } = await shop(n, 2);
+    const [ana, bo] = clerks;
+    const shown = (clerk: Clerk) => clerk.shown().split(", ").sort().join(", ");
+    await bo.add("tea");
+    await settle();
+    const release = await block(ana);
+    await ana.change(sku, change);
+    await bo.change(sku, { order: "b" });
+    await bo.space.orders.create({ id: "after" });
+    await sync(bo);
+    ana.db.connect();
+    await new Promise((resolve) => ana.space.orders.watchOne("after", (it) => it && resolve(it)));
+    expect(shown(ana)).toBe(want);
+    await release();
+    await settle();
+    expect([shown(ana), shown(office)]).toEqual([want, want]);
+  },
+);
+
+test.each([1, 2])(
+  "version %d can go on changing a moved item while its first change waits",
+  async (n) => {
+    const { office, clerks, settle, block } = await shop(n, 2);
+    const [ana, bo] = clerks;
+    const release = await block(ana);
+    await ana.change("bun", { qty: 2 });
+    await bo.change("bun", { order: "b" });
+    await bo.space.orders.create({ id: "after" });
+    await sync(bo);
+    ana.db.connect();
+    await new Promise((resolve) => ana.space.orders.watchOne("after", (it) => it && resolve(it)));
+    await ana.change("bun", { qty: 5 });
+    await ana.add("tea");
+    const want = "5 bun in b, 1 tea in a";
+    expect(ana.shown()).toBe(want);
+    await release();
+    await settle();
+    expect([office.shown(), ana.db.conflicts]).toEqual([want, []]);
+  },
+);
