@@ -83,7 +83,7 @@ func (t *Translator) keepingInDoubt(cells []Cell, c *Conflict, side *Cell) []Cel
 	return after
 }
 
-// An itemSet is the items of an array, with their ids in order.
+// An itemSet is the items of an array, with the ids of their rows in order.
 type itemSet struct {
 	ids  []string
 	byID map[string]any
@@ -113,8 +113,8 @@ func (s *itemSet) encode() value.Raw {
 	return encodeArray(expr.MapItems(s.ids, s.get))
 }
 
-// itemsIn returns the items that s has in some cells, by the ids that rows gives them, or nil if a lens fails on either.
-func (t *Translator) itemsIn(cells []Cell, s, rows *slot) *itemSet {
+// itemsIn returns the items that s has in some cells of a record, by the ids of the rows that another slot gives them, or nil if a lens fails on either.
+func (t *Translator) itemsIn(record string, cells []Cell, s, rows *slot) *itemSet {
 	own, identified := t.stateOf(s, cells), t.stateOf(rows, cells)
 	values, isArray := own.value.([]any)
 	ids := keyed(identified.value)
@@ -123,7 +123,11 @@ func (t *Translator) itemsIn(cells []Cell, s, rows *slot) *itemSet {
 	}
 	items := &itemSet{byID: map[string]any{}}
 	for i, item := range ids {
-		items.put(text(item["id"]), values[i])
+		id := rowID(record, item)
+		for items.get(id) != nil {
+			id += "+"
+		}
+		items.put(id, values[i])
 	}
 	return items
 }
@@ -144,7 +148,7 @@ func (t *Translator) keepingItems(cells []Cell, c *Conflict, side *Cell) (_ []Se
 		}
 	}
 	ground := t.withAllItems(cells, c, rows)
-	kept, fight, whole := t.itemsIn(cells, s, rows), t.fightIn(ground, c, s, rows), t.fightIn(ground, c, rows, rows)
+	kept, fight, whole := t.itemsIn(c.ID, cells, s, rows), t.fightIn(ground, c, s, rows), t.fightIn(ground, c, rows, rows)
 	if kept == nil || fight == nil || whole == nil {
 		return nil, false
 	}
@@ -165,7 +169,7 @@ func (t *Translator) withAllItems(cells []Cell, c *Conflict, rows *slot) []Cell 
 		}
 	}
 	for _, source := range sources {
-		if items := t.itemsIn(source, rows, rows); items != nil {
+		if items := t.itemsIn(c.ID, source, rows, rows); items != nil {
 			for _, id := range items.ids {
 				known.put(id, items.get(id))
 			}
@@ -177,6 +181,8 @@ func (t *Translator) withAllItems(cells []Cell, c *Conflict, rows *slot) []Cell 
 // An itemFight has the two sides of an overwrite of an array, and the bases of the winner and the loser if they are known.
 type itemFight struct {
 	lost, won, base, losersBase *itemSet
+	// takesAway says that a server has made the winning write, with no base, only to take an item away.
+	takesAway bool
 }
 
 // fightIn returns a conflict's arrays as s would show them after some cells, or nil if a lens fails on either side.
@@ -185,9 +191,9 @@ func (t *Translator) fightIn(ground []Cell, c *Conflict, s, rows *slot) *itemFig
 		if cell.Base == "" {
 			return nil
 		}
-		return t.itemsIn(t.rewritten(cells, &Cell{Set: Set{Slot: cell.Slot, Value: cell.Base.Apply(cell.Value)}}), s, rows)
+		return t.itemsIn(c.ID, t.rewritten(cells, &Cell{Set: Set{Slot: cell.Slot, Value: cell.Base.Apply(cell.Value)}}), s, rows)
 	}
-	f := &itemFight{lost: t.itemsIn(t.rewritten(ground, &c.Lost), s, rows), won: t.itemsIn(t.rewritten(ground, &c.Won), s, rows), base: baseOf(&c.Won, ground)}
+	f := &itemFight{lost: t.itemsIn(c.ID, t.rewritten(ground, &c.Lost), s, rows), won: t.itemsIn(c.ID, t.rewritten(ground, &c.Won), s, rows), base: baseOf(&c.Won, ground)}
 	if f.lost == nil || f.won == nil {
 		return nil
 	}
@@ -200,10 +206,11 @@ func (t *Translator) fightIn(ground []Cell, c *Conflict, s, rows *slot) *itemFig
 	if visible := baseOf(&c.Won, nil); s == rows && f.base != nil && visible != nil && len(visible.ids) == len(f.base.ids) {
 		for i, id := range f.base.ids {
 			if f.won.get(id) == nil {
-				f.base.put(id, withID(visible.get(visible.ids[i]), id))
+				f.base.put(id, withID(visible.get(visible.ids[i]), rawID(f.base.get(id))))
 			}
 		}
 	}
+	f.takesAway = f.base == nil && c.Won.Launch > 0 && slices.ContainsFunc(f.lost.ids, func(id string) bool { return f.won.get(id) == nil })
 	return f
 }
 
@@ -215,7 +222,7 @@ func (f *itemFight) outcomes(id string) (lost, won any) {
 	} else if was != nil && saw != nil && lost != nil {
 		lost = changedItem(saw, was, lost)
 	}
-	if f.base != nil && (same(was, lost) || same(was, won)) {
+	if f.base != nil && (same(was, lost) || same(was, won)) || f.takesAway && won != nil {
 		return nil, nil
 	} else if was != nil && lost != nil && won != nil {
 		return changedItem(was, won, lost), changedItem(was, lost, won)
@@ -251,6 +258,12 @@ func (f *itemFight) settle(kept *itemSet, whole *itemFight, keepsWinner bool) {
 			kept.ids, kept.byID[id] = slices.Insert(kept.ids, min(slices.Index(side.ids, id), len(kept.ids)), id), to
 		}
 	}
+}
+
+// rawID returns the id that an item has in its array, or "".
+func rawID(item any) string {
+	object, _ := item.(map[string]any)
+	return text(object["id"])
 }
 
 // isStub reports whether there is no item, or only the id of one.

@@ -2,6 +2,7 @@ package lens
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -29,13 +30,20 @@ func (t *Translator) FollowItems(op *Op, from *Origin, stored *Record, src Space
 			continue
 		}
 		saw := t.rewritten(stored.Cells, &Cell{Set: Set{Slot: set.Slot, Value: set.Base.Apply(set.Value)}})
-		held, shown := t.itemsIn(stored.Cells, s, rows), t.itemsIn(src.Record(op.Table, op.ID).Cells, s, rows)
-		base, ours := t.itemsIn(saw, s, rows), t.itemsIn(t.rewritten(saw, &Cell{Set: set}), s, rows)
+		held, shown := t.itemsIn(op.ID, stored.Cells, s, rows), t.itemsIn(op.ID, src.Record(op.Table, op.ID).Cells, s, rows)
+		base, ours := t.itemsIn(op.ID, saw, s, rows), t.itemsIn(op.ID, t.rewritten(saw, &Cell{Set: set}), s, rows)
 		if held == nil || base == nil || ours == nil {
 			continue
 		}
+		rewritten := func() Set { return Set{s.id, ours.encode(), value.MakeDiff(base.encode(), ours.encode())} }
 		for _, id := range slices.Clone(base.ids) {
 			was, is := base.get(id), ours.get(id)
+			if now := rawID(held.get(id)); now != "" && now != rawID(was) { // it has moved away and back, and has its row's id
+				if base.put(id, withID(was, now)); is != nil {
+					ours.put(id, withID(is, now))
+				}
+				rest.Sets[i] = rewritten()
+			}
 			if held.get(id) != nil || shown.get(id) != nil || same(was, is) {
 				continue
 			}
@@ -53,7 +61,7 @@ func (t *Translator) FollowItems(op *Op, from *Origin, stored *Record, src Space
 			apply(&Op{Kind: Update, Table: op.Table, ID: found.record, Sets: []Set{{s.id, after, value.MakeDiff(before, after)}}})
 			base.remove(id)
 			ours.remove(id)
-			rest.Sets[i] = Set{s.id, ours.encode(), value.MakeDiff(base.encode(), ours.encode())}
+			rest.Sets[i] = rewritten()
 		}
 	}
 	return &rest
@@ -90,11 +98,11 @@ func (t *Translator) findItem(src Space, m missingItem) (_ foundItem, ok bool) {
 		// Where old apps choose ids, two records may each have an item "1". And an old app's write has no ids to go by.
 		// In both cases, one edit must have written both arrays.
 		isOneEdit := slices.ContainsFunc(came, func(position uint64) bool { return slices.Contains(left, position) })
-		items := t.itemsIn(r.Cells, m.slot, m.rows)
+		items := t.itemsIn(holder, r.Cells, m.slot, m.rows)
 		for i := 0; items != nil && i < len(items.ids); i++ {
-			if id := items.ids[i]; id == rowID(m.record, map[string]any{"id": m.id}) && (givesIDs || isOneEdit) {
+			if id := items.ids[i]; id == m.id && (givesIDs || isOneEdit) {
 				byID = append(byID, foundItem{holder, id, items})
-			} else if !m.slot.def.Type.Keyed && isOneEdit && !isDerived(id) && same(items.get(id), m.item) {
+			} else if !m.slot.def.Type.Keyed && isOneEdit && !strings.HasPrefix(id, holder+"~") && same(items.get(id), m.item) {
 				alike = append(alike, foundItem{holder, id, items})
 			}
 		}

@@ -45,7 +45,7 @@ import { changedCopy, type Transaction } from "./store/rows.js";
 import type { Store } from "./store/store.js";
 import type { Conflict, Edit } from "./types.js";
 import { describe } from "./view/describe.js";
-import { changeFound, findItem, rowId } from "./view/moved-items.js";
+import { changeFound, findItem } from "./view/moved-items.js";
 import { nameOfWrite } from "./view/sight.js";
 import type { Views } from "./view/views.js";
 
@@ -287,7 +287,7 @@ export class Conflicts {
       const place = shownIn && findItem(reader, holders, missing);
       if (place && from) ops.push(changeFound(place, table, slot, from, to));
       if (from || (place && side === "won")) return undefined;
-      return place ? rowId(id, item) : item;
+      return place ? "moved" : "removed";
     };
     const sets = keeping(reader, cells, found, side, absent).map(({ slot, value }) => {
       return { slot, value, base: makeDiff(reader.slotValue(slot, cells), value) };

@@ -232,3 +232,26 @@ test.each([1, 2])(
     expect([office.shown(), ana.db.conflicts]).toEqual([want, []]);
   },
 );
+
+test("an item that is brought back from another record twice is there once", async () => {
+  const { clerks, keep } = await shop(2, 2);
+  const [ana, bo] = clerks;
+  await ana.change("bun", { qty: 2 });
+  await bo.change("bun", { qty: 3, order: "b" });
+  await sync(ana, bo);
+  expect(await keep(ana, "lost")).toBe("2 bun in a");
+  expect(await keep(bo, "lost")).toBe("2 bun in a");
+});
+
+test("a pending change to an item that has moved away and back shows once", async () => {
+  const { clerks, block } = await shop(2, 2);
+  const [ana, bo] = clerks;
+  await block(ana);
+  await ana.change("bun", { qty: 2 });
+  for (const order of ["b", "a"]) await bo.change("bun", { order });
+  await bo.space.orders.create({ id: "after" });
+  await sync(bo);
+  ana.db.connect();
+  await new Promise((resolve) => ana.space.orders.watchOne("after", (it) => it && resolve(it)));
+  expect(ana.shown()).toBe("2 bun in a");
+});

@@ -6,13 +6,13 @@
 import { equal } from "../data.js";
 import type { Slot, Value } from "./catalog.js";
 import { Changes } from "./changes.js";
-import { keyed } from "./composite.js";
+import { isDerived, keyed } from "./composite.js";
 import { makeCell, type Conflict } from "./conflict.js";
 import { applyDiff, makeDiff } from "./diff.js";
 import { fold } from "./fold.js";
 import { merging, type Rules } from "./merge.js";
 import { isRebased } from "./rebase.js";
-import { NOBODY, type Cell, type SlotValue } from "./record.js";
+import { NOBODY, type Cell, type Fields, type SlotValue } from "./record.js";
 import { SUM } from "./rules.js";
 import { isTracked, trackWhole } from "./track.js";
 import type { Translator } from "./translator.js";
@@ -22,14 +22,19 @@ type Cells = readonly Cell[];
 /** What the fold holds for one slot. */
 type State = [value: Value, untranslated: boolean];
 
-/** An array's items by their ids, in order. */
+/** An array's items by the ids of their rows, in order. */
 export type Items = Map<string, Value>;
 
 /**
  * Is given each item that was fought over and that its array no longer has, as the other side and this one would have it.
- * It returns the id under which the item comes back, if it is to.
+ * It says whether the item is to come back, and if so whether from another record.
  */
-export type Absent = (id: string, slot: Slot, from?: Value, to?: Value) => string | undefined;
+export type Absent = (
+  id: string,
+  slot: Slot,
+  from?: Value,
+  to?: Value,
+) => "removed" | "moved" | undefined;
 
 /**
  * Returns the write that makes one side of an overwrite stand in a record that has these cells, or
@@ -40,7 +45,7 @@ export function keeping(
   cells: Cells,
   c: Conflict,
   which: "lost" | "won",
-  absent: Absent = (id, _, from) => (from === undefined ? id : undefined),
+  absent: Absent = (_id, _slot, from) => (from ? undefined : "removed"),
 ): SlotValue[] {
   const { nodes } = rules;
   const [{ lost, won }, side] = [c, c[which]];
@@ -99,14 +104,28 @@ export function keeping(
   return [{ slot, value: states[marked.indexOf(slot)][0] }];
 }
 
-/** Returns the items that a slot has in some cells, by the ids that another gives them, unless a lens fails on either. */
-export function itemsIn(rules: Rules, cells: Cells, slot: Slot, rows: Slot): Items | undefined {
+/**
+ * Returns the items that a slot has in some cells of a record, by the ids of the rows that another slot gives them, unless a lens
+ * fails on either.
+ */
+export function itemsIn(
+  rules: Rules,
+  record: string,
+  cells: Cells,
+  slot: Slot,
+  rows: Slot,
+): Items | undefined {
   const shown = [slot, rows].map((s) => ({ node: rules.nodes.get(s)! }));
   fold(rules.nodes, shown, cells);
   const [values, ids] = [shown[0].node.value ?? [], keyed(shown[1].node.value)];
   if (shown.some(({ node }) => node.untranslated)) return undefined;
   if (!Array.isArray(values) || values.length !== ids.length) return undefined;
-  return new Map(ids.map(({ id }, i) => [id, values[i]]));
+  const items: Items = new Map();
+  ids.forEach(({ id }, i) => {
+    for (id = isDerived(id) ? record + id : id; items.has(id);) id += "+";
+    items.set(id, values[i]);
+  });
+  return items;
 }
 
 /**
@@ -123,12 +142,12 @@ function keepingItems(rules: Translator, cells: Cells, c: Conflict, side: Cell, 
   // An array without ids takes them from the one that it is written over, so that has every item which is known.
   const sides = [lost, won].filter(hasIds).map((cell) => rewrite(rules, cells, cell));
   const known = new Map(
-    [before, cells, ...sides].flatMap((all) => [...(itemsIn(rules, all, rows, rows) ?? [])]),
+    [before, cells, ...sides].flatMap((all) => [...(itemsIn(rules, c.id, all, rows, rows) ?? [])]),
   );
   const ground = rewrite(rules, cells, { slot: rows, value: [...known.values()] });
   const kept = (slot: Slot): SlotValue[] | undefined => {
     const [present, fight, whole] = [
-      itemsIn(rules, cells, slot, rows),
+      itemsIn(rules, c.id, cells, slot, rows),
       fightIn(rules, ground, c, slot, rows),
       fightIn(rules, ground, c, rows, rows),
     ];
@@ -145,11 +164,12 @@ function keepingItems(rules: Translator, cells: Cells, c: Conflict, side: Cell, 
       const was = from ?? (side === lost && !isStub(whole.base?.get(id)) && fight.base?.get(id));
       if (at >= 0 && !to) items.splice(at, 1);
       else if (at >= 0 && was) items[at] = [id, new Changes(was, items[at][1], to!).value];
-      const as = at < 0 && to && absent(id, slot, from, to);
-      if (!as) continue;
-      if (as !== id && slot !== rows) return kept(rows);
+      const back = at < 0 && to && absent(id, slot, from, to);
+      if (!back) continue;
+      // The server takes it from the other record if it comes under the id of its row.
+      if (back === "moved" && slot !== rows) return kept(rows);
       const place = [...(side === won ? fight.won : fight.lost).keys()].indexOf(id);
-      items.splice(place, 0, [id, as === id ? to : { ...(to as object), id: as }]);
+      items.splice(place, 0, [id, back === "moved" ? { ...(to as object), id } : to]);
     }
     return equal(items, [...present]) ? [] : [{ slot, value: items.map(([, item]) => item) }];
   };
@@ -165,12 +185,14 @@ interface Fight {
   won: Items;
   base?: Items;
   losersBase?: Items;
+  /** A server has made the winning write, with no base, only to take an item away. */
+  takesAway: boolean;
 }
 
 /** Returns a conflict's arrays as a slot would show them after some cells. */
 function fightIn(rules: Rules, ground: Cells, c: Conflict, slot: Slot, rows: Slot) {
   const read = (set?: SlotValue, cells = ground) =>
-    set && itemsIn(rules, rewrite(rules, cells, set), slot, rows);
+    set && itemsIn(rules, c.id, rewrite(rules, cells, set), slot, rows);
   const baseOf = (cell?: Cell) =>
     cell?.base && { ...cell, value: applyDiff(cell.base, cell.value) };
   // Unless the loser's write had itself to merge, its value is what the array then was.
@@ -185,18 +207,23 @@ function fightIn(rules: Rules, ground: Cells, c: Conflict, slot: Slot, rows: Slo
   const visible = [...((slot === rows && read(baseOf(c.won), [])?.values()) || [])];
   if (base?.size === visible.length)
     [...base.keys()].forEach(
-      (id, i) => won.has(id) || base.set(id, { ...(visible[i] as object), id }),
+      (id, i) =>
+        won.has(id) || base.set(id, { ...(visible[i] as object), id: (base.get(id) as Fields).id }),
     );
-  return { lost, won, base, losersBase };
+  const takesAway = !base && c.won.launch > 0 && [...lost.keys()].some((id) => !won.has(id));
+  return { lost, won, base, losersBase, takesAway };
 }
 
 /** Returns an item as it is if the loser wins, and if the winner does. It returns neither if it was not fought over. */
-function outcomes({ lost, won, base, losersBase }: Fight, id: string): (Value | undefined)[] {
+function outcomes(
+  { lost, won, base, losersBase, takesAway }: Fight,
+  id: string,
+): (Value | undefined)[] {
   const [was, saw, wins] = [base, losersBase, won].map((items) => items?.get(id));
   let loses = lost.get(id);
   if (losersBase && equal(saw, loses)) return [];
   if (was && saw && loses) loses = new Changes(saw, was, loses).value;
-  if (base && (equal(was, loses) || equal(was, wins))) return [];
+  if (base ? equal(was, loses) || equal(was, wins) : takesAway && wins) return [];
   if (!was || !loses || !wins) return [loses, wins];
   return [new Changes(was, wins, loses).value, new Changes(was, loses, wins).value];
 }

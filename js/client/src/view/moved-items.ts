@@ -5,16 +5,8 @@
 // the server will make it. Only the server knows the moves, so the device looks for the item among the records that it has.
 
 import { equal } from "../data.js";
-import {
-  applyDiff,
-  Changes,
-  isDerived,
-  itemsIn,
-  makeDiff,
-  rewrite,
-  UPDATE,
-} from "../lens/index.js";
-import type { Cell, Op, Slot, Translator, Value } from "../lens/index.js";
+import { applyDiff, Changes, itemsIn, makeDiff, rewrite, UPDATE } from "../lens/index.js";
+import type { Cell, Fields, Op, Slot, Translator, Value } from "../lens/index.js";
 
 /** The records of one table. */
 export interface Holders {
@@ -26,20 +18,18 @@ export interface Holders {
 interface Missing {
   record: string;
   slot: Slot;
+  /** Of its row. */
   id: string;
   since: number;
   /** As it was then. */
   item?: Value;
 }
 
-/** Returns the id of an item's row, which is the id that it has once it has moved. */
-export const rowId = (record: string, id: string) => (isDerived(id) ? record + id : id);
-
 /** Returns the one record that has since been given an item, with its items and the index of that one. */
 export function findItem(reader: Translator, holders: Holders, missing: Missing) {
   const { record, slot, id, item } = missing;
   // An id that has the record's in it is surely that item's.
-  const since = isDerived(id) && !item ? 0 : missing.since;
+  const since = id.startsWith(`${record}~`) && !item ? 0 : missing.since;
   const rows = reader.rowsSlot(slot)!;
   const writes = (cells: readonly Cell[]) =>
     cells
@@ -52,13 +42,13 @@ export function findItem(reader: Translator, holders: Holders, missing: Missing)
   const found = [...holders.ids()].flatMap((holder) => {
     const cells = holder === record ? [] : holders.cells(holder);
     const came = writes(cells);
-    const items = [...((came[0] && itemsIn(reader, cells, slot, rows)) || [])];
+    const items = [...((came[0] && itemsIn(reader, holder, cells, slot, rows)) || [])];
     // Where old apps choose ids, two records may each have an item "1". And an old app's write has no ids to go by.
     // In both cases, one edit must have written both arrays.
     const isOneEdit = came.some((position) => left.includes(position));
     return items.flatMap(([other, value], index) => {
-      const hasId = other === rowId(record, id) && (givesIds || isOneEdit);
-      const isAlike = !hasIds && isOneEdit && !isDerived(other) && equal(value, item);
+      const hasId = other === id && (givesIds || isOneEdit);
+      const isAlike = !hasIds && isOneEdit && !other.startsWith(`${holder}~`) && equal(value, item);
       return hasId || isAlike ? { holder, items: items.map(([, each]) => each), index, hasId } : [];
     });
   });
@@ -99,20 +89,28 @@ export function relocate(
     if (!rows) return set;
     const saw = rewrite(reader, stored, { slot, value: applyDiff(set.base!, set.value) });
     const [held, base, ours] = [stored, saw, rewrite(reader, saw, set)].map((cells) =>
-      itemsIn(reader, cells, slot, rows),
+      itemsIn(reader, op.id, cells, slot, rows),
     );
     if (!held || !base || !ours) return set;
-    const { size } = base;
+    let isRewritten = false;
     for (const [id, item] of base) {
+      // One that has moved away and back has its row's id in the array too.
+      const [was, is] = [item, held.get(id)].map((each) => (each as Fields | undefined)?.id);
+      if (is && is !== was) {
+        for (const items of [base, ours])
+          if (items.has(id)) items.set(id, { ...(items.get(id) as Fields), id: is });
+        isRewritten = true;
+      }
       if (held.has(id) || equal(item, ours.get(id))) continue;
-      if (itemsIn(reader, holders.cells(op.id), slot, rows)?.has(id)) continue; // a pending edit has added it
+      if (itemsIn(reader, op.id, holders.cells(op.id), slot, rows)?.has(id)) continue; // a pending edit has added it
       const found = findItem(reader, holders, { record: op.id, slot, id, since, item });
       if (!found) continue;
       emit(changeFound(found, op.table, slot, item, ours.get(id)));
       for (const items of [base, ours]) items.delete(id);
+      isRewritten = true;
     }
     const value = [...ours.values()];
-    return base.size === size ? set : { slot, value, base: makeDiff([...base.values()], value) };
+    return !isRewritten ? set : { slot, value, base: makeDiff([...base.values()], value) };
   });
   return sets.every((set, i) => set === op.sets[i]) ? op : { ...op, sets };
 }
