@@ -4,8 +4,9 @@
 
 **Cause.** This is inferred from the code. `keep` merges its change into the array of the conflict's record, where a change to a missing item brings that item back. The edit has seen the move, so the server takes it for an addition.
 
-**Fix.** None yet. The change should go to the item where it is now.
+**Fix.** `keep` looks for a missing item in the table's other records, and makes the change there. An item that has since been removed stays removed. One comes back only if its removal or move was the other side of the conflict, and it then has its row's id, so that the server takes it from where it is.
+Items with no key [can still be copied](moved-item-is-not-recognised.md).
 
-**Test.** In `lab/bugs/settling-a-conflict-over-items.test.js`, the two tests "… does not copy an item that has since moved" are expected to fail.
+**Test.** In `js/client/test/items.test.ts`, "version … keeps the side that … where the item has gone", and "an item that is brought back from another record twice is there once".
 
-**Cost.** None.
+**Cost.** If an item is missing, `keep` reads the table's records on the device.

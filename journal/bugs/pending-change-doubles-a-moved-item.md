@@ -5,8 +5,10 @@ Old and new apps both show that. It ends with the verdict, so it lasts for as lo
 
 **Cause.** Only the server redirects an edit to where its item has gone (`model/lens/relocate.go`). The device merges the pending write into the old array, where a change to a missing item brings that item back. Both copies are one item to the server, so an edit to either reaches it.
 
-**Fix.** None yet. The device should show one copy, as it does for a record that has moved to another space.
+**Fix.** If a colleague has written an array since a pending edit was made, and an item which that edit changes, moves or removes is no longer there, the device looks for it in the table's other records.
+It takes the item out of the pending write, and shows the change where the item is. What it sends is unchanged. The SDK does so in `view/moved-items.ts`, and the Go client, which had the same fault, in `model/lens/pending.go`.
+An old app [may still fail to find the item](moved-item-is-not-recognised.md).
 
-**Test.** `lab/bugs/pending-change-doubles-a-moved-item.test.js` is expected to fail.
+**Test.** In `js/client/test/items.test.ts`, "version … shows its change to a moved …" and the tests after it. In Go, `TestAPendingChangeShowsWhereItsItemHasGone`.
 
-**Cost.** None.
+**Cost.** While such an edit waits, the device reads the table's records again after each change to the space.

@@ -47,7 +47,7 @@ func (t *Translator) FollowItems(op *Op, from *Origin, stored *Record, src Space
 			if held.get(id) != nil || shown.get(id) != nil || same(was, is) {
 				continue
 			}
-			found, ok := t.findItem(src, missingItem{op.ID, id, was, s, rows, from.Seen})
+			found, ok := t.findItem(src, missingItem{op.ID, id, s, rows, from.Seen})
 			if !ok {
 				continue
 			}
@@ -70,7 +70,6 @@ func (t *Translator) FollowItems(op *Op, from *Origin, stored *Record, src Space
 // A missingItem is one that the array in a slot of a record had at some position.
 type missingItem struct {
 	record, id string
-	item       any
 	slot, rows *slot
 	since      uint64
 }
@@ -86,6 +85,11 @@ func (t *Translator) findItem(src Space, m missingItem) (_ foundItem, ok bool) {
 	table := m.slot.def.Table
 	left := t.writesSince(src.Record(table, m.record), m.rows.id, m.since)
 	givesIDs := slices.ContainsFunc(m.rows.route, func(h *hop) bool { return h.items != nil && h.items.DropsIDs() })
+	// An item that is written alone gets an id from its key, or else from its content.
+	resembles := func(other any) bool {
+		alone := t.rewritten(nil, &Cell{Set: Set{Slot: m.slot.id, Value: encodeArray([]any{other})}})
+		return t.itemsIn(m.record, alone, m.slot, m.rows).get(m.id) != nil
+	}
 	var byID, alike []foundItem
 	for holder, r := range src.Scan(table, "") {
 		if holder == m.record || r.Status() != Live {
@@ -102,7 +106,7 @@ func (t *Translator) findItem(src Space, m missingItem) (_ foundItem, ok bool) {
 		for i := 0; items != nil && i < len(items.ids); i++ {
 			if id := items.ids[i]; id == m.id && (givesIDs || isOneEdit) {
 				byID = append(byID, foundItem{holder, id, items})
-			} else if !m.slot.def.Type.Keyed && isOneEdit && !strings.HasPrefix(id, holder+"~") && same(items.get(id), m.item) {
+			} else if !m.slot.def.Type.Keyed && isOneEdit && !strings.HasPrefix(id, holder+"~") && resembles(items.get(id)) {
 				alike = append(alike, foundItem{holder, id, items})
 			}
 		}

@@ -39,6 +39,10 @@ export function findItem(reader: Translator, holders: Holders, missing: Missing)
   const left = writes(holders.cells(record));
   const givesIds = reader.nodes.get(rows)!.route.some(({ items }) => items?.dropsIds);
   const hasIds = reader.nodes.get(slot)!.def.type.keyed;
+  // An item that is written alone gets an id from its key, or else from its content.
+  const resembles = (other: Value) =>
+    !!item &&
+    itemsIn(reader, record, rewrite(reader, [], { slot, value: [other] }), slot, rows)?.has(id);
   const found = [...holders.ids()].flatMap((holder) => {
     const cells = holder === record ? [] : holders.cells(holder);
     const came = writes(cells);
@@ -48,7 +52,7 @@ export function findItem(reader: Translator, holders: Holders, missing: Missing)
     const isOneEdit = came.some((position) => left.includes(position));
     return items.flatMap(([other, value], index) => {
       const hasId = other === id && (givesIds || isOneEdit);
-      const isAlike = !hasIds && isOneEdit && !other.startsWith(`${holder}~`) && equal(value, item);
+      const isAlike = !hasIds && isOneEdit && !other.startsWith(`${holder}~`) && resembles(value);
       return hasId || isAlike ? { holder, items: items.map(([, each]) => each), index, hasId } : [];
     });
   });
