@@ -199,7 +199,7 @@ test.each([
     await settle();
     const release = await block(ana);
     await ana.change(sku, change);
-    await bo.change(sku, { order: "b", ...(change?.qty && { qty: 3 }) });
+    await bo.change(sku, { order: "b", ...(change && "qty" in change && { qty: 3 }) });
     await bo.space.orders.create({ id: "after" });
     await sync(bo);
     ana.db.connect();
