@@ -429,6 +429,8 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Two old apps changed one item, and the list then had it twice](item-with-own-id-doubles.md)
 - [Keeping a side of a conflict after a move undid a change that had merged](keep-after-move-undoes-merged-part.md)
 - [Keeping a side of a conflict changed or deleted another record](keep-changes-a-namesake.md)
+- [To settle a conflict over an item that has moved makes a second item](keep-copies-a-moved-item.md)
+- [To settle a conflict over one item removes others](keep-removes-a-colleagues-item.md)
 - [To bring back a replaced item undid every other edit by old apps](keeping-a-doubt-undoes-other-edits.md)
 - [A device that could write nothing stopped sending, if it had ever had an edit applied](kept-edit-stops-a-full-device.md)
 - [A download left out some conflicts of a very large record](large-chain-download-drops-conflicts.md)
@@ -529,6 +531,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A history in pages said less than a whole one about a record that had left and come back](paged-history-forgets-an-earlier-stay.md)
 - [A panic while serving a stream to another node stopped the whole node](panic-in-a-peer-stream.md)
 - [The edits that followed a rejected create overwrote a part of another collection's record](part-follows-a-refused-create.md)
+- [A device shows a moved item twice while its change to it waits](pending-change-doubles-a-moved-item.md)
 - [A pending change to a new child stops showing while its parent moves to and fro](pending-change-leaves-an-older-copy.md)
 - [A pending child shows below another record that has taken its parent's id](pending-child-shows-below-a-namesake.md)
 - [A pending child showed below an unrelated record that arrived in another space](pending-child-shows-in-another-space.md)
@@ -742,15 +745,14 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
-- [To settle a conflict over an item that has moved makes a second item](keep-copies-a-moved-item.md)
-- [To settle a conflict over one item removes others](keep-removes-a-colleagues-item.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
 - [After dozens of changes to other items, the author of an overwritten value is not told](loser-of-an-item-is-forgotten.md)
+- [The author of an item's overwritten value is not told, if somebody has since changed another item](loser-of-an-item-is-not-told.md)
+- [A device does not always recognise an item that has moved](moved-item-is-not-recognised.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
-- [A device shows a moved item twice while its change to it waits](pending-change-doubles-a-moved-item.md)
 - [After a restore, a device hides a pending edit if the record that will take it has moved](pending-edit-is-hidden-where-a-device-cannot-tell.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [A rejected change to an item comes along with a later one](rejected-change-comes-with-its-item.md)
