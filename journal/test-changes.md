@@ -855,4 +855,4 @@ an earlier addition to the same sum rejected, in the other direction. A first fo
 The fix for [a new child that went from an old copy of its parent](bugs/forwarded-edit-leaves-a-stale-copy.md) took the SDK's core to 138,001 bytes. The guard in `js/client/test/package.test.ts` was raised from 138,000.
 ## The size guard after the fixes to conflicts over items
 
-The core may now take 139,000 bytes, which is weaker. [Keeping a side item by item](bugs/keep-removes-a-colleagues-item.md) and [following a moved item](bugs/pending-change-doubles-a-moved-item.md) took it to 138,599.
+The core may now take 141,000 bytes, which is weaker. [Keeping a side item by item](bugs/keep-removes-a-colleagues-item.md) and [following a moved item](bugs/pending-change-doubles-a-moved-item.md) took it, with other fixes, to 140,472.

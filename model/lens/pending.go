@@ -104,7 +104,7 @@ func (t *Translator) findItem(src Space, m missingItem) (_ foundItem, ok bool) {
 		isOneEdit := slices.ContainsFunc(came, func(position uint64) bool { return slices.Contains(left, position) })
 		items := t.itemsIn(holder, r.Cells, m.slot, m.rows)
 		for i := 0; items != nil && i < len(items.ids); i++ {
-			if id := items.ids[i]; id == m.id && (givesIDs || isOneEdit) {
+			if id := items.ids[i]; (id == m.id || id == m.id+"@"+m.record) && (givesIDs || isOneEdit) {
 				byID = append(byID, foundItem{holder, id, items})
 			} else if !m.slot.def.Type.Keyed && isOneEdit && !strings.HasPrefix(id, holder+"~") && resembles(items.get(id)) {
 				alike = append(alike, foundItem{holder, id, items})

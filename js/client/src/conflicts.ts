@@ -283,11 +283,13 @@ export class Conflicts {
     };
     // An item that has moved is changed where it is. It comes back only if to have lost it was to lose the conflict.
     const absent: Absent = (item, slot, from, to) => {
+      if (ops[0]?.sets[0].slot !== slot) ops.length = 0; // it has begun again, in a slot that has ids
       const missing = { record: id, slot, id: item, since: lost.position - 1 };
       const place = shownIn && findItem(reader, holders, missing);
-      if (place && from) ops.push(changeFound(place, table, slot, from, to));
-      if (from || (place && side === "won")) return undefined;
-      return place ? "moved" : "removed";
+      if (!place) return !from;
+      if (!from && side === "won") return false;
+      ops.push(changeFound(place, table, slot, from ?? null, from && to));
+      return !from && place.items[place.index];
     };
     const sets = keeping(reader, cells, found, side, absent).map(({ slot, value }) => {
       return { slot, value, base: makeDiff(reader.slotValue(slot, cells), value) };

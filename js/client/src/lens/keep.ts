@@ -27,14 +27,9 @@ export type Items = Map<string, Value>;
 
 /**
  * Is given each item that was fought over and that its array no longer has, as the other side and this one would have it.
- * It says whether the item is to come back, and if so whether from another record.
+ * If the item is to come back, it returns `true`, or the item itself if that is to move here from another record.
  */
-export type Absent = (
-  id: string,
-  slot: Slot,
-  from?: Value,
-  to?: Value,
-) => "removed" | "moved" | undefined;
+export type Absent = (id: string, slot: Slot, from?: Value, to?: Value) => Value | undefined;
 
 /**
  * Returns the write that makes one side of an overwrite stand in a record that has these cells, or
@@ -45,7 +40,7 @@ export function keeping(
   cells: Cells,
   c: Conflict,
   which: "lost" | "won",
-  absent: Absent = (_id, _slot, from) => (from ? undefined : "removed"),
+  absent: Absent = (_id, _slot, from) => !from,
 ): SlotValue[] {
   const { nodes } = rules;
   const [{ lost, won }, side] = [c, c[which]];
@@ -166,10 +161,10 @@ function keepingItems(rules: Translator, cells: Cells, c: Conflict, side: Cell, 
       else if (at >= 0 && was) items[at] = [id, new Changes(was, items[at][1], to!).value];
       const back = at < 0 && to && absent(id, slot, from, to);
       if (!back) continue;
-      // The server takes it from the other record if it comes under the id of its row.
-      if (back === "moved" && slot !== rows) return kept(rows);
+      if (back !== true && slot !== rows) return kept(rows);
       const place = [...(side === won ? fight.won : fight.lost).keys()].indexOf(id);
-      items.splice(place, 0, [id, back === "moved" ? { ...(to as object), id } : to]);
+      const moved = was ? new Changes(was, back, to).value : back;
+      items.splice(place, 0, [id, back === true ? to : { ...(moved as Fields), id }]);
     }
     return equal(items, [...present]) ? [] : [{ slot, value: items.map(([, item]) => item) }];
   };

@@ -51,7 +51,7 @@ export function findItem(reader: Translator, holders: Holders, missing: Missing)
     // In both cases, one edit must have written both arrays.
     const isOneEdit = came.some((position) => left.includes(position));
     return items.flatMap(([other, value], index) => {
-      const hasId = other === id && (givesIds || isOneEdit);
+      const hasId = (other === id || other === `${id}@${record}`) && (givesIds || isOneEdit);
       const isAlike = !hasIds && isOneEdit && !other.startsWith(`${holder}~`) && resembles(value);
       return hasId || isAlike ? { holder, items: items.map(([, each]) => each), index, hasId } : [];
     });
