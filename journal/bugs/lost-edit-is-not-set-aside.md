@@ -3,10 +3,11 @@
 **How it showed.** Once, in the promise check's run of restores, with seed 9874, as P6. An edit that deleted a customer was pending at the first restore, and was applied after it. Earlier edits of its launch to that space had been lost.
 The second restore lost it. The device was killed twice before its download of that space, after which it neither showed the edit nor held it. It set the edit aside only after the third restore.
 
-**Cause.** Not known. The device still had its copy of the edit, so it must have taken it to be in the restored space, or not have checked it. It would take it so if a gap in that launch had been skipped without a check of the applied edits.
+**Cause.** When a pending edit meets a gap, the device checks its applied edits against it, and then tells the server to skip it. It remembered that through a restore, and told the restored cluster to skip at once.
+The gap could be wider by then. No answer said so, and the marks of the download no longer showed it, so the edits in it counted as held. This fits the record, which does not have the frames that would prove it.
 
-**Fix.** None yet. The record was traced as far as the above, and no story has been found that shows it.
+**Fix.** The SDK forgets a gap when it hears of a restore. The Go client keeps no applied edit.
 
-**Test.** None yet.
+**Test.** "a gap from before a restore is not skipped after it" in `js/client/test/restores.test.ts`.
 
-**Cost.** None.
+**Cost.** One more round trip, if a restore comes while a gap is being skipped.

@@ -128,6 +128,7 @@ async function world(schema: Bundle, version = schema.version, storage = memory(
     /** Accepts it at a position that the feed has yet to reach. */
     acceptAhead: (by: number) => line.say(verdicts([{ through: position + by }])),
     pushed: () => ({ run: line.runs[0], ...decodeEdit(line.runs[0].edits[0]).ops[0] }),
+    skips: () => line.sent("rewind").some(({ skip }) => skip),
     lastPushed: () => decodeEdit(line.runs.at(-1)!.edits.at(-1)!).ops,
     /** Logs the departure of a record. */
     depart(op: Op) {
@@ -1038,6 +1039,22 @@ test("an item is there once if a second restore loses its change and its repeate
   await download(create);
   expect(await db.resend()).toHaveLength(2);
   expect(jobs.get("j").tools).toMatchObject([{ name: "saw", state: "worn" }]);
+});
+
+test("a gap from before a restore is not skipped after it", async () => {
+  const { jobs, op, log, echo, hear, gap, greet, skips } = await world(inline(PHOTOS));
+  await log(op(CREATE, "jobs/j", {}));
+  await jobs.update("j", { name: "Pump" });
+  await pass();
+  await echo();
+  await jobs.update("j", { name: "Valve" });
+  await hear();
+  await gap();
+  await greet();
+  expect(skips()).toBe(true);
+  await hear(3);
+  await greet();
+  expect(skips()).toBe(false);
 });
 
 test("a pending edit does not show on a namesake if both records came after an earlier restore", async () => {

@@ -239,6 +239,8 @@ export class Pushes {
     const edits = ({ runs }: Flight) =>
       runs.flatMap(({ keys }) => keys.map((key) => rows.get(QUEUE, key)));
     const { restores } = device(rows);
+    // A restore may have widened the gap, and only the server's answer says which applied edits it has lost.
+    if (restores !== this.restores) this.gapAt = undefined;
     if (
       restores !== this.restores ||
       this.flights.some((f) => edits(f).some((edit) => edit?.aside))
