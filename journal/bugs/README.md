@@ -472,6 +472,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A loser was told again of the same loss while its version could not read the field](loser-told-twice.md)
 - [A lost addition that was sent again vanished, if a colleague had added an equal item and changed it](lost-addition-is-taken-for-a-colleagues.md)
 - [A retry leaves out its item on the word of a change that a restore has lost](lost-change-proves-an-item.md)
+- [A device does not set aside an applied edit that a second restore has lost](lost-edit-is-not-set-aside.md)
 - [After a restore, a device shows an entity that it has deleted, and fails every write to it](lost-entity-cannot-be-written.md)
 - [In Chromium, one lost file of a large row made every launch fail](lost-file-stops-a-launch.md)
 - [In Firefox, one lost file of a large row made every launch fail](lost-file-stops-firefox.md)
@@ -747,7 +748,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
 - [After dozens of changes to other items, the author of an overwritten value is not told](loser-of-an-item-is-forgotten.md)
-- [A device does not set aside an applied edit that a second restore has lost](lost-edit-is-not-set-aside.md)
 - [A device does not always recognise an item that has moved](moved-item-is-not-recognised.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
