@@ -1,6 +1,7 @@
 package lens
 
 import (
+	"math"
 	"reflect"
 	"slices"
 
@@ -12,49 +13,83 @@ import (
 // A write to converted items may have been made under a lens that has since been amended, even if it is logged after the
 // amendment. So a lens over items keeps its former functions, and a merge asks which of them the write's base fits.
 
-// compileFormer gives both directions of a lens over items the functions that amendments have replaced, oldest first.
+// A form is what one direction of a lens over items has been from some entry of the catalog on.
+type form struct {
+	since int
+	run   function // is nil if that is the present function
+}
+
+// compileFormer gives both directions of a lens over items all their forms, oldest first.
 func (t *Translator) compileFormer(version uint32, l *schema.Lens, up, down *hop) error {
-	for _, e := range t.catalog.Entries() {
+	for n, e := range t.catalog.Entries() {
 		if e.Version == nil || e.Number != version || l.Items == nil {
 			continue
 		}
 		for _, was := range e.Version.Lenses {
-			if !slices.Equal(was.Introduces, l.Introduces) || reflect.DeepEqual(was.Up, l.Up) && reflect.DeepEqual(was.Down, l.Down) {
+			if !slices.Equal(was.Introduces, l.Introduces) {
 				continue
 			}
-			forth, back, err := itemwise.Compile(&was, up.from[0].def.Type, up.to[0].def.Type)
-			if err != nil {
-				return err
+			forth, back := form{since: n}, form{since: n}
+			if !reflect.DeepEqual(was.Up, l.Up) || !reflect.DeepEqual(was.Down, l.Down) {
+				wasUp, wasDown, err := itemwise.Compile(&was, up.from[0].def.Type, up.to[0].def.Type)
+				if err != nil {
+					return err
+				}
+				forth.run, back.run = wasUp.Run, wasDown.Run
 			}
-			up.former, down.former = append(up.former, forth.Run), append(down.former, back.Run)
+			up.forms, down.forms = append(up.forms, forth), append(down.forms, back)
 		}
 	}
 	return nil
 }
 
-// amendments returns what the items beyond each amended lens of the family come to in the cell's slot, now and formerly.
-func (t *trial) amendments() (all []threeway.Amendment) {
-	bringBack := func(h *hop, run function) any {
-		v, _ := t.at(t.before, h.to[0]).value.([]any)
-		for v != nil {
-			in, out := make([]any, len(h.to)), make([]any, len(h.from))
-			in[0] = v
-			run(in, out)
-			earlier := t.own.route[:slices.Index(t.own.route, h)]
-			i := slices.IndexFunc(earlier, func(nearer *hop) bool { return nearer.to[0] == h.from[0] })
-			if v, _ = out[0].([]any); i < 0 {
-				break
-			}
-			h, run = earlier[i], earlier[i].back.run
+// former returns the function that a hop had just before an entry of the catalog, or else its first. That is nil if it is the present one.
+func (h *hop) former(entry int) (run function) {
+	for i, f := range h.forms {
+		if i == 0 || f.since < entry {
+			run = f.run
 		}
-		return v
 	}
+	return run
+}
+
+// amendments returns what the items beyond each amended lens of the family come to in the cell's slot, now and before each amendment.
+func (t *trial) amendments() (all []threeway.Amendment) {
+	var entries []int
 	for _, h := range t.own.route {
-		for i := 0; i < len(h.former) && slices.Contains(t.items, h.to[0]); i++ {
-			all = append(all, threeway.Amendment{Now: bringBack(h, h.back.run), Former: bringBack(h, h.back.former[i])})
+		for i := 1; i < len(h.forms) && slices.Contains(t.items, h.to[0]); i++ {
+			entries = append(entries, h.forms[i].since)
+		}
+	}
+	slices.Sort(entries)
+	entries = slices.Compact(entries)
+	for _, h := range t.own.route {
+		for _, entry := range entries {
+			if slices.Contains(t.items, h.to[0]) && h.back.former(entry) != nil {
+				all = append(all, threeway.Amendment{Now: t.bringBack(h, math.MaxInt), Former: t.bringBack(h, entry)})
+			}
 		}
 	}
 	return all
+}
+
+// bringBack returns what the items beyond a hop come to in the cell's slot, by the lenses as they were just before an entry of the catalog.
+func (t *trial) bringBack(h *hop, entry int) any {
+	v, _ := t.at(t.before, h.to[0]).value.([]any)
+	for v != nil {
+		in, out, run := make([]any, len(h.to)), make([]any, len(h.from)), h.back.former(entry)
+		if in[0] = v; run == nil {
+			run = h.back.run
+		}
+		run(in, out)
+		earlier := t.own.route[:slices.Index(t.own.route, h)]
+		i := slices.IndexFunc(earlier, func(nearer *hop) bool { return nearer.to[0] == h.from[0] })
+		if v, _ = out[0].([]any); i < 0 {
+			break
+		}
+		h = earlier[i]
+	}
+	return v
 }
 
 // amend returns the cell's change as its author would have made it under the present lenses, and a trial of the record with

@@ -51,6 +51,39 @@ func TestAnAmendmentLeavesAChangeOnItsItemAmongThoseThatDifferOnlyInAConvertedFi
 	}
 }
 
+// Two lenses in a row are wrong, so a pipe of 100 mm reads 100 dm. Once both are amended, that is what the longest reads.
+func TestTwoAmendmentsLeaveARemovalOnItsItem(t *testing.T) {
+	steps := func(version int, divisor string) string {
+		if version == 2 {
+			return toCentimetres("jobs.parts", divisor)
+		}
+		return "{convert: jobs.parts, from: [cm], to: {dm: number}, up: cm / " + divisor + ", down: dm * " + divisor + "}, {extract: jobs.parts, into: parts, parent: job}"
+	}
+	wrong := extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string, colour: string, mm: int}}}}", steps(2, "1.0"), steps(3, "1.0"))
+	for _, order := range [][]int{{2, 3}, {3, 2}} {
+		d := &stockroom{State: lens.NewState(wrong), left: map[string][]lens.Departure{}}
+		d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "a", Set: map[string]any{"parts": greyPipes(100, 1000, 10000)}}, false)
+		ana := d.copy("ana", 3)
+		row := slices.DeleteFunc(ana.List(3, "parts"), func(row map[string]any) bool { return row["dm"] != 100.0 })[0]
+		d.log(ana, lens.NamedOp{Op: "delete", Collection: "parts", ID: row["id"].(string), Base: row}, false)
+		for _, version := range order {
+			c := d.Translator().Catalog()
+			entry, _, err := migration.Amend(c, must.Get(migration.Parse("test.yaml", fmt.Appendf(nil, "{version: %d, steps: [%s]}", version, steps(version, "10.0")))))
+			d.SetTranslator(must.Get(lens.New(must.Get(c.Apply(must.Get(entry, err))))))
+			if got := measures(d.State); !slices.Equal(got, []string{"x in a: 1000 grey", "x in a: 10000 grey"}) {
+				t.Errorf("after version %d of %v is amended, the pipes are %q", version, order, got)
+			}
+		}
+	}
+}
+
+func greyPipes(lengths ...int) (parts []any) {
+	for _, mm := range lengths {
+		parts = append(parts, map[string]any{"sku": "x", "colour": "grey", "mm": mm})
+	}
+	return parts
+}
+
 // playPipes has tablets of both versions race on pipes that differ only in their lengths, of which one may be ten times another.
 // What they do does not depend on what the lens shows them. The server has the second translator from some point on.
 func playPipes(first, second *lens.Translator, seed uint64) (d *stockroom, story []string) {

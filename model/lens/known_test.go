@@ -55,6 +55,22 @@ func TestAnAmendmentRepairsManyItemsWhoseMoverHadMissedAWrite(t *testing.T) {
 	}
 }
 
+// Bo removes a pipe that an old app had measured, and Ana's late change brings it back. She has not touched its length.
+func TestAnAmendmentRepairsAnItemThatALateChangeBroughtBack(t *testing.T) {
+	d := &stockroom{State: lens.NewState(pipes("1.0")), left: map[string][]lens.Departure{}}
+	d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "a", Set: map[string]any{"parts": greyPipes(200)}}, false)
+	ana, bo := d.copy("ana", 2), d.copy("bo", 2)
+	row := ana.List(2, "parts")[0]
+	d.log(bo, lens.NamedOp{Op: "delete", Collection: "parts", ID: row["id"].(string), Base: row}, false)
+	d.log(ana, lens.NamedOp{Op: "update", Collection: "parts", ID: row["id"].(string), Set: map[string]any{"colour": "red"}, Base: row}, false)
+	want := []string{"x in a: 200 red"}
+	if got := measures(d.State); !slices.Equal(got, want) || len(d.shown) == 0 {
+		t.Errorf("before the amendment the pipes are %q, with %d conflicts", got, len(d.shown))
+	} else if d.SetTranslator(pipes("1.0", "10.0")); !slices.Equal(measures(d.State), want) {
+		must.KnownBug(t, "the pipes are %q", measures(d.State))
+	}
+}
+
 // So many parts arrive that the array is written afresh, as the mover's.
 func TestTheAuthorOfALostValueIsToldAlthoughItsArrayWasWrittenAfresh(t *testing.T) {
 	t.Parallel()

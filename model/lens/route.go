@@ -31,7 +31,7 @@ type hop struct {
 	reads    [][]*slot           // for each output, the inputs from which it is computed
 	sources  []*slot             // for each output, the one input from which it is computed, or nil if there are more
 	items    *itemwise.Direction // is what run runs, in a lens over items
-	former   []function          // are what it ran before amendments, likewise
+	forms    []form              // that a lens over items has had
 	cutter   *cutter             // is set if run cuts a text into parts
 	lens     schema.Slot         // the lowest slot that its lens introduces
 	contest  *contest            // is set instead of run, in the hop that stands for a contested cell

@@ -1,6 +1,7 @@
 package space
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -103,5 +104,24 @@ func TestARetriedWordBringsNoStraySpace(t *testing.T) {
 	y := retryFirst(t, false, "the old", "the old seal", "the seal")
 	if got := y.field(crew, "j", "f"); got != "the seal" {
 		must.KnownBug(t, "the text is %q", got)
+	}
+}
+
+// A rule can read these fifty parts in job a, and could in job b if none of their moves were restated.
+func TestARuleCanReadAllThePartsThatHaveMovedToAnArrayThatWasWrittenAfresh(t *testing.T) {
+	t.Parallel()
+	var parts []any
+	for n := range 50 {
+		parts = append(parts, map[string]any{"id": fmt.Sprint(n), "mm": 200})
+	}
+	d := startMeasuredDepot(t, parts...)
+	d.publishRules(`{name: count, collection: inspections, on: update, allow: "size(after.parts) <= 100"}`)
+	for n := range parts {
+		if code := d.sendNew(ana, d.lowered(moving(fmt.Sprint(n), "b"))); code == lens.RuleUndecided && n > 40 {
+			must.KnownBug(t, "move %d is held", n+1)
+			return
+		} else if code != "" {
+			t.Fatalf("the verdict on move %d is %q", n+1, code)
+		}
 	}
 }

@@ -26,7 +26,7 @@ func TestTheReferenceAgreesOnArrays(t *testing.T) {
 }
 
 func TestTheReferenceAgreesOnAlikeItemsAfterAnAmendment(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(60) {
 		if newWorld(t).play(lenstest.PipesHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 8)); t.Failed() {
 			t.Fatalf("with seed %d", seed)
 		}

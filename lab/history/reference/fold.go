@@ -23,7 +23,7 @@ import (
 type Translator struct {
 	versions   map[uint32]*schema.Version
 	lenses     []lens               // oldest first
-	former     []lens               // that amendments have replaced, in that order
+	former     [][]lens             // as they were before each amendment
 	formulas   []formula            // oldest first
 	links      map[schema.Slot]bool // hold a parent's id in some version
 	shown      map[schema.Slot]bool // as a field, by some version
@@ -93,7 +93,7 @@ func compile(nodes []*expr.Node) (programs []*expr.Program, err error) {
 func (t *Translator) Amended(v *schema.Version) (*Translator, error) {
 	amended, err := New(append(slices.Collect(maps.Values(t.versions)), v))
 	if err == nil {
-		amended.former = slices.Concat(t.former, slices.DeleteFunc(slices.Clone(t.lenses), func(l lens) bool { return l.version != v.Number }))
+		amended.former = append(slices.Clip(t.former), t.lenses)
 	}
 	return amended, err
 }

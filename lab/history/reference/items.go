@@ -220,20 +220,28 @@ func (t *Translator) mergeItems(c *cell, base, before, ours slots) (after slots,
 // amend returns a cell's change as its author would have made it under the present lenses, and the record with the ids that the author knows.
 func (t *Translator) amend(c *cell, before slots) (change threeway.Amended, known slots, isAmended bool) {
 	var amendments []threeway.Amendment
-	ways := map[schema.Slot]func(any) any{c.slot: func(v any) any { return v }} // back to the cell's slot, with no memories
+	type way func(lenses []lens, v any) any // back to the cell's slot, with no memories
+	ways := map[schema.Slot]way{c.slot: func(_ []lens, v any) any { return v }}
 	family := t.family(c, func(l lens, up bool) {
 		from, to := l.sides(up)
-		back := func(l lens, v any) any {
+		among := func(lenses []lens) lens {
+			if i := slices.IndexFunc(lenses, func(was lens) bool { return slices.Equal(was.Introduces, l.Introduces) }); i >= 0 && l.Kind == schema.Itemwise {
+				return lenses[i]
+			}
+			return l
+		}
+		back := func(lenses []lens, v any) any {
 			in, out := make([]any, len(to)), make([]any, len(from))
 			if in[0] = v; v != nil {
-				l.call(!up, in, out)
+				was := among(lenses)
+				was.call(!up, in, out)
 			}
-			return ways[from[0]](out[0])
+			return ways[from[0]](lenses, out[0])
 		}
-		ways[to[0]] = func(v any) any { return back(l, v) }
-		for _, was := range t.former {
-			if l.Kind == schema.Itemwise && slices.Equal(was.Introduces, l.Introduces) && !(reflect.DeepEqual(was.Up, l.Up) && reflect.DeepEqual(was.Down, l.Down)) {
-				amendments = append(amendments, threeway.Amendment{Now: back(l, before[to[0]].value), Former: back(was, before[to[0]].value)})
+		ways[to[0]] = back
+		for _, lenses := range t.former {
+			if was := among(lenses); !reflect.DeepEqual(was.Up, l.Up) || !reflect.DeepEqual(was.Down, l.Down) {
+				amendments = append(amendments, threeway.Amendment{Now: back(t.lenses, before[to[0]].value), Former: back(lenses, before[to[0]].value)})
 			}
 		}
 	})

@@ -53,23 +53,31 @@ func (d Dice) changeItem(old, fresh []any) []any {
 	return choose(d, items, items, append(slices.Clip(items), old[at]))
 }
 
-// PipesHistory is a [History] of races on items that have no key, and differ only in a length. The lens that converts
-// that is amended on the way, and some edits are still made under the former one.
+// PipesHistory is a [History] of races on items that have no key, and differ only in a length. One lens converts
+// that, or two in a row. They are amended on the way, and some edits are still made under the former ones.
 func PipesHistory(d Dice, edits int) []story.Step {
 	g, divisor := &generator{Dice: d, catalog: schema.NewCatalog(), drafts: map[uint32][]draft{}}, "1.0"
 	g.drafts[1] = []draft{fixed(object{"create": "c", "fields": object{"rows": object{"type": "array", "of": object{"k": "string", "s": "string", "mm": "int"}}}})}
 	g.drafts[2] = []draft{func() object {
 		return object{"convert": "c.rows", "from": []any{"mm"}, "to": object{"cm": "number"}, "up": "double(mm) / " + divisor, "down": "int(cm * " + divisor + ")"}
-	}, fixed(object{"extract": "c.rows", "into": "rows", "parent": "owner"})}
-	g.publish(1, 0, nil)
-	g.publish(2, 1, nil)
+	}}
+	g.drafts[3] = []draft{func() object {
+		return object{"convert": "c.rows", "from": []any{"cm"}, "to": object{"dm": "number"}, "up": "cm / " + divisor, "down": "dm * " + divisor}
+	}}
+	last := uint32(2 + d(2))
+	g.drafts[last] = append(g.drafts[last], fixed(object{"extract": "c.rows", "into": "rows", "parent": "owner"}))
+	var slots []schema.Slot
+	for v := range last {
+		g.publish(v+1, v, nil)
+		tables := g.catalog.Version(v + 1).Tables
+		slots = append(slots, tables[len(tables)-1].Fields[0].Slot)
+	}
 	former, table := g.translator, g.catalog.Version(1).Tables[0].Slot
-	slots := []schema.Slot{g.catalog.Version(1).Tables[0].Fields[0].Slot, g.catalog.Version(2).Tables[1].Fields[0].Slot}
 	for n := range edits {
-		if divisor = "10.0"; n == edits-2 || n > 0 && g.oneIn(edits) {
-			g.amendVersion(g.catalog.Version(2))
+		if divisor = "10.0"; n >= edits-3 || n > 0 && g.oneIn(edits) {
+			g.amendVersion(g.catalog.Version(2 + uint32(n)%(last-1)))
 		}
-		step := story.Step{Do: story.Edit, Version: uint32(1 + d(2)), Position: g.edits + 1, Author: choose(d, "ana", "bo", "cy"), Launch: 1, Revision: g.catalog.Revision()}
+		step := story.Step{Do: story.Edit, Version: uint32(1 + d(int(last))), Position: g.edits + 1, Author: choose(d, "ana", "bo", "cy"), Launch: 1, Revision: g.catalog.Revision()}
 		step.Seen = g.edits - min(max(g.edits, 1)-1, uint64(d(4)))
 		op, items := lens.Op{Kind: lens.Update, Table: table, ID: ids[0]}, []any{}
 		if n == 0 {
@@ -83,7 +91,7 @@ func PipesHistory(d Dice, edits int) []story.Step {
 			under := choose(d, former, g.translator)
 			base = story.BaseOf(under, story.ShownTo(&step, under, g.steps, table, op.ID), set.Slot)
 			items, _ = base.Decode().([]any)
-			name := choose(d, "k", "s", []string{"mm", "cm"}[step.Version-1])
+			name := choose(d, "k", "s", []string{"mm", "cm", "dm"}[step.Version-1])
 			fresh := map[string]any{name: choose[any](d, "a", "b", "c")}
 			if len(name) == 2 {
 				fresh[name] = float64(10 * (1 + d(9)))

@@ -247,8 +247,8 @@ export interface Era {
   texts?: Record<Slot, TextLens | undefined>;
   /** The keys of the lenses over items, likewise. */
   keys?: Record<Slot, string | undefined>;
-  /** Every form that each of those has had, oldest first. */
-  forms?: Record<Slot, Lens[]>;
+  /** Every form that each of those has had, oldest first, with the revision that brought it. */
+  forms?: Record<Slot, [since: number, Lens][]>;
 }
 
 /**
@@ -287,7 +287,7 @@ export class Catalog {
         if (!lens.items) continue;
         const [slot] = lens.introduces;
         keys = { ...keys, [slot]: lens.items.key };
-        forms = { ...forms, [slot]: [...(forms?.[slot] ?? []), lens] };
+        forms = { ...forms, [slot]: [...(forms?.[slot] ?? []), [this.eras.length, lens]] };
       }
       if (kind === "publish") head = latest = number;
       for (const v of kind === "rollback" ? this.versions.values() : []) {

@@ -351,17 +351,23 @@ export class Contest {
   private amend(base: Value): [Amended, World] | undefined {
     const { own, cell } = this;
     const hops = this.family();
-    const bringBack = (hop: Hop | undefined, form: number) => {
+    const wayBack = ({ backs }: Hop, entry: number) =>
+      backs.filter(([since], i) => i === 0 || since < entry).at(-1)![1];
+    const bringBack = (hop: Hop | undefined, entry: number) => {
       let value = this.before.get(hop!.to[0])!.value;
-      for (; hop && Array.isArray(value); form = 0) {
+      while (hop && Array.isArray(value)) {
         const [near]: SlotNode[] = hop.from;
-        value = hop.backs[form]([value])[0] as Value;
+        value = wayBack(hop, entry)([value])[0] as Value;
         hop = hops.find(({ to }) => to[0] === near);
       }
       return value;
     };
+    const entries = new Set(hops.flatMap(({ backs }) => backs.slice(1).map(([since]) => since)));
     const amendments = hops.flatMap((hop) =>
-      hop.backs.slice(1).map((_, i): [Value, Value] => [bringBack(hop, 0), bringBack(hop, i + 1)]),
+      [...entries]
+        .sort((a, b) => a - b)
+        .filter((entry) => wayBack(hop, entry) !== wayBack(hop, Infinity))
+        .map((entry): [Value, Value] => [bringBack(hop, Infinity), bringBack(hop, entry)]),
     );
     if (amendments.length === 0) return undefined;
     const before = new Map(this.before);

@@ -91,8 +91,8 @@ export interface Hop {
   readonly expressions?: Node[];
   /** What `run` runs, in a lens over items. */
   readonly items?: Direction;
-  /** The way back: as it is, and then, in a lens over items, as it was before each amendment. */
-  readonly backs: LensFunction[];
+  /** Every form that the way back has had, oldest first. The last is the present one. */
+  readonly backs: [since: number, run: LensFunction][];
   /** Is set if `run` cuts a text into parts. */
   readonly cuts?: TextLens;
   /** The lowest slot that its lens introduces. */
@@ -120,9 +120,13 @@ export function compileSlots(versions: Version[], forms?: Era["forms"]): Map<Slo
       const [older, newer] = [lookUp(lens.consumes), lookUp(lens.introduces)];
       const items = lens.items && itemwise(lens, older[0].def.type, newer[0].def.type);
       const [up, down] = items?.map(({ run }) => run) ?? functions(lens);
-      const former = ((items && forms?.[lens.introduces[0]]) || [])
-        .filter((was) => !equal([was.up, was.down], [lens.up, lens.down]))
-        .map((was) => itemwise(was, older[0].def.type, newer[0].def.type));
+      const history = ((items && forms?.[lens.introduces[0]]) || [[0, lens] as const]).map(
+        ([since, was]) => {
+          const isPresent = equal([was.up, was.down], [lens.up, lens.down]);
+          const former = isPresent ? [] : itemwise(was, older[0].def.type, newer[0].def.type);
+          return { since, up: former[0]?.run ?? up, down: former[1]?.run ?? down };
+        },
+      );
       newer[0].altered = lens.kind === "alter";
       newer[0].units = lens.units;
       for (const node of newer) node.amendable = !node.altered || older[0].amendable;
@@ -133,7 +137,7 @@ export function compileSlots(versions: Version[], forms?: Era["forms"]): Map<Slo
           from: older,
           to: newer,
           run: up,
-          backs: [down, ...former.map(([, back]) => back.run)],
+          backs: history.map((form) => [form.since, form.down]),
           lens: Math.min(...lens.introduces),
           cuts: lens.kind === "split" ? lens.text : undefined,
           ...(items ? { items: items[0] } : { expressions: lens.up }),
@@ -142,7 +146,7 @@ export function compileSlots(versions: Version[], forms?: Era["forms"]): Map<Slo
           from: newer,
           to: older,
           run: down,
-          backs: [up, ...former.map(([back]) => back.run)],
+          backs: history.map((form) => [form.since, form.up]),
           lens: Math.min(...lens.introduces),
           cuts: lens.kind === "merge" ? lens.text : undefined,
           ...(items ? { items: items[1] } : { expressions: lens.down }),
