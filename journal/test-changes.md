@@ -804,7 +804,15 @@ The expected failure `TestAnItemThatGainedASuffixComesBackOnce` passed, because 
 Three parts is the right number, since this story removes no other. With unique ids there are three, because the last edit is rejected. So a rejection would still satisfy the test, as it did the old one, and whoever sees it pass should check why.
 
 `TestAnAmendmentLeavesAChangeOnItsItemAmongThoseThatDifferOnlyInAConvertedField` is no longer an expected failure. It used to swap in a second catalog, and now makes a real amendment, since [its fix](bugs/amend-sends-a-change-to-another-item.md) reads the former lens. Without the fix it fails in that form too.
-The reference is now given a catalog's former lenses, and calls `threeway.Amend` as the product does, so it does not check that function. The random races against a right lens do. The SDK's core may now take 137,000 bytes, which is weaker. That fix took it to 136,084. This has not had a second reader.
+The reference is now given a catalog's former lenses, and calls `threeway.Amend` as the product does, so it does not check that function. The random races against a right lens do. The SDK's core may now take 137,000 bytes, which is weaker. That fix took it to 136,084. A second reader finds:
+
+| Change | Finding |
+|---|---|
+| The test of the pipes makes a real amendment | As strict. It has the same story and demands the same pipes, and it fails if `threeway.Amend` does nothing. No server ever swaps in an unrelated catalog |
+| The core may take 137,000 bytes | **Weaker, and it stands.** It is the cost of a fix for a wrong answer, and the test is otherwise the same |
+| The reference calls `threeway.Amend` | **Weaker, and it stands.** Neither the reference nor TypeScript, which follows the same code, checks that function independently. The random races against a right lens do: they fail if it does nothing, or drops either kind of doubt. But they excuse any result that has a conflict, so they pass if it doubts every change that it amends or never gives other ids, and they [missed a bug](bugs/amend-misses-an-item-that-came-back.md) |
+
+Half of the histories of `lenstest.PipesHistory` now have [two lenses](bugs/two-amendments-send-a-change-to-another-item.md), which changes what each seed does, and the last amendment comes one edit sooner. The reference plays 60 of them where it had played 30. TypeScript plays as many as before, so fewer with one lens. This has not had a second reader.
 
 ## Devices make namesakes in the run of restores
 

@@ -632,7 +632,6 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A record could move without the rules having judged it](returning-record-moves-unjudged.md)
 - [A word that a held edit removed is there twice if its author has typed it again](retyped-word-stays-twice.md)
 - [A late removal of an item did nothing, after an old app had brought the item back](revived-item-loses-its-id.md)
-- [An array that was written afresh still grew too large for a rule to read](rewritten-array-outgrows-a-rule.md)
 - [An addition lost its remainder behind a lens that rounds to fives](rounding-lens-is-not-noticed.md)
 - [A rule on deleting a part guards nothing](rule-on-part-guards-nothing.md)
 - [A rule refused the move of an item because of an op that the server had added](rule-refuses-a-restatement.md)
@@ -684,6 +683,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Two items had one row, and devices disagreed on which it was](twin-items-share-a-row.md)
 - [A deleter was told once of an edit that an HTTP request made several times](twin-refusals-listed-as-one.md)
 - [A deleter was told of too few edits if several HTTP requests repeated one](twin-refusals-of-two-requests.md)
+- [After two amendments, a change went to another item](two-amendments-send-a-change-to-another-item.md)
 - [Two backups to one directory both succeeded, and left a damaged one](two-backups-spoil-each-other.md)
 - [A deleter was told of only one of an HTTP request's edits that its delete turned away](two-refusals-listed-as-one.md)
 - [The tests could fail on a machine that had never run them](two-suites-unpack-one-browser.md)
@@ -731,6 +731,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 Each file says what was tried, or why no fix is possible. A few bugs above were fixed only in part, and the README lists what is left of those too.
 
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
+- [An amendment does not repair an item that a late change has brought back](amend-misses-an-item-that-came-back.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
@@ -761,5 +762,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A retried edit to a text leaves a stray space](retried-text-gains-a-space.md)
 - [A retried word comes back in its first place, though its device has moved another word past it](retried-word-is-passed.md)
 - [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
+- [An array that was written afresh still grew too large for a rule to read](rewritten-array-outgrows-a-rule.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [A device that does not remember a departure lets its create merge with that of the record which left](successor-of-a-forgotten-record.md)

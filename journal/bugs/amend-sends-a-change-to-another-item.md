@@ -14,4 +14,8 @@ To pair the items by position was tried first. It broke a case that needs no ame
 The three stories of "items that have no key differ only in a converted field" are in `spec/vectors/lenses/items.yaml`. `lenstest.PipesHistory` compares Go with TypeScript and with the reference, which agreed on 400 histories each.
 
 **Cost.** After an amendment, 1,372 of those races have a conflict that a right lens would not have given, where 1,088 had. Each cell of an array whose lens has been amended runs that lens twice more for each former form of it. The SDK's core is about 1 KB larger.
-Forms are tried one lens at a time, so a write that was made under two wrong lenses, both since amended, is aligned as before. A write that missed nothing, and whose every converted value also fits the present lens, cannot be told from a later one.
+A write that missed nothing, and whose every converted value also fits the present lens, cannot be told from a later one.
+
+**Review.** We played 300 random races behind two lenses in a row, for each of seven ways to amend one of them or to write afterwards. None read otherwise than under right lenses without a conflict. Writes that were made after an amendment, or before one that was undone, all read rightly.
+Two things broke. [A write under two wrong lenses went to another item](two-amendments-send-a-change-to-another-item.md), which is fixed. [An item that a late change brings back is not repaired](amend-misses-an-item-that-came-back.md), which is open.
+By reading, both walks back to the cell's slot end, since each step takes an earlier hop of the route, and nothing changes if no lens of the family has been amended. A fold of two racing writes to 2,000 items took 0.22 s with no amendment, 0.30 s with one and 0.44 s with five.

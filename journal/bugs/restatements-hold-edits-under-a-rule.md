@@ -11,4 +11,4 @@ A review of [restatements](amend-misses-a-moved-item.md) found it.
 
 **Cost.** Under such a rule, an amendment stops repairing these moves at about the seventh, and says so. An array that may be written afresh, but would then read otherwise, still grows as before.
 
-**Review.** We moved fifty parts under such a rule, with short and long ids, by a device that had missed a write and by one that had not. The first had every move applied, unless the array was too large for the rule from the start. The second was [held at the 34th](rewritten-array-outgrows-a-rule.md), and now is at the 46th.
+**Review.** We moved fifty parts under such a rule, with short and long ids, by a device that had missed a write and by one that had not. The first had every move applied, unless the array was too large for the rule from the start. The second was [held at the 34th](rewritten-array-outgrows-a-rule.md), and now is at the 47th.

@@ -506,6 +506,27 @@ vectors:
           - {extract: c.probes, into: probes, parent: job}
     - v1 reads: {probes: [{make: Acme, note: worn, cm: 100}, {make: Acme, note: new, cm: 1000}]}
 ---
+about: items that have no key differ only in a field that two lenses convert, and both are amended
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {make: string, note: string, cm: number}}}}]}
+  - {version: 2, steps: [{convert: c.probes, from: [cm], to: {dm: number}, up: cm / 1.0, down: dm * 1.0}]}
+  - version: 3
+    steps:
+      - {convert: c.probes, from: [dm], to: {m: number}, up: dm / 10.0, down: m * 10.0}
+      - {extract: c.probes, into: probes, parent: job}
+vectors:
+  a change that was made under both former lenses stays on its item:
+    - v1 creates: {probes: [{make: Acme, note: new, cm: 100}, {make: Acme, note: new, cm: 1000}, {make: Acme, note: new, cm: 10000}]}
+    - v3 updates probes/r~_srynj3: {note: worn}
+    - amend:
+        version: 3
+        steps:
+          - {convert: c.probes, from: [dm], to: {m: number}, up: dm / 100.0, down: m * 100.0}
+          - {extract: c.probes, into: probes, parent: job}
+    - amend: {version: 2, steps: [{convert: c.probes, from: [cm], to: {dm: number}, up: cm / 10.0, down: dm * 10.0}]}
+    - v1 reads: {probes: [{make: Acme, note: worn, cm: 100}, {make: Acme, note: new, cm: 1000}, {make: Acme, note: new, cm: 10000}]}
+---
 about: an old app has removed a converted item that has no key, and then added one much like it
 bases: true
 migrations:
