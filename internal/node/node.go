@@ -99,7 +99,7 @@ func Start(config Config) (*Node, error) {
 	config.Cluster.FS = disk
 	registry := prometheus.NewRegistry()
 	config.Cluster.Metrics, config.Cluster.IsHeavy, config.Cluster.Stalls = registry, space.IsHeavy, space.Stalls
-	config.Cluster.MayWait = space.MayWait
+	config.Cluster.MayWait, config.Cluster.Recovered = space.MayWait, space.RecoveredCommand
 	config.Cluster.Steered = config.Steer.Any()
 	// A quarter leaves time for a file of the log to be ended, to grow old and to be trimmed.
 	config.Cluster.LogAge = cmp.Or(config.EraseWithin, space.DefaultEraseWithin) / 4

@@ -75,6 +75,9 @@ type Config struct {
 	Stalls func(command []byte) bool
 	// MayWait, if set, picks out the commands that a leader holds back while they outpace a copy: see [Resumable].
 	MayWait func(command []byte) bool
+	// Recovered, if set, encodes a command that a shard applies before any other of the epoch which an unsafe recovery has begun.
+	// Each node proposes it, so it may come again later.
+	Recovered func(epoch uint64) []byte
 	// TLS, if set, secures traffic between nodes, with certificates at both ends.
 	TLS *tls.Config
 	// FS, Dial and Cores replace the file system, TCP dialling and /proc/stat. Faults go in through them.

@@ -101,6 +101,8 @@ type group struct {
 	route route
 	// view is nil if it holds none.
 	view atomic.Pointer[view]
+	// toldOf is the last era for which it has had the group apply [Config.Recovered].
+	toldOf atomic.Uint64
 }
 
 // Start starts a node, and returns without waiting for any other.

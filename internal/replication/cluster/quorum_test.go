@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -240,4 +241,26 @@ func TestRestartedLeaderRefillsBothFollowers(t *testing.T) {
 	f.start(0, 1, 2)
 	f.verify()
 	f.verifyReplicas()
+}
+
+// Upkeep proposes commands too, and may be the first to do so in the new epoch.
+func TestAShardHearsOfARecoveryBeforeAnyProposal(t *testing.T) {
+	recovered := func(epoch uint64) []byte { return fmt.Appendf(nil, "recovered-%d", epoch) }
+	simulated(t, 3, cluster.Config{Shards: 1, Recovered: recovered}, func(f *fleet) {
+		hasHeard := func(via int) bool {
+			must.Get(f.node(via).Propose(f.context(), 0, []byte("expiry")))
+			question := append([]byte("?"), recovered(f.node(via).Identity().Epoch)...)
+			return len(must.Get(f.node(via).Query(f.context(), 0, question))) > 0
+		}
+		if hasHeard(0) {
+			f.t.Error("the shard has heard of a recovery, and there has been none")
+		}
+		for via := range 3 {
+			must.Do(f.t, f.node(0).Abandon(f.context(), nil))
+			time.Sleep(2 * cluster.DirectiveLifetime)
+			if !hasHeard(via) {
+				f.t.Errorf("the shard has not heard of recovery %d", via+1)
+			}
+		}
+	})
 }

@@ -58,8 +58,18 @@ func (n *Node) propose(ctx context.Context, group uint64, cmd []byte) ([]byte, e
 	if len(cmd) > MaxCommandBytes {
 		return nil, ErrTooLarge
 	}
-	era := n.peers.Era()
-	if v := n.groups[group].view.Load(); v.leads() {
+	era, toldOf := n.peers.Era(), &n.groups[group].toldOf
+	if era != toldOf.Load() && n.config.Recovered != nil && group != placement.Directory {
+		if _, err := n.proposeIn(ctx, era, group, n.config.Recovered(n.layout.Load().Epoch^era)); err != nil {
+			return nil, err
+		}
+		toldOf.Store(era)
+	}
+	return n.proposeIn(ctx, era, group, cmd)
+}
+
+func (n *Node) proposeIn(ctx context.Context, era, group uint64, cmd []byte) ([]byte, error) {
+	if v := n.groups[group].view.Load(); v.leads() && era == n.peers.Era() {
 		if result, err := v.worker.propose(ctx, cmd); !worthRepeating(err) {
 			return result, err
 		}

@@ -42,7 +42,6 @@ type Client struct {
 
 	informing singleflight.Group
 	informed  sync.Map      // shardInEpoch -> a revision that it is known to have
-	recovered sync.Map      // shardInEpoch -> nothing, once it has been told of the unsafe recovery that began the epoch
 	moving    sync.Map      // space -> a channel that is closed when a caller has finished moving a record out of it
 	gathered  atomic.Uint64 // the last epoch in which the directory was given the shards' catalog
 }
@@ -124,30 +123,12 @@ func (c *Client) Pull(ctx context.Context, pull *space.Pull) (page space.Pulled,
 }
 
 func (c *Client) propose(ctx context.Context, shard uint32, command []byte) (space.Result, error) {
-	if err := c.noteRecovery(ctx, shard); err != nil {
-		return space.Result{}, err
-	}
 	encoded, err := c.node.Propose(ctx, shard, command)
 	if err != nil {
 		return space.Result{}, err
 	}
 	result, err := space.DecodeResult(encoded)
 	return result, cmp.Or(err, result.Err())
-}
-
-// noteRecovery has a shard's spaces note where their logs ended at an unsafe recovery, before any of those grows.
-func (c *Client) noteRecovery(ctx context.Context, shard uint32) error {
-	if !c.node.Overridden() {
-		return nil
-	}
-	now := c.now(shard)
-	if _, told := c.recovered.Load(now); told {
-		return nil
-	} else if _, err := c.node.Propose(ctx, shard, space.RecoveredCommand(now.epoch)); err != nil {
-		return err
-	}
-	c.recovered.Store(now, nil)
-	return nil
 }
 
 // everyShard does work for a few shards at a time, and stops at the first error.

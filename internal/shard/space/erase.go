@@ -461,7 +461,9 @@ func (s *state) announce(open *Erasure, now uint64) error {
 		x.erasedFor = func(edit *wire.Edit) func(wire.Key) (erased, sure bool) {
 			namings := r.links.namings(edit)
 			return func(record wire.Key) (erased, sure bool) {
-				return known[record].erased(namings[record], edit.Reached(), true)
+				n := namings[record]
+				n.Identity = cmp.Or(s.remadeAs(record, n), n.Identity)
+				return known[record].erased(n, edit.Reached(), true)
 			}
 		}
 		v := r.Space(s.name)

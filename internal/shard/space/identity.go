@@ -405,7 +405,8 @@ func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, taken []wi
 	s := d.space
 	for _, record := range slices.SortedFunc(maps.Keys(d.targets), wire.Key.Compare) {
 		t := d.targets[record]
-		if t.found || t.Identity == 0 && (!t.hasLostCursor || d.catalog().Version(d.run.Version).IsEntity(record.Table)) {
+		passesNamesake := t.found && s.has(record) && d.onwardRoute(record) != 0
+		if t.found && !passesNamesake || t.Identity == 0 && (!t.hasLostCursor || d.catalog().Version(d.run.Version).IsEntity(record.Table)) {
 			continue
 		}
 		var here occupant
@@ -415,6 +416,10 @@ func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, taken []wi
 			}
 		}
 		switch isHere, inCrowd := here.came != 0, d.placeInCrowd(record, t, here); {
+		case passesNamesake: // writers choose identities, so either record may have been given that of the other
+			if slices.Contains(here.identities, t.Identity) {
+				return lens.RecordMissing, fmt.Sprintf("two records with the id %.60q have the identity that the edit names", record.ID), nil, NotRefused
+			}
 		case slices.Contains(here.identities, t.Identity):
 			t.position, t.found = s.head, true
 			d.targets[record] = t
@@ -428,7 +433,7 @@ func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, taken []wi
 		case t.creates:
 			if s.isErased(record) || isHere && d.hadCome(record, here, s.restores.before(t.before, s.head)) {
 				return lens.IDTaken, fmt.Sprintf("a restore has given the id %.60q back to an earlier record", record.ID), nil, NotRefused
-			} else if m := s.remadeOf(record); isHere && m.came == here.came && m.isOtherThan(t.naming) {
+			} else if m := s.remadeOf(record); m.isOtherThan(t.naming) && d.createReaches(record, here, m.came) {
 				return lens.IDTaken, fmt.Sprintf("two records had the id %.60q before a restore, and the other has been made again", record.ID),
 					d.noteTaken([]wire.Key{record}, seq), NotRefused
 			}
@@ -437,6 +442,16 @@ func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, taken []wi
 		}
 	}
 	return "", "", nil, NotRefused
+}
+
+// createReaches reports whether a create would change the record that came at a position, wherever that has been since.
+func (d *decision) createReaches(record wire.Key, here occupant, came uint64) bool {
+	h := d.space.historyOf(record)
+	d.beginForwarding()
+	if route := d.routeOf(record, false); route != 0 {
+		return areOfOneRecord(h.at(came), h.at(route-1))
+	}
+	return here.came == came || h.present() != nil && areOfOneRecord(h.at(came), h.present())
 }
 
 const lostCursorReason = "the cursor is from before a restore, and %.60q may now be the id of another record: read it again"

@@ -513,3 +513,99 @@ func TestARecordThatHasBeenMadeInTwoHistoriesTakesNoOthersEdit(t *testing.T) {
 	y.gets("", office, crew, y.naming(pendingAs(7).WithReadIn(1).WithBefore(1)+several, createJob))
 	y.gets(lens.RecordMissing, van, crew, y.naming(known(8).WithReadIn(1).WithBefore(5), note("j", "Leaks")))
 }
+
+// A replica applies as many entries at once as it happens to have, and it may or may not have the space in memory.
+func TestReplicasAgreeOnARestorePointHoweverTheyApplyTheRecovery(t *testing.T) {
+	var want map[string]string
+	for _, isLoaded := range []bool{true, false} {
+		y := startYard(t, "j")
+		edit := y.naming(pendingAs(7).WithBefore(9), createJobWith("Second"))
+		b := batchOf(van, Run{Space: crew, Seq: 1, Version: 1, Edits: wire.MakeEdits(string(edit.Append(nil)))})
+		if b.Prepaid = true; !isLoaded {
+			y.check(y.Sync())
+			y.crash()
+		}
+		if got := y.execute(RecoveredCommand(5), b.Command()).Outcomes[0].Rejections; len(got) != 1 || got[0].Code != lens.IDTaken {
+			t.Errorf("if it is %v that the space is loaded, the rejections are %+v", isLoaded, got)
+		}
+		if want == nil {
+			want = y.allRows()
+		} else if !maps.Equal(y.allRows(), want) {
+			t.Error("the two replicas differ")
+		}
+	}
+}
+
+// A writer gives the first job the identity of a second, which has yet to come.
+func TestAForgedAliasDivertsNoEditToANamesakeThatComesLater(t *testing.T) {
+	for _, story := range []string{"forge leave create", "leave forge create", "forge leave arrive", "leave forge arrive"} {
+		y := startYard(t, "j")
+		forged := y.createAs(crew, 8)
+		for step := range strings.FieldsSeq(story) {
+			map[string]func(){
+				"forge":  func() { y.gets("", van, crew, forged) },
+				"leave":  func() { y.tour("j", crew, otherCrew) },
+				"create": func() { y.gets("", office, crew, y.createAs(crew, 8)) },
+				"arrive": func() {
+					y.gets("", office, thirdCrew, y.createAs(thirdCrew, 8))
+					y.tour("j", thirdCrew, crew)
+				},
+			}[step]()
+		}
+		y.send(office, crew, y.naming(known(8).WithBefore(99), note("j", "Leaks")))
+		if y.field(otherCrew, "j", "notes") == "Leaks" || !y.mentions("Leaks") {
+			t.Errorf("after %q, the edit has reached the first job or is not kept", story)
+		}
+	}
+}
+
+// The restore has lost two jobs with one id. The second is made again and moves, and only then is the first sent again.
+func TestALostCreateDoesNotFollowALaterRecordWithItsID(t *testing.T) {
+	for _, tour := range [][]string{{crew, otherCrew}, {crew, otherCrew, crew}, {crew, otherCrew, crew, thirdCrew}} {
+		y, end := startYard(t, "other").restored(t), tour[len(tour)-1]
+		y.gets("", van, crew, y.naming(pendingAs(8).WithReadIn(1).WithBefore(3).WithMadeIn(1).WithMadeAt(4), createJobWith("Second")))
+		y.tour("j", tour...)
+		y.gets(lens.IDTaken, office, crew, y.naming(pendingAs(7).WithReadIn(1).WithBefore(1).WithMadeIn(1).WithMadeAt(2), createJobWith("First")))
+		y.holds(end, "j", "notes", "Second")
+		y.gets("", office, crew, y.naming(pendingAs(9).WithReadIn(1).WithBefore(1), createJobWith("Merged")))
+		y.holds(end, "j", "notes", "Merged")
+	}
+}
+
+// The job has forgotten the van's alias, and has left. The van's edit is rejected, before the job is erased or after.
+func TestAnEditByAForgottenAliasIsErasedWithARecordThatHasLeft(t *testing.T) {
+	for _, isLate := range []bool{false, true} {
+		y := startYard(t, "j")
+		for i := range uint64(70) {
+			y.gets("", van, crew, y.naming(pendingAs(100+i), createJob))
+		}
+		y.tour("j", crew, otherCrew)
+		job, edit := y.inspection("j"), y.edit(crew, note("j", "Leaks"), note("missing", "x"))
+		if edit.Seen, edit.Ops[0].Meant = 0, pendingAs(100); !isLate {
+			y.gets(lens.RecordMissing, van, crew, edit)
+		}
+		y.eraseIn(ErasureQuestion{Space: otherCrew, Root: job})
+		y.eraseIn(ErasureQuestion{Space: crew, Root: job, Next: otherCrew, Records: []wire.Key{job}})
+		if isLate {
+			y.send(van, crew, edit)
+		}
+		if y.mentions("Leaks") {
+			t.Errorf("if it is %v that the edit is late, it keeps its values", isLate)
+		}
+	}
+}
+
+// The van's edit is rejected because its job is lost. That is then made again by another create, and erased.
+func eraseAfterALateRemaking(t *testing.T) *yard {
+	y := startYard(t, "other").restored(t)
+	y.gets(lens.RecordMissing, van, crew, y.naming(known(7).WithBefore(5), note("j", "Leaks")))
+	y.gets("", office, crew, y.naming(pendingAs(8).WithBefore(3), createJob))
+	y.erase(y.inspection("j"))
+	return y
+}
+
+func TestAnEditThatWasKeptBeforeItsRecordWasRemadeIsErasedWithIt(t *testing.T) {
+	if eraseAfterALateRemaking(t).mentions("Leaks") {
+		t.Error("the kept edit has its values")
+	}
+}

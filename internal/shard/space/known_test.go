@@ -125,3 +125,13 @@ func TestARuleCanReadAllThePartsThatHaveMovedToAnArrayThatWasWrittenAfresh(t *te
 		}
 	}
 }
+
+// A device erases its own copy of a rejected edit only if the erasure lists the identity that the edit names (P18).
+func TestADeviceIsToldToEraseAnEditThatWasRejectedBeforeItsRecordWasRemade(t *testing.T) {
+	y := eraseAfterALateRemaking(t)
+	y.view(crew, func(v *View) {
+		if v.historyOf(y.inspection("j")).stays.Find(7) == 0 {
+			must.KnownBug(t, "the erasure does not list the lost job's identity")
+		}
+	})
+}

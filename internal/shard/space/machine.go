@@ -207,8 +207,8 @@ func (m *machine) Apply(entries []cluster.Entry) error {
 		entries[i].Result = bytes.Clone(result.append(m.scratch[:0]))
 		m.arena.Release()
 		m.arena = nil
-		// These take records out of the index, which a space's state then looks for in the store.
-		if m.applied = entries[i].Index; slices.Contains([]byte{commandExpire, commandFinish, commandErase}, entries[i].Command[0]) {
+		// These take records out of the index or note a restore point, which a space's state then looks for in the store.
+		if m.applied = entries[i].Index; slices.Contains([]byte{commandExpire, commandFinish, commandErase, commandRecovered}, entries[i].Command[0]) {
 			if err := m.commit(); err != nil {
 				return err
 			}

@@ -86,6 +86,12 @@ export function check(record) {
     const { space, id } = edits.get(key);
     return of("edit").filter((e) => e.op === "delete" && e.space === space && e.id === id);
   };
+  // Two jobs compete for an id only after a restore, and once their author has given that id to the second.
+  const hasNamesake = (key, t) => {
+    const { space, id } = edits.get(key),
+      [, second] = of("edit").filter((e) => e.op === "create" && e.space === space && e.id === id);
+    return isOwnJob(id) && t > firstLoss && t > second?.t;
+  };
   for (const x of of("gap"))
     if (x.next > x.sent || x.t < firstLoss) wrong("D3", "a gap has no ground", JSON.stringify(x));
   for (const x of of("crash")) wrong("D20", "a process failed", `${x.a}: ${x.error}`);
@@ -97,7 +103,7 @@ export function check(record) {
       x.code === "id_taken"
         ? edits.get(x.key).op === "create" &&
           (/^[pqd]\d/.test(edits.get(x.key).id) ||
-            (isOwnJob(edits.get(x.key).id) && x.t > firstLoss))
+            hasNamesake(x.key, x.t))
         : x.code === "record_deleted"
           ? deletes(x.key).some((e) => e.t < x.t)
           : x.code === "record_missing" && (x.t > firstLoss || orphaned(x.key));
