@@ -838,7 +838,7 @@ The promise check's main run still greeted the server with protocol 5, so its do
 
 ## The test of law 9 allows what the specification does
 
-If the plain write leaves an informed cell, a slot of the type `number` that it moves may differ after the write on top, by 10^-12 of its value before or after. This is weaker. Every int must still be equal. It has not had a second reader.
+If the plain write leaves an informed cell, a slot of the type `number` that it moves may differ after the write on top, by 10^-12 of its value before or after. This is weaker. Every int must still be equal. Its second reading is below.
 The reference also demands [the conflict of a retry whose words adjoin later ones](bugs/retried-word-beside-a-later-one.md), for which it shares `threeway.Adjoins` with the product.
 
 ## The size of the core, after the fixes for cents and for adjoining words
@@ -864,3 +864,15 @@ The fix for [a new child that went from an old copy of its parent](bugs/forwarde
 ## The size guard after the fixes to conflicts over items
 
 The core may now take 141,000 bytes, which is weaker. [Keeping a side item by item](bugs/keep-removes-a-colleagues-item.md) and [following a moved item](bugs/pending-change-doubles-a-moved-item.md) took it, with other fixes, to 140,472.
+## A second reading of the changes for namesakes, sums and the lenses' comparison
+
+| Change | Finding |
+|---|---|
+| The run of restores lets a device's own job be rejected as `id_taken` | **Weaker than it had to be, and tightened.** It allowed that for any such job after the first restore, even if no second job had its id. It now also demands that the second create had been made by then |
+| The overload's downloads speak protocol 6 | As strict. That is the number in the server and the SDK, and a wrong one fails the run |
+| Law 9 allows 10^-12 | **Weaker, and it stands.** It applies only to a slot of the type `number` that an informed cell of this very write moves. With no tolerance `TestLawsOnSums` fails. The specification lets the fractions move by 2^-40, or 0.91 * 10^-12, so a smaller one would fail correct code |
+| The reference's `inFractions` and `Adjoins` | They follow the specification, and each demands one answer. With either turned off, the reference's tests fail. `Adjoins` is the product's own function, so only a vector and TypeScript check it |
+| The reference's `finerSum` ends at a cleared sum | It follows the specification, and allows no further answer. But no test needs it: without it the reference's tests of sums pass, and so do 500 new histories. Only a law on arbitrary lenses guards the product's rule |
+| The lenses' comparison counts both processors, and limits silence | Stricter than the form before it, by reading. It fails if the tool reports no time. Against the first form it is still **weaker** in one way: a round that waits without using a processor, but is never silent for 315 s, has half an hour |
+| Expected failures were removed from `lab/bugs/restore-merges-two-namesakes.test.js` | Right. All four removed stories were run again with real devices, and none showed its bug. The one that stays still does. Their successors write ops by hand, so only the run of restores plays them from end to end |
+| The core may take 135,000 bytes | **Weaker, and it stands.** Only the number changed, by the least step that holds the fixes. It has since been raised again, which this reading does not cover |

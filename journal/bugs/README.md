@@ -355,6 +355,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An erasure empties a record's log in an earlier space before that of its children](erasure-visits-an-earlier-space-twice.md)
 - [A former crew's writer could take a record that only had the id of one that once moved](expired-guest-gives-a-claim.md)
 - [The expiry of a parent gives its child's id to a namesake](expired-parent-passes-on-an-id.md)
+- [Expiry can grow a log before the restore point of a recovery is noted](expiry-comes-before-a-restore-point.md)
 - [The Expo example could not open a damaged database](expo-example-cannot-repair.md)
 - [An upload or a download went on after its token had expired](file-outlives-its-token.md)
 - [To save a whole record undid a colleague's change to a field that has no lens](fill-loses-its-base.md)
@@ -410,6 +411,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Sending a record back over HTTP wrote 0 over a value that its version could not show](http-save-writes-stand-in.md)
 - [An HTTP write on top of one that a restore has lost counts that twice](http-write-takes-in-lost-addition.md)
 - [After a restore, an HTTP write to a lost record is applied to its namesake](http-write-to-a-lost-record-reaches-a-namesake.md)
+- [A writer can divert the edits to a record that has yet to come](identity-forged-in-advance-diverts-edits.md)
 - [An import changed the line endings within a cell, and cut a long fraction of a second](import-changes-line-endings.md)
 - [An import that was run again overwrote a technician's change to an item](import-overwrites-an-item-of-an-array.md)
 - [A create that may only add took an item back from the record to which it had been moved](import-takes-back-a-moved-item.md)
@@ -473,6 +475,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A lost addition that was sent again vanished, if a colleague had added an equal item and changed it](lost-addition-is-taken-for-a-colleagues.md)
 - [A retry leaves out its item on the word of a change that a restore has lost](lost-change-proves-an-item.md)
 - [A device does not set aside an applied edit that a second restore has lost](lost-edit-is-not-set-aside.md)
+- [A create that is sent again overwrites a later record with its id, if that has moved](lost-create-follows-a-later-namesake.md)
 - [After a restore, a device shows an entity that it has deleted, and fails every write to it](lost-entity-cannot-be-written.md)
 - [In Chromium, one lost file of a large row made every launch fail](lost-file-stops-a-launch.md)
 - [In Firefox, one lost file of a large row made every launch fail](lost-file-stops-firefox.md)
@@ -583,6 +586,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A slow page of changes was never answered if its own reads emptied the cache](replay-progress-is-pushed-out.md)
 - [A command that had been acknowledged was refused when the log was replayed](replay-refuses-an-acknowledged-command.md)
 - [After a restore, writes are rejected although no id has changed hands](replayed-write-is-taken-for-a-namesakes.md)
+- [Replicas decide the first edit after an unsafe recovery in different ways](replicas-differ-after-a-recovery.md)
 - [Installing the fix for a bug could make replicas differ, and lose acknowledged edits](replicas-differ-over-a-refused-command.md)
 - [An erasure or a move takes a record of another collection than the one named](request-takes-record-of-other-collection.md)
 - [A lost addition doubles its item, if it is sent again before the download of a second restore](resend-before-a-download-doubles-an-item.md)
@@ -741,6 +745,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
 - [A write that the server disputes overwrites its field, if more than four others have written that](disputed-write-overwrites-many.md)
+- [An edit that was rejected before its record was made again outlives that record's erasure](edit-kept-before-a-remaking-outlives-erasure.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
 - [An erasure is refused for an item that another record with its id has received](erasure-refused-for-a-namesakes-item.md)
 - [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)

@@ -10,3 +10,5 @@ That job ended with the first one's tools, and without its own. The conflicts ke
 **Test.** `TestAnAdditionIsNotMergedWithTheValueOfANamesake` in `internal/shard/space/reordered_test.go`.
 
 **Cost.** None.
+
+**Review.** Seven stories were played, in which the namesake stayed, left or came back, the edit's own record came back or had a removal too, or a restore came between. Each time the record ended with its own tool and the added one, and none of the namesake's.

@@ -9,3 +9,5 @@
 **Test.** `TestAnEditToARemadeRecordIsErasedWithIt` and `TestAKeptCreateWithALostCursorIsErasedWithItsRecord` in `internal/shard/space/identity_test.go`.
 
 **Cost.** One more row for such a record.
+
+**Review.** An edit that named the lost record was rejected before the remaking, and another was sent after the erasure. The second was erased. [The first was not](edit-kept-before-a-remaking-outlives-erasure.md), which is fixed on the server only.

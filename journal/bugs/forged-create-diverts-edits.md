@@ -10,3 +10,5 @@ From then on, any edit to the second that had no `seen` was applied to the first
 **Test.** `TestAForgedCreateDivertsNoEditToANamesake` in `internal/shard/space/identity_test.go`.
 
 **Cost.** If two records with one id have each been sent such creates, an edit with no `seen` on top of one may be rejected and kept.
+
+**Review.** The identity was forged before the second job came, as an alias or by a late create, and that job was then created or moved in. [Its edits were still diverted](identity-forged-in-advance-diverts-edits.md). They are now rejected and kept.

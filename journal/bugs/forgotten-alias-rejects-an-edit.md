@@ -10,3 +10,6 @@ If the record had left, the creates also made the space forget its own identity,
 **Test.** `TestAnEditReachesARecordThatHasForgottenItsAlias` and `TestManyLateCreatesDoNotMakeASpaceForgetTheirRecord` in `internal/shard/space/identity_test.go`.
 
 **Cost.** The identity 2 has a meaning in a space's list. If a restore loses a create of such a record, the edits on top of that create are applied without it.
+
+**Review.** An edit by a forgotten alias followed its record past a namesake. One on a lost create, whose author had seen the crowded record, was rejected. An edit by such an alias was erased with its record, whether it was sent before or after,
+and whether the record had stayed, come back or left. Nothing broke. The case with a record that has left is now `TestAnEditByAForgottenAliasIsErasedWithARecordThatHasLeft`.

@@ -13,3 +13,6 @@ If the first device [never heard that its create was applied](unacknowledged-cre
 **Test.** `TestTwoLostRecordsWithOneIDDoNotBecomeOne`, `TestAPendingCreateIsOfAnotherRecordThanOneThatItsAuthorSawLeave`, `TestARecordThatHasBeenMadeInTwoHistoriesTakesNoOthersEdit` and `TestRecordsWithOneIDFromTwoLostHistoriesAreOne` in `internal/shard/space/identity_test.go`, and "a create that is sent again says if it had made its record" in `js/client/test/restores.test.ts`. The story with real devices passes too.
 
 **Cost.** An op's `meant` has three more keys, which add about 4 bytes each after a restore, and the row of a remade record four more numbers. The SDK reads the record of each create that it keeps. If that record had left by then, a create that had merged is taken for one that had not, and may be rejected after a restore.
+
+**Review.** The two creates were sent in both orders, with a move of the remade record between them. If the later record was remade first and had moved, [the earlier create overwrote it](lost-create-follows-a-later-namesake.md), which is fixed.
+Four stories with real devices that had been expected failures were run again, and none showed its bug.
