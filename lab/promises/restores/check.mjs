@@ -102,8 +102,7 @@ export function check(record) {
     const fair =
       x.code === "id_taken"
         ? edits.get(x.key).op === "create" &&
-          (/^[pqd]\d/.test(edits.get(x.key).id) ||
-            hasNamesake(x.key, x.t))
+          (/^[pqd]\d/.test(edits.get(x.key).id) || hasNamesake(x.key, x.t))
         : x.code === "record_deleted"
           ? deletes(x.key).some((e) => e.t < x.t)
           : x.code === "record_missing" && (x.t > firstLoss || orphaned(x.key));
