@@ -738,6 +738,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An amendment does not repair an item that a late change has brought back](amend-misses-an-item-that-came-back.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
+- [The server tells of a conflict between a whole and a part that the checker rules out](conflict-of-a-whole-that-the-checker-rules-out.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [The correction of a refused value conflicts with an unrelated change](corrected-edit-conflicts-with-a-bystander.md)
 - [A correction in a record's new space is no conflict, if the old space rejects the mistake](correction-in-a-new-space-is-silent.md)

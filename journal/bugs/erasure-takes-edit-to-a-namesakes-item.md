@@ -11,3 +11,6 @@ But the space then loses its last trace of the item. So it keeps a hash of the i
 **Test.** `TestAnErasureKeepsRejectedEditsToAnEarlierNamesakeAndItsItems` in `internal/edge/api/items_test.go`. Of 30 random stories, 8 had lost an edit. None of 100 does now, and none keeps an edit to an erased photo.
 
 **Cost.** A row for each item of an earlier namesake. The plan of an erasure reads the tenures of each record that can hold items.
+
+**Review.** Three jobs had one id in turn, and the first two left for different spaces. Each had kept edits to itself, to a photo and to a deleted photo. They were erased in all six orders.
+After each erasure, exactly the edits of the jobs erased so far had lost their values. Nothing broke.

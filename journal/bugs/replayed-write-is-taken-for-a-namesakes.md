@@ -13,3 +13,6 @@
 **Test.** `TestAnHTTPWriteWithALostCursorReachesNoNamesake` in `internal/ops/backup/moves_test.go`. In `internal/shard/space/identity_test.go`, `TestAWriteWithALostCursorReachesAnEntity` and `TestAnEditToALostRecordOfALostSpaceGoesToOneThatWouldHaveMergedWithIt`.
 
 **Cost.** None.
+
+**Review.** An update with a lost cursor was sent to a remade record in eight stories. It was applied if that record had stayed, left or come back, and was erased with it. It was rejected if a namesake had since been created or had moved in,
+if the create's author had read further than the writer, and if the cursor showed that an id had changed hands. Nothing broke. The cases of an entity and of a lost space were not tried again.
