@@ -474,8 +474,8 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A loser was told again of the same loss while its version could not read the field](loser-told-twice.md)
 - [A lost addition that was sent again vanished, if a colleague had added an equal item and changed it](lost-addition-is-taken-for-a-colleagues.md)
 - [A retry leaves out its item on the word of a change that a restore has lost](lost-change-proves-an-item.md)
-- [A device does not set aside an applied edit that a second restore has lost](lost-edit-is-not-set-aside.md)
 - [A create that is sent again overwrites a later record with its id, if that has moved](lost-create-follows-a-later-namesake.md)
+- [A device does not set aside an applied edit that a second restore has lost](lost-edit-is-not-set-aside.md)
 - [After a restore, a device shows an entity that it has deleted, and fails every write to it](lost-entity-cannot-be-written.md)
 - [In Chromium, one lost file of a large row made every launch fail](lost-file-stops-a-launch.md)
 - [In Firefox, one lost file of a large row made every launch fail](lost-file-stops-firefox.md)
