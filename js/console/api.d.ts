@@ -156,6 +156,7 @@ declare namespace Api {
     kind: "overwrite" | "delete";
     collection: string;
     id: string;
+    record?: string;
     lost: Write;
     won: Write;
     work?: Op[];

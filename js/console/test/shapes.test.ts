@@ -1,5 +1,7 @@
 // The console, on versions that split, join and extract collections.
 
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { launchBrowser } from "@shapeshift-sync/browser";
 import { expect, onTestFinished, test } from "vitest";
@@ -41,4 +43,38 @@ test("lists and opens the records of every kind of collection", async () => {
     await page.getByText(text).first().waitFor();
   }
   expect(complaints).toEqual([]);
+});
+
+test("does not offer to keep a side of a union's conflict in a namesake of its record", async () => {
+  const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
+  const steps = [
+    "{create: calls, fields: {note: string}}, {create: visits, fields: {note: string}}",
+    "{union: [calls, visits], into: meetings, by: kind}",
+  ];
+  for (const [i, step] of steps.entries())
+    writeFileSync(join(dir, `00${i + 1}.yaml`), `{version: ${i + 1}, steps: [${step}]}`);
+  const [cluster, browser] = await Promise.all([
+    startCluster("--migrations", dir),
+    launchBrowser(),
+  ]);
+  onTestFinished(async () => {
+    await browser.close().then(cluster.stop);
+    rmSync(dir, { recursive: true });
+  });
+  const post = (writer: string, ...ops: object[]) =>
+    fetch(`${cluster.url}/v1/spaces/${SPACE}/edits`, {
+      method: "POST",
+      body: JSON.stringify({ version: 1, writer, edits: [{ seq: 1, seen: "0", ops }] }),
+    });
+  const create = (collection: string, note: string) => {
+    return { op: "create", collection, id: "x", set: { note } };
+  };
+  await post("ana", create("visits", "Buns"), create("calls", "Tea"));
+  await post("bo", create("visits", "Cakes"));
+
+  const page = await browser.newPage();
+  const query = `space=${SPACE}&version=2&collection=meetings&id=x`;
+  await page.goto(`${cluster.url}/console/#/spaces/record?${query}`);
+  await page.getByRole("row").filter({ hasText: "Buns" }).filter({ hasText: "Cakes" }).waitFor();
+  expect(await page.getByRole("button", { name: "Keep" }).count()).toBe(0);
 });

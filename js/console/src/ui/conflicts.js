@@ -41,7 +41,9 @@ const byline = (write) => h("div.row", writer(write), write.deviceTime && when(w
  * @param {Api.Conflict} conflict
  * @param {Api.Write} side
  */
-function keeping(place, { collection, id, lost, won }, side) {
+function keeping(place, { collection, id, record, lost, won }, side) {
+  // Its collection is made from others, and its id may be another record's in the version that wrote.
+  if (record !== undefined) return undefined;
   const { slot } = tablesOf(place.catalog, place.version).find((t) => t.name === collection) ?? {};
   const table = tablesOf(place.catalog, side.version).find(
     (t) => t.slot === slot && t.fields.some(({ path }) => path === side.field),
