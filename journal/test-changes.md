@@ -848,7 +848,7 @@ The core may now take 135,000 bytes, which is weaker. [These](bugs/addition-in-c
 ## The reference knows who changed each item
 
 It allows a conflict with the author of an unseen change to the item that a write changes, and demands it if the write merged at once and the record has had under 16 such writes.
-It no longer demands one with a writer who has not changed a field that the write changes, if the write meets somebody else's change or is on top of a pending edit. That is weaker, and is what [the fix](bugs/loser-of-an-item-is-not-told.md) is for. It has not had a second reader.
+It no longer demands one with a writer who has not changed a field that the write changes, if the write meets somebody else's change or is on top of a pending edit. That is weaker, and is what [the fix](bugs/loser-of-an-item-is-not-told.md) is for. Its second reading follows.
 
 "The server and a device list once a clash of such an edit" had a writer who changed only an item that Ana had not, so she is no longer named. That writer now also reorders the items, and the test expects just what it did.
 
@@ -876,3 +876,18 @@ The core may now take 141,000 bytes, which is weaker. [Keeping a side item by it
 | The lenses' comparison counts both processors, and limits silence | Stricter than the form before it, by reading. It fails if the tool reports no time. Against the first form it is still **weaker** in one way: a round that waits without using a processor, but is never silent for 315 s, has half an hour |
 | Expected failures were removed from `lab/bugs/restore-merges-two-namesakes.test.js` | Right. All four removed stories were run again with real devices, and none showed its bug. The one that stays still does. Their successors write ops by hand, so only the run of restores plays them from end to end |
 | The core may take 135,000 bytes | **Weaker, and it stands.** Only the number changed, by the least step that holds the fixes. It has since been raised again, which this reading does not cover |
+
+## A second reading of the changes for the authors of items
+
+| Change | Finding |
+|---|---|
+| The reference allows an item's author as the loser, and does not demand a bystander | **It was weaker than it had to be, and is now stricter.** See below |
+| The writer in "the server and a device list once a clash of such an edit" also reorders the items | As strict. Its first write took nothing from Ana, so the specification now rightly names her in no conflict. The new one names her, and the test still expects exactly one listing on each side |
+| The checkers match a conflict by its `record` | As strict. It is set to the former `id` before that is changed. They do not check the new `id`, which only `composed-conflicts.test.ts` does |
+| The core may take 138,000 bytes | **Weaker, and it stands.** It is the cost of two fixes, and the test is otherwise the same |
+
+The reference demanded an author's conflict only if both writes were of one version, the write had merged at once and had one rival, and the record had had under 16 such writes. It now demands it across versions, for a contested write, with other rivals,
+and until 32 notes are alive at once. It excuses a bystander only if no unseen change is unknown or of the whole item, and, for a write on top of a pending one, only if its base differs from the lost value.
+In 150 races of the new `TestTheReferenceAgreesOnTheAuthorsOfItems` it demanded about three times as many conflicts. A server that names no author of another version failed 31 of 60 races, and none with the reference as it was.
+
+It still only allows the author's conflict, where the specification demands it, if two rivals could hold the note, if the write overwrites over eight cells, or if one of the changes is of a whole item or behind a lens that converts the items.

@@ -37,8 +37,8 @@ func (t *Translator) keyOfItems(slot schema.Slot, from *Origin) (key string, ok 
 	return key, t.slot(slot).Type.Of != nil && t.slot(keyed).Type.Keyed
 }
 
-// itemsByName returns the items of an array by their keys, or else by their ids, and those that are left over.
-func itemsByName(array any, key string) (named map[string]object, others []any) {
+// itemsByName returns the items of an array by their keys, or else by their ids, those names in order, and the items that are left over.
+func itemsByName(array any, key string) (named map[string]object, order []string, others []any) {
 	items, _ := array.([]any)
 	named = map[string]object{}
 	for _, item := range items {
@@ -50,10 +50,10 @@ func itemsByName(array any, key string) (named map[string]object, others []any) 
 		if string(name) == "null" || named[string(name)] != nil {
 			others = append(others, item)
 		} else {
-			named[string(name)] = fields
+			named[string(name)], order = fields, append(order, string(name))
 		}
 	}
-	return named, others
+	return named, order, others
 }
 
 // nameAuthors adds to the overwrites of a write those with the authors of the changes that it meets, and then notes its own. A
@@ -63,19 +63,22 @@ func (r *record) nameAuthors(t *Translator, set Set, m *meeting, onTop bool, fro
 	if !ok || len(m.met) == 0 {
 		return overwrites
 	}
-	last, c := m.met[len(m.met)-1], r.cells[len(r.cells)-1]
+	last := m.met[len(m.met)-1]
 	if set.Base == nil && last.slot == set.Slot && last.contested == nil {
 		set.Base = &last.value
 	} else if set.Base == nil {
+		r.notes = append(r.notes, note{from.Stamp, set.Slot, []itemField{{}}})
 		return overwrites
 	}
-	base, wereOthers := itemsByName(*set.Base, key)
-	ours, areOthers := itemsByName(set.Value, key)
+	base, wasOrder, wereOthers := itemsByName(*set.Base, key)
+	ours, order, areOthers := itemsByName(set.Value, key)
 	own := note{Stamp: from.Stamp, slot: set.Slot}
-	for _, name := range slices.Concat(slices.Collect(maps.Keys(base)), slices.Collect(maps.Keys(ours))) {
+	for _, name := range slices.Concat(wasOrder, order) {
 		was, is := base[name], ours[name]
 		if was == nil || is == nil || !reflect.DeepEqual(was["id"], is["id"]) {
-			own.changed = append(own.changed, itemField{name, ""})
+			if !slices.Contains(own.changed, itemField{name, ""}) {
+				own.changed = append(own.changed, itemField{name, ""})
+			}
 			continue
 		}
 		for _, field := range slices.Concat(slices.Collect(maps.Keys(was)), slices.Collect(maps.Keys(is))) {
@@ -84,12 +87,13 @@ func (r *record) nameAuthors(t *Translator, set Set, m *meeting, onTop bool, fro
 			}
 		}
 	}
-	if !reflect.DeepEqual(wereOthers, areOthers) {
+	isLacking := func(name string) bool { return base[name] == nil || ours[name] == nil }
+	if !reflect.DeepEqual(wereOthers, areOthers) || !slices.Equal(slices.DeleteFunc(wasOrder, isLacking), slices.DeleteFunc(order, isLacking)) {
 		own.changed = append(own.changed, itemField{})
 	}
 	// meets reports whether a note may name what the write changes, and whether a value surely differs from the write's there.
 	meets := func(n note, value any) (may, does bool) {
-		theirs, _ := itemsByName(value, key)
+		theirs, _, _ := itemsByName(value, key)
 		for _, a := range n.changed {
 			for _, b := range own.changed {
 				may = may || a.item == b.item && (a.field == b.field || a.field == "" || b.field == "" || n.slot != set.Slot)
@@ -98,39 +102,60 @@ func (r *record) nameAuthors(t *Translator, set Set, m *meeting, onTop bool, fro
 		}
 		return may, does
 	}
+	horizon := max(from.Latest, from.Version)
+	notes := slices.DeleteFunc(slices.Clone(r.notes), func(n note) bool { return !slices.Contains(t.marks(set.Slot), n.slot) })
+	// An item of another slot is comparable unless a lens converts it.
+	isComparable := func(n note) bool {
+		return n.slot == set.Slot || t.memories(set.Slot, horizon) <= 1 && t.memories(n.slot, horizon) <= 1
+	}
 	var named []Conflict
-	isRivalled := false
-	for _, n := range r.notes {
+	isRivalled, isVague := false, slices.Contains(own.changed, itemField{})
+	for _, n := range notes {
+		if from.Saw(n.Stamp) {
+			continue
+		}
+		isVague = isVague || slices.ContainsFunc(n.changed, func(a itemField) bool {
+			return a.field == "" && (a.item == "" || slices.ContainsFunc(own.changed, func(b itemField) bool { return a.item == b.item }))
+		})
+		// It is sure to be told if only one rival can hold the note, and the cells are too few for a chained conflict.
+		holders := slices.DeleteFunc(slices.Clone(m.rivals), func(c *cell) bool { return c.Position < n.Position })
+		isSure := len(holders) == 1 && len(m.met) <= 8 && isComparable(n) && len(n.changed) <= 16 && !r.hasHadManyNotes
 		for _, told := range overwrites {
 			may, does := meets(n, told.Value)
-			if !may || from.Saw(n.Stamp) || !slices.Contains(t.marks(set.Slot), n.slot) || told.Lost.Position < n.Position {
+			if !may || told.Lost.Position < n.Position {
 				continue
 			}
 			if isRivalled = true; told.Lost.Position > n.Position && n.Author != from.Author {
-				isSure := does && n.slot == set.Slot && c.contested == nil && len(r.notes) < 16 && len(n.changed) <= 16 && len(m.rivals) == 1
-				told.Lost, told.Required, told.Once = n.Stamp, told.Required && isSure, true
+				told.Lost, told.Required, told.Once = n.Stamp, told.Required && does && isSure && told.Lost == holders[0].Stamp, true
 				named = append(named, told)
 			}
 		}
 	}
+	isAdrift := false // its base may hold a rejected value
+	for _, told := range overwrites {
+		theirs, _, _ := itemsByName(told.Value, key)
+		for _, b := range own.changed {
+			isAdrift = isAdrift || onTop && b.field != "" && !reflect.DeepEqual(theirs[b.item][b.field], base[b.item][b.field])
+		}
+	}
 	for i := range overwrites {
 		told := &overwrites[i]
-		at := slices.IndexFunc(r.notes, func(n note) bool {
-			return n.Position == told.Lost.Position && slices.Contains(t.marks(set.Slot), n.slot)
-		})
-		if m.replaces || !isRivalled && !onTop || slices.Contains(own.changed, itemField{}) || t.memories(set.Slot, max(from.Latest, from.Version)) > 1 || at < 0 {
+		at := slices.IndexFunc(notes, func(n note) bool { return n.Position == told.Lost.Position })
+		if m.replaces || !isRivalled && !isAdrift || isVague || t.memories(set.Slot, horizon) > 1 || at < 0 {
 			continue
 		}
-		_, does := meets(r.notes[at], told.Value)
+		_, does := meets(notes[at], told.Value)
 		told.Required = told.Required && does
 	}
 	for i, n := range r.notes {
 		if from.Saw(n.Stamp) && slices.Contains(t.marks(set.Slot), n.slot) && len(own.changed) <= 16 {
 			r.notes[i].changed = slices.DeleteFunc(slices.Clone(n.changed), func(a itemField) bool {
-				return slices.Contains(own.changed, a) || slices.Contains(own.changed, itemField{a.item, ""})
+				return a.item != "" && (slices.Contains(own.changed, a) || slices.Contains(own.changed, itemField{a.item, ""}))
 			})
 		}
 	}
 	r.notes = append(r.notes, own)
+	left := slices.DeleteFunc(slices.Clone(r.notes), func(n note) bool { return len(n.changed) == 0 })
+	r.hasHadManyNotes = r.hasHadManyNotes || len(left) >= 32 // one more stands for the writes before the first
 	return append(overwrites, named...)
 }

@@ -55,6 +55,8 @@ type record struct {
 	additions []addition
 	strays    []share // the last of each text
 	notes     []note  // in order
+	// hasHadManyNotes says that a cell may have had to forget a note.
+	hasHadManyNotes bool
 	// writers has, for each slot, the last cell that marked it and did not leave its value in place.
 	writers map[schema.Slot]*cell
 	// folds keeps each translator's fold so far. It saves starting again for each read, no more.
@@ -336,6 +338,7 @@ func (s *Space) begin(t *Translator, op Op, index int, at *Origin) *record {
 			}
 			r.born, r.deletion, r.alive = under.born, under.deletion, slices.Clone(r.cells)
 			r.shares, r.strays, r.notes = slices.Clone(under.shares), slices.Clone(under.strays), slices.Clone(under.notes)
+			r.hasHadManyNotes = under.hasHadManyNotes
 			for _, a := range under.additions {
 				r.additions = append(r.additions, addition{a.Stamp, a.slot, maps.Clone(a.words)})
 			}
