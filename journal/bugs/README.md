@@ -250,6 +250,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A caption was replaced, and its conflict did not have it](clash-omits-replaced-item.md)
 - [Loose items come back after a sum was cleared, if the next writer has an edit pending](cleared-sum-keeps-its-remainder.md)
 - [Once two compactions had not helped, Chromium was never asked for another](compaction-is-never-tried-again.md)
+- [The console's Keep button writes to a namesake in a union](console-keeps-a-side-in-a-namesake.md)
 - [A write to one field of a convert clears another that could not be translated](convert-clears-untranslated-neighbour.md)
 - [A record that a converted array has filled cannot be emptied](converted-array-cannot-shrink.md)
 - [A create made an empty depth unreadable for the oldest app](converted-part-fills-an-empty-field.md)
@@ -771,3 +772,5 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An array that was written afresh still grew too large for a rule to read](rewritten-array-outgrows-a-rule.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [A device that does not remember a departure lets its create merge with that of the record which left](successor-of-a-forgotten-record.md)
+- [After three racing writes to an item, the first writer is shown the second's value as her own](third-writer-misquotes-the-first.md)
+- [A create that was applied but not acknowledged takes the edits to a later record with its id](unacknowledged-create-takes-a-namesakes-edits.md)

@@ -11,3 +11,7 @@ The rest is fixed. The server and both clients name an entity or a union's recor
 **Test.** `js/client/test/composed-conflicts.test.ts` covers what is fixed. `lab/bugs/conflict-names-a-hidden-collection.test.js` has two items, and is expected to fail.
 
 **Cost.** Such a conflict also has `record`, the id of the stored record, which `id` used to be. The checkers match conflicts by it.
+
+**Review.** It broke the console, whose Keep button [could write to a namesake](console-keeps-a-side-in-a-namesake.md). That is fixed. On a real node `keep`, `dismiss` across a relaunch and an item's history worked with the new names.
+So did a `restore` by the conflict's collection and id, for an entity and for both of a union's namesakes. An erasure by an item's id is refused with a reason, and one of its `record` removes the conflicts.
+Rules of access were not run. The change only renames what the same request returned before.

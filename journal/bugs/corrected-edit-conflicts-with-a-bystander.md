@@ -11,3 +11,6 @@ That needs no lens, since every version names an item alike. Which parts a whole
 **Test.** `TestTheCorrectionOfARejectedValueConflictsOnlyWithAChangeToThatValue` in `model/lens` covers the array. `lab/bugs/corrected-edit-conflicts-with-a-bystander.test.js` has the split, and is expected to fail.
 
 **Cost.** If the array's key is amended later, such a correction has no hidden conflict that could come to light.
+
+**Review.** For arrays only. In 1,500 random cases, one or two values were rejected while up to four colleagues on either version changed that field, another field or another item, or added one.
+The correction was a new value or the original one. The last colleague to change that field was always told, and no bystander ever was.

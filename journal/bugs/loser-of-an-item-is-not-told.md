@@ -12,3 +12,6 @@ A cell keeps 32 notes, each of up to 16 changes, and a chained conflict does not
 **Test.** `TestTheAuthorOfAnItemsValueIsToldAndNotALaterWriter` and `TestARandomOverwriteOfAnItemTellsItsLastAuthorAndNoBystander` in `model/lens`.
 
 **Cost.** A record holds up to 32 more stamps for each such array, and each write compares its items with its base. The SDK's core is about 1.5 KB larger. The formats had been raised already.
+
+**Review.** Five old and new devices changed, added, removed and reordered items in 150 random races, with backlogs and rejections, against a reference that now demands more. None failed.
+On a real node the author was told and the bystander was not, and `keep("lost")` left the bystander's change alone. Three racing writers of one value showed [an older bug](third-writer-misquotes-the-first.md), which is there without the notes too. Amended keys were not tried.

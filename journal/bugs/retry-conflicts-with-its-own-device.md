@@ -10,3 +10,6 @@
 **Test.** "after a relaunch, retry conflicts with none of the device's own edits" in `js/client/test/retries.test.ts`, and the same for `keep`.
 
 **Cost.** Such an op names a few more edits.
+
+**Review.** Twelve cases ran on a real node: `retry` and `keep`, with or without a relaunch between the two edits, and a colleague's write before them, after them, or before a third edit of the device's own.
+No conflict had the device on both sides, and the colleague was told whenever the retry replaced their value. Nothing was found.

@@ -10,3 +10,6 @@ The edit was on show, but stayed pending with no verdict until the feed had brou
 **Test.** "such an edit has its verdict once it shows, although the feed has yet to bring it" in `js/client/test/restores.test.ts`.
 
 **Cost.** None.
+
+**Review.** With one, two and three edits of the record, each had one verdict, and only once it showed. The verdict of a later edit could come before that of the first.
+If the download lacked the record, or had a namesake in its place, the edit stayed pending, as it should. Nothing else was found.
