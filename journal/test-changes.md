@@ -890,4 +890,5 @@ The reference demanded an author's conflict only if both writes were of one vers
 and until 32 notes are alive at once. It excuses a bystander only if no unseen change is unknown or of the whole item, and, for a write on top of a pending one, only if its base differs from the lost value.
 In 150 races of the new `TestTheReferenceAgreesOnTheAuthorsOfItems` it demanded about three times as many conflicts. A server that names no author of another version failed 31 of 60 races, and none with the reference as it was.
 
+A fault run with moves and seed 9930 passed. One without moves and with seed 9931 had no wrong conflict, but [failed for another reason](bugs/edit-is-hidden-after-its-create-is-rejected.md).
 It still only allows the author's conflict, where the specification demands it, if two rivals could hold the note, if the write overwrites over eight cells, or if one of the changes is of a whole item or behind a lens that converts the items.

@@ -1508,6 +1508,22 @@ test.fails("a retry shows on such a job if it had been forbidden", async () => {
   expect(await retriedOnANewJob("forbidden")).toEqual(["Ana's", 1]);
 });
 
+// This is a known issue. The server will give the colleague's job that change.
+test.fails(
+  "a change shows on a colleague's job, if the author's create of it is rejected",
+  async () => {
+    const { jobs, op, log, reject } = await world(inline(PHOTOS));
+    await log(op(CREATE, "jobs/other", {}));
+    await jobs.create({ id: "j" });
+    await pass();
+    await jobs.update("j", { name: "Ana's" });
+    await log(naming(op(CREATE, "jobs/j", {}), [77, true]));
+    await reject("record_missing");
+    await pass();
+    expect(jobs.get("j").name).toBe("Ana's");
+  },
+);
+
 /** Ana creates a job, and so do 33 colleagues, one of them before her. */
 async function crowdedJob(meanwhile: (w: Awaited<ReturnType<typeof world>>) => unknown) {
   const w = await world(inline(PHOTOS));
