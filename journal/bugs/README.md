@@ -747,8 +747,8 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
 - [A write that the server disputes overwrites its field, if more than four others have written that](disputed-write-overwrites-many.md)
-- [An edit that was rejected before its record was made again outlives that record's erasure](edit-kept-before-a-remaking-outlives-erasure.md)
 - [A pending edit is hidden on a colleague's record, if its author's create of that record is rejected](edit-is-hidden-after-its-create-is-rejected.md)
+- [An edit that was rejected before its record was made again outlives that record's erasure](edit-kept-before-a-remaking-outlives-erasure.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
 - [An erasure is refused for an item that another record with its id has received](erasure-refused-for-a-namesakes-item.md)
 - [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)
