@@ -892,3 +892,9 @@ In 150 races of the new `TestTheReferenceAgreesOnTheAuthorsOfItems` it demanded 
 
 A fault run with moves and seed 9930 passed. One without moves and with seed 9931 had no wrong conflict, but [failed for another reason](bugs/edit-is-hidden-after-its-create-is-rejected.md).
 It still only allows the author's conflict, where the specification demands it, if two rivals could hold the note, if the write overwrites over eight cells, or if one of the changes is of a whole item or behind a lens that converts the items.
+
+## The checker lets a server take rejected changes out of a write
+
+The fault suite requires an edit to be logged as it was written. Since [the fix for a rejected change that came with its item](bugs/rejected-change-comes-with-its-item.md), a server rewrites some writes, and the run with seed 9890 failed on one.
+`loggedAsWritten` in `lab/history/check_replay.go` now also accepts a write on top whose value and base are exactly what section 8.9 gives for a chain of earlier rejected writes, by the same device to the same record and slot.
+It does not require the rewriting, and does not check that the record lacked the piece. `TestOnlyARejectedChangeMayBeTakenOutOfAWrite` shows what it still refuses. The recorded history of that run passes.

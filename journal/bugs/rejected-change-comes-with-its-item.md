@@ -3,12 +3,16 @@
 **How it showed.** In the promise check's run of clashes on three nodes, with seed 9036, episode 59. A device added a part, changed its quantity, and changed its bin. A rule refused the first two edits.
 The part was stored with the refused quantity. That was reported as a conflict, and the device kept both rejected edits.
 
-**Cause.** A change to an item that only a rejected edit had added brings that item along, as [the promises](../../docs/promises.md) now say. It comes as its author saw it, which is the only form that the write has, so it holds every rejected change to it.
-P3 and D5, as they were first worded, say that a rejected edit has no effect. The checker has long allowed the item to come, but not a value that another rejected edit gave it.
+**Cause.** A change to an item that only a rejected edit had added brings that item along, as [the promises](../../docs/promises.md) say. It came as its author saw it, which is the only form that the write has, so it held every rejected change to it.
+The same was true of a member of a map or of JSON, and of an item that a colleague had removed.
 
-**Fix.** None yet, and no code has been written for it. Each of the item's other values is from a rejected edit, so the item cannot come without one. The choice is between that and rejecting the third edit too, as the server does for an item of a true list.
-That would also reject whatever else the edit writes. The checker has been left as it is, so a run of clashes fails on this now and then.
+**Fix.** No merge can tell a rejected change from the rest of the item, but the server can, since it keeps rejected edits. A space now marks each form that a kept edit has given an item or a member. If a later write of that device changes such a form,
+and the record lacks the piece, the server follows the kept edits back to the form before them, and logs the write with only its own change to that. The part is stored with its first quantity and its new bin, and that is still a conflict.
+To reject the third edit instead would have rejected whatever else it writes, and every offline correction of a refused item. [Some cases remain](rejected-change-comes-from-afar.md).
 
-**Test.** `lab/bugs/rejected-change-comes-with-its-item.test.js` is expected to fail.
+**Test.** `TestAnItemComesAlongWithoutTheRejectedChangesToIt` in `internal/shard/space/carried_test.go` holds random backlogs to a model. It found that a first version went wrong if an item returned to an earlier form.
+`TestAnItemThatAColleagueHasRemovedComesBackWithoutARejectedChange` is beside it.
+The fault suite's run with seed 9890 met such a write, and failed because [its checker did not know of the rewriting](../test-changes.md#the-checker-lets-a-server-take-rejected-changes-out-of-a-write).
 
-**Cost.** None.
+**Cost.** A kept edit leaves up to two marks for each item that it changes, for at most 256 items, and one for the field. They count against the quotas, and do not expire. A write on top of such a change begins a batch of its own, since it reads its record.
+Until the feed brings that write, its device still shows the item as it was written.

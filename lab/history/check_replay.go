@@ -171,7 +171,7 @@ func (r *replay) origin(at reference.Stamp, seen, revision uint64, saw func(refe
 }
 
 // loggedAsWritten reports whether the log holds the ops that were made. A device may have left out a base for
-// which the catalog, at the edit's place in the log, had no use.
+// which the catalog, at the edit's place in the log, had no use. And the server may have taken rejected changes out of a write on top.
 func (r *replay) loggedAsWritten(p *place, made, logged []reference.Op) bool {
 	at := r.origin(p.stamp(), p.Seen, p.Revision, nil)
 	return slices.EqualFunc(made, logged, func(made, logged reference.Op) bool {
@@ -179,10 +179,29 @@ func (r *replay) loggedAsWritten(p *place, made, logged []reference.Op) bool {
 		for i, set := range made.Sets {
 			if i < len(logged.Sets) && logged.Sets[i].Base == nil && p.Launch != 0 && !r.versions.latest().UsesBase(set.Slot, made.OnTop, at) {
 				made.Sets[i].Base = nil
+			} else if i < len(logged.Sets) && made.OnTop && !reflect.DeepEqual(set, logged.Sets[i]) &&
+				reference.IsWithoutRejected(set, logged.Sets[i], r.rejectedWrites(p, made.Key, set)) {
+				made.Sets[i] = logged.Sets[i]
 			}
 		}
 		return reflect.DeepEqual(made, logged)
 	})
+}
+
+// rejectedWrites returns the rejected writes of an edit's author that come before it in the log, to a record and to the slot of a set.
+func (r *replay) rejectedWrites(p *place, record reference.Key, like reference.Set) (sets []reference.Set) {
+	for _, earlier := range r.log[:p.Position-1] {
+		if earlier.edit == nil || earlier.applied() || earlier.Author != p.Author {
+			continue
+		}
+		ops, _ := r.resolve(earlier.edit.Version, earlier.edit.Ops)
+		for _, op := range ops {
+			if at := slices.IndexFunc(op.Sets, func(set reference.Set) bool { return set.Slot == like.Slot }); at >= 0 && op.Key == record {
+				sets = append(sets, op.Sets[at])
+			}
+		}
+	}
+	return sets
 }
 
 func (r *replay) checkRejection(e *edit, ops []reference.Op, invalid error) {

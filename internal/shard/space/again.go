@@ -52,6 +52,7 @@ const (
 	markHeard    = 'k' // space, device, launch, number: likewise
 	markCreated  = 'c' // device: likewise
 	markRemoved  = 'm' // slot, piece, and perhaps device: see reordered.go
+	markRevised  = 'd' // space, device, slot, form of a piece: see carried.go
 	markIncluded = 'u' // sign, slot: see corrections.go
 	markRejected = 'x' // slot, value, base: likewise
 	markRetries  = 'y' // sign, slot: likewise

@@ -305,6 +305,10 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 				break
 			}
 			repeated, whole = d.dropRepeated(), d.dropReplacedParts()
+			if written, refusal = d.dropCarried(seq); refusal != NotRefused {
+				break
+			}
+			whole = append(whole, written...)
 			marks, corrected = d.meetCorrections(seq)
 			var verdict wire.Rejection
 			if moves, written, verdict, refusal = d.followItems(seq); refusal != NotRefused {
@@ -406,6 +410,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.noteRepeated(kept)
 			d.noteRepeated(slices.DeleteFunc(whole, func(op lens.Op) bool { return d.onwardRoute(recordOf(&op)) != 0 }))
 			d.noteRemovals(kept, seq)
+			d.noteRevisions(kept, seq, false)
 			d.addMarks(marks)
 			d.admitGuests(kept)
 			d.space.noteReturns(kept)

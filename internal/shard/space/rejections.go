@@ -113,6 +113,7 @@ func (d *decision) reject(seq uint64, code lens.Code, reason string, draft Draft
 	}
 	d.space.setKeptBytes(d.writer.Subject, held)
 	d.space.keep(&kept)
+	d.noteKeptRevisions(&kept)
 	if code != lens.RuleUndecided {
 		return
 	}

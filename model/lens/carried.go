@@ -1,0 +1,95 @@
+package lens
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/threeway"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// Ana adds a part, changes its quantity, and then changes its bin. The first two edits are rejected. The third needs the part, so it
+// brings it along: see [write.findCarried]. But it does not need the new quantity, and no merge can tell that from the rest of the
+// part. A server can, since it keeps rejected edits. So it takes their changes out of the write before it logs that.
+
+// A Revision is a write's change to an item or a member that its base has too.
+type Revision struct {
+	Was, Is string // each tells that form of the piece from any other
+
+	member   string // or else it is an item, with these indexes
+	from, to int
+	was, is  any
+}
+
+// Revisions returns those of a set, in order. It leaves out a piece that has no parts, which a write replaces whole.
+func (t *Translator) Revisions(set *Set) (all []Revision) {
+	if s := t.slot(set.Slot); s == nil || !s.hasPieces() || set.Base == "" || set.Base.Check(set.Value) != nil {
+		return nil
+	}
+	add := func(r Revision) {
+		_, isObject := r.is.(map[string]any)
+		if _, isArray := r.is.([]any); (isObject || isArray) && r.was != nil && !same(r.was, r.is) {
+			was, _ := value.Encode([]any{r.member, r.was}) // both came from a set
+			is, _ := value.Encode([]any{r.member, r.is})
+			r.Was, r.Is = string(was), string(is)
+			all = append(all, r)
+		}
+	}
+	base := set.Base.Apply(set.Value).Decode()
+	switch ours := set.Value.Decode().(type) {
+	case []any:
+		items, _ := base.([]any)
+		for to, from := range threeway.Pair(ours, items) {
+			if from >= 0 {
+				add(Revision{from: from, to: to, was: items[from], is: ours[to]})
+			}
+		}
+	case map[string]any:
+		members, _ := base.(map[string]any)
+		for _, name := range slices.Sorted(maps.Keys(ours)) {
+			add(Revision{member: name, was: members[name], is: ours[name]})
+		}
+	}
+	return all
+}
+
+// WithoutRejected returns a set in which each piece that it brings along is free of rejected changes, and reports whether that has
+// changed it. For a revision of the set, earliest returns the first of the rejected ones that have led up to it, or nil.
+func (t *Translator) WithoutRejected(op *Op, set Set, src Source, earliest func(*Revision) *Revision) (_ Set, changed bool) {
+	base, ours := set.Base.Apply(set.Value).Decode(), set.Value.Decode()
+	present := t.Values(op.ID, src.Record(op.Table, op.ID), src, []schema.Slot{set.Slot})[0]
+	presentMembers, _ := present.(map[string]any)
+	presentItems, _ := present.([]any)
+	baseItems, isArray := base.([]any)
+	held := threeway.Pair(presentItems, baseItems)
+	for _, r := range t.Revisions(&set) {
+		if isArray && slices.Contains(held, r.from) || !isArray && presentMembers[r.member] != nil {
+			continue
+		}
+		first := earliest(&r)
+		if first == nil {
+			continue
+		}
+		// The base keeps whatever the write replaces, so that the write still changes the piece.
+		is, _ := threeway.Changes(r.was, first.was, r.is)
+		was, _ := threeway.Changes(r.is, is, r.was)
+		if same(is, r.is) || same(is, was) {
+			continue
+		} else if changed = true; isArray {
+			baseItems[r.from], ours.([]any)[r.to] = was, is
+		} else {
+			base.(map[string]any)[r.member], ours.(map[string]any)[r.member] = was, is
+		}
+	}
+	was, wasErr := value.Encode(base)
+	is, isErr := value.Encode(ours)
+	if kind := t.slot(set.Slot).def.Type; !changed || wasErr != nil || isErr != nil || !kind.Holds(was) || !kind.Holds(is) {
+		return set, false
+	}
+	set.Value, set.Base = is, value.MakeDiff(was, is)
+	return set, true
+}
+
+// MayHoldRejected reports whether an op was made on top of an edit that had no verdict.
+func (op *Op) MayHoldRejected() bool { return op.Kind == Update && op.followsPending() }
