@@ -897,4 +897,4 @@ It still only allows the author's conflict, where the specification demands it, 
 
 The fault suite requires an edit to be logged as it was written. Since [the fix for a rejected change that came with its item](bugs/rejected-change-comes-with-its-item.md), a server rewrites some writes, and the run with seed 9890 failed on one.
 `loggedAsWritten` in `lab/history/check_replay.go` now also accepts a write on top whose value and base are exactly what section 8.9 gives for a chain of earlier rejected writes, by the same device to the same record and slot.
-It does not require the rewriting, and does not check that the record lacked the piece. `TestOnlyARejectedChangeMayBeTakenOutOfAWrite` shows what it still refuses. The recorded history of that run passes.
+It does not require the rewriting, and does not check that the record lacked the piece. `TestOnlyARejectedChangeMayBeTakenOutOfAWrite` shows what it still refuses. A first version looked only in the space that had the record, and failed twice with seed 9892. The recorded histories of both runs pass.

@@ -188,13 +188,21 @@ func (r *replay) loggedAsWritten(p *place, made, logged []reference.Op) bool {
 	})
 }
 
-// rejectedWrites returns the rejected writes of an edit's author that come before it in the log, to a record and to the slot of a set.
+// rejectedWrites returns the rejected writes that an edit's author had made before it, in any space, to a record and to the slot of a set.
 func (r *replay) rejectedWrites(p *place, record reference.Key, like reference.Set) (sets []reference.Set) {
-	for _, earlier := range r.log[:p.Position-1] {
-		if earlier.edit == nil || earlier.applied() || earlier.Author != p.Author {
-			continue
+	var rejected []*edit
+	order := func(a, b *edit) int { return cmp.Or(cmp.Compare(a.part, b.part), cmp.Compare(a.Start, b.Start)) }
+	for _, author := range r.authors {
+		for _, e := range author.edits {
+			isRejected := e.place != nil && !e.place.applied() || e.verdict != nil && e.verdict.Code != ""
+			if isRejected && e.Author == p.Author && order(e, p.edit) <= 0 {
+				rejected = append(rejected, e)
+			}
 		}
-		ops, _ := r.resolve(earlier.edit.Version, earlier.edit.Ops)
+	}
+	slices.SortStableFunc(rejected, order)
+	for _, e := range rejected {
+		ops, _ := r.resolve(e.Version, e.Ops) // an invalid edit has none
 		for _, op := range ops {
 			if at := slices.IndexFunc(op.Sets, func(set reference.Set) bool { return set.Slot == like.Slot }); at >= 0 && op.Key == record {
 				sets = append(sets, op.Sets[at])
