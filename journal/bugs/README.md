@@ -566,6 +566,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Refused work took its cursor along to another space](refused-work-keeps-an-old-cursor.md)
 - [A rejected addition still counted, after its record had moved](rejected-addition-counts-after-move.md)
 - [A rejected change took effect through the next write to its field](rejected-change-comes-along.md)
+- [A rejected change to an item comes along with a later one](rejected-change-comes-with-its-item.md)
 - [An update is rejected because an earlier create of its record was](rejected-create-diverts-an-update.md)
 - [A rejected move takes effect through a later edit, if the other record's array was never set](rejected-move-doubles-item.md)
 - [The Go client shows the rejected part of an edit after its verdict](rejected-part-stays-on-show.md)
@@ -764,7 +765,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
 - [After a restore, a device hides a pending edit if the record that will take it has moved](pending-edit-is-hidden-where-a-device-cannot-tell.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
-- [A rejected change to an item comes along with a later one](rejected-change-comes-with-its-item.md)
+- [A rejected change comes along with its item after a move or an upgrade](rejected-change-comes-from-afar.md)
 - [A space does not always know where the history of a create's author parted from its own](restore-point-is-missing-or-ambiguous.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [A retried edit to a text leaves a stray space](retried-text-gains-a-space.md)
