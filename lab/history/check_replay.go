@@ -116,7 +116,7 @@ func (r *replay) step(p *place) {
 	}
 	// A history does not say which edits an op was on top of, so the dispute of a correction is allowed, and not required.
 	r.eachAddition(p, logged, func(op *reference.Op, slot schema.Slot, a addition) {
-		if a.raises = !a.raises; op.OnTop && r.rejectedBefore(a, p.edit) {
+		if a.raises = !a.raises; op.OnTop && !slices.Contains(op.Disputed, slot) && r.rejectedBefore(a, p.edit) {
 			op.Doubted = append(op.Doubted, slot)
 		}
 	})
