@@ -856,7 +856,11 @@ The checkers match a conflict by its `record`, where it has one, since [its `id`
 ## The replay allows the conflict of a correction
 
 A shard now [disputes a write that takes back some of a rejected addition](bugs/corrected-sum-goes-negative.md). A history does not say which edits an op was on top of. So the replay allows that conflict, and does not require it, for a write on top whose author has had
-an earlier addition to the same sum rejected, in the other direction. A first form looked only in the replayed log, which for a moved record lacks rejected edits, and so failed the fault run with the seed 9880. The same history passes this form. The rule is slightly weaker. Values are checked as before. It has not had a second reader.
+an earlier addition to the same sum rejected, in the other direction. A first form looked only in the replayed log, which for a moved record lacks rejected edits, and so failed the fault run with the seed 9880. The same history passes this form. The rule is slightly weaker. Values are checked as before.
+
+A second reader accepts it, with one repair. The seeds 9881 and 9882 had failed too. In the reports of all three, the conflicts that are shown are in moved records, and are of the kind that the specification now demands, which the replay could not find there. So the checker was wrong. Only the history of 9880 is known to have been checked again.
+The allowance also excused a write that its own author had disputed, whose conflict was required before. It is required again, and a fault run with moves and the seed 9940 passed with that.
+It is still not as strict as before. After one rejected addition, any later write on top by that author in the other direction may have this conflict, even if the rejection had long been heard. And a server that never disputes a correction passes, so only `corrections_test.go` and `corrections.test.ts` guard that.
 
 ## The size guard is 139,000 bytes
 
@@ -864,6 +868,7 @@ The fix for [a new child that went from an old copy of its parent](bugs/forwarde
 ## The size guard after the fixes to conflicts over items
 
 The core may now take 141,000 bytes, which is weaker. [Keeping a side item by item](bugs/keep-removes-a-colleagues-item.md) and [following a moved item](bugs/pending-change-doubles-a-moved-item.md) took it, with other fixes, to 140,472.
+A second reader measured about 140,700 bytes after later fixes, and found that only the limit has changed. It is the next 1,000 above the size, and is accepted as a cost of those fixes. The target of 60,000 is still missed.
 ## A second reading of the changes for namesakes, sums and the lenses' comparison
 
 | Change | Finding |
@@ -898,3 +903,12 @@ It still only allows the author's conflict, where the specification demands it, 
 The fault suite requires an edit to be logged as it was written. Since [the fix for a rejected change that came with its item](bugs/rejected-change-comes-with-its-item.md), a server rewrites some writes, and the run with seed 9890 failed on one.
 `loggedAsWritten` in `lab/history/check_replay.go` now also accepts a write on top whose value and base are exactly what section 8.9 gives for a chain of earlier rejected writes, by the same device to the same record and slot.
 It does not require the rewriting, and does not check that the record lacked the piece. `TestOnlyARejectedChangeMayBeTakenOutOfAWrite` shows what it still refuses. A first version looked only in the space that had the record, and failed twice with seed 9892. The recorded histories of both runs pass.
+
+## Two expected failures about namesakes are replaced by passing tests
+
+`lab/bugs/restore-merges-two-namesakes.test.js` was deleted with [its fix](bugs/restore-merges-two-namesakes.md). A second reader ran it unchanged, and two earlier forms of it. None of the six stories shows the bug, so the change is accepted.
+The tests that replace it check the server and each client apart. None joins a real device to a real node, as it did.
+
+`TestAnEditToALostRecordStaysOffAnEarlierOneWhoseCreateWasNotAcknowledged` was replaced by `TestASuccessorStaysApartFromAnEarlierRecordWhoseCreateWasNotAcknowledged`, whose edit has the flag that [the fix](bugs/unacknowledged-create-takes-a-namesakes-edits.md) has clients set.
+The old test, run unchanged, still fails. It has to, since its ops are also those of an ordinary race, whose edit must be applied. So the new test is not of the same input, and the fix holds only for edits that carry the flag.
+A second reader accepts it: it demands the rejection's code in both orders, each client has a test that it sets the flag, and the old test's story passes with real devices. What remains is [a known issue](bugs/successor-of-a-forgotten-record.md).

@@ -766,6 +766,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [After a restore, a device hides a pending edit if the record that will take it has moved](pending-edit-is-hidden-where-a-device-cannot-tell.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [A rejected change comes along with its item after a move or an upgrade](rejected-change-comes-from-afar.md)
+- [A correction of a rejected figure subtracts in silence, if it is sent again after a restore](resent-correction-is-silent.md)
 - [A space does not always know where the history of a create's author parted from its own](restore-point-is-missing-or-ambiguous.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [A retried edit to a text leaves a stray space](retried-text-gains-a-space.md)

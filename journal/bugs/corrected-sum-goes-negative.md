@@ -12,3 +12,6 @@ The merge could not decide this alone, since a colleague's addition looks like a
 
 **Cost.** The sum reads -478 until somebody settles the conflict. A real subtraction on top of a rejected addition is now a conflict, though it counts as before, and so is an undo that comes after other additions.
 If the sum was last written in other units, the conflict's sides are that last write and the correction, and either can be kept. Each rejected addition, and each addition on top of one, leaves a few marks that never expire. [One order of a move is still open](correction-in-a-new-space-is-silent.md).
+
+**Review.** Twelve stories were played with a real device: a correction, an undo, either after a new launch in a newer version, two rejections in a row, an undo that is repeated or reversed, and a rejected subtraction. Ten ended as this entry says.
+Two rejected additions that are undone one by one leave the sum at -480, with a conflict. The other two stories had a restore, and broke the fix: [a correction that is sent again subtracts in silence](resent-correction-is-silent.md).

@@ -11,3 +11,6 @@ The gap could be wider by then. No answer said so, and the marks of the download
 **Test.** "a gap from before a restore is not skipped after it" in `js/client/test/restores.test.ts`.
 
 **Cost.** One more round trip, if a restore comes while a gap is being skipped.
+
+**Review.** Its test fails with the fix undone. In 16 stories a real device stayed open through two restores, the second of which widened the gap in half of them, and its connection was cut after one to four messages in either direction.
+Each of its five additions counted once in the end. Those stories also pass without the fix, so they do not show that this was the cause in seed 9874.

@@ -19,3 +19,6 @@ Their stories with real devices passed too.
 
 **Cost.** In a shard that has been restored or split, each op takes one more lookup for its record and for each parent that it sets. After a restore, the SDK looks through its rejections for each edit.
 If a create from before a restore merges, and a second restore loses it, the edits that were made on top of it while it was pending are rejected until it is sent again.
+
+**Review.** Every earlier form of the deleted stories was run unchanged, and none shows the bug. Eight new stories had the two jobs made by different devices on different versions, in four orders of return, through two restores, with retries. No edit reached the other job.
+In one order a colleague's pending note conflicted with the value that the resent create of its own job had written. The note stood.

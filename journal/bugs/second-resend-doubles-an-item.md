@@ -11,3 +11,6 @@ In an old app the item instead went back to its first form, with a conflict.
 **Test.** "an item is there once if a second restore loses its change and its repeated addition" in `js/client/test/restores.test.ts`.
 
 **Cost.** Such an addition waits for the change's verdict, as it does behind a pending change.
+
+**Review.** Its test fails with the fix undone. Sixteen stories with a real device had three restores each: a list with a key and one without, the old app and the new, and one or two pending changes, an applied change or a pending removal.
+No item was doubled, and each restore ended as the first had. An addition that was sent again after its pending change or removal had one conflict, and after a removal the item was back.

@@ -16,3 +16,6 @@ and "a create says if the last record with its id has left" and "edits say if th
 
 **Cost.** If two devices each give one id to a successor on purpose, and a restore loses both creates, the later is rejected and kept where it would have merged. A successor's create grows by about 10 bytes after a restore.
 For each create, either client looks through the last 1,000 records to have gone. The Go client now keeps their hashes, and writes them again whenever a record leaves.
+
+**Review.** In eight stories with three real devices on two versions, the first creator stopped reading before its verdict came. The second create was applied or pending, both jobs had pending edits, and the devices came back in four orders.
+Each had two restores, with `resend()` and a retry of the edits that were rejected as `record_missing`. No edit reached the other job. The Go client was not tried.
