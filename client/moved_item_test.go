@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
@@ -13,26 +14,31 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
-func TestAPendingChangeShowsWhereItsItemHasGone(t *testing.T) {
+// startWorkshop returns two clients at version 2, in which parts are a collection, and makes the jobs a and b.
+func startWorkshop(t *testing.T, members, key string) (r *relay, anas, offices *client.Space, open func(uint32) (*client.Client, *client.Space)) {
 	dir := t.TempDir()
 	for i, step := range []string{
-		"{create: inspections, fields: {title: string, parts: {type: array, of: {sku: string, qty: int}}}}",
-		"{extract: inspections.parts, into: parts, parent: job, key: sku}",
+		"{create: inspections, fields: {title: string, parts: {type: array, of: {" + members + "}}}}",
+		"{extract: inspections.parts, into: parts, parent: job" + key + "}",
 	} {
 		must.Do(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(i+1, ".yaml")), fmt.Appendf(nil, "{version: %d, steps: [%s]}", i+1, step), 0o600))
 	}
-	r := &relay{world: &world{t, t.Context(), localtest.Start(t, local.Config{Shards: 2, Migrations: dir}).URLs()[0], northCrew}}
-	open := func() (*client.Client, *client.Space) {
-		config := r.config(2, client.NewMemory())
-		config.Bundle = must.Get(migration.Catalog(dir)).Bundle(2)
+	r = &relay{world: &world{t, t.Context(), localtest.Start(t, local.Config{Shards: 2, Migrations: dir}).URLs()[0], northCrew}}
+	open = func(version uint32) (*client.Client, *client.Space) {
+		config := r.config(version, client.NewMemory())
+		config.Bundle = must.Get(migration.Catalog(dir)).Bundle(version)
 		return r.open(config)
 	}
-	var anas, offices *client.Space
-	r.ana, anas = open()
-	r.office, offices = open()
+	r.ana, anas = open(2)
+	r.office, offices = open(2)
 	for _, id := range []string{"a", "b"} {
 		must.Get(offices.Create(inspections, id, fields{"title": "Pump"}))
 	}
+	return r, anas, offices, open
+}
+
+func TestAPendingChangeShowsWhereItsItemHasGone(t *testing.T) {
+	r, anas, offices, _ := startWorkshop(t, "sku: string, qty: int", ", key: sku")
 	must.Get(offices.Create("parts", "p", fields{"job": "a", "sku": "seal", "qty": 1}))
 	r.sync(r.office, r.ana)
 	release := r.block(southCrew)
@@ -51,5 +57,30 @@ func TestAPendingChangeShowsWhereItsItemHasGone(t *testing.T) {
 	r.sync(r.ana)
 	if got := fmt.Sprint(anas.List("parts")); got != want {
 		t.Errorf("the parts end as %s, want %s", got, want)
+	}
+}
+
+func TestAPendingChangeDoesNotShowOnAnotherItemWithItsID(t *testing.T) {
+	r, anas, offices, open := startWorkshop(t, "id: string, sku: string, qty: int", "")
+	r.sync(r.office)
+	old, olds := open(1)
+	r.sync(old)
+	part := func(id, sku string) any { return map[string]any{"id": id, "sku": sku, "qty": 1} }
+	must.Get(olds.Update(inspections, "a", fields{"parts": []any{part("1", "seal"), part("2", "belt")}}))
+	must.Get(olds.Update(inspections, "b", fields{"parts": []any{part("1", "fuse")}}))
+	r.sync(old, r.office, r.ana)
+	release := r.block(southCrew)
+	defer release()
+	const seal = "1@a"
+	must.Get(anas.Update("parts", seal, fields{"qty": 2}))
+	must.Get(offices.Delete("parts", seal))
+	must.Get(offices.Update("parts", "2", fields{"job": "b"}))
+	r.sync(r.office)
+	r.ana.Connect()
+	for changed := r.ana.Changed(); anas.Cursor() < offices.Cursor(); changed = r.ana.Changed() {
+		<-changed
+	}
+	if got := fmt.Sprint(anas.List("parts")); !strings.Contains(got, "job:b qty:1 sku:fuse") || !strings.Contains(got, "job:a qty:2 sku:seal") {
+		t.Errorf("while the change to the seal waits, the parts are %s", got)
 	}
 }

@@ -432,6 +432,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Two old apps changed one item, and the list then had it twice](item-with-own-id-doubles.md)
 - [Keeping a side of a conflict after a move undid a change that had merged](keep-after-move-undoes-merged-part.md)
 - [Keeping a side of a conflict changed or deleted another record](keep-changes-a-namesake.md)
+- [To settle a conflict changes another record's item with the same id](keep-changes-an-item-with-the-same-id.md)
 - [To settle a conflict over an item that has moved makes a second item](keep-copies-a-moved-item.md)
 - [To settle a conflict over one item removes others](keep-removes-a-colleagues-item.md)
 - [To bring back a replaced item undid every other edit by old apps](keeping-a-doubt-undoes-other-edits.md)
@@ -736,6 +737,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 
 Each file says what was tried, or why no fix is possible. A few bugs above were fixed only in part, and the README lists what is left of those too.
 
+- [An addition to a sum is taken for the undo of a rejected one](addition-is-taken-for-an-undo.md)
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [An amendment does not repair an item that a late change has brought back](amend-misses-an-item-that-came-back.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)

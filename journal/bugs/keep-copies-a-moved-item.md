@@ -10,3 +10,5 @@ Items with no key [can still be copied](moved-item-is-not-recognised.md).
 **Test.** In `js/client/test/items.test.ts`, "version … keeps the side that … where the item has gone", and "an item that is brought back from another record twice is there once".
 
 **Cost.** If an item is missing, `keep` reads the table's records on the device.
+
+**Review.** We kept the lost side at both versions, after the item had been removed and another record had a namesake. With a key, the namesake was spared. With ids that an old app chose, [it was overwritten or moved](keep-changes-an-item-with-the-same-id.md), which is now fixed.

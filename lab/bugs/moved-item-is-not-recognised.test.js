@@ -45,3 +45,27 @@ knownBug("an old app shows a new app's item once, if that has moved to a busy or
   const lines = ana.s.orders.list().flatMap(({ lines }) => lines ?? []);
   assert.equal(lines.length, 1, `it shows ${show(lines)}`);
 });
+
+knownBug("an old app shows its change to a removed item on no other with that key", async () => {
+  const [w, ana, bo] = await start(", key: sku", [
+    { sku: "bun", qty: 1 },
+    { sku: "tea", qty: 1 },
+  ]);
+  await w.post(
+    1,
+    { op: "create", collection: "orders", id: "c" },
+    { space: "h:slow", writer: "x" },
+  );
+  await w.settle();
+  await w.quarantine("h:slow", true);
+  await ana.db.space("h:slow").orders.create({});
+  await ana.s.orders.update("a", ({ lines }) => void (lines[0].qty = 2));
+  const idOf = (sku) => bo.s.lines.list({ where: { sku } })[0].id;
+  await bo.s.lines.delete(idOf("bun"));
+  await bo.s.lines.create({ order_id: "b", sku: "bun", qty: 70 });
+  await bo.s.lines.update(idOf("tea"), { order_id: "b" });
+  await bo.s.orders.create({ id: "after" });
+  await new Promise((resolve) => ana.s.orders.watchOne("after", (order) => order && resolve()));
+  const { lines } = ana.s.orders.get("b");
+  assert.equal(lines.find(({ sku }) => sku === "bun").qty, 70, `b shows ${show(lines)}`);
+});

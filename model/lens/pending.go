@@ -47,7 +47,7 @@ func (t *Translator) FollowItems(op *Op, from *Origin, stored *Record, src Space
 			if held.get(id) != nil || shown.get(id) != nil || same(was, is) {
 				continue
 			}
-			found, ok := t.findItem(src, missingItem{op.ID, id, s, rows, from.Seen})
+			found, ok := t.findItem(src, missingItem{op.ID, id, s, rows, from.Seen, was})
 			if !ok {
 				continue
 			}
@@ -72,6 +72,7 @@ type missingItem struct {
 	record, id string
 	slot, rows *slot
 	since      uint64
+	item       any // as it was then
 }
 
 // A foundItem is one of the items of a record.
@@ -104,9 +105,12 @@ func (t *Translator) findItem(src Space, m missingItem) (_ foundItem, ok bool) {
 		isOneEdit := slices.ContainsFunc(came, func(position uint64) bool { return slices.Contains(left, position) })
 		items := t.itemsIn(holder, r.Cells, m.slot, m.rows)
 		for i := 0; items != nil && i < len(items.ids); i++ {
-			if id := items.ids[i]; (id == m.id || id == m.id+"@"+m.record) && (givesIDs || isOneEdit) {
+			// Even then, that edit may have moved some other item. So a chosen id counts only if the content is the same too.
+			id := items.ids[i]
+			isSame := id == m.id && (givesIDs || same(items.get(id), m.item))
+			if (isSame || id == m.id+"@"+m.record) && (givesIDs || isOneEdit) {
 				byID = append(byID, foundItem{holder, id, items})
-			} else if !m.slot.def.Type.Keyed && isOneEdit && !strings.HasPrefix(id, holder+"~") && resembles(items.get(id)) {
+			} else if givesIDs && !m.slot.def.Type.Keyed && isOneEdit && !strings.HasPrefix(id, holder+"~") && resembles(items.get(id)) {
 				alike = append(alike, foundItem{holder, id, items})
 			}
 		}

@@ -284,7 +284,7 @@ export class Conflicts {
     // An item that has moved is changed where it is. It comes back only if to have lost it was to lose the conflict.
     const absent: Absent = (item, slot, from, to) => {
       if (ops[0]?.sets[0].slot !== slot) ops.length = 0; // it has begun again, in a slot that has ids
-      const missing = { record: id, slot, id: item, since: lost.position - 1 };
+      const missing = { record: id, slot, id: item, since: lost.position - 1, copies: [from, to] };
       const place = shownIn && findItem(reader, holders, missing);
       if (!place) return !from;
       if (!from && side === "won") return false;

@@ -69,11 +69,15 @@ async function sync(...clerks: Clerk[]) {
 }
 
 /** Starts a node with a bun in the first of three orders, and a clerk of each version, who is offline. */
-async function shop(...versions: number[]) {
+const shop = (...versions: number[]) => openShop(false, versions);
+
+/** If lines are numbered, an old app gives those of each order the ids "1", "2" and so on. */
+async function openShop(isNumbered: boolean, versions: number[]) {
   const dir = scratchDir();
+  const [id, key] = isNumbered ? ["id: string, ", ""] : ["", ", key: sku"];
   [
-    "{create: orders, fields: {lines: {type: array, of: {sku: string, qty: int}}}}",
-    "{extract: orders.lines, into: lines, parent: order, key: sku}",
+    `{create: orders, fields: {lines: {type: array, of: {${id}sku: string, qty: int}}}}`,
+    `{extract: orders.lines, into: lines, parent: order${key}}`,
   ].forEach((steps, i) => {
     writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${steps}]}`);
   });
@@ -83,7 +87,11 @@ async function shop(...versions: number[]) {
     new Clerk((await launch(n, { schema: generate(n, dir), url: cluster.url })).db);
   const [office, ...clerks] = await Promise.all([1, ...versions].map(hire));
   for (const id of ["a", "b", "c"]) await office.space.orders.create({ id, lines: [] });
-  await office.add("bun");
+  if (isNumbered) {
+    const numbered = (...skus: string[]) => skus.map((sku, i) => ({ id: `${i + 1}`, sku, qty: 1 }));
+    await office.space.orders.update("a", { lines: numbered("bun", "tea") });
+    await office.space.orders.update("b", { lines: numbered("jam") });
+  } else await office.add("bun");
   await sync(office, ...clerks);
   const settle = () => sync(...clerks, ...clerks, office);
   /** Returns the lines as they are once a clerk has kept a side of a conflict. */
@@ -255,3 +263,57 @@ test("a pending change to an item that has moved away and back shows once", asyn
   await new Promise((resolve) => ana.space.orders.watchOne("after", (it) => it && resolve(it)));
   expect(ana.shown()).toBe("2 bun in a");
 });
+
+test.each([
+  [1, { qty: 3 }, "1 jam in b, 1 tea in b"],
+  [2, { qty: 3 }, "1 jam in b, 1 tea in b"],
+  [1, undefined, "2 bun in a, 1 jam in b, 1 tea in b"],
+  [2, undefined, "2 bun in a, 1 jam in b, 1 tea in b"],
+])(
+  "version %d keeps what lost to %j, and spares another record's item with that id",
+  async (n, change, want) => {
+    const { clerks, keep } = await openShop(true, [n, 2]);
+    const [ana, bo] = clerks;
+    await ana.change("bun", { qty: 2 });
+    await bo.change("bun", change);
+    if (change) await bo.change("bun");
+    await bo.change("tea", { order: "b" });
+    await sync(ana, bo);
+    expect(await keep(ana, "lost", 0)).toBe(want);
+  },
+);
+
+test.each([
+  [1, "b", "2 bun in b"],
+  [2, "b", "2 bun in b"],
+  [1, "c", "2 bun in c"],
+  [2, "c", "2 bun in c"],
+])(
+  "version %d keeps a side where an item with a chosen id has gone: %s",
+  async (n, order, want) => {
+    const { clerks, keep } = await openShop(true, [n, 2]);
+    const [ana, bo] = clerks;
+    await ana.change("bun", { qty: 2 });
+    await bo.change("bun", { qty: 3 });
+    await sync(ana, bo);
+    await bo.change("bun", { order });
+    expect(await keep(ana, "lost")).toBe(`${want}, 1 jam in b, 1 tea in a`);
+  },
+);
+
+test.each([1, 2])(
+  "version %d shows no pending change on another record's item with that id",
+  async (n) => {
+    const { clerks, block } = await openShop(true, [n, 2]);
+    const [ana, bo] = clerks;
+    await block(ana);
+    await ana.change("bun", { qty: 2 });
+    await bo.change("bun");
+    await bo.change("tea", { order: "b" });
+    await bo.space.orders.create({ id: "after" });
+    await sync(bo);
+    ana.db.connect();
+    await new Promise((resolve) => ana.space.orders.watchOne("after", (it) => it && resolve(it)));
+    expect(ana.shown()).toBe("2 bun in a, 1 jam in b, 1 tea in b");
+  },
+);

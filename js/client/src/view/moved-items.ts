@@ -23,11 +23,13 @@ interface Missing {
   since: number;
   /** As it was then. */
   item?: Value;
+  /** What it is known to have held. */
+  copies: (Value | undefined)[];
 }
 
 /** Returns the one record that has since been given an item, with its items and the index of that one. */
 export function findItem(reader: Translator, holders: Holders, missing: Missing) {
-  const { record, slot, id, item } = missing;
+  const { record, slot, id, item, copies } = missing;
   // An id that has the record's in it is surely that item's.
   const since = id.startsWith(`${record}~`) && !item ? 0 : missing.since;
   const rows = reader.rowsSlot(slot)!;
@@ -42,6 +44,7 @@ export function findItem(reader: Translator, holders: Holders, missing: Missing)
   // An item that is written alone gets an id from its key, or else from its content.
   const resembles = (other: Value) =>
     !!item &&
+    givesIds &&
     itemsIn(reader, record, rewrite(reader, [], { slot, value: [other] }), slot, rows)?.has(id);
   const found = [...holders.ids()].flatMap((holder) => {
     const cells = holder === record ? [] : holders.cells(holder);
@@ -51,7 +54,9 @@ export function findItem(reader: Translator, holders: Holders, missing: Missing)
     // In both cases, one edit must have written both arrays.
     const isOneEdit = came.some((position) => left.includes(position));
     return items.flatMap(([other, value], index) => {
-      const hasId = (other === id || other === `${id}@${record}`) && (givesIds || isOneEdit);
+      // Even then, that edit may have moved some other item. So a chosen id counts only if the content is the same too.
+      const isSame = other === id && (givesIds || copies.some((copy) => equal(copy, value)));
+      const hasId = (isSame || other === `${id}@${record}`) && (givesIds || isOneEdit);
       const isAlike = !hasIds && isOneEdit && !other.startsWith(`${holder}~`) && resembles(value);
       return hasId || isAlike ? { holder, items: items.map(([, each]) => each), index, hasId } : [];
     });
@@ -107,7 +112,8 @@ export function relocate(
       }
       if (held.has(id) || equal(item, ours.get(id))) continue;
       if (itemsIn(reader, op.id, holders.cells(op.id), slot, rows)?.has(id)) continue; // a pending edit has added it
-      const found = findItem(reader, holders, { record: op.id, slot, id, since, item });
+      const missing = { record: op.id, slot, id, since, item, copies: [item] };
+      const found = findItem(reader, holders, missing);
       if (!found) continue;
       emit(changeFound(found, op.table, slot, item, ours.get(id)));
       for (const items of [base, ours]) items.delete(id);
