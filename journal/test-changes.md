@@ -868,6 +868,7 @@ The fix for [a new child that went from an old copy of its parent](bugs/forwarde
 ## The size guard after the fixes to conflicts over items
 
 The core may now take 141,000 bytes, which is weaker. [Keeping a side item by item](bugs/keep-removes-a-colleagues-item.md) and [following a moved item](bugs/pending-change-doubles-a-moved-item.md) took it, with other fixes, to 140,472.
+It may now take 142,000, since [a check of a moved item's content](bugs/keep-changes-an-item-with-the-same-id.md) and other fixes took it to 141,040.
 A second reader measured about 140,700 bytes after later fixes, and found that only the limit has changed. It is the next 1,000 above the size, and is accepted as a cost of those fixes. The target of 60,000 is still missed.
 ## A second reading of the changes for namesakes, sums and the lenses' comparison
 

@@ -9,4 +9,4 @@
 
 **Test.** In `js/client/test/items.test.ts`, the tests that end with "with that id". In Go, `TestAPendingChangeDoesNotShowOnAnotherItemWithItsID`.
 
-**Cost.** Such an item is [not recognised](moved-item-is-not-recognised.md) if it has been changed as well as moved. Two items with the same id and the same content can still be confused.
+**Cost.** Such an item is [not recognised](moved-item-is-not-recognised.md) if it has been changed as well as moved. Two items with the same id and the same content can still be confused. The limit on the size of the SDK's core rises to 142,000 bytes.
