@@ -812,7 +812,7 @@ The reference is now given a catalog's former lenses, and calls `threeway.Amend`
 | The core may take 137,000 bytes | **Weaker, and it stands.** It is the cost of a fix for a wrong answer, and the test is otherwise the same |
 | The reference calls `threeway.Amend` | **Weaker, and it stands.** Neither the reference nor TypeScript, which follows the same code, checks that function independently. The random races against a right lens do: they fail if it does nothing, or drops either kind of doubt. But they excuse any result that has a conflict, so they pass if it doubts every change that it amends or never gives other ids, and they [missed a bug](bugs/amend-misses-an-item-that-came-back.md) |
 
-Half of the histories of `lenstest.PipesHistory` now have [two lenses](bugs/two-amendments-send-a-change-to-another-item.md), which changes what each seed does, and the last amendment comes one edit sooner. The reference plays 60 of them where it had played 30. TypeScript plays as many as before, so fewer with one lens. This has not had a second reader.
+Half of the histories of `lenstest.PipesHistory` now have [two lenses](bugs/two-amendments-send-a-change-to-another-item.md), which changes what each seed does, and the last amendment comes one edit sooner. The reference plays 60 of them where it had played 30. TypeScript plays as many as before, so fewer with one lens.
 
 ## Devices make namesakes in the run of restores
 
@@ -913,3 +913,20 @@ The tests that replace it check the server and each client apart. None joins a r
 `TestAnEditToALostRecordStaysOffAnEarlierOneWhoseCreateWasNotAcknowledged` was replaced by `TestASuccessorStaysApartFromAnEarlierRecordWhoseCreateWasNotAcknowledged`, whose edit has the flag that [the fix](bugs/unacknowledged-create-takes-a-namesakes-edits.md) has clients set.
 The old test, run unchanged, still fails. It has to, since its ops are also those of an ordinary race, whose edit must be applied. So the new test is not of the same input, and the fix holds only for edits that carry the flag.
 A second reader accepts it: it demands the rejection's code in both orders, each client has a test that it sets the flag, and the old test's story passes with real devices. What remains is [a known issue](bugs/successor-of-a-forgotten-record.md).
+
+## A second reading of rewritten writes, namesakes, authors and pipes
+
+| Change | Finding |
+|---|---|
+| The checker lets a server take rejected changes out of a write | **It could excuse a lost change, and has been tightened.** See below |
+| The run of restores allows `id_taken` for a device's own job only after the second create | Stricter, by reading. It adds one condition, which is false if there is no second create. It still lets either create be the rejected one, and does not ask whether the restore undid the first job's move |
+| The reference demands the conflict of an item's author in more cases | Stricter on the whole, and 400 races pass. By reading, it is **weaker** in three corners. It no longer demands that conflict if the write meets over eight cells, or if the loser is only the `with` of the rival. And it allows one between two writers who both reorder the items |
+| Half of `PipesHistory` has two lenses | As strict for the reference, which still plays about 30 histories with one lens, and passes. **Weaker** for TypeScript, which plays half as many of those. The forced amendment is now asked for before each of the last three edits, which amends both lenses |
+
+A rewritten write keeps its own change, since the checker works out both its value and its base. What can go is an earlier change to that piece. The checker looked only at rejected writes. So if a quantity of 7 was rejected, and the device then
+set it to 7 in an applied edit, a server could have put the old quantity back in a later write, unnoticed. A rejected change to another member with the same value would have served too.
+Now the search stops at a form that an applied write of that device gave to the piece, and a member must have the same name. `TestOnlyARejectedChangeMayBeTakenOutOfAWrite` has the first case, and the recorded histories of seeds 9890 and 9892 still pass.
+This tightening has not had a second reader.
+
+The checker still does not ask whether the record lacked the piece, or whether the author had heard of the rejection. So it would miss a server that takes out a rejected value which somebody else has since written, or has applied again.
+`TestAnItemComesAlongWithoutTheRejectedChangesToIt` does not have that case either.

@@ -180,7 +180,7 @@ func (r *replay) loggedAsWritten(p *place, made, logged []reference.Op) bool {
 			if i < len(logged.Sets) && logged.Sets[i].Base == nil && p.Launch != 0 && !r.versions.latest().UsesBase(set.Slot, made.OnTop, at) {
 				made.Sets[i].Base = nil
 			} else if i < len(logged.Sets) && made.OnTop && !reflect.DeepEqual(set, logged.Sets[i]) &&
-				reference.IsWithoutRejected(set, logged.Sets[i], r.rejectedWrites(p, made.Key, set)) {
+				reference.IsWithoutRejected(set, logged.Sets[i], r.pastWrites(p, made.Key, set)) {
 				made.Sets[i] = logged.Sets[i]
 			}
 		}
@@ -188,24 +188,26 @@ func (r *replay) loggedAsWritten(p *place, made, logged []reference.Op) bool {
 	})
 }
 
-// rejectedWrites returns the rejected writes that an edit's author had made before it, in any space, to a record and to the slot of a set.
-func (r *replay) rejectedWrites(p *place, record reference.Key, like reference.Set) (sets []reference.Set) {
-	var rejected []*edit
+// pastWrites returns the decided writes that an edit's author had made before it, in any space, to a record and to the slot of a set.
+func (r *replay) pastWrites(p *place, record reference.Key, like reference.Set) (sets []reference.PastSet) {
+	var past []*edit
+	isRejected := func(e *edit) bool {
+		return e.place != nil && !e.place.applied() || e.verdict != nil && e.verdict.Code != ""
+	}
 	order := func(a, b *edit) int { return cmp.Or(cmp.Compare(a.part, b.part), cmp.Compare(a.Start, b.Start)) }
 	for _, author := range r.authors {
 		for _, e := range author.edits {
-			isRejected := e.place != nil && !e.place.applied() || e.verdict != nil && e.verdict.Code != ""
-			if isRejected && e.Author == p.Author && order(e, p.edit) <= 0 {
-				rejected = append(rejected, e)
+			if (e.place != nil || isRejected(e)) && e != p.edit && e.Author == p.Author && order(e, p.edit) <= 0 {
+				past = append(past, e)
 			}
 		}
 	}
-	slices.SortStableFunc(rejected, order)
-	for _, e := range rejected {
+	slices.SortStableFunc(past, order)
+	for _, e := range past {
 		ops, _ := r.resolve(e.Version, e.Ops) // an invalid edit has none
 		for _, op := range ops {
 			if at := slices.IndexFunc(op.Sets, func(set reference.Set) bool { return set.Slot == like.Slot }); at >= 0 && op.Key == record {
-				sets = append(sets, op.Sets[at])
+				sets = append(sets, reference.PastSet{Set: op.Sets[at], IsRejected: isRejected(e)})
 			}
 		}
 	}

@@ -8,20 +8,31 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/threeway"
 )
 
+// A PastSet is an earlier write that has its verdict.
+type PastSet struct {
+	Set
+	IsRejected bool
+}
+
 // IsWithoutRejected reports whether a logged set is a made one from which a server has taken rejected changes, as section 8.9 lets it.
-// The rejected sets are earlier ones of the same device, record and slot, oldest first.
-func IsWithoutRejected(made, logged Set, rejected []Set) bool {
+// The past sets are of the same device, record and slot, oldest first. A form that an applied one has given to a piece must stay.
+func IsWithoutRejected(made, logged Set, past []PastSet) bool {
 	if made.Base == nil || logged.Base == nil || made.Slot != logged.Slot {
 		return false
 	}
 	base, ours := shallow(*made.Base), shallow(made.Value)
 	for _, c := range changedPieces(made) {
 		form := c.was
-		for _, set := range slices.Backward(rejected) {
-			earlier := changedPieces(set)
-			at := slices.IndexFunc(earlier, func(e pieceChange) bool { return reflect.DeepEqual(e.is, form) })
+		for _, set := range slices.Backward(past) {
+			earlier := changedPieces(set.Set)
+			at := slices.IndexFunc(earlier, func(e pieceChange) bool {
+				_, isMember := e.to.(string)
+				return (!isMember || e.to == c.to) && reflect.DeepEqual(e.is, form)
+			})
 			if at < 0 {
 				continue
+			} else if !set.IsRejected {
+				break
 			}
 			form = earlier[at].was
 			is, _ := threeway.Changes(c.was, form, c.is)
