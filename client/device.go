@@ -201,6 +201,8 @@ func (c *Client) recognise(change *wire.Change) {
 		c.saveEdit(e)
 		if applied[i] {
 			c.decide(e, nil, change.Position+i)
+		} else if !forwarded[i] {
+			c.noteUnmade(e)
 		}
 	}
 }

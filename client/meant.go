@@ -162,22 +162,54 @@ func (c *Client) namedParents(e *Edit, op *lens.Op) (parents []namedKey) {
 // names tell. A create of a new record changes whichever has the id, as it will on the server, unless a restore has brought that back.
 func (e *Edit) isFor(op *lens.Op, o *overlay) bool {
 	s := e.client.space(o.space)
+	isMeant := func(n namedKey) bool {
+		return s.isMeant(o.Record(n.Table, n.ID), n.Named, op.Meant) || e.fallsTo(n, op, o)
+	}
 	isAnother := func(parent namedKey) bool {
-		record := o.Record(parent.Table, parent.ID)
-		return parent.Identity != 0 && record.Status() != lens.Missing && !s.isMeant(record, parent.Named, op.Meant)
+		return parent.Identity != 0 && o.Record(parent.Table, parent.ID).Status() != lens.Missing && !isMeant(parent)
 	}
 	named, record := op.Meant.Record(), o.Record(op.Table, op.ID)
 	switch {
 	case named.Identity != 0 && record.Is(o.space, named.Identity):
 		return true
 	case op.Kind != lens.Create:
-		return named.Identity == 0 || s.isMeant(record, named, op.Meant)
+		return named.Identity == 0 || isMeant(namedKey{keyOf(op), named})
 	case slices.ContainsFunc(e.client.namedParents(e, op), isAnother):
 		return false
 	case named.Identity == 0 || record.Status() == lens.Missing:
 		return true
 	}
 	return (named.New || record.TakesCreate(op.Meant)) && !s.isBack(record, op.Meant)
+}
+
+// noteUnmade tells the later edits which name the creates of a rejected one that those have had no effect.
+func (c *Client) noteUnmade(rejected *Edit) {
+	parts := rejected.rejectedParts()
+	for _, create := range rejected.ops {
+		named := create.Meant.Record()
+		if create.Kind != lens.Create || !named.New || rejected.entry.Parts != nil && parts[wire.Key(keyOf(&create))] == "" {
+			continue
+		}
+		names := func(op lens.Op) bool {
+			return op.ID == create.ID && op.Meant.Record() == named ||
+				slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return op.Meant.Parent(set.Slot) == named })
+		}
+		for _, e := range c.queue {
+			if e.id > rejected.id && !slices.Contains(e.entry.Unmade, named.Identity) && slices.ContainsFunc(e.ops, names) {
+				e.entry.Unmade, c.space(e.Space).overlay = append(e.entry.Unmade, named.Identity), nil
+				c.saveEdit(e)
+			}
+		}
+	}
+}
+
+// fallsTo reports whether an op that was made on a rejected create will reach the record that has the id. It will if
+// the space has had no other, unless the id was taken. After a restore the server goes by identity alone.
+func (e *Edit) fallsTo(n namedKey, op *lens.Op, o *overlay) bool {
+	record := o.Record(n.Table, n.ID)
+	return slices.Contains(e.entry.Unmade, n.Identity) && !e.isFromBefore() && !o.elsewhere[n.Key] &&
+		record.Status() != lens.Missing && record.Arrived == 0 && record.Remade != lens.Successor &&
+		!slices.Contains(slices.Collect(op.Follows.All), lens.Uncreated(e.Space, n.Table, n.ID))
 }
 
 // isMeant reports whether a name of an op may stand for a record. A record keeps only so many aliases, so the author's own create

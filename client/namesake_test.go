@@ -202,3 +202,35 @@ func TestAfterARestoreAPendingEditStaysOffANamesakeInAnotherSpace(t *testing.T) 
 		r.expect(space, "title", want)
 	}
 }
+
+// Ana's create is in an edit that is rejected for another of its ops, so the server gives her later edits to the office's record.
+func TestAPendingEditShowsOnAColleaguesRecordIfItsOwnCreateIsRejected(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew)
+	anas := r.ana.Space(northCrew)
+	r.ana.Disconnect()
+	create := must.Get(anas.Edit(
+		lens.NamedOp{Op: "create", Collection: inspections, ID: "j", Set: fields{"title": "First"}},
+		lens.NamedOp{Op: "update", Collection: inspections, ID: "missing", Set: fields{"title": "None"}},
+	))
+	release := r.block("north:blocked")
+	must.Get(anas.Update(inspections, "j", fields{"title": "Ana's"}))
+	must.Get(anas.Create("photos", "p", fields{"job": "j"}))
+	r.ana.Connect()
+	if verdict := must.Get(create.Wait(r.ctx)); verdict.Code != lens.RecordMissing {
+		t.Fatalf("the create's verdict is %v", verdict)
+	}
+	must.Get(r.office.Space(northCrew).Create(inspections, "j", fields{"title": "The office's"}))
+	r.hear(northCrew)
+	check := func() {
+		t.Helper()
+		r.shows(anas, "j", "title", "Ana's")
+		if photos := anas.List("photos"); len(photos) != 1 {
+			t.Errorf("the photos are %v", photos)
+		}
+	}
+	check()
+	release()
+	r.sync(r.ana)
+	check()
+}

@@ -85,6 +85,8 @@ type entry struct {
 	Resent bool `json:"resent,omitempty"`
 	// Erased has the records of its ops that have been erased. Those ops are still sent, but shown nowhere.
 	Erased []replica.Key `json:"erased,omitempty"`
+	// Unmade has the identities of the rejected creates that its ops name.
+	Unmade []uint64 `json:"unmade,omitempty"`
 	// Read is how far the device had read the edit's space when it left that, if this was its last pending edit there.
 	Read *place `json:"read,omitempty"`
 	// Saw names some of the writes that its author had seen: see sight.go.
@@ -343,6 +345,7 @@ func (c *Client) decide(e *Edit, rejection *wire.Rejection, through uint64) {
 	if rejection != nil {
 		e.entry.Verdict, e.entry.Parts = &Verdict{rejection.Code, rejection.Reason}, rejection.Parts
 		c.noteTaken(e)
+		c.noteUnmade(e)
 		c.noteUncreated(e, rejection.Taken)
 		codes := e.rejectedParts()
 		c.redact(e, func(op *lens.Op, _ lens.Set) bool { // the server keeps its ops on other records

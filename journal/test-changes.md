@@ -930,3 +930,7 @@ This tightening has not had a second reader.
 
 The checker still does not ask whether the record lacked the piece, or whether the author had heard of the rejection. So it would miss a server that takes out a rejected value which somebody else has since written, or has applied again.
 `TestAnItemComesAlongWithoutTheRejectedChangesToIt` does not have that case either.
+## An edit on a rejected create now shows at once
+
+"an edit on a rejected create is pending until it shows on a colleague's job" in `js/client/test/restores.test.ts` expected the edit to be hidden, which was [a bug](bugs/edit-is-hidden-after-its-create-is-rejected.md).
+The colleague's job in that test has now taken the id of one that left, so the edit is still hidden, and the assertions are unchanged. This change has had no second reader.

@@ -5,8 +5,10 @@ A colleague created a job with that id. The device showed that job without its o
 
 **Cause.** The change names the identity of its author's create. That create never reached the colleague's job, so the device takes the job for a namesake, although the server does not. This is read from the run and the code, and was not traced step by step.
 
-**Fix.** None yet, and none has been built. As for [a forbidden retry](forbidden-retry-is-hidden.md), both clients would have to know that the create which an edit names has been rejected, or does not show.
+**Fix.** When the log refuses a create, or a verdict rejects it, both clients note its identity on the later edits that name it. Those then show on the record that has the id, and their new children show below it.
+They stay hidden if the create was rejected as `id_taken`, or after a restore, since the server then goes by identity. They also stay hidden on a record that has moved in or has taken the id of another, since the device cannot tell whether the server will give them to that one.
+We first tried this without the note, for every create that is no longer pending. That put the edits to an applied create on a namesake in the existing tests.
 
-**Test.** "a change shows on a colleague's job, if the author's create of it is rejected" in `js/client/test/restores.test.ts` is expected to fail. The Go client has no such test.
+**Test.** "a change shows on a colleague's job, if the author's create of it is rejected" in `js/client/test/restores.test.ts`, and `TestAPendingEditShowsOnAColleaguesRecordIfItsOwnCreateIsRejected` in `client/namesake_test.go`.
 
-**Cost.** None.
+**Cost.** A queued edit has an optional note, which older code ignores. A rejected create costs a search of the queue.

@@ -8,7 +8,7 @@ import { CREATE, ERASE, makeDiff, MAX_OPS, NOBODY, PURGE, SEQ_SPAN } from "../sr
 import { meant, readBefore, REFUSE, Translator, UPDATE } from "../src/lens/index.js";
 import { applyDiff, disputes } from "../src/lens/index.js";
 import type { Bundle, Code, Fields, Op, OpKind } from "../src/lens/index.js";
-import { naming, SUCCESSOR } from "../src/lens/meant.js";
+import { asSuccessor, naming, SUCCESSOR } from "../src/lens/meant.js";
 import { memory } from "../src/storage/memory.js";
 import { decodeEdit, decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
 import type { Snapshot } from "../src/wire/frames.js";
@@ -1353,7 +1353,7 @@ test("an edit on a rejected create is pending until it shows on a colleague's jo
   await jobs.create({ id: "j" });
   await pass();
   const { verdict } = await jobs.update("j", { name: "Ana's" });
-  await log(op(CREATE, "jobs/j", { name: "Bo's" }));
+  await log(asSuccessor(op(CREATE, "jobs/j", { name: "Bo's" }))); // so the device cannot tell that it gets the edit
   await reject("rule_refused");
   await acceptAhead(1);
   expect([db.pending.length, jobs.get("j").name]).toEqual([1, "Bo's"]);
@@ -1508,21 +1508,19 @@ test.fails("a retry shows on such a job if it had been forbidden", async () => {
   expect(await retriedOnANewJob("forbidden")).toEqual(["Ana's", 1]);
 });
 
-// This is a known issue. The server will give the colleague's job that change.
-test.fails(
-  "a change shows on a colleague's job, if the author's create of it is rejected",
-  async () => {
-    const { jobs, op, log, reject } = await world(inline(PHOTOS));
-    await log(op(CREATE, "jobs/other", {}));
-    await jobs.create({ id: "j" });
-    await pass();
-    await jobs.update("j", { name: "Ana's" });
-    await log(naming(op(CREATE, "jobs/j", {}), [77, true]));
-    await reject("record_missing");
-    await pass();
-    expect(jobs.get("j").name).toBe("Ana's");
-  },
-);
+test("a change shows on a colleague's job, if the author's create of it is rejected", async () => {
+  const { db, jobs, op, log, reject } = await world(inline(PHOTOS));
+  const { photos } = db.space(SPACE);
+  await log(op(CREATE, "jobs/other", {}));
+  await jobs.create({ id: "j" });
+  await pass();
+  await jobs.update("j", { name: "Ana's" });
+  await photos.create({ job: "j" });
+  await log(naming(op(CREATE, "jobs/j", {}), [77, true]));
+  await reject("record_missing");
+  await pass();
+  expect([jobs.get("j").name, photos.list().length]).toEqual(["Ana's", 1]);
+});
 
 /** Ana creates a job, and so do 33 colleagues, one of them before her. */
 async function crowdedJob(meanwhile: (w: Awaited<ReturnType<typeof world>>) => unknown) {

@@ -4,7 +4,7 @@
 //
 // A restore can also make the server forget the rejection. So the earlier edits get an entry of their own, which names the record.
 
-import { CREATE, MAX_FOLLOWS, SEQ_SPAN, type Follows, type Op } from "../lens/index.js";
+import { CREATE, MAX_FOLLOWS, meant, SEQ_SPAN, type Follows, type Op } from "../lens/index.js";
 import { encodeUtf8 } from "../platform.js";
 import { hashText } from "../store/chunk.js";
 import { device, DISMISSED, QUEUE, REJECTED } from "../store/layout.js";
@@ -44,17 +44,32 @@ export function withHeard({ rows, name, lenses }: SpaceView, ops: readonly Op[])
   });
 }
 
+/** Stands for a launch in what an op follows, if the create of an id that it was made on has found that taken. */
+export const uncreatedMark = (id: string) => 1 + checksum(encodeUtf8(id));
+
 /** Has the edits that were made on top of a rejected one say that it has failed to create a record. */
 export function noteUncreated(tx: Transaction, rejected: string, { table, id }: Key): void {
   const { space, user, shownUntil = Infinity } = tx.get(QUEUE, rejected)!;
-  const uncreated: Follows = [
-    [1 + checksum(encodeUtf8(id)), table + tagOf(space) * SEQ_SPAN, false],
-  ];
+  const uncreated: Follows = [[uncreatedMark(id), table + tagOf(space) * SEQ_SPAN, false]];
   const noted = (op: Op) =>
     op.id === id || op.sets.some(({ value }) => value === id) ? following(op, uncreated) : op;
   for (const [key, edit] of mentioning(tx, [id])) {
     if (key > rejected && edit.space === space && edit.user === user && edit.seen < shownUntil)
       tx.put(QUEUE, key, { ...edit, ops: edit.ops.map(noted) });
+  }
+}
+
+/** Tells the later edits which name the creates among some rejected ops that those have had no effect. */
+export function noteUnmade(tx: Transaction, rejected: string, ops: readonly Op[] = []): void {
+  for (const create of ops) {
+    const [identity, isNew] = meant(create);
+    if (create.kind !== CREATE || !isNew) continue;
+    for (const [key, edit] of mentioning(tx, [create.id])) {
+      const { unmade = [] } = edit;
+      const names = edit.ops.some((op) => op.meant?.some(([, each]) => each === identity));
+      if (key > rejected && names && !unmade.includes(identity))
+        tx.put(QUEUE, key, { ...edit, unmade: [...unmade, identity] });
+    }
   }
 }
 

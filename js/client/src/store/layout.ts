@@ -91,6 +91,8 @@ export interface QueuedEdit extends WrittenEdit {
   ended?: string[];
   /** The indexes of the ops whose records have been erased. They are still sent, but shown nowhere. */
   erased?: number[];
+  /** The identities of the rejected creates that its ops name. */
+  unmade?: number[];
   /** It was set aside and has been sent again, so the server may have skipped its number. */
   resent?: boolean;
   /** By space, the indexes of the ops that are shown on records which have arrived there. */

@@ -1,6 +1,7 @@
 // What a space's feed does to the store: changes are applied as the server applied them, and
 // snapshots replace what was there. Both say which queued edits the server's cells now hold.
 
+import { noteUnmade } from "../edit/heard.js";
 import { entry, extended } from "../data.js";
 import { ERASE, FORWARD, PURGE, REFUSE, SEQ_SPAN, ticketOf } from "../lens/index.js";
 import type { Conflict, Op, Slot, StoredRecord, Translator } from "../lens/index.js";
@@ -168,7 +169,10 @@ function absorbChange(tx: Transaction, change: Change, by: Speaker): void {
     if (via) tx.put(QUEUE, key, { ...forwarded(edit, space, body), passed: true });
     else if (kind === FORWARD) tx.put(QUEUE, key, absorbed(forwarded(edit, space, body), true));
     else if (kind !== REFUSE) tx.delete(QUEUE, key);
-    else tx.put(QUEUE, key, { ...refused(edit), shownUntil: change.position + edit.seq - first });
+    else {
+      tx.put(QUEUE, key, { ...refused(edit), shownUntil: change.position + edit.seq - first });
+      noteUnmade(tx, key, edit.ops);
+    }
   }
 }
 

@@ -1,10 +1,10 @@
 // The queue on its way to the server as pushes, and what their Verdicts do to it.
 
 import { opsUnheard } from "../edit/brought.js";
-import { noteUncreated } from "../edit/heard.js";
+import { noteUncreated, noteUnmade } from "../edit/heard.js";
 import { byId, type Translator } from "../lens/index.js";
 import { checkGap } from "../store/applied.js";
-import { device, QUEUE, type QueuedEdit } from "../store/layout.js";
+import { device, QUEUE, REJECTED, type QueuedEdit } from "../store/layout.js";
 import {
   acknowledge,
   isPending,
@@ -356,5 +356,6 @@ export function applyOutcome(tx: Transaction, run: SentRun, outcome: Outcome): v
     else if (rejection?.parts) rejectParts(tx, key, rejection, outcome.through);
     else if (rejection) reject(tx, key, rejection);
     else acknowledge(tx, key, outcome.through);
+    if (rejection) noteUnmade(tx, key, tx.get(REJECTED, key)?.ops);
   }
 }

@@ -9,6 +9,7 @@
 // the cells are decoded to make the document and then dropped.
 
 import { entry, equal, freeze, valueAt } from "../data.js";
+import { uncreatedMark } from "../edit/heard.js";
 import { MAX_ANCESTORS } from "../lens/family.js";
 import { atCursor, CREATE, MAX_OPS, meant, NOBODY, PURGE, readBefore } from "../lens/index.js";
 import { SEQ_SPAN, text, UPDATE, visible, writersOf } from "../lens/index.js";
@@ -83,6 +84,8 @@ export interface Layer {
   identities?: readonly number[];
   /** Some of its records may have moved to another space. */
   moving?: boolean;
+  /** The identities of the rejected creates that its ops name. */
+  unmade?: readonly number[];
 }
 
 /** Hears which documents of a collection may have changed. Without an id, any of them may have. */
@@ -699,9 +702,23 @@ export class SpaceView implements Source {
     if (!identity || isRecord(this.name, record, identity)) return true;
     // A record keeps only so many aliases, so the author's own create may be among those that it has forgotten.
     const mayBe = isNew
-      ? isCrowded(record) && (!!slot || op.kind !== CREATE)
+      ? (!!slot || op.kind !== CREATE) && (isCrowded(record) || this.fallsTo(record, op, slot))
       : mayBeRemade(record, op);
     return mayBe && !this.isBack(record, op);
+  }
+
+  /**
+   * Reports whether an op that was made on a rejected create will reach the record that has the id. It will if
+   * the space has had no other, unless the id was taken. After a restore the server goes by identity alone.
+   */
+  private fallsTo(record: StoredRecord, op: Op, slot?: Slot): boolean {
+    if (!record.born || isNewcomer(record) || readBefore(op) !== undefined) return false;
+    const id = slot ? text({ cells: op.sets }, slot) : op.id;
+    const layers = [...(this.layersOf(op.table, op.id)?.keys() ?? [])];
+    return (
+      !op.follows?.some(([launch]) => launch === uncreatedMark(id)) &&
+      layers.some(({ unmade }) => unmade?.includes(meant(op, slot)[0]))
+    );
   }
 
   /** Reports whether a restore has brought back a record that the author of an op had seen leave. */

@@ -216,6 +216,7 @@ export class Views {
       if (shown) {
         const { moving, gone } = shown.layer;
         if (shown.waits && !edit.waits) return false;
+        if (shown.layer.unmade?.length !== edit.unmade?.length) return false;
         return !moving === !(edit.away || edit.left) && gone?.length === edit.gone?.length;
       }
       if (key <= this.lastKey || this.unsaved.size > 0) return false;
@@ -278,6 +279,7 @@ export class Views {
       | "erased"
       | "waits"
       | "loose"
+      | "unmade"
     >,
     indexes?: readonly number[],
   ): Shown {
@@ -286,6 +288,7 @@ export class Views {
     const shown = (indexes ?? (erased && [...ops.keys()]))?.filter((i) => !erased?.includes(i));
     const layer = view.addLayer(edit.version, shown?.map((i) => ops[i]) ?? ops, edit.seen, edit);
     layer.moving = edit.away || edit.left;
+    layer.unmade = edit.unmade;
     return { view, layer, waits: edit.waits };
   }
 }
