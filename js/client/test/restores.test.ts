@@ -1508,18 +1508,29 @@ test.fails("a retry shows on such a job if it had been forbidden", async () => {
   expect(await retriedOnANewJob("forbidden")).toEqual(["Ana's", 1]);
 });
 
-test("a change shows on a colleague's job, if the author's create of it is rejected", async () => {
-  const { db, jobs, op, log, reject } = await world(inline(PHOTOS));
+/** Ana creates a job, changes it and gives it a photo. Her create is rejected, and a colleague has made a job with that id. */
+async function shownOnAColleaguesJob(news: "verdict" | "log", made = (op: Op) => op) {
+  const { db, jobs, op, log, reject, refuse } = await world(inline(PHOTOS));
   const { photos } = db.space(SPACE);
   await log(op(CREATE, "jobs/other", {}));
   await jobs.create({ id: "j" });
   await pass();
   await jobs.update("j", { name: "Ana's" });
   await photos.create({ job: "j" });
-  await log(naming(op(CREATE, "jobs/j", {}), [77, true]));
-  await reject("record_missing");
+  await log(made(naming(op(CREATE, "jobs/j", {}), [77, true])));
+  await (news === "log" ? refuse() : reject("record_missing"));
   await pass();
-  expect([jobs.get("j").name, photos.list().length]).toEqual(["Ana's", 1]);
+  return [jobs.get("j").name, photos.list().length];
+}
+
+test.each(["verdict", "log"] as const)(
+  "a change shows on a colleague's job, if the author's create of it is rejected: by the %s",
+  async (news) => expect(await shownOnAColleaguesJob(news)).toEqual(["Ana's", 1]),
+);
+
+// This is a known issue. If the other had left before Ana's create, the server will give the colleague's job that change.
+test.fails("it shows there too if that job has taken the id of another", async () => {
+  expect(await shownOnAColleaguesJob("verdict", asSuccessor)).toEqual(["Ana's", 1]);
 });
 
 /** Ana creates a job, and so do 33 colleagues, one of them before her. */
