@@ -208,7 +208,7 @@ func (c *Client) noteUnmade(rejected *Edit) {
 func (e *Edit) fallsTo(n namedKey, op *lens.Op, o *overlay) bool {
 	record := o.Record(n.Table, n.ID)
 	return slices.Contains(e.entry.Unmade, n.Identity) && !e.isFromBefore() && !o.elsewhere[n.Key] &&
-		record.Status() != lens.Missing && record.Arrived == 0 && record.Remade != lens.Successor &&
+		(record == nil || record.Arrived == 0 && record.Remade != lens.Successor) &&
 		!slices.Contains(slices.Collect(op.Follows.All), lens.Uncreated(e.Space, n.Table, n.ID))
 }
 

@@ -220,6 +220,8 @@ func TestAPendingEditShowsOnAColleaguesRecordIfItsOwnCreateIsRejected(t *testing
 	if verdict := must.Get(create.Wait(r.ctx)); verdict.Code != lens.RecordMissing {
 		t.Fatalf("the create's verdict is %v", verdict)
 	}
+	must.Get(anas.Create(inspections, "j", fields{"mark": "Again"}))
+	r.shows(anas, "j", "title", "Ana's") // as an edit that names no record would
 	must.Get(r.office.Space(northCrew).Create(inspections, "j", fields{"title": "The office's"}))
 	r.hear(northCrew)
 	check := func() {

@@ -712,7 +712,7 @@ export class SpaceView implements Source {
    * the space has had no other, unless the id was taken. After a restore the server goes by identity alone.
    */
   private fallsTo(record: StoredRecord, op: Op, slot?: Slot): boolean {
-    if (!record.born || isNewcomer(record) || readBefore(op) !== undefined) return false;
+    if (isNewcomer(record) || readBefore(op) !== undefined) return false;
     const id = slot ? text({ cells: op.sets }, slot) : op.id;
     const layers = [...(this.layersOf(op.table, op.id)?.keys() ?? [])];
     return (
