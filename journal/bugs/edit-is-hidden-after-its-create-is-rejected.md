@@ -8,7 +8,7 @@ A colleague created a job with that id. The device showed that job without its o
 **Fix.** When the log refuses a create, or a verdict rejects it, both clients note its identity on the later edits that name it. Those then show on the record that has the id, and their new children show below it.
 They stay hidden if the create was rejected as `id_taken`, or after a restore, since the server then goes by identity. They also stay hidden on a record that has moved in or has taken the id of another, since the device cannot tell whether the server will give them to that one.
 We first tried this without the note, for every create that is no longer pending. That put the edits to an applied create on a namesake in the existing tests.
-Seed 9931 then failed P2 and P6 again, in one read: the device had no such record yet, and hid the change on one that it then created anew. So the change is now also kept for a record that is missing, as one that names no record is.
+Seed 9931 then failed P2 and P6 again, in one read: the device had no such record yet, and hid the change on one that it then created anew. So the change is now also kept for a record that is missing, as one that names no record is. That seed then passed.
 
 **Test.** "a change shows on a colleague's job, if the author's create of it is rejected" in `js/client/test/restores.test.ts`, and `TestAPendingEditShowsOnAColleaguesRecordIfItsOwnCreateIsRejected` in `client/namesake_test.go`.
 
