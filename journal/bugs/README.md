@@ -299,6 +299,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A kept edit outlives the erasure of its record if it names another identity](edit-by-another-name-outlives-erasure.md)
 - [Two kinds of edit did not say that they had heard of a rejected create](edit-does-not-say-what-it-had-heard.md)
 - [An edit that is made just after the news of a restore takes in a lost addition](edit-during-download-after-restore.md)
+- [A pending edit is hidden on a colleague's record, if its author's create of that record is rejected](edit-is-hidden-after-its-create-is-rejected.md)
 - [A device hides its pending edit to a record that has been made again after two restores](edit-is-hidden-on-a-record-made-twice.md)
 - [An edit that was applied just before a restore was lost without a word](edit-just-before-restore-is-not-checked.md)
 - [An edit that is made while a rejection is being saved does not say that it rests on that create](edit-made-as-its-create-is-rejected.md)
@@ -750,8 +751,8 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
 - [A write that the server disputes overwrites its field, if more than four others have written that](disputed-write-overwrites-many.md)
-- [A pending edit is hidden on a colleague's record, if its author's create of that record is rejected](edit-is-hidden-after-its-create-is-rejected.md)
 - [An edit that was rejected before its record was made again outlives that record's erasure](edit-kept-before-a-remaking-outlives-erasure.md)
+- [An edit that was made on a rejected create is hidden on a record that has moved in or has reused its id](edit-on-a-rejected-create-is-hidden-on-a-newcomer.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
 - [An erasure is refused for an item that another record with its id has received](erasure-refused-for-a-namesakes-item.md)
 - [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)
