@@ -9,3 +9,6 @@
 **Test.** "a child that is added while a download is being stored is withheld with its parent" in `js/client/test/restores.test.ts`.
 
 **Cost.** None.
+
+**Review.** A second reader made other edits while the download was being stored: a child and a grandchild in one edit and in two, a child of a queued child, a change to a queued child, and a record that is given the withheld parent.
+All were hidden with the parent. With no earlier edit in the queue, the parent showed, and so did its children. No bug was found.

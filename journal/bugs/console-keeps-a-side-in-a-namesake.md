@@ -9,3 +9,5 @@
 **Test.** "does not offer to keep a side of a union's conflict in a namesake of its record" in `js/console/test/shapes.test.ts`.
 
 **Cost.** An operator settles such a conflict over HTTP, or in a version from before the collection was made.
+
+**Review.** A second reader tried three more cases in a browser. No Keep is offered for the union's row with a marked id, or after the union is renamed. In the version before the union it is offered, and to press it left the call as it was. No bug was found. Restore was not tried.

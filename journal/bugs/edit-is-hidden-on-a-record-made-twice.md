@@ -9,3 +9,6 @@
 **Test.** `TestARecordThatHasBeenMadeAgainTwiceSaysThatItTakesAnEditFromAnotherHistory` in `internal/shard/space/remade_test.go`.
 
 **Cost.** None.
+
+**Review.** A second reader compared the mark with the server's verdict for 60 hand-made pairs of a create and an edit, which varied the epochs and the positions read. The mark never hid an edit that the server applied.
+In six pairs it allowed one that the server rejected. In each, the two epochs were the same or one was "several", and neither write said that its record was a successor. Whether real devices can send such a pair was not tried.

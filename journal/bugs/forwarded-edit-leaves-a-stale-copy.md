@@ -13,3 +13,6 @@ The rule is older than the one that a pending op shows only on the record that i
 **Test.** "a new photo stays on an old copy of its job, when both have come home and left again" in `js/client/test/moves.test.ts`, and `TestANewChildStaysOnAnOldCopyOfItsParent` in `client/moving_view_test.go`.
 
 **Cost.** The SDK's core passed 138,000 bytes, so its size guard is now 139,000.
+
+**Review.** A second reader varied the SDK's case on a real node: two photos and a change to the job in one edit, a later pending change to the photo, a colleague who deletes the photo, and another photo that takes its id in the first space.
+The old copy kept its own photos, the namesake was untouched, and nothing stayed pending. No bug was found. The Go client was not tried.

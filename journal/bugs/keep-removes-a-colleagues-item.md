@@ -14,3 +14,6 @@ In 560 longer random histories, with 847 calls of `keep`, no item was copied and
 
 **Cost.** A conflict may hold up to 256 bytes more. An overwrite of an extracted array with no base reads that array once more. To keep the side that lost to such an overwrite now leaves the items that the winner added.
 With the two other fixes to moved items, the SDK's core grows by about 3 KB.
+
+**Review.** A second reader tried 48 cases on a real node: items with a key, with chosen ids and with neither, a winner of either version, both sides kept, and a colleague who meanwhile changed another field or item, removed and added items, or reversed them.
+No bystander's item changed. But in four cases [the contested item itself was removed](keep-removes-an-item-with-no-key.md), which this fix has caused. The Go side was not tried.

@@ -10,3 +10,5 @@ A review of [the fix for one lens](amend-sends-a-change-to-another-item.md) foun
 **Test.** `TestTwoAmendmentsLeaveARemovalOnItsItem` in `model/lens/amended_test.go`, and a story in `spec/vectors/lenses/items.yaml`. Half of the histories of `lenstest.PipesHistory` now have two lenses. Go and TypeScript agreed on 300, and on 65 of them TypeScript differs without the fix.
 
 **Cost.** A lens is tried once for each amendment of its family that found it in a former form, where it had been tried once for each such form. An array with only one amended lens reads as before.
+
+**Review.** A second reader saw the test fail without the fix, and ran 400 random histories in Go, with three lenses, no races, and edits between amendments. In 65 the pipes ended wrong. One was reduced to two lenses, and [this fix has caused it](change-between-amendments-goes-to-another-item.md).
