@@ -741,6 +741,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An addition to a sum is taken for the undo of a rejected one](addition-is-taken-for-an-undo.md)
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [An amendment does not repair an item that a late change has brought back](amend-misses-an-item-that-came-back.md)
+- [A change that is made between two amendments goes to another item](change-between-amendments-goes-to-another-item.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [The server tells of a conflict between a whole and a part that the checker rules out](conflict-of-a-whole-that-the-checker-rules-out.md)
@@ -759,6 +760,8 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
+- [To keep an old app's change to an item with no key removes the item](keep-removes-an-item-with-no-key.md)
+- [To settle a conflict takes an item that once had the same id](keep-takes-an-item-whose-id-was-reused.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
 - [After dozens of changes to other items, the author of an overwritten value is not told](loser-of-an-item-is-forgotten.md)
 - [A device does not always recognise an item that has moved](moved-item-is-not-recognised.md)
