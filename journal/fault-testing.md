@@ -274,6 +274,7 @@ The history of seed 12 was whole by then, and was checked by itself.
 
 Eight of the ten lines of `make simulate` ran whole, and no seed failed: 10,000 seeds from 2,000,000; 2,000 from 3,000,000 and from 4,000,000; 300 with real shards; 1,000 with moves; 10 with a death at each step; the cluster of 1,000 nodes; and the planted bugs, of which all 43 were caught.
 **The two lines of 100,000 seeds had not finished** when this was written. The first had had about 40 minutes of CPU, with no failure. The line from seed 1,000,000 had not begun.
+That run was cut off, with no result. At `5c6f4bff` we then ran the first 70,000 seeds of each of the two lines, 5,000 at a time, and none failed. The last 30,000 of each have not been run.
 
 ### The twelve nodes at a twentieth of their size
 
