@@ -868,8 +868,9 @@ The fix for [a new child that went from an old copy of its parent](bugs/forwarde
 ## The size guard after the fixes to conflicts over items
 
 The core may now take 141,000 bytes, which is weaker. [Keeping a side item by item](bugs/keep-removes-a-colleagues-item.md) and [following a moved item](bugs/pending-change-doubles-a-moved-item.md) took it, with other fixes, to 140,472.
-It may now take 142,000, since [a check of a moved item's content](bugs/keep-changes-an-item-with-the-same-id.md) and other fixes took it to 141,040.
 A second reader measured about 140,700 bytes after later fixes, and found that only the limit has changed. It is the next 1,000 above the size, and is accepted as a cost of those fixes. The target of 60,000 is still missed.
+It may now take 142,000, since [a check of a moved item's content](bugs/keep-changes-an-item-with-the-same-id.md) and other fixes took it to 141,040.
+
 ## A second reading of the changes for namesakes, sums and the lenses' comparison
 
 | Change | Finding |
@@ -926,7 +927,6 @@ A second reader accepts it: it demands the rejection's code in both orders, each
 A rewritten write keeps its own change, since the checker works out both its value and its base. What can go is an earlier change to that piece. The checker looked only at rejected writes. So if a quantity of 7 was rejected, and the device then
 set it to 7 in an applied edit, a server could have put the old quantity back in a later write, unnoticed. A rejected change to another member with the same value would have served too.
 Now the search stops at a form that an applied write of that device gave to the piece, and a member must have the same name. `TestOnlyARejectedChangeMayBeTakenOutOfAWrite` has the first case, and the recorded histories of seeds 9890 and 9892 still pass.
-This tightening has not had a second reader.
 
 The checker still does not ask whether the record lacked the piece, or whether the author had heard of the rejection. So it would miss a server that takes out a rejected value which somebody else has since written, or has applied again.
 `TestAnItemComesAlongWithoutTheRejectedChangesToIt` does not have that case either.
@@ -934,3 +934,10 @@ The checker still does not ask whether the record lacked the piece, or whether t
 
 "an edit on a rejected create is pending until it shows on a colleague's job" in `js/client/test/restores.test.ts` expected the edit to be hidden, which was [a bug](bugs/edit-is-hidden-after-its-create-is-rejected.md).
 The colleague's job in that test has now taken the id of one that left, so the edit is still hidden, and the assertions are unchanged. This change has had no second reader.
+
+## A second reading of the tightened checker and the size guard
+
+| Change | Finding |
+|---|---|
+| `loggedAsWritten` stops at a form that an applied write gave | **Stricter, and it stands.** It takes the same rejected writes as before, apart from the edit itself, and adds only conditions that end or narrow the search. It refuses a quantity that was typed again, and allows one that was applied only before the rejection. But it stops only at a change to a piece that the base had. Trials showed that it still excuses the loss of a form that an applied write gave by adding the item, or by a write with no base. The server [makes the first of those mistakes](bugs/applied-change-is-taken-for-a-rejected-one.md) |
+| The core may take 142,000 bytes | **Weaker, and it stands.** Only the limit has changed. The core measures 141,040 bytes, so this is the next 1,000, and it is the cost of a fix for a wrong answer |

@@ -742,6 +742,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [An amendment does not repair an item that a late change has brought back](amend-misses-an-item-that-came-back.md)
 - [A change that is made between two amendments goes to another item](change-between-amendments-goes-to-another-item.md)
+- [An applied change to an item is taken for a rejected one, and is undone](applied-change-is-taken-for-a-rejected-one.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [The server tells of a conflict between a whole and a part that the checker rules out](conflict-of-a-whole-that-the-checker-rules-out.md)
@@ -759,6 +760,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
+- [A forged identity diverts edits once both records have left](forged-identity-of-the-last-to-leave.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
 - [To keep an old app's change to an item with no key removes the item](keep-removes-an-item-with-no-key.md)
 - [To settle a conflict takes an item that once had the same id](keep-takes-an-item-whose-id-was-reused.md)

@@ -10,3 +10,6 @@ The point would then be too late, and a create whose author had read just that f
 **Test.** `TestAShardHearsOfARecoveryBeforeAnyProposal` in `internal/replication/cluster/quorum_test.go` shows that a direct proposal is covered. The story with a real expiry has not been played.
 
 **Cost.** None.
+
+**Review.** The story was played on one shard with a real expiry that grew the log. If the shard had heard of the recovery first, the create was rejected as `id_taken`, also after a restart and when the command came a second time.
+If it heard only after the expiry, the create was applied, so the bug was real. By reading, every proposal to a shard passes the new check. No proposal was raced against a recovery in a cluster.

@@ -11,3 +11,6 @@ The space cannot prefer either, since a writer can also create a namesake with t
 **Test.** `TestAForgedAliasDivertsNoEditToANamesakeThatComesLater` in `internal/shard/space/identity_test.go`.
 
 **Cost.** Such an edit takes one more read. A writer who forges an identity can still have the edits with no `seen` to that record rejected.
+
+**Review.** Three ways of naming the identity were tried after a restart, a restore, a delete, a move of the second job, and a return of either. The edit reached the right job or was rejected.
+But the fix needs a namesake that is here. If both have left, and the forged one left last, [the edit is still diverted](forged-identity-of-the-last-to-leave.md).

@@ -10,3 +10,6 @@ When it catches up, the job goes in one change, and a photo that a later command
 **Test.** Both cases of `TestAnErasureLeavesNoChildWithoutItsParent` in `internal/shard/space/erase_rounds_test.go` now also read the log as the erasure has left it.
 
 **Cost.** None. The stand-in has only the id, which stays anyway.
+
+**Review.** A child and a grandchild were made after the plan. The erasure then met a restart, a late create of the root, or the erasure of another record during it or after it.
+Each time the log kept every stand-in until the children had gone, and no erased value was left. An edit that was forged to look like a stand-in, and had a value as well, lost that value.

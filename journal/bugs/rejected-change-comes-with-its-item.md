@@ -16,3 +16,6 @@ The fault suite's run with seed 9890 met such a write, and failed because [its c
 
 **Cost.** A kept edit leaves up to two marks for each item that it changes, for at most 256 items, and one for the field. They count against the quotas, and do not expire. A write on top of such a change begins a batch of its own, since it reads its record.
 Until the feed brings that write, its device still shows the item as it was written.
+
+**Review.** In an array and in JSON, the rejected quantity was typed again or applied by an operator before a colleague removed the item, and it rightly stayed.
+But the fix [can take out a change that should stay](applied-change-is-taken-for-a-rejected-one.md), if the item has come by that form in another way. That takes a rejection, the same form twice and a removal, so it is rarer than the old bug, and the fix stands.

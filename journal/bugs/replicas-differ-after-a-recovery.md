@@ -10,3 +10,6 @@ The other had just started, and applied it to the earlier record. Their logs and
 **Test.** `TestReplicasAgreeOnARestorePointHoweverTheyApplyTheRecovery` in `internal/shard/space/identity_test.go`.
 
 **Cost.** None worth measuring: one more commit for each node, shard and recovery.
+
+**Review.** Sixty random histories of ten commands mixed creates in two spaces with new and repeated recoveries. Four replicas applied each, one entry by entry and the others in random batches with restarts between them.
+Their rows were the same, apart from how the log is cut into rows, which follows the batches. The histories had no moves or erasures.

@@ -2,6 +2,7 @@ package space
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -134,4 +135,47 @@ func TestADeviceIsToldToEraseAnEditThatWasRejectedBeforeItsRecordWasRemade(t *te
 			must.KnownBug(t, "the erasure does not list the lost job's identity")
 		}
 	})
+}
+
+func sawIn(qty int, bin string) any {
+	return []any{map[string]any{"id": "saw", "qty": qty, "bin": bin}}
+}
+
+// The van's quantity of 7 is rejected. It then removes the part, and adds it again with that quantity, which is applied.
+func TestAnItemThatWasAddedAgainComesBackWithItsAppliedQuantity(t *testing.T) {
+	b := startBench(t, "type: array, of: {id: string, qty: int, bin: string}", sawIn(1, "A"))
+	b.write(sawIn(7, "A"), true)
+	b.write([]any{}, false)
+	b.write(sawIn(7, "A"), false)
+	b.holds(crew, "j", "f", fmt.Sprint(sawIn(7, "A")))
+	b.gets("", office, crew, b.edit(crew, change("j", map[string]any{"f": []any{}})))
+	b.write(sawIn(7, "B"), false)
+	if got := b.field(crew, "j", "f"); got != fmt.Sprint(sawIn(7, "B")) {
+		must.KnownBug(t, "the parts are %s", got)
+	}
+}
+
+// The van's rejected edit makes the first part like the last. The office removes the last, and the van changes its bin.
+func TestAnItemComesBackWithoutTheEarlierQuantityOfOneThatIsLikeIt(t *testing.T) {
+	part := func(qty int, bin string) any { return map[string]any{"qty": qty, "bin": bin} }
+	b := startBench(t, "type: array, of: {qty: int, bin: string}", []any{part(1, "A"), part(5, "Z"), part(7, "A")})
+	b.write([]any{part(7, "A"), part(5, "Z"), part(7, "A")}, true)
+	b.gets("", office, crew, b.edit(crew, change("j", map[string]any{"f": []any{part(1, "A"), part(5, "Z")}})))
+	b.write([]any{part(7, "A"), part(5, "Z"), part(7, "B")}, false)
+	if got := b.field(crew, "j", "f"); !strings.Contains(got, fmt.Sprint(part(7, "B"))) {
+		must.KnownBug(t, "the parts are %s", got)
+	}
+}
+
+// The office's job leaves. A writer then gives its identity to a second job with that id, which leaves too.
+func TestAForgedIdentityDivertsNoEditOnceBothRecordsHaveLeft(t *testing.T) {
+	y := startYard(t, "other")
+	y.gets("", office, crew, y.createAs(crew, 8))
+	y.tour("j", crew, thirdCrew)
+	y.gets("", van, crew, y.createAs(crew, 8))
+	y.tour("j", crew, otherCrew)
+	y.send(office, crew, y.naming(known(8).WithBefore(99), note("j", "Leaks")))
+	if y.field(otherCrew, "j", "notes") == "Leaks" {
+		must.KnownBug(t, "the edit has reached the second job")
+	}
 }
