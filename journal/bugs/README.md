@@ -741,8 +741,8 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An addition to a sum is taken for the undo of a rejected one](addition-is-taken-for-an-undo.md)
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [An amendment does not repair an item that a late change has brought back](amend-misses-an-item-that-came-back.md)
-- [A change that is made between two amendments goes to another item](change-between-amendments-goes-to-another-item.md)
 - [An applied change to an item is taken for a rejected one, and is undone](applied-change-is-taken-for-a-rejected-one.md)
+- [A change that is made between two amendments goes to another item](change-between-amendments-goes-to-another-item.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [The server tells of a conflict between a whole and a part that the checker rules out](conflict-of-a-whole-that-the-checker-rules-out.md)
