@@ -761,6 +761,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
 - [A forged identity diverts edits once both records have left](forged-identity-of-the-last-to-leave.md)
+- [A form's addition to a set is dropped if the device has just received the same member](forms-addition-is-dropped.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
 - [To keep an old app's change to an item with no key removes the item](keep-removes-an-item-with-no-key.md)
 - [To settle a conflict takes an item that once had the same id](keep-takes-an-item-whose-id-was-reused.md)
@@ -781,6 +782,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A retried word comes back in its first place, though its device has moved another word past it](retried-word-is-passed.md)
 - [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
 - [An array that was written afresh still grew too large for a rule to read](rewritten-array-outgrows-a-rule.md)
+- [A small held edit to a text is rejected as too large after its record has moved](small-held-edit-is-too-large.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [A device that does not remember a departure lets its create merge with that of the record which left](successor-of-a-forgotten-record.md)
 - [After three racing writes to an item, the first writer is shown the second's value as her own](third-writer-misquotes-the-first.md)
