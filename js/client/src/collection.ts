@@ -5,7 +5,7 @@ import { CompositeWriter, keyOf } from "./edit/composite.js";
 import { isWithin, makeDraft } from "./edit/draft.js";
 import type { Editor, Write } from "./edit/editor.js";
 import { Form } from "./edit/form.js";
-import { OpBuilder, type Absent, type Bases } from "./edit/ops.js";
+import { OpBuilder, type Absent } from "./edit/ops.js";
 import { invalid, ShapeshiftError } from "./errors.js";
 import type { Shape } from "./lens/index.js";
 import type { Listeners } from "./listeners.js";
@@ -46,8 +46,8 @@ export function collectionWriter(place: Place, write: Write): CollectionWriter {
   const { get, ...otherReads } = reads(place);
   const shape = view.shape(name)!;
   const table = shape.slot;
-  const builder = (absent: Absent, bases?: Bases) =>
-    new OpBuilder(view, cursorOf(rows, view.name), absent, bases);
+  const builder = (absent: Absent, form?: Form) =>
+    new OpBuilder(view, cursorOf(rows, view.name), absent, form);
   view.refresh();
   if (shape.sources) return compositeWriter(place, write);
   return {
@@ -77,7 +77,7 @@ export function collectionWriter(place: Place, write: Write): CollectionWriter {
           throw new ShapeshiftError("record_missing", `${shape.name} "${id}" ${why}`);
         }
         const patch = form.patch(shape, id, target, change);
-        return write(builder("keep", form.bases).update(shape, id, patch).finish(), form);
+        return write(builder("keep", form).update(shape, id, patch).finish(), form);
       }
       if (typeof change !== "function") {
         return write(builder("keep").update(shape, id, change).finish());

@@ -481,3 +481,49 @@ test.each(["its author", "a colleague"])(
     expect([ana.db.conflicts, bo.db.conflicts]).toEqual([[], []]);
   },
 );
+
+const lines = ["{type: array, of: {sku: string}}", [], [{ sku: "x" }]] as const;
+/** Each has a field's type, its first value, what Ana and Bo both make of it, and perhaps a step of version 2. */
+const ALIKE: Record<string, readonly [string, unknown, unknown, string?]> = {
+  set: ["{type: array, of: string, merge: set}", ["a"], ["a", "x"]],
+  list: ["{type: array, of: string, merge: list}", ["a"], ["a", "x"]],
+  text: ["{type: string, merge: text}", "a seal", "a new seal"],
+  "keyed array": [...lines, "{extract: jobs.f, into: lines, parent: job, key: sku}"],
+  "keyless array": [...lines, "{extract: jobs.f, into: lines, parent: job}"],
+};
+
+test.each(Object.entries(ALIKE))(
+  "a form's addition to a %s counts, though the device has just received the same from a colleague",
+  async (_, [type, first, added, step = "{add: jobs.rank, type: int}"]) => {
+    const dir = scratchDir();
+    for (const [i, each] of [`{create: jobs, fields: {f: ${type}}}`, step].entries())
+      writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${each}]}`);
+    const { url, stop } = await startCluster("--migrations", dir);
+    onTestFinished(stop);
+    const online = { url, schema: generate(1, dir) };
+    const [ana, bo] = [await launch(1, online), await launch(1, online)];
+    const sync = async () => {
+      for (const { db } of [bo, ana, bo]) await db.synced();
+    };
+    for (const id of ["raced", "twice"]) await bo.jobs.create({ id, f: first });
+    await sync();
+    const [raced, twice] = [ana.jobs.get("raced"), ana.jobs.get("twice")];
+    await bo.jobs.update("raced", { f: added });
+    await sync();
+    bo.db.disconnect();
+    await bo.jobs.update("raced", { f: first });
+    await ana.jobs.update(raced, { f: added });
+    await ana.db.synced();
+    expect(ana.db.conflicts).toEqual([]);
+    bo.db.connect();
+    await sync();
+    // Bo has taken back his own. If the two additions had become one, Ana is told.
+    if (ana.db.conflicts.length === 0) expect(ana.jobs.get("raced").f).toEqual(added);
+
+    for (let save = 0; save < 2; save++) {
+      await ana.jobs.update(twice, { f: added });
+      await sync();
+    }
+    expect(ana.jobs.get("twice").f).toEqual(added);
+  },
+);

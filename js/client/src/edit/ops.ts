@@ -22,6 +22,12 @@ export type Absent = "clear" | "keep";
 /** Values that the user saw and the device no longer shows, each by its slot, a blank and its id. */
 export type Bases = Map<string, Value>;
 
+/** What a form showed, and the positions of the writes that it did not. */
+export interface Saved {
+  bases: Bases;
+  missed: ReadonlySet<number>;
+}
+
 /** Builds the ops of one call. */
 export class OpBuilder {
   private readonly ops: Op[] = [];
@@ -35,7 +41,7 @@ export class OpBuilder {
     private readonly view: SpaceView,
     private readonly cursor: number,
     private readonly absent: Absent,
-    private readonly bases?: Bases,
+    private readonly form?: Saved,
   ) {}
 
   /** `links` are the parent and the position of a list's item. */
@@ -116,13 +122,18 @@ export class OpBuilder {
       if (value === undefined) value = def.default ?? null;
       const shown = valueAt(fields, keys) as Value;
       const { reader, version } = this.view.lenses;
-      const saw = this.bases?.get(`${slot} ${id}`);
+      const saw = this.form?.bases.get(`${slot} ${id}`);
       const base =
         saw === undefined || equal(saw, shown) ? (standIns.includes(slot) ? null : shown) : saw;
       const write = [{ slot, value, base: makeDiff(base, value) }];
-      // To add one is a change, even if a colleague has just added one too.
-      const adds = saw !== undefined && reader.rule(slot, { version, revision: Infinity }) === SUM;
-      if (adds || !equal(value, shown)) return write;
+      // To add one, or a word, or an item, is a change even if a colleague has just done the same: theirs may be taken back.
+      const adds = () => reader.rule(slot, { version, revision: Infinity }) === SUM;
+      const isMissed = (c: Cell) =>
+        reader.marks(c.slot, slot) &&
+        this.form!.missed.has(c.position) &&
+        c.author !== device(this.view.rows).author;
+      const races = () => reader.hasRuledPart(slot, version) && cells.some(isMissed);
+      if (!equal(value, shown) || (saw !== undefined && (adds() || races()))) return write;
       const pending = hasPendingWrite(cells, slot);
       const hides = () => cells.some((c) => reader.marks(c.slot, slot));
       const meant = () => saw !== undefined || isSingledOut(wanted, keys);

@@ -155,6 +155,12 @@ export class Translator {
     return nearest.every((field) => field.merge === merge) ? ruleFor(merge, node.def.type) : LAST;
   }
 
+  /** Reports whether a slot has a rule, or one that a write to it sets has. */
+  hasRuledPart(slot: Slot, version: number): boolean {
+    const { marks } = this.nodes.get(slot)!;
+    return [...marks].some((each) => this.rule(each, { version, revision: Infinity }) !== LAST);
+  }
+
   /**
    * Returns ops as they should be when they are made again, as a new edit.
    *
