@@ -379,6 +379,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A form overwrote another record that had taken the id, and nobody was told](form-overwrites-a-namesake.md)
 - [After a restore, a form overwrote another tab's write with no conflict](form-trusts-a-cursor-from-before-a-restore.md)
 - [After a clock was put back, a form missed a conflict or reported a false one](form-trusts-the-clock.md)
+- [A form's addition to a set is dropped if the device has just received the same member](forms-addition-is-dropped.md)
 - [One formula in a table made each conflict of a long chain take some twenty reads](formula-stops-summaries.md)
 - [A new child went from an old copy of its parent](forwarded-edit-leaves-a-stale-copy.md)
 - [A write to a sum in fractions reads an eighth less than was written, if another edit is pending](fraction-on-top-reads-short.md)
@@ -761,7 +762,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
 - [A forged identity diverts edits once both records have left](forged-identity-of-the-last-to-leave.md)
-- [A form's addition to a set is dropped if the device has just received the same member](forms-addition-is-dropped.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
 - [To keep an old app's change to an item with no key removes the item](keep-removes-an-item-with-no-key.md)
 - [To settle a conflict takes an item that once had the same id](keep-takes-an-item-whose-id-was-reused.md)
