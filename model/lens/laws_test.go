@@ -387,16 +387,35 @@ func (w *world) checkAlone(before *lens.Record, op lens.Op, step story.Step) {
 	if len(slots) > 0 { // a list may have no fields
 		got, want, was := w.translator().Values(op.ID, onTop, nil, slots), w.translator().Values(op.ID, without, nil, slots), w.translator().Values(op.ID, before, nil, slots)
 		// An informed cell may move the fractions in which its int is held by a rounding error, and one on top need not be informed.
+		// They must then be exactly what the same addition gives without that flag.
+		bare := w.translator().Values(op.ID, uninformed(without, onTop, step.Position), nil, slots)
 		for i, slot := range slots {
-			isMoved := func(c lens.Cell) bool {
-				return c.Position == step.Position && c.Merge != nil && c.Merge.Informed && w.translator().Moves(c.Slot, slot)
-			}
-			if w.model.catalog.Slot(slot).Type.Kind == schema.Number && slices.ContainsFunc(without.Cells, isMoved) && isNear(got[i], want[i], []any{was[i], want[i]}) {
+			if w.model.catalog.Slot(slot).Type.Kind == schema.Number && got[i] == bare[i] && isNear(got[i], want[i], []any{was[i], want[i]}) {
 				got[i] = want[i]
 			}
 		}
 		w.expect(aloneIsPlain, got, want, step.Position)
 	}
+}
+
+// uninformed returns a record in which each informed cell of one edit has given way to its twin in another record, if that is not
+// informed and adds exactly as much.
+func uninformed(r, other *lens.Record, position uint64) *lens.Record {
+	isInformed := func(c lens.Cell) bool { return c.Merge != nil && c.Merge.Informed }
+	added := func(c lens.Cell) float64 {
+		was, _ := c.Base.Apply(c.Value).Decode().(float64)
+		is, _ := c.Value.Decode().(float64)
+		return is - was
+	}
+	r = r.Clone()
+	for i, c := range r.Cells {
+		for _, twin := range other.Cells {
+			if c.Position == position && twin.Stamp == c.Stamp && twin.Slot == c.Slot && isInformed(c) && !isInformed(twin) && twin.Base != "" && added(twin) == added(c) {
+				r.Cells[i] = twin
+			}
+		}
+	}
+	return r
 }
 
 // fillsPart reports whether a set may be the fill of a part, which keeps its base.

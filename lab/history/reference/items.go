@@ -157,8 +157,8 @@ func (t *Translator) family(c *cell, hop func(l lens, up bool)) []schema.Slot {
 func (t *Translator) mergeItems(c *cell, base, before, ours slots) (after slots, clashed bool) {
 	change, before, isAmended := t.amend(c, before)
 	if isAmended {
-		base = t.writeWithin(before, c.slot, change.Base, c.horizon)
-		ours = t.writeWithin(base, c.slot, change.Ours, c.horizon)
+		base = t.writeWithin(before, c.slot, change.base, c.horizon)
+		ours = t.writeWithin(base, c.slot, change.ours, c.horizon)
 	}
 	theirs, renamed, remembered := maps.Clone(before), false, map[schema.Slot]schema.Slot{}
 	var converted []string
@@ -214,12 +214,12 @@ func (t *Translator) mergeItems(c *cell, base, before, ours slots) (after slots,
 	for memory, slot := range remembered {
 		after[memory] = after[slot]
 	}
-	return after, clashed || change.InDoubt
+	return after, clashed || change.inDoubt
 }
 
 // amend returns a cell's change as its author would have made it under the present lenses, and the record with the ids that the author knows.
-func (t *Translator) amend(c *cell, before slots) (change threeway.Amended, known slots, isAmended bool) {
-	var amendments []threeway.Amendment
+func (t *Translator) amend(c *cell, before slots) (change amendedChange, known slots, isAmended bool) {
+	var forms []form
 	type way func(lenses []lens, v any) any // back to the cell's slot, with no memories
 	ways := map[schema.Slot]way{c.slot: func(_ []lens, v any) any { return v }}
 	family := t.family(c, func(l lens, up bool) {
@@ -241,16 +241,16 @@ func (t *Translator) amend(c *cell, before slots) (change threeway.Amended, know
 		ways[to[0]] = back
 		for _, lenses := range t.former {
 			if was := among(lenses); !reflect.DeepEqual(was.Up, l.Up) || !reflect.DeepEqual(was.Down, l.Down) {
-				amendments = append(amendments, threeway.Amendment{Now: back(t.lenses, before[to[0]].value), Former: back(lenses, before[to[0]].value)})
+				forms = append(forms, form{then: objects(back(lenses, before[to[0]].value)), now: objects(back(t.lenses, before[to[0]].value))})
 			}
 		}
 	})
-	change, known = threeway.Amend(c.base, before[c.slot].value, c.value, amendments), maps.Clone(before)
+	change, known = amendChange(c.base, before[c.slot].value, c.value, forms), maps.Clone(before)
 	for _, slot := range family {
-		if items, _ := before[slot].value.([]any); t.slot(slot).Type.Keyed && change.IDs != nil && len(items) == len(change.IDs) {
+		if items, _ := before[slot].value.([]any); t.slot(slot).Type.Keyed && change.ids != nil && len(items) == len(change.ids) {
 			renamed := before[slot]
 			items = slices.Clone(items)
-			for i, id := range change.IDs {
+			for i, id := range change.ids {
 				item := maps.Clone(items[i].(map[string]any))
 				item["id"], items[i] = id, item
 			}
@@ -258,7 +258,7 @@ func (t *Translator) amend(c *cell, before slots) (change threeway.Amended, know
 			known[slot] = renamed
 		}
 	}
-	return change, known, len(amendments) > 0
+	return change, known, len(forms) > 0
 }
 
 // destroys reports whether a contested cell removes or replaces something in another slot's items that its author cannot see.

@@ -708,7 +708,7 @@ func (t *Translator) settle(s slots, c *cell) (kept func(schema.Slot) bool) {
 	}
 	if c.tracked() && t.memories(own, c.horizon) > 1 && !before[own].untranslated {
 		change, known, _ := t.amend(c, before)
-		after = write(known, own, threeway.Rebase(change.Base, known[own].value, change.Ours))
+		after = write(known, own, threeway.Rebase(change.base, known[own].value, change.ours))
 	} else if c.tracked() || c.contested[own] == rebasing && same(before[own].value, c.base) {
 		after = write(before, own, c.value)
 	} else if merged, clashed := t.mergeItems(c, base, before, ours); merged != nil {
