@@ -763,6 +763,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
 - [A forged identity diverts edits once both records have left](forged-identity-of-the-last-to-leave.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
+- [To keep a bystander's change removes an item that a move has brought](keep-removes-an-item-that-a-move-brought.md)
 - [To keep an old app's change to an item with no key removes the item](keep-removes-an-item-with-no-key.md)
 - [To settle a conflict takes an item that once had the same id](keep-takes-an-item-whose-id-was-reused.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
@@ -770,6 +771,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A device does not always recognise an item that has moved](moved-item-is-not-recognised.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
+- [An old app overwrites, with no conflict, a change that its device's move has brought along](old-app-overwrites-what-its-move-brought.md)
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
 - [After a restore, a device hides a pending edit if the record that will take it has moved](pending-edit-is-hidden-where-a-device-cannot-tell.md)
