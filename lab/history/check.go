@@ -103,9 +103,6 @@ type checker struct {
 	*History
 	versions *versions
 
-	findUnapplied sync.Once
-	unapplied     map[addition]*edit // the first rejected edit that has each
-
 	mu     sync.Mutex
 	report *Report // apart from the checker, so that keeping it does not keep the history
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/lab/history/reference"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A replay takes one space through its log, and stops at each position that somebody read.
@@ -23,14 +22,6 @@ type replay struct {
 	possible []collision
 	// neverCreated has, for records whose creates were turned away, the deleted records that did it.
 	neverCreated map[reference.Key][]reference.Key
-}
-
-// An addition stands for an author's changes to one sum, in one direction.
-type addition struct {
-	author string
-	record reference.Key
-	field  schema.Slot
-	raises bool
 }
 
 // A collision is a conflict that the replay found.
@@ -114,12 +105,6 @@ func (r *replay) step(p *place) {
 	if ground != "" {
 		r.fail(OneVerdict, "an edit was applied that should have been rejected as "+ground, r.story(logged[0].ID, p)...)
 	}
-	// A history does not say which edits an op was on top of, so the dispute of a correction is allowed, and not required.
-	r.eachAddition(p, logged, func(op *reference.Op, slot schema.Slot, a addition) {
-		if a.raises = !a.raises; op.OnTop && !slices.Contains(op.Disputed, slot) && r.rejectedBefore(a, p.edit) {
-			op.Doubted = append(op.Doubted, slot)
-		}
-	})
 	saw := func(s reference.Stamp) bool {
 		return s.Position == p.Position || !r.unseen(r.log[s.Position-1], p.Seen, p.Author, p.edit)
 	}
@@ -129,34 +114,6 @@ func (r *replay) step(p *place) {
 	for _, op := range logged {
 		if places := r.touched[op.ID]; len(places) == 0 || places[len(places)-1] != p {
 			r.touched[op.ID] = append(places, p)
-		}
-	}
-}
-
-// rejectedBefore reports whether an addition was in a rejected edit that its author made before another. That may have been in any space.
-func (r *replay) rejectedBefore(a addition, later *edit) bool {
-	r.findUnapplied.Do(func() {
-		r.unapplied = map[addition]*edit{}
-		for _, author := range r.authors {
-			for _, e := range slices.Backward(author.edits) {
-				if e.place != nil && (!e.place.applied() || e.verdict != nil && e.verdict.Code != "") {
-					made, _ := r.resolve(e.Version, e.Ops) // an invalid edit has none
-					r.eachAddition(e.place, made, func(_ *reference.Op, _ schema.Slot, a addition) { r.unapplied[a] = e })
-				}
-			}
-		}
-	})
-	first := r.unapplied[a]
-	return first != nil && later != nil && cmp.Or(cmp.Compare(first.part, later.part), cmp.Compare(first.Start, later.Start)) <= 0
-}
-
-// eachAddition calls f for each change to a sum among the ops of the edit at p.
-func (r *replay) eachAddition(p *place, ops []reference.Op, f func(*reference.Op, schema.Slot, addition)) {
-	for i, op := range ops {
-		for _, set := range op.Sets {
-			if field, raises := r.versions.latest().Addition(set, r.origin(p.stamp(), p.Seen, p.Revision, nil)); field != 0 {
-				f(&ops[i], set.Slot, addition{p.Author, op.Key, field, raises})
-			}
 		}
 	}
 }

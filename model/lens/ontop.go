@@ -1,7 +1,6 @@
 package lens
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -96,19 +95,19 @@ func AfterRestore(ops []Op) []Op {
 	return ops
 }
 
-// Addition returns the first slot of the sum to which a write adds, and the sign of what it adds. The slot is 0 for any other write.
-func (t *Translator) Addition(set *Set, from *Origin) (field schema.Slot, sign int) {
+// FigureUnder returns the base of a write to a sum, if the write is on top and both of its figures are numbers.
+func (t *Translator) FigureUnder(op *Op, set *Set, from *Origin) (base value.Raw, ok bool) {
 	s := t.slot(set.Slot)
-	if s == nil || set.Base == "" || t.rule(s, from) != Sum || !s.def.Type.Holds(set.Value) {
-		return 0, 0
+	if s == nil || set.Base == "" || !op.followsPending() || t.rule(s, from) != Sum || !s.def.Type.Holds(set.Value) {
+		return "", false
 	}
-	base := set.Base.Apply(set.Value)
-	if base != value.Null && !s.def.Type.Holds(base) {
-		return 0, 0
-	}
-	was, _ := base.Decode().(float64) // null counts as 0
-	if is, ok := set.Value.Decode().(float64); ok {
-		return s.origin.id, cmp.Compare(is, was)
-	}
-	return 0, 0
+	base = set.Base.Apply(set.Value)
+	return base, s.def.Type.Holds(base)
+}
+
+// Races reports whether a record has a write to a field that the author of an op had not seen.
+func (t *Translator) Races(record *Record, op *Op, field schema.Slot, from *Origin) bool {
+	return slices.ContainsFunc(record.Cells, func(c Cell) bool {
+		return t.Moves(c.Slot, field) && slices.ContainsFunc(c.writers(), func(s Stamp) bool { return !from.saw(&s, op.Follows) })
+	})
 }

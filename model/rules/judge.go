@@ -38,6 +38,8 @@ type Judge struct {
 	// Steps is how much work the judge may still do, in the steps of package expr and the bytes of excerpts.
 	// Once it is negative, the last verdict is void.
 	Steps int
+	// Corrections are those of the last edit, if it was allowed.
+	Corrections []Correction
 
 	touched map[Key]version // the records as the ops so far have left them
 	orphans []orphan
@@ -77,6 +79,8 @@ type change struct {
 	moves bool
 	// unborn says that the record does not exist yet, so that a rule has none of its values to read.
 	unborn bool
+	// raced is a sum that others have changed, so that no rule which reads its value before is asked: see correction.go.
+	raced schema.Slot
 }
 
 // An orphan is an item whose parent does not exist. An app that shows the list as a collection can make one.
@@ -92,7 +96,7 @@ func (j *Judge) Edit(ops []lens.Op, from *lens.Origin) Verdict {
 		j.touched = map[Key]version{}
 	}
 	clear(j.touched)
-	j.orphans = j.orphans[:0]
+	j.orphans, j.Corrections = j.orphans[:0], j.Corrections[:0]
 	restates := false
 	for i := 0; i < len(ops) && j.verdict.Code != lens.RuleRefused && j.Steps >= 0; i++ {
 		restates = restates || j.Book.t.IsRestatement(from.Version, &ops[i])
@@ -146,6 +150,7 @@ func (j *Judge) op(tb *table, op *lens.Op, index int, from *lens.Origin, restate
 	if !onlyPlaces && !restates {
 		j.judge(&c)
 		j.judgeRelink(c)
+		j.findCorrections(&c, op, index, from)
 	}
 	j.judgeParents(&c)
 	switch {
@@ -291,7 +296,7 @@ func (j *Judge) judge(c *change) {
 			action = j.actionOnPart(r, c)
 		}
 		switch {
-		case !slices.Contains(r.On, action) || !j.concerns(r, c, action):
+		case !slices.Contains(r.On, action) || !j.concerns(r, c, action) || c.raced != 0 && j.readsBefore(r, c.raced):
 		case r.misfit != "":
 			j.fail(r, c, action, lens.RuleUndecided, "it does not fit the schema, since "+r.misfit)
 		case r.usesParent:

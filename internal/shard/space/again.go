@@ -53,9 +53,6 @@ const (
 	markCreated  = 'c' // device: likewise
 	markRemoved  = 'm' // slot, piece, and perhaps device: see reordered.go
 	markRevised  = 'd' // space, device, slot, form of a piece: see carried.go
-	markIncluded = 'u' // sign, slot: see corrections.go
-	markRejected = 'x' // slot, value, base: likewise
-	markRetries  = 'y' // sign, slot: likewise
 	markHolds    = 'h' // device: see held.go for this and the rest
 	markHeld     = 'e' // device
 	markLastHeld = 'n' // device

@@ -4,24 +4,18 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
-	"strings"
 	"testing"
 
-	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// mistype has the van take a sum from 10 to 500, in an edit that is rejected. It returns the retry of that edit.
-func mistype(t *testing.T) (*yard, wire.Edit) {
-	y := startYard(t, "j")
-	y.publishRules(closedNotes)
-	first := y.edit(crew, add("j", 10, 500, "notes", "refused"))
-	retry := y.retried(van, crew, y.gets(lens.RuleRefused, van, crew, first), first)
-	y.publishRules()
-	return y, retry
-}
+// Each of these rules refuses to take the sum from 10 to 500.
+const (
+	cappedSum     = `{name: cap, collection: inspections, valid: used <= 100}`
+	guardedSum    = `{name: guard, collection: inspections, on: update, allow: "after.used <= 100 || has(auth.role)"}`
+	smallAddition = `{name: step, collection: inspections, on: update, allow: after.used - before.used <= 50}`
+)
 
 // sidesIn lists the conflicts of a space, each as its lost value and its winner.
 func (y *yard) sidesIn(space string) (sides []string) {
@@ -31,129 +25,164 @@ func (y *yard) sidesIn(space string) (sides []string) {
 	return sides
 }
 
-func TestToTakeBackSomeOfARejectedAdditionIsAConflictWithTheFigureAsWritten(t *testing.T) {
+func (y *yard) hasSides(space string, want ...string) {
+	y.t.Helper()
+	if got := y.sidesIn(space); !slices.Equal(got, want) {
+		y.t.Fatalf("the conflicts are %q, want %q", got, want)
+	}
+}
+
+func TestToCorrectAFigureThatTheRulesRefuseIsAConflict(t *testing.T) {
+	const onlyGrows = `{name: grow, collection: inspections, on: update, allow: after.used >= before.used}`
 	for name, c := range map[string]struct {
-		figures    []int
+		rule       string
+		figures    []int // that the van writes offline, after 10
 		colleagues int
 		want       []string
 	}{
-		"a correction":      {[]int{500, 12}, 0, []string{"12 -478"}},
-		"after an addition": {[]int{500, 501, 12}, 0, []string{"12 -478"}},
-		"after a colleague": {[]int{500, 12}, 3, []string{"12 -475"}},
-		"after no change":   {[]int{500, 500, 12}, 0, []string{"12 -478"}},
-		"an addition":       {[]int{500, 501}, 3, nil},
-		"after an undo":     {[]int{500, 10, 9}, 0, nil},
+		"a correction":            {cappedSum, []int{500, 12}, 0, []string{"12 -478"}},
+		"an undo":                 {cappedSum, []int{500, 10}, 0, []string{"10 -480"}},
+		"a second mistake":        {cappedSum, []int{5000, 4900}, 0, []string{"4900 -90"}},
+		"after an addition":       {cappedSum, []int{500, 501, 12}, 0, []string{"12 -478"}},
+		"after a colleague":       {cappedSum, []int{500, 12}, 3, []string{"12 -475"}},
+		"after no change":         {cappedSum, []int{500, 500, 12}, 0, []string{"12 -478"}},
+		"before a subtraction":    {cappedSum, []int{500, 12, 11}, 0, []string{"12 -478"}},
+		"an addition":             {cappedSum, []int{500, 501}, 3, nil},
+		"a rule about the writer": {guardedSum, []int{500, 12}, 3, []string{"12 -475"}},
+		"a rule about the step":   {smallAddition, []int{500, 12}, 0, []string{"12 -478"}},
+		"a figure that is small":  {onlyGrows, []int{1, 12}, 0, []string{"12 21"}},
+		"steps beside a larger":   {onlyGrows, []int{11, 12, 40}, 20, nil},
+		"steps beside a fall":     {smallAddition, []int{11, 12, 9}, -60, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
-			y, retry := mistype(t)
+			y := startYard(t, "j")
+			y.publishRules(c.rule)
+			seen, figure := y.edit(crew).Seen, 10
 			if c.colleagues != 0 {
 				y.gets("", office, crew, y.edit(crew, add("j", 10, 10+c.colleagues)))
 			}
-			for i := 1; i < len(c.figures); i++ {
-				later := onTopOf(uint64(i), y.edit(crew, add("j", c.figures[i-1], c.figures[i])))
-				later.Seen = retry.Seen
-				y.gets("", van, crew, later)
+			for i, next := range c.figures {
+				edit := y.edit(crew, add("j", figure, next))
+				if edit.Seen, figure = seen, next; i > 0 {
+					edit = onTopOf(uint64(i), edit)
+				}
+				y.send(van, crew, edit)
 			}
-			if got := y.sidesIn(crew); !slices.Equal(got, c.want) {
-				t.Errorf("the conflicts are %q, want %q", got, c.want)
-			}
-			y.gets("", van, crew, retry)
-			y.holds(crew, "j", "used", fmt.Sprint(c.figures[len(c.figures)-1]+c.colleagues))
+			y.hasSides(crew, c.want...)
 		})
+	}
+}
+
+func TestAnAdditionCountsThoughItReversesOneThatWasRejectedForAnotherReason(t *testing.T) {
+	for _, rules := range [][]string{nil, {cappedSum}} {
+		y := startYard(t, "j")
+		y.publishRules(rules...)
+		first := y.edit(crew, add("j", 10, 3), note("never made", "n"))
+		y.gets(lens.RecordMissing, van, crew, first)
+		y.gets("", van, crew, onTopOf(1, y.edit(crew, add("j", 3, 10))))
+		y.holds(crew, "j", "used", "17")
+		y.hasSides(crew)
+	}
+}
+
+func TestAFigureIsNotBlamedForTheOpsOtherWrites(t *testing.T) {
+	for _, rule := range []string{
+		`{name: within, collection: inspections, valid: used <= 20 + risk}`,
+		`{name: signed, collection: inspections, on: update, allow: "after.used == 7 || after.risk != before.risk"}`,
+	} {
+		y := startYard(t, "j")
+		y.publishRules(rule)
+		first, second := y.edit(crew, add("j", 10, 50, "risk", 40)), onTopOf(1, y.edit(crew, add("j", 50, 15, "risk", 0)))
+		y.gets("", office, crew, y.edit(crew, add("j", 10, 7)))
+		y.gets("", van, crew, first)
+		y.gets("", van, crew, second)
+		y.hasSides(crew)
 	}
 }
 
 func TestARejectedCorrectionIsAConflictOnlyIfItIsRetriedAlone(t *testing.T) {
 	for isAlone, want := range map[bool][]string{true: {"12 -478"}, false: nil} {
-		y, first := mistype(t)
-		y.publishRules(closedNotes)
-		second := onTopOf(1, y.edit(crew, add("j", 500, 12, "notes", "refused too")))
+		y := startYard(t, "j")
+		y.publishRules(guardedSum, closedNotes)
+		first, second := y.edit(crew, add("j", 10, 500)), onTopOf(1, y.edit(crew, add("j", 500, 12, "notes", "refused")))
+		y.gets(lens.RuleRefused, van, crew, first)
 		second = y.retried(van, crew, y.gets(lens.RuleRefused, van, crew, second), second)
-		if y.publishRules(); !isAlone {
-			y.gets("", van, crew, first)
+		if y.publishRules(guardedSum); !isAlone {
+			y.reapply(crew, y.keptIn(crew)[0])
 		}
-		if y.gets("", van, crew, second); !slices.Equal(y.sidesIn(crew), want) {
-			t.Errorf("the conflicts are %q, want %q", y.sidesIn(crew), want)
-		}
+		y.gets("", van, crew, second)
+		y.hasSides(crew, want...)
 	}
 }
 
-func TestAnUndoCancelsARejectedAddition(t *testing.T) {
-	for _, order := range []string{"undo retry", "undo admin", "admin undo retry"} {
+// In these letters the record moves, the van's mistake arrives, and its correction does, in the old space or the new.
+func TestACorrectionIsAConflictWheneverItsRecordMoves(t *testing.T) {
+	for _, order := range []string{"mxN", "xmN", "mNx", "mxO", "xmO"} {
 		t.Run(order, func(t *testing.T) {
-			y, retry := mistype(t)
-			undo := onTopOf(1, y.edit(crew, add("j", 500, 10)))
-			for _, step := range strings.Fields(order) {
+			y := startYard(t, "j")
+			y.publishRules(cappedSum)
+			first, second := y.edit(crew, add("j", 10, 500), note("never made", "n")), onTopOf(1, y.edit(crew, add("j", 500, 12)))
+			for _, step := range order {
 				switch step {
-				case "admin":
-					y.reapply(crew, y.keptIn(crew)[0])
-				case "retry":
-					y.gets("", van, crew, retry)
-				default:
-					y.gets("", van, crew, undo)
-					y.holds(crew, "j", "used", "10")
+				case 'm':
+					y.tour("j", crew, otherCrew)
+				case 'x':
+					y.gets(lens.RecordMissing, van, crew, first)
+				case 'O':
+					y.gets("", van, crew, second)
+				case 'N':
+					second = y.edit(otherCrew, add("j", 500, 12))
+					second.Ops[0].Follows = lens.MakeFollows(lens.Followed{Launch: van.Launch, Seq: lens.Retag(van.Launch, 1, crew, otherCrew), Shown: true})
+					y.gets("", van, otherCrew, second)
 				}
 			}
-			y.holds(crew, "j", "notes", "refused")
-			if y.holds(crew, "j", "used", "10"); y.sidesIn(crew) != nil {
-				t.Errorf("the conflicts are %q", y.sidesIn(crew))
-			}
+			y.hasSides(otherCrew, "12 -478")
 		})
 	}
 }
 
-// Without a conflict the sum is never outside the figures that the device wrote, if just one edit is rejected. With every retry it is the last of them.
-func TestABacklogOfAdditionsEndsWithItsLastFigureOnceAllAreRetried(t *testing.T) {
+// The van's edits are rejected for their figures or their notes, while a colleague adds. Every applied difference counts once.
+func TestABacklogOfAdditionsHasAConflictForEachCorrectionAndNoOther(t *testing.T) {
 	for seed := range *backlogs {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			y, random := startYard(t, "j"), rand.New(rand.NewPCG(seed, 9880))
-			y.publishRules(closedNotes)
-			seen, figure := y.edit(crew).Seen, 10
+			y, random := startYard(t, "j"), rand.New(rand.NewPCG(seed, 10300))
+			y.publishRules(cappedSum, closedNotes)
+			seen, figure, sum := y.edit(crew).Seen, 10, 10
+			var want []string
 			var retries []wire.Edit
-			for i := range uint64(2 + random.IntN(5)) {
-				next, want, others := 8+random.IntN(5), lens.Code(""), []any(nil)
-				if random.IntN(3) == 0 {
-					want, others = lens.RuleRefused, []any{"notes", "refused"}
+			colleagues := 0
+			for i := range uint64(2 + random.IntN(6)) {
+				if by := random.IntN(9) - 4; random.IntN(3) == 0 && sum+by <= 100 {
+					y.gets("", office, crew, y.edit(crew, add("j", sum, sum+by)))
+					sum, colleagues = sum+by, colleagues+by
+				}
+				next, code, others := 8+random.IntN(5), lens.Code(""), []any(nil)
+				if random.IntN(4) == 0 {
+					next += 200
+				}
+				if random.IntN(4) == 0 {
+					others = []any{"notes", "refused"}
+				}
+				if others != nil || sum+next-figure > 100 {
+					code = lens.RuleRefused
+				} else if sum += next - figure; figure > 100 && next < figure {
+					want = append(want, fmt.Sprint(next, " ", sum))
 				}
 				edit := y.edit(crew, add("j", figure, next, others...))
 				if edit.Seen, figure = seen, next; i > 0 {
 					edit = onTopOf(i, edit)
 				}
-				if verdict := y.gets(want, van, crew, edit); want != "" {
+				if verdict := y.gets(code, van, crew, edit); code != "" {
 					retries = append(retries, y.retried(van, crew, verdict, edit))
 				}
+				y.holds(crew, "j", "used", fmt.Sprint(sum))
 			}
-			used := must.Get(strconv.Atoi(y.field(crew, "j", "used")))
-			if len(retries) == 0 && y.sidesIn(crew) != nil || len(retries) == 1 && (used < 8 || used > 12) && y.sidesIn(crew) == nil {
-				t.Errorf("the sum is %d after %d rejections, and the conflicts are %q", used, len(retries), y.sidesIn(crew))
-			}
+			y.hasSides(crew, want...)
 			y.publishRules()
-			for _, retry := range retries {
+			for _, retry := range slices.Concat(retries, retries) {
 				y.gets("", van, crew, retry)
 			}
-			y.holds(crew, "j", "used", fmt.Sprint(figure))
+			y.holds(crew, "j", "used", fmt.Sprint(figure+colleagues))
 		})
-	}
-}
-
-// correctElsewhere has the van correct its figure in the space to which the record has moved, before or after the first edit is rejected.
-func correctElsewhere(t *testing.T, movesFirst bool) *yard {
-	y := startYard(t, "j")
-	first := y.edit(crew, add("j", 10, 500), note("never made", "n"))
-	if movesFirst {
-		y.tour("j", crew, otherCrew)
-	}
-	if y.gets(lens.RecordMissing, van, crew, first); !movesFirst {
-		y.tour("j", crew, otherCrew)
-	}
-	second := y.edit(otherCrew, add("j", 500, 12))
-	second.Ops[0].Follows = lens.MakeFollows(lens.Followed{Launch: van.Launch, Seq: lens.Retag(van.Launch, 1, crew, otherCrew), Shown: true})
-	y.gets("", van, otherCrew, second)
-	return y
-}
-
-func TestARejectedAdditionIsRememberedWhenItsRecordMoves(t *testing.T) {
-	if got := correctElsewhere(t, false).sidesIn(otherCrew); !slices.Equal(got, []string{"12 -478"}) {
-		t.Errorf("the conflicts are %q", got)
 	}
 }

@@ -268,8 +268,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		var code lens.Code
 		var reason string
 		var taken []wire.Key
-		var marks []mark
-		var repeated, restated, corrected bool
+		var repeated, restated bool
 		draft := Draft{Body: body}
 		known := refused.Seek(seq)
 		if i := len(d.run.Refused) - len(refused); known != nil && i < len(d.run.Drafts) {
@@ -309,7 +308,6 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 				break
 			}
 			whole = append(whole, written...)
-			marks, corrected = d.meetCorrections(seq)
 			var verdict wire.Rejection
 			if moves, written, verdict, refusal = d.followItems(seq); refusal != NotRefused {
 				break
@@ -359,7 +357,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			refusal = Unmeasured
 			break
 		}
-		altered := repeated || restated || corrected || whole != nil || len(kept) < len(d.edit.Ops) || d.forwarding.diverted()
+		altered := repeated || restated || whole != nil || len(kept) < len(d.edit.Ops) || d.forwarding.diverted()
 		if code == "" {
 			code, reason, refusal = d.obey(kept, seq, body)
 		} else if (code == lens.RecordMissing || code == lens.RecordDeleted) && d.awaits(version) {
@@ -397,9 +395,9 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 		if end++; code != "" && !d.rejectedAgain {
 			d.reject(seq, code, reason, draft, taken...)
 			d.noteRejectedMoves(body, seq)
-			d.noteRejectedAdditions(body, seq)
 			logged = d.refusal(version, code)
 		} else if code == "" {
+			altered = d.ruling.disputeCorrections(kept) || altered
 			d.noteNamesakes(kept, d.positionOf(seq))
 			d.noteRemade(kept, d.positionOf(seq))
 			d.noteOccupants(kept, d.positionOf(seq))
@@ -411,7 +409,6 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.noteRepeated(slices.DeleteFunc(whole, func(op lens.Op) bool { return d.onwardRoute(recordOf(&op)) != 0 }))
 			d.noteRemovals(kept, seq)
 			d.noteRevisions(kept, seq, false)
-			d.addMarks(marks)
 			d.admitGuests(kept)
 			d.space.noteReturns(kept)
 			d.noteItemMoves(moves, true)

@@ -93,13 +93,6 @@ func TestARemoverIsToldOfEachAdditionAlthoughManyHaveWrittenTheField(t *testing.
 	}
 }
 
-// The old space rejects the mistyped figure after the record has left, so the new one never hears of it.
-func TestACorrectionIsAConflictThoughItsRecordHadLeftBeforeTheRejection(t *testing.T) {
-	if y := correctElsewhere(t, true); y.sidesIn(otherCrew) == nil {
-		must.KnownBug(t, "the sum is %s, with no conflict", y.field(otherCrew, "j", "used"))
-	}
-}
-
 // On top of a rejected addition, the van cuts the word before it. Each edit accounts for the space between the two.
 func TestARetriedWordBringsNoStraySpace(t *testing.T) {
 	y := retryFirst(t, false, "the old", "the old seal", "the seal")

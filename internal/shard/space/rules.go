@@ -280,6 +280,17 @@ func (d *decision) loadExcerpt(g *ruling, record rules.Key) (weight int, err err
 	return row.Weight(), err
 }
 
+// disputeCorrections marks the [rules.Correction]s among the ops that the rules have last allowed. It reports whether there are any.
+func (g *ruling) disputeCorrections(ops []lens.Op) bool {
+	if g == nil {
+		return false
+	}
+	for _, c := range g.judge.Corrections {
+		ops[c.Op].Dispute(c.Slot)
+	}
+	return len(g.judge.Corrections) > 0
+}
+
 // accept takes in the edit that the rules have last allowed.
 func (g *ruling) accept() {
 	if g == nil {

@@ -53,8 +53,6 @@ type Op struct {
 	// Repeats says that it makes a rejected op again, and so is on top too.
 	Repeats  bool
 	Disputed []schema.Slot
-	// Doubted are the slots whose writes a server may have disputed.
-	Doubted []schema.Slot
 }
 
 // A Key names a record.

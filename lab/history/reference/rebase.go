@@ -107,7 +107,7 @@ func (r *record) carries(t *Translator, table schema.Slot, c *cell, base any, me
 
 // disputed returns the conflicts that a set has if it is disputed, or if it refills an item: see section 8.10. own is its cell.
 func (t *Translator) disputed(op *Op, set Set, own *cell, m *meeting, from *Origin) (conflicts []Conflict) {
-	isDisputed := slices.Contains(op.Disputed, set.Slot) || slices.Contains(op.Doubted, set.Slot)
+	isDisputed := slices.Contains(op.Disputed, set.Slot)
 	if isDisputed && t.rule(set.Slot, from) == schema.MergeSum && (len(m.met) == 0 || own.contested == nil && own.value != set.Value) {
 		return []Conflict{{Key: op.Key, Lost: from.Stamp, Won: from.Stamp, Value: set.Value}}
 	} else if len(m.met) == 0 || !isDisputed && (!op.OnTop || m.replaces || !t.refills(set, own, m.met, from)) {
@@ -174,14 +174,4 @@ func (t *Translator) fillsNull(own, other *cell, ours, theirs object) bool {
 		}
 	}
 	return false
-}
-
-// Addition returns the first slot of the sum that a set changes, and whether it raises it. The slot is 0 for any other set.
-func (t *Translator) Addition(set Set, from *Origin) (field schema.Slot, raises bool) {
-	is, isNumber := set.Value.(float64)
-	if !isNumber || set.Base == nil || *set.Base == set.Value || t.rule(set.Slot, from) != schema.MergeSum {
-		return 0, false
-	}
-	was, _ := (*set.Base).(float64)
-	return t.origin(set.Slot), is > was
 }

@@ -247,7 +247,7 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 			}
 			for _, c := range t.disputed(&op, set, r.cells[len(r.cells)-1], &m, from) {
 				// The write has no second conflict with one edit, and the first may show another value.
-				c.Required = !slices.Contains(op.Doubted, set.Slot) && !slices.ContainsFunc(conflicts[first:], func(told Conflict) bool {
+				c.Required = !slices.ContainsFunc(conflicts[first:], func(told Conflict) bool {
 					return told.Lost == c.Lost && !reflect.DeepEqual(told.Value, c.Value)
 				})
 				conflicts = append(conflicts, c)
