@@ -862,6 +862,10 @@ A second reader accepts it, with one repair. The seeds 9881 and 9882 had failed 
 The allowance also excused a write that its own author had disputed, whose conflict was required before. It is required again, and a fault run with moves and the seed 9940 passed with that.
 It is still not as strict as before. After one rejected addition, any later write on top by that author in the other direction may have this conflict, even if the rejection had long been heard. And a server that never disputes a correction passes, so only `corrections_test.go` and `corrections.test.ts` guard that.
 
+The allowance has since been removed, and the replay is as strict as it was before it. [Only a rule now makes that dispute](bugs/addition-is-taken-for-an-undo.md), and the fault runs have no rules.
+The tests of corrections have changed with the behaviour. Their mistyped figure is now one that a rule refuses, and an undo is a conflict where it used to cancel the rejected write. The three expected failures have become tests beside the code, the two for corrections with such a rule.
+**The story with no rule is no longer demanded**, which is weaker, since the check of clashes demands the opposite of the same calls. It is [an expected failure](bugs/correction-counts-as-a-difference.md).
+
 ## The size guard is 139,000 bytes
 
 The fix for [a new child that went from an old copy of its parent](bugs/forwarded-edit-leaves-a-stale-copy.md) took the SDK's core to 138,001 bytes. The guard in `js/client/test/package.test.ts` was raised from 138,000.

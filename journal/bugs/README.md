@@ -200,6 +200,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A sum is too large, if an addition of 0 came first after it was cleared](addition-after-zero-loses-its-place.md)
 - [An addition in cents loses one, if it has missed another or an earlier one is moved past it](addition-in-cents-loses-one.md)
 - [After a restore, an edit carries the array of a namesake to its own record](addition-is-merged-with-a-namesakes-array.md)
+- [An addition to a sum is taken for the undo of a rejected one](addition-is-taken-for-an-undo.md)
 - [An addition on top of a pending edit gives other versions another reading, if a lens has made a figure of an empty sum](addition-on-top-of-nothing-reads-otherwise.md)
 - [A device showed its own addition twice in a record that came back](addition-shown-twice-after-return.md)
 - [An addition to an empty sum was short by the default of other units](addition-to-an-empty-sum-is-short.md)
@@ -259,6 +260,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A slow copy or backup kept values that had left its node, and were then erased elsewhere](copy-keeps-values-that-have-left.md)
 - [To correct an item's key in an old app drops the fields that it cannot see](corrected-key-drops-hidden-fields.md)
 - [A correction of a rejected figure made a sum negative](corrected-sum-goes-negative.md)
+- [A correction in a record's new space is no conflict, if the old space rejects the mistake](correction-in-a-new-space-is-silent.md)
 - [A colleague's change to an item of a list is overwritten in silence, after a pending edit has covered it](covered-change-to-an-item-is-overwritten.md)
 - [A colleague's clearing of an item's field is undone in silence, after a pending edit has removed the item](covered-clearing-of-an-item-is-undone.md)
 - [An edit that missed a covered write conflicted with its own author](covered-edit-conflicts-with-its-author.md)
@@ -597,6 +599,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A lost addition doubles its item, if it is sent again before the download of a second restore](resend-before-a-download-doubles-an-item.md)
 - [An addition that is sent again does nothing if a second restore loses the change that brought its item](resent-addition-rests-on-a-lost-change.md)
 - [A lost child that is sent again shows without its moved parent](resent-child-shows-without-its-parent.md)
+- [A correction of a rejected figure subtracts in silence, if it is sent again after a restore](resent-correction-is-silent.md)
 - [A create that is sent again takes the edits to a later record with its id](resent-create-takes-a-later-namesakes-edits.md)
 - [An edit that was sent again was applied after the edits that had been made on top of it](resent-edit-falls-behind.md)
 - [A lost edit that was sent again before the download was shown twice](resent-edit-is-shown-twice.md)
@@ -739,7 +742,6 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 
 Each file says what was tried, or why no fix is possible. A few bugs above were fixed only in part, and the README lists what is left of those too.
 
-- [An addition to a sum is taken for the undo of a rejected one](addition-is-taken-for-an-undo.md)
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [An amendment does not repair an item that a late change has brought back](amend-misses-an-item-that-came-back.md)
 - [An applied change to an item is taken for a rejected one, and is undone](applied-change-is-taken-for-a-rejected-one.md)
@@ -749,7 +751,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [The server tells of a conflict between a whole and a part that the checker rules out](conflict-of-a-whole-that-the-checker-rules-out.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [The correction of a refused value conflicts with an unrelated change](corrected-edit-conflicts-with-a-bystander.md)
-- [A correction in a record's new space is no conflict, if the old space rejects the mistake](correction-in-a-new-space-is-silent.md)
+- [A correction of a figure that no rule refuses counts as a difference](correction-counts-as-a-difference.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
@@ -777,7 +779,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [After a restore, a device hides a pending edit if the record that will take it has moved](pending-edit-is-hidden-where-a-device-cannot-tell.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [A rejected change comes along with its item after a move or an upgrade](rejected-change-comes-from-afar.md)
-- [A correction of a rejected figure subtracts in silence, if it is sent again after a restore](resent-correction-is-silent.md)
 - [A space does not always know where the history of a create's author parted from its own](restore-point-is-missing-or-ambiguous.md)
 - [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [A retried edit to a text leaves a stray space](retried-text-gains-a-space.md)

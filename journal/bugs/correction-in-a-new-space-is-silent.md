@@ -4,8 +4,8 @@
 
 **Cause.** The marks of a rejected addition go with a record when it moves. These are made after it has left, and nothing of a rejected edit is forwarded.
 
-**Fix.** None yet. The marks were built to follow a move, which covers a rejection before it, and the old space also keeps them for a correction that it forwards. This order needs the old space to tell the new one, and the correction may arrive first.
+**Fix.** [There are no such marks now](addition-is-taken-for-an-undo.md). Whichever space applies the correction asks the rules about the figure that it was made from, so the order does not matter, and the correction may even arrive first.
 
-**Test.** `TestACorrectionIsAConflictThoughItsRecordHadLeftBeforeTheRejection` in `internal/shard/space/known_test.go` is expected to fail.
+**Test.** `TestACorrectionIsAConflictWheneverItsRecordMoves` in `internal/shard/space/corrections_test.go`, which has five orders.
 
-**Cost.** None.
+**Cost.** The story was first played with no rule against 500. [That form is silent](correction-counts-as-a-difference.md), with or without a move.

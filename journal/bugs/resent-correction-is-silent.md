@@ -5,9 +5,9 @@ If the second write had put the sum back to 10, and so had been left out, the su
 
 **Cause.** Only the shard knew that the write was on top of a rejected addition, and the restore has lost its marks. The device keeps the edit as it was written, and sends it again without the edits that it followed.
 
-**Fix.** None yet. One attempt had the SDK, as it keeps an applied edit, dispute each write of a number that is on top of a rejected write to the same field. Both stories then had their conflict.
-But an ordinary addition on top of a rejected one had a conflict too, and the undo still made the sum -480. The device would need the shard's whole rule, or to keep the edit as it was logged. Neither has been built.
+**Fix.** A shard [no longer remembers the rejection](addition-is-taken-for-an-undo.md). It asks the rules about the figure that the write was made from, which the edit itself holds, so the answer is the same after a restore.
+An earlier attempt had the SDK dispute each write on top of a rejected one, which gave ordinary additions a conflict too.
 
-**Test.** `lab/bugs/resent-correction-is-silent.test.js` is expected to fail.
+**Test.** "so is a correction to 12 that is sent again after a restore", and the same for 10, in `js/client/test/corrections.test.ts`.
 
-**Cost.** None.
+**Cost.** A device that had the conflict before the restore then has it twice, and may keep either or both. The story was first played with no rule, and an edit that was rejected for another op. [That form is silent](correction-counts-as-a-difference.md), with or without a restore.

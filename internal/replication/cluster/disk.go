@@ -21,7 +21,7 @@ import (
 
 // DiskFormat numbers the layout of the data directory and of everything in it, the Machines' commands
 // and state too. A directory of any other format is refused.
-const DiskFormat = 18
+const DiskFormat = 19
 
 // What the data directory holds, beside the Machines' own "state".
 const (

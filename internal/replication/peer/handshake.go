@@ -18,7 +18,7 @@ type Protocols struct{ Oldest, Newest uint64 }
 
 // ThisRelease is what this release speaks. One that adds anything raises Newest, and uses the addition only once
 // the whole cluster has that version. It may raise Oldest as far as the Newest of the release before.
-var ThisRelease = Protocols{Oldest: 17, Newest: 17}
+var ThisRelease = Protocols{Oldest: 18, Newest: 18}
 
 // Includes reports whether a version is one of them.
 func (p Protocols) Includes(version uint64) bool { return p.Oldest <= version && version <= p.Newest }
