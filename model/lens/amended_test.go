@@ -157,3 +157,96 @@ func TestAfterAnAmendmentRacesOnAlikeItemsReadAsIfTheLensHadBeenRight(t *testing
 		}
 	}
 }
+
+// lengthUnits names the length of a pipe in each version. The last has extracted the pipes.
+var lengthUnits = []string{"mm", "cm", "dm", "m", "m"}
+
+// pipesInARow returns three lenses in a row, at first with one divisor and then after the amendment of each of some versions.
+func pipesInARow(divisor string, amended ...int) (all []*lens.Translator) {
+	step := func(version int, divisor string) string {
+		from, to := lengthUnits[version-2], lengthUnits[version-1]
+		return fmt.Sprintf("{convert: jobs.parts, from: [%[1]s], to: {%[2]s: number}, up: %[1]s / %[3]s, down: %[2]s * %[3]s}", from, to, divisor)
+	}
+	all = append(all, extend(schema.NewCatalog(), "{create: jobs, fields: {parts: {type: array, of: {sku: string, colour: string, mm: number}}}}",
+		step(2, divisor), step(3, divisor), step(4, divisor), "{extract: jobs.parts, into: parts, parent: job}"))
+	for i, version := range amended {
+		c := all[i].Catalog()
+		entry, _, err := migration.Amend(c, must.Get(migration.Parse("test.yaml", fmt.Appendf(nil, "{version: %d, steps: [%s]}", version, step(version, "8.0")))))
+		all = append(all, must.Get(lens.New(must.Get(c.Apply(must.Get(entry, err))))))
+	}
+	return all
+}
+
+// changePipe has a tablet remove the pipe in some place, or set some of its values.
+func (d *stockroom) changePipe(by *tablet, i int, set map[string]any) {
+	job, _ := by.Get(min(by.version, 4), "jobs", "a")
+	parts := slices.Clone(asArray(job["parts"]))
+	part := maps.Clone(parts[i].(map[string]any))
+	named := lens.NamedOp{Op: "update", Collection: "jobs", ID: "a", Base: job}
+	if by.version == 5 {
+		row := slices.DeleteFunc(by.List(5, "parts"), func(row map[string]any) bool { return row["m"] != part["m"] })[0]
+		if named = (lens.NamedOp{Op: "update", Collection: "parts", ID: row["id"].(string), Set: set, Base: row}); set == nil {
+			named.Op = "delete"
+		}
+	} else if maps.Copy(part, set); set == nil {
+		named.Set = map[string]any{"parts": slices.Delete(parts, i, i+1)}
+	} else {
+		parts[i], named.Set = part, map[string]any{"parts": parts}
+	}
+	d.log(by, named, false)
+}
+
+// Three lenses in a row are wrong, and one pipe is as many times another as they are out. They are amended one by one, in any
+// order, while every version edits the pipes. If the edits race, the pipes may end otherwise, but only with a conflict.
+func TestAChangeBetweenAmendmentsStaysOnItsItem(t *testing.T) {
+	t.Parallel()
+	right := pipesInARow("8.0")[0]
+	for _, order := range [][]int{{2, 3, 4}, {2, 4, 3}, {3, 2, 4}, {3, 4, 2}, {4, 2, 3}, {4, 3, 2}} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			t.Parallel()
+			lenses := pipesInARow("1.0", order...)
+			for n := range 40 {
+				seed, races := uint64(100000*order[0]+10000*order[1]+n), n%2 == 1
+				d, story := playPipesInARow(lenses, rand.New(rand.NewPCG(seed, 10400)), races)
+				model, _ := playPipesInARow([]*lens.Translator{right}, rand.New(rand.NewPCG(seed, 10400)), races)
+				got, _ := d.Get(1, "jobs", "a")
+				want, _ := model.Get(1, "jobs", "a")
+				if fmt.Sprint(got) != fmt.Sprint(want) && (!races || len(d.Translator().Unmerged(d.stored...)) == 0) {
+					t.Errorf("races %v, seed %d: %v, want %v\n%s", races, seed, got, want, strings.Join(story, "\n"))
+				}
+			}
+		})
+	}
+}
+
+func playPipesInARow(lenses []*lens.Translator, random *rand.Rand, races bool) (d *stockroom, story []string) {
+	d = &stockroom{State: lens.NewState(lenses[0]), left: map[string][]lens.Departure{}}
+	lengths := [][]int{{512, 4096, 32768}, {32768, 512, 4096, 64}, {512, 1024, 4096}}[random.IntN(3)]
+	d.log(d.copy("office", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "a", Set: map[string]any{"parts": greyPipes(lengths...)}}, false)
+	var stale *tablet // has missed the last edit
+	amended := 0
+	for n := range 2 + random.IntN(4) {
+		by := d.copy(fmt.Sprint("tablet", n), uint32(1+random.IntN(5)))
+		if races && n > 0 && random.IntN(3) == 0 {
+			by.State, by.seen = stale.State, stale.seen
+		}
+		if random.IntN(2) == 0 {
+			amended = min(amended+1, len(lenses)-1)
+			d.SetTranslator(lenses[amended]) // the tablet has not heard of that
+		}
+		d.patient = random.IntN(3) > 0
+		job, _ := by.Get(1, "jobs", "a")
+		count := len(asArray(job["parts"]))
+		i, set := random.IntN(12)%count, map[string]any{"colour": fmt.Sprint(n)}
+		if action := random.IntN(6); action == 0 && count > 2 {
+			set = nil
+		} else if action == 1 {
+			set = map[string]any{lengthUnits[by.version-1]: 1001 + 2*n}
+		}
+		story = append(story, fmt.Sprint("version ", by.version, " has seen ", by.seen, ", and sets pipe ", i, " to ", set, " after ", amended, " amendments"))
+		stale = d.copy("", 1)
+		d.changePipe(by, i, set)
+	}
+	d.SetTranslator(lenses[len(lenses)-1])
+	return d, story
+}

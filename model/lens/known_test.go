@@ -10,8 +10,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
 // These tests show bugs that are still open. See the known issues in the README.
@@ -147,36 +145,5 @@ func TestTheAuthorOfAnItemsValueIsToldAfterManyOtherChanges(t *testing.T) {
 	}
 	if losers := d.setPart(bo, "0", "qty", 3, false); !slices.Contains(losers, "ana") {
 		must.KnownBug(t, "the losers are %q", losers)
-	}
-}
-
-// Two lenses in a row are wrong. The first is amended before Ana paints a pipe, and the second after.
-func TestAChangeBetweenAmendmentsStaysOnItsItem(t *testing.T) {
-	steps := func(version int, divisor string) string {
-		if version == 2 {
-			return toCentimetres("jobs.parts", divisor)
-		}
-		return "{convert: jobs.parts, from: [cm], to: {dm: number}, up: cm / " + divisor + ", down: dm * " + divisor + "}, {extract: jobs.parts, into: parts, parent: job}"
-	}
-	const create = "{create: jobs, fields: {parts: {type: array, of: {sku: string, colour: string, mm: int}}}}"
-	wrong := extend(schema.NewCatalog(), create, steps(2, "1.0"), steps(3, "1.0"))
-	d := &stockroom{State: lens.NewState(wrong), left: map[string][]lens.Departure{}}
-	amend := func(version int) {
-		c := d.Translator().Catalog()
-		entry, _, err := migration.Amend(c, must.Get(migration.Parse("test.yaml", fmt.Appendf(nil, "{version: %d, steps: [%s]}", version, steps(version, "10.0")))))
-		d.SetTranslator(must.Get(lens.New(must.Get(c.Apply(must.Get(entry, err))))))
-	}
-	d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "a", Set: map[string]any{"parts": greyPipes(1000, 10000, 100000)}}, false)
-	amend(2)
-	ana := d.copy("ana", 3)
-	row := slices.DeleteFunc(ana.List(3, "parts"), func(row map[string]any) bool { return row["dm"] != 1000.0 })[0]
-	d.log(ana, lens.NamedOp{Op: "update", Collection: "parts", ID: row["id"].(string), Set: map[string]any{"colour": "red"}, Base: row}, false)
-	want := []string{"x in a: 1000 grey", "x in a: 10000 red", "x in a: 100000 grey"}
-	if got := measures(d.State); !slices.Equal(got, want) {
-		t.Fatalf("before the second amendment the pipes are %q", got)
-	}
-	amend(3)
-	if got := measures(d.State); !slices.Equal(got, want) {
-		must.KnownBug(t, "the pipes are %q, with %d conflicts", got, len(d.shown))
 	}
 }

@@ -26,6 +26,7 @@ type stockroom struct {
 	shown    []lens.Conflict
 	stored   []lens.Conflict // those that have merged too
 	refused  bool            // it has rejected an edit that it could not relocate
+	patient  bool            // its tablets edit only while they have no pending edit
 }
 
 func (d *stockroom) Departures(_ schema.Slot, id string) []lens.Departure { return d.left[id] }
@@ -47,7 +48,7 @@ func (d *stockroom) logAll(by *tablet, edit []lens.NamedOp, rejected bool) {
 	ops := must.Get(by.Translator().ResolveIn(by.version, edit, by.State, true))
 	d.position++
 	from := &lens.Origin{Seen: by.seen, Revision: t.Catalog().Revision(), Stamp: lens.Stamp{Position: d.position, Version: by.version, Author: by.name, Launch: 1}}
-	for i := range ops {
+	for i := 0; !d.patient && i < len(ops); i++ {
 		ops[i].Follows = lens.MakeFollows(lens.Followed{Seq: 1, Shown: true})
 	}
 	must.Get(by.Edit(ops, from))

@@ -25,26 +25,35 @@ type Amended struct {
 }
 
 // Amend returns a change as it is, unless its base shows that it was made under a former lens. It is in doubt if the base fits
-// both lenses, or if the author has changed or removed a value that reads otherwise now, since that may be somebody's correction.
+// several lenses in different ways, or if the author has changed or removed a value that reads otherwise now, since that may be somebody's correction.
 func Amend(base, present, ours any, amendments []Amendment) Amended {
 	was, is, written := objectsOf(base), objectsOf(present), objectsOf(ours)
 	var best fit
+	var others [][]int // how each lens that may be the author's pairs the base
 	mayFit := false
 	for _, a := range amendments {
 		f := a.fit(was, is)
+		if f.isPossible || f.evidence > 0 {
+			others = append(others, f.pair(was))
+		}
 		if mayFit = mayFit || f.isPossible; f.evidence > 0 && f.evidence >= best.evidence {
 			best = f
 		}
 	}
-	if best.evidence == 0 || written == nil {
+	if fitsInPlace(was, is, amendments) {
+		best = Amendment{Now: is, Former: was}.fit(was, is)
+	}
+	if best.fields == nil || written == nil {
 		return Amended{Base: base, Ours: ours, InDoubt: mayFit}
 	}
-	pairs, fates := Pair(withoutGuessedIDs(was), withoutGuessedIDs(best.shown)), Pair(was, written)
+	pairs, fates := best.pair(was), Pair(was, written)
 	ids := best.ids(was, pairs)
 	newBase, newOurs, inDoubt := slices.Clone(was), slices.Clone(written), ids != nil
 	for n, at := range pairs {
 		i, values := fates[n], best.values(was[n])
-		if (at < 0 || values != best.values(best.shown[at])) && (i < 0 || !reflect.DeepEqual(was[n], written[i])) {
+		isChanged := i < 0 || !reflect.DeepEqual(was[n], written[i])
+		inDoubt = inDoubt || isChanged && slices.ContainsFunc(others, func(other []int) bool { return other[n] != at })
+		if isChanged && (at < 0 || values != best.values(best.shown[at])) {
 			// No item has the values of this one, but another may have come to read as it did, or to have its id.
 			hasItsID := func(item any) bool { return isGuessed(idOf(item)) && idOf(item) == idOf(was[n]) }
 			inDoubt = inDoubt || best.inPresent[values] > 0 || slices.ContainsFunc(is, hasItsID)
@@ -69,6 +78,31 @@ func Amend(base, present, ours any, amendments []Amendment) Amended {
 	return Amended{newBase, newOurs, ids, inDoubt}
 }
 
+// fitsInPlace reports whether each value of a base is what some lens, present or former, makes of the item in the same place.
+// That is so if its author had missed nothing, even if the items were entered behind different lenses.
+func fitsInPlace(base, present []any, amendments []Amendment) bool {
+	if len(base) != len(present) {
+		return false
+	}
+	base, present = withoutGuessedIDs(base), withoutGuessedIDs(present)
+	for i, item := range base {
+		for name := range either(item.(map[string]any), present[i].(map[string]any)) {
+			isIn := func(array any) bool {
+				items, _ := array.([]any)
+				if len(items) != len(base) {
+					return false
+				}
+				object, _ := items[i].(map[string]any)
+				return reflect.DeepEqual(object[name], memberOf(item, name))
+			}
+			if !isIn(present) && (name == "id" || !slices.ContainsFunc(amendments, func(a Amendment) bool { return isIn(a.Former) && !isIn(a.Now) })) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // A fit says how well a former lens explains a base.
 type fit struct {
 	fields     []string       // that the amendment has changed
@@ -81,6 +115,11 @@ type fit struct {
 
 func (f *fit) values(item any) string {
 	return expr.ToJSON(expr.MapItems(f.fields, func(name string) any { return memberOf(item, name) }))
+}
+
+// pair returns the place of the present item that each item of a base is, or -1.
+func (f *fit) pair(base []any) []int {
+	return Pair(withoutGuessedIDs(base), withoutGuessedIDs(f.shown))
 }
 
 func (f *fit) count(items []any) map[string]int {

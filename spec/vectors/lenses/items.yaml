@@ -526,6 +526,16 @@ vectors:
           - {extract: c.probes, into: probes, parent: job}
     - amend: {version: 2, steps: [{convert: c.probes, from: [cm], to: {dm: number}, up: cm / 10.0, down: dm * 10.0}]}
     - v1 reads: {probes: [{make: Acme, note: worn, cm: 100}, {make: Acme, note: new, cm: 1000}, {make: Acme, note: new, cm: 10000}]}
+  a change that was made between the amendments stays on its item:
+    - v1 creates: {probes: [{make: Acme, note: new, cm: 1000}, {make: Acme, note: new, cm: 10000}, {make: Acme, note: new, cm: 100000}]}
+    - amend: {version: 2, steps: [{convert: c.probes, from: [cm], to: {dm: number}, up: cm / 10.0, down: dm * 10.0}]}
+    - v3 updates probes/r~_ID: {note: worn}
+    - amend:
+        version: 3
+        steps:
+          - {convert: c.probes, from: [dm], to: {m: number}, up: dm / 100.0, down: m * 100.0}
+          - {extract: c.probes, into: probes, parent: job}
+    - v1 reads: {probes: [{make: Acme, note: new, cm: 1000}, {make: Acme, note: worn, cm: 10000}, {make: Acme, note: new, cm: 100000}]}
 ---
 about: an old app has removed a converted item that has no key, and then added one much like it
 bases: true

@@ -21,6 +21,8 @@ export interface Amended {
 const objectsOf = (v: Value) => (Array.isArray(v) && v.every(isPlain) ? (v as Value[]) : undefined);
 const idOf = (item: Value) => at(item, "id");
 const isGuessed = (id: Value) => typeof id === "string" && id.startsWith("~_");
+const anonymous = (item: Value) => (isGuessed(idOf(item)) ? withMember(item, "id", null) : item);
+const namesIn = (a: Value, b: Value) => Object.keys({ ...(a as Fields), ...(b as Fields) });
 
 function withMember(item: Value, name: string, value: Value): Value {
   const others = Object.entries(item as Fields).filter(([other]) => other !== name);
@@ -30,7 +32,7 @@ function withMember(item: Value, name: string, value: Value): Value {
 /** Says how well a former lens explains a base, given what it and the present one make of the present items. */
 function fit(base: Value[], present: Value[], now: Value[], former: Value[]) {
   const changed = now.flatMap((item, i) =>
-    Object.keys({ ...(item as Fields), ...(former[i] as Fields) }).filter(
+    namesIn(item, former[i]).filter(
       (name) => name !== "id" && !equal(at(item, name), at(former[i], name)),
     ),
   );
@@ -47,8 +49,23 @@ function fit(base: Value[], present: Value[], now: Value[], former: Value[]) {
     if (fitsNow && !fitsFormerly) return item;
     return fields.reduce((is, name) => withMember(is, name, at(former[i], name)), item);
   });
-  return { fields, values, inBase, inPresent, shown, evidence, isPossible };
+  const pairs = () => pair(base.map(anonymous), shown.map(anonymous));
+  return { fields, values, inBase, inPresent, shown, pairs, evidence, isPossible };
 }
+
+/** Reports whether each value of a base is what some lens, present or former, makes of the item in the same place. */
+const fitsInPlace = (base: Value[], present: Value[], amendments: Value[][]) =>
+  base.length === present.length &&
+  base.every((item, i) =>
+    namesIn(item, present[i]).every((name) => {
+      if (name === "id") return equal(idOf(anonymous(item)), idOf(anonymous(present[i])));
+      const isIn = (items: Value) =>
+        Array.isArray(items) &&
+        items.length === base.length &&
+        equal(at(items[i], name), at(item, name));
+      return isIn(present) || amendments.some(([now, former]) => isIn(former) && !isIn(now));
+    }),
+  );
 
 /** Returns a change as it is, unless its base shows that it was made under a former lens. */
 export function amend(
@@ -60,23 +77,27 @@ export function amend(
   const [was = [], is = [], written] = [base, present, ours].map(objectsOf);
   let best: ReturnType<typeof fit> | undefined;
   let inDoubt = false;
+  const others: number[][] = []; // how each lens that may be the author's pairs the base
   for (const amendment of amendments) {
     const [now = [], former = []] = amendment.map(objectsOf);
     if (now.length !== is.length || former.length !== is.length) continue;
     const each = fit(was, is, now, former);
     inDoubt ||= each.isPossible;
+    if (each.isPossible || each.evidence) others.push(each.pairs());
     if (each.evidence >= (best?.evidence ?? 1)) best = each;
   }
-  if (!best || !written) return { base, ours, inDoubt };
+  if (fitsInPlace(was, is, amendments)) best = fit(was, is, is, was);
+  if (!best?.fields.length || !written) return { base, ours, inDoubt };
   const { fields, values, inBase, inPresent, shown } = best;
-  const anonymous = (item: Value) => (isGuessed(idOf(item)) ? withMember(item, "id", null) : item);
   const [fates, known, own] = [pair(was, written), was.map(idOf), is.map(idOf)];
   const ids = own.map((id) => (isGuessed(id) && known.includes(id) ? `${id}~` : id));
   const [newBase, newOurs] = [[...was], [...written]];
   let misleads = (inDoubt = false);
-  pair(was.map(anonymous), shown.map(anonymous)).forEach((j, n) => {
+  best.pairs().forEach((j, n) => {
     const [i, seen] = [fates[n], inBase[n]];
-    if ((j < 0 || seen !== values(shown[j])) && (i < 0 || !equal(was[n], written[i]))) {
+    const isChanged = i < 0 || !equal(was[n], written[i]);
+    inDoubt ||= isChanged && others.some((other) => other[n] !== j);
+    if (isChanged && (j < 0 || seen !== values(shown[j]))) {
       // No item has the values of this one, but another may have come to read as it did, or to have its id.
       inDoubt ||= inPresent.includes(seen) || (isGuessed(known[n]) && own.includes(known[n]));
     }
