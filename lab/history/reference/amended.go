@@ -66,21 +66,46 @@ func (f form) show(base, present []any) (shown []any, evidence int, fitsByLostVa
 	return shown, evidence, fitsByLostValues
 }
 
+// fitsInPlace reports whether each field of a base has the present value in its place, or one that only some form gives there.
+func fitsInPlace(base, present []any, forms []form) bool {
+	if len(base) != len(present) {
+		return false
+	}
+	for _, name := range (form{then: base, now: present}).fields() {
+		for i, item := range base {
+			has := func(items []any) bool { return len(items) == len(base) && alike([]string{name}, item, items[i]) > 0 }
+			if !has(present) && !slices.ContainsFunc(forms, func(f form) bool { return has(f.then) && !has(f.now) }) {
+				return false
+			}
+		}
+	}
+	return slices.EqualFunc(base, present, func(a, b any) bool { return alike([]string{"id"}, a, b) > 0 })
+}
+
 func amendChange(baseValue, presentValue, value any, forms []form) amendedChange {
 	base, present, ours := objects(baseValue), objects(presentValue), objects(value)
 	var fields []string
 	var shown []any
+	var pairings [][]int // by each form that is possible or has evidence
 	most, mayFit := 0, false
 	for _, f := range forms {
 		if len(f.now) != len(present) || len(f.then) != len(present) {
 			continue
 		}
 		items, evidence, fitsByLostValues := f.show(base, present)
-		if mayFit = mayFit || fitsByLostValues; evidence >= most {
+		if fitsByLostValues || evidence > 0 {
+			pairings = append(pairings, pair(withoutGuesses(base), withoutGuesses(items)))
+		}
+		if mayFit = mayFit || fitsByLostValues; evidence >= max(most, 1) {
 			fields, shown, most = f.fields(), items, evidence
 		}
 	}
-	if most == 0 || ours == nil {
+	if fitsInPlace(withoutGuesses(base), withoutGuesses(present), forms) {
+		f := form{then: base, now: present}
+		fields = f.fields()
+		shown, _, _ = f.show(base, present)
+	}
+	if len(fields) == 0 || ours == nil {
 		return amendedChange{base: baseValue, ours: value, inDoubt: mayFit}
 	}
 
@@ -110,7 +135,8 @@ func amendChange(baseValue, presentValue, value any, forms []form) amendedChange
 		isTouched := !isKept || !reflect.DeepEqual(item, ours[inOurs[n]])
 		isShown := isPaired && alike(fields, item, shown[inShown[n]]) > 0
 		hasLookalike := alike(fields, item, present...) > 0 || hasGuessedID(item) && alike([]string{"id"}, item, present...) > 0
-		if isTouched && !isShown && hasLookalike {
+		isPairedOtherwise := slices.ContainsFunc(pairings, func(other []int) bool { return other[n] != inShown[n] })
+		if isTouched && (!isShown && hasLookalike || isPairedOtherwise) {
 			change.inDoubt = true
 		}
 	}

@@ -529,7 +529,7 @@ vectors:
   a change that was made between the amendments stays on its item:
     - v1 creates: {probes: [{make: Acme, note: new, cm: 1000}, {make: Acme, note: new, cm: 10000}, {make: Acme, note: new, cm: 100000}]}
     - amend: {version: 2, steps: [{convert: c.probes, from: [cm], to: {dm: number}, up: cm / 10.0, down: dm * 10.0}]}
-    - v3 updates probes/r~_ID: {note: worn}
+    - v3 updates probes/r~_1nzdurv: {note: worn}
     - amend:
         version: 3
         steps:
