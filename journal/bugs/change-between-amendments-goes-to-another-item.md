@@ -3,10 +3,13 @@
 **How it showed.** In a review of [the fix that caused it](two-amendments-send-a-change-to-another-item.md). Two lenses in a row converted the lengths of pipes that have no key, and both were wrong. The first was amended, and a new app then painted the pipe of 10,000 mm red.
 Once the second had been amended, the pipe of 1,000 mm was red instead, with no conflict. It took no race. With the amendments in the other order, the change stayed on its pipe.
 
-**Cause.** It has not been traced. The test passes with `model/lens/amended.go` and `route.go` as they were before that fix. The fold now tries the lenses as they stood before each amendment, and it may choose the wrong state when the base partly fits several.
+**Cause.** The write's base fitted the lenses that its author had, and partly fitted those from before the first amendment too. Each had one item that only it explained, and the tie went to the wrong one.
+Nor could any one lens explain a base whose items had been entered behind different lenses.
 
-**Fix.** None yet. It was found too late for an attempt. To undo that fix would bring back its own bug, which is as bad.
+**Fix.** If each value of the base is what some lens, present or former, makes of the item in the same place, the items are paired by their places. That is so whenever the author had missed nothing, so such a write no longer depends on a choice between lenses.
+Otherwise the choice is made as before, and the merge is a conflict if another lens that may be the author's would put the change elsewhere (`model/threeway/amended.go`). The specification, Go, TypeScript and the reference agree.
 
-**Test.** `TestAChangeBetweenAmendmentsStaysOnItsItem` in `model/lens/known_test.go` is expected to fail.
+**Test.** `TestAChangeBetweenAmendmentsStaysOnItsItem` in `model/lens/amended_test.go` amends three lenses in each order, while five versions edit pipes whose lengths differ by the very factor of the mistake. Without the fix, 179 of 1,800 histories with no race ended wrong, and 74 of 1,800 with races did so in silence.
+With it, none of 9,000 does either. The story is in `spec/vectors/lenses/items.yaml`. Go agreed with TypeScript and with the reference on 500 of `lenstest.PipesHistory` each.
 
-**Cost.** None.
+**Cost.** A cell of an amended array is aligned once more for each former lens that may be its author's. A racing write that two lenses explain in different ways is a conflict, even if the choice was right.
