@@ -232,6 +232,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A move could leave behind a child's last edit](cargo-read-before-its-catalog.md)
 - [Somebody who lost nothing is told of an item that came along](carried-item-tells-a-bystander.md)
 - [Edits deep in a chain of folders, and samples of a migration check, were charged too little](chains-and-samples-cost-too-little.md)
+- [A change that is made between two amendments goes to another item](change-between-amendments-goes-to-another-item.md)
 - [The stream of changes said that an HTTP edit was made in the year 1](change-made-in-year-one.md)
 - [After a restore, an item that another version has changed or replaced comes back in silence](change-overtakes-an-addition-in-another-form.md)
 - [A follower of `changes` kept an erased record that shared its id in a union](changes-miss-a-namesake-in-a-union.md)
@@ -745,7 +746,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [An amendment does not repair an item that a late change has brought back](amend-misses-an-item-that-came-back.md)
 - [An applied change to an item is taken for a rejected one, and is undone](applied-change-is-taken-for-a-rejected-one.md)
-- [A change that is made between two amendments goes to another item](change-between-amendments-goes-to-another-item.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [The server tells of a conflict between a whole and a part that the checker rules out](conflict-of-a-whole-that-the-checker-rules-out.md)
