@@ -12,13 +12,12 @@
 
 The server said that Bo's address had lost to Ana's second postcode. The reference allows no conflict of those two edits at all. It lets that postcode conflict only with two writes from before the address, though it lets the address lose to many later ones.
 
-**Cause.** The server is wrong, and the reference follows the specification. Bo's address is a tracked text, because Ana's first postcode holds the separator. To test whether such a text's change stands, section 7.1 folds the cells before it too.
-Ana's second postcode met so many cells that its conflict was chained, and section 7.3 gives those conflicts all the cells as their context. But `pass.losses` in `model/lens/losers.go` sums up the earlier cells, and puts the loser alone in front of that summary.
-So `Translator.stands` finds no cell before the address, and gives another answer than for a listed conflict. No value differs, and Bo had already been told twice that his address had lost. Ana's postcode does replace a piece of it, so the conflict is needless but not untrue.
+**Cause.** The server was wrong, and the reference follows the specification. Bo's address is a tracked text, because Ana's first postcode holds the separator. To test whether such a text's change stands, section 7.1 folds the cells before it too.
+Ana's second postcode met so many cells that its conflict was chained, and section 7.3 gives those conflicts all the cells as their context. But `pass.losses` in `model/lens/losers.go` summed up the earlier cells, and put the loser alone in front of that summary.
+So `Translator.stands` found no cell before the address, and gave another answer than for a listed conflict. No value differs, and Bo had already been told twice that his address had lost. Ana's postcode does replace a piece of it, so the conflict is needless but not untrue.
 
-**Fix.** None yet. The record's writes were replayed alone and cut down to seven, which show the conflict only if it is chained. Two trials each made that case pass: to give the overwrite all the cells, and to give it those up to the loser in front of the summary.
-Neither was kept, since both fold the chain again for each loser, which the summary is there to avoid, and neither was run against the other tests. A fix should put the point before a tracked loser in front of it.
+**Fix.** A tracked loser now has the summary of the cells before it in front of it, on the server and in the SDK, which had the same mistake. The pass keeps one summary in 32 already, so the chain is not folded again. The checker is unchanged.
 
-**Test.** `TestAChainedConflictSparesATrackedWholeAsAListedOneDoes` in `lab/history/reference/known_test.go` is expected to fail. The checker is unchanged, so the recorded history still fails.
+**Test.** `TestAChainedConflictSparesATrackedWholeAsAListedOneDoes` in `lab/history/reference/parts_test.go` has the record's writes, cut down to seven. So has "a tracked whole is not lost again" in `js/client/test/chains.test.ts`.
 
-**Cost.** None.
+**Cost.** To read a chained conflict folds up to 31 more cells for each tracked loser. Nothing that is stored has changed.

@@ -169,11 +169,12 @@ func (p *pass) losses(c *Conflict) (shown []Conflict) {
 	}
 	slices.Sort(suspects)
 
-	// The first cell of the context is a place for a loser that comes before the start. The fold does not read it.
-	context := append([]Cell{{}, start.cell()}, cells[first:]...)
+	// The first two cells of the context are places for a loser that comes before the start, and for the point before that
+	// loser. The fold of the whole context reads neither.
+	context := append([]Cell{{}, {}, start.cell()}, cells[first:]...)
 	if c.Won.rebased() { // it has missed nobody's write, but may have carried in a rejected item
 		i := p.lastOverwritten(cells, won)
-		if i < 0 || !carries(&c.Won, p.stateOf(won, context[1:]).value) {
+		if i < 0 || !carries(&c.Won, p.stateOf(won, context[2:]).value) {
 			return nil
 		}
 		carried := Conflict{Table: c.Table, ID: c.ID, Won: c.Won, Lost: Cell{Stamp: cells[i].Stamp, Set: Set{Slot: cells[i].Slot, Value: cells[i].Value}}}
@@ -182,8 +183,10 @@ func (p *pass) losses(c *Conflict) (shown []Conflict) {
 	}
 	for _, i := range slices.Compact(suspects) {
 		lost := &cells[i]
-		if context[0] = (Cell{}); i < first && !c.Won.hasRules() {
-			context[0] = *lost
+		if clear(context[:2]); i < first && !c.Won.hasRules() {
+			if context[1] = *lost; lost.tracked() { // see [Translator.stands]
+				context[0] = p.at(i).cell()
+			}
 		}
 		for _, stamp := range lost.stampsLostTo(&c.Won, func(s *Stamp) bool { return !c.missed(s) }) {
 			overwrite := Conflict{Table: c.Table, ID: c.ID, Won: c.Won, Before: context}

@@ -2,7 +2,7 @@
 
 import { expect, test } from "vitest";
 import { Pass } from "../src/lens/chain.js";
-import { losses } from "../src/lens/conflict.js";
+import { CHAINED, losses } from "../src/lens/conflict.js";
 import { Deletions } from "../src/lens/deletion.js";
 import {
   CREATE,
@@ -245,6 +245,44 @@ test("a clash over an item of a large array keeps the lost value", () => {
   const losses = new Pass(translator.nodes, table).losses(found[0]);
   expect(losses.map(({ lost }) => lost.value)).toEqual([bo]);
   expect(translator.slotValue(fields[0].slot, record.cells)).toEqual([photo("a", "Ana's"), bo[1]]);
+});
+
+// Ana's postcode holds the separator, so Bo's address is tracked. Di overwrites parts of it, and Bo is told. Long names chain the conflicts.
+test.each([0, 3000])("a tracked whole is not lost again, with names of %d bytes", (bytes) => {
+  const { versions } = inline(
+    "{create: c, fields: {address: string}}",
+    `{split: c.address, into: [street, city, postcode], separator: ", ", rest: street}`,
+    "{split: c.postcode, into: [district, sector], pattern: '^(?P<district>[a-z]+)-(?P<sector>[0-9]+)$'}",
+  );
+  const [split] = versions[1].lenses!;
+  const texts = { [Math.min(...split.introduces)]: split.text };
+  const translator = new Translator(versions, [{ head: 3, latest: 3, texts }]);
+  const table = translator.shape(1, "c")!.slot;
+  const writes: [string, number, string, string | null, (string | null)?][] = [
+    ["office", 1, "address", null],
+    ["ana", 2, "postcode", "35560, wip ", "53.5,11209,ls-1"],
+    ["bo", 1, "address", "open, 10445, 41176, 36851"],
+    ["di", 3, "district", "53.5, 16727, New,  wip ", "done,22064"],
+    ["di", 2, "city", "53544,ask Sam,ls-1,85117", null],
+    ["di", 2, "street", "ask Sam, 53.5, 58089", "-1.25"],
+    ["ana", 2, "postcode", "Zoë, -1.25", "35560, wip "],
+  ];
+  const record: StoredRecord = { born: 0, deleted: false, cells: [] };
+  const found: Conflict[] = [];
+  writes.forEach(([name, version, field, value, base], i) => {
+    const { slot } = translator.shape(version, "c")!.fields.find(({ path }) => path === field)!;
+    const sets = [{ slot, value, ...(base !== undefined && { base: makeDiff(base, value) }) }];
+    const author = name + "x".repeat(bytes);
+    const from = { ...NOBODY, position: i + 1, version, author, launch: 1, seen: 1 };
+    translator.apply(record, { kind: i ? UPDATE : CREATE, table, id: "r", sets }, 0, from, found);
+  });
+  const pass = new Pass(translator.nodes, table);
+  const winners = found
+    .flatMap((conflict) => (conflict.kind === CHAINED ? pass.losses(conflict) : losses(conflict)))
+    .filter((conflict) => conflict.lost.position === 3 && !merged(translator.nodes, conflict))
+    .map(({ won }) => won.position);
+  expect(winners).not.toHaveLength(0);
+  expect(winners).not.toContain(7);
 });
 
 test("a delete is searched for hidden work to any depth", () => {

@@ -27,6 +27,7 @@ import { lastOverwritten, merged, push } from "./merge.js";
 import { blameAuthor, carries, isRebased } from "./rebase.js";
 import type { Cell, Stamp } from "./record.js";
 import type { SlotNode } from "./route.js";
+import { isTracked } from "./track.js";
 import { without } from "./undo.js";
 
 /** The cells that have changed a slot since the last write that failed to keep it: their indexes, the latest first. */
@@ -153,7 +154,9 @@ export class Pass {
       .flatMap((i) => {
         const { slot, value } = cells[i];
         // A loser that comes before the start is there to be found. The fold does not read it.
-        const before = i < first && !hasRules ? [cells[i], ...context] : context;
+        // Whether a tracked one's change stands depends on the cells before it too.
+        const early = () => (isTracked(cells[i]) ? [this.at(i).summary, cells[i]] : [cells[i]]);
+        const before = i < first && !hasRules ? [...early(), ...context] : context;
         const missed = (s: Stamp) => own.marks.has(slot) && !saw({ ...won, seen }, s, follows);
         return stampsLostTo(cells[i], won, missed)
           .map((stamp): Conflict => {
