@@ -945,3 +945,8 @@ The colleague's job in that test has now taken the id of one that left, so the e
 |---|---|
 | `loggedAsWritten` stops at a form that an applied write gave | **Stricter, and it stands.** It takes the same rejected writes as before, apart from the edit itself, and adds only conditions that end or narrow the search. It refuses a quantity that was typed again, and allows one that was applied only before the rejection. But it stops only at a change to a piece that the base had. Trials showed that it still excuses the loss of a form that an applied write gave by adding the item, or by a write with no base. The server [makes the first of those mistakes](bugs/applied-change-is-taken-for-a-rejected-one.md) |
 | The core may take 142,000 bytes | **Weaker, and it stands.** Only the limit has changed. The core measures 141,040 bytes, so this is the next 1,000, and it is the cost of a fix for a wrong answer |
+
+## A held edit in doubt is a conflict, and not a rejection
+
+Three tests in `internal/shard/space/overtaken_test.go` demanded that a held edit be kept as `too_large` if its record had moved and its words were in doubt. That [broke P3](bugs/small-held-edit-is-too-large.md).
+They have the same cases, and now demand that it be applied and be a conflict. The first also demands the right text in every case. The two random tests beside them allowed a rejection, and no longer do.

@@ -11,9 +11,10 @@ a word of its text, or have added or cut a copy of one. Writes that only append 
 
 Of 2,000 random backlogs that cut, add and move words, 20 had ended wrongly in silence. A first version of the rule, which left out copies, failed in one of 15,000. This one failed in none of 20,000.
 
-**Test.** `TestAHeldEditIsOnlyKeptIfItsRecordHasMovedAndSoHasAWord` and `TestAHeldEditMisplacesNoWordInSilenceThoughItsRecordHasMoved` in `internal/shard/space/overtaken_test.go`.
+**Test.** `TestAHeldEditIsAConflictIfItsRecordHasMovedAndSoHasAWord` and `TestAHeldEditMisplacesNoWordInSilenceThoughItsRecordHasMoved` in `internal/shard/space/overtaken_test.go`.
 
 **Cost.** More held edits wait for a person after a move: about seven in ten of those backlogs, where six had. The check looks up two marks for each word of the text, and a later write leaves one more mark, and one for each word that repeats.
+Such an edit [is now applied, with a conflict](small-held-edit-is-too-large.md).
 
 **Review.** The six stories fail without the fix. We played 1,200 new backlogs over a sentence in which words repeat, and none ended wrongly in silence. The cost is higher for such prose: of the 800 that edit within the text, 540 were only kept, where 386 had been.
 Of 300 whose record had not moved, all were applied with no conflict.

@@ -11,9 +11,10 @@ It stays with the rejected edits, as `too_large` and with a reason, where its au
 There is a doubt if the device has written the text on top of the held edit, and that edit adds or removes a word that repeats, or one that the later writes have added or repeated. There is also one if a later write was in another version's form of the text, which the marks never covered.
 We tried two narrower rules. They left a word miscounted in 22 of 600 random backlogs and in 7 of 3,000, since a swap of two words looks like a move of either. This one leaves none of 3,000.
 
-**Test.** `TestAHeldEditIsOnlyKeptIfItsRecordHasMovedAndItsWordsAreInDoubt` and `TestAHeldEditMiscountsNoWordInSilenceThoughItsRecordHasMoved` in `internal/shard/space/overtaken_test.go`.
+**Test.** `TestAHeldEditIsAConflictIfItsRecordHasMovedAndItsWordsAreInDoubt` and `TestAHeldEditMiscountsNoWordInSilenceThoughItsRecordHasMoved` in `internal/shard/space/overtaken_test.go`.
 
 **Cost.** Such an edit waits for a person, with all its fields, even where the marks would have been right. In prose that is most held edits whose text was written again and whose log cannot be followed. A later write leaves one more mark, and one for each word that repeats.
+Such an edit [is now applied, with a conflict](small-held-edit-is-too-large.md).
 
 **Review.** A second reader looked for ordinary edits that meet this rejection, and found [one with no move at all](held-edit-is-kept-without-a-move.md). Words could also [end in the wrong order](held-words-swap-after-a-move.md). Both are fixed.
 In about 1% of random backlogs with a move, the text ends with a space too many. We retried kept edits from the device and as an admin, once and twice, and after a move there and back. Each was applied once with all its fields, and prose ended as the device had shown it.

@@ -350,6 +350,35 @@ func (t *Translator) Overtaken(held *Set, later iter.Seq2[*Op, *Origin], room *i
 	return Set{s.id, ours, value.MakeDiff(base, ours)}, !was.untranslated && !is.untranslated
 }
 
+// MergesWords reports whether a write has a base, and its field merges as a text.
+func (t *Translator) MergesWords(set *Set) bool {
+	s, _, _, ok := t.sidesOf(set)
+	return ok && !s.hasPieces()
+}
+
+// Preceding returns the ops of a held edit, with some writes to texts replaced by a guess at what they would have made of the record had they
+// come before their device's later ones. One who types a word beside her own means another, and most often means it to come second. A merge
+// guesses the opposite, since it is meant for colleagues. The base is the present text, so that to keep the losing side takes back just the guess.
+func (t *Translator) Preceding(ops []Op, writes map[*Set]bool, space Space) []Op {
+	ops = slices.Clone(ops)
+	for i, op := range ops {
+		ops[i].Sets = slices.Clone(op.Sets)
+		for j := range op.Sets {
+			record := space.Record(op.Table, op.ID)
+			if !writes[&op.Sets[j]] || record == nil {
+				continue
+			}
+			s, base, ours, _ := t.sidesOf(&op.Sets[j])
+			if present := t.stateOf(s, record.Cells); !present.untranslated && present.value != nil {
+				was, _ := value.Encode(present.value) // it came from a fold
+				is, _ := value.Encode(threeway.OtherText(base.Decode(), present.value, ours.Decode()))
+				ops[i].Sets[j] = Set{s.id, is, value.MakeDiff(was, is)}
+			}
+		}
+	}
+	return ops
+}
+
 // laterWrites reports whether a device's later writes have done something.
 type laterWrites func(Piece) bool
 

@@ -304,6 +304,10 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 				break
 			}
 			repeated, whole = d.dropRepeated(), d.dropReplacedParts()
+			if written, refusal = d.guessTexts(seq); refusal != NotRefused {
+				break
+			}
+			whole = append(whole, written...)
 			if written, refusal = d.dropCarried(seq); refusal != NotRefused {
 				break
 			}

@@ -334,7 +334,8 @@ func (d *decision) isReplaced(op *lens.Op, set *lens.Set) bool {
 }
 
 // dropReplacedParts takes out of a held edit its changes to those parts of a field that its device has since replaced,
-// in another version, and those to pieces that it has overruled. It returns the ops that it has changed, as they were.
+// in another version, and those to pieces that it has overruled. It disputes a write whose words neither the log nor the marks
+// can tell from later ones. It returns the ops that it has changed, as they were.
 func (d *decision) dropReplacedParts() (before []lens.Op) {
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
@@ -344,32 +345,30 @@ func (d *decision) dropReplacedParts() (before []lens.Op) {
 			rest, isExact := d.run.Overtaken.inPlaceOf(op, op.Sets[j], how)
 			lostPieces := rest != op.Sets[j]
 			rest, lostParts := d.translator.Load().WithoutParts(rest, replaced)
-			if !isExact {
-				rest, lostPieces = d.translator.Load().WithoutPieces(rest, func(piece lens.Piece) bool {
-					return d.space.countOf(pieceMark(recordOf(op), d.writer, how, piece)) >= held
-				})
+			isNoted := func(piece lens.Piece) bool {
+				return d.space.countOf(pieceMark(recordOf(op), d.writer, how, piece)) >= held
 			}
-			if lostParts || lostPieces {
+			isInDoubt := !isExact && d.translator.Load().MayMiscount(&op.Sets[j], isNoted)
+			if !isExact {
+				rest, lostPieces = d.translator.Load().WithoutPieces(rest, isNoted)
+			}
+			if lostParts || lostPieces || isInDoubt {
 				before = append(before, *op)
 				before[len(before)-1].Sets, op.Sets[j] = []lens.Set{op.Sets[j]}, rest
+			}
+			if isInDoubt {
+				op.Dispute(rest.Slot)
 			}
 		}
 	}
 	return before
 }
 
-// isOverruled reports whether the edit just decoded is a held one, and its device has since changed more pieces than were noted,
-// or words that neither the log nor the marks can tell from the edit's own.
+// isOverruled reports whether the edit just decoded is a held one, and its device has since changed more pieces than were noted.
 func (d *decision) isOverruled() bool {
 	return slices.ContainsFunc(d.edit.Ops, func(op lens.Op) bool {
 		held, how := d.heldAs(&op)
-		isNoted := func(piece lens.Piece) bool {
-			return d.space.countOf(pieceMark(recordOf(&op), d.writer, how, piece)) >= held
-		}
-		return held != 0 && (isNoted(tooManyPieces) || slices.ContainsFunc(op.Sets, func(set lens.Set) bool {
-			_, isExact := d.run.Overtaken.inPlaceOf(&op, set, how)
-			return !isExact && !d.isReplaced(&op, &set) && d.translator.Load().MayMiscount(&set, isNoted)
-		}))
+		return held != 0 && d.space.countOf(pieceMark(recordOf(&op), d.writer, how, tooManyPieces)) >= held
 	})
 }
 

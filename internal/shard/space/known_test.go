@@ -67,6 +67,15 @@ func TestACreateMergesWithOneThatWasMadeBetweenTwoRestores(t *testing.T) {
 	}
 }
 
+// The held edit replaces one word, and the next edit replaces its neighbour.
+func TestAHeldEditThatMergesRightlyAfterAMoveIsNoConflict(t *testing.T) {
+	y := holdFirst(t, mergedText, "valve on main", "valve in main", "valve in spare")
+	isTold := toldAfterAMove(t, y)
+	if y.holds(otherCrew, "j", "f", "valve in spare"); isTold {
+		must.KnownBug(t, "the text is right, and is a conflict")
+	}
+}
+
 // On top of a rejected addition, the van cuts the word before it and types that again after it. The two edits leave the text as it was.
 func TestARetriedWordKeepsItsPlaceThoughAnotherHasBeenMovedPastIt(t *testing.T) {
 	y := retryFirst(t, false, "the seal", "the very seal", "very seal", "very the seal")

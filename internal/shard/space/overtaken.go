@@ -11,7 +11,7 @@ import (
 // Ana writes "very" in an edit that is held, and then another "very" beside it. Marks cannot tell such words apart. But the log has
 // her later writes, so the leader works out from those what the held one must still do: see [lens.Translator.Overtaken]. A decision
 // reads no log, so it is given the result. The marks of words are left for a record that has moved, or whose writes are too many to follow.
-// Where those leave a doubt, the edit is only kept: see [decision.isOverruled].
+// Where those leave a doubt, the write is a conflict: see [decision.guessTexts].
 
 const (
 	// overtakingBytes bounds the text that is merged for one held edit. Each op on its records counts as touchBytes.
@@ -144,4 +144,22 @@ func (v *View) mayShow(t *touch, kept *Kept) bool {
 	return t.from.Launch != RetryLaunch || slices.ContainsFunc(slices.Collect(t.op.Follows.All), func(e lens.Followed) bool {
 		return e.Launch == kept.Launch && e.Seq >= kept.numberIn(v.name, kept.Seq)
 	})
+}
+
+// guessTexts rewrites those writes of a held edit that [decision.dropReplacedParts] has disputed, here or in a space that has forwarded
+// it: see [lens.Translator.Preceding]. Its results are those of [decision.aim].
+func (d *decision) guessTexts(seq uint64) (written []lens.Op, _ Refusal) {
+	t, writes := d.translator.Load(), map[*lens.Set]bool{}
+	for i := 0; i < len(d.edit.Ops) && d.run.Launch == RetryLaunch; i++ {
+		op := &d.edit.Ops[i]
+		for j := range op.Sets {
+			if op.Disputes(op.Sets[j].Slot) && t.MergesWords(&op.Sets[j]) && d.findsHere(op) {
+				writes[&op.Sets[j]] = true
+			}
+		}
+	}
+	if len(writes) == 0 {
+		return nil, NotRefused
+	}
+	return d.rewrite(seq, func(v *View) []lens.Op { return t.Preceding(d.edit.Ops, writes, v) })
 }

@@ -31,38 +31,66 @@ func TestAHeldEditMiscountsNoWordInSilenceThoughItsRecordHasMoved(t *testing.T) 
 			y, last, story := sendHeldBacklog(t, seed, []string{shouting}[:seed%2]...)
 			y.tour("j", crew, otherCrew)
 			y.mend()
-			got, isKept := y.field(otherCrew, "j", "f"), slices.ContainsFunc(y.keptIn(crew), func(k *Kept) bool { return k.Code == lens.TooLarge })
-			if !slices.Equal(strings.Fields(got), strings.Fields(last)) && !isKept && len(y.conflictsIn(otherCrew)) == 0 {
+			got, isKept := y.field(otherCrew, "j", "f"), slices.ContainsFunc(y.keptIn(crew), func(k *Kept) bool { return k.Reapplied == 0 })
+			if isKept || !slices.Equal(strings.Fields(got), strings.Fields(last)) && len(y.conflictsIn(otherCrew)) == 0 {
 				t.Errorf("%sends as %q", story, got)
 			}
 		})
 	}
 }
 
-func TestAHeldEditIsOnlyKeptIfItsRecordHasMovedAndItsWordsAreInDoubt(t *testing.T) {
-	for last, isInDoubt := range map[string]bool{"Seal is very very worn": true, "Seal is very badly worn": true, "Seal is worn": false, "Seal is very worn and is wet": false} {
+// toldAfterAMove moves the record of a held edit and mends the rule. The edit must then be applied. It reports whether there is a conflict.
+func toldAfterAMove(t *testing.T, y *yard) bool {
+	t.Helper()
+	y.tour("j", crew, otherCrew)
+	y.mend()
+	if kept := y.keptIn(crew)[0]; kept.Reapplied == 0 {
+		t.Fatalf("the edit is kept as %s", kept.Code)
+	}
+	y.holds(otherCrew, "j", "notes", "held")
+	return len(y.conflictsIn(otherCrew)) > 0
+}
+
+func TestAHeldEditIsAConflictIfItsRecordHasMovedAndItsWordsAreInDoubt(t *testing.T) {
+	for last, isInDoubt := range map[string]bool{
+		"Seal is very very worn": true, "Seal is very badly worn": true, "Seal is very wet": true, "Seal is worn": false, "Seal is very worn and is wet": false,
+	} {
 		y := holdFirst(t, mergedText, "Seal is worn", "Seal is very worn", last)
-		y.tour("j", crew, otherCrew)
-		y.mend()
-		if kept := y.keptIn(crew)[0]; isInDoubt != (kept.Code == lens.TooLarge) || isInDoubt != (kept.Reapplied == 0) {
-			t.Errorf("after %q the edit is kept as %s, and was applied at %d", last, kept.Code, kept.Reapplied)
-		} else if !isInDoubt {
-			y.holds(otherCrew, "j", "f", last)
+		before := y.field(crew, "j", "f")
+		if isTold := toldAfterAMove(t, y); isTold != isInDoubt {
+			t.Errorf("after %q the conflicts are %v", last, y.conflictsIn(otherCrew))
+		} else if isTold && y.conflictsIn(otherCrew)[0].Lost.Value.Text() != before {
+			t.Errorf("after %q the conflicts are %v, and the text was %q", last, y.conflictsIn(otherCrew), before)
 		}
+		y.holds(otherCrew, "j", "f", last)
+	}
+}
+
+// The record has left before the edits come. So only its old space knows of the doubt, and only the new one has the text.
+func TestAHeldEditIsAConflictIfItWasLateAndItsWordsAreInDoubt(t *testing.T) {
+	y := startYardOf(t, "{create: inspections, fields: {notes: string, risk: int, f: {"+mergedText+"}}}")
+	y.send(office, crew, y.edit(crew, op("create", "inspections", "j", map[string]any{"risk": 0, "f": "Seal is worn"})))
+	y.publishRules(riskyNotes)
+	first := y.edit(crew, rewriting("Seal is worn", "Seal is very worn", "notes", "held"))
+	second := onTopOf(1, y.edit(crew, rewriting("Seal is very worn", "Seal is very very worn")))
+	y.tour("j", crew, otherCrew)
+	y.gets(lens.RuleUndecided, van, crew, first)
+	y.gets("", van, crew, second)
+	y.mend()
+	if y.holds(otherCrew, "j", "notes", "held"); y.field(otherCrew, "j", "f") != "Seal is very very worn" {
+		t.Errorf("the text is %q, and the conflicts are %v", y.field(otherCrew, "j", "f"), y.conflictsIn(otherCrew))
 	}
 }
 
 // The held edit adds "very". The next adds "wet" further on, and the last cuts the words between them.
-func TestAHeldEditIsOnlyKeptIfItsRecordHasMovedAndACutHasJoinedItsWordsToOthers(t *testing.T) {
+func TestAHeldEditIsAConflictIfItsRecordHasMovedAndACutHasJoinedItsWordsToOthers(t *testing.T) {
 	y := holdFirst(t, mergedText, "Seal is worn now", "Seal is very worn now", "Seal is very worn wet now", "Seal very wet now")
-	y.tour("j", crew, otherCrew)
-	y.mend()
-	if kept := y.keptIn(crew)[0]; kept.Code != lens.TooLarge || kept.Reapplied != 0 {
-		t.Errorf("the edit is kept as %s, and the text is %q", kept.Code, y.field(otherCrew, "j", "f"))
+	if !toldAfterAMove(t, y) {
+		t.Errorf("there is no conflict, and the text is %q", y.field(otherCrew, "j", "f"))
 	}
 }
 
-func TestAHeldEditIsOnlyKeptIfItsRecordHasMovedAndSoHasAWord(t *testing.T) {
+func TestAHeldEditIsAConflictIfItsRecordHasMovedAndSoHasAWord(t *testing.T) {
 	for name, texts := range map[string][]any{
 		"in the held edit":       {"worn seal", "seal worn", "seal worn badly"},
 		"in a later one":         {"a b c d", "a b new c d", "a c d b new"},
@@ -73,16 +101,14 @@ func TestAHeldEditIsOnlyKeptIfItsRecordHasMovedAndSoHasAWord(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			y := holdFirst(t, mergedText, texts...)
-			y.tour("j", crew, otherCrew)
-			y.mend()
-			if kept := y.keptIn(crew)[0]; kept.Code != lens.TooLarge || kept.Reapplied != 0 {
-				t.Errorf("the edit is kept as %s, and the text is %q", kept.Code, y.field(otherCrew, "j", "f"))
+			if !toldAfterAMove(t, y) {
+				t.Errorf("there is no conflict, and the text is %q", y.field(otherCrew, "j", "f"))
 			}
 		})
 	}
 }
 
-// Unlike those of [sendHeldBacklog], these words seldom repeat, so many of the held edits are applied.
+// Unlike those of [sendHeldBacklog], these words seldom repeat, so many of the held edits are no conflict.
 func TestAHeldEditMisplacesNoWordInSilenceThoughItsRecordHasMoved(t *testing.T) {
 	for seed := range *backlogs {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -105,10 +131,8 @@ func TestAHeldEditMisplacesNoWordInSilenceThoughItsRecordHasMoved(t *testing.T) 
 				texts = append(texts, strings.Join(words, " "))
 			}
 			y := holdFirst(t, mergedText, texts...)
-			y.tour("j", crew, otherCrew)
-			y.mend()
-			got := y.field(otherCrew, "j", "f")
-			if !slices.Equal(strings.Fields(got), words) && y.keptIn(crew)[0].Code != lens.TooLarge && len(y.conflictsIn(otherCrew)) == 0 {
+			isTold := toldAfterAMove(t, y)
+			if got := y.field(otherCrew, "j", "f"); !slices.Equal(strings.Fields(got), words) && !isTold {
 				t.Errorf("%q ends as %q", texts, got)
 			}
 		})
