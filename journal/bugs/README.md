@@ -252,6 +252,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A caption was replaced, and its conflict did not have it](clash-omits-replaced-item.md)
 - [Loose items come back after a sum was cleared, if the next writer has an edit pending](cleared-sum-keeps-its-remainder.md)
 - [Once two compactions had not helped, Chromium was never asked for another](compaction-is-never-tried-again.md)
+- [The server tells of a conflict between a whole and a part that the checker rules out](conflict-of-a-whole-that-the-checker-rules-out.md)
 - [The console's Keep button writes to a namesake in a union](console-keeps-a-side-in-a-namesake.md)
 - [A write to one field of a convert clears another that could not be translated](convert-clears-untranslated-neighbour.md)
 - [A record that a converted array has filled cannot be emptied](converted-array-cannot-shrink.md)
@@ -670,6 +671,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A large collection could be read on an idle node, and was "too large" on a busy one](slow-composite-is-too-large.md)
 - [Thousands of slow downloads left no memory for a large edit](slow-downloads-starve-large-edits.md)
 - [A follower that applied more slowly than its leader kept its log for ever](slow-follower-keeps-its-log.md)
+- [A small held edit to a text is rejected as too large after its record has moved](small-held-edit-is-too-large.md)
 - [Erasing again still destroys some items that the erasure had spared](spared-item-goes-unrecognised.md)
 - [One rejected HTTP edit could make every replica write 600 times its size](spellings-of-parent-fill-memory.md)
 - [Two corrections to an address merge, and the street is gone](split-merge-drops-part.md)
@@ -748,7 +750,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An applied change to an item is taken for a rejected one, and is undone](applied-change-is-taken-for-a-rejected-one.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
-- [The server tells of a conflict between a whole and a part that the checker rules out](conflict-of-a-whole-that-the-checker-rules-out.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [The correction of a refused value conflicts with an unrelated change](corrected-edit-conflicts-with-a-bystander.md)
 - [A correction of a figure that no rule refuses counts as a difference](correction-counts-as-a-difference.md)
@@ -785,7 +786,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A retried word comes back in its first place, though its device has moved another word past it](retried-word-is-passed.md)
 - [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
 - [An array that was written afresh still grew too large for a rule to read](rewritten-array-outgrows-a-rule.md)
-- [A small held edit to a text is rejected as too large after its record has moved](small-held-edit-is-too-large.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [A device that does not remember a departure lets its create merge with that of the record which left](successor-of-a-forgotten-record.md)
 - [After three racing writes to an item, the first writer is shown the second's value as her own](third-writer-misquotes-the-first.md)
