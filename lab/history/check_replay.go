@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/lab/history/reference"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A replay takes one space through its log, and stops at each position that somebody read.
@@ -18,10 +19,16 @@ type replay struct {
 	position uint64
 	pending  map[*edit][]reference.Op // edits that a read has found pending, resolved
 	touched  map[string][]*place      // by record id, the applied edits
+	applied  map[reference.Key][]appliedOp
 	// possible are the conflicts that may have been reported. Each says whether it must have been.
 	possible []collision
 	// neverCreated has, for records whose creates were turned away, the deleted records that did it.
 	neverCreated map[reference.Key][]reference.Key
+}
+
+type appliedOp struct {
+	reference.Op
+	from *reference.Origin
 }
 
 // A collision is a conflict that the replay found.
@@ -33,7 +40,7 @@ type collision struct {
 // replay checks every verdict, read and conflict of s against the reference translator.
 func (c *checker) replay(s *space) {
 	r := &replay{checker: c, space: s, state: reference.NewSpace(),
-		pending: map[*edit][]reference.Op{}, touched: map[string][]*place{},
+		pending: map[*edit][]reference.Op{}, touched: map[string][]*place{}, applied: map[reference.Key][]appliedOp{},
 		neverCreated: map[reference.Key][]reference.Key{}}
 	unread := slices.SortedStableFunc(slices.Values(s.reads), func(a, b *read) int {
 		return cmp.Compare(a.Cursor, b.Cursor)
@@ -108,10 +115,12 @@ func (r *replay) step(p *place) {
 	saw := func(s reference.Stamp) bool {
 		return s.Position == p.Position || !r.unseen(r.log[s.Position-1], p.Seen, p.Author, p.edit)
 	}
-	for _, conflict := range r.state.Apply(t, logged, r.origin(p.stamp(), p.Seen, p.Revision, saw)) {
+	from := r.origin(p.stamp(), p.Seen, p.Revision, saw)
+	for _, conflict := range r.state.Apply(t, logged, from) {
 		r.possible = append(r.possible, collision{Conflict: conflict})
 	}
 	for _, op := range logged {
+		r.applied[op.Key] = append(r.applied[op.Key], appliedOp{op, from})
 		if places := r.touched[op.ID]; len(places) == 0 || places[len(places)-1] != p {
 			r.touched[op.ID] = append(places, p)
 		}
@@ -137,7 +146,7 @@ func (r *replay) loggedAsWritten(p *place, made, logged []reference.Op) bool {
 			if i < len(logged.Sets) && logged.Sets[i].Base == nil && p.Launch != 0 && !r.versions.latest().UsesBase(set.Slot, made.OnTop, at) {
 				made.Sets[i].Base = nil
 			} else if i < len(logged.Sets) && made.OnTop && !reflect.DeepEqual(set, logged.Sets[i]) &&
-				reference.IsWithoutRejected(set, logged.Sets[i], r.pastWrites(p, made.Key, set)) {
+				reference.IsWithoutRejected(set, logged.Sets[i], r.pastOf(p, made.Key, set.Slot)) {
 				made.Sets[i] = logged.Sets[i]
 			}
 		}
@@ -145,8 +154,19 @@ func (r *replay) loggedAsWritten(p *place, made, logged []reference.Op) bool {
 	})
 }
 
-// pastWrites returns the decided writes that an edit's author had made before it, in any space, to a record and to the slot of a set.
-func (r *replay) pastWrites(p *place, record reference.Key, like reference.Set) (sets []reference.PastSet) {
+// pastOf returns what had become of a slot of a record before the edit at p.
+func (r *replay) pastOf(p *place, record reference.Key, slot schema.Slot) reference.Past {
+	t, read := r.versions.latest(), reference.NewSpace()
+	for _, op := range r.applied[record] {
+		if op.from.Position <= p.Seen || op.from.Author == p.Author {
+			read.Apply(t, []reference.Op{op.Op}, op.from)
+		}
+	}
+	return reference.Past{Sets: r.pastWrites(p, record, slot), Read: read.Value(t, record, slot), Present: r.state.Value(t, record, slot)}
+}
+
+// pastWrites returns the decided writes that an edit's author had made before it, in any space, to a slot of a record.
+func (r *replay) pastWrites(p *place, record reference.Key, slot schema.Slot) (sets []reference.PastSet) {
 	var past []*edit
 	isRejected := func(e *edit) bool {
 		return e.place != nil && !e.place.applied() || e.verdict != nil && e.verdict.Code != ""
@@ -163,7 +183,7 @@ func (r *replay) pastWrites(p *place, record reference.Key, like reference.Set) 
 	for _, e := range past {
 		ops, _ := r.resolve(e.Version, e.Ops) // an invalid edit has none
 		for _, op := range ops {
-			if at := slices.IndexFunc(op.Sets, func(set reference.Set) bool { return set.Slot == like.Slot }); at >= 0 && op.Key == record {
+			if at := slices.IndexFunc(op.Sets, func(set reference.Set) bool { return set.Slot == slot }); at >= 0 && op.Key == record {
 				sets = append(sets, reference.PastSet{Set: op.Sets[at], IsRejected: isRejected(e)})
 			}
 		}

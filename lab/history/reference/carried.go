@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/threeway"
 )
 
@@ -14,22 +15,40 @@ type PastSet struct {
 	IsRejected bool
 }
 
+// A Past is what had become of a slot before a write to it.
+type Past struct {
+	Sets    []PastSet // by the same device, oldest first
+	Read    any       // its value after the applied edits that the device had read or made
+	Present any
+}
+
+// Value returns what a slot of a record holds.
+func (s *Space) Value(t *Translator, k Key, slot schema.Slot) any {
+	if s.record(k) == nil {
+		return nil
+	}
+	return s.values(t, k, len(t.formulas))[slot].value
+}
+
 // IsWithoutRejected reports whether a logged set is a made one from which a server has taken rejected changes, as section 8.9 lets it.
-// The past sets are of the same device, record and slot, oldest first. A form that an applied one has given to a piece must stay.
-func IsWithoutRejected(made, logged Set, past []PastSet) bool {
+// That is only for a piece that the record lacks. A form must stay if an applied write that its author knew of has given it.
+func IsWithoutRejected(made, logged Set, past Past) bool {
 	if made.Base == nil || logged.Base == nil || made.Slot != logged.Slot {
 		return false
 	}
 	base, ours := shallow(*made.Base), shallow(made.Value)
-	for _, c := range changedPieces(made) {
+	for _, c := range givenPieces(made) {
 		form := c.was
-		for _, set := range slices.Backward(past) {
-			earlier := changedPieces(set.Set)
+		if form == nil || twinOf(*made.Base, c.from, past.Present) != nil || reflect.DeepEqual(form, twinOf(*made.Base, c.from, past.Read)) {
+			continue
+		}
+		for _, set := range slices.Backward(past.Sets) {
+			earlier := givenPieces(set.Set)
 			at := slices.IndexFunc(earlier, func(e pieceChange) bool {
 				_, isMember := e.to.(string)
 				return (!isMember || e.to == c.to) && reflect.DeepEqual(e.is, form)
 			})
-			if at < 0 {
+			if at < 0 || set.IsRejected && earlier[at].was == nil {
 				continue
 			} else if !set.IsRejected {
 				break
@@ -48,21 +67,32 @@ func IsWithoutRejected(made, logged Set, past []PastSet) bool {
 // A pieceChange is a change to an item or a member. Its places in the base and in the value are indexes or names.
 type pieceChange struct{ from, to, was, is any }
 
-func changedPieces(set Set) (all []pieceChange) {
-	if set.Base == nil {
-		return nil
+// givenPieces returns the pieces that a set changes or adds. One with no base gives all that it holds.
+func givenPieces(set Set) (all []pieceChange) {
+	var base any
+	if set.Base != nil {
+		base = *set.Base
 	}
 	if ours, ok := set.Value.([]any); ok {
-		base, _ := (*set.Base).([]any)
-		for to, from := range threeway.Pair(ours, base) {
-			all = append(all, pieceChange{from, to, pieceAt(base, from), ours[to]})
+		items, _ := base.([]any)
+		for to, from := range pair(ours, items) {
+			all = append(all, pieceChange{from, to, pieceAt(items, from), ours[to]})
 		}
 	} else if ours, ok := set.Value.(object); ok {
 		for name, is := range ours {
-			all = append(all, pieceChange{name, name, pieceAt(*set.Base, name), is})
+			all = append(all, pieceChange{name, name, pieceAt(base, name), is})
 		}
 	}
-	return slices.DeleteFunc(all, func(c pieceChange) bool { return c.was == nil || reflect.DeepEqual(c.was, c.is) })
+	return slices.DeleteFunc(all, func(c pieceChange) bool { return reflect.DeepEqual(c.was, c.is) })
+}
+
+// twinOf returns what another value has for a piece of a base, or nil.
+func twinOf(base, at, other any) any {
+	if items, ok := base.([]any); ok {
+		others, _ := other.([]any)
+		at = slices.Index(pair(others, items), at.(int))
+	}
+	return pieceAt(other, at)
 }
 
 func pieceAt(whole, at any) any {
