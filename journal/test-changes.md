@@ -937,7 +937,9 @@ The checker still does not ask whether the record lacked the piece, or whether t
 ## An edit on a rejected create now shows at once
 
 "an edit on a rejected create is pending until it shows on a colleague's job" in `js/client/test/restores.test.ts` expected the edit to be hidden, which was [a bug](bugs/edit-is-hidden-after-its-create-is-rejected.md).
-The colleague's job in that test has now taken the id of one that left, so the edit is still hidden, and the assertions are unchanged. This change has had no second reader.
+The colleague's job in that test has now taken the id of one that left, so the edit is still hidden, and the assertions are unchanged.
+A second reader accepts it. The test is there for an edit that stays pending while it is hidden, and it still fails if `isAhead` forgets rejected creates. But nothing played its first story to the end any longer, so
+"an edit on a rejected create shows on a colleague's job before and after its verdict" now does.
 
 ## A second reading of the tightened checker and the size guard
 
@@ -950,3 +952,37 @@ The colleague's job in that test has now taken the id of one that left, so the e
 
 Three tests in `internal/shard/space/overtaken_test.go` demanded that a held edit be kept as `too_large` if its record had moved and its words were in doubt. That [broke P3](bugs/small-held-edit-is-too-large.md).
 They have the same cases, and now demand that it be applied and be a conflict. The first also demands the right text in every case. The two random tests beside them allowed a rejection, and no longer do.
+## Three allowances are taken back
+
+| Check | Before | Now |
+|---|---|---|
+| `loggedAsWritten` | It excused the loss of a form that an applied write had given by adding the item, by having no base, or by being a colleague's. It also let a rejected change be taken out of an item that was merely alike, or that the record still had | The record must lack the piece. The checker replays the applied edits that the author had read or made, at any version, and the piece must not have that form there. An applied addition or a write with no base also ends the search. `carried_test.go` has each case |
+| The reference and `threeway.Amend` | The reference called it, so a bug in it agreed with itself | `reference/amended.go` states that part of section 8.8 itself, and the histories of pipes now compare conflicts as well as views. Its author had read the product's function, so the two may share a misreading, but no code. Five planted bugs each fail it: always in doubt, never in doubt in either way, no other ids, and a value that is not repaired |
+| Law 9 and fractions | They could differ by 10^-12 for any reason, if an informed cell moved them | They must also be exactly what the plain write gives once that cell gives way to its twin on top, which must add exactly as much and must not be informed. So the flag is the only excuse |
+
+The promise needs what is left of both allowances. P3 says that a rejected edit has no effect, so a server has to take such a change out of an item that comes along, and cannot log that write as it was made.
+P6 says that an author reads what it wrote. So an informed cell that joins an earlier addition keeps its value, and its base gives way: in seed 978200957 of `TestLawsOnSums` it goes from 1,499 to 9. A cell on top cannot do that, since its base may hold a rejected
+addition, and it goes from 10 to -1,480. Both take away 1,490, but twelfths of those figures round differently, to 6.21200267469078 and 6.212002674690893. Every int reads the same.
+
+## HTTP writers give a cursor for a device's own job
+
+`make promises-restores-3 SEED=10005` failed D49, with an HTTP edit on a namesake. The check was wrong. An edit with no cursor is for whichever record has the id, so the writers are meant to give one for every job that moves. But they knew those by the prefix `mobile-`,
+and the jobs that devices make have `mobile_`. The seed's random numbers show that this edit was among the fifth that have no cursor. The writers now give one for both kinds. They draw the same numbers, and the checker judges every edit as before.
+
+## A second reading of the grounds for rejection
+
+[The table](../docs/promises.md#why-an-edit-can-be-rejected) was widened to match the code. These are the grounds that it has gained since `343d60c`.
+
+| Ground | Finding |
+|---|---|
+| `invalid`, for an HTTP edit that mixes the items of a moved record with others | [A bug](bugs/http-edit-to-moved-items-is-invalid.md) |
+| `record_missing`, for a record that a restore may have lost | Right if it was lost. Otherwise a bug, [for HTTP](bugs/lost-cursor-rejects-a-bystanders-edit.md) and [for devices](bugs/restore-point-is-missing-or-ambiguous.md) |
+| `record_missing`, for a parent in another space | Right, since a record cannot be in another space than its parent. But the same code [rejects the removal of an item](bugs/removal-of-an-item-in-another-space-is-rejected.md), which is a bug |
+| `id_taken`, for a record that a partition or a filter hides, that a restore has brought back, or with `onlyNew` | Right. The create would change a record that its author did not mean, against P4. The needless cases after two restores [are known](bugs/restore-point-is-missing-or-ambiguous.md) |
+| `id_taken`, for an item that cannot be told from another | Right. It takes two items with one id that are equally like what the author saw, or a move on top of a rejected one. A guess could change the wrong item in silence |
+| `too_large`, to follow items | [A known bug](bugs/ordinary-move-meets-the-bound.md) |
+| `too_large`, to search for references or for the id of an item | [A bug](bugs/small-edit-is-too-large-for-a-search.md) |
+| `partly_applied` | It rejects nothing that has no other ground, and says what `applied` used to hide. It is still less than P3 first promised, since the other parts have an effect |
+
+The code has two more, which the table rightly lacks. A held edit is kept as `too_large` if its device has since changed [too much of the record](../docs/rules.md#when-a-rule-cannot-judge), but its verdict stays `rule_undecided`. And a forwarded edit is rejected
+if its moves have made it grow past 3 MiB, which was not tried.

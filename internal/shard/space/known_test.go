@@ -181,3 +181,30 @@ func TestAForgedIdentityDivertsNoEditOnceBothRecordsHaveLeft(t *testing.T) {
 		must.KnownBug(t, "the edit has reached the second job")
 	}
 }
+
+// Ana deletes a customer whose only order she has seen. She has missed just one edit, which is an order of somebody else's (P3).
+func TestADeleteOfAnEntityIsAppliedAmongManyOrders(t *testing.T) {
+	d, _ := startWithManyOrders(t)
+	deletion := d.madeAt(2, op("delete", "customers", "Wile", nil))
+	d.takeOrder("y", "Acme")
+	if code := d.sendNew(ana, deletion); code != "" {
+		must.KnownBug(t, "the edit is rejected as %s", code)
+	}
+}
+
+// A late edit adds a part with a new id to a job that has moved. The search of the new space has room for only one of its jobs (P16).
+func TestALateEditAddsAnItemInAVeryLargeSpace(t *testing.T) {
+	d := startPartsYard(t)
+	d.send(office, crew, d.edit(crew, op("create", "inspections", "a", nil), op("create", "inspections", "b", nil)))
+	d.sendNew(office, d.lowered(partOf("0", "a"), partOf("1", "b")))
+	d.send(office, otherCrew, d.edit(otherCrew, op("create", "inspections", "x", nil)))
+	d.tour("x", otherCrew, crew)
+	b := batchOf(ana, Run{Space: crew, Seq: 1, Version: 2, Edits: wire.MakeEdits(string(new(d.lowered(partOf("2", "x"))).Append(nil)))})
+	b.Forwarded = Forwarded{Via: otherCrew, From: otherCrew, Path: 1, Came: passage{from: otherCrew, began: 2}}
+	var refused []wire.Rejection
+	d.view(crew, func(v *View) { d.machine.store.config.searchedBytes = v.Record(d.inspection("a").Table, "a").Weight() })
+	d.view(crew, func(v *View) { refused = must.Get(ReadClaims.Run(v.reader, ClaimQuestion{Batch: b.Command()})) })
+	if len(refused) > 0 {
+		must.KnownBug(t, "the edit is rejected as %s", refused[0].Code)
+	}
+}

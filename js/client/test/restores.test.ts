@@ -1365,6 +1365,23 @@ test("an edit on a rejected create is pending until it shows on a colleague's jo
   ]);
 });
 
+test("an edit on a rejected create shows on a colleague's job before and after its verdict", async () => {
+  const { db, jobs, op, log, reject, acceptAhead, echo } = await world(inline(PHOTOS));
+  await jobs.create({ id: "j" });
+  await pass();
+  const { verdict } = await jobs.update("j", { name: "Ana's" });
+  await log(op(CREATE, "jobs/j", { name: "Bo's" }));
+  await reject("rule_refused");
+  await acceptAhead(1);
+  expect(jobs.get("j").name).toBe("Ana's");
+  await echo();
+  expect([await verdict, db.pending, jobs.get("j").name]).toEqual([
+    { status: "applied" },
+    [],
+    "Ana's",
+  ]);
+});
+
 /** Ana has edited a job and given it a photo. A restore has lost that job, and she had read as far as position 4. */
 async function lostJob(id = "j") {
   const w = await world(inline(PHOTOS));

@@ -27,7 +27,7 @@ func TestTheReferenceAgreesOnArrays(t *testing.T) {
 
 func TestTheReferenceAgreesOnAlikeItemsAfterAnAmendment(t *testing.T) {
 	for seed := range uint64(60) {
-		if newWorld(t).play(lenstest.PipesHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 8)); t.Failed() {
+		if compareAtTheEnd(t, lenstest.PipesHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 8)); t.Failed() {
 			t.Fatalf("with seed %d", seed)
 		}
 	}
