@@ -964,6 +964,9 @@ The promise needs what is left of both allowances. P3 says that a rejected edit 
 P6 says that an author reads what it wrote. So an informed cell that joins an earlier addition keeps its value, and its base gives way: in seed 978200957 of `TestLawsOnSums` it goes from 1,499 to 9. A cell on top cannot do that, since its base may hold a rejected
 addition, and it goes from 10 to -1,480. Both take away 1,490, but twelfths of those figures round differently, to 6.21200267469078 and 6.212002674690893. Every int reads the same.
 
+Six fault runs with moves, with the seeds 10010 to 10015, passed the tightened replay, and three of their writes had been rewritten. 1,500 new histories of pipes passed the new reference. In 30,000 new histories of sums, no fraction failed law 9.
+Three of them failed it in an int, as they would have before: two by [a known bug](bugs/int-on-top-reads-one-off.md), and one by [a new one](bugs/amended-units-hide-an-addition.md). CI plays fixed seeds of both kinds.
+
 ## HTTP writers give a cursor for a device's own job
 
 `make promises-restores-3 SEED=10005` failed D49, with an HTTP edit on a namesake. The check was wrong. An edit with no cursor is for whichever record has the id, so the writers are meant to give one for every job that moves. But they knew those by the prefix `mobile-`,
