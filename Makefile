@@ -30,7 +30,7 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 .PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-s3
 .PHONY: lint lint-go lint-js lint-examples lint-audit
 .PHONY: promises promises-stories promises-3 promises-5 promises-hardware promises-clashes-3 promises-clashes-5
-.PHONY: promises-restores-3 promises-restores-5 promises-drills promises-events godevice
+.PHONY: promises-restores-3 promises-restores-5 promises-drills promises-events promises-outage godevice
 .PHONY: audit audit-second audit-third damage faultnode faults planted-bugs simulate fuzz bench bench-contain bench-sink bench-peers bench-tablet
 
 # One static binary. Go's own cache decides what to rebuild.
@@ -175,6 +175,10 @@ promises-restores-3 promises-restores-5: promises-restores-%: build godevice $(S
 
 promises-drills promises-events: promises-%: build faultnode $(SDK)
 	node lab/promises/$*.mjs
+
+# B10 with all of its 60,000 devices. It takes about five cores for four minutes, so `make promises` leaves it out.
+promises-outage: build
+	lab/promises/outage.sh
 
 # The promise check's device with the Go client.
 godevice:
