@@ -59,6 +59,7 @@ type place struct {
 	Restored     []uint64          `json:"restored,omitempty"`
 	FormerCursor uint64            `json:"formerCursor,omitempty"`
 	FormerEpoch  uint64            `json:"formerEpoch,omitempty"`
+	Downloaded   uint64            `json:"downloaded,omitempty"`
 }
 
 func entryKey(revision uint64) string { return fmt.Sprintf("%s/%016x", kindEntry, revision) }
@@ -153,7 +154,7 @@ func (c *Client) saveEdit(e *Edit) { c.saveJSON(editKey(e.id), e.entry) }
 
 func (c *Client) saveSpace(s *Space) {
 	if key := kindSpace + "/" + s.name; s.followed {
-		c.saveJSON(key, place{s.replica.Cursor, s.replica.Time, s.former, s.restored, s.formerCursor, s.formerEpoch})
+		c.saveJSON(key, place{s.replica.Cursor, s.replica.Time, s.former, s.restored, s.formerCursor, s.formerEpoch, s.downloaded})
 	} else {
 		c.unsaved[key] = nil
 	}
@@ -191,7 +192,7 @@ func (c *Client) installSnapshot(s *Space, last *wire.Snapshot) error {
 	if s.former != nil {
 		c.forgetFormer(s)
 	}
-	s.former, s.restored = nil, slices.Clone(last.Restored)
+	s.former, s.restored, s.downloaded = nil, slices.Clone(last.Restored), last.Cursor
 	c.keepConflicts(s.name, found)
 	return nil
 }
@@ -298,7 +299,7 @@ func (c *Client) loadKey(key string, data []byte) (err error) {
 		err = json.Unmarshal(data, &at)
 		s := c.space(name)
 		s.followed, s.replica.Cursor, s.replica.Time, s.former, s.restored = true, at.Cursor, at.Time, at.Former, at.Restored
-		s.formerCursor, s.formerEpoch = at.FormerCursor, at.FormerEpoch
+		s.formerCursor, s.formerEpoch, s.downloaded = at.FormerCursor, at.FormerEpoch, at.Downloaded
 		return err
 	case kindRecord:
 		return loadRecord(c.space(name).replica, within, data)

@@ -137,7 +137,7 @@ func (c *Client) isAhead(e *Edit) bool {
 		} else if !named.New {
 			return named.Identity != 0 && e.isFromBefore() && !s.isMeant(stored, named, op.Meant)
 		}
-		return op.Kind != lens.Create && stored != nil && !stored.Is(s.name, named.Identity) && !s.isMeant(s.view().Record(op.Table, op.ID), named, op.Meant)
+		return (op.Kind != lens.Create || e.isFromBefore()) && stored != nil && !stored.Is(s.name, named.Identity) && !s.isMeant(s.view().Record(op.Table, op.ID), named, op.Meant)
 	})
 }
 
@@ -159,7 +159,7 @@ func (c *Client) namedParents(e *Edit, op *lens.Op) (parents []namedKey) {
 }
 
 // isFor reports whether an op is for the record that has its id here, and for those that have its parents' ids, as far as its
-// names tell. A create of a new record changes whichever has the id, as it will on the server, unless a restore has brought that back.
+// names tell. A create of a new record changes whichever has the id, as it will on the server, unless a restore has made a namesake of that.
 func (e *Edit) isFor(op *lens.Op, o *overlay) bool {
 	s := e.client.space(o.space)
 	isMeant := func(n namedKey) bool {
@@ -179,44 +179,56 @@ func (e *Edit) isFor(op *lens.Op, o *overlay) bool {
 	case named.Identity == 0 || record.Status() == lens.Missing:
 		return true
 	}
-	return (named.New || record.TakesCreate(op.Meant)) && !s.isBack(record, op.Meant)
+	return record.TakesCreate(op.Meant) && !s.isBack(record, op.Meant)
 }
 
-// noteUnmade tells the later edits which name the creates of a rejected one that those have had no effect.
+// noteUnmade tells the later edits which name the creates of a rejected one that those have had no effect. Only the verdict says
+// whether an id was taken, and so whether the record that has it is another. Until then, it leaves out a create whose id may have been.
 func (c *Client) noteUnmade(rejected *Edit) {
-	parts := rejected.rejectedParts()
-	for _, create := range rejected.ops {
-		named := create.Meant.Record()
-		if create.Kind != lens.Create || !named.New || rejected.entry.Parts != nil && parts[wire.Key(keyOf(&create))] == "" {
-			continue
+	parts, unmade := rejected.rejectedParts(), map[lens.Named]bool{}
+	for _, op := range rejected.ops {
+		isRejected := rejected.entry.Parts == nil || parts[wire.Key(keyOf(&op))] != ""
+		mayBeTaken := rejected.entry.Verdict == nil &&
+			(rejected.isFromBefore() || !c.canRead(rejected) || c.translator.HidesIn(rejected.Version, op.Table))
+		if op.Kind == lens.Create && op.Meant.Record().New && isRejected && !mayBeTaken {
+			unmade[op.Meant.Record()] = true
 		}
-		names := func(op lens.Op) bool {
-			return op.ID == create.ID && op.Meant.Record() == named ||
-				slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return op.Meant.Parent(set.Slot) == named })
-		}
-		for _, e := range c.queue {
-			if e.id > rejected.id && !slices.Contains(e.entry.Unmade, named.Identity) && slices.ContainsFunc(e.ops, names) {
-				e.entry.Unmade, c.space(e.Space).overlay = append(e.entry.Unmade, named.Identity), nil
-				c.saveEdit(e)
+	}
+	for _, e := range c.queue {
+		known := len(e.entry.Unmade)
+		for i := 0; i < len(e.ops) && e.id > rejected.id && len(unmade) > 0; i++ {
+			names := []lens.Named{e.ops[i].Meant.Record()}
+			for _, set := range e.ops[i].Sets {
+				names = append(names, e.ops[i].Meant.Parent(set.Slot))
 			}
+			for _, named := range names {
+				if unmade[named] && !slices.Contains(e.entry.Unmade, named.Identity) {
+					e.entry.Unmade = append(e.entry.Unmade, named.Identity)
+				}
+			}
+		}
+		if len(e.entry.Unmade) > known {
+			c.space(e.Space).overlay = nil
+			c.saveEdit(e)
 		}
 	}
 }
 
 // fallsTo reports whether an op that was made on a rejected create will reach the record that has the id. It will if
-// the space has had no other, unless the id was taken. After a restore the server goes by identity alone.
+// the space has had no other since, unless the id was taken. After a restore the server goes by identity alone.
 func (e *Edit) fallsTo(n namedKey, op *lens.Op, o *overlay) bool {
 	record := o.Record(n.Table, n.ID)
+	// The edit's Gone has any other, unless a download has skipped some changes.
+	knowsOfOthers := e.Space == o.space && e.reached() >= max(e.client.space(o.space).downloaded, 1) && op.Repeats() == 0
 	return slices.Contains(e.entry.Unmade, n.Identity) && !e.isFromBefore() && !o.elsewhere[n.Key] &&
-		(record == nil || record.Arrived == 0 && record.Remade != lens.Successor) &&
+		(record == nil || knowsOfOthers || record.Arrived == 0 && record.Remade != lens.Successor) &&
 		!slices.Contains(slices.Collect(op.Follows.All), lens.Uncreated(e.Space, n.Table, n.ID))
 }
 
 // isMeant reports whether a name of an op may stand for a record. A record keeps only so many aliases, so the author's own create
 // may be among those that it has forgotten.
 func (s *Space) isMeant(record *lens.Record, named lens.Named, m lens.Meant) bool {
-	mayBe := named.New && record.IsCrowded() || !named.New && record.MayBeRemade(m)
-	return record.Is(s.name, named.Identity) || mayBe && !s.isBack(record, m)
+	return record.Is(s.name, named.Identity) || named.New && record.IsCrowded() && !s.isBack(record, m) || !named.New && record.MayBeRemade(m)
 }
 
 // isBack reports whether a restore has brought back a record that the author of an op had seen leave.

@@ -236,3 +236,41 @@ func TestAPendingEditShowsOnAColleaguesRecordIfItsOwnCreateIsRejected(t *testing
 	r.sync(r.ana)
 	check()
 }
+
+// The server gives Ana's edits to the first job that had the id after she made them. She must show them on that one, and on no other.
+func TestAPendingEditOnARejectedCreateShowsOnANewcomerOnlyIfItWillReachIt(t *testing.T) {
+	t.Parallel()
+	for name, hadLeft := range map[string]bool{"the first job had left": true, "the first job leaves later": false} {
+		t.Run(name, func(t *testing.T) {
+			r := newRelay(t, northCrew)
+			anas, want := r.ana.Space(northCrew), any(nil)
+			passFirst := func() {
+				must.Get(r.office.Space(northCrew).Create(inspections, "j", nil))
+				r.sync(r.office)
+				r.move("j", northCrew, westCrew)
+				r.hear(northCrew)
+			}
+			if hadLeft {
+				passFirst()
+				want = "Ana's"
+			}
+			r.ana.Disconnect()
+			create := must.Get(anas.Edit(
+				lens.NamedOp{Op: "create", Collection: inspections, ID: "j"},
+				lens.NamedOp{Op: "update", Collection: inspections, ID: "missing", Set: fields{"title": "None"}},
+			))
+			release := r.block("north:blocked")
+			must.Get(anas.Update(inspections, "j", fields{"title": "Ana's"}))
+			r.ana.Connect()
+			if must.Get(create.Wait(r.ctx)); !hadLeft {
+				passFirst()
+			}
+			must.Get(r.office.Space(northCrew).Create(inspections, "j", nil))
+			r.hear(northCrew)
+			r.shows(anas, "j", "title", want)
+			release()
+			r.sync(r.ana)
+			r.shows(anas, "j", "title", want)
+		})
+	}
+}

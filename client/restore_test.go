@@ -434,6 +434,18 @@ func TestAPendingEditToALostRecordShowsOnOneThatWillTakeIt(t *testing.T) {
 	}
 }
 
+// The job was made again between the two restores, and the edit's author had read beyond where the second backup ends.
+func TestAPendingEditToALostRecordShowsOnOneThatASecondRestoreHasKept(t *testing.T) {
+	s := newScene(t, 1, jobsAndPhotos)
+	s.replica.Cursor = 20
+	s.log(lens.Create, "name", "Pump")
+	s.write("name", "Valve")
+	s.hearOfRestore()
+	if s.downloadJob(&lens.Record{Born: 3 * lens.MaxOps, Origin: 78, Remade: 5}); s.read("name") != "Valve" {
+		t.Errorf("the name is %v", s.read("name"))
+	}
+}
+
 func TestASecondCreateOfALostRecordShowsOnTheFirstToTakeItsID(t *testing.T) {
 	for remade, want := range map[uint64]any{0: "Valve", lens.Successor: nil} {
 		s := newScene(t, 1, jobsAndPhotos)
@@ -455,6 +467,35 @@ func TestAnEditNamesAPendingCreateFromBeforeARestoreThatItIsOnTopOf(t *testing.T
 	e := must.Get(s.Update("jobs", "j", map[string]any{"name": "Old valve"}))
 	if got, want := e.ops[0].Meant.Record(), create.ops[0].Meant.Record(); got != want {
 		t.Errorf("it names %+v, want %+v", got, want)
+	}
+}
+
+func TestACreateFromBeforeARestoreDoesNotShowOnAnotherRecordIfEitherIsASuccessor(t *testing.T) {
+	for _, isOwn := range []bool{false, true} {
+		s, other := newScene(t, 1, jobsAndPhotos), lens.Record{Born: 9 * lens.MaxOps, Origin: 78, Remade: lens.Successor}
+		if isOwn {
+			s.log(lens.Create, "name", "Pump")
+			s.download()
+			other.Remade = 0
+		}
+		must.Get(s.Create("jobs", "j", map[string]any{"name": "Valve"}))
+		must.Get(s.Create("photos", "p", map[string]any{"job": "j"}))
+		s.hearOfRestore()
+		if s.downloadJob(&other); s.read("name") != nil || len(s.List("photos")) > 0 {
+			t.Errorf("its own is the successor: %v; the other has the name %v and the photos %v", isOwn, s.read("name"), s.List("photos"))
+		}
+	}
+}
+
+// The log does not say that the id was taken.
+func TestAChangeStaysOffAnotherRecordWhenTheLogRefusesACreateFromBeforeARestore(t *testing.T) {
+	s := newScene(t, 1, jobsAndPhotos)
+	create := must.Get(s.Create("jobs", "j", map[string]any{"name": "Valve"}))
+	s.hearOfRestore()
+	s.downloadJob(&lens.Record{Born: 9 * lens.MaxOps, Origin: 78})
+	s.write("name", "Old valve")
+	if s.echo(create, nil); s.read("name") != nil {
+		t.Errorf("the other job has the name %v", s.read("name"))
 	}
 }
 

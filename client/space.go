@@ -27,6 +27,8 @@ type Space struct {
 	formerEpoch  uint64 // and in which epoch
 	// restored says where its log had ended in each backup from which it was restored, as of its last download.
 	restored []uint64
+	// downloaded is the position of that download. The device has read every change since.
+	downloaded uint64
 }
 
 // Space returns a space. One that is not followed can be edited, but shows only pending edits.

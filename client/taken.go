@@ -41,25 +41,29 @@ func (c *Client) noteTaken(e *Edit) {
 // noteUncreated has the edits that were made on top of a rejected one say which of their records it has failed to create. The server
 // knows that too, but a restore can make it forget.
 func (c *Client) noteUncreated(rejected *Edit, taken []wire.Key) {
+	marks := map[string][]lens.Followed{}
 	for _, record := range taken {
-		uncreated := lens.Uncreated(rejected.Space, record.Table, record.ID)
-		needs := func(op lens.Op) bool {
-			follows := slices.Collect(op.Follows.All)
-			return (op.ID == record.ID || slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return set.Value.Text() == record.ID })) &&
-				len(follows) < lens.MaxFollows && !slices.Contains(follows, uncreated)
+		marks[record.ID] = append(marks[record.ID], lens.Uncreated(rejected.Space, record.Table, record.ID))
+	}
+	for _, e := range c.queue {
+		isOnTop := e.id > rejected.id && (!rejected.entry.Logged || e.seen < rejected.entry.ShownUntil)
+		if len(marks) == 0 || !isOnTop || e.Space != rejected.Space || e.entry.User != rejected.entry.User {
+			continue
 		}
-		for _, e := range c.queue {
-			isOnTop := e.id > rejected.id && (!rejected.entry.Logged || e.seen < rejected.entry.ShownUntil)
-			if !isOnTop || e.Space != rejected.Space || e.entry.User != rejected.entry.User || !slices.ContainsFunc(e.ops, needs) {
-				continue
+		ops, changed := slices.Clone(e.ops), false
+		for i := range ops {
+			needed := slices.Clone(marks[ops[i].ID])
+			for _, set := range ops[i].Sets {
+				needed = append(needed, marks[set.Value.Text()]...)
 			}
-			e.ops = slices.Clone(e.ops)
-			for i, op := range e.ops {
-				if needs(op) {
-					e.ops[i].Follows = lens.MakeFollows(uncreated) + op.Follows
+			for _, mark := range needed {
+				if follows := slices.Collect(ops[i].Follows.All); len(follows) < lens.MaxFollows && !slices.Contains(follows, mark) {
+					ops[i].Follows, changed = lens.MakeFollows(mark)+ops[i].Follows, true
 				}
 			}
-			e.entry.Body = (&wire.Edit{Seen: e.seen, Time: e.time, Ops: e.ops}).Fitted(c.translator)
+		}
+		if changed {
+			e.ops, e.entry.Body = ops, (&wire.Edit{Seen: e.seen, Time: e.time, Ops: ops}).Fitted(c.translator)
 			c.saveEdit(e)
 		}
 	}

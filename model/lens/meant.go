@@ -211,11 +211,17 @@ func (r *Record) MayBeRemade(m Meant) bool {
 // Successor is the [Record.Remade] of a record whose id another has had in its space. Nobody has read so far.
 const Successor = 1 << 50
 
-// TakesCreate reports whether the server will give r a create from before a restore that names another record, unless the restore
-// has brought r back. The space cannot know that other record, since it has had no other with the id.
+// TakesCreate reports whether the server will give r a create that names another record, unless a restore has brought r back.
+// A create from before a restore goes to r if the space has had no other with the id. One of a new record does unless either has
+// taken the id of a record that had left, which may be the other.
 func (r *Record) TakesCreate(m Meant) bool {
-	_, restored := m.Before()
-	return restored && r.Remade != Successor && r.Arrived == 0
+	switch _, restored := m.Before(); {
+	case !restored:
+		return m.Record().New
+	case m.Record().New:
+		return r.Remade != Successor && !m.IsSuccessor()
+	}
+	return r.Remade != Successor && r.Arrived == 0
 }
 
 // noteRemade comes before a create is applied.

@@ -129,6 +129,21 @@ func (h history) latest(position, head uint64) uint64 {
 	return position
 }
 
+// lastStay returns a position in the last stay of the record that had an id at some position. An op that has no seen needs no
+// renumbering, so it then takes the same way as those of its edit that name identities.
+func (h history) lastStay(position, head uint64) uint64 {
+	meant := h.meantBy(position)
+	for i := len(h.tenures) - 1; i >= 0 && meant != nil; i-- {
+		if t := &h.tenures[i]; areOfOneRecord(meant, t) {
+			if t.died || t.shared {
+				break
+			}
+			return max(position, min(t.until-1, head))
+		}
+	}
+	return position
+}
+
 // An instant is a position in a history that may have been lost, and the tag of its epoch. It is zero if it is not known.
 type instant struct{ epoch, position uint64 }
 
@@ -384,9 +399,9 @@ func (d *decision) findTargets() {
 		case t.position != 0 && (!s.has(record) || len(h.tenures) > 0 || len(s.address(record)) > 0): // or else it has expired
 			t.position, t.found = h.latest(t.position, s.head), true
 		case n.creates && s.mayHaveRaced(h, n):
-			t.position = n.before
+			t.position = h.lastStay(n.before, s.head)
 		case n.Identity == 0 || n.creates:
-			t.position = s.placeOf(n)
+			t.position = h.lastStay(s.placeOf(n), s.head)
 		default:
 			t.position = s.head
 		}

@@ -609,3 +609,50 @@ func TestAnEditThatWasKeptBeforeItsRecordWasRemadeIsErasedWithIt(t *testing.T) {
 		t.Error("the kept edit has its values")
 	}
 }
+
+// A customer goes from space to space with its orders, before and after the van has read them. No op names an entity's identity,
+// and the van's create of the order b races with the office's. The whole edit must be rejected if the order a has been deleted.
+func TestAnEditFromBeforeARestoreStaysWholeWhereverItsRecordsHaveGoneTogether(t *testing.T) {
+	for seed := range uint64(60) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			r, d, at := rand.New(rand.NewPCG(seed, 0)), startWithCustomers(t, ordersCascade), crew
+			customer := wire.Key{Table: d.catalog().Version(3).Table("customers.source").Slot, ID: "Wile"}
+			moveTo := func(to string) {
+				if to != at {
+					d.carry(d.begin(&Move{From: at, To: to, Record: customer}))
+					at = to
+				}
+			}
+			moveTo(threeCrews[r.IntN(3)])
+			moveTo(crew)
+			order := func(id string) lens.NamedOp { return op("create", "orders", id, map[string]any{"customer_id": "Wile"}) }
+			second := []lens.NamedOp{op("update", "customers", "Wile", map[string]any{"note": "Leaks"}), order("b"), order("c")}[seed%3]
+			edit := d.madeAt(3, op("update", "orders", "a", map[string]any{"item": "Anvil"}))
+			edit.Ops = append(edit.Ops, d.madeAt(3, second).Ops...)
+			d.view(crew, func(v *View) { edit.Ops[0].Meant = known(v.Record(edit.Ops[0].Table, "a").Identity(crew)) })
+			if edit.Ops[1].Kind == lens.Create {
+				edit.Ops[1].Meant = pendingAs(7)
+			}
+			for i := range edit.Ops {
+				edit.Ops[i].Meant = edit.Ops[i].Meant.WithBefore(edit.Seen)
+			}
+			edit.Seen = 0
+			d.takeOrder("b", "Wile")
+			for range 2 + r.IntN(5) {
+				moveTo(threeCrews[r.IntN(3)])
+			}
+			var want lens.Code
+			if r.IntN(2) > 0 {
+				want = lens.RecordDeleted
+				d.gets("", office, at, d.edit(at, op("delete", "orders", "a", nil)))
+			}
+			y := d.restored(t)
+			run, head := Run{Space: crew, Seq: 1, Version: 3, Edits: wire.MakeEdits(string(edit.Append(nil)))}, y.edit(crew).Seen
+			if verdict := append(y.follow(batchOf(van, run)).Rejections, wire.Rejection{})[0]; verdict.Code != want {
+				t.Errorf("the verdict is %+v, want %q", verdict, want)
+			} else if logged := y.edit(crew).Seen - head; logged != 1 {
+				t.Errorf("the first space has logged the edit in %d parts", logged)
+			}
+		})
+	}
+}

@@ -597,6 +597,7 @@ test("a new photo stays on an old copy of its job, when both have come home and 
   await quarantine("north:tour-blocked", true);
   await ana.db.space("north:tour-blocked").inspections.create({ title: "Blocks the queue" });
   await ana.db.transact(north, ({ inspections, photos }) => {
+    inspections.update("x", { notes: "See the photo" });
     photos.create({ id: "p", inspection_id: "x", url: "1" });
     inspections.update("y", { title: "Sent" });
   });
@@ -621,7 +622,7 @@ test("a new photo stays on an old copy of its job, when both have come home and 
   ana.db.connect();
   await until(ana.inspections, "y", "Later");
   expect([there.inspections.list(), there.photos.list()]).toMatchObject([
-    [{ id: "x" }],
+    [{ id: "x", notes: "See the photo" }],
     [{ id: "p" }],
   ]);
 
@@ -647,6 +648,101 @@ test("a rejected item leaves a pending edit that is shown in another space", asy
   expect(await rejected.verdict).toMatchObject({ code: "record_deleted" });
   expect((await hear(SOUTH)).tags).toEqual(["a", "b"]);
 }, 60_000);
+
+/** Ana's addition of a saw is rejected, and she has marked the saw as worn. The job moves south, before that change or after it. */
+async function wornSaw(changedIn: string, followed = [NORTH, SOUTH]) {
+  const dir = scratchDir();
+  const steps = [
+    "{create: jobs, fields: {mark: int, tools: {type: array, of: {name: string, state: string}}}}",
+    "{alter: jobs.tools, type: list, key: name}",
+  ];
+  steps.forEach((step, i) =>
+    writeFileSync(join(dir, `00${i + 1}.yaml`), `{version: ${i + 1}, steps: [${step}]}`),
+  );
+  const own = await startCluster("--migrations", dir);
+  onTestFinished(() => own.stop());
+  const open = (spaces: string[]) => launch(1, { url: own.url, spaces, schema: generate(2, dir) });
+  const [{ db: office }, { db: ana }] = [await open([NORTH, SOUTH]), await open(followed)];
+  const block = async (space: string) => {
+    await (
+      await office.space(space).jobs.create({})
+    ).verdict;
+    await quarantine(space, true, own);
+    await ana.space(space).jobs.create({});
+    return () => quarantine(space, false, own);
+  };
+  const move = () => office.space(NORTH).jobs.move("x", SOUTH);
+  for (const id of ["x", "y"]) await office.space(NORTH).jobs.create({ id, tools: [] });
+  for (const db of [office, ana]) await db.synced();
+  const releaseAddition = await block("north:first");
+  const { verdict } = await ana.transact(NORTH, ({ jobs }) => {
+    jobs.update("x", (job: any) => void job.tools.push({ name: "saw", state: "new" }));
+    jobs.update("y", { mark: 1 });
+  });
+  await office.space(NORTH).jobs.delete("y");
+  const releaseChange = await block("north:second");
+  if (changedIn === SOUTH) {
+    await move();
+    await new Promise((done) => ana.space(SOUTH).jobs.watchOne("x", (job) => job && done(job)));
+  }
+  await ana.space(changedIn).jobs.update("x", (job: any) => void (job.tools[0].state = "worn"));
+  await releaseAddition();
+  await verdict;
+  await office.space(NORTH).jobs.restore("y");
+  await office.synced();
+  return {
+    ana,
+    releaseChange,
+    move,
+    /** Retries the addition. Returns the tools, and whether the retry has been a conflict. */
+    async retry(meanwhile?: () => unknown) {
+      await ana.rejected[0].retry();
+      await meanwhile?.();
+      for (const db of [ana, office]) await db.synced();
+      const { conflicts } = await (
+        await fetch(`${own.url}/v1/spaces/${SOUTH}/conflicts?version=2`)
+      ).json();
+      const states = office
+        .space(SOUTH)
+        .jobs.get("x")
+        .tools.map(({ state }: any) => state);
+      return {
+        states,
+        isTold: conflicts.some(({ won }: any) => JSON.stringify(won.value).includes('"new"')),
+      };
+    },
+  };
+}
+
+test.each([NORTH, SOUTH])(
+  "a retry adds no item twice if its job has moved, and a change in %s has brought the item along",
+  async (changedIn) => {
+    const { ana, releaseChange, move, retry } = await wornSaw(changedIn);
+    await releaseChange();
+    await ana.synced();
+    if (changedIn === NORTH) await move().then(() => ana.synced());
+    expect(await retry()).toEqual({ states: ["worn"], isTold: false });
+  },
+);
+
+test("such a retry is a conflict if the device does not follow the job", async () => {
+  const { ana, releaseChange, move, retry } = await wornSaw(NORTH, [NORTH]);
+  await releaseChange();
+  await ana.synced();
+  await move().then(() => ana.synced());
+  expect((await retry()).isTold).toBe(true);
+});
+
+test("such a retry is a conflict if the change is still pending in the other space", async () => {
+  const { releaseChange, retry } = await wornSaw(SOUTH);
+  expect((await retry(releaseChange)).isTold).toBe(true);
+});
+
+// This is a known issue.
+test.fails("it adds no item twice then either", async () => {
+  const { releaseChange, retry } = await wornSaw(SOUTH);
+  expect((await retry(releaseChange)).states).toEqual(["worn"]);
+});
 
 test.each(["withheld", "held steady"])(
   "an edit to a job that is %s reaches the namesake of another on the screen",

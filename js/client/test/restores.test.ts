@@ -2,14 +2,17 @@
 
 import fc from "fast-check";
 import { crc32 } from "node:zlib";
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { tagOf } from "../src/edit/follows.js";
+import { uncreatedMark } from "../src/edit/heard.js";
 import { CREATE, ERASE, makeDiff, MAX_OPS, NOBODY, PURGE, SEQ_SPAN } from "../src/lens/index.js";
 import { meant, readBefore, REFUSE, Translator, UPDATE } from "../src/lens/index.js";
-import { applyDiff, disputes } from "../src/lens/index.js";
+import { applyDiff, disputes, disputing, MAX_FOLLOWS } from "../src/lens/index.js";
 import type { Bundle, Code, Fields, Op, OpKind } from "../src/lens/index.js";
 import { asSuccessor, naming, SUCCESSOR } from "../src/lens/meant.js";
 import { memory } from "../src/storage/memory.js";
+import { QUEUE } from "../src/store/layout.js";
+import { Transaction } from "../src/store/rows.js";
 import { decodeEdit, decodeRecord, encodeEdit, encodeRecord } from "../src/wire/bodies.js";
 import type { Snapshot } from "../src/wire/frames.js";
 import { compareKeys } from "../src/wire/pages.js";
@@ -21,6 +24,10 @@ import { encodePage } from "./support/wire.js";
 /** The key under which the server says of a create that its record takes the edits to a lost one. */
 const REMADE = 5;
 
+const ALARMS = [
+  "{create: jobs, fields: {kind: string, value: string}}",
+  `{partition: jobs, into: alarms, where: 'kind == "alarm"'}`,
+];
 const USED = "{create: jobs, fields: {used: {type: int, default: 0, merge: sum}}}";
 
 /** A device of one version, and a server that has the whole schema. */
@@ -499,6 +506,14 @@ test("so it does if the storage had been too full to keep that change", async ()
   expect([db.setAside.length, seq(), added()]).toEqual([0, 3, 1]);
 });
 
+test("an op that follows as many edits as it may drops the oldest to say that it is disputed", () => {
+  const follows = [...Array(MAX_FOLLOWS).keys()].map((i) => [7, i + 1, false] as const);
+  const op = disputing({ kind: UPDATE, table: 1, id: "j", sets: [], follows }, 2);
+  const [sent] = decodeEdit(encodeEdit({ seen: 0, time: 0, ops: [op] })).ops;
+  expect(disputes(sent)).toHaveLength(1);
+  expect(sent.follows).toEqual([...follows.slice(1), ...disputes(sent)]);
+});
+
 test("a retry whose record has left adds its item, and is disputed", async () => {
   const { create, depart, accept, pushed, added } = await waitingRetry();
   await depart(create);
@@ -660,6 +675,26 @@ test("an edit says that it had heard of the first of 257 rejected creates", asyn
   await db.space(SPACE).alarms.update("0", { value: "checked" });
   await pass();
   expect(pushed().follows ?? []).toContainEqual([launch, seq + tagOf(SPACE) * SEQ_SPAN, false]);
+});
+
+test("a verdict with many taken ids rewrites an edit on top of them twice, and not for each id", async () => {
+  const { db, op, reject, hear, download, pushed } = await world(inline(...ALARMS));
+  const ids = [...Array(50).keys()].map(String);
+  await db.transact(SPACE, ({ jobs }) => ids.forEach((id) => jobs.create({ id, kind: "tag" })));
+  await pass();
+  await db.transact(SPACE, ({ jobs }) => ids.forEach((id) => jobs.update(id, { value: "on top" })));
+  const put = vi.spyOn(Transaction.prototype, "put");
+  onTestFinished(() => put.mockRestore());
+  await reject(
+    "id_taken",
+    ids.map((id) => op(CREATE, `alarms/${id}`, {})),
+  );
+  await pass();
+  expect(put.mock.calls.filter(([bucket, , row]) => bucket === QUEUE && row).length).toBe(2);
+  await hear();
+  await download(op(CREATE, "alarms/0", { kind: "alarm" }));
+  await pass();
+  expect(pushed().follows?.map(([launch]) => launch)).toContain(uncreatedMark("0"));
 });
 
 test("an edit says after a restore that it rests on a rejected create, and so does its retry", async () => {
@@ -1041,6 +1076,27 @@ test("an item is there once if a second restore loses its change and its repeate
   expect(jobs.get("j").tools).toMatchObject([{ name: "saw", state: "worn" }]);
 });
 
+test("a repeated addition shows its item while it waits, if a second restore has lost the change", async () => {
+  const { db, jobs, op, log, echo, accept, hear, download } = await world(TOOLS);
+  const create = op(CREATE, "jobs/j", { tools: [] });
+  await log(create);
+  await jobs.update("j", (job) => void job.tools.push({ name: "saw", state: "new" }));
+  await pass();
+  await echo();
+  await jobs.update("j", (job) => void (job.tools[0].state = "worn"));
+  await hear();
+  await download(create);
+  await echo();
+  await accept();
+  await jobs.create({ id: "ahead" });
+  await db.resend();
+  expect(jobs.get("j").tools).toMatchObject([{ name: "saw", state: "worn" }]);
+  await hear(3);
+  expect(jobs.get("j").tools).toMatchObject([{ name: "saw", state: "worn" }]);
+  await download(create);
+  expect(jobs.get("j").tools).toMatchObject([{ name: "saw", state: "new" }]);
+});
+
 test("a gap from before a restore is not skipped after it", async () => {
   const { jobs, op, log, echo, hear, gap, greet, skips } = await world(inline(PHOTOS));
   await log(op(CREATE, "jobs/j", {}));
@@ -1180,6 +1236,44 @@ test("an edit names the pending create from before a restore that it is on top o
   await pass();
   const [update] = lastPushed();
   expect([update.kind, meant(update)]).toEqual([UPDATE, own]);
+});
+
+test.each(["Ana's", "the other"])(
+  "a create from before a restore does not show on another job, if %s has taken the id of one that left",
+  async (successor) => {
+    const { db, jobs, op, log, depart, hear, downloadAfter } = await world(inline(PHOTOS));
+    const other = naming(op(CREATE, "jobs/j", { name: "Pump" }), [78, true]);
+    await log(op(CREATE, "jobs/a", {}));
+    if (successor === "Ana's") await log(other).then(() => depart(other));
+    await jobs.create({ id: "j", name: "Valve" });
+    await db.space(SPACE).photos.create({ job: "j" });
+    await hear();
+    await downloadAfter([3], successor === "Ana's" ? other : asSuccessor(other), 4);
+    expect([jobs.get("j").name, db.space(SPACE).photos.list()]).toEqual(["Pump", []]);
+  },
+);
+
+test("a change on top of a create from before a restore stays off another job when the log refuses that create", async () => {
+  const { jobs, op, log, hear, downloadAfter, refuse } = await world(inline(PHOTOS));
+  await log(op(CREATE, "jobs/a", {}));
+  await jobs.create({ id: "j", name: "Valve" });
+  await hear();
+  await downloadAfter([1], naming(op(CREATE, "jobs/j", { name: "Pump" }), [78, true]), 2);
+  await pass();
+  await jobs.update("j", { name: "Old valve" });
+  await refuse();
+  expect(jobs.get("j").name).toBe("Pump");
+});
+
+test("so does a change on top of a create whose id is that of a record across a partition", async () => {
+  const { db, jobs, op, log, refuse } = await world(inline(...ALARMS));
+  await log(op(CREATE, "jobs/a", { kind: "tag" }));
+  await jobs.create({ id: "j", kind: "tag" });
+  await pass();
+  await jobs.update("j", { value: "Ana's" });
+  await log(naming(op(CREATE, "alarms/j", { kind: "alarm", value: "Bo's" }), [78, true]));
+  await refuse();
+  expect(db.space(SPACE).alarms.get("j").value).toBe("Bo's");
 });
 
 test.each([
@@ -1412,6 +1506,12 @@ test.each([
   },
 );
 
+test("such a job shows those edits if a second restore has it in its backup", async () => {
+  const { downloadAfter, shown, remade } = await lostJob();
+  await downloadAfter([1, 2], remade(3), 2);
+  expect(shown()).toEqual(["Ana's", 1]);
+});
+
 test("a job that has been made again stops showing the edits to a lost one when the log says so", async () => {
   const { log, downloadAfter, shown, remade } = await lostJob();
   await downloadAfter([2], remade(4), 3);
@@ -1545,9 +1645,35 @@ test.each(["verdict", "log"] as const)(
   async (news) => expect(await shownOnAColleaguesJob(news)).toEqual(["Ana's", 1]),
 );
 
-// This is a known issue. If the other had left before Ana's create, the server will give the colleague's job that change.
-test.fails("it shows there too if that job has taken the id of another", async () => {
+test("it shows there too if that job has taken the id of another", async () => {
   expect(await shownOnAColleaguesJob("verdict", asSuccessor)).toEqual(["Ana's", 1]);
+});
+
+/** The colleague's job has taken the id of one that left, and Ana has heard of that in some way since she made her edits. */
+async function shownOnASuccessor(how: "the log" | "a download") {
+  const { db, jobs, op, log, load, depart, reject } = await world(inline(PHOTOS));
+  const { photos } = db.space(SPACE);
+  const [first, second] = [77, 78].map((n) => naming(op(CREATE, "jobs/j", {}), [n, true]));
+  await log(op(CREATE, "jobs/other", {}));
+  await jobs.create({ id: "j" });
+  await pass();
+  await jobs.update("j", { name: "Ana's" });
+  await photos.create({ job: "j" });
+  if (how === "the log") await log(first).then(() => depart(first));
+  await (how === "the log" ? log : load)(asSuccessor(second));
+  await reject("record_missing");
+  await pass();
+  return [jobs.get("j").name, photos.list().length];
+}
+
+test.each(["the log", "a download"] as const)(
+  "it stays off that job if the other may have left since the change was made: by %s",
+  async (how) => expect(await shownOnASuccessor(how)).toEqual([null, 0]),
+);
+
+// This is a known issue. If the other had left before Ana's create, the server will give the colleague's job that change.
+test.fails("it shows on such a job although a download has brought it", async () => {
+  expect(await shownOnASuccessor("a download")).toEqual(["Ana's", 1]);
 });
 
 /** Ana creates a job, and so do 33 colleagues, one of them before her. */

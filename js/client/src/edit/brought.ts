@@ -9,15 +9,17 @@
 
 import { equal } from "../data.js";
 import { GUESSED } from "../expr/items.js";
-import { applyDiff, Chain, CHAINED, disputing, makeDiff, NOBODY } from "../lens/index.js";
+import { applyDiff, Chain, CHAINED, disputing, makeDiff, meant, NOBODY } from "../lens/index.js";
 import type { Fields, Op, Slot, SlotValue, Translator, Value } from "../lens/index.js";
 import { pair } from "../lens/track.js";
 import { sequenceTo } from "../store/conflicts.js";
-import { CONFLICTS, cursorOf, device, FORMER, QUEUE, REJECTED } from "../store/layout.js";
+import { CONFLICTS, cursorOf, device, FORMER, QUEUE, REJECTED, SPACES } from "../store/layout.js";
 import type { QueuedEdit, StoredConflict, WrittenEdit } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
+import { mentioning } from "../store/mentions.js";
 import { undecided } from "../store/queue.js";
 import type { Readable, Transaction } from "../store/rows.js";
+import { isRecord } from "../sync/arrivals.js";
 import type { SpaceView } from "../view/space-view.js";
 
 const idOf = (item: Value) => (item as { id?: Value } | null)?.id;
@@ -47,9 +49,11 @@ interface Addition {
   isChangedBy(set: SlotValue, met?: Cells): boolean;
 }
 
-function additionsOf(lenses: Lenses, edit: WrittenEdit): Addition[] {
-  const { reader } = lenses;
-  return (lenses.canRead(edit) ? edit.ops : []).flatMap((op, at) =>
+const additionsOf = (lenses: Lenses, edit: WrittenEdit) =>
+  additionsIn(lenses.reader, lenses.canRead(edit) ? edit.ops : []);
+
+function additionsIn(reader: Translator, ops: readonly Op[]): Addition[] {
+  return ops.flatMap((op, at) =>
     op.sets.flatMap(({ slot, value, base }) => {
       const list = base && Array.isArray(value) && listOf(reader, slot);
       if (!list) return [];
@@ -110,7 +114,7 @@ function leavingOut(ops: readonly Op[], added: Addition, now: Fields): Op[] {
 }
 
 /** Returns an edit as it was before any items were left out of it. */
-function withAllItems(edit: WrittenEdit): WrittenEdit {
+function withAllItems<T extends Pick<WrittenEdit, "ops">>(edit: T): T {
   const restore = ({ leftOut, ...set }: SlotValue) => {
     if (!leftOut || !set.base) return set;
     const base = baseOf(set);
@@ -118,6 +122,18 @@ function withAllItems(edit: WrittenEdit): WrittenEdit {
     return { ...set, base: makeDiff(base, set.value) };
   };
   return { ...edit, ops: edit.ops.map((op) => ({ ...op, sets: op.sets.map(restore) })) };
+}
+
+/** Returns the op of a waiting edit as it shows on some cells. It adds any item that those lack, as after a restore that has lost the change. */
+export function presumed(reader: Translator, op: Op, cells: Cells): Op {
+  let { ops } = withAllItems({ ops: [op] });
+  for (const added of additionsIn(reader, ops)) {
+    const [, slot, index] = added.place;
+    const { leftOut } = op.sets.find((set) => set.slot === slot)!;
+    const now = leftOut?.some(([i]) => i === index) && added.findIn(cells);
+    if (now) ops = leavingOut(ops, added, now);
+  }
+  return ops[0];
 }
 
 /** Returns the ops of an edit that cannot wait to hear what a change has met. They add every item, which is a conflict if one was left out. */
@@ -132,6 +148,7 @@ export function opsUnheard(edit: WrittenEdit): Op[] {
  * `ahead` has the edits that are being made again just before it, which the view does not show yet.
  */
 export function lessBrought(
+  tx: Transaction,
   view: SpaceView,
   again: WrittenEdit,
   ahead: readonly WrittenEdit[] = [],
@@ -157,13 +174,47 @@ export function lessBrought(
     waits ||= isPending || (isProved && isFormer);
     const stored = lenses.decode(rows.copy(name).table(op.table).get(op.id));
     const willHave = isPending && (added.isNamed || isFormer || !findIn(stored.cells));
+    const moved = stored.born ? undefined : copyElsewhere(tx, lenses, op);
     const now =
-      findIn(view.record(op.table, op.id).cells) ??
+      findIn((moved ?? view.record(op.table, op.id)).cells) ??
       (change && findIn([{ ...NOBODY, slot: change.slot, value: change.value }]));
     if (now && (isProved || willHave)) ops = leavingOut(ops, added, now);
+    else if ((isProved && !stored.born && !moved) || isChangedAfar(tx, name, added, ahead))
+      ops = disputed(ops, added);
   }
   return { ...edit, ops, ...(waits && { waits }) };
 }
+
+const disputed = (ops: readonly Op[], { place: [at, slot] }: Addition) =>
+  ops.map((op, i) => (i === at ? disputing(op, slot) : op));
+
+/** Returns an op's record, if some space has it. Records from before a restore do not count. */
+function copyElsewhere(tx: Transaction, lenses: Lenses, op: Op) {
+  for (const [space] of tx.all(SPACES)) {
+    const record = !tx.get(FORMER, space) && lenses.decode(tx.records.peek(space, op));
+    if (record && isRecord(space, record, meant(op)[0])) return record;
+  }
+}
+
+/** Reports whether a change to an item has yet to meet its record, and may do so in another space, where nothing waits for it. */
+function isChangedAfar(
+  tx: Transaction,
+  name: string,
+  added: Addition,
+  ahead: readonly WrittenEdit[],
+): boolean {
+  const queued = mentioning(tx, [added.op.id]).flatMap(([, edit]) => (edit.aside ? [] : edit));
+  return [...queued, ...ahead].some(
+    ({ space, left, ops }: Partial<QueuedEdit> & WrittenEdit) =>
+      (space !== name || left) && changes(ops, added),
+  );
+}
+
+const changes = (ops: readonly Op[], { op, isChangedBy }: Addition) =>
+  ops.some(
+    ({ table, id, sets }) =>
+      table === op.table && id === op.id && sets.some((set) => isChangedBy(set)),
+  );
 
 /**
  * Decides what the first of a user's pending edits adds, if it has been waiting for those before it. `isFollowed` says whether the
@@ -192,7 +243,7 @@ export function settleRetry(
     const { leftOut } = queued.ops[at].sets.find((set) => set.slot === slot)!;
     const [changed, now] = [leftOut?.find(([i]) => i === index)?.[1], added.findIn(cells)];
     if (cells.length === 0) {
-      if (changed) ops = ops.map((each, i) => (i === at ? disputing(each, slot) : each));
+      if (changed) ops = disputed(ops, added);
     } else if (now && hasMetNone(tx, space, added)) {
       ops = leavingOut(ops, added, now);
     } else if (now && added.isNamed && changed && !isChangeRejected(tx, space, added)) {
@@ -209,33 +260,25 @@ export function settleRetry(
   tx.put(QUEUE, key, { ...queued, ops });
 }
 
-const isChangeRejected = (tx: Transaction, name: string, { op, isChangedBy }: Addition) =>
-  [...tx.all(REJECTED)].some(
-    ([, { space, ops }]) =>
-      space === name &&
-      ops.some(
-        ({ table, id, sets }) =>
-          table === op.table && id === op.id && sets.some((set) => isChangedBy(set)),
-      ),
-  );
+const isChangeRejected = (tx: Transaction, name: string, added: Addition) =>
+  [...tx.all(REJECTED)].some(([, { space, ops }]) => space === name && changes(ops, added));
 
 /** Reports whether a conflict may be that proof for an edit which can still be made again. It is then kept, even if it is dismissed. */
-export const mayProve = (rows: Pick<Readable, "all">, { space, table, id, won }: StoredConflict) =>
+export const mayProve = (rows: Pick<Readable, "all">, { table, id, won }: StoredConflict) =>
   !!won.base &&
   Array.isArray(won.value) &&
   [
     ...rows.all(REJECTED),
     ...[...rows.all(QUEUE)].filter(([, edit]) => edit.aside || edit.waits),
-  ].some(
-    ([, edit]) => edit.space === space && edit.ops.some((op) => op.table === table && op.id === id),
-  );
+  ].some(([, edit]) => edit.ops.some((op) => op.table === table && op.id === id));
 
 /** Reports whether the device has changed an item that the record did not have. The conflict of such a change says what it met. */
 function hasMetNone(rows: Readable, name: string, added: Addition): boolean {
   const { op, isChangedBy } = added;
   return [...rows.all(CONFLICTS)].some(([key, row]) => {
     const { space, table, id, kind, lost, won, before } = row;
-    if (row.undone || space !== name || table !== op.table || id !== op.id) return false;
+    if (space !== name && rows.get(FORMER, space)) return false; // a restore may have lost the change
+    if (row.undone || table !== op.table || id !== op.id) return false;
     if (won.author !== device(rows).author || !isChangedBy(won)) return false;
     if (kind !== CHAINED)
       return before?.length

@@ -188,7 +188,7 @@ export class Editor {
       if (!rejected) throw new ShapeshiftError("invalid", "it has been dismissed or retried");
       const { views } = this.options;
       const { space, version, ticket, number } = rejected;
-      const edit = lessBrought(views.space(space), asWritten(rejected));
+      const edit = lessBrought(tx, views.space(space), asWritten(rejected));
       const again = views.lenses.reader
         .again(edit.ops, version, ticket)
         .map((op, i) => stillHeard(space, edit.ops[i], op));
@@ -216,7 +216,7 @@ export class Editor {
         if (aside !== "restored") return [];
         lost.push(key);
         // The edits that it followed are gone, or have new numbers.
-        const again = lessBrought(this.options.views.space(edit.space), asWritten(edit), ahead);
+        const again = lessBrought(tx, this.options.views.space(edit.space), asWritten(edit), ahead);
         ahead.push(again);
         const ops = again.ops.map((op) => {
           const follows = [...repeated(op), ...disputes(op)];

@@ -4,6 +4,7 @@
 //
 // A restore can also make the server forget the rejection. So the earlier edits get an entry of their own, which names the record.
 
+import { entry } from "../data.js";
 import { CREATE, MAX_FOLLOWS, meant, SEQ_SPAN, type Follows, type Op } from "../lens/index.js";
 import { encodeUtf8 } from "../platform.js";
 import { hashText } from "../store/chunk.js";
@@ -47,13 +48,20 @@ export function withHeard({ rows, name, lenses }: SpaceView, ops: readonly Op[])
 /** Stands for a launch in what an op follows, if the create of an id that it was made on has found that taken. */
 export const uncreatedMark = (id: string) => 1 + checksum(encodeUtf8(id));
 
-/** Has the edits that were made on top of a rejected one say that it has failed to create a record. */
-export function noteUncreated(tx: Transaction, rejected: string, { table, id }: Key): void {
+/** Has the edits that were made on top of a rejected one say which records it has failed to create. */
+export function noteUncreated(tx: Transaction, rejected: string, taken: readonly Key[]): void {
   const { space, user, shownUntil = Infinity } = tx.get(QUEUE, rejected)!;
-  const uncreated: Follows = [[uncreatedMark(id), table + tagOf(space) * SEQ_SPAN, false]];
-  const noted = (op: Op) =>
-    op.id === id || op.sets.some(({ value }) => value === id) ? following(op, uncreated) : op;
-  for (const [key, edit] of mentioning(tx, [id])) {
+  const marks = new Map<unknown, Follows[0][]>();
+  for (const { table, id } of taken)
+    entry(marks, id, () => []).push([uncreatedMark(id), table + tagOf(space) * SEQ_SPAN, false]);
+  const noted = (op: Op) => {
+    const ids = new Set([op.id, ...op.sets.map(({ value }) => value)]);
+    return following(
+      op,
+      [...ids].flatMap((id) => marks.get(id) ?? []),
+    );
+  };
+  for (const [key, edit] of mentioning(tx, idsOf(taken))) {
     if (key > rejected && edit.space === space && edit.user === user && edit.seen < shownUntil)
       tx.put(QUEUE, key, { ...edit, ops: edit.ops.map(noted) });
   }
@@ -61,17 +69,17 @@ export function noteUncreated(tx: Transaction, rejected: string, { table, id }: 
 
 /** Tells the later edits which name the creates among some rejected ops that those have had no effect. */
 export function noteUnmade(tx: Transaction, rejected: string, ops: readonly Op[] = []): void {
-  for (const create of ops) {
-    const [identity, isNew] = meant(create);
-    if (create.kind !== CREATE || !isNew) continue;
-    for (const [key, edit] of mentioning(tx, [create.id])) {
-      const { unmade = [] } = edit;
-      const names = edit.ops.some((op) => op.meant?.some(([, each]) => each === identity));
-      if (key > rejected && names && !unmade.includes(identity))
-        tx.put(QUEUE, key, { ...edit, unmade: [...unmade, identity] });
-    }
+  const creates = ops.filter((op) => op.kind === CREATE && meant(op)[1]);
+  const identities = new Set(creates.map((op) => meant(op)[0]));
+  for (const [key, edit] of creates[0] ? mentioning(tx, idsOf(creates)) : []) {
+    const named = edit.ops.flatMap(({ meant = [] }) => meant.map(([, identity]) => identity));
+    const unmade = named.filter((identity) => identities.has(identity));
+    if (key > rejected && unmade[0])
+      tx.put(QUEUE, key, { ...edit, unmade: [...new Set([...(edit.unmade ?? []), ...unmade])] });
   }
 }
+
+const idsOf = (records: readonly Key[]) => records.map(({ id }) => id);
 
 /** Returns an op that is made again, and still says which rejections the author of the first had heard of. */
 export function stillHeard(space: string, first: Op, again: Op): Op {

@@ -92,9 +92,15 @@ export const asSuccessor = (op: Op) => naming(op, [SUCCESSOR, false], REMADE);
 /** Reports whether a record has moved in, or has taken the id of one that had left. No other stands in for it if it is lost. */
 export const isNewcomer = ({ arrived, remade }: StoredRecord) => !!arrived || remade === SUCCESSOR;
 
-/** Reports whether a create from before a restore may change a record that it does not name, since the space has had no other. */
-export const takesCreate = (record: StoredRecord, op: Op) =>
-  readBefore(op) !== undefined && !isNewcomer(record);
+/**
+ * Reports whether a create may change a record that it does not name. One from before a restore does if the space has had no other,
+ * and one of a new record does unless either has taken the id of a record that had left, which may be the other.
+ */
+export function takesCreate(record: StoredRecord, op: Op): boolean {
+  const [, isNew] = meant(op);
+  if (readBefore(op) === undefined) return isNew;
+  return isNew ? ![record.remade, meant(op, REMADE)[0]].includes(SUCCESSOR) : !isNewcomer(record);
+}
 
 /** Comes before a create is applied. An HTTP writer's later ops name no identity, so its create adds no alias. */
 export function identify(record: StoredRecord, op: Op, from: Origin): void {

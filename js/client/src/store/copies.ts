@@ -9,6 +9,7 @@ import {
   CATALOG,
   DAMAGED,
   DISMISSED,
+  DOWNLOADED,
   FORMER,
   FORMER_CURSOR,
   QUEUE,
@@ -37,7 +38,7 @@ export function forget(tx: Transaction, space: string): void {
   tx.records.clear(space);
   tx.clear(applied(space));
   forgetFormer(tx, space);
-  for (const bucket of [SPACES, DAMAGED, FORMER_CURSOR, RESTORED, READERS, UNCHECKED])
+  for (const bucket of [SPACES, DAMAGED, FORMER_CURSOR, RESTORED, DOWNLOADED, READERS, UNCHECKED])
     tx.delete(bucket, space);
   forgetArrivals(tx, space);
   dropApplied(tx);

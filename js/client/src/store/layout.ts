@@ -249,6 +249,8 @@ export const WHOLE: Bucket<object> = "whole";
 export const FORMER: Bucket<Record<number, string>> = "former";
 /** By space, where its log had ended in each backup from which it was restored, as of its last download. */
 export const RESTORED: Bucket<{ points: number[] }> = "restored";
+/** By space, the position of its last download. The device has read every change since. */
+export const DOWNLOADED: Bucket<{ cursor: number }> = "downloaded";
 
 /** By space, how far the device had read the records that it keeps from before a restore, and in which epoch. */
 export const FORMER_CURSOR: Bucket<{ cursor: number; epoch?: number }> = "former cursor";

@@ -3,7 +3,7 @@
 
 import { noteUnmade } from "../edit/heard.js";
 import { entry, extended } from "../data.js";
-import { ERASE, FORWARD, PURGE, REFUSE, SEQ_SPAN, ticketOf } from "../lens/index.js";
+import { ERASE, FORWARD, PURGE, readBefore, REFUSE, SEQ_SPAN, ticketOf } from "../lens/index.js";
 import type { Conflict, Op, Slot, StoredRecord, Translator } from "../lens/index.js";
 import { checkMarks } from "../store/applied.js";
 import { addConflicts } from "../store/conflicts.js";
@@ -12,7 +12,7 @@ import { beginDownload, getStaged, install, stagedAsOf } from "../store/download
 import { stagePage, updateDownload } from "../store/download.js";
 import { entomb, hidePendingChildren } from "../store/erase.js";
 import { cursorOf, device, QUEUE, REJECTED, SPACES, type QueuedEdit } from "../store/layout.js";
-import { ERASING, RESTORED, STAGED } from "../store/layout.js";
+import { DOWNLOADED, ERASING, RESTORED, STAGED } from "../store/layout.js";
 import { dismiss } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
 import { noteAllVacated, noteVacated } from "../store/vacated.js";
@@ -82,7 +82,7 @@ export function applyChanges(tx: Transaction, all: Change[], translator: Transla
   tx.put(SPACES, space, { cursor: lastOf(last), time: last.time });
   if (moved) showUnchanged(tx, moved, translator);
   for (const change of changes)
-    if (change.author === device(tx).author) absorbChange(tx, change, by);
+    if (change.author === device(tx).author) absorbChange(tx, change, translator, by);
 }
 
 /** The records of a space, or those of its download. */
@@ -154,7 +154,7 @@ function dismissHeld(tx: Transaction, space: string, subject: string, op?: Op): 
 }
 
 /** Anybody can claim this device's id, so the subject must match too. */
-function absorbChange(tx: Transaction, change: Change, by: Speaker): void {
+function absorbChange(tx: Transaction, change: Change, reader: Translator, by: Speaker): void {
   const user = change.subject === by.subject ? by.user : change.subject;
   const isAnybodys = change.subject === "" && by.subject === ""; // the server checks no tokens
   const { space, via, launch, edits } = change;
@@ -171,7 +171,10 @@ function absorbChange(tx: Transaction, change: Change, by: Speaker): void {
     else if (kind !== REFUSE) tx.delete(QUEUE, key);
     else {
       tx.put(QUEUE, key, { ...refused(edit), shownUntil: change.position + edit.seq - first });
-      noteUnmade(tx, key, edit.ops);
+      // Only the verdict says whether an id was taken, and so whether the record that has it is another.
+      const cannotBeTaken = (op: Op) =>
+        readBefore(op) === undefined && !reader.shape(edit.version, op.table)?.conditions[0];
+      noteUnmade(tx, key, edit.ops.filter(cannotBeTaken));
     }
   }
 }
@@ -217,6 +220,7 @@ export function applyStep(
   installed();
   noteAllVacated(tx, space);
   tx.put(RESTORED, space, step.restored?.[0] ? { points: step.restored } : undefined);
+  tx.put(DOWNLOADED, space, { cursor: step.cursor });
   if (hasOthers) noteRemoved(tx, space, arrived);
   noteReturned(tx, space, [...arrived.map(([key]) => key), ...parents]);
   // With one space and no edits, a device can know a record from nowhere else.

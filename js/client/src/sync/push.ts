@@ -351,7 +351,7 @@ export function applyOutcome(tx: Transaction, run: SentRun, outcome: Outcome): v
     // The feed, or another process, may have dealt with it since it was sent.
     if (!edit || edit.through !== undefined) continue;
     const rejection = rejectionOf(outcome.rejections, run.seq + i);
-    for (const record of rejection?.taken ?? []) noteUncreated(tx, key, record);
+    if (rejection?.taken?.[0]) noteUncreated(tx, key, rejection.taken);
     if (edit.resent && rejection?.code === "overtaken") renumber(tx, key);
     else if (rejection?.parts) rejectParts(tx, key, rejection, outcome.through);
     else if (rejection) reject(tx, key, rejection);

@@ -9,16 +9,25 @@
 // the cells are decoded to make the document and then dropped.
 
 import { entry, equal, freeze, valueAt } from "../data.js";
+import { presumed } from "../edit/brought.js";
 import { uncreatedMark } from "../edit/heard.js";
 import { MAX_ANCESTORS } from "../lens/family.js";
 import { atCursor, CREATE, MAX_OPS, meant, NOBODY, PURGE, readBefore } from "../lens/index.js";
 import { SEQ_SPAN, text, UPDATE, visible, writersOf } from "../lens/index.js";
-import { isCrowded, isNewcomer, mayBeRemade, takesCreate } from "../lens/index.js";
+import {
+  isCrowded,
+  isNewcomer,
+  mayBeRemade,
+  reached,
+  repeated,
+  takesCreate,
+} from "../lens/index.js";
 import type { Child, Fields, Op, Shape, ShapeField, Slot, Source } from "../lens/index.js";
 import type { Stamp, StoredRecord, View } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
 import { isTombstone } from "../store/erase.js";
 import { cursorOf, device, FORMER, FORMER_CURSOR, SPACES, RESTORED } from "../store/layout.js";
+import { DOWNLOADED } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
 import type { Rows } from "../store/rows.js";
 import { Table } from "../store/table.js";
@@ -73,6 +82,8 @@ const MAX_KEPT = 64;
 export interface Layer {
   readonly version: number;
   readonly position: number;
+  /** Its ops are to change, once the edits before it have been decided. */
+  readonly waits?: boolean;
   /** The last position of the log that its author had seen. */
   seen: number;
   /** Names some of the writes that its author had seen (sight.ts). */
@@ -427,9 +438,10 @@ export class SpaceView implements Source {
     version: number,
     ops: readonly Op[],
     seen: number,
-    { saw, gone, identities }: Pick<Layer, "saw" | "gone" | "identities"> = {},
+    { saw, gone, identities, waits }: Pick<Layer, "saw" | "gone" | "identities" | "waits"> = {},
   ): Layer {
-    const layer = { version, position: this.nextPosition++, seen, saw, gone, identities, ops: [] };
+    const position = this.nextPosition++;
+    const layer = { version, position, seen, saw, gone, identities, waits, ops: [] };
     this.extend(layer, ops);
     if (ops[0]?.kind === PURGE) this.withholding.add(layer);
     return layer;
@@ -700,24 +712,33 @@ export class SpaceView implements Source {
   isMeant(record: StoredRecord, op: Op, slot?: Slot): boolean {
     const [identity, isNew] = meant(op, slot);
     if (!identity || isRecord(this.name, record, identity)) return true;
+    if (!isNew) return mayBeRemade(record, op);
     // A record keeps only so many aliases, so the author's own create may be among those that it has forgotten.
-    const mayBe = isNew
-      ? (!!slot || op.kind !== CREATE) && (isCrowded(record) || this.fallsTo(record, op, slot))
-      : mayBeRemade(record, op);
+    const mayBe =
+      (!!slot || op.kind !== CREATE) && (isCrowded(record) || this.fallsTo(record, op, slot));
     return mayBe && !this.isBack(record, op);
   }
 
   /**
-   * Reports whether an op that was made on a rejected create will reach the record that has the id. It will if
-   * the space has had no other, unless the id was taken. After a restore the server goes by identity alone.
+   * Reports whether an op that was made on a rejected create will reach the record that has the id. It will if the space has had
+   * no other since, unless the id was taken. After a restore the server goes by identity alone.
    */
   private fallsTo(record: StoredRecord, op: Op, slot?: Slot): boolean {
-    if (isNewcomer(record) || readBefore(op) !== undefined) return false;
     const id = slot ? text({ cells: op.sets }, slot) : op.id;
     const layers = [...(this.layersOf(op.table, op.id)?.keys() ?? [])];
+    // A layer's `gone` has any other, if it was in the queue for every change since. That leaves out a parent which an update sets.
+    const knowsOfOthers = (layer: Layer) =>
+      reached(layer) >= (this.rows.get(DOWNLOADED, this.name)?.cursor || 1) &&
+      !repeated(op)[0] &&
+      (!slot || op.kind === CREATE);
     return (
+      readBefore(op) === undefined &&
       !op.follows?.some(([launch]) => launch === uncreatedMark(id)) &&
-      layers.some(({ unmade }) => unmade?.includes(meant(op, slot)[0]))
+      layers.some(
+        (layer) =>
+          layer.unmade?.includes(meant(op, slot)[0]) &&
+          (!isNewcomer(record) || (layer.ops.includes(op) && knowsOfOthers(layer))),
+      )
     );
   }
 
@@ -774,7 +795,8 @@ export class SpaceView implements Source {
     if (visit)
       return void this.lenses.reader.apply(record, visit, index, { ...from, seen: position });
     // An op names the edits that it follows only once it is saved, and must show the same before.
-    const [op, last] = [this.relocated.get(ops[index]) ?? ops[index], record.cells.at(-1)];
+    const [made, last] = [this.relocated.get(ops[index]) ?? ops[index], record.cells.at(-1)];
+    const op = layer.waits ? presumed(this.lenses.reader, made, record.cells) : made;
     if (!this.isFor(record, layer, index) || (layer.gone && this.isElsewhere(op, record, layer)))
       return;
     const sets = this.lenses.reader.ground(op, record, () => {
@@ -797,7 +819,7 @@ export class SpaceView implements Source {
 
   /**
    * Reports whether an op is for a record, as far as its names tell. A create of a new one changes whichever has the id, as
-   * it will on the server, unless that has another parent or a restore has brought it back.
+   * it will on the server, unless that has another parent or a restore has made a namesake of it.
    */
   private isFor(record: StoredRecord, layer: Layer, index: number): boolean {
     const op = layer.ops[index];
@@ -805,7 +827,7 @@ export class SpaceView implements Source {
     if (op.kind !== CREATE || !record.born) return op.kind === CREATE;
     this.table(op.table).grounded.add(op.id);
     return (
-      (meant(op)[1] || takesCreate(record, op)) &&
+      takesCreate(record, op) &&
       !this.isBack(record, op) &&
       !this.shape(op.table)?.ties.some(({ slot, to }) =>
         this.isAnother(

@@ -29,8 +29,6 @@ export interface Shown {
   layer: Layer;
   /** While it is unsaved, the records that it needs and that its space then held. */
   held?: readonly Held[];
-  /** Its ops are to change, once the edits before it have been decided. */
-  waits?: boolean;
 }
 
 const pinKey = (space: string, { table, id }: Op) => `${space} ${table} ${id}`;
@@ -215,7 +213,7 @@ export class Views {
     if (edit && this.belongs(edit) && !this.isAbsorbed(edit)) {
       if (shown) {
         const { moving, gone } = shown.layer;
-        if (shown.waits && !edit.waits) return false;
+        if (shown.layer.waits && !edit.waits) return false;
         if (shown.layer.unmade?.length !== edit.unmade?.length) return false;
         return !moving === !(edit.away || edit.left) && gone?.length === edit.gone?.length;
       }
@@ -289,6 +287,6 @@ export class Views {
     const layer = view.addLayer(edit.version, shown?.map((i) => ops[i]) ?? ops, edit.seen, edit);
     layer.moving = edit.away || edit.left;
     layer.unmade = edit.unmade;
-    return { view, layer, waits: edit.waits };
+    return { view, layer };
   }
 }
