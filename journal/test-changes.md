@@ -989,3 +989,7 @@ and the jobs that devices make have `mobile_`. The seed's random numbers show th
 
 The code has two more, which the table rightly lacks. A held edit is kept as `too_large` if its device has since changed [too much of the record](../docs/rules.md#when-a-rule-cannot-judge), but its verdict stays `rule_undecided`. And a forwarded edit is rejected
 if its moves have made it grow past 3 MiB, which was not tried.
+## The tests of a split edit and of half an edit
+
+`lab/bugs/restore-splits-a-late-edit.test.js` was an expected failure whose bug no longer showed. It was removed, and [the fix](bugs/restore-splits-a-late-edit.md) has a randomised test in its place.
+"a new photo stays on an old copy of its job, when both have come home and left again" now also changes the job in that edit, and asks for both. It still fails with its fix undone.

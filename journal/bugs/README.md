@@ -305,9 +305,12 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An edit that is made just after the news of a restore takes in a lost addition](edit-during-download-after-restore.md)
 - [A pending edit is hidden on a colleague's record, if its author's create of that record is rejected](edit-is-hidden-after-its-create-is-rejected.md)
 - [A device hides its pending edit to a record that has been made again after two restores](edit-is-hidden-on-a-record-made-twice.md)
+- [A device hides its pending edit to a record that was made again between two restores](edit-is-hidden-on-a-record-that-a-second-restore-kept.md)
 - [An edit that was applied just before a restore was lost without a word](edit-just-before-restore-is-not-checked.md)
 - [An edit that is made while a rejection is being saved does not say that it rests on that create](edit-made-as-its-create-is-rejected.md)
 - [An edit that is made while its record's departure is being saved shows on a namesake](edit-made-as-its-record-leaves.md)
+- [An edit that was made on a rejected create is hidden on a record that has moved in or has reused its id](edit-on-a-rejected-create-is-hidden-on-a-newcomer.md)
+- [An edit on top of a create that is sent again ends on a namesake](edit-on-a-resent-create-reaches-a-namesake.md)
 - [After a field became a sum, an edit brought back a value that had lost a conflict](edit-on-top-adds-up-a-replaced-value.md)
 - [To remove a member from a set had no effect if the device had another edit on its way](edit-on-top-joins-old-cell.md)
 - [An addition gave another result if its device had an edit on its way](edit-on-top-merges-another-field.md)
@@ -396,6 +399,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A Go client whose storage was full of edits never got their verdicts](go-full-storage-never-drains.md)
 - [A grandchild that is made while a record's departure is being saved stays on show](grandchild-made-as-a-record-leaves.md)
 - [A new part took the place of a tested one, and was shown as tested](guessed-item-is-silent.md)
+- [A device shows half of its edit to a job that moves](half-an-edit-shows-on-a-job-that-moves.md)
 - [An amendment moved a repair whose create had been held](held-create-drops-its-pin.md)
 - [A held edit conflicted with its own device's delete, and not with somebody else's](held-edit-blames-the-wrong-delete.md)
 - [A held edit to a text is only kept although nothing has moved, if its device has another one held](held-edit-is-kept-without-a-move.md)
@@ -569,6 +573,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A replica that had lost its vote could refuse a command on a word that no longer held](refusal-on-one-round-of-words.md)
 - [After a bug in Apply, a shard waited for a voter that had never had the command](refusal-waits-for-a-voter-that-knows-nothing.md)
 - [After a bug in Apply, a shard waited for a node that had long been down](refusal-waits-for-every-replica.md)
+- [A change shows on a namesake, between the log's refusal of its create and the verdict](refused-create-shows-its-edits-on-a-namesake.md)
 - [An edit that a restore gives a second chance is hidden until the download](refused-edit-is-hidden-after-a-restore.md)
 - [Refused work took its cursor along to another space](refused-work-keeps-an-old-cursor.md)
 - [A rejected addition still counted, after its record had moved](rejected-addition-counts-after-move.md)
@@ -628,10 +633,12 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [After a restore, a device with a nearly full storage never sent its backlog](restore-rewrites-a-full-queue.md)
 - [After a restore, a pending edit is applied to another record that has its id](restore-sends-an-edit-to-a-namesake.md)
 - [Between the news of a restore and the download, a device showed an edit twice](restore-shows-an-edit-twice.md)
+- [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [After a restore, a device that could write nothing sent nothing](restore-stops-a-device-with-no-room.md)
 - [After a restore, an edit to an entity is rejected as missing, although every read shows it](restore-strands-an-edit-to-an-entity.md)
 - [After a restore, a device shows a pending edit on a namesake in another space](restored-edit-shows-on-a-namesake-elsewhere.md)
 - [After a restore that lost nothing, a device shows a pending edit on a namesake in its own space](restored-edit-shows-on-a-namesake-here.md)
+- [An addition that is made again doubles its item, if the record has moved](retried-item-is-doubled-after-a-move.md)
 - [The retry of a rejected addition doubles an item that a later change has brought along](retried-item-is-doubled.md)
 - [A retried addition adds nothing if the pending change to its item is rejected too](retried-item-is-lost-with-its-change.md)
 - [A retried item is taken for an equal one that a colleague has just added](retried-item-is-taken-for-an-equal-one.md)
@@ -722,7 +729,9 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [To save an unchanged value with `create` overwrites what the version cannot show](upsert-overwrites-unseen-detail.md)
 - [An acknowledged edit is not shown until its lost record has come again](verdict-comes-before-a-lost-record.md)
 - [After a restore, a verdict waits for the feed although the download has shown its edit](verdict-waits-after-its-download.md)
+- [A verdict with thousands of taken ids stalls a device](verdict-with-many-taken-ids-stalls-a-device.md)
 - [A push with many rejections got no verdict while downloads filled the links between nodes](verdicts-wait-behind-downloads.md)
+- [A device hides an item that it is sending again, after a second restore](waiting-addition-is-hidden-after-a-second-restore.md)
 - [A device whose storage is full stops sending at a retry that waits](waiting-retry-stalls-a-full-device.md)
 - [The simulator took a shard for whole a moment before a replica had its vote back](whole-before-the-vote-is-back.md)
 - [An old app corrects the number of a flat, and the city becomes "5 High St"](whole-write-recuts-parts.md)
@@ -759,7 +768,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
 - [A write that the server disputes overwrites its field, if more than four others have written that](disputed-write-overwrites-many.md)
 - [An edit that was rejected before its record was made again outlives that record's erasure](edit-kept-before-a-remaking-outlives-erasure.md)
-- [An edit that was made on a rejected create is hidden on a record that has moved in or has reused its id](edit-on-a-rejected-create-is-hidden-on-a-newcomer.md)
+- [An edit that was made on a rejected create is hidden on a newcomer that a download has brought](edit-on-a-rejected-create-is-hidden-after-a-download.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
 - [An erasure is refused for an item that another record with its id has received](erasure-refused-for-a-namesakes-item.md)
 - [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)
@@ -785,7 +794,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A rejected change comes along with its item after a move or an upgrade](rejected-change-comes-from-afar.md)
 - [A late edit is rejected for removing an item that is now in another space](removal-of-an-item-in-another-space-is-rejected.md)
 - [A space does not always know where the history of a create's author parted from its own](restore-point-is-missing-or-ambiguous.md)
-- [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
+- [An addition that is made again doubles its item, if the change that brings it along is in another space](retried-item-is-doubled-while-its-change-travels.md)
 - [A retried edit to a text leaves a stray space](retried-text-gains-a-space.md)
 - [A retried word comes back in its first place, though its device has moved another word past it](retried-word-is-passed.md)
 - [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)

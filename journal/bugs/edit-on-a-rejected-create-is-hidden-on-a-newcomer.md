@@ -4,8 +4,9 @@
 
 **Cause.** The server gives the change to the first record that had the id after Ana's cursor. A record says that it had a predecessor, but not when that left, so the device cannot tell which of the two that is.
 
-**Fix.** None yet. The fix for the earlier bug leaves such records out on purpose, since the change could otherwise show on a record that will never get it. Nothing has been built to tell them apart. A record would have to say when its predecessor left.
+**Fix.** A device that has read every change since the edit does know: it notes on the edit each record with that id that has left. So both clients now keep the position of a space's last download, and show an edit that was made since then on such a record too, unless one with its id has left meanwhile.
+[After a download they still cannot tell](edit-on-a-rejected-create-is-hidden-after-a-download.md).
 
-**Test.** "it shows there too if that job has taken the id of another" in `js/client/test/restores.test.ts` is expected to fail.
+**Test.** "it shows there too if that job has taken the id of another" and the test after it in `js/client/test/restores.test.ts`, and `TestAPendingEditOnARejectedCreateShowsOnANewcomerOnlyIfItWillReachIt` in `client/namesake_test.go`.
 
-**Cost.** None.
+**Cost.** Either client stores one more number for each space. A store that lacks it counts as having read every change.

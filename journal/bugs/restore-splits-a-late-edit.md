@@ -6,8 +6,10 @@ Two devices showed half of the edit. The log of seed 8806 has such a pair too. I
 **Cause.** The edit was made after the news of a restore, so its `seen` is 0, and each op names a position at which its record had the id. A record that only a pending edit has created gets no such position.
 `routeOf` keeps an op on that record here, since its author has seen nothing. The other op follows the job's departure, since its position is from before that.
 
-**Fix.** None yet. Both ops should go the same way, as they do with no restore.
+**Fix.** [Identities](positions-cannot-tell-namesakes-apart.md) closed that story: its test with real devices shows the bug just before commit 6cd253a2, and not from that commit on.
+But an op that has no identity to go by still went by a position, and followed the first departure after that, while the other ops went to where their records are now. So an edit to an entity and to one of its children was still split, and so was one with a create that had raced.
+Such an op now goes by the last stay of the record that had the id at its position. It has no `seen`, so it needs none of the renumberings that it skips.
 
-**Test.** `lab/bugs/restore-splits-a-late-edit.test.js` is expected to fail.
+**Test.** `TestAnEditFromBeforeARestoreStaysWholeWhereverItsRecordsHaveGoneTogether` in `internal/shard/space/identity_test.go` plays 60 random tours. It takes the place of the test with real devices.
 
 **Cost.** None.
