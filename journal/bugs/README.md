@@ -292,6 +292,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Devices kept an erased record's values if another record had its id](device-keeps-erased-record-behind-namesake.md)
 - [An older client took a newer store for a damaged one](device-store-keeps-its-number.md)
 - [A tab deleted a pending edit that another tab had stored again](discarded-edit-is-deleted-again.md)
+- [A disputed op could follow more edits than it may](disputed-op-follows-too-many-edits.md)
 - [A write that the server disputes is stored with another value than it had merged to](disputed-write-merges-otherwise.md)
 - [The SDK could not move a record whose id is `.` or `..`](dot-id-cannot-move.md)
 - [After a long history, to replace an item was a conflict although it hid nothing](doubt-after-long-history.md)

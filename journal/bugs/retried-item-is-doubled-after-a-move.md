@@ -5,10 +5,11 @@ The addition had no conflict. A rejected addition and its retry show the same wi
 
 **Cause.** The SDK [leaves an item out](retried-item-is-doubled.md) if its own change has brought that along. It looked for the change, for its conflict and for the record only in the addition's own space.
 
-**Fix.** It looks for the conflict in every space, and for the record wherever the device has it. If it has no copy of the record, or the change is still on its way to another space, the addition adds its item and is a conflict.
+**Fix.** It looks for the conflict in every space, and for the record wherever the device has it. If the change is still on its way to another space, the addition adds its item and is a conflict.
+A device that does not follow the record's space may never have the proof. So that space makes a forwarded retry a conflict if it would add an item twice, as it does with an edit that an admin applies. So it does with a forwarded edit from before a restore.
 
 What remains is in [an entry of its own](retried-item-is-doubled-while-its-change-travels.md).
 
 **Test.** "a retry adds no item twice if its job has moved" and the two tests after it in `js/client/test/moves.test.ts`.
 
-**Cost.** Each such addition searches the queued edits to its record.
+**Cost.** Each such addition searches the queued edits to its record. If it is forwarded, it costs the new space a read, and it is also a conflict if a colleague has added an item just like it.

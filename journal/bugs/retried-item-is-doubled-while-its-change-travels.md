@@ -5,7 +5,6 @@
 **Cause.** Only the change's conflict proves that it has met no saw, and only the feed of the space that decides it brings that.
 
 **Fix.** None yet. The fix for the other bug uses that proof once the device has it, and makes the rest a conflict. To wait for the proof would hold up the whole queue until every space that the job may have reached has answered, and a device may not be allowed to read that space at all.
-A device that has never had the proof, since it does not follow the space that decided the change, cannot even make it a conflict.
 
 **Test.** "it adds no item twice then either" in `js/client/test/moves.test.ts` is expected to fail.
 

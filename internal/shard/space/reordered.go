@@ -95,14 +95,18 @@ func (d *decision) meetRemovals(seq uint64) (written []lens.Op, _ Refusal) {
 }
 
 // meetTwins is [decision.meetRemovals] for a rejected edit that an admin applies. A later change may have brought along an item
-// that it adds, and only its device can prove that. So if the item would be there twice, the addition is made a conflict.
+// that it adds, and only its device can prove that. So if the item would be there twice, the addition is made a conflict. That also
+// goes for a device's edit that may have been made again, if it has followed its record here, since the proof may be in this space's log.
 func (d *decision) meetTwins(seq uint64) (written []lens.Op, _ Refusal) {
-	if d.run.Again == 0 || d.isRetry() {
+	if d.run.Again == 0 && !d.isLate() || d.isRetry() {
 		return nil, NotRefused
 	}
 	t, additions := d.translator.Load(), map[*lens.Set]*lens.Op{}
 	for i := range d.edit.Ops {
 		op := &d.edit.Ops[i]
+		if _, restored := op.Meant.Before(); d.run.Again == 0 && op.Repeats() == 0 && !restored {
+			continue
+		}
 		for j := range op.Sets {
 			if _, ids := t.GuessedAdditions(&op.Sets[j], d.origin(seq)); len(ids) > 0 && d.findsHere(op) {
 				additions[&op.Sets[j]] = op

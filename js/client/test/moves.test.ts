@@ -725,13 +725,16 @@ test.each([NORTH, SOUTH])(
   },
 );
 
-test("such a retry is a conflict if the device does not follow the job", async () => {
-  const { ana, releaseChange, move, retry } = await wornSaw(NORTH, [NORTH]);
-  await releaseChange();
-  await ana.synced();
-  await move().then(() => ana.synced());
-  expect((await retry()).isTold).toBe(true);
-});
+test.each(["before", "after"])(
+  "such a retry is a conflict if the device does not follow the job, which has moved %s the change",
+  async (when) => {
+    const { ana, releaseChange, move, retry } = await wornSaw(NORTH, [NORTH]);
+    for (const step of when === "before" ? [move, releaseChange] : [releaseChange]) await step();
+    await ana.synced();
+    if (when === "after") await move().then(() => ana.synced());
+    expect((await retry()).isTold).toBe(true);
+  },
+);
 
 test("such a retry is a conflict if the change is still pending in the other space", async () => {
   const { releaseChange, retry } = await wornSaw(SOUTH);

@@ -179,8 +179,7 @@ export function lessBrought(
       findIn((moved ?? view.record(op.table, op.id)).cells) ??
       (change && findIn([{ ...NOBODY, slot: change.slot, value: change.value }]));
     if (now && (isProved || willHave)) ops = leavingOut(ops, added, now);
-    else if ((isProved && !stored.born && !moved) || isChangedAfar(tx, name, added, ahead))
-      ops = disputed(ops, added);
+    else if (isChangedAfar(tx, name, added, ahead)) ops = disputed(ops, added);
   }
   return { ...edit, ops, ...(waits && { waits }) };
 }
