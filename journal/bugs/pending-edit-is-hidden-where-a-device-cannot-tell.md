@@ -6,7 +6,12 @@ Ana's pending edit to the lost job is hidden. The server applies it, and it is l
 **Cause.** A device shows an op only on a record that it knows to be the op's.
 
 **Fix.** None yet. The fix for the other bug gives a record a position, which moves with it. But that is a position in the space where it was made again, and a record that has moved does not say which that was.
-To go by it all the same would show the edit on a namesake that was made again in another space. The record would have to name its first space too.
+To go by it all the same would show the edit on a namesake that was made again in another space.
+
+So we had the move add the tag of the first space to that position, and had both clients show an edit of that space on the record wherever it arrives. Twelve stories with real devices passed, with one move or two, a return, and a namesake from another space.
+The next one broke it. Bo's create makes the job again, and his job moves away. Cy then sends the lost job's own create again, so the first space has that job once more, and gives it Ana's edit. Her device showed the edit on both jobs.
+Only the first space learns that the mark no longer holds. A record that has left cannot be told so in the same step, and a device need not follow that space. To show an edit on the wrong record is worse than to hide it, so the change was not kept.
+
 By reading, an edit is also hidden if the other create had made a record of its own, in another history than the edit's. That takes two restores.
 
 **Test.** "the edits to a lost job show on one that takes them, although it has moved" in `js/client/test/restores.test.ts` is expected to fail.
