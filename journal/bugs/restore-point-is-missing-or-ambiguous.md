@@ -4,7 +4,7 @@
 
 - A single node starts on an old disk, and nobody orders an unsafe recovery. A create then changes the earlier record that has come back.
 - A device is offline through two restores, the first of which has lost what it had read. A colleague creates the same id between them. The device's create is rejected as `id_taken` and kept, although it would have merged.
-- A create from one lost history is applied in a second, where it merges with a record that somebody edits. That is lost too, and only the create is sent again. If its author had read further in the first than the editor in the second, the edit is rejected and kept. The run of restores seemed to show this with seed 9747, as D24. So it did with seed 9050, where the create had been pending all through the second history.
+- A create from one lost history is applied in a second, where it merges with a record that somebody edits. That is lost too, and only the create is sent again. If its author had read further in the first than the editor in the second, the edit is rejected and kept. The run of restores seemed to show this with seed 9747, as D24. So it did with seed 9050, where the create had been pending all through the second history. Seven of 16 later runs broke D24. We traced one, with seed 9874: the create's author had read to 599 in one history, and the editor to 592 in the next.
 - An HTTP write's cursor has no time, as with a bare position or that of a move. After any restore it goes by its id.
 
 **Cause.** An op says how far its author had read, and in which epoch, but a space does not know where each epoch parted from its own history. A node cannot tell an old disk from its own.
