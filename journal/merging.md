@@ -172,7 +172,7 @@ The new law has three people with two to four offline edits each, and no word is
 | Each also adds two marks at random | 3,774 (25,693) | 28 (1,994) | 0 (2,022) |
 | Half of them move words | 4,234 (12,859) | 3,631 (12,034) | 0 (15,666) |
 
-With the fix, no history lost a word. In 402 of the 17,688 with a conflict, the words were right all the same. The law says nothing of the order of words, of spaces or of marks, or of texts that repeat a word. A merge can leave a stray space before a mark.
+With the fix, no history lost a word. In 402 of the 17,688 with a conflict, the words were right all the same. The law says nothing of the order of words, of spaces or of marks, or of texts that repeat a word. [A later fix](bugs/retried-text-gains-a-space.md) took away the stray spaces that a merge could leave.
 
 ## Conflicts that were none
 

@@ -2,10 +2,12 @@
 
 **How it showed.** In an audit, and then in random backlogs of two or three edits. "the old" becomes "the old seal" in an edit that is rejected, and "the seal" on top of that. After the retry the text has two spaces between its words, with no conflict. A space can also be left at either end. No word is lost.
 
-**Cause.** This is inferred from the results. The later edit cuts "old" with the space after it, which only the rejected edit had added. The space before it stays, and the retry then adds its own.
+**Cause.** It took no retry. A cut takes one of the two spaces beside its word, and an addition brings one. Where two sides changed neighbouring places, each could leave the same space, or take the same one. So "old " and " seal", cut from "the old seal", left "the ".
+Two colleagues could do the same, and could leave a space before a full stop.
 
-**Fix.** None yet. The case has been reduced, and no change to the merge has been tried.
+**Fix.** The merge knows where it joins two things that are neighbours on neither side. There it drops a single space that would come before another space, a punctuation mark or the end, or at the start of a line. It leaves alone a space that a side wrote between those same neighbours, and a run of spaces that indents a line.
+Section 8.5 has the rule. Go and TypeScript agreed on 200,000 random triples of texts with runs of spaces, tabs, line breaks, marks and Japanese.
 
-**Test.** `TestARetriedWordBringsNoStraySpace` in `internal/shard/space/known_test.go` is expected to fail.
+**Test.** `TestARetriedWordBringsNoStraySpace` in `internal/shard/space/retried_test.go`. `TestAMergeLeavesNoStraySpace` in `model/threeway/text_test.go` plays 20,000 random backlogs, and `spec/vectors/lenses/merging.yaml` has four cases for both implementations.
 
-**Cost.** None.
+**Cost.** Nodes and devices must upgrade together, so the device protocol is 7. A space that somebody meant, such as the one before a question mark in French, goes if the other side has changed the word just before it.

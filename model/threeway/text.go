@@ -72,49 +72,93 @@ func mergeText(base, theirs, ours any, isOther bool) (merged any, clashed bool) 
 			}
 		}
 	}
-	var out strings.Builder
-	out.Grow(len(text(theirs)) + len(text(ours)))
-	emit := func(run string) {
-		// Words that were not neighbours on either side must not run together.
-		if s := out.String(); run != "" && s != "" && !isSpace(s[len(s)-1]) && !standsApart(firstWord(run), 0) {
-			out.WriteByte(' ')
-		}
-		out.WriteString(run)
-	}
-	dropped := 0 // the words of the base before this one have been replaced
+	out := joiner{text: make([]byte, 0, len(text(theirs))+len(text(ours))), sides: bothSides}
+	var dropped [2]int // each side has replaced the words of the base before this one
 	for i := 0; i <= len(old); i++ {
 		var here [2]hunk
 		for n, hunks := range sides {
 			if len(hunks) > 0 && hunks[0].from == i {
 				here[n], sides[n] = hunks[0], hunks[1:]
-				dropped = max(dropped, here[n].to)
+				dropped[n] = max(dropped[n], here[n].to)
 			}
 		}
 		switch their, our := here[0], here[1]; {
 		case isOther && (their.to > i || our.to <= i):
-			emit(our.text)
-			emit(their.text)
+			out.put(our.text, ourSide)
+			out.put(their.text, theirSide)
+		case !isOther && our.text == their.text:
+			out.put(our.text, bothSides)
+			agree(their.text)
 		case !isOther && hasPrefix(our.text, their.text):
-			emit(our.text)
+			out.put(our.text, ourSide)
 			agree(their.text)
 		case !isOther && hasPhrase(their.text, our.text):
-			emit(their.text)
+			out.put(their.text, theirSide)
 			agree(our.text)
 		case their.to > i && our.to == i: // what was put before a word goes before what replaced it
-			emit(our.text)
-			emit(their.text)
+			out.put(our.text, ourSide)
+			out.put(their.text, theirSide)
 		default:
-			emit(their.text)
-			emit(our.text)
+			out.put(their.text, theirSide)
+			out.put(our.text, ourSide)
 		}
-		if i < len(old) && i >= dropped {
-			emit(old[i])
+		switch {
+		case i == len(old):
+			out.trimAtSeam(bothSides)
+		case i >= max(dropped[0], dropped[1]):
+			if old[i] == " " && i+1 < len(old) && old[i+1] == " " && out.startsLine() {
+				out.sides = bothSides // it indents the line, which [joiner.put] cannot see
+			}
+			out.put(old[i], bothSides)
+		case i >= dropped[0]:
+			out.sides &^= theirSide
+		case i >= dropped[1]:
+			out.sides &^= ourSide
 		}
 	}
-	if clashed = len(doubts) > 0; out.Len() == 0 && ours == nil {
+	if clashed = len(doubts) > 0; len(out.text) == 0 && ours == nil {
 		return nil, clashed
 	}
-	return out.String(), clashed
+	return string(out.text), clashed
+}
+
+// The sides of a merge, as a set.
+const (
+	theirSide = 1 << iota
+	ourSide
+	bothSides = theirSide | ourSide
+)
+
+// A joiner puts runs of words together. Two that are neighbours on neither side meet at a seam, where each may have brought
+// the space between them, or neither. If one side cuts "old " and the other " seal", then "the old seal" must not become "the ".
+type joiner struct {
+	text  []byte
+	sides int // those that have the last run, and no word after it that has been left out
+}
+
+// put appends a run of words that some sides have.
+func (j *joiner) put(run string, sides int) {
+	if j.sides&sides == 0 && j.startsLine() && !strings.HasPrefix(run, "  ") {
+		run = strings.TrimPrefix(run, " ")
+	}
+	if run == "" {
+		return
+	}
+	if first, n := firstWord(run), len(j.text); !isContent(first) {
+		j.trimAtSeam(sides)
+	} else if n > 0 && !isSpace(j.text[n-1]) && !standsApart(first, 0) {
+		j.text = append(j.text, ' ')
+	}
+	j.text, j.sides = append(j.text, run...), sides
+}
+
+func (j *joiner) startsLine() bool { return len(j.text) == 0 || j.text[len(j.text)-1] == '\n' }
+
+// trimAtSeam drops a single space at the end, unless one of some sides has it before what comes next.
+func (j *joiner) trimAtSeam(sides int) {
+	if n := len(j.text); j.sides&sides == 0 && n > 1 && j.text[n-1] == ' ' && !isSpace(j.text[n-2]) {
+		j.text = j.text[:n-1]
+	}
 }
 
 // hasPhrase reports whether a run of words has another in it, which has at least two real words. One

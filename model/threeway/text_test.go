@@ -231,3 +231,50 @@ func TestRepeatedWordsInOneSentenceKeepTheirNumber(t *testing.T) {
 		}
 	}
 }
+
+// Three people add, replace and cut words, in backlogs of which some edits are left out, as rejected ones are. Each text that they
+// write has single spaces, and none before a mark or at either end of a line. So must every merge.
+func TestAMergeLeavesNoStraySpace(t *testing.T) {
+	stray, tidy := regexp.MustCompile(`(?m)^ | $|  | \.`), strings.NewReplacer(" \n ", "\n", " .", ".")
+	for seed := range uint64(20_000) {
+		random := rand.New(rand.NewPCG(seed, 4))
+		start := strings.Split([]string{"a b c d", "a b . c d .", "a b \n c d"}[seed%3], " ")
+		join := func(words []string) string {
+			return strings.NewReplacer(" \n", "\n", "\n ", "\n").Replace(tidy.Replace(strings.Join(words, " ")))
+		}
+		merged := join(start)
+		for _, who := range []string{"ana", "bo", "cy"} {
+			words := slices.Clone(start)
+			for n := range 1 + random.IntN(3) {
+				base, from := join(words), random.IntN(len(words)+1)
+				words = slices.Replace(words, from, min(from+random.IntN(3), len(words)), []string{fmt.Sprint(who, n)}[:random.IntN(2)]...)
+				if random.IntN(4) == 0 {
+					continue
+				}
+				result, _, _ := Text(base, merged, join(words))
+				if stray.MatchString(result.(string)) {
+					t.Fatalf("seed %d: from %q, %q and %q give %q", seed, base, merged, join(words), result)
+				}
+				merged = result.(string)
+			}
+		}
+	}
+}
+
+func TestAMergeKeepsTheSpacesThatASideHasWritten(t *testing.T) {
+	for _, c := range [][4]string{
+		{"a b", "x a b", "a b ", "x a b "},
+		{"a b", "a b y", " a b", " a b y"},
+		{"a b c", "a  b c", "a  b c d", "a  b c d"},
+		{"a.  b.  c.  d.", "a.  c.  d.", "a.  b.  d.", "a.  d."},
+		{"a\n  b\n  c\n  d", "a\n  c\n  d", "a\n  b\n  d", "a\n  d"},
+		{"a\n  b\n  c", "a\n  c", "a\n  b\n    x\n  c", "a\n    x\n  c"},
+		{"ça va", "oui ça va", "ça va ?", "oui ça va ?"},
+	} {
+		for _, sides := range [][2]string{{c[1], c[2]}, {c[2], c[1]}} {
+			if got, _, _ := Text(c[0], sides[0], sides[1]); got != c[3] {
+				t.Errorf("from %q, %q give %q, want %q", c[0], sides, got, c[3])
+			}
+		}
+	}
+}

@@ -102,14 +102,6 @@ func TestARemoverIsToldOfEachAdditionAlthoughManyHaveWrittenTheField(t *testing.
 	}
 }
 
-// On top of a rejected addition, the van cuts the word before it. Each edit accounts for the space between the two.
-func TestARetriedWordBringsNoStraySpace(t *testing.T) {
-	y := retryFirst(t, false, "the old", "the old seal", "the seal")
-	if got := y.field(crew, "j", "f"); got != "the seal" {
-		must.KnownBug(t, "the text is %q", got)
-	}
-}
-
 // A rule can read these fifty parts in job a, and could in job b if none of their moves were restated.
 func TestARuleCanReadAllThePartsThatHaveMovedToAnArrayThatWasWrittenAfresh(t *testing.T) {
 	t.Parallel()

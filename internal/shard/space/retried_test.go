@@ -91,3 +91,8 @@ func TestARetryEndsWithTheTextThatItsDeviceLastShowedOrIsAConflict(t *testing.T)
 		})
 	}
 }
+
+// On top of a rejected addition, the van cuts the word before it. Each edit accounts for the space between the two.
+func TestARetriedWordBringsNoStraySpace(t *testing.T) {
+	retryFirst(t, false, "the old", "the old seal", "the seal").holds(crew, "j", "f", "the seal")
+}

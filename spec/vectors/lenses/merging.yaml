@@ -207,6 +207,22 @@ vectors:
     - conflicts: []
     - v1 reads: {t: The old valve drips.}
     - v1 keeps: [v1 t]
+  two cuts side by side leave no space before a mark:
+    - bo v1 writes: {t: The leaks.}
+    - ana v1 writes: {t: The valve.}
+    - v1 reads: {t: The.}
+  or at the end:
+    - bo v1 writes: {t: The leaks.}
+    - ana v1 writes: {t: The valve}
+    - v1 reads: {t: The}
+  an addition after a cut leaves no space at the start:
+    - bo v1 writes: {t: ""}
+    - ana v1 writes: {t: The valve leaks. Called Sam.}
+    - v1 reads: {t: Called Sam.}
+  additions on both sides of a cut have one space between them:
+    - bo v1 writes: {t: The valve now leaks. Called Sam.}
+    - ana v1 writes: {t: The valve}
+    - v1 reads: {t: The valve now Called Sam.}
   both add at the end:
     - bo v1 writes: {t: The valve leaks. Called Sam.}
     - ana v1 writes: {t: "The valve leaks.\nSeal ordered."}

@@ -16,6 +16,9 @@ interface Hunk {
  */
 const MAX_DIFF_STEPS = 512;
 
+/** The sides of a merge, as a set. */
+const [THEIRS, OURS, BOTH] = [1, 2, 3];
+
 const SPACE = /^[\t-\r ]/;
 /**
  * What needs no space before it to be a word of its own. A punctuation mark is one unless it leads into
@@ -67,29 +70,43 @@ export function mergeText(
   const agree = (run: string[]) => run.forEach((word) => doubts.get(word)?.forEach((p) => p.pop()));
   for (const hunks of sides) hunks.reverse();
   const out: string[] = [];
-  const emit = (run: string[]) => {
-    // Words that were not neighbours on either side must not run together.
-    if (run.length > 0 && !SPACE.test(out.at(-1) ?? " ") && !APART.test(run[0])) out.push(" ");
-    for (const word of run) out.push(word);
+  let joined = BOTH; // the sides that have the last run, and no word after it that has been left out
+  // Two runs that are neighbours on neither side meet at a seam, where each may have brought the space between them, or neither.
+  const trimAtSeam = (sides: number) => {
+    if (!(joined & sides) && out.at(-1) === " " && !SPACE.test(out.at(-2) ?? " ")) out.pop();
   };
-  let dropped = 0; // the words of the base before this one have been replaced
+  const emit = (run: string[], sides: number, second = run[1]) => {
+    const startsLine = !(joined & sides) && (out.at(-1) ?? "\n") === "\n";
+    if (startsLine && run[0] === " " && second !== " ") run = run.slice(1);
+    if (run.length === 0) return;
+    if (!isContent(run[0])) trimAtSeam(sides);
+    else if (!SPACE.test(out.at(-1) ?? " ") && !APART.test(run[0])) out.push(" ");
+    for (const word of run) out.push(word);
+    joined = sides;
+  };
+  let [theirEnd, ourEnd] = [0, 0]; // each side has replaced the words of the base before this one
   for (let i = 0; i <= old.length; i++) {
     const [their, our] = sides.map((hunks): Hunk => {
       return hunks.at(-1)?.from === i ? hunks.pop()! : { from: i, to: i, words: [] };
     });
-    dropped = Math.max(dropped, their.to, our.to);
-    if (isOther && (their.to > i || our.to === i)) [our.words, their.words].forEach(emit);
-    else if (!isOther && their.words.every((word, n) => word === our.words[n])) {
-      emit(our.words);
+    [theirEnd, ourEnd] = [Math.max(theirEnd, their.to), Math.max(ourEnd, our.to)];
+    if (!isOther && their.words.every((word, n) => word === our.words[n])) {
+      emit(our.words, their.words.length === our.words.length ? BOTH : OURS);
       agree(their.words);
     } else if (!isOther && hasPhrase(their.words, our.words)) {
-      emit(their.words);
+      emit(their.words, THEIRS);
       agree(our.words);
+    } else {
+      // What was put before a word goes before what replaced it.
+      const weLead = isOther ? their.to > i || our.to === i : their.to > i && our.to === i;
+      if (weLead) emit(our.words, OURS);
+      emit(their.words, THEIRS);
+      if (!weLead) emit(our.words, OURS);
     }
-    // What was put before a word goes before what replaced it.
-    else if (their.to > i && our.to === i) [our.words, their.words].forEach(emit);
-    else [their.words, our.words].forEach(emit);
-    if (i < old.length && i >= dropped) emit([old[i]]);
+    const keepers = (i >= theirEnd ? THEIRS : 0) | (i >= ourEnd ? OURS : 0);
+    if (i === old.length) trimAtSeam(BOTH);
+    else if (keepers === BOTH) emit([old[i]], BOTH, old[i + 1]);
+    else joined &= ~keepers;
   }
   const clashed = [...doubts.values()].flat().some((places) => places.length > 0);
   return [out.length === 0 && ours === null ? null : out.join(""), clashed];
