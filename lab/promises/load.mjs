@@ -8,7 +8,7 @@ import { createRequire } from "node:module";
 import { fileURLToPath } from "node:url";
 import { now, request, sleep, start, unsure } from "./lib.mjs";
 
-const PROTOCOL = 6; // As in docs/protocol.md.
+const PROTOCOL = 7; // As in docs/protocol.md.
 
 const BIG = Array.from({ length: 8 }, (_, i) => `big${i}:x`),
   noise = (n) => crypto.randomBytes(n).toString("base64").slice(0, n);

@@ -9,7 +9,7 @@ import (
 
 // Protocol is the number of this protocol. Any change to the bytes needs a new one. Earlier ones
 // were never released. Only those from [PushOnlyProtocol] on are served at all.
-const Protocol = 6
+const Protocol = 7
 
 // PushOnlyProtocol is the first of those of SDKs whose edits mean the same as today's, but which merge them otherwise. Such a
 // device may deliver its edits. It may follow no space, since it would show other values than everybody else.

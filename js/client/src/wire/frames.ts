@@ -8,7 +8,7 @@ import { ProtocolError, Reader, Writer } from "./codec.js";
 import { readPacked, unpack } from "./packed.js";
 import { checksum, readKey, unpackSegment, type Key } from "./pages.js";
 
-export const PROTOCOL = 6;
+export const PROTOCOL = 7;
 export const PATH = "/v1/sync";
 
 export { MAX_EDIT_BYTES } from "./bodies.js";
