@@ -993,3 +993,9 @@ if its moves have made it grow past 3 MiB, which was not tried.
 
 `lab/bugs/restore-splits-a-late-edit.test.js` was an expected failure whose bug no longer showed. It was removed, and [the fix](bugs/restore-splits-a-late-edit.md) has a randomised test in its place.
 "a new photo stays on an old copy of its job, when both have come home and left again" now also changes the job in that edit, and asks for both. It still fails with its fix undone.
+
+## A correction may be logged with the base of a rejected write
+
+`IsWithoutRejected` in `lab/history/reference/carried.go` now allows one more difference between an edit and the log, which section 8.9 permits. A write on top with no pieces may have the base of a rejected write of its author that had led to its own base. Its value must be unchanged.
+The replay then works out the record and its conflicts from the logged base. It does not check that the record still had that value. `TestACorrectionMayOnlyTakeTheBaseOfARejectedWrite` shows what it refuses.
+The expected failure for [a corrected part](bugs/corrected-edit-conflicts-with-a-bystander.md) passes, and has become a test beside the code. Its file now has the case that is still open.

@@ -5,12 +5,20 @@ The same happens if he adds a line, writes another part of a split, or adds a me
 
 **Cause.** The base of her second write holds the refused value. `isAdrift` in `model/lens/rebase.go` allows for that only if the write has missed nobody else's. Otherwise the merge compares the record's 1 with the base's 500, and takes that for a change by Bo.
 
-**Fix.** None yet for a part of a split, or a member behind a `wrap`. An extracted array is fixed: its [notes](loser-of-an-item-is-not-told.md) show that Bo changed something else, so he is not named.
-That needs no lens, since every version names an item alike. Which parts a whole value has changed takes a lens to tell, and Bo's cell keeps no base from which to work that out later.
+Behind a `wrap` into a set it could be worse: the member that she had replaced stayed in the set, with no conflict.
 
-**Test.** `TestTheCorrectionOfARejectedValueConflictsOnlyWithAChangeToThatValue` in `model/lens` covers the array. `lab/bugs/corrected-edit-conflicts-with-a-bystander.test.js` has the split, and is expected to fail.
+**Fix.** An extracted array's [notes](loser-of-an-item-is-not-told.md) show that Bo changed something else, so he is not named.
 
-**Cost.** If the array's key is amended later, such a correction has no hidden conflict that could come to light.
+For a part of a split, or the member behind a `wrap`, the server already [follows a value back through the rejected edits](rejected-change-comes-from-afar.md) that it keeps. If the record still has the value that the first of those had found, nobody has changed it, and the correction is logged with that as its base.
+If a colleague has changed it, the write is logged as it was, and he is told.
+
+None yet for a correction of the whole, if Bo has written the whole too. The same change of base would make Ana the author of every rejected part that she has not corrected, and would so apply a rejected change. That is worse than a needless conflict.
+
+**Test.** `TestTheCorrectionOfARejectedValueConflictsOnlyWithAChangeToThatValue` in `model/lens` covers the array, and `TestACorrectionConflictsOnlyWithAChangeToItsOwnPart` in `internal/shard/space/carried_test.go` the part and the member.
+`lab/bugs/corrected-edit-conflicts-with-a-bystander.test.js` has the whole, and is expected to fail.
+
+**Cost.** If the array's key is amended later, such a correction has no hidden conflict that could come to light. A rejected write to a part leaves two or three marks, and the shard reads the record and the kept edit for its correction.
+A correction that follows its record to another space keeps its base, and so its needless conflict.
 
 **Review.** For arrays only. In 1,500 random cases, one or two values were rejected while up to four colleagues on either version changed that field, another field or another item, or added one.
 The correction was a new value or the original one. The last colleague to change that field was always told, and no bystander ever was.

@@ -7,14 +7,14 @@ import { join } from "node:path";
 import { knownBug, show, World } from "./world.js";
 
 const CASES = {
-  "another part of a split": {
+  "another part of a whole that both write": {
     field: `name: string`,
     step: `{split: orders.name, into: [first, last], separator: " "}`,
     valid: `!name.contains("?")`,
     set: { name: "Ada Byron" },
-    anas: [{ first: "?" }, { first: "Augusta" }],
+    anas: [{ name: "? Byron" }, { name: "Augusta Byron" }],
     bos: { name: "Ada King" },
-    anasVersion: 2,
+    anasVersion: 1,
     merged: { name: "Augusta King" },
   },
 };

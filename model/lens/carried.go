@@ -12,8 +12,11 @@ import (
 // Ana adds a part, changes its quantity, and then changes its bin. The first two edits are rejected. The third needs the part, so it
 // brings it along: see [write.findCarried]. But it does not need the new quantity, and no merge can tell that from the rest of the
 // part. A server can, since it keeps rejected edits. So it takes their changes out of the write before it logs that.
+//
+// Or Ana gives a first name a value that is rejected, and corrects it, while Bo changes the last name in a version that joins the two.
+// Her base is not what the record holds, so a merge would blame Bo for that. The server gives her write the base of the rejected one.
 
-// A Revision is a write's change to an item or a member that its base has too.
+// A Revision is a write's change to an item or a member that its base has too, or to a value that [Translator.isLeaf].
 type Revision struct {
 	Was, Is string // each tells that form of the piece from any other
 
@@ -22,9 +25,20 @@ type Revision struct {
 	was, is  any
 }
 
+// isLeaf reports whether a write replaces all of a slot, and a lens may yet merge it with a write to another.
+func (t *Translator) isLeaf(s *slot) bool {
+	now := Origin{Revision: t.catalog.Revision()}
+	isJoined := slices.ContainsFunc(s.route, func(h *hop) bool { return len(h.from) > 1 })
+	return isJoined && !s.hasPieces() && t.rule(s, &now) == Last && len(s.parts(t.era(&now).latest, func(*slot) Rule { return Last })) == 0
+}
+
 // Revisions returns those of a set, in order. It leaves out a piece that has no parts, which a write replaces whole.
 func (t *Translator) Revisions(set *Set) (all []Revision) {
-	if s := t.slot(set.Slot); s == nil || !s.hasPieces() || set.Base == "" || set.Base.Check(set.Value) != nil {
+	if s := t.slot(set.Slot); s == nil || set.Base == "" || set.Base.Check(set.Value) != nil {
+		return nil
+	} else if was := set.Base.Apply(set.Value); was != set.Value && t.isLeaf(s) {
+		return []Revision{{Was: string(was), Is: string(set.Value), was: was.Decode()}}
+	} else if !s.hasPieces() {
 		return nil
 	}
 	add := func(r Revision) {
@@ -59,6 +73,13 @@ func (t *Translator) Revisions(set *Set) (all []Revision) {
 func (t *Translator) WithoutRejected(op *Op, set Set, src Source, earliest func(*Revision) *Revision) (_ Set, changed bool) {
 	base, ours := set.Base.Apply(set.Value).Decode(), set.Value.Decode()
 	present := t.Values(op.ID, src.Record(op.Table, op.ID), src, []schema.Slot{set.Slot})[0]
+	if !t.slot(set.Slot).hasPieces() {
+		// If the record has another value than the rejected edit had found, somebody has changed it, and must be told.
+		if first := earliest(&t.Revisions(&set)[0]); first != nil && same(first.was, present) {
+			set.Base, changed = value.MakeDiff(value.Raw(first.Was), set.Value), true
+		}
+		return set, changed
+	}
 	presentMembers, _ := present.(map[string]any)
 	presentItems, _ := present.([]any)
 	baseItems, isArray := base.([]any)

@@ -139,8 +139,10 @@ func (y *yard) retryHeld() {
 }
 
 // field returns what a field of an inspection holds in a space, as text.
-func (y *yard) field(space, id, name string) (text string) {
-	table := y.catalog().Version(1).Table("inspections")
+func (y *yard) field(space, id, name string) string { return y.fieldAt(1, space, id, name) }
+
+func (y *yard) fieldAt(version uint32, space, id, name string) (text string) {
+	table := y.catalog().Version(version).Table("inspections")
 	slot := table.Fields[slices.IndexFunc(table.Fields, func(f schema.Field) bool { return f.Path == name })].Slot
 	y.view(space, func(v *View) {
 		text = fmt.Sprint(y.translator.Load().Values(id, v.Record(table.Slot, id).Clone(), nil, []schema.Slot{slot})[0])

@@ -9,7 +9,7 @@ import (
 )
 
 // A write that brings an item along must not bring the rejected changes to it: see [lens.Translator.WithoutRejected]. So a space marks
-// each form that a rejected edit has given an item or a member. The mark's count is the position of the device's last edit to give
+// each form that a rejected edit has given an item, a member or a part of a split. The mark's count is the position of the device's last edit to give
 // it that form. If that edit is kept, it has the form before. A second mark, whose ticket is the edit's position, says which edit had
 // given the piece that earlier form, since the piece may have had it more than once.
 

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -80,5 +82,53 @@ func TestAnItemThatAColleagueHasRemovedComesBackWithoutARejectedChange(t *testin
 		b.gets("", office, crew, b.edit(crew, change("j", map[string]any{"f": []any{}})))
 		b.write(parts(7, "B"), false)
 		b.holds(crew, "j", "f", fmt.Sprint(want))
+	}
+}
+
+// The van gives the field f one or two values that are rejected, and then corrects it. Meanwhile the office writes the whole of which f is a part.
+func TestACorrectionConflictsOnlyWithAChangeToItsOwnPart(t *testing.T) {
+	type lensCase struct {
+		field, step                 string
+		vansVersion, officesVersion uint32
+		whole                       func(f, rest string) any
+	}
+	for name, c := range map[string]lensCase{
+		"a split": {"whole", `{split: inspections.whole, into: [f, rest], separator: " "}`, 2, 1, func(f, rest string) any { return f + " " + rest }},
+		"a wrap":  {"f", "{wrap: inspections.f, into: whole, merge: set}", 1, 2, func(f, rest string) any { return []any{f, rest} }},
+	} {
+		for _, values := range [][]string{{"?", "Augusta"}, {"?", "??", "Augusta"}, {"?", "Ada"}, {"?", "Ada", "?", "Augusta"}} {
+			for _, offices := range []string{"Ada", "Anne"} {
+				t.Run(fmt.Sprint(name, values, offices), func(t *testing.T) {
+					y := startYardOf(t, "{create: inspections, fields: {"+c.field+": string}}", c.step)
+					send := func(w Writer, version uint32, edit wire.Edit, named ...lens.NamedOp) {
+						ops := must.Get(y.translator.Load().Resolve(version, named))
+						if y.sent[yardWriter{w, crew}]++; w == van && y.sent[yardWriter{w, crew}] > 1 {
+							ops[0].Follows = lens.MakeFollows(lens.Followed{Launch: van.Launch, Seq: y.sent[yardWriter{w, crew}] - 1, Shown: true})
+						}
+						edit.Ops = ops
+						y.follow(batchOf(w, Run{Space: crew, Seq: y.sent[yardWriter{w, crew}], Version: version, Edits: wire.MakeEdits(string(edit.Append(nil)))}))
+					}
+					send(office, c.officesVersion, y.edit(crew), op("create", "inspections", "j", map[string]any{"whole": c.whole("Ada", "Byron")}))
+					offline, shown := y.edit(crew), "Ada"
+					theirs := change("j", map[string]any{"whole": c.whole(offices, "King")})
+					theirs.Base = map[string]any{"whole": c.whole("Ada", "Byron")}
+					send(office, c.officesVersion, offline, theirs)
+					for i, v := range values {
+						named := []lens.NamedOp{rewriting(shown, v)}
+						if shown = v; i < len(values)-1 {
+							named = append(named, change("missing", map[string]any{"f": v}))
+						}
+						send(van, c.vansVersion, offline, named...)
+					}
+					told := y.translator.Load().Unmerged(y.conflictsIn(crew)...)
+					f, whole := y.fieldAt(c.vansVersion, crew, "j", "f"), y.fieldAt(c.officesVersion, crew, "j", "whole")
+					if offices == "Ada" && (len(told) > 0 || whole != fmt.Sprint(c.whole(shown, "King"))) {
+						t.Errorf("the whole is %s, with %d conflicts", whole, len(told))
+					} else if f != shown || len(told) == 0 && !strings.Contains(whole, offices) && offices != "Ada" {
+						t.Errorf("f is %s and the whole is %s, with %d conflicts", f, whole, len(told))
+					}
+				})
+			}
+		}
 	}
 }

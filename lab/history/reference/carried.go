@@ -36,6 +36,9 @@ func IsWithoutRejected(made, logged Set, past Past) bool {
 	if made.Base == nil || logged.Base == nil || made.Slot != logged.Slot {
 		return false
 	}
+	if isCorrection(made, logged, past) {
+		return true
+	}
 	base, ours := shallow(*made.Base), shallow(made.Value)
 	for _, c := range givenPieces(made) {
 		form := c.was
@@ -62,6 +65,25 @@ func IsWithoutRejected(made, logged Set, past Past) bool {
 		}
 	}
 	return reflect.DeepEqual(base, *logged.Base) && reflect.DeepEqual(ours, logged.Value)
+}
+
+// isCorrection reports whether a logged set is a made one that has no pieces, with the base of a rejected write that had led to its own.
+func isCorrection(made, logged Set, past []PastSet) bool {
+	switch made.Value.(type) {
+	case []any, object:
+		return false
+	}
+	form := *made.Base
+	for _, set := range slices.Backward(past) {
+		if set.Base == nil || !reflect.DeepEqual(set.Value, form) || reflect.DeepEqual(*set.Base, form) {
+			continue
+		} else if !set.IsRejected {
+			break
+		} else if form = *set.Base; reflect.DeepEqual(form, *logged.Base) {
+			return reflect.DeepEqual(made.Value, logged.Value)
+		}
+	}
+	return false
 }
 
 // A pieceChange is a change to an item or a member. Its places in the base and in the value are indexes or names.

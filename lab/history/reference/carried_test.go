@@ -50,3 +50,23 @@ func TestARejectedChangeMayNotBeTakenOutOfAnItemThatIsMerelyAlike(t *testing.T) 
 		t.Error("the first item may take the former quantity of the second")
 	}
 }
+
+func TestACorrectionMayOnlyTakeTheBaseOfARejectedWrite(t *testing.T) {
+	set := func(base, value any) Set { return Set{Base: &base, Value: value} }
+	made, rejected := set("?", "Augusta"), []PastSet{{set("Ada", "?"), true}}
+	for name, c := range map[string]struct {
+		logged Set
+		past   []PastSet
+		want   bool
+	}{
+		"the rejected write's base": {set("Ada", "Augusta"), rejected, true},
+		"nothing was rejected":      {set("Ada", "Augusta"), nil, false},
+		"an applied write's base":   {set("Ada", "Augusta"), []PastSet{{set("Ada", "?"), false}}, false},
+		"another base":              {set("Anne", "Augusta"), rejected, false},
+		"another value":             {set("Ada", "Anne"), rejected, false},
+	} {
+		if got := IsWithoutRejected(made, c.logged, c.past); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
