@@ -260,6 +260,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A form that showed a copy of a record is saved on its namesake](copied-form-reaches-a-namesake.md)
 - [A long copy of a quiet shard kept an erased field past the hour](copy-keeps-an-erased-field.md)
 - [A slow copy or backup kept values that had left its node, and were then erased elsewhere](copy-keeps-values-that-have-left.md)
+- [The correction of a refused value conflicts with an unrelated change](corrected-edit-conflicts-with-a-bystander.md)
 - [To correct an item's key in an old app drops the fields that it cannot see](corrected-key-drops-hidden-fields.md)
 - [A correction of a rejected figure made a sum negative](corrected-sum-goes-negative.md)
 - [A correction in a record's new space is no conflict, if the old space rejects the mistake](correction-in-a-new-space-is-silent.md)
@@ -644,6 +645,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A retried addition adds nothing if the pending change to its item is rejected too](retried-item-is-lost-with-its-change.md)
 - [A retried item is taken for an equal one that a colleague has just added](retried-item-is-taken-for-an-equal-one.md)
 - [A retried item loses its fields to a colleague's item with the same id](retried-item-yields-to-a-twin.md)
+- [A retried edit to a text leaves a stray space](retried-text-gains-a-space.md)
 - [A retried word comes back in the wrong order, if its device has replaced or copied the word beside it](retried-word-beside-a-later-one.md)
 - [A word that a retried edit adds is there once, if its device has added the same word beside it](retried-word-is-there-once.md)
 - [A job could never move again after a few large edits had been retried](retries-make-a-record-unmovable.md)
@@ -762,7 +764,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
-- [The correction of a refused value conflicts with an unrelated change](corrected-edit-conflicts-with-a-bystander.md)
 - [A correction of a figure that no rule refuses counts as a difference](correction-counts-as-a-difference.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
@@ -797,6 +798,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A space does not always know where the history of a create's author parted from its own](restore-point-is-missing-or-ambiguous.md)
 - [An addition that is made again doubles its item, if the change that brings it along is in another space](retried-item-is-doubled-while-its-change-travels.md)
 - [A retried edit to a text leaves a stray space](retried-text-gains-a-space.md)
+- [After a restore, an edit is split although its records are in one space](restore-splits-a-late-edit.md)
 - [A retried word comes back in its first place, though its device has moved another word past it](retried-word-is-passed.md)
 - [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
 - [An array that was written afresh still grew too large for a rule to read](rewritten-array-outgrows-a-rule.md)
