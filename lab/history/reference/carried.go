@@ -68,19 +68,20 @@ func IsWithoutRejected(made, logged Set, past Past) bool {
 }
 
 // isCorrection reports whether a logged set is a made one that has no pieces, with the base of a rejected write that had led to its own.
-func isCorrection(made, logged Set, past []PastSet) bool {
+// The slot must still have that value.
+func isCorrection(made, logged Set, past Past) bool {
 	switch made.Value.(type) {
 	case []any, object:
 		return false
 	}
 	form := *made.Base
-	for _, set := range slices.Backward(past) {
+	for _, set := range slices.Backward(past.Sets) {
 		if set.Base == nil || !reflect.DeepEqual(set.Value, form) || reflect.DeepEqual(*set.Base, form) {
 			continue
 		} else if !set.IsRejected {
 			break
 		} else if form = *set.Base; reflect.DeepEqual(form, *logged.Base) {
-			return reflect.DeepEqual(made.Value, logged.Value)
+			return reflect.DeepEqual(form, past.Present) && reflect.DeepEqual(made.Value, logged.Value)
 		}
 	}
 	return false

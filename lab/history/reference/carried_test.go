@@ -53,15 +53,16 @@ func TestARejectedChangeMayNotBeTakenOutOfAnItemThatIsMerelyAlike(t *testing.T) 
 
 func TestACorrectionMayOnlyTakeTheBaseOfARejectedWrite(t *testing.T) {
 	set := func(base, value any) Set { return Set{Base: &base, Value: value} }
-	made, rejected := set("?", "Augusta"), []PastSet{{set("Ada", "?"), true}}
+	made, rejected := set("?", "Augusta"), Past{Sets: []PastSet{{set("Ada", "?"), true}}, Present: "Ada"}
 	for name, c := range map[string]struct {
 		logged Set
-		past   []PastSet
+		past   Past
 		want   bool
 	}{
 		"the rejected write's base": {set("Ada", "Augusta"), rejected, true},
-		"nothing was rejected":      {set("Ada", "Augusta"), nil, false},
-		"an applied write's base":   {set("Ada", "Augusta"), []PastSet{{set("Ada", "?"), false}}, false},
+		"nothing was rejected":      {set("Ada", "Augusta"), Past{Present: "Ada"}, false},
+		"an applied write's base":   {set("Ada", "Augusta"), Past{Sets: []PastSet{{set("Ada", "?"), false}}, Present: "Ada"}, false},
+		"a colleague's change":      {set("Ada", "Augusta"), Past{Sets: rejected.Sets, Present: "Anne"}, false},
 		"another base":              {set("Anne", "Augusta"), rejected, false},
 		"another value":             {set("Ada", "Anne"), rejected, false},
 	} {
