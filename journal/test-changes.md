@@ -999,3 +999,7 @@ if its moves have made it grow past 3 MiB, which was not tried.
 `IsWithoutRejected` in `lab/history/reference/carried.go` now allows one more difference between an edit and the log, which section 8.9 permits. A write on top with no pieces may have the base of a rejected write of its author that had led to its own base. Its value must be unchanged, and the record must still hold that base.
 The replay then works out the record and its conflicts from the logged base. `TestACorrectionMayOnlyTakeTheBaseOfARejectedWrite` shows what it refuses.
 The expected failure for [a corrected part](bugs/corrected-edit-conflicts-with-a-bystander.md) passes, and has become a test beside the code. Its file now has the case that is still open.
+
+## A merge after a clearing has no leading space
+
+The vector "clearing keeps what the other added" in `spec/vectors/lenses/merging.yaml` expected " Urgent", with [a stray space](bugs/retried-text-gains-a-space.md) that neither side had at the start of its text. It now expects "Urgent", exactly.

@@ -253,7 +253,7 @@ vectors:
   clearing keeps what the other added:
     - bo v1 writes: {t: The valve leaks. Urgent}
     - ana v1 writes: {t: null}
-    - v1 reads: {t: " Urgent"}
+    - v1 reads: {t: Urgent}
   a number is one word:
     - cy v1 writes: {t: Read 12.5 bar}
     - dee goes offline
