@@ -1003,3 +1003,7 @@ The expected failure for [a corrected part](bugs/corrected-edit-conflicts-with-a
 ## A merge after a clearing has no leading space
 
 The vector "clearing keeps what the other added" in `spec/vectors/lenses/merging.yaml` expected " Urgent", with [a stray space](bugs/retried-text-gains-a-space.md) that neither side had at the start of its text. It now expects "Urgent", exactly.
+
+## The core may take 143,000 bytes
+
+The limit in `js/client/test/package.test.ts` was 142,000. The core measures 142,143 bytes with [the rule for spaces in a merge](bugs/retried-text-gains-a-space.md), so this is the next 1,000.

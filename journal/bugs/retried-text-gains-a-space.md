@@ -10,4 +10,4 @@ Section 8.5 has the rule. Go and TypeScript agreed on 200,000 random triples of 
 
 **Test.** `TestARetriedWordBringsNoStraySpace` in `internal/shard/space/retried_test.go`. `TestAMergeLeavesNoStraySpace` in `model/threeway/text_test.go` plays 20,000 random backlogs, and `spec/vectors/lenses/merging.yaml` has four cases for both implementations.
 
-**Cost.** Nodes and devices must upgrade together, so the device protocol is 7. A space that somebody meant, such as the one before a question mark in French, goes if the other side has changed the word just before it.
+**Cost.** Nodes and devices must upgrade together, so the device protocol is 7. The SDK's core passes 142,000 bytes. A space that somebody meant, such as the one before a question mark in French, goes if the other side has changed the word just before it.
