@@ -49,7 +49,9 @@ func (s *Server) findNeeds(c *call, name string, in *submission, edits []unreadE
 			named, _ := e.readOps()
 			if e.examined = true; t.Lowers(e.Version) {
 				_, err := t.Resolve(e.Version, named)
-				e.needsRecords = errors.Is(err, lens.ErrNeedsRecords)
+				// If it is kept as it was sent, the space must know whose items it names.
+				namesItem := func(op lens.NamedOp) bool { return reads.HolderTable(t.Catalog().Version(e.Version), &op) != 0 }
+				e.needsRecords = errors.Is(err, lens.ErrNeedsRecords) || err != nil && slices.ContainsFunc(named, namesItem)
 			}
 			for _, op := range named {
 				if in.OnlyNew {

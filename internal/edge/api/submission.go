@@ -158,7 +158,11 @@ func (e *unreadEdit) draft() space.Draft {
 	if len(e.Ops) > maxDraftBytes {
 		return space.Draft{}
 	}
-	return space.Draft{JSON: wire.Freeze(e.Ops)}
+	draft := space.Draft{JSON: wire.Freeze(e.Ops)}
+	if e.lowered != nil {
+		draft.Items = wire.Freeze(e.lowered.Items)
+	}
+	return draft
 }
 
 type unreadEdits []unreadEdit

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -49,6 +50,8 @@ type Lowered struct {
 	Taken []lens.Name
 	// Sought are records that it needs, and that have moved. Holders are those that may hold an item which it names.
 	Sought, Holders []space.Sought
+	// Items is that of [space.Draft], if the edit may be kept as it was sent.
+	Items []byte
 }
 
 // Lower resolves an edit that needs the records of its space. A device does that against its own copy.
@@ -73,6 +76,9 @@ var Lower = define("lower", func(s *scene) (lowered Lowered, _ *model.Problem) {
 		lowered.Body = edit.Append(nil)
 	} else {
 		lowered.Taken = s.t.Taken(s.Version, s.Edit.Ops, l)
+	}
+	if s.Edit.Seq == next && (err != nil || s.Edit.Fetched != nil) {
+		lowered.Items = space.NoteItems(l.findItems())
 	}
 	if s.Edit.Seq < next || s.Edit.Fetched != nil { // it has its verdict, or this is the second try
 		return lowered, nil
@@ -219,6 +225,54 @@ func (l *lowering) seekHolders() (holders []space.Sought) {
 		}
 	}
 	return holders
+}
+
+// HolderTable returns the table of the records whose arrays may have the item that an op names, or 0 if it names none.
+func HolderTable(version *schema.Version, op *lens.NamedOp) schema.Slot {
+	if sources := version.Sources(op.Collection); op.Op != lens.Create.String() && len(sources) > 0 && sources[0].Source.Kind == schema.Items {
+		return sources[0].Slot
+	}
+	return 0
+}
+
+// findItems returns the items that the edit names, by their record's table and the id that it gives them. It leaves out one that
+// may be in either of two records. A deleted record counts only if no other has the item, as when the edit is resolved.
+func (l *lowering) findItems() map[wire.Key]space.FoundItem {
+	version, named, tables := l.t.Catalog().Version(l.Version), map[wire.Key]bool{}, map[schema.Slot]bool{}
+	for i := range l.Edit.Ops {
+		if table := HolderTable(version, &l.Edit.Ops[i]); table != 0 {
+			named[wire.Key{Table: table, ID: l.Edit.Ops[i].ID}], tables[table] = true, true
+		}
+	}
+	live, deleted := map[wire.Key]space.FoundItem{}, map[wire.Key]space.FoundItem{}
+	for table := range tables {
+		for id, record := range l.Sweep(table) {
+			found := live
+			if record.Deleted {
+				found = deleted
+			}
+			for _, item := range l.t.ItemIDs(table, id, record) {
+				for _, name := range []wire.Key{{Table: table, ID: item}, {Table: table, ID: item + "@" + id}} {
+					if _, isSecond := found[name]; isSecond {
+						found[name] = space.FoundItem{}
+					} else if named[name] {
+						found[name] = l.foundIn(wire.Key{Table: table, ID: strings.Clone(id)}, item)
+					}
+				}
+			}
+		}
+	}
+	maps.Copy(deleted, live)
+	maps.DeleteFunc(deleted, func(_ wire.Key, item space.FoundItem) bool { return item.ID == "" })
+	return deleted
+}
+
+func (l *lowering) foundIn(record wire.Key, item string) space.FoundItem {
+	position := l.Head()
+	if _, moved := l.found[record]; moved {
+		position = max(l.Departure(record).Left, 1) - 1
+	}
+	return space.FoundItem{Record: record, ID: item, Position: position}
 }
 
 func (l *lowering) hasDeparted(table schema.Slot) bool {

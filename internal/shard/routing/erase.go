@@ -81,7 +81,7 @@ func (e *eraser) eraseFormerItems(ctx context.Context, name string, items []spac
 	return e.followItems(ctx, space.TraceItems, space.HolderQuestion{Space: name, Items: items}, func(name string, answer space.HolderAnswer) error {
 		q := space.ErasureQuestion{Space: name, Resume: true}
 		for _, item := range answer.Items {
-			q.Items = append(q.Items, item.Hash)
+			q.Items = append(q.Items, item.Hash, item.Mark())
 		}
 		if q.Items == nil {
 			return nil

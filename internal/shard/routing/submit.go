@@ -67,7 +67,7 @@ func (s *Submission) Size() (edits, bytes int) {
 	for i := range s.Runs {
 		edits, bytes = edits+s.Runs[i].Edits.Count, bytes+s.Runs[i].Edits.Size()
 		for _, draft := range s.Runs[i].Drafts {
-			bytes += len(draft.JSON)
+			bytes += len(draft.JSON) + len(draft.Items)
 		}
 	}
 	return edits, bytes

@@ -195,6 +195,8 @@ func (v *View) erasedAs(record wire.Key) (how uint64) {
 // IsErased reports whether a record has been erased.
 func (v *View) IsErased(record wire.Key) bool { return v.erasedAs(record) != 0 }
 
+func (v *View) isErased(record wire.Key) bool { return v.IsErased(record) }
+
 func (s *state) isErased(record wire.Key) (found bool) {
 	if _, exists := s.statuses.get(hashID(record.Table, record.ID)); s.aging.erased && !exists {
 		s.err = cmp.Or(s.err, s.machine.recall(s.erasureKey(erasureID).record(record), func(r *wire.Reader) { found = r.Uint() != 0 }))
@@ -467,7 +469,7 @@ func (s *state) announce(open *Erasure, now uint64) error {
 			}
 		}
 		v := r.Space(s.name)
-		x.isErasedItem, x.gaveAway = v.isErasedItem, v.gaveAway
+		x.isErasedItem, x.pasts = v.isErasedItem, s
 		x.isNamesakes = func(record wire.Key, position uint64) bool { return s.tenuresOf(record).sparedAt(position) != 0 }
 		s.redactRows(v, x)
 		return nil
@@ -584,21 +586,24 @@ func (d *decision) dropErasedRecords(draft *Draft, forwarded bool) (reason strin
 	if !forwarded {
 		isErased = d.erasedFor(&edit)
 	}
-	x.links, x.covers = d.links.Load(), func(record wire.Key, _ uint64) bool {
+	x.links, x.covers = d.links.Load(), func(record wire.Key, position uint64) bool {
 		if lookups++; lookups > maxDraftLookups {
 			return false
 		}
 		erased := isErased(record)
+		if position != 0 { // it is that of an [itemNote]
+			erased = s.tenuresOf(record).erasedAt(position, s.isErased(record))
+		}
 		if erased && reason == "" {
 			reason = erasedRecordReason(record.ID)
 		}
 		return erased
 	}
 	if len(d.run.Drafts) <= len(d.run.Refused) { // otherwise the node has found the items, in another space
-		x.gaveAway = s.gaveAway
-		x.isErasedItem = func(id string) bool {
+		x.pasts = s
+		x.isErasedItem = func(id, mark string) bool {
 			lookups++
-			erased := lookups <= maxDraftLookups && s.isErased(itemMark(hashOfItem(id)))
+			erased := lookups <= maxDraftLookups && s.isErased(itemMark(mark))
 			if erased && reason == "" {
 				reason = erasedRecordReason(id)
 			}

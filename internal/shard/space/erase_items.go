@@ -14,7 +14,7 @@ import (
 )
 
 // An HTTP edit to an item of an extracted array need not name the item's record. If it cannot be put into slots, it is kept as it
-// was sent, and only the item's id ties it to an erased record. So an erasure notes a hash of the id of each item that goes with it.
+// was sent, and the item's id may be all that ties it to an erased record. So an erasure notes a hash of the id of each item that goes with it.
 //
 // An item goes with its last holder, and with no other: see given.go. It may have been in spaces where that record never was, and
 // have had other ids. So the erasure follows it back through its former holders (holders.go), and marks it in each of those spaces.
@@ -29,7 +29,7 @@ func hashOfItem(id string) string {
 // itemMark returns the key under which such a hash counts as erased. No record can have it.
 func itemMark(hash string) wire.Key { return wire.Key{ID: "\xff" + hash} }
 
-func (v *View) isErasedItem(id string) bool { return v.IsErased(itemMark(hashOfItem(id))) }
+func (v *View) isErasedItem(_, mark string) bool { return v.IsErased(itemMark(mark)) }
 
 // goesWith returns what the mark of an item holds, so that the items which went with one root can be found again.
 func goesWith(root wire.Key) uint64 { return 1 + digestOf(key{}.record(root))%(value.MaxSafeInt-1) }
@@ -117,8 +117,8 @@ func (v *View) searchWithItems(x *redaction, q *ErasureQuestion, records []Erase
 	found = v.search(x, records)
 	v.noteItemsLeft(had, all)
 	items := v.unmarked(v.itemsThatGo(x, q, records, had), x)
-	x.noteItem, x.gaveAway = nil, v.gaveAway
-	x.isErasedItem = func(id string) bool { return items[hashOfItem(id)] || v.isErasedItem(id) }
+	x.noteItem, x.pasts = nil, v
+	x.isErasedItem = func(id, mark string) bool { return items[mark] || v.isErasedItem(id, mark) }
 	for kept := range v.KeptAfter(0) {
 		found = kept.JSON != "" && x.draft(&kept.Draft, kept.Version, kept.Position) || found
 	}
@@ -167,6 +167,7 @@ func (v *View) unmarked(marks map[string]bool, x *redaction) map[string]bool {
 			if holder := (wire.Key{Table: table, ID: id}); x == nil || !x.covers(holder, forEver) {
 				for _, hash := range v.hashesOfItems(holder, record) {
 					delete(marks, hash)
+					delete(marks, HeldItem{Record: holder, Hash: hash}.Mark())
 				}
 			}
 		}
@@ -193,14 +194,19 @@ func setOf(all []string) map[string]bool {
 	return set
 }
 
-// received returns the items that an erasure has marked, and that its records had been given by others.
+// received returns the items that go with an erasure, and that its records had been given by others.
 func (v *View) received(e *Erasure) (items []HeldItem) {
 	if e.Root == (wire.Key{}) || !v.reader.translator.ExtractsItems() {
 		return nil
 	}
 	x := newRedaction(v.reader.translator.Catalog(), *e)
 	for row := range v.holdersRows() {
-		if at := row.holders.lastGift(); at != 0 && x.covers(row.Record, at) && v.IsErased(itemMark(row.Hash)) {
+		if at := row.holders.lastGift(); at == 0 || !x.covers(row.Record, at) {
+			continue
+		} else if v.IsErased(itemMark(row.Hash)) || v.wasErasedAt(row.Record, at) && !gaveAway(v, row.HeldItem) { // another's item may have its id
+			if !slices.ContainsFunc(row.holders, func(h holder) bool { return h.received != at }) {
+				row.Identity = v.tenuresOf(row.Record).identityAt(at)
+			}
 			items = append(items, row.HeldItem)
 		}
 	}
@@ -229,9 +235,16 @@ var TraceItems = Read[HolderQuestion, HolderAnswer]{Name: "former items", Run: f
 			var all holders
 			r.fail(decode(string(stored), all.read))
 			for _, h := range all {
-				if h.gave != 0 { // or else only a rejected move would have given it the item
-					add(h.held(item.Record.Table), h.wasAway)
+				if h.gave == 0 { // only a rejected move would have given it the item
+					continue
+				} else if item.Identity != 0 && h.wasForAnother(v.tenuresOf(item.Record), item.Identity) {
+					continue
 				}
+				former := h.held(item.Record.Table)
+				if !h.wasAway {
+					former.Identity = v.tenuresOf(former.Record).identityAt(h.position)
+				}
+				add(former, h.wasAway)
 			}
 		}
 	}
@@ -258,7 +271,7 @@ func (v *View) whereTaken(items map[wire.Key][]HeldItem) map[string][]HeldItem {
 }
 
 // coversItem reports whether an HTTP writer's op is on an item of an erased record.
-func (x *redaction) coversItem(named any, version *schema.Version, position uint64) bool {
+func (x *redaction) coversItem(named any, notes map[wire.Key]itemNote, version *schema.Version, position uint64) bool {
 	op := map[string]any{}
 	given, _ := named.(map[string]any)
 	for _, name := range slices.Sorted(maps.Keys(given)) {
@@ -274,11 +287,13 @@ func (x *redaction) coversItem(named any, version *schema.Version, position uint
 	if set, _ := op["set"].(map[string]any); isNew {
 		parent, _ := set[sources[0].Source.Parent].(string)
 		holders = []string{parent}
-	} else if x.isErasedItem(id) {
+	} else if n, found := notes[wire.Key{Table: sources[0].Slot, ID: hashOfItem(id)}]; found {
+		return x.coversNoted(id, n)
+	} else if x.isErasedItem(id, hashOfItem(id)) {
 		return true
 	}
 	return slices.ContainsFunc(holders, func(holder string) bool {
-		item := HeldItem{wire.Key{Table: sources[0].Slot, ID: holder}, hashOfItem(id)} // an item keeps its id when it moves
-		return lens.IsID(holder) && x.coversNamed(item.Record, position) && (isNew || !x.gaveAway(item))
+		item := HeldItem{Record: wire.Key{Table: sources[0].Slot, ID: holder}, Hash: hashOfItem(id)} // an item keeps its id when it moves
+		return lens.IsID(holder) && x.coversNamed(item.Record, position) && (isNew || !gaveAway(x.pasts, item))
 	})
 }

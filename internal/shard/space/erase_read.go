@@ -33,7 +33,7 @@ type ErasureQuestion struct {
 	// Identities has, for each of those, the ones that have been erased. If it has none, the last to go there is meant.
 	Identities [][]uint64
 	// Items has the marks of the items that went with them, and of those that they had given away. If there is no Root,
-	// it has the hashes of items that are to be erased here.
+	// it has the marks of items that are to be erased here.
 	Items []string
 }
 

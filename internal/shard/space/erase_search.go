@@ -75,10 +75,12 @@ type SearchQuestion struct {
 
 // A searchedDraft is one of a run's drafts. It has bytes, since a question travels as JSON.
 type searchedDraft struct {
-	Index      int
-	Body, JSON []byte
-	Record     string // in an answer, the id of an erased record that it named, if there was one
+	Index             int
+	Body, JSON, Items []byte
+	Record            string // in an answer, the id of an erased record that it named, if there was one
 }
+
+func (d *searchedDraft) draft() Draft { return Draft{string(d.Body), string(d.JSON), string(d.Items)} }
 
 // A SearchAnswer has those of the drafts that held erased values, without them.
 type SearchAnswer struct {
@@ -92,7 +94,7 @@ func (b *Batch) SearchQuestion(catalog *schema.Catalog, payer PaidFor) SearchQue
 	q := SearchQuestion{PaidFor: payer, Space: run.Space, Version: run.Version}
 	for i, draft := range run.Drafts {
 		if draft.isTooLargeToSearch(tables) {
-			q.Drafts = append(q.Drafts, searchedDraft{Index: i, Body: []byte(draft.Body), JSON: []byte(draft.JSON)})
+			q.Drafts = append(q.Drafts, searchedDraft{Index: i, Body: []byte(draft.Body), JSON: []byte(draft.JSON), Items: []byte(draft.Items)})
 		}
 	}
 	bodies, _ := run.Edits.Unpack() // they have been vetted
@@ -113,7 +115,7 @@ func (b *Batch) TakeSearch(answer SearchAnswer) {
 	run := &b.Runs[0]
 	run.Drafts, run.Refused = slices.Clone(run.Drafts), slices.Clone(run.Refused)
 	for _, left := range answer.Drafts {
-		if run.Drafts[left.Index] = (Draft{string(left.Body), string(left.JSON)}); left.Index >= len(run.Refused) {
+		if run.Drafts[left.Index] = left.draft(); left.Index >= len(run.Refused) {
 			continue
 		} else if j := &run.Refused[left.Index]; left.Record != "" {
 			j.Code, j.Reason = lens.RecordErased, erasedRecordReason(left.Record)
@@ -144,7 +146,7 @@ var SearchDrafts = Read[SearchQuestion, SearchAnswer]{Name: "search drafts", Run
 		}
 	}
 	fields, records := newRedaction(catalog, Erasure{Slots: catalog.Erased()}), newRedaction(catalog)
-	records.files, records.links, records.gaveAway = fields.files, r.links, v.gaveAway
+	records.files, records.links, records.pasts = fields.files, r.links, v
 	erasedFor := func(edit *wire.Edit) func(wire.Key) bool {
 		namings := r.links.namings(edit)
 		return func(record wire.Key) bool {
@@ -176,20 +178,24 @@ var SearchDrafts = Read[SearchQuestion, SearchAnswer]{Name: "search drafts", Run
 		if err := r.Use(len(given.Body) + len(given.JSON)); err != nil {
 			return a, err
 		}
-		draft, left := Draft{string(given.Body), string(given.JSON)}, searchedDraft{Index: given.Index}
+		draft, left := given.draft(), searchedDraft{Index: given.Index}
 		var edit wire.Edit
 		if edit.Decode(draft.Body) != nil {
 			edit = wire.Edit{}
 		}
 		isErased := erasedFor(&edit)
-		records.covers = func(record wire.Key, _ uint64) bool {
-			if isErased(record) && left.Record == "" {
+		records.covers = func(record wire.Key, position uint64) bool {
+			found := isErased(record)
+			if position != 0 { // it is that of an [itemNote]
+				found = known[record].erasedAt(position, erased[record])
+			}
+			if found && left.Record == "" {
 				left.Record = record.ID
 			}
-			return isErased(record)
+			return found
 		}
-		records.isErasedItem = func(id string) bool {
-			found := erased[itemMark(hashOfItem(id))]
+		records.isErasedItem = func(id, mark string) bool {
+			found := erased[itemMark(mark)]
 			if found && left.Record == "" {
 				left.Record = id
 			}
@@ -203,7 +209,7 @@ var SearchDrafts = Read[SearchQuestion, SearchAnswer]{Name: "search drafts", Run
 		for _, hash := range schema.HashesOfRefs(draft.Body + draft.JSON) { // which the kept edit would spare
 			delete(fields.files, hash)
 		}
-		left.Body, left.JSON = []byte(draft.Body), []byte(draft.JSON)
+		left.Body, left.JSON, left.Items = []byte(draft.Body), []byte(draft.JSON), []byte(draft.Items)
 		a.Fields, a.Drafts = a.Fields || hadFields, append(a.Drafts, left)
 	}
 	a.Files = slices.Sorted(maps.Keys(fields.files))

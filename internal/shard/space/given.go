@@ -66,7 +66,7 @@ func (s *state) noteGifts(moves []lens.ItemMove) (grown int) {
 	var records []wire.Key
 	moved, isGiven := map[wire.Key][]string{}, map[HeldItem]bool{}
 	note := func(record wire.Key, id string, gives bool) {
-		item := HeldItem{record, hashOfItem(id)}
+		item := HeldItem{Record: record, Hash: hashOfItem(id)}
 		if moved[record] == nil {
 			records = append(records, record)
 		}
@@ -84,7 +84,7 @@ func (s *state) noteGifts(moves []lens.ItemMove) (grown int) {
 	for _, record := range records {
 		if s.has(record) {
 			had := s.givenBy(record)
-			given := slices.DeleteFunc(slices.Clone(moved[record]), func(hash string) bool { return !isGiven[HeldItem{record, hash}] })
+			given := slices.DeleteFunc(slices.Clone(moved[record]), func(hash string) bool { return !isGiven[HeldItem{Record: record, Hash: hash}] })
 			grown += s.setGivenBy(record, append(without(had, moved[record]), given...)) - len(had)*itemHashBytes
 		}
 	}
@@ -109,7 +109,7 @@ func (v *View) givenOn(root wire.Key, records []wire.Key) (given []HeldItem) {
 	for _, record := range records {
 		for _, hash := range without(v.givenBy(record), v.hashesOfItems(record, v.Record(record.Table, record.ID))) {
 			if len(given) < maxGivenOn && !erased[hash] {
-				given = append(given, HeldItem{record, hash})
+				given = append(given, HeldItem{Record: record, Hash: hash})
 			}
 		}
 	}
@@ -133,7 +133,7 @@ func (v *View) giftsOf(records []ErasedRecord) (marks []string) {
 	for _, record := range records {
 		if record.Through == forEver && v.reader.links.holdsItems[record.Table] {
 			for _, hash := range v.givenBy(record.Key) {
-				marks = append(marks, giftMark(HeldItem{record.Key, hash}))
+				marks = append(marks, giftMark(HeldItem{Record: record.Key, Hash: hash}))
 			}
 		}
 	}
@@ -141,10 +141,6 @@ func (v *View) giftsOf(records []ErasedRecord) (marks []string) {
 }
 
 // gaveAway reports whether an erased record had given an item away, here or in any other space.
-func (v *View) gaveAway(item HeldItem) bool {
-	return v.IsErased(itemMark(giftMark(item))) || slices.Contains(v.givenBy(item.Record), item.Hash)
-}
-
-func (s *state) gaveAway(item HeldItem) bool {
-	return s.isErased(itemMark(giftMark(item))) || slices.Contains(s.givenBy(item.Record), item.Hash)
+func gaveAway(space pasts, item HeldItem) bool {
+	return space.isErased(itemMark(giftMark(item))) || slices.Contains(space.givenBy(item.Record), item.Hash)
 }

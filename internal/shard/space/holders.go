@@ -24,6 +24,8 @@ type holder struct {
 	item     string // see [nameOfItem]: a move can change the item's id
 	gave     uint64 // the position of the last such move that was applied, or 0
 	wasAway  bool   // the record had left the space before such a move, so it had the item in later ones too
+	// received is a position at which the row's record had its id here. It is 0 if the move may have been for one that had left.
+	received uint64
 }
 
 // derivedItem begins the name of an item whose id is derived from its values.
@@ -38,7 +40,14 @@ func nameOfItem(record, id string) string {
 }
 
 func (h *holder) held(table schema.Slot) HeldItem {
-	return HeldItem{wire.Key{Table: table, ID: h.id}, strings.TrimPrefix(h.item, derivedItem)}
+	return HeldItem{Record: wire.Key{Table: table, ID: h.id}, Hash: strings.TrimPrefix(h.item, derivedItem)}
+}
+
+// wasForAnother reports whether the item surely went to a namesake of the record with an identity, given the tenures of their id.
+// The identity is 0 if the record has never moved.
+func (h *holder) wasForAnother(times tenures, identity uint64) bool {
+	t := times.at(h.received)
+	return h.received != 0 && (t == nil && identity != 0 || t != nil && t.identity != 0 && t.identity != identity)
 }
 
 type holders []holder
@@ -46,12 +55,14 @@ type holders []holder
 func (all holders) append(b []byte) []byte {
 	return wire.AppendList(b, all, func(h *holder, b []byte) []byte {
 		b = wire.AppendString(wire.AppendUint(wire.AppendString(b, h.id), h.position), h.item)
-		return wire.AppendBool(wire.AppendUint(b, h.gave), h.wasAway)
+		return wire.AppendUint(wire.AppendBool(wire.AppendUint(b, h.gave), h.wasAway), h.received)
 	})
 }
 
 func (all *holders) read(r *wire.Reader) {
-	*all = wire.ReadList(r, func(h *holder, r *wire.Reader) { *h = holder{r.Text(), r.Uint(), r.Text(), r.Uint(), r.Bool()} })
+	*all = wire.ReadList(r, func(h *holder, r *wire.Reader) {
+		*h = holder{r.Text(), r.Uint(), r.Text(), r.Uint(), r.Bool(), r.Uint()}
+	})
 }
 
 // lastGift returns the position at which the row's record last received the item, or 0 if only rejected moves have made the row.
@@ -92,8 +103,8 @@ func changesHolder(m *lens.ItemMove) bool {
 }
 
 // noteHolders is for the moves of an edit that has a verdict. One that is rejected is kept, with the array that it would have given the item.
-// It returns by how many bytes the rows have grown.
-func (s *state) noteHolders(moves []lens.ItemMove) (grown int) {
+// here has the records that it has changed in this space. noteHolders returns by how many bytes the rows have grown.
+func (s *state) noteHolders(moves []lens.ItemMove, here map[wire.Key]bool) (grown int) {
 	keyOf := func(m *lens.ItemMove, record, item string) key {
 		return s.holdersKey(wire.Key{Table: m.Table, ID: record}).rest(hashOfItem(item))
 	}
@@ -102,27 +113,40 @@ func (s *state) noteHolders(moves []lens.ItemMove) (grown int) {
 			continue
 		}
 		var all, earlier holders
+		giver, receiver := wire.Key{Table: m.Table, ID: m.From}, wire.Key{Table: m.Table, ID: m.To}
 		from, to := keyOf(&m, m.From, m.Item), keyOf(&m, m.To, cmp.Or(m.As, m.Item))
 		last := holder{id: m.From, position: m.Position, item: nameOfItem(m.From, m.Item)}
 		if !m.Undone {
-			last.gave, last.wasAway = m.Position, !s.has(wire.Key{Table: m.Table, ID: m.From})
+			last.gave, last.wasAway = m.Position, !here[giver]
 			s.err = cmp.Or(s.err, s.machine.recall(from, earlier.read))
 		}
 		s.err = cmp.Or(s.err, s.machine.recall(to, all.read))
 		grown -= all.size(to) + earlier.size(from)
+		givers, receivers := s.tenuresOf(giver), s.tenuresOf(receiver)
+		var namesakes holders // of another item, which another record with the giver's id has received
 		for _, h := range append(earlier, last) {
+			if here[giver] && h.wasForAnother(givers, givers.identityAt(m.Position)) {
+				namesakes = append(namesakes, h)
+				continue
+			} else if h.received = 0; here[receiver] && !m.Undone {
+				h.received = m.Position
+			}
 			times := s.tenuresOf(wire.Key{Table: m.Table, ID: h.id})
 			isSame := func(old holder) bool {
-				return old.id == h.id && old.item == h.item && times.at(old.position) == times.at(h.position)
+				return old.id == h.id && old.item == h.item && times.at(old.position) == times.at(h.position) &&
+					(min(old.received, h.received) == 0 || receivers.at(old.received) == receivers.at(h.received))
 			}
 			if at := slices.IndexFunc(all, isSame); at < 0 {
 				all = append(all, h)
 			} else {
 				all[at].gave, all[at].wasAway = max(all[at].gave, h.gave), all[at].wasAway || h.wasAway
+				all[at].received = min(all[at].received, h.received)
 			}
 		}
 		row := all.append(nil)
-		if grown += all.size(to); len(earlier) > 0 {
+		if grown += all.size(to) + namesakes.size(from); namesakes != nil {
+			s.machine.remember(from, namesakes.append(nil))
+		} else if len(earlier) > 0 {
 			s.machine.forget(from)
 		}
 		if len(all) < maxHolders {
@@ -139,6 +163,8 @@ func (s *state) noteHolders(moves []lens.ItemMove) (grown int) {
 type HeldItem struct {
 	Record wire.Key
 	Hash   string
+	// Identity is that of the record, if [TraceItems] knows it, and otherwise 0.
+	Identity uint64
 }
 
 // A HolderQuestion asks whether the erasure of some records leaves one of their items in a record that stays.
@@ -151,7 +177,7 @@ type HolderQuestion struct {
 	Items []HeldItem
 	// GivenOn has items that those records have given away. An empty Hash does not stand for them.
 	GivenOn []HeldItem
-	// Identities has those of the records that go, so that the items of an earlier namesake do not count as theirs.
+	// Identities has those of the records that go, so that the items of a namesake do not count as theirs.
 	Identities []ErasedRecord
 	// Arrived, unless it is 0, asks only what has become of Root, which is a holder that arrived at that position.
 	Arrived uint64
@@ -209,12 +235,15 @@ var FindHolder = Read[HolderQuestion, HolderAnswer]{Name: "former holder", Run: 
 		for k, stored := range r.scan(prefix.clone().rest(a.Items[i].Hash), nil) {
 			var all holders
 			r.fail(decode(string(stored), all.read))
-			item := HeldItem{record, string(k[len(prefix):][:2*itemHashBytes])}
+			item := HeldItem{Record: record, Hash: string(k[len(prefix):][:2*itemHashBytes])}
 			identity, isKnown := identities[record]
 			if a.Items[i].Hash == "" && (givenOn[item] || isKnown && v.tenuresOf(record).cameAfter(identity, all.lastMove())) {
 				continue
 			}
 			for _, h := range all {
+				if a.Items[i].Hash == "" && isKnown && h.wasForAnother(v.tenuresOf(record), identity) {
+					continue
+				}
 				former := h.held(record.Table)
 				if goes := known[HeldItem{Record: former.Record}]; !goes && !v.wasErasedAt(former.Record, h.position) {
 					return v.describeHolder(former.Record, h.position), nil
@@ -271,10 +300,7 @@ func (v *View) holdingItems(root wire.Key) (records []wire.Key) {
 
 // wasErasedAt reports whether the record that had an id at a position has been erased.
 func (v *View) wasErasedAt(record wire.Key, position uint64) bool {
-	if t := v.tenuresOf(record).at(position); t != nil && t.until != forEver {
-		return t.erased
-	}
-	return v.IsErased(record)
+	return v.tenuresOf(record).erasedAt(position, v.IsErased(record))
 }
 
 // A holdersRow is such a row as it is read.

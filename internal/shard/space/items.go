@@ -81,11 +81,14 @@ func (s *state) setDepartures(record wire.Key, all []lens.Departure) (bytes int)
 // noteItemMoves remembers where the items of an edit that has a verdict are. If a write follows its record, the notes on that
 // are left to the space which decides the write, even if the record has come back.
 func (d *decision) noteItemMoves(moves []lens.ItemMove, isApplied bool) {
-	s := d.space
-	d.standing.written += uint64(s.noteHolders(moves) + s.noteGifts(moves)) // those rows stay for good
+	s, routes, here := d.space, d.forwarding.routes(), map[wire.Key]bool{}
+	for i := 0; i < len(d.edit.Ops) && isApplied && len(moves) > 0; i++ {
+		record := recordOf(&d.edit.Ops[i])
+		here[record] = routes[record] == 0 && s.has(record)
+	}
+	d.standing.written += uint64(s.noteHolders(moves, here) + s.noteGifts(moves)) // those rows stay for good
 	var records []wire.Key
 	rows := map[wire.Key][]lens.Departure{}
-	routes := d.forwarding.routes()
 	for _, m := range moves {
 		record := wire.Key{Table: m.Table, ID: m.From}
 		if isApplied && routes[record] != 0 || m.Array == 0 && !lens.IsID(m.Item) || m.As != "" && !lens.IsID(m.As) || !s.has(record) {

@@ -55,6 +55,14 @@ func (all tenures) at(position uint64) *tenure {
 // present returns the tenure of the record that has arrived and has not left, or nil.
 func (all tenures) present() *tenure { return all.at(forEver - 1) }
 
+// identityAt returns that of the record which had the id at a position, or 0 if that has never moved or is not known.
+func (all tenures) identityAt(position uint64) uint64 {
+	if t := all.at(position); t != nil {
+		return t.identity
+	}
+	return 0
+}
+
 // meantBy returns the tenure of the record that an edit is for, by how much its author had seen, or nil if only the id says.
 func (all tenures) meantBy(seen uint64) *tenure {
 	if t := all.at(seen); seen != 0 && t != nil && !t.shared {
@@ -84,6 +92,14 @@ func (all tenures) sparedAt(position uint64) uint64 {
 		return t.identity
 	}
 	return 0
+}
+
+// erasedAt reports whether the record that had the id at a position has been erased, given whether the id is reserved.
+func (all tenures) erasedAt(position uint64, reserved bool) bool {
+	if t := all.at(position); t != nil && t.until != forEver {
+		return t.erased
+	}
+	return reserved
 }
 
 // cameAfter reports whether only other records than one with some identity had had the id by a position.
@@ -148,12 +164,7 @@ func (v *View) spared(record wire.Key) wire.Spared {
 }
 
 // identityOf returns that of a record which is here, or 0 if it has never moved.
-func (v *View) identityOf(record wire.Key) uint64 {
-	if t := v.tenuresOf(record).present(); t != nil {
-		return t.identity
-	}
-	return 0
-}
+func (v *View) identityOf(record wire.Key) uint64 { return v.tenuresOf(record).identityAt(forEver - 1) }
 
 // hasErased reports whether the record that had an id until a position, or for ever, has been erased.
 func (v *View) hasErased(record wire.Key, through uint64) bool {

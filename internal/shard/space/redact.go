@@ -27,8 +27,8 @@ type redaction struct {
 	isNamesakes func(record wire.Key, position uint64) bool
 	// noteItem, if it is set, gets the hashes of the ids in the arrays of erased records. isErasedItem is for drafts: see erase_items.go.
 	noteItem     func(hash string, holder wire.Key, position uint64)
-	isErasedItem func(id string) bool
-	gaveAway     func(HeldItem) bool // set with isErasedItem: see given.go
+	isErasedItem func(id, mark string) bool // whether an item with some id has a mark
+	pasts        pasts                      // set with isErasedItem
 }
 
 func newRedaction(catalog *schema.Catalog, erasures ...Erasure) *redaction {
@@ -273,10 +273,10 @@ func (x *redaction) named(d *Draft, version *schema.Version, position uint64) (c
 	if decoder.UseNumber(); decoder.Decode(&ops) != nil {
 		return false
 	}
-	slots := slotsByName(version)
+	slots, notes := slotsByName(version), d.itemNotes()
 	isErased := func(item any) bool {
 		return slices.ContainsFunc(idsIn(item), func(id string) bool { return x.coversID(id, position) }) ||
-			x.isErasedItem != nil && x.coversItem(item, version, position)
+			x.isErasedItem != nil && x.coversItem(item, notes, version, position)
 	}
 	erases := func(slot schema.Slot) bool { return slices.Contains(x.slots, slot) }
 	var strip func(v any) any
@@ -310,7 +310,7 @@ func (x *redaction) named(d *Draft, version *schema.Version, position uint64) (c
 		encoder.SetEscapeHTML(false)
 		_ = encoder.Encode(ops) // it has just been decoded
 		if d.JSON = strings.TrimSuffix(encoded.String(), "\n"); d.JSON == "[]" {
-			d.JSON = ""
+			*d = Draft{}
 		}
 	}
 	return changed

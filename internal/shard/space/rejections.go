@@ -31,12 +31,19 @@ const (
 type Draft struct {
 	Body string // as a device encodes it
 	JSON string // instead, the ops of an HTTP writer that could not be encoded
+	// Items, which only goes with JSON, says whose items those ops name: see [NoteItems]. It is stored in place of Body.
+	Items string
 }
 
 func (d *Draft) append(b []byte) []byte {
-	return wire.AppendString(wire.AppendString(b, d.Body), d.JSON)
+	return wire.AppendString(wire.AppendString(b, cmp.Or(d.Items, d.Body)), d.JSON)
 }
-func (d *Draft) read(r *wire.Reader) { d.Body, d.JSON = r.Text(), r.Text() }
+
+func (d *Draft) read(r *wire.Reader) {
+	if *d = (Draft{Body: r.Text(), JSON: r.Text()}); d.JSON != "" {
+		d.Body, d.Items = "", d.Body
+	}
+}
 
 // isUnwieldy reports whether the draft has far more in it than an edit may. For Apply to go through it would hold up
 // the shard. It takes only a glance to tell.
@@ -88,7 +95,9 @@ func (k *Kept) read(r *wire.Reader) {
 }
 
 // size is what the edit counts for against its subject's quota.
-func (k *Kept) size() uint64 { return uint64(keptOverhead + len(k.Body) + len(k.JSON) + len(k.Claims)) }
+func (k *Kept) size() uint64 {
+	return uint64(keptOverhead + len(k.Body) + len(k.JSON) + len(k.Items) + len(k.Claims))
+}
 
 // reject gives an edit that takes a place in the log its verdict, and keeps the edit if there is room.
 func (d *decision) reject(seq uint64, code lens.Code, reason string, draft Draft, taken ...wire.Key) {
