@@ -275,8 +275,8 @@ func (all Stays) Find(identity uint64) uint64 {
 func (all Stays) Erased(n Named, before uint64, erasedAt func(position uint64) bool) (erased, sure bool) {
 	if n.Identity == 0 {
 		return false, false
-	} else if position := all.Find(n.Identity); position != 0 {
-		return erasedAt(position), true
+	} else if all.Find(n.Identity) != 0 { // perhaps for two records
+		return slices.ContainsFunc(all, func(stay Stay) bool { return stay.Identity == n.Identity && erasedAt(stay.Position) }), true
 	} else if all.Find(AnyLost) != 0 {
 		return false, false
 	}

@@ -340,7 +340,7 @@ func checkMoves(rest string, r *wire.Reader) bool {
 		return len(rest) == number || len(rest) >= number+slot
 	case movesGuest:
 		new(visits).read(r)
-	case movesGone, movesHeard, movesKnown, movesNamesake, movesRefusal, movesRestored, movesReused, movesSteps:
+	case movesGone, movesHeard, movesKnown, movesNamesake, movesRefusal, movesRestored, movesReused, movesSteps, movesUnlisted:
 		r.Uint()
 	case movesTenures:
 		new(tenures).read(r)

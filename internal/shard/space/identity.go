@@ -40,14 +40,46 @@ func (v *View) historyOf(record wire.Key) (h history) {
 }
 
 // addStays notes that some identities had an id at a position. It keeps as many as there are addresses.
+// Writers choose identities, so two records may have had the same one. It is then listed twice.
 func (s *state) addStays(record wire.Key, position uint64, identities ...uint64) {
-	all := slices.DeleteFunc(s.historyOf(record).stays, func(stay lens.Stay) bool {
-		return slices.Contains(identities, stay.Identity) && (stay.Identity != lens.AnyAlias || stay.Position == position)
+	h := s.historyOf(record)
+	all := slices.DeleteFunc(h.stays, func(stay lens.Stay) bool {
+		isOutdated := stay.Identity == lens.AnyLost || stay.Identity != lens.AnyAlias && h.isOneRecordAt(stay.Position, position)
+		return slices.Contains(identities, stay.Identity) && (stay.Position == position || isOutdated)
 	})
 	for _, identity := range identities {
 		all = append(all, lens.Stay{Position: position, Identity: identity})
 	}
-	s.machine.remember(s.staysKey(record), wire.AppendString(nil, all[max(len(all)-maxAddresses, 0):].Meant()))
+	for ; len(all) > maxAddresses; all = all[1:] {
+		dropped := all[0]
+		if s.wasUnlistedForAnother(record, dropped) {
+			dropped.Position = forEver // which is no record's
+		}
+		s.machine.remember(s.unlistedKey(record, dropped.Identity), wire.AppendUint(nil, dropped.Position))
+	}
+	s.machine.remember(s.staysKey(record), wire.AppendString(nil, all.Meant()))
+}
+
+func (s spaceKeys) unlistedKey(record wire.Key, identity uint64) key {
+	return s.movesKey(movesUnlisted).number(identity).record(record)
+}
+
+// isOneRecordAt reports whether a record that has moved had the id at two positions.
+func (h history) isOneRecordAt(earlier, later uint64) bool {
+	return h.at(later) != nil && areOfOneRecord(h.at(earlier), h.at(later))
+}
+
+// wasUnlistedForAnother reports whether the list has dropped a stay's identity, which was then another record's.
+func (s *state) wasUnlistedForAnother(record wire.Key, stay lens.Stay) bool {
+	var unlisted uint64
+	s.err = cmp.Or(s.err, s.machine.recall(s.unlistedKey(record, stay.Identity), func(r *wire.Reader) { unlisted = r.Uint() }))
+	return unlisted != 0 && !s.historyOf(record).isOneRecordAt(unlisted, stay.Position)
+}
+
+// isShared reports whether two records that have left the space, or have been erased in it, had an id and an identity.
+func (s *state) isShared(record wire.Key, identity uint64) bool {
+	own := slices.DeleteFunc(s.historyOf(record).stays, func(stay lens.Stay) bool { return stay.Identity != identity })
+	return len(own) > 1 || len(own) == 1 && s.wasUnlistedForAnother(record, own[0])
 }
 
 // An occupant is the record that has an id now.
@@ -421,7 +453,9 @@ func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, taken []wi
 	for _, record := range slices.SortedFunc(maps.Keys(d.targets), wire.Key.Compare) {
 		t := d.targets[record]
 		passesNamesake := t.found && s.has(record) && d.onwardRoute(record) != 0
-		if t.found && !passesNamesake || t.Identity == 0 && (!t.hasLostCursor || d.catalog().Version(d.run.Version).IsEntity(record.Table)) {
+		if t.found && s.isShared(record, t.Identity) {
+			return lens.RecordMissing, fmt.Sprintf(sharedIdentityReason, record.ID), nil, NotRefused
+		} else if t.found && !passesNamesake || t.Identity == 0 && (!t.hasLostCursor || d.catalog().Version(d.run.Version).IsEntity(record.Table)) {
 			continue
 		}
 		var here occupant
@@ -433,9 +467,12 @@ func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, taken []wi
 		switch isHere, inCrowd := here.came != 0, d.placeInCrowd(record, t, here); {
 		case passesNamesake: // writers choose identities, so either record may have been given that of the other
 			if slices.Contains(here.identities, t.Identity) {
-				return lens.RecordMissing, fmt.Sprintf("two records with the id %.60q have the identity that the edit names", record.ID), nil, NotRefused
+				return lens.RecordMissing, fmt.Sprintf(sharedIdentityReason, record.ID), nil, NotRefused
 			}
 		case slices.Contains(here.identities, t.Identity):
+			if s.wasUnlistedForAnother(record, lens.Stay{Position: s.head, Identity: t.Identity}) {
+				return lens.RecordMissing, fmt.Sprintf(sharedIdentityReason, record.ID), nil, NotRefused
+			}
 			t.position, t.found = s.head, true
 			d.targets[record] = t
 		case inCrowd != 0:
@@ -469,7 +506,10 @@ func (d *decision) createReaches(record wire.Key, here occupant, came uint64) bo
 	return here.came == came || h.present() != nil && areOfOneRecord(h.at(came), h.present())
 }
 
-const lostCursorReason = "the cursor is from before a restore, and %.60q may now be the id of another record: read it again"
+const (
+	sharedIdentityReason = "two records with the id %.60q have the identity that the edit names"
+	lostCursorReason     = "the cursor may be from before a restore, and %.60q may now be the id of another record: read it again, and pass back the whole cursor"
+)
 
 // hadCome reports whether the record that has an id had been in the space by a position.
 func (d *decision) hadCome(record wire.Key, here occupant, position uint64) bool {

@@ -559,6 +559,46 @@ func TestAForgedAliasDivertsNoEditToANamesakeThatComesLater(t *testing.T) {
 	}
 }
 
+// The office's job and a forger's have one id and one identity, and the office's leaves. The office's edit names that, and has no seen.
+func TestAForgedIdentityDivertsNoEditOnceBothRecordsHaveLeft(t *testing.T) {
+	for _, story := range []string{
+		"create leave forge depart", "forge depart create leave", "create leave crowd crowd crowd forge depart",
+		"create leave forge depart crowd crowd return depart", "forge depart create leave return depart",
+		"create leave crowd crowd crowd forge",
+	} {
+		y, alias := startYard(t, "other"), uint64(100)
+		for step := range strings.FieldsSeq(story) {
+			map[string]func(){
+				"create": func() { y.gets("", office, crew, y.createAs(crew, 8)) },
+				"leave":  func() { y.tour("j", crew, thirdCrew) },
+				"forge":  func() { y.gets("", van, crew, y.createAs(crew, 8)) },
+				"depart": func() { y.tour("j", crew, otherCrew) },
+				"return": func() { y.tour("j", otherCrew, crew) },
+				"crowd": func() { // so many identities leave that the space's list has no room for the first
+					for range lens.MaxAliases {
+						alias++
+						y.gets("", van, crew, y.createAs(crew, alias))
+					}
+					y.tour("j", crew, fmt.Sprint("crew:", alias))
+				},
+			}[step]()
+		}
+		y.gets(lens.RecordMissing, office, crew, y.naming(known(8).WithBefore(999), note("j", "Leaks")))
+		if !y.mentions("Leaks") {
+			t.Errorf("after %q, the edit is not kept", story)
+		}
+	}
+}
+
+func TestAnEditThatNamesTheIdentityOfTwoRecordsIsErasedWithEither(t *testing.T) {
+	stays := lens.Stays{{Position: 1, Identity: 8}, {Position: 5, Identity: 8}}
+	for _, stay := range stays {
+		if erased, _ := stays.Erased(lens.Named{Identity: 8}, 0, func(position uint64) bool { return position == stay.Position }); !erased {
+			t.Errorf("it outlives the record at position %d", stay.Position)
+		}
+	}
+}
+
 // The restore has lost two jobs with one id. The second is made again and moves, and only then is the first sent again.
 func TestALostCreateDoesNotFollowALaterRecordWithItsID(t *testing.T) {
 	for _, tour := range [][]string{{crew, otherCrew}, {crew, otherCrew, crew}, {crew, otherCrew, crew, thirdCrew}} {

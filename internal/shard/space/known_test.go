@@ -161,19 +161,6 @@ func TestAnItemComesBackWithoutTheEarlierQuantityOfOneThatIsLikeIt(t *testing.T)
 	}
 }
 
-// The office's job leaves. A writer then gives its identity to a second job with that id, which leaves too.
-func TestAForgedIdentityDivertsNoEditOnceBothRecordsHaveLeft(t *testing.T) {
-	y := startYard(t, "other")
-	y.gets("", office, crew, y.createAs(crew, 8))
-	y.tour("j", crew, thirdCrew)
-	y.gets("", van, crew, y.createAs(crew, 8))
-	y.tour("j", crew, otherCrew)
-	y.send(office, crew, y.naming(known(8).WithBefore(99), note("j", "Leaks")))
-	if y.field(otherCrew, "j", "notes") == "Leaks" {
-		must.KnownBug(t, "the edit has reached the second job")
-	}
-}
-
 // Ana deletes a customer whose only order she has seen. She has missed just one edit, which is an order of somebody else's (P3).
 func TestADeleteOfAnEntityIsAppliedAmongManyOrders(t *testing.T) {
 	d, _ := startWithManyOrders(t)

@@ -60,6 +60,7 @@ const (
 	movesRemade    = 'm' // table, id -> remade
 	movesReused    = 'e' // -> the position at which a record last took the id of another
 	movesStays     = 'i' // table, id -> lens.Stays
+	movesUnlisted  = 'l' // identity, table, id -> the position of a stay for which that list had no room
 	movesSummary   = 's' // -> moves
 	movesTenures   = 'u' // table, id -> tenures
 	movesSteps     = 't' // -> how many unlogged steps the space has taken

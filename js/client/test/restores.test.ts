@@ -1179,6 +1179,19 @@ test.each([
   },
 );
 
+test("an edit from before a restore is emptied if the second of two records with its identity is erased", async () => {
+  const { db, jobs, op, log, hear, download } = await world(inline(PHOTOS));
+  const job: Op = { ...op(CREATE, "jobs/j", {}), meant: [[0, 77, true]] };
+  await log(job);
+  await jobs.update("j", { name: "Valve" });
+  await hear();
+  await download(op(CREATE, "jobs/other", {}));
+  const stays: Op["meant"] = [1, 5].map((position) => [position, 77, false]);
+  await log({ ...job, kind: ERASE, follows: [[0, 2, false]], meant: stays });
+  await pass();
+  expect(JSON.stringify(db.pending[0].ops)).not.toContain("Valve");
+});
+
 test.each([
   ["rejected", "a namesake"],
   ["rejected", "its record"],

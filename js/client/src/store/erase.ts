@@ -135,8 +135,8 @@ export function erase(tx: Transaction, orderSlots: () => ReadonlySet<number>): v
       const [[identity, isNew], before] = [meant(op), readBefore(op)];
       if (!identity || (seen && before === undefined)) return;
       const all = held.get(`${op.table} ${op.id}`) ?? [];
-      const own = all.find(([, each]) => each === identity);
-      if (own) return wasErased(op, own[0]);
+      const own = all.filter(([, each]) => each === identity);
+      if (own.length) return own.some(([at]) => wasErased(op, at));
       if (all.some(([, each]) => each === ANY_LOST)) return;
       if (all.some(([at]) => (!isNew || at <= (before ?? 0)) && wasErased(op, at))) return false;
     };
