@@ -51,10 +51,14 @@ func (s *Server) move(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(model.Moved{
-		From: q.Space, To: in.To,
-		Left: model.Cursor{Position: done.Left, Epoch: q.Epoch}, Arrived: model.Cursor{Position: done.Arrived, Epoch: q.Epoch},
-	})
+	cursor := func(name string, position uint64) model.Cursor {
+		answer, err := routing.AskAbout(ctx, s.Shards, name, reads.CursorAt, reads.Question{Space: name, After: position, Epoch: q.Epoch})
+		if err != nil || answer.Problem != nil { // the record has moved all the same
+			return model.Cursor{Position: position, Epoch: q.Epoch}
+		}
+		return *answer.Body
+	}
+	return c.reply(model.Moved{From: q.Space, To: in.To, Left: cursor(q.Space, done.Left), Arrived: cursor(in.To, done.Arrived)})
 }
 
 var moveProblems = map[error]model.Kind{

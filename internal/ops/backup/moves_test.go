@@ -232,6 +232,11 @@ func TestAnHTTPWriteWithALostCursorReachesNoNamesake(t *testing.T) {
 		{"create", "leave create read", "", lens.RecordMissing},
 		{"other", "create read", "create", lens.RecordMissing},
 		{"create", "read", "leave create", lens.RecordMissing},
+		{"create", "leave create bare", "", lens.RecordMissing},
+		{"create bare", "", "leave create", lens.RecordMissing},
+		{"create leave return", "", "", ""},
+		{"create leave return", "", "leave create", lens.RecordMissing},
+		{"create leave", "return", "create", lens.RecordMissing},
 	}
 	old, restored := start(t, local.Config{Shards: 1, Migrations: migrations}), start(t, local.Config{Shards: 1})
 	cursors, writers := make([]model.Cursor, len(stories)), 0
@@ -246,8 +251,12 @@ func TestAnHTTPWriteWithALostCursorReachesNoNamesake(t *testing.T) {
 			switch writers++; step {
 			case "read":
 				cursors[i] = now
+			case "bare":
+				cursors[i] = model.Cursor{Position: now.Position}
 			case "leave":
 				must.Get(s.Move(s.ctx, space, "inspections", "j", 1, space+"-away"))
+			case "return":
+				cursors[i] = must.Get(s.Move(s.ctx, space+"-away", "inspections", "j", 1, space)).Arrived
 			default:
 				create := edit(1, "create", map[string]string{"create": "j", "other": "other"}[step], fields{"title": "Pump"})
 				create.Seen = now

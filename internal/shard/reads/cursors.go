@@ -23,7 +23,7 @@ type CursorQuestion struct {
 type LostCursor struct {
 	Cursor model.Cursor
 	// Shared is a position by which a record must have come, to be surely the one that the cursor's reader knew by its id.
-	// It is unset if the cursor has no time, or is so old that the log cannot tell.
+	// It is unset if the cursor is only too old to be checked, and no id has changed hands since.
 	Shared *uint64
 }
 
@@ -34,26 +34,36 @@ var LostCursors = space.Read[CursorQuestion, []LostCursor]{
 		v := r.Space(q.Space)
 		for _, c := range q.Cursors {
 			// A bare position is taken to be from the first epoch.
-			if cmp.Or(c.Epoch, r.Translator().Catalog().FirstEpoch()) != q.Epoch || c.Position > v.Head() ||
-				replaced(v, c.Position, c.Time) || q.OnlyCopy && c.Position <= v.Floor() {
-				lost = append(lost, LostCursor{c, shared(v, c)})
+			isLost := cmp.Or(c.Epoch, r.Translator().Catalog().FirstEpoch()) != q.Epoch || c.Position > v.Head()
+			switch {
+			case isLost || replaced(v, c.Position, c.Time):
+				lost = append(lost, LostCursor{c, new(shared(v, c))})
+			case !q.OnlyCopy || c.Position > v.Floor():
+			case v.Reused() > c.Position:
+				lost = append(lost, LostCursor{c, new(c.Position)})
+			default:
+				lost = append(lost, LostCursor{Cursor: c})
 			}
 		}
 		return lost, nil
 	},
 }
 
+// CursorAt returns the whole cursor of the position After.
+var CursorAt = define("cursor", func(s *scene) (*model.Cursor, *model.Problem) { return s.cursor(s.After), nil })
+
 // shared finds where the two histories part. Whatever has been logged since they did is later than the cursor.
-func shared(v *space.View, c model.Cursor) *uint64 {
+// It returns 0 if the cursor has no time, or is so old that the log cannot tell.
+func shared(v *space.View, c model.Cursor) uint64 {
 	floor, last := v.Floor(), min(c.Position, v.Head())
 	if c.Time == 0 || floor != 0 && last <= floor {
-		return nil
+		return 0
 	}
 	position := floor + uint64(sort.Search(int(last-floor), func(i int) bool { return v.TimeAt(floor+1+uint64(i)) > c.Time }))
 	if c.Reused > position {
-		position = 0
+		return 0
 	}
-	return &position
+	return position
 }
 
 // replaced reports whether the log holds another change at a position than the one made at that time.

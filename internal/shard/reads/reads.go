@@ -26,7 +26,7 @@ import (
 
 // All returns the reads that every node must be able to answer.
 func All() []space.Runner {
-	return []space.Runner{Record, Records, Movable, Erasable, History, Changes, Log, Conflicts, Rejections, Reapplication, Untranslated, Spaces, LostCursors, Lower, Fetch, Sighted, Trial, Known, Stirred, Feed}
+	return []space.Runner{Record, Records, Movable, Erasable, History, Changes, Log, Conflicts, Rejections, Reapplication, Untranslated, Spaces, LostCursors, CursorAt, Lower, Fetch, Sighted, Trial, Known, Stirred, Feed}
 }
 
 // A Question is what any read is asked. Each uses the parts that it needs.

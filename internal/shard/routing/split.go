@@ -140,6 +140,7 @@ func (c *Client) split(ctx context.Context, split cluster.Split, copyShard Copie
 }
 
 func (c *Client) fill(ctx context.Context, split cluster.Split, copyShard Copier) error {
+	epoch := c.node.Identity().Epoch
 	// A publication that this misses has yet to look at the map, and will then wait for the child.
 	if err := c.step(ctx, c.Refresh); err != nil {
 		return err
@@ -160,6 +161,8 @@ func (c *Client) fill(ctx context.Context, split cluster.Split, copyShard Copier
 	id := space.Import(fmt.Sprintf("%016x%016x", parent.Applied, rand.Uint64()))
 	if err := c.importInto(ctx, split.Child, id.Restart()); err != nil {
 		return err
+	} else if c.node.Identity().Epoch != epoch { // neither shard would give the spaces their restore point
+		return errors.New("an unsafe recovery has come since the spaces were frozen")
 	}
 	in := newImporter(c, id, func(string) uint32 { return split.Child })
 	err = copyShard(ctx, split.Parent, parent.Applied, func(r io.Reader) error {

@@ -18,7 +18,7 @@ type Stage int
 
 // The stages.
 const (
-	Frozen Stage = iota // nothing changes those spaces, so any copy of them is the last
+	Frozen Stage = iota // nothing but a restore point changes those spaces, so any copy of them is the last
 	Closed              // nobody reads them here, so their new shard may change them
 	Purged              // they are deleted
 )
@@ -144,5 +144,5 @@ func (m *machine) restartImport(attempt string) error {
 	if err := m.purge(0); err != nil {
 		return err
 	}
-	return m.setImported(importState{attempt, true})
+	return m.setImported(importState{backup: attempt, unfinished: true})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -402,6 +403,28 @@ func TestACreateThatIsSentAfterAnUnsafeRecoveryChangesNoEarlierRecordWithItsID(t
 		y.gets(lens.IDTaken, van, crew, y.naming(pendingAs(7).WithBefore(9), createJobWith("Second")))
 		y.holds(crew, "j", "notes", "<nil>")
 		y.gets("", van, crew, y.naming(pendingAs(8).WithBefore(9), op("create", "inspections", "k", nil)))
+	}
+}
+
+// The recovery comes while the space is frozen. Its new shard is filled before that, or afterwards.
+func TestASpaceThatIsBeingSplitGetsARestorePoint(t *testing.T) {
+	for _, isFilledFirst := range []bool{false, true} {
+		const id = Import("attempt")
+		parent, r := startYard(t, "j"), newRig(t, schema.NewCatalog(), Config{})
+		t.Cleanup(r.close)
+		fill := func() { r.execute(append([][]byte{id.Restart()}, id.Items(itemsOf(parent.rig))...)...) }
+		if parent.execute(HandOverCommand(Frozen, 0)); isFilledFirst {
+			fill()
+		}
+		parent.execute(RecoveredCommand(5))
+		if r.execute(RecoveredCommand(5)); !isFilledFirst {
+			fill()
+		}
+		r.crash()
+		r.publish(parent.catalog())
+		r.execute(id.End())
+		child := &yard{r, parent.sent}
+		child.gets(lens.IDTaken, van, crew, child.naming(pendingAs(7).WithBefore(9), createJobWith("Second")))
 	}
 }
 

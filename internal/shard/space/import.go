@@ -31,13 +31,14 @@ var ErrRestoring = errors.New("the cluster is being restored from a backup")
 type importState struct {
 	backup     string
 	unfinished bool
+	recovered  bool // an unsafe recovery has come since it began, so its spaces are due a restore point
 }
 
 func (s *importState) append(b []byte) []byte {
-	return wire.AppendBool(wire.AppendString(b, s.backup), s.unfinished)
+	return wire.AppendBool(wire.AppendBool(wire.AppendString(b, s.backup), s.unfinished), s.recovered)
 }
 
-func (s *importState) read(r *wire.Reader) { s.backup, s.unfinished = r.Text(), r.Bool() }
+func (s *importState) read(r *wire.Reader) { *s = importState{r.Text(), r.Bool(), r.Bool()} }
 
 // An Import is the id of a backup, which is not empty. Its methods encode the commands that take it
 // in. The result of each is a [Result], which is refused as [Occupied] if the shard holds other data.
@@ -74,7 +75,7 @@ func (m *machine) takeIn(command []byte) (Result, error) {
 	case backup == "":
 		return Result{}, wire.ErrMalformed
 	case step == importBegin && m.imported.backup == "" && m.catalog().Revision() == 0:
-		return Result{}, m.setImported(importState{backup, true})
+		return Result{}, m.setImported(importState{backup: backup, unfinished: true})
 	case step == importRestart && (m.imported.backup == "" || m.imported.unfinished && m.imported.backup < backup):
 		return Result{}, m.restartImport(backup)
 	case backup != m.imported.backup:
@@ -91,7 +92,11 @@ func (m *machine) takeIn(command []byte) (Result, error) {
 			return Result{}, m.extend(k, at, piece)
 		}
 	case step == importEnd:
-		return Result{}, m.setImported(importState{backup, false})
+		isDue := m.imported.recovered
+		if err := m.setImported(importState{backup: backup}); err != nil || !isDue {
+			return Result{}, err
+		}
+		return Result{}, m.noteRestore()
 	}
 	return Result{}, r.Err()
 }

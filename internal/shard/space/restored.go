@@ -60,13 +60,16 @@ func (m *machine) recovered(r *wire.Reader) error {
 		return err
 	}
 	if m.remember(k, wire.AppendUint(nil, epoch)); m.imported.unfinished {
-		return nil
+		return m.setImported(importState{backup: m.imported.backup, unfinished: true, recovered: true})
 	}
+	return m.noteRestore()
+}
+
+// noteRestore gives each space a restore point. One that is frozen for a split gets it too, since its new shard may be filled
+// from here later. To get it in both shards does no harm, for the log does not grow in between.
+func (m *machine) noteRestore() error {
 	return m.read(func(r *Reader) error {
 		for name := range r.Spaces("") {
-			if m.bounds.reached(Frozen, name) {
-				continue
-			}
 			m.set(spaceKeys{m.shard, name}.movesKey(movesRestored), wire.AppendUint(nil, 1))
 			if s := m.spaces[name]; s != nil {
 				s.restores.atHead = true
