@@ -276,6 +276,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A writer whose edit met a frozen record paid for its mover's marks](crewmate-pays-for-marks.md)
 - [An addition to a sum was said to have overwritten a write that it had kept](crowded-needless-conflict.md)
 - [A record that many devices have created hides a pending edit, and refuses a form](crowded-record-hides-a-pending-edit.md)
+- [After a restore, an HTTP write whose cursor has no time changes a namesake](cursor-with-no-time-reaches-a-namesake.md)
 - [A cut that has merged is shown as a conflict, if it would not have merged together with its author's last write](cut-apart-is-judged-as-one.md)
 - [One bad page among the photos made every edit fail](damaged-files-table-blocks-edits.md)
 - [One bad page in a SQLite file lost every long edit and every photo](damaged-sqlite-loses-long-edits.md)
@@ -358,9 +359,11 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [To erase a record with very many rejected children held up its shard for seconds](erasure-of-rejected-children-stalls-a-shard.md)
 - [An erasure purges a record before some of its children](erasure-purges-a-parent-before-its-child.md)
 - [On short connections, `synced()` never ended if there were several questions about erasures](erasure-questions-start-again.md)
+- [An erasure is refused for an item that another record with its id has received](erasure-refused-for-a-namesakes-item.md)
 - [An erasure can be refused for an item of which it would leave nothing](erasure-refused-for-an-item-that-is-gone.md)
 - [An erasure returned while an earlier space still had the record's values and served its photo](erasure-returns-before-first-space.md)
 - [An erasure empties the rejected edits to an earlier namesake and to its items](erasure-takes-edit-to-a-namesakes-item.md)
+- [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)
 - [An erasure empties a rejected edit to an item that lives on elsewhere](erasure-takes-edit-to-given-item.md)
 - [An erasure empties a rejected edit to an item that was given on in a later space](erasure-takes-edit-to-item-given-on.md)
 - [An erasure empties a record's log in an earlier space before that of its children](erasure-visits-an-earlier-space-twice.md)
@@ -376,6 +379,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [The first addition in boxes lost the loose items of a field that starts from another](first-box-loses-started-items.md)
 - [A late write to an unwrapped field did not show, after somebody had reordered the list over HTTP](first-row-has-lowest-position.md)
 - [A writer can divert a record's edits to a namesake that has left](forged-create-diverts-edits.md)
+- [A forged identity diverts edits once both records have left](forged-identity-of-the-last-to-leave.md)
 - [An edit is rejected if many devices have created its record](forgotten-alias-rejects-an-edit.md)
 - [A form that was open across an amendment conflicted with the write that it showed](form-across-an-amendment.md)
 - [A form that showed a rejected addition saves it, if nobody has written the field since the create](form-carries-a-rejected-item.md)
@@ -685,6 +689,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Erasing again still destroys some items that the erasure had spared](spared-item-goes-unrecognised.md)
 - [One rejected HTTP edit could make every replica write 600 times its size](spellings-of-parent-fill-memory.md)
 - [Two corrections to an address merge, and the street is gone](split-merge-drops-part.md)
+- [A space that is being split gets no restore point at an unsafe recovery](split-space-misses-a-restore-point.md)
 - [A write over a stand-in cut a text in another way, if another edit was pending](stand-in-is-written-first.md)
 - [A technician was told of a conflict with an edit that had left her change alone](standing-change-shown-as-lost.md)
 - [A device shows only the difference that it wrote to a field which starts from another](started-field-shows-difference.md)
@@ -772,8 +777,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An edit that was rejected before its record was made again outlives that record's erasure](edit-kept-before-a-remaking-outlives-erasure.md)
 - [An edit that was made on a rejected create is hidden on a newcomer that a download has brought](edit-on-a-rejected-create-is-hidden-after-a-download.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
-- [An erasure is refused for an item that another record with its id has received](erasure-refused-for-a-namesakes-item.md)
-- [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)
+- [An erasure empties a rejected edit to another item that its record has had under the same id](erasure-takes-edit-to-an-earlier-item.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
 - [A forged identity diverts edits once both records have left](forged-identity-of-the-last-to-leave.md)

@@ -15,4 +15,4 @@ That made a second point common, and showed that a create from before the second
 **Cost.** A shard has a new command and a new row. The command writes a row for each space, once for each recovery. In a cluster that has ever been recovered, each node's first proposal to each shard takes one more.
 
 **Review.** The command was applied in one batch with an edit, on a replica that had the space in memory and on one that had not. [They differed](replicas-differ-after-a-recovery.md). [Expiry went round it](expiry-comes-before-a-restore-point.md) too. Both are fixed.
-By reading, it cannot stop a shard: a fault in it is barred like any other, and the node then goes on. But a space that is frozen for a split at the time gets no point in either shard. That was not played.
+By reading, it cannot stop a shard: a fault in it is barred like any other, and the node then goes on. But a space that is frozen for a split at the time got no point in either shard, [which has since been fixed](split-space-misses-a-restore-point.md).

@@ -4,10 +4,12 @@
 
 **Cause.** The row of an item's former holders is under its record's id, and does not say which record with that id has received it.
 
-**Fix.** None yet if the namesake came to a space after the erased record. If it came before, the check now passes over the rows that were last changed before the erased record could have been there.
-That mended some of the stories, and 9 of 100 still have a wrong 422. The position cannot decide the other order: a late gift to the first record is noted in its old space, even while the second has the id there.
-To pass over that row would answer 200 and leave values. A fix needs the receiver's identity in the row's key.
+**Fix.** Each entry of the row now has the position at which its record received the item, if the move was applied to the record that was here. The space knows which record had the id at that position, so the check passes over the entries of any other.
+A late gift to a record that has left has no such position, and counts for every record with the id: to pass over it would answer 200 and leave values.
 
-**Test.** `TestAnErasureIsNotRefusedForAnItemOfAnEarlierNamesake` in `internal/edge/api/items_test.go`. `TestAnErasureIsNotRefusedForAnItemOfALaterNamesake` in `known_test.go` there is expected to fail.
+The same cause could give a wrong 200. If the second job gave away an item with the id of one that the first had received, the whole row went along, and the first job's erasure no longer found the former holder. A gift now leaves a namesake's entries behind.
 
-**Cost.** The question about former holders has the identities of the records that go.
+**Test.** `TestAnErasureIsNotRefusedForAnItemOfAnEarlierNamesake` in `internal/edge/api/items_test.go`. In `items_shared_ids_test.go` there, `TestAnErasureIsNotRefusedForAnItemOfALaterNamesake`, `TestAnErasureIsRefusedForAnItemWhoseIDANamesakeHasGivenAway`
+and `TestAnErasureIsRefusedForALateGiftThoughANamesakeHasTheID`. The 1,000 random stories of `TestAnErasureTellsItemsWithOneIDApart` had no wrong answer.
+
+**Cost.** The question about former holders has the identities of the records that go. Each entry of a row grows by a position. A late gift or a rejected move to one record can still have a namesake's erasure refused, which `reserve` overrides.

@@ -17,4 +17,4 @@ An earlier trial had only the first half, and left the edit's values for good.
 An erasure whose items have had other holders takes a few more commands in each space where those were, and waits if one of them is quarantined.
 
 **Review.** We played 200 new stories with photos whose ids an old app had chosen. In half, moved photos gained suffixes, and in half, new jobs took the ids of those that had left. No erasure left an edit to an erased photo, answered 200 wrongly, or failed to end.
-But erasures emptied edits to [the items of an earlier namesake](erasure-takes-edit-to-a-namesakes-item.md), which is fixed, and to [another item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md), which is not.
+But erasures emptied edits to [the items of an earlier namesake](erasure-takes-edit-to-a-namesakes-item.md), which is fixed, and to [another item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md), which was fixed later.

@@ -5,8 +5,12 @@ An edit to the first that has no `seen`, as after a restore, is then applied to 
 
 **Cause.** A space lists one position for each identity, and `addStays` in `internal/shard/space/identity.go` replaces it when another record with that identity leaves. The fix compares the list only with a record that is here.
 
-**Fix.** None yet, and none has been tried. The list could note that two records have had the identity, so that such an edit is rejected and kept.
+**Fix.** An entry is replaced only by a later one of the same record. If two records have had an identity, it is listed twice, and an edit that names it and has no `seen` is rejected as `record_missing`, and kept.
+The list is bounded, so a forger could push the true entry out with aliases. An entry that is dropped therefore leaves a row, which counts as an entry for this purpose.
 
-**Test.** `TestAForgedIdentityDivertsNoEditOnceBothRecordsHaveLeft` in `internal/shard/space/known_test.go` is expected to fail.
+Such an edit is erased with either record, on the server and in both clients, since P18 overrides P16.
 
-**Cost.** None.
+**Test.** `TestAForgedIdentityDivertsNoEditOnceBothRecordsHaveLeft` and `TestAnEditThatNamesTheIdentityOfTwoRecordsIsErasedWithEither` in `internal/shard/space/identity_test.go`.
+For the SDK, "an edit from before a restore is emptied if the second of two records with its identity is erased" in `js/client/test/restores.test.ts`.
+
+**Cost.** An edit that goes by an identity takes one more lookup, and a space keeps a row for each identity that its list drops. A forger can still have the edits with no `seen` to that record rejected, and an erasure of the forged record takes their values.

@@ -615,3 +615,22 @@ func TestALateEditLeavesTheItemsOfTheNewSpaceTheirIDs(t *testing.T) {
 	s.get("/v1/spaces/" + b + "/records/photos/1?version=2").has(`{"job": "theirs"}`)
 	s.get("/v1/spaces/" + b + "/records/photos/2?version=2").has(`{"job": "x"}`)
 }
+
+func TestAWriteWhoseCursorIsOlderThanTheLogReachesNoNamesake(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithPhotos(t, func(c *node.Config) { c.LogBytes = 1 }), crews(t)
+	office, _ := photographed(t, s, spaces[0], "moves", "stays")
+	ana := s.syncedDesk("ana", spaces[0])
+	ana.send(2, op("update", "jobs", "stays", `{"title": "Early"}`)).verdicts("applied")
+	s.moveJob("moves", spaces[0], spaces[1])
+	s.syncedDesk("bo", spaces[0]).send(2, op("create", "jobs", "moves", `{"title": "Second"}`)).verdicts("applied")
+	for i := 0; strings.Contains(string(s.get("/v1/spaces/"+spaces[0]+"/log").body), "Second"); i++ {
+		if i == 10_000 {
+			t.Fatal("the log is not trimmed")
+		}
+		office.send(2, op("update", "jobs", "stays", fmt.Sprintf(`{"title": "%2000d"}`, i)))
+	}
+	ana.send(2, op("update", "jobs", "stays", `{"title": "Late"}`)).verdicts("applied")
+	ana.send(2, op("update", "jobs", "moves", `{"title": "Late"}`))
+	s.get("/v1/spaces/" + spaces[0] + "/records/jobs/moves?version=2").has(`{"title": "Second"}`)
+}

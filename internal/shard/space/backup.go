@@ -17,7 +17,7 @@ import (
 
 // BackupFormat numbers the keys and values in a shard's backup, which are those of keys.go. Any
 // change to them needs a new number.
-const BackupFormat = 17
+const BackupFormat = 18
 
 // ErrStale says that a replica has yet to apply what a backup must include.
 var ErrStale = errors.New("the replica is behind")
