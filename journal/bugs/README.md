@@ -766,6 +766,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An amendment does not repair an item that a late change has brought back](amend-misses-an-item-that-came-back.md)
 - [After an amendment has made units coarser, an addition on top of a pending edit reads too high](amended-units-hide-an-addition.md)
 - [An applied change to an item is taken for a rejected one, and is undone](applied-change-is-taken-for-a-rejected-one.md)
+- [A write whose `seen` is a bare position changes a record that a restore has brought back](bare-position-hides-a-lost-namesake.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
@@ -778,6 +779,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An edit that was made on a rejected create is hidden on a newcomer that a download has brought](edit-on-a-rejected-create-is-hidden-after-a-download.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
 - [An erasure empties a rejected edit to another item that its record has had under the same id](erasure-takes-edit-to-an-earlier-item.md)
+- [Erasures can hold a shard's edits back until its copy ends](erasures-starve-edits-during-a-copy.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
 - [A forged identity diverts edits once both records have left](forged-identity-of-the-last-to-leave.md)

@@ -24,7 +24,7 @@ Where the log is much smaller than the rows that it changes, a receiver could in
 `TestACopyGoesOnFromALaterStateAndTheLeaderLetsGoOfWhatIsOlder` in `internal/replication/cluster/stalls_test.go`.
 
 **Cost.** The peers' protocol changes. A copy of over 15 minutes reads again what it has sent, and may send up to about three times as much.
-While a copy is paced, its shard takes edits only as fast as a quarter of that one link allows. Erasures use up the same allowance, so a verdict may wait for several passes, at worst until the copy ends. An HTTP write may time out, which costs availability (P14). Devices keep their edits meanwhile.
+While a copy is paced, its shard takes edits only as fast as a quarter of that one link allows. [Erasures use up the same allowance](erasures-starve-edits-during-a-copy.md), so a verdict may wait for several passes, at worst until the copy ends. An HTTP write may time out, which costs availability (P14). Devices keep their edits meanwhile.
 
 **Review.** This was before the pacing, which has not been run on real nodes. The first mend gave up one copy, and let the next keep the values. It was replaced by the design above. On three nodes with `--erase-within 6s`, a shard of 600 MB was copied while edits and erasures went on. The copy went on from five later states and ended, and the scrub then compared 24 of its spaces with no mismatch.
 A later reader replaced the sender's state in the middle of a copy, and split the shard during one. The first copy was begun again, and the second ended as the sender's last state. Both are now tests. A copy still kept [an erased field](copy-keeps-an-erased-field.md), and [values that had left its node](copy-keeps-values-that-have-left.md).

@@ -4,11 +4,11 @@
 
 **Cause.** [A lost cursor](http-write-to-a-lost-record-reaches-a-namesake.md) finds by its time where the two histories part. One that had no time, or was older than the log, counted as no cursor, and the write went by its id.
 
-**Fix.** The answer to a move has whole cursors. A lost cursor that the log cannot place is now taken to share nothing with the present history. So a write that would change an existing record is rejected as `record_missing`, and kept, and its reason says to read again.
-A restore point cannot stand in for the time, since a bare position does not say which history it is from, or whether an id had changed hands there.
+**Fix.** The answer to a move has whole cursors. A lost cursor that the log cannot place is good only up to its own position, and only up to the space's first restore point. A write to a record that has come since is rejected as `record_missing`, and kept.
+[A bare position still cannot say](bare-position-hides-a-lost-namesake.md) that an id had changed hands in the history that was lost.
 
 A single node also distrusts a cursor that is older than its log, with no restore. If an id has changed hands since that position, the write now reaches only the records that had come by then.
 
-**Test.** The last five stories of `TestAnHTTPWriteWithALostCursorReachesNoNamesake` in `internal/ops/backup/moves_test.go`, and `TestAWriteWhoseCursorIsOlderThanTheLogReachesNoNamesake` in `internal/edge/api/move_test.go`.
+**Test.** The last six stories of `TestAnHTTPWriteWithALostCursorReachesNoNamesake` in `internal/ops/backup/moves_test.go`, and `TestAWriteWhoseCursorIsOlderThanTheLogReachesNoNamesake` in `internal/edge/api/move_test.go`.
 
-**Cost.** Once a cluster has been restored or recovered, a writer that gives bare positions has its changes to existing records rejected, until it passes whole cursors or none. The feed already refuses such positions. A move takes two more reads.
+**Cost.** Once a cluster has been restored or recovered, a writer that gives bare positions has its changes to newer records rejected, until it passes whole cursors or none. The feed already refuses such positions. A move takes two more reads.

@@ -15,6 +15,8 @@ We then tried it on a field, in the lenses alone. The trial took the caption out
 
 So the captions decide which photos there are, and under which ids, and a pending edit would no longer find a photo whose id had changed. We did not keep the trial.
 
+The page on erasure had promised that any field could be named as some version had it, so its new sentence is no fix, and the bug stays open. But the command refuses before it changes anything, and says why. A rewrite that loses a photo could not be undone.
+
 **Test.** `lab/bugs/field-of-item-cannot-be-erased.test.js`, which is expected to fail. `TestWhatAnErasureOfFieldsNames` and `TestAnErasureSaysThatAFieldIsInsideAnArray` in `model/schema/migration` show the parts that are fixed.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ A write that could reach another record is rejected as `record_missing`, and kep
 **Test.** `TestAnHTTPWriteWithALostCursorReachesNoNamesake` in `internal/ops/backup/moves_test.go`.
 
 **Cost.** Some writes with lost cursors are rejected although their record is the right one: one that has been made again by hand, or any in a space where an id changed hands in the lost history. A lost cursor takes a binary search of the log.
-[A cursor with no time](cursor-with-no-time-reaches-a-namesake.md), such as a bare position, was mended later.
+[A cursor with no time](cursor-with-no-time-reaches-a-namesake.md), such as a bare position, has an entry of its own.
 
 **Review.** The test fails with the fix undone, and the first reproduction passes. No write was found that reaches a namesake. [Two ordinary writes were rejected](replayed-write-is-taken-for-a-namesakes.md), and [a rejected create outlived an erasure](edit-by-another-name-outlives-erasure.md). Both are fixed.

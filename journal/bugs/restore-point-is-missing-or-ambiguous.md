@@ -11,6 +11,6 @@
 **Fix.** None yet. Restore points were built for backups and then for [unsafe recoveries](create-after-a-recovery-changes-a-namesake.md), so `cluster abandon` before the first write closes the first case. A point at every start would close it too, but would turn every restart into the second case.
 The time of the author's cursor would settle both, as it does for HTTP. But only the log has the time at which a record came, and each replica trims its log when it likes, so a decision may not read it. The next step is to keep that time in the record.
 
-**Test.** `TestACreateThatIsSentAfterAStartOnAnOldDiskChangesNoEarlierRecordWithItsID`, `TestACreateMergesWithOneThatWasMadeBetweenTwoRestores` and `TestAnEditReachesARecordThatACreateFromAnEarlierLostHistoryHasRemade` in `internal/shard/space/known_test.go` are expected to fail. [A cursor with no time](cursor-with-no-time-reaches-a-namesake.md) and [a space that is being split](split-space-misses-a-restore-point.md) were two more cases, and are fixed.
+**Test.** `TestACreateThatIsSentAfterAStartOnAnOldDiskChangesNoEarlierRecordWithItsID`, `TestACreateMergesWithOneThatWasMadeBetweenTwoRestores` and `TestAnEditReachesARecordThatACreateFromAnEarlierLostHistoryHasRemade` in `internal/shard/space/known_test.go` are expected to fail. [A cursor with no time](cursor-with-no-time-reaches-a-namesake.md) and [a space that is being split](split-space-misses-a-restore-point.md) were two more cases, and have entries of their own.
 
 **Cost.** None.

@@ -34,10 +34,10 @@ var LostCursors = space.Read[CursorQuestion, []LostCursor]{
 		v := r.Space(q.Space)
 		for _, c := range q.Cursors {
 			// A bare position is taken to be from the first epoch.
-			isLost := cmp.Or(c.Epoch, r.Translator().Catalog().FirstEpoch()) != q.Epoch || c.Position > v.Head()
+			isEarlier := cmp.Or(c.Epoch, r.Translator().Catalog().FirstEpoch()) != q.Epoch
 			switch {
-			case isLost || replaced(v, c.Position, c.Time):
-				lost = append(lost, LostCursor{c, new(shared(v, c))})
+			case isEarlier || c.Position > v.Head() || replaced(v, c.Position, c.Time):
+				lost = append(lost, LostCursor{c, new(shared(v, c, isEarlier))})
 			case !q.OnlyCopy || c.Position > v.Floor():
 			case v.Reused() > c.Position:
 				lost = append(lost, LostCursor{c, new(c.Position)})
@@ -53,13 +53,14 @@ var LostCursors = space.Read[CursorQuestion, []LostCursor]{
 var CursorAt = define("cursor", func(s *scene) (*model.Cursor, *model.Problem) { return s.cursor(s.After), nil })
 
 // shared finds where the two histories part. Whatever has been logged since they did is later than the cursor.
-// It returns 0 if the cursor has no time, or is so old that the log cannot tell.
-func shared(v *space.View, c model.Cursor) uint64 {
-	floor, last := v.Floor(), min(c.Position, v.Head())
-	if c.Time == 0 || floor != 0 && last <= floor {
-		return 0
+// If the cursor has no time, or is older than the log, one from an earlier epoch is good only up to the space's first restore.
+func shared(v *space.View, c model.Cursor, isEarlier bool) uint64 {
+	floor, position := v.Floor(), min(c.Position, v.Head())
+	if c.Time != 0 && (floor == 0 || position > floor) {
+		position = floor + uint64(sort.Search(int(position-floor), func(i int) bool { return v.TimeAt(floor+1+uint64(i)) > c.Time }))
+	} else if isEarlier {
+		position = min(position, v.FirstRestorePoint())
 	}
-	position := floor + uint64(sort.Search(int(last-floor), func(i int) bool { return v.TimeAt(floor+1+uint64(i)) > c.Time }))
 	if c.Reused > position {
 		return 0
 	}

@@ -2,6 +2,7 @@ package space
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -186,4 +187,26 @@ func TestALateEditAddsAnItemInAVeryLargeSpace(t *testing.T) {
 	if len(refused) > 0 {
 		must.KnownBug(t, "the edit is rejected as %s", refused[0].Code)
 	}
+}
+
+// During a paced copy, an admin erases one record after another, each of which has the shard rewrite a part of its history (P14).
+func TestEditsHaveATurnDuringAPacedCopyThoughErasuresGoOn(t *testing.T) {
+	const records, sentPerErasure = 20, 16 << 10
+	y := startYard(t, "j")
+	for i := range records {
+		y.gets("", office, crew, y.edit(crew, op("create", "inspections", fmt.Sprint(i), map[string]any{"notes": noise(uint64(i), 20_000)})))
+	}
+	y.foldAll()
+	snapshot := must.Get(y.Snapshot()).(*transfer)
+	defer snapshot.Close()
+	link := &pace{Writer: io.Discard, changed: &y.changed}
+	link.allowed.Store(y.changed.Load())
+	snapshot.pace.Store(link)
+	for i := range records / 2 {
+		y.eraseInRounds(y.inspection(fmt.Sprint(i)))
+		if must.Get(link.Write(make([]byte, sentPerErasure))); !snapshot.IsOutpaced() {
+			return
+		}
+	}
+	must.KnownBug(t, "edits are held back all the time, although none has been made")
 }

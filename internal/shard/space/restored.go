@@ -35,6 +35,16 @@ func (all *restores) before(position, head uint64) uint64 {
 	return 0
 }
 
+// FirstRestorePoint returns where the log ended at the first restore that the space remembers, or 0.
+func (v *View) FirstRestorePoint() uint64 {
+	if all := v.readRestores(v.reader); len(all.points) > 0 {
+		return all.points[0]
+	} else if all.atHead {
+		return v.head
+	}
+	return 0
+}
+
 // mayBeRestored reports whether the space may have lost a history. One that was not in the backup has no restore point.
 func (s *state) mayBeRestored() bool {
 	return s.machine.imported.backup != "" || s.restores.atHead || len(s.restores.points) > 0
