@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -57,6 +58,58 @@ func TestAPendingChangeShowsWhereItsItemHasGone(t *testing.T) {
 	r.sync(r.ana)
 	if got := fmt.Sprint(anas.List("parts")); got != want {
 		t.Errorf("the parts end as %s, want %s", got, want)
+	}
+}
+
+func TestAnOldAppShowsAPendingChangeOnItsOwnItem(t *testing.T) {
+	moveAndChange := func(offices *client.Space) {
+		must.Get(offices.Update("parts", "seal", fields{"job": "b"}))
+		must.Get(offices.Update("parts", "seal", fields{"qty": 3}))
+	}
+	replace := func(offices *client.Space) {
+		must.Get(offices.Delete("parts", "seal"))
+		must.Get(offices.Create("parts", "other", fields{"job": "b", "sku": "seal", "qty": 70}))
+		must.Get(offices.Update("parts", "belt", fields{"job": "b"}))
+	}
+	for name, c := range map[string]struct {
+		members, key string
+		meanwhile    func(*client.Space)
+		want         string
+	}{
+		"moved and changed, with a key":       {"", ", key: sku", moveAndChange, "[a 5 belt b 2 seal]"},
+		"moved and changed, with no key":      {"", "", moveAndChange, "[a 5 belt b 2 seal]"},
+		"moved and changed, with a chosen id": {"id: string, ", "", moveAndChange, "[a 5 belt b 2 seal]"},
+		"removed, while another has its key":  {"", ", key: sku", replace, "[a 2 seal b 70 seal b 5 belt]"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r, _, offices, open := startWorkshop(t, c.members+"sku: string, qty: int", c.key)
+			must.Get(offices.Create("parts", "seal", fields{"job": "a", "sku": "seal", "qty": 1}))
+			must.Get(offices.Create("parts", "belt", fields{"job": "a", "sku": "belt", "qty": 5}))
+			var anas *client.Space
+			r.ana, anas = open(1)
+			r.sync(r.office, r.ana)
+			defer r.block(southCrew)()
+			parts := anas.List(inspections)[0]["parts"].([]any)
+			seal := maps.Clone(parts[0].(map[string]any))
+			seal["qty"] = 2
+			must.Get(anas.Update(inspections, "a", fields{"parts": []any{seal, parts[1]}}))
+			c.meanwhile(offices)
+			r.sync(r.office)
+			r.ana.Connect()
+			for changed := r.ana.Changed(); anas.Cursor() < offices.Cursor(); changed = r.ana.Changed() {
+				<-changed
+			}
+			var shown []any
+			for _, job := range anas.List(inspections) {
+				parts, _ := job["parts"].([]any)
+				for _, part := range parts {
+					shown = append(shown, job["id"], part.(map[string]any)["qty"], part.(map[string]any)["sku"])
+				}
+			}
+			if got := fmt.Sprint(shown); got != c.want {
+				t.Errorf("while the change waits, the parts are %s, want %s", got, c.want)
+			}
+		})
 	}
 }
 

@@ -186,7 +186,7 @@ func (o *overlay) apply(e *Edit) {
 		if from.Seen = e.seen; e.entry.Saw != nil {
 			from.Seen = e.seenOf(o.Under.Record(op.Table, op.ID))
 		}
-		op = o.Top.Translator().FollowItems(op, &from, o.Under.Record(op.Table, op.ID), o, func(moved *lens.Op) {
+		op = o.Top.Translator().FollowItems(op, &from, o.Under, o, func(moved *lens.Op) {
 			informed := from
 			informed.Seen = from.Position
 			o.Top.Put(moved.Table, moved.ID, o.Record(moved.Table, moved.ID).Clone())

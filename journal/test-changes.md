@@ -1007,3 +1007,8 @@ The vector "clearing keeps what the other added" in `spec/vectors/lenses/merging
 ## The core may take 143,000 bytes
 
 The limit in `js/client/test/package.test.ts` was 142,000. The core measures 142,143 bytes with [the rule for spaces in a merge](bugs/retried-text-gains-a-space.md), so this is the next 1,000.
+
+## The size guard after the fixes to `keep`
+
+The SDK's core may now take 144,000 bytes, since [the fixes to `keep`](bugs/keep-removes-an-item-with-no-key.md) took it past 143,000. Only the limit has changed.
+The expected failures in `lab/bugs` that those fixes closed are now ordinary tests in `js/client/test/items.test.ts`.

@@ -9,6 +9,6 @@
 
 **Test.** In `js/client/test/items.test.ts`, the tests that end with "with that id". In Go, `TestAPendingChangeDoesNotShowOnAnotherItemWithItsID`.
 
-**Cost.** Such an item is [not recognised](moved-item-is-not-recognised.md) if it has been changed as well as moved. Two items with the same id and the same content can still be confused. The limit on the size of the SDK's core rises to 142,000 bytes.
+**Cost.** Until a later fix, such an item was [not recognised](moved-item-is-not-recognised.md) if it had been changed as well as moved. Two items with the same id and the same content can still be confused. The limit on the size of the SDK's core rises to 142,000 bytes.
 
-**Review.** A second reader tried `keep("lost")` at both versions, with a third order's line "1" moved to the same order, and that was spared. A line that had left the contested order before its id was used again [is still taken](keep-takes-an-item-whose-id-was-reused.md). Pending changes and the Go client were not tried.
+**Review.** A second reader tried `keep("lost")` at both versions, with a third order's line "1" moved to the same order, and that was spared. A line that had left the contested order before its id was used again [was still taken](keep-takes-an-item-whose-id-was-reused.md), which is now fixed. Pending changes and the Go client were not tried.

@@ -10,7 +10,7 @@ And if the winner had no base, every difference between the two sides counted, e
 A winner with no base gets one in its conflicts, which tells the items that it has changed. A small base now goes to all of a write's conflicts, and not only the last two. Go has the same rule, for the `set` that HTTP and the console show.
 
 **Test.** In `js/client/test/items.test.ts`, the tests "to keep the side that …", and the random "to keep a side changes only lines that two people wrote".
-In 560 longer random histories, with 847 calls of `keep`, no item was copied and no bystander's item changed. Items with no key [can still be copied](moved-item-is-not-recognised.md).
+In 560 longer random histories, with 847 calls of `keep`, no item was copied and no bystander's item changed. Items with no key [could still be copied](moved-item-is-not-recognised.md), until a later fix.
 
 **Cost.** A conflict may hold up to 256 bytes more. An overwrite of an extracted array with no base reads that array once more. To keep the side that lost to such an overwrite now leaves the items that the winner added.
 With the two other fixes to moved items, the SDK's core grows by about 3 KB.

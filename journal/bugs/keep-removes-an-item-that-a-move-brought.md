@@ -6,8 +6,9 @@ He rightly gets a conflict over the saw. He gets a second one over job a, althou
 **Cause.** Her move arrives with Bo's state, so her next write to job a clashes with her own cell. The clash is blamed on the only write to that job which she had not seen, which is the one to the drill.
 That write is from before the move, so its array lacks the saw, and `keep` takes this for a removal.
 
-**Fix.** None yet.
+**Fix.** `keep` now also reads the array as the winner met it. An item that was there and that the loser's array lacks was not removed by the loser, and a field that stood as the winner saw it was not fought over.
+That also stops `keep("lost")` from undoing the winner's own earlier edits. The needless conflict is still reported, and to keep either side of it changes nothing.
 
-**Test.** The second test in `lab/bugs/change-after-a-move-overwrites.test.js` is expected to fail.
+**Test.** In `js/client/test/items.test.ts`, "to keep the changes that lost to a mover leaves the item that was moved" and "to keep the lost side leaves what the winner's earlier edits have done".
 
 **Cost.** None.

@@ -4,9 +4,13 @@
 
 **Cause.** `keepingItems` in `js/client/src/lens/keep.ts` compares the sides by the ids of their rows, and the old app's side has none of its own. Its changed bun is not matched with the winner's, so that side seems to have removed it. With `keepingItems` switched off, the test passes.
 Over HTTP, the lost side's `set` lacks the bun too.
+Until a newer app writes, the id of such an item comes from its content, so the array that both sides were read over had the bun twice.
 
-**Fix.** None yet. It was found too late for an attempt.
+**Fix.** The sides now get the ids that they had in the merge, in Go and in TypeScript ([lenses.md](../../spec/lenses.md), section 7.1). The array that they are read over has each item once, and a value takes its ids from its own base.
+A random test then found a second way in which `keep` changed the wrong item. The server follows an old app's change to a removed or moved item by a write with no base, and every difference from a stale loser counted as fought over. Such a write now has the array that it replaced as its base, in its conflicts.
+If the merge has paired two items that are mostly unlike, or the item may be in its array under another id, `keep` throws `invalid` and leaves the conflict.
 
-**Test.** The first test in `lab/bugs/keep-removes-an-item.test.js` is expected to fail.
+**Test.** In `js/client/test/items.test.ts`, the tests with "no key" in their names. `js/client/test/keeping.test.ts` compares `keep` with a model in random histories, and each side's `set` with the server's.
 
-**Cost.** None.
+**Cost.** A conflict with such a write holds the one item that the write removed or changed. If that is more than 256 bytes larger than the rest of the array, it is left out and the sides are compared as before.
+With the other fixes to `keep`, the limit on the size of the SDK's core rises to 144,000 bytes.

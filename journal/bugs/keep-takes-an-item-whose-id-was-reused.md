@@ -5,8 +5,12 @@ A colleague removed the egg unseen, and moved another line to b. `keep("lost")` 
 
 **Cause.** The bun's id in b is `1@a`. `findItem` in `js/client/src/view/moved-items.ts` accepts an id of that form without comparing the content, as it does for a plain id. With the comparison of sides item by item switched off, the test passes.
 
-**Fix.** None yet. It was found too late for an attempt.
+**Fix.** Each write to an array leaves a note of the items that it has added or removed, and the search now reads those. An item that was in another record before the conflict is never taken, whatever its id.
+One that has come since is taken if a new app made its id, if it equals a side of the conflict, or if the edit that brought it also wrote the conflict's record and it is much like a side. Otherwise `keep` throws `invalid`, and leaves the conflict.
+It does the same if the item that has the id in the conflict's own record may be a successor. The same fault showed with a key that had been used again, and is fixed with it.
+And `keep("won")` on a move removed the item altogether if that had since been moved back. It now throws.
 
-**Test.** The second test in `lab/bugs/keep-removes-an-item.test.js` is expected to fail.
+**Test.** In `js/client/test/items.test.ts`, the tests that end with "had its number before" and "had its key before", and the two that expect `keep` to throw. The random test is `js/client/test/keeping.test.ts`.
 
-**Cost.** None.
+**Cost.** `keep` refuses some conflicts that it used to settle rightly, such as one whose item an old app made, and which has since been moved twice and changed. In the random test, whose histories are made to be hard,
+it refuses about 1 in 70, and 1 in 20 where old apps use ids again. The app can then change the item itself, and dismiss the conflict.

@@ -7,10 +7,16 @@ And an item whose id an app chose is [found only while its content is unchanged]
 
 **Cause.** Only the server knows where items have gone. A device looks for an item by its id, and an old app's write has none. The id of an item with no key comes from its content, so the two sides of a conflict may give it different ones.
 
-**Fix.** None yet. We built a search by key or content, which finds the item if one edit is known to have written both arrays. A later write to either replaces that evidence. Without it, a line that was removed would be taken for another order's line with the same key, and the change would show on that.
-To ask for the same content too would lose every item that was changed as it moved.
-To be sure, a device needs the server's notes of moves, which is a change of protocol.
+**Fix.** None yet for two cases, which are below. The four above are fixed, in the SDK and in the Go client. The search now goes by [the notes that each write to an array leaves](keep-takes-an-item-whose-id-was-reused.md), which outlast later writes.
+They tell when an item came to its record, and whether that edit also took something from the other. An item with no key is also known by the id that its mover saw.
+A waiting change to such an item was taken for its removal if the item had moved, which is fixed too.
 
-**Test.** The tests in `lab/bugs/moved-item-is-not-recognised.test.js` are expected to fail.
+Two cases are left. If an item is removed after a conflict, an old app adds a like one with its key, and that is moved, `keep` changes the newcomer. Each of these writes ends the note of the last, so the device holds just what it would after a change and a move.
+To refuse whenever a moved item differs from both sides would refuse that ordinary history too.
+And an old app's waiting change shows an item twice if that has no key, has been changed as well as moved, and its record has gained or lost another item meanwhile. Likewise if an app chose its id, and it has changed too much or an old app has since written either record.
+A guess could then show the change on another item. To be sure in either case, a device needs the server's notes of moves, which is a change of protocol.
 
-**Cost.** None.
+**Test.** In `js/client/test/items.test.ts`, the tests that start with "an old app", and the random `js/client/test/keeping.test.ts`. In Go, `TestAnOldAppShowsAPendingChangeOnItsOwnItem`.
+The tests in `lab/bugs/moved-item-is-not-recognised.test.js` show the two cases that are left, and are expected to fail.
+
+**Cost.** The search reads each record that has been written since twice, with ids and without.

@@ -14,4 +14,4 @@ An old app [may still fail to find the item](moved-item-is-not-recognised.md).
 **Cost.** While such an edit waits, the device reads the table's records again after each change to the space.
 
 **Review.** We compared what the SDK shows with what the server then makes of it, for changes and removals at both versions, when another record has a namesake of a removed item. The change could show on the namesake, and a removal could hide it.
-That is [fixed for chosen ids](keep-changes-an-item-with-the-same-id.md), and [open for an old app's keys](moved-item-is-not-recognised.md). The first fault needed only one move, so the fix stays. In 20 random histories no pending change vanished, and one showed an item twice, as is known. `make promises-clashes-3 SEED=9950` found nothing wrong with items, but [failed on sums](addition-is-taken-for-an-undo.md).
+That is [fixed for chosen ids](keep-changes-an-item-with-the-same-id.md), and since then [for an old app's keys](moved-item-is-not-recognised.md). The first fault needed only one move, so the fix stays. In 20 random histories no pending change vanished, and one showed an item twice, as is known. `make promises-clashes-3 SEED=9950` found nothing wrong with items, but [failed on sums](addition-is-taken-for-an-undo.md).

@@ -18,7 +18,7 @@ async function start() {
   await ana.off().s.tools.update(saw, { job_id: "a" });
   await bo.s.jobs.update("b", ({ tools }) => void (tools[0].state = "blunt"));
   await bo.sync();
-  return { w, ana, bo, saw };
+  return { w, ana, bo };
 }
 
 knownBug("an old app's change to an item that its device has moved is a conflict", async () => {
@@ -28,16 +28,4 @@ knownBug("an old app's change to an item that its device has moved is a conflict
   await w.settle();
   const listed = show(await w.conflicts(1));
   assert.ok(listed.includes("blunt") && bo.db.conflicts.length > 0, `the conflicts are ${listed}`);
-});
-
-knownBug("to keep the changes that lost to a mover leaves the item that was moved", async () => {
-  const { w, ana, bo, saw } = await start();
-  await bo.s.jobs.update("a", ({ tools }) => void (tools[0].state = "worn"));
-  await bo.sync();
-  await ana.s.tools.update(saw, { state: "lost" });
-  await w.settle();
-  for (const conflict of bo.db.conflicts) await conflict.keep("lost");
-  await w.settle();
-  const tools = (await w.list(2, "tools")).map(({ name, state }) => `${state} ${name}`).sort();
-  assert.deepEqual(tools, ["blunt saw", "worn drill"], `the tools are ${show(tools)}`);
 });

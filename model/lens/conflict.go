@@ -350,24 +350,41 @@ func (w *write) nameItems(cells []Cell, overwrites []Conflict) {
 	showsRows := func(sh *shape) bool {
 		return sh.Source != nil && sh.Source.Kind == schema.Items && sh.Fields[0].Slot == w.slot.id
 	}
-	if hasBase || w.cell.contested() || !w.slot.def.Type.Keyed || !slices.ContainsFunc(w.shapesOf(w.from.Version, w.slot.def.Table), showsRows) {
+	givesIDs := func(h *hop) bool { return h.to[0].def.Type.Keyed && h.version() <= w.horizon() }
+	var base any
+	limit := smallValueBytes
+	switch {
+	case hasBase || w.cell.contested():
+		return
+	case w.slot.def.Type.Keyed && slices.ContainsFunc(w.shapesOf(w.from.Version, w.slot.def.Table), showsRows):
+		base = stubbed(w.stateOf(w.slot, cells).value, w.cell.Value.Decode())
+	// A device's update has a base, unless a server has taken that away to follow an item.
+	case !w.slot.def.Type.Keyed && w.slot.def.Type.Kind == schema.Array && w.op.Kind == Update && w.from.Launch > 0 && slices.ContainsFunc(w.slot.route, givesIDs):
+		base, limit = w.stateOf(w.slot, cells).value, limit+len(w.cell.Value)
+	default:
 		return
 	}
-	ours, base := map[any]any{}, []any{}
-	for _, item := range keyed(w.cell.Value.Decode()) {
-		ours[item["id"]] = item
-	}
-	for _, item := range keyed(w.stateOf(w.slot, cells).value) {
-		if !same(item, ours[item["id"]]) {
-			item = map[string]any{"id": item["id"]}
-		}
-		base = append(base, item)
-	}
-	if diff := value.MakeDiff(encodeArray(base), w.cell.Value); len(diff) <= smallValueBytes {
+	raw, _ := value.Encode(base) // it came from a fold
+	if diff := value.MakeDiff(raw, w.cell.Value); len(diff) <= limit {
 		for i := range overwrites {
 			overwrites[i].Won.Base = diff
 		}
 	}
+}
+
+// stubbed returns an array's items, of which each that a later array changes or lacks has only its id.
+func stubbed(array, later any) []any {
+	ours, items := map[any]any{}, []any{}
+	for _, item := range keyed(later) {
+		ours[item["id"]] = item
+	}
+	for _, item := range keyed(array) {
+		if !same(item, ours[item["id"]]) {
+			item = map[string]any{"id": item["id"]}
+		}
+		items = append(items, item)
+	}
+	return items
 }
 
 // mark notes in c, a copy of lost, that the write with this stamp has been overwritten.

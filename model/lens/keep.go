@@ -159,15 +159,32 @@ func (t *Translator) keepingItems(cells []Cell, c *Conflict, side *Cell) (_ []Se
 	return []Set{{Slot: s.id, Value: kept.encode()}}, true
 }
 
-// withAllItems returns some cells followed by an array of every item that they or a conflict know by its id. An array without
-// ids takes them from the one that it is written over.
+// withAllItems returns some cells followed by an array of every item that a conflict knows, each once. An array without ids
+// takes them from the one that it is written over, and so gets those that it had in the merge.
 func (t *Translator) withAllItems(cells []Cell, c *Conflict, rows *slot) []Cell {
-	sources, known := [][]Cell{c.Before, cells}, &itemSet{byID: map[string]any{}}
-	for _, cell := range [...]*Cell{&c.Lost, &c.Won} {
-		if t.slot(cell.Slot).def.Type.Keyed {
+	hasIDs := func(cell Cell) bool { return t.slot(cell.Slot) != nil && t.slot(cell.Slot).def.Type.Keyed }
+	var sources [][]Cell
+	for _, cell := range [...]*Cell{baseCell(c.losersCell()), &c.Won, baseCell(&c.Won), &c.Lost} {
+		if cell != nil && hasIDs(*cell) {
 			sources = append(sources, t.rewritten(cells, cell))
 		}
 	}
+	before := c.Before
+	if len(before) == 0 {
+		before = cells
+	}
+	// Until a newer app writes, or two writes merge, an item's id changes with its content. The merge went by the winner's.
+	if len(sources) == 0 || slices.ContainsFunc(before, func(cell Cell) bool { return hasIDs(cell) || cell.contested() }) {
+		// The writes that have merged since the loser's may have removed some of its items.
+		var removed [][]Cell
+		for _, cell := range c.Before {
+			if cell.Position > c.Lost.Position && cell.Base != "" && hasIDs(cell) {
+				removed = append(removed, t.rewritten(nil, baseCell(&cell)))
+			}
+		}
+		sources = slices.Concat([][]Cell{before}, removed, sources, [][]Cell{c.Before})
+	}
+	known := &itemSet{byID: map[string]any{}}
 	for _, source := range sources {
 		if items := t.itemsIn(c.ID, source, rows, rows); items != nil {
 			for _, id := range items.ids {
@@ -175,35 +192,69 @@ func (t *Translator) withAllItems(cells []Cell, c *Conflict, rows *slot) []Cell 
 			}
 		}
 	}
-	return t.rewritten(cells, &Cell{Set: Set{Slot: rows.id, Value: known.encode()}})
+	return t.withItems(cells, rows, known)
+}
+
+func (t *Translator) withItems(cells []Cell, rows *slot, items *itemSet) []Cell {
+	return t.rewritten(cells, &Cell{Set: Set{Slot: rows.id, Value: items.encode()}})
+}
+
+// losersCell returns the loser's cell as the record had it, or nil. Unless that had itself to merge, its value is what the array then was.
+func (c *Conflict) losersCell() *Cell {
+	isLoser := func(b Cell) bool { return b.Position == c.Lost.Position && b.Slot == c.Lost.Slot && !b.tracked() }
+	if i := slices.IndexFunc(c.Before, isLoser); i >= 0 {
+		return &c.Before[i]
+	}
+	return nil
+}
+
+// baseCell returns a cell whose value is another's base, or nil if there is none.
+func baseCell(c *Cell) *Cell {
+	if c == nil || c.Base == "" {
+		return nil
+	}
+	return &Cell{Set: Set{Slot: c.Slot, Value: c.Base.Apply(c.Value)}}
 }
 
 // An itemFight has the two sides of an overwrite of an array, and the bases of the winner and the loser if they are known.
 type itemFight struct {
 	lost, won, base, losersBase *itemSet
+	// met is the array as the winner met it, if other writes had merged with the loser's.
+	met *itemSet
+	// isExact says that a server has made the winning write, and that lost is the very array which this replaced.
+	isExact bool
 	// takesAway says that a server has made the winning write, with no base, only to take an item away.
 	takesAway bool
 }
 
 // fightIn returns a conflict's arrays as s would show them after some cells, or nil if a lens fails on either side.
 func (t *Translator) fightIn(ground []Cell, c *Conflict, s, rows *slot) *itemFight {
-	baseOf := func(cell *Cell, cells []Cell) *itemSet {
-		if cell.Base == "" {
+	read := func(cell *Cell, cells []Cell, s *slot) *itemSet {
+		if cell == nil {
 			return nil
 		}
-		return t.itemsIn(c.ID, t.rewritten(cells, &Cell{Set: Set{Slot: cell.Slot, Value: cell.Base.Apply(cell.Value)}}), s, rows)
+		return t.itemsIn(c.ID, t.rewritten(cells, cell), s, rows)
 	}
-	f := &itemFight{lost: t.itemsIn(c.ID, t.rewritten(ground, &c.Lost), s, rows), won: t.itemsIn(c.ID, t.rewritten(ground, &c.Won), s, rows), base: baseOf(&c.Won, ground)}
-	if f.lost == nil || f.won == nil {
+	// As in the merge, a write's value takes its ids from its base alone.
+	sides := func(cell, base *Cell) (_, _ *itemSet) {
+		over := ground
+		if seen := read(base, ground, rows); seen != nil {
+			over = t.withItems(ground, rows, seen)
+		}
+		return read(cell, over, s), read(base, ground, s)
+	}
+	f := new(itemFight)
+	f.lost, f.losersBase = sides(&c.Lost, baseCell(c.losersCell()))
+	if f.won, f.base = sides(&c.Won, baseCell(&c.Won)); f.lost == nil || f.won == nil {
 		return nil
+	} else if f.base != nil && !c.Won.contested() && !t.slot(c.Won.Slot).def.Type.Keyed {
+		return &itemFight{lost: f.base, won: f.won, isExact: true}
 	}
-	// Unless the loser's write had itself to merge, its value is what the array then was.
-	isLoser := func(b Cell) bool { return b.Position == c.Lost.Position && b.Slot == c.Lost.Slot && !b.tracked() }
-	if i := slices.IndexFunc(c.Before, isLoser); i >= 0 {
-		f.losersBase = baseOf(&c.Before[i], ground)
+	if slices.ContainsFunc(c.Before, func(b Cell) bool { return b.contested() && b.Position > c.Lost.Position }) {
+		f.met = t.itemsIn(c.ID, c.Before, s, rows)
 	}
 	// To remove an item is to overwrite all that it has in fields which the remover cannot see.
-	if visible := baseOf(&c.Won, nil); s == rows && f.base != nil && visible != nil && len(visible.ids) == len(f.base.ids) {
+	if visible := read(baseCell(&c.Won), nil, s); s == rows && f.base != nil && visible != nil && len(visible.ids) == len(f.base.ids) {
 		for i, id := range f.base.ids {
 			if f.won.get(id) == nil {
 				f.base.put(id, withID(visible.get(visible.ids[i]), rawID(f.base.get(id))))
@@ -222,6 +273,12 @@ func (f *itemFight) outcomes(id string) (lost, won any) {
 	} else if was != nil && saw != nil && lost != nil {
 		lost = changedItem(saw, was, lost)
 	}
+	// The loser's array lacks what has merged since, such as the winner's own earlier changes. Those were not the loser's doing.
+	if stood := f.met.get(id); f.met != nil && (stood != nil && lost == nil || stood == nil && was == nil) {
+		return nil, nil
+	} else if stood != nil && was != nil && lost != nil {
+		lost = whereChanged(was, stood, lost)
+	}
 	if f.base != nil && (same(was, lost) || same(was, won)) || f.takesAway && won != nil {
 		return nil, nil
 	} else if was != nil && lost != nil && won != nil {
@@ -232,9 +289,12 @@ func (f *itemFight) outcomes(id string) (lost, won any) {
 
 // settle makes one side stand in the present items. whole is the same fight in a slot that has ids.
 func (f *itemFight) settle(kept *itemSet, whole *itemFight, keepsWinner bool) {
-	ids, side := slices.Clip(f.lost.ids), f.lost
-	if f.base != nil {
-		ids = append(ids, slices.DeleteFunc(slices.Clone(f.base.ids), func(id string) bool { return f.lost.get(id) != nil })...)
+	ids, side, others := slices.Clip(f.lost.ids), f.lost, f.base
+	if f.isExact {
+		others = f.won
+	}
+	if others != nil {
+		ids = append(ids, slices.DeleteFunc(slices.Clone(others.ids), func(id string) bool { return f.lost.get(id) != nil })...)
 	}
 	for _, id := range ids {
 		to, from := f.lost.get(id), f.won.get(id)
@@ -258,6 +318,31 @@ func (f *itemFight) settle(kept *itemSet, whole *itemFight, keepsWinner bool) {
 			kept.ids, kept.byID[id] = slices.Insert(kept.ids, min(slices.Index(side.ids, id), len(kept.ids)), id), to
 		}
 	}
+}
+
+// whereChanged returns an item with the fields of ours in which stood differs from it.
+func whereChanged(was, stood, ours any) any {
+	former, isObject := was.(map[string]any)
+	own, isObjectToo := ours.(map[string]any)
+	if !isObject || !isObjectToo {
+		if same(was, stood) {
+			return was
+		}
+		return ours
+	}
+	met, _ := stood.(map[string]any)
+	item := map[string]any{}
+	for _, fields := range [...]map[string]any{former, own} {
+		for name := range fields {
+			if item[name] = own[name]; same(former[name], met[name]) {
+				item[name] = former[name]
+			}
+			if item[name] == nil {
+				delete(item, name)
+			}
+		}
+	}
+	return item
 }
 
 // rawID returns the id that an item has in its array, or "".

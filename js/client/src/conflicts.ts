@@ -18,9 +18,7 @@ import {
   MAX_OPS,
   MAX_SLOTS,
   RESTORE,
-  rewrite,
   UPDATE,
-  type Absent,
   type Conflict as Found,
   type Op,
   type Stamp,
@@ -45,7 +43,7 @@ import { changedCopy, type Transaction } from "./store/rows.js";
 import type { Store } from "./store/store.js";
 import type { Conflict, Edit } from "./types.js";
 import { describe } from "./view/describe.js";
-import { changeFound, findItem } from "./view/moved-items.js";
+import { locator } from "./view/moved-items.js";
 import { nameOfWrite } from "./view/sight.js";
 import type { Views } from "./view/views.js";
 
@@ -274,24 +272,14 @@ export class Conflicts {
     const ops: Op[] = [];
     const holders = {
       ids: () => view.ids(table),
+      stored: (holder: string) => view.storedRecord(table, holder).cells,
       cells(holder: string) {
         const { deleted, cells } = view.record(table, holder);
-        return deleted
-          ? []
-          : rewrite(reader, cells, ...ops.flatMap((op) => (op.id === holder ? op.sets : [])));
+        return deleted ? [] : cells;
       },
     };
-    // An item that has moved is changed where it is. It comes back only if to have lost it was to lose the conflict.
-    const absent: Absent = (item, slot, from, to) => {
-      if (ops[0]?.sets[0].slot !== slot) ops.length = 0; // it has begun again, in a slot that has ids
-      const missing = { record: id, slot, id: item, since: lost.position - 1, copies: [from, to] };
-      const place = shownIn && findItem(reader, holders, missing);
-      if (!place) return !from;
-      if (!from && side === "won") return false;
-      ops.push(changeFound(place, table, slot, from ?? null, from && to));
-      return !from && place.items[place.index];
-    };
-    const sets = keeping(reader, cells, found, side, absent).map(({ slot, value }) => {
+    const locate = shownIn ? locator(reader, found, side, holders, ops) : undefined;
+    const sets = keeping(reader, cells, found, side, locate).map(({ slot, value }) => {
       return { slot, value, base: makeDiff(reader.slotValue(slot, cells), value) };
     });
     if (sets[0]) ops.push({ kind: UPDATE, table, id, sets });

@@ -41,9 +41,10 @@ class Clerk {
       .join(", ");
   }
 
-  add(sku: string, qty = 1) {
+  add(sku: string, qty = 1, id?: string) {
     if (this.db.version > 1) return this.space.lines.create({ order: "a", sku, qty });
-    return this.space.orders.update("a", (order) => void order.lines.push({ sku, qty }));
+    const line = { sku, qty, ...(id && { id }) };
+    return this.space.orders.update("a", (order) => void order.lines.push(line));
   }
 
   /** With no change, it removes the line. */
@@ -69,12 +70,12 @@ async function sync(...clerks: Clerk[]) {
 }
 
 /** Starts a node with a bun in the first of three orders, and a clerk of each version, who is offline. */
-const shop = (...versions: number[]) => openShop(false, versions);
+const shop = (...versions: number[]) => openShop("key", versions);
 
-/** If lines are numbered, an old app gives those of each order the ids "1", "2" and so on. */
-async function openShop(isNumbered: boolean, versions: number[]) {
-  const dir = scratchDir();
-  const [id, key] = isNumbered ? ["id: string, ", ""] : ["", ", key: sku"];
+/** Lines are told apart by their sku, by nothing, or by the ids "1", "2" and so on that an old app gives those of each order. */
+async function openShop(by: "key" | "nothing" | "number", versions: number[]) {
+  const [dir, isNumbered] = [scratchDir(), by === "number"];
+  const [id, key] = [isNumbered ? "id: string, " : "", by === "key" ? ", key: sku" : ""];
   [
     `{create: orders, fields: {lines: {type: array, of: {${id}sku: string, qty: int}}}}`,
     `{extract: orders.lines, into: lines, parent: order${key}}`,
@@ -272,7 +273,7 @@ test.each([
 ])(
   "version %d keeps what lost to %j, and spares another record's item with that id",
   async (n, change, want) => {
-    const { clerks, keep } = await openShop(true, [n, 2]);
+    const { clerks, keep } = await openShop("number", [n, 2]);
     const [ana, bo] = clerks;
     await ana.change("bun", { qty: 2 });
     await bo.change("bun", change);
@@ -291,7 +292,7 @@ test.each([
 ])(
   "version %d keeps a side where an item with a chosen id has gone: %s",
   async (n, order, want) => {
-    const { clerks, keep } = await openShop(true, [n, 2]);
+    const { clerks, keep } = await openShop("number", [n, 2]);
     const [ana, bo] = clerks;
     await ana.change("bun", { qty: 2 });
     await bo.change("bun", { qty: 3 });
@@ -304,7 +305,7 @@ test.each([
 test.each([1, 2])(
   "version %d shows no pending change on another record's item with that id",
   async (n) => {
-    const { clerks, block } = await openShop(true, [n, 2]);
+    const { clerks, block } = await openShop("number", [n, 2]);
     const [ana, bo] = clerks;
     await block(ana);
     await ana.change("bun", { qty: 2 });
@@ -317,3 +318,177 @@ test.each([1, 2])(
     expect(ana.shown()).toBe("2 bun in a, 1 jam in b, 1 tea in b");
   },
 );
+
+test.each([
+  [1, { qty: 3 }, "2 bun in a, 1 tea in a"],
+  [2, { qty: 3 }, "2 bun in a, 1 tea in a"],
+  [2, { qty: 3, order: "b" }, "2 bun in a, 1 tea in a"],
+  [2, undefined, "2 bun in a, 1 tea in a"],
+])(
+  "an old app keeps its change to an item with no key, over version %d's %j",
+  async (n, change, want) => {
+    const { office, clerks, settle, keep } = await openShop("nothing", [1, n]);
+    const [ana, bo] = clerks;
+    await office.add("tea");
+    await sync(office);
+    await settle();
+    await ana.change("bun", { qty: 2 });
+    await bo.change("bun", change);
+    await sync(ana, bo);
+    expect(await keep(ana, "lost")).toBe(want);
+  },
+);
+
+test("to keep a removal over an old app's change to an item with no key changes no other", async () => {
+  const { office, clerks, settle, keep } = await openShop("nothing", [1, 1, 1]);
+  const [ana, bo, cy] = clerks;
+  await office.add("tea", 5);
+  await sync(office);
+  await settle();
+  await cy.add("egg");
+  await ana.add("jam");
+  await ana.change("bun");
+  await bo.change("tea", { qty: 6 });
+  await bo.change("bun", { qty: 2 });
+  await sync(cy, ana, bo);
+  expect(await keep(ana, "lost")).toBe("1 egg in a, 1 jam in a, 6 tea in a");
+});
+
+test("to keep the lost side leaves what the winner's earlier edits have done", async () => {
+  const { office, clerks, settle, keep } = await shop(2, 1);
+  const [ana, bo] = clerks;
+  await office.add("tea");
+  await sync(office);
+  await settle();
+  await ana.change("bun", { qty: 2 });
+  await bo.add("jam");
+  await bo.change("tea", { qty: 5 });
+  await bo.space.orders.update("a", ({ lines }) => lines.forEach((line: Line) => (line.qty = 7)));
+  await sync(ana, bo, ana);
+  while (ana.db.conflicts[0]) await keep(ana, "lost");
+  expect(ana.shown()).toBe("2 bun in a, 7 jam in a, 7 tea in a");
+});
+
+test("to keep the changes that lost to a mover leaves the item that was moved", async () => {
+  const { clerks, settle, keep } = await shop(2, 1);
+  const [ana, bo] = clerks;
+  await bo.space.orders.update("b", { lines: [{ sku: "tea", qty: 1 }] });
+  await settle();
+  await ana.change("tea", { order: "a" });
+  await ana.change("tea", { qty: 3 });
+  for (const sku of ["tea", "bun"]) await bo.change(sku, { qty: 2 });
+  await sync(bo, ana, bo);
+  while (bo.db.conflicts[0]) await keep(bo, "lost", 0);
+  expect(bo.shown()).toMatch(/^2 bun in a, 2 tea in [ab]$/);
+});
+
+test("to keep a change to a removed item spares one that had its number before", async () => {
+  const { clerks, settle, keep } = await openShop("number", [1, 2]);
+  const [ana, bo] = clerks;
+  await bo.change("bun", { order: "b" });
+  await settle();
+  await ana.add("egg", 1, "1");
+  await settle();
+  await ana.change("egg", { qty: 2 });
+  await bo.change("egg");
+  await bo.change("tea", { order: "b" });
+  await sync(ana, bo);
+  expect(await keep(ana, "lost")).toBe("1 bun in b, 2 egg in a, 1 jam in b, 1 tea in b");
+});
+
+test("to keep a change to a removed item spares one that had its key before", async () => {
+  const { clerks, settle, keep } = await shop(1, 2);
+  const [ana, bo] = clerks;
+  await bo.change("bun", { qty: 70, order: "b" });
+  await settle();
+  await ana.add("bun");
+  await settle();
+  const idIn = (order: string) => bo.space.lines.list({ where: { order } })[0].id;
+  await ana.space.orders.update("a", ({ lines }) => void (lines[0].qty = 2));
+  await bo.space.lines.delete(idIn("a"));
+  await bo.space.lines.update(idIn("b"), { qty: 71 });
+  await sync(ana, bo);
+  expect((await keep(ana, "lost")).split(", ").sort()).toEqual(["2 bun in a", "71 bun in b"]);
+});
+
+test("version 1 keeps a side over an item with a chosen id that has been changed and moved", async () => {
+  const { clerks, keep } = await openShop("number", [1, 2]);
+  const [ana, bo] = clerks;
+  await ana.change("bun", { qty: 2 });
+  await bo.change("bun", { qty: 3, order: "b" });
+  await sync(ana, bo);
+  expect(await keep(ana, "lost")).toBe("2 bun in a, 1 jam in b, 1 tea in a");
+});
+
+test.each(["a", "c"])(
+  "`keep` refuses to change a line in %s that has taken a removed one's number",
+  async (order) => {
+    const { office, clerks, settle } = await openShop("number", [1, 2]);
+    const [ana, bo] = clerks;
+    await ana.change("bun", { qty: 2 });
+    await bo.change("bun");
+    await settle();
+    await ana.add("egg", 1, "1");
+    await settle();
+    await bo.change("egg", { order });
+    await settle();
+    await expect(ana.db.conflicts[0].keep("lost")).rejects.toThrow(/cannot tell which item/);
+    await settle();
+    expect(office.shown()).toBe(`1 egg in ${order}, 1 jam in b, 1 tea in a`);
+    expect(ana.db.conflicts).toHaveLength(1);
+  },
+);
+
+test("to keep a move that has been taken back does not remove the item", async () => {
+  const { office, clerks, settle, keep } = await shop(2, 2);
+  const [ana, bo] = clerks;
+  await ana.change("bun", { qty: 2 });
+  await bo.change("bun", { qty: 3, order: "b" });
+  await sync(ana, bo);
+  await keep(ana, "lost");
+  await expect(bo.db.conflicts[0].keep("won")).rejects.toThrow(/cannot tell which item/);
+  await settle();
+  expect(office.shown()).toBe("2 bun in a");
+});
+
+/** Lets a clerk whose edits are held up hear of what another has done. */
+async function overhear(listener: Clerk, writer: Clerk) {
+  await writer.space.orders.create({ id: "after" });
+  await sync(writer);
+  listener.db.connect();
+  await new Promise((resolve) =>
+    listener.space.orders.watchOne("after", (it) => it && resolve(it)),
+  );
+}
+
+test.each(["key", "nothing", "number"] as const)(
+  "an old app shows its change once on an item that has been moved and then changed, and is known by %s",
+  async (by) => {
+    const { clerks, settle, block } = await openShop(by, [1, 2]);
+    const [ana, bo] = clerks;
+    await bo.add("egg", 4);
+    await settle();
+    await block(ana);
+    await ana.change("egg", { qty: 2 });
+    await bo.change("egg", { order: "b" });
+    await bo.change("egg", { qty: 3 });
+    await overhear(ana, bo);
+    expect(ana.lines().filter(({ sku }) => sku === "egg")).toEqual([
+      { sku: "egg", qty: 2, order: "b" },
+    ]);
+  },
+);
+
+test("an old app shows its change to a removed item on no other with that key", async () => {
+  const { clerks, settle, block } = await shop(1, 2);
+  const [ana, bo] = clerks;
+  await bo.add("tea");
+  await settle();
+  await block(ana);
+  await ana.change("bun", { qty: 2 });
+  await bo.change("bun");
+  await bo.space.lines.create({ order: "b", sku: "bun", qty: 70 });
+  await bo.change("tea", { order: "b" });
+  await overhear(ana, bo);
+  expect(ana.shown().split(", ").sort()).toEqual(["1 tea in b", "2 bun in a", "70 bun in b"]);
+});

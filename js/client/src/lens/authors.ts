@@ -26,12 +26,33 @@ export const isNote = (share: Share) => isPlain(share.pieces);
 const changesOf = ({ pieces }: Share) => (pieces as { changed: string[] }).changed;
 const split = (change: string) => change.match(/(\S*) ?(.*)/s)!.slice(1);
 
-/** Returns the items of an array by a hash of each one's key, or else of its id. The others have neither, or repeat a name. */
-function nameItems(array: Value, key = "") {
+/** Returns a hash of an item's key, or else of its id. It is empty if the item has neither. */
+export function itemName(item: Value, key = ""): string {
+  const by = isPlain(item) ? (at(item, key) ?? at(item, "id")) : null;
+  return by === null ? "" : (identify([[{ by }], "by"])[0].id as string);
+}
+
+/** A write by which an item may have come to an array or gone from it. One with no author stands for all up to its position. */
+export interface Coming extends Stamp {
+  /** It surely did that. */
+  named?: boolean;
+}
+
+/** Returns those that the cells of an array tell of, for the items with a name, or for any. Some writes leave no notes. */
+export function comings(cells: readonly Cell[], name?: string): Coming[] {
+  const notes = cells.flatMap(({ shares = [] }) => shares.filter(isNote));
+  if (!notes[0]) return cells.map((cell) => ({ ...stampOf(cell), author: "" }));
+  return notes.flatMap((note) => {
+    const named = changesOf(note).some((c) => c && (name ? c === name : !split(c)[1]));
+    return named || changesOf(note).includes(UNKNOWN) ? { ...note, named } : [];
+  });
+}
+
+/** Returns the items of an array by name. The others have none, or repeat one. */
+function nameItems(array: Value, key?: string) {
   const [items, others] = [new Map<string, Value>(), [] as Value[]];
   for (const item of Array.isArray(array) ? (array as Value[]) : []) {
-    const by = isPlain(item) ? (at(item, key) ?? at(item, "id")) : null;
-    const name = by === null ? "" : (identify([[{ by }], "by"])[0].id as string);
+    const name = itemName(item, key);
     if (!name || items.has(name)) others.push(item);
     else items.set(name, item);
   }

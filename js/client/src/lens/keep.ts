@@ -3,13 +3,14 @@
 // app's address again would put the old postcode back. So we work out the record with each side winning,
 // and make only the change from the one to the other.
 
-import { equal } from "../data.js";
+import { equal, isPlain } from "../data.js";
 import type { Slot, Value } from "./catalog.js";
 import { Changes } from "./changes.js";
 import { isDerived, keyed } from "./composite.js";
 import { makeCell, type Conflict } from "./conflict.js";
 import { applyDiff, makeDiff } from "./diff.js";
 import { fold } from "./fold.js";
+import { at } from "./itemwise.js";
 import { merging, type Rules } from "./merge.js";
 import { isRebased } from "./rebase.js";
 import { NOBODY, type Cell, type Fields, type SlotValue } from "./record.js";
@@ -25,11 +26,29 @@ type State = [value: Value, untranslated: boolean];
 /** An array's items by the ids of their rows, in order. */
 export type Items = Map<string, Value>;
 
+/** An item that was fought over. */
+interface Contested {
+  /** Of its row. */
+  id: string;
+  slot: Slot;
+  /** As the other side and this one would have it. A side that has removed it, or moved it away, has none. */
+  from?: Value;
+  to?: Value;
+  /** As both sides had seen it, if that is known. */
+  seen?: Value;
+  /** As the loser's write has it. */
+  written?: Value;
+  /** What now has its id in its array. */
+  present?: Value;
+  /** The items of that array which neither side has. */
+  newcomers: Items;
+}
+
 /**
- * Is given each item that was fought over and that its array no longer has, as the other side and this one would have it.
- * If the item is to come back, it returns `true`, or the item itself if that is to move here from another record.
+ * Is given each item that is to be changed or that its array no longer has, and may throw. If such an item is to
+ * come back, it returns `true`, or the item itself if that is to move here from another record.
  */
-export type Absent = (id: string, slot: Slot, from?: Value, to?: Value) => Value | undefined;
+export type Locate = (item: Contested) => Value | undefined;
 
 /**
  * Returns the write that makes one side of an overwrite stand in a record that has these cells, or
@@ -40,7 +59,7 @@ export function keeping(
   cells: Cells,
   c: Conflict,
   which: "lost" | "won",
-  absent: Absent = (_id, _slot, from) => !from,
+  locate: Locate = ({ from }) => !from,
 ): SlotValue[] {
   const { nodes } = rules;
   const [{ lost, won }, side] = [c, c[which]];
@@ -63,7 +82,7 @@ export function keeping(
   let after: Cells = rewritten(cells, side);
   const isInDoubt = isTracked(won) || isRebased(won);
   const items =
-    !isInDoubt && !lost.omitted && !won.omitted && keepingItems(rules, cells, c, side, absent);
+    !isInDoubt && !lost.omitted && !won.omitted && keepingItems(rules, cells, c, side, locate);
   if (items) return items;
   if (isInDoubt && !lost.omitted) {
     // The winner had seen the loser. To keep the lost side is to take back the winner's change, and no
@@ -128,18 +147,12 @@ export function itemsIn(
  * array, with whatever others had or had not added by then. So the sides are compared item by item, and only an item that
  * both have changed, in different ways, is written.
  */
-function keepingItems(rules: Translator, cells: Cells, c: Conflict, side: Cell, absent: Absent) {
-  const { lost, won, before = [] } = c;
+function keepingItems(rules: Translator, cells: Cells, c: Conflict, side: Cell, locate: Locate) {
+  const { lost, won } = c;
   const source = rules.rowsSlot(side.slot);
   if (!source || !rules.marks(lost.slot, source) || !rules.marks(won.slot, source)) return;
-  const hasIds = ({ slot }: Cell) => rules.nodes.get(slot)!.def.type.keyed;
-  const rows = [side, won, lost].find(hasIds)?.slot ?? source;
-  // An array without ids takes them from the one that it is written over, so that has every item which is known.
-  const sides = [lost, won].filter(hasIds).map((cell) => rewrite(rules, cells, cell));
-  const known = new Map(
-    [before, cells, ...sides].flatMap((all) => [...(itemsIn(rules, c.id, all, rows, rows) ?? [])]),
-  );
-  const ground = rewrite(rules, cells, { slot: rows, value: [...known.values()] });
+  const rows = [side, won, lost].find((cell) => hasIds(rules, cell))?.slot ?? source;
+  const ground = withAllItems(rules, cells, c, rows);
   const kept = (slot: Slot): SlotValue[] | undefined => {
     const [present, fight, whole] = [
       itemsIn(rules, c.id, cells, slot, rows),
@@ -148,27 +161,75 @@ function keepingItems(rules: Translator, cells: Cells, c: Conflict, side: Cell, 
     ];
     if (!present || !fight || !whole) return undefined;
     const items = [...present];
-    for (const id of new Set([...fight.lost.keys(), ...(fight.base?.keys() ?? [])])) {
+    const newcomers = new Map(items.filter(([id]) => !fight.lost.has(id) && !fight.won.has(id)));
+    const others = fight.isExact ? fight.won : fight.base;
+    for (const id of new Set([...fight.lost.keys(), ...(others?.keys() ?? [])])) {
       // What was lost to a removal may be in a field that this slot lacks.
       const both = [fight.lost.get(id), fight.won.get(id)];
       const [loses, wins] = both.every(Boolean) ? outcomes(fight, id) : both;
       if (equal(loses, wins) || (!(loses && wins) && !outcomes(whole, id).some(Boolean))) continue;
       const [from, to] = side === won ? [loses, wins] : [wins, loses];
-      const at = items.findIndex(([other]) => other === id);
+      const i = items.findIndex(([other]) => other === id);
       // If the item is back already, it may still lack the loser's change.
       const was = from ?? (side === lost && !isStub(whole.base?.get(id)) && fight.base?.get(id));
-      if (at >= 0 && !to) items.splice(at, 1);
-      else if (at >= 0 && was) items[at] = [id, new Changes(was, items[at][1], to!).value];
-      const back = at < 0 && to && absent(id, slot, from, to);
-      if (!back) continue;
+      const item = {
+        id,
+        slot,
+        from,
+        to,
+        seen: fight.base?.get(id),
+        written: both[0],
+        present: items[i]?.[1],
+        newcomers,
+      };
+      if (i >= 0) {
+        const value = to && (was ? new Changes(was, item.present, to).value : item.present);
+        if (!was || !equal(value, item.present)) locate(item);
+        items.splice(i, 1, ...(value ? [[id, value] as [string, Value]] : []));
+      }
+      const back = i < 0 && locate(item);
+      if (!back || !to) continue;
       if (back !== true && slot !== rows) return kept(rows);
       const place = [...(side === won ? fight.won : fight.lost).keys()].indexOf(id);
       const moved = was ? new Changes(was, back, to).value : back;
-      items.splice(place, 0, [id, back === true ? to : { ...(moved as Fields), id }]);
+      // It drops any mark that its id gained as it left.
+      const own = `${(back as Fields).id}`.startsWith(id) ? id : (back as Fields).id;
+      items.splice(place, 0, [id, back === true ? to : { ...(moved as Fields), id: own }]);
     }
     return equal(items, [...present]) ? [] : [{ slot, value: items.map(([, item]) => item) }];
   };
   return kept(side.slot);
+}
+
+const hasIds = (rules: Rules, { slot }: Cell) => rules.nodes.get(slot)?.def.type.keyed;
+
+const baseOf = (cell?: Cell) => cell?.base && { ...cell, value: applyDiff(cell.base, cell.value) };
+
+/** Returns the loser's cell as the record had it. Unless that had itself to merge, its value is what the array then was. */
+const losersCell = ({ before, lost }: Conflict) =>
+  before?.find((c) => c.position === lost.position && c.slot === lost.slot && !isTracked(c));
+
+/**
+ * Returns some cells followed by an array of every item that a conflict knows, each once. An array without ids takes them
+ * from the one that it is written over, and so gets those that it had in the merge.
+ */
+function withAllItems(rules: Rules, cells: Cells, c: Conflict, rows: Slot): Cells {
+  const { lost, won, before = cells } = c;
+  // Until a newer app writes, or two writes merge, an item's id changes with its content. The merge went by the winner's.
+  const idsLast = before.some((cell) => hasIds(rules, cell) || cell.contested);
+  const sides = [baseOf(losersCell(c)), won, baseOf(won), lost].flatMap((cell) =>
+    cell && hasIds(rules, cell) ? [rewrite(rules, cells, cell)] : [],
+  );
+  // The writes that have merged since the loser's may have removed some of its items.
+  const since = (c.before ?? []).filter((cell) => cell.position > lost.position && cell.base);
+  const removed = since.flatMap((cell) =>
+    hasIds(rules, cell) ? [rewrite(rules, [], baseOf(cell)!)] : [],
+  );
+  const sources = idsLast || !sides[0] ? [before, ...removed, ...sides, c.before ?? []] : sides;
+  const known = new Map(
+    sources.flatMap((all) => [...(itemsIn(rules, c.id, all, rows, rows) ?? [])]),
+  );
+  return rewrite(rules, cells, { slot: rows, value: [...known.values()] });
 }
 
 /** Reports whether there is no item, or only the id of one. */
@@ -180,24 +241,36 @@ interface Fight {
   won: Items;
   base?: Items;
   losersBase?: Items;
+  /** The array as the winner met it, if other writes had merged with the loser's. */
+  met?: Items;
+  /** A server has made the winning write, and `lost` is the very array that this replaced. */
+  isExact?: boolean;
   /** A server has made the winning write, with no base, only to take an item away. */
-  takesAway: boolean;
+  takesAway?: boolean;
 }
 
 /** Returns a conflict's arrays as a slot would show them after some cells. */
-function fightIn(rules: Rules, ground: Cells, c: Conflict, slot: Slot, rows: Slot) {
+function fightIn(
+  rules: Rules,
+  ground: Cells,
+  c: Conflict,
+  slot: Slot,
+  rows: Slot,
+): Fight | undefined {
   const read = (set?: SlotValue, cells = ground) =>
     set && itemsIn(rules, c.id, rewrite(rules, cells, set), slot, rows);
-  const baseOf = (cell?: Cell) =>
-    cell?.base && { ...cell, value: applyDiff(cell.base, cell.value) };
-  // Unless the loser's write had itself to merge, its value is what the array then was.
-  const written = c.before?.find(
-    (cell) => cell.position === c.lost.position && cell.slot === c.lost.slot && !isTracked(cell),
-  );
-  const [lost, won, base, losersBase] = [c.lost, c.won, baseOf(c.won), baseOf(written)].map((set) =>
-    read(set),
-  );
+  /** Returns a write's value and its base. As in the merge, a value takes its ids from its base alone. */
+  const sides = (cell: Cell, base?: Cell) => {
+    const seen = base && itemsIn(rules, c.id, rewrite(rules, ground, base), rows, rows);
+    const over = seen && rewrite(rules, ground, { slot: rows, value: [...seen.values()] });
+    return [read(cell, over), read(base)];
+  };
+  const [lost, losersBase] = sides(c.lost, baseOf(losersCell(c)));
+  const [won, base] = sides(c.won, baseOf(c.won));
   if (!lost || !won) return undefined;
+  if (base && !c.won.contested && !hasIds(rules, c.won)) return { lost: base, won, isExact: true };
+  const hasMerged = c.before?.some((cell) => cell.contested && cell.position > c.lost.position);
+  const met = hasMerged ? itemsIn(rules, c.id, c.before!, slot, rows) : undefined;
   // To remove an item is to overwrite all that it has in fields which the remover cannot see.
   const visible = [...((slot === rows && read(baseOf(c.won), [])?.values()) || [])];
   if (base?.size === visible.length)
@@ -206,21 +279,35 @@ function fightIn(rules: Rules, ground: Cells, c: Conflict, slot: Slot, rows: Slo
         won.has(id) || base.set(id, { ...(visible[i] as object), id: (base.get(id) as Fields).id }),
     );
   const takesAway = !base && c.won.launch > 0 && [...lost.keys()].some((id) => !won.has(id));
-  return { lost, won, base, losersBase, takesAway };
+  return { lost, won, base, losersBase, met, takesAway };
 }
 
 /** Returns an item as it is if the loser wins, and if the winner does. It returns neither if it was not fought over. */
 function outcomes(
-  { lost, won, base, losersBase, takesAway }: Fight,
+  { lost, won, base, losersBase, met, takesAway }: Fight,
   id: string,
 ): (Value | undefined)[] {
   const [was, saw, wins] = [base, losersBase, won].map((items) => items?.get(id));
   let loses = lost.get(id);
   if (losersBase && equal(saw, loses)) return [];
   if (was && saw && loses) loses = new Changes(saw, was, loses).value;
+  // The loser's array lacks what has merged since, such as the winner's own earlier changes. Those were not the loser's doing.
+  const stood = met?.get(id);
+  if (met && (stood ? !loses : !was)) return [];
+  if (stood && was && loses) loses = whereChanged(was, stood, loses);
   if (base ? equal(was, loses) || equal(was, wins) : takesAway && wins) return [];
   if (!was || !loses || !wins) return [loses, wins];
   return [new Changes(was, wins, loses).value, new Changes(was, loses, wins).value];
+}
+
+/** Returns an item with the fields of `ours` in which `stood` differs from it. */
+function whereChanged(was: Value, stood: Value, ours: Value): Value {
+  if (!isPlain(was) || !isPlain(ours)) return equal(was, stood) ? was : ours;
+  const names = Object.keys({ ...was, ...ours });
+  const pick = (name: string) => at(equal(at(was, name), at(stood, name)) ? was : ours, name);
+  return Object.fromEntries(
+    names.flatMap((name) => (pick(name) === null ? [] : [[name, pick(name)]])),
+  );
 }
 
 /** Returns the origin of a write that is made now, at the version of a cell, by somebody who has seen nothing. */

@@ -43,7 +43,7 @@ import { at } from "./itemwise.js";
 import { carries, followsPending, hasPieces, isRebased, mergeChanges } from "./rebase.js";
 import { blameAuthor, partsOf, REBASING, RETRY_LAUNCH } from "./rebase.js";
 import { CREATE, isDisputed, NOBODY, repeated, UPDATE } from "./record.js";
-import type { Cell, Op, Origin, Share, SlotValue, Stamp } from "./record.js";
+import type { Cell, Fields, Op, Origin, Share, SlotValue, Stamp } from "./record.js";
 import type { Hop, SlotNode } from "./route.js";
 import { MAX_MERGED_BYTES, roomFor, slackOf, tooBulky } from "./rules.js";
 import { affordable, keyOf, LAST, merge, SET, SUM, TEXT, type Rule } from "./rules.js";
@@ -66,6 +66,7 @@ import { hasStrangers, sure } from "./sure.js";
 import { surveyOf, type Survey } from "./survey.js";
 import {
   empties,
+  isPublished,
   isTracked,
   pushTracked,
   remembers,
@@ -1157,14 +1158,22 @@ class Write {
     const hasBase = op.sets.some(({ slot, base }) => slot === node.slot && base);
     const showsRows = ({ source, fields }: Shape) =>
       source?.kind === "items" && fields[0].slot === node.slot;
-    if (hasBase || cell.contested || !node.def.type.keyed) return;
-    if (!rules.shape(cell.version, node.def.table)?.siblings.some(showsRows)) return;
+    if (hasBase || cell.contested) return;
+    const { keyed: hasIds, kind } = node.def.type;
+    const horizon = Math.max(rules.era(this.from).latest, cell.version);
+    const givesIds = (hop: Hop) => hop.to[0].def.type.keyed && isPublished(hop, horizon);
+    // A device's update has a base, unless a server has taken that away to follow an item.
+    const isWanted = hasIds
+      ? rules.shape(cell.version, node.def.table)?.siblings.some(showsRows)
+      : kind === "array" && op.kind === UPDATE && cell.launch > 0 && node.route.some(givesIds);
+    if (!isWanted) return;
     fold(rules.nodes, [{ node }], cells);
-    const before = keyed(node.value);
-    const ours = new Map(keyed(cell.value).map((item) => [item.id, item]));
-    const base = before.map((item) => (equal(item, ours.get(item.id)) ? item : { id: item.id }));
-    const diff = makeDiff(base, cell.value);
-    if (diffSize(diff) <= SMALL_VALUE_BYTES) for (const { won } of overwrites) won.base = diff;
+    const ours = new Map((hasIds ? keyed(cell.value) : []).map((item) => [item.id, item]));
+    const stub = (item: Fields) =>
+      equal(item, ours.get(item.id as string)) ? item : { id: item.id };
+    const diff = makeDiff(hasIds ? keyed(node.value).map(stub) : node.value, cell.value);
+    const limit = SMALL_VALUE_BYTES + (hasIds ? 0 : sizeOf(cell.value));
+    if (diffSize(diff) <= limit) for (const { won } of overwrites) won.base = diff;
   }
 
   /** Returns a conflict for each loser, if the allowance is enough. */

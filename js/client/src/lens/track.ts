@@ -26,7 +26,7 @@ export const isTracked = (cell: Cell | undefined) => cell?.contested?.[0][1] ===
 export const remembers = (hop: Hop, horizon: number) =>
   !!hop.items && hop.from.length > 1 && isPublished(hop, horizon);
 
-const isPublished = ({ from, to }: Hop, horizon: number) =>
+export const isPublished = ({ from, to }: Hop, horizon: number) =>
   Math.max(from[0].slot, to[0].slot) < (horizon + 1) * MAX_SLOTS;
 
 /** Reports whether a lens that was published by some version converts the items of a slot. Only such a lens has two memories. */

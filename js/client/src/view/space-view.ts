@@ -581,6 +581,11 @@ export class SpaceView implements Source {
     if (!tracked) this.expireAll();
   }
 
+  /** Returns a record as the server has it. */
+  storedRecord(table: Slot, id: string): StoredRecord {
+    return this.lenses.decode(this.table(table).stored.get(id));
+  }
+
   /** Works out afresh which pending changes to items are to be shown in other records. */
   private followItems(): void {
     this.itemsMayHaveMoved = false;
@@ -594,14 +599,17 @@ export class SpaceView implements Source {
     for (const layer of this.itemLayers) {
       layer.ops.forEach((op, index) => {
         const { table, id } = op;
-        const { stored, visits, dirty } = this.table(table);
-        const record = entry(decoded, `${table} ${id}`, () => this.lenses.decode(stored.get(id)));
+        const { visits, dirty } = this.table(table);
+        const decode = (id: string) =>
+          entry(decoded, `${table} ${id}`, () => this.storedRecord(table, id));
+        const record = decode(id);
         const seen = seenOf(record, layer);
         const isMissed = (write: Stamp) => write.position > seen && write.author !== author;
         if (op.kind !== UPDATE || record.deleted || !this.isFor(record, layer, index)) return;
         if (!record.cells.some((cell) => writersOf(cell).some(isMissed))) return;
         const holders = {
           ids: () => this.ids(table),
+          stored: (holder: string) => decode(holder).cells,
           cells: (holder: string) => {
             const { deleted, cells } = this.merge(
               table,
@@ -612,7 +620,7 @@ export class SpaceView implements Source {
             return deleted ? [] : cells;
           },
         };
-        const rest = relocate(this.lenses.reader, op, seen, record.cells, holders, (visit) => {
+        const rest = relocate(this.lenses.reader, op, seen, holders, (visit) => {
           entry(visits, visit.id, () => []).push([layer, index, visit]);
           dirty.add(visit.id).add(id);
         });
