@@ -451,6 +451,9 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [To settle a conflict changes another record's item with the same id](keep-changes-an-item-with-the-same-id.md)
 - [To settle a conflict over an item that has moved makes a second item](keep-copies-a-moved-item.md)
 - [To settle a conflict over one item removes others](keep-removes-a-colleagues-item.md)
+- [To keep a bystander's change removes an item that a move has brought](keep-removes-an-item-that-a-move-brought.md)
+- [To keep an old app's change to an item with no key removes the item](keep-removes-an-item-with-no-key.md)
+- [To settle a conflict takes an item that once had the same id](keep-takes-an-item-whose-id-was-reused.md)
 - [To bring back a replaced item undid every other edit by old apps](keeping-a-doubt-undoes-other-edits.md)
 - [A device that could write nothing stopped sending, if it had ever had an edit applied](kept-edit-stops-a-full-device.md)
 - [A download left out some conflicts of a very large record](large-chain-download-drops-conflicts.md)
@@ -784,9 +787,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
 - [A valid HTTP edit to the items of a moved record is rejected as `invalid`](http-edit-to-moved-items-is-invalid.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
-- [To keep a bystander's change removes an item that a move has brought](keep-removes-an-item-that-a-move-brought.md)
-- [To keep an old app's change to an item with no key removes the item](keep-removes-an-item-with-no-key.md)
-- [To settle a conflict takes an item that once had the same id](keep-takes-an-item-whose-id-was-reused.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
 - [After dozens of changes to other items, the author of an overwritten value is not told](loser-of-an-item-is-forgotten.md)
 - [After a restore, an HTTP edit is rejected because another record's id had changed hands](lost-cursor-rejects-a-bystanders-edit.md)
