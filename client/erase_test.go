@@ -50,6 +50,34 @@ func TestAnErasedRecordLeavesTheDevicesFile(t *testing.T) {
 	holds("kept-notes.", "kept-title.")
 }
 
+func TestADeviceSyncsAfterEveryKindOfCatalogEntry(t *testing.T) {
+	t.Parallel()
+	w := worldOf(t, `{create: jobs, fields: {name: string, secret: string, size: int}}`, `{remove: jobs.secret}`,
+		`{convert: jobs.size, to: {tenths: int}, up: size * 100, down: tenths / 100}`)
+	operator, storage := admin.New(w.url, ""), client.NewMemory()
+	ana, hers := w.open(w.config(1, storage))
+	bo, his := w.open(w.config(2, client.NewMemory()))
+	must.Get(hers.Create("jobs", "j", fields{"secret": "Early"}))
+	w.sync(ana, bo)
+	must.Get(hers.Update("jobs", "j", fields{"name": "Pump", "secret": "Late"}))
+	must.Do(t, ana.Close())
+
+	must.Get(operator.Amend(w.ctx, model.File{Name: "3.yaml", Source: `{version: 3, steps: [{convert: jobs.size, to: {tenths: int}, up: size * 10, down: tenths / 10}]}`}))
+	must.Get(operator.Rollback(w.ctx, 3, nil))
+	must.Get(operator.Retire(w.ctx, 1))
+	must.Get(operator.PublishRules(w.ctx, model.File{Name: "rules.yaml", Source: `{version: 2, rules: []}`}))
+	must.Get(operator.EraseField(w.ctx, model.EraseField{Field: "jobs.secret", Version: 1}))
+	for range 2 { // the second launch reads the entries from storage
+		ana, _ = w.open(w.config(2, storage))
+		if w.sync(ana); len(ana.Rejected()) > 0 || len(ana.Catalog().Erased()) != 1 {
+			t.Errorf("she has the rejections %v, and knows of the erased slots %v", ana.Rejected(), ana.Catalog().Erased())
+		}
+		must.Do(t, ana.Close())
+	}
+	w.sync(bo)
+	w.holds(his, "jobs", "j", fields{"name": "Pump"})
+}
+
 func TestAPendingEditOutlivesTheErasureOfItsRecordsNamesake(t *testing.T) {
 	t.Parallel()
 	const other, blocked = "south:crew", "north:blocked"

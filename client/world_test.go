@@ -2,6 +2,9 @@ package client_test
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"path/filepath"
 	"reflect"
 	"testing"
 
@@ -10,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -38,6 +42,39 @@ func (w *world) config(version uint32, storage client.Storage) client.Config {
 		Network: session.Network{URLs: []string{w.url}},
 		Bundle:  must.Get(migration.Catalog(migrations, badSixth)).Bundle(version),
 		Storage: storage, Spaces: []string{w.space}, Offline: true,
+	}
+}
+
+// An ownWorld is a world with migrations of its own.
+type ownWorld struct {
+	*world
+	catalog *schema.Catalog
+}
+
+// worldOf starts a node that has one version for each list of steps.
+func worldOf(t *testing.T, versions ...string) ownWorld {
+	dir := t.TempDir()
+	for i, steps := range versions {
+		must.Do(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(i+1, ".yaml")), fmt.Appendf(nil, "{version: %d, steps: [%s]}", i+1, steps), 0o600))
+	}
+	url := localtest.Start(t, local.Config{Shards: 2, Migrations: dir}).URLs()[0]
+	return ownWorld{&world{t, t.Context(), url, "north:crew"}, must.Get(migration.Catalog(dir))}
+}
+
+func (w ownWorld) config(version uint32, storage client.Storage) client.Config {
+	config := w.world.config(version, storage)
+	config.Bundle = w.catalog.Bundle(version)
+	return config
+}
+
+// holds checks some fields of a record.
+func (w *world) holds(s *client.Space, collection, id string, want fields) {
+	w.Helper()
+	doc, _ := s.Get(collection, id)
+	for name, v := range want {
+		if fmt.Sprint(doc[name]) != fmt.Sprint(v) {
+			w.Errorf("%s of %s is %v, want %v", name, id, doc[name], v)
+		}
 	}
 }
 
