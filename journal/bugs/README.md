@@ -400,6 +400,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A gap was skipped for a run that had not met it](gap-skipped-for-another-run.md)
 - [The Go client's first addition to an entity's sum overwrites a colleague's](go-addition-to-an-entity-overwrites.md)
 - [The Go client shows a pending child in a space that its parent has only passed through](go-child-stays-after-two-moves.md)
+- [Every Go device stopped syncing once a field had been erased](go-devices-stop-after-a-field-is-erased.md)
 - [A Go client whose backlog was larger than its free room could stop syncing for good](go-download-rewrites-a-full-queue.md)
 - [A full Go client stopped sending once its feed had taken the reserve](go-feed-takes-the-reserve.md)
 - [A Go client whose storage was full of edits never got their verdicts](go-full-storage-never-drains.md)
