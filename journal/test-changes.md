@@ -1012,3 +1012,8 @@ The limit in `js/client/test/package.test.ts` was 142,000. The core measures 142
 
 The SDK's core may now take 144,000 bytes, since [the fixes to `keep`](bugs/keep-removes-an-item-with-no-key.md) took it past 143,000. Only the limit has changed.
 The expected failures in `lab/bugs` that those fixes closed are now ordinary tests in `js/client/test/items.test.ts`.
+
+## An author who has lost a value need not be told again
+
+The reference demanded that the author of an item's value be told of every write that missed it, even once another had replaced that value and she had been told of that. Such a conflict [showed her somebody else's value as her own](bugs/third-writer-misquotes-the-first.md).
+It now allows that conflict, and demands only the first. This is weaker in that one case, which `TestAnAuthorWhoHasLostAValueIsNotNamedAgain` pins in both directions. It has had no second reader.

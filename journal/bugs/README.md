@@ -209,6 +209,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An amendment changed the default unit of a record that a new app had created](amend-changes-default-of-part.md)
 - [An amendment can double an item that has no key](amend-doubles-item-without-a-key.md)
 - [An amendment did not repair a moved item that two lenses convert](amend-misses-an-item-behind-two-lenses.md)
+- [An amendment does not repair an item that a late change has brought back](amend-misses-an-item-that-came-back.md)
 - [An amendment did not repair the untouched items of an array that has no key](amend-misses-items-without-a-key.md)
 - [An amendment moved a new repair to the other side of a partition](amend-moves-created-record.md)
 - [An amendment moved a new repair to the jobs, because it had since been given a part](amend-moves-record-whose-pin-lapsed.md)
@@ -216,6 +217,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An amendment sends a change to another item, if items differ only in a converted field](amend-sends-a-change-to-another-item.md)
 - [An amendment that asked for another field moved a new repair which had been given a part](amend-to-another-field-moves-record.md)
 - [An amendment could change which cells a write to an array leaves](amendment-changes-array-cells.md)
+- [An applied change to an item is taken for a rejected one, and is undone](applied-change-is-taken-for-a-rejected-one.md)
 - [An upgrade stranded the pending edits of an app whose migrations had not changed](array-steps-change-fingerprints.md)
 - [A device with a backlog took minutes to catch up with many moves](backlog-and-moves-stall-a-device.md)
 - [A write to one field changed another](backlog-changes-another-field.md)
@@ -664,6 +666,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A record could move without the rules having judged it](returning-record-moves-unjudged.md)
 - [A word that a held edit removed is there twice if its author has typed it again](retyped-word-stays-twice.md)
 - [A late removal of an item did nothing, after an old app had brought the item back](revived-item-loses-its-id.md)
+- [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
 - [An addition lost its remainder behind a lens that rounds to fives](rounding-lens-is-not-noticed.md)
 - [A rule on deleting a part guards nothing](rule-on-part-guards-nothing.md)
 - [A rule refused the move of an item because of an op that the server had added](rule-refuses-a-restatement.md)
@@ -707,6 +710,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [After one person took back a tag, another could remove a colleague's in silence](take-back-ends-colleagues-share.md)
 - [A conflict in a large text had neither side's text](text-clash-omits-values.md)
 - [An item that three people move can end in two records](third-move-doubles-item.md)
+- [After three racing writes to an item, the first writer is shown the second's value as her own](third-writer-misquotes-the-first.md)
 - [The audit's probe of tickets could wait for ever](ticket-probe-misses-a-refusal.md)
 - [A pending child shows without its parent, if that has moved away and been erased](tombstone-is-taken-for-a-namesake.md)
 - [After many writes by an old app, a new item took a removed one's hidden field](tracked-cells-limit.md)
@@ -767,11 +771,11 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 Each file says what was tried, or why no fix is possible. A few bugs above were fixed only in part, and the README lists what is left of those too.
 
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
-- [An amendment does not repair an item that a late change has brought back](amend-misses-an-item-that-came-back.md)
+- [An amendment does not repair an item that has come back, if its removal had dropped its cell](amend-misses-an-item-whose-cell-has-gone.md)
 - [After an amendment has made units coarser, an addition on top of a pending edit reads too high](amended-units-hide-an-addition.md)
-- [An applied change to an item is taken for a rejected one, and is undone](applied-change-is-taken-for-a-rejected-one.md)
 - [A write whose `seen` is a bare position changes a record that a restore has brought back](bare-position-hides-a-lost-namesake.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
+- [A colleague's change to an item is taken for an equal one that was rejected](colleagues-change-is-taken-for-a-rejected-one.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [A correction of a figure that no rule refuses counts as a difference](correction-counts-as-a-difference.md)
@@ -804,9 +808,8 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A space does not always know where the history of a create's author parted from its own](restore-point-is-missing-or-ambiguous.md)
 - [An addition that is made again doubles its item, if the change that brings it along is in another space](retried-item-is-doubled-while-its-change-travels.md)
 - [A retried word comes back in its first place, though its device has moved another word past it](retried-word-is-passed.md)
-- [After an array is written afresh, the author of a lost value is not told](rewritten-array-names-the-mover.md)
+- [After an array is written afresh, some authors of lost values are still not told](rewrite-drops-an-authors-cell.md)
 - [An array that was written afresh still grew too large for a rule to read](rewritten-array-outgrows-a-rule.md)
 - [A small edit is rejected as `too_large`, because its space is too large to search](small-edit-is-too-large-for-a-search.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [A device that does not remember a departure lets its create merge with that of the record which left](successor-of-a-forgotten-record.md)
-- [After three racing writes to an item, the first writer is shown the second's value as her own](third-writer-misquotes-the-first.md)

@@ -5,8 +5,10 @@ A review of [a fix for amendments](amend-sends-a-change-to-another-item.md) foun
 
 **Cause.** The item comes back as Ana's version had shown it, so its converted length counts as a value that she wrote. A former lens is recognised only by the items that are still there.
 
-**Fix.** None yet, and no attempt has been made. An item of the base that has no pair could be taken through the former lens and back through the present one. That needs a way to tell which lens its author had, if no other item shows it.
+**Fix.** A server treats an item that comes back like one that moves: it ends the edit with a restatement of what had been written on the other side of the lens (`model/lens/revived.go`). It finds that in the cells which the author had seen.
+To know when to look, a record notes when a converted array last lost an item. If those cells no longer show the item, the record gets the note by which `migrate amend` fails and names it. [Such an item is not repaired](amend-misses-an-item-whose-cell-has-gone.md).
 
-**Test.** `TestAnAmendmentRepairsAnItemThatALateChangeBroughtBack` in `model/lens/known_test.go` is expected to fail.
+**Test.** `model/lens/revived_test.go` has the story, for a change and for a move, and random races of removals and changes, with ids, with a key and with none. Of 1,500, 83 had read otherwise than under a right lens with no note. Now none does.
 
-**Cost.** None.
+**Cost.** A write that changes a converted item, and has missed a removal from its array, begins a batch of its own, since it reads its record. A record has one more note for each converted array.
+`migrate amend` may name a record whose item is right: about a third of those that it named in the random races.

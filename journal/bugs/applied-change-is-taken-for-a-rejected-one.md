@@ -2,14 +2,15 @@
 
 **How it showed.** In the review of [the fix that takes rejected changes out of a write](rejected-change-comes-with-its-item.md), which causes it. Offline, Ana changes a part's quantity from 1 to 7, which is rejected.
 She removes the part and adds it again with 7, and both edits are applied. A colleague removes it, and her change to its bin then brings it back with a quantity of 1. JSON does the same.
-So it does if a colleague had written the 7, and Ana had read that but not as far as her own rejected edit. And if items have no ids, and her rejected edit has made one like another, the other comes back with the first one's old quantity.
+And if items have no ids, and her rejected edit has made one like another, the other comes back with the first one's old quantity.
 
-**Cause.** A mark is of a form, and does not say how the piece came by it. An applied write takes a mark over only if its own device has changed a piece that its base had. An addition does not, and nor does a colleague's write.
+**Cause.** A mark is of a form, and does not say how the piece came by it. An applied write takes a mark over only if its own device has changed a piece that its base had. An addition does not.
 Two items with the same form share one mark.
 
-**Fix.** None yet, and none has been tried. An applied write could take over the marks of the pieces that it adds. The server could also follow only the rejected edits that the write says were shown, and only by the item's place in each.
+**Fix.** Any edit of the device now takes over the mark of each form that its value has and its base lacks, however the piece came by it. A write with no base takes over those of all its pieces. Equal items have different forms, by their order among those that are equal.
+[A colleague's equal change](colleagues-change-is-taken-for-a-rejected-one.md) can still be taken for the rejected one.
 
-**Test.** `TestAnItemThatWasAddedAgainComesBackWithItsAppliedQuantity` and `TestAnItemComesBackWithoutTheEarlierQuantityOfOneThatIsLikeIt` in `internal/shard/space/known_test.go` are expected to fail.
-The fault suite's checker [would excuse the first](../test-changes.md#a-second-reading-of-the-tightened-checker-and-the-size-guard).
+**Test.** `TestAnItemThatWasAddedAgainComesBackWithItsAppliedQuantity` and `TestAnItemComesBackWithoutTheEarlierQuantityOfOneThatIsLikeIt` in `internal/shard/space/carried_test.go`.
+`TestAnItemThatIsAddedAgainComesBackWithItsAppliedChanges` holds random backlogs to a model: 47 of 600 failed without the fix, and none does with it. The fault suite's checker [no longer excuses the first case](../test-changes.md#three-allowances-are-taken-back).
 
-**Cost.** None.
+**Cost.** A write on top of a rejected change looks up a mark for each piece that it adds too. If a device gives an item with no id an equal twin, a rejected change to that item is no longer taken out, and comes along with a conflict as it once did.

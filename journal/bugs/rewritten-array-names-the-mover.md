@@ -5,13 +5,13 @@ A review of [the fix that writes arrays afresh](amend-misses-a-moved-item.md) fo
 
 **Cause.** The rewrite drops the array's cells, and with them their stamps. It began at the seventh small item, and then came with most moves.
 
-**Fix.** None yet for an array that must be written afresh. The rewrite now waits until a fold takes a sixteenth of a relocation's steps, or until the array has taken half of what a rule that reads it can read. In a run of 24 moves there had been 18 rewrites, and there is now one.
+**Fix.** The rewrite waits until a fold takes a sixteenth of a relocation's steps, or until the array has taken half of what a rule that reads it can read. In a run of 24 moves there had been 18 rewrites, and there is now one.
 
-We also ran with no rewrite at all. Every loser is then told, but an amendment stops repairing at the 39th move, which leaves wrong data, and a rule holds the tenth.
+It then spares the cells of each other writer's last edit, and its own cells end no claims in a chained conflict. A restatement says so by emptying the array with null, so older logs read as they did.
+The server drops all the cells, as before, if those would leave more than half of them or would crowd a rule. The specification, Go and TypeScript agree. The reference has no restatements.
+[Some authors are still not told](rewrite-drops-an-authors-cell.md).
 
-We then let the emptying keep the cells of each other writer's last edit. That alone told nobody, since the cells of the rewrite end the earlier claims in a chained conflict. With those cells ending no claims either, Bo was told after 25 and 30 moves, also if he had made a second edit.
-That was built only in Go. It changes what Apply does, so the specification, TypeScript and the reference must change with it, and it has not been run against the other tests. Each writer would also keep a cell, so an array with dozens of writers would no longer shrink.
+**Test.** `TestTheAuthorOfALostValueIsToldAlthoughItemsHaveMovedInBesideIt` and `TestTheAuthorOfALostValueIsToldAlthoughItsArrayWasWrittenAfresh` in `model/lens/restate_test.go`, and "the author of a lost value is told, although its converted array has been written afresh" in `js/client/test/items.test.ts`.
+In 40 random histories with three other writers and 18 to 31 moves, the author had been told in 5, and is now in 25. With no rewrite at all it is 30. In 40 more, the records were the same with and without the fix, before and after an amendment, and a late write that clashed with nothing had no conflict.
 
-**Test.** `TestTheAuthorOfALostValueIsToldAlthoughItemsHaveMovedInBesideIt` in `model/lens/restate_test.go`. `TestTheAuthorOfALostValueIsToldAlthoughItsArrayWasWrittenAfresh` in `model/lens/known_test.go` is expected to fail.
-
-**Cost.** An array may have about 40 cells before it is written afresh, where it had about ten.
+**Cost.** An array may have about 40 cells before it is written afresh, where it had about ten. It then keeps a cell or two for each other writer, and a server may work out the rewrite twice. Nodes and devices must upgrade together.

@@ -12,7 +12,8 @@ import (
 
 // Ana sets the quantity of a line. Cy sees that and adds another line, so his cell replaces hers. If Bo, who has seen neither,
 // then sets that quantity, it is Ana who has lost something, and not Cy. So each write to an array whose items have ids leaves
-// a note of what it has changed. Notes are shares, and pass from cell to cell until a write that has seen them changes the same.
+// a note of what it has changed. Notes are shares, and pass from cell to cell until a write that has seen them changes the same, or one that
+// has not is a conflict with them.
 
 const (
 	maxNotes       = 32
@@ -89,6 +90,7 @@ type arrayChange struct {
 	key        string
 	base, ours namedItems
 	changes    []change // sorted
+	replaced   []change // those of them by which it has overwritten an unseen value, whose authors are told
 }
 
 // changesToItems returns nil unless the items of the write's array have ids in some version.
@@ -149,7 +151,7 @@ func (w *write) notesLeft(cells []Cell, old []Share) (notes []Share) {
 		all := note.changes()
 		left := slices.DeleteFunc(slices.Clone(all), func(c change) bool {
 			item, _ := c.split()
-			return c != unknownChange && w.saw(&note.Stamp) && (slices.Contains(own, c) || slices.Contains(own, change(item)))
+			return c != unknownChange && (w.saw(&note.Stamp) || slices.Contains(w.items.replaced, c)) && (slices.Contains(own, c) || slices.Contains(own, change(item)))
 		})
 		if len(left) == len(all) {
 			notes = append(notes, note)
@@ -218,7 +220,7 @@ func (w *write) nameAuthors(cells []Cell, written int, conflicts []Conflict, fir
 		}
 	}
 	notes := slices.DeleteFunc(slices.Clone(cells[w.lastOverwritten(cells, w.slot)].Shares.All()), func(s Share) bool { return !s.isNote() })
-	hasClashed := map[uint64]bool{}
+	hasClashed, replaced := map[uint64]bool{}, []change(nil)
 	for _, note := range slices.Backward(notes) {
 		if w.saw(&note.Stamp) {
 			continue
@@ -231,6 +233,11 @@ func (w *write) nameAuthors(cells []Cell, written int, conflicts []Conflict, fir
 			continue
 		}
 		hasClashed[note.Position] = true
+		for _, c := range note.changes() {
+			if name, field := c.split(); field != "" && slices.Contains(e.changes, c) && !same(e.ours.byName[name][field], values[i].byName[name][field]) {
+				replaced = append(replaced, c)
+			}
+		}
 		if c := losses[i]; note.Subject == w.from.Subject && note.Author == w.from.Author {
 			isExact = false
 		} else if c.Lost.Position != note.Position {
@@ -249,6 +256,9 @@ func (w *write) nameAuthors(cells []Cell, written int, conflicts []Conflict, fir
 	named = append(named, kept...)
 	if conflictBytes(named)-conflictBytes(listed) > allowanceBytes+allowanceFactor*written {
 		return conflicts
+	}
+	if isExact { // or else two items may have one name
+		e.replaced = replaced
 	}
 	return append(conflicts[:first], named...)
 }

@@ -74,6 +74,21 @@ func TestTheCorrectionOfARejectedValueConflictsOnlyWithAChangeToThatValue(t *tes
 	}
 }
 
+// The first is told of the second's write. The third's replaces nothing of hers, unless the second had written the same.
+func TestAnAuthorWhoHasLostAValueIsNotNamedAgain(t *testing.T) {
+	for versions := range uint32(8) {
+		for second, want := range map[int][]string{2: {"bo"}, 1: {"ana", "bo"}} {
+			d := newOrder()
+			ana, bo, cy := d.copy("ana", 1+versions&1), d.copy("bo", 1+versions>>1&1), d.copy("cy", 1+versions>>2)
+			d.setPart(ana, "0", "qty", 1, false)
+			d.setPart(bo, "0", "qty", second, false)
+			if losers := slices.Sorted(slices.Values(d.setPart(cy, "0", "qty", 3, false))); !slices.Equal(losers, want) {
+				t.Errorf("with versions %03b, if Bo has written %d, the losers are %q", versions, second, losers)
+			}
+		}
+	}
+}
+
 // Each tablet makes one edit, some time after it has synced.
 func TestARandomOverwriteOfAnItemTellsItsLastAuthorAndNoBystander(t *testing.T) {
 	for seed := range uint64(200) {

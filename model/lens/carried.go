@@ -32,6 +32,42 @@ func (t *Translator) isLeaf(s *slot) bool {
 	return isJoined && !s.hasPieces() && t.rule(s, &now) == Last && len(s.parts(t.era(&now).latest, func(*slot) Rule { return Last })) == 0
 }
 
+// formOf tells a piece, which came from a set, from one with other content.
+func formOf(member string, piece any) string {
+	form, _ := value.Encode([]any{member, piece})
+	return string(form)
+}
+
+// formsOf returns those of the items of an array or the members of an object. Equal items are told apart by their order.
+func formsOf(whole any) (forms []string) {
+	items, _ := whole.([]any)
+	for _, item := range items {
+		forms = append(forms, formOf("", item))
+	}
+	forms = numbered(forms)
+	members, _ := whole.(map[string]any)
+	for _, name := range slices.Sorted(maps.Keys(members)) {
+		forms = append(forms, formOf(name, members[name]))
+	}
+	return forms
+}
+
+// NewForms returns the forms of pieces that a set's value has and its base lacks, whether it has changed those pieces or added them.
+func (t *Translator) NewForms(set *Set) []string {
+	if s := t.slot(set.Slot); s == nil || set.Base != "" && (set.Base.Check(set.Value) != nil || set.Base.Apply(set.Value) == set.Value) {
+		return nil
+	} else if !s.hasPieces() {
+		return []string{string(set.Value)} // as in the revision of a leaf
+	} else if set.Base == "" {
+		return formsOf(set.Value.Decode())
+	}
+	old := map[string]bool{}
+	for _, form := range formsOf(set.Base.Apply(set.Value).Decode()) {
+		old[form] = true
+	}
+	return slices.DeleteFunc(formsOf(set.Value.Decode()), func(form string) bool { return old[form] })
+}
+
 // Revisions returns those of a set, in order. It leaves out a piece that has no parts, which a write replaces whole.
 func (t *Translator) Revisions(set *Set) (all []Revision) {
 	if s := t.slot(set.Slot); s == nil || set.Base == "" || set.Base.Check(set.Value) != nil {
@@ -44,9 +80,6 @@ func (t *Translator) Revisions(set *Set) (all []Revision) {
 	add := func(r Revision) {
 		_, isObject := r.is.(map[string]any)
 		if _, isArray := r.is.([]any); (isObject || isArray) && r.was != nil && !same(r.was, r.is) {
-			was, _ := value.Encode([]any{r.member, r.was}) // both came from a set
-			is, _ := value.Encode([]any{r.member, r.is})
-			r.Was, r.Is = string(was), string(is)
 			all = append(all, r)
 		}
 	}
@@ -54,15 +87,16 @@ func (t *Translator) Revisions(set *Set) (all []Revision) {
 	switch ours := set.Value.Decode().(type) {
 	case []any:
 		items, _ := base.([]any)
+		was, is := formsOf(items), formsOf(ours)
 		for to, from := range threeway.Pair(ours, items) {
 			if from >= 0 {
-				add(Revision{from: from, to: to, was: items[from], is: ours[to]})
+				add(Revision{Was: was[from], Is: is[to], from: from, to: to, was: items[from], is: ours[to]})
 			}
 		}
 	case map[string]any:
 		members, _ := base.(map[string]any)
 		for _, name := range slices.Sorted(maps.Keys(ours)) {
-			add(Revision{member: name, was: members[name], is: ours[name]})
+			add(Revision{Was: formOf(name, members[name]), Is: formOf(name, ours[name]), member: name, was: members[name], is: ours[name]})
 		}
 	}
 	return all

@@ -55,8 +55,8 @@ func TestAnAmendmentRepairsManyItemsWhoseMoverHadMissedAWrite(t *testing.T) {
 	}
 }
 
-// Bo removes a pipe that an old app had measured, and Ana's late change brings it back. She has not touched its length.
-func TestAnAmendmentRepairsAnItemThatALateChangeBroughtBack(t *testing.T) {
+// Bo removes the only pipe, which drops the array's cells. Ana's late change brings it back. She has not touched its length.
+func TestAnAmendmentRepairsAnItemThatCameBackToAnEmptiedArray(t *testing.T) {
 	d := &stockroom{State: lens.NewState(pipes("1.0")), left: map[string][]lens.Departure{}}
 	d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "a", Set: map[string]any{"parts": greyPipes(200)}}, false)
 	ana, bo := d.copy("ana", 2), d.copy("bo", 2)
@@ -66,15 +66,17 @@ func TestAnAmendmentRepairsAnItemThatALateChangeBroughtBack(t *testing.T) {
 	want := []string{"x in a: 200 red"}
 	if got := measures(d.State); !slices.Equal(got, want) || len(d.shown) == 0 {
 		t.Errorf("before the amendment the pipes are %q, with %d conflicts", got, len(d.shown))
-	} else if d.SetTranslator(pipes("1.0", "10.0")); !slices.Equal(measures(d.State), want) {
+	} else if d.SetTranslator(pipes("1.0", "10.0")); !slices.Equal(measures(d.State), want) && !d.isUnrestated("a") {
+		t.Errorf("the job has no note, and its pipes are %q", measures(d.State))
+	} else if !slices.Equal(measures(d.State), want) {
 		must.KnownBug(t, "the pipes are %q", measures(d.State))
 	}
 }
 
-// So many parts arrive that the array is written afresh, as the mover's.
-func TestTheAuthorOfALostValueIsToldAlthoughItsArrayWasWrittenAfresh(t *testing.T) {
+// So many parts arrive that the array is written afresh. Bo's cell is of the slot that the rewrite empties.
+func TestAnOldAppIsToldOfItsLostValueAlthoughItsArrayWasWrittenAfresh(t *testing.T) {
 	t.Parallel()
-	if !clashAfterMoves(30) {
+	if !clashAfterMoves(30, 1) {
 		must.KnownBug(t, "Bo is not told")
 	}
 }

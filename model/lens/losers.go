@@ -263,6 +263,11 @@ func (p *pass) step(from *point, c *Cell, index int) *point {
 			to.items[s.index] = changedItems(s, base[s.index].value, ours[s.index].value)
 		}
 	}
+	for j := index; j >= 0 && j < len(p.folded) && p.folded[j].Position == c.Position; j-- {
+		if p.restates(p.folded[j].Version, p.folded[j].Slot) { // from there on, an edit changes no view
+			breaks = func(*slot) bool { return false }
+		}
+	}
 	for i, s := range p.graph.slots {
 		if breaks(s) {
 			to.broken, to.claims[i] = append(to.broken, s), to.claims[i].without(to.items[i])

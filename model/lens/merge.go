@@ -249,7 +249,7 @@ func (w *write) finish(cells []Cell, set *Set, index int, conflicts []Conflict, 
 	}
 	if w.empties() {
 		w.cell.Base, w.cell.Merge = "", nil
-		cells = append(slices.DeleteFunc(cells, func(c Cell) bool { return w.overwrites(&c) }), w.cell)
+		cells = append(w.outlasting(cells), w.cell)
 	} else if w.cell.sums() {
 		cells = w.pushSum(cells)
 	} else if w.cell.contested() && !w.cell.tracked() && w.cutsOwnAddition(cells) {

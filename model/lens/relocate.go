@@ -40,7 +40,7 @@ type Departure struct {
 	// Unrestated, with no Item and no counts, says that an amendment would not repair some item of the tally's array: see restate.go.
 	Unrestated bool
 	// Gone, likewise, is the hash of the id of an item that has been removed from it. If Added is 1, a move has
-	// since brought an item with that id: see namesakes.go.
+	// since brought an item with that id: see namesakes.go. It may also be [anyItem].
 	Gone uint32
 }
 
@@ -151,6 +151,8 @@ type ItemEdit struct {
 	writes        []*arrayWrite       // those that have bases
 	// These are set by a relocation: see [ItemEdit.MustFollow] and [ItemEdit.TakesBack].
 	mustFollow, takesBack, displaces, missesItem, mistakes bool
+	// onlyRevives says that the edit needs nothing but the restatements of items that it may bring back: see revived.go.
+	onlyRevives bool
 	// copyings are the writes that may need a restatement: see restate.go.
 	copyings []copying
 	// MayLeave, if it is set, reports whether the ops on a record may be decided later and elsewhere, when that has changed.
@@ -412,7 +414,7 @@ func (e *ItemEdit) Moves() (moves []ItemMove) {
 	for _, w := range e.writes {
 		moves = append(append(append(moves, w.moves(w.base, &e.from.Stamp)...), e.tallyOf(w)...), e.goneBy(w)...)
 	}
-	return append(moves, e.wholeTallies()...)
+	return slices.Concat(moves, e.wholeTallies(), e.shrinkages())
 }
 
 // moves returns those of the items that a write takes from its base, as that was sent.
@@ -498,10 +500,12 @@ func (e *ItemEdit) MayMistake() bool { return e.mistakes }
 
 // MayRelocate reports whether [ItemEdit.Relocate] could change the edit. It says yes if that would take long to tell.
 func (e *ItemEdit) MayRelocate() bool {
-	return slices.ContainsFunc(e.writes, func(w *arrayWrite) bool {
+	follows := slices.ContainsFunc(e.writes, func(w *arrayWrite) bool {
 		return len(w.goesTo) > 0 && (e.from.Seen+1 < e.from.Position || e.ops[w.op].followsPending() || w.slot.converts(e.catalog.Latest())) ||
 			w.claims != nil || e.meetsMoved(w) || e.meetsNamesake(w) || e.meetsReused(w) || e.mayChangeRemoved(w) || e.steps > MaxUnpaidSteps
 	})
+	e.onlyRevives = !follows && slices.ContainsFunc(e.writes, e.mayRevive)
+	return follows || e.onlyRevives
 }
 
 // meetsMoved reports whether a write may change, remove or put back an item that has left its record.
@@ -547,7 +551,8 @@ type relocation struct {
 	// These are for restatements: see restate.go.
 	sources   map[itemAt][]itemAt // where each item that has arrived may have been before the edit
 	brought   map[itemAt][]Set    // what had been written of each whose first record is in another space
-	foldSteps map[key]int         // what it took to read each record
+	revivals  []revival
+	foldSteps map[key]int // what it took to read each record
 }
 
 func (e *ItemEdit) relocation(space Whereabouts) *relocation {
@@ -568,8 +573,11 @@ type emitted struct {
 // that would take too long. Afterwards e no longer has the edit as it was sent.
 func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok bool) {
 	r, writes := e.relocation(space), e.writes
-	e.mustFollow = e.mayRemoveMoved()
-	outdated := r.outdated()
+	shrinkages, outdated := e.shrinkages(), map[*arrayWrite]bool{}
+	if !e.onlyRevives {
+		e.mustFollow = e.mayRemoveMoved()
+		outdated = r.outdated()
+	}
 	for i, op := range e.ops {
 		op.Sets = slices.Clone(op.Sets)
 		for ; len(writes) > 0 && writes[0].op == i && !r.isSpent(); writes = writes[1:] {
@@ -582,6 +590,7 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 			if w.rewritten {
 				w.paired = nil
 			}
+			r.findRevivals(w)
 			if (outdated[w] || r.meetsMoved(w) || r.meetsNamesake(w) || r.meetsReused(w) || r.mayChangeRemoved(w)) && r.record(w.record).Status() == Live {
 				before, noted := len(r.ops), len(r.moves)
 				r.relocate(w, &op)
@@ -614,7 +623,7 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 	for i := range moves { // an id may be part of a record, whose memory is not the caller's to keep
 		moves[i].Item, moves[i].As = strings.Clone(moves[i].Item), strings.Clone(moves[i].As)
 	}
-	moves = slices.Concat(moves, r.restate(moves), e.wholeTallies())
+	moves = slices.Concat(moves, r.traceRevivals(), r.restate(moves), e.wholeTallies(), shrinkages)
 	return r.ops, moves, true
 }
 
@@ -1083,6 +1092,9 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		case !found:
 			// It has been removed, and the move brings it back. To bring it back here first makes that a conflict.
 			present := r.array(w.record, w.slot)
+			if w.slot.converts(r.catalog.Latest()) {
+				r.revivals = append(r.revivals, revival{w, to.arrayWrite, was, to.ours[to.index]})
+			}
 			r.emitWrite(op, w.record, arraySet(w.slot, append(slices.Clip(present), w.like(map[string]any{}, was)), append(slices.Clip(present), was)))
 			if id := rowID(to.record.id, to.ours[to.index]); isChosen(id) {
 				id = r.freeID(w, op, r.lastPlace(w, was), to, id)
@@ -1273,6 +1285,7 @@ func (r *relocation) remove(w *arrayWrite, op *Op, at place, was any, to itemAt)
 	if !at.undone {
 		set.Base, r.copyings = "", append(r.copyings, copying{at.record, w, true})
 	}
+	r.moves = append(r.moves, r.shrinkage(at.record, w.slot)...)
 	if r.emitWrite(op, at.record, set); to.id != "" {
 		r.depart(at, to)
 	} else if w.isKeyless(was) {

@@ -100,7 +100,7 @@ func (e *ItemEdit) Unrestated() (notes []ItemMove) {
 		}
 	}
 	for _, w := range e.writes {
-		if len(w.arrived) > 0 {
+		if len(w.arrived) > 0 || e.mayRevive(w) {
 			add(w.record, w.slot)
 		}
 	}
@@ -325,7 +325,7 @@ func (r *relocation) restatement(c copying, set Set) Op {
 // tryOn applies a restatement to a copy of its record, unless it is not of its slot's type or the steps run out.
 func (r *relocation) tryOn(record *Record, op *Op, index int) bool {
 	set, of := op.Sets[0], &r.slot(op.Sets[0].Slot).def.Type
-	if !of.Holds(set.Value) || set.Base != "" && !of.Holds(set.Base.Apply(set.Value)) || !r.spend(r.stepsToApply(record, op)) {
+	if set.Value != value.Null && !of.Holds(set.Value) || set.Base != "" && !of.Holds(set.Base.Apply(set.Value)) || !r.spend(r.stepsToApply(record, op)) {
 		return false
 	}
 	r.Update(record, op, index, r.from)
@@ -333,12 +333,14 @@ func (r *relocation) tryOn(record *Record, op *Op, index int) bool {
 }
 
 // crowdsRules reports whether an array's cells have taken half of what a rule can read of them. Once they take all, edits to the record are held.
-func (r *relocation) crowdsRules(c copying) bool {
+func (r *relocation) crowdsRules(c copying) bool { return r.crowdsRulesIn(r.record(c.record), c) }
+
+func (r *relocation) crowdsRulesIn(record *Record, c copying) bool {
 	if r.RuleLimit == nil {
 		return false
 	}
 	limit := r.RuleLimit(c.record.table, c.write.slot.id)
-	array := Record{Cells: slices.DeleteFunc(slices.Clone(r.record(c.record).Cells), func(cell Cell) bool { return !c.write.slot.sets(r.slot(cell.Slot)) })}
+	array := Record{Cells: slices.DeleteFunc(slices.Clone(record.Cells), func(cell Cell) bool { return !c.write.slot.sets(r.slot(cell.Slot)) })}
 	return limit > 0 && array.Weight() > limit/2
 }
 
@@ -364,24 +366,43 @@ func (r *relocation) mayRewrite(c copying) bool {
 // rewriteIfLong keeps a run of moves from making an array too slow to restate, since each leaves two cells. It empties the array,
 // which drops its cells, and writes it again: whole in the mover's slot, and then in each other what only that side had written.
 //
-// A late write that clashes with a value of the old cells then names the mover as its loser, so this waits until it is needed.
+// A late write that clashes with a value of the dropped cells then names the mover as its loser. So this waits until it is needed,
+// and spares the last edit of each other writer if that leaves room.
 func (r *relocation) rewriteIfLong(c copying) {
 	if r.foldSteps[c.record] == 0 || r.isSpent() || r.foldSteps[c.record] < maxRelocationSteps/16 && !r.crowdsRules(c) || !r.mayRewrite(c) {
 		return
 	}
+	record := r.record(c.record)
+	isOthers := func(cell Cell) bool { return cell.Author != r.from.Author && c.write.slot.sets(r.slot(cell.Slot)) }
+	var after *Record
+	var ops []Op
+	if slices.ContainsFunc(record.Cells, isOthers) {
+		after, ops = r.rewritten(c, value.Null)
+	}
+	if after == nil || 2*len(after.Cells) > len(record.Cells) || r.crowdsRulesIn(after, c) {
+		after, ops = r.rewritten(c, encodeArray(nil))
+	}
+	if after != nil {
+		r.records[c.record], r.ops = after, append(r.ops, ops...)
+	}
+}
+
+// rewritten returns a record whose array has been emptied by some value and written again, and the ops that do that. It returns
+// nil if that would change a view, now or after an amendment, or would leave as many cells.
+func (r *relocation) rewritten(c copying, nothing value.Raw) (*Record, []Op) {
 	own, record := c.write.slot, r.record(c.record)
 	family := slices.DeleteFunc((&contest{own: own, horizon: r.catalog.Latest()}).family(), func(s *slot) bool { return !s.shown })
-	empty := r.restatement(c, Set{Slot: r.beyondConversions(own)[0].id, Value: encodeArray(nil)})
+	empty := r.restatement(c, Set{Slot: r.beyondConversions(own)[0].id, Value: nothing})
 	shown, written := r.arraysIn(record.Cells, 0, family...), r.writtenIn(record.Cells, family...)
 	if shown == nil || written == nil || len(shown[0]) != len(written[0]) {
-		return
+		return nil, nil
 	}
 	after, ops := record.Clone(), []Op{empty, r.restatement(c, arraySet(own, nil, shown[0]))}
 	isSound := r.tryOn(after, &ops[0], len(r.ops)) && r.tryOn(after, &ops[1], len(r.ops)+1)
 	for i := 1; isSound && i < len(family); i++ {
 		blank := r.writtenIn(after.Cells, family[i])
 		if blank == nil {
-			return
+			return nil, nil
 		} else if base, ours := restated(shown[i], blank[0], written[i]); !same(base, ours) {
 			ops = append(ops, r.restatement(c, arraySet(family[i], base.([]any), ours.([]any))))
 			isSound = r.tryOn(after, &ops[len(ops)-1], len(r.ops)+len(ops)-1)
@@ -390,8 +411,9 @@ func (r *relocation) rewriteIfLong(c copying) {
 	isAsWritten := func(a, b []any) bool { return !lacks(a, b, true) && !lacks(b, a, true) } // an id may come from computed values
 	if isSound && len(after.Cells) < len(record.Cells) && slices.EqualFunc(shown, r.arraysIn(after.Cells, 0, family...), isAlike) &&
 		slices.EqualFunc(written, r.writtenIn(after.Cells, family...), isAsWritten) {
-		r.records[c.record], r.ops = after, append(r.ops, ops...)
+		return after, ops
 	}
+	return nil, nil
 }
 
 // restated returns a part of an item without, and with, each value that somebody had written before the move, and that only a lens gives it now.

@@ -253,19 +253,34 @@ func TestAnAmendmentRepairsAMovedItemThatTwoLensesConvert(t *testing.T) {
 }
 
 // clashAfterMoves has Bo change a part of job b, and Ana then move some others there. It reports whether Bo is told of Di's late change.
-func clashAfterMoves(count int) bool {
+func clashAfterMoves(count int, version uint32) bool {
 	d := &stockroom{State: lens.NewState(measuredJobs("id: string, ", "10.0")), left: map[string][]lens.Departure{}}
 	d.log(d.copy("cy", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "b", Set: map[string]any{"parts": []any{map[string]any{"id": "p", "sku": "x"}}}}, false)
 	di := d.copy("di", 1)
-	d.log(d.copy("bo", 2), lens.NamedOp{Op: "update", Collection: "parts", ID: "p", Set: map[string]any{"lot": "his"}}, false)
+	setLot := func(by *tablet, lot string) {
+		job, _ := by.Get(1, "jobs", "b")
+		named := lens.NamedOp{Op: "update", Collection: "parts", ID: "p", Set: map[string]any{"lot": lot}}
+		if by.version == 1 {
+			named = lens.NamedOp{Op: "update", Collection: "jobs", ID: "b", Set: map[string]any{"parts": []any{map[string]any{"id": "p", "sku": "x", "lot": lot}}}, Base: job}
+		}
+		d.log(by, named, false)
+	}
+	setLot(d.copy("bo", version), "his")
 	moveMany(d, count, true, func() *tablet { return d.copy("ana", 2) })
-	job, _ := di.Get(1, "jobs", "b")
-	d.log(di, lens.NamedOp{Op: "update", Collection: "jobs", ID: "b", Set: map[string]any{"parts": []any{map[string]any{"id": "p", "sku": "x", "lot": "hers"}}}, Base: job}, false)
+	setLot(di, "hers")
 	return slices.ContainsFunc(d.shown, func(c lens.Conflict) bool { return c.Concerns("bo") })
 }
 
 func TestTheAuthorOfALostValueIsToldAlthoughItemsHaveMovedInBesideIt(t *testing.T) {
-	if !clashAfterMoves(12) {
+	if !clashAfterMoves(12, 2) {
+		t.Error("Bo is not told")
+	}
+}
+
+// So many parts arrive that the array is written afresh, as the mover's.
+func TestTheAuthorOfALostValueIsToldAlthoughItsArrayWasWrittenAfresh(t *testing.T) {
+	t.Parallel()
+	if !clashAfterMoves(30, 2) {
 		t.Error("Bo is not told")
 	}
 }

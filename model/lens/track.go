@@ -78,6 +78,25 @@ func (w *write) empties() bool {
 	return s.converts(horizon) && !slices.ContainsFunc(s.route, func(h *hop) bool { return h.version() <= horizon && h.items == nil && len(h.from) > 1 })
 }
 
+// outlasting returns the cells that stay when the write empties its array. A restatement that writes null spares those of
+// each other author's last edit, so that a late write can still tell who has lost something.
+func (w *write) outlasting(cells []Cell) []Cell {
+	last := map[string]uint64{}
+	for i := 0; w.spares(&w.cell) && i < len(cells); i++ {
+		if c := &cells[i]; w.overwrites(c) && c.Author != w.cell.Author {
+			last[c.Author] = c.Position
+		}
+	}
+	return slices.DeleteFunc(cells, func(c Cell) bool {
+		position, isSpared := last[c.Author]
+		return w.overwrites(&c) && (!isSpared || position != c.Position)
+	})
+}
+
+func (t *Translator) spares(c *Cell) bool {
+	return c.Value == value.Null && t.restates(c.Version, c.Slot)
+}
+
 // pushTracked appends a tracked cell. It takes the place of the one that it follows, whoever wrote that, if one
 // change from that cell's base says as much as the two.
 func (t *Translator) pushTracked(cells []Cell, c Cell) []Cell {

@@ -26,7 +26,7 @@ func itemSlots(t *lens.Translator, version uint32) (slots []schema.Slot) {
 // MayMissItems reports whether an amendment of a version could leave a moved item unrepaired.
 func MayMissItems(t *lens.Translator, version uint32) bool { return len(itemSlots(t, version)) > 0 }
 
-// Unrepaired lists the records to which an item was moved with no restatement, behind a wrong lens of a version: see [Review].
+// Unrepaired lists the records to which an item was moved or brought back with no restatement, behind a wrong lens of a version: see [Review].
 var Unrepaired = space.Read[uint32, []model.Unrepaired]{Name: "unrepaired", Run: func(r *space.Reader, version uint32) (all []model.Unrepaired, _ error) {
 	t := r.Translator()
 	slots := itemSlots(t, version)

@@ -48,10 +48,11 @@ func (d *decision) revisedAt(op *lens.Op, slot schema.Slot, form string) uint64 
 
 // followsRevision reports whether a set may be on top of a rejected change to one of its pieces.
 func (d *decision) followsRevision(op *lens.Op, set *lens.Set) bool {
-	return set.Base != "" && op.Kind == lens.Update && d.space.keptBytes(d.writer.Subject) > 0 && d.revisedAt(op, set.Slot, somePiece) != 0
+	return op.Kind == lens.Update && d.space.keptBytes(d.writer.Subject) > 0 && d.revisedAt(op, set.Slot, somePiece) != 0
 }
 
-// noteRevisions is for an edit that has its verdict. One that has been applied only takes over marks, since its forms are no longer rejected ones.
+// noteRevisions is for an edit that has its verdict. It takes over the mark of each form that it has made, by a change or by an addition,
+// since an earlier edit no longer explains that. Only a rejected one leaves new marks.
 func (d *decision) noteRevisions(ops []lens.Op, seq uint64, isRejected bool) {
 	if !fitsRevision(ops) {
 		return
@@ -71,16 +72,24 @@ func (d *decision) noteRevisions(ops []lens.Op, seq uint64, isRejected bool) {
 				}
 				d.space.addMark(k)
 			}
-			for _, r := range d.translator.Load().Revisions(set) {
-				if isRejected && room > 0 {
+			t, isMarked := d.translator.Load(), d.revisedAt(op, set.Slot, somePiece) != 0
+			if isRejected {
+				revisions := t.Revisions(set)
+				for _, r := range revisions[:min(len(revisions), room)] {
 					if earlier := d.space.countOf(d.revisedMark(op, set.Slot, r.Was)); earlier != 0 && earlier < position {
 						raise(r.Was, position, earlier)
 					}
 					room--
 					raise(somePiece, 0, position)
 					raise(r.Is, 0, position)
-				} else if !isRejected && d.revisedAt(op, set.Slot, r.Is) != 0 {
-					raise(r.Is, 0, position)
+				}
+			}
+			if !isMarked || len(set.Value) > maxRevisedBytes {
+				continue
+			}
+			for _, form := range t.NewForms(set) {
+				if d.revisedAt(op, set.Slot, form) != 0 {
+					raise(form, 0, position)
 				}
 			}
 		}
@@ -105,7 +114,7 @@ func (d *decision) dropCarried(seq uint64) (written []lens.Op, _ Refusal) {
 		op := &d.edit.Ops[i]
 		for j := 0; j < len(op.Sets) && op.MayHoldRejected(); j++ {
 			isMarked := func(r lens.Revision) bool { return d.revisedAt(op, op.Sets[j].Slot, r.Was) != 0 }
-			if d.followsRevision(op, &op.Sets[j]) && slices.ContainsFunc(t.Revisions(&op.Sets[j]), isMarked) && d.findsHere(op) {
+			if op.Sets[j].Base != "" && d.followsRevision(op, &op.Sets[j]) && slices.ContainsFunc(t.Revisions(&op.Sets[j]), isMarked) && d.findsHere(op) {
 				suspects = append(suspects, [2]int{i, j})
 			}
 		}

@@ -132,3 +132,90 @@ func TestACorrectionConflictsOnlyWithAChangeToItsOwnPart(t *testing.T) {
 		}
 	}
 }
+
+// The van's quantity of 7 is rejected. It then removes the part, and adds it again with that quantity, which is applied.
+func TestAnItemThatWasAddedAgainComesBackWithItsAppliedQuantity(t *testing.T) {
+	b := startBench(t, "type: array, of: {id: string, qty: int, bin: string}", sawIn(1, "A"))
+	b.write(sawIn(7, "A"), true)
+	b.write([]any{}, false)
+	b.write(sawIn(7, "A"), false)
+	b.holds(crew, "j", "f", fmt.Sprint(sawIn(7, "A")))
+	b.gets("", office, crew, b.edit(crew, change("j", map[string]any{"f": []any{}})))
+	b.write(sawIn(7, "B"), false)
+	if got := b.field(crew, "j", "f"); got != fmt.Sprint(sawIn(7, "B")) {
+		t.Errorf("the parts are %s", got)
+	}
+}
+
+// The van's rejected edit makes the first part like the last. The office removes the last, and the van changes its bin.
+func TestAnItemComesBackWithoutTheEarlierQuantityOfOneThatIsLikeIt(t *testing.T) {
+	part := func(qty int, bin string) any { return map[string]any{"qty": qty, "bin": bin} }
+	b := startBench(t, "type: array, of: {qty: int, bin: string}", []any{part(1, "A"), part(5, "Z"), part(7, "A")})
+	b.write([]any{part(7, "A"), part(5, "Z"), part(7, "A")}, true)
+	b.gets("", office, crew, b.edit(crew, change("j", map[string]any{"f": []any{part(1, "A"), part(5, "Z")}})))
+	b.write([]any{part(7, "A"), part(5, "Z"), part(7, "B")}, false)
+	if got := b.field(crew, "j", "f"); !strings.Contains(got, fmt.Sprint(part(7, "B"))) {
+		t.Errorf("the parts are %s", got)
+	}
+}
+
+func TestAnItemThatWasWrittenWithNoBaseComesBackWithItsAppliedQuantity(t *testing.T) {
+	b := startBench(t, "type: array, of: {id: string, qty: int, bin: string}", sawIn(1, "A"))
+	b.write(sawIn(7, "A"), true)
+	whole := wire.Edit{Seen: b.seen, Ops: b.edit(crew, change("j", map[string]any{"f": sawIn(7, "A")})).Ops}
+	whole.Ops[0].Sets[0].Base = ""
+	b.gets("", van, crew, whole)
+	b.gets("", office, crew, b.edit(crew, change("j", map[string]any{"f": []any{}})))
+	b.write(sawIn(7, "B"), false)
+	b.holds(crew, "j", "f", fmt.Sprint(sawIn(7, "B")))
+}
+
+// bringBackAfterReading has the van change a quantity to 7, which is rejected. It then reads an edit that the office had made before.
+// The office removes the part, and the van changes its bin.
+func bringBackAfterReading(t *testing.T, read map[string]any) string {
+	b := startBench(t, "type: array, of: {id: string, qty: int, bin: string}", sawIn(1, "A"))
+	b.gets("", office, crew, b.edit(crew, change("j", read)))
+	removal := b.edit(crew, change("j", map[string]any{"f": []any{}}))
+	b.write(sawIn(7, "A"), true)
+	b.seen = removal.Seen
+	b.gets("", office, crew, removal)
+	b.write(sawIn(7, "B"), false)
+	return b.field(crew, "j", "f")
+}
+
+func TestARejectedChangeIsTakenOutAlthoughItsDeviceHasReadAnotherEdit(t *testing.T) {
+	if got := bringBackAfterReading(t, map[string]any{"title": "Boiler"}); got != fmt.Sprint(sawIn(1, "B")) {
+		t.Errorf("the parts are %s", got)
+	}
+}
+
+// The van changes, removes and adds a part at random, and the office may remove it before each edit.
+// Whenever the part is there, it must be as it was last added, with the applied changes since then.
+func TestAnItemThatIsAddedAgainComesBackWithItsAppliedChanges(t *testing.T) {
+	for seed := range uint64(100) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			shown := map[string]any{"id": "saw", "a": 0, "b": 0}
+			b, r := startBench(t, "type: array, of: {id: string, a: int, b: int}", []any{shown}), rand.New(rand.NewPCG(seed, 10403))
+			want := maps.Clone(shown)
+			for range 5 {
+				name, isRejected := string(rune('a'+r.IntN(2))), r.IntN(2) == 0
+				if r.IntN(3) == 0 {
+					b.write([]any{}, false)
+					b.write([]any{shown}, isRejected)
+					want = maps.Clone(shown)
+					continue
+				}
+				shown = maps.Clone(shown)
+				if shown[name] = 1 - shown[name].(int); isRejected {
+					b.write([]any{shown}, true)
+					continue
+				}
+				b.gets("", office, crew, b.edit(crew, change("j", map[string]any{"f": []any{}})))
+				b.write([]any{shown}, false)
+				want[name] = shown[name]
+				b.holds(crew, "j", "f", fmt.Sprint([]any{want}))
+				return
+			}
+		})
+	}
+}

@@ -3,7 +3,6 @@ package space
 import (
 	"fmt"
 	"io"
-	"strings"
 	"testing"
 	"time"
 
@@ -136,28 +135,9 @@ func sawIn(qty int, bin string) any {
 	return []any{map[string]any{"id": "saw", "qty": qty, "bin": bin}}
 }
 
-// The van's quantity of 7 is rejected. It then removes the part, and adds it again with that quantity, which is applied.
-func TestAnItemThatWasAddedAgainComesBackWithItsAppliedQuantity(t *testing.T) {
-	b := startBench(t, "type: array, of: {id: string, qty: int, bin: string}", sawIn(1, "A"))
-	b.write(sawIn(7, "A"), true)
-	b.write([]any{}, false)
-	b.write(sawIn(7, "A"), false)
-	b.holds(crew, "j", "f", fmt.Sprint(sawIn(7, "A")))
-	b.gets("", office, crew, b.edit(crew, change("j", map[string]any{"f": []any{}})))
-	b.write(sawIn(7, "B"), false)
-	if got := b.field(crew, "j", "f"); got != fmt.Sprint(sawIn(7, "B")) {
-		must.KnownBug(t, "the parts are %s", got)
-	}
-}
-
-// The van's rejected edit makes the first part like the last. The office removes the last, and the van changes its bin.
-func TestAnItemComesBackWithoutTheEarlierQuantityOfOneThatIsLikeIt(t *testing.T) {
-	part := func(qty int, bin string) any { return map[string]any{"qty": qty, "bin": bin} }
-	b := startBench(t, "type: array, of: {qty: int, bin: string}", []any{part(1, "A"), part(5, "Z"), part(7, "A")})
-	b.write([]any{part(7, "A"), part(5, "Z"), part(7, "A")}, true)
-	b.gets("", office, crew, b.edit(crew, change("j", map[string]any{"f": []any{part(1, "A"), part(5, "Z")}})))
-	b.write([]any{part(7, "A"), part(5, "Z"), part(7, "B")}, false)
-	if got := b.field(crew, "j", "f"); !strings.Contains(got, fmt.Sprint(part(7, "B"))) {
+// The office and the van both write a quantity of 7. The van's is rejected, and it reads the log only as far as the office's.
+func TestAnItemComesBackWithAQuantityThatAColleagueHadWrittenToo(t *testing.T) {
+	if got := bringBackAfterReading(t, map[string]any{"f": sawIn(7, "A")}); got != fmt.Sprint(sawIn(7, "B")) {
 		must.KnownBug(t, "the parts are %s", got)
 	}
 }

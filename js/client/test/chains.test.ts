@@ -242,7 +242,7 @@ test("a clash over an item of a large array keeps the lost value", () => {
     const from = { ...NOBODY, position: i + 1, version: 2, author: `${i}`, launch: 1, seen: 1 };
     translator.apply(record, { kind: i ? UPDATE : CREATE, table, id: "i", sets }, 0, from, found);
   });
-  const losses = new Pass(translator.nodes, table).losses(found[0]);
+  const losses = new Pass(translator.nodes, table, () => false).losses(found[0]);
   expect(losses.map(({ lost }) => lost.value)).toEqual([bo]);
   expect(translator.slotValue(fields[0].slot, record.cells)).toEqual([photo("a", "Ana's"), bo[1]]);
 });
@@ -276,7 +276,7 @@ test.each([0, 3000])("a tracked whole is not lost again, with names of %d bytes"
     const from = { ...NOBODY, position: i + 1, version, author, launch: 1, seen: 1 };
     translator.apply(record, { kind: i ? UPDATE : CREATE, table, id: "r", sets }, 0, from, found);
   });
-  const pass = new Pass(translator.nodes, table);
+  const pass = new Pass(translator.nodes, table, () => false);
   const winners = found
     .flatMap((conflict) => (conflict.kind === CHAINED ? pass.losses(conflict) : losses(conflict)))
     .filter((conflict) => conflict.lost.position === 3 && !merged(translator.nodes, conflict))

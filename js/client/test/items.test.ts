@@ -492,3 +492,40 @@ test("an old app shows its change to a removed item on no other with that key", 
   await overhear(ana, bo);
   expect(ana.shown().split(", ").sort()).toEqual(["1 tea in b", "2 bun in a", "70 bun in b"]);
 });
+
+test("the author of a lost value is told, although its converted array has been written afresh", async () => {
+  const dir = scratchDir();
+  [
+    "{create: orders, fields: {lines: {type: array, of: {id: string, sku: string, qty: int, g: int}}}}",
+    `{convert: orders.lines, from: [g], to: {kg: number}, up: double(g) / 1000.0, down: int(kg * 1000.0)},
+     {extract: orders.lines, into: lines, parent: order}`,
+  ].forEach((steps, i) => {
+    writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${steps}]}`);
+  });
+  const cluster = await startCluster("--shards", "1", "--migrations", dir);
+  onTestFinished(cluster.stop);
+  const hire = async (n: number) =>
+    new Clerk((await launch(n, { schema: generate(n, dir), url: cluster.url })).db);
+  const [office, di, bo, ana] = await Promise.all([1, 1, 2, 2].map(hire));
+  const skus = Array.from({ length: 30 }, (_, n) => `tea${n}`);
+  for (const sku of ["bun", ...skus])
+    await office.space.orders.create({ id: sku, lines: [{ id: sku, sku, qty: 1, g: 500 }] });
+  await sync(office, di, bo);
+  await office.space.orders.update("bun", ({ lines }) => void (lines[0].g = 700));
+  await bo.change("bun", { qty: 2 });
+  await sync(office, bo, ana);
+  for (const sku of skus) await ana.change(sku, { order: "bun" });
+  await di.change("bun", { qty: 3 });
+  await sync(ana, di, bo, ana, office);
+  expect(bo.db.conflicts).toHaveLength(1);
+  for (const clerk of [di, bo, ana]) expect(clerk.shown()).toBe(office.shown());
+  expect(office.lines()).toHaveLength(31);
+  expect(office.lines()[0]).toEqual({ sku: "bun", qty: 3, order: "bun" });
+});
+
+test("after three racing writes to an item, the first writer is shown only her own value as lost", async () => {
+  const { clerks, settle } = await shop(2, 2, 2);
+  for (const [i, clerk] of clerks.entries()) await clerk.change("bun", { qty: i + 2 });
+  await settle();
+  expect(clerks[0].db.conflicts.map(({ lost }) => lost.set.qty)).toEqual([2]);
+});

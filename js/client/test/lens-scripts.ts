@@ -149,7 +149,11 @@ export class Player implements Source {
     const { nodes, deletions } = this.translator;
     const passes = new Map<string, Pass>();
     const passOf = ({ table, id }: Conflict) =>
-      entry(passes, `${table} ${id}`, () => new Pass(nodes, table));
+      entry(
+        passes,
+        `${table} ${id}`,
+        () => new Pass(nodes, table, (c) => this.translator.restates(c)),
+      );
     return this.conflicts
       .flatMap((c) => (c.kind === CHAINED ? passOf(c).losses(c) : losses(c)))
       .flatMap((c) => (merged(nodes, c) ? [] : deletions.burials(c, this)));

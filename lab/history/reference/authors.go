@@ -16,6 +16,8 @@ type note struct {
 	Stamp
 	slot    schema.Slot
 	changed []itemField
+	// replaced are those of them that a write has overwritten unseen. Their author need not be told again.
+	replaced []itemField
 }
 
 // An itemField is an item's name, and a field or "" for the whole item. With no name it stands for changes that have none.
@@ -67,7 +69,7 @@ func (r *record) nameAuthors(t *Translator, set Set, m *meeting, onTop bool, fro
 	if set.Base == nil && last.slot == set.Slot && last.contested == nil {
 		set.Base = &last.value
 	} else if set.Base == nil {
-		r.notes = append(r.notes, note{from.Stamp, set.Slot, []itemField{{}}})
+		r.notes = append(r.notes, note{Stamp: from.Stamp, slot: set.Slot, changed: []itemField{{}}})
 		return overwrites
 	}
 	base, wasOrder, wereOthers := itemsByName(*set.Base, key)
@@ -97,7 +99,7 @@ func (r *record) nameAuthors(t *Translator, set Set, m *meeting, onTop bool, fro
 		for _, a := range n.changed {
 			for _, b := range own.changed {
 				may = may || a.item == b.item && (a.field == b.field || a.field == "" || b.field == "" || n.slot != set.Slot)
-				does = does || a == b && a.field != "" && !reflect.DeepEqual(theirs[a.item][a.field], ours[a.item][a.field])
+				does = does || a == b && a.field != "" && !slices.Contains(n.replaced, a) && !reflect.DeepEqual(theirs[a.item][a.field], ours[a.item][a.field])
 			}
 		}
 		return may, does
@@ -148,6 +150,13 @@ func (r *record) nameAuthors(t *Translator, set Set, m *meeting, onTop bool, fro
 		told.Required = told.Required && does
 	}
 	for i, n := range r.notes {
+		holder := slices.IndexFunc(overwrites, func(told Conflict) bool { return told.Lost.Position >= n.Position })
+		if !from.Saw(n.Stamp) && holder >= 0 {
+			theirs, _, others := itemsByName(overwrites[holder].Value, key)
+			r.notes[i].replaced = slices.Concat(n.replaced, slices.DeleteFunc(slices.Clone(own.changed), func(a itemField) bool {
+				return a.field == "" || others != nil || reflect.DeepEqual(theirs[a.item][a.field], ours[a.item][a.field])
+			}))
+		}
 		if from.Saw(n.Stamp) && slices.Contains(t.marks(set.Slot), n.slot) && len(own.changed) <= 16 {
 			r.notes[i].changed = slices.DeleteFunc(slices.Clone(n.changed), func(a itemField) bool {
 				return a.item != "" && (slices.Contains(own.changed, a) || slices.Contains(own.changed, itemField{a.item, ""}))

@@ -70,6 +70,8 @@ export const keyedForm = (node: SlotNode, horizon: number) =>
 
 /** What a write does to the items of its array. */
 export class ArrayChange {
+  /** The changes by which the write has overwritten an unseen value, whose authors are told. */
+  replaced: string[] = [];
   private readonly horizon: number;
   private readonly key?: string;
   private readonly base: NamedItems;
@@ -117,7 +119,9 @@ export class ArrayChange {
     const notes: Share[] = [{ ...stampOf(this.from), slot, pieces: { changed: own } }];
     for (const note of old[0] ? old : [unknownUpTo(this.last)]) {
       const ends = (c: string) =>
-        c !== UNKNOWN && this.saw(note) && (own.includes(c) || own.includes(split(c)[0]));
+        c !== UNKNOWN &&
+        (this.saw(note) || this.replaced.includes(c)) &&
+        (own.includes(c) || own.includes(split(c)[0]));
       notes.push({ ...note, pieces: { changed: changesOf(note).filter((c) => !ends(c)) } });
     }
     const left = notes.filter((note) => changesOf(note).length > 0);
@@ -152,12 +156,18 @@ export class ArrayChange {
       isExact &&= i >= 0 && this.isComparable(note.slot) && !changesOf(note).some(isVague);
       if (i < 0 || clashed.has(note.position) || !this.clashesWith(note, values[i])) continue;
       clashed.add(note.position);
+      for (const c of changesOf(note).filter((c) => changes.includes(c))) {
+        const [name, field] = split(c);
+        if (field && !equal(at(this.ours.get(name), field), at(values[i].get(name), field)))
+          this.replaced.push(c);
+      }
       const { lost } = all[i];
       const { version } = note.slot === lost.slot ? note : lost; // which says how to read the value
       if (note.subject === from.subject && note.author === from.author) isExact = false;
       else if (lost.position !== note.position)
         named.push({ ...all[i], lost: { ...lost, ...stampOf(note), version } });
     }
+    if (!isExact) this.replaced = []; // two items may have one name
     const mayDrop = isExact && notes[0] && (clashed.size > 0 || isAdrift);
     const kept = all.filter(({ lost }) => !mayDrop || clashed.has(lost.position));
     return [...named, ...(kept.length === all.length ? listed : kept)];

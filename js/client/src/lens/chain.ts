@@ -96,6 +96,7 @@ export class Pass {
   constructor(
     private readonly nodes: ReadonlyMap<Slot, SlotNode>,
     table: Slot,
+    private readonly restates: (cell: Cell) => boolean,
   ) {
     this.slots = slotsOf(nodes, table);
     this.points = [{ summary: summarize(nodes, this.slots, []), claims: new Map(), broken: [] }];
@@ -221,6 +222,9 @@ export class Pass {
         items.set(node, changedItems(node, base.get(node)!.value, ours.get(node)!.value));
       }
     }
+    // From its first restatement on, an edit changes no view.
+    for (let i = index; this.folded[i]?.position === cell.position; i--)
+      if (this.restates(this.folded[i])) broken = [];
     const claims = new Map(from.claims);
     for (const node of broken) claims.set(node, outlasting(claims.get(node), items.get(node)));
     for (const node of changed) {

@@ -87,6 +87,8 @@ export interface Rules {
   /** Returns the rule for a slot at an edit's place in the log. */
   rule(slot: Slot, from: Origin): Rule;
   shape(version: number, table: Slot): Shape | undefined;
+  /** Reports whether a server has added a write to the move of an item. */
+  restates(cell: Cell): boolean;
 }
 
 // What one write adds in conflicts is bounded by its own size. The first conflict that a cell loses
@@ -188,7 +190,14 @@ export function join(
   const mayCut = change ? change[1].size > 0 : isText && lastOverwritten(cells, node) >= 0;
   const replaced = merges(kept) ? lastOfSlot(cells, set.slot) : undefined;
   if (horizon && empties(node, kept, horizon)) {
-    const others = cells.filter(({ slot }) => !node.marks.has(slot));
+    // A restatement that writes null spares the last edit of each other author, who may yet have to be told of a loss.
+    const met = cells.filter(({ slot }) => node.marks.has(slot));
+    const spared = kept.value === null && rules.restates(kept) ? met : [];
+    const last = new Map(spared.map(({ author, position }) => [author, position]));
+    last.delete(from.author);
+    const others = cells.filter(
+      (c) => !node.marks.has(c.slot) || last.get(c.author) === c.position,
+    );
     cells.splice(0, cells.length, ...others, makeCell(from, set.slot, kept.value));
   } else if (write && sums(kept)) write.pushSum();
   else if (!write || !kept.contested || isTracked(kept)) push(rules.nodes, cells, kept);
@@ -1137,6 +1146,7 @@ class Write {
     const found = listed[0]?.before ? listed : lastOfEachEdit(listed);
     const named = this.items?.nameAuthors(found, this.cell) ?? found;
     const fits = named === found || bytesOf(named) - bytesOf(found) <= ALLOWANCE_BYTES + own;
+    if (!fits) this.items!.replaced = [];
     conflicts.push(...(fits ? named : found));
     for (const i of losers) if (!cells[i].reported) cells[i] = { ...cells[i], reported: true };
   }

@@ -235,7 +235,9 @@ export class ChainedReader {
   losses(rows: Pick<Readable, "get">, key: string, row: StoredConflict): Conflict[] {
     const open = this.passes.get(row.first);
     const goesOn = open && open.last === row.after;
-    const pass = goesOn ? open.pass : new Pass(this.translator.nodes, row.table);
+    const pass = goesOn
+      ? open.pass
+      : new Pass(this.translator.nodes, row.table, (c) => this.translator.restates(c));
     if (!goesOn) for (const earlier of sequenceTo(rows, row.after)) pass.read(earlier);
     this.passes.set(row.first, { last: key, pass });
     return pass.losses(row);

@@ -122,7 +122,7 @@ async function impact(version) {
     unrepaired &&
       notice(
         "bad",
-        "An amendment does not repair every item that was moved to these records: ",
+        "An amendment may not repair every item that was moved or brought back to these records: ",
         unrepaired.map(({ space, collection, id }) => `${collection} ${id} in ${space}`).join(", "),
       ),
     held.length > 0 &&
