@@ -39,9 +39,10 @@ type Row struct {
 	Table  *schema.Table
 	Record string
 
-	index int    // of an item
-	born  uint64 // of the stored record
-	bytes int    // roughly, in memory
+	index   int    // of an item
+	born    uint64 // of the stored record
+	bytes   int    // roughly, in memory
+	deleted bool
 }
 
 func compileComposites(v *schema.Version, shapes map[schema.Slot]*shape) map[string]*composite {
@@ -141,6 +142,22 @@ func (t *Translator) rowsOf(sh *shape, of subject) []Row {
 	if !t.visible(sh, of) {
 		return nil
 	}
+	return t.asRows(sh, of)
+}
+
+// deletedRowsOf returns the rows that a record of a source would give if it, or its parent, were restored.
+func (t *Translator) deletedRowsOf(sh *shape, of subject) []Row {
+	if !t.isDeleted(sh, of) {
+		return nil
+	}
+	rows := t.asRows(sh, of)
+	for i := range rows {
+		rows[i].deleted = true
+	}
+	return rows
+}
+
+func (t *Translator) asRows(sh *shape, of subject) []Row {
 	doc, untranslated := t.document(sh, of)
 	if sh.Source.Kind == schema.Items {
 		rows := sh.itemRows(of.id, doc[schema.ItemsField])

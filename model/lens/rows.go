@@ -69,9 +69,30 @@ func (t *Translator) CreatesOverItem(version uint32, n *NamedOp, src Space) bool
 // RowsAfter returns the first records of a composite whose ids follow one, in order of id. If it stops short of the
 // end, since they take more than some bytes, it also returns the id through which it has them all.
 func (t *Translator) RowsAfter(version uint32, collection, after string, bytes int, src Space) (rows []Row, through *string) {
-	s := &selection{after: after, room: bytes, wants: func(id string) bool { return id > after || strings.HasPrefix(after, id) }}
+	return t.rowsAfter(version, collection, src, &selection{after: after, room: bytes})
+}
+
+// DeletedRowsAfter is like RowsAfter, for the records that are deleted or hidden with a parent. An item that has been
+// taken out of its array is not among them, since nothing can restore it.
+func (t *Translator) DeletedRowsAfter(version uint32, collection, after string, bytes int, src Space) (rows []Row, through *string) {
+	return t.rowsAfter(version, collection, src, &selection{after: after, room: bytes, deleted: true})
+}
+
+// DeletedRow returns one of the records that DeletedRowsAfter does.
+func (t *Translator) DeletedRow(version uint32, collection, id string, src Space) (Row, bool) {
+	s := &selection{deleted: true, wants: func(prefix string) bool { return strings.HasPrefix(id, prefix) }}
+	for _, row := range t.sortedRows(version, collection, src, s) {
+		if row.ID == id && row.deleted {
+			return row, true
+		}
+	}
+	return Row{}, false
+}
+
+func (t *Translator) rowsAfter(version uint32, collection string, src Space, s *selection) (rows []Row, through *string) {
+	s.wants = func(id string) bool { return id > s.after || strings.HasPrefix(s.after, id) }
 	rows = t.sortedRows(version, collection, src, s)
-	return slices.DeleteFunc(rows, func(row Row) bool { return row.ID <= after || !s.has(row.ID) }), s.through
+	return slices.DeleteFunc(rows, func(row Row) bool { return row.ID <= s.after || !s.has(row.ID) || row.deleted != s.deleted }), s.through
 }
 
 func (t *Translator) sortedRows(version uint32, collection string, src Space, s *selection) []Row {
@@ -87,7 +108,11 @@ func (t *Translator) rows(c *composite, src Space, s *selection) map[string]Row 
 	s.src, s.unique, s.uses = src, map[string]Row{}, map[string]int{}
 	for _, sh := range c.sources {
 		for id, r := range sweep(src, sh.Slot) {
-			for _, row := range t.rowsOf(sh, subject{id, r, src}) {
+			rows := t.rowsOf(sh, subject{id, r, src})
+			if s.deleted && rows == nil {
+				rows = t.deletedRowsOf(sh, subject{id, r, src})
+			}
+			for _, row := range rows {
 				row.born = r.Born
 				s.add(row, row.derived())
 			}
@@ -103,6 +128,9 @@ func (t *Translator) rows(c *composite, src Space, s *selection) map[string]Row 
 	rows := s.unique
 	slices.SortStableFunc(s.rest, func(a, b Row) int { return cmp.Compare(a.born, b.born) })
 	for _, row := range s.rest {
+		if row.deleted && c.kind == schema.Entity && rows[row.ID].Table != nil {
+			continue // a later reference has brought it back
+		}
 		for row.ID = s.leastID(&row); rows[row.ID].Table != nil; {
 			row.ID += "@" + row.place()
 		}
@@ -120,6 +148,8 @@ type selection struct {
 	room    int
 	after   string
 	through *string
+	// deleted adds the rows that are deleted, under the ids that they would have among the others.
+	deleted bool
 
 	src    Space
 	unique map[string]Row // those that need share their ids with no other

@@ -145,12 +145,17 @@ func (t *Translator) DeletedDocument(
 	version uint32, table schema.Slot, id string, r *Record, src Source,
 ) (map[string]any, []Untranslated) {
 	sh, of := t.shape(version, table), subject{id, r, src}
-	if sh == nil || r.Status() == Missing || !t.meets(sh, of) {
-		return nil, nil
-	} else if !r.Deleted && !sh.hiddenByParents(r, src) && (sh.Part == nil || !sh.whole.hiddenByParents(r, src)) {
+	if sh == nil || !t.isDeleted(sh, of) {
 		return nil, nil
 	}
 	return t.document(sh, of)
+}
+
+// isDeleted reports whether a record would be in a collection, but for its own delete or a parent's.
+func (t *Translator) isDeleted(sh *shape, of subject) bool {
+	r := of.Record
+	return r.Status() != Missing && t.meets(sh, of) &&
+		(r.Deleted || sh.hiddenByParents(r, of.src) || sh.Part != nil && sh.whole.hiddenByParents(r, of.src))
 }
 
 func (t *Translator) document(sh *shape, of subject) (map[string]any, []Untranslated) {

@@ -272,7 +272,7 @@ paths:
         - $ref: "#/components/parameters/limit"
       responses:
         "200":
-          description: A page, by writer and number.
+          description: A page, in the order of the log. Those that took no place in the log come first.
           headers: *moment
           content:
             application/json:

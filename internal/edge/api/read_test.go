@@ -261,3 +261,65 @@ func TestSpacesAndExportCoverEveryShard(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletedRecordsOfACollectionThatIsMadeFromOthers(t *testing.T) {
+	t.Parallel()
+	s := startTwoVersions(t, `{create: calls, fields: {note: string}}, {create: visits, fields: {note: string}},
+		{create: jobs, fields: {who: string, guests: {type: array, of: {id: string}}}}`,
+		`{union: [calls, visits], into: meetings, by: kind}, {extract: jobs.guests, into: guests, parent: job},
+		{extract: jobs, key: who, into: people, reference: person}`)
+	s.write(1, "w", 1, op("create", "calls", "a", `{}`), op("create", "visits", "a", `{}`), op("create", "calls", "b", `{}`),
+		op("create", "calls", "c", `{}`), op("delete", "visits", "a", ""), op("delete", "calls", "c", ""),
+		op("create", "jobs", "live", `{"who": "Cy", "guests": [{"id": "1"}, {"id": "2"}]}`),
+		op("create", "jobs", "gone", `{"guests": [{"id": "1"}, {"id": "3"}]}`), op("delete", "jobs", "gone", ""),
+		op("create", "jobs", "other", `{"who": "Di"}`)).omits("rejected")
+	s.write(2, "x", 1, op("delete", "people", "Cy", ""), op("delete", "people", "Di", "")).verdicts("applied", "applied")
+	s.write(1, "y", 1, op("create", "jobs", "later", `{"who": "Di"}`)).verdicts("applied")
+
+	for collection, want := range map[string][]string{"meetings": {"a@visits", "c"}, "guests": {"1@gone", "3"}, "people": {"Cy"}} {
+		path := crew + "/records/" + collection
+		var got []string
+		for after := new(string); after != nil; {
+			page := decode[model.Records](s.get(path + "?version=2&deleted=true&limit=1&after=" + *after).body)
+			for _, record := range page.Records {
+				got = append(got, record["id"].(string))
+			}
+			after = page.Next
+		}
+		if !slices.Equal(got, want) {
+			t.Errorf("the deleted %s are %v, and not %v", collection, got, want)
+		}
+		for _, id := range want {
+			if answer := s.get(path + "/" + id + "?version=2&deleted=true"); answer.status != 200 {
+				t.Errorf("%s/%s: %s", collection, id, answer.body)
+			}
+		}
+		for _, live := range decode[model.Records](s.get(path + "?version=2").body).Records {
+			s.get(fmt.Sprint(path, "/", live["id"], "?version=2&deleted=true")).says("not among those that are deleted")
+		}
+	}
+	s.write(2, "z", 1, op("restore", "meetings", "a@visits", "")).verdicts("applied")
+	s.get(crew + "/records/meetings?version=2&deleted=true").omits("a@visits")
+}
+
+func TestRejectionsAreListedInTheOrderOfTheLog(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	want := []string{"e", "b", "d", "a", "c", "b", "a"}
+	sent := map[string]int{}
+	for _, writer := range want {
+		sent[writer]++
+		s.write(1, writer, sent[writer], op("update", "inspections", "missing", `{"notes": "x"}`)).verdicts("record_missing")
+	}
+	var got []string
+	for after := new(string); after != nil; {
+		page := decode[model.Rejections](s.get(crew + "/rejections?limit=2&after=" + *after).body)
+		for _, j := range page.Rejections {
+			got = append(got, j.Author)
+		}
+		after = page.Next
+	}
+	if !slices.Equal(got, want) {
+		t.Errorf("the writers are %v, and not %v", got, want)
+	}
+}

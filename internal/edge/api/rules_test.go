@@ -53,7 +53,7 @@ func TestARefusedEditNamesItsRuleAndIsKeptForTheOffice(t *testing.T) {
 	bob.write(5, "b", 3, update("i1", `{"priority": 1}`)).verdicts("applied")
 	ana.write(1, "a", 2, update("i1", `{"fax": "1"}`)).verdicts("rule_refused")
 
-	admin.get(crew + "/rejections?limit=1").has(`{"rejections": [{"subject": "ana", "rule": "own", "position": 6, "ops": [{"set": {"fax": "1"}}]}]}`)
+	admin.get(crew + "/rejections").has(`{"rejections": [{"subject": "bob", "position": 2}, {"subject": "ana", "rule": "own", "position": 6, "ops": [{"set": {"fax": "1"}}]}]}`)
 	admin.do("POST", adminCrew+"/rejections/6/apply", `{}`).has(`{}`)
 	ana.get(crew + "/records/inspections/i1?version=1").has(`{"fax": "1", "notes": null}`)
 }

@@ -15,8 +15,20 @@ func (s *scene) row() (lens.Row, *model.Problem) {
 	return row, nil
 }
 
+func (s *scene) deletedRow() (lens.Row, *model.Problem) {
+	row, ok := s.t.DeletedRow(s.Version, s.Collection, s.ID, s)
+	if !ok {
+		return row, model.NoRecord.With("%s %.80q is not among those that are deleted", s.Collection, s.ID)
+	}
+	return row, nil
+}
+
 func (s *scene) compositeRecord() ([]lens.Untranslated, *model.Problem) {
-	row, problem := s.row()
+	find := s.row
+	if s.Deleted {
+		find = s.deletedRow
+	}
+	row, problem := find()
 	if problem == nil {
 		s.write(row.Document)
 	}
@@ -24,14 +36,17 @@ func (s *scene) compositeRecord() ([]lens.Untranslated, *model.Problem) {
 }
 
 func (s *scene) compositeRecords(page model.Records, room *pageRoom) model.Records {
-	last := ""
+	last, rowsAfter := "", s.t.RowsAfter
+	if s.Deleted {
+		rowsAfter = s.t.DeletedRowsAfter
+	}
 	for after, again := &s.AfterKey, false; after != nil; again = true {
 		if again && len(*after) <= maxKeyBytes { // a search may have found nothing so far, so the page may be empty
 			page.Next = after
 			break
 		}
 		var rows []lens.Row
-		rows, after = s.t.RowsAfter(s.Version, s.Collection, *after, 2*pageBytes, s)
+		rows, after = rowsAfter(s.Version, s.Collection, *after, 2*pageBytes, s)
 		for _, row := range rows {
 			shown := s.matches(row.Document)
 			if last != "" && (again || shown && room.full()) {

@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"cmp"
 	"encoding/base64"
 	"encoding/json"
 	"slices"
@@ -16,11 +17,37 @@ import (
 
 // A rejectionKey is the last rejection of a page.
 type rejectionKey struct {
+	Position uint64
 	space.Writer
 	Seq uint64
 }
 
-// Rejections reads the space's rejections by writer and number, each with its ops if those are kept.
+func orderOf(j *space.Rejected) rejectionKey { return rejectionKey{j.Position, j.Writer, j.Seq} }
+
+func (a rejectionKey) compare(b rejectionKey) int {
+	return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(a.Subject, b.Subject), cmp.Compare(a.Author, b.Author),
+		cmp.Compare(a.Launch, b.Launch), cmp.Compare(a.Seq, b.Seq))
+}
+
+// rejectionsAfter returns the first n rejections that follow one. They are stored by writer, so it reads all of their receipts.
+func (s *scene) rejectionsAfter(last rejectionKey, n int) (first []space.Rejected) {
+	trim := func() {
+		slices.SortFunc(first, func(a, b space.Rejected) int { return orderOf(&a).compare(orderOf(&b)) })
+		first = first[:min(len(first), n)]
+	}
+	for j := range s.Rejections() {
+		if j.Parts, j.Taken = nil, nil; orderOf(&j).compare(last) > 0 {
+			if first = append(first, j); len(first) >= 2*n {
+				trim()
+			}
+		}
+	}
+	trim()
+	return first
+}
+
+// Rejections reads the space's rejections in the order of the log, which is the order in which to apply them again.
+// Each has its ops, if those are kept.
 var Rejections = define("rejections", func(s *scene) (model.Rejections, *model.Problem) {
 	page := model.Rejections{Rejections: []model.Rejection{}}
 	var last rejectionKey
@@ -29,7 +56,7 @@ var Rejections = define("rejections", func(s *scene) (model.Rejections, *model.P
 		return page, model.BadRequest.With("after must be the next of an earlier page")
 	}
 	room := s.budget()
-	for j := range s.Rejections(last.Writer, last.Seq) {
+	for _, j := range s.rejectionsAfter(last, room.items+1) {
 		if room.spent() {
 			encoded, _ = json.Marshal(last) // it holds only text and whole numbers
 			page.Next = new(base64.RawURLEncoding.EncodeToString(encoded))
@@ -41,7 +68,7 @@ var Rejections = define("rejections", func(s *scene) (model.Rejections, *model.P
 		}
 		rejection := s.describeKept(kept, &room)
 		room.take(len(j.Append(nil)))
-		page.Rejections, last = append(page.Rejections, rejection), rejectionKey{j.Writer, j.Seq}
+		page.Rejections, last = append(page.Rejections, rejection), orderOf(&j)
 	}
 	return page, nil
 })

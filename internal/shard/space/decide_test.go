@@ -258,7 +258,7 @@ func TestEachRejectionIsListedWithItsPlaceInTheLog(t *testing.T) {
 	r.submit(tablet, r.run(1, 1, create("a"), note("nobody", ""), create("b"), note("nobody", "")))
 	r.view(crew, func(v *View) {
 		var positions []uint64
-		for rejected := range v.Rejections(Writer{}, 0) {
+		for rejected := range v.Rejections() {
 			positions = append(positions, rejected.Position)
 		}
 		if fmt.Sprint(positions) != "[2 4]" {

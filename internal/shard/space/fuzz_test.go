@@ -42,7 +42,7 @@ func readEverything(v *View) uint64 {
 	v.pull(&Pull{Space: v.name, Cursor: 1})
 	v.sameContent(Writer{"ana", "office", 0}, 1, []uint64{1, 2}, nil)
 	v.Usage()
-	_, _ = slices.Collect(v.Rejections(Writer{}, 0)), slices.Collect(v.Conflicts(0))
+	_, _ = slices.Collect(v.Rejections()), slices.Collect(v.Conflicts(0))
 	for table, link := range v.reader.links.native {
 		for range v.Children(table, link, "a") {
 		}

@@ -251,15 +251,15 @@ func (v *View) rejectionsOf(w Writer, seq, end uint64, room *int) (found []wire.
 	return found, true
 }
 
-// Rejections ranges over the rejections in the space, by writer and number, after the one given.
-func (v *View) Rejections(after Writer, afterSeq uint64) iter.Seq[Rejected] {
+// Rejections ranges over the rejections in the space, by writer and number.
+func (v *View) Rejections() iter.Seq[Rejected] {
 	prefix := v.key(kindRejections)
 	return func(yield func(Rejected) bool) {
-		for k, stored := range v.reader.scan(prefix, prefix.clone().writer(after).number(afterSeq)) {
+		for k, stored := range v.reader.scan(prefix, nil) {
 			w, err := readWriter(string(k[len(prefix):]))
 			v.reader.fail(err)
 			for _, rejected := range v.readRejected(w, stored) {
-				if (w != after || rejected.Seq > afterSeq) && !yield(rejected) {
+				if !yield(rejected) {
 					return
 				}
 			}

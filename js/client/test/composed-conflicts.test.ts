@@ -56,3 +56,40 @@ test.each(["people", "meetings", "guests"])("a conflict names its record in %s",
     expect(rows(bo).get(id).minutes).toBe(1);
   }
 });
+
+test("the deleted records of a collection that is made from others are listed, and can be restored", async () => {
+  const space = "north:deleted";
+  const device = (version: number) =>
+    launch(version, { url: cluster.url, spaces: [space], schema: generate(version, dir) });
+  const [old, ana] = [await device(1), await device(2)];
+  const rows = ana.db.space(space);
+  const deleted = (name: string) =>
+    rows[name]
+      .list({ deleted: true })
+      .map((row: { id: string; name?: string }) => row.name ?? row.id);
+  const sync = async () => {
+    for (const { db } of [ana, old, ana]) await db.synced();
+  };
+  expect(deleted("meetings")).toEqual([]);
+  await old.db.transact(space, ({ calls, visits, jobs }) => {
+    for (const each of [calls, visits]) each.create({ id: "a" });
+    visits.delete("a");
+    jobs.create({ id: "gone", guests: [{ name: "Eve" }] });
+    jobs.delete("gone");
+    for (const who of ["Cy", "Di"]) jobs.create({ who, guests: [{ name: who }] });
+  });
+  await sync();
+  for (const id of ["Cy", "Di"]) await rows.people.delete(id);
+  await sync();
+  expect(["meetings", "guests", "people"].map(deleted)).toEqual([
+    ["a@visits"],
+    ["Eve"],
+    ["Cy", "Di"],
+  ]);
+
+  await old.db.space(space).jobs.create({ who: "Di" });
+  await rows.meetings.restore("a@visits");
+  await rows.jobs.restore("gone");
+  await sync();
+  expect(["meetings", "guests", "people"].map(deleted)).toEqual([[], [], ["Cy"]]);
+});

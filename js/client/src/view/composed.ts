@@ -12,16 +12,28 @@ export class Composed {
   /** By a source's document, which is the same object until its record changes. */
   private readonly made = new WeakMap<object, Row[]>();
 
-  constructor(private readonly view: SpaceView) {}
+  private deleted?: Composed;
+
+  /** If it is given the live records, it holds those that are deleted or hidden with a parent. */
+  constructor(
+    private readonly view: SpaceView,
+    private readonly live?: Composed,
+  ) {}
+
+  readDeleted(shape: Shape): ReadonlyMap<string, Row> {
+    this.read(shape);
+    return (this.deleted ??= new Composed(this.view, this)).read(shape);
+  }
 
   read(shape: Shape): ReadonlyMap<string, Row> {
     if (!this.stale) return this.rows;
-    const { view, made } = this;
+    const { view, made, live } = this;
+    if (this.deleted) this.deleted.stale = true;
     const rows = compose(shape, {
       ids: ({ slot }) => view.ids(slot),
       document: (source, id) => view.document(source, id),
       rows(source, id) {
-        const document = view.document(source, id);
+        const document = view.document(source, id) ?? (live && view.deletedDocument(source, id));
         if (!document) return [];
         if (!made.has(document)) made.set(document, rowsOf(source, id, document));
         return made.get(document)!;
@@ -32,7 +44,10 @@ export class Composed {
     });
     for (const [id, row] of rows) {
       const [before, { fields }] = [this.rows.get(id)?.view.fields, row.view];
-      row.view.fields = before && equal(before, fields) ? before : freeze(fields);
+      // A later reference may have brought a deleted entity back.
+      if (live && (live.rows.has(id) || !view.deletedDocument(row.source, row.record)))
+        rows.delete(id);
+      else row.view.fields = before && equal(before, fields) ? before : freeze(fields);
     }
     this.stale = false;
     return (this.rows = rows);

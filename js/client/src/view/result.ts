@@ -174,7 +174,7 @@ export class Result {
     const { view, shape, plan, query } = this;
     const needsLists = shape.lists.some((child) => plan.paths.includes(child.list!.path));
     let rest: Iterable<string>;
-    if (shape.sources) rest = view.composed(shape).keys();
+    if (shape.sources) rest = view.composed(shape, query.deleted).keys();
     else if (query.parent !== undefined) rest = view.childIds(shape, query.parent);
     else if (needsLists || !isIndexed(shape)) rest = view.ids(shape.slot);
     else if (query.deleted) rest = view.hiddenIds(shape);
@@ -197,7 +197,7 @@ export class Result {
 
   private parentOf(id: string): string | undefined {
     const { view, shape } = this;
-    if (shape.sources) return view.composed(shape).get(id)?.record;
+    if (shape.sources) return view.composed(shape, this.query.deleted).get(id)?.record;
     return text(view.record(shape.slot, id), shape.link!.slot);
   }
 

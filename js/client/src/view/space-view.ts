@@ -250,9 +250,10 @@ export class SpaceView implements Source {
     return doubtful;
   }
 
-  /** Returns the records of a composite by id. */
-  composed(shape: Shape) {
-    return entry(this.composites, shape.name, () => new Composed(this)).read(shape);
+  /** Returns the records of a composite by id, or those that are deleted. */
+  composed(shape: Shape, deleted?: boolean) {
+    const composite = entry(this.composites, shape.name, () => new Composed(this));
+    return deleted ? composite.readDeleted(shape) : composite.read(shape);
   }
 
   document(shape: Shape, id: string): View | undefined {
@@ -374,6 +375,7 @@ export class SpaceView implements Source {
 
   /** Returns nothing unless the record, or one of its ancestors, is deleted. */
   deletedDocument(shape: Shape, id: string): View | undefined {
+    if (shape.sources) return this.composed(shape, true).get(id)?.view;
     if (this.document(shape, id) || isTombstone(this.peek(shape.slot, id))) return undefined;
     const cached = this.cache(shape).documents.get(id)!;
     cached.deleted ??= this.lenses.reader.deletedDocument(
