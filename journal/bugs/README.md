@@ -289,6 +289,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An old app's new order was hidden in a version whose reference cascades, and nobody was told](deleted-entity-hides-later-orders.md)
 - [An old app's new order has no customer, because the customer was once deleted](deleted-entity-hides-new-records.md)
 - [A deleted entity comes back when it expires](deleted-entity-returns-on-expiry.md)
+- [A read of the deleted records of a union gave the live ones](deleted-lists-live-records.md)
 - [An entity could be erased while a deleted record held its values](deleted-order-revives-erased-entity.md)
 - [A demoted voter could be told of commits that the others took it never to have heard of](demoted-voter-told-after-a-trim.md)
 - [`shapeshift dev` could not rebuild its cluster a second after a field was erased](dev-cannot-rebuild-after-an-erased-field.md)
@@ -595,6 +596,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A rejected move takes effect through a later edit, if the other record's array was never set](rejected-move-doubles-item.md)
 - [The Go client shows the rejected part of an edit after its verdict](rejected-part-stays-on-show.md)
 - [Taking back the words of a rejected edit removed a colleague's equal ones](rejected-words-taken-back.md)
+- [A space's rejections were not listed in the order in which they were made](rejections-are-listed-out-of-order.md)
 - [A record that is given to a parent which has moved is left with neither](relinked-to-moved-record.md)
 - [One small edit could stall a shard, and a large second move doubled its item](relocation-has-no-bound.md)
 - [An edit of items that had moved could still hold its shard for seconds](relocation-holds-a-shard.md)
