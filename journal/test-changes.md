@@ -1017,3 +1017,8 @@ The expected failures in `lab/bugs` that those fixes closed are now ordinary tes
 
 The reference demanded that the author of an item's value be told of every write that missed it, even once another had replaced that value and she had been told of that. Such a conflict [showed her somebody else's value as her own](bugs/third-writer-misquotes-the-first.md).
 It now allows that conflict, and demands only the first. This is weaker in that one case, which `TestAnAuthorWhoHasLostAValueIsNotNamedAgain` pins in both directions. It has had no second reader.
+
+## The core may take 145,000 bytes
+
+The fixes for [an array that is written afresh](bugs/rewritten-array-names-the-mover.md) and for [a third writer](bugs/third-writer-misquotes-the-first.md) took the SDK's core to 144,140 bytes.
+Its size guard is raised to the next 1,000, and only the limit has changed. This change has had no second reader.

@@ -14,4 +14,4 @@ The server drops all the cells, as before, if those would leave more than half o
 **Test.** `TestTheAuthorOfALostValueIsToldAlthoughItemsHaveMovedInBesideIt` and `TestTheAuthorOfALostValueIsToldAlthoughItsArrayWasWrittenAfresh` in `model/lens/restate_test.go`, and "the author of a lost value is told, although its converted array has been written afresh" in `js/client/test/items.test.ts`.
 In 40 random histories with three other writers and 18 to 31 moves, the author had been told in 5, and is now in 25. With no rewrite at all it is 30. In 40 more, the records were the same with and without the fix, before and after an amendment, and a late write that clashed with nothing had no conflict.
 
-**Cost.** An array may have about 40 cells before it is written afresh, where it had about ten. It then keeps a cell or two for each other writer, and a server may work out the rewrite twice. Nodes and devices must upgrade together.
+**Cost.** An array may have about 40 cells before it is written afresh, where it had about ten. It then keeps a cell or two for each other writer, and a server may work out the rewrite twice. Nodes and devices must upgrade together. The SDK's size guard [is raised](../test-changes.md#the-core-may-take-145000-bytes).

@@ -11,4 +11,4 @@ Where the notes cannot account for every unseen change, as with items that have 
 **Test.** `TestAnAuthorWhoHasLostAValueIsNotNamedAgain` in `model/lens/authors_test.go`, for each mixture of versions, and "after three racing writes to an item, the first writer is shown only her own value as lost" in `js/client/test/items.test.ts`.
 The reference [no longer demands the second conflict](../test-changes.md#an-author-who-has-lost-a-value-need-not-be-told-again).
 
-**Cost.** Nodes and devices must upgrade together.
+**Cost.** Nodes and devices must upgrade together. The SDK's size guard [is raised](../test-changes.md#the-core-may-take-145000-bytes).
