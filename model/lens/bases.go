@@ -129,14 +129,15 @@ func (set *Set) Clears() bool {
 //
 // There is none if the base accounts for the record as it is, which means that to write the base would change no
 // field of any version. It is not enough that the set's own slot holds the base, since a lens may hide a change.
-func (t *Translator) FirstUnseen(r *Record, set *Set, writer *Stamp) (position uint64) {
+func (t *Translator) FirstUnseen(r *Record, op *Op, set *Set, writer *Stamp) (position uint64) {
 	s := t.slot(set.Slot)
 	if s == nil || set.Base != "" && t.accountsFor(r.Cells, s, set) {
 		return 0
 	}
+	isStale := t.isStale(r.Cells, op, set, &Origin{Stamp: *writer})
 	for i := range r.Cells {
 		c := &r.Cells[i]
-		own := c.Launch == 0 && c.Subject == writer.Subject && c.Author == writer.Author
+		own := !isStale && c.Launch == 0 && c.Subject == writer.Subject && c.Author == writer.Author
 		if !s.sets(t.slot(c.Slot)) || own && (c.Merge == nil || c.tracked()) && (c.Slot == s.id || set.Base == "") {
 			continue
 		}

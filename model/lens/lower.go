@@ -48,6 +48,9 @@ type draft struct {
 	// amongDeleted says that an item may be in a record that a delete hides.
 	amongDeleted bool
 
+	// guessed says that the base of the array which is being written lacks a value that the author has not said that it saw.
+	guessed bool
+
 	// listed has, once an item has needed them, the ids in each whole list that the edit writes, by the list and its parent.
 	listed map[key]map[string]bool
 
@@ -360,7 +363,7 @@ func (d *draft) baseFor(array []any, index int, n NamedOp) []any {
 		if _, said := n.Base[name]; written && v == nil && !said {
 			return nil
 		} else if name != "id" && (written || n.Op == Delete.String()) {
-			item[name] = n.Base[name]
+			item[name], d.guessed = n.Base[name], d.guessed || d.blind && !said
 		}
 	}
 	base[index] = item

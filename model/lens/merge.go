@@ -184,6 +184,9 @@ func (t *Translator) join(cells []Cell, set *Set, op *Op, index int, from *Origi
 		return append(cells, w.cell), conflicts
 	} else if w.keepsFill(cells, set) {
 		return append(cells, Cell{Stamp: from.Stamp, Set: *set}), conflicts
+	} else if t.isStale(cells, op, set, from) {
+		w.op = new(*op)
+		w.op.Follows = MakeFollows(stale)
 	}
 	w.items = w.changesToItems(cells, set)
 	adrift := set.Base != "" && w.isAdrift(cells, set.Base)

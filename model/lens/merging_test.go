@@ -503,7 +503,7 @@ func TestFirstUnseenIsTheOldestWriteInTheField(t *testing.T) {
 	c.write(ana, "update", map[string]any{"t": "a"})
 	c.write(bo, "update", map[string]any{"t": "b"})
 	ops := must.Get(c.Translator().Resolve(1, []lens.NamedOp{{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"t": "c"}}}))
-	if position := c.Translator().FirstUnseen(c.record(), &ops[0].Sets[0], &lens.Stamp{Author: "office"}); position != 2 {
+	if position := c.Translator().FirstUnseen(c.record(), &ops[0], &ops[0].Sets[0], &lens.Stamp{Author: "office"}); position != 2 {
 		t.Errorf("the first unseen write is at %d", position)
 	}
 }
@@ -539,7 +539,7 @@ func TestABaseThatIsThePresentValueShowsThatNothingWasMissed(t *testing.T) {
 	for base, want := range map[string]uint64{"a,b,c": 0, "a,b,old": 1} {
 		op := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{"s": "x,b,c"}, Base: map[string]any{"s": base}}
 		ops := must.Get(c.Translator().Resolve(1, []lens.NamedOp{op}))
-		if got := c.Translator().FirstUnseen(c.record(), &ops[0].Sets[0], &lens.Stamp{Author: "clerk"}); got != want {
+		if got := c.Translator().FirstUnseen(c.record(), &ops[0], &ops[0].Sets[0], &lens.Stamp{Author: "clerk"}); got != want {
 			t.Errorf("with the base %q, the first unseen write is at %d", base, got)
 		}
 		if ops[0].DropBases(); c.Translator().MayMerge(&ops[0]) {
@@ -584,7 +584,7 @@ func TestAnHTTPWritersAdditionsAtTwoVersionsBothCount(t *testing.T) {
 		op := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{field: value}, Base: map[string]any{field: base}}
 		ops := must.Get(c.Translator().Resolve(version, []lens.NamedOp{op}))
 		from := &lens.Origin{Seen: c.position, Revision: 2, Stamp: lens.Stamp{Position: c.position + 1, Version: version, Author: "back end"}}
-		if unseen := c.Translator().FirstUnseen(c.record(), &ops[0].Sets[0], &from.Stamp); unseen != 0 {
+		if unseen := c.Translator().FirstUnseen(c.record(), &ops[0], &ops[0].Sets[0], &from.Stamp); unseen != 0 {
 			from.Seen = unseen - 1
 		}
 		c.position++

@@ -104,8 +104,11 @@ func (d *draft) resolve(n *NamedOp) error {
 	if sh == nil {
 		lowered, err := d.lower(d.composite(d.version, n.Collection), *n)
 		for i := 0; i < len(lowered) && err == nil; i++ {
-			err = d.resolve(&lowered[i])
+			if err = d.resolve(&lowered[i]); err == nil && d.guessed { // such a base does not show that the writer has missed its own edits
+				d.ops[len(d.ops)-1].Follows = MakeFollows(Followed{Seq: 1})
+			}
 		}
+		d.guessed = false
 		return err
 	}
 	if err := d.checkShown(sh, OpKind(kind), n.ID); err != nil {

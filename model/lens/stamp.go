@@ -55,11 +55,33 @@ func (o *Origin) saw(write *Stamp, follows Follows) bool {
 		return false
 	}
 	for e := range follows.All {
-		if e.Launch != 0 && e.Launch == write.Launch && e.Seq >= write.Seq && e.Seq/seqSpan == write.Seq/seqSpan {
+		if e == stale && o.Launch == 0 {
+			return write.Position == o.Position
+		} else if e.Launch != 0 && e.Launch == write.Launch && e.Seq >= write.Seq && e.Seq/seqSpan == write.Seq/seqSpan {
 			return true
 		}
 	}
 	return write.Launch == o.Launch && (o.Launch == 0 || write.Seq/seqSpan == o.Seq/seqSpan)
+}
+
+// An HTTP writer may serve many forms at once, so its name does not show that a write has seen its earlier ones. Only the base can.
+
+// stale is what a write follows if its base shows that it has not. No op is logged with it, but a chained conflict keeps it.
+var stale = Followed{Seq: seqSpan - 1}
+
+// isStale reports whether an HTTP writer's set has another base than what that writer last wrote there, after its cursor. The write
+// then counts as another writer's would. One that follows an edit has said for itself what it saw.
+func (t *Translator) isStale(cells []Cell, op *Op, set *Set, from *Origin) bool {
+	if from.Launch != 0 || set.Base == "" || op.Follows != "" {
+		return false
+	}
+	s := t.slot(set.Slot)
+	for i := len(cells) - 1; i >= 0 && cells[i].Position > from.Seen; i-- {
+		if c := &cells[i]; c.Launch == 0 && c.Subject == from.Subject && c.Author == from.Author && s.sets(t.slot(c.Slot)) {
+			return c.Position != from.Position && (c.Slot != s.id || c.Value != set.Base.Apply(set.Value))
+		}
+	}
+	return false
 }
 
 // MaxFollows is how many pending edits one op may name.

@@ -48,6 +48,11 @@ type submission struct {
 type earlierEdits struct {
 	first      map[string]uint64 // by the id of a record, the number of the first that names it
 	unreadable uint64            // the number of the first whose records are not known
+	// written has a hash of each value that they write. Of the records in unsure, it may lack some.
+	written map[uint64]bool
+	unsure  map[string]bool
+	version uint32 // of the last
+	mixed   bool   // they have several versions, so that only a lens could compare their values
 	// taken has the records that were not created since others have their ids, with the number of the edit that tried.
 	taken map[lens.Name]uint64
 
@@ -107,27 +112,42 @@ func (all *earlierEdits) checkTaken(t *lens.Translator, e *unreadEdit, named []l
 	return nil
 }
 
-func (all *earlierEdits) note(id string, seq uint64) {
+// note notes that an edit names a record. sure says that all which it writes there is known.
+func (all *earlierEdits) note(id string, seq uint64, sure bool) {
 	if all.first == nil {
-		all.first = map[string]uint64{}
+		all.first, all.unsure, all.written = map[string]uint64{}, map[string]bool{}, map[uint64]bool{}
 	}
 	if all.first[id] == 0 && lens.IsID(id) {
 		all.first[strings.Clone(id)] = seq
 	}
+	if !sure && !all.unsure[id] && lens.IsID(id) {
+		all.unsure[strings.Clone(id)] = true
+	}
 }
 
 // follow notes the ops of an edit, and marks those that are on top of an earlier one, or perhaps of a write that has been lost.
-func (all *earlierEdits) follow(ops []lens.Op, seq uint64, adrift bool) {
+// An op is not on top if no earlier edit can have written any of its bases. It may come from another form.
+func (all *earlierEdits) follow(t *lens.Translator, e *unreadEdit, ops []lens.Op) {
+	all.mixed, all.version = all.mixed || all.version != 0 && all.version != e.Version, e.Version
+	hash := func(op *lens.Op, slot schema.Slot, v value.Raw) uint64 {
+		return xxh3.HashStringSeed(string(v), xxh3.HashStringSeed(op.ID, uint64(slot)))
+	}
 	for i := range ops {
 		op := &ops[i]
-		all.note(op.ID, seq)
-		earlier := min(all.first[op.ID], cmp.Or(all.unreadable, seq))
-		if op.Kind != lens.Update || !slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return set.Base != "" }) {
-			continue
-		} else if earlier != 0 && earlier < seq {
+		all.note(op.ID, e.Seq, e.lowered == nil && op.Kind != lens.Create)
+		earlier := min(all.first[op.ID], cmp.Or(all.unreadable, e.Seq))
+		mayShow := func(set lens.Set) bool {
+			return set.Base != "" && (all.unreadable != 0 || all.mixed || all.unsure[op.ID] || t.Catalog().Slot(set.Slot).Type.Keyed ||
+				all.written[hash(op, set.Slot, set.Base.Apply(set.Value))])
+		}
+		hasBase := op.Kind == lens.Update && slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return set.Base != "" })
+		if hasBase && earlier != 0 && earlier < e.Seq && slices.ContainsFunc(op.Sets, mayShow) {
 			op.Follows = lens.MakeFollows(lens.Followed{Seq: earlier, Shown: true})
-		} else if adrift {
+		} else if hasBase && e.adrift {
 			*op = lens.AfterRestore(ops[i : i+1])[0]
+		}
+		for _, set := range op.Sets {
+			all.written[hash(op, set.Slot, set.Value)] = true
 		}
 	}
 }
@@ -231,9 +251,9 @@ func (e *unreadEdit) encode(t *lens.Translator, earlier *earlierEdits) encoded {
 	}
 	edit, err := e.resolve(t, named)
 	err = cmp.Or(earlier.checkTaken(t, e, named, edit.Ops), err)
-	if earlier.follow(edit.Ops, e.Seq, e.adrift); err != nil {
+	if earlier.follow(t, e, edit.Ops); err != nil {
 		for _, op := range named {
-			earlier.note(op.ID, e.Seq)
+			earlier.note(op.ID, e.Seq, false)
 		}
 		if out.refused, _ = errors.AsType[*lens.Error](err); out.refused == nil {
 			out.refused = invalid(err.Error())

@@ -84,7 +84,7 @@ func (s *sight) next(version uint32, ops []lens.Op) uint64 {
 			return 0
 		}
 		for j := range op.Sets {
-			if position := s.t.FirstUnseen(r.Record, &op.Sets[j], &s.from.Stamp); position != 0 {
+			if position := s.t.FirstUnseen(r.Record, op, &op.Sets[j], &s.from.Stamp); position != 0 {
 				r.seen = min(r.seen, position-1)
 			}
 		}

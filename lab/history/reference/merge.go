@@ -219,6 +219,23 @@ func (m *meeting) undoes(t *Translator, c, write *cell) bool {
 	return !slices.ContainsFunc(t.marks(c.slot), func(s schema.Slot) bool { return !slices.Contains(t.marks(write.slot), s) })
 }
 
+// sightOf returns from, unless a set is an HTTP writer's and its base shows that it has not seen that writer's last write there.
+func (r *record) sightOf(t *Translator, op Op, set Set, from *Origin) *Origin {
+	var last *cell
+	for _, c := range r.alive {
+		if c.Launch == 0 && c.Author == from.Author && c.Position > from.Seen && slices.Contains(t.marks(set.Slot), c.slot) {
+			last = c
+		}
+	}
+	if from.Launch != 0 || set.Base == nil || op.OnTop || op.Repeats || len(op.Disputed) > 0 ||
+		last == nil || last.Position == from.Position || last.slot == set.Slot && reflect.DeepEqual(last.value, *set.Base) {
+		return from
+	}
+	stale := *from
+	stale.Saw = func(s Stamp) bool { return s.Position <= from.Seen || s.Position == from.Position }
+	return &stale
+}
+
 // join adds the cell for one set to r.
 func (r *record) join(t *Translator, table schema.Slot, set Set, onTop bool, from *Origin) (m meeting) {
 	c, marks := &cell{Stamp: from.Stamp, slot: set.Slot, value: set.Value}, t.marks(set.Slot)

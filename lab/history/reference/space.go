@@ -212,7 +212,7 @@ func (s *Space) Apply(t *Translator, ops []Op, from *Origin) (conflicts []Confli
 		from := new(*from)
 		from.repeats = op.Repeats
 		for _, set := range t.pinsLast(op) {
-			first, retried := len(conflicts), []Conflict(nil)
+			first, retried, from := len(conflicts), []Conflict(nil), r.sightOf(t, op, set, from)
 			if op.Repeats {
 				retried = r.retried(t, set, from)
 			}

@@ -53,12 +53,17 @@ export interface Conflict {
 export function saw(from: Stamp & { seen: number }, write: Stamp, follows: Follows = []): boolean {
   if (write.position <= from.seen) return true;
   if (write.subject !== from.subject || write.author !== from.author) return false;
+  if (!from.launch && follows.some(([launch, seq]) => !launch && seq === STALE_SEQ))
+    return write.position === from.position;
   const sameSpace = (seq: number) => seq - (seq % SEQ_SPAN) === write.seq - (write.seq % SEQ_SPAN);
   if (write.launch === from.launch && (!from.launch || sameSpace(from.seq))) return true;
   return follows.some(
     ([launch, seq]) => launch > 0 && launch === write.launch && seq >= write.seq && sameSpace(seq),
   );
 }
+
+/** An HTTP write follows this number if its base shows that it has not seen its writer's earlier edits. */
+export const STALE_SEQ = 2 ** 32 - 1;
 
 /**
  * Returns a conflict and the further overwrites that it stands for, each of which stands only for

@@ -29,6 +29,7 @@ import {
   makeCell,
   OVERWRITE,
   saw,
+  STALE_SEQ,
   SEQ_SPAN,
   stampOf,
   unseenIn,
@@ -137,6 +138,7 @@ export function join(
     node?.part && op.kind === CREATE && equal(set.value, node.def.default) && isFill(set);
   if (fillsPart && lastOverwritten(cells, node) < 0)
     return void cells.push({ ...cell, base: set.base });
+  if (node && isStale(cells, node, set, op, from)) op = { ...op, follows: [[0, STALE_SEQ, false]] };
   // Without a base nothing merges, so meeting others matters only if conflicts are wanted.
   const mayMeetAny =
     set.base || (conflicts && (node?.def.type.of || (cells.at(-1)?.position ?? 0) > from.seen));
@@ -228,6 +230,22 @@ export function join(
   if (stray) shares.push(stray);
   shares.push(...notes);
   if (shares[0]) cells[cells.length - 1] = { ...pushed, shares };
+}
+
+/**
+ * Reports whether an HTTP writer's set has another base than what that writer last wrote there, after its cursor. The
+ * writer may serve many forms at once, so the write then counts as another writer's would.
+ */
+function isStale(cells: Cell[], node: SlotNode, set: SlotValue, op: Op, from: Origin): boolean {
+  if (from.launch || !set.base || op.follows?.[0]) return false;
+  for (let i = cells.length - 1; i >= 0 && cells[i].position > from.seen; i--) {
+    const { launch, subject, author, slot, position, value } = cells[i];
+    if (launch || subject !== from.subject || author !== from.author || !node.marks.has(slot))
+      continue;
+    const isBase = slot === set.slot && equal(value, applyDiff(set.base, set.value));
+    return position !== from.position && !isBase;
+  }
+  return false;
 }
 
 /** Returns the names of an array's items, by their keys as pieces. */

@@ -1,0 +1,13 @@
+# The second of two forms of one HTTP writer undid the first
+
+**How it showed.** A back office with one writer's name served two forms on one record. Each save had its true base and cursor. The second removed the item that the first had added, undid its city and
+overwrote its title, all with no conflict. Under two names, the item and the city stayed and the title was a conflict.
+
+**Cause.** A writer was taken to have seen all of its own earlier writes, even if its base showed that it had not. In one request, the second edit was also taken to be on top of the first.
+
+**Fix.** A set whose base is not what its writer last wrote there, after its cursor, is stale, and counts as another writer's. The rule is in Go, TypeScript and the reference. An edit is on top of an earlier one in its request only if that one
+can have written one of its bases. The node cannot tell that if the request mixes versions, or has created the record, or has had to be translated against it. The later edit then still makes only its own change, but replaces a value that both set with no conflict.
+
+**Test.** `TestTwoFormsOfOneWriterMeetAsTwoWritersDo` in `internal/edge/api/forms_test.go`. The random histories with an HTTP writer compare Go, TypeScript and the reference.
+
+**Cost.** Nodes and devices must upgrade together. A program that sends its first base again with each write now conflicts with itself.
