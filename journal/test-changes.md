@@ -1022,3 +1022,10 @@ It now allows that conflict, and demands only the first. This is weaker in that 
 
 The fixes for [an array that is written afresh](bugs/rewritten-array-names-the-mover.md) and for [a third writer](bugs/third-writer-misquotes-the-first.md) took the SDK's core to 144,140 bytes.
 Its size guard is raised to the next 1,000, and only the limit has changed. This change has had no second reader.
+## Values that an HTTP writer only sends back
+
+[Such a value is no longer logged](bugs/value-that-is-sent-back-is-written.md). So the replay lets an HTTP edit's log lack a set that equals its base. It also allows that of a set with no base, if a lens touches its slot, and the
+reference showed that value at some time between the making of the edit and its place in the log. `TestTheLogMayLackOnlyWhatWasSentBack` shows that it allows no other.
+
+`TestAnHTTPWritersAdditionsAtTwoVersionsBothCount` counted the conflicts that are stored. It now counts those that are shown, as its neighbours do, since [the two additions meet as two writers' would](bugs/one-http-writer-two-forms.md).
+The tests of parts in `lab/history/reference` give their bases after `Resolve`, and so play the same ops as before.

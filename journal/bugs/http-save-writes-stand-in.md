@@ -4,7 +4,7 @@
 
 **Cause.** [Only the SDK](whole-save-writes-stand-in.md) left out a zero that stands in for a value.
 
-**Fix.** An update leaves out a required field's zero if a lens touches the field, its base is that zero too, and the update sets something else. With no base, nothing says that the zero was not meant.
+**Fix.** An update leaves out a required field's zero if a lens touches the field, its base is that zero too, and the update sets something else. [A wider rule](value-that-is-sent-back-is-written.md) has since taken its place.
 
 **Test.** `TestAStandInThatIsSentBackWithItsBaseIsNotWritten` in `model/lens/lower_test.go`.
 

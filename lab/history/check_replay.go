@@ -142,6 +142,9 @@ func (r *replay) loggedAsWritten(p *place, made, logged []reference.Op) bool {
 	at := r.origin(p.stamp(), p.Seen, p.Revision, nil)
 	return slices.EqualFunc(made, logged, func(made, logged reference.Op) bool {
 		made.Sets = slices.Clone(made.Sets)
+		if p.Launch == 0 {
+			made.Sets = r.withoutSentBack(p, made, logged)
+		}
 		for i, set := range made.Sets {
 			if i < len(logged.Sets) && logged.Sets[i].Base == nil && p.Launch != 0 && !r.versions.latest().UsesBase(set.Slot, made.OnTop, at) {
 				made.Sets[i].Base = nil
@@ -150,7 +153,47 @@ func (r *replay) loggedAsWritten(p *place, made, logged []reference.Op) bool {
 				made.Sets[i] = logged.Sets[i]
 			}
 		}
+		if len(made.Sets) == 0 && len(logged.Sets) == 0 {
+			made.Sets = logged.Sets
+		}
 		return reflect.DeepEqual(made, logged)
+	})
+}
+
+// withoutSentBack returns an HTTP writer's sets as the log may have them. It may leave out of an update, or make a fill of in a
+// create, one that equals its base, or that has none and equals what its version showed while the edit was on its way.
+func (r *replay) withoutSentBack(p *place, made, logged reference.Op) (sets []reference.Set) {
+	for _, set := range made.Sets {
+		at := slices.IndexFunc(logged.Sets, func(other reference.Set) bool { return other.Slot == set.Slot })
+		if at < 0 && made.Kind == reference.Update && r.isSentBack(p, made.Key, set) {
+			continue
+		} else if at >= 0 && made.Kind == reference.Create && set.Base == nil && logged.Sets[at].Base != nil && r.isSentBack(p, made.Key, set) {
+			set.Base = &set.Value
+		}
+		sets = append(sets, set)
+	}
+	return sets
+}
+
+func (r *replay) isSentBack(p *place, record reference.Key, set reference.Set) bool {
+	if set.Base != nil {
+		return reflect.DeepEqual(*set.Base, set.Value)
+	}
+	ops := r.applied[record]
+	return slices.ContainsFunc(slices.Compact(slices.Clone(r.versions.eras)), func(t *reference.Translator) bool {
+		then := reference.NewSpace()
+		for i, op := range ops {
+			then.Apply(t, []reference.Op{op.Op}, op.from)
+			if i+1 < len(ops) {
+				if next := r.log[ops[i+1].from.Position-1]; next.part == p.edit.part && next.Time < p.edit.Start {
+					continue // this state had passed before the edit was made
+				}
+			}
+			if then.Shows(t, record, set) {
+				return true
+			}
+		}
+		return r.state.Shows(t, record, set)
 	})
 }
 

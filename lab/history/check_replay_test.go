@@ -51,3 +51,40 @@ func TestEachOpIsOnTopOrNotByItself(t *testing.T) {
 		}
 	}
 }
+
+// The record has had 1 kilo and then 2, long before an office writes it. The log has that edit without its set.
+func TestTheLogMayLackOnlyWhatWasSentBack(t *testing.T) {
+	catalog := schema.NewCatalog()
+	for _, source := range []string{
+		"{version: 1, steps: [{create: c, fields: {kilos: number}}]}",
+		"{version: 2, steps: [{convert: c, from: [kilos], to: {grams: number}, up: {grams: kilos * 1000.0}, down: {kilos: grams / 1000.0}}]}",
+	} {
+		entry, _, err := migration.Publish(catalog, must.Get(migration.Parse("test.yaml", []byte(source))))
+		catalog = must.Get(catalog.Apply(must.Get(entry, err)))
+	}
+	for _, c := range []struct {
+		kilos int
+		base  fields
+		ok    bool
+	}{{2, nil, true}, {1, nil, false}, {3, nil, false}, {3, fields{"kilos": 3}, true}, {2, fields{"kilos": 1}, false}} {
+		s := &story{events: map[string]*Event{}}
+		for _, entry := range catalog.Entries() {
+			s.add(fmt.Sprint(entry.Number), Event{Catalog: &Catalog{Entry: entry}})
+		}
+		edit := func(position uint64, kind string, made, base, logged fields) {
+			id, at := EditID{north, "office", 0, position}, Time(10*position)
+			s.add(fmt.Sprint("edit ", position), Event{Edit: &Edit{
+				EditID: id, Version: 1, Ops: []Op{{Op: kind, Collection: "c", ID: "r", Set: made, Base: base}}, Start: at}})
+			s.add(fmt.Sprint("logged ", position), Event{Logged: &Logged{
+				EditID: id, Position: position, Version: 1, Revision: 2, Ops: []Op{{Op: kind, Collection: "c", ID: "r", Set: logged}}, Time: at + 5}})
+		}
+		edit(1, "create", fields{"kilos": 1}, nil, fields{"kilos": 1})
+		edit(2, "update", fields{"kilos": 2}, nil, fields{"kilos": 2})
+		edit(3, "update", fields{"kilos": c.kilos}, c.base, nil)
+		s.add("settled", Event{Settled: &Settled{Author: "office", Time: 40}})
+		s.add("audit", Event{Audit: &Audit{Space: north, Head: 3, Revision: 2}})
+		if report := s.check(t, 1); report.OK() != c.ok {
+			t.Errorf("a write of %d kilos with the base %v gives: %v", c.kilos, c.base, report)
+		}
+	}
+}

@@ -194,6 +194,11 @@ func (d *draft) dropFixed(sh *shape, n *NamedOp) error {
 // lowerItem writes the whole array that holds an item, and the one that it leaves if it moves.
 func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 	sh, creates := c.sources[0], n.Op == Create.String()
+	for _, name := range []string{sh.Source.Parent, sh.Source.Position} {
+		if seen, said := n.Base[name]; said && !creates && same(seen, n.Set[name]) { // it has only been sent back
+			delete(n.Set, name)
+		}
+	}
 	parent, moves := n.Set[sh.Source.Parent].(string)
 	parent = cmp.Or(parent, n.Parent)
 	position, placed := n.Set[sh.Source.Position].(float64)
@@ -233,8 +238,12 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 		if err != nil {
 			return nil, err
 		}
-		base := d.baseFor(array, row.index, n)
 		item, index = array[row.index].(map[string]any), row.index
+		maps.DeleteFunc(n.Set, func(name string, v any) bool {
+			seen, said := n.Base[name]
+			return said && same(v, seen) || !said && same(v, item[name])
+		})
+		base := d.baseFor(array, row.index, n)
 		ops = []NamedOp{d.writeArray(sh, row.Record, slices.Delete(array, index, index+1), base)}
 	}
 	if n.Op == Delete.String() {

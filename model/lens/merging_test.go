@@ -588,7 +588,9 @@ func TestAnHTTPWritersAdditionsAtTwoVersionsBothCount(t *testing.T) {
 			from.Seen = unseen - 1
 		}
 		c.position++
-		c.shown = append(c.shown, must.Get(c.Edit(ops, from))...)
+		for _, conflict := range must.Get(c.Edit(ops, from)) {
+			c.shown = append(c.shown, c.Translator().Unmerged(conflict)...)
+		}
 	}
 	post(2, "kg", 1, 2)
 	post(1, "g", 1000, 2000)

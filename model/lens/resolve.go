@@ -29,7 +29,7 @@ type NamedOp struct {
 	// scalar list has one field, "value".
 	Set map[string]any `json:"set,omitempty"`
 	// Base is shaped like Set, and holds the values that the author saw. A field that has one can merge
-	// with a write that the author had not seen. Whatever else it holds is ignored.
+	// with a write that the author had not seen, and is not written if it is unchanged. Whatever else it holds is ignored.
 	Base map[string]any `json:"base,omitempty"`
 }
 
@@ -138,13 +138,8 @@ func (d *draft) resolve(n *NamedOp) error {
 			r.op.Sets[i].Base = value.MakeDiff(base, set.Value)
 		}
 	}
-	// A zero that was read and sent back among other fields may only stand in for a value that this version cannot show.
-	changes := slices.DeleteFunc(slices.Clone(r.op.Sets), func(set Set) bool {
-		s := d.slot(set.Slot)
-		return s.def.Required && len(s.route) > 0 && set.Base != "" && set.Base.Apply(set.Value) == set.Value && same(set.Value.Decode(), s.def.Type.Zero())
-	})
-	if r.op.Kind == Update && len(changes) > 0 {
-		r.op.Sets = changes
+	if r.op.Kind == Update && !d.asksForZeros(&r.op) {
+		r.op.Sets = WithoutFills(r.op.Sets) // a value that equals its base has only been sent back
 	}
 	if len(sh.siblings) > 1 { // validation cannot tell which of them was named
 		if problem := sh.checkOp(&r.op, nil); problem != "" {

@@ -57,15 +57,13 @@ func (s *Server) edits(c *call) error {
 		}
 		edits, weight := nextEdits(in.Edits[len(verdicts):])
 		if c.grant.CanWrite(space) {
-			if edits, err = s.lowerFirst(c, space, &in, edits, weight); err != nil {
-				if problem, ok := errors.AsType[*model.Problem](err); ok && problem.Next != 0 {
-					problem.Verdicts = verdicts
-				}
-				return err
+			if edits, err = s.lowerFirst(c, space, &in, edits, weight); err == nil {
+				err = s.sight(c, space, &in, edits, weight)
 			}
-		}
-		if c.grant.CanWrite(space) {
-			if err := s.inferCursors(c, space, &in, edits, weight); err != nil {
+			if problem, ok := errors.AsType[*model.Problem](err); ok && problem.Next != 0 {
+				problem.Verdicts = verdicts
+			}
+			if err != nil {
 				return err
 			}
 		}

@@ -75,3 +75,59 @@ func TestTwoFormsOfOneWriterMeetAsTwoWritersDo(t *testing.T) {
 		s.conflictsIn(space).has(`{"conflicts": []}`)
 	})
 }
+
+// An app saves the whole record that it has read, with a new title. What it has sent back must not replace what it stands for.
+func TestValuesThatAreSentBackAreNotWritten(t *testing.T) {
+	t.Parallel()
+	node := startWithSteps(t, `{create: inspections, fields: {title: string, address: string, hours: string, size: int,
+			parts: {type: array, of: {sku: string, length: string}}}}`,
+		`{split: inspections.address, into: [street, city], separator: ", "},
+			{convert: inspections.hours, to: {hours: number}, up: double(hours), down: string(hours)},
+			{convert: inspections.parts, from: [length], to: {length: number}, up: double(length), down: string(length)},
+			{extract: inspections.parts, into: parts, parent: job, key: sku}`)
+	const site, oldRead, newRead = `{"street": "Flat 2, 5 High St", "city": "Leeds"}`, `"address": "Flat 2, 5 High St, Leeds"`, `"hours": null`
+	run := func(name string, test func(s *server, space string, ana, office *desk)) {
+		t.Run(name, func(t *testing.T) {
+			s, space := node.in(t), ownSpace(t)
+			ana := s.desk("ana", space)
+			ana.send(1, create("j", `{"hours": "a day or two", "size": 1}`))
+			ana.send(2, update("j", site))
+			test(s, space, ana, s.desk("office", space).look())
+		})
+	}
+	for _, kind := range []string{"update", "create"} {
+		for _, hasBase := range []bool{true, false} {
+			run(fmt.Sprint(kind, " ", hasBase), func(s *server, space string, _, office *desk) {
+				for version, read := range []string{oldRead, newRead} {
+					base := "{}"
+					if hasBase {
+						base = "{" + read + "}"
+					}
+					office.send(version+1, based(kind, "inspections", "j", `{"title": "New", `+read+`}`, base)).verdicts("applied")
+				}
+				s.job(space, "j", 1).has(`{"title": "New", "hours": "a day or two"}`)
+				s.job(space, "j", 2).has(site)
+				s.conflictsIn(space).has(`{"conflicts": []}`)
+			})
+		}
+	}
+	run("a colleague's write stays", func(s *server, space string, ana, office *desk) {
+		ana.send(1, update("j", `{"size": 2}`))
+		office.send(1, save(`{"title": "New", "size": 1}`, `{"title": null, "size": 1}`), save(`{"size": 1}`, `{"size": 1}`)).verdicts("applied", "applied")
+		s.job(space, "j", 1).has(`{"title": "New", "size": 2}`)
+		s.conflictsIn(space).has(`{"conflicts": []}`)
+	})
+	run("a value that undoes an earlier edit of the request is written", func(s *server, space string, _, office *desk) {
+		office.send(2, update("j", `{"hours": 3}`), update("j", `{`+newRead+`}`))
+		s.job(space, "j", 1).has(`{"hours": null}`)
+	})
+	run("an item's values are left out too", func(s *server, space string, ana, office *desk) {
+		ana.send(2, op("create", "parts", "p", `{"job": "j", "sku": "a", "length": 1}`))
+		office.look()
+		ana.send(1, update("j", `{"parts": [{"sku": "a", "length": "2.0"}]}`))
+		office.send(2, based("update", "parts", "p", `{"job": "j", "sku": "b", "length": 1}`, `{"job": "j", "sku": "a", "length": 1}`))
+		office.look().send(2, op("update", "parts", "p", `{"sku": "c", "length": 2}`))
+		s.job(space, "j", 1).has(`{"parts": [{"sku": "c", "length": "2.0"}]}`)
+		s.conflictsIn(space).has(`{"conflicts": []}`)
+	})
+}

@@ -169,33 +169,39 @@ func takeSought(all []space.Sought, name string) (there, others []space.Sought) 
 	return there, others
 }
 
-// inferCursors gives a cursor to each edit that has none, if one of those has a base that a lens could make it merge by.
-func (s *Server) inferCursors(c *call, name string, in *submission, edits []unreadEdit, weight int) error {
+// sight reads the records for edits that say too little of what their writer saw, if a lens makes that matter. It gives a cursor
+// to each that has none, if one has a base. And it finds the values that are only sent back, among those that have no base.
+func (s *Server) sight(c *call, name string, in *submission, edits []unreadEdit, weight int) error {
 	lacksCursor := func(e unreadEdit) bool { // it spares most edits that have no base a second decoding
 		return e.Seen.Position == 0 && e.lowered == nil && bytes.Contains(e.Ops, []byte(`"base"`))
 	}
-	if !slices.ContainsFunc(edits, lacksCursor) {
+	t, maySendBack := s.Shards.Translator(), false
+	if !slices.ContainsFunc(edits, lacksCursor) && (in.OnlyNew || len(t.Catalog().Versions()) == 1) {
 		return nil
 	}
-	t, needed := s.Shards.Translator(), false
-	all := &reads.Uncursored{Writer: space.Writer{Subject: c.grant.Subject, Author: in.Writer}}
+	all := &reads.Uncursored{Writer: space.Writer{Subject: c.grant.Subject, Author: in.Writer}, Seq: edits[0].Seq}
 	err := c.compute(weight, func() error {
 		var decoded wire.Edit
 		for i := range edits {
 			body := edits[i].encode(t, &in.earlier).body
 			all.Versions, all.Bodies = append(all.Versions, edits[i].Version), append(all.Bodies, []byte(body))
-			needed = needed || lacksCursor(edits[i]) && decoded.Decode(body) == nil &&
-				slices.ContainsFunc(decoded.Ops, func(op lens.Op) bool { return t.MayContest(&op) })
+			if decoded.Decode(body) != nil {
+				continue
+			}
+			for _, op := range decoded.Ops {
+				all.Cursors = all.Cursors || t.MayContest(&op) && lacksCursor(edits[i])
+				maySendBack = maySendBack || slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return t.MaySendBack(&set) })
+			}
 		}
 		return nil
 	})
-	if err != nil || !needed {
+	if err != nil || !all.Cursors && (!maySendBack || in.OnlyNew) {
 		return err
 	}
 	answer, err := askPrivately(s, c, reads.Sighted, reads.Question{Space: name, Version: slices.Max(all.Versions), Uncursored: all})
-	for i, seen := range answer.Body {
-		if edits[i].Seen.Position == 0 {
-			edits[i].Seen.Position = seen
+	for i, sighting := range answer.Body {
+		if edits[i].sentBack = sighting.SentBack; all.Cursors && edits[i].Seen.Position == 0 {
+			edits[i].Seen.Position = sighting.Seen
 		}
 	}
 	return err
@@ -210,6 +216,9 @@ func (e *unreadEdit) resolve(t *lens.Translator, named []lens.NamedOp) (edit wir
 		err = e.lowered.Refused
 	default:
 		err = edit.Decode(wire.Freeze(e.lowered.Body))
+	}
+	for i := range edit.Ops {
+		edit.Ops[i].LeaveOut(e.sentBack[i])
 	}
 	edit.Seen = max(edit.Seen, e.Seen.Position)
 	return edit, err

@@ -160,6 +160,8 @@ type unreadEdit struct {
 
 	weight  int            // of Ops, once it has been weighed
 	lowered *reads.Lowered // if a replica had to resolve it
+	// sentBack has, by the index of an op, the slots that it leaves as they are: see [lens.Translator.SentBack].
+	sentBack map[int][]schema.Slot
 	// Once it has been examined, needsRecords says whether a replica has to.
 	examined, needsRecords bool
 	// private says that it was resolved against records in another space, which the readers of this one must not see.

@@ -57,13 +57,10 @@ type Lowered struct {
 // Lower resolves an edit that needs the records of its space. A device does that against its own copy.
 var Lower = define("lower", func(s *scene) (lowered Lowered, _ *model.Problem) {
 	// The records must hold the writer's earlier edits, or this one could undo them.
-	next := s.Next(s.Edit.Writer)
-	if s.Edit.Seq > next {
-		problem := model.Gap.With("edit %d leaves a gap: this writer's next number is %d", s.Edit.Seq, next)
-		problem.Next = next
+	if problem := s.checkGap(s.Edit.Writer, s.Edit.Seq); problem != nil {
 		return lowered, problem
 	}
-	l := s.lowering()
+	l, next := s.lowering(), s.Next(s.Edit.Writer)
 	lowered.Next = next
 	ops, err := l.resolveEdit()
 	refusal, _ := errors.AsType[*lens.Error](err)

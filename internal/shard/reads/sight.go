@@ -2,6 +2,7 @@ package reads
 
 import (
 	"math"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -14,30 +15,59 @@ import (
 // would be merged with every earlier one, until there were too many to merge. But a base that is the present value shows
 // that the writer has missed nothing there. Only a read can find that out, since deciding an edit runs no lens.
 
+// Nor can anything but a read find that a write with no base only sends back what its version shows.
+
 // Uncursored is consecutive edits of an HTTP writer that have yet to be proposed.
 type Uncursored struct {
 	Writer   space.Writer
+	Seq      uint64 // of the first
+	Cursors  bool   // says that they need cursors
 	Versions []uint32
 	Bodies   [][]byte // each of a [wire.Edit]
 }
 
-// Sighted returns, for each edit, a position that its author can be said to have seen.
-var Sighted = define("sighted", func(s *scene) ([]uint64, *model.Problem) {
-	sight, seen := s.sightOf(s.Uncursored.Writer), make([]uint64, len(s.Uncursored.Bodies))
+// A Sighting is what the records say of one such edit.
+type Sighting struct {
+	Seen     uint64                // a position that its author can be said to have seen
+	SentBack map[int][]schema.Slot `json:",omitempty"` // by the index of the op: see [lens.Translator.SentBack]
+}
+
+// Sighted returns a sighting for each edit.
+var Sighted = define("sighted", func(s *scene) ([]Sighting, *model.Problem) {
+	// The records must hold the writer's earlier edits, or a value that undoes one would look unchanged.
+	if problem := s.checkGap(s.Uncursored.Writer, s.Uncursored.Seq); problem != nil {
+		return nil, problem
+	}
+	sight, all := s.sightOf(s.Uncursored.Writer), make([]Sighting, len(s.Uncursored.Bodies))
 	for i, body := range s.Uncursored.Bodies {
 		var edit wire.Edit
 		if s.use(0); !s.omitting() && edit.Decode(string(body)) == nil { // past that, it is better to infer nothing than to fail
-			seen[i] = sight.next(s.Uncursored.Versions[i], edit.Ops)
+			all[i].SentBack = sight.leaveOutSentBack(s.Uncursored.Versions[i], edit.Ops)
+			if s.Uncursored.Cursors {
+				all[i].Seen = sight.next(s.Uncursored.Versions[i], edit.Ops)
+			}
 		}
 	}
-	return seen, nil
+	return all, nil
 })
+
+// checkGap returns a problem unless a writer's edits before one have all been decided.
+func (s *scene) checkGap(writer space.Writer, seq uint64) *model.Problem {
+	next := s.Next(writer)
+	if seq <= next {
+		return nil
+	}
+	problem := model.Gap.With("edit %d leaves a gap: this writer's next number is %d", seq, next)
+	problem.Next = next
+	return problem
+}
 
 // A sight follows the records through one writer's next edits.
 type sight struct {
 	*scene
 	from    lens.Origin
 	records map[recordKey]*sighted
+	written map[recordKey][]schema.Slot // by the edits so far
 }
 
 type sighted struct {
@@ -48,7 +78,7 @@ type sighted struct {
 
 func (s *scene) sightOf(w space.Writer) *sight {
 	from := lens.Origin{Stamp: lens.Stamp{Position: s.Head(), Subject: w.Subject, Author: w.Author}, Revision: math.MaxUint64}
-	return &sight{s, from, map[recordKey]*sighted{}}
+	return &sight{s, from, map[recordKey]*sighted{}, map[recordKey][]schema.Slot{}}
 }
 
 // Status and Parent make a sight a [lens.Index] of the space as it is.
@@ -56,6 +86,34 @@ func (s *sight) Status(table schema.Slot, id string) lens.Status { return s.Reco
 
 func (s *sight) Parent(table schema.Slot, id string, link schema.Slot) string {
 	return s.Record(table, id).Text(link)
+}
+
+// leaveOutSentBack takes out of an edit the values that it only sends back, and returns their slots. It leaves any that an
+// earlier op may have changed, since that may be applied or rejected.
+func (s *sight) leaveOutSentBack(version uint32, ops []lens.Op) map[int][]schema.Slot {
+	if s.t.Validate(version, ops) != nil {
+		return nil
+	}
+	all := map[int][]schema.Slot{}
+	for i := 0; i < len(ops) && !s.omitting(); i++ {
+		op, key := &ops[i], keyOf(&ops[i])
+		var slots []schema.Slot
+		if s.View.Record(op.Table, op.ID).Weight() <= pageWork { // a record that cannot be read must still take the write that mends it
+			slots = s.t.SentBack(version, op, s.scene)
+		}
+		slots = slices.DeleteFunc(slots, func(slot schema.Slot) bool {
+			return slices.ContainsFunc(s.written[key], func(other schema.Slot) bool { return s.t.Overlaps(slot, other) })
+		})
+		if op.LeaveOut(slots); len(slots) > 0 {
+			all[i] = slots
+		}
+		for _, set := range lens.WithoutFills(op.Sets) {
+			if !slices.Contains(s.written[key], set.Slot) {
+				s.written[key] = append(s.written[key], set.Slot)
+			}
+		}
+	}
+	return all
 }
 
 // next returns the last position before any write that an edit would overwrite and its bases do not account for.

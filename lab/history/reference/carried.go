@@ -30,6 +30,18 @@ func (s *Space) Value(t *Translator, k Key, slot schema.Slot) any {
 	return s.values(t, k, len(t.formulas))[slot].value
 }
 
+// Shows reports whether a lens touches a set's slot, and a record shows the set's value there.
+func (s *Space) Shows(t *Translator, k Key, set Set) bool {
+	shown, def := s.Value(t, k, set.Slot), t.slot(set.Slot)
+	if shown == nil {
+		shown = def.Default
+	}
+	if shown == nil && def.Required {
+		shown = def.Type.Zero()
+	}
+	return s.record(k) != nil && len(t.marks(set.Slot)) > 1 && reflect.DeepEqual(shown, set.Value)
+}
+
 // IsWithoutRejected reports whether a logged set is a made one from which a server has taken rejected changes, as section 8.9 lets it.
 // That is only for a piece that the record lacks. A form must stay if an applied write that its author knew of has given it.
 func IsWithoutRejected(made, logged Set, past Past) bool {

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens/story"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // A partWrite sets a postcode, or one of its two parts. It has no base if that is empty.
@@ -51,10 +52,12 @@ func playSplits(w *world, nameBytes int, versions map[string]uint32, migrations 
 		op, version := lens.NamedOp{Op: "update", Collection: "c", ID: "r", Set: map[string]any{write.field: write.value}}, versions[write.field]
 		if i == 0 {
 			op.Op = "create"
-		} else if write.base != "" {
-			op.Base = map[string]any{write.field: write.base}
 		}
-		steps = append(steps, story.Step{Do: story.Edit, Version: version, Ops: must.Get(translator.Resolve(version, []lens.NamedOp{op})),
+		ops := must.Get(translator.Resolve(version, []lens.NamedOp{op}))
+		if i > 0 && write.base != "" { // which may equal the value, as a device's can
+			ops[0].Sets[0].Base = value.MakeDiff(must.Get(value.Encode(write.base)), ops[0].Sets[0].Value)
+		}
+		steps = append(steps, story.Step{Do: story.Edit, Version: version, Ops: ops,
 			Position: uint64(i + 1), Author: write.author + strings.Repeat("x", nameBytes), Launch: 1, Seen: write.seen, Revision: uint64(len(migrations))})
 	}
 	w.play(steps)
