@@ -551,6 +551,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Going back to an older SDK deleted the pending edits of an encrypted store](older-sdk-wipes-newer-store.md)
 - [An addition included a rejected one, in a field that a lens had introduced](on-top-of-rejected-through-a-lens.md)
 - [The server lists one clash twice, and devices keep the wrong one](one-clash-listed-twice.md)
+- [The second of two forms of one HTTP writer undid the first](one-http-writer-two-forms.md)
 - [An addition of one item added twelve](one-item-counts-as-a-box.md)
 - [A box of stock replaced the loose items, if only one side of a partition was a sum](one-sided-sum-loses-its-remainder.md)
 - [One subject could hold up everybody's unfinished moves and forwarded edits](one-subject-holds-up-left-moves.md)
@@ -745,6 +746,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A write to a field that is made from child rows is acknowledged and never shows](unwrapped-row-write-unseen.md)
 - [`uploaded()` failed for a photo that had arrived](uploaded-fails-in-a-full-storage.md)
 - [To save an unchanged value with `create` overwrites what the version cannot show](upsert-overwrites-unseen-detail.md)
+- [A value that was only sent back replaced what its version could not show](value-that-is-sent-back-is-written.md)
 - [An acknowledged edit is not shown until its lost record has come again](verdict-comes-before-a-lost-record.md)
 - [After a restore, a verdict waits for the feed although the download has shown its edit](verdict-waits-after-its-download.md)
 - [A verdict with thousands of taken ids stalls a device](verdict-with-many-taken-ids-stalls-a-device.md)
