@@ -1028,4 +1028,4 @@ Its size guard is raised to the next 1,000, and only the limit has changed. This
 reference showed that value at some time between the making of the edit and its place in the log. `TestTheLogMayLackOnlyWhatWasSentBack` shows that it allows no other.
 
 `TestAnHTTPWritersAdditionsAtTwoVersionsBothCount` counted the conflicts that are stored. It now counts those that are shown, as its neighbours do, since [the two additions meet as two writers' would](bugs/one-http-writer-two-forms.md).
-The tests of parts in `lab/history/reference` give their bases after `Resolve`, and so play the same ops as before.
+`TestTheReferenceAgreesWithTheFold` and the tests of parts in `lab/history/reference` give their bases after `Resolve`, and so play the same ops as before.

@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lab/history"
 	"github.com/shapeshift-sync/shapeshift/lab/history/reference"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // The two translators were written apart. If they disagree, this says so in a second, and with no
@@ -45,14 +48,12 @@ func TestTheReferenceAgreesWithTheFold(t *testing.T) {
 			}
 		}
 		a := authors[name]
-		for i, op := range named {
-			if shown, _ := a.copy.Get(version, op.Collection, op.ID); op.Op == "update" && shown != nil {
-				named[i].Base = shown
-			}
-		}
 		ops, err := real.Resolve(version, named)
 		must.Do(t, err)
-		for i := range ops {
+		for i, op := range named {
+			if shown, _ := a.copy.Get(version, op.Collection, op.ID); op.Op == "update" && shown != nil {
+				giveBases(&ops[i], apps.Version(version).Table(op.Collection), shown)
+			}
 			named[i].Base = real.Bases(version, &ops[i])
 		}
 		from := &lens.Origin{Stamp: lens.Stamp{Position: position, Version: version, Author: name, Launch: 1}, Seen: a.seen, Revision: apps.Revision()}
@@ -87,6 +88,22 @@ func TestTheReferenceAgreesWithTheFold(t *testing.T) {
 	}
 	if merged < 50 || verdicts[""] < 10_000 || verdicts[lens.RecordMissing] == 0 || verdicts[lens.RecordDeleted] == 0 {
 		t.Errorf("the workload's verdicts are %v, and %d conflicts merged", verdicts, merged)
+	}
+}
+
+// giveBases gives each set the value that a record shows as its base, even if the two are equal, as a device may.
+func giveBases(op *lens.Op, table *schema.Table, shown map[string]any) {
+	for i, set := range op.Sets {
+		for _, field := range table.Fields {
+			seen := any(shown)
+			for name := range strings.SplitSeq(field.Path, ".") {
+				object, _ := seen.(map[string]any)
+				seen = object[name]
+			}
+			if field.Slot == set.Slot {
+				op.Sets[i].Base = value.MakeDiff(must.Get(value.Encode(seen)), set.Value)
+			}
+		}
 	}
 }
 
