@@ -8,7 +8,7 @@
 - Both items leave one record in turn, under the same id. The second departure supersedes the first.
 - A relocated change gives its item an id that another has in the same write, where only a rejected edit had put that one. The array is then stored whole.
 
-**Fix.** None yet for a removed item that two edits bring back, which is a conflict, and a fix for the rest. A first fix mended those three ways one by one, and left 3 silent faults in 130,000 histories, and many more that had a conflict about something else. Two rules now close the family (`model/lens/namesakes.go`).
+**Fix.** None yet for some late edits to removed namesakes, which are conflicts, and a fix for the rest. A first fix mended those three ways one by one, and left 3 silent faults in 130,000 histories, and many more that had a conflict about something else. Two rules now close the family (`model/lens/namesakes.go`).
 
 - No move brings an item into a record under an id that another has, or has had. It gains a suffix instead. For that, a record remembers the hashes of the last 256 ids that have been removed from it, if old apps choose them. A record and an id then name one item for good, and the departures lead to where it is. [A removal that the mover has seen no longer counts](item-comes-back-under-another-id.md).
 - A device may know an item by another record or id, since its move was rejected or the server chose the id. Each such arrival leaves a note, and the device's latest says what it means. A move leaves a departure only under the item's real id.
@@ -16,10 +16,14 @@
 An app can still create an item under an id that another has had. An edit then goes to the one that has all the values of its base which the other has, and more. If neither does, it is rejected, and kept. So is a move on top of a pending edit that would replace a namesake.
 
 We played histories of three to eight edits by two devices, with a quarter of the edits rejected. Of those in which the server rejected none itself, 58 in 8,000 had ended wrongly, and none in 60,000 does. We then added removals, syncs, an old app and a third namesake, and compared each history with the same one for unique ids.
-One in 20,000 differs. The part had gained a suffix and been removed, and two late edits each brought it back, under the id that it knew. Both were conflicts. To join them, the note of a removal would have to say where the item has come back.
+One in 20,000 differs. The part had gained a suffix and been removed, and two late edits each brought it back, under the id that it knew. Both were conflicts.
+
+So an edit that brings an item back now leaves a departure from where it was removed, which the next late edit follows. That alone sent some changes to a namesake, so an item that is found by its id in another record is now traced as well.
+In 40,000 histories with three times the removals, an item had been doubled 59 times, and is now 3 times. Of the 15 histories that differed from those with unique ids, 5 still do, and no new one does.
+Two kinds remain. If an item is removed from the record in which the late writer knows it, a departure would lead from that record to itself. And if two namesakes are removed from one record, and one has come back, a change to the other reaches it.
 
 **Test.** `model/lens/namesakes_test.go` has the stories and the comparison. `TestAnEditReachesItsOwnItemAfterANamesakeHasHadItsID` and the two after it are in `model/lens/relocate_test.go`, and `TestAChangeThatMayBeForEitherOfTwoNamesakesIsRejected` is in `internal/shard/space/items_test.go`.
-`TestAnItemThatGainedASuffixComesBackOnce` in `model/lens/known_test.go` is expected to fail.
+`TestAnItemThatGainedASuffixComesBackOnce` is in `namesakes_test.go`. `TestAnItemThatWasRemovedFromItsFirstRecordComesBackOnce` and `TestLateChangesToTwoRemovedNamesakesBringBackBoth` in `model/lens/known_test.go` are expected to fail.
 
 **Cost.** An item's id may gain a suffix at the server that its mover's device had not given it. Every write to an extracted array is now decoded, and a removal rewrites the record's row of departures.
 About 3% of those histories have an edit that the server rejects, nearly always on top of a rejected move.

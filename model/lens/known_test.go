@@ -81,20 +81,34 @@ func TestAnOldAppIsToldOfItsLostValueAlthoughItsArrayWasWrittenAfresh(t *testing
 	}
 }
 
-// Bo moves a part to where its namesake is, so it gains a suffix, and removes it. Two edits then bring it back, each under the id that it knows.
-func TestAnItemThatGainedASuffixComesBackOnce(t *testing.T) {
-	d := newTwin("p", "p", "r")
-	d.edit(0, "y", map[string]any{"job": "e"}, false)
+// Bo moves a part back to its first job and removes it. An old app's change and Ana's move then each bring it back.
+func TestAnItemThatWasRemovedFromItsFirstRecordComesBackOnce(t *testing.T) {
+	d := newTwin("p", "p", "p")
+	d.edit(0, "x", map[string]any{"job": "c"}, false)
 	d.tablets[1] = d.copy("bo", 2)
-	d.edit(1, "y", map[string]any{"job": "a"}, false)
-	d.edit(1, "y", nil, false)
+	d.edit(1, "x", map[string]any{"job": "a"}, false)
+	d.edit(1, "x", nil, false)
+	d.edit(2, "x", map[string]any{"size": 7}, false)
 	d.edit(0, "x", map[string]any{"job": "e"}, false)
-	d.edit(2, "y", map[string]any{"size": 6}, false)
-	d.edit(0, "y", map[string]any{"job": "b"}, false)
 	if got := partsAt(d.State, 1); len(d.shown) == 0 {
 		t.Errorf("the parts are %q, with no conflict", got)
 	} else if len(got) != 3 {
 		must.KnownBug(t, "the parts are %q", got)
+	}
+}
+
+// Ana removes a part, and moves its namesake into its place, which Bo removes too. An old app's changes bring back the first, and both reach it.
+func TestLateChangesToTwoRemovedNamesakesBringBackBoth(t *testing.T) {
+	d := newTwin("p", "p", "r")
+	d.edit(0, "x", nil, false)
+	d.tablets[0] = d.copy("ana", 2)
+	d.edit(0, "y", map[string]any{"job": "a"}, false)
+	d.edit(1, "y", nil, false)
+	d.edit(2, "x", map[string]any{"size": 6}, false)
+	d.shown = nil
+	d.edit(2, "y", map[string]any{"size": 7}, false)
+	if got := partsAt(d.State, 1); len(got) != 3 {
+		must.KnownBug(t, "the parts are %q, with %d conflicts", got, len(d.shown))
 	}
 }
 

@@ -108,7 +108,7 @@ func (r *relocation) traceChosen(w *arrayWrite, op *Op, found map[int]place) {
 	left := idsOf(r.departures(w.record))
 	for n, item := range w.base {
 		id := rowID(w.record.id, item)
-		if guess, ok := found[n]; !isChosen(id) || r.isSpent() || !left[id] && ok && guess.id == id {
+		if guess, ok := found[n]; !isChosen(id) || r.isSpent() || !left[id] && ok && guess.id == id && guess.record == w.record {
 			continue
 		}
 		at, isSure := r.trace(w, id)
@@ -138,6 +138,15 @@ func (r *relocation) lastPlace(w *arrayWrite, item any) itemAt {
 	meant, _ := r.meant(itemAt{w.record, rowID(w.record.id, item)})
 	last, _ := r.destination(w, meant)
 	return last
+}
+
+// noteReturn leads from where an item of a write's base was removed to where the write brings it back, so that another late edit finds it there.
+func (r *relocation) noteReturn(w *arrayWrite, item any, to itemAt) {
+	last := r.lastPlace(w, item)
+	isElsewhere := last != to && last != itemAt{w.record, rowID(w.record.id, item)}
+	if isChosen(last.id) && isElsewhere && r.wasRemoved(last) && !r.has(w, last) && r.record(last.record).Status() == Live && r.record(to.record).Status() == Live {
+		r.depart(place{record: last.record, id: last.id}, to)
+	}
 }
 
 // freeID returns an id under which an item may arrive from some place: the one wanted, with suffixes for as long as that names another item there.

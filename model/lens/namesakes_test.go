@@ -171,3 +171,18 @@ func TestAMoveOfARemovedItemTakesNoNamesakeWithIt(t *testing.T) {
 		t.Errorf("the parts are %q", got)
 	}
 }
+
+// Bo moves a part to where its namesake is, so it gains a suffix, and removes it. Two edits then bring it back, each under the id that it knows.
+func TestAnItemThatGainedASuffixComesBackOnce(t *testing.T) {
+	d := newTwin("p", "p", "r")
+	d.edit(0, "y", map[string]any{"job": "e"}, false)
+	d.tablets[1] = d.copy("bo", 2)
+	d.edit(1, "y", map[string]any{"job": "a"}, false)
+	d.edit(1, "y", nil, false)
+	d.edit(0, "x", map[string]any{"job": "e"}, false)
+	d.edit(2, "y", map[string]any{"size": 6}, false)
+	d.edit(0, "y", map[string]any{"job": "b"}, false)
+	if got, want := partsAt(d.State, 1), "[x in e: <nil> <nil> y in b: 6 <nil> z in c: <nil> <nil>]"; fmt.Sprint(got) != want || len(d.shown) == 0 {
+		t.Errorf("the parts are %q, with %d conflicts", got, len(d.shown))
+	}
+}

@@ -1087,6 +1087,9 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 			continue
 		// Whoever sees an item twice, and removes it from its old record, means only that copy.
 		case places == nil || isUnchanged || !moves && (!found || at.lingers && fate < 0):
+			if places != nil && !isUnchanged && fate >= 0 {
+				r.noteReturn(w, was, itemAt{w.record, rowID(w.record.id, was)})
+			}
 			base = append(base, was)
 			continue
 		case !found:
@@ -1100,6 +1103,7 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 				id = r.freeID(w, op, r.lastPlace(w, was), to, id)
 				r.rename(to, id)
 				to.ours[to.index], to.rewritten = withID(to.ours[to.index], id), true
+				r.noteReturn(w, was, itemAt{to.record, id})
 			}
 			base = append(base, was)
 			continue
