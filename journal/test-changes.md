@@ -1029,3 +1029,8 @@ reference showed that value at some time between the making of the edit and its 
 
 `TestAnHTTPWritersAdditionsAtTwoVersionsBothCount` counted the conflicts that are stored. It now counts those that are shown, as its neighbours do, since [the two additions meet as two writers' would](bugs/one-http-writer-two-forms.md).
 `TestTheReferenceAgreesWithTheFold` and the tests of parts in `lab/history/reference` give their bases after `Resolve`, and so play the same ops as before.
+
+## When an edit of a replaced device landed
+
+The second audit [misjudged that by the entry's `time`](bugs/audit-misdates-a-delayed-edit.md). It now uses the latest time so far in that log. So one more kind of edit may be out of order: one that the restored copy never had,
+that got no verdict, and that the log shows to have landed after the restore. It must be in a conflict, as the others of its kind must. This change has had no second reader.

@@ -94,6 +94,18 @@ const MERGED = ["notes", "used", "crew", "place", "parts"];
 /** How long an edit may wait for its verdict while one node is out. */
 const STALL_SECONDS = 30;
 
+/**
+ * Gives each entry of some logs the earliest time at which it can have been logged. Its own `time` is when
+ * a node received it, and that node may then have been cut off while later entries were logged.
+ */
+export function withLandings(entries) {
+  const latest = new Map();
+  return entries.map((entry) => {
+    latest.set(entry.space, Math.max(latest.get(entry.space) ?? 0, Date.parse(entry.time) || 0));
+    return { ...entry, landed: latest.get(entry.space) };
+  });
+}
+
 class Check {
   violations = [];
   fallen = new Set();
@@ -106,7 +118,7 @@ class Check {
     this.editsTo = groupBy(this.edits.values(), (edit) => edit.id).get;
     const listed = (key) =>
       this.of("space").flatMap((s) => s[key].map((item) => ({ ...item, space: s.space })));
-    this.logged = groupBy(listed("log"), (entry) => entry.stamp).get;
+    this.logged = groupBy(withLandings(listed("log")), (entry) => entry.stamp).get;
     this.kept = groupBy(listed("rejections"), (entry) => entry.stamp).get;
     this.conflictsOf = groupBy(listed("conflicts"), (conflict) => conflict.id).get;
     this.states = this.of("state");
@@ -168,8 +180,7 @@ class Check {
       edit.applied = this.options.trim ? edit.saved && !edit.rejected : logged.length > 0;
       edit.unsure = this.options.trim && !edit.saved && !edit.refused && !edit.rejected;
       // The older copy that replaced its device knew nothing of it, so it may land after that copy's edits.
-      edit.orphaned =
-        mayBeLost && logged.some(({ time }) => Date.parse(time) >= edit.forgotten.date);
+      edit.orphaned = mayBeLost && logged.some(({ landed }) => landed >= edit.forgotten.date);
       edit.unsure ||= edit.orphaned;
       edit.ackedAt = verdict?.status === "applied" ? verdict.at : Infinity;
       this.expect(!mustArrive || edit.applied || edit.rejected, "P3", says("silently dropped"));
@@ -202,10 +213,13 @@ class Check {
    * read that shows the dead one's stamp then says nothing about which later edits it has.
    */
   orphans() {
-    const timeOf = (edit) => Date.parse(this.logged(stampOf(edit))[0]?.time);
+    const isBefore = (...edits) => {
+      const [a, b] = edits.map((edit) => this.logged(stampOf(edit))[0]);
+      return a?.space === b?.space ? a?.position < b?.position : a?.landed < b?.landed;
+    };
     for (const orphan of [...this.edits.values()].filter((edit) => edit.orphaned)) {
       const { id, w, n } = orphan;
-      const overtook = (edit) => edit.w === w && edit.n > n && timeOf(edit) < timeOf(orphan);
+      const overtook = (edit) => edit.w === w && edit.n > n && isBefore(edit, orphan);
       const earlier = this.editsTo(id).filter(overtook);
       if (earlier.length === 0) continue;
       for (const edit of earlier) this.fallen.add(`${id}/${w}/${n}/${edit.n}`);

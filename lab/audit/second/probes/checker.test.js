@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { spawnSync } from "node:child_process";
 import fs from "node:fs";
 import { test } from "node:test";
-import { check, load } from "../lib/check.js";
+import { check, load, withLandings } from "../lib/check.js";
 import { HERE } from "../lib/util.js";
 import { isRough } from "../lib/workload.js";
 
@@ -156,3 +156,12 @@ for (const [promise, how, falsify] of [...plain, ...subtler]) {
     assert.ok(count(events, promise) > count(recording, promise));
   });
 }
+
+test("an edit that a node has held up landed no sooner than those before it in its log", () => {
+  const entry = (space, ms) => ({ space, time: new Date(ms).toISOString() });
+  const logs = [entry("a", 5), entry("a", 9), entry("a", 6), entry("a", 10), entry("b", 7)];
+  assert.deepEqual(
+    withLandings(logs).map(({ landed }) => landed),
+    [5, 9, 9, 10, 7],
+  );
+});
