@@ -329,3 +329,35 @@ test("a word that two have added is not taken back in silence, whoever writes in
   expect(ana.db.conflicts.map(({ lost }) => lost.set)).toEqual([{ note: "Urgent. Fragile. Gas." }]);
   expect((await served(ana, "conflicts?version=1")).conflicts).toHaveLength(1);
 });
+
+// The empty studio makes the parts odd, so a whole that is on top of a pending edit is cut like them.
+test.each([
+  ["another field", {}, { studio: "Ash", town: "Upper / Lower", country: "York" }],
+  ["a field that it writes too", { title: "Urn" }, { studio: "Ash / Upper / Lower", town: "York" }],
+])("a whole shows as it will be stored, after a pending edit to %s", async (_, more, parts) => {
+  const dir = scratchDir();
+  [
+    "{create: jobs, fields: {maker: string, title: string}}",
+    `{split: jobs.maker, into: [studio, town, country], separator: " / ", rest: town}`,
+  ].forEach((step, i) =>
+    writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${step}]}`),
+  );
+  const { url, stop } = await startCluster("--migrations", dir);
+  onTestFinished(stop);
+  const [storage, newer] = [memory(), generate(2, dir)];
+  const office = await launch(2, { url, schema: newer });
+  await office.jobs.create({ id: "j", studio: "", town: "York" });
+  await office.db.synced();
+  const old = await launch(1, { url, storage, schema: generate(1, dir) });
+  await old.db.synced();
+  old.db.disconnect();
+  await old.jobs.update("j", { title: "Vase" });
+  await old.jobs.update("j", { ...more, maker: "Ash / Upper / Lower / York" });
+  await old.db.close();
+
+  const { db, jobs } = await launch(2, { url, storage, schema: newer, connect: false });
+  expect(jobs.get("j")).toMatchObject(parts);
+  db.connect();
+  await db.synced();
+  expect(jobs.get("j")).toMatchObject(parts);
+});

@@ -22,6 +22,9 @@ function routeOf(fact) {
   return routes.set(fact, { hops, marks }).get(fact);
 }
 
+/** Reports whether a write to a fact sets another, or that is the same. */
+export const marks = (fact, other) => routeOf(fact).marks.has(other);
+
 /** The version that introduced a fact. */
 const since = (fact) => LENSES.find((lens) => lens.newer.includes(fact))?.since ?? 1;
 
@@ -53,7 +56,8 @@ export class Family {
 
   /**
    * `by` describes the edit: its `position`, `author` and `version`, the position that it had `seen`,
-   * whether it `saw` a later cell all the same, and the catalog's `head` and `latest` version.
+   * whether it `saw` a later cell all the same, whether its op `follows` a pending edit in any field,
+   * and the catalog's `head` and `latest` version.
    */
   write(fact, value, base, by) {
     const cell = { fact, value, by };
@@ -100,7 +104,8 @@ export class Family {
   #rebase(cell, base, met) {
     const { fact, by } = cell;
     const [late, last] = [met.filter((c) => c.by.position > by.seen), met.at(-1)];
-    const isOnTop = late.length > 0 || (by.rests && !same(this.state[fact].value, base));
+    const isOnTop =
+      late.length > 0 || (by.follows && last) || (by.rests && !same(this.state[fact].value, base));
     if (!isOnTop || late.some((c) => !by.saw(c.by))) return false;
     if (last?.fact === fact && !isMerged(last) && same(last.value, base)) return false;
     const [horizon, reached, parts] = [Math.max(by.latest, by.version), [fact], []];

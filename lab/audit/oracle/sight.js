@@ -3,6 +3,7 @@
 // A device writes down, with each edit, the values that it showed and the marks in its view. The log
 // says how far the device's cursor had got, and whether the server kept the edit's bases. Both are
 // tested against what the device wrote down before they are believed.
+import { marks } from "./family.js";
 import { LENSES, fieldsOf } from "./museum.js";
 
 /** Pending edits come after all of the log. */
@@ -52,11 +53,12 @@ function wasCovered(edit, covered) {
   return false;
 }
 
+const factsOf = ({ version, op }) =>
+  Object.keys(op.set ?? {}).map((path) => fieldsOf(version, op.kind)[path]);
+
 /** Reports whether an edit replaces what another wrote: the same fact of a record, or one that lenses join to it. */
 function meet(edit, other) {
   if (edit.op.id !== other.op.id) return false;
-  const factsOf = ({ version, op }) =>
-    Object.keys(op.set ?? {}).map((path) => fieldsOf(version, op.kind)[path]);
   const reached = new Set(factsOf(edit));
   for (const fact of reached) {
     for (const { older, newer } of LENSES) {
@@ -80,6 +82,19 @@ function restsOnRejection(edit) {
   return before !== undefined;
 }
 
+/** Reports whether any write of an edit replaces one that was pending on its device. All its writes are then on top. */
+function followsPending(edit) {
+  if (!edit.cursors) return false;
+  const cursor = edit.seen >= edit.cursors[0] ? edit.seen : edit.cursors[1];
+  for (let own = edit.previous; own; own = own.previous) {
+    if (own.space !== edit.space || own.op.id !== edit.op.id) continue;
+    const wasPending = own.position > cursor || !(own.verdicts[0]?.at <= edit.at);
+    const isReplaced = (other) => factsOf(edit).some((fact) => marks(fact, other));
+    if (wasPending && factsOf(own).some(isReplaced)) return true;
+  }
+  return false;
+}
+
 /** Describes a logged edit for `Model.apply`. */
 export function sightOf(run, edit) {
   const { position, seen, revision, client, base, based } = edit;
@@ -92,6 +107,7 @@ export function sightOf(run, edit) {
     seen,
     saw,
     rests,
+    follows: (edit.follows ??= followsPending(edit)),
     author: client,
     base: based ? base : undefined,
     ...era,
@@ -110,7 +126,8 @@ export function* mayHaveMerged(run, { space, index, isDevice }, logged) {
         if (edit.index <= logged) return sightOf(run, edit);
         const [seen, saw] = [edit.seen ?? edit.cursors?.[end], (by) => by.position === PENDING];
         const rests = restsOnRejection(edit);
-        return { position: PENDING, seen, saw, rests, author: "", base: edit.base, ...era };
+        const [follows, { base }] = [(edit.follows ??= followsPending(edit)), edit];
+        return { position: PENDING, seen, saw, rests, follows, author: "", base, ...era };
       };
     }
   }

@@ -2,8 +2,10 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { check } from "../oracle/check.js";
+import { digest } from "../oracle/history.js";
 import { Model } from "../oracle/model.js";
-import { MM_PER_CM } from "../oracle/museum.js";
+import { MM_PER_CM, erasOf } from "../oracle/museum.js";
+import { sightOf } from "../oracle/sight.js";
 
 const space = "gallery:floor";
 const edit = (tag, at, op, set) => {
@@ -40,4 +42,30 @@ test("a pending edit shows until the device holds the grounds for rejecting it",
   assert.ok(mayShow(created, deleted, doomed));
   assert.ok(mayShow(created, deleted));
   assert.ok(!mayShow(created));
+});
+
+// The empty studio makes the parts odd, so a whole that is on top of a pending edit is cut like them.
+test("a whole is on top of a pending edit only if its op replaces a write of that", () => {
+  const partsAfter = (set) => {
+    const made = edit("office#1", 1, "create", { studio: "", town: "York" });
+    const tablets = (tag, at, set, base) => {
+      return { ...edit(tag, at, "update", set), version: 1, base, marks: [made.tag] };
+    };
+    const edits = [
+      tablets("tablet#1", 2, { title: "Vase" }, { title: null }),
+      tablets("tablet#2", 3, set, { title: "Vase", maker: " / York" }),
+    ];
+    const run = digest({ office: [made], tablet: edits });
+    run.eras = erasOf(["publish 1", "publish 2"]);
+    const model = new Model(MM_PER_CM.right);
+    for (const [i, each] of [...run.edits.values()].entries()) {
+      const place = { position: i + 1, seen: 1, revision: 2, based: true, cursors: [1, 1] };
+      model.apply(Object.assign(each, place, { index: i + 1 }), sightOf(run, each));
+    }
+    const { studio, town, country } = model.records.get("w").facts;
+    return [studio, town, country];
+  };
+  const maker = "Ash / Upper / Lower / York";
+  assert.deepEqual(partsAfter({ maker }), ["Ash", "Upper / Lower", "York"]);
+  assert.deepEqual(partsAfter({ maker, title: "Urn" }), ["Ash / Upper / Lower", "York", null]);
 });

@@ -23,7 +23,7 @@ import {
   takesCreate,
 } from "../lens/index.js";
 import type { Child, Fields, Op, Shape, ShapeField, Slot, Source } from "../lens/index.js";
-import type { Stamp, StoredRecord, View } from "../lens/index.js";
+import type { Cell, Stamp, StoredRecord, View } from "../lens/index.js";
 import type { Chunk } from "../store/chunk.js";
 import { isTombstone } from "../store/erase.js";
 import { cursorOf, device, FORMER, FORMER_CURSOR, SPACES, RESTORED } from "../store/layout.js";
@@ -804,8 +804,7 @@ export class SpaceView implements Source {
     const from = { ...NOBODY, launch: 1, position, version, author, seen, revision: Infinity };
     if (visit)
       return void this.lenses.reader.apply(record, visit, index, { ...from, seen: position });
-    // An op names the edits that it follows only once it is saved, and must show the same before.
-    const [made, last] = [this.relocated.get(ops[index]) ?? ops[index], record.cells.at(-1)];
+    const made = this.relocated.get(ops[index]) ?? ops[index];
     const op = layer.waits ? presumed(this.lenses.reader, made, record.cells) : made;
     if (!this.isFor(record, layer, index) || (layer.gone && this.isElsewhere(op, record, layer)))
       return;
@@ -814,11 +813,14 @@ export class SpaceView implements Source {
       return this.before(layer, index);
     });
     if (sets[0]) this.lenses.reader.apply(record, { ...op, follows: [], sets }, index, from);
+    // An op names the edits whose writes it replaces only once it is saved, and must show the same before.
+    const replacesPending = (cell: Cell) =>
+      cell.launch === 1 &&
+      !cell.seq &&
+      cell.position < position &&
+      op.sets.some(({ slot, base }) => base && this.lenses.reader.marks(slot, cell.slot));
     const isOnTop =
-      (op.follows?.length ?? 0) === atCursor(op).length &&
-      last?.launch === 1 &&
-      last.position < position &&
-      !last.seq;
+      (op.follows?.length ?? 0) === atCursor(op).length && record.cells.some(replacesPending);
     this.lenses.reader.apply(
       record,
       isOnTop ? { ...op, follows: [[0, 1, true]] } : op,
