@@ -1034,3 +1034,13 @@ reference showed that value at some time between the making of the edit and its 
 
 The second audit [misjudged that by the entry's `time`](bugs/audit-misdates-a-delayed-edit.md). It now uses the latest time so far in that log. So one more kind of edit may be out of order: one that the restored copy never had,
 that got no verdict, and that the log shows to have landed after the restore. It must be in a conflict, as the others of its kind must. This change has had no second reader.
+
+## Three gaps in the first audit's model
+
+Each could fail a correct run of `make test-audit`. Each mend has a test in `lab/audit/probes/checker.test.js`, and none excuses [the bug](bugs/pending-whole-is-cut-otherwise.md) that led to them. They have had no second reader.
+
+| Change | Why | How strict |
+|---|---|---|
+| A write is on top if any write of its op replaces a pending one | Section 8.9 goes by the op, and the model went by the field. A real node confirms it | As strict. A read must still equal one answer |
+| A delete may stop short of a write to one of the record's items | A short run with seed 11101 failed P15. The device had a pending delete of that item, so it was right [not to claim to have seen the write](bugs/covered-write-is-overwritten.md) | It needs a pending edit of that same item, which replaces the write and was made before it arrived |
+| An edit that the log lacks may have stopped short of a covered write | A short run with seed 11100 failed five reads. The edits were lost with a replaced storage, so no log said what they had claimed, and the model took their cursors | A read has one more explanation, which it must equal exactly. The run passes with it |

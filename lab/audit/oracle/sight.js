@@ -43,10 +43,12 @@ function stopsAtCovered(log, edit) {
 
 /** The log does not say what a rejected edit claimed. It too may have left the write out, for an earlier edit's sake. */
 function wasCovered(edit, covered) {
-  if (!edit.cursors || !meet(edit, covered)) return false;
+  // A delete hides the record's items too, so it replaces a write to one that a pending edit of that item has covered.
+  const isOfItem = edit.op.op === "delete" && covered.op.parent === edit.op.id;
+  if (!edit.cursors || !(isOfItem || meet(edit, covered))) return false;
   for (let own = edit.previous; own; own = own.previous) {
     const wasPending = !own.index || own.position > edit.cursors[0];
-    if (!wasPending || !meet(edit, own)) continue;
+    if (!wasPending || !(isOfItem ? meet(own, covered) : meet(edit, own))) continue;
     if ((own.seen ?? own.cursors?.[0]) < covered.position) return true;
     if (!own.index && wasCovered(own, covered)) return true;
   }
@@ -55,6 +57,15 @@ function wasCovered(edit, covered) {
 
 const factsOf = ({ version, op }) =>
   Object.keys(op.set ?? {}).map((path) => fieldsOf(version, op.kind)[path]);
+
+/** What an edit that the log lacks has claimed to have seen, if it left out every write that was covered. */
+function shortOfCovered(run, edit) {
+  if (!edit.cursors) return undefined;
+  const isCovered = (other) =>
+    other.position <= edit.cursors[0] && !holds(edit, other) && wasCovered(edit, other);
+  const first = () => run.logs.get(edit.space).find(isCovered);
+  return (edit.leastSeen ??= (first()?.position ?? edit.cursors[0] + 1) - 1);
+}
 
 /** Reports whether an edit replaces what another wrote: the same fact of a record, or one that lenses join to it. */
 function meet(edit, other) {
@@ -121,10 +132,11 @@ export function sightOf(run, edit) {
 export function* mayHaveMerged(run, { space, index, isDevice }, logged) {
   const eras = isDevice ? run.eras.slice(run.logs.get(space)[index - 1]?.revision) : [{}];
   for (const era of eras) {
-    for (const end of [0, 1]) {
+    for (const end of [0, 1, undefined]) {
       yield (edit) => {
         if (edit.index <= logged) return sightOf(run, edit);
-        const [seen, saw] = [edit.seen ?? edit.cursors?.[end], (by) => by.position === PENDING];
+        const seen = edit.seen ?? edit.cursors?.[end] ?? shortOfCovered(run, edit);
+        const saw = (by) => by.position === PENDING;
         const rests = restsOnRejection(edit);
         const [follows, { base }] = [(edit.follows ??= followsPending(edit)), edit];
         return { position: PENDING, seen, saw, rests, follows, author: "", base, ...era };

@@ -5,7 +5,7 @@ import { check } from "../oracle/check.js";
 import { digest } from "../oracle/history.js";
 import { Model } from "../oracle/model.js";
 import { MM_PER_CM, erasOf } from "../oracle/museum.js";
-import { sightOf } from "../oracle/sight.js";
+import { mayHaveMerged, placeSight, sightOf } from "../oracle/sight.js";
 
 const space = "gallery:floor";
 const edit = (tag, at, op, set) => {
@@ -68,4 +68,43 @@ test("a whole is on top of a pending edit only if its op replaces a write of tha
   const maker = "Ash / Upper / Lower / York";
   assert.deepEqual(partsAfter({ maker }), ["Ash", "Upper / Lower", "York"]);
   assert.deepEqual(partsAfter({ maker, title: "Urn" }), ["Ash / Upper / Lower", "York", null]);
+});
+
+/** A tablet makes an edit, receives the office's, which is logged second, and makes another. */
+function covering(first, offices, second) {
+  const as = (tag, at, op, ...marks) => ({ ...edit(tag, at), op, marks });
+  const run = digest({
+    office: [created, { ...as("office#2", 3, offices), marks: undefined }],
+    tablet: [as("tablet#1", 2, first, "office#1"), as("tablet#2", 4, second, "office#2")],
+  });
+  const edits = [...run.edits.values()];
+  const log = edits.slice(0, 2);
+  log.forEach((each, i) => Object.assign(each, { index: i + 1, position: i + 1, revision: 0 }));
+  Object.assign(run, { logs: new Map([[space, log]]), eras: [{}] });
+  for (const each of edits) placeSight(run, each);
+  return { run, log, last: edits[3] };
+}
+
+test("a delete may stop short of a write to an item only if a pending edit has covered that", () => {
+  const loan = (op, id, set) => ({ op, kind: "loan", parent: "w", id, set });
+  const mayStop = (first) => {
+    const { run, log, last } = covering(first, loan("update", "l", { days: 1 }), deleted.op);
+    let isAllowed = true;
+    log.push(Object.assign(last, { index: 3, position: 3, seen: 1 }));
+    placeSight({ ...run, fail: () => (isAllowed = false) }, last);
+    return isAllowed;
+  };
+  assert.ok(mayStop(loan("delete", "l")));
+  assert.ok(!mayStop(loan("delete", "other")));
+  assert.ok(!mayStop(doomed.op));
+});
+
+test("an edit that is never logged may stop short of a write only if that was covered", () => {
+  const leastSeen = (set) => {
+    const { run, last } = covering({ ...doomed.op, set }, doomed.op, doomed.op);
+    const sights = [...mayHaveMerged(run, { space, index: 2, isDevice: true }, 2)];
+    return Math.min(...sights.map((sight) => sight(last).seen));
+  };
+  assert.equal(leastSeen({ title: "Jug" }), 1);
+  assert.equal(leastSeen({ wing: "east" }), 2);
 });
