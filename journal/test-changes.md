@@ -1044,3 +1044,5 @@ Each could fail a correct run of `make test-audit`. Each mend has a test in `lab
 | A write is on top if any write of its op replaces a pending one | Section 8.9 goes by the op, and the model went by the field. A real node confirms it | As strict. A read must still equal one answer |
 | A delete may stop short of a write to one of the record's items | A short run with seed 11101 failed P15. The device had a pending delete of that item, so it was right [not to claim to have seen the write](bugs/covered-write-is-overwritten.md) | It needs a pending edit of that same item, which replaces the write and was made before it arrived |
 | An edit that the log lacks may have stopped short of a covered write | A short run with seed 11100 failed five reads. The edits were lost with a replaced storage, so no log said what they had claimed, and the model took their cursors | A read has one more explanation, which it must equal exactly. The run passes with it |
+
+A short run with seed 11103 also failed, because to take away every base changed none of the few reads on which tamperings are tried. A tampering that those do not show is now tried on the whole recording, where it must be caught.

@@ -59,16 +59,18 @@ function reverseLists({ view }) {
 
 /** Returns the tamperings that the checker missed, and how many were tried. */
 export function tamper(clients) {
-  // One space's reads are enough, and far quicker to check.
+  // One space's reads are usually enough, and far quicker to check. But none of them need show a merge.
   const { space } = all(clients, "log")[0];
   const kept = (event) =>
     event.type !== "read" || (event.space === space && (event.last || event.version === 1));
   const small = Object.entries(clients).map(([name, events]) => [name, events.filter(kept)]);
-  const text = JSON.stringify(Object.fromEntries(small));
-  const missed = TAMPERINGS.filter(([promise, , spoil]) => {
-    const copy = JSON.parse(text);
-    spoil(copy);
-    return !check(copy).violations.some((found) => found.promise.split("/").includes(promise));
-  });
+  const texts = [Object.fromEntries(small), clients].map((each) => JSON.stringify(each));
+  const missed = TAMPERINGS.filter(([promise, , spoil]) =>
+    texts.every((text) => {
+      const copy = JSON.parse(text);
+      spoil(copy);
+      return !check(copy).violations.some((found) => found.promise.split("/").includes(promise));
+    }),
+  );
   return { tried: TAMPERINGS.length, missed: missed.map(([, what]) => what) };
 }

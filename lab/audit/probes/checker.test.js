@@ -90,7 +90,7 @@ test("a delete may stop short of a write to an item only if a pending edit has c
   const mayStop = (first) => {
     const { run, log, last } = covering(first, loan("update", "l", { days: 1 }), deleted.op);
     let isAllowed = true;
-    log.push(Object.assign(last, { index: 3, position: 3, seen: 1 }));
+    log.push(Object.assign(last, { index: 3, position: 3, seen: 1, revision: 0 }));
     placeSight({ ...run, fail: () => (isAllowed = false) }, last);
     return isAllowed;
   };
