@@ -569,6 +569,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [The history checker let a pending edit excuse a missing conflict](pending-edit-excuses-a-conflict.md)
 - [A pending edit shows on another record with its id that has moved in](pending-edit-shows-on-a-namesake-that-moved-in.md)
 - [A pending edit showed on another record that had taken the id](pending-edit-shows-on-a-namesake.md)
+- [A device shows a pending whole cut otherwise than the server will store it](pending-whole-is-cut-otherwise.md)
 - [A device that never stopped editing uploaded no photos](photos-wait-behind-endless-edits.md)
 - [Pieces of a page stayed in the store after the download](pieces-outlive-a-download.md)
 - [To reorder a list next to an erased item rejected the whole edit](placing-an-erased-item-rejects-the-edit.md)
