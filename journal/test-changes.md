@@ -1046,3 +1046,8 @@ Each could fail a correct run of `make test-audit`. Each mend has a test in `lab
 | An edit that the log lacks may have stopped short of a covered write | A short run with seed 11100 failed five reads. The edits were lost with a replaced storage, so no log said what they had claimed, and the model took their cursors | A read has one more explanation, which it must equal exactly. The run passes with it |
 
 A short run with seed 11103 also failed, because to take away every base changed none of the few reads on which tamperings are tried. A tampering that those do not show is now tried on the whole recording, where it must be caught.
+The tests of parts in `lab/history/reference` give their bases after `Resolve`, and so play the same ops as before.
+
+## Two items with one id
+
+Three tests in `internal/edge/api/items_test.go` gave two records an item with one id, by creating it twice. [The second create now moves the item](bugs/create-of-a-live-id-is-no-update.md), so they send it with `onlyNew`. They reach the same state, and ask for the same things.

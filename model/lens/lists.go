@@ -1,8 +1,10 @@
 package lens
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"reflect"
 	"slices"
 
@@ -28,6 +30,10 @@ type SightedSpace interface {
 	Space
 	// Sight is given an item, and the stamp of the write that put it into its list.
 	Sight(table schema.Slot, id string, placed *Stamp) Sight
+	// AsSeen returns the records as they were at the author's cursor, as far as that is known, or nil if it has missed nothing or gave none.
+	AsSeen() Space
+	// OnlyCreates reports whether the edit's creates are only for new records.
+	OnlyCreates() bool
 }
 
 func (d *draft) sightOf(list *shape, of item) Sight {
@@ -174,14 +180,28 @@ func (d *draft) replace(w *wholeList) (ops []NamedOp, _ error) {
 // replaceFirst writes or deletes the first item, and leaves the others. A new one has an id that any
 // writer would give it, so that two who both find the list empty make one item, and not two.
 func (d *draft) replaceFirst(w *wholeList, seen []seenItem) []NamedOp {
+	var first *item
+	if d.Record(w.Link.Table, w.parent).Status() != Missing {
+		if present := d.items(w.shape, w.parent, d); len(present) > 0 {
+			first = &present[0]
+		}
+	}
 	switch {
 	case w.base != nil && reflect.DeepEqual(w.base, w.wanted):
 		return nil
-	case len(seen) > 0 && len(w.wanted) > 0:
+	case first != nil && len(w.wanted) > 0:
+		// If another item has come first unseen, the write goes to that one, or it would not show.
+		was := seenItem{now: first}
 		if len(w.base) > 0 {
-			seen[0].fields = w.base[0]
+			was.fields = w.base[0]
+		} else if len(seen) > 0 {
+			was.fields = seen[0].fields
 		}
-		return []NamedOp{w.change(seen[0], w.wanted[0])}
+		n := w.change(was, w.wanted[0])
+		n.disputed = len(seen) == 0 || seen[0].now.id != first.id || d.sawAnother(w, seen[0])
+		return []NamedOp{n}
+	case len(seen) > 0 && d.sawAnother(w, seen[0]):
+		return nil // the item that the author saw has gone already
 	case len(seen) > 0:
 		// An item whose one field is null shows as null, so to send that back is not to remove it.
 		if w.List.Scalar && seen[0].fields[w.fields[0].path] == nil {
@@ -201,6 +221,14 @@ func (d *draft) replaceFirst(w *wholeList, seen []seenItem) []NamedOp {
 		n.ID, n.Set = d.copyIfTaken(w, n.ID, n.Set)
 	}
 	return []NamedOp{n}
+}
+
+// sawAnother reports whether a base shows that its author saw another item as the first than one that it has surely seen as it is.
+func (d *draft) sawAnother(w *wholeList, first seenItem) bool {
+	space, sighted := d.under.(SightedSpace)
+	return sighted && len(w.base) > 0 && len(changes(first.fields, w.base[0])) > 0 && !slices.ContainsFunc(first.now.Cells, func(c Cell) bool {
+		return space.Sight(w.Slot, first.now.id, &Stamp{Position: cmp.Or(c.Position, math.MaxUint64)}) != Seen // even if it is the author's own
+	})
 }
 
 // firstID returns the id for a new first item of a list: "ada~4100", or else "ada~4100-1" and so on.
@@ -305,7 +333,7 @@ type Name struct{ Collection, ID string }
 
 // Presumes returns the records that [Translator.Resolve] takes to be missing. If one exists, only [Translator.ResolveIn]
 // can tell what the op means. They are:
-//   - the op's own, if it creates a list with an item that has no id, which may be one of that record's items;
+//   - the op's own, if it creates a list with an item that has no id, which may be one of that record's items, or empties a list that is one value;
 //   - the op's own, if it is a create or a delete in a collection that may not show it;
 //   - each item that the lists of a create name, which may be another record's.
 func (t *Translator) Presumes(version uint32, n *NamedOp) (names []Name) {
@@ -316,16 +344,20 @@ func (t *Translator) Presumes(version uint32, n *NamedOp) (names []Name) {
 			for _, item := range items {
 				if !isAnonymous(item) {
 					names = append(names, Name{list.Name, text(item["id"])})
-				} else if list.parent == sh {
-					own = true
 				}
 			}
+			own = own || list.parent == sh && list.needsPresentItems(items)
 		})
 	}
 	if own {
 		names = append(names, Name{n.Collection, n.ID})
 	}
 	return names
+}
+
+// needsPresentItems reports whether what a create's whole list means depends on the items that its record may have already.
+func (sh *shape) needsPresentItems(items []map[string]any) bool {
+	return slices.ContainsFunc(items, isAnonymous) || len(items) == 0 && sh.List.Form != ""
 }
 
 func isAnonymous(item map[string]any) bool {

@@ -47,9 +47,13 @@ type draft struct {
 	blind bool
 	// amongDeleted says that an item may be in a record that a delete hides.
 	amongDeleted bool
+	// amongRemoved says that an item which is nowhere may have been removed unseen.
+	amongRemoved bool
 
-	// guessed says that the base of the array which is being written lacks a value that the author has not said that it saw.
-	guessed bool
+	// placed has the ids of the items that the edit has written so far.
+	placed map[string]bool
+	// found has, once an op has needed them, the rows of the items that the edit names.
+	found map[foundIn]map[string]Row
 
 	// listed has, once an item has needed them, the ids in each whole list that the edit writes, by the list and its parent.
 	listed map[key]map[string]bool
@@ -130,12 +134,14 @@ func (d *draft) lowerUnion(c *composite, n NamedOp) ([]NamedOp, error) {
 		return v == f.def.Default
 	}
 	i := slices.Index(c.sources, c.holder(n.ID, d))
-	if n.Op == Create.String() {
-		if tagged := slices.IndexFunc(c.sources, named); tagged >= 0 {
-			i = tagged
+	creates, tagged := n.Op == Create.String(), slices.IndexFunc(c.sources, named)
+	if creates && tagged >= 0 {
+		i = tagged
+	}
+	if !creates || slices.ContainsFunc(c.sources, func(sh *shape) bool { return strings.HasSuffix(n.ID, sh.placeMark()) }) {
+		if row, ok := d.row(c, n.ID, d); ok && (!creates || tagged < 0 || c.sources[tagged].Table == row.Table) {
+			i, n.ID = slices.IndexFunc(c.sources, func(sh *shape) bool { return sh.Table == row.Table }), row.Record
 		}
-	} else if row, ok := d.row(c, n.ID, d); ok {
-		i, n.ID = slices.IndexFunc(c.sources, func(sh *shape) bool { return sh.Table == row.Table }), row.Record
 	}
 	sh := c.sources[max(i, 0)]
 	n.Collection = sh.Name
@@ -194,14 +200,7 @@ func (d *draft) dropFixed(sh *shape, n *NamedOp) error {
 // lowerItem writes the whole array that holds an item, and the one that it leaves if it moves.
 func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 	sh, creates := c.sources[0], n.Op == Create.String()
-	for _, name := range []string{sh.Source.Parent, sh.Source.Position} {
-		if seen, said := n.Base[name]; said && !creates && same(seen, n.Set[name]) { // it has only been sent back
-			delete(n.Set, name)
-		}
-	}
-	parent, moves := n.Set[sh.Source.Parent].(string)
-	parent = cmp.Or(parent, n.Parent)
-	position, placed := n.Set[sh.Source.Position].(float64)
+	parent, position := cmp.Or(text(n.Set[sh.Source.Parent]), n.Parent), n.Set[sh.Source.Position]
 	delete(n.Set, sh.Source.Parent)
 	delete(n.Set, sh.Source.Position)
 	for _, name := range slices.Sorted(maps.Keys(n.Set)) {
@@ -214,42 +213,59 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 		d.Record(sh.Slot, parent) // so that a [ScatteredSpace] fetches it, even if it has yet to find the item
 	}
 	row, exists := Row{}, false
-	if creates { // so that a new item costs no search
-		array, _ := d.array(sh, parent)
-		rows := sh.itemRows(parent, array)
-		if i := slices.IndexFunc(rows, func(r Row) bool { return r.ID == n.ID || r.ID+"@"+parent == n.ID }); i >= 0 {
-			row, exists = rows[i], true
-		}
+	if creates {
+		row, exists = d.createdRow(c, n.ID, parent)
 	} else if row, exists = d.itemRow(c, n); !exists && d.amongDeleted {
 		row, exists = d.deletedItemRow(sh, n)
+	}
+	if exists && parent != "" && parent != row.Record || !exists && !creates {
+		n.Base = d.baseAsSeen(c, n)
+	}
+	from, isFirst := text(n.Base[sh.Source.Parent]), !d.placed[n.ID]
+	if d.placed == nil {
+		d.placed = map[string]bool{}
+	}
+	if d.placed[n.ID] = true; !exists && !creates && from != "" {
+		row, exists = d.movedItemRow(c, n)
 	}
 	switch {
 	case !creates && n.Op != Update.String() && n.Op != Delete.String():
 		return nil, errors.New("op must be create, update or delete: an item that was deleted is created again")
 	case creates && (parent == "" || !IsID(n.ID) || isDerived(n.ID)):
 		return nil, fmt.Errorf("it needs %s, and an id that does not start with %s", sh.Source.Parent, derivedMark)
+	case !creates && !exists && d.amongRemoved && isFirst:
+		return d.lowerRemoved(c, n, cmp.Or(parent, from))
 	case !creates && !exists:
 		return nil, missing(c, n.ID)
 	}
 
 	item, index := map[string]any{"id": n.ID}, -1
-	if parent = cmp.Or(parent, row.Record); exists {
+	if exists {
 		array, err := d.array(sh, row.Record)
 		if err != nil {
 			return nil, err
 		}
 		item, index = array[row.index].(map[string]any), row.index
+		// What has only been sent back is not written.
 		maps.DeleteFunc(n.Set, func(name string, v any) bool {
 			seen, said := n.Base[name]
 			return said && same(v, seen) || !said && same(v, item[name])
 		})
-		base := d.baseFor(array, row.index, n)
+		if parent == "" || parent == from {
+			parent = row.Record
+		}
+		if same(position, n.Base[sh.Source.Position]) {
+			position = nil
+		}
+		base, guessed := baseFor(array, row.index, n)
 		ops = []NamedOp{d.writeArray(sh, row.Record, slices.Delete(array, index, index+1), base)}
+		// To move an item that a colleague has moved undoes that, although no array shows it.
+		ops[0].guessed, ops[0].disputed = guessed && d.blind, isFirst && from != "" && from != row.Record && parent != row.Record
 	}
 	if n.Op == Delete.String() {
 		return ops, nil
 	}
-	if !exists || (moves || n.Parent != "") && parent != row.Record {
+	if !exists || parent != row.Record {
 		if all, ok := d.under.(ScatteredSpace); ok && exists && all.Home(sh.Slot, parent) != all.Home(sh.Slot, row.Record) {
 			return nil, &Error{RecordMissing, fmt.Sprintf("%s %s cannot belong to %s, since the two are not in one space", c.name, quote(n.ID), quote(parent))}
 		} else if exists && (len(row.Untranslated) > 0 || d.holdsMore(sh, row)) {
@@ -258,6 +274,8 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 		array, err := d.array(sh, parent)
 		if err != nil {
 			return nil, err
+		} else if !exists {
+			array = d.withoutUnseenTwin(c, parent, array, n.Set)
 		}
 		item["id"], index = n.ID, len(array)
 		ops = append(ops, d.writeArray(sh, parent, array, slices.Clone(array)))
@@ -269,7 +287,7 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 	}
 	last := ops[len(ops)-1].Set
 	array := last[schema.ItemsField].([]any)
-	if placed {
+	if position, placed := position.(float64); placed {
 		index = int(min(max(position, 0), float64(len(array))))
 	}
 	last[schema.ItemsField] = slices.Insert(array, index, any(item))
@@ -281,7 +299,7 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 func (d *draft) itemRow(c *composite, n NamedOp) (Row, bool) {
 	sh := c.sources[0]
 	parent, named := n.Base[sh.Source.Parent].(string)
-	if !named || slices.ContainsFunc(sh.fields[0].route, func(h *hop) bool { return h.items != nil && h.items.DropsIDs() }) {
+	if !named || sh.givesIDs() {
 		return d.row(c, n.ID, d)
 	} else if strings.HasSuffix(n.ID, "@"+parent) { // it may have been marked more than once
 		if row, ok := d.row(c, n.ID, d); ok && row.Record == parent {
@@ -365,18 +383,19 @@ func (d *draft) array(sh *shape, id string) ([]any, error) {
 // baseFor returns an array as a blind author of an op on one item can be said to have seen it. What
 // it overwrites there is left out, unless it says what it saw, so that is never overwritten quietly.
 // There is no base if it clears a field without saying, since that would then look like no change.
-func (d *draft) baseFor(array []any, index int, n NamedOp) []any {
+// guessed says that something has been left out.
+func baseFor(array []any, index int, n NamedOp) (_ []any, guessed bool) {
 	base, item := slices.Clone(array), maps.Clone(array[index].(map[string]any))
 	for name := range item {
 		v, written := n.Set[name]
 		if _, said := n.Base[name]; written && v == nil && !said {
-			return nil
+			return nil, false
 		} else if name != "id" && (written || n.Op == Delete.String()) {
-			item[name], d.guessed = n.Base[name], d.guessed || d.blind && !said
+			item[name], guessed = n.Base[name], guessed || !said
 		}
 	}
 	base[index] = item
-	return base
+	return base, guessed
 }
 
 func (d *draft) writeArray(sh *shape, id string, array, base []any) NamedOp {

@@ -31,6 +31,10 @@ type NamedOp struct {
 	// Base is shaped like Set, and holds the values that the author saw. A field that has one can merge
 	// with a write that the author had not seen, and is not written if it is unchanged. Whatever else it holds is ignored.
 	Base map[string]any `json:"base,omitempty"`
+
+	// Lowering may mark the ops that it makes. guessed says that the base lacks a value which the author has not said that it saw.
+	// disputed says that the op undoes what its author had missed, although no merge could tell.
+	guessed, disputed bool
 }
 
 // Resolve turns names into slots. The result still has to pass [Translator.Validate]. The same
@@ -104,11 +108,8 @@ func (d *draft) resolve(n *NamedOp) error {
 	if sh == nil {
 		lowered, err := d.lower(d.composite(d.version, n.Collection), *n)
 		for i := 0; i < len(lowered) && err == nil; i++ {
-			if err = d.resolve(&lowered[i]); err == nil && d.guessed { // such a base does not show that the writer has missed its own edits
-				d.ops[len(d.ops)-1].Follows = MakeFollows(Followed{Seq: 1})
-			}
+			err = d.resolve(&lowered[i])
 		}
-		d.guessed = false
 		return err
 	}
 	if err := d.checkShown(sh, OpKind(kind), n.ID); err != nil {
@@ -145,6 +146,12 @@ func (d *draft) resolve(n *NamedOp) error {
 		if problem := sh.checkOp(&r.op, nil); problem != "" {
 			return errors.New(problem)
 		}
+	}
+	if n.guessed { // such a base does not show that the writer has missed its own edits
+		r.op.Follows = MakeFollows(Followed{Seq: 1})
+	}
+	for i := 0; n.disputed && i < len(r.op.Sets); i++ {
+		r.op.Dispute(r.op.Sets[i].Slot)
 	}
 	d.ops = append(d.ops, r.op)
 	for i := range r.items {
@@ -299,7 +306,7 @@ func (r *resolver) list(list *shape, v any) error {
 		return err
 	}
 	w := wholeList{shape: list, parent: r.op.ID, wanted: sets, creates: r.op.Kind == Create}
-	if !w.creates || slices.ContainsFunc(sets, isAnonymous) && r.look() == nil && r.Record(r.op.Table, r.op.ID).Status() == Live {
+	if !w.creates || list.needsPresentItems(sets) && r.look() == nil && r.Record(r.op.Table, r.op.ID).Status() == Live {
 		if seen, said := lookUp(r.base, path); said {
 			if w.base, err = list.asItems(seen); err != nil {
 				return fmt.Errorf("the base: %w", err)

@@ -2,10 +2,12 @@ package api_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -130,4 +132,110 @@ func TestValuesThatAreSentBackAreNotWritten(t *testing.T) {
 		s.job(space, "j", 1).has(`{"parts": [{"sku": "c", "length": "2.0"}]}`)
 		s.conflictsIn(space).has(`{"conflicts": []}`)
 	})
+}
+
+// An office reads an item of an extracted array. Before it writes, a colleague moves or removes that item.
+func TestAnEditToAnItemMeetsWhatItsWriterHadMissed(t *testing.T) {
+	t.Parallel()
+	node := startWithSteps(t, `{create: inspections, fields: {title: string, parts: {type: array, of: {sku: string, note: string}}}}`,
+		`{extract: inspections.parts, into: parts, parent: job, key: sku}`)
+	const (
+		read                  = `{"job": "j", "sku": "seal", "note": "Worn"}`
+		move, remove, nothing = `{"op": "update", "collection": "parts", "id": "p", "set": {"job": "k"}}`, `{"op": "delete", "collection": "parts", "id": "p"}`, ""
+	)
+	for _, c := range []struct {
+		name, missed, kind, set, want string
+		conflicts                     int
+	}{
+		{"a save leaves a move alone", move, "update", `{"job": "j", "sku": "seal", "note": "Bent"}`, `{"job": "k", "note": "Bent"}`, 0},
+		{"so does a create", move, "create", `{"job": "j", "sku": "seal"}`, `{"id": "p", "job": "k", "note": "Worn"}`, 0},
+		{"a second move is a conflict", move, "update", `{"job": "l"}`, `{"job": "l", "note": "Worn"}`, 1},
+		{"the same move is not", move, "update", `{"job": "k"}`, `{"job": "k", "note": "Worn"}`, 0},
+		{"a change brings it back", remove, "update", `{"note": "Bent"}`, `{"id": "p", "job": "j", "sku": "seal", "note": "Bent"}`, 1},
+		{"so does a move", remove, "update", `{"job": "l"}`, `{"id": "p", "job": "l", "sku": "seal", "note": "Worn"}`, 1},
+		{"an unchanged save does not", remove, "update", read, "", 0},
+		{"a second delete is dropped", remove, "delete", `{}`, "", 0},
+		{"a create with another parent moves it", nothing, "create", `{"job": "k", "sku": "seal"}`, `{"id": "p", "job": "k", "note": "Worn"}`, 0},
+	} {
+		for _, says := range []string{"base", "seen", "base and seen"} {
+			t.Run(c.name+" with "+says, func(t *testing.T) {
+				s, space := node.in(t), ownSpace(t)
+				ana, office, base := s.desk("ana", space), s.desk("office", space), "{}"
+				ana.send(2, create("j", `{}`), create("k", `{}`), create("l", `{}`), op("create", "parts", "p", read))
+				if strings.Contains(says, "seen") {
+					office.look()
+				}
+				if strings.Contains(says, "base") {
+					base = read
+				}
+				if c.missed != nothing {
+					ana.look().send(2, c.missed)
+				}
+				office.send(2, update("k", `{}`), based(c.kind, "parts", "p", c.set, base)).verdicts("applied", "applied")
+				s.get("/v1/spaces/" + space + "/records/parts?version=2").has(`{"records": [` + c.want + `]}`)
+				if got := decode[model.Conflicts](s.conflictsIn(space).body).Conflicts; min(len(got), 1) != c.conflicts {
+					t.Errorf("the conflicts are %+v", got)
+				}
+			})
+		}
+	}
+
+	t.Run("two who add one key make one item", func(t *testing.T) {
+		s, space := node.in(t), ownSpace(t)
+		ana := s.desk("ana", space)
+		ana.send(1, create("j", `{}`))
+		office := s.desk("office", space).look()
+		ana.send(1, update("j", `{"parts": [{"sku": "seal", "note": "Bent"}]}`))
+		office.send(2, op("create", "parts", "p", read))
+		s.job(space, "j", 1).has(`{"parts": [{"sku": "seal", "note": "Worn"}]}`)
+		s.conflictsIn(space).has(`{"conflicts": [{}]}`)
+	})
+	t.Run("a writer knows its own moves", func(t *testing.T) {
+		s, space := node.in(t), ownSpace(t)
+		office := s.desk("office", space)
+		office.send(2, create("j", `{}`), create("k", `{}`), op("create", "parts", "p", read))
+		office.look().send(2, move, op("update", "parts", "p", `{"job": "j"}`), move+","+op("update", "parts", "p", `{"job": "j"}`))
+		s.job(space, "j", 1).has(`{"parts": [{"sku": "seal"}]}`)
+		s.conflictsIn(space).has(`{"conflicts": []}`)
+	})
+}
+
+// A field shows the first row of a list. An office reads it, and a colleague then changes which row that is.
+func TestAWriteToAFirstItemMeetsWhatItsWriterHadMissed(t *testing.T) {
+	t.Parallel()
+	node := startWithSteps(t, `{create: inspections}, {create: postings, fields: {job: string, site: string, current: bool}}`,
+		`{embed: postings, into: inspections, parent: job}, {filter: inspections.postings, where: current == true},
+			{unwrap: inspections.postings, field: site, into: site}`)
+	posting := func(id, site string) string {
+		return op("create", "postings", id, fmt.Sprintf(`{"job": "j", "site": %q, "current": true}`, site))
+	}
+	both, ends := posting("a", "Ely")+","+posting("b", "York"), op("update", "postings", "a", `{"current": false}`)
+	for _, c := range []struct {
+		name, before, missed, kind, set, base, want string
+		conflicts                                   string
+	}{
+		{"a new first row takes the write", update("j", `{}`), posting("b", "York"), "update", `"Hull"`, `null`, `"Hull"`, `{}`},
+		{"an older one takes it with a conflict", both, ends, "update", `"Hull"`, `"Ely"`, `"Hull"`, `{"lost": {"value": "York"}}`},
+		{"a clearing spares the older one", both, ends, "update", `null`, `"Ely"`, `"York"`, ``},
+		{"a create can clear the field", posting("a", "Ely"), update("j", `{}`), "create", `null`, `"Ely"`, `null`, ``},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			s, space := node.in(t), ownSpace(t)
+			ana := s.desk("ana", space)
+			ana.send(1, create("j", `{}`), c.before)
+			office := s.desk("office", space).look()
+			ana.send(1, c.missed)
+			office.send(2, based(c.kind, "inspections", "j", `{"site": `+c.set+`}`, `{"site": `+c.base+`}`)).verdicts("applied")
+			s.job(space, "j", 2).has(`{"site": ` + c.want + `}`)
+			s.conflictsIn(space).has(`{"conflicts": [` + c.conflicts + `]}`)
+		})
+	}
+}
+
+func TestACreateOfAUnionsMarkedIDIsAnUpdate(t *testing.T) {
+	t.Parallel()
+	s := startWithSteps(t, `{create: calls, fields: {who: string}}, {create: emails, fields: {who: string}}`, `{union: [calls, emails], into: contacts, by: kind}`)
+	s.write(2, "office", 1, op("create", "contacts", "a", `{"kind": "calls"}`), op("create", "contacts", "a", `{"kind": "emails"}`),
+		op("create", "contacts", "a@emails", `{"kind": "emails", "who": "Al"}`))
+	s.get(crew + "/records/contacts?version=2").has(`{"records": [{"id": "a", "who": null}, {"id": "a@emails", "who": "Al"}]}`)
 }

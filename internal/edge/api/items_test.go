@@ -165,7 +165,7 @@ func TestAnErasureFindsAnItemsFormerHolderWhateverHasHappenedSince(t *testing.T)
 			return nil
 		},
 		"another photo has its id": func(s story) []string {
-			s.office.send(2, give("last"), op("create", "jobs", "other", `{}`),
+			s.office.sendNew(2, give("last"), op("create", "jobs", "other", `{}`),
 				op("create", "photos", "of-first", `{"job": "other", "url": "other"}`)).verdicts("applied", "applied", "applied")
 			return nil
 		},
@@ -341,7 +341,7 @@ func TestTheListOfErasuresSparesAnItemWhateverHasBecomeOfIt(t *testing.T) {
 	}
 	for name, play := range map[string]func(story){
 		"another photo had its id": func(s story) {
-			s.office.send(2, op("create", "photos", "of-wrong", `{"job": "other", "url": "other"}`), give("of-wrong@wrong", "right")).verdicts("applied", "applied")
+			s.office.sendNew(2, op("create", "photos", "of-wrong", `{"job": "other", "url": "other"}`), give("of-wrong@wrong", "right")).verdicts("applied", "applied")
 			s.eraseJob(s.spaces[0], "wrong", "").has(`{}`)
 		},
 		"its next job has moved, given it on and been erased": func(s story) {
@@ -468,7 +468,7 @@ func TestAnItemThatHasANamesakeKeepsItsIDAgainstAnotherSpace(t *testing.T) {
 			}
 			ana.send(2, op("create", "jobs", "x", `{}`), op("create", "jobs", "y", `{}`), add(id, "y"))
 			s.moveJob("x", spaces[0], spaces[1])
-			bo.send(2, op("create", "jobs", "old", `{}`), add("1", "old"), op("create", "jobs", "theirs", `{}`), add("1", "theirs"))
+			bo.sendNew(2, op("create", "jobs", "old", `{}`), add("1", "old"), op("create", "jobs", "theirs", `{}`), add("1", "theirs"))
 			if id == "1" {
 				bo.send(2, op("delete", "jobs", "old", "")).verdicts("applied")
 			}

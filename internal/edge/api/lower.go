@@ -119,7 +119,8 @@ func (s *Server) lowerFirst(c *call, name string, in *submission, edits []unread
 	question := reads.Question{Space: name, Version: edit.Version, Admin: c.grant.Exempt(), Edit: named}
 	answer, err := askPrivately(s, c, reads.Lower, question)
 	if err == nil && len(answer.Body.Sought)+len(answer.Body.Holders) > 0 {
-		if named.Fetched, err = s.fetch(c, edit, named.Ops, reads.Found{Sought: answer.Body.Sought, Holders: answer.Body.Holders}); named.Fetched != nil {
+		if named.Fetched, err = s.fetch(c, edit, named.Ops, reads.Found{Sought: answer.Body.Sought, Holders: answer.Body.Holders}); err == nil {
+			named.Searched = true
 			answer, err = askPrivately(s, c, reads.Lower, question)
 			edits = edits[:1]
 		}

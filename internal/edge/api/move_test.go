@@ -25,6 +25,7 @@ type desk struct {
 	space, name string
 	seq         int
 	seen        string
+	onlyNew     bool
 }
 
 // crews returns three new spaces, of which the first two are on different shards.
@@ -61,12 +62,20 @@ func (d *desk) send(version int, edits ...string) answer {
 		d.seq++
 		all = append(all, fmt.Sprintf(`{"seq": %d, "seen": %q, "ops": [%s]}`, d.seq, d.seen, ops))
 	}
-	body := fmt.Sprintf(`{"version": %d, "writer": %q, "edits": [%s]}`, version, d.name, strings.Join(all, ","))
+	body := fmt.Sprintf(`{"version": %d, "writer": %q, "onlyNew": %v, "edits": [%s]}`, version, d.name, d.onlyNew, strings.Join(all, ","))
 	first := d.do("POST", "/v1/spaces/"+d.space+"/edits", body)
 	if again := d.do("POST", "/v1/spaces/"+d.space+"/edits", body); string(again.body) != string(first.body) {
 		d.t.Fatalf("the first answer was %s, and the second %s", first.body, again.body)
 	}
 	return first
+}
+
+// sendNew sends edits whose creates never update. So one may give a new item the id of another record's.
+func (d *desk) sendNew(version int, edits ...string) answer {
+	d.t.Helper()
+	d.onlyNew = true
+	defer func() { d.onlyNew = false }()
+	return d.send(version, edits...)
 }
 
 func (s *server) move(id, from, to string) answer {

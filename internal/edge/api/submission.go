@@ -142,7 +142,7 @@ func (all *earlierEdits) follow(t *lens.Translator, e *unreadEdit, ops []lens.Op
 		}
 		hasBase := op.Kind == lens.Update && slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return set.Base != "" })
 		if hasBase && earlier != 0 && earlier < e.Seq && slices.ContainsFunc(op.Sets, mayShow) {
-			op.Follows = lens.MakeFollows(lens.Followed{Seq: earlier, Shown: true})
+			op.Follows += lens.MakeFollows(lens.Followed{Seq: earlier, Shown: true})
 		} else if hasBase && e.adrift {
 			*op = lens.AfterRestore(ops[i : i+1])[0]
 		}

@@ -31,6 +31,8 @@ type NamedEdit struct {
 	Sought, Holders []space.Sought
 	// Fetched is what [Lower] is to take as part of its space.
 	Fetched []Fetched
+	// Searched says that the other spaces have been asked for those.
+	Searched bool `json:",omitempty"`
 }
 
 // Fetched is a record that has moved, or an item of its lists, as it is in the space that has it now.
@@ -68,6 +70,12 @@ var Lower = define("lower", func(s *scene) (lowered Lowered, _ *model.Problem) {
 	if isMissing {
 		ops, err = s.t.ResolveAmongDeleted(s.Version, s.Edit.Ops, l)
 	}
+	if isMissing && s.Edit.Seq == next && !s.Edit.Searched {
+		lowered.Holders = l.seekHolders()
+	}
+	if isMissing && err != nil && (s.Edit.Searched || len(lowered.Holders)+len(l.sought) == 0) {
+		ops, err = s.t.ResolveAmongRemoved(s.Version, s.Edit.Ops, l)
+	}
 	if lowered.Refused, _ = errors.AsType[*lens.Error](err); err == nil {
 		edit := wire.Edit{Ops: ops, Seen: s.sightOf(s.Edit.Writer).next(s.Version, ops)}
 		lowered.Body = edit.Append(nil)
@@ -77,11 +85,8 @@ var Lower = define("lower", func(s *scene) (lowered Lowered, _ *model.Problem) {
 	if s.Edit.Seq == next && (err != nil || s.Edit.Fetched != nil) {
 		lowered.Items = space.NoteItems(l.findItems())
 	}
-	if s.Edit.Seq < next || s.Edit.Fetched != nil { // it has its verdict, or this is the second try
+	if s.Edit.Seq < next || s.Edit.Searched { // it has its verdict, or this is the second try
 		return lowered, nil
-	}
-	if isMissing {
-		lowered.Holders = l.seekHolders()
 	}
 	lowered.Sought = slices.Collect(maps.Values(l.sought))
 	return lowered, nil
@@ -194,6 +199,47 @@ func (l *lowering) Sight(table schema.Slot, id string, placed *lens.Stamp) lens.
 		return lens.Unsure
 	}
 	return lens.Unseen
+}
+
+// OnlyCreates is for [lens.SightedSpace].
+func (l *lowering) OnlyCreates() bool { return l.Edit.OnlyNew }
+
+// AsSeen is for [lens.SightedSpace].
+func (l *lowering) AsSeen() lens.Space {
+	if l.Edit.Seen == 0 || l.Edit.Seen >= l.Head() {
+		return nil
+	}
+	return asSeen{l.scene}
+}
+
+// asSeen is a space as it was at the cursor of an edit. A record that only its writer has changed since is as it is now.
+type asSeen struct{ *scene }
+
+func (s asSeen) then(table schema.Slot, id string, now *lens.Record) *lens.Record {
+	isOwn := func(by *lens.Stamp) bool {
+		return by.Launch == 0 && by.Subject == s.Edit.Writer.Subject && by.Author == s.Edit.Writer.Author
+	}
+	isMissed := func(by *lens.Stamp) bool { return by.Position > s.Edit.Seen && !isOwn(by) }
+	if now == nil || !slices.ContainsFunc(now.Cells, func(c lens.Cell) bool { return isMissed(&c.Stamp) || c.Merge != nil && isMissed(&c.Merge.With) }) {
+		return now
+	}
+	p := s.pastOf(now)
+	s.replay(map[recordKey]*past{{table, id}: p}, s.Edit.Seen)
+	return s.withoutErased(p.then)
+}
+
+func (s asSeen) Record(table schema.Slot, id string) *lens.Record {
+	return s.then(table, id, s.scene.Record(table, id))
+}
+
+func (s asSeen) Sweep(table schema.Slot) iter.Seq2[string, *lens.Record] {
+	return func(yield func(string, *lens.Record) bool) {
+		for id, now := range s.scene.Sweep(table) {
+			if !yield(id, s.then(table, id, now)) {
+				return
+			}
+		}
+	}
 }
 
 // seekHolders tries each op alone, so that all which has moved is noted at once. It returns the records that have

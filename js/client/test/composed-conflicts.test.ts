@@ -93,3 +93,15 @@ test("the deleted records of a collection that is made from others are listed, a
   await sync();
   expect(["meetings", "guests", "people"].map(deleted)).toEqual([[], [], ["Cy"]]);
 });
+
+test("a create of a union's marked id is an update", async () => {
+  const space = "north:marked";
+  const { db } = await launch(2, { url: cluster.url, spaces: [space], schema: generate(2, dir) });
+  const { meetings } = db.space(space);
+  for (const kind of ["calls", "visits"]) await meetings.create({ id: "a", kind });
+  await meetings.create({ id: "a@visits", kind: "visits", minutes: 5 });
+  expect(meetings.list()).toMatchObject([
+    { id: "a", minutes: null },
+    { id: "a@visits", minutes: 5 },
+  ]);
+});

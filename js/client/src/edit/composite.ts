@@ -47,7 +47,11 @@ export class CompositeWriter {
       const tag = bySlot.get(source!.fixed![0]);
       return tag && valueAt(fields, tag.keys) === tag.def.default;
     });
-    const target = tagged ?? this.holder(id);
+    // A record of a union may show under an id that is not its own.
+    const shown = id.includes("@") ? view.composed(shape).get(id) : undefined;
+    const row = shown && (tagged ?? shown.source) === shown.source ? shown : undefined;
+    const target = row?.source ?? tagged ?? this.holder(id);
+    id = row?.record ?? id;
     const mayBeBack = shape.source!.kind === "entity" && view.record(target.slot, id).deleted;
     if (mayBeBack && view.composed(shape).has(id)) this.materialize(this.row(id));
     this.writerOf(target).create({ ...this.withoutFixed(target, id, fields), id });

@@ -1,0 +1,12 @@
+# Three creates of a live id were not updates
+
+**How it showed.** Over HTTP and in Go, a create of an extracted array's item under another parent doubled it and changed the first one's id. A create that set an unwrapped field to null was acknowledged and ignored.
+In the SDK too, a create of a union's `a@emails` made a third record.
+
+**Cause.** To spare a search, a create looked for its item only in the parent that it named, and took a union's id as it was. An empty list in a create was taken to need no records.
+
+**Fix.** A create looks for its item in the whole collection, once for each edit, unless old apps choose the ids or the request has `onlyNew`. It finds a union's row by a marked id. A create that empties a list which is one value is lowered against the record, if that exists.
+
+**Test.** `TestACreateOfAUnionsMarkedIDIsAnUpdate`, and the creates in the two tests before it, in `internal/edge/api/forms_test.go`. For the SDK, "a create of a union's marked id is an update".
+
+**Cost.** In Go and over HTTP, an edit that adds an item reads every record that could hold it, as a change to an item whose id an app chose already did.
