@@ -275,6 +275,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A colleague's value that was never on the screen was overwritten with no conflict](covered-write-is-overwritten.md)
 - [After an unsafe recovery, a create changes an earlier record with its id](create-after-a-recovery-changes-a-namesake.md)
 - [An amendment moved a new job, if a later version had converted its kind](create-ends-its-own-pin.md)
+- [Three creates of a live id were not updates](create-of-a-live-id-is-no-update.md)
 - [To create a record destroys one of another collection that has the same id](create-takes-hidden-record.md)
 - [A writer whose edit met a frozen record paid for its mover's marks](crewmate-pays-for-marks.md)
 - [An addition to a sum was said to have overwritten a write that it had kept](crowded-needless-conflict.md)
@@ -429,6 +430,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A paged history repeated the writes that a record had brought from another space](history-repeats-what-a-record-brought.md)
 - [A rejected edit took effect through the next one in its HTTP request](http-batch-carries-rejected-change.md)
 - [To copy a record over HTTP empties the original's lists](http-copy-takes-items.md)
+- [An HTTP edit to an item or a first row forgot what its writer had seen](http-edit-forgets-what-it-saw.md)
 - [A removal over HTTP takes a colleague's unseen addition in silence](http-removal-of-unseen-addition.md)
 - [Sending a record back over HTTP wrote 0 over a value that its version could not show](http-save-writes-stand-in.md)
 - [An HTTP write on top of one that a restore has lost counts that twice](http-write-takes-in-lost-addition.md)
