@@ -9,7 +9,7 @@
 
 **Cause.** A node lowers such an edit against the records as they are. It then gave the edit a base and a cursor which said that its writer had seen those.
 
-**Fix.** The lowering compares the op's base with what it finds, and takes what the base does not say from the records as they were at the cursor. A parent that was only sent back moves nothing. A move over an unseen move, a change that
+**Fix.** The lowering compares the op's base with what it finds, and takes what the base does not say from the records as they were at the cursor. A parent that equals the op's own base moves nothing. A move over an unseen move, a change that
 brings an item back, and a write to another first row are marked as disputed, which makes each a conflict. To lower against the past alone would not do, since the log may have been trimmed, and since the writer's own later edits are not in it.
 
 With neither a base nor a cursor that the log still covers, nothing says what the writer saw, and the edit goes by the records as they are.

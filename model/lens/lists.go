@@ -200,7 +200,10 @@ func (d *draft) replaceFirst(w *wholeList, seen []seenItem) []NamedOp {
 		n := w.change(was, w.wanted[0])
 		n.disputed = len(seen) == 0 || seen[0].now.id != first.id || d.sawAnother(w, seen[0])
 		return []NamedOp{n}
-	case len(seen) > 0 && d.sawAnother(w, seen[0]):
+	case len(seen) > 0 && w.List.Scalar && d.sawAnother(w, seen[0]): // that one may hold more, so it only loses its value
+		f := w.fields[0]
+		return []NamedOp{{Op: Update.String(), Collection: w.Name, ID: seen[0].now.id, Set: map[string]any{f.path: f.cleared().Value.Decode()}, disputed: true}}
+	case len(seen) > 0 && len(w.base) > 0 && !isAnonymous(w.base[0]) && d.sawAnother(w, seen[0]):
 		return nil // the item that the author saw has gone already
 	case len(seen) > 0:
 		// An item whose one field is null shows as null, so to send that back is not to remove it.
@@ -223,10 +226,16 @@ func (d *draft) replaceFirst(w *wholeList, seen []seenItem) []NamedOp {
 	return []NamedOp{n}
 }
 
-// sawAnother reports whether a base shows that its author saw another item as the first than one that it has surely seen as it is.
+// sawAnother reports whether a base shows that its author saw another item as the first. It does if it has another id, or if it
+// differs from an item that has not changed since the author's cursor.
 func (d *draft) sawAnother(w *wholeList, first seenItem) bool {
 	space, sighted := d.under.(SightedSpace)
-	return sighted && len(w.base) > 0 && len(changes(first.fields, w.base[0])) > 0 && !slices.ContainsFunc(first.now.Cells, func(c Cell) bool {
+	if !sighted || len(w.base) == 0 {
+		return false
+	} else if id, named := w.base[0]["id"].(string); named {
+		return id != first.now.id
+	}
+	return len(changes(first.fields, w.base[0])) > 0 && !slices.ContainsFunc(first.now.Cells, func(c Cell) bool {
 		return space.Sight(w.Slot, first.now.id, &Stamp{Position: cmp.Or(c.Position, math.MaxUint64)}) != Seen // even if it is the author's own
 	})
 }

@@ -218,15 +218,17 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 	} else if row, exists = d.itemRow(c, n); !exists && d.amongDeleted {
 		row, exists = d.deletedItemRow(sh, n)
 	}
+	// A cursor may say less than its author has seen, so only the op's own base can show that a value is unchanged.
+	asSeen := n
 	if exists && parent != "" && parent != row.Record || !exists && !creates {
-		n.Base = d.baseAsSeen(c, n)
+		asSeen.Base = d.baseAsSeen(c, n)
 	}
-	from, isFirst := text(n.Base[sh.Source.Parent]), !d.placed[n.ID]
+	from, isFirst := text(asSeen.Base[sh.Source.Parent]), !d.placed[n.ID]
 	if d.placed == nil {
 		d.placed = map[string]bool{}
 	}
 	if d.placed[n.ID] = true; !exists && !creates && from != "" {
-		row, exists = d.movedItemRow(c, n)
+		row, exists = d.movedItemRow(c, asSeen)
 	}
 	switch {
 	case !creates && n.Op != Update.String() && n.Op != Delete.String():
@@ -234,7 +236,7 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 	case creates && (parent == "" || !IsID(n.ID) || isDerived(n.ID)):
 		return nil, fmt.Errorf("it needs %s, and an id that does not start with %s", sh.Source.Parent, derivedMark)
 	case !creates && !exists && d.amongRemoved && isFirst:
-		return d.lowerRemoved(c, n, cmp.Or(parent, from))
+		return d.lowerRemoved(c, asSeen, cmp.Or(parent, from))
 	case !creates && !exists:
 		return nil, missing(c, n.ID)
 	}
@@ -251,7 +253,7 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 			seen, said := n.Base[name]
 			return said && same(v, seen) || !said && same(v, item[name])
 		})
-		if parent == "" || parent == from {
+		if parent == "" || parent == text(n.Base[sh.Source.Parent]) {
 			parent = row.Record
 		}
 		if same(position, n.Base[sh.Source.Position]) {

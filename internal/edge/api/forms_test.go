@@ -165,15 +165,18 @@ func TestAnEditToAnItemMeetsWhatItsWriterHadMissed(t *testing.T) {
 				if strings.Contains(says, "seen") {
 					office.look()
 				}
+				want, conflicts := c.want, c.conflicts
 				if strings.Contains(says, "base") {
 					base = read
+				} else if c.missed == move && strings.Contains(c.set, `"j"`) { // only a base can show that the parent was not meant
+					want, conflicts = strings.Replace(want, `"k"`, `"j"`, 1), 1
 				}
 				if c.missed != nothing {
 					ana.look().send(2, c.missed)
 				}
 				office.send(2, update("k", `{}`), based(c.kind, "parts", "p", c.set, base)).verdicts("applied", "applied")
-				s.get("/v1/spaces/" + space + "/records/parts?version=2").has(`{"records": [` + c.want + `]}`)
-				if got := decode[model.Conflicts](s.conflictsIn(space).body).Conflicts; min(len(got), 1) != c.conflicts {
+				s.get("/v1/spaces/" + space + "/records/parts?version=2").has(`{"records": [` + want + `]}`)
+				if got := decode[model.Conflicts](s.conflictsIn(space).body).Conflicts; min(len(got), 1) != conflicts {
 					t.Errorf("the conflicts are %+v", got)
 				}
 			})
@@ -216,7 +219,7 @@ func TestAWriteToAFirstItemMeetsWhatItsWriterHadMissed(t *testing.T) {
 	}{
 		{"a new first row takes the write", update("j", `{}`), posting("b", "York"), "update", `"Hull"`, `null`, `"Hull"`, `{}`},
 		{"an older one takes it with a conflict", both, ends, "update", `"Hull"`, `"Ely"`, `"Hull"`, `{"lost": {"value": "York"}}`},
-		{"a clearing spares the older one", both, ends, "update", `null`, `"Ely"`, `"York"`, ``},
+		{"a clearing keeps the older one, and tells of its value", both, ends, "update", `null`, `"Ely"`, `null`, `{"lost": {"value": "York"}}`},
 		{"a create can clear the field", posting("a", "Ely"), update("j", `{}`), "create", `null`, `"Ely"`, `null`, ``},
 	} {
 		t.Run(c.name, func(t *testing.T) {
