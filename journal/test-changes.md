@@ -866,6 +866,9 @@ The allowance has since been removed, and the replay is as strict as it was befo
 The tests of corrections have changed with the behaviour. Their mistyped figure is now one that a rule refuses, and an undo is a conflict where it used to cancel the rejected write. The three expected failures have become tests beside the code, the two for corrections with such a rule.
 **The story with no rule is no longer demanded**, which is weaker, since the check of clashes demands the opposite of the same calls. It is [an expected failure](bugs/correction-counts-as-a-difference.md).
 
+A second reader accepts this. Nothing of the allowance is left, and the recorded history of a server that still had the first fix (seed 10410) passes the earlier replay and breaks P12 in this one.
+Four of the tests of corrections fail if a shard disputes nothing. No fault run has rules, so only those tests and `corrections.test.ts` guard the dispute. The replay would have to learn of it before a fault run could have rules.
+
 ## The size guard is 139,000 bytes
 
 The fix for [a new child that went from an old copy of its parent](bugs/forwarded-edit-leaves-a-stale-copy.md) took the SDK's core to 138,001 bytes. The guard in `js/client/test/package.test.ts` was raised from 138,000.

@@ -354,6 +354,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An erasure of an object follows the wrong one, if two have swapped names](erased-object-takes-anothers-name.md)
 - [A device showed the children of an erased record without it](erased-record-leaves-children-on-show.md)
 - [An erased record stayed on a tablet that had stopped following its space](erased-record-stays-in-kept-space.md)
+- [To erase a deleted record of a union erased its live namesake](erasing-a-deleted-record-takes-its-namesake.md)
 - [To erase a job took the edits of another that had had its id](erasing-a-namesake-that-moved-in.md)
 - [A repeated erasure of a record that had been in one space twice returned early](erasure-ends-early-in-a-circle.md)
 - [An erasure answers 200, though an item's former holder keeps its values](erasure-hides-a-former-holder.md)

@@ -13,3 +13,6 @@ and it goes from that towards what the record holds. That needs no memory of the
 The replay of fault runs no longer allows a conflict for a correction.
 
 **Cost.** [A correction of a figure that no rule refuses](correction-counts-as-a-difference.md) is silent again. The protocol between nodes and the data directory's format have changed.
+
+**Review.** The marks and the replay's allowance are gone, and no path is left that changes or leaves out a write to a sum as a correction. Additions and subtractions among allowed figures, in other units than the rule's and beside a colleague's, each counted once with no conflict.
+[The review of the fix for corrections](corrected-sum-goes-negative.md) has the other stories.

@@ -17,3 +17,8 @@ If the sum was last written in other units, the conflict's sides are that last w
 
 **Review.** This was of the first fix. Twelve stories were played with a real device: a correction, an undo, either after a new launch in a newer version, two rejections in a row, an undo that is repeated or reversed, and a rejected subtraction. Ten ended as that fix intended.
 Two rejected additions that are undone one by one leave the sum at -480, with a conflict. The other two stories had a restore, and broke the fix: [a correction that is sent again subtracts in silence](resent-correction-is-silent.md).
+
+**Review.** Of the second fix. Its Go tests fail without it. Twenty stories were played on a real node, one over HTTP and the others with a real device: the writer and the rule in different units, an upgrade between the two edits, a rename, a conversion to a string and to a decimal,
+a clearing before or between the edits, a lower bound too, a colleague before and after, two sums at once, and a retry. No allowed figure got a conflict. Two stories were silent, as the specification has them, and [are now listed](correction-counts-as-a-difference.md).
+To keep 12 sets the sum to that, so it also takes back what was added since the 10, by a colleague or by a later edit.
+A fault run with moves and the seed 10410 broke P12 with disputed sums. Its nodes had been built before this fix, and its checker after it: their data directories have format 18, and the earlier checker passes the same history. A run with the seed 11050 passed.

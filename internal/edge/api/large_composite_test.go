@@ -64,4 +64,13 @@ func TestACollectionThatIsMadeFromManyLargeRecordsCanBeReadAndWritten(t *testing
 			t.Errorf("with patience %v, got %d records and %v", q.Patient, got, answer.Problem)
 		}
 	}
+
+	// Records that are deleted take as long to read.
+	for i := range orders {
+		s.write(1, "w", orders+i+1, op("delete", "orders", fmt.Sprint(i), "")).verdicts("applied")
+	}
+	q = reads.Question{Space: "north:crew", Version: 2, Collection: "lines", Deleted: true, Search: "x77."}
+	if answer := must.Get(routing.AskAbout(t.Context(), s.node.Shards, q.Space, reads.Records, q)); !answer.Long {
+		t.Error("a read of the deleted lines was not told to wait")
+	}
 }

@@ -97,6 +97,23 @@ func TestARequestForAGoneRecordOfAUnionSparesItsNamesake(t *testing.T) {
 	}
 }
 
+func TestARequestForADeletedRecordOfAUnionSparesItsNamesake(t *testing.T) {
+	t.Parallel()
+	for _, c := range [][2]string{{"calls", "emails"}, {"emails", "calls"}} {
+		older, newer := c[0], c[1]
+		s := startTwoVersions(t, `{create: calls, fields: {who: string}}, {create: emails, fields: {who: string}}`, `{union: [calls, emails], into: contacts, by: kind}`)
+		s.write(1, "ana", 1, op("create", older, "a", `{"who": "Ada"}`), op("create", newer, "a", `{"who": "Bo"}`), op("delete", older, "a", "")).
+			verdicts("applied", "applied", "applied")
+		path := crew + "/records/contacts/a"
+		s.get(path + "?version=2&deleted=true").has(`{"who": "Ada"}`)
+		s.get(path + "/history?version=2").says("Ada")
+		s.do("POST", path+"/move?version=2", toElsewhere).says("is deleted")
+		s.do("POST", path+"/erase?version=2", "").says("spaces")
+		s.get(crew + "/records/" + newer + "/a?version=1").has(`{"who": "Bo"}`)
+		s.get(crew + "/records/contacts?version=2&deleted=true").omits("Ada")
+	}
+}
+
 func TestAnEntityIsNotErasedOrMovedFromUnderRecordsThatTheAskersVersionHides(t *testing.T) {
 	t.Parallel()
 	for _, hiding := range []string{`{filter: orders, where: 'customer_id != "c7"'}`, `{drop: orders}`} {

@@ -18,7 +18,11 @@ var History = define("history", func(s *scene) (model.History, *model.Problem) {
 	if s.table == nil { // the history of a composite's record is that of the one in which it is stored
 		row, problem := s.row()
 		if problem != nil {
-			return model.History{}, problem
+			var isDeleted bool
+			s.Deleted = true
+			if row, isDeleted = s.t.DeletedRow(s.Version, s.Collection, s.ID, s); !isDeleted {
+				return model.History{}, problem
+			}
 		}
 		s.table, s.ID = row.Table, row.Record
 	}

@@ -133,7 +133,7 @@ func (s *scene) Keeping(bytes int) {
 func (s *scene) counted(records iter.Seq2[string, *lens.Record]) iter.Seq2[string, *lens.Record] {
 	return func(yield func(string, *lens.Record) bool) {
 		for id, record := range records {
-			if record.Status() == lens.Live { // of any other, only the status is used
+			if record.Status() == lens.Live || s.Deleted { // of any other, only the status is used
 				s.work(record.Weight())
 			}
 			if s.stopped != nil || !yield(id, s.withoutErased(record)) {

@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"maps"
@@ -114,8 +115,11 @@ func (s *scene) sourceOfRow(verb string) (*schema.Table, string, *model.Problem)
 			s.Collection, s.ID, s.ID+mark(holders[0]), s.ID+mark(holders[1]))
 	} else if row, problem := s.row(); problem == nil {
 		return row.Table, row.Record, nil
-	} else if len(holders) > 0 {
-		return holders[0], s.ID, nil
+	} else if len(holders) > 0 { // the oldest record keeps the id while it is deleted or hidden, and any other shows under a longer one
+		byAge := func(a, b *schema.Table) int {
+			return cmp.Compare(s.Record(a.Slot, s.ID).Born, s.Record(b.Slot, s.ID).Born)
+		}
+		return slices.MinFunc(holders, byAge), s.ID, nil
 	}
 	for _, t := range sources {
 		if id, marked := strings.CutSuffix(s.ID, mark(t)); marked && t.Source.Kind == schema.Union && had(t, id) {

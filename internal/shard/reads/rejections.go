@@ -37,6 +37,7 @@ func (s *scene) rejectionsAfter(last rejectionKey, n int) (first []space.Rejecte
 	}
 	for j := range s.Rejections() {
 		if j.Parts, j.Taken = nil, nil; orderOf(&j).compare(last) > 0 {
+			j.Code, j.Reason = lens.Code(strings.Clone(string(j.Code))), strings.Clone(j.Reason) // or they would keep the whole receipt in memory
 			if first = append(first, j); len(first) >= 2*n {
 				trim()
 			}

@@ -1,0 +1,12 @@
+# To erase a deleted record of a union erased its live namesake
+
+**How it showed.** In a review of [the list of deleted records](deleted-lists-live-records.md). An email and a later call both had the id `a`, and the email was deleted. The union listed it as deleted under `a`, and showed the call as `a@calls`.
+To erase `a` erased the call for good, and left the email. To move `a` moved the call. The history of `a` was not found.
+
+**Cause.** If no live record showed under an id, the request went to the first source that had a record with it, in the order of the migration.
+
+**Fix.** It goes to the oldest of those records, which is the one that keeps the id while it is deleted. A move of that is refused, as for any deleted record. A history is now looked for among the deleted records too.
+
+**Test.** `TestARequestForADeletedRecordOfAUnionSparesItsNamesake` in `internal/edge/api/named_test.go`.
+
+**Cost.** To ask for the history of an id that no live record has reads all of the collection's sources in the space.
