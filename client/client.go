@@ -4,6 +4,10 @@
 // server's cells with the queued edits replayed on top, translated to the app's version. So an app upgrades simply by
 // opening the same [Storage] with a newer bundle.
 //
+// An edit merges with the writes that its author had not seen. By default the author has seen what the device shows. A form
+// may be older than that, so it passes the record that it showed as the Base of its ops: see [Space.Edit]. A rejected edit is
+// made again with [Client.Retry].
+//
 // Storage always holds some state that the client was in, including every edit whose call has returned. Each event
 // changes memory, and then commits all its changes at once. If a commit fails, its writes are added to the next, and
 // nothing is pushed until one succeeds. But a frame of a feed, or an outcome, is undone in memory if its commit

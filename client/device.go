@@ -358,7 +358,7 @@ func (c *Client) startOver(epoch uint64, adopted bool) error {
 		c.saveEdit(e)
 	}
 	for _, e := range c.rejected {
-		e.ops = c.fromBefore(e.ops, formerEpoch, e.reached())
+		e.ops, e.entry.Outdated = c.fromBefore(e.ops, formerEpoch, e.reached()), true
 		e.entry.Body = (&wire.Edit{Seen: e.seen, Time: e.time, Ops: e.ops}).Append(nil)
 		c.saveEdit(e)
 	}

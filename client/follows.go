@@ -104,6 +104,6 @@ func (o *overlay) ground(ops []lens.Op, launch uint64) {
 			}
 			record.Cells = append(record.Cells, lens.Cell{Set: lens.Set{Slot: set.Slot, Value: set.Value}})
 		}
-		op.Follows = o.pending.follows(t, op, launch)
+		followFirst(op, slices.Collect(o.pending.follows(t, op, launch).All)...) // lowering may have disputed it
 	}
 }

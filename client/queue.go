@@ -79,6 +79,8 @@ type entry struct {
 	ShownUntil uint64 `json:"shownUntil,omitempty"`
 	// InFormer is set if it was Logged when a restore came, so that it is not shown again on the records from before that.
 	InFormer bool `json:"inFormer,omitempty"`
+	// Outdated is set if it was among the rejected when a restore came, so that its cursor is of another history.
+	Outdated bool `json:"outdated,omitempty"`
 	// Aside is set while the edit is neither shown nor sent.
 	Aside bool `json:"aside,omitempty"`
 	// Resent is set once it has been set aside and sent again, so that the server may have skipped its number.
@@ -133,7 +135,7 @@ func (e *Edit) Number() (launch, seq uint64) {
 }
 
 // Ops returns the ops as they were written, in the words of the edit's version. Once an edit has been partly applied,
-// they are those that were rejected.
+// they are those that were rejected. To make those again, use [Client.Retry].
 func (e *Edit) Ops() (named []lens.NamedOp) {
 	e.client.mu.Lock()
 	defer e.client.mu.Unlock()
@@ -181,10 +183,14 @@ func (c *Client) Pending() []*Edit {
 	return slices.DeleteFunc(slices.Clone(c.queue), func(e *Edit) bool { return !c.pending(e) && !(c.own(e) && c.isAhead(e)) })
 }
 
-// Rejected returns the user's rejected edits. They are kept until they are dismissed.
+// Rejected returns the user's rejected edits. They are kept until they are dismissed or retried.
 func (c *Client) Rejected() []*Edit {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	return c.allRejected()
+}
+
+func (c *Client) allRejected() []*Edit {
 	partly := slices.DeleteFunc(c.front(), func(e *Edit) bool { return e.entry.Parts == nil || e.entry.Settled })
 	return slices.DeleteFunc(slices.Concat(c.rejected, partly), func(e *Edit) bool { return !c.own(e) })
 }
@@ -228,38 +234,47 @@ func (c *Client) moveAside(e *Edit, aside bool) error {
 // Dismiss forgets an edit that is rejected or set aside.
 func (c *Client) Dismiss(e *Edit) error {
 	return c.update(func() error {
-		if i := slices.Index(c.queue, e); i >= 0 && e.entry.Aside {
-			c.queue = slices.Delete(c.queue, i, i+1)
-			c.unsaved[editKey(e.id)] = nil
-		} else if i >= 0 && e.entry.Parts != nil { // what is left of it is an applied edit
-			e.entry.Verdict, e.entry.Parts = &Verdict{}, nil
-			c.saveEdit(e)
-		}
-		if i := slices.Index(c.rejected, e); i >= 0 {
-			c.rejected = slices.Delete(c.rejected, i, i+1)
-			c.unsaved[editKey(e.id)] = nil
-		}
+		c.dismiss(e)
 		return nil
 	})
+}
+
+func (c *Client) dismiss(e *Edit) {
+	if i := slices.Index(c.queue, e); i >= 0 && e.entry.Aside {
+		c.queue = slices.Delete(c.queue, i, i+1)
+		c.unsaved[editKey(e.id)] = nil
+	} else if i >= 0 && e.entry.Parts != nil { // what is left of it is an applied edit
+		e.entry.Verdict, e.entry.Parts = &Verdict{}, nil
+		c.saveEdit(e)
+	}
+	if i := slices.Index(c.rejected, e); i >= 0 {
+		c.rejected = slices.Delete(c.rejected, i, i+1)
+		c.unsaved[editKey(e.id)] = nil
+	}
 }
 
 func (c *Client) own(e *Edit) bool     { return e.entry.User == c.config.User }
 func (c *Client) pending(e *Edit) bool { return c.own(e) && e.entry.Verdict == nil && !e.entry.Aside }
 
-// enqueue numbers an edit and commits it. If that fails the edit does not exist, and the next
-// commit removes whatever the failed one may have left.
-func (c *Client) enqueue(s *Space, ops []lens.Op) (*Edit, error) {
+// enqueue makes a new edit, and says in it what its author had seen.
+func (c *Client) enqueue(s *Space, ops []lens.Op, stale []lens.StaleBase) (*Edit, error) {
 	s.view().ground(ops, c.launch)
+	seen := min(s.seenBy(ops), s.seenWith(ops, stale))
 	s.followTaken(ops)
 	if ops = s.withMeant(ops); s.former != nil { // it still shows what a restore may have lost
 		ops = lens.AfterRestore(ops)
 	}
-	body := wire.Edit{Seen: s.uncovered(ops, s.seenBy(ops)), Time: uint64(max(0, time.Now().UnixMilli())), Ops: ops}
-	e, err := c.newEdit(c.lastID+1, entry{
-		Space: s.name, User: c.config.User, Launch: c.launch, Seq: s.seq + 1,
-		Version: c.version.Number, Fingerprint: c.version.Fingerprint, Body: body.Fitted(c.translator),
-		Saw: s.writesSeenBy(ops, body.Seen), Behind: s.view().pending.otherLaunches(c.launch),
-	})
+	seen = s.uncovered(ops, seen)
+	return c.commitEdit(s, ops, seen, entry{Version: c.version.Number, Fingerprint: c.version.Fingerprint, Saw: s.writesSeenBy(ops, seen)})
+}
+
+// commitEdit numbers an edit and commits it. If that fails the edit does not exist, and the next
+// commit removes whatever the failed one may have left.
+func (c *Client) commitEdit(s *Space, ops []lens.Op, seen uint64, stored entry) (*Edit, error) {
+	body := wire.Edit{Seen: seen, Time: uint64(max(0, time.Now().UnixMilli())), Ops: ops}
+	stored.Space, stored.User, stored.Launch, stored.Seq = s.name, c.config.User, c.launch, s.seq+1
+	stored.Body, stored.Behind = body.Fitted(c.translator), s.view().pending.otherLaunches(c.launch)
+	e, err := c.newEdit(c.lastID+1, stored)
 	if err != nil {
 		return nil, err
 	}

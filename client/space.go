@@ -1,7 +1,7 @@
 package client
 
 import (
-	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -48,6 +48,10 @@ func (c *Client) space(name string) *Space {
 // Edit makes an atomic edit, and returns once it is safe on the device. An edit that is invalid
 // for the app's version, or too large, or that creates or deletes a record which its collection hides, is an error, a *lens.Error.
 // All else is for the server to decide.
+//
+// To save a form, give each op the record that the form showed as its Base. Only the values that differ from that are written,
+// and they merge or conflict with any write that has arrived since. With no Base, the user is taken to have seen what the
+// device shows now. An unchanged value is then left out if it comes among other fields, or stands for more than this version shows.
 func (s *Space) Edit(named ...lens.NamedOp) (edit *Edit, err error) {
 	if err := wire.CheckSpace(s.name); err != nil {
 		return nil, err
@@ -55,16 +59,14 @@ func (s *Space) Edit(named ...lens.NamedOp) (edit *Edit, err error) {
 	c := s.client
 	defer c.session.Wake()
 	err = c.update(func() error {
-		ops, err := c.translator.Resolve(c.version.Number, named)
-		presumes := func(n lens.NamedOp) bool { return len(c.translator.Presumes(c.version.Number, &n)) > 0 }
-		if errors.Is(err, lens.ErrNeedsRecords) || slices.ContainsFunc(named, presumes) {
-			ops, err = c.translator.ResolveIn(c.version.Number, named, s.view(), false)
-		}
+		ops, stale, err := c.translator.ResolveOn(c.version.Number, named, &lens.Device{
+			Space: s.view(), HasCopy: s.followed, PendingFrom: pendingBase, Salt: fmt.Sprint(c.launch, " ", s.seq, " ", s.name),
+		})
 		if err == nil {
 			err = c.translator.Validate(c.version.Number, ops)
 		}
 		if err == nil {
-			edit, err = c.enqueue(s, ops)
+			edit, err = c.enqueue(s, ops, stale)
 		}
 		return err
 	})
@@ -76,7 +78,7 @@ func (s *Space) Create(collection, id string, set map[string]any) (*Edit, error)
 	return s.Edit(lens.NamedOp{Op: lens.Create.String(), Collection: collection, ID: id, Set: set})
 }
 
-// Update changes the fields that set names, and no others.
+// Update changes the fields that set names, and no others. To save a form, use [Space.Edit] with a Base.
 func (s *Space) Update(collection, id string, set map[string]any) (*Edit, error) {
 	return s.Edit(lens.NamedOp{Op: lens.Update.String(), Collection: collection, ID: id, Set: set})
 }

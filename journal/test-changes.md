@@ -1054,3 +1054,8 @@ The tests of parts in `lab/history/reference` give their bases after `Resolve`, 
 ## Two items with one id
 
 Three tests in `internal/edge/api/items_test.go` gave two records an item with one id, by creating it twice. [The second create now moves the item](bugs/create-of-a-live-id-is-no-update.md), so they send it with `onlyNew`. They reach the same state, and ask for the same things.
+## Values that a Go device only sends back
+
+The devices of the fault suite make the same calls as before, but the client now [leaves out a value that it shows already](bugs/go-writes-unchanged-values.md) if that comes among other fields or stands for more than its version shows.
+The history has the op without that value. In return, `lab/faults/leftout.go` fails the run if a value is left out, or made a fill, although the device showed another both before and after the call.
+It cannot judge an edit during which a change arrives or the app dies, or an op whose record is hidden or has an earlier op in the same edit. This change has had no second reader.

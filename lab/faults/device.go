@@ -183,6 +183,7 @@ func (d *device) edit(space string, ops []lens.NamedOp, expect lens.Code) error 
 	}
 	intent := &history.Edit{Version: d.version, Ops: history.Ops(ops), Start: d.recorder.Now(), Expect: string(expect)}
 	before := d.client.Space(space).Cursor()
+	shown := d.recordsOf(space, ops)
 	edit, err := d.client.Space(space).Edit(ops...)
 	if edit != nil && d.config.Moves && edit.Seen() < before {
 		intent.Cursor = d.client.Space(space).Cursor()
@@ -195,6 +196,7 @@ func (d *device) edit(space string, ops []lens.NamedOp, expect lens.Code) error 
 		}
 	case edit != nil:
 		d.made(edit, intent)
+		return d.checkLeftOut(edit, ops, shown, before)
 	case errors.Is(err, errKilled):
 		d.unsure = intent
 	case !errors.Is(err, errFull):
@@ -208,6 +210,7 @@ func (d *device) made(edit *client.Edit, intent *history.Edit) {
 	follows := edit.Follows()
 	for i, op := range edit.Ops() {
 		intent.Ops[i].Base, intent.Ops[i].OnTop = op.Base, history.IsOnTop(follows[i])
+		intent.Ops[i].Set = withoutLeftOut(intent.Ops[i].Set, op)
 		intent.Ops[i].Disputed = history.Disputed(follows[i])
 	}
 	if d.config.Moves {

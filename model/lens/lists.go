@@ -171,7 +171,7 @@ func (d *draft) replace(w *wholeList) (ops []NamedOp, _ error) {
 	for at, was := range seen {
 		// A list that cannot be updated whole loses only items that the author surely knew.
 		if !stays[at] && was.now != nil && (w.List.Form != "" || w.base != nil || d.sightOf(w.shape, *was.now) == Seen) {
-			ops = append(ops, NamedOp{Op: Delete.String(), Collection: w.Name, ID: was.now.id})
+			ops = append(ops, w.removal(was))
 		}
 	}
 	return ops, nil
@@ -197,6 +197,9 @@ func (d *draft) replaceFirst(w *wholeList, seen []seenItem) []NamedOp {
 		} else if len(seen) > 0 {
 			was.fields = seen[0].fields
 		}
+		if w.base != nil && len(w.base) == 0 {
+			d.noteUnseen(w.shape, first.subject)
+		}
 		n := w.change(was, w.wanted[0])
 		n.disputed = len(seen) == 0 || seen[0].now.id != first.id || d.sawAnother(w, seen[0])
 		return []NamedOp{n}
@@ -209,8 +212,10 @@ func (d *draft) replaceFirst(w *wholeList, seen []seenItem) []NamedOp {
 		// An item whose one field is null shows as null, so to send that back is not to remove it.
 		if w.List.Scalar && seen[0].fields[w.fields[0].path] == nil {
 			return nil
+		} else if len(w.base) > 0 {
+			seen[0].fields = w.base[0]
 		}
-		return []NamedOp{{Op: Delete.String(), Collection: w.Name, ID: seen[0].now.id}}
+		return []NamedOp{w.removal(seen[0])}
 	case len(w.wanted) == 0:
 		return nil
 	}
@@ -259,6 +264,15 @@ func (w *wholeList) change(was seenItem, wanted map[string]any) NamedOp {
 	return n
 }
 
+// removal returns a delete of an item, with what the author says that it saw of that.
+func (w *wholeList) removal(was seenItem) NamedOp {
+	n := NamedOp{Op: Delete.String(), Collection: w.Name, ID: was.now.id}
+	if len(w.base) > 0 {
+		n.Base = was.fields
+	}
+	return n
+}
+
 func changes(was, wanted map[string]any) map[string]any {
 	set := maps.Clone(wanted)
 	maps.DeleteFunc(set, func(key string, v any) bool {
@@ -269,14 +283,17 @@ func changes(was, wanted map[string]any) map[string]any {
 }
 
 // contentID returns an id that depends on an item's content, so two writes choose the same only for items that are alike.
-// nth tells apart the equal items of one write.
-func contentID(list *shape, parent string, nth int, item map[string]any) string {
+// nth tells apart the equal items of one write. A device never resolves an edit twice, so its ids are its own.
+func (d *draft) contentID(list *shape, parent string, nth int, item map[string]any) string {
+	if d.device != nil {
+		parent += "/" + d.device.Salt
+	}
 	return mintID(list, parent+expr.ToJSON(item), nth)
 }
 
 // freeID returns an id that no item of a list has had.
 func (d *draft) freeID(list *shape, parent string, index int, item map[string]any) string {
-	id := contentID(list, parent, index, item)
+	id := d.contentID(list, parent, index, item)
 	for d.Record(list.Slot, id).Status() != Missing {
 		id = mintID(list, id, index)
 	}

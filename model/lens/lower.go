@@ -49,6 +49,9 @@ type draft struct {
 	amongDeleted bool
 	// amongRemoved says that an item which is nowhere may have been removed unseen.
 	amongRemoved bool
+	// device is set if the author is one. It is told of staleBases.
+	device     *Device
+	staleBases []StaleBase
 
 	// placed has the ids of the items that the edit has written so far.
 	placed map[string]bool
@@ -260,6 +263,9 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 			position = nil
 		}
 		base, guessed := baseFor(array, row.index, n)
+		if d.device != nil {
+			base = baseOnDevice(sh, array, row.index, n)
+		}
 		ops = []NamedOp{d.writeArray(sh, row.Record, slices.Delete(array, index, index+1), base)}
 		// To move an item that a colleague has moved undoes that, although no array shows it.
 		ops[0].guessed, ops[0].disputed = guessed && d.blind, isFirst && from != "" && from != row.Record && parent != row.Record
@@ -280,7 +286,11 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 			array = d.withoutUnseenTwin(c, parent, array, n.Set)
 		}
 		item["id"], index = n.ID, len(array)
-		ops = append(ops, d.writeArray(sh, parent, array, slices.Clone(array)))
+		base := slices.Clone(array)
+		if d.device != nil && d.under.Record(sh.Slot, parent).Status() != Missing {
+			base = nil // a device gives its own to a record that it has
+		}
+		ops = append(ops, d.writeArray(sh, parent, array, base))
 	}
 	for name, v := range n.Set {
 		if item[name] = v; v == nil {
@@ -402,7 +412,7 @@ func baseFor(array []any, index int, n NamedOp) (_ []any, guessed bool) {
 
 func (d *draft) writeArray(sh *shape, id string, array, base []any) NamedOp {
 	n := NamedOp{Op: Update.String(), Collection: sh.Name, ID: id, Set: map[string]any{schema.ItemsField: array}}
-	if d.blind && base != nil {
+	if (d.blind || d.device != nil) && base != nil {
 		n.Base = map[string]any{schema.ItemsField: base}
 	}
 	return n

@@ -147,6 +147,7 @@ func (d *draft) resolve(n *NamedOp) error {
 			return errors.New(problem)
 		}
 	}
+	d.compareWithShown(sh, &r.op, n.Base)
 	if n.guessed { // such a base does not show that the writer has missed its own edits
 		r.op.Follows = MakeFollows(Followed{Seq: 1})
 	}
@@ -322,8 +323,8 @@ func (r *resolver) list(list *shape, v any) error {
 		if !named && form == schema.AsFirst {
 			id = firstID(list, r.op.ID, func(string) bool { return false })
 		} else if !named {
-			first := contentID(list, r.op.ID, 0, set)
-			id = contentID(list, r.op.ID, equals[first], set)
+			first := r.contentID(list, r.op.ID, 0, set)
+			id = r.contentID(list, r.op.ID, equals[first], set)
 			equals[first]++
 		} else {
 			id, set = r.copyIfTaken(&w, id, set)

@@ -1,0 +1,11 @@
+# The Go client wrote the values that an app only sent back
+
+**How it showed.** An old app saved a record that it had read, with new notes and no `Base`. A status of `escalated` became `in_progress`, and a street with a comma was cut anew. A new app wiped a text that it read as null. No conflict was listed.
+
+**Cause.** Every value in `Set` was written, [as over HTTP](value-that-is-sent-back-is-written.md).
+
+**Fix.** A value that equals what the device shows is left out if it comes among other fields or from a form, or if to write it would change what another version shows. As in the SDK, it stays if it repeats a pending write, or is the zero of a required field that has no value. A create of a live record keeps it as a fill.
+
+**Test.** `TestAValueThatIsOnlySentBackIsNotWritten` in `client/forms_test.go`.
+
+**Cost.** An edit reads the records that it changes once more. An update that changes nothing is still sent, with no values, so that it has a verdict.
