@@ -409,7 +409,12 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Every Go device stopped syncing once a field had been erased](go-devices-stop-after-a-field-is-erased.md)
 - [A Go client whose backlog was larger than its free room could stop syncing for good](go-download-rewrites-a-full-queue.md)
 - [A full Go client stopped sending once its feed had taken the reserve](go-feed-takes-the-reserve.md)
+- [In the Go client, a form undid what had arrived since it was opened](go-form-undoes-a-colleagues-write.md)
 - [A Go client whose storage was full of edits never got their verdicts](go-full-storage-never-drains.md)
+- [A Go device that added an item to an array which it did not have removed the others](go-item-replaces-an-unseen-array.md)
+- [Two Go devices that added the same tag shared one item](go-list-items-share-an-id.md)
+- [The Go client could not make a rejected edit again safely](go-resent-edit-counts-twice.md)
+- [The Go client wrote the values that an app only sent back](go-writes-unchanged-values.md)
 - [A grandchild that is made while a record's departure is being saved stays on show](grandchild-made-as-a-record-leaves.md)
 - [A new part took the place of a tested one, and was shown as tested](guessed-item-is-silent.md)
 - [A device shows half of its edit to a job that moves](half-an-edit-shows-on-a-job-that-moves.md)
