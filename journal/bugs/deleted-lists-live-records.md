@@ -11,6 +11,6 @@
 **Cost.** To read one such deleted record reads all of the collection's sources in the space.
 
 **Review.** In 49 random histories of 45 steps, with namesakes, deletes, restores and erasures, the three kinds of collection were compared after each step: pages of one record and of all, single reads, the SDK's list and a live query. They always agreed.
-Filters and partitions were only read. Three things were wrong, and are fixed: [to erase a listed record could erase its live namesake](erasing-a-deleted-record-takes-its-namesake.md), a listed record had no history,
+So they did with a filter and a partition before those steps. Three things were wrong, and are fixed: [to erase a listed record could erase its live namesake](erasing-a-deleted-record-takes-its-namesake.md), a listed record had no history,
 and deleted sources did not count as work, so a read of over 64 MiB of them was never given the longer wait. `TestACollectionThatIsMadeFromManyLargeRecordsCanBeReadAndWritten` shows the last.
 A restore of a listed item of an array is rejected as `invalid`, and so is the console's button for one, since it is the parent that must be restored. The guide now says so.
