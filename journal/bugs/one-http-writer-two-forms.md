@@ -6,7 +6,7 @@ overwrote its title, all with no conflict. Under two names, the item and the cit
 **Cause.** A writer was taken to have seen all of its own earlier writes, even if its base showed that it had not. In one request, the second edit was also taken to be on top of the first.
 
 **Fix.** A set whose base is not what its writer last wrote there, after its cursor, is stale, and counts as another writer's. The rule is in Go, TypeScript and the reference. An edit is on top of an earlier one in its request only if that one
-can have written one of its bases. The node cannot tell that if the request mixes versions, or has created the record, or has had to be translated against it. The later edit then still makes only its own change, but replaces a value that both set with no conflict.
+can have written one of its bases. An edit that has to be lowered is on top only if an earlier one was rejected. [One case is left](two-forms-in-a-mixed-request.md).
 
 **Test.** `TestTwoFormsOfOneWriterMeetAsTwoWritersDo` in `internal/edge/api/forms_test.go`. The random histories with an HTTP writer compare Go, TypeScript and the reference.
 

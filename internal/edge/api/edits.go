@@ -71,12 +71,14 @@ func (s *Server) edits(c *call) error {
 			proposal.Runs = s.runsOf(space, !c.grant.CanWrite(space), edits, &in.earlier)
 			return nil
 		})
+		decided := len(verdicts)
 		if err == nil {
 			verdicts, err = s.propose(c, proposal, verdicts)
 		}
 		if err != nil {
 			return err
 		}
+		in.earlier.rejected = in.earlier.rejected || slices.ContainsFunc(verdicts[decided:], func(v model.Verdict) bool { return v.Status != model.Applied })
 	}
 	for _, verdict := range verdicts {
 		s.verdicts.WithLabelValues(verdict.Status).Inc()

@@ -64,6 +64,13 @@ func TestTwoFormsOfOneWriterMeetAsTwoWritersDo(t *testing.T) {
 		}
 	}
 
+	t.Run("two saves of one item in one request", func(t *testing.T) {
+		s, space := node.in(t), ownSpace(t)
+		const read = `{"job": "j", "sku": "P", "note": "Worn"}`
+		s.desk("ana", space).send(2, create("j", `{}`), op("create", "parts", "p", read))
+		s.desk("office", space).look().send(2, based("update", "parts", "p", `{"note": "A"}`, read), based("update", "parts", "p", `{"note": "B"}`, read))
+		s.conflictsIn(space).has(`{"conflicts": [{"lost": {"set": {"note": "A"}}, "won": {"set": {"note": "B"}}}]}`)
+	})
 	t.Run("a writer that builds on its own edits has no conflict", func(t *testing.T) {
 		s, space := node.in(t), ownSpace(t)
 		office := s.desk("office", space)
@@ -72,7 +79,8 @@ func TestTwoFormsOfOneWriterMeetAsTwoWritersDo(t *testing.T) {
 		office.send(1, save(`{"title": "C", "address": "1 St, Hull"}`, `{"title": "A", "address": "1 St, York"}`))
 		office.send(2, save(`{"city": "Ely"}`, `{"city": "Hull"}`), update("j", `{"title": "D"}`))
 		office.send(2, op("create", "parts", "p", `{"job": "j", "sku": "P", "note": "Worn"}`))
-		office.send(2, op("update", "parts", "p", `{"note": "Bent"}`))
+		office.send(2, op("update", "parts", "p", `{"note": "Bent"}`),
+			based("update", "parts", "p", `{"note": "Cut"}`, `{"note": "Bent"}`), based("update", "parts", "p", `{"note": "Gone"}`, `{"note": "Cut"}`))
 		office.send(2, op("delete", "parts", "p", "")).verdicts("applied")
 		s.conflictsIn(space).has(`{"conflicts": []}`)
 	})

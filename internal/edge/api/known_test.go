@@ -23,3 +23,27 @@ func TestAnErasureKeepsARejectedEditToAnEarlierItemOfItsRecordWithTheSameID(t *t
 		must.KnownBug(t, "the edit is no longer kept")
 	}
 }
+
+func TestTwoFormsOfTwoVersionsInOneRequestConflict(t *testing.T) {
+	t.Parallel()
+	s, space := start(t), ownSpace(t)
+	s.desk("ana", space).send(1, create("j", `{"title": "Pump"}`))
+	s.do("POST", "/v1/spaces/"+space+"/edits", `{"version": 2, "writer": "office", "edits": [
+		{"seq": 1, "version": 1, "ops": [`+save(`{"title": "A"}`, `{"title": "Pump"}`)+`]},
+		{"seq": 2, "ops": [`+save(`{"title": "B"}`, `{"title": "Pump"}`)+`]}]}`).verdicts("applied", "applied")
+	if !strings.Contains(string(s.conflictsIn(space).body), `"A"`) {
+		must.KnownBug(t, "the first title is in no conflict")
+	}
+}
+
+func TestAValueThatIsSentBackToAMovedRecordIsNotWritten(t *testing.T) {
+	t.Parallel()
+	s, spaces := start(t), crews(t)
+	office := s.desk("office", spaces[0])
+	office.send(2, create("j", `{"title": "Pump", "street": "Flat 2, 5 High St", "city": "Leeds"}`))
+	s.tour("j", spaces[0], spaces[1])
+	office.send(1, update("j", `{"title": "Valve", "address": "Flat 2, 5 High St, Leeds"}`)).verdicts("applied")
+	if got := s.job(spaces[1], "j", 2); !strings.Contains(string(got.body), `"city":"Leeds"`) {
+		must.KnownBug(t, "the record is %s", got.body)
+	}
+}

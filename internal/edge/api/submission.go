@@ -53,6 +53,8 @@ type earlierEdits struct {
 	unsure  map[string]bool
 	version uint32 // of the last
 	mixed   bool   // they have several versions, so that only a lens could compare their values
+	// rejected says that one of those which have their verdicts was not applied.
+	rejected bool
 	// taken has the records that were not created since others have their ids, with the number of the edit that tried.
 	taken map[lens.Name]uint64
 
@@ -141,7 +143,8 @@ func (all *earlierEdits) follow(t *lens.Translator, e *unreadEdit, ops []lens.Op
 				all.written[hash(op, set.Slot, set.Base.Apply(set.Value))])
 		}
 		hasBase := op.Kind == lens.Update && slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return set.Base != "" })
-		if hasBase && earlier != 0 && earlier < e.Seq && slices.ContainsFunc(op.Sets, mayShow) {
+		isSettled := e.lowered != nil && !all.rejected // such an edit starts a proposal, so the earlier ones have all been applied
+		if hasBase && !isSettled && earlier != 0 && earlier < e.Seq && slices.ContainsFunc(op.Sets, mayShow) {
 			op.Follows += lens.MakeFollows(lens.Followed{Seq: earlier, Shown: true})
 		} else if hasBase && e.adrift {
 			*op = lens.AfterRestore(ops[i : i+1])[0]
