@@ -69,7 +69,7 @@ func TestTwoFormsOfOneWriterMeetAsTwoWritersDo(t *testing.T) {
 		const read = `{"job": "j", "sku": "P", "note": "Worn"}`
 		s.desk("ana", space).send(2, create("j", `{}`), op("create", "parts", "p", read))
 		s.desk("office", space).look().send(2, based("update", "parts", "p", `{"note": "A"}`, read), based("update", "parts", "p", `{"note": "B"}`, read))
-		s.conflictsIn(space).has(`{"conflicts": [{"lost": {"set": {"note": "A"}}, "won": {"set": {"note": "B"}}}]}`)
+		s.conflictsIn(space).has(`{"conflicts": [{"lost": {"value": [{"note": "A"}]}, "won": {"value": [{"note": "B"}]}}]}`)
 	})
 	t.Run("a writer that builds on its own edits has no conflict", func(t *testing.T) {
 		s, space := node.in(t), ownSpace(t)
