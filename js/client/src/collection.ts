@@ -71,13 +71,14 @@ export function collectionWriter(place: Place, write: Write): CollectionWriter {
       }
       if (typeof target !== "string") {
         if (typeof change === "function") throw invalid("with a record, pass the form's values");
-        const form = new Form(view);
+        const form = new Form(view, target);
         if (form.isOfAnother(shape, id, target)) {
           const why = "has gone, and another now has its id";
           throw new ShapeshiftError("record_missing", `${shape.name} "${id}" ${why}`);
         }
         const patch = form.patch(shape, id, target, change);
-        return write(builder("keep", form).update(shape, id, patch).finish(), form);
+        write(builder("keep", form).update(shape, id, patch).finish(), form);
+        return form.noteSaved();
       }
       if (typeof change !== "function") {
         return write(builder("keep").update(shape, id, change).finish());

@@ -527,3 +527,31 @@ test.each(Object.entries(ALIKE))(
     expect(ana.jobs.get("twice").f).toEqual(added);
   },
 );
+
+test("a form that is saved again adds its item once, though a colleague has written a field that it lacks", async () => {
+  const dir = scratchDir();
+  [
+    `{create: jobs, fields: {f: ${lines[0]}}}`,
+    "{extract: jobs.f, into: lines, parent: job}, {add: lines.count, type: int}",
+  ].forEach((steps, i) =>
+    writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${steps}]}`),
+  );
+  const { url, stop } = await startCluster("--migrations", dir);
+  onTestFinished(stop);
+  const ana = await launch(1, { url, schema: generate(1, dir) });
+  const bo = await launch(2, { url, schema: generate(2, dir) });
+  const sync = async () => {
+    for (const { db } of [ana, bo, ana]) await db.synced();
+  };
+  await ana.jobs.create({ id: "j", f: [{ sku: "a" }] });
+  await sync();
+  const [shown, f] = [ana.jobs.get("j"), [{ sku: "a" }, { sku: "x" }]];
+  await ana.jobs.update(shown, { f });
+  await sync();
+  const rows = bo.db.space(bo.db.spaces[0]).lines;
+  await rows.update(rows.list()[0].id, { count: 2 });
+  await sync();
+  await ana.jobs.update(shown, { f });
+  await sync();
+  expect(ana.jobs.get("j").f).toEqual(f);
+});

@@ -29,6 +29,9 @@ import { checkNames, type Bases } from "./ops.js";
 /** An item of a list, with an id even if the app sees only its value. */
 type Listed = Fields & { id: string };
 
+/** The shown records from which a change has been saved. */
+const saved = new WeakSet<object>();
+
 export class Form {
   /** The last position of the log that the user can have seen, as far as the changes show. */
   seen = Infinity;
@@ -42,7 +45,19 @@ export class Form {
   /** What the user was shown in each field that they changed. */
   readonly bases: Bases = new Map();
 
-  constructor(private readonly view: SpaceView) {}
+  readonly isRepeated: boolean;
+
+  constructor(
+    private readonly view: SpaceView,
+    private readonly shown: object,
+  ) {
+    this.isRepeated = saved.has(shown);
+  }
+
+  /** Notes that the form's changes have been written. */
+  noteSaved(): void {
+    if (this.bases.size > 0) saved.add(this.shown);
+  }
 
   /** Reports whether what was shown is of another record than the one that has its id now. */
   isOfAnother(shape: Shape, id: string, shown: object): boolean {

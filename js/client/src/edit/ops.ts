@@ -26,6 +26,8 @@ export type Bases = Map<string, Value>;
 export interface Saved {
   bases: Bases;
   missed: ReadonlySet<number>;
+  /** The same shown record has been saved before, so what the device now shows may be that save's own change. */
+  isRepeated: boolean;
 }
 
 /** Builds the ops of one call. */
@@ -132,7 +134,8 @@ export class OpBuilder {
         reader.marks(c.slot, slot) &&
         this.form!.missed.has(c.position) &&
         c.author !== device(this.view.rows).author;
-      const races = () => reader.hasRuledPart(slot, version) && cells.some(isMissed);
+      const races = () =>
+        !this.form!.isRepeated && reader.hasRuledPart(slot, version) && cells.some(isMissed);
       if (!equal(value, shown) || (saw !== undefined && (adds() || races()))) return write;
       const pending = hasPendingWrite(cells, slot);
       const hides = () => cells.some((c) => reader.marks(c.slot, slot));
