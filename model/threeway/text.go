@@ -75,6 +75,7 @@ func mergeText(base, theirs, ours any, isOther bool) (merged any, clashed bool) 
 	out := joiner{text: make([]byte, 0, len(text(theirs))+len(text(ours))), sides: bothSides}
 	var dropped [2]int // each side has replaced the words of the base before this one
 	for i := 0; i <= len(old); i++ {
+		out.indents = i == 0 || old[i-1] == "\n" || out.indents && isSpace(old[i-1][0])
 		var here [2]hunk
 		for n, hunks := range sides {
 			if len(hunks) > 0 && hunks[0].from == i {
@@ -132,13 +133,14 @@ const (
 // A joiner puts runs of words together. Two that are neighbours on neither side meet at a seam, where each may have brought
 // the space between them, or neither. If one side cuts "old " and the other " seal", then "the old seal" must not become "the ".
 type joiner struct {
-	text  []byte
-	sides int // those that have the last run, and no word after it that has been left out
+	text    []byte
+	sides   int  // those that have the last run, and no word after it that has been left out
+	indents bool // only spaces come before this place on its line of the base, so a space here parts no two words
 }
 
 // put appends a run of words that some sides have.
 func (j *joiner) put(run string, sides int) {
-	if j.sides&sides == 0 && j.startsLine() && !strings.HasPrefix(run, "  ") {
+	if j.sides&sides == 0 && j.startsLine() && !j.indents && !strings.HasPrefix(run, "  ") {
 		run = strings.TrimPrefix(run, " ")
 	}
 	if run == "" {

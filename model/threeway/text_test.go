@@ -269,6 +269,7 @@ func TestAMergeKeepsTheSpacesThatASideHasWritten(t *testing.T) {
 		{"a.  b.  c.  d.", "a.  c.  d.", "a.  b.  d.", "a.  d."},
 		{"a\n  b\n  c\n  d", "a\n  c\n  d", "a\n  b\n  d", "a\n  d"},
 		{"a\n  b\n  c", "a\n  c", "a\n  b\n    x\n  c", "a\n    x\n  c"},
+		{"a\n - b\nc", "a\nc", "a\n - b\n - x\nc", "a\n - x\nc"},
 		{"ça va", "oui ça va", "ça va ?", "oui ça va ?"},
 	} {
 		for _, sides := range [][2]string{{c[1], c[2]}, {c[2], c[1]}} {

@@ -223,6 +223,10 @@ vectors:
     - bo v1 writes: {t: The valve now leaks. Called Sam.}
     - ana v1 writes: {t: The valve}
     - v1 reads: {t: The valve now Called Sam.}
+  a line that two have begun with a space keeps it:
+    - bo v1 writes: {t: " Urgent\nThe valve leaks."}
+    - ana v1 writes: {t: " Called Sam\nThe valve leaks."}
+    - v1 reads: {t: " Urgent\n Called Sam\nThe valve leaks."}
   both add at the end:
     - bo v1 writes: {t: The valve leaks. Called Sam.}
     - ana v1 writes: {t: "The valve leaks.\nSeal ordered."}

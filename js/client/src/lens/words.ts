@@ -71,13 +71,14 @@ export function mergeText(
   for (const hunks of sides) hunks.reverse();
   const out: string[] = [];
   let joined = BOTH; // the sides that have the last run, and no word after it that has been left out
+  let indents = true; // only spaces come before this place on its line of the base
   // Two runs that are neighbours on neither side meet at a seam, where each may have brought the space between them, or neither.
   const trimAtSeam = (sides: number) => {
     if (!(joined & sides) && out.at(-1) === " " && !SPACE.test(out.at(-2) ?? " ")) out.pop();
   };
   const emit = (run: string[], sides: number, second = run[1]) => {
     const startsLine = !(joined & sides) && (out.at(-1) ?? "\n") === "\n";
-    if (startsLine && run[0] === " " && second !== " ") run = run.slice(1);
+    if (startsLine && !indents && run[0] === " " && second !== " ") run = run.slice(1);
     if (run.length === 0) return;
     if (!isContent(run[0])) trimAtSeam(sides);
     else if (!SPACE.test(out.at(-1) ?? " ") && !APART.test(run[0])) out.push(" ");
@@ -86,6 +87,7 @@ export function mergeText(
   };
   let [theirEnd, ourEnd] = [0, 0]; // each side has replaced the words of the base before this one
   for (let i = 0; i <= old.length; i++) {
+    indents = i === 0 || old[i - 1] === "\n" || (indents && SPACE.test(old[i - 1]));
     const [their, our] = sides.map((hunks): Hunk => {
       return hunks.at(-1)?.from === i ? hunks.pop()! : { from: i, to: i, words: [] };
     });
