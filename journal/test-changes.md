@@ -1059,3 +1059,19 @@ Three tests in `internal/edge/api/items_test.go` gave two records an item with o
 The devices of the fault suite make the same calls as before, but the client now [leaves out a value that it shows already](bugs/go-writes-unchanged-values.md) if that comes among other fields or stands for more than its version shows.
 The history has the op without that value. In return, `lab/faults/leftout.go` fails the run if a value is left out, or made a fill, although the device showed another both before and after the call.
 It cannot judge an edit during which a change arrives or the app dies, or an op whose record is hidden or has an earlier op in the same edit. This change has had no second reader.
+
+## A second reading of the changes for texts and corrections
+
+The reader wrote none of these.
+
+| Change | Verdict | Why |
+|---|---|---|
+| The tests in `overtaken_test.go` expect a conflict in place of a rejection | Stricter | They had excused any edit that was kept. Each must now be applied, and be right or a conflict. The test of a late edit promised a conflict in its name and asked for none. There is none, rightly, so it now has another name and asks for that |
+| `IsWithoutRejected` allows the base of a rejected write | Sound | The value must be the same, the base must be reached through rejected writes alone, and the record must hold it. It does not check that the slot is a part, but a base that the record holds hides no conflict of any other slot |
+| The vector that expects "Urgent" | As strict | It still asks for one exact text |
+| The size guard at 143,000 and at 144,000 | Weaker, and it stands | Each commit changes only the number, by the least step, for a fix to a bug |
+
+## A correction may be logged with no base
+
+`IsWithoutRejected` also allows a write on top to [lose its base](bugs/correction-overwrites-the-same-value.md), if a rejected write of its author had given that base and the record holds it all the same. The replay then expects the conflicts of a write with no base.
+`TestACorrectionMayOnlyTakeTheBaseOfARejectedWrite` shows what it refuses. It has had no second reader.

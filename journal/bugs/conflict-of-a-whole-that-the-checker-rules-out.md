@@ -21,3 +21,6 @@ So `Translator.stands` found no cell before the address, and gave another answer
 **Test.** `TestAChainedConflictSparesATrackedWholeAsAListedOneDoes` in `lab/history/reference/parts_test.go` has the record's writes, cut down to seven. So has "a tracked whole is not lost again" in `js/client/test/chains.test.ts`.
 
 **Cost.** To read a chained conflict folds up to 31 more cells for each tracked loser. Nothing that is stored has changed.
+
+**Review.** The run that first showed it now passes with seed 9900: 19,326 edits, 155 moves and 12 faults on nodes. Such runs are not deterministic, so the reduced test is the better evidence.
+We read both changes. Each puts the summary before the loser and leaves the context after it as it was, and only for a tracked loser, so no other conflict can change. No new cases were built.

@@ -10,7 +10,7 @@ Behind a `wrap` into a set it could be worse: the member that she had replaced s
 **Fix.** An extracted array's [notes](loser-of-an-item-is-not-told.md) show that Bo changed something else, so he is not named.
 
 For a part of a split, or the member behind a `wrap`, the server already [follows a value back through the rejected edits](rejected-change-comes-from-afar.md) that it keeps. If the record still has the value that the first of those had found, nobody has changed it, and the correction is logged with that as its base.
-If a colleague has changed it, the write is logged as it was, and he is told.
+If a colleague has changed it, the write is logged as it was, or [with no base](correction-overwrites-the-same-value.md), and he is told.
 
 None yet for a correction of the whole, if Bo has written the whole too. The same change of base would make Ana the author of every rejected part that she has not corrected, and would so apply a rejected change. That is worse than a needless conflict.
 
@@ -22,3 +22,6 @@ A correction that follows its record to another space keeps its base, and so its
 
 **Review.** For arrays only. In 1,500 random cases, one or two values were rejected while up to four colleagues on either version changed that field, another field or another item, or added one.
 The correction was a new value or the original one. The last colleague to change that field was always told, and no bystander ever was.
+
+For parts and members, 900 random cases compared a correction with one direct edit, behind two kinds of `split`, a `merge` and three kinds of `wrap`, with a colleague's writes before and between the rejected ones.
+Wherever he had left that part as it was, the two gave the same value, and a conflict in the same cases. If he had written the very value that was rejected, [he was overwritten and not told](correction-overwrites-the-same-value.md). That was older than this fix, and is fixed now.

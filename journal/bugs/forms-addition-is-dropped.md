@@ -11,3 +11,7 @@ A field that does not merge is still left alone: it has the value that the user 
 **Test.** "a form's addition to a set counts, though the device has just received the same from a colleague" and its four neighbours in `js/client/test/forms.test.ts`.
 
 **Cost.** Such a save sends one more write. In a `list`, or an extracted array with no key, the two equal items both stay, as they do offline.
+
+**Review.** We played 18 stories of saving twice, autosaving and saving unchanged, in sets, lists, texts and extracted arrays and behind a `wrap` and a `split`, with the fix and without it.
+An unchanged form writes nothing, and sets, texts and arrays with a key gave the same results as before. But [a form that was saved again doubled its item](form-saved-again-doubles-its-item.md) in the others, which is now fixed.
+What still differs follows from the stated cost: two equal additions to a list both stay.

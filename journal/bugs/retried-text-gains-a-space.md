@@ -11,3 +11,7 @@ Section 8.5 has the rule. Go and TypeScript agreed on 200,000 random triples of 
 **Test.** `TestARetriedWordBringsNoStraySpace` in `internal/shard/space/retried_test.go`. `TestAMergeLeavesNoStraySpace` in `model/threeway/text_test.go` plays 20,000 random backlogs, and `spec/vectors/lenses/merging.yaml` has four cases for both implementations.
 
 **Cost.** Nodes and devices must upgrade together, so the device protocol is 7. The SDK's core passes 142,000 bytes. A space that somebody meant, such as the one before a question mark in French, goes if the other side has changed the word just before it.
+
+**Review.** We merged 400,000 random triples with the fix and without it. Half had marks, decimals, tabs, both kinds of line break and Japanese, and half had indented lines.
+No two words were joined, no line break or tab was lost, the same merges clashed, and a side that merged with the base or with itself stayed as it was. Go and TypeScript agreed on 100,000 of them.
+But in 143 [a line lost the space that indented it](merge-takes-a-lines-indentation.md), which is now fixed.

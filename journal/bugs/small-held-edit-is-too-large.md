@@ -15,3 +15,6 @@ One was "a b c d e", with "b" and "d" replaced in the held edit, "c" then cut, a
 
 **Cost.** In those backlogs the guess was right in four conflicts of five. The others need a person to correct the text, where before a person had to retry the edit. A dispute also tells the last four colleagues who had written the text unseen, although they have lost nothing.
 The shard reads the record for such an edit. Nodes must upgrade together.
+
+**Review.** In 1,200 random backlogs the record moved once or there and back, and in four of five a colleague added a word, cut one or cleared the text, before or after the move. In 600 more, it moved before the held edit came or just after.
+Every held edit was applied, and only once. A colleague's word was never lost or doubled, and one that he had cut came back only with a conflict. Where he had cut nothing, a text that differed from the device's last was always a conflict. Texts behind a lens were not tried.

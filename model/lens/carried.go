@@ -111,6 +111,8 @@ func (t *Translator) WithoutRejected(op *Op, set Set, src Source, earliest func(
 		// If the record has another value than the rejected edit had found, somebody has changed it, and must be told.
 		if first := earliest(&t.Revisions(&set)[0]); first != nil && same(first.was, present) {
 			set.Base, changed = value.MakeDiff(value.Raw(first.Was), set.Value), true
+		} else if first != nil && same(base, present) {
+			set.Base, changed = "", true // they have written the rejected value, which a merge would take for the author's own
 		}
 		return set, changed
 	}

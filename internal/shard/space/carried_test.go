@@ -97,7 +97,7 @@ func TestACorrectionConflictsOnlyWithAChangeToItsOwnPart(t *testing.T) {
 		"a wrap":  {"f", "{wrap: inspections.f, into: whole, merge: set}", 1, 2, func(f, rest string) any { return []any{f, rest} }},
 	} {
 		for _, values := range [][]string{{"?", "Augusta"}, {"?", "??", "Augusta"}, {"?", "Ada"}, {"?", "Ada", "?", "Augusta"}} {
-			for _, offices := range []string{"Ada", "Anne"} {
+			for _, offices := range []string{"Ada", "Anne", "?"} {
 				t.Run(fmt.Sprint(name, values, offices), func(t *testing.T) {
 					y := startYardOf(t, "{create: inspections, fields: {"+c.field+": string}}", c.step)
 					send := func(w Writer, version uint32, edit wire.Edit, named ...lens.NamedOp) {

@@ -66,8 +66,8 @@ func TestAHeldEditIsAConflictIfItsRecordHasMovedAndItsWordsAreInDoubt(t *testing
 	}
 }
 
-// The record has left before the edits come. So only its old space knows of the doubt, and only the new one has the text.
-func TestAHeldEditIsAConflictIfItWasLateAndItsWordsAreInDoubt(t *testing.T) {
+// The record has left before the edits come, so both follow it, and their words are in no doubt.
+func TestAHeldEditThatWasLateEndsAsItsDeviceLastShowed(t *testing.T) {
 	y := startYardOf(t, "{create: inspections, fields: {notes: string, risk: int, f: {"+mergedText+"}}}")
 	y.send(office, crew, y.edit(crew, op("create", "inspections", "j", map[string]any{"risk": 0, "f": "Seal is worn"})))
 	y.publishRules(riskyNotes)
@@ -77,7 +77,7 @@ func TestAHeldEditIsAConflictIfItWasLateAndItsWordsAreInDoubt(t *testing.T) {
 	y.gets(lens.RuleUndecided, van, crew, first)
 	y.gets("", van, crew, second)
 	y.mend()
-	if y.holds(otherCrew, "j", "notes", "held"); y.field(otherCrew, "j", "f") != "Seal is very very worn" {
+	if y.holds(otherCrew, "j", "notes", "held"); y.field(otherCrew, "j", "f") != "Seal is very very worn" || len(y.conflictsIn(otherCrew)) > 0 {
 		t.Errorf("the text is %q, and the conflicts are %v", y.field(otherCrew, "j", "f"), y.conflictsIn(otherCrew))
 	}
 }

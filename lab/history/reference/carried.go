@@ -45,11 +45,10 @@ func (s *Space) Shows(t *Translator, k Key, set Set) bool {
 // IsWithoutRejected reports whether a logged set is a made one from which a server has taken rejected changes, as section 8.9 lets it.
 // That is only for a piece that the record lacks. A form must stay if an applied write that its author knew of has given it.
 func IsWithoutRejected(made, logged Set, past Past) bool {
-	if made.Base == nil || logged.Base == nil || made.Slot != logged.Slot {
+	if made.Base == nil || made.Slot != logged.Slot {
 		return false
-	}
-	if isCorrection(made, logged, past) {
-		return true
+	} else if is := isCorrection(made, logged, past); is || logged.Base == nil {
+		return is
 	}
 	base, ours := shallow(*made.Base), shallow(made.Value)
 	for _, c := range givenPieces(made) {
@@ -80,7 +79,7 @@ func IsWithoutRejected(made, logged Set, past Past) bool {
 }
 
 // isCorrection reports whether a logged set is a made one that has no pieces, with the base of a rejected write that had led to its own.
-// The slot must still have that value.
+// The slot must still have that value. Or it has no base, if the slot holds the value of that write, which somebody else must have given it.
 func isCorrection(made, logged Set, past Past) bool {
 	switch made.Value.(type) {
 	case []any, object:
@@ -92,6 +91,8 @@ func isCorrection(made, logged Set, past Past) bool {
 			continue
 		} else if !set.IsRejected {
 			break
+		} else if logged.Base == nil {
+			return reflect.DeepEqual(form, past.Present) && reflect.DeepEqual(made.Value, logged.Value)
 		} else if form = *set.Base; reflect.DeepEqual(form, *logged.Base) {
 			return reflect.DeepEqual(form, past.Present) && reflect.DeepEqual(made.Value, logged.Value)
 		}

@@ -59,12 +59,15 @@ func TestACorrectionMayOnlyTakeTheBaseOfARejectedWrite(t *testing.T) {
 		past   Past
 		want   bool
 	}{
-		"the rejected write's base": {set("Ada", "Augusta"), rejected, true},
-		"nothing was rejected":      {set("Ada", "Augusta"), Past{Present: "Ada"}, false},
-		"an applied write's base":   {set("Ada", "Augusta"), Past{Sets: []PastSet{{set("Ada", "?"), false}}, Present: "Ada"}, false},
-		"a colleague's change":      {set("Ada", "Augusta"), Past{Sets: rejected.Sets, Present: "Anne"}, false},
-		"another base":              {set("Anne", "Augusta"), rejected, false},
-		"another value":             {set("Ada", "Anne"), rejected, false},
+		"the rejected write's base":    {set("Ada", "Augusta"), rejected, true},
+		"nothing was rejected":         {set("Ada", "Augusta"), Past{Present: "Ada"}, false},
+		"an applied write's base":      {set("Ada", "Augusta"), Past{Sets: []PastSet{{set("Ada", "?"), false}}, Present: "Ada"}, false},
+		"a colleague's change":         {set("Ada", "Augusta"), Past{Sets: rejected.Sets, Present: "Anne"}, false},
+		"no base, over the same value": {Set{Value: "Augusta"}, Past{Sets: rejected.Sets, Present: "?"}, true},
+		"no base, over another":        {Set{Value: "Augusta"}, rejected, false},
+		"no base, and no rejection":    {Set{Value: "Augusta"}, Past{Sets: []PastSet{{set("Ada", "?"), false}}, Present: "?"}, false},
+		"another base":                 {set("Anne", "Augusta"), rejected, false},
+		"another value":                {set("Ada", "Anne"), rejected, false},
 	} {
 		if got := IsWithoutRejected(made, c.logged, c.past); got != c.want {
 			t.Errorf("%s: got %v", name, got)

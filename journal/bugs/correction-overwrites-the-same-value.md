@@ -1,0 +1,12 @@
+# A correction overwrites a colleague who has written the rejected value
+
+**How it showed.** In the review of [the fix to corrections](corrected-edit-conflicts-with-a-bystander.md), in 72 of 900 random cases. Ana changed a first name from "Ada" to "Anne" in an edit that was rejected, and then to "Augusta".
+Bo, on a version that joins the names, had made the same change to "Anne". His value was replaced with no conflict, against P12. The same happened behind a `wrap`.
+
+**Cause.** Her second write had "Anne" as its base, and the record held that. So the merge concluded that Bo had not changed the first name.
+
+**Fix.** The server already follows such a base back through the rejected edits that led to it. If the record holds it all the same, somebody else has written it, and the correction is logged with no base. It then conflicts with the write that it had not seen, as a plain field's would.
+
+**Test.** `TestACorrectionConflictsOnlyWithAChangeToItsOwnPart` in `internal/shard/space/carried_test.go`, where the office writes "?". None of the 900 cases is now silent.
+
+**Cost.** Behind a `wrap` into a set or a list this is a conflict, where a direct edit would have kept both members. A correction that follows its record to another space is not rewritten, so this does not reach it.
