@@ -24,4 +24,4 @@ A correction that follows its record to another space keeps its base, and so its
 The correction was a new value or the original one. The last colleague to change that field was always told, and no bystander ever was.
 
 For parts and members, 900 random cases compared a correction with one direct edit, behind two kinds of `split`, a `merge` and three kinds of `wrap`, with a colleague's writes before and between the rejected ones.
-Wherever he had left that part as it was, the two gave the same value, and a conflict in the same cases. If he had written the very value that was rejected, [he was overwritten and not told](correction-overwrites-the-same-value.md). That was older than this fix, and is fixed now.
+Wherever he had left that part as it was, the two gave the same value, and a conflict in the same cases. If he had written the very value that was rejected, [he was overwritten and not told](correction-overwrites-the-same-value.md). That was older than this fix, and is fixed now unless the record has moved.

@@ -7,6 +7,10 @@ Bo, on a version that joins the names, had made the same change to "Anne". His v
 
 **Fix.** The server already follows such a base back through the rejected edits that led to it. If the record holds it all the same, somebody else has written it, and the correction is logged with no base. It then conflicts with the write that it had not seen, as a plain field's would.
 
-**Test.** `TestACorrectionConflictsOnlyWithAChangeToItsOwnPart` in `internal/shard/space/carried_test.go`, where the office writes "?". None of the 900 cases is now silent.
+None yet for a correction that follows its record to another space. Only the old space has the rejected edit, and only the new one has the record, so neither can make the test.
+The old space could take the base from every such correction that it forwards. That has not been built.
 
-**Cost.** Behind a `wrap` into a set or a list this is a conflict, where a direct edit would have kept both members. A correction that follows its record to another space is not rewritten, so this does not reach it.
+**Test.** `TestACorrectionConflictsOnlyWithAChangeToItsOwnPart` in `internal/shard/space/carried_test.go`, where the office writes "?". None of the 900 cases is now silent.
+`TestACorrectionThatFollowsItsRecordTellsWhoeverWroteTheRejectedValue` in `internal/shard/space/known_test.go` is expected to fail.
+
+**Cost.** Behind a `wrap` into a set or a list this is a conflict, where a direct edit would have kept both members.

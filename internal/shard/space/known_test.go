@@ -190,3 +190,20 @@ func TestEditsHaveATurnDuringAPacedCopyThoughErasuresGoOn(t *testing.T) {
 	}
 	must.KnownBug(t, "edits are held back all the time, although none has been made")
 }
+
+// The van changes a first name in an edit that is rejected, and corrects it. The office has made the same change, and the record then moves.
+func TestACorrectionThatFollowsItsRecordTellsWhoeverWroteTheRejectedValue(t *testing.T) {
+	y := startYardOf(t, "{create: inspections, fields: {f: string, rest: string}}", `{merge: inspections, from: [f, rest], into: whole, separator: " "}`)
+	y.send(office, crew, y.edit(crew, op("create", "inspections", "j", map[string]any{"f": "Ada", "rest": "Byron"})))
+	first := y.edit(crew, rewriting("Ada", "Anne"), change("missing", map[string]any{"f": "Anne"}))
+	second := onTopOf(1, y.edit(crew, rewriting("Anne", "Augusta")))
+	theirs := y.edit(crew)
+	theirs.Ops = must.Get(y.translator.Load().Resolve(2, []lens.NamedOp{change("j", map[string]any{"whole": "Anne King"})}))
+	y.follow(batchOf(Writer{"bo", "desk", 1}, Run{Space: crew, Seq: 1, Version: 2, Edits: wire.MakeEdits(string(theirs.Append(nil)))}))
+	y.gets(lens.RecordMissing, van, crew, first)
+	y.tour("j", crew, otherCrew)
+	y.gets("", van, crew, second)
+	if y.holds(otherCrew, "j", "f", "Augusta"); len(y.translator.Load().Unmerged(y.conflictsIn(otherCrew)...)) == 0 {
+		must.KnownBug(t, "the office's first name is replaced with no conflict")
+	}
+}
