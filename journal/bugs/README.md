@@ -267,6 +267,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [To correct an item's key in an old app drops the fields that it cannot see](corrected-key-drops-hidden-fields.md)
 - [A correction of a rejected figure made a sum negative](corrected-sum-goes-negative.md)
 - [A correction in a record's new space is no conflict, if the old space rejects the mistake](correction-in-a-new-space-is-silent.md)
+- [A correction overwrites a colleague who has written the rejected value](correction-overwrites-the-same-value.md)
 - [A colleague's change to an item of a list is overwritten in silence, after a pending edit has covered it](covered-change-to-an-item-is-overwritten.md)
 - [A colleague's clearing of an item's field is undone in silence, after a pending edit has removed the item](covered-clearing-of-an-item-is-undone.md)
 - [An edit that missed a covered write conflicted with its own author](covered-edit-conflicts-with-its-author.md)
@@ -396,6 +397,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A form that showed a refused write conflicts with a value that its author had seen](form-on-a-rejected-write-blames-a-colleague.md)
 - [A form that showed a rejected write conflicted with its author's earlier one](form-on-a-rejected-write-conflicts.md)
 - [A form overwrote another record that had taken the id, and nobody was told](form-overwrites-a-namesake.md)
+- [A form that is saved again adds its item a second time](form-saved-again-doubles-its-item.md)
 - [After a restore, a form overwrote another tab's write with no conflict](form-trusts-a-cursor-from-before-a-restore.md)
 - [After a clock was put back, a form missed a conflict or reported a false one](form-trusts-the-clock.md)
 - [A form's addition to a set is dropped if the device has just received the same member](forms-addition-is-dropped.md)
@@ -520,6 +522,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A writer could again keep a crew's records frozen, by moving one with many marks](marks-ahead-freeze-a-move.md)
 - [After a file had been erased, a busy space took no more edits](measuring-after-an-erased-file.md)
 - [A member that was put back into a set was missing, in silence](member-put-back-is-lost.md)
+- [A merge takes away the space that indents a line](merge-takes-a-lines-indentation.md)
 - [A device that has missed two restores hides the child of a lost parent](missed-restores-hide-a-child.md)
 - [A move on top of two rejected ones doubled an item](move-after-two-rejected-moves.md)
 - [A move leaves behind a file that only a default names](move-leaves-a-defaults-file.md)
