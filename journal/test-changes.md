@@ -975,6 +975,19 @@ Three of them failed it in an int, as they would have before: two by [a known bu
 `make promises-restores-3 SEED=10005` failed D49, with an HTTP edit on a namesake. The check was wrong. An edit with no cursor is for whichever record has the id, so the writers are meant to give one for every job that moves. But they knew those by the prefix `mobile-`,
 and the jobs that devices make have `mobile_`. The seed's random numbers show that this edit was among the fifth that have no cursor. The writers now give one for both kinds. They draw the same numbers, and the checker judges every edit as before.
 
+A second reader accepts it as a mistake of the check, although it does change what the writers send. The HTTP guide ties a write to the record that was read only by its cursor, so no server could have told which of the two jobs was meant.
+The rule that such edits give a cursor (`cef63d01`) is older than the `mobile_` jobs (`fa059649`), which it overlooked. 
+But the change went too far. Its prefix also covered `mobile0` to `mobile2`, which move and have no namesake, so no edit without a cursor followed a move any longer. The writers now make those edits again.
+
+## A second reading of three tightened checks
+
+| Commit | Is it sound? | Can it make CI fail now and then? |
+|---|---|---|
+| `76f2b1de`, the reference's own "Former lenses" | Stricter. It agreed with the product on 700 new histories of pipes | The histories of pipes have fixed seeds |
+| `76f2b1de`, law 9 | Stricter. It adds a condition to an allowance for fractions | The three failures in 30,000 were of ints, which it does not touch, and were in `TestLawsOnSums`, whose seeds are fixed. `TestLaws` draws 60 new histories in each run. LAWS |
+| `74f2a89c`, `loggedAsWritten` | Stricter. It also refuses [a bug that is still open](bugs/colleagues-change-is-taken-for-a-rejected-one.md), as it should | `TestShortRun` is not deterministic, so it could meet that bug, but hardly will. Six long runs had three rewritten writes in all, and the bug also takes two devices that draw the same text for one piece, which about one pair in 700 does |
+| `e3cd104b` | Stricter. The pipes now compare conflicts too, and it adds a test and expected failures | The pipes have fixed seeds, and the new tests draw nothing at random |
+
 ## A second reading of the grounds for rejection
 
 [The table](../docs/promises.md#why-an-edit-can-be-rejected) was widened to match the code. These are the grounds that it has gained since `343d60c`.
@@ -1019,12 +1032,29 @@ The expected failures in `lab/bugs` that those fixes closed are now ordinary tes
 ## An author who has lost a value need not be told again
 
 The reference demanded that the author of an item's value be told of every write that missed it, even once another had replaced that value and she had been told of that. Such a conflict [showed her somebody else's value as her own](bugs/third-writer-misquotes-the-first.md).
-It now allows that conflict, and demands only the first. This is weaker in that one case, which `TestAnAuthorWhoHasLostAValueIsNotNamedAgain` pins in both directions. It has had no second reader.
+It was first changed to allow that conflict, and to demand only the first. A second reader found that too weak. It passed with the fix undone, and it excused the second conflict even where section 7.1 still gives one, as after a change of order.
+
+It now states that section's conditions for replacing a change. If they hold, the change leaves its note, and a later write that meets them too must not name its author for it. If they do not, the conflict is demanded as it always was.
+Either answer is allowed only past limits that the reference does not model, which are 8 cells, 16 changes and 32 notes, and in rare cases such as an edit that writes the array twice.
+With the fix undone, 7 of the first 100 races of `TestTheReferenceAgreesOnTheAuthorsOfItems` now fail, three of them among those that CI plays. If notes end without those conditions, 6 fail, where 5 did.
+It does not notice a note that ends for an equal value while another field clashes. The second reader wrote this version, which has had no reader of its own.
+
+It agreed with the product on 1,500 such races, and on some 2,000 new histories of items and pipes but one. That one fails at `4ff934d9` too. A write removes an item from an array that an unseen edit had written and then cleared, and the reference demands a conflict which the product hides.
+We did not settle which is right. It is `ItemsHistory` of 20 edits, from the generator with the seeds 514 and 11203.
 
 ## The core may take 145,000 bytes
 
 The fixes for [an array that is written afresh](bugs/rewritten-array-names-the-mover.md) and for [a third writer](bugs/third-writer-misquotes-the-first.md) took the SDK's core to 144,140 bytes.
-Its size guard is raised to the next 1,000, and only the limit has changed. This change has had no second reader.
+Its size guard is raised to the next 1,000, and only the limit has changed. A second reader accepts it: the guard measures the same bundle in the same way, and both entries give it as a cost.
+
+## Two tests that changed with the fix for items that come back
+
+| Change | Second reader |
+|---|---|
+| `TestAnAmendmentFailsUnlessItHasRepairedEveryMovedItem` expects "moved or brought back to", where it expected "moved to" | As strict. The message has changed, and the command must still fail and name the record and its space |
+| The expected failure `TestAnAmendmentRepairsAnItemThatALateChangeBroughtBack` is now `TestAnAmendmentRepairsAnItemThatCameBackToAnEmptiedArray` | Stricter. It has the same story, which [is still a bug](bugs/amend-misses-an-item-whose-cell-has-gone.md), and now demands the note. The passing test that has its old name has a second pipe, so it is an easier story, and the README lists what is left |
+| The expected failure for an array that is written afresh now has Bo at version 1 | As strict. Its old story, with Bo at version 2, is an ordinary test under the old name |
+
 ## Values that an HTTP writer only sends back
 
 [Such a value is no longer logged](bugs/value-that-is-sent-back-is-written.md). So the replay lets an HTTP edit's log lack a set that equals its base. It also allows that of a set with no base, if a lens touches its slot, and the

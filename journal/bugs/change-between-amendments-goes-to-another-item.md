@@ -13,3 +13,6 @@ Otherwise the choice is made as before, and the merge is a conflict if another l
 With it, none of 9,000 does either. The story is in `spec/vectors/lenses/items.yaml`. Go agreed with TypeScript and with the reference on 500 of `lenstest.PipesHistory` each.
 
 **Cost.** A cell of an amended array is aligned once more for each former lens that may be its author's. A racing write that two lenses explain in different ways is a conflict, even if the choice was right.
+
+**Review.** We played 2,986 new racing histories of those pipes with the code before and after the fix. None that had ended right now ends wrong. Of the 127 that had ended wrong in silence, 97 are right, and 30 are conflicts.
+The cost is real: 206 of the 1,530 that had been right with no conflict now have a needless one. With lengths that do not differ by the factor of the mistake, that happened once in 2,000 histories, and none ended wrong in silence. The reference agreed on 700 more histories of pipes. We did not try TypeScript.

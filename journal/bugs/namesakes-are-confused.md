@@ -33,3 +33,6 @@ With items that are plain values, [the comparison of two namesakes panicked](pla
 
 A second review was of the two rules. We played the comparison with unique ids 24,000 more times, with more removals and syncs. Three histories differed: two in which a removed part came back twice, with conflicts, and one in which a namesake was removed.
 That one [is fixed, and so is the suffix that an item gained with no namesake at all](item-comes-back-under-another-id.md). The expected failure had stopped showing its bug, since its last edit was rejected, and has a new story. We did not try erasure or the TypeScript SDK.
+
+A third review was of the departure that an item leaves when it comes back. We played 12,000 histories with many removals, with the code before and after it. With unique ids, 38 had doubled a part and no longer do, and none has begun to.
+In 27 more the parts differ, and in the six that we read, a late move or removal now reaches the part that had come back, with a conflict. Two histories with namesakes have come to differ from those with unique ids. Both had doubled a part, and no longer do, but in one the server rejects a move, and keeps it.

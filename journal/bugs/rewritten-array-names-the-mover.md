@@ -15,3 +15,6 @@ The server drops all the cells, as before, if those would leave more than half o
 In 40 random histories with three other writers and 18 to 31 moves, the author had been told in 5, and is now in 25. With no rewrite at all it is 30. In 40 more, the records were the same with and without the fix, before and after an amendment, and a late write that clashed with nothing had no conflict.
 
 **Cost.** An array may have about 40 cells before it is written afresh, where it had about ten. It then keeps a cell or two for each other writer, and a server may work out the rewrite twice. Nodes and devices must upgrade together. The SDK's size guard [is raised](../test-changes.md#the-core-may-take-145000-bytes).
+
+**Review.** We played 62 histories of 26 moves into one array, with other writers and late changes and removals by both versions, with the code before and after the fix. The records were the same, but for two items that [now come back repaired](amend-misses-an-item-that-came-back.md).
+The same writes had conflicts. Some of those name more losers, among them the mover, who was named 60 times and had been 51. We did not try TypeScript, or a rule that reads the array.

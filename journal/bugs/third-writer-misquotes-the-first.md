@@ -12,3 +12,5 @@ Where the notes cannot account for every unseen change, as with items that have 
 The reference [no longer demands the second conflict](../test-changes.md#an-author-who-has-lost-a-value-need-not-be-told-again).
 
 **Cost.** Nodes and devices must upgrade together. The SDK's size guard [is raised](../test-changes.md#the-core-may-take-145000-bytes).
+
+**Review.** The reference now states this rule itself, and [holds the fix to it in both directions](../test-changes.md#an-author-who-has-lost-a-value-need-not-be-told-again). It agreed on 1,000 races of 50 edits for the items of one array, and on 500 in which writers often choose equal values. We read the TypeScript beside the Go, but played no new history in it.

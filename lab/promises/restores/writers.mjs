@@ -196,7 +196,7 @@ export function httpWriter(a, setting) {
     if (op.op === "update")
       op.base = Object.fromEntries(Object.keys(op.set).map((f) => [f, shown[f]]));
     // Without a cursor, an edit is for whichever record has the id now.
-    const cites = r() < 0.8 || op.id.startsWith("mobile") || op.parent?.startsWith("mobile"),
+    const cites = r() < 0.8 || [op.id, op.parent].some((id) => /^mobile[-_]/.test(id)),
       { status, code, reason } = await post(space, { ops, ...(cites && { seen }) });
     log("saved", { key, applied: status === "applied" });
     log("verdict", { key, status, code, reason });
