@@ -14,5 +14,5 @@ To know when to look, a record notes when a converted array last lost an item. I
 `migrate amend` may name a record whose item is right: about a third of those that it named in the random races.
 
 **Review.** We played 6,000 histories in which old and new apps add, measure, paint, move and remove parts, with the code before and after the fix, and some with the amendment on the way. None that had been right is now wrong, none has a new conflict or rejection, and none is wrong without a note.
-Of the 244 that had been wrong, 87 are repaired, and the other 157 have the note of [the case that is still open](amend-misses-an-item-whose-cell-has-gone.md). So that is the commoner one, since any removal by the app that had measured the part leads to it.
-`migrate amend` would also name a record in 155 histories that are right, which is half of those that it names. Each that it names has a conflict, and it names none in the 1,500 histories with no race. We did not try restores or moves between spaces.
+Of the 246 that had been wrong, 87 are repaired, and the other 159 have the note of [the case that is still open](amend-misses-an-item-whose-cell-has-gone.md). So that is the commoner one, since any removal by the app that had measured the part leads to it.
+`migrate amend` would also name a record in 159 histories that are right, which is half of those that it names. Each that it names has a conflict, and it names none in the 1,500 histories with no race. We did not try restores or moves between spaces.

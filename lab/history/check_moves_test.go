@@ -147,3 +147,27 @@ func TestTheOldCopyNeedNotShowAnEditToTheWithheldOne(t *testing.T) {
 		}
 	}
 }
+
+// Bo's first late edit gives the record a city, and his second corrects that. Only if the east has refused the first may the
+// second be logged with its base. No device need have recorded that verdict.
+func TestACorrectionMayTakeTheBaseOfAWriteThatAnotherSpaceHasRefused(t *testing.T) {
+	for _, isRefused := range []bool{true, false} {
+		s := newJourney(t)
+		s.drop("bo north", "bo east", "cy east", "di north", "di east", "late 0 verdict")
+		for i, city := range [][2]any{{nil, "Leeds"}, {"Leeds", "York"}} {
+			name, op := fmt.Sprint("late ", i), Op{Op: "update", Collection: "inspections", ID: "i1", Set: fields{"city": city[1]}, Base: fields{"city": city[0]}}
+			made, forwarded := s.events[name].Edit, s.events[name+" forwarded"].Logged
+			made.Version, forwarded.Version, s.events[name+" logged"].Logged.Version = 2, 2, 2
+			op.OnTop = i == 1
+			made.Ops = []Op{op}
+			op.OnTop, op.Base = false, fields{"city": nil}
+			forwarded.Ops = []Op{op}
+		}
+		if isRefused {
+			s.events["late 0"].Edit.Expect, s.events["late 0 forwarded"].Logged.Ops = "rule_refused", nil
+		}
+		if report := s.check(t, 1); strings.Contains(report.String(), "not logged as it was written") == isRefused {
+			t.Errorf("refused %v: %s", isRefused, report)
+		}
+	}
+}

@@ -212,6 +212,9 @@ func (r *replay) pastOf(p *place, record reference.Key, slot schema.Slot) refere
 func (r *replay) pastWrites(p *place, record reference.Key, slot schema.Slot) (sets []reference.PastSet) {
 	var past []*edit
 	isRejected := func(e *edit) bool {
+		if e.refusedElsewhere || e.partlyApplied { // it has followed its records, and only the log of this one tells
+			return !slices.ContainsFunc(r.byAuthor[e.Author], func(part *edit) bool { return part.made == e && part.place.applied() })
+		}
 		return e.place != nil && !e.place.applied() || e.verdict != nil && e.verdict.Code != ""
 	}
 	order := func(a, b *edit) int { return cmp.Or(cmp.Compare(a.part, b.part), cmp.Compare(a.Start, b.Start)) }
