@@ -984,7 +984,7 @@ But the change went too far. Its prefix also covered `mobile0` to `mobile2`, whi
 | Commit | Is it sound? | Can it make CI fail now and then? |
 |---|---|---|
 | `76f2b1de`, the reference's own "Former lenses" | Stricter. It agreed with the product on 700 new histories of pipes | The histories of pipes have fixed seeds |
-| `76f2b1de`, law 9 | Stricter. It adds a condition to an allowance for fractions | The three failures in 30,000 were of ints, which it does not touch, and were in `TestLawsOnSums`, whose seeds are fixed. `TestLaws` draws 60 new histories in each run. |
+| `76f2b1de`, law 9 | Stricter. It adds a condition to an allowance for fractions | The three failures in 30,000 were of ints, which it does not touch, and were in `TestLawsOnSums`, whose seeds are fixed. `TestLaws` draws 60 new histories in each run. It passed 6,000, none of which needed the allowance |
 | `74f2a89c`, `loggedAsWritten` | Stricter. It also refuses [a bug that is still open](bugs/colleagues-change-is-taken-for-a-rejected-one.md), as it should | `TestShortRun` is not deterministic, so it could meet that bug, but hardly will. Six long runs had three rewritten writes in all, and the bug also takes two devices that draw the same text for one piece, which about one pair in 700 does |
 | `e3cd104b` | Stricter. The pipes now compare conflicts too, and it adds a test and expected failures | The pipes have fixed seeds, and the new tests draw nothing at random |
 
