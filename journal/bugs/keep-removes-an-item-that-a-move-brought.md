@@ -7,7 +7,7 @@ He rightly gets a conflict over the saw. He gets a second one over job a, althou
 That write is from before the move, so its array lacks the saw, and `keep` takes this for a removal.
 
 **Fix.** `keep` now also reads the array as the winner met it. An item that was there and that the loser's array lacks was not removed by the loser, and a field that stood as the winner saw it was not fought over.
-That also stops `keep("lost")` from undoing the winner's own earlier edits. The needless conflict is still reported, and to keep either side of it changes nothing.
+That also stops `keep("lost")` from undoing the winner's own earlier edits. [Another fix](old-app-overwrites-what-its-move-brought.md) has since ended the needless conflict, unless the bystander writes between her two edits. To keep either side of it then changes nothing.
 
 **Test.** In `js/client/test/items.test.ts`, "to keep the changes that lost to a mover leaves the item that was moved" and "to keep the lost side leaves what the winner's earlier edits have done".
 

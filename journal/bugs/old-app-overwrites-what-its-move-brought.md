@@ -4,10 +4,13 @@
 Bo has changed that state in job b, and syncs first. Her value replaces his, no conflict is listed, and neither device is told. If she makes her change in the newer app, it is a conflict.
 
 **Cause.** The server rewrites her move, so that the saw arrives in job a with Bo's state. That cell is her own, so her next write has no unseen rival, and is rebased on it (section 8.9 of `spec/lenses.md`). A rebased write that only clashes is no conflict, since the other side is taken to be its author's.
-For a write of the newer app, the server first replays the change in the old record, where it meets Bo's. It does not do so for a write of the array.
+For a write of the newer app, the server first replays the change in the old record, where it meets Bo's. It did not do so for a write of the array.
 
-**Fix.** None yet.
+**Fix.** The server replays the change in the old record for a write of any version. If nobody else has written the new array since the move, it then makes the change there on top of what the move brought.
+So a bystander who had changed that array earlier gets [no needless conflict](keep-removes-an-item-that-a-move-brought.md). One who writes it between the mover's two edits still does, since the server cannot tell that from a write to the item itself.
+If the old record's cell has been replaced by a third writer's, and the items have no key or a twin has taken that key, the conflict [names that writer](loser-of-an-item-is-forgotten.md).
 
-**Test.** The first test in `lab/bugs/change-after-a-move-overwrites.test.js` is expected to fail.
+**Test.** `TestAChangeToWhatAMoveHasBroughtIsAConflictAndTouchesNothingElse` in `model/lens/brought_test.go`, and "an old app's change to what its device's move has brought is a conflict" in `js/client/test/items.test.ts`. Episode 226 passes.
+In 21,000 random histories in which devices change their version between edits, no clash is now silent. About one in 300 had been.
 
-**Cost.** None.
+**Cost.** Such an edit has three more ops in the log. Nodes must upgrade together.

@@ -1124,9 +1124,13 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 			return
 		}
 		merged, trouble := threeway.Changes(was, is, changed)
-		origin := r.changedIn(op, at)
-		if trouble.Clashed && origin != at.record && w.slot.def.Type.Keyed {
+		origin, came := r.changedIn(op, at)
+		isTold := false // of the clash, so that the write need not clash where the item is too
+		if trouble.Clashed && origin != at.record {
 			r.clashIn(origin, w, op, at.id, was, is, changed)
+			if isTold = r.isOnlyWriterSince(came, w, at.record); isTold && !moves {
+				was, changed = is, merged
+			}
 		}
 		if at.record != w.record || isChosen(at.id) && at.id != rowID(w.record.id, w.base[n]) {
 			delete(w.goesTo, n) // it leaves no departure here, where that would be taken for a namesake's
@@ -1152,7 +1156,7 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 				came := Departure{Item: arrival.id, To: origin.id, Position: r.from.Position, Author: r.from.Author, Changed: true}
 				r.moves = append(r.moves, ItemMove{to.record.table, to.record.id, came})
 			}
-			if to.ours[to.index] = merged; !trouble.Clashed {
+			if to.ours[to.index] = merged; !trouble.Clashed || isTold {
 				was = is
 			}
 		}
@@ -1249,14 +1253,22 @@ func (r *relocation) cameBack(op *Op, at place) bool {
 	})
 }
 
-// changedIn returns the record that has the writes which changed an item unseen.
-func (r *relocation) changedIn(op *Op, at place) key {
+// changedIn returns the record that has the writes which changed an item unseen. If that is another, it also returns the note of the move from there.
+func (r *relocation) changedIn(op *Op, at place) (key, Departure) {
 	for _, d := range unseenDepartures(r.departures(at.record), r.from, op) {
 		if from := (key{at.record.table, d.To}); d.Changed && d.Item == at.id && r.record(from).Status() == Live {
-			return from
+			return from, d
 		}
 	}
-	return at.record
+	return at.record, Departure{}
+}
+
+// isOnlyWriterSince reports whether the edit's author made a move, and nobody else has since written the array to which that led.
+func (r *relocation) isOnlyWriterSince(move Departure, w *arrayWrite, record key) bool {
+	isOthers := func(s Stamp) bool { return s.Position > move.Position && s.Author != move.Author }
+	return move.Author == r.from.Author && !slices.ContainsFunc(r.record(record).Cells, func(c Cell) bool {
+		return w.slot.sets(r.slot(c.Slot)) && slices.ContainsFunc(c.writers(), isOthers)
+	})
 }
 
 // clashIn makes a change to an item clash in a record that it has left, and leaves that record as it was.
@@ -1268,8 +1280,10 @@ func (r *relocation) clashIn(record key, w *arrayWrite, op *Op, id string, was, 
 	with := func(item any) []any {
 		if item == nil {
 			return present
+		} else if w.slot.def.Type.Keyed {
+			item = withID(item, id)
 		}
-		return append(slices.Clip(present), withID(item, id))
+		return append(slices.Clip(present), item)
 	}
 	r.emitWrite(op, record, arraySet(w.slot, present, with(is)))
 	r.emitWrite(op, record, arraySet(w.slot, with(was), with(changed)))

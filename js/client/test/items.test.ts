@@ -6,6 +6,7 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import type { Database } from "../src/index.js";
+import { memory } from "../src/storage/memory.js";
 import { startCluster } from "./support/cluster.js";
 import { launch, scratchDir, SPACE } from "./support/device.js";
 import { generate } from "./support/schemas.js";
@@ -84,9 +85,12 @@ async function openShop(by: "key" | "nothing" | "number", versions: number[]) {
   });
   const cluster = await startCluster("--shards", "1", "--migrations", dir);
   onTestFinished(cluster.stop);
-  const hire = async (n: number) =>
-    new Clerk((await launch(n, { schema: generate(n, dir), url: cluster.url })).db);
-  const [office, ...clerks] = await Promise.all([1, ...versions].map(hire));
+  const hire = async (n: number, storage = memory(), connect = true) => {
+    const { db } = await launch(n, { schema: generate(n, dir), url: cluster.url, storage });
+    if (!connect) db.disconnect();
+    return new Clerk(db);
+  };
+  const [office, ...clerks] = await Promise.all([1, ...versions].map((n) => hire(n)));
   for (const id of ["a", "b", "c"]) await office.space.orders.create({ id, lines: [] });
   if (isNumbered) {
     const numbered = (...skus: string[]) => skus.map((sku, i) => ({ id: `${i + 1}`, sku, qty: 1 }));
@@ -115,7 +119,7 @@ async function openShop(by: "key" | "nothing" | "number", versions: number[]) {
     await db.space("other:slow").orders.create({});
     return () => quarantine(false);
   };
-  return { office, clerks, settle, keep, block };
+  return { office, clerks, settle, keep, block, hire };
 }
 
 test.each([
@@ -380,6 +384,22 @@ test("to keep the changes that lost to a mover leaves the item that was moved", 
   await sync(bo, ana, bo);
   while (bo.db.conflicts[0]) await keep(bo, "lost", 0);
   expect(bo.shown()).toMatch(/^2 bun in a, 2 tea in [ab]$/);
+});
+
+test("an old app's change to what its device's move has brought is a conflict", async () => {
+  const { clerks, keep, hire } = await shop(1);
+  const [[bo], storage] = [clerks, memory()];
+  const newApp = await hire(2, storage);
+  await sync(newApp);
+  await newApp.change("bun", { order: "b" });
+  await newApp.db.close();
+  await bo.change("bun", { qty: 2 });
+  await sync(bo);
+  const oldApp = await hire(1, storage, false);
+  await oldApp.change("bun", { qty: 3 });
+  await sync(oldApp, bo);
+  expect([bo.shown(), bo.db.conflicts.length]).toEqual(["3 bun in b", 1]);
+  expect(await keep(bo, "lost")).toBe("2 bun in b");
 });
 
 test("to keep a change to a removed item spares one that had its number before", async () => {
