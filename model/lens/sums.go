@@ -303,6 +303,15 @@ func (w *write) addsUp(cells []Cell, i, last int) bool {
 	if slices.ContainsFunc(cells[i:], isOtherKind) && !w.meetsUnseen(cells) {
 		return false
 	}
+	// A cell whose units an amendment has made the coarser keeps no remainder, so the earlier addition would count for more behind it.
+	dropsRemainder := func(c Cell) bool {
+		own := w.Translator.slot(c.Slot)
+		isFiner := func(k Contest) bool { return era.isFiner(w.Translator.slot(k.Slot), own) }
+		return w.overwrites(&c) && era.isFiner(s, own) && !slices.ContainsFunc(c.Merge.Contested, isFiner)
+	}
+	if slices.ContainsFunc(cells[i+1:], dropsRemainder) {
+		return false
+	}
 	scale := era.scale(s, c.Merge.Horizon)
 	// Without a scale the earlier one may have overflowed, which matters once its author has seen what came of it.
 	if alone && cells[i].Position > w.from.Seen {

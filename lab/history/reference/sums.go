@@ -254,6 +254,11 @@ func (t *Translator) addend(c *cell, met []*cell, raced bool, seen uint64) *cell
 	if earlier == nil || !c.adds() || !raced && slices.ContainsFunc(met[slices.Index(met, earlier):], func(m *cell) bool { return isInt(m.slot) != isInt(c.slot) }) {
 		return nil
 	}
+	for _, m := range met[slices.Index(met, earlier):] {
+		if t.finer(c.slot, m.slot) && !slices.ContainsFunc(m.starts(), func(s schema.Slot) bool { return t.finer(s, m.slot) }) {
+			return nil
+		}
+	}
 	isLast, scale, under := earlier == met[len(met)-1], t.scale(c), t.slot(t.origin(c.slot)).Default
 	alone := isLast && len(c.contested) == 1 && len(earlier.contested) == 1
 	if alone && earlier.Position > seen {

@@ -118,7 +118,14 @@ export function addsUp(
   // once an earlier addition has been moved past it, and an addition to an int may drop another fraction.
   // An author who had missed nothing would then not read what it wrote.
   const isOtherKind = ({ slot }: Cell) => isInt(marked(node, slot)) !== isInt(node);
-  if (!raced && met.slice(met.indexOf(earlier)).some(isOtherKind)) return false;
+  // A cell whose units an amendment has made the coarser keeps no remainder, so the earlier addition would count for more behind it.
+  const dropsRemainder = ({ slot, contested }: Cell) => {
+    const isFinerSlot = (other: number) =>
+      isFiner(measured, marked(node, other), marked(node, slot));
+    return isFinerSlot(node.slot) && !contested!.some(([other]) => isFinerSlot(other));
+  };
+  const passed = met.slice(met.indexOf(earlier));
+  if ((!raced && passed.some(isOtherKind)) || passed.some(dropsRemainder)) return false;
   // Two additions that contest only their own slot are merged without a lens, and count an empty slot as 0.
   const isAlone = earlier === met.at(-1) && [cell, earlier].every((c) => c.contested!.length === 1);
   // Without a scale the earlier one may have overflowed, which matters once its author has seen what came of it.
