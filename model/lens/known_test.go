@@ -134,14 +134,6 @@ func TestAnIntOverFractionsReadsAsWrittenOnTopOfAPendingEditAndAcrossZero(t *tes
 	}
 }
 
-// An amendment makes a version's units twelve times as large as another's, where they had been a quarter. Ana then reads 48, and writes 51.
-func TestAnAdditionOnTopReadsAsWrittenAfterAnAmendmentHasMadeUnitsCoarser(t *testing.T) {
-	var w world
-	if broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(10000010271, 0)).IntN, 30))[aloneIsPlain]; broken != "" {
-		must.KnownBug(t, "%s", broken)
-	}
-}
-
 // Ana's removal of a seal is rejected, and Bo clears its quantity. Four others then add items, and she adds the seal with a quantity.
 func TestWhoeverClearedAFieldIsToldAlthoughManyHaveWrittenTheListSince(t *testing.T) {
 	if told := refillAfter(3); !slices.Contains(told, "bo") {

@@ -345,3 +345,11 @@ func TestNoAdditionInCentsLosesOne(t *testing.T) {
 		}
 	}
 }
+
+// An amendment makes a version's units twelve times as large as another's, where they had been a quarter. Ana then reads 48, and writes 51.
+func TestAnAdditionOnTopReadsAsWrittenAfterAnAmendmentHasMadeUnitsCoarser(t *testing.T) {
+	var w world
+	if broken := w.play(lenstest.SumsHistory(rand.New(rand.NewPCG(10000010271, 0)).IntN, 30))[aloneIsPlain]; broken != "" {
+		t.Error(broken)
+	}
+}

@@ -48,6 +48,7 @@ func (w *write) twinShares(cells []Cell, set *Set, index int) (shares []Share) {
 	had := count(names(base))
 	added := slices.DeleteFunc(names(ours), func(name any) bool { had[keyOf(name)]++; return had[keyOf(name)] > 1 })
 	room := slackOf(index) + bulk(base) + 2*bulk(ours)
+	ownRoom := room
 	for i, met := len(cells)-1, 0; i >= 0 && len(added) > 0; i-- {
 		c := &cells[i]
 		if !w.overwrites(c) {
@@ -62,6 +63,13 @@ func (w *write) twinShares(cells []Cell, set *Set, index int) (shares []Share) {
 				raw, _ := value.Encode(both) // they are parts of a value
 				shares = append(shares, Share{w.cell.Stamp, w.slot.id, raw}, Share{unseen[len(unseen)-1], w.slot.id, raw})
 				added = slices.DeleteFunc(added, isTwin)
+			}
+		} else if c.contested() && c.Position > w.from.Seen && ownRoom >= 0 {
+			// An item that the author has removed is gone, although an earlier cell still holds it.
+			former := c.Base.Apply(c.Value)
+			if ownRoom -= len(former) + len(c.Value); ownRoom >= 0 {
+				had, has := count(names(former.Decode())), count(names(c.Value.Decode()))
+				added = slices.DeleteFunc(added, func(name any) bool { return had[keyOf(name)] > 0 && has[keyOf(name)] == 0 })
 			}
 		}
 		if !c.contested() || c.Position <= w.from.Seen {

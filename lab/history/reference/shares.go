@@ -143,6 +143,12 @@ func (r *record) twins(t *Translator, c *cell, set Set, met []*cell, from *Origi
 					delete(o, name)
 				}
 			}
+		} else if len(unseen) == 0 && other.contested != nil && other.Position > from.Seen {
+			for name := range names(other.base) {
+				if names(other.value)[name] == 0 {
+					delete(o, name)
+				}
+			}
 		}
 		if other.contested == nil || other.Position <= from.Seen {
 			break

@@ -437,7 +437,16 @@ class Write {
     const [base, added, shares] = [applyDiff(diff!, value), names(value), [] as Share[]];
     for (const key of names(base).keys()) added.delete(key);
     let [room, compared] = [roomFor(base, value, index), 0];
-    for (const [stamp, , theirs] of added.size > 0 ? this.unseenValues() : []) {
+    let ownRoom = room;
+    // An item that the author has removed is gone, although an earlier cell still holds it.
+    const passOwn = (own: Cell) => {
+      if (ownRoom < 0) return;
+      const former = applyDiff(own.base!, own.value);
+      if ((ownRoom -= sizeOf(former) + sizeOf(own.value)) < 0) return;
+      const has = names(own.value);
+      for (const key of names(former).keys()) if (!has.has(key)) added.delete(key);
+    };
+    for (const [stamp, , theirs] of added.size > 0 ? this.unseenValues(passOwn) : []) {
       if (++compared > LISTED_CELLS || (room -= sizeOf(theirs, room)) < 0) break;
       const has = names(theirs);
       const pieces = [...added].flatMap(([key, name]) => (has.has(key) ? [name] : []));
@@ -459,13 +468,14 @@ class Write {
     return shares.filter((s) => !this.saw(s) && piecesOf(s.pieces).map(keyOf).some(isRemoved));
   }
 
-  /** Ranges over the values that the write meets unseen, the latest first. */
-  private *unseenValues(): Iterable<[Stamp, SlotNode, Value]> {
+  /** Ranges over the values that the write meets unseen, the latest first. `passOwn` is given its author's contested cells among them. */
+  private *unseenValues(passOwn?: (cell: Cell) => void): Iterable<[Stamp, SlotNode, Value]> {
     const { rules, cells, node } = this;
     for (let i = cells.length; (i = lastOverwritten(cells, node, i)) >= 0;) {
       const [cell, stamp] = [cells[i], this.unseen(cells[i]).at(-1)];
       if (stamp) yield [stamp, rules.nodes.get(cell.slot)!, cell.value];
       if (!cell.contested || cell.position <= this.from.seen) return;
+      if (!stamp) passOwn?.(cell);
     }
   }
 
