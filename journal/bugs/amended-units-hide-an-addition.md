@@ -10,6 +10,6 @@ Ana's addition was joined to Cy's, which so moved behind Bo's, and counted again
 
 We first had every sum keep the remainders that it meets, so that Cy's 3 would show after the amendment. That broke law 9 in 293 of 4,000 random histories, since a write on top of a pending edit must read as a plain one does.
 
-**Test.** `TestAnAdditionOnTopReadsAsWrittenAfterAnAmendmentHasMadeUnitsCoarser` in `model/lens/sums_test.go`. 4,000 more random histories keep every law.
+**Test.** `TestAnAdditionOnTopReadsAsWrittenAfterAnAmendmentHasMadeUnitsCoarser` in `model/lens/sums_test.go`, and the vector "an addition is not joined to one that a later write stands for". 4,000 more random histories keep every law.
 
 **Cost.** Such a sum keeps one more cell. Nodes and devices must upgrade together.

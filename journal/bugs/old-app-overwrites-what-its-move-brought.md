@@ -11,7 +11,7 @@ So a bystander who had changed that array earlier gets [no needless conflict](ke
 If the old record's cell has been replaced by a third writer's, and the items have no key or a twin has taken that key, the conflict [names that writer](loser-of-an-item-is-forgotten.md).
 At first Bo was told twice, since the item that the replay puts back was taken for a twin of his, which the replay then removed. An addition is now no twin of an item that its author has removed since. Go, TypeScript and the reference agree.
 
-**Test.** `TestAChangeToWhatAMoveHasBroughtIsAConflictAndTouchesNothingElse` in `model/lens/brought_test.go`, and "an old app's change to what its device's move has brought is a conflict" in `js/client/test/items.test.ts`. Episode 226 passes.
+**Test.** `TestAChangeToWhatAMoveHasBroughtIsAConflictAndTouchesNothingElse` in `model/lens/brought_test.go`, and "an old app's change to what its device's move has brought is a conflict" in `js/client/test/items.test.ts`. The vector "it is no twin of that" shows the rule for twins. Episode 226 passes.
 In 21,000 random histories in which devices change their version between edits, no clash is now silent. About one in 300 had been.
 
 **Cost.** Such an edit has three more ops in the log. Nodes and devices must upgrade together.

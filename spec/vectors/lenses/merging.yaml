@@ -528,3 +528,38 @@ vectors:
     - cy v2 writes: {district: a}
     - v2 reads: {district: a, sector: ""}
     - conflicts: [v2 district over v1 postcode]
+---
+about: an amendment makes the finer units of a sum the coarser
+migrations:
+  - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}, s: string}}]}
+  - {version: 2, steps: [{convert: c.n, to: {n: int}, up: n * 4, down: n / 4}]}
+bases: true
+vectors:
+  an addition is not joined to one that a later write stands for:
+    - v2 creates: {n: 2}
+    - cy v1 updates: {n: 3}
+    - bo starts a backlog
+    - bo v2 updates: {s: a}
+    - bo v2 updates: {n: 15}
+    - amend: {version: 2, steps: [{convert: c.n, to: {n: int}, up: n / 12, down: n * 12}]}
+    - v1 reads: {n: 36}
+    - ana starts a backlog
+    - ana v1 updates: {s: b}
+    - ana v1 updates: {n: 39}
+    - v1 reads: {n: 39}
+---
+about: an item is removed and added again, while a colleague's unseen write still holds it
+migrations:
+  - {version: 1, steps: [{create: c, fields: {bolts: {type: array, of: {size: string}}}}]}
+  - {version: 2, steps: [{extract: c.bolts, into: bolts, parent: job, key: size}]}
+bases: true
+vectors:
+  it is no twin of that:
+    - v1 creates: {bolts: [{size: m8}]}
+    - ana goes offline
+    - bo v1 updates: {bolts: [{size: m8}, {size: m10}]}
+    - ana v1 updates: {bolts: []}
+    - ana v1 updates: {bolts: [{size: m8}]}
+    - ana v1 updates: {bolts: []}
+    - conflicts: []
+    - v1 reads: {bolts: [{size: m10}]}
