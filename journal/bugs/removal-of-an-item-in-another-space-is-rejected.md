@@ -5,7 +5,9 @@ If she had changed the saw, her edit would have been applied, with a conflict.
 
 **Cause.** A late edit is forwarded only with the records that it names, and hers does not name job b. To apply it would leave the saw there and tell nobody, so `followItems` rejects it.
 
-**Fix.** None yet. The server could apply the edit, and list the removal as the loser of a conflict.
+**Fix.** None yet. We had the server apply such an edit, and mark its write to the array as disputed. The title was then saved, but the conflict showed an empty array on both sides, and named Ana as the winner.
+The saw stayed in job b whichever side she kept, and nothing mentioned it any longer. That loses her removal, which the rejection keeps and explains, so we left the rejection.
+A fix must forward the removal to a record that the edit does not name, and that the old space may no longer know.
 
 **Test.** The first test in `lab/bugs/valid-edit-is-rejected.test.js` is expected to fail.
 
