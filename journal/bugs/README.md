@@ -216,6 +216,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An amendment moved a new repair, if the condition read a formula or other records](amend-moves-record-with-wider-condition.md)
 - [An amendment sends a change to another item, if items differ only in a converted field](amend-sends-a-change-to-another-item.md)
 - [An amendment that asked for another field moved a new repair which had been given a part](amend-to-another-field-moves-record.md)
+- [After an amendment has made units coarser, an addition on top of a pending edit reads too high](amended-units-hide-an-addition.md)
 - [An amendment could change which cells a write to an array leaves](amendment-changes-array-cells.md)
 - [An applied change to an item is taken for a rejected one, and is undone](applied-change-is-taken-for-a-rejected-one.md)
 - [An upgrade stranded the pending edits of an app whose migrations had not changed](array-steps-change-fingerprints.md)
@@ -551,6 +552,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Between the news of a restore and the download, a device hid its colleagues' items](news-of-a-restore-hides-items.md)
 - [A job could not move if its items were numbered from 1](numbered-items-stop-a-move.md)
 - [An old app gets round a rule on an embedded list](old-app-gets-round-rule-on-list.md)
+- [An old app overwrites, with no conflict, a change that its device's move has brought along](old-app-overwrites-what-its-move-brought.md)
 - [An old app's addition that is made again still doubles an item, if other items come or go with it](old-apps-item-is-doubled-beside-others.md)
 - [An old app's addition that is made again doubles an item](old-apps-item-is-doubled.md)
 - [An old app's late change to a removed item goes to a similar one, and nobody is told](old-change-goes-to-a-similar-item.md)
@@ -789,7 +791,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [An amendment does not repair an item that has come back, if its removal had dropped its cell](amend-misses-an-item-whose-cell-has-gone.md)
-- [After an amendment has made units coarser, an addition on top of a pending edit reads too high](amended-units-hide-an-addition.md)
 - [A write whose `seen` is a bare position changes a record that a restore has brought back](bare-position-hides-a-lost-namesake.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
 - [A colleague's change to an item is taken for an equal one that was rejected](colleagues-change-is-taken-for-a-rejected-one.md)
@@ -815,7 +816,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A device does not always recognise an item that has moved](moved-item-is-not-recognised.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
-- [An old app overwrites, with no conflict, a change that its device's move has brought along](old-app-overwrites-what-its-move-brought.md)
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
 - [After a restore, a device hides a pending edit if the record that will take it has moved](pending-edit-is-hidden-where-a-device-cannot-tell.md)
