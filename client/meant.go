@@ -41,6 +41,9 @@ func (s *Space) withMeant(ops []lens.Op) []lens.Op {
 		if op.Kind == lens.Create && op.Meant.Record() == fresh && slices.Contains(c.identity.Left, s.hashOf(keyOf(op))) {
 			op.Meant = op.Meant.WithRemade(lens.Successor) // a restore may make the server forget that
 		}
+		if op.Kind == lens.Create && len(s.restored) > 0 {
+			op.Meant = op.Meant.WithBegan(s.restored[len(s.restored)-1])
+		}
 		for link, parent := range op.Parents(c.version.TableBySlot(op.Table).Parents()) {
 			op.Meant = op.Meant.WithParent(link.Slot, named(replica.Key{Table: link.Table, ID: parent}))
 		}

@@ -27,6 +27,7 @@ const (
 	meantRemade   = 5
 	meantEpoch    = 6
 	meantMadeAt   = 7
+	meantBegan    = 8
 )
 
 // A Named is a record as an op's author knew it. It is zero if the author did not have the record.
@@ -117,10 +118,14 @@ func (m Meant) WithMovedIn() Meant { return m.with(meantMovedIn, Named{}) }
 // epochTag is short, and is never 0. It tells the histories of a cluster apart, but for a start on an old disk.
 func epochTag(epoch uint64) uint64 { return 1 + epoch%(1<<20) }
 
-// SeveralEpochs is the tag of a create that has made its record in more than one.
+// SeveralEpochs is a tag that matches any.
 const SeveralEpochs = 1<<20 + 1
 
-// MadeIn returns the tag of the epoch in which a create was applied, unless it then merged with another. Otherwise it is 0.
+// TagSpan is above every tag. Two are held as the later, plus this times the earlier.
+const TagSpan = 1 << 21
+
+// MadeIn returns the tags of the epochs in which a create was applied without merging with another, or 0. It is
+// [SeveralEpochs] if there have been more than two.
 func (m Meant) MadeIn() uint64 { return m.Parent(meantMade).Identity }
 
 // WithMadeIn says that, given the epoch.
@@ -145,6 +150,14 @@ func (m Meant) WithReadIn(epoch uint64) Meant {
 		return m
 	}
 	return m.with(meantEpoch, Named{Identity: epochTag(epoch)})
+}
+
+// Began returns the last restore point of the history in which a create was made, or 0 if it had none.
+func (m Meant) Began() uint64 { return m.Parent(meantBegan).Identity }
+
+// WithBegan says that.
+func (m Meant) WithBegan(position uint64) Meant {
+	return m.WithParent(meantBegan, Named{Identity: position})
 }
 
 // WithRemade gives a create its record's [Record.Remade], if the list has room.
@@ -204,9 +217,18 @@ func (r *Record) IsCrowded() bool { return r != nil && len(r.Aliases) == MaxAlia
 
 // MayBeRemade reports whether an op from before a restore may be for r, as a record made in place of the one that it names.
 func (r *Record) MayBeRemade(m Meant) bool {
+	if r == nil || r.Remade == 0 || r.Remade == Successor || r.Arrived != 0 || m.MovedIn() {
+		return false
+	}
 	before, _ := m.Before()
-	return r != nil && r.Remade != 0 && r.Remade <= before && r.Arrived == 0 && !m.MovedIn()
+	return r.Remade%seqSpan <= before || AreOtherEpochs(r.Remade/seqSpan, m.ReadIn())
 }
+
+// AreOtherEpochs reports whether two tags are known and differ. The positions of two such histories say nothing about each other.
+func AreOtherEpochs(a, b uint64) bool { return a != 0 && b != 0 && a != b }
+
+// RemadeAfter returns the [Record.Remade] of a record whose creator had read so far in an epoch, whose tag may be 0.
+func RemadeAfter(epoch, position uint64) uint64 { return epoch*seqSpan + min(position, seqSpan-2) + 1 }
 
 // Successor is the [Record.Remade] of a record whose id another has had in its space. Nobody has read so far.
 const Successor = 1 << 50

@@ -127,7 +127,7 @@ type Record struct {
 	Origin uint64
 	// Aliases are the identities of the later creates that it has taken in. They are never changed in place.
 	Aliases []uint64
-	// Remade is set if it takes the edits to a record with its id that a restore has lost. Their authors must have read so far.
+	// Remade is set if it takes the edits to a record with its id that a restore has lost. See [RemadeAfter] and [Successor].
 	Remade  uint64
 	Deleted bool
 	// Deletion is the stamp of the delete, for as long as the record is deleted.

@@ -181,18 +181,28 @@ type instant struct{ epoch, position uint64 }
 
 // isBy reports whether m is known to be no later than another instant.
 func (m instant) isBy(other instant) bool {
-	return m.epoch != 0 && m.epoch == other.epoch && m.position != 0 && m.position <= other.position
+	return m.epoch != 0 && m.epoch%lens.TagSpan == other.epoch && m.position != 0 && m.position <= other.position
 }
 
-// mayBeIn reports whether m is known, and may be in an epoch.
+// mayBeIn reports whether m is known, and may be in an epoch. Either may have two tags: see [lens.Meant.MadeIn].
 func (m instant) mayBeIn(epoch uint64) bool {
-	return m.epoch != 0 && epoch != 0 && (m.epoch == epoch || max(m.epoch, epoch) == lens.SeveralEpochs)
+	for a := m.epoch; a != 0; a /= lens.TagSpan {
+		for b := epoch; b != 0; b /= lens.TagSpan {
+			if a, b := a%lens.TagSpan, b%lens.TagSpan; a == b || a == lens.SeveralEpochs || b == lens.SeveralEpochs {
+				return true
+			}
+		}
+	}
+	return false
 }
 
-// madeBy returns when a create had made its record. A successor counts as made in every epoch, so it stands in for no lost record.
+// asSuccessor says that a record counts as made in every epoch, so that it stands in for no lost one.
+var asSuccessor = instant{lens.SeveralEpochs, lens.Successor}
+
+// madeBy returns when a create had made its record.
 func madeBy(m lens.Meant) instant {
 	if m.IsSuccessor() {
-		return instant{lens.SeveralEpochs, lens.Successor}
+		return asSuccessor
 	}
 	return instant{m.MadeIn(), m.MadeAt()}
 }
@@ -204,6 +214,7 @@ type naming struct {
 	creates       bool
 	made          instant // see [madeBy]
 	readIn        uint64  // see [lens.Meant.ReadIn]
+	began         uint64  // see [lens.Meant.Began]
 	lost          uint64  // the identity that the edit names, if that of a remade record has taken its place
 	restored      bool    // the edit is from before a restore,
 	before        uint64  // and its author had read so far
@@ -227,7 +238,7 @@ func (l *links) namings(edit *wire.Edit) (all map[wire.Key]naming) {
 		before, restored := op.Meant.Before()
 		add := func(record wire.Key, named lens.Named, creates bool) {
 			if _, found := all[record]; !found {
-				all[record] = naming{named, op.Meant.MovedIn(), creates, madeBy(op.Meant), op.Meant.ReadIn(), 0, restored, before, hasLostCursor, shared}
+				all[record] = naming{named, op.Meant.MovedIn(), creates, madeBy(op.Meant), op.Meant.ReadIn(), op.Meant.Began(), 0, restored, before, hasLostCursor, shared}
 			}
 		}
 		add(recordOf(op), op.Meant.Record(), op.Kind == lens.Create)
@@ -288,18 +299,22 @@ func (d *decision) namingsOf(edit *wire.Edit) map[wire.Key]naming {
 // sent again. It would have merged with hers, so the edits that name her record are for his. That is not so if he had seen
 // her record leave. He had then read further than anybody who edited it here. Nor is it so if his create had made a record of its
 // own in the history that she read, since that must have left before hers came.
+//
+// How far he had read says nothing if they read two histories, each of which went on from one of the space's backups. Then it is
+// for his create to say that he saw a record leave.
 
 // A remade is a record that has taken in a create from before a restore.
 type remade struct {
 	identity uint64 // of that create, or 0 if the id had come or gone by then
 	before   uint64 // how far its author had read; the least, if there have been several
+	readIn   uint64 // and in which epoch, if the edits from any other are for the record; or [lens.SeveralEpochs]
 	came     uint64
 	made     instant // when one of those creates had made a record before
 	unseen   instant // if one of them has made this record, when its author saw none with the id
 }
 
 func (m *remade) append(b []byte) []byte {
-	for _, n := range []uint64{m.identity, m.before, m.came, m.made.epoch, m.made.position, m.unseen.epoch, m.unseen.position} {
+	for _, n := range []uint64{m.identity, m.before, m.readIn, m.came, m.made.epoch, m.made.position, m.unseen.epoch, m.unseen.position} {
 		b = wire.AppendUint(b, n)
 	}
 	return b
@@ -321,12 +336,16 @@ func (n naming) unseen() instant {
 }
 
 func (m *remade) read(r *wire.Reader) {
-	*m = remade{r.Uint(), r.Uint(), r.Uint(), instant{r.Uint(), r.Uint()}, instant{r.Uint(), r.Uint()}}
+	*m = remade{r.Uint(), r.Uint(), r.Uint(), r.Uint(), instant{r.Uint(), r.Uint()}, instant{r.Uint(), r.Uint()}}
 }
 
 func (s *state) remadeOf(record wire.Key) (m remade) {
 	s.err = cmp.Or(s.err, s.machine.recall(s.movesKey(movesRemade).record(record), m.read))
 	return m
+}
+
+func (s *state) setRemade(record wire.Key, m remade) {
+	s.machine.remember(s.movesKey(movesRemade).record(record), m.append(nil))
 }
 
 // noteRemade comes before the space takes in the ops of an applied edit at a position.
@@ -352,10 +371,21 @@ func (d *decision) noteRemade(ops []lens.Op, position uint64) {
 		if len(s.tenuresOf(record)) == 0 && (now.identity == 0 || t.before < now.before) {
 			now.identity, now.before = t.Identity, t.before
 		}
+		if s.knowsStartOf(t.naming) && came > s.restores.before(forEver, s.head) {
+			if now.readIn = cmp.Or(now.readIn, t.readIn); now.readIn != t.readIn {
+				now.readIn = lens.SeveralEpochs
+			}
+		}
 		if now.made = cmp.Or(now.made, t.made); now != was && now != (remade{came: came}) {
-			s.machine.remember(s.movesKey(movesRemade).record(record), now.append(nil))
+			s.setRemade(record, now)
 		}
 	}
+}
+
+// knowsStartOf reports whether a create is from a known epoch, which went on from a backup that the space has in its own history.
+// Otherwise a record that another history had too may have left before the create was made. So it may if the create's own had moved in.
+func (s *state) knowsStartOf(n naming) bool {
+	return n.readIn != 0 && n.readIn < lens.SeveralEpochs && !n.movedIn && s.restores.before(n.began+1, s.head) == n.began
 }
 
 // remadeAs returns the identity of the record that has been made in place of one which a restore has lost, or 0.
@@ -366,8 +396,9 @@ func (s *state) remadeAs(record wire.Key, n naming) uint64 {
 	m := s.remadeOf(record)
 	hadLeft := m.made.mayBeIn(cmp.Or(n.readIn, lens.SeveralEpochs))
 	// A create from the editor's own history was sent after that had been lost, however many restores there have been since.
-	isSince := m.came > s.restores.before(n.before, s.head) || n.readIn != 0 && n.readIn == m.unseen.epoch
-	mayBe := n.Identity != 0 && !hadLeft && isSince && m.before < n.before
+	// In a history that has had a remade record, any later one with its id is a successor.
+	isSince := m.came > s.restores.before(n.before, s.head) || m.readIn != 0 || n.readIn != 0 && n.readIn == m.unseen.epoch
+	mayBe := n.Identity != 0 && !hadLeft && isSince && (m.before < n.before || lens.AreOtherEpochs(m.readIn, n.readIn))
 	if n.hasLostCursor { // it is good up to some position only if no id had changed hands since
 		mayBe = n.shared != 0 && m.came > n.shared && m.before <= n.before
 	}

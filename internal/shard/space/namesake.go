@@ -311,6 +311,8 @@ func (d *decision) noteNamesakes(ops []lens.Op, position uint64) {
 		}
 		if len(all) > 0 {
 			s.noteReuse(position)
+		} else if s.mayReuseRemade() && s.remadeOf(record).came != 0 {
+			s.setRemade(record, remade{came: position, made: asSuccessor})
 		}
 		if d.isLate() { // it has come from another space, as a record that arrives does
 			s.forgetNamesake(record)

@@ -1,10 +1,11 @@
 // A new op names the records that it is for, as the view shows them: see lens/meant.ts.
 
 import { CREATE, isNewcomer, meant, naming, newIdentity, readBefore } from "../lens/index.js";
-import { asSuccessor, text, withMovedIn } from "../lens/index.js";
+import { asSuccessor, text, withBegan, withMovedIn } from "../lens/index.js";
 import type { Named, Op } from "../lens/index.js";
 import { randomNumber } from "../random.js";
 import { isTombstone } from "../store/erase.js";
+import { RESTORED } from "../store/layout.js";
 import { hasSeenLeave } from "../store/vacated.js";
 import { identityOf, storedHead } from "../sync/arrivals.js";
 import { isLogged } from "../view/space-view.js";
@@ -43,6 +44,8 @@ export function withMeant({ view, layer }: Shown, ops: readonly Op[]): Op[] {
     op = naming(op, named(op.table, op.id, op.kind === CREATE));
     const isFirst = op.kind === CREATE && meant(op)[1] && !view.record(op.table, op.id).born;
     if (isFirst && !layer.gone && hasSeenLeave(view.rows, view.name, op)) op = asSuccessor(op);
+    const began = view.rows.get(RESTORED, view.name)?.points.at(-1);
+    if (op.kind === CREATE && began) op = withBegan(op, began);
     for (const { slot, to } of shapeOf(op.table)?.ties ?? [])
       op = naming(op, named(to.slot, text({ cells: op.sets }, slot)), slot);
     return movedIn ? withMovedIn(op) : op;

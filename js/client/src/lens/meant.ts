@@ -6,7 +6,7 @@ import { SEQ_SPAN } from "./conflict.js";
 import { CREATE, type Op, type Origin, type StoredRecord } from "./record.js";
 
 /** The keys of an op's `meant`, besides the slots that hold its parents' ids. */
-const [RECORD, BEFORE, MOVED_IN, MADE_IN, READ_IN, MADE_AT] = [0, 1, 3, 4, 6, 7];
+const [RECORD, BEFORE, MOVED_IN, MADE_IN, READ_IN, MADE_AT, BEGAN] = [0, 1, 3, 4, 6, 7, 8];
 /** The least that a record's body can hold. */
 const LEAST_IDENTITY = 3;
 const MAX_ALIASES = 32;
@@ -32,8 +32,10 @@ export const naming = (op: Op, named: Named | undefined, key = RECORD): Op =>
 /** If an op is from before a restore, returns how far its author had read then, or 0. */
 export const readBefore = (op: Op) => find(op, BEFORE)?.[1];
 
-/** The tag of a create that has made its record in more than one epoch. */
+/** A tag that matches any. */
 const SEVERAL_EPOCHS = 2 ** 20 + 1;
+/** Two tags are held as the later, plus this times the earlier. */
+const TAG_SPAN = 2 ** 21;
 
 /** A short tag that tells the histories of a cluster apart. */
 const epochTag = (epoch: number): Named => [1 + (epoch % 2 ** 20), false];
@@ -47,11 +49,15 @@ export const withBefore = (op: Op, position: number, epoch?: number) =>
 /** Has an op say that a record which it names had come from another space, or had taken the id of another. */
 export const withMovedIn = (op: Op) => naming(op, [0, false], MOVED_IN);
 
-/** Has a create say in which epoch it was applied without merging with another, and by which position. */
+/** Has a create say at which restore point its author's history had begun. */
+export const withBegan = (op: Op, position: number) => naming(op, [position, false], BEGAN);
+
+/** Has a create say in which epochs it was applied without merging with another, and by which position. */
 export function withMadeIn(op: Op, epoch: number, position: number): Op {
-  const tag: Named = find(op, MADE_IN) ? [SEVERAL_EPOCHS, false] : epochTag(epoch);
+  const [[earlier], [later]] = [meant(op, MADE_IN), epochTag(epoch)];
+  const tags = earlier < SEVERAL_EPOCHS ? earlier * TAG_SPAN + later : SEVERAL_EPOCHS;
   op = { ...op, meant: op.meant?.filter(([key]) => key !== MADE_IN && key !== MADE_AT) };
-  return naming(naming(op, tag, MADE_IN), [position, false], MADE_AT);
+  return naming(naming(op, [tags, false], MADE_IN), [position, false], MADE_AT);
 }
 
 /** Returns an op that names no record which only a pending create had made, unless it is that create. */
@@ -80,8 +86,13 @@ export function forAnotherCluster(op: Op): Op {
 const REMADE = 5;
 
 /** Reports whether an op from before a restore may be for a record that has been made in place of the one which it names. */
-export const mayBeRemade = ({ remade, arrived }: StoredRecord, op: Op) =>
-  remade! <= readBefore(op)! && !arrived && !find(op, MOVED_IN);
+export function mayBeRemade(record: StoredRecord, op: Op): boolean {
+  const [remade, [readIn]] = [record.remade!, meant(op, READ_IN)];
+  // The positions of two histories say nothing about each other.
+  const isOtherEpoch = remade > SEQ_SPAN && readIn > 0 && readIn !== Math.floor(remade / SEQ_SPAN);
+  const isInTime = remade % SEQ_SPAN <= readBefore(op)! || isOtherEpoch;
+  return isInTime && !isNewcomer(record) && !find(op, MOVED_IN);
+}
 
 /** The `remade` of a record whose id another has had in its space. Nobody has read so far. */
 export const SUCCESSOR = 2 ** 50;
