@@ -182,7 +182,7 @@ func (e *Edit) isFor(op *lens.Op, o *overlay) bool {
 	case named.Identity == 0 || record.Status() == lens.Missing:
 		return true
 	}
-	return record.TakesCreate(op.Meant) && !s.isBack(record, op.Meant)
+	return record.TakesCreate(op.Meant) && (!s.isBack(record, op.Meant) || s.isOfLaterHistory(record, op.Meant))
 }
 
 // noteUnmade tells the later edits which name the creates of a rejected one that those have had no effect. Only the verdict says
@@ -238,4 +238,9 @@ func (s *Space) isMeant(record *lens.Record, named lens.Named, m lens.Meant) boo
 func (s *Space) isBack(record *lens.Record, m lens.Meant) bool {
 	before, _ := m.Before()
 	return slices.ContainsFunc(s.restored, func(point uint64) bool { return record.Born/lens.MaxOps <= point && point < before })
+}
+
+// isOfLaterHistory reports whether a record came in a history that began after the one in which a create was made.
+func (s *Space) isOfLaterHistory(record *lens.Record, m lens.Meant) bool {
+	return slices.ContainsFunc(s.restored, func(point uint64) bool { return m.Began() < point && point < record.Born/lens.MaxOps })
 }

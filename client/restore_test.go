@@ -512,6 +512,27 @@ func TestACreateSaysThatItsAuthorSawARecordWithItsIDLeave(t *testing.T) {
 	}
 }
 
+func TestACreateSaysAtWhichRestorePointItsHistoryHadBegun(t *testing.T) {
+	s := newScene(t, 1, jobsAndPhotos)
+	s.restored = []uint64{2, 5}
+	if got := must.Get(s.Create("jobs", "j", nil)).ops[0].Meant.Began(); got != 5 {
+		t.Errorf("it says %d", got)
+	}
+}
+
+// The space has been restored at the positions 2 and 8.
+func TestACreateFromBeforeTwoRestoresShowsOnARecordThatCameBetweenThem(t *testing.T) {
+	for born, want := range map[uint64]any{2: nil, 3: "Valve"} {
+		s := newScene(t, 1, jobsAndPhotos)
+		s.replica.Cursor = 20
+		must.Get(s.Create("jobs", "j", map[string]any{"name": "Valve"}))
+		s.hearOfRestore()
+		if s.downloadJob(&lens.Record{Born: born * lens.MaxOps, Origin: 78}); s.read("name") != want {
+			t.Errorf("a job that came at position %d has the name %v", born, s.read("name"))
+		}
+	}
+}
+
 func TestACreateSaysThatADownloadHasTakenARecordWithItsIDAway(t *testing.T) {
 	for _, isRestored := range []bool{false, true} {
 		s := newScene(t, 1, jobsAndPhotos)

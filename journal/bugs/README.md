@@ -588,6 +588,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [To reorder a list next to an erased item rejected the whole edit](placing-an-erased-item-rejects-the-edit.md)
 - [A late edit to one of two namesakes panicked if the items were plain values](plain-namesakes-panic.md)
 - [After a restore, positions cannot tell which record an edit is for](positions-cannot-tell-namesakes-apart.md)
+- [After two restores, an edit to a lost record is rejected for ever, although a colleague has made that record again](positions-of-two-histories-are-compared.md)
 - [The readers of an old space see the new one's values, if the writer may read both](readers-see-a-fetched-array.md)
 - [A rebuilt SQLite file lacked edits that the app still had](rebuilt-file-lacks-edits-in-memory.md)
 - [`reconnect()` did nothing in a tab that did not hold the connection](reconnect-in-second-tab.md)
@@ -729,6 +730,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A conflict in a large text had neither side's text](text-clash-omits-values.md)
 - [An item that three people move can end in two records](third-move-doubles-item.md)
 - [After three racing writes to an item, the first writer is shown the second's value as her own](third-writer-misquotes-the-first.md)
+- [An item is doubled if a third restore loses its addition and the change that once came before it](third-restore-doubles-an-item.md)
 - [The audit's probe of tickets could wait for ever](ticket-probe-misses-a-refusal.md)
 - [A pending child shows without its parent, if that has moved away and been erased](tombstone-is-taken-for-a-namesake.md)
 - [After many writes by an old app, a new item took a removed one's hidden field](tracked-cells-limit.md)

@@ -503,10 +503,8 @@ func (s *sender) mark(last *wire.Snapshot) {
 		s.reader.fail(decode(string(stored), f.read))
 		last.Forgotten = wire.Forgotten{Through: f.through, Made: f.made}
 	}
-	if s.cursor == 0 {
-		all := s.readRestores(s.reader)
-		if last.Restored = all.points; all.atHead {
-			last.Restored = append(last.Restored, s.head)
-		}
+	all := s.readRestores(s.reader)
+	if last.Restored = all.points; all.atHead {
+		last.Restored = append(last.Restored, s.head)
 	}
 }

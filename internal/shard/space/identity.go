@@ -421,6 +421,16 @@ func (s *state) placeOf(n naming) uint64 {
 	return 0
 }
 
+// mayHaveRead returns the last restore point that the author of a create may have read past. If its history began at one point, what
+// came after the next is of a later history. A successor goes by its position alone, since an older app does not say where that began.
+func (s *state) mayHaveRead(n naming) uint64 {
+	point := s.restores.before(n.before, s.head)
+	if n.made == asSuccessor {
+		return point
+	}
+	return min(point, s.restores.after(n.began))
+}
+
 // mayHaveRaced reports whether the last restore has lost nothing that the author of a create had read, so that the create is for
 // whichever record has come since. It is not if that record was there at an earlier restore, which the author may have missed too.
 func (s *state) mayHaveRaced(h history, n naming) bool {
@@ -514,7 +524,7 @@ func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, taken []wi
 				return lens.RecordMissing, fmt.Sprintf(lostCursorReason, record.ID), nil, NotRefused
 			}
 		case t.creates:
-			if s.isErased(record) || isHere && d.hadCome(record, here, s.restores.before(t.before, s.head)) {
+			if s.isErased(record) || isHere && d.hadCome(record, here, s.mayHaveRead(t.naming)) {
 				return lens.IDTaken, fmt.Sprintf("a restore has given the id %.60q back to an earlier record", record.ID), nil, NotRefused
 			} else if m := s.remadeOf(record); m.isOtherThan(t.naming) && d.createReaches(record, here, m.came) {
 				return lens.IDTaken, fmt.Sprintf("two records had the id %.60q before a restore, and the other has been made again", record.ID),

@@ -58,11 +58,12 @@ func TestASuccessorWhoseAuthorNeverHadTheFirstRecordStaysApartFromIt(t *testing.
 	}
 }
 
-// The van is offline through two restores. The first has lost what it had read, and the office makes the same job between them.
-func TestACreateMergesWithOneThatWasMadeBetweenTwoRestores(t *testing.T) {
+// One backup is restored twice, and the van reads the first of those histories. The office makes the same job in the second, whose own
+// backup is then restored.
+func TestACreateMergesWithOneFromAnotherHistoryThatBeganAtTheSameBackup(t *testing.T) {
 	y := startYard(t, "other").restored(t)
 	y.gets("", office, crew, y.createAs(crew, 8))
-	if y = y.restored(t); y.send(van, crew, y.naming(pendingAs(7).WithBefore(9), createJob)).Code == lens.IDTaken {
+	if y = y.restored(t); y.send(van, crew, y.naming(pendingAs(7).WithBegan(1).WithBefore(9), createJob)).Code == lens.IDTaken {
 		must.KnownBug(t, "the create is rejected, although its author has never seen that job")
 	}
 }
@@ -81,15 +82,6 @@ func TestARetriedWordKeepsItsPlaceThoughAnotherHasBeenMovedPastIt(t *testing.T) 
 	y := retryFirst(t, false, "the seal", "the very seal", "very seal", "very the seal")
 	if got := y.field(crew, "j", "f"); got != "very the seal" && len(y.conflictsIn(crew)) == 0 {
 		must.KnownBug(t, "the text is %q", got)
-	}
-}
-
-// The office's create is from the first of two lost histories, and had merged with the van's job in the second.
-func TestAnEditReachesARecordThatACreateFromAnEarlierLostHistoryHasRemade(t *testing.T) {
-	y := startYard(t, "other").restored(t)
-	y.gets("", office, crew, y.naming(pendingAs(7).WithReadIn(1).WithBefore(9), createJob))
-	if y.send(van, crew, y.naming(known(8).WithReadIn(2).WithBefore(5), note("j", "Leaks"))).Code == lens.RecordMissing {
-		must.KnownBug(t, "the edit is rejected, since the positions of two histories are compared")
 	}
 }
 

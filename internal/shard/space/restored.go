@@ -45,6 +45,14 @@ func (v *View) FirstRestorePoint() uint64 {
 	return 0
 }
 
+// after returns the first point after a position, or forEver.
+func (all *restores) after(position uint64) uint64 {
+	if i, _ := slices.BinarySearch(all.points, position+1); i < len(all.points) {
+		return all.points[i]
+	}
+	return forEver
+}
+
 // mayBeRestored reports whether the space may have lost a history. One that was not in the backup has no restore point.
 func (s *state) mayBeRestored() bool {
 	return s.machine.imported.backup != "" || s.restores.atHead || len(s.restores.points) > 0

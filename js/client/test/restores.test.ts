@@ -1097,6 +1097,32 @@ test("a repeated addition shows its item while it waits, if a second restore has
   expect(jobs.get("j").tools).toMatchObject([{ name: "saw", state: "new" }]);
 });
 
+test.each(["before", "after"])(
+  "an item is there once if its addition is sent again %s a second restore, and a third loses both",
+  async (when) => {
+    const { db, jobs, op, log, echo, accept, hear, download } = await world(TOOLS);
+    const create = op(CREATE, "jobs/j", { tools: [] });
+    const restore = (epoch: number) => hear(epoch).then(() => download(create));
+    const apply = () => pass().then(echo).then(accept);
+    await log(create);
+    await jobs.update("j", (job) => void job.tools.push({ name: "saw", state: "new" }));
+    await pass();
+    await echo();
+    if (when === "after") await pass(1000);
+    await jobs.update("j", (job) => void (job.tools[0].state = "worn"));
+    await restore(2);
+    await apply();
+    if (when === "before") await db.resend();
+    await restore(3);
+    if (when === "after") await db.setAside[0].resend();
+    await apply();
+    expect(jobs.get("j").tools).toMatchObject([{ name: "saw", state: "new" }]);
+    await restore(4);
+    expect(await db.resend()).toHaveLength(2);
+    expect(jobs.get("j").tools).toMatchObject([{ name: "saw", state: "worn" }]);
+  },
+);
+
 test("a gap from before a restore is not skipped after it", async () => {
   const { jobs, op, log, echo, hear, gap, greet, skips } = await world(inline(PHOTOS));
   await log(op(CREATE, "jobs/j", {}));
@@ -1234,6 +1260,47 @@ test.each([true, false])(
     expect([madeIn, meant(pushed(), 7)[0]]).toEqual(made ? [readIn, 2] : [0, 0]);
   },
 );
+
+test("a create says in which two epochs it had made its record, and then that there were several", async () => {
+  const { db, jobs, op, log, echo, accept, hear, download, pushed } = await world(inline(PHOTOS));
+  const other = op(CREATE, "jobs/other", {});
+  await log(other);
+  await jobs.create({ id: "j" });
+  await pass();
+  for (const [i, tags] of [2, 2 * 2 ** 21 + 3, 2 ** 20 + 1].entries()) {
+    await echo();
+    await accept();
+    await hear(i + 2);
+    await download(other);
+    await db.resend();
+    await pass();
+    expect(meant(pushed(), 4)[0]).toBe(tags);
+  }
+});
+
+test("a create says at which restore point its history had begun", async () => {
+  const { jobs, op, hear, download, downloadAfter, pushed } = await world(inline(PHOTOS));
+  const other = op(CREATE, "jobs/other", {});
+  await hear();
+  await downloadAfter([2, 5], other, 1);
+  await jobs.create({ id: "j" });
+  await hear(3);
+  await download(other);
+  await pass();
+  expect(meant(pushed(), 8)[0]).toBe(5);
+});
+
+test.each([
+  [2, null],
+  [3, "Ana's"],
+])("after two restores, a create meets a job that came at position %d", async (born, name) => {
+  const { jobs, op, log, hear, downloadAfter } = await world(inline(PHOTOS));
+  for (const id of "abcde") await log(op(CREATE, `jobs/${id}`, {}));
+  await jobs.create({ id: "j", name: "Ana's" });
+  await hear();
+  await downloadAfter([2, 4], naming(op(CREATE, "jobs/j", {}), [78, true]), born);
+  expect(jobs.get("j").name).toBe(name);
+});
 
 test("an edit names the pending create from before a restore that it is on top of", async () => {
   const { jobs, op, log, hear, greet, download, pushed, lastPushed } = await world(inline(PHOTOS));
@@ -1509,6 +1576,12 @@ test.each([
   ["the log", 4, ["Ana's", 1]],
   ["a download", 5, [null, 0]],
   ["the log", 0, [null, 0]],
+  // Its creator had read the edit's epoch, whose tag is 2, or another.
+  ["the log", 2 * SEQ_SPAN + 4, ["Ana's", 1]],
+  ["the log", 2 * SEQ_SPAN + 5, [null, 0]],
+  ["the log", 3 * SEQ_SPAN + 5, ["Ana's", 1]],
+  ["a download", (2 ** 20 + 1) * SEQ_SPAN + 5, ["Ana's", 1]],
+  ["a download", SUCCESSOR, [null, 0]],
 ])(
   "%s brings a job that takes the edits to a lost one from position %d",
   async (how, from, expected) => {

@@ -113,13 +113,13 @@ function leavingOut(ops: readonly Op[], added: Addition, now: Fields): Op[] {
   });
 }
 
-/** Returns an edit as it was before any items were left out of it. */
+/** Returns an edit as it was before any items were left out of it. An empty list still says that some had been. */
 function withAllItems<T extends Pick<WrittenEdit, "ops">>(edit: T): T {
-  const restore = ({ leftOut, ...set }: SlotValue) => {
-    if (!leftOut || !set.base) return set;
+  const restore = (set: SlotValue) => {
+    if (!set.leftOut || !set.base) return set;
     const base = baseOf(set);
-    for (const [index] of leftOut) base.splice(Math.min(index, base.length - 1), 1);
-    return { ...set, base: makeDiff(base, set.value) };
+    for (const [index] of set.leftOut) base.splice(Math.min(index, base.length - 1), 1);
+    return { ...set, base: makeDiff(base, set.value), leftOut: [] };
   };
   return { ...edit, ops: edit.ops.map((op) => ({ ...op, sets: op.sets.map(restore) })) };
 }
@@ -139,7 +139,7 @@ export function presumed(reader: Translator, op: Op, cells: Cells): Op {
 /** Returns the ops of an edit that cannot wait to hear what a change has met. They add every item, which is a conflict if one was left out. */
 export function opsUnheard(edit: WrittenEdit): Op[] {
   return withAllItems(edit).ops.map((op, i) =>
-    edit.ops[i].sets.reduce((to, set) => (set.leftOut ? disputing(to, set.slot) : to), op),
+    edit.ops[i].sets.reduce((to, set) => (set.leftOut?.[0] ? disputing(to, set.slot) : to), op),
   );
 }
 
@@ -157,9 +157,11 @@ export function lessBrought(
   // Records from before a restore have the item, and say nothing of the server's.
   const isFormer = !!rows.get(FORMER, name);
   let [{ ops }, waits] = [edit, false];
-  // A change can be among those only if it had come first before, when an item was left out for it.
+  // A change can be among those only if it was made later, or if an item has been left out for it before.
   const cameLater = again.ops.some(({ sets }) => sets.some(({ leftOut }) => leftOut));
-  const earlier = cameLater ? ahead.flatMap((each) => (each.space === name ? each.ops : [])) : [];
+  const earlier = ahead.flatMap(({ space, time, ops }) =>
+    space === name && (cameLater || time > edit.time) ? ops : [],
+  );
   view.refresh();
   for (const added of additionsOf(lenses, edit)) {
     const { op, findIn, isChangedBy } = added;

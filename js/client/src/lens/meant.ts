@@ -49,7 +49,10 @@ export const withBefore = (op: Op, position: number, epoch?: number) =>
 /** Has an op say that a record which it names had come from another space, or had taken the id of another. */
 export const withMovedIn = (op: Op) => naming(op, [0, false], MOVED_IN);
 
-/** Has a create say at which restore point its author's history had begun. */
+/** Returns the last restore point of the history in which a create was made, or 0 if it had none. */
+export const began = (op: Op) => meant(op, BEGAN)[0];
+
+/** Has a create say that. */
 export const withBegan = (op: Op, position: number) => naming(op, [position, false], BEGAN);
 
 /** Has a create say in which epochs it was applied without merging with another, and by which position. */

@@ -15,6 +15,7 @@ import { MAX_ANCESTORS } from "../lens/family.js";
 import { atCursor, CREATE, MAX_OPS, meant, NOBODY, PURGE, readBefore } from "../lens/index.js";
 import { SEQ_SPAN, text, UPDATE, visible, writersOf } from "../lens/index.js";
 import {
+  began,
   isCrowded,
   isNewcomer,
   mayBeRemade,
@@ -755,7 +756,10 @@ export class SpaceView implements Source {
   /** Reports whether a restore has brought back a record that the author of an op had seen leave. */
   private isBack({ born }: StoredRecord, op: Op): boolean {
     const { points = [] } = this.rows.get(RESTORED, this.name) ?? {};
-    return points.some((point) => born < (point + 1) * MAX_OPS && point < readBefore(op)!);
+    const had = (point: number) => born < (point + 1) * MAX_OPS;
+    // What came after the next restore point is of a later history than a create's author had read.
+    const isLater = op.kind === CREATE && points.some((point) => began(op) < point && !had(point));
+    return !isLater && points.some((point) => had(point) && point < readBefore(op)!);
   }
 
   /** Is for a record that is not on show, and reports whether a pending edit creates it all the same. */
