@@ -311,13 +311,14 @@ type remade struct {
 	came     uint64
 	made     instant // when one of those creates had made a record before
 	unseen   instant // if one of them has made this record, when its author saw none with the id
+	wasNew   bool    // it had come since the last restore when it took in one of them
 }
 
 func (m *remade) append(b []byte) []byte {
 	for _, n := range []uint64{m.identity, m.before, m.readIn, m.came, m.made.epoch, m.made.position, m.unseen.epoch, m.unseen.position} {
 		b = wire.AppendUint(b, n)
 	}
-	return b
+	return wire.AppendBool(b, m.wasNew)
 }
 
 // isOtherThan reports whether a create is of another record. It is if both had made one, or if the author of one had seen the other's leave.
@@ -336,7 +337,7 @@ func (n naming) unseen() instant {
 }
 
 func (m *remade) read(r *wire.Reader) {
-	*m = remade{r.Uint(), r.Uint(), r.Uint(), r.Uint(), instant{r.Uint(), r.Uint()}, instant{r.Uint(), r.Uint()}}
+	*m = remade{r.Uint(), r.Uint(), r.Uint(), r.Uint(), instant{r.Uint(), r.Uint()}, instant{r.Uint(), r.Uint()}, r.Bool()}
 }
 
 func (s *state) remadeOf(record wire.Key) (m remade) {
@@ -371,7 +372,8 @@ func (d *decision) noteRemade(ops []lens.Op, position uint64) {
 		if len(s.tenuresOf(record)) == 0 && (now.identity == 0 || t.before < now.before) {
 			now.identity, now.before = t.Identity, t.before
 		}
-		if s.knowsStartOf(t.naming) && came > s.restores.before(forEver, s.head) {
+		now.wasNew = now.wasNew || now.identity != 0 && came > s.restores.before(forEver, s.head)
+		if now.wasNew && s.knowsStartOf(t.naming) {
 			if now.readIn = cmp.Or(now.readIn, t.readIn); now.readIn != t.readIn {
 				now.readIn = lens.SeveralEpochs
 			}
@@ -395,9 +397,8 @@ func (s *state) remadeAs(record wire.Key, n naming) uint64 {
 	}
 	m := s.remadeOf(record)
 	hadLeft := m.made.mayBeIn(cmp.Or(n.readIn, lens.SeveralEpochs))
-	// A create from the editor's own history was sent after that had been lost, however many restores there have been since.
-	// In a history that has had a remade record, any later one with its id is a successor.
-	isSince := m.came > s.restores.before(n.before, s.head) || m.readIn != 0 || n.readIn != 0 && n.readIn == m.unseen.epoch
+	// Later restores do not matter: in a history that has had the remade record, any later one with its id is a successor.
+	isSince := m.wasNew || m.came > s.restores.before(n.before, s.head)
 	mayBe := n.Identity != 0 && !hadLeft && isSince && (m.before < n.before || lens.AreOtherEpochs(m.readIn, n.readIn))
 	if n.hasLostCursor { // it is good up to some position only if no id had changed hands since
 		mayBe = n.shared != 0 && m.came > n.shared && m.before <= n.before

@@ -106,6 +106,16 @@ func TestAnEditReachesARecordThatACreateFromAnotherLostHistoryHasRemade(t *testi
 	}
 }
 
+func TestASecondRestoreDoesNotChangeWhichEditsARemadeRecordTakes(t *testing.T) {
+	for _, create := range []lens.Meant{pendingAs(7), pendingAs(7).WithReadIn(1).WithBegan(7), known(7).WithReadIn(2)} {
+		y := startYard(t, "other").restored(t)
+		y.gets("", office, crew, y.naming(create.WithBefore(8), createJob))
+		if !y.restored(t).takes(t, known(8).WithReadIn(2).WithBefore(9)) {
+			t.Errorf("the edit is rejected after the create %v", slices.Collect(lens.Follows(create).All))
+		}
+	}
+}
+
 // The van is offline through two restores, and the office makes the same job between them. Or the van has read on after the first.
 func TestACreateMergesWithOneThatWasMadeBetweenTwoRestores(t *testing.T) {
 	for meant, want := range map[lens.Meant]lens.Code{
