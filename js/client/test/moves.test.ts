@@ -692,6 +692,7 @@ async function wornSaw(changedIn: string, followed = [NORTH, SOUTH]) {
   await office.synced();
   return {
     ana,
+    office,
     releaseChange,
     move,
     /** Retries the addition. Returns the tools, and whether the retry has been a conflict. */
@@ -735,6 +736,29 @@ test.each(["before", "after"])(
     expect((await retry()).isTold).toBe(true);
   },
 );
+
+test("a retry adds its item although a change has brought one along on a namesake in another space", async () => {
+  const { ana, office, releaseChange, retry } = await wornSaw(NORTH);
+  const addSaw = (job: any) => void job.tools.push({ name: "saw", state: "new" });
+  const { jobs } = office.space(SOUTH);
+  await releaseChange();
+  for (const id of ["x", "y"]) await jobs.create({ id, tools: [] });
+  for (const db of [office, ana]) await db.synced();
+  await ana.rejected[0].dismiss();
+  ana.disconnect();
+  await ana.transact(SOUTH, ({ jobs }) => {
+    jobs.update("x", addSaw);
+    jobs.update("y", { mark: 1 });
+  });
+  await jobs.update("x", addSaw);
+  await jobs.delete("y");
+  await office.synced();
+  ana.connect();
+  await ana.synced();
+  await jobs.restore("y");
+  await office.synced();
+  expect((await retry()).states).toEqual(["new", "new"]);
+});
 
 test("such a retry is a conflict if the change is still pending in the other space", async () => {
   const { releaseChange, retry } = await wornSaw(SOUTH);

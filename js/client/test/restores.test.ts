@@ -1333,6 +1333,17 @@ test.each(["Ana's", "the other"])(
   },
 );
 
+// This is a known issue. The server merges the two, unless the colleague's create was from before the restore too.
+test.fails("it shows on such a job if a colleague has made that since the restore", async () => {
+  const { jobs, op, log, depart, hear, downloadAfter } = await world(inline(PHOTOS));
+  const [first, second] = [77, 78].map((n) => naming(op(CREATE, "jobs/j", {}), [n, true]));
+  await log(first).then(() => depart(first));
+  await jobs.create({ id: "j", name: "Valve" });
+  await hear();
+  await downloadAfter([2], asSuccessor(second), 3);
+  expect(jobs.get("j").name).toBe("Valve");
+});
+
 test("a change on top of a create from before a restore stays off another job when the log refuses that create", async () => {
   const { jobs, op, log, hear, downloadAfter, refuse } = await world(inline(PHOTOS));
   await log(op(CREATE, "jobs/a", {}));

@@ -19,8 +19,10 @@ import type { Lenses } from "../store/lenses.js";
 import { mentioning } from "../store/mentions.js";
 import { undecided } from "../store/queue.js";
 import type { Readable, Transaction } from "../store/rows.js";
+import { hadNamesake } from "../store/vacated.js";
 import { isRecord } from "../sync/arrivals.js";
 import type { SpaceView } from "../view/space-view.js";
+import { decodeHead } from "../wire/bodies.js";
 
 const idOf = (item: Value) => (item as { id?: Value } | null)?.id;
 const itemsIn = (array: Value) => (Array.isArray(array) ? (array as Fields[]) : []);
@@ -172,7 +174,7 @@ export function lessBrought(
     const isPending =
       !!change ||
       layers.some(([{ ops }, at]) => at.some((i) => ops[i].sets.some((set) => isChangedBy(set))));
-    const isProved = hasMetNone(rows, name, added);
+    const isProved = hasMetNone(tx, name, added);
     waits ||= isPending || (isProved && isFormer);
     const stored = lenses.decode(rows.copy(name).table(op.table).get(op.id));
     const willHave = isPending && (added.isNamed || isFormer || !findIn(stored.cells));
@@ -274,12 +276,12 @@ export const mayProve = (rows: Pick<Readable, "all">, { table, id, won }: Stored
   ].some(([, edit]) => edit.ops.some((op) => op.table === table && op.id === id));
 
 /** Reports whether the device has changed an item that the record did not have. The conflict of such a change says what it met. */
-function hasMetNone(rows: Readable, name: string, added: Addition): boolean {
+function hasMetNone(rows: Transaction, name: string, added: Addition): boolean {
   const { op, isChangedBy } = added;
   return [...rows.all(CONFLICTS)].some(([key, row]) => {
     const { space, table, id, kind, lost, won, before } = row;
-    if (space !== name && rows.get(FORMER, space)) return false; // a restore may have lost the change
     if (row.undone || table !== op.table || id !== op.id) return false;
+    if (space !== name && mayBeOfAnother(rows, space, op)) return false;
     if (won.author !== device(rows).author || !isChangedBy(won)) return false;
     if (kind !== CHAINED)
       return before?.length
@@ -288,4 +290,13 @@ function hasMetNone(rows: Readable, name: string, added: Addition): boolean {
     const chain = new Chain();
     return sequenceTo(rows, key).every((each) => chain.read(each)) && isChangedBy(won, chain.cells);
   });
+}
+
+/** Reports whether a conflict in another space may be of a namesake of an op's record, or of a change that a restore has lost. */
+function mayBeOfAnother(tx: Transaction, space: string, op: Op): boolean {
+  const [[origin], there] = [meant(op), decodeHead(tx.records.peek(space, op))];
+  if (tx.get(FORMER, space)) return true;
+  if (!origin) return false;
+  if (there.born && !isRecord(space, there, origin)) return true;
+  return hadNamesake(tx, space, op, { ...there, born: 1, origin });
 }
