@@ -1011,10 +1011,14 @@ so the replay took it for an applied one. It now goes by the log of the record's
 
 The code has two more, which the table rightly lacks. A held edit is kept as `too_large` if its device has since changed [too much of the record](../docs/rules.md#when-a-rule-cannot-judge), but its verdict stays `rule_undecided`. And a forwarded edit is rejected
 if its moves have made it grow past 3 MiB, which was not tried.
+
 ## The tests of a split edit and of half an edit
 
 `lab/bugs/restore-splits-a-late-edit.test.js` was an expected failure whose bug no longer showed. It was removed, and [the fix](bugs/restore-splits-a-late-edit.md) has a randomised test in its place.
 "a new photo stays on an old copy of its job, when both have come home and left again" now also changes the job in that edit, and asks for both. It still fails with its fix undone.
+
+A second reader agrees with both. The removed story could never fail a run, and passes when it is put back. The new test fails in 11 of its 60 tours with the fix undone, and asks for the same verdict and for one entry in the log.
+It has no real device, so only the run of restores now sends such an edit from the SDK. The photo's test keeps every earlier assertion; that change was read, and its fix was not undone again.
 
 ## A correction may be logged with the base of a rejected write
 

@@ -543,6 +543,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A merge of notes dropped a newly written "not", and nobody was told](moved-word-drops-not.md)
 - [A moved record is shown without its device's pending change, if another has taken its id](namesake-hides-a-pending-edit.md)
 - [An item that had a namesake could lose its id to another space](namesake-item-hides-a-taken-id.md)
+- [A retry leaves out its item, because of a conflict on another record with the same id](namesakes-conflict-drops-an-addition.md)
 - [In a map or a nested array, a new item took a removed one's hidden field](nested-item-field-strays.md)
 - [An old app gets round a rule on a list by way of an inner list](nested-orphan-gets-round-rule.md)
 - [An item that an old app had added changed its id at its next edit](new-item-changes-its-id.md)
@@ -729,8 +730,8 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [After one person took back a tag, another could remove a colleague's in silence](take-back-ends-colleagues-share.md)
 - [A conflict in a large text had neither side's text](text-clash-omits-values.md)
 - [An item that three people move can end in two records](third-move-doubles-item.md)
-- [After three racing writes to an item, the first writer is shown the second's value as her own](third-writer-misquotes-the-first.md)
 - [An item is doubled if a third restore loses its addition and the change that once came before it](third-restore-doubles-an-item.md)
+- [After three racing writes to an item, the first writer is shown the second's value as her own](third-writer-misquotes-the-first.md)
 - [The audit's probe of tickets could wait for ever](ticket-probe-misses-a-refusal.md)
 - [A pending child shows without its parent, if that has moved away and been erased](tombstone-is-taken-for-a-namesake.md)
 - [After many writes by an old app, a new item took a removed one's hidden field](tracked-cells-limit.md)
@@ -824,6 +825,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [A rejected change comes along with its item after a move or an upgrade](rejected-change-comes-from-afar.md)
 - [A late edit is rejected for removing an item that is now in another space](removal-of-an-item-in-another-space-is-rejected.md)
+- [After a restore, a device hides a pending create that will merge, if its id has been used before](resent-create-is-hidden-on-a-successor.md)
 - [A space does not always know where the history of a create's author parted from its own](restore-point-is-missing-or-ambiguous.md)
 - [An addition that is made again doubles its item, if the change that brings it along is in another space](retried-item-is-doubled-while-its-change-travels.md)
 - [A retried word comes back in its first place, though its device has moved another word past it](retried-word-is-passed.md)

@@ -13,3 +13,5 @@ Seed 9931 then failed P2 and P6 again, in one read: the device had no such recor
 **Test.** "a change shows on a colleague's job, if the author's create of it is rejected" in `js/client/test/restores.test.ts`, and `TestAPendingEditShowsOnAColleaguesRecordIfItsOwnCreateIsRejected` in `client/namesake_test.go`.
 
 **Cost.** A queued edit has an optional note, which older code ignores. A rejected create costs a search of the queue.
+
+**Review.** The SDK's tests fail without the note. In 1,200 random stories of colleagues' creates, departures, downloads, and the refusal and the verdict in either order, the change and the child showed on the first record that had come, unless that was a successor which a download had brought. They showed on no later one. The Go client was only read.

@@ -10,3 +10,6 @@ The run's record was not kept, and a second run of that seed did not show this. 
 **Test.** "such a job shows those edits if a second restore has it in its backup" in `js/client/test/restores.test.ts`, and `TestAPendingEditToALostRecordShowsOnOneThatASecondRestoreHasKept` in `client/restore_test.go`. The server's side is `TestAnEditToALostRecordReachesOneThatWasRemadeBeforeASecondRestore`.
 
 **Cost.** By reading, a device can now show such an edit until the server rejects it, in two cases. One is a create from a third history. The other is a remade record that was then deleted and expired, if its id was used again and the backup is older than all of that.
+
+**Review.** The tests of both clients fail with the fix undone. Both cases in the cost were real: the first had the server reject edits that it should have applied. [Both are fixed](positions-of-two-histories-are-compared.md).
+Random stories of four histories now compare what a device would show with each verdict, and 1,500 of them found no difference.

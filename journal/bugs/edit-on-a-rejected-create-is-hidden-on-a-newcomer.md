@@ -10,3 +10,6 @@
 **Test.** "it shows there too if that job has taken the id of another" and the test after it in `js/client/test/restores.test.ts`, and `TestAPendingEditOnARejectedCreateShowsOnANewcomerOnlyIfItWillReachIt` in `client/namesake_test.go`.
 
 **Cost.** Either client stores one more number for each space. A store that lacks it counts as having read every change.
+
+**Review.** The tests of both clients fail with the fix undone. We played 1,200 random stories in the SDK, in which records with the id came and left, by the log or unseen before a download.
+Once the device knew of the rejection, the change and the child showed on the first record to have come and on no other. They were hidden on that one only in the known case of a download. Records that move in were not tried.

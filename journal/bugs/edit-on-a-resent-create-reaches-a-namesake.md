@@ -13,3 +13,6 @@ So neither client now shows a create from before a restore on another record, if
 **Test.** For the edit, "an edit names the pending create from before a restore that it is on top of" in `js/client/test/restores.test.ts`. For what is shown, "a create from before a restore does not show on another job" there, and `TestACreateFromBeforeARestoreDoesNotShowOnAnotherRecordIfEitherIsASuccessor` in `client/restore_test.go`.
 
 **Cost.** The server merges such a create if the other record was not itself made by a create that was sent after a restore. The device cannot tell that, so it then hides the create until it has been applied, and lists it as pending.
+
+**Review.** The tests of what is shown fail with that rule undone, in both clients. We compared the rule with the server's, by reading, for each pair of marks. The cost above breaks P6, so it is now [a known issue](resent-create-is-hidden-on-a-successor.md).
+In 16 runs of restores no stored edit was on a namesake.

@@ -20,6 +20,6 @@ Every download now gives the restore points. One that did not begin at cursor 0 
 **Test.** `internal/shard/space/remade_test.go`, from `TestAnEditReachesARecordThatACreateFromAnotherLostHistoryHasRemade` on. It plays 60 random stories of four histories, and 1,500 passed once.
 For the clients, see "a create says in which two epochs it had made its record" and the two tests after it in `js/client/test/restores.test.ts`, and `TestACreateSaysAtWhichRestorePointItsHistoryHadBegun` and the test after it in `client/restore_test.go`.
 
-**Cost.** In a space that has been restored, a create takes about 4 more bytes on the device, and a remade record 6. If records have also expired there, each create takes two more lookups. The row of a remade record has one more number.
+**Cost.** In a space that has been restored, a create takes about 4 more bytes on the device, and a remade record 6. If records have also expired there, each create takes two more lookups. The row of a remade record has two more fields.
 One wrong guess that chance had sometimes prevented is now certain. Say that a record left in one history and is edited in another, and that a device which never had it gives its id to a new one, unacknowledged. If a restore then loses both, the edit goes to the new record.
 That is a form of [a known issue](successor-of-a-forgotten-record.md), and takes two restores.

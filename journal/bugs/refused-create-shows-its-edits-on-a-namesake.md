@@ -10,3 +10,5 @@ A change on top of a create that met a record across a partition showed on that 
 **Test.** "a change on top of a create from before a restore stays off another job when the log refuses that create" and the test after it in `js/client/test/restores.test.ts`, and `TestAChangeStaysOffAnotherRecordWhenTheLogRefusesACreateFromBeforeARestore` in `client/restore_test.go`.
 
 **Cost.** If such a create is rejected on another ground, the changes on top of it are hidden from the log's refusal until the verdict.
+
+**Review.** The tests of both clients fail with the fix undone. In 1,200 random stories the log's refusal and the verdict came in either order, among colleagues' creates, departures and downloads. After either, no change showed on a record that it would not reach. Those stories had no restore and no partition.

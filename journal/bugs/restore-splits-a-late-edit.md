@@ -13,3 +13,5 @@ Such an op now goes by the last stay of the record that had the id at its positi
 **Test.** `TestAnEditFromBeforeARestoreStaysWholeWhereverItsRecordsHaveGoneTogether` in `internal/shard/space/identity_test.go` plays 60 random tours. It takes the place of the test with real devices.
 
 **Cost.** None.
+
+**Review.** With the fix undone, 11 of the 60 tours fail. The deleted story with real devices was run again, and passes. We made no new cases.

@@ -13,3 +13,5 @@ What remains is in [an entry of its own](retried-item-is-doubled-while-its-chang
 **Test.** "a retry adds no item twice if its job has moved" and the two tests after it in `js/client/test/moves.test.ts`.
 
 **Cost.** Each such addition searches the queued edits to its record. If it is forwarded, it costs the new space a read, and it is also a conflict if a colleague has added an item just like it.
+
+**Review.** One of its tests fails if the SDK looks for the conflict in one space only. But to look in every space [let a namesake's conflict drop an addition](namesakes-conflict-drops-an-addition.md), which is fixed. The server's part was only read.

@@ -9,3 +9,5 @@
 **Test.** "a verdict with many taken ids rewrites an edit on top of them twice, and not for each id" in `js/client/test/restores.test.ts` counts the writes.
 
 **Cost.** None.
+
+**Review.** Its test fails if the ids are noted one by one. With 2,000 edits on top of 4,096 rejected creates, and one more that gave each a child, the verdict took the SDK 0.6 s. The Go client was only read.

@@ -10,3 +10,5 @@ The addition waited its turn, and added the item after all. But until then it wa
 **Test.** "a repeated addition shows its item while it waits, if a second restore has lost the change" in `js/client/test/restores.test.ts`.
 
 **Cost.** The view works out the additions of a waiting edit each time that it applies it.
+
+**Review.** Its test fails with the fix undone. We went on from its story: the addition was applied, and a third restore lost it. That [doubled the item](third-restore-doubles-an-item.md), for an older cause, and is fixed.
