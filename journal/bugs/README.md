@@ -641,6 +641,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A correction of a rejected figure subtracts in silence, if it is sent again after a restore](resent-correction-is-silent.md)
 - [A create that is sent again takes the edits to a later record with its id](resent-create-takes-a-later-namesakes-edits.md)
 - [An edit that was sent again was applied after the edits that had been made on top of it](resent-edit-falls-behind.md)
+- [An edit that is made again is hidden, if its record has moved](resent-edit-is-hidden-after-a-move.md)
 - [A lost edit that was sent again before the download was shown twice](resent-edit-is-shown-twice.md)
 - [An edit that is sent again after a restore changes an earlier record with its id](resent-edit-reaches-an-earlier-namesake.md)
 - [An item is there twice after a restore, if one version added it and another changed it](resent-item-is-doubled.md)

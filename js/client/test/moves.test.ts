@@ -760,6 +760,29 @@ test("a retry adds its item although a change has brought one along on a namesak
   expect((await retry()).states).toEqual(["new", "new"]);
 });
 
+test("a retry shows on its job in another space until it has been applied", async () => {
+  const { ana, office, block } = await relay(NORTH, SOUTH);
+  const release = await block("north:blocked");
+  await ana.transact(NORTH, ({ jobs }) => {
+    for (const id of ["x", "y"]) jobs.update(id, { title: "Ana's" });
+  });
+  await office.space(NORTH).jobs.delete("y");
+  await office.synced();
+  await release();
+  await ana.synced();
+  await office.space(NORTH).jobs.restore("y");
+  await office.synced();
+  await office.space(NORTH).jobs.move("x", SOUTH);
+  await ana.synced();
+  ana.disconnect();
+  await ana.rejected[0].retry();
+  const titles = () => [ana.space(SOUTH).jobs.get("x").title, ana.space(NORTH).jobs.get("y").title];
+  expect(titles()).toEqual(["Ana's", "Ana's"]);
+  ana.connect();
+  await ana.synced();
+  expect([titles(), ana.pending]).toEqual([["Ana's", "Ana's"], []]);
+}, 60_000);
+
 test("such a retry is a conflict if the change is still pending in the other space", async () => {
   const { releaseChange, retry } = await wornSaw(SOUTH);
   expect((await retry(releaseChange)).isTold).toBe(true);

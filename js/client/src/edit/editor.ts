@@ -22,7 +22,13 @@ import { asWritten, dismiss, enqueue } from "../store/queue.js";
 import { withAllRoom } from "../store/repair.js";
 import type { Readable, Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
-import { hasParentMovedIn, heldRecords, noteLateEdit, type Held } from "../sync/arrivals.js";
+import {
+  hasParentMovedIn,
+  heldRecords,
+  noteLateEdit,
+  showAgain,
+  type Held,
+} from "../sync/arrivals.js";
 import type { Edit, Verdict } from "../types.js";
 import { writesSeenBy } from "../view/sight.js";
 import type { Shown, Views } from "../view/views.js";
@@ -353,7 +359,8 @@ export class Editor {
         const ops = following(edit, numbering.launch, this.followed(tx, made));
         const left = edit.parentMovedIn && !made.held && { left: true };
         const key = enqueue(tx, { ...edit, ...left, ops, launch: numbering.launch, seq });
-        noteLateEdit(tx, key, made.held ?? [], views.lenses.reader);
+        if (made.held) noteLateEdit(tx, key, made.held, views.lenses.reader);
+        else showAgain(tx, key, views.lenses.reader);
         return key;
       });
       return { keys, numbering };

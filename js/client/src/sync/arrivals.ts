@@ -37,7 +37,7 @@ import {
 import type { Named, Op, StoredRecord, Translator } from "../lens/index.js";
 import { hashText } from "../store/chunk.js";
 import { hidePendingChildren, isTombstone } from "../store/erase.js";
-import { ARRIVALS, device, QUEUE, RESTORED, SPACES } from "../store/layout.js";
+import { ARRIVALS, device, FORMER, QUEUE, RESTORED, SPACES } from "../store/layout.js";
 import type { Arrival, QueuedEdit, WrittenEdit } from "../store/layout.js";
 import { mentioning } from "../store/mentions.js";
 import { isOwn } from "../store/queue.js";
@@ -244,6 +244,24 @@ export function noteLateEdit(tx: Transaction, key: string, held: Held[], reader:
       entry(moves, tx.records.arrived(space, each) ?? 0, () => []).push(each);
     moves.delete(0);
     for (const [position, keys] of moves) withhold(tx, { space, position, keys }, 0, reader);
+  }
+}
+
+/** Shows an edit that is made again on those of its records that have moved. It has a new number, so no copy of them holds it. */
+export function showAgain(tx: Transaction, key: string, reader: Translator): void {
+  const { space: home, version, ops } = tx.get(QUEUE, key)!;
+  for (const [space] of tx.all(SPACES)) {
+    if (tx.get(FORMER, space) || tx.get(FORMER, home)) continue;
+    const children = new Set<string>();
+    const hasMoved = ({ named: [identity], ...k }: Key & { named: Named }) => {
+      const isIn = (each: string) => isRecord(each, decodeHead(tx.records.peek(each, k)), identity);
+      return children.has(nameOf(k)) || (isIn(space) && !isIn(home));
+    };
+    const indexes = ops.flatMap((op, i) => {
+      if (parentsIn(op, version, reader).some(hasMoved)) children.add(nameOf(op));
+      return hasMoved({ ...op, named: meant(op) }) ? i : [];
+    });
+    showOver(tx, key, space, indexes, indexes);
   }
 }
 
