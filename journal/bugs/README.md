@@ -801,6 +801,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [A correction of a figure that no rule refuses counts as a difference](correction-counts-as-a-difference.md)
+- [After a restore, an acknowledged create shows on a lost record from the other side of a partition](create-shows-on-a-lost-record-across-a-partition.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)

@@ -1123,6 +1123,20 @@ test.each(["before", "after"])(
   },
 );
 
+// This is a known issue. The restore has lost the alarm, so the server applies the create, and its verdict comes before the download.
+test.fails("an acknowledged create does not show on a lost record across a partition", async () => {
+  const { db, jobs, op, log, hear, greet, acceptAhead } = await world(inline(...ALARMS));
+  await log(op(CREATE, "jobs/other", { kind: "tag" }));
+  await jobs.create({ id: "j", kind: "tag" });
+  await log(naming(op(CREATE, "jobs/j", { kind: "alarm", value: "Bo's" }), [77, true]));
+  await hear();
+  await greet();
+  await pass();
+  await acceptAhead(1);
+  await pass();
+  expect([db.pending.length, jobs.get("j")?.value]).not.toEqual([0, "Bo's"]);
+});
+
 test("a gap from before a restore is not skipped after it", async () => {
   const { jobs, op, log, echo, hear, gap, greet, skips } = await world(inline(PHOTOS));
   await log(op(CREATE, "jobs/j", {}));
