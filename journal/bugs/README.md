@@ -237,6 +237,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Somebody who lost nothing is told of an item that came along](carried-item-tells-a-bystander.md)
 - [Edits deep in a chain of folders, and samples of a migration check, were charged too little](chains-and-samples-cost-too-little.md)
 - [A change that is made between two amendments goes to another item](change-between-amendments-goes-to-another-item.md)
+- [A colleague's change goes to an item that an old app has added, if it then removes the changed one](change-goes-to-an-item-added-in-the-same-backlog.md)
 - [The stream of changes said that an HTTP edit was made in the year 1](change-made-in-year-one.md)
 - [After a restore, an item that another version has changed or replaced comes back in silence](change-overtakes-an-addition-in-another-form.md)
 - [A follower of `changes` kept an erased record that shared its id in a union](changes-miss-a-namesake-in-a-union.md)
@@ -467,6 +468,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [To settle a conflict changes another record's item with the same id](keep-changes-an-item-with-the-same-id.md)
 - [To settle a conflict over an item that has moved makes a second item](keep-copies-a-moved-item.md)
 - [To settle a conflict over one item removes others](keep-removes-a-colleagues-item.md)
+- [With three versions, `keep` removes an item with no key, or changes nothing](keep-removes-a-converted-item.md)
 - [To keep a bystander's change removes an item that a move has brought](keep-removes-an-item-that-a-move-brought.md)
 - [To keep an old app's change to an item with no key removes the item](keep-removes-an-item-with-no-key.md)
 - [To settle a conflict takes an item that once had the same id](keep-takes-an-item-whose-id-was-reused.md)
@@ -815,6 +817,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
 - [A valid HTTP edit to the items of a moved record is rejected as `invalid`](http-edit-to-moved-items-is-invalid.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
+- [A late change to an item with no key can go to a similar one, and nobody is told](late-change-goes-to-a-more-alike-item.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
 - [After dozens of changes to other items, the author of an overwritten value is not told](loser-of-an-item-is-forgotten.md)
 - [After a restore, an HTTP edit is rejected because another record's id had changed hands](lost-cursor-rejects-a-bystanders-edit.md)
@@ -833,6 +836,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A retried word comes back in its first place, though its device has moved another word past it](retried-word-is-passed.md)
 - [After an array is written afresh, some authors of lost values are still not told](rewrite-drops-an-authors-cell.md)
 - [An array that was written afresh still grew too large for a rule to read](rewritten-array-outgrows-a-rule.md)
+- [To keep a side over HTTP can copy an item, or fail to name it](side-of-an-item-is-kept-by-hand.md)
 - [A small edit is rejected as `too_large`, because its space is too large to search](small-edit-is-too-large-for-a-search.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [A device that does not remember a departure lets its create merge with that of the record which left](successor-of-a-forgotten-record.md)

@@ -12,3 +12,5 @@ That also stops `keep("lost")` from undoing the winner's own earlier edits. [Ano
 **Test.** In `js/client/test/items.test.ts`, "to keep the changes that lost to a mover leaves the item that was moved" and "to keep the lost side leaves what the winner's earlier edits have done".
 
 **Cost.** None.
+
+**Review.** In [the runs with three versions](keep-removes-an-item-with-no-key.md), movers also changed their items, and `keep` removed no item that a move had brought.

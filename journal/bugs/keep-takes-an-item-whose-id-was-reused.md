@@ -14,3 +14,6 @@ And `keep("won")` on a move removed the item altogether if that had since been m
 
 **Cost.** `keep` refuses some conflicts that it used to settle rightly, such as one whose item an old app made, and which has since been moved twice and changed. In the random test, whose histories are made to be hard,
 it refuses about 1 in 70, and 1 in 20 where old apps use ids again. The app can then change the item itself, and dismiss the conflict.
+
+**Review.** In [the runs with three versions](keep-removes-an-item-with-no-key.md), `keep` never took another item. It refused about 1 in 80 conflicts over items with a key, and 1 in 30 over others. Most of those items had been changed or moved again.
+But it also refuses to keep a removal whose edit had moved another item into the record, and some conflicts whose item has no key and has taken another id in a later merge.

@@ -163,18 +163,18 @@ func (t *Translator) keepingItems(cells []Cell, c *Conflict, side *Cell) (_ []Se
 // takes them from the one that it is written over, and so gets those that it had in the merge.
 func (t *Translator) withAllItems(cells []Cell, c *Conflict, rows *slot) []Cell {
 	hasIDs := func(cell Cell) bool { return t.slot(cell.Slot) != nil && t.slot(cell.Slot).def.Type.Keyed }
-	var sources [][]Cell
+	var sides [][]Cell
 	for _, cell := range [...]*Cell{baseCell(c.losersCell()), &c.Won, baseCell(&c.Won), &c.Lost} {
 		if cell != nil && hasIDs(*cell) {
-			sources = append(sources, t.rewritten(cells, cell))
+			sides = append(sides, t.rewritten(cells, cell))
 		}
 	}
-	before := c.Before
+	sources, before := sides, c.Before
 	if len(before) == 0 {
 		before = cells
 	}
 	// Until a newer app writes, or two writes merge, an item's id changes with its content. The merge went by the winner's.
-	if len(sources) == 0 || slices.ContainsFunc(before, func(cell Cell) bool { return hasIDs(cell) || cell.contested() }) {
+	if len(sides) == 0 || slices.ContainsFunc(before, func(cell Cell) bool { return hasIDs(cell) || cell.contested() }) {
 		// The writes that have merged since the loser's may have removed some of its items.
 		var removed [][]Cell
 		for _, cell := range c.Before {
@@ -182,13 +182,25 @@ func (t *Translator) withAllItems(cells []Cell, c *Conflict, rows *slot) []Cell 
 				removed = append(removed, t.rewritten(nil, baseCell(&cell)))
 			}
 		}
-		sources = slices.Concat([][]Cell{before}, removed, sources, [][]Cell{c.Before})
+		sources = slices.Concat([][]Cell{before}, removed, sides, [][]Cell{c.Before})
 	}
 	known := &itemSet{byID: map[string]any{}}
 	for _, source := range sources {
 		if items := t.itemsIn(c.ID, source, rows, rows); items != nil {
 			for _, id := range items.ids {
 				known.put(id, items.get(id))
+			}
+		}
+	}
+	// The merge may have given an item of the context the id that the winner knew it by.
+	if met := t.itemsIn(c.ID, c.Before, rows, rows); met != nil && c.Won.contested() && hasIDs(c.Won) {
+		lasting := []*itemSet{t.itemsIn(c.ID, append(slices.Clip(c.Before), c.Won), rows, rows)}
+		for _, side := range sides {
+			lasting = append(lasting, t.itemsIn(c.ID, side, rows, rows))
+		}
+		for _, id := range met.ids {
+			if expr.IsGuessed(rawID(met.get(id))) && !slices.ContainsFunc(lasting, func(items *itemSet) bool { return items.get(id) != nil }) {
+				known.remove(id)
 			}
 		}
 	}

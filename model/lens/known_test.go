@@ -163,3 +163,25 @@ func TestTheAuthorOfAnItemsValueIsToldAfterManyOtherChanges(t *testing.T) {
 		must.KnownBug(t, "the losers are %q", losers)
 	}
 }
+
+// An old app replaces a part by one much like it, in two edits, while a new app paints the first. No new app has written the array.
+func TestANewAppsLateChangeSparesThePartThatAnOldAppHasAddedInPlaceOfItsOwn(t *testing.T) {
+	d := newShelf(shelves()["as they are"], "x", "y")
+	ana, cy := d.copy("ana", 1), d.copy("cy", 2)
+	d.do(ana, "delete", "x", nil)
+	d.do(ana, "create", "twin", nil)
+	if d.do(cy, "update", "x", map[string]any{"colour": "red"}); d.colours()["twin"] != "grey" && len(d.shown) == 0 {
+		must.KnownBug(t, "the colours are %v, and nobody is told", d.colours())
+	}
+}
+
+// A colleague changes two values of a part, and adds another that is more like the first as it was. An old app paints the first.
+func TestAnOldAppsLateChangeSparesANewPartThatIsMoreAlikeThanItsOwn(t *testing.T) {
+	d := newShelf(shelves()["as they are"], "x")
+	bo, cy := d.copy("bo", 2), d.copy("cy", 1)
+	d.do(bo, "update", "x", map[string]any{"bin": "9", "note": "worn"})
+	d.do(bo, "create", "twin", nil)
+	if d.do(cy, "update", "x", map[string]any{"colour": "red"}); d.colours()["twin"] != "grey" && len(d.shown) == 0 {
+		must.KnownBug(t, "the colours are %v, and nobody is told", d.colours())
+	}
+}

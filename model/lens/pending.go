@@ -225,7 +225,9 @@ func hasPosition(writes []coming, position uint64) bool {
 // writes returns those after a position that may have added or removed a row, or any if that is nil.
 func (s *itemSearch) writes(record string, since uint64, row any) (writes []coming) {
 	table, names := s.slot.def.Table, nameItems([]any{row}, s.key).names
-	isAbout := func(name string) bool { return len(names) == 0 || name == names[0] }
+	// The notes of a version that has changed the items since the extraction go by their ids.
+	names = append(names, nameItems([]any{row}, "").names...)
+	isAbout := func(name string) bool { return len(names) == 0 || slices.Contains(names, name) }
 	stored, hasNotes := s.cellsSince(s.server.Record(table, record), 0), false
 	for i := range stored {
 		for _, note := range stored[i].Shares.All() {

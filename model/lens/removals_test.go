@@ -153,3 +153,27 @@ func TestAnOldRemovalDoublesNoItemForAWriterWithNoCursor(t *testing.T) {
 		}
 	}
 }
+
+// An old app adds a part and removes another much like it, in two edits. A colleague's change to the one that goes arrives before the second.
+func TestAChangeSparesThePartThatAnOldAppHasAddedInPlaceOfItsOwn(t *testing.T) {
+	for name, translator := range shelves() {
+		for _, version := range []uint32{1, 2} {
+			for _, ops := range [][]string{{"create twin", "delete x"}, {"delete x", "create twin"}} {
+				for paintsAfter := range 2 {
+					d := newShelf(translator, "x", "y")
+					ana, cy := d.copy("ana", 1), d.copy("cy", version)
+					for _, step := range slices.Insert(slices.Clone(ops), paintsAfter, "update x") {
+						if op, sku, _ := strings.Cut(step, " "); op == "update" {
+							d.do(cy, op, sku, map[string]any{"colour": "red"})
+						} else {
+							d.do(ana, op, sku, nil)
+						}
+					}
+					if got := d.colours(); got["twin"] != "grey" || got["y"] != "grey" || len(d.shown) == 0 {
+						t.Errorf("%s, painted at version %d after %d of %q: %v with %d conflicts", name, version, paintsAfter, ops, got, len(d.shown))
+					}
+				}
+			}
+		}
+	}
+}

@@ -20,6 +20,10 @@ import (
 // So must a word, which the record may never have held if it first came from a rejected edit.
 func (t *Translator) takesBack(c *Cell, first, middle, last any) bool {
 	kind, isSet, isWords := t.slot(c.Slot).def.Type.Kind, false, false
+	hasIDs := func(k Contest) bool { return t.slot(k.Slot) != nil && t.slot(k.Slot).def.Type.Keyed }
+	if slices.ContainsFunc(c.Merge.Contested, hasIDs) && replacesItem(first, middle, last) {
+		return true
+	}
 	for _, k := range c.Merge.Contested {
 		if k.Slot != c.Slot && c.ownRule() != Last {
 			continue
@@ -107,6 +111,16 @@ func mayTakeBack(kind schema.Kind, first, middle, last any) bool {
 		return !same(first, middle) && !same(middle, last)
 	}
 	return restores([]any{first}, middle, last)
+}
+
+// replacesItem reports whether one of two changes to an array adds an item with no id, and the other removes a different one.
+// As one change they would look like a correction, and a colleague's change to the removed item would go to the new one.
+func replacesItem(first, middle, last any) bool {
+	a, _ := first.([]any)
+	b, _ := middle.([]any)
+	c, _ := last.([]any)
+	lacksID := func(item any) bool { object, ok := item.(map[string]any); return ok && object["id"] == nil }
+	return (len(b)-len(a))*(len(c)-len(b)) < 0 && slices.ContainsFunc(without(a, c), lacksID) && slices.ContainsFunc(without(c, a), lacksID)
 }
 
 // isText reports whether each value is a string or null.

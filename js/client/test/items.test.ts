@@ -73,13 +73,17 @@ async function sync(...clerks: Clerk[]) {
 /** Starts a node with a bun in the first of three orders, and a clerk of each version, who is offline. */
 const shop = (...versions: number[]) => openShop("key", versions);
 
-/** Lines are told apart by their sku, by nothing, or by the ids "1", "2" and so on that an old app gives those of each order. */
-async function openShop(by: "key" | "nothing" | "number", versions: number[]) {
+/**
+ * Lines are told apart by their sku, by nothing, or by the ids "1", "2" and so on that an old app gives those of each order.
+ * `later` has the steps of further versions.
+ */
+async function openShop(by: "key" | "nothing" | "number", versions: number[], ...later: string[]) {
   const [dir, isNumbered] = [scratchDir(), by === "number"];
   const [id, key] = [isNumbered ? "id: string, " : "", by === "key" ? ", key: sku" : ""];
   [
     `{create: orders, fields: {lines: {type: array, of: {${id}sku: string, qty: int}}}}`,
     `{extract: orders.lines, into: lines, parent: order${key}}`,
+    ...later,
   ].forEach((steps, i) => {
     writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${steps}]}`);
   });
@@ -469,6 +473,43 @@ test("to keep a move that has been taken back does not remove the item", async (
   await expect(bo.db.conflicts[0].keep("won")).rejects.toThrow(/cannot tell which item/);
   await settle();
   expect(office.shown()).toBe("2 bun in a");
+});
+
+test("to keep a change to an item with no key does not remove it, if a later version converts the items", async () => {
+  const convert = `{convert: lines, from: [qty], to: {milli: int}, up: qty * 1000, down: milli / 1000}`;
+  const { clerks, keep } = await openShop("nothing", [1, 2, 1], convert);
+  const [ana, bo, cy] = clerks;
+  await ana.change("bun", { qty: 2 });
+  await bo.change("bun", { qty: 3 });
+  await cy.add("tea", 5);
+  await sync(ana, cy, bo);
+  expect(await keep(ana, "lost")).toBe("2 bun in a, 5 tea in a");
+});
+
+test("a side is kept where a version that has added a field has moved the item", async () => {
+  const { clerks, settle, keep } = await openShop(
+    "key",
+    [1, 1, 3],
+    "{add: lines.note, type: string}",
+  );
+  const [ana, bo, cy] = clerks;
+  await cy.space.lines.create({ order: "b", sku: "jam", qty: 1 });
+  await sync(cy);
+  await ana.change("bun", { qty: 2 });
+  await bo.change("bun", { qty: 3 });
+  await settle();
+  await cy.change("bun", { order: "b" });
+  expect(await keep(ana, "lost")).toBe("2 bun in b, 1 jam in b");
+});
+
+test("a change does not go to the line that an old app has added before it removed the changed one", async () => {
+  const { office, clerks, settle } = await openShop("nothing", [2, 1]);
+  const [ana, bo] = clerks;
+  await ana.change("bun", { qty: 15 });
+  await bo.add("egg");
+  await bo.change("bun");
+  await settle();
+  expect([office.shown(), ana.db.conflicts.length]).toEqual(["1 egg in a", 1]);
 });
 
 /** Lets a clerk whose edits are held up hear of what another has done. */

@@ -118,7 +118,8 @@ describe.each([
     rmSync(dir, { recursive: true });
   });
 
-  const seeds = Array.from({ length: SEEDS }, (_, i) => FIRST_SEED + i);
+  // In the last, the merge shows a line with no key twice, and one copy is removed before the winner is kept.
+  const seeds = [...Array.from({ length: SEEDS }, (_, i) => FIRST_SEED + i), 10819];
   test.each(seeds)("to keep a side changes only what was fought over (seed %d)", async (seed) => {
     let state = Math.imul(seed, 2654435761) >>> 1;
     const random = (n: number) => ((state = (state * 48271 + 11) % (2 ** 31 - 1)) >> 4) % n;

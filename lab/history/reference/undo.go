@@ -14,7 +14,9 @@ import (
 
 func (t *Translator) takesBack(c *cell, first any) bool {
 	deciding, kind := c.starts()[1:], t.slot(c.slot).Type.Kind
-	if c.contested[c.slot] != "" {
+	if slices.ContainsFunc(slices.Collect(maps.Keys(c.contested)), func(s schema.Slot) bool { return t.slot(s).Type.Keyed }) && replacesItem(first, c.base, c.value) {
+		return true
+	} else if c.contested[c.slot] != "" {
 		deciding = []schema.Slot{c.slot}
 	}
 	if slices.ContainsFunc(deciding, func(s schema.Slot) bool {
@@ -40,6 +42,18 @@ func (t *Translator) takesBack(c *cell, first any) bool {
 		}
 	}
 	return slices.ContainsFunc(deciding, isSet) && !onlyRemoves && mayTakeBack(kind, first, c.base, c.value)
+}
+
+// replacesItem reports whether one of two changes lengthens an array and the other shortens it, so that an object with no id has gone and another has come.
+func replacesItem(first, middle, last any) bool {
+	was, _ := first.([]any)
+	between, _ := middle.([]any)
+	now, _ := last.([]any)
+	hasStranger := func(items []any) bool {
+		return slices.ContainsFunc(items, func(item any) bool { fields, ok := item.(map[string]any); return ok && fields["id"] == nil })
+	}
+	turns := len(between) > max(len(was), len(now)) || len(between) < min(len(was), len(now))
+	return turns && hasStranger(lacking(was, now)) && hasStranger(lacking(now, was))
 }
 
 // heldLaunch is the launch under which a server applies held edits.

@@ -38,12 +38,12 @@ export interface Coming extends Stamp {
   named?: boolean;
 }
 
-/** Returns those that the cells of an array tell of, for the items with a name, or for any. Some writes leave no notes. */
-export function comings(cells: readonly Cell[], name?: string): Coming[] {
+/** Returns those that the cells of an array tell of, for the items with one of some names, or for any. Some writes leave no notes. */
+export function comings(cells: readonly Cell[], names?: string[]): Coming[] {
   const notes = cells.flatMap(({ shares = [] }) => shares.filter(isNote));
   if (!notes[0]) return cells.map((cell) => ({ ...stampOf(cell), author: "" }));
   return notes.flatMap((note) => {
-    const named = changesOf(note).some((c) => c && (name ? c === name : !split(c)[1]));
+    const named = changesOf(note).some((c) => c && (names ? names.includes(c) : !split(c)[1]));
     return named || changesOf(note).includes(UNKNOWN) ? { ...note, named } : [];
   });
 }

@@ -4,6 +4,7 @@
 // and make only the change from the one to the other.
 
 import { equal, isPlain } from "../data.js";
+import { GUESSED } from "../expr/items.js";
 import type { Slot, Value } from "./catalog.js";
 import { Changes } from "./changes.js";
 import { isDerived, keyed } from "./composite.js";
@@ -40,7 +41,7 @@ interface Contested {
   written?: Value;
   /** What now has its id in its array. */
   present?: Value;
-  /** The items of that array which neither side has. */
+  /** The items of that array which may be this one under another id. */
   newcomers: Items;
 }
 
@@ -161,7 +162,9 @@ function keepingItems(rules: Translator, cells: Cells, c: Conflict, side: Cell, 
     ];
     if (!present || !fight || !whole) return undefined;
     const items = [...present];
-    const newcomers = new Map(items.filter(([id]) => !fight.lost.has(id) && !fight.won.has(id)));
+    // If a server has put an item back beside a similar one, either may since have taken the other's id.
+    const isNew = (id: string) => !fight.lost.has(id) && !fight.won.has(id);
+    const newcomers = new Map(items.filter(([id]) => isNew(id) || (fight.isExact && side === won)));
     const others = fight.isExact ? fight.won : fight.base;
     for (const id of new Set([...fight.lost.keys(), ...(others?.keys() ?? [])])) {
       // What was lost to a removal may be in a field that this slot lacks.
@@ -226,9 +229,14 @@ function withAllItems(rules: Rules, cells: Cells, c: Conflict, rows: Slot): Cell
     hasIds(rules, cell) ? [rewrite(rules, [], baseOf(cell)!)] : [],
   );
   const sources = idsLast || !sides[0] ? [before, ...removed, ...sides, c.before ?? []] : sides;
-  const known = new Map(
-    sources.flatMap((all) => [...(itemsIn(rules, c.id, all, rows, rows) ?? [])]),
-  );
+  const read = (all: Cells) => [...(itemsIn(rules, c.id, all, rows, rows) ?? [])];
+  const known = new Map(sources.flatMap(read));
+  // The merge may have given an item of the context the id that the winner knew it by.
+  if (c.before && won.contested && hasIds(rules, won)) {
+    const lasting = new Map([[...c.before, won], ...sides].flatMap(read));
+    for (const [id, item] of read(c.before))
+      if (`${at(item, "id")}`.startsWith(GUESSED) && !lasting.has(id)) known.delete(id);
+  }
   return rewrite(rules, cells, { slot: rows, value: [...known.values()] });
 }
 

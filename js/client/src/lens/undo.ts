@@ -26,6 +26,8 @@ export function takesBack(
   first: Value,
   middle: Value,
 ): boolean {
+  const hasIds = contested.some(([s]) => nodes.get(s)?.def.type.keyed);
+  if (hasIds && replacesItem(first, middle, value)) return true;
   const own = contested.filter(([other]) => other === slot);
   const ruling = own.length > 0 ? own : contested;
   const isRuled = ruling.every(
@@ -59,6 +61,19 @@ export function cutsAddition(
     );
   });
 }
+
+/**
+ * Reports whether one of two changes to an array adds an item with no id, and the other removes a different one. As one change
+ * they would look like a correction, and a colleague's change to the removed item would go to the new one.
+ */
+function replacesItem(...values: Value[]): boolean {
+  const [a, b, c] = values.map(itemsOf);
+  const lacksId = (item: Value) => isPlain(item) && (item.id ?? null) === null;
+  const turns = (b.length - a.length) * (c.length - b.length) < 0;
+  return turns && without(a, c).some(lacksId) && without(c, a).some(lacksId);
+}
+
+const itemsOf = (v: Value) => (Array.isArray(v) ? (v as Value[]) : []);
 
 /** Reports whether the second of two changes to a text adds a word that the first removed. */
 function putsBack(first: Value, middle: Value, last: Value): boolean {
@@ -122,9 +137,8 @@ function restores(earlier: Value[], was: Value, now: Value): boolean {
     });
   }
   if (!Array.isArray(was)) return false;
-  const items = (v: Value) => (Array.isArray(v) ? (v as Value[]) : []);
-  const gone = without(earlier.flatMap(items), was);
-  const [removed, added] = [without(was, items(now)), without(items(now), was)];
+  const gone = without(earlier.flatMap(itemsOf), was);
+  const [removed, added] = [without(was, itemsOf(now)), without(itemsOf(now), was)];
   if (gone.length === 0 || added.length === 0) return false;
   if (removed.length === 0) return without(added, gone).length < added.length;
   return removed.length > 1 || added.length > 1 || restores(gone, removed[0], added[0]);

@@ -162,7 +162,9 @@ class ItemSearch {
         .filter((each) => !name || each === name);
     const pending = shown.filter(({ position }) => position > (stored.at(-1)?.position ?? 0));
     const unnoted = pending[0] && !equal(held(stored), held(shown)) ? pending : [];
-    return [...comings(stored, name), ...unnoted].filter(({ position }) => position > since);
+    // The notes of a version that has changed the items since the extraction go by their ids.
+    const names = name ? [name, itemName(row!)] : undefined;
+    return [...comings(stored, names), ...unnoted].filter(({ position }) => position > since);
   }
 
   private row(record: string, id: string): Value | undefined {

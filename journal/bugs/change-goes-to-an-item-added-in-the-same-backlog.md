@@ -1,0 +1,15 @@
+# A colleague's change goes to an item that an old app has added, if it then removes the changed one
+
+**How it showed.** In the histories that the random test of `keep` passes over. An order's lines had no key. Ana changed the quantity of a bun. Offline, Bo's old app added an egg and then removed the bun, in two edits.
+The egg got Ana's quantity, and there was no conflict. It was enough that the two lines had one value in common.
+
+**Cause.** Two racing writes of one author become one cell. Together these two looked like a correction of the bun's name.
+
+**Fix.** They stay apart if one lengthens the array and the other shortens it, so that one item with no id has gone and another has come ([lenses.md](../../spec/lenses.md), section 8.2). The removal is then a conflict with the change. Go, TypeScript and the reference agree.
+
+In 8,000 random races of backlogs over items that were all alike, 150 had a wrong value with no conflict, and now 62 do. Those are [other faults](late-change-goes-to-a-more-alike-item.md), and two of them used to have a conflict over something else.
+Some 130 more that had been wrong with a conflict are now right. Four that had merged now have a conflict, and one of those hides an added item.
+
+**Test.** `TestAChangeSparesThePartThatAnOldAppHasAddedInPlaceOfItsOwn` in `model/lens/removals_test.go`, and "a change does not go to the line that an old app has added …" in `js/client/test/items.test.ts`.
+
+**Cost.** A racing backlog that adds and removes such items in turn keeps a cell for each turn, even if the items have a key. This changes how writes merge, so nodes and devices must upgrade together.
