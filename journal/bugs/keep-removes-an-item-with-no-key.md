@@ -15,6 +15,6 @@ If the merge has paired two items that are mostly unlike, or the item may be in 
 **Cost.** A conflict with such a write holds the one item that the write removed or changed. If that is more than 256 bytes larger than the rest of the array, it is left out and the sides are compared as before.
 With the other fixes to `keep`, the limit on the size of the SDK's core rises to 144,000 bytes.
 
-**Review.** We ran the random test with a third version that converts the items before or after the extraction, or adds a hidden field, for 2,100 histories in all. [Three faults](keep-removes-a-converted-item.md) were found and fixed, one of which removed the item.
+**Review.** We ran the random test with a third version that converts the items before or after the extraction, or adds a hidden field, for 1,800 histories in all. [Three faults](keep-removes-a-converted-item.md) were found and fixed, one of which removed the item.
 In 150 more the side was kept over HTTP, which [can copy an item](side-of-an-item-is-kept-by-hand.md). Of the histories that the test passes over, most have a conflict, but [some were wrong in silence](change-goes-to-an-item-added-in-the-same-backlog.md).
 Identical items and records that move between spaces were not tried.

@@ -112,6 +112,16 @@ test("a space shows its rejections, conflicts and untranslated values", async ()
   await shows(region("In every version"), "lat untranslated");
 });
 
+test("the edit that keeps a side names the cluster's epoch, so that it is applied after a restore too", async () => {
+  await visit(`spaces/space?space=${SPACE}&version=5`);
+  await tab("Conflicts");
+  const verdicts = [{ status: "applied" }];
+  await page.route("**/edits", (route) => route.fulfill({ json: { verdicts } }), { times: 1 });
+  const request = page.waitForRequest("**/edits");
+  await page.getByRole("button", { name: "Keep" }).first().click();
+  expect((await request).postDataJSON().edits[0].seen).toMatch(/^\d+\.e\w+$/);
+});
+
 test("a record is found by its text in any space, and says why an edit was overwritten", async () => {
   await visit("spaces");
   await page.getByRole("link", { name: "Find a record" }).click();

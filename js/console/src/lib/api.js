@@ -38,6 +38,15 @@ export function onRefused(listener) {
   refused = listener;
 }
 
+/** The part of the last answer's cursor that names the cluster's epoch. */
+let epoch = "";
+
+/**
+ * Returns the cursor of a position that has just been read. After a restore, a node does not trust the position alone.
+ * @param {number} position
+ */
+export const cursorAt = (position) => `${position}${epoch}`;
+
 /**
  * @param {string} path
  * @param {Query} [query]
@@ -58,6 +67,7 @@ export async function call(path, query = {}, body) {
       "This node does not answer. Any other serves the console too.",
     );
   });
+  epoch = response.headers.get("Shapeshift-Cursor")?.match(/\.e\w+/)?.[0] ?? epoch;
   if (response.ok) return response;
 
   // A proxy's own errors are not problem documents.

@@ -1,6 +1,6 @@
 // Two edits that collided, and the ways to settle it: keep either value, or bring back a deleted record.
 
-import { inSpace, post } from "../lib/api.js";
+import { cursorAt, inSpace, post } from "../lib/api.js";
 import { tablesOf } from "../lib/catalog.js";
 import { h } from "../lib/dom.js";
 import { action, badge, when } from "./parts.js";
@@ -49,7 +49,7 @@ function keeping(place, { collection, id, record, lost, won }, side) {
     (t) => t.slot === slot && t.fields.some(({ path }) => path === side.field),
   );
   // The operator has seen these two writes. To overwrite any later one is a conflict again.
-  const seen = String(Math.max(lost.position, won.position));
+  const seen = cursorAt(Math.max(lost.position, won.position));
   const op = { op: "update", collection: table?.name, id, set: { [side.field]: side.value } };
   return table && editing(place, "Keep", "Kept", { version: side.version, seen, ops: [op] });
 }
