@@ -258,6 +258,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Loose items come back after a sum was cleared, if the next writer has an edit pending](cleared-sum-keeps-its-remainder.md)
 - [Once two compactions had not helped, Chromium was never asked for another](compaction-is-never-tried-again.md)
 - [The server tells of a conflict between a whole and a part that the checker rules out](conflict-of-a-whole-that-the-checker-rules-out.md)
+- [After a restore, the console cannot keep a side in any newer record](console-cannot-keep-after-a-restore.md)
 - [The console's Keep button writes to a namesake in a union](console-keeps-a-side-in-a-namesake.md)
 - [A write to one field of a convert clears another that could not be translated](convert-clears-untranslated-neighbour.md)
 - [A record that a converted array has filled cannot be emptied](converted-array-cannot-shrink.md)
@@ -613,6 +614,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A rejected change took effect through the next write to its field](rejected-change-comes-along.md)
 - [A rejected change to an item comes along with a later one](rejected-change-comes-with-its-item.md)
 - [An update is rejected because an earlier create of its record was](rejected-create-diverts-an-update.md)
+- [A rejected HTTP edit that creates an item outlives the erasure of its record](rejected-create-of-an-item-outlives-erasure.md)
 - [A rejected move takes effect through a later edit, if the other record's array was never set](rejected-move-doubles-item.md)
 - [The Go client shows the rejected part of an edit after its verdict](rejected-part-stays-on-show.md)
 - [Taking back the words of a rejected edit removed a colleague's equal ones](rejected-words-taken-back.md)
@@ -812,6 +814,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An edit that was made on a rejected create is hidden on a newcomer that a download has brought](edit-on-a-rejected-create-is-hidden-after-a-download.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
 - [An erasure empties a rejected edit to another item that its record has had under the same id](erasure-takes-edit-to-an-earlier-item.md)
+- [An erasure empties a rejected edit to an item that was given on, if another with its id has been erased](erasure-takes-edit-to-an-item-given-on.md)
 - [Erasures can hold a shard's edits back until its copy ends](erasures-starve-edits-during-a-copy.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)

@@ -12,3 +12,5 @@ A single node also distrusts a cursor that is older than its log, with no restor
 **Test.** The last six stories of `TestAnHTTPWriteWithALostCursorReachesNoNamesake` in `internal/ops/backup/moves_test.go`, and `TestAWriteWhoseCursorIsOlderThanTheLogReachesNoNamesake` in `internal/edge/api/move_test.go`.
 
 **Cost.** Once a cluster has been restored or recovered, a writer that gives bare positions has its changes to newer records rejected, until it passes whole cursors or none. The feed already refuses such positions. A move takes two more reads.
+
+**Review.** We looked for writers of our own that give bare positions. [The console was one](console-cannot-keep-after-a-restore.md), and is fixed. On a restored node, a position with the present epoch and no time was applied.

@@ -13,3 +13,5 @@ The same cause could give a wrong 200. If the second job gave away an item with 
 and `TestAnErasureIsRefusedForALateGiftThoughANamesakeHasTheID`. The 1,000 random stories of `TestAnErasureTellsItemsWithOneIDApart` had no wrong answer.
 
 **Cost.** The question about former holders has the identities of the records that go. Each entry of a row grows by a position. A late gift or a rejected move to one record can still have a namesake's erasure refused, which `reserve` overrides.
+
+**Review.** In 60 more stories, of 50 to 90 steps each, every erasure that was reached had the right answer. Late gifts were not tried.

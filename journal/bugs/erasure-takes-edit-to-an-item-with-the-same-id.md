@@ -15,3 +15,6 @@ That mends two more faults of the same cause. An edit to an erased item kept its
 `TestAnErasureTellsItemsWithOneIDApart` plays random stories of gifts, moves, namesakes and erasures against a model. Without the fix 72 of 100 fail, and with it none of 1,000.
 
 **Cost.** The formats have new numbers. A rejected HTTP edit to an item takes one more pass over the records that hold such items, and keeps about 80 bytes for each, which count against the quota. An erasure writes one more mark for each former holder.
+
+**Review.** We tried six forms of wrong edit, and 60 longer stories in which jobs were also deleted and restored. [Two forms outlived the erasure](rejected-create-of-an-item-outlives-erasure.md), which is fixed.
+In two stories [an erasure still emptied an edit to a living item](erasure-takes-edit-to-an-item-given-on.md), which is open.

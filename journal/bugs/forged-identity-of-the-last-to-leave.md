@@ -14,3 +14,5 @@ Such an edit is erased with either record, on the server and in both clients, si
 For the SDK, "an edit from before a restore is emptied if the second of two records with its identity is erased" in `js/client/test/restores.test.ts`.
 
 **Cost.** An edit that goes by an identity takes one more lookup, and a space keeps a row for each identity that its list drops. A forger can still have the edits with no `seen` to that record rejected, and an erasure of the forged record takes their values.
+
+**Review.** We looked for an honest record that is taken for two. In 150 random stories one job toured three spaces, gained aliases, and went through up to two restores. No edit that named its identity was rejected. Further forgeries were not tried.

@@ -243,3 +243,23 @@ func TestAnErasureIsRefusedForALateGiftThoughANamesakeHasTheID(t *testing.T) {
 	s.get("/v1/spaces/" + spaces[1] + "/records/photos/p?version=2").has(`{"job": "j"}`)
 	s.eraseJob(spaces[1], "j", "").says(`jobs \"giver\"`).fails(model.Refused)
 }
+
+func TestAnErasureTakesARejectedEditThatCreatesItsItem(t *testing.T) {
+	t.Parallel()
+	for name, ops := range map[string]string{
+		"again, and names no job": op("create", "photos", "p", `{"url": 5, "caption": "Work on p"}`),
+		"and then changes it":     op("create", "photos", "new", `{"job": "erased"}`) + "," + invalidWorkOn("new"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, space := startWithChosenIDs(t), crews(t)[0]
+			s.createJob(space, "erased", "p")
+			s.createJob(space, "other", "q")
+			s.syncedDesk("ana", space).send(2, ops).verdicts("invalid")
+			s.eraseJob(space, "other", "").has(`{}`)
+			s.get("/v1/spaces/" + space + "/rejections").says("Work on")
+			s.eraseJob(space, "erased", "").has(`{}`)
+			s.get("/v1/spaces/" + space + "/rejections").omits("Work on")
+		})
+	}
+}

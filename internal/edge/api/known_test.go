@@ -47,3 +47,22 @@ func TestAValueThatIsSentBackToAMovedRecordIsNotWritten(t *testing.T) {
 		must.KnownBug(t, "the record is %s", got.body)
 	}
 }
+
+// A photo is given to a job that leaves, and that gives it on. Another photo with its id is erased in the first space, and so is that job (P16).
+func TestAnErasureKeepsARejectedEditToAnItemThatWasGivenOnThoughANamesakeIsErased(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithChosenIDs(t), crews(t)
+	s.createJob(spaces[0], "first", "p")
+	s.createJob(spaces[0], "second")
+	s.createJob(spaces[1], "third")
+	s.syncedDesk("ana", spaces[0]).send(2, invalidWorkOn("p"), give("p", "second")).verdicts("invalid", "applied")
+	s.moveJob("second", spaces[0], spaces[1])
+	s.syncedDesk("bo", spaces[1]).send(2, give("p", "third")).verdicts("applied")
+	s.createJob(spaces[0], "other", "p")
+	s.eraseJob(spaces[0], "other", "").has(`{}`)
+	s.get("/v1/spaces/" + spaces[0] + "/rejections").says("Work on p")
+	s.eraseJob(spaces[1], "second", "").has(`{}`)
+	if !strings.Contains(string(s.get("/v1/spaces/"+spaces[0]+"/rejections").body), "Work on p") {
+		must.KnownBug(t, "the edit is no longer kept")
+	}
+}

@@ -272,10 +272,13 @@ func (l *lowering) seekHolders() (holders []space.Sought) {
 
 // HolderTable returns the table of the records whose arrays may have the item that an op names, or 0 if it names none.
 func HolderTable(version *schema.Version, op *lens.NamedOp) schema.Slot {
-	if sources := version.Sources(op.Collection); op.Op != lens.Create.String() && len(sources) > 0 && sources[0].Source.Kind == schema.Items {
-		return sources[0].Slot
+	sources := version.Sources(op.Collection)
+	if len(sources) == 0 || sources[0].Source.Kind != schema.Items {
+		return 0
+	} else if op.Op == lens.Create.String() && (op.Parent != "" || op.Set[sources[0].Source.Parent] != nil) {
+		return 0 // it says whose item it is
 	}
-	return 0
+	return sources[0].Slot
 }
 
 // findItems returns the items that the edit names, by their record's table and the id that it gives them. It leaves out one that

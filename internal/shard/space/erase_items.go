@@ -270,8 +270,9 @@ func (v *View) whereTaken(items map[wire.Key][]HeldItem) map[string][]HeldItem {
 	return taken
 }
 
-// coversItem reports whether an HTTP writer's op is on an item of an erased record.
-func (x *redaction) coversItem(named any, notes map[wire.Key]itemNote, version *schema.Version, position uint64) bool {
+// coversItem reports whether an HTTP writer's op is on an item of an erased record. made has the items that the edit's earlier
+// ops would have created in such records, and coversItem adds to it.
+func (x *redaction) coversItem(named any, notes map[wire.Key]itemNote, made map[wire.Key]bool, version *schema.Version, position uint64) bool {
 	op := map[string]any{}
 	given, _ := named.(map[string]any)
 	for _, name := range slices.Sorted(maps.Keys(given)) {
@@ -283,17 +284,25 @@ func (x *redaction) coversItem(named any, notes map[wire.Key]itemNote, version *
 	if len(sources) == 0 || sources[0].Source.Kind != schema.Items {
 		return false
 	}
-	holders, isNew := lens.HoldersNamedBy(id), op["op"] == lens.Create.String()
-	if set, _ := op["set"].(map[string]any); isNew {
-		parent, _ := set[sources[0].Source.Parent].(string)
-		holders = []string{parent}
-	} else if n, found := notes[wire.Key{Table: sources[0].Slot, ID: hashOfItem(id)}]; found {
-		return x.coversNoted(id, n)
-	} else if x.isErasedItem(id, hashOfItem(id)) {
-		return true
+	set, _ := op["set"].(map[string]any)
+	parent, _ := set[sources[0].Source.Parent].(string)
+	if parent == "" {
+		parent, _ = op["parent"].(string)
 	}
-	return slices.ContainsFunc(holders, func(holder string) bool {
-		item := HeldItem{Record: wire.Key{Table: sources[0].Slot, ID: holder}, Hash: hashOfItem(id)} // an item keeps its id when it moves
-		return lens.IsID(holder) && x.coversNamed(item.Record, position) && (isNew || !gaveAway(x.pasts, item))
+	name := wire.Key{Table: sources[0].Slot, ID: hashOfItem(id)}
+	covers := func(holder string) bool {
+		return lens.IsID(holder) && x.coversNamed(wire.Key{Table: name.Table, ID: holder}, position)
+	}
+	if op["op"] == lens.Create.String() && parent != "" { // one that names no record can only be an update
+		made[name] = covers(parent)
+		return made[name]
+	} else if made[name] {
+		return true
+	} else if n, found := notes[name]; found {
+		return x.coversNoted(id, n)
+	}
+	return x.isErasedItem(id, name.ID) || slices.ContainsFunc(lens.HoldersNamedBy(id), func(holder string) bool {
+		item := HeldItem{Record: wire.Key{Table: name.Table, ID: holder}, Hash: name.ID} // an item keeps its id when it moves
+		return covers(holder) && !gaveAway(x.pasts, item)
 	})
 }

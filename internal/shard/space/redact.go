@@ -273,10 +273,10 @@ func (x *redaction) named(d *Draft, version *schema.Version, position uint64) (c
 	if decoder.UseNumber(); decoder.Decode(&ops) != nil {
 		return false
 	}
-	slots, notes := slotsByName(version), d.itemNotes()
+	slots, notes, made := slotsByName(version), d.itemNotes(), map[wire.Key]bool{}
 	isErased := func(item any) bool {
-		return slices.ContainsFunc(idsIn(item), func(id string) bool { return x.coversID(id, position) }) ||
-			x.isErasedItem != nil && x.coversItem(item, notes, version, position)
+		return x.isErasedItem != nil && x.coversItem(item, notes, made, version, position) ||
+			slices.ContainsFunc(idsIn(item), func(id string) bool { return x.coversID(id, position) })
 	}
 	erases := func(slot schema.Slot) bool { return slices.Contains(x.slots, slot) }
 	var strip func(v any) any

@@ -1,0 +1,12 @@
+# A rejected HTTP edit that creates an item outlives the erasure of its record
+
+**How it showed.** In a review of [the fix for items with one id](erasure-takes-edit-to-an-item-with-the-same-id.md). An edit was too wrong to be encoded. It created a photo in a job and then changed it, or it created a live photo again without naming its job.
+The job's erasure answered 200, and the kept edit still had the caption (P18).
+
+**Cause.** A create was tied to a record only by the parent that it named. And an item that the edit itself would have made was in no record, so nothing tied the later op to one.
+
+**Fix.** A create that names no parent is treated as an update. An op on an item that an earlier op of the edit creates is erased with that op.
+
+**Test.** `TestAnErasureTakesARejectedEditThatCreatesItsItem` in `internal/edge/api/items_shared_ids_test.go`.
+
+**Cost.** None.
