@@ -1115,3 +1115,7 @@ The reader wrote none of these.
 
 `IsWithoutRejected` also allows a write on top to [lose its base](bugs/correction-overwrites-the-same-value.md), if a rejected write of its author had given that base and the record holds it all the same. The replay then expects the conflicts of a write with no base.
 `TestACorrectionMayOnlyTakeTheBaseOfARejectedWrite` shows what it refuses. It has had no second reader.
+
+## The limit on the SDK after three more fixes to items
+
+The core may now take 146,000 bytes, since [the fixes to `keep` under three versions](bugs/keep-removes-a-converted-item.md) took it to 145,074. Only the limit has changed.

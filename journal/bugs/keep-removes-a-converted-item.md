@@ -13,4 +13,4 @@ In the second, the notes of the later version's writes name items by their ids, 
 
 **Test.** In `js/client/test/items.test.ts`, the tests that end with "if a later version converts the items" and "has added a field has moved the item". The third is seed 10819 of `js/client/test/keeping.test.ts`.
 
-**Cost.** To read a conflict whose winner has ids takes one more fold of its context.
+**Cost.** To read a conflict whose winner has ids takes one more fold of its context. The limit on the size of the SDK's core rises to 146,000 bytes.
