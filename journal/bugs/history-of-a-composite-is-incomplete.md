@@ -1,0 +1,13 @@
+# The history of an item shows another item's change, and that of a union has no earlier values
+
+**How it showed.** In a check of the guide to HTTP against a real node. An old app changed two photos of an extracted array in one write. In the history of the first photo, `translated` was the change to the second, under the second's id.
+And no event in the history of an item, of a record of a union or of an entity has `previous`. `written` and `overwritten` are right, and so are the records and their conflicts.
+
+**Cause.** The history of a record in a collection that is made from others is that of the record in which it is stored (`internal/shard/reads/history.go`). An event has room for one translated op, and keeps the last, whichever row that is for.
+`previous` is read from a table of the reader's version, and such a collection has none.
+
+**Fix.** None yet, and none has been built. The read would have to keep the id that it was asked for, choose the translated op with that id, and work out that row from the record as it was before the op.
+
+**Test.** `TestTheHistoryOfAnItemHasItsOwnChange` and `TestTheHistoryOfARecordOfAUnionSaysWhatItsFieldsHeld` in `internal/edge/api/known_test.go`, which are expected to fail.
+
+**Cost.** None.
