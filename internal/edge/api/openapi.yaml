@@ -238,7 +238,7 @@ paths:
   /v1/spaces/{space}/conflicts:
     get:
       operationId: listConflicts
-      summary: Read the writes that overwrote one which their author had not seen
+      summary: Read the writes and deletes that overrode work which their author had not seen
       parameters:
         - $ref: "#/components/parameters/space"
         - $ref: "#/components/parameters/version"
@@ -1134,7 +1134,7 @@ components:
         position: { type: string, description: Items are in order of position. }
         set: { $ref: "#/components/schemas/Fields" }
         base:
-          description: The values that the author saw, shaped like set. With them, the write can merge with others.
+          description: The values that the author saw, shaped like set. With them, the write can merge with others. An update normally leaves out a value that equals its base.
           allOf: [{ $ref: "#/components/schemas/Fields" }]
     Verdict:
       type: object
@@ -1298,7 +1298,7 @@ components:
         conflicts: { type: array, items: { $ref: "#/components/schemas/Conflict" } }
         next: { $ref: "#/components/schemas/Next" }
         rejected: { type: array, items: { $ref: "#/components/schemas/Rejection" } }
-        complete: { type: boolean, description: False if the record is older than the log. }
+        complete: { type: boolean, description: "False if the record is older than the log, or has come from another space." }
         earlier: { $ref: "#/components/schemas/Written" }
         untranslated: { $ref: "#/components/schemas/Untranslated" }
 
