@@ -818,6 +818,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [Erasures can hold a shard's edits back until its copy ends](erasures-starve-edits-during-a-copy.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
+- [The history of an item shows another item's change, and that of a union has no earlier values](history-of-a-composite-is-incomplete.md)
 - [A valid HTTP edit to the items of a moved record is rejected as `invalid`](http-edit-to-moved-items-is-invalid.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
 - [A late change to an item with no key can go to a similar one, and nobody is told](late-change-goes-to-a-more-alike-item.md)
