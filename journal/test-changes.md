@@ -1119,3 +1119,7 @@ The reader wrote none of these.
 ## The limit on the SDK after three more fixes to items
 
 The core may now take 146,000 bytes, since [the fixes to `keep` under three versions](bugs/keep-removes-a-converted-item.md) took it to 145,074. Only the limit has changed.
+## The first audit knows of values that are sent back
+
+Its model [wrote every value of an HTTP update](bugs/audit-expects-a-value-that-was-sent-back.md), and so failed correct runs. It now leaves out one that the log lacks, but only on the grounds that section 8.7 gives, which it tests against its own model.
+Each read must still equal one answer. The new test refuses a value that had gone before the edit was made, one that hid nothing, and one that its own writer had replaced. This change has had no second reader.

@@ -220,6 +220,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An amendment could change which cells a write to an array leaves](amendment-changes-array-cells.md)
 - [An applied change to an item is taken for a rejected one, and is undone](applied-change-is-taken-for-a-rejected-one.md)
 - [An upgrade stranded the pending edits of an app whose migrations had not changed](array-steps-change-fingerprints.md)
+- [The audit expected a value that was only sent back to be written](audit-expects-a-value-that-was-sent-back.md)
 - [The second audit took a delayed edit for one that was out of order](audit-misdates-a-delayed-edit.md)
 - [A device with a backlog took minutes to catch up with many moves](backlog-and-moves-stall-a-device.md)
 - [A write to one field changed another](backlog-changes-another-field.md)

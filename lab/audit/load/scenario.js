@@ -192,6 +192,7 @@ export class Scenario {
         seen,
         revision,
         based: ops.some((op) => op.base),
+        written: ops.flatMap((op) => Object.keys(op.set ?? {})),
       }));
       this.record("log", { space, entries });
       const migrations = log.filter(({ type }) => type === "migration");

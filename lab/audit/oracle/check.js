@@ -4,7 +4,7 @@
 // what clients saw and when. Then the edits, as their clients wrote them down, are replayed in it
 // through the model, and every read must equal the model at a moment that the read could have seen.
 import { mayHaveMerged, placeSight, sightOf } from "./sight.js";
-import { JOINED } from "./family.js";
+import { JOINED, familyOf, marks } from "./family.js";
 import { digest } from "./history.js";
 import { Model, lines } from "./model.js";
 import { MM_PER_CM, erasOf, fieldsOf } from "./museum.js";
@@ -29,6 +29,7 @@ export function check(clients) {
     for (const read of reads) checkFreshness(run, read, log, timeline);
     checkRejections(run, space, log, timeline);
     checkContents(run, log, reads);
+    checkLeftOut(run, log, timeline);
     checkConvergence(run, reads);
   }
   checkMonotonic(run);
@@ -50,7 +51,53 @@ function placeEdits(run, { space, entries }) {
     else log.push(Object.assign(edit, place, { index: log.length + 1 }));
     if (edit && version !== edit.version) run.fail("P11", `${tag} is logged as version ${version}`);
   }
+  log.forEach(setAsideLeftOut);
   return log;
+}
+
+/** Moves to `leftOut` each value for a joined fact that an HTTP writer's update has, and the log lacks. */
+function setAsideLeftOut(edit) {
+  const { op, version, written } = edit;
+  edit.leftOut = [];
+  if (op.op !== "update" || edit.isDevice) return;
+  edit.op = { ...op, set: { ...op.set } };
+  for (const [path, value] of Object.entries(op.set)) {
+    const fact = fieldsOf(version, op.kind)[path];
+    if (!JOINED.includes(fact) || written.includes(path)) continue;
+    edit.leftOut.push({ edit, fact, value });
+    delete edit.op.set[path];
+  }
+}
+
+/**
+ * The server leaves out a value that is only sent back, by spec/lenses.md, section 8.7. At some moment between
+ * the edit and its place in the log, after any earlier write to it by that writer, the record must have shown
+ * the value, and have held more than the value says.
+ */
+function checkLeftOut(run, log, timeline) {
+  const models = Object.values(MM_PER_CM).map((mmPerCm) => new Model(mmPerCm));
+  let open = log.flatMap((edit) => edit.leftOut);
+  const ids = new Set(open.flatMap(({ edit }) => [edit.op.id, edit.op.parent]));
+  for (const next of log.filter(({ op }) => ids.has(op.id))) {
+    open = open.filter(({ edit, fact, value }) => {
+      if (edit.op.id !== next.op.id || next.index <= timeline(edit.at)) return true;
+      if (next.index > edit.index || next.index <= lastOwnWrite(edit, fact)) return true;
+      const families = models.map((m) => m.records.get(edit.op.id)?.families[familyOf(fact)]);
+      return !families.some((family) => family?.hidesMore(fact, value));
+    });
+    for (const model of models) if (!model.objection(next)) model.apply(next, sightOf(run, next));
+  }
+  for (const { edit, fact } of open) run.fail("P1", `${edit.tag} is logged without its ${fact}`);
+}
+
+/** The index of the last edit before this one with which its author set a fact of its record, or 0. */
+function lastOwnWrite(edit, fact) {
+  const setsIt = ({ op, version }) =>
+    op.id === edit.op.id &&
+    Object.keys(op.set ?? {}).some((path) => marks(fieldsOf(version, op.kind)[path], fact));
+  let before = appliedBefore(edit);
+  while (before && !setsIt(before)) before = appliedBefore(before);
+  return before?.index ?? 0;
 }
 
 function checkVerdicts(run, { tag, verdicts, index, saved, forsaken }) {

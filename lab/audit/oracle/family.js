@@ -100,6 +100,12 @@ export class Family {
     return next;
   }
 
+  /** Reports whether a fact has a value, and to write that again would change another fact. */
+  hidesMore(fact, value) {
+    const again = this.#set(this.state, { fact, value });
+    return same(this.state[fact].value, value) && !same(again, this.state);
+  }
+
   /** Makes a write on top of a pending edit merge by its parts, unless the last cell holds its base. */
   #rebase(cell, base, met) {
     const { fact, by } = cell;

@@ -46,7 +46,7 @@ class ClientReader {
     const idle = this.#launched && op.op === "update" && Object.keys(op.set).length === 0;
     const previous = this.#line.at(-1);
     const edit = { tag, space, version, op, at, idle, previous, client: this.client, verdicts: [] };
-    Object.assign(edit, { base, marks, restores: this.#restores });
+    Object.assign(edit, { base, marks, restores: this.#restores, isDevice: this.#launched });
     this.history.edits.set(edit.tag, edit);
     this.#line.push(edit);
     this.#queued.add(edit);

@@ -12,6 +12,7 @@ const launchOf = ({ tag }) => tag.split("#")[0];
 
 const TAMPERINGS = [
   ["P1", "an acknowledged edit is lost", (c) => entries(c).shift()],
+  ["P1", "values are left out of edits", (c) => entries(c).forEach((each) => (each.written = []))],
   ["P3", "an edit is applied twice", (c) => entries(c).push(entries(c)[0])],
   [
     "P3",

@@ -108,3 +108,48 @@ test("an edit that is never logged may stop short of a write only if that was co
   assert.equal(leastSeen({ title: "Jug" }), 1);
   assert.equal(leastSeen({ wing: "east" }), 2);
 });
+
+// Version 2 reads "crate" as fragile, and to write that again would make it "gloves".
+test("an HTTP writer's value may be left out only if it was sent back", () => {
+  const update = (tag, at, version, set) => ({ ...edit(tag, at, "update", set), version });
+  const crate = update("curator#1", 2, 4, { handling: "crate" });
+  const fragile = update("office#2", 3, 2, { fragile: true });
+
+  /** The promises that are broken if the log has these edits, lacks the office's value, and gives this handling. */
+  const broken = (others, handling, { written = [], office = [fragile] } = {}) => {
+    const log = [created, ...others, ...office];
+    const entries = log.map(({ tag, version, op }, i) => {
+      const paths = tag === office.at(-1).tag ? written : Object.keys(op.set);
+      return { tag, version, position: i + 1, revision: 0, written: paths };
+    });
+    const model = new Model(MM_PER_CM.right);
+    for (const each of log) model.apply(each);
+    const view = { works: [{ ...model.view(4).works[0], handling }] };
+    const verdicts = others.map(({ tag, at }) => ({ type: "verdict", tag, at, status: "applied" }));
+    const { violations } = check({
+      office: [created, ...office],
+      curator: [...others, ...verdicts],
+      reader: [{ type: "read", space, version: 4, at: 9, position: log.length, view }],
+      operator: [
+        ...["amend 5", "retire 1"].map((name) => ({ type: "catalog", name })),
+        { type: "migrations", names: [] },
+        { type: "log", space, entries },
+      ],
+    });
+    const promises = violations.map(({ promise }) => promise.split("/")[0]);
+    return promises.filter((promise) => ["P1", "P4"].includes(promise));
+  };
+  const normal = (at) => update("curator#2", at, 4, { handling: "normal" });
+  assert.deepEqual(broken([crate], "crate"), []);
+  assert.deepEqual(broken([crate], "gloves"), ["P4"]);
+  assert.deepEqual(broken([crate], "crate", { written: ["fragile"] }), ["P4"]);
+  assert.deepEqual(broken([crate, normal(4)], "normal"), [], "shown while the edit was on its way");
+  assert.deepEqual(broken([crate, normal(2.5)], "normal"), ["P1"], "gone before the edit was made");
+  const gloves = update("curator#1", 2, 4, { handling: "gloves" });
+  assert.deepEqual(broken([gloves], "gloves"), ["P1"], "it hid nothing");
+  const office = [
+    update("office#2", 3, 2, { fragile: false }),
+    update("office#3", 3, 2, { fragile: true }),
+  ];
+  assert.deepEqual(broken([crate], "normal", { office }), ["P1"], "its writer had replaced it");
+});
