@@ -4,7 +4,7 @@
 In four, an old app had given the items of two records one id. The conflict named the item `1`, which its collection showed as `1@a`, so the update was rejected. No bystander's item changed.
 
 **Cause.** A conflict is translated from the cells of its own record. So the side that lost to a move has the item in that array again, and to write that is to add one. Nor can one record say whether another has an item with the same id.
-The SDK's `keep` searches the other records. The console's **Keep** does not: it writes a side's whole value again, as it shows it.
+The SDK's `keep` searches the other records. The console's **Keep** does not: it sends that same update.
 
 **Fix.** None yet, and none has been built: this was found too late. The list of conflicts would have to search the table, and a side would have to be a whole edit, since it may change two records.
 Until then, read the item in its collection, and change it there.

@@ -150,6 +150,7 @@ declare namespace Api {
     deviceTime?: string;
     field: string;
     value: unknown;
+    set?: Record<string, unknown>;
     omitted?: boolean;
   };
   type Conflict = {

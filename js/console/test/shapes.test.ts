@@ -78,3 +78,48 @@ test("does not offer to keep a side of a union's conflict in a namesake of its r
   await page.getByRole("row").filter({ hasText: "Buns" }).filter({ hasText: "Cakes" }).waitFor();
   expect(await page.getByRole("button", { name: "Keep" }).count()).toBe(0);
 });
+
+test.each([
+  [1, 0, "5 High St, York, LS2"],
+  [1, 1, "5 High St, Hull, LS2"],
+  [2, 0, "5 High St, York, LS2"],
+  [2, 1, "5 High St, Hull, LS2"],
+])("at version %d, to keep side %d leaves a part that had merged", async (version, side, want) => {
+  const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
+  const steps = [
+    "{create: sites, fields: {address: string}}",
+    '{split: sites.address, into: [street, city, postcode], separator: ", "}',
+  ];
+  for (const [i, step] of steps.entries())
+    writeFileSync(join(dir, `00${i + 1}.yaml`), `{version: ${i + 1}, steps: [${step}]}`);
+  const [cluster, browser] = await Promise.all([
+    startCluster("--migrations", dir),
+    launchBrowser(),
+  ]);
+  onTestFinished(async () => {
+    await browser.close().then(cluster.stop);
+    rmSync(dir, { recursive: true });
+  });
+  const url = `${cluster.url}/v1/spaces/${SPACE}`;
+  const base = { address: "5 High St, Leeds, LS1" };
+  const post = (writer: string, version: number, op: object) => {
+    const edits = [{ seq: 1, seen: "1", ops: [{ collection: "sites", id: "x", ...op }] }];
+    return fetch(`${url}/edits`, {
+      method: "POST",
+      body: JSON.stringify({ version, writer, edits }),
+    });
+  };
+  await post("office", 1, { op: "create", set: base });
+  await post("ana", 1, { op: "update", set: { address: "5 High St, York, LS1" }, base });
+  await post("cy", 2, { op: "update", set: { postcode: "LS2" }, base: { postcode: "LS1" } });
+  await post("bo", 1, { op: "update", set: { address: "5 High St, Hull, LS1" }, base });
+
+  const page = await browser.newPage();
+  await page.goto(
+    `${cluster.url}/console/#/spaces/space?space=${SPACE}&version=${version}&tab=Conflicts`,
+  );
+  await page.getByRole("button", { name: "Keep" }).nth(side).click();
+  await page.getByText("Kept", { exact: true }).waitFor();
+  const record = await fetch(`${url}/records/sites/x?version=1`);
+  expect(await record.json()).toMatchObject({ address: want });
+});
