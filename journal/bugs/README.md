@@ -260,6 +260,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Once two compactions had not helped, Chromium was never asked for another](compaction-is-never-tried-again.md)
 - [The server tells of a conflict between a whole and a part that the checker rules out](conflict-of-a-whole-that-the-checker-rules-out.md)
 - [After a restore, the console cannot keep a side in any newer record](console-cannot-keep-after-a-restore.md)
+- [The console's Keep button undid a change that had merged](console-keep-undoes-a-merged-change.md)
 - [The console's Keep button writes to a namesake in a union](console-keeps-a-side-in-a-namesake.md)
 - [A write to one field of a convert clears another that could not be translated](convert-clears-untranslated-neighbour.md)
 - [A record that a converted array has filled cannot be emptied](converted-array-cannot-shrink.md)
