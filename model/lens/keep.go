@@ -89,6 +89,25 @@ type itemSet struct {
 	byID map[string]any
 }
 
+// A nullItem is how an itemSet holds a null, which an array of JSON may have as an item. Nil means that there is no item.
+type nullItem struct{}
+
+// itemValue returns an item of an itemSet as its array has it.
+func itemValue(item any) any {
+	if _, isNull := item.(nullItem); isNull {
+		return nil
+	}
+	return item
+}
+
+// asItem is the inverse of [itemValue].
+func asItem(v any) any {
+	if v == nil {
+		return nullItem{}
+	}
+	return v
+}
+
 func (s *itemSet) put(id string, item any) {
 	if _, has := s.byID[id]; !has {
 		s.ids = append(s.ids, id)
@@ -110,7 +129,7 @@ func (s *itemSet) get(id string) any {
 }
 
 func (s *itemSet) encode() value.Raw {
-	return encodeArray(expr.MapItems(s.ids, s.get))
+	return encodeArray(expr.MapItems(s.ids, func(id string) any { return itemValue(s.get(id)) }))
 }
 
 // itemsIn returns the items that s has in some cells of a record, by the ids of the rows that another slot gives them, or nil if a lens fails on either.
@@ -127,7 +146,7 @@ func (t *Translator) itemsIn(record string, cells []Cell, s, rows *slot) *itemSe
 		for items.get(id) != nil {
 			id += "+"
 		}
-		items.put(id, values[i])
+		items.put(id, asItem(values[i]))
 	}
 	return items
 }
@@ -370,8 +389,8 @@ func isStub(item any) bool {
 }
 
 func changedItem(base, theirs, ours any) any {
-	merged, _ := threeway.Changes(base, theirs, ours)
-	return merged
+	merged, _ := threeway.Changes(itemValue(base), itemValue(theirs), itemValue(ours))
+	return asItem(merged)
 }
 
 // strangerAt returns the origin of a write that is made now, at the version of c, by somebody who has seen nothing.

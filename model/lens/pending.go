@@ -195,7 +195,7 @@ func resembles(item, former any) bool {
 
 // wouldGet reports whether an item that was written alone would get the id of the missing one, from its key or else from its content.
 func (s *itemSearch) wouldGet(m missingItem, item any) bool {
-	alone := s.rewritten(nil, &Cell{Set: Set{Slot: s.slot.id, Value: encodeArray([]any{item})}})
+	alone := s.rewritten(nil, &Cell{Set: Set{Slot: s.slot.id, Value: encodeArray([]any{itemValue(item)})}})
 	return s.itemsIn(m.record, alone, s.slot, s.rows).get(m.id) != nil
 }
 

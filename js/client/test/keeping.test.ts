@@ -294,3 +294,37 @@ describe.each([
     ).toContainEqual(after.filter(isIt));
   });
 });
+
+describe("plain items", () => {
+  let [dir, cluster] = ["", undefined as unknown as Cluster];
+  beforeAll(async () => {
+    dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
+    [
+      "{create: meters, fields: {readings: {type: array, of: json}}}",
+      "{extract: meters.readings, into: readings, parent: meter}",
+    ].forEach((steps, i) => {
+      writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${steps}]}`);
+    });
+    cluster = await startCluster("--shards", "1", "--migrations", dir);
+  });
+  afterAll(async () => {
+    await cluster.stop();
+    rmSync(dir, { recursive: true });
+  });
+
+  test.each([7, 0, "", false, null])("to keep the lost side brings back %j", async (reading) => {
+    const space = `site:${typeof reading}${reading}`;
+    const options = { schema: generate(1, dir), url: cluster.url, spaces: [space] };
+    const hire = async () => new Clerk((await launch(1, options)).db, space, false);
+    const [ana, bo] = await Promise.all([hire(), hire()]);
+    await sync(ana, bo);
+    await ana.space.meters.create({ id: "m", readings: [5, reading] });
+    await bo.space.meters.create({ id: "m", readings: [5] });
+    await sync(ana, bo, ana);
+    expect(ana.space.meters.get("m")!.readings).toEqual([5]);
+
+    await ana.db.conflicts[0].keep("lost");
+    await sync(ana, bo);
+    expect(bo.space.meters.get("m")!.readings).toEqual([5, reading]);
+  });
+});

@@ -1022,3 +1022,47 @@ vectors:
   one who has seen both removes it:
     - v2 updates: {lines: []}
     - conflicts: []
+---
+about: a conflict over a plain item that is empty
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {notes: {type: array, of: json}}}]}
+  - {version: 2, steps: [{extract: c.notes, into: notes, parent: job}]}
+given:
+  - v2 creates: {}
+  - v2 creates notes/a: {job: r, value: first}
+  - v2 creates notes/n: {job: r, value: 7}
+  - ana goes offline
+vectors:
+  a removal has lost to a change to the empty text:
+    - v1 updates: {notes: [first]}
+    - ana v2 updates notes/n: {value: ""}
+    - v1 compares: [{lost: {notes: [first]}, won: {notes: [first, ""]}}]
+  an old app's addition of the empty text has lost to a write with no base:
+    - v1 updates: {notes: [first, 7, ""]}
+    - ana v1 creates: {notes: [first, 7]}
+    - v1 compares: [{lost: {notes: [first, 7, ""]}, won: {notes: [first, 7]}}]
+  a removal has lost to a change to zero:
+    - v1 updates: {notes: [first]}
+    - ana v2 updates notes/n: {value: 0}
+    - v1 compares: [{lost: {notes: [first]}, won: {notes: [first, 0]}}]
+  an old app's addition of zero has lost to a write with no base:
+    - v1 updates: {notes: [first, 7, 0]}
+    - ana v1 creates: {notes: [first, 7]}
+    - v1 compares: [{lost: {notes: [first, 7, 0]}, won: {notes: [first, 7]}}]
+  a removal has lost to a change to false:
+    - v1 updates: {notes: [first]}
+    - ana v2 updates notes/n: {value: false}
+    - v1 compares: [{lost: {notes: [first]}, won: {notes: [first, false]}}]
+  an old app's addition of false has lost to a write with no base:
+    - v1 updates: {notes: [first, 7, false]}
+    - ana v1 creates: {notes: [first, 7]}
+    - v1 compares: [{lost: {notes: [first, 7, false]}, won: {notes: [first, 7]}}]
+  a removal has lost to a change to null:
+    - v1 updates: {notes: [first]}
+    - ana v2 updates notes/n: {value: null}
+    - v1 compares: [{lost: {notes: [first]}, won: {notes: [first, null]}}]
+  an old app's addition of null has lost to a write with no base:
+    - v1 updates: {notes: [first, 7, null]}
+    - ana v1 creates: {notes: [first, 7]}
+    - v1 compares: [{lost: {notes: [first, 7, null]}, won: {notes: [first, 7]}}]

@@ -22,6 +22,6 @@ export * from "./composite.js";
 export { decide, items, meets, NO_RECORDS, position, visible } from "./family.js";
 export type { Child, Item, Source } from "./family.js";
 export { Changes } from "./changes.js";
-export { itemsIn, keeping, rewrite, type Locate } from "./keep.js";
+export { exists, itemsIn, keeping, rewrite, type Locate } from "./keep.js";
 export { afterRestore, isRebased } from "./rebase.js";
 export { comings, itemName, type Coming } from "./authors.js";

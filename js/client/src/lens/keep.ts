@@ -27,6 +27,9 @@ type State = [value: Value, untranslated: boolean];
 /** An array's items by the ids of their rows, in order. */
 export type Items = Map<string, Value>;
 
+/** An array of plain values may have "", 0, false or null as an item. */
+export const exists = (item?: Value): item is Value => item !== undefined;
+
 /** An item that was fought over. */
 interface Contested {
   /** Of its row. */
@@ -47,9 +50,9 @@ interface Contested {
 
 /**
  * Is given each item that is to be changed or that its array no longer has, and may throw. If such an item is to
- * come back, it returns `true`, or the item itself if that is to move here from another record.
+ * come back, it returns `true`, or an array of the item itself if that is to move here from another record.
  */
-export type Locate = (item: Contested) => Value | undefined;
+export type Locate = (item: Contested) => boolean | [Value] | undefined;
 
 /**
  * Returns the write that makes one side of an overwrite stand in a record that has these cells, or
@@ -60,7 +63,7 @@ export function keeping(
   cells: Cells,
   c: Conflict,
   which: "lost" | "won",
-  locate: Locate = ({ from }) => !from,
+  locate: Locate = ({ from }) => !exists(from),
 ): SlotValue[] {
   const { nodes } = rules;
   const [{ lost, won }, side] = [c, c[which]];
@@ -169,12 +172,14 @@ function keepingItems(rules: Translator, cells: Cells, c: Conflict, side: Cell, 
     for (const id of new Set([...fight.lost.keys(), ...(others?.keys() ?? [])])) {
       // What was lost to a removal may be in a field that this slot lacks.
       const both = [fight.lost.get(id), fight.won.get(id)];
-      const [loses, wins] = both.every(Boolean) ? outcomes(fight, id) : both;
-      if (equal(loses, wins) || (!(loses && wins) && !outcomes(whole, id).some(Boolean))) continue;
+      const [loses, wins] = both.every(exists) ? outcomes(fight, id) : both;
+      if (equal(loses, wins) || !(both.every(exists) || outcomes(whole, id).some(exists))) continue;
       const [from, to] = side === won ? [loses, wins] : [wins, loses];
       const i = items.findIndex(([other]) => other === id);
       // If the item is back already, it may still lack the loser's change.
-      const was = from ?? (side === lost && !isStub(whole.base?.get(id)) && fight.base?.get(id));
+      const mayLack = !exists(from) && side === lost && !isStub(whole.base?.get(id));
+      const was = mayLack ? fight.base?.get(id) : from;
+      const changed = (now: Value) => (exists(was) ? new Changes(was, now, to!).value : now);
       const item = {
         id,
         slot,
@@ -186,18 +191,18 @@ function keepingItems(rules: Translator, cells: Cells, c: Conflict, side: Cell, 
         newcomers,
       };
       if (i >= 0) {
-        const value = to && (was ? new Changes(was, item.present, to).value : item.present);
-        if (!was || !equal(value, item.present)) locate(item);
-        items.splice(i, 1, ...(value ? [[id, value] as [string, Value]] : []));
+        const value = exists(to) ? changed(item.present) : to;
+        if (!exists(was) || !equal(value, item.present)) locate(item);
+        items.splice(i, 1, ...(exists(value) ? [[id, value] as [string, Value]] : []));
       }
       const back = i < 0 && locate(item);
-      if (!back || !to) continue;
+      if (!back || !exists(to)) continue;
       if (back !== true && slot !== rows) return kept(rows);
       const place = [...(side === won ? fight.won : fight.lost).keys()].indexOf(id);
-      const moved = was ? new Changes(was, back, to).value : back;
+      const moved = back !== true && (back[0] as Fields);
       // It drops any mark that its id gained as it left.
-      const own = `${(back as Fields).id}`.startsWith(id) ? id : (back as Fields).id;
-      items.splice(place, 0, [id, back === true ? to : { ...(moved as Fields), id: own }]);
+      const own = !moved || `${moved.id}`.startsWith(id) ? id : moved.id;
+      items.splice(place, 0, [id, moved ? { ...(changed(moved) as Fields), id: own } : to]);
     }
     return equal(items, [...present]) ? [] : [{ slot, value: items.map(([, item]) => item) }];
   };
@@ -298,13 +303,13 @@ function outcomes(
   const [was, saw, wins] = [base, losersBase, won].map((items) => items?.get(id));
   let loses = lost.get(id);
   if (losersBase && equal(saw, loses)) return [];
-  if (was && saw && loses) loses = new Changes(saw, was, loses).value;
+  if (exists(was) && exists(saw) && exists(loses)) loses = new Changes(saw, was, loses).value;
   // The loser's array lacks what has merged since, such as the winner's own earlier changes. Those were not the loser's doing.
   const stood = met?.get(id);
-  if (met && (stood ? !loses : !was)) return [];
-  if (stood && was && loses) loses = whereChanged(was, stood, loses);
-  if (base ? equal(was, loses) || equal(was, wins) : takesAway && wins) return [];
-  if (!was || !loses || !wins) return [loses, wins];
+  if (met && !exists(exists(stood) ? loses : was)) return [];
+  if (exists(stood) && exists(was) && exists(loses)) loses = whereChanged(was, stood, loses);
+  if (base ? equal(was, loses) || equal(was, wins) : takesAway && exists(wins)) return [];
+  if (!exists(was) || !exists(loses) || !exists(wins)) return [loses, wins];
   return [new Changes(was, wins, loses).value, new Changes(was, loses, wins).value];
 }
 

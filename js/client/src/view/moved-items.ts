@@ -12,7 +12,7 @@ import { equal } from "../data.js";
 import { invalid } from "../errors.js";
 import { GUESSED } from "../expr/items.js";
 import { applyDiff, Changes, comings, itemName, itemsIn, keyed, makeDiff } from "../lens/index.js";
-import { MAX_SLOTS, NOBODY, rewrite, UPDATE } from "../lens/index.js";
+import { exists, MAX_SLOTS, NOBODY, rewrite, UPDATE } from "../lens/index.js";
 import type { Cell, Coming, Conflict, Fields, Locate, Op, Slot } from "../lens/index.js";
 import type { Translator, Value } from "../lens/index.js";
 
@@ -54,14 +54,14 @@ interface Place {
 const withoutId = (item: Value): Fields => ({ ...(item as Fields), id: null });
 
 const isOneOf = (item: Value, copies: Sought["copies"]) =>
-  copies.some((copy) => copy && equal(withoutId(copy), withoutId(item)));
+  copies.some((copy) => exists(copy) && equal(withoutId(copy), withoutId(item)));
 
 /** Reports whether an item has most of the values of some copy, or one of two. `roughly`, half of them are enough. */
 const resembles = (item: Value, copies: Sought["copies"], roughly = false) =>
   copies.some((copy) => {
     const values = Object.entries(withoutId(copy ?? {})).filter(([, value]) => value !== null);
-    const kept = values.filter(([name, value]) => equal(value, (item as Fields)[name]));
-    return copy && 2 * kept.length + Number(roughly || values.length === 2) > values.length;
+    const kept = values.filter(([name, value]) => equal(value, withoutId(item)[name]));
+    return exists(copy) && 2 * kept.length + Number(roughly || values.length === 2) > values.length;
   });
 
 /** Looks for the items that the records of a table have in one slot. */
@@ -210,29 +210,30 @@ export function locator(
   return ({ id, slot, from, to, seen, written, present, newcomers }) => {
     if (ops[0]?.sets[0].slot !== slot) ops.length = 0; // it has begun again, in a slot that has ids
     const search = new ItemSearch(reader, { ...holders, cells }, slot);
-    const left = (side === "won" ? to : from) ? undefined : won.position;
+    const left = exists(side === "won" ? to : from) ? undefined : won.position;
     const sought = { record, id, since: lost.position - 1, copies: [from, to], seen, left };
     // The merge has had to pair an old app's items by their content, and may have taken one for another.
     const isPaired = [lost, won].some(({ slot }) => !reader.nodes.get(slot)!.def.type.keyed);
     const isUnlike = seen && written && !resembles(written, [seen], true);
     if (isPaired && isUnlike && search.givesIds && !search.key) throw doubt();
-    if (present) {
+    if (exists(present)) {
       const later = { ...sought, since: won.position };
       // A side that lacks the item may only have moved it, and never meant it to be nowhere.
-      const mayHaveMoved = !to && search.mayHaveMovedIn(side === "won" ? later : sought);
+      const mayHaveMoved = !exists(to) && search.mayHaveMovedIn(side === "won" ? later : sought);
       if (mayHaveMoved || search.mayBeSuccessor(later, present)) throw doubt();
       return;
     }
     // It may be here under another id, if it has no key, or has been away while another record had its number.
     const mayBeIt = ([other, item]: [string, Value]) =>
       other.startsWith(`${id}@`) || (id.includes(GUESSED) && resembles(item, sought.copies));
-    const [place, second] = to ? search.find(sought) : [];
+    const [place, second] = exists(to) ? search.find(sought) : [];
     if (!place && [...newcomers].some(mayBeIt)) throw doubt();
-    if (!place) return !from;
-    if (!from && side === "won") return false;
+    const isGone = !exists(from);
+    if (!place) return isGone;
+    if (isGone && side === "won") return false;
     if (second || !place.isSure) throw doubt();
-    ops.push(changeFound(place, table, slot, from ?? null, from && to));
-    return !from && place.items[place.index];
+    ops.push(changeFound(place, table, slot, from ?? null, isGone ? undefined : to));
+    return isGone && [place.items[place.index]];
   };
 }
 
@@ -244,7 +245,7 @@ function changeFound(
   from: Value,
   to?: Value,
 ): Op {
-  const changed = to ? [new Changes(from, items[index], to).value] : [];
+  const changed = exists(to) ? [new Changes(from, items[index], to).value] : [];
   const value = [...items.slice(0, index), ...changed, ...items.slice(index + 1)];
   return { kind: UPDATE, table, id: holder, sets: [{ slot, value, base: makeDiff(items, value) }] };
 }
