@@ -1076,7 +1076,14 @@ reference showed that value at some time between the making of the edit and its 
 ## When an edit of a replaced device landed
 
 The second audit [misjudged that by the entry's `time`](bugs/audit-misdates-a-delayed-edit.md). It now uses the latest time so far in that log. So one more kind of edit may be out of order: one that the restored copy never had,
-that got no verdict, and that the log shows to have landed after the restore. It must be in a conflict, as the others of its kind must. This change has had no second reader.
+that got no verdict, and that the log shows to have landed after the restore. It must be in a conflict, as the others of its kind must.
+
+**Second reading.** The product was right. Edit 607 reached a node at 55.584 s, the device was put back at 56.577 s to a copy from before it, and that copy's edit 638 was logged first. The copy could not wait for an edit that it had never had.
+The log has 607 once. Each value of 638 that it overwrote is in a conflict, as is a colleague's, and so is its own stamp, which edit 643 replaced unseen. Of the recording's 816 forgotten edits, the new rule excuses this one alone.
+The latest time in a log is a true lower bound, since the nodes of this audit share one clock. The checker still fails the recording if we take away that conflict (P12), give edit 607 a verdict (P5), take away the restore (P3), or swap two edits of the restored copy (P5).
+
+It was less strict in one way. It left an excused edit out of the check of order altogether, so two held edits of the replaced device could have changed places unnoticed. That was already so for those received after the restore.
+The edits that one restore makes a device forget must now be in order among themselves. The recording passes that, and fails it if we swap 605 or 604 with 606. A case in `lab/audit/second/probes/checker.test.js` guards it.
 
 ## Three gaps in the first audit's model
 

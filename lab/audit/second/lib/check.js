@@ -244,10 +244,14 @@ class Check {
     for (const { space, log } of this.of("space")) {
       const last = new Map();
       for (const { stamp } of log) {
-        if (this.edits.get(stamp)?.orphaned) continue;
+        const { forgotten, orphaned } = this.edits.get(stamp) ?? {};
         const [w, n] = stamp.split("/").map(Number);
-        this.expect(n > (last.get(w) ?? 0), "P5", `${space} has ${stamp} after ${last.get(w)}`);
-        last.set(w, n);
+        // The edits that a restore made a device forget keep their own order, however late they land.
+        for (const writer of orphaned ? [forgotten] : forgotten ? [w, forgotten] : [w]) {
+          const before = last.get(writer) ?? 0;
+          this.expect(n > before, "P5", `${space} has ${stamp} after ${before}`);
+          last.set(writer, n);
+        }
       }
     }
   }

@@ -126,6 +126,18 @@ const subtler = [
     },
   ],
   [
+    "P5",
+    "two edits of a replaced device land late, and the second one first",
+    (events) => {
+      const { space, log } = last(events, "space");
+      events.push({ type: "restored", w: 0, copiedAt: -3, at: 0, date: 0 });
+      for (const n of [0.2, 0.1]) {
+        events.push({ type: "edit", at: n - 1, w: 0, n, id: "t0", space });
+        log.push({ stamp: `0/${n}` });
+      }
+    },
+  ],
+  [
     "feed",
     "a feed of a trimmed log has an edit twice",
     (events) => {
