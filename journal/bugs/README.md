@@ -470,6 +470,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Keeping a side of a conflict changed or deleted another record](keep-changes-a-namesake.md)
 - [To settle a conflict changes another record's item with the same id](keep-changes-an-item-with-the-same-id.md)
 - [To settle a conflict over an item that has moved makes a second item](keep-copies-a-moved-item.md)
+- [To keep a side ignored an item that is empty, zero, false or null](keep-ignores-an-empty-item.md)
 - [To settle a conflict over one item removes others](keep-removes-a-colleagues-item.md)
 - [With three versions, `keep` removes an item with no key, or changes nothing](keep-removes-a-converted-item.md)
 - [To keep a bystander's change removes an item that a move has brought](keep-removes-an-item-that-a-move-brought.md)
