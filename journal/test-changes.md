@@ -1073,6 +1073,9 @@ reference showed that value at some time between the making of the edit and its 
 `TestAnHTTPWritersAdditionsAtTwoVersionsBothCount` counted the conflicts that are stored. It now counts those that are shown, as its neighbours do, since [the two additions meet as two writers' would](bugs/one-http-writer-two-forms.md).
 `TestTheReferenceAgreesWithTheFold` and the tests of parts in `lab/history/reference` give their bases after `Resolve`, and so play the same ops as before.
 
+A second reader found one gap. The replay let the log lack a value that undid an earlier edit of the same request, since the record showed that value when the request was made. It now goes only by what has shown since the writer's own last update of that slot.
+The rest is as strict as before: a conflict that is stored but merges is shown to nobody.
+
 ## When an edit of a replaced device landed
 
 The second audit [misjudged that by the entry's `time`](bugs/audit-misdates-a-delayed-edit.md). It now uses the latest time so far in that log. So one more kind of edit may be out of order: one that the restored copy never had,
@@ -1096,11 +1099,11 @@ Each could fail a correct run of `make test-audit`. Each mend has a test in `lab
 | An edit that the log lacks may have stopped short of a covered write | A short run with seed 11100 failed five reads. The edits were lost with a replaced storage, so no log said what they had claimed, and the model took their cursors | A read has one more explanation, which it must equal exactly. The run passes with it |
 
 A short run with seed 11103 also failed, because to take away every base changed none of the few reads on which tamperings are tried. A tampering that those do not show is now tried on the whole recording, where it must be caught.
-The tests of parts in `lab/history/reference` give their bases after `Resolve`, and so play the same ops as before.
 
 ## Two items with one id
 
-Three tests in `internal/edge/api/items_test.go` gave two records an item with one id, by creating it twice. [The second create now moves the item](bugs/create-of-a-live-id-is-no-update.md), so they send it with `onlyNew`. They reach the same state, and ask for the same things.
+Three tests in `internal/edge/api/items_test.go` gave two records an item with one id, by creating it twice. [The second create now moves the item](bugs/create-of-a-live-id-is-no-update.md), so they send it with `onlyNew`. They reach the same state, and ask for the same things. A second reader agrees.
+
 ## Values that a Go device only sends back
 
 The devices of the fault suite make the same calls as before, but the client now [leaves out a value that it shows already](bugs/go-writes-unchanged-values.md) if that comes among other fields or stands for more than its version shows.

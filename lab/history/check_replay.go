@@ -179,12 +179,20 @@ func (r *replay) isSentBack(p *place, record reference.Key, set reference.Set) b
 	if set.Base != nil {
 		return reflect.DeepEqual(*set.Base, set.Value)
 	}
-	ops := r.applied[record]
+	ops, lastOwn := r.applied[record], 0
+	for i, op := range ops {
+		writes := func(other reference.Set) bool { return other.Slot == set.Slot && op.Kind == reference.Update }
+		if r.log[op.from.Position-1].EditID.Writer() == p.edit.EditID.Writer() && slices.ContainsFunc(op.Sets, writes) {
+			lastOwn = i
+		}
+	}
 	return slices.ContainsFunc(slices.Compact(slices.Clone(r.versions.eras)), func(t *reference.Translator) bool {
 		then := reference.NewSpace()
 		for i, op := range ops {
 			then.Apply(t, []reference.Op{op.Op}, op.from)
-			if i+1 < len(ops) {
+			if i < lastOwn {
+				continue // to write this value undoes the writer's earlier edit, which may be of the same request
+			} else if i+1 < len(ops) {
 				if next := r.log[ops[i+1].from.Position-1]; next.part == p.edit.part && next.Time < p.edit.Start {
 					continue // this state had passed before the edit was made
 				}

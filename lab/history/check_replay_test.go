@@ -52,7 +52,7 @@ func TestEachOpIsOnTopOrNotByItself(t *testing.T) {
 	}
 }
 
-// The record has had 1 kilo and then 2, long before an office writes it. The log has that edit without its set.
+// An office gives a record 1 kilo and then 2, and writes it again, perhaps in the same request. The log has that edit without its set.
 func TestTheLogMayLackOnlyWhatWasSentBack(t *testing.T) {
 	catalog := schema.NewCatalog()
 	for _, source := range []string{
@@ -66,7 +66,11 @@ func TestTheLogMayLackOnlyWhatWasSentBack(t *testing.T) {
 		kilos int
 		base  fields
 		ok    bool
-	}{{2, nil, true}, {1, nil, false}, {3, nil, false}, {3, fields{"kilos": 3}, true}, {2, fields{"kilos": 1}, false}} {
+		start Time
+	}{
+		{2, nil, true, 30}, {1, nil, false, 30}, {3, nil, false, 30}, {3, fields{"kilos": 3}, true, 30}, {2, fields{"kilos": 1}, false, 30},
+		{1, nil, false, 20},
+	} {
 		s := &story{events: map[string]*Event{}}
 		for _, entry := range catalog.Entries() {
 			s.add(fmt.Sprint(entry.Number), Event{Catalog: &Catalog{Entry: entry}})
@@ -74,7 +78,7 @@ func TestTheLogMayLackOnlyWhatWasSentBack(t *testing.T) {
 		edit := func(position uint64, kind string, made, base, logged fields) {
 			id, at := EditID{north, "office", 0, position}, Time(10*position)
 			s.add(fmt.Sprint("edit ", position), Event{Edit: &Edit{
-				EditID: id, Version: 1, Ops: []Op{{Op: kind, Collection: "c", ID: "r", Set: made, Base: base}}, Start: at}})
+				EditID: id, Version: 1, Ops: []Op{{Op: kind, Collection: "c", ID: "r", Set: made, Base: base}}, Start: min(at, c.start)}})
 			s.add(fmt.Sprint("logged ", position), Event{Logged: &Logged{
 				EditID: id, Position: position, Version: 1, Revision: 2, Ops: []Op{{Op: kind, Collection: "c", ID: "r", Set: logged}}, Time: at + 5}})
 		}
