@@ -444,6 +444,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A rejected edit took effect through the next one in its HTTP request](http-batch-carries-rejected-change.md)
 - [To copy a record over HTTP empties the original's lists](http-copy-takes-items.md)
 - [An HTTP edit to an item or a first row forgot what its writer had seen](http-edit-forgets-what-it-saw.md)
+- [An HTTP removal of an item that had moved unseen gave no conflict](http-removal-misses-a-move.md)
 - [A removal over HTTP takes a colleague's unseen addition in silence](http-removal-of-unseen-addition.md)
 - [Sending a record back over HTTP wrote 0 over a value that its version could not show](http-save-writes-stand-in.md)
 - [An HTTP write on top of one that a restore has lost counts that twice](http-write-takes-in-lost-addition.md)
@@ -508,6 +509,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A cleared field of an item is filled in silence, if another version has written the list in between](later-write-hides-a-cleared-field.md)
 - [The laws failed in one run of seven, on an array that nobody had written](law-expects-memory-of-a-hash.md)
 - [Edits to a space that a device had left went unchecked to a node on an older disk](left-space-has-no-cursor.md)
+- [An HTTP update of one field was acknowledged and left out](lone-value-is-taken-as-sent-back.md)
 - [A few edits of thousands of merging writes stalled a crewmate's device](long-chain-stalls-devices.md)
 - [The long comparison of Go and TypeScript seemed to hang](long-comparison-cannot-end.md)
 - [A late edit with a very long id could keep the search for it running for hours](long-item-id-stalls-the-search.md)

@@ -10,3 +10,5 @@ In the SDK too, a create of a union's `a@emails` made a third record.
 **Test.** `TestACreateOfAUnionsMarkedIDIsAnUpdate`, and the creates in the two tests before it, in `internal/edge/api/forms_test.go`. For the SDK, "a create of a union's marked id is an update".
 
 **Cost.** In Go and over HTTP, an edit that adds an item reads every record that could hold it, as a change to an item whose id an app chose already did.
+
+**Review.** The three reproductions agree in TypeScript, in Go and over HTTP. The SDK's test fails with its fix undone. No new case was tried.

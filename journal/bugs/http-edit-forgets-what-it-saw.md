@@ -17,3 +17,5 @@ With neither a base nor a cursor that the log still covers, nothing says what th
 **Test.** `TestAnEditToAnItemMeetsWhatItsWriterHadMissed` and `TestAWriteToAFirstItemMeetsWhatItsWriterHadMissed` in `internal/edge/api/forms_test.go`.
 
 **Cost.** A move, or an edit to a missing item, searches the collection once more if it has a cursor and no whole base. It replays the records that others have changed since.
+
+**Review.** The first reproductions now give a Go device's results. Random creates, changes, moves and deletes of items with true bases gave the right items and no conflict. [A delete that missed a move](http-removal-misses-a-move.md) was still silent, and is mended.

@@ -202,7 +202,7 @@ func (d *draft) dropFixed(sh *shape, n *NamedOp) error {
 
 // lowerItem writes the whole array that holds an item, and the one that it leaves if it moves.
 func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
-	sh, creates := c.sources[0], n.Op == Create.String()
+	sh, creates, deletes := c.sources[0], n.Op == Create.String(), n.Op == Delete.String()
 	parent, position := cmp.Or(text(n.Set[sh.Source.Parent]), n.Parent), n.Set[sh.Source.Position]
 	delete(n.Set, sh.Source.Parent)
 	delete(n.Set, sh.Source.Position)
@@ -234,7 +234,7 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 		row, exists = d.movedItemRow(c, asSeen)
 	}
 	switch {
-	case !creates && n.Op != Update.String() && n.Op != Delete.String():
+	case !creates && !deletes && n.Op != Update.String():
 		return nil, errors.New("op must be create, update or delete: an item that was deleted is created again")
 	case creates && (parent == "" || !IsID(n.ID) || isDerived(n.ID)):
 		return nil, fmt.Errorf("it needs %s, and an id that does not start with %s", sh.Source.Parent, derivedMark)
@@ -267,10 +267,10 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 			base = baseOnDevice(sh, array, row.index, n)
 		}
 		ops = []NamedOp{d.writeArray(sh, row.Record, slices.Delete(array, index, index+1), base)}
-		// To move an item that a colleague has moved undoes that, although no array shows it.
-		ops[0].guessed, ops[0].disputed = guessed && d.blind, isFirst && from != "" && from != row.Record && parent != row.Record
+		// To move or delete an item that a colleague has moved undoes that, although no array shows it.
+		ops[0].guessed, ops[0].disputed = guessed && d.blind, isFirst && from != "" && from != row.Record && (deletes || parent != row.Record)
 	}
-	if n.Op == Delete.String() {
+	if deletes {
 		return ops, nil
 	}
 	if !exists || parent != row.Record {

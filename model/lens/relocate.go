@@ -1176,7 +1176,11 @@ func (r *relocation) relocate(w *arrayWrite, op *Op) {
 		case moves:
 			r.remove(w, op, at, was, itemAt{to.record, rowID(to.record.id, to.ours[to.index])})
 		case fate < 0:
-			r.remove(w, op, at, was, itemAt{})
+			removal := *op
+			if r.from.Launch == 0 && at.record != w.record && !at.undone {
+				removal.Dispute(w.slot.id) // its base shows that it has missed the move, even if that was its own writer's
+			}
+			r.remove(w, &removal, at, was, itemAt{})
 		default:
 			replaced := func(item any) []any { return slices.Replace(slices.Clone(present), i, i+1, item) }
 			r.emitWrite(op, at.record, arraySet(w.slot, replaced(was), replaced(changed)))

@@ -20,6 +20,10 @@ func (t *Translator) asksForZeros(op *Op) bool {
 	})
 }
 
+// SinglesOut reports whether an op updates one field and no other. An HTTP writer means such a value, even if its version shows
+// that already. It has no other way to clear a text that a lens fails on, or to keep the side of a conflict that shows as the other does.
+func (op *Op) SinglesOut() bool { return op.Kind == Update && len(op.Sets) == 1 }
+
 // MaySendBack reports whether a set has no base, and could replace something that its version does not show.
 func (t *Translator) MaySendBack(set *Set) bool {
 	s := t.slot(set.Slot)

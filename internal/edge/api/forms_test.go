@@ -131,6 +131,25 @@ func TestValuesThatAreSentBackAreNotWritten(t *testing.T) {
 		office.send(2, update("j", `{"hours": 3}`), update("j", `{`+newRead+`}`))
 		s.job(space, "j", 1).has(`{"hours": null}`)
 	})
+	run("a value that is set by itself is meant", func(s *server, space string, _, office *desk) {
+		office.send(2, update("j", `{`+newRead+`}`))
+		s.job(space, "j", 1).has(`{"hours": null}`)
+
+		// It changes what the later edit's version shows, so that one is no longer sent back either.
+		s.do("POST", "/v1/spaces/"+space+"/edits", `{"version": 2, "writer": "clerk", "edits": [
+			{"seq": 1, "version": 1, "ops": [`+update("j", `{`+oldRead+`}`)+`]},
+			{"seq": 2, "ops": [`+update("j", site)+`]}]}`).verdicts("applied", "applied")
+		s.job(space, "j", 2).has(site)
+	})
+	run("the side that lost a conflict can be kept, although both sides show the same", func(s *server, space string, ana, office *desk) {
+		ana.look().send(1, update("j", `{"hours": "3"}`))
+		office.look()
+		ana.look().send(2, update("j", `{`+newRead+`}`))
+		office.send(1, update("j", `{"hours": "a week"}`))
+		s.get("/v1/spaces/" + space + "/conflicts?version=2").has(`{"conflicts": [{"lost": {"set": {` + newRead + `}}}]}`)
+		office.look().send(2, update("j", `{`+newRead+`}`))
+		s.job(space, "j", 1).has(`{"hours": null}`)
+	})
 	run("an item's values are left out too", func(s *server, space string, ana, office *desk) {
 		ana.send(2, op("create", "parts", "p", `{"job": "j", "sku": "a", "length": 1}`))
 		office.look()
@@ -162,6 +181,7 @@ func TestAnEditToAnItemMeetsWhatItsWriterHadMissed(t *testing.T) {
 		{"a change brings it back", remove, "update", `{"note": "Bent"}`, `{"id": "p", "job": "j", "sku": "seal", "note": "Bent"}`, 1},
 		{"so does a move", remove, "update", `{"job": "l"}`, `{"id": "p", "job": "l", "sku": "seal", "note": "Worn"}`, 1},
 		{"an unchanged save does not", remove, "update", read, "", 0},
+		{"a delete that misses a move is a conflict", move, "delete", `{}`, "", 1},
 		{"a second delete is dropped", remove, "delete", `{}`, "", 0},
 		{"a create with another parent moves it", nothing, "create", `{"job": "k", "sku": "seal"}`, `{"id": "p", "job": "k", "note": "Worn"}`, 0},
 	} {
@@ -201,12 +221,26 @@ func TestAnEditToAnItemMeetsWhatItsWriterHadMissed(t *testing.T) {
 		s.job(space, "j", 1).has(`{"parts": [{"sku": "seal", "note": "Worn"}]}`)
 		s.conflictsIn(space).has(`{"conflicts": [{}]}`)
 	})
+	for version, removal := range []string{
+		save(`{"parts": []}`, `{"parts": [{"sku": "seal", "note": "Worn"}]}`), based("delete", "parts", "p", `{}`, read),
+	} {
+		t.Run(fmt.Sprint("a removal from another form misses its own writer's move at version ", version+1), func(t *testing.T) {
+			s, space := node.in(t), ownSpace(t)
+			s.desk("ana", space).send(2, create("j", `{}`), create("k", `{}`), op("create", "parts", "p", read))
+			office := s.desk("office", space).look()
+			office.send(2, move)
+			office.send(version+1, removal).verdicts("applied")
+			s.get("/v1/spaces/" + space + "/records/parts?version=2").has(`{"records": []}`)
+			s.conflictsIn(space).has(`{"conflicts": [{"lost": {"author": "office"}}]}`)
+		})
+	}
 	t.Run("a writer knows its own moves", func(t *testing.T) {
 		s, space := node.in(t), ownSpace(t)
 		office := s.desk("office", space)
 		office.send(2, create("j", `{}`), create("k", `{}`), op("create", "parts", "p", read))
 		office.look().send(2, move, op("update", "parts", "p", `{"job": "j"}`), move+","+op("update", "parts", "p", `{"job": "j"}`))
 		s.job(space, "j", 1).has(`{"parts": [{"sku": "seal"}]}`)
+		office.send(2, move, op("delete", "parts", "p", "")).verdicts("applied", "applied")
 		s.conflictsIn(space).has(`{"conflicts": []}`)
 	})
 }

@@ -182,6 +182,10 @@ func (s *Server) sight(c *call, name string, in *submission, edits []unreadEdit,
 	}
 	all := &reads.Uncursored{Writer: space.Writer{Subject: c.grant.Subject, Author: in.Writer}, Seq: edits[0].Seq}
 	err := c.compute(weight, func() error {
+		if edits[0].lowered != nil {
+			named, _ := edits[0].readOps()
+			all.Divided = slices.ContainsFunc(named, func(op lens.NamedOp) bool { return len(op.Set) > 1 })
+		}
 		var decoded wire.Edit
 		for i := range edits {
 			body := edits[i].encode(t, &in.earlier).body
@@ -191,7 +195,9 @@ func (s *Server) sight(c *call, name string, in *submission, edits []unreadEdit,
 			}
 			for _, op := range decoded.Ops {
 				all.Cursors = all.Cursors || t.MayContest(&op) && lacksCursor(edits[i])
-				maySendBack = maySendBack || slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return t.MaySendBack(&set) })
+				if i == 0 && all.Divided || !op.SinglesOut() {
+					maySendBack = maySendBack || slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return t.MaySendBack(&set) })
+				}
 			}
 		}
 		return nil

@@ -22,6 +22,7 @@ type Uncursored struct {
 	Writer   space.Writer
 	Seq      uint64 // of the first
 	Cursors  bool   // says that they need cursors
+	Divided  bool   // says that an op of the first may set one field, although its writer set several
 	Versions []uint32
 	Bodies   [][]byte // each of a [wire.Edit]
 }
@@ -42,7 +43,7 @@ var Sighted = define("sighted", func(s *scene) ([]Sighting, *model.Problem) {
 	for i, body := range s.Uncursored.Bodies {
 		var edit wire.Edit
 		if s.use(0); !s.omitting() && edit.Decode(string(body)) == nil { // past that, it is better to infer nothing than to fail
-			all[i].SentBack = sight.leaveOutSentBack(s.Uncursored.Versions[i], edit.Ops)
+			all[i].SentBack = sight.leaveOutSentBack(s.Uncursored.Versions[i], edit.Ops, i == 0 && s.Uncursored.Divided)
 			if s.Uncursored.Cursors {
 				all[i].Seen = sight.next(s.Uncursored.Versions[i], edit.Ops)
 			}
@@ -90,7 +91,7 @@ func (s *sight) Parent(table schema.Slot, id string, link schema.Slot) string {
 
 // leaveOutSentBack takes out of an edit the values that it only sends back, and returns their slots. It leaves any that an
 // earlier op may have changed, since that may be applied or rejected.
-func (s *sight) leaveOutSentBack(version uint32, ops []lens.Op) map[int][]schema.Slot {
+func (s *sight) leaveOutSentBack(version uint32, ops []lens.Op, divided bool) map[int][]schema.Slot {
 	if s.t.Validate(version, ops) != nil {
 		return nil
 	}
@@ -98,7 +99,8 @@ func (s *sight) leaveOutSentBack(version uint32, ops []lens.Op) map[int][]schema
 	for i := 0; i < len(ops) && !s.omitting(); i++ {
 		op, key := &ops[i], keyOf(&ops[i])
 		var slots []schema.Slot
-		if s.View.Record(op.Table, op.ID).Weight() <= pageWork { // a record that cannot be read must still take the write that mends it
+		// A record that cannot be read must still take the write that mends it.
+		if (divided || !op.SinglesOut()) && s.View.Record(op.Table, op.ID).Weight() <= pageWork {
 			slots = s.t.SentBack(version, op, s.scene)
 		}
 		slots = slices.DeleteFunc(slots, func(slot schema.Slot) bool {
