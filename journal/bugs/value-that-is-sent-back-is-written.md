@@ -13,4 +13,5 @@ if the version shows it already and to write it would change another version. It
 **Cost.** A request that writes a field which has a lens, with no base and without `onlyNew`, takes one more round trip within the cluster for each proposal. Once there are two versions, the node encodes each edit twice.
 
 **Review.** The first reproductions pass. The fix had caused [an update of one field to be left out](lone-value-is-taken-as-sent-back.md), which is mended. Repeated requests got the same answer, and random whole saves with true bases lost nothing.
-The race between the read and the commit was only reasoned about: a write that lands between them stays, as if it had come second. Held edits and amendments were not run.
+The race between the read and the commit was only reasoned about: a write that lands between them stays, as if it had come second. Amendments and imports were not run.
+An edit that undoes a held or a refused one was tried in 28 ways. If it has no base and sets several fields, a value that shows already may count as sent back, and the held edit's then stands, as on a device.

@@ -204,6 +204,7 @@ func (d *draft) dropFixed(sh *shape, n *NamedOp) error {
 func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 	sh, creates, deletes := c.sources[0], n.Op == Create.String(), n.Op == Delete.String()
 	parent, position := cmp.Or(text(n.Set[sh.Source.Parent]), n.Parent), n.Set[sh.Source.Position]
+	isMeant := d.blind && !creates && len(n.Set) == 1 // see [Op.SinglesOut]
 	delete(n.Set, sh.Source.Parent)
 	delete(n.Set, sh.Source.Position)
 	for _, name := range slices.Sorted(maps.Keys(n.Set)) {
@@ -254,7 +255,7 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 		// What has only been sent back is not written.
 		maps.DeleteFunc(n.Set, func(name string, v any) bool {
 			seen, said := n.Base[name]
-			return said && same(v, seen) || !said && same(v, item[name])
+			return said && same(v, seen) || !said && !isMeant && same(v, item[name])
 		})
 		if parent == "" || parent == text(n.Base[sh.Source.Parent]) {
 			parent = row.Record

@@ -161,6 +161,25 @@ func TestValuesThatAreSentBackAreNotWritten(t *testing.T) {
 	})
 }
 
+// The record still shows the old note while the first edit is held, so the second sets what it shows.
+func TestAnItemsValueThatIsSetByItselfUndoesAHeldEdit(t *testing.T) {
+	t.Parallel()
+	admin := start(t)
+	const steps = `{version: 6, steps: [{create: jobs, fields: {risk: int, parts: {type: array, of: {sku: string, note: string}}}},
+		{extract: jobs.parts, into: parts, parent: job, key: sku}]}`
+	admin.do("POST", "/v1/admin/catalog/publish", `{"files": [`+fileJSON(steps)+`]}`).has(`{}`)
+	office := admin.member("office", nil).desk("office", "north:crew")
+	office.send(6, op("create", "jobs", "j", `{}`), op("create", "parts", "p", `{"job": "j", "sku": "seal", "note": "Worn"}`))
+	admin.publishRules(6, `{name: risk, collection: jobs, on: create, allow: 100 / after.risk > 0}`).has(`{}`)
+	office.look().send(6, op("update", "parts", "p", `{"note": "Bent"}`)+","+op("create", "jobs", "k", `{"risk": 0}`),
+		op("update", "parts", "p", `{"note": "Worn"}`)).verdicts("rule_undecided", "applied")
+	admin.awaitHeld(1)
+	admin.publishRules(6).has(`{}`)
+	admin.awaitHeld(0)
+	admin.get(crew + "/records/jobs/k?version=6").has(`{"risk": 0}`)
+	admin.get(crew + "/records/parts/p?version=6").has(`{"note": "Worn"}`)
+}
+
 // An office reads an item of an extracted array. Before it writes, a colleague moves or removes that item.
 func TestAnEditToAnItemMeetsWhatItsWriterHadMissed(t *testing.T) {
 	t.Parallel()
