@@ -17,4 +17,4 @@ The run has 38 such histories, and over 1,000 others. The generator had gained s
 A later run, at `4ff934d9` and under a load of 100 to 190 on 32 cores, passed the limit in the round "from edit 6000", with 315.1 s. The message named "words 37", but that history takes 4 s, and was only where the count ran out.
 Crowded histories 32 and 36 take three quarters of the round. In the first, TypeScript spends 0.3 s on the 200 edits, at most 22 ms on a read, and 85 s on 613 steps that show both sides of 2,231 conflicts.
 That is 38 ms for a conflict, or about 14 reads of its record, and it does not grow as the record goes from 30 cells to 165. The longest step, of 2.3 s, is work that a device does only for the sides that an app asks for, and a server stops showing sides once an edit has cost too much.
-So no history costs out of proportion, and we changed nothing. Under the same load the round then passed with 308 s, so it can fail again on so busy a machine.
+So no history costs out of proportion, and we changed nothing. Under the same load the round then passed with 308 s, and the round "from edit 22500" failed with 319 s. Its crowded history 116 has the same pattern, at 14 ms for each of 4,156 conflicts. On so busy a machine the long run can therefore fail again.
