@@ -175,6 +175,17 @@ func TestANewAppsLateChangeSparesThePartThatAnOldAppHasAddedInPlaceOfItsOwn(t *t
 	}
 }
 
+// A colleague changes every value of a part, and an old app removes it unaware. If one value stays, that is a conflict.
+func TestAnOldAppsLateRemovalOfAWhollyChangedPartIsAConflict(t *testing.T) {
+	d := newShelf(shelves()["as they are"], "x")
+	d.do(d.copy("bo", 2), "update", "x", map[string]any{"note": "seen"})
+	bo, cy := d.copy("bo", 2), d.copy("cy", 1)
+	d.do(bo, "update", "x", map[string]any{"sku": "y", "maker": "Bolt", "lot": "7", "bin": "9", "note": "worn", "colour": "red"})
+	if d.do(cy, "delete", "x", nil); len(d.shown) == 0 {
+		must.KnownBug(t, "the colours are %v, and nobody is told", d.colours())
+	}
+}
+
 // A colleague changes two values of a part, and adds another that is more like the first as it was. An old app paints the first.
 func TestAnOldAppsLateChangeSparesANewPartThatIsMoreAlikeThanItsOwn(t *testing.T) {
 	d := newShelf(shelves()["as they are"], "x")
