@@ -838,6 +838,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [After a restore, a device hides a pending edit if the record that will take it has moved](pending-edit-is-hidden-where-a-device-cannot-tell.md)
 - [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [A rejected change comes along with its item after a move or an upgrade](rejected-change-comes-from-afar.md)
+- [An old app's late removal of an item with no key does nothing if a colleague has changed all of it](removal-of-a-wholly-changed-item.md)
 - [A late edit is rejected for removing an item that is now in another space](removal-of-an-item-in-another-space-is-rejected.md)
 - [After a restore, a device hides a pending create that will merge, if its id has been used before](resent-create-is-hidden-on-a-successor.md)
 - [A space does not always know where the history of a create's author parted from its own](restore-point-is-missing-or-ambiguous.md)
