@@ -1133,3 +1133,8 @@ The core may now take 146,000 bytes, since [the fixes to `keep` under three vers
 
 Its model [wrote every value of an HTTP update](bugs/audit-expects-a-value-that-was-sent-back.md), and so failed correct runs. It now leaves out one that the log lacks, but only on the grounds that section 8.7 gives, which it tests against its own model.
 Each read must still equal one answer. The new test refuses a value that had gone before the edit was made, one that hid nothing, and one that its own writer had replaced. This change has had no second reader.
+
+## The first audit knows of two more writes on top of a rejected one
+
+[Both failed correct runs](bugs/audit-misjudges-a-write-on-a-rejected-one.md). A write to `notes` now has another expected value if it is rebased, and a read must still equal one answer. A part may be logged with another base, or none,
+only after a rejected write of its device that led to its own, and only if the model holds the value that section 8.9 asks for. This change has had no second reader.

@@ -192,6 +192,7 @@ export class Scenario {
         seen,
         revision,
         based: ops.some((op) => op.base),
+        bases: Object.assign({}, ...ops.map((op) => op.base)),
         written: ops.flatMap((op) => Object.keys(op.set ?? {})),
       }));
       this.record("log", { space, entries });

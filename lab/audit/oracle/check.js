@@ -221,6 +221,7 @@ function checkContents(run, log, reads) {
   let applied = 0;
   for (const read of reads.toSorted((a, b) => a.index - b.index)) {
     for (; applied < read.index; applied++) {
+      checkCorrections(run, log[applied], right);
       for (const model of [wrong, right])
         if (!model.objection(log[applied])) model.apply(log[applied], sightOf(run, log[applied]));
     }
@@ -232,6 +233,13 @@ function checkContents(run, log, reads) {
     if (differences.length > 0) {
       run.fail("P4/P6/P8/P10/P15", [describe(read), ...differences.slice(0, 4)].join("\n"));
     }
+  }
+}
+
+function checkCorrections(run, { tag, op, corrections = [] }, model) {
+  for (const { fact, present } of corrections) {
+    if (model.records.get(op.id)?.facts[fact] !== present)
+      run.fail("P15", `${tag} is logged with another base for its ${fact}, without grounds`);
   }
 }
 
@@ -282,7 +290,7 @@ function nextWorthTrying(log, { index, reach }, { step, logged, differing }) {
   for (logged += step; index <= logged && logged <= reach; logged += step) {
     const { base = {}, op, version } = log[step > 0 ? logged - 1 : logged];
     const id = `id:${JSON.stringify(op.id)}`;
-    const merges = (path) => JOINED.includes(fieldsOf(version, op.kind)[path]);
+    const merges = (path) => ["notes", ...JOINED].includes(fieldsOf(version, op.kind)[path]);
     if (Object.keys(base).some(merges) && differing.some((line) => line.includes(id)))
       return logged;
   }

@@ -288,6 +288,34 @@ function changed(base, theirs, ours) {
   return [...first, ...merged].map(({ text }) => text);
 }
 
+const isObject = (value) => value?.constructor === Object;
+
+/** Makes a change to a JSON value in another, by section 8.9. Items pair only if they are equal, since none here has two entries. */
+export function changedJson(base, theirs, ours) {
+  if (isObject(ours) && !same(ours, base) && !same(theirs, base))
+    [base, theirs] = [base ?? {}, theirs ?? {}];
+  return changedPiece(base, theirs, ours);
+}
+
+function changedPiece(base, theirs, ours) {
+  if (same(ours, base)) return theirs;
+  if (same(theirs, base) || same(theirs, ours)) return ours;
+  if ([base, theirs, ours].every(isObject)) {
+    const merged = { ...theirs };
+    for (const name of Object.keys({ ...base, ...ours })) {
+      const sides = [base, theirs, ours].map((side) => side[name] ?? null);
+      if (same(sides[0], sides[2])) continue;
+      merged[name] = changedPiece(...sides);
+      if (merged[name] === null && !(name in ours)) delete merged[name];
+    }
+    return merged;
+  }
+  const sides = [base ?? [], theirs ?? [], ours];
+  if (!sides.every(Array.isArray)) return ours;
+  const texts = sides.map((items) => items.map((item) => JSON.stringify(item)));
+  return changed(...texts).map((text) => JSON.parse(text));
+}
+
 /** Reports whether the second of two changes may put a part back. No joined fact holds an object. */
 function takesBack(first, middle, last) {
   if (typeof last === "number") return first !== middle && middle !== last;

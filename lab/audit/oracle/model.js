@@ -1,5 +1,5 @@
 import { setPath } from "../harness/basics.js";
-import { Family, JOINED, familyOf } from "./family.js";
+import { Family, JOINED, changedJson, familyOf } from "./family.js";
 import { KINDS, blankFacts, fieldsOf, homeOf, worksAt } from "./museum.js";
 
 /**
@@ -42,19 +42,22 @@ export class Model {
     if (!before && op.op !== "create") return;
     const facts = { ...(before?.facts ?? blankFacts(op.kind)) };
     const families = { ...before?.families };
+    let notesBy = before?.notesBy;
     const { id, kind, parent, set = {} } = op;
     const fields = fieldsOf(version, kind);
     const inOrderOfSlots = (a, b) => JOINED.indexOf(fields[a]) - JOINED.indexOf(fields[b]);
     for (const path of Object.keys(set).sort(inOrderOfSlots)) {
       const [fact, name] = [fields[path], familyOf(fields[path])];
-      facts[fact] = set[path];
+      const isRebased = fact === "notes" && isAdrift(set[path], by.base?.[path], notesBy, by);
+      facts[fact] = isRebased ? changedJson(by.base[path], facts[fact], set[path]) : set[path];
+      if (fact === "notes") notesBy = by;
       if (!JOINED.includes(fact)) continue;
       const family = families[name] ?? new Family(name, this.mmPerCm);
       families[name] = family.write(fact, set[path], by.base?.[path], { ...by, version, kind });
       for (const each of family.facts) facts[each] = families[name].state[each].value;
     }
     const deleted = { delete: true, restore: false }[op.op] ?? before?.deleted;
-    this.records.set(id, { id, kind, parent, facts, families, deleted });
+    this.records.set(id, { id, kind, parent, facts, families, notesBy, deleted });
   }
 
   /** Every collection of a version, and the marks. */
@@ -76,6 +79,12 @@ export class Model {
     }
     return view;
   }
+}
+
+/** Reports whether a write of JSON makes only its own change: it is on top of a pending edit, and has missed no write. */
+function isAdrift(value, base, last, by) {
+  if (base === undefined || value === null || typeof value !== "object") return false;
+  return (by.follows || by.rests) && (!last || last.position <= by.seen || by.saw(last));
 }
 
 function document(version, home, { id, kind, parent, facts }) {

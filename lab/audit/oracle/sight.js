@@ -27,9 +27,45 @@ export function placeSight(run, edit) {
   if ((edit.seen < edit.cursors[0] && !stopsAtCovered(log, edit)) || edit.seen > edit.cursors[1]) {
     run.fail("P15", `${edit.tag} is logged as having seen ${edit.seen}, and saw ${edit.cursors}`);
   }
+  placeCorrections(run, edit);
   if (needsBase(run, edit) && !edit.idle && !edit.based) {
     run.fail("P15", `${edit.tag} is logged without its bases`);
   }
+}
+
+const isPart = (fact) =>
+  LENSES.some(({ older, newer }) =>
+    [older, newer].some((of) => of.length > 1 && of.includes(fact)),
+  );
+
+/**
+ * By section 8.9, the correction of a rejected write to a part may be logged with that write's base, or with none.
+ * Sets `loggedBase`, and `corrections`: the value that the record must then have had in each such part.
+ */
+function placeCorrections(run, edit) {
+  [edit.loggedBase, edit.corrections] = [{ ...edit.base }, []];
+  for (const [path, own] of Object.entries(edit.base ?? {})) {
+    const [fact, logged] = [fieldsOf(edit.version, edit.op.kind)[path], edit.bases?.[path]];
+    if (!isPart(fact) || logged === own || !isJoined(run, edit, fact)) continue;
+    const earlier = rejectedBases(run, edit, path);
+    if (logged === undefined ? earlier.length === 0 : !earlier.includes(logged)) continue;
+    edit.corrections.push({ fact, present: logged === undefined ? own : logged });
+    if (logged === undefined) delete edit.loggedBase[path];
+    else edit.loggedBase[path] = logged;
+  }
+}
+
+/** The bases of the device's rejected writes that led to an edit's base. A part has one path in every version. */
+function rejectedBases(run, edit, path) {
+  const found = [];
+  const isEarlier = ({ client, space, op, at }) =>
+    client === edit.client && space === edit.space && op.id === edit.op.id && at < edit.at;
+  for (const own of [...run.edits.values()].filter(isEarlier).toReversed()) {
+    if (own.op.set?.[path] !== (found.length > 0 ? found.at(-1) : edit.base[path])) continue;
+    if (own.index) break;
+    found.push(own.base[path]);
+  }
+  return found;
 }
 
 /**
@@ -81,10 +117,14 @@ function meet(edit, other) {
 }
 
 /** Reports whether an edit has a base for a fact that a lens joined to another when the edit was logged. */
-function needsBase(run, { base, op, version, revision }) {
+function needsBase(run, edit) {
+  const facts = fieldsOf(edit.version, edit.op.kind);
+  return Object.keys(edit.loggedBase).some((path) => isJoined(run, edit, facts[path]));
+}
+
+function isJoined(run, { revision }, fact) {
   const lenses = LENSES.filter(({ since }) => since <= run.eras[revision].latest);
-  const joined = lenses.flatMap(({ older, newer }) => [...older, ...newer]);
-  return Object.keys(base ?? {}).some((path) => joined.includes(fieldsOf(version, op.kind)[path]));
+  return lenses.some(({ older, newer }) => older.includes(fact) || newer.includes(fact));
 }
 
 function restsOnRejection(edit) {
@@ -120,7 +160,7 @@ export function sightOf(run, edit) {
     rests,
     follows: (edit.follows ??= followsPending(edit)),
     author: client,
-    base: based ? base : undefined,
+    base: based ? (edit.loggedBase ?? base) : undefined,
     ...era,
   };
 }

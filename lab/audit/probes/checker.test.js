@@ -153,3 +153,69 @@ test("an HTTP writer's value may be left out only if it was sent back", () => {
   ];
   assert.deepEqual(broken([crate], "normal", { office }), ["P1"], "its writer had replaced it");
 });
+
+/**
+ * The office creates a work, and deletes and restores it. A tablet's edit in between is rejected, and it makes another on top
+ * of that. Returns the promises that are broken if the log has some bases for that one, and the work then shows some values.
+ */
+function afterRejection({ start, rejected, second, offices = {}, bases, shows }) {
+  const office = [
+    edit("office#1", 1, "create", start),
+    edit("office#2", 4, "delete"),
+    edit("office#3", 6, "restore"),
+    edit("office#4", 7, "update", offices),
+  ];
+  const [first, last] = [
+    { ...edit("tablet#1", 2, "update", rejected), base: start, marks: ["office#1"] },
+    { ...edit("tablet#2", 3, "update", second), base: rejected, marks: ["office#1", "tablet#1"] },
+  ];
+  const entries = [...office, last].map(({ tag, op }, i) => {
+    const place = { tag, version: 2, position: i + 1, revision: 2, seen: 0 };
+    const own = tag === last.tag && { seen: 1, bases, based: Object.keys(bases).length > 0 };
+    return { ...place, written: Object.keys(op.set ?? {}), ...own };
+  });
+  const model = new Model(MM_PER_CM.right);
+  for (const each of [...office, last]) model.apply(each);
+  const view = { exhibits: [{ ...model.view(2).exhibits[0], ...shows }] };
+  const { violations } = check({
+    office: [...office, { type: "read", space, version: 2, at: 9, position: 5, view }],
+    tablet: [{ type: "launch", pending: [], rejected: [] }, first, last],
+    operator: [
+      ...["publish 1", "publish 2", "amend 5", "retire 1"].map((name) => ({
+        type: "catalog",
+        name,
+      })),
+      { type: "migrations", names: [] },
+      { type: "log", space, entries },
+    ],
+  });
+  const promises = violations.map(({ promise }) => promise.split("/")[0]);
+  return promises.filter((promise) => ["P4", "P15"].includes(promise));
+}
+
+test("JSON on top of a rejected edit makes only its own change, unless it has missed a write", () => {
+  const [start, rejected, second] = [{ a: ["old"] }, { b: 1 }, { a: ["new"] }];
+  const broken = (notes, offices) => {
+    const story = { start: { notes: start }, rejected: { notes: rejected }, offices };
+    return afterRejection({
+      ...story,
+      second: { notes: second },
+      bases: story.rejected,
+      shows: { notes },
+    });
+  };
+  assert.deepEqual(broken({ a: ["new", "old"] }), []);
+  assert.deepEqual(broken(second), ["P4"]);
+  assert.deepEqual(broken(second, { notes: { a: ["hers"] } }), []);
+  assert.deepEqual(broken({ a: ["new", "hers"] }, { notes: { a: ["hers"] } }), ["P4"]);
+});
+
+test("the correction of a rejected part may have another base only if the record holds that", () => {
+  const story = { start: { serial: "1" }, rejected: { serial: "2" }, second: { serial: "3" } };
+  const broken = (bases, offices) => afterRejection({ ...story, bases, offices });
+  assert.deepEqual(broken({ serial: "2" }), []);
+  assert.deepEqual(broken({ serial: "1" }), []);
+  assert.deepEqual(broken({ serial: "1" }, { serial: "4" }), ["P15"]);
+  assert.deepEqual(broken({}, { serial: "2" }), []);
+  assert.deepEqual(broken({}), ["P15"]);
+});
