@@ -1050,7 +1050,7 @@ With the fix undone, 7 of the first 100 races of `TestTheReferenceAgreesOnTheAut
 It does not notice a note that ends for an equal value while another field clashes. The second reader wrote this version, which has had no reader of its own.
 
 It agreed with the product on 1,500 such races, and on some 2,000 new histories of items and pipes but one. That one fails at `4ff934d9` too. A write removes an item from an array that an unseen edit had written and then cleared, and the reference demands a conflict which the product hides.
-We did not settle which is right. It is `ItemsHistory` of 20 edits, from the generator with the seeds 514 and 11203.
+It is `ItemsHistory` of 20 edits, from the generator with the seeds 514 and 11203. The reference is right, and [the bug is in the product](bugs/twin-is-taken-for-a-restatement.md).
 
 ## The core may take 145,000 bytes
 

@@ -222,6 +222,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An upgrade stranded the pending edits of an app whose migrations had not changed](array-steps-change-fingerprints.md)
 - [The audit expected a value that was only sent back to be written](audit-expects-a-value-that-was-sent-back.md)
 - [The second audit took a delayed edit for one that was out of order](audit-misdates-a-delayed-edit.md)
+- [The audit misjudged two kinds of write on top of a rejected one](audit-misjudges-a-write-on-a-rejected-one.md)
 - [A device with a backlog took minutes to catch up with many moves](backlog-and-moves-stall-a-device.md)
 - [A write to one field changed another](backlog-changes-another-field.md)
 - [Once a backlog had one conflict in an array, its further overwrites were silent](backlog-hides-second-loss.md)
@@ -850,5 +851,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A small edit is rejected as `too_large`, because its space is too large to search](small-edit-is-too-large-for-a-search.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [A device that does not remember a departure lets its create merge with that of the record which left](successor-of-a-forgotten-record.md)
+- [One of two equal items goes with the other, and the conflict is hidden](twin-is-taken-for-a-restatement.md)
 - [Two forms in one request of two versions overwrite each other with no conflict](two-forms-in-a-mixed-request.md)
 - [A value that is sent back with no base is written, if its record has moved](value-is-sent-back-to-a-moved-record.md)

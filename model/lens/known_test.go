@@ -196,3 +196,22 @@ func TestAnOldAppsLateChangeSparesANewPartThatIsMoreAlikeThanItsOwn(t *testing.T
 		must.KnownBug(t, "the colours are %v, and nobody is told", d.colours())
 	}
 }
+
+// Ana and Bo each add a bolt, on two versions, and Bo takes his back before he has seen hers. Hers goes too, and she must be told.
+func TestToRemoveATwinIsAConflictAcrossALensThatConvertsItems(t *testing.T) {
+	isTold := func(step string) bool {
+		c := newCrew(map[string]any{"parts": []any{}},
+			"{create: c, fields: {parts: {type: array, of: {sku: string, mm: int}}}}", "{alter: c.parts, type: list, key: sku}", step)
+		ana, bo := c.tablet("ana", 3), c.tablet("bo", 2)
+		bolt := []any{map[string]any{"id": "b", "sku": "bolt"}}
+		c.write(ana, "update", map[string]any{"parts": bolt})
+		c.write(bo, "update", map[string]any{"parts": bolt})
+		c.write(bo, "update", map[string]any{"parts": []any{}})
+		return c.isTold("ana") || len(asArray(c.tablet("", 3).read()["parts"])) > 0
+	}
+	if !isTold("{add: c.parts.colour, type: string}") {
+		t.Error("the bolt has gone with no conflict, although no lens converts it")
+	} else if !isTold(toCentimetres("c.parts", "10.0")) {
+		must.KnownBug(t, "Ana's bolt has gone with no conflict")
+	}
+}

@@ -1,0 +1,14 @@
+# One of two equal items goes with the other, and the conflict is hidden
+
+**How it showed.** The reference demanded a conflict that the product hid, in `ItemsHistory` of 20 edits with the seeds 514 and 11203. The reference is right, and the story needs nothing hostile. A lens converts a field of a list's items.
+Ana and Bo, on either side of that lens, each add an item with the same id, and Bo removes his before he has seen hers. Hers goes too, and nobody is told. If no lens converts the items, [that is a conflict](twin-item-of-another-version-goes.md).
+
+**Cause.** The conflict is stored, as "Twins" in section 8.2 demands. Its lost side has Ana's stamp and Bo's slot. But a write to a converted array that its version may not write counts as a restatement, and an overwrite that a restatement has lost is hidden.
+`isWithRestatement`, in Go and in the SDK, spares the loser of a share only if the slot is not `keyed`, and twins have shares in one that is.
+
+**Fix.** None yet. We built one in Go, which shows a conflict that has no context, both sides in one slot, and no base in its winner, as a share's has. With it the test passes, and so do the vectors and the tests of amendments.
+It was left out, since it came too late to be made in the SDK and attacked. A plain write over a real restatement can have that form too, and its loser would then be told twice.
+
+**Test.** `TestToRemoveATwinIsAConflictAcrossALensThatConvertsItems` in `model/lens/known_test.go` is expected to fail.
+
+**Cost.** None.
