@@ -1138,3 +1138,13 @@ Each read must still equal one answer. The new test refuses a value that had gon
 
 [Both failed correct runs](bugs/audit-misjudges-a-write-on-a-rejected-one.md). A write to `notes` now has another expected value if it is rebased, and a read must still equal one answer. A part may be logged with another base, or none,
 only after a rejected write of its device that led to its own, and only if the model holds the value that section 8.9 asks for. This change has had no second reader.
+
+## A second reading of three changes to checkers
+
+The reader wrote none of these.
+
+| Change | Verdict | Why |
+|---|---|---|
+| The reference ends a note where section 7.1 does (`32b8ad12`) | Stricter | Its conditions are those of the specification, and where it is unsure it allows what it allowed before. It agreed with the product on 100 new races, from the seed 11500, and 10 of those fail with the fix undone. It does not model the allowance, so with large arrays it could refuse a conflict that is due, but it excuses none for that |
+| `pastWrites` goes by the family's log (`6578e1fc`) | Sound | A write counts as rejected only if it was forwarded and that log has not applied it. Spaces with moves are replayed only by family, so no applied write is taken for a rejected one. The base must still be one that the record holds |
+| The writers of restores give a cursor only for `mobile-` and `mobile_` (`09a3e37f`) | Stricter | Only those jobs can have a namesake. Edits with no cursor reach `mobile0` to `mobile2` again, and the same random numbers are drawn |
