@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"hash/crc32"
@@ -147,7 +148,7 @@ func (c *Client) DismissConflict(dismissed Conflict) error {
 		if found, ok := c.conflicts[dismissed.key]; found.Kind == lens.Chained {
 			found.dismissed = append(found.dismissed, dismissed.part)
 			c.putConflict(dismissed.key, found)
-		} else if ok {
+		} else if ok && !c.mayProve(&found) {
 			delete(c.conflicts, dismissed.key)
 			c.unsaved[dismissed.key] = nil
 		}
@@ -189,6 +190,9 @@ func (c *Client) keepConflicts(space string, conflicts []lens.Conflict) {
 	}
 }
 
+// maxOrderedRepeats is how many overwrites between the same two writes are numbered. The search for a free number is linear.
+const maxOrderedRepeats = 10
+
 func (c *Client) conflictKey(space string, found lens.Conflict) string {
 	if found.Kind == lens.Chained {
 		found.Before, found.Kept = nil, len(found.Before)
@@ -196,11 +200,16 @@ func (c *Client) conflictKey(space string, found lens.Conflict) string {
 	stem := fmt.Sprintf("%s/%s/%016x.%016x.%x.%x.%x.%s", kindConflict, space, found.Position(), found.Lost.Position,
 		found.Won.Slot, found.Lost.Slot, found.Table, found.ID)
 	// An edit that writes one field twice can collide twice with one write, and only one of those may show. If both are sure to, the later may say all.
-	earlier, known := c.conflicts[stem+".0"]
-	if found.Kind == lens.Overwrite && len(found.Before) == 0 && (!known || found.SaysAllOf(&earlier.Conflict)) {
-		return stem + ".0"
+	// Otherwise their keys keep the order of the log, so that of a race and a doubt the device shows the one that the server does.
+	encoded := wire.AppendConflict(&found, nil)
+	for n := 0; found.Kind == lens.Overwrite && n < maxOrderedRepeats; n++ {
+		key := fmt.Sprint(stem, ".", n)
+		earlier, known := c.conflicts[key]
+		if !known || found.SaysAllOf(&earlier.Conflict) || bytes.Equal(encoded, wire.AppendConflict(&earlier.Conflict, nil)) {
+			return key
+		}
 	}
-	return fmt.Sprintf("%s.%x", stem, crc32.ChecksumIEEE(wire.AppendConflict(&found, nil)))
+	return fmt.Sprintf("%s.%x", stem, crc32.ChecksumIEEE(encoded))
 }
 
 func (c *Client) putConflict(key string, found conflict) {

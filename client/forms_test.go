@@ -1,9 +1,12 @@
 package client_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -131,6 +134,23 @@ func TestAFormMeetsWhatHasArrivedSinceItWasOpened(t *testing.T) {
 		must.Do(c.T, c.ana.Dismiss(c.ana.Rejected()[0]))
 		c.ends(fields{"used": 11, "notes": "Mine"})
 	})
+	for _, isSeen := range []bool{true, false} {
+		run(fmt.Sprint("it showed a dismissed edit, whose author had seen a write: ", isSeen), 1, 1, func(c *crew) {
+			c.boWrites(jobs, "j", fields{"notes": "Seen"})
+			must.Get(c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"notes": "Refused"}},
+				lens.NamedOp{Op: "update", Collection: jobs, ID: "missing", Set: fields{"notes": "Any"}}))
+			save := c.form(jobs, "j")
+			c.sync(c.ana)
+			must.Do(c.T, c.ana.Dismiss(c.ana.Rejected()[0]))
+			var lost []string
+			if !isSeen {
+				c.boWrites(jobs, "j", fields{"notes": "Unseen"})
+				lost = append(lost, "overwrite [notes]")
+			}
+			save(fields{"notes": "Mine"})
+			c.ends(fields{"notes": "Mine"}, lost...)
+		})
+	}
 	run("an item of an extracted array", 2, 1, func(c *crew) {
 		save := c.form("parts", c.hers.List("parts")[0]["id"].(string))
 		c.boWrites(jobs, "j", fields{"parts": []any{fields{"sku": "x", "note": "Bent"}, fields{"sku": "y"}}})
@@ -161,6 +181,18 @@ func TestAValueThatIsOnlySentBackIsNotWritten(t *testing.T) {
 			c.ends(fields{"street": "Flat 2, Elm", "city": "York", "notes": "Gas leak", "status": "done"})
 		})
 	}
+	run("one that comes alone is, if it stands for nothing else", 1, 1, func(c *crew) {
+		must.Get(c.his.Update(jobs, "j", fields{"notes": "Gas leak"}))
+		c.sync(c.bo)
+		must.Get(c.hers.Update(jobs, "j", fields{"notes": "Old"}))
+		c.ends(fields{"notes": "Old"}, "overwrite [notes]")
+	})
+	run("a null is, before the space has been downloaded", 1, 1, func(c *crew) {
+		c.ana, c.hers = c.open(c.config(1, client.NewMemory()))
+		must.Get(c.hers.Create(jobs, "j", fields{"status": "open"}))
+		must.Get(c.hers.Update(jobs, "j", fields{"notes": nil, "status": "done"}))
+		c.ends(fields{"notes": nil, "status": "done"}, "overwrite [notes]")
+	})
 	run("one that repeats a pending write is, since that may be rejected", 1, 1, func(c *crew) {
 		must.Get(c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"notes": "Mine"}},
 			lens.NamedOp{Op: "update", Collection: jobs, ID: "missing", Set: fields{"notes": "Any"}}))
@@ -286,6 +318,32 @@ func TestARetryMergesAsTheEditWouldHaveAndTakesEffectOnce(t *testing.T) {
 		must.Get(c.ana.Retry(c.ana.Rejected()[0]))
 		c.ends(fields{"used": 17})
 	})
+	for _, follows := range []bool{true, false} {
+		run(fmt.Sprint("it does not undo such a change in silence after a move that it follows: ", follows), 1, 1, func(c *crew) {
+			parts := func(note string) fields {
+				return fields{"parts": []any{fields{"sku": "x", "note": "New"}, fields{"sku": "saw", "note": note}}}
+			}
+			must.Get(c.hers.Edit(update(parts("New")), lens.NamedOp{Op: "update", Collection: jobs, ID: "k", Set: fields{"notes": "Any"}}))
+			must.Get(c.hers.Update(jobs, "j", parts("Worn")))
+			must.Get(c.his.Create(jobs, "k", nil))
+			there := c.space + "-south"
+			if follows {
+				must.Do(c.T, c.ana.Follow(there))
+			}
+			c.sync(c.ana, c.bo)
+			c.bo.Connect()
+			must.Do(c.T, c.his.Move(c.ctx, jobs, "j", there))
+			c.sync(c.ana)
+			before := len(c.ana.Conflicts())
+			must.Get(c.ana.Retry(c.ana.Rejected()[0]))
+			c.sync(c.ana)
+			must.Do(c.T, c.ana.Follow(there))
+			c.sync(c.ana)
+			if job, _ := c.ana.Space(there).Get(jobs, "j"); !reflect.DeepEqual(job["parts"], parts("Worn")["parts"]) && len(c.ana.Conflicts()) <= before {
+				c.Errorf("the parts are %v, with the conflicts %v", job["parts"], c.ana.Conflicts())
+			}
+		})
+	}
 	run("it does not undo in silence a change that has brought its item along", 2, 1, func(c *crew) {
 		must.Get(c.hers.Edit(lens.NamedOp{Op: "create", Collection: "parts", ID: "p", Set: fields{"job": "j", "sku": "saw"}},
 			lens.NamedOp{Op: "update", Collection: jobs, ID: "k", Set: fields{"notes": "Any"}}))
@@ -299,6 +357,114 @@ func TestARetryMergesAsTheEditWouldHaveAndTakesEffectOnce(t *testing.T) {
 			c.Errorf("the parts are %v, with the conflicts %v", c.hers.List("parts"), c.ana.Conflicts())
 		}
 	})
+}
+
+// Ana adds a saw in an edit that is rejected, and changes it in one that is not. Then she retries the first.
+func TestARetryDoesNotAddAnItemThatALaterChangeHasBroughtAlong(t *testing.T) {
+	t.Parallel()
+	node := worldOf(t, `{create: jobs, fields: {title: string, keyed: {type: array, of: {sku: string, note: string}}, plain: {type: array, of: {sku: string, note: string}}}}`,
+		`{extract: jobs.keyed, into: keyed, parent: job, key: sku}, {extract: jobs.plain, into: plain, parent: job}`)
+	nail, saw, worn := fields{"sku": "nail", "note": "Long"}, fields{"sku": "saw", "note": "New"}, fields{"sku": "saw", "note": "Worn"}
+	for _, array := range []string{"keyed", "plain"} {
+		for version := uint32(1); version <= 2; version++ {
+			for _, dismisses := range []bool{false, true} {
+				name := fmt.Sprint(array, "-", version, "-", dismisses)
+				t.Run(name, func(t *testing.T) {
+					w := ownWorld{&world{t, t.Context(), node.url, "north:" + name}, node.catalog}
+					bo, his := w.open(w.config(1, client.NewMemory()))
+					ana, hers := w.open(w.config(version, client.NewMemory()))
+					must.Get(his.Create(jobs, "j", fields{array: []any{nail}}))
+					w.sync(bo, ana)
+					add := lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{array: []any{nail, saw}}}
+					change := lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{array: []any{nail, worn}}}
+					if version == 2 {
+						add = lens.NamedOp{Op: "create", Collection: array, ID: "p", Set: fields{"job": "j", "sku": "saw", "note": "New"}}
+						change = lens.NamedOp{Op: "update", Collection: array, ID: "p", Set: fields{"note": "Worn"}}
+					}
+					must.Get(hers.Edit(add, lens.NamedOp{Op: "update", Collection: jobs, ID: "k", Set: fields{"title": "Any"}}))
+					must.Get(hers.Edit(change))
+					w.sync(ana)
+					must.Get(his.Create(jobs, "k", nil))
+					w.sync(bo, ana)
+					for dismisses && len(ana.Conflicts()) > 0 {
+						must.Do(t, ana.DismissConflict(ana.Conflicts()[0]))
+					}
+					before := len(ana.Conflicts())
+					must.Get(ana.Retry(ana.Rejected()[0]))
+					w.sync(ana, bo)
+					job, _ := his.Get(jobs, "j")
+					if !reflect.DeepEqual(job[array], []any{nail, worn}) || len(ana.Conflicts()) != before {
+						t.Errorf("the items are %v, and the conflicts %v", job[array], ana.Conflicts())
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestADeleteOfAPartClearsWhatShowsAsClear(t *testing.T) {
+	t.Parallel()
+	w := worldOf(t, `{create: jobs, fields: {title: string, hours: string, fault: string}}`,
+		`{convert: jobs.hours, to: {hours: number}, up: double(hours), down: string(hours)}`,
+		`{extract: jobs, fields: [hours, fault], into: times, parent: job}`)
+	bo, his := w.open(w.config(1, client.NewMemory()))
+	ana, hers := w.open(w.config(3, client.NewMemory()))
+	for id, base := range map[string]fields{"plain": nil, "form": {"hours": nil, "fault": nil}} {
+		must.Get(his.Create(jobs, id, fields{"hours": "a day or two"}))
+		w.sync(bo, ana)
+		must.Get(his.Update(jobs, id, fields{"fault": "Leak"}))
+		before := len(ana.Conflicts())
+		must.Get(hers.Edit(lens.NamedOp{Op: "delete", Collection: "times", ID: id, Base: base}))
+		w.sync(bo, ana, bo)
+		if w.holds(his, jobs, id, fields{"hours": nil, "fault": nil}); len(ana.Conflicts()) != before+1 {
+			t.Errorf("%s: the conflicts are %v", id, ana.Conflicts())
+		}
+	}
+}
+
+// Bo's second write is both in a race with Ana's and in doubt about an item. The two are listed as one conflict.
+func TestOfARaceAndADoubtADeviceShowsTheFirstAsTheServerDoes(t *testing.T) {
+	t.Parallel()
+	w := worldOf(t, `{create: jobs, fields: {photos: {type: array, of: {url: string}}}}`, `{add: jobs.photos.approved, type: bool, default: false, key: url}`)
+	ana, hers := w.open(w.config(2, client.NewMemory()))
+	bo, his := w.open(w.config(1, client.NewMemory()))
+	cy, theirs := w.open(w.config(2, client.NewMemory()))
+	const records = 24 // since the order once went by a checksum
+	write := func(s *client.Space, op string, urls ...string) {
+		var photos []any
+		for _, url := range urls {
+			if photos = append(photos, fields{"url": url}); s != his {
+				photos[len(photos)-1] = fields{"url": url, "approved": true}
+			}
+		}
+		for i := range records {
+			must.Get(s.Edit(lens.NamedOp{Op: op, Collection: jobs, ID: fmt.Sprint(i), Set: fields{"photos": photos}}))
+		}
+	}
+	write(hers, "create", "a")
+	w.sync(ana, bo)
+	write(hers, "update", "a", "b")
+	w.sync(ana, cy)
+	write(his, "update", "a", "c")
+	write(his, "update", "d", "c")
+	write(theirs, "update", "a", "b", "e")
+	w.sync(bo, cy, ana)
+
+	response := must.Get(http.Get(w.url + "/v1/spaces/" + w.space + "/conflicts?version=2"))
+	defer response.Body.Close()
+	var page struct{ Conflicts []lens.NamedConflict }
+	must.Do(t, json.NewDecoder(response.Body).Decode(&page))
+	sides := func(c lens.NamedConflict) string {
+		return fmt.Sprint(c.Lost.Position, c.Won.Position, c.Lost.Set, c.Won.Set)
+	}
+	for _, shown := range ana.Conflicts() {
+		if !slices.ContainsFunc(page.Conflicts, func(c lens.NamedConflict) bool { return sides(c) == sides(shown.NamedConflict) }) {
+			t.Errorf("the server does not list %s", sides(shown.NamedConflict))
+		}
+	}
+	if len(ana.Conflicts()) != 2*records {
+		t.Errorf("the device lists %d conflicts", len(ana.Conflicts()))
+	}
 }
 
 type refusingStorage struct {

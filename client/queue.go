@@ -250,7 +250,9 @@ func (c *Client) dismiss(e *Edit) {
 	if i := slices.Index(c.rejected, e); i >= 0 {
 		c.rejected = slices.Delete(c.rejected, i, i+1)
 		c.unsaved[editKey(e.id)] = nil
+		c.space(e.Space).noteDismissed(e)
 	}
+	c.dropProofs(e)
 }
 
 func (c *Client) own(e *Edit) bool     { return e.entry.User == c.config.User }

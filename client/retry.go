@@ -4,9 +4,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // Retry dismisses a rejected edit, and makes it again at the back of the queue. It merges as it would have the first time, and
@@ -66,37 +65,68 @@ func (s *Space) opsAgain(e *Edit) []lens.Op {
 		}
 		followFirst(op, slices.Collect(s.view().pending.follows(c.translator, op, c.launch).All)...)
 		s.followLogged(op, e.seenSinceRestore(), isOwn)
-		for _, set := range op.Sets {
-			if c.canRead(e) && s.addsAgain(op, set) {
-				op.Dispute(set.Slot)
-			}
+		if c.canRead(e) {
+			s.lessBrought(e, op)
 		}
 	}
 	return ops
 }
 
-// addsAgain reports whether a write adds an item whose id the array has already, with other values. A later change to the item has
-// then brought it along, and the write must not undo that change in silence.
-func (s *Space) addsAgain(op *lens.Op, set lens.Set) bool {
-	t, record := s.client.translator, s.view().Record(op.Table, op.ID)
-	if set.Base == "" || record.Status() != lens.Live || !t.Catalog().Slot(set.Slot).Type.Keyed {
-		return false
-	}
-	byID := func(array any) map[string]value.Raw {
-		items, _ := array.([]any)
-		found := map[string]value.Raw{}
-		for _, item := range items {
-			fields, _ := item.(map[string]any)
-			id, _ := fields["id"].(string)
-			found[id], _ = value.Encode(item) // it has been decoded or folded
+// lessBrought calls [lens.Translator.LessBrought] with what the device knows of an op's record. It has no proof after a restore,
+// which may have lost the later write, or after a move.
+func (s *Space) lessBrought(e *Edit, op *lens.Op) {
+	c, t := s.client, s.client.translator
+	if s.view().Record(op.Table, op.ID).Status() == lens.Missing && slices.Contains(c.identity.Left, s.hashOf(keyOf(op))) {
+		isFound := false
+		for _, other := range c.spaces {
+			if other.view().Record(op.Table, op.ID).Status() == lens.Live {
+				isFound = true
+				t.LessBrought(op, other.view(), nil)
+			}
 		}
-		return found
+		if !isFound {
+			t.DisputeAdditions(op, s.view())
+		}
+	} else if e.entry.Outdated || e.isFromBefore() {
+		t.LessBrought(op, s.view(), nil)
+	} else {
+		t.LessBrought(op, s.view(), s.conflictsWon(keyOf(op)))
 	}
-	had, held := byID(set.Base.Apply(set.Value).Decode()), byID(t.Values(op.ID, record, s.view(), []schema.Slot{set.Slot})[0])
-	for id, item := range byID(set.Value.Decode()) {
-		if had[id] == "" && held[id] != "" && held[id] != item {
-			return true
+}
+
+// conflictsWon returns, each with all of its cells, the conflicts of a record that this device's writes have won.
+func (s *Space) conflictsWon(key replica.Key) (won []lens.Conflict) {
+	c := s.client
+	for _, found := range c.conflicts {
+		if found.space == s.name && found.Kind == lens.Overwrite && (replica.Key{Table: found.Table, ID: found.ID}) == key {
+			won = append(won, found.Conflict)
 		}
 	}
-	return false
+	var chain lens.Chain
+	for _, each := range c.sequenceTo(c.lastChained()[chainedRecord{s.name, key}]) {
+		if found := c.conflicts[each].Conflict; chain.Read(&found) {
+			found.Before = slices.Clone(chain.Whole(found).Before)
+			won = append(won, found)
+		}
+	}
+	return slices.DeleteFunc(won, func(found lens.Conflict) bool { return found.Won.Author != c.identity.Author })
+}
+
+// mayProve reports whether a retry may need a conflict: see [lens.Translator.LessBrought]. If it is dismissed, it is only hidden.
+func (c *Client) mayProve(found *conflict) bool {
+	return found.Kind == lens.Overwrite && found.Won.Base != "" && slices.ContainsFunc(c.allRejected(), found.isOfRecordIn)
+}
+
+func (c *conflict) isOfRecordIn(e *Edit) bool {
+	return e.Space == c.space && slices.ContainsFunc(e.ops, func(op lens.Op) bool { return op.Table == c.Table && op.ID == c.ID })
+}
+
+// dropProofs forgets the dismissed conflicts that were kept for the sake of one edit.
+func (c *Client) dropProofs(e *Edit) {
+	for key, found := range c.conflicts {
+		if found.Kind == lens.Overwrite && found.isOfRecordIn(e) && slices.Contains(c.settled, lastingName(c.translator, &found.Conflict)) && !c.mayProve(&found) {
+			delete(c.conflicts, key)
+			c.unsaved[key] = nil
+		}
+	}
 }

@@ -29,6 +29,8 @@ type Space struct {
 	restored []uint64
 	// downloaded is the position of that download. The device has read every change since.
 	downloaded uint64
+	// dismissed has the last writes of the rejected edits that this launch has dismissed, since an open form may show one.
+	dismissed []rejectedWrite
 }
 
 // Space returns a space. One that is not followed can be edited, but shows only pending edits.
@@ -59,8 +61,9 @@ func (s *Space) Edit(named ...lens.NamedOp) (edit *Edit, err error) {
 	c := s.client
 	defer c.session.Wake()
 	err = c.update(func() error {
+		hasCopy := s.followed && (s.replica.Cursor > 0 || s.former != nil)
 		ops, stale, err := c.translator.ResolveOn(c.version.Number, named, &lens.Device{
-			Space: s.view(), HasCopy: s.followed, PendingFrom: pendingBase, Salt: fmt.Sprint(c.launch, " ", s.seq, " ", s.name),
+			Space: s.view(), HasCopy: hasCopy, PendingFrom: pendingBase, Salt: fmt.Sprint(c.launch, " ", s.seq, " ", s.name),
 		})
 		if err == nil {
 			err = c.translator.Validate(c.version.Number, ops)

@@ -1,8 +1,11 @@
 package client
 
 import (
+	"fmt"
 	"math"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -45,6 +48,25 @@ func (c *Client) hasWritten(write *lens.Stamp) bool {
 	return write.Author == c.identity.Author && (write.Position >= pendingBase || write.Subject == c.identity.Subjects[c.config.User])
 }
 
+// A rejectedWrite is the hash of a value that a rejected edit wrote to a field, with that edit's cursor and the epoch of that.
+type rejectedWrite struct{ hash, seen, epoch uint64 }
+
+// maxDismissed is how many of those a space remembers.
+const maxDismissed = 1000
+
+func hashOfWrite(key replica.Key, set lens.Set) uint64 {
+	return xxh3.HashString(fmt.Sprintf("%d %q %d %s", key.Table, key.ID, set.Slot, set.Value))
+}
+
+func (s *Space) noteDismissed(rejected *Edit) {
+	for i := 0; i < len(rejected.ops) && s.client.own(rejected); i++ {
+		for _, set := range rejected.ops[i].Sets {
+			s.dismissed = append(s.dismissed, rejectedWrite{hashOfWrite(keyOf(&rejected.ops[i]), set), rejected.seenSinceRestore(), s.client.identity.Epoch})
+		}
+	}
+	s.dismissed = s.dismissed[max(0, len(s.dismissed)-maxDismissed):]
+}
+
 // seenByRejected returns the cursor of a rejected edit that wrote a value which a form has shown, or 0.
 func (s *Space) seenByRejected(key replica.Key, saw lens.Set) (seen uint64) {
 	wrote := func(op lens.Op) bool {
@@ -53,6 +75,12 @@ func (s *Space) seenByRejected(key replica.Key, saw lens.Set) (seen uint64) {
 	for _, e := range s.client.rejected {
 		if e.Space == s.name && s.client.own(e) && slices.ContainsFunc(e.ops, wrote) {
 			seen = max(seen, e.seenSinceRestore())
+		}
+	}
+	hash := hashOfWrite(key, saw)
+	for _, write := range s.dismissed {
+		if write.hash == hash && write.epoch == s.client.identity.Epoch {
+			seen = max(seen, write.seen)
 		}
 	}
 	return seen

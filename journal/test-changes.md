@@ -1108,7 +1108,10 @@ Three tests in `internal/edge/api/items_test.go` gave two records an item with o
 
 The devices of the fault suite make the same calls as before, but the client now [leaves out a value that it shows already](bugs/go-writes-unchanged-values.md) if that comes among other fields or stands for more than its version shows.
 The history has the op without that value. In return, `lab/faults/leftout.go` fails the run if a value is left out, or made a fill, although the device showed another both before and after the call.
-It cannot judge an edit during which a change arrives or the app dies, or an op whose record is hidden or has an earlier op in the same edit. This change has had no second reader.
+It cannot judge an edit during which a change arrives or the app dies, or an op whose record is a hidden item or has an earlier op in the same edit.
+
+A second reader found it less strict than before in two ways. It excused any value of a job that the device did not show, although the client leaves out none of those. It now fails the run for that.
+And it accepts that any value on show is left out, although one that comes alone or repeats a pending write must stay. `TestAValueThatIsOnlySentBackIsNotWritten` now checks both of those.
 
 ## A second reading of the changes for texts and corrections
 

@@ -294,6 +294,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A delete conflicted with what its own author had written below the record](delete-conflicts-with-its-authors-child.md)
 - [A delete hides a covered write below its record, and nobody is told](delete-hides-a-covered-child.md)
 - [A delete hides a record that a covered write has put below it, and nobody is told](delete-hides-a-covered-move.md)
+- [A delete of a part left some of its values](delete-of-a-part-leaves-values.md)
 - [A delete told only the last two of the people whose merged work it hid](delete-tells-only-last-writer.md)
 - [An old app's new order was hidden in a version whose reference cascades, and nobody was told](deleted-entity-hides-later-orders.md)
 - [An old app's new order has no customer, because the customer was once deleted](deleted-entity-hides-new-records.md)
@@ -416,12 +417,15 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [The Go client shows a pending child in a space that its parent has only passed through](go-child-stays-after-two-moves.md)
 - [Every Go device stopped syncing once a field had been erased](go-devices-stop-after-a-field-is-erased.md)
 - [A Go client whose backlog was larger than its free room could stop syncing for good](go-download-rewrites-a-full-queue.md)
+- [A Go device dropped a null that it wrote before its first download](go-drops-a-null-before-its-download.md)
 - [A full Go client stopped sending once its feed had taken the reserve](go-feed-takes-the-reserve.md)
 - [In the Go client, a form undid what had arrived since it was opened](go-form-undoes-a-colleagues-write.md)
 - [A Go client whose storage was full of edits never got their verdicts](go-full-storage-never-drains.md)
 - [A Go device that added an item to an array which it did not have removed the others](go-item-replaces-an-unseen-array.md)
 - [Two Go devices that added the same tag shared one item](go-list-items-share-an-id.md)
 - [The Go client could not make a rejected edit again safely](go-resent-edit-counts-twice.md)
+- [In Go, a retry added an item again that a later change had brought along](go-retry-undoes-a-later-change.md)
+- [A Go device and the server showed one conflict with different sides](go-shows-another-reason-for-a-conflict.md)
 - [The Go client wrote the values that an app only sent back](go-writes-unchanged-values.md)
 - [A grandchild that is made while a record's departure is being saved stays on show](grandchild-made-as-a-record-leaves.md)
 - [A new part took the place of a tested one, and was shown as tested](guessed-item-is-silent.md)
@@ -825,6 +829,8 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
 - [The history of an item shows another item's change, and that of a union has no earlier values](history-of-a-composite-is-incomplete.md)
+- [In Go, a form that showed a dismissed edit conflicts with a write that its user had seen](go-form-conflicts-after-a-dismissal.md)
+- [In Go, a retry does not wait for a pending change to its item](go-retry-does-not-wait.md)
 - [A valid HTTP edit to the items of a moved record is rejected as `invalid`](http-edit-to-moved-items-is-invalid.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
 - [A late change to an item with no key can go to a similar one, and nobody is told](late-change-goes-to-a-more-alike-item.md)

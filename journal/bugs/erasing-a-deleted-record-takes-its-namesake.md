@@ -10,3 +10,6 @@ To erase `a` erased the call for good, and left the email. To move `a` moved the
 **Test.** `TestARequestForADeletedRecordOfAUnionSparesItsNamesake` in `internal/edge/api/named_test.go`.
 
 **Cost.** To ask for the history of an id that no live record has reads all of the collection's sources in the space.
+
+**Review.** In 150 random spaces, two or three sources of a union had one id, made in one edit or in several, and some were moved away and back, deleted or restored. Two of the listed records, live or deleted, were then read and erased by the ids that they were listed under.
+Each history was that record's, and each erasure took that record alone, or was refused as ambiguous after an earlier one. Nothing was found.

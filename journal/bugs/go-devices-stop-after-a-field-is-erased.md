@@ -9,3 +9,5 @@
 **Test.** `TestADeviceSyncsAfterEveryKindOfCatalogEntry` in `client/erase_test.go`.
 
 **Cost.** A few bytes in that entry.
+
+**Review.** The case that first showed it was run again. Devices that were online, offline, upgraded and new all synced after the erasure, and again after a relaunch. The slots are set after the digest has been taken, so no digest changes.

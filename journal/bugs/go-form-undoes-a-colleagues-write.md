@@ -8,4 +8,7 @@
 
 **Test.** `TestAFormMeetsWhatHasArrivedSinceItWasOpened` in `client/forms_test.go`. Random histories of forms, retries, upgrades and moves were also played by Go and TypeScript devices side by side, and their records and conflicts compared.
 
-**Cost.** Unlike the SDK, the Go client keeps no trace of dismissed rejections or of amended lenses. A form that showed a value from one of those may be listed as a conflict with the field's last writer, although its user had seen that write.
+**Cost.** A form that showed a value from a dismissed rejection, or under a lens that has since been amended, [may be listed as a conflict](go-form-conflicts-after-a-dismissal.md) with the field's last writer, although its user had seen that write.
+
+**Review.** The first case now ends alike in Go, in the SDK and over HTTP. Random histories were played side by side again, now with forms that are older than the device's own edits, and the records always agreed. [One conflict had other sides in Go](go-shows-another-reason-for-a-conflict.md), from an older cause, which is fixed.
+In both clients, a form that is older than the device's own edit of an array replaces that edit if a colleague's write makes the whole array clash. Only the colleague's loss is listed.

@@ -9,3 +9,5 @@
 **Test.** `TestAnItemIsAddedToAnArrayThatTheDeviceDoesNotHave` in `client/forms_test.go`.
 
 **Cost.** None.
+
+**Review.** The case that first showed it was run again, and the array keeps its other item, with no conflict. The change to lowering was read. Nothing more was tried.

@@ -9,3 +9,5 @@
 **Test.** `TestTwoDevicesThatAddTheSameTagMakeTwoItems` in `client/forms_test.go`.
 
 **Cost.** Two devices that add the same tag make two items, as with the SDK.
+
+**Review.** The case that first showed it was run again, and Go ends as the SDK does. The salt was read: it has the space, the launch and the number, and a retry sends the ids that were first made. Nothing more was tried.

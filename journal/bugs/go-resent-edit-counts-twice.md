@@ -8,4 +8,6 @@
 
 **Test.** `TestARetryMergesAsTheEditWouldHaveAndTakesEffectOnce` in `client/forms_test.go`.
 
-**Cost.** A rejected edit in the store may have `outdated`, which says that a restore has come since. The SDK works out whether a later change has brought a rejected item along, and the Go client does not. If the array has the item's id with other values, the retry is a conflict. An item with no id may then be added a second time.
+**Cost.** A rejected edit in the store may have `outdated`, which says that a restore has come since.
+
+**Review.** The first case keeps the colleague's item and reads 17. Ops that are passed to `Space.Edit` after an admin has applied them still count twice, as the documentation says. A retry was then tried after a later change to its item, with and without a key, in both versions. It [undid that change or doubled the item in silence](go-retry-undoes-a-later-change.md), which is fixed.

@@ -45,7 +45,10 @@ func (d *device) checkLeftOut(edit *client.Edit, asked []lens.NamedOp, before []
 			}
 			shows := func(record map[string]any) bool {
 				held, _ := valueAt(record, path)
-				return record == nil || reflect.DeepEqual(held, v)
+				if record == nil {
+					return made.Collection != "jobs" // an item may be there, and hidden with its job
+				}
+				return reflect.DeepEqual(held, v)
 			}
 			isRepeat := func(op lens.NamedOp) bool { return op.ID == made.ID }
 			if !shows(before[i]) && !shows(d.recordsOf(edit.Space, asked[i:i+1])[0]) && !slices.ContainsFunc(asked[:i], isRepeat) &&

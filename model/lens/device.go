@@ -41,12 +41,13 @@ func (t *Translator) ResolveOn(version uint32, named []NamedOp, device *Device) 
 }
 
 // compareWithShown compares a device's op, and the base that came with it, with the record that the device shows.
-func (d *draft) compareWithShown(sh *shape, op *Op, base map[string]any) {
+// asked is the kind that the app gave, since the delete of a part has become an update.
+func (d *draft) compareWithShown(sh *shape, asked OpKind, op *Op, base map[string]any) {
 	if d.device == nil || d.under.Record(op.Table, op.ID).Status() != Live || d.look() != nil {
 		return
 	}
 	of := subject{op.ID, d.Record(op.Table, op.ID), d}
-	if op.Kind == Delete {
+	if asked == Delete {
 		d.noteRemoval(sh, of, base)
 		return
 	}

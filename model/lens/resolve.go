@@ -136,7 +136,9 @@ func (d *draft) resolve(n *NamedOp) error {
 			if err != nil {
 				return fmt.Errorf("the base of %s: %w", f.path, err)
 			}
-			r.op.Sets[i].Base = value.MakeDiff(base, set.Value)
+			if OpKind(kind) != Delete || base != set.Value { // a delete of a part clears even what shows as clear
+				r.op.Sets[i].Base = value.MakeDiff(base, set.Value)
+			}
 		}
 	}
 	if r.op.Kind == Update && !d.asksForZeros(&r.op) {
@@ -147,7 +149,7 @@ func (d *draft) resolve(n *NamedOp) error {
 			return errors.New(problem)
 		}
 	}
-	d.compareWithShown(sh, &r.op, n.Base)
+	d.compareWithShown(sh, OpKind(kind), &r.op, n.Base)
 	if n.guessed { // such a base does not show that the writer has missed its own edits
 		r.op.Follows = MakeFollows(Followed{Seq: 1})
 	}

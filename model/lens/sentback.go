@@ -58,6 +58,17 @@ func (t *Translator) SentBack(version uint32, op *Op, src Source) (slots []schem
 	return slots
 }
 
+// Clears reports whether one of some ops deletes the part of a record that has a slot. Its write to that is never only sent back.
+func (t *Translator) Clears(version uint32, named []NamedOp, id string, slot schema.Slot) bool {
+	return slices.ContainsFunc(named, func(n NamedOp) bool {
+		if n.Op != Delete.String() || n.ID != id {
+			return false
+		}
+		sh := t.shapeNamed(version, n.Collection)
+		return sh != nil && sh.Part != nil && sh.bySlot[slot] != nil
+	})
+}
+
 // LeaveOut makes an op write nothing to some slots of a record that exists. A create keeps them as fills.
 func (op *Op) LeaveOut(slots []schema.Slot) {
 	isLeftOut := func(set Set) bool { return slices.Contains(slots, set.Slot) }

@@ -86,6 +86,20 @@ func TestTwoFormsOfOneWriterMeetAsTwoWritersDo(t *testing.T) {
 	})
 }
 
+func TestADeleteOfAPartClearsWhatItsVersionCannotShow(t *testing.T) {
+	t.Parallel()
+	s := startWithSteps(t, `{create: inspections, fields: {title: string, hours: string, fault: string}}`,
+		`{convert: inspections.hours, to: {hours: number}, up: double(hours), down: string(hours)}`,
+		`{extract: inspections, fields: [hours, fault], into: times, parent: job}`)
+	space := ownSpace(t)
+	ana := s.desk("ana", space)
+	for id, base := range map[string]string{"plain": `{}`, "form": `{"hours": null, "fault": "Leak"}`} {
+		ana.send(1, create(id, `{"hours": "a day or two", "fault": "Leak"}`))
+		ana.send(3, based("delete", "times", id, `{}`, base)).verdicts("applied")
+		s.job(space, id, 1).has(`{"hours": null, "fault": null}`)
+	}
+}
+
 // An app saves the whole record that it has read, with a new title. What it has sent back must not replace what it stands for.
 func TestValuesThatAreSentBackAreNotWritten(t *testing.T) {
 	t.Parallel()

@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -225,7 +226,8 @@ func (e *unreadEdit) resolve(t *lens.Translator, named []lens.NamedOp) (edit wir
 		err = edit.Decode(wire.Freeze(e.lowered.Body))
 	}
 	for i := range edit.Ops {
-		edit.Ops[i].LeaveOut(e.sentBack[i])
+		isCleared := func(slot schema.Slot) bool { return t.Clears(e.Version, named, edit.Ops[i].ID, slot) }
+		edit.Ops[i].LeaveOut(slices.DeleteFunc(slices.Clone(e.sentBack[i]), isCleared))
 	}
 	edit.Seen = max(edit.Seen, e.Seen.Position)
 	return edit, err

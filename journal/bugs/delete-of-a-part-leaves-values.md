@@ -1,0 +1,12 @@
+# A delete of a part left some of its values
+
+**How it showed.** In a review of [the Go client's unchanged values](go-writes-unchanged-values.md). A migration had extracted `hours` and `fault` into a collection of their own, and a new app deleted a record of that.
+The hours, which it read as null, still read "a day or two" in an old app, after a delete in Go or over HTTP. In Go, a fault that a colleague had written unseen stayed too, with no conflict. The SDK cleared both.
+
+**Cause.** Such a delete becomes an update that clears each field. A null that showed already was then taken for a value that is only sent back.
+
+**Fix.** Nothing is left out of an update that stands for a delete, even if its base says that a field is clear. On a device that base is compared as any delete's is.
+
+**Test.** `TestADeleteOfAPartClearsWhatShowsAsClear` in `client/forms_test.go`, and `TestADeleteOfAPartClearsWhatItsVersionCannotShow` in `internal/edge/api/forms_test.go`.
+
+**Cost.** None.
