@@ -227,6 +227,9 @@ func (c *Client) showUnchanged(gone *arrival) {
 		if len(edits) > 0 && !(a.Exact && slices.ContainsFunc(departures, func(other *arrival) bool { return other.Exact })) {
 			continue
 		}
+		if slices.ContainsFunc(edits, func(on editOn) bool { return on.Space == a.Space && on.mayBeOvertaken() }) {
+			continue
+		}
 		for _, on := range edits {
 			on.ahead = slices.DeleteFunc(slices.Clone(on.indexes), func(i int) bool { return slices.Contains(on.entry.Ended, keyOf(&on.ops[i])) })
 			c.showAhead(on, a.Space)
@@ -392,6 +395,14 @@ type editOn struct {
 	*Edit
 	indexes []int
 	ahead   []int // those of them that the records are known to lack
+}
+
+// mayBeOvertaken reports whether the edit was sent to a space that the records had left already, and may still be following them.
+func (on editOn) mayBeOvertaken() bool {
+	return on.entry.Logged && on.entry.Verdict == nil && slices.ContainsFunc(on.indexes, func(i int) bool {
+		op := &on.ops[i]
+		return op.Meant.Record().Identity == 0 && !slices.Contains(on.entry.Gone, keyOf(op))
+	})
 }
 
 // A placedKey names a record of one space.

@@ -122,6 +122,35 @@ func TestAnEditThatHasBeenShownStaysOnARecordThatMovesOn(t *testing.T) {
 	}
 }
 
+// Ana sends an edit to a space that the record has left. It is held up on its way after the record, which comes back first.
+func TestARecordThatOvertakesAnEditIsNotShownWithoutIt(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew, southCrew)
+	north, south := r.ana.Space(northCrew), r.ana.Space(southCrew)
+	hearOf := func(s *client.Space, after uint64) {
+		for changed := r.ana.Changed(); s.Cursor() <= after; changed = r.ana.Changed() {
+			<-changed
+		}
+	}
+	r.move("x", northCrew, westCrew)
+	r.move("x", westCrew, southCrew)
+	must.Do(t, r.ana.Sync(r.ctx))
+	must.Get(admin.New(r.url, "").Quarantine(r.ctx, westCrew, true))
+	before := north.Cursor()
+	must.Get(north.Update(inspections, "x", fields{"title": "Ana's"}))
+	hearOf(north, before)
+	r.move("x", southCrew, northCrew)
+	hearOf(north, r.office.Space(northCrew).Cursor()-1)
+	for changed := r.ana.Changed(); len(south.List(inspections)) > 0; changed = r.ana.Changed() {
+		<-changed
+	}
+	if doc, _ := north.Get(inspections, "x"); doc != nil && doc["title"] != "Ana's" {
+		t.Errorf("the record shows as %v", doc)
+	}
+	must.Get(admin.New(r.url, "").Quarantine(r.ctx, westCrew, false))
+	r.await(r.ana, northCrew, "title", "Ana's")
+}
+
 // Ana's photo follows its job to a space whose feed is behind. Both then come back to her own space, and leave it again.
 func TestANewChildStaysOnAnOldCopyOfItsParent(t *testing.T) {
 	t.Parallel()

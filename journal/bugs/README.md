@@ -425,6 +425,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [Two Go devices that added the same tag shared one item](go-list-items-share-an-id.md)
 - [The Go client could not make a rejected edit again safely](go-resent-edit-counts-twice.md)
 - [In Go, a retry added an item again that a later change had brought along](go-retry-undoes-a-later-change.md)
+- [A Go device showed a record without an edit that it had overtaken](go-shows-a-record-that-overtook-its-edit.md)
 - [A Go device and the server showed one conflict with different sides](go-shows-another-reason-for-a-conflict.md)
 - [The Go client wrote the values that an app only sent back](go-writes-unchanged-values.md)
 - [A grandchild that is made while a record's departure is being saved stays on show](grandchild-made-as-a-record-leaves.md)
@@ -828,9 +829,9 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [Erasures can hold a shard's edits back until its copy ends](erasures-starve-edits-during-a-copy.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
-- [The history of an item shows another item's change, and that of a union has no earlier values](history-of-a-composite-is-incomplete.md)
 - [In Go, a form that showed a dismissed edit conflicts with a write that its user had seen](go-form-conflicts-after-a-dismissal.md)
 - [In Go, a retry does not wait for a pending change to its item](go-retry-does-not-wait.md)
+- [The history of an item shows another item's change, and that of a union has no earlier values](history-of-a-composite-is-incomplete.md)
 - [A valid HTTP edit to the items of a moved record is rejected as `invalid`](http-edit-to-moved-items-is-invalid.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
 - [A late change to an item with no key can go to a similar one, and nobody is told](late-change-goes-to-a-more-alike-item.md)
