@@ -1135,7 +1135,7 @@ The core may now take 146,000 bytes, since [the fixes to `keep` under three vers
 ## The first audit knows of values that are sent back
 
 Its model [wrote every value of an HTTP update](bugs/audit-expects-a-value-that-was-sent-back.md), and so failed correct runs. It now leaves out one that the log lacks, but only on the grounds that section 8.7 gives, which it tests against its own model.
-Each read must still equal one answer. The new test refuses a value that had gone before the edit was made, one that hid nothing, and one that its own writer had replaced. This change has had no second reader.
+Each read must still equal one answer. The new test refuses a value that had gone before the edit was made, one that hid nothing, one that its own writer had replaced, and one that an update set by itself. This change has had no second reader.
 
 ## The first audit knows of two more writes on top of a rejected one
 

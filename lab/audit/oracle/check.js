@@ -55,11 +55,11 @@ function placeEdits(run, { space, entries }) {
   return log;
 }
 
-/** Moves to `leftOut` each value for a joined fact that an HTTP writer's update has, and the log lacks. */
+/** Moves to `leftOut` each value for a joined fact that an HTTP writer's update has among others, and the log lacks. */
 function setAsideLeftOut(edit) {
   const { op, version, written } = edit;
   edit.leftOut = [];
-  if (op.op !== "update" || edit.isDevice) return;
+  if (op.op !== "update" || edit.isDevice || Object.keys(op.set).length === 1) return;
   edit.op = { ...op, set: { ...op.set } };
   for (const [path, value] of Object.entries(op.set)) {
     const fact = fieldsOf(version, op.kind)[path];

@@ -113,7 +113,7 @@ test("an edit that is never logged may stop short of a write only if that was co
 test("an HTTP writer's value may be left out only if it was sent back", () => {
   const update = (tag, at, version, set) => ({ ...edit(tag, at, "update", set), version });
   const crate = update("curator#1", 2, 4, { handling: "crate" });
-  const fragile = update("office#2", 3, 2, { fragile: true });
+  const fragile = update("office#2", 3, 2, { fragile: true, title: "Urn" });
 
   /** The promises that are broken if the log has these edits, lacks the office's value, and gives this handling. */
   const broken = (others, handling, { written = [], office = [fragile] } = {}) => {
@@ -145,11 +145,13 @@ test("an HTTP writer's value may be left out only if it was sent back", () => {
   assert.deepEqual(broken([crate], "crate", { written: ["fragile"] }), ["P4"]);
   assert.deepEqual(broken([crate, normal(4)], "normal"), [], "shown while the edit was on its way");
   assert.deepEqual(broken([crate, normal(2.5)], "normal"), ["P1"], "gone before the edit was made");
+  const alone = [update("office#2", 3, 2, { fragile: true })];
+  assert.deepEqual(broken([crate], "crate", { office: alone }), ["P4"], "it was singled out");
   const gloves = update("curator#1", 2, 4, { handling: "gloves" });
   assert.deepEqual(broken([gloves], "gloves"), ["P1"], "it hid nothing");
   const office = [
     update("office#2", 3, 2, { fragile: false }),
-    update("office#3", 3, 2, { fragile: true }),
+    update("office#3", 3, 2, { fragile: true, title: "Urn" }),
   ];
   assert.deepEqual(broken([crate], "normal", { office }), ["P1"], "its writer had replaced it");
 });
