@@ -555,3 +555,29 @@ test("a form that is saved again adds its item once, though a colleague has writ
   await sync();
   expect(ana.jobs.get("j").f).toEqual(f);
 });
+
+test("a form's addition counts, though it has saved another field before a colleague added the same", async () => {
+  const dir = scratchDir();
+  const fields = "{notes: string, tags: {type: array, of: string, merge: set}}";
+  writeFileSync(join(dir, "1.yaml"), `{version: 1, steps: [{create: jobs, fields: ${fields}}]}`);
+  const { url, stop } = await startCluster("--migrations", dir);
+  onTestFinished(stop);
+  const online = { url, schema: generate(1, dir) };
+  const [ana, bo] = [await launch(1, online), await launch(1, online)];
+  const sync = async () => {
+    for (const { db } of [ana, bo, ana]) await db.synced();
+  };
+  await ana.jobs.create({ id: "j", tags: [] });
+  await sync();
+  const shown = ana.jobs.get("j");
+  await ana.jobs.update(shown, { notes: "Leak" });
+  await bo.jobs.update("j", { tags: ["urgent"] });
+  await sync();
+  bo.db.disconnect();
+  await bo.jobs.update("j", { tags: [] });
+  await ana.jobs.update(shown, { notes: "Leak", tags: ["urgent"] });
+  await ana.db.synced();
+  bo.db.connect();
+  await sync();
+  expect(ana.jobs.get("j").tags.length + ana.db.conflicts.length).toBe(1);
+});

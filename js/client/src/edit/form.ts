@@ -13,7 +13,7 @@
 // has been through JSON, a router's state or a relaunch does as well as the original. Only which record
 // it was may not be: see `SpaceView.isOfAnother`.
 
-import { equal, isPlain, valueAt } from "../data.js";
+import { entry, equal, isPlain, valueAt } from "../data.js";
 import { invalid } from "../errors.js";
 import { items, MAX_OPS, NOBODY, put, SEQ_SPAN } from "../lens/index.js";
 import type { Cell, Fields, Shape, ShapeField, Slot, Stamp, Value } from "../lens/index.js";
@@ -29,8 +29,8 @@ import { checkNames, type Bases } from "./ops.js";
 /** An item of a list, with an id even if the app sees only its value. */
 type Listed = Fields & { id: string };
 
-/** The shown records from which a change has been saved. */
-const saved = new WeakSet<object>();
+/** By shown record, the value that was last saved from it in each field. */
+const saved = new WeakMap<object, Bases>();
 
 export class Form {
   /** The last position of the log that the user can have seen, as far as the changes show. */
@@ -45,18 +45,22 @@ export class Form {
   /** What the user was shown in each field that they changed. */
   readonly bases: Bases = new Map();
 
-  readonly isRepeated: boolean;
+  /** What the user entered in those fields. */
+  private readonly values: Bases = new Map();
 
   constructor(
     private readonly view: SpaceView,
     private readonly shown: object,
-  ) {
-    this.isRepeated = saved.has(shown);
+  ) {}
+
+  /** Reports whether the same value has been saved in a field from the same shown record. */
+  repeats(field: string): boolean {
+    return equal(saved.get(this.shown)?.get(field), this.values.get(field));
   }
 
   /** Notes that the form's changes have been written. */
   noteSaved(): void {
-    if (this.bases.size > 0) saved.add(this.shown);
+    for (const each of this.values) entry(saved, this.shown, () => new Map()).set(...each);
   }
 
   /** Reports whether what was shown is of another record than the one that has its id now. */
@@ -75,7 +79,9 @@ export class Form {
       if (after === undefined || equal(before, after)) continue;
       put(patch, field.keys, after as Value);
       this.lowerSeen(shape, id, field, before);
-      if (before !== undefined) this.bases.set(`${field.slot} ${id}`, detach(before) as Value);
+      const key = `${field.slot} ${id}`;
+      if (before !== undefined) this.bases.set(key, detach(before) as Value);
+      this.values.set(key, after as Value);
     }
     for (const list of shape.lists) {
       const [before, after] = [valueAt(shown, list.keys), valueAt(values, list.keys)];

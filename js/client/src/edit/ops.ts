@@ -26,8 +26,8 @@ export type Bases = Map<string, Value>;
 export interface Saved {
   bases: Bases;
   missed: ReadonlySet<number>;
-  /** The same shown record has been saved before, so what the device now shows may be that save's own change. */
-  isRepeated: boolean;
+  /** Reports whether a field's value has been saved before, so that what the device now shows may be that save's own change. */
+  repeats(field: string): boolean;
 }
 
 /** Builds the ops of one call. */
@@ -124,7 +124,8 @@ export class OpBuilder {
       if (value === undefined) value = def.default ?? null;
       const shown = valueAt(fields, keys) as Value;
       const { reader, version } = this.view.lenses;
-      const saw = this.form?.bases.get(`${slot} ${id}`);
+      const key = `${slot} ${id}`;
+      const saw = this.form?.bases.get(key);
       const base =
         saw === undefined || equal(saw, shown) ? (standIns.includes(slot) ? null : shown) : saw;
       const write = [{ slot, value, base: makeDiff(base, value) }];
@@ -135,7 +136,7 @@ export class OpBuilder {
         this.form!.missed.has(c.position) &&
         c.author !== device(this.view.rows).author;
       const races = () =>
-        !this.form!.isRepeated && reader.hasRuledPart(slot, version) && cells.some(isMissed);
+        !this.form!.repeats(key) && reader.hasRuledPart(slot, version) && cells.some(isMissed);
       if (!equal(value, shown) || (saw !== undefined && (adds() || races()))) return write;
       const pending = hasPendingWrite(cells, slot);
       const hides = () => cells.some((c) => reader.marks(c.slot, slot));
