@@ -215,3 +215,19 @@ func TestToRemoveATwinIsAConflictAcrossALensThatConvertsItems(t *testing.T) {
 		must.KnownBug(t, "Ana's bolt has gone with no conflict")
 	}
 }
+
+// The server takes the rejected part z, which the array lacks, for the one that Bo has removed. So it does not doubt that w is x.
+func TestAnOldAppsChangeOnTopOfARejectedAdditionReachesNoOtherItem(t *testing.T) {
+	if got, told := playKeyless("bo 2 w create, bo 1 x delete, ana 1 z create rejected, ana 1 x 5"); !told {
+		must.KnownBug(t, "the parts are %s, with no conflict", got)
+	}
+}
+
+// Bo's write makes the server keep the id that y had at first. Ana's device makes one from what y holds now.
+func TestAnItemWithNoKeyIsFoundAfterAnUpgradeAndARace(t *testing.T) {
+	if got, told := playKeyless("bo 1 x 2, ana 1 y 3, ana 2 y 4"); got != "[x: 2 y: 4]" && !told {
+		t.Errorf("the parts are %s, with no conflict", got)
+	} else if got != "[x: 2 y: 4]" {
+		must.KnownBug(t, "the parts are %s", got)
+	}
+}

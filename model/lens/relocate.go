@@ -151,7 +151,7 @@ type ItemEdit struct {
 	writes        []*arrayWrite       // those that have bases
 	// These are set by a relocation: see [ItemEdit.MustFollow] and [ItemEdit.TakesBack].
 	mustFollow, takesBack, displaces, missesItem, mistakes bool
-	// onlyRevives says that the edit needs nothing but the restatements of items that it may bring back: see revived.go.
+	// onlyRevives says that the edit needs nothing but what it takes to bring items back: see revived.go and [relocation.nameStrangers].
 	onlyRevives bool
 	// copyings are the writes that may need a restatement: see restate.go.
 	copyings []copying
@@ -435,7 +435,7 @@ func (w *arrayWrite) moves(base []any, by *Stamp) (moves []ItemMove) {
 func (e *ItemEdit) MovesIfRejected() (moves []ItemMove) {
 	for _, w := range e.writes {
 		left := e.unseen(w)
-		if len(left) == 0 {
+		if moves = append(moves, e.rejectedTally(w)...); len(left) == 0 {
 			continue
 		}
 		shown := slices.DeleteFunc(w.changed(), func(n int) bool { return w.fates()[n] < 0 })
@@ -502,9 +502,9 @@ func (e *ItemEdit) MayMistake() bool { return e.mistakes }
 func (e *ItemEdit) MayRelocate() bool {
 	follows := slices.ContainsFunc(e.writes, func(w *arrayWrite) bool {
 		return len(w.goesTo) > 0 && (e.from.Seen+1 < e.from.Position || e.ops[w.op].followsPending() || w.slot.converts(e.catalog.Latest())) ||
-			w.claims != nil || e.meetsMoved(w) || e.meetsNamesake(w) || e.meetsReused(w) || e.mayChangeRemoved(w) || e.steps > MaxUnpaidSteps
+			w.claims != nil || e.meetsMoved(w) || e.meetsNamesake(w) || e.meetsReused(w) || e.mayChangeRemoved(w) || e.mayMisname(w) || e.steps > MaxUnpaidSteps
 	})
-	e.onlyRevives = !follows && slices.ContainsFunc(e.writes, e.mayRevive)
+	e.onlyRevives = !follows && (slices.ContainsFunc(e.writes, e.mayRevive) || slices.ContainsFunc(e.writes, e.mayMeetStranger))
 	return follows || e.onlyRevives
 }
 
@@ -591,7 +591,8 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 				w.paired = nil
 			}
 			r.findRevivals(w)
-			if (outdated[w] || r.meetsMoved(w) || r.meetsNamesake(w) || r.meetsReused(w) || r.mayChangeRemoved(w)) && r.record(w.record).Status() == Live {
+			r.nameStrangers(w)
+			if (outdated[w] || r.meetsMoved(w) || r.meetsNamesake(w) || r.meetsReused(w) || r.mayChangeRemoved(w) || r.mayMisname(w)) && r.record(w.record).Status() == Live {
 				before, noted := len(r.ops), len(r.moves)
 				r.relocate(w, &op)
 				for ; noted < len(r.moves); noted++ {

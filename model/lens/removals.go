@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/threeway"
 )
 
 // An old app's items have no ids, so a lens gives its late change to the present item that is most alike. If Bo has removed a
@@ -134,16 +135,16 @@ func (e *ItemEdit) wholeTallies() (notes []ItemMove) {
 	return notes
 }
 
-// unseenRemovals returns how many items others have removed from the array of an old app's write, unseen.
+// unseenRemovals returns how many items with no key others have removed from the array of a write, unseen.
 func (e *ItemEdit) unseenRemovals(w *arrayWrite) (removed int) {
-	if w.slot.def.Type.Keyed || e.isSpent() || e.restates(e.from.Version, w.slot.id) {
+	if e.isSpent() || e.restates(e.from.Version, w.slot.id) {
 		return 0
 	}
 	e.departures(w.record)
 	length, op := len(w.base), &e.ops[w.op]
 	for _, d := range unseenDepartures(e.tallies[w.record], e.from, op) {
 		switch {
-		case d.Array != w.rows.id, d.Author == e.from.Author && e.from.Launch != 0 && op.Repeats() == 0:
+		case d.Array != e.rowsFor(w.slot).id, d.Author == e.from.Author && e.from.Launch != 0 && op.Repeats() == 0:
 		case d.Whole:
 			removed, length = removed+max(length-d.Added, 0), d.Added
 		default:
@@ -155,14 +156,17 @@ func (e *ItemEdit) unseenRemovals(w *arrayWrite) (removed int) {
 
 func recordKey(op *Op) key { return key{op.Table, op.ID} }
 
-// mayChangeRemoved reports whether a write changes an item that has no key, and has missed a removal.
+// mayChangeRemoved reports whether an old app's write changes an item that has no key, and has missed a removal.
 func (e *ItemEdit) mayChangeRemoved(w *arrayWrite) bool {
-	return e.unseenRemovals(w) > 0 && slices.ContainsFunc(w.changed(), func(n int) bool { return w.isKeyless(w.base[n]) })
+	return !w.slot.def.Type.Keyed && e.unseenRemovals(w) > 0 && slices.ContainsFunc(w.changed(), func(n int) bool { return w.isKeyless(w.base[n]) })
 }
 
 // doubtReplaced marks the places of the items that a lens would take for present ones, if some must have been replaced.
 // here has the places of the present items. Only a cursor shows that a removal was unseen, so without one that is never sure.
 func (r *relocation) doubtReplaced(w *arrayWrite, found map[int]place, here []place) {
+	if w.slot.def.Type.Keyed {
+		return
+	}
 	missing := r.unseenRemovals(w)
 	if missing == 0 {
 		return
@@ -186,5 +190,57 @@ func (r *relocation) doubtReplaced(w *arrayWrite, found map[int]place, here []pl
 			at.alike, at.replaced, at.content = true, missing == len(alike) && r.seenBy(&r.ItemEdit.ops[w.op]) > 0, w.contentOf(present[i])
 			found[n] = at
 		}
+	}
+}
+
+// rejectedTally returns the note of a rejected write to an array that has items with no key. It counts nothing.
+func (e *ItemEdit) rejectedTally(w *arrayWrite) []ItemMove {
+	if !slices.ContainsFunc(w.base, w.isKeyless) && !slices.ContainsFunc(w.ours, w.isKeyless) {
+		return nil
+	}
+	note := Departure{Position: e.from.Position, Author: e.from.Author, Undone: true, Tally: Tally{Array: e.rowsFor(w.slot).id}}
+	return []ItemMove{{w.record.table, w.record.id, note}}
+}
+
+func hasGuessedID(item any) bool { return expr.IsGuessed(rowID("", item)) }
+
+// mayMisname reports whether a write changes or removes an item by an id that was guessed from its content, on top of such a
+// rejected write. The record's items may then have other ids than its device shows.
+func (e *ItemEdit) mayMisname(w *arrayWrite) bool {
+	if !w.slot.def.Type.Keyed || e.isSpent() || !slices.ContainsFunc(w.changed(), func(n int) bool { return hasGuessedID(w.base[n]) }) {
+		return false
+	}
+	e.departures(w.record)
+	isRejected := func(d Departure) bool { return d.Undone && d.Array == e.rowsFor(w.slot).id }
+	return slices.ContainsFunc(unseenDepartures(e.tallies[w.record], e.from, &e.ops[w.op]), isRejected)
+}
+
+// mayMeetStranger reports whether a write knows some item by a guessed id, and has missed a removal.
+func (e *ItemEdit) mayMeetStranger(w *arrayWrite) bool {
+	return w.slot.def.Type.Keyed && slices.ContainsFunc(w.base, hasGuessedID) && e.unseenRemovals(w) > 0
+}
+
+// nameStrangers adds to both sides of such a write each present item that a lens would take for a removed one, although the two
+// are not much alike. A lens goes by likeness until a version that sees the ids has written the array.
+func (r *relocation) nameStrangers(w *arrayWrite) {
+	if !r.mayMeetStranger(w) || r.record(w.record).Status() != Live || r.hasFixedIDs(w) {
+		return
+	}
+	bare := func(item any) any { return withID(item, nil) }
+	present, missing := r.array(w.record, w.slot), r.unseenRemovals(w)
+	base, items := expr.MapItems(w.base, bare), expr.MapItems(present, bare)
+	var strangers []any
+	named := byRowID(slices.Concat(w.base, w.ours))
+	for n, i := range w.pairAsLens(base, items) {
+		if i < 0 {
+			missing--
+		} else if !hasGuessedID(w.base[n]) || !hasGuessedID(present[i]) {
+			continue
+		} else if _, isUnlike := threeway.Sure(base[n:n+1], items[i:i+1]); isUnlike && named[rowID("", present[i])] == nil {
+			strangers = append(strangers, present[i])
+		}
+	}
+	if missing > 0 && strangers != nil {
+		w.base, w.ours, w.paired, w.rewritten = slices.Concat(w.base, strangers), slices.Concat(w.ours, strangers), nil, true
 	}
 }
