@@ -40,7 +40,8 @@ type Departure struct {
 	// Unrestated, with no Item and no counts, says that an amendment would not repair some item of the tally's array: see restate.go.
 	Unrestated bool
 	// Gone, likewise, is the hash of the id of an item that has been removed from it. If Added is 1, a move has
-	// since brought an item with that id: see namesakes.go. It may also be [anyItem].
+	// since brought an item with that id: see namesakes.go. It may also be [anyItem]. With Undone, it is of the key of an
+	// item that a rejected edit would have added: see twins.go.
 	Gone uint32
 }
 
@@ -151,7 +152,7 @@ type ItemEdit struct {
 	writes        []*arrayWrite       // those that have bases
 	// These are set by a relocation: see [ItemEdit.MustFollow] and [ItemEdit.TakesBack].
 	mustFollow, takesBack, displaces, missesItem, mistakes bool
-	// onlyRevives says that the edit needs nothing but what it takes to bring items back: see revived.go and [relocation.nameStrangers].
+	// onlyRevives says that the edit follows no move. It may bring items back (revived.go), name strangers or take a twin.
 	onlyRevives bool
 	// copyings are the writes that may need a restatement: see restate.go.
 	copyings []copying
@@ -435,7 +436,7 @@ func (w *arrayWrite) moves(base []any, by *Stamp) (moves []ItemMove) {
 func (e *ItemEdit) MovesIfRejected() (moves []ItemMove) {
 	for _, w := range e.writes {
 		left := e.unseen(w)
-		if moves = append(moves, e.rejectedTally(w)...); len(left) == 0 {
+		if moves = slices.Concat(moves, e.rejectedTally(w), e.rejectedAdditions(w)); len(left) == 0 {
 			continue
 		}
 		shown := slices.DeleteFunc(w.changed(), func(n int) bool { return w.fates()[n] < 0 })
@@ -504,7 +505,9 @@ func (e *ItemEdit) MayRelocate() bool {
 		return len(w.goesTo) > 0 && (e.from.Seen+1 < e.from.Position || e.ops[w.op].followsPending() || w.slot.converts(e.catalog.Latest())) ||
 			w.claims != nil || e.meetsMoved(w) || e.meetsNamesake(w) || e.meetsReused(w) || e.mayChangeRemoved(w) || e.mayMisname(w) || e.steps > MaxUnpaidSteps
 	})
-	e.onlyRevives = !follows && (slices.ContainsFunc(e.writes, e.mayRevive) || slices.ContainsFunc(e.writes, e.mayMeetStranger))
+	e.onlyRevives = !follows && slices.ContainsFunc(e.writes, func(w *arrayWrite) bool {
+		return e.mayRevive(w) || e.mayMeetStranger(w) || len(e.takenBack(w)) > 0
+	})
 	return follows || e.onlyRevives
 }
 
@@ -591,7 +594,9 @@ func (e *ItemEdit) Relocate(space Whereabouts) (_ []Op, moves []ItemMove, ok boo
 				w.paired = nil
 			}
 			r.findRevivals(w)
-			r.nameStrangers(w)
+			if r.nameStrangers(w); r.takesTwin(w) {
+				op.Dispute(set.Slot)
+			}
 			if (outdated[w] || r.meetsMoved(w) || r.meetsNamesake(w) || r.meetsReused(w) || r.mayChangeRemoved(w) || r.mayMisname(w)) && r.record(w.record).Status() == Live {
 				before, noted := len(r.ops), len(r.moves)
 				r.relocate(w, &op)

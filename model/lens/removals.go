@@ -211,7 +211,7 @@ func (e *ItemEdit) mayMisname(w *arrayWrite) bool {
 		return false
 	}
 	e.departures(w.record)
-	isRejected := func(d Departure) bool { return d.Undone && d.Array == e.rowsFor(w.slot).id }
+	isRejected := func(d Departure) bool { return d.Undone && d.Gone == 0 && d.Array == e.rowsFor(w.slot).id }
 	return slices.ContainsFunc(unseenDepartures(e.tallies[w.record], e.from, &e.ops[w.op]), isRejected)
 }
 

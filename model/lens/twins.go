@@ -96,6 +96,62 @@ func (w *write) takenTwins(c *Cell, set *Set, shares []Share) []Share {
 	})
 }
 
+// Had Bo's addition been rejected, there would be no shares, and only a server would know that the bolt which he removes is Ana's.
+
+// maxRejectedAdditions is how many of a rejected write's new items are noted.
+const maxRejectedAdditions = 16
+
+// nameHash returns a hash of an item's key, or 0 if it has none.
+func (w *arrayWrite) nameHash(item any) uint32 {
+	object, _ := item.(map[string]any)
+	if name := object[w.slot.itemKey()]; name != nil && !hasGuessedID(item) {
+		return hashOfID("+" + expr.ToJSON(name)) // so that it is not taken for the id of an item that has gone
+	}
+	return 0
+}
+
+// rejectedAdditions returns the notes of the items that a rejected write adds.
+func (e *ItemEdit) rejectedAdditions(w *arrayWrite) (notes []ItemMove) {
+	for _, n := range w.added() {
+		if hash := w.nameHash(w.ours[n]); hash != 0 && !w.arrived[n] && len(notes) < maxRejectedAdditions {
+			note := Departure{Position: e.from.Position, Author: e.from.Author, Undone: true, Tally: Tally{Array: e.rowsFor(w.slot).id}, Gone: hash}
+			notes = append(notes, ItemMove{w.record.table, w.record.id, note})
+		}
+	}
+	return notes
+}
+
+// takenBack returns the hashes of the items that a write removes, and that its author may know only from such a write.
+func (e *ItemEdit) takenBack(w *arrayWrite) (hashes []uint32) {
+	if e.isSpent() || !e.ops[w.op].followsPending() || !slices.Contains(w.fates(), -1) {
+		return nil
+	}
+	e.departures(w.record)
+	added := map[uint32]bool{}
+	for _, d := range unseenDepartures(e.tallies[w.record], e.from, &e.ops[w.op]) {
+		if d.Undone && d.Gone != 0 {
+			added[d.Gone] = true
+		}
+	}
+	for n, at := range w.fates() {
+		if at < 0 && len(added) > 0 && added[w.nameHash(w.base[n])] {
+			hashes = append(hashes, w.nameHash(w.base[n]))
+		}
+	}
+	return hashes
+}
+
+// takesTwin reports whether the record has such an item all the same, and so has a colleague's unseen write.
+func (r *relocation) takesTwin(w *arrayWrite) bool {
+	hashes := r.takenBack(w)
+	isTwin := func(item any) bool { return slices.Contains(hashes, w.nameHash(item)) }
+	isMissed := func(s Stamp) bool { return s.Position > r.from.Seen && s.Author != r.from.Author }
+	return len(hashes) > 0 && slices.ContainsFunc(r.array(w.record, w.slot), isTwin) && slices.ContainsFunc(r.record(w.record).Cells, func(c Cell) bool {
+		return w.slot.sets(r.slot(c.Slot)) && slices.ContainsFunc(c.writers(), isMissed) &&
+			r.spend(encodeSteps*c.Value.Weight()) && slices.ContainsFunc(piecesOf(c.Value.Decode()), isTwin)
+	})
+}
+
 // countWithNames is [count], and also has the value of each field of an array's items. A cell that does not merge cannot tell which is the name.
 func countWithNames(v any) map[any]int {
 	has := count(v)
