@@ -1090,7 +1090,7 @@ The edits that one restore makes a device forget must now be in order among them
 
 ## Three gaps in the first audit's model
 
-Each could fail a correct run of `make test-audit`. Each mend has a test in `lab/audit/probes/checker.test.js`, and none excuses [the bug](bugs/pending-whole-is-cut-otherwise.md) that led to them. They have had no second reader.
+Each could fail a correct run of `make test-audit`. Each mend has a test in `lab/audit/probes/checker.test.js`, and none excuses [the bug](bugs/pending-whole-is-cut-otherwise.md) that led to them.
 
 | Change | Why | How strict |
 |---|---|---|
@@ -1127,7 +1127,7 @@ The reader wrote none of these.
 ## A correction may be logged with no base
 
 `IsWithoutRejected` also allows a write on top to [lose its base](bugs/correction-overwrites-the-same-value.md), if a rejected write of its author had given that base and the record holds it all the same. The replay then expects the conflicts of a write with no base.
-`TestACorrectionMayOnlyTakeTheBaseOfARejectedWrite` shows what it refuses. It has had no second reader.
+`TestACorrectionMayOnlyTakeTheBaseOfARejectedWrite` shows what it refuses.
 
 ## The limit on the SDK after three more fixes to items
 
@@ -1143,6 +1143,9 @@ Each read must still equal one answer. The new test refuses a value that had gon
 only after a rejected write of its device that led to its own, and only if the model holds the value that section 8.9 asks for. This change has had no second reader.
 
 ## A second reading of three changes to checkers
+Each read must still equal one answer. The new test refuses a value that had gone before the edit was made, one that hid nothing, and one that its own writer had replaced. This change has had no second reader.
+
+## A second reading of the first audit's model, and of corrections with no base
 
 The reader wrote none of these.
 
@@ -1151,3 +1154,8 @@ The reader wrote none of these.
 | The reference ends a note where section 7.1 does (`32b8ad12`) | Stricter | Its conditions are those of the specification, and where it is unsure it allows what it allowed before. It agreed with the product on 100 new races, from the seed 11500, and 10 of those fail with the fix undone. It does not model the allowance, so with large arrays it could refuse a conflict that is due, but it excuses none for that |
 | `pastWrites` goes by the family's log (`6578e1fc`) | Sound | A write counts as rejected only if it was forwarded and that log has not applied it. Spaces with moves are replayed only by family, so no applied write is taken for a rejected one. The base must still be one that the record holds |
 | The writers of restores give a cursor only for `mobile-` and `mobile_` (`09a3e37f`) | Stricter | Only those jobs can have a namesake. Edits with no cursor reach `mobile0` to `mobile2` again, and the same random numbers are drawn |
+| A write is on top if any write of its op replaces a pending one | As strict | Section 8.9 asks whether the op follows an edit that was shown. The model still gives one answer |
+| A delete may stop short of a write to one of the record's items | Sound | It needs the device's own pending edit of that item, which meets the write and had not seen it. To claim less can only add a conflict |
+| An edit that the log lacks may have stopped short of a covered write | Slightly weaker, and needed | It applies only where no log gives the cursor, and by the rule that a logged edit must meet. The read must equal that one further answer |
+| A tampering is tried on the whole recording too | As strict | Each must still be caught under its own promise. That shows something only if the recording has no such violation, which the run also requires |
+| `IsWithoutRejected` allows a correction with no base | Sound | The value must be the same, the last write of that base must have been rejected, and the record must hold it. A write with no base has no fewer conflicts. It allows the loss of the base and does not demand it, so only the test in `internal/shard/space` guards the fix |

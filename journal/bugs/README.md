@@ -408,6 +408,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [After a restore, a form overwrote another tab's write with no conflict](form-trusts-a-cursor-from-before-a-restore.md)
 - [After a clock was put back, a form missed a conflict or reported a false one](form-trusts-the-clock.md)
 - [A form's addition to a set is dropped if the device has just received the same member](forms-addition-is-dropped.md)
+- [A form's addition is dropped if that form has saved anything before](forms-second-save-is-dropped.md)
 - [One formula in a table made each conflict of a long chain take some twenty reads](formula-stops-summaries.md)
 - [A new child went from an old copy of its parent](forwarded-edit-leaves-a-stale-copy.md)
 - [A write to a sum in fractions reads an eighth less than was written, if another edit is pending](fraction-on-top-reads-short.md)
@@ -485,6 +486,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [To settle a conflict takes an item that once had the same id](keep-takes-an-item-whose-id-was-reused.md)
 - [To bring back a replaced item undid every other edit by old apps](keeping-a-doubt-undoes-other-edits.md)
 - [A device that could write nothing stopped sending, if it had ever had an edit applied](kept-edit-stops-a-full-device.md)
+- [A new app's edit misses an item with no key, or reaches another](keyless-item-is-missed-or-mistaken.md)
 - [A download left out some conflicts of a very large record](large-chain-download-drops-conflicts.md)
 - [A collection that is made from over 64 MiB of other records could not be read](large-composite-cannot-be-read.md)
 - [A very large rejected edit kept the values of an erased child](large-edit-keeps-an-erased-child.md)
@@ -628,6 +630,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A rejected HTTP edit that creates an item outlives the erasure of its record](rejected-create-of-an-item-outlives-erasure.md)
 - [A rejected move takes effect through a later edit, if the other record's array was never set](rejected-move-doubles-item.md)
 - [The Go client shows the rejected part of an edit after its verdict](rejected-part-stays-on-show.md)
+- [To take back a rejected item removes a colleague's item with the same key](rejected-twin-is-taken-back.md)
 - [Taking back the words of a rejected edit removed a colleague's equal ones](rejected-words-taken-back.md)
 - [A space's rejections were not listed in the order in which they were made](rejections-are-listed-out-of-order.md)
 - [A record that is given to a parent which has moved is left with neither](relinked-to-moved-record.md)

@@ -13,3 +13,5 @@ We first had every sum keep the remainders that it meets, so that Cy's 3 would s
 **Test.** `TestAnAdditionOnTopReadsAsWrittenAfterAnAmendmentHasMadeUnitsCoarser` in `model/lens/sums_test.go`, and the vector "an addition is not joined to one that a later write stands for". 4,000 more random histories keep every law.
 
 **Cost.** Such a sum keeps one more cell. Nodes and devices must upgrade together.
+
+**Review.** Its test fails without the fix. We compared the rule in Go, TypeScript and the reference by reading, and 600 new random histories of sums keep every law.

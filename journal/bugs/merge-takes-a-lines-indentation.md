@@ -9,3 +9,6 @@
 **Test.** `TestAMergeKeepsTheSpacesThatASideHasWritten` in `model/threeway/text_test.go`, and a vector in `spec/vectors/lenses/merging.yaml`. None of the review's 400,000 merges now loses an indentation.
 
 **Cost.** None. It is part of device protocol 7.
+
+**Review.** We merged 100,000 random texts of indented lines in Go, with the fix and without it. The results differed in 434. In 339 of those every line now starts as it does on some side, and in none has that ceased to be so.
+The shortest of the other 95 have an indentation of two spaces that becomes one, where it had become none.

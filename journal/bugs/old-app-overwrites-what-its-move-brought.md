@@ -15,3 +15,7 @@ At first Bo was told twice, since the item that the replay puts back was taken f
 In 21,000 random histories in which devices change their version between edits, no clash is now silent. About one in 300 had been.
 
 **Cost.** Such an edit has three more ops in the log. Nodes and devices must upgrade together.
+
+**Review.** Its test fails without the fix. We played 75,000 random histories of moves, changes, removals, rejections and changes of version, with the fix and without it. No value differed, 208 silent clashes are now told, and none that had been told is silent.
+In 12,000 histories of twins, no value differed either. An item that is removed and added again as it was is now no conflict with a colleague's removal, as it already was none if nobody else had written.
+One story lost a conflict that it needed, through [an older bug](rejected-twin-is-taken-back.md). The first histories also showed [older bugs with items that have no key](keyless-item-is-missed-or-mistaken.md), and two needless conflicts for an item that is moved away and back.
