@@ -12,3 +12,5 @@ A write that is on top is rebased, and is then cut like the present parts if tho
 **Test.** "a whole shows as it will be stored" in `js/client/test/merging.test.ts`. The recording that showed the bug still fails the audit, as it should.
 
 **Cost.** None. The search for the cause also found [three gaps in the audit's model](../test-changes.md#three-gaps-in-the-first-audits-model), each of which could fail a correct run.
+
+**Review.** We compared the view's test with the one by which a saved op gets its `follows`. On a real node, 200 records then had random pending edits to a whole, its parts and two other fields, over three launches in two versions. Each showed before the sync just as it did after it.
