@@ -25,6 +25,14 @@ func TestTheReferenceAgreesOnArrays(t *testing.T) {
 	}
 }
 
+func TestTheReferenceAgreesOnBacklogsThatAddAndRemoveItems(t *testing.T) {
+	for seed := range uint64(60) {
+		if newWorld(t).play(lenstest.BacklogsHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 10)); t.Failed() {
+			t.Fatalf("with seed %d", seed)
+		}
+	}
+}
+
 func TestTheReferenceAgreesOnAlikeItemsAfterAnAmendment(t *testing.T) {
 	for seed := range uint64(60) {
 		if compareAtTheEnd(t, lenstest.PipesHistory(rand.New(rand.NewPCG(seed, 0)).IntN, 8)); t.Failed() {

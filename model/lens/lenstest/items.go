@@ -3,6 +3,7 @@ package lenstest
 import (
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lens/story"
@@ -124,4 +125,36 @@ func (d Dice) changeSome(old []any, values map[string]any) []any {
 		items[at] = item
 	}
 	return items
+}
+
+// BacklogsHistory is a [History] in which old apps that never read the log add, remove and change the items of an extracted array.
+// Each mostly makes several edits in a row.
+func BacklogsHistory(d Dice, edits int) []story.Step {
+	g := &generator{Dice: d, catalog: schema.NewCatalog(), drafts: map[uint32][]draft{}}
+	g.drafts[1] = []draft{fixed(object{"create": "c", "fields": object{"rows": object{"type": "array", "of": object{"k": "string", "n": "int"}}}})}
+	g.drafts[2] = []draft{fixed(object{"extract": "c.rows", "into": "rows", "parent": "owner"})}
+	g.publish(1, 0, nil)
+	g.publish(2, 1, nil)
+	table, author := g.catalog.Version(1).Tables[0], "office"
+	item := func(k int) any { return map[string]any{"k": strconv.Itoa(k), "n": 1.0} }
+	first := []any{item(-1), item(-2), item(-3)}
+	shown := map[string][]any{"ana": first, "bo": first}
+	for n := range edits {
+		op, set, items := lens.Op{Kind: lens.Create, Table: table.Slot, ID: ids[0]}, lens.Set{Slot: table.Fields[0].Slot}, first
+		if n == 1 || n > 1 && d.oneIn(3) {
+			author = choose(d, "ana", "bo")
+		}
+		if n > 0 {
+			op.Kind, items = lens.Update, d.changeItem(shown[author], []any{item(n)})
+		}
+		if set.Value, _ = value.Encode(items); n > 0 {
+			base, _ := value.Encode(shown[author])
+			set.Base, shown[author] = value.MakeDiff(base, set.Value), items
+		}
+		op.Sets, g.edits = []lens.Set{set}, g.edits+1
+		g.steps = append(g.steps, story.Step{
+			Do: story.Edit, Version: 1, Position: g.edits, Seen: min(g.edits-1, 1), Author: author, Launch: 1, Revision: g.catalog.Revision(), Ops: []lens.Op{op},
+		})
+	}
+	return g.steps
 }
