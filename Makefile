@@ -158,7 +158,7 @@ promises:
 		promises-hardware promises-clashes-3 promises-clashes-5 promises-restores-3 promises-restores-5 \
 		promises-drills promises-events
 
-promises-stories: build $(SDK) $(SQLITE)
+promises-stories: build godevice $(SDK) $(SQLITE)
 	node lab/promises/stories.mjs
 
 promises-3 promises-5: promises-%: build $(SDK) $(SQLITE)

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import crypto from "node:crypto";
 import fs from "node:fs";
+import { createInterface } from "node:readline";
 import { pathToFileURL } from "node:url";
 import {
   Cluster,
@@ -12,6 +13,7 @@ import {
   sdk,
   search,
   sleep,
+  start,
   stream,
   tell,
   until,
@@ -37,10 +39,10 @@ const found = async (n, flags) => {
 const app = async (c, user, S, o = {}) =>
   open({
     url: c.urls,
-    schema: await w.schema(o.v ?? 1),
+    schema: await c.w.schema(o.v ?? 1),
     storage: o.file ? sqlite(`${w.dir}/${o.file}`) : memory(),
     spaces: [S],
-    token: w.token(user),
+    token: c.w.token(user),
     ...o,
   });
 const seqs = {},
@@ -80,6 +82,54 @@ const third = (up, down, more = "") => ({
   name: "3.yaml",
   source: `version: 3\nsteps:\n- convert: jobs\n  from: [remark]\n  to: {level: number}\n  up: {level: '${up}'}\n  down: {remark: '${down}'}\n${more}`,
 });
+// A node with a schema of its own. Each argument is the steps of one version.
+const foundWith = async (...steps) => {
+  const migrations = steps.map((s, i) => `version: ${i + 1}\nsteps: [${s}]\n`),
+    one = await Cluster.found(await workspace([undefined, ...migrations]), 1);
+  await one.publish(...steps.map((_, i) => i + 1));
+  return one;
+};
+// Makes one edit as the office, whose writer has the same name in every call.
+const write = async (c, S, version, ops, seen) => {
+  const edits = [{ seq: (seqs[S] = (seqs[S] ?? 0) + 1), seen, ops }],
+    { verdicts } = await c.must(`/v1/spaces/${S}/edits`, { version, writer: "w", edits });
+  same(verdicts[0].code ?? verdicts[0].status, "applied");
+};
+const onJob = (op, set, base) => ({ op, collection: "jobs", id: "j", set, base });
+const read = async (c, S, v) => {
+  const { body, headers } = await c.call(`/v1/spaces/${S}/records/jobs/j?version=${v}`);
+  return { job: body, seen: headers["shapeshift-cursor"] };
+};
+// A device with the Go client. Its file has the user's name, and outlasts `open`.
+const goApp = async (c, user, S, version) => {
+  const { dir } = c.w,
+    p = start(`${process.cwd()}/bin/godevice`, [], `${dir}/${user}.log`, false, { piped: true }),
+    answers = createInterface(p.stdout)[Symbol.asyncIterator]();
+  const ask = async (what, more) => {
+    p.stdin.write(`${JSON.stringify({ do: what, space: S, ...more })}\n`);
+    const { answer, error } = JSON.parse((await answers.next()).value);
+    assert.ifError(error);
+    return answer;
+  };
+  const device = {
+    open: (version) =>
+      ask("open", {
+        version,
+        migrations: `${dir}/m`,
+        file: `${dir}/${user}.db`,
+        token: c.w.token(user),
+        urls: c.urls,
+        spaces: [S],
+      }),
+    sync: async () => assert.ok(await within(30000, ask("sync")), `${user} syncs`),
+    disconnect: () => ask("disconnect"),
+    edit: (...ops) => ask("edit", { ops }),
+    jobs: async () => (await ask("list", { collections: ["jobs"] })).jobs,
+    close: () => p.end(),
+  };
+  await device.open(version);
+  return device;
+};
 const c = await found(3);
 
 const stories = {
@@ -717,6 +767,140 @@ const stories = {
       same((await get(c, S, round)).note, "pending");
       await db.close();
     }
+  },
+  async "D41 P4"(story) {
+    // An app saves the whole job that it has read, with a new note. Each version shows a value in place of one that it cannot.
+    const one = await foundWith(
+      `{create: jobs, fields: {note: string, hours: string, depth: int}}`,
+      `{convert: jobs.hours, to: {hours: number}, up: double(hours), down: string(hours)},
+       {convert: jobs.depth, to: {depth: number}, up: double(depth), down: int(depth)}`,
+    );
+    for (const v of [1, 2])
+      for (const how of ["sdk", "go", "base", "bare"]) {
+        const S = `${story}-${how}${v}`;
+        await write(one, S, 1, [onJob("create", { hours: "a day or two" })]);
+        await write(one, S, 2, [onJob("update", { depth: 2.5 })]);
+        const { job, seen } = await read(one, S, v),
+          set = { hours: job.hours, depth: job.depth, note: "saved" };
+        same([job.hours, job.depth], v === 1 ? ["a day or two", 2] : [null, 2.5]);
+        if (how === "sdk") {
+          const db = await app(one, "ana", S, { v });
+          await db.synced();
+          await db.space(S).jobs.update("j", set);
+          await db.synced();
+          await db.close();
+        } else if (how === "go") {
+          const device = await goApp(one, `go${v}`, S, v);
+          await device.sync();
+          await device.edit(onJob("update", set));
+          await device.sync();
+          await device.close();
+        } else if (how === "base") await write(one, S, v, [onJob("update", set, job)], seen);
+        else await write(one, S, v, [onJob("update", set)]);
+        const { note, hours } = await get(one, S);
+        same(
+          [S, note, hours, (await get(one, S, "j", 2)).depth],
+          [S, "saved", "a day or two", 2.5],
+        );
+        same(await one.all(S, "conflicts?version=1", "conflicts"), []);
+      }
+    await one.destroy();
+  },
+  async D10(S) {
+    const one = await foundWith(
+      `{create: calls, fields: {who: string}}, {create: emails, fields: {who: string}}`,
+      `{union: [calls, emails], into: contacts, by: kind}`,
+    );
+    const call = (op, id) => ({ op, collection: "calls", id });
+    await write(one, S, 1, [call("create", "live"), call("create", "gone")]);
+    await write(one, S, 1, [call("delete", "gone")]);
+    for (const [v, name] of [
+      [1, "calls"],
+      [2, "contacts"],
+    ]) {
+      const db = await app(one, "ana", S, { v }),
+        ids = (list) => list.map((x) => x.id),
+        inBin = (id) => one.call(`/v1/spaces/${S}/records/${name}/${id}?version=${v}&deleted=true`);
+      await db.synced();
+      same(ids(await one.all(S, `records/${name}?version=${v}&deleted=true`, "records")), ["gone"]);
+      same([(await inBin("gone")).status, (await inBin("live")).status], [200, 404]);
+      same(ids(db.space(S)[name].list({ deleted: true })), ["gone"]);
+      await db.close();
+    }
+    await one.destroy();
+  },
+  async "D9 D14 P12"(story) {
+    // One writer serves two forms that were opened at the same time. Their saves meet as those of two writers would.
+    const one = await foundWith(
+      `{create: jobs, fields: {address: string, note: string, count: {type: int, merge: sum},
+        text: {type: string, merge: text}, parts: {type: array, of: {sku: string}}}}`,
+      `{split: jobs.address, into: [street, city], separator: ", "},
+       {convert: jobs.count, to: {tenths: int}, up: count * 10, down: tenths / 10},
+       {extract: jobs.parts, into: parts, parent: job, key: sku}`,
+    );
+    const job = (address, note, count, text, ...skus) => ({
+      address,
+      note,
+      count,
+      text,
+      parts: skus.map((sku) => ({ sku })),
+    });
+    for (const v of [1, 2])
+      for (const hasCursor of [true, false]) {
+        const S = `${story}-${v}-${hasCursor}`;
+        await write(one, S, 1, [onJob("create", job("1 St, Leeds", "old", 10, "a b"))]);
+        const [first, second] = [await read(one, S, v), await read(one, S, 1)],
+          seen = hasCursor ? first.seen : undefined;
+        const ops =
+          v === 1
+            ? [onJob("update", job("1 St, York", "A", 15, "a b A", "A"), first.job)]
+            : [
+                onJob("update", { city: "York", note: "A", tenths: 150, text: "a b A" }, first.job),
+                { op: "create", collection: "parts", id: "A", set: { job: "j", sku: "A" } },
+              ];
+        await write(one, S, v, ops, seen);
+        const late = onJob("update", job("2 St, Leeds", "B", 12, "B a b", "B"), second.job);
+        await write(one, S, 1, [late], seen);
+        const { address, note, count, text, parts } = await get(one, S);
+        same(
+          [S, job(address, note, count, text, ...parts.map((x) => x.sku).sort())],
+          [S, job("2 St, York", "B", 17, "B a b A", "A", "B")],
+        );
+        const conflicts = await one.all(S, "conflicts?version=1", "conflicts");
+        same([S, conflicts.map((x) => [x.lost.value, x.won.value])], [S, [["A", "B"]]]);
+      }
+    await one.destroy();
+  },
+  async "D57 P1"(S) {
+    // A field is erased while one Go device is online, one is away, and one has a pending edit to it. A fourth is new.
+    const one = await found(1);
+    await write(one, S, 1, [onJob("create", { fax: "FAXONE" })]);
+    const devices = {
+      online: await goApp(one, "online", S, 2),
+      away: await goApp(one, "away", S, 2),
+      old: await goApp(one, "old", S, 1),
+    };
+    for (const device of Object.values(devices)) await device.sync();
+    await devices.away.disconnect();
+    await devices.old.disconnect();
+    await devices.old.edit(onJob("update", { fax: "FAXTWO", note: "late" }));
+    await one.must("/v1/admin/catalog/retire", { version: 1 });
+    await one.must("/v1/admin/catalog/erase", { version: 1, field: "jobs.fax" });
+    await devices.old.open(2);
+    devices.fresh = await goApp(one, "fresh", S, 2);
+    for (const [id, device] of Object.entries(devices)) {
+      await device.edit({ op: "create", collection: "jobs", id });
+      await device.sync();
+    }
+    for (const device of Object.values(devices)) {
+      await device.open(2);
+      await device.sync();
+      const jobs = await device.jobs();
+      same(jobs.map((j) => j.id).sort(), ["away", "fresh", "j", "old", "online"]);
+      same(jobs.find((j) => j.id === "j").remark, "late");
+      await device.close();
+    }
+    await one.destroy();
   },
 };
 await tell(stories);
