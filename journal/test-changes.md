@@ -1132,6 +1132,10 @@ The reader wrote none of these.
 ## The limit on the SDK after three more fixes to items
 
 The core may now take 146,000 bytes, since [the fixes to `keep` under three versions](bugs/keep-removes-a-converted-item.md) took it to 145,074. Only the limit has changed.
+
+A second reader measured the same size. The check is weaker by the least step, for a fix to a bug, and it stands.
+That reader also compared the reference's `replacesItem` with section 8.2, and with Go and TypeScript. It says the same, and allows no second answer. But no test of the reference reached it: they all passed with the rule taken out of Go.
+`TestTheReferenceAgreesOnBacklogsThatAddAndRemoveItems` now fails then.
 ## The first audit knows of values that are sent back
 
 Its model [wrote every value of an HTTP update](bugs/audit-expects-a-value-that-was-sent-back.md), and so failed correct runs. It now leaves out one that the log lacks, but only on the grounds that section 8.7 gives, which it tests against its own model.

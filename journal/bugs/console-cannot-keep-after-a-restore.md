@@ -9,3 +9,5 @@
 **Test.** "the edit that keeps a side names the cluster's epoch …" in `js/console/test/console.test.ts`.
 
 **Cost.** None.
+
+**Review.** With the fix undone, the test fails in Chromium, since `seen` is "4". By reading, the epoch is cut rightly from a cursor that also has a time, and only answers about a space change it. No restored cluster was tried in a browser.

@@ -9,3 +9,6 @@
 **Test.** "at version 1, to keep side 0 leaves a part that had merged" and its neighbours in `js/console/test/shapes.test.ts`. All four fail without the fix.
 
 **Cost.** One more read for each press.
+
+**Review.** We sent the console's requests from a script, for five conflicts that one edit had made: in two plain fields, a split address, an extracted array and a list's item. Either side was kept, from a page at either version, also after a move of the record.
+Each conflict was found with `limit=1`, and each value was right. After a later write to another part of the address, Keep made new conflicts, as it should for a write that the operator has not seen. No browser was used.

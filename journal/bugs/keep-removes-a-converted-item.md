@@ -14,3 +14,6 @@ In the second, the notes of the later version's writes name items by their ids, 
 **Test.** In `js/client/test/items.test.ts`, the tests that end with "if a later version converts the items" and "has added a field has moved the item". The third is seed 10819 of `js/client/test/keeping.test.ts`.
 
 **Cost.** To read a conflict whose winner has ids takes one more fold of its context. The limit on the size of the SDK's core rises to 146,000 bytes.
+
+**Review.** The three tests fail with the fix undone. The random test of `keep` was run with clerks on three versions, of which the last converts the quantity or adds a field, and with lines that have a key, a number or neither.
+All 600 new histories passed. They include the comparison of Go's sides with the SDK's at version 1. A conversion before the extraction was not tried.

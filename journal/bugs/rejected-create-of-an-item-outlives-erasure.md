@@ -10,3 +10,7 @@ The job's erasure answered 200, and the kept edit still had the caption (P18).
 **Test.** `TestAnErasureTakesARejectedEditThatCreatesItsItem` in `internal/edge/api/items_shared_ids_test.go`.
 
 **Cost.** None.
+
+**Review.** The test fails with the fix undone. We tried 17 more rejected edits, erasing either of two jobs, before and after its move. They gave the parent as `parent`, as a number, null or empty, wrote the op's keys in capitals, or had a bystander's op.
+Nothing outlived the job that it was made in. An edit that creates an item in one job and then gives it to another loses its values with the first, and keeps them if only the second is erased.
+If it creates an item with the id of another job's, a later op on that id could mean either, and now goes with whichever job is erased first.
