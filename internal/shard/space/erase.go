@@ -348,7 +348,7 @@ func (s *state) addToErasure(more *Erasure, absent bool) Refusal {
 	}
 	var standIns []lens.Op
 	for _, record := range records {
-		if s.has(record) && s.machine.links.Load().hides[record.Table] {
+		if s.has(record) && s.machine.links.Load().needsStandIn(record.Table) {
 			standIns = append(standIns, lens.Op{Kind: lens.Create, Table: record.Table, ID: record.ID}, lens.Op{Kind: lens.Delete, Table: record.Table, ID: record.ID})
 		}
 	}
@@ -411,7 +411,7 @@ func (s *state) logOwn(now uint64, ops []lens.Op) {
 func (s *state) purgeStandIns(records []ErasedRecord, now uint64) {
 	var purges []lens.Op
 	for _, record := range records {
-		if record.Through == forEver && s.machine.links.Load().hides[record.Table] && s.isErased(record.Key) && !s.has(record.Key) {
+		if record.Through == forEver && s.machine.links.Load().needsStandIn(record.Table) && s.isErased(record.Key) && !s.has(record.Key) {
 			purges = append(purges, lens.Op{Kind: lens.Purge, Table: record.Table, ID: record.ID})
 		}
 	}

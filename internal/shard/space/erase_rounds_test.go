@@ -157,3 +157,26 @@ func TestAnErasureLeavesNoChildWithoutItsParent(t *testing.T) {
 		})
 	}
 }
+
+// Every version keeps the link from a list's item to its record. But one that has extracted the list shows an item whose record is missing (P2).
+func TestAnErasureLeavesNoItemOfAnExtractedListWithoutItsRecord(t *testing.T) {
+	y := startYardOf(t, "{create: inspections, fields: {photos: {type: list, of: {url: string}}}}", "{extract: inspections.photos, into: photos, parent: job}")
+	y.gets("", office, crew, y.edit(crew, op("create", "inspections", "root", nil)))
+	root := y.inspection("root")
+	plan := must.Get(PlanErasure.Answer(must.Get(y.Query(must.Get(PlanErasure.Query(ErasureQuestion{Space: crew, Root: root}))))))
+	late := y.edit(crew, lens.NamedOp{Op: "create", Collection: "inspections.photos", ID: "late", Parent: "root", Set: map[string]any{"url": "u"}})
+	y.gets("", office, crew, late)
+	y.execute(plan.Add(crew, "ops", 1))
+	photos := late.Ops[0].Table
+	y.view(crew, func(v *View) {
+		if doc, _ := v.reader.translator.Document(2, photos, "late", v.Record(photos, "late"), v); doc != nil {
+			t.Errorf("the record has gone, and its photo shows as %v", doc)
+		}
+	})
+	y.eraseInRounds(root)
+	y.view(crew, func(v *View) {
+		if v.Record(root.Table, root.ID) != nil || v.Record(photos, "late") != nil {
+			t.Error("the record or its photo is left")
+		}
+	})
+}

@@ -25,6 +25,8 @@ type links struct {
 	below   map[schema.Slot][]ownedLink
 	// hides has the tables whose deleted records can hide others that would show if they were missing.
 	hides map[schema.Slot]bool
+	// extracted has the tables with a list whose items some version shows as records, as it does even if their parent is missing.
+	extracted map[schema.Slot]bool
 	// entities has the tables that any version makes from shared values, and unions, by table, all that share a union with it.
 	entities map[schema.Slot]bool
 	unions   map[schema.Slot][]schema.Slot
@@ -100,7 +102,7 @@ func holdsFiles(t schema.Type) bool {
 }
 
 func (l *links) findOwners(catalog *schema.Catalog) {
-	l.owned, l.hides = map[schema.Slot][]ownedLink{}, map[schema.Slot]bool{}
+	l.owned, l.hides, l.extracted = map[schema.Slot][]ownedLink{}, map[schema.Slot]bool{}, map[schema.Slot]bool{}
 	unowned, owner := map[schema.Slot]bool{}, map[schema.Slot]schema.Link{}
 	for _, v := range catalog.Versions() {
 		for _, table := range v.Tables {
@@ -115,6 +117,9 @@ func (l *links) findOwners(catalog *schema.Catalog) {
 			for _, ref := range table.Refs {
 				l.hides[ref.Table] = l.hides[ref.Table] || ref.Cascade
 			}
+			if table.Link != nil && table.List == nil {
+				l.extracted[table.Link.Table] = true
+			}
 			switch link := table.Link; {
 			case link == nil:
 			case unowned[table.Slot]:
@@ -125,6 +130,10 @@ func (l *links) findOwners(catalog *schema.Catalog) {
 		}
 	}
 }
+
+// needsStandIn reports whether an erasure that purges a record of a table before all of its children would leave those on show.
+// An expiry purges the items of a list first, but an erasure cannot.
+func (l *links) needsStandIn(table schema.Slot) bool { return l.hides[table] || l.extracted[table] }
 
 // childrenOf ranges over the ways in which other records are bound to those of a table: the table of the children,
 // and the slot in which they hold their parent's id.
