@@ -116,7 +116,7 @@ const goApp = async (c, user, S, version) => {
       ask("open", {
         version,
         migrations: `${dir}/m`,
-        file: `${dir}/${user}.db`,
+        file: `${dir}/${user}.bolt`,
         token: c.w.token(user),
         urls: c.urls,
         spaces: [S],
