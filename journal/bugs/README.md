@@ -376,6 +376,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An erasure is refused for an item that another record with its id has received](erasure-refused-for-a-namesakes-item.md)
 - [An erasure can be refused for an item of which it would leave nothing](erasure-refused-for-an-item-that-is-gone.md)
 - [An erasure returned while an earlier space still had the record's values and served its photo](erasure-returns-before-first-space.md)
+- [An item of an extracted list shows without its record, while that is being erased](erasure-shows-a-late-item-of-an-extracted-list.md)
 - [An erasure empties the rejected edits to an earlier namesake and to its items](erasure-takes-edit-to-a-namesakes-item.md)
 - [An erasure empties a rejected edit to another record's item that has had the same id](erasure-takes-edit-to-an-item-with-the-same-id.md)
 - [An erasure empties a rejected edit to an item that lives on elsewhere](erasure-takes-edit-to-given-item.md)
