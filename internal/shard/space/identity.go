@@ -287,7 +287,7 @@ func (d *decision) namingsOf(edit *wire.Edit) map[wire.Key]naming {
 	}
 	all := d.links.Load().namings(edit)
 	for record, n := range all {
-		if identity := d.space.remadeAs(record, n); identity != 0 {
+		if identity := d.space.remadeAs(record, n); identity != 0 && !d.space.remadeOf(record).doubts(n) {
 			n.Identity, n.lost = identity, n.Identity
 			all[record] = n
 		}
@@ -312,13 +312,19 @@ type remade struct {
 	made     instant // when one of those creates had made a record before
 	unseen   instant // if one of them has made this record, when its author saw none with the id
 	wasNew   bool    // it had come since the last restore when it took in one of them
+	hasRival bool    // a create has been rejected as that of another record
+}
+
+// doubts reports whether an edit may be for the rival, which may have left unseen before the record was created in another history.
+func (m remade) doubts(n naming) bool {
+	return m.hasRival && lens.AreOtherEpochs(cmp.Or(m.readIn, m.unseen.epoch), n.readIn)
 }
 
 func (m *remade) append(b []byte) []byte {
 	for _, n := range []uint64{m.identity, m.before, m.readIn, m.came, m.made.epoch, m.made.position, m.unseen.epoch, m.unseen.position} {
 		b = wire.AppendUint(b, n)
 	}
-	return wire.AppendBool(b, m.wasNew)
+	return wire.AppendBool(wire.AppendBool(b, m.wasNew), m.hasRival)
 }
 
 // isOtherThan reports whether a create is of another record. It is if both had made one, or if the author of one had seen the other's leave.
@@ -337,7 +343,7 @@ func (n naming) unseen() instant {
 }
 
 func (m *remade) read(r *wire.Reader) {
-	*m = remade{r.Uint(), r.Uint(), r.Uint(), r.Uint(), instant{r.Uint(), r.Uint()}, instant{r.Uint(), r.Uint()}, r.Bool()}
+	*m = remade{r.Uint(), r.Uint(), r.Uint(), r.Uint(), instant{r.Uint(), r.Uint()}, instant{r.Uint(), r.Uint()}, r.Bool(), r.Bool()}
 }
 
 func (s *state) remadeOf(record wire.Key) (m remade) {
@@ -528,6 +534,8 @@ func (d *decision) meansLost(seq uint64) (_ lens.Code, reason string, taken []wi
 			if s.isErased(record) || isHere && d.hadCome(record, here, s.mayHaveRead(t.naming)) {
 				return lens.IDTaken, fmt.Sprintf("a restore has given the id %.60q back to an earlier record", record.ID), nil, NotRefused
 			} else if m := s.remadeOf(record); m.isOtherThan(t.naming) && d.createReaches(record, here, m.came) {
+				m.hasRival = true
+				s.setRemade(record, m)
 				return lens.IDTaken, fmt.Sprintf("two records had the id %.60q before a restore, and the other has been made again", record.ID),
 					d.noteTaken([]wire.Key{record}, seq), NotRefused
 			}

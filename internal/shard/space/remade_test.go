@@ -147,6 +147,18 @@ func TestARecordThatHasBeenMadeInTwoHistoriesIsAnotherOnlyToThose(t *testing.T) 
 	}
 }
 
+// Job 7 was made in the first history. In the second it was made again and left, and a device that never had it made job 8.
+func TestARemadeRecordTakesNoEditFromAnotherHistoryOnceItHasARival(t *testing.T) {
+	for _, created := range []uint64{4, 9} {
+		y := startYard(t, "other").restored(t)
+		y.gets("", office, crew, y.naming(pendingAs(8).WithBegan(1).WithReadIn(2).WithBefore(created), createJob))
+		y.gets(lens.IDTaken, ana, crew, y.naming(pendingAs(7).WithReadIn(1).WithBefore(1).WithMadeIn(2).WithMadeAt(2), createJob))
+		y.gets(lens.RecordMissing, van, crew, y.naming(known(7).WithReadIn(1).WithBefore(5), note("j", "First")))
+		y.gets("", van, crew, y.naming(known(8).WithReadIn(3).WithBefore(2), note("j", "Second")))
+		y.gets("", van, crew, y.naming(known(9).WithReadIn(2).WithBefore(10), note("j", "Raced with the second")))
+	}
+}
+
 // A remade job is deleted and expires, and another takes its id. The next restore brings the first back.
 func TestARemadeRecordTakesNoEditToOneThatCameAfterItHadExpired(t *testing.T) {
 	y := startYard(t, "other").restored(t)
