@@ -10,3 +10,5 @@ Her retry was applied without her saw, and nobody was told.
 **Test.** "a retry adds its item although a change has brought one along on a namesake in another space" in `js/client/test/moves.test.ts`.
 
 **Cost.** If the record and a namesake have both been in that space, the proof is lost, and the item is added twice.
+
+**Review.** With a real node, we gave the job an alias and moved it away and back. The fix took the job for its own namesake, and [doubled the item](alias-loses-the-proof-of-a-brought-item.md), which the code before it had not.

@@ -23,3 +23,16 @@ For the clients, see "a create says in which two epochs it had made its record" 
 **Cost.** In a space that has been restored, a create takes about 4 more bytes on the device, and a remade record 6. If records have also expired there, each create takes two more lookups. The row of a remade record has two more fields.
 One wrong guess that chance had sometimes prevented is now certain. Say that a record left in one history and is edited in another, and that a device which never had it gives its id to a new one, unacknowledged. If a restore then loses both, the edit goes to the new record.
 That is a form of [a known issue](successor-of-a-forgotten-record.md), and takes two restores.
+
+**Review.** We played 8,000 random stories against the server before and after this fix. Each had two to four histories, any backup could be restored, and devices created one id, with or without a verdict. In three stories of four, records also moved away, so the id was reused far more often than in any app.
+An edit or a create counted as wrong if it reached a record that had been another than its own in some history. It counted as needlessly rejected if there was such a record to take it that never had.
+
+| Of about 79,000 edits and 16,600 creates | Before | With this fix | With [the next](remade-record-takes-a-rivals-edits.md) |
+|---|---|---|---|
+| Edits on a wrong record | 65 | 140 | 56 |
+| Edits needlessly rejected | 531 | 289 | 423 |
+| Creates on a wrong record | 350 | 331 | 331 |
+| Creates needlessly rejected | 478 | 420 | 420 |
+
+So the fix did trade rejections for silent mistakes, and the space could have known of most of those. In the others that we read, it had heard only of one create, which said just what a racing one would.
+The stories model what a device sends, and run no client. They have no expiry and no erasure.

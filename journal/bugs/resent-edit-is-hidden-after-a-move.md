@@ -10,3 +10,5 @@ With a real node, an offline device hid such an edit after `resend`, and after `
 **Test.** "a retry shows on its job in another space until it has been applied" in `js/client/test/moves.test.ts`. The story with a restore passed with a real node.
 
 **Cost.** For each op that is made again, the SDK looks up its record and its parents in every space that it has.
+
+**Review.** With a real node we retried an edit that adds to a sum and creates a child, in 14 stories. The job moved on or came back, or a namesake took its id in either space, before the retry or while it was pending. Thirteen held. In the other, [the edit was hidden for a moment](retry-is-hidden-after-a-round-trip.md).

@@ -11,3 +11,5 @@ There is none either if the app sends the addition again while the change is set
 **Test.** "an item is there once if its addition is sent again before a second restore, and a third loses both", and the same with "after", in `js/client/test/restores.test.ts`.
 
 **Cost.** After any further restore such an addition waits for the edits before it.
+
+**Review.** We played 64 stories of six restores with a scripted server. The addition was sent again, or left aside, after each of five, and the change was made at the same instant or later. The device showed the item once at the end of each. We found nothing.

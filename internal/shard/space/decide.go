@@ -304,6 +304,7 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 				break
 			}
 			repeated, whole = d.dropRepeated(), d.dropReplacedParts()
+			repeated = d.disputeReturned() || repeated
 			if written, refusal = d.guessTexts(seq); refusal != NotRefused {
 				break
 			}

@@ -719,3 +719,31 @@ func TestAnEditFromBeforeARestoreStaysWholeWhereverItsRecordsHaveGoneTogether(t 
 		})
 	}
 }
+
+// meetReturned has the van make a job, and then a second with its id once the first has left. The first goes on by some spaces meanwhile.
+func meetReturned(t *testing.T, spaces ...string) (*yard, wire.Rejection) {
+	y := startYard(t, "other")
+	createAs := func(identity uint64, notes string) wire.Edit {
+		edit := y.edit(crew, createJobWith(notes))
+		edit.Ops[0].Meant = pendingAs(identity)
+		return edit
+	}
+	y.gets("", van, crew, createAs(7, "First"))
+	y.tour("j", crew, otherCrew)
+	second := createAs(8, "Second")
+	y.tour("j", append([]string{otherCrew}, spaces...)...)
+	return y, y.send(van, crew, second)
+}
+
+func TestACreateThatMeetsARecordWhichHasComeBackIsAConflictWithItsAuthorsOwnValues(t *testing.T) {
+	for _, way := range [][]string{{crew}, {thirdCrew, crew}, {crew, thirdCrew}, {crew, thirdCrew, crew}} {
+		y, _ := meetReturned(t, way...)
+		all := y.conflictsIn(way[len(way)-1])
+		if len(all) != 1 || all[0].Lost.Value.Text() != "First" {
+			t.Errorf("by way of %v, the conflicts are %+v", way, all)
+		}
+	}
+	if y, _ := meetReturned(t, thirdCrew); len(y.conflictsIn(crew)) != 0 || y.field(crew, "j", "notes") != "Second" {
+		t.Error("the second job is not an ordinary one if the first stays away")
+	}
+}

@@ -58,6 +58,12 @@ func TestASuccessorWhoseAuthorNeverHadTheFirstRecordStaysApartFromIt(t *testing.
 	}
 }
 
+func TestACreateStaysApartFromARecordThatItsAuthorSawLeaveAndThatHasComeBack(t *testing.T) {
+	if y, verdict := meetReturned(t, crew); verdict.Code == "" && y.field(crew, "j", "notes") == "Second" {
+		must.KnownBug(t, "the first job has the second one's notes")
+	}
+}
+
 // One backup is restored twice, and the van reads the first of those histories. The office makes the same job in the second, whose own
 // backup is then restored.
 func TestACreateMergesWithOneFromAnotherHistoryThatBeganAtTheSameBackup(t *testing.T) {

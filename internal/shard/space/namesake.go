@@ -273,6 +273,27 @@ func (d *decision) astray() (reason string) {
 	return ""
 }
 
+// disputeReturned marks the writes of each create that was to take the id of a record which had left, if one has arrived since. Its author
+// meant to make another, so they are conflicts even with its own writes to that one. It reports whether there are any.
+func (d *decision) disputeReturned() (found bool) {
+	s, seen := d.space, d.edit.Reached()
+	for i := 0; i < len(d.edit.Ops) && s.moves.departed != 0 && seen != 0 && !d.isLate(); i++ {
+		op := &d.edit.Ops[i]
+		if op.Kind != lens.Create || !op.Meant.Record().New || d.run.Launch == 0 {
+			continue
+		} else if left := s.address(recordOf(op)); len(left) == 0 || left[0] > seen {
+			continue
+		} else if next := s.tenuresOf(recordOf(op)).at(seen); next == nil || next.arrived < seen {
+			continue
+		}
+		for _, set := range op.Sets {
+			op.Dispute(set.Slot)
+			found = true
+		}
+	}
+	return found
+}
+
 // A space also notes that it has itself created a namesake, on which no guest's row gives a claim: see guests.go.
 
 func (s spaceKeys) namesakeKey(record wire.Key) key { return s.movesKey(movesNamesake).record(record) }

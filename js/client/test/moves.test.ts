@@ -649,8 +649,8 @@ test("a rejected item leaves a pending edit that is shown in another space", asy
   expect((await hear(SOUTH)).tags).toEqual(["a", "b"]);
 }, 60_000);
 
-/** Ana's addition of a saw is rejected, and she has marked the saw as worn. The job moves south, before that change or after it. */
-async function wornSaw(changedIn: string, followed = [NORTH, SOUTH]) {
+/** Ana's addition of a saw is rejected, and she has marked the saw as worn. The job moves south, before that change or after it. With `isAlias`, her create of the job merges with the office's. */
+async function wornSaw(changedIn: string, followed = [NORTH, SOUTH], isAlias = false) {
   const dir = scratchDir();
   const steps = [
     "{create: jobs, fields: {mark: int, tools: {type: array, of: {name: string, state: string}}}}",
@@ -672,13 +672,15 @@ async function wornSaw(changedIn: string, followed = [NORTH, SOUTH]) {
     return () => quarantine(space, false, own);
   };
   const move = () => office.space(NORTH).jobs.move("x", SOUTH);
-  for (const id of ["x", "y"]) await office.space(NORTH).jobs.create({ id, tools: [] });
+  for (const id of isAlias ? "y" : "xy") await office.space(NORTH).jobs.create({ id, tools: [] });
   for (const db of [office, ana]) await db.synced();
   const releaseAddition = await block("north:first");
+  if (isAlias) await ana.space(NORTH).jobs.create({ id: "x", tools: [] });
   const { verdict } = await ana.transact(NORTH, ({ jobs }) => {
     jobs.update("x", (job: any) => void job.tools.push({ name: "saw", state: "new" }));
     jobs.update("y", { mark: 1 });
   });
+  if (isAlias) await office.space(NORTH).jobs.create({ id: "x", tools: [] });
   await office.space(NORTH).jobs.delete("y");
   const releaseChange = await block("north:second");
   if (changedIn === SOUTH) {
@@ -760,6 +762,17 @@ test("a retry adds its item although a change has brought one along on a namesak
   expect((await retry()).states).toEqual(["new", "new"]);
 });
 
+test("a retry adds no item twice if it names its job by an alias, and the job has been away since the change", async () => {
+  const { ana, office, releaseChange, retry } = await wornSaw(SOUTH, [NORTH, SOUTH], true);
+  await releaseChange();
+  await ana.synced();
+  await office.space(SOUTH).jobs.move("x", WEST);
+  await ana.synced();
+  await office.space(WEST).jobs.move("x", SOUTH);
+  await ana.synced();
+  expect(await retry()).toEqual({ states: ["worn"], isTold: false });
+}, 60_000);
+
 test("a retry shows on its job in another space until it has been applied", async () => {
   const { ana, office, block } = await relay(NORTH, SOUTH);
   const release = await block("north:blocked");
@@ -781,6 +794,29 @@ test("a retry shows on its job in another space until it has been applied", asyn
   ana.connect();
   await ana.synced();
   expect([titles(), ana.pending]).toEqual([["Ana's", "Ana's"], []]);
+}, 60_000);
+
+test("a retry stays on show while it is forwarded to a job that has left and come back", async () => {
+  const { ana, office } = await relay(NORTH, SOUTH);
+  ana.disconnect();
+  await ana.transact(NORTH, ({ jobs }) => {
+    for (const id of ["x", "y"]) jobs.update(id, { title: "Ana's" });
+  });
+  await office.space(NORTH).jobs.delete("y");
+  await office.synced();
+  ana.connect();
+  await ana.synced();
+  await office.space(NORTH).jobs.restore("y");
+  await office.space(NORTH).jobs.move("x", SOUTH);
+  await office.space(SOUTH).jobs.move("x", NORTH);
+  await ana.synced();
+  ana.disconnect();
+  await ana.rejected[0].retry();
+  const titles = new Set<unknown>();
+  ana.space(NORTH).jobs.watchOne("x", (job) => titles.add(job?.title));
+  ana.connect();
+  await ana.synced();
+  expect([...titles]).toEqual(["Ana's"]);
 }, 60_000);
 
 test("such a retry is a conflict if the change is still pending in the other space", async () => {

@@ -298,5 +298,8 @@ function mayBeOfAnother(tx: Transaction, space: string, op: Op): boolean {
   if (tx.get(FORMER, space)) return true;
   if (!origin) return false;
   if (there.born && !isRecord(space, there, origin)) return true;
-  return hadNamesake(tx, space, op, { ...there, born: 1, origin });
+  // The op may name an alias, and only a copy of the record has its other identities.
+  const copies = [...tx.all(SPACES)].map(([each]) => decodeHead(tx.records.peek(each, op)));
+  const copy = copies.find(({ aliases }) => aliases?.includes(origin));
+  return hadNamesake(tx, space, op, copy ?? { ...there, born: 1, origin });
 }

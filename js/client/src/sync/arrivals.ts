@@ -249,13 +249,15 @@ export function noteLateEdit(tx: Transaction, key: string, held: Held[], reader:
 
 /** Shows an edit that is made again on those of its records that have moved. It has a new number, so no copy of them holds it. */
 export function showAgain(tx: Transaction, key: string, reader: Translator): void {
-  const { space: home, version, ops } = tx.get(QUEUE, key)!;
+  const { space: home, version, seen, ops } = tx.get(QUEUE, key)!;
   for (const [space] of tx.all(SPACES)) {
     if (tx.get(FORMER, space) || tx.get(FORMER, home)) continue;
     const children = new Set<string>();
     const hasMoved = ({ named: [identity], ...k }: Key & { named: Named }) => {
       const isIn = (each: string) => isRecord(each, decodeHead(tx.records.peek(each, k)), identity);
-      return children.has(nameOf(k)) || (isIn(space) && !isIn(home));
+      // A space forwards the edit to itself if the record has left and come back.
+      const isAway = space === home ? seen > 0 && tx.records.arrived(home, k)! > seen : !isIn(home);
+      return children.has(nameOf(k)) || (isIn(space) && isAway);
     };
     const indexes = ops.flatMap((op, i) => {
       if (parentsIn(op, version, reader).some(hasMoved)) children.add(nameOf(op));

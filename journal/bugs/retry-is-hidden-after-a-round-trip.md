@@ -1,0 +1,11 @@
+# A retry is hidden for a moment if its record has left and come back
+
+**How it showed.** In the review of [another fix](resent-edit-is-hidden-after-a-move.md), with a real node. An edit was rejected, and its job moved away and back. The retry showed at first, and then went from the screen until it had been applied. Nothing stored was wrong.
+
+**Cause.** The space logs such an edit, and then forwards it to itself. That fix showed an edit that is made again only in other spaces than its own, so the device took the first step for the last.
+
+**Fix.** It also shows the edit on a record that has arrived in its own space since the edit was first made.
+
+**Test.** "a retry stays on show while it is forwarded to a job that has left and come back" in `js/client/test/moves.test.ts`.
+
+**Cost.** None.
