@@ -206,6 +206,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An addition to an empty sum was short by the default of other units](addition-to-an-empty-sum-is-short.md)
 - [Ordinary additions to a sum kept a cell each, until the record's quota was full](additions-fill-the-quota.md)
 - [A pending create of a known record is hidden in a cluster that the app adopts](adopted-cluster-hides-a-second-create.md)
+- [A retry doubles its item if it names its record by an alias](alias-loses-the-proof-of-a-brought-item.md)
 - [An amendment changed the default unit of a record that a new app had created](amend-changes-default-of-part.md)
 - [An amendment can double an item that has no key](amend-doubles-item-without-a-key.md)
 - [An amendment did not repair a moved item that two lenses convert](amend-misses-an-item-behind-two-lenses.md)
@@ -283,6 +284,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [After an unsafe recovery, a create changes an earlier record with its id](create-after-a-recovery-changes-a-namesake.md)
 - [An amendment moved a new job, if a later version had converted its kind](create-ends-its-own-pin.md)
 - [Three creates of a live id were not updates](create-of-a-live-id-is-no-update.md)
+- [A create overwrites a record that its author saw leave, and nobody is told](create-overwrites-a-returned-record.md)
 - [To create a record destroys one of another collection that has the same id](create-takes-hidden-record.md)
 - [A writer whose edit met a frozen record paid for its mover's marks](crewmate-pays-for-marks.md)
 - [An addition to a sum was said to have overwritten a write that it had kept](crowded-needless-conflict.md)
@@ -639,6 +641,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [An edit of items that had moved could still hold its shard for seconds](relocation-holds-a-shard.md)
 - [Replicas could note different ids for a moved item](relocation-keeps-wiped-memory.md)
 - [An edit of two alike items that had moved could never be applied](relocation-panics-on-twin-items.md)
+- [A remade record takes the edits to another, although the space has refused to merge the two](remade-record-takes-a-rivals-edits.md)
 - [A tag that its author had removed stayed in the set](removal-cancelled-by-applied-addition.md)
 - [Removing a tag dropped a colleague's unseen addition of it](removal-drops-unseen-addition.md)
 - [After a restore, an item still came back in silence if either app was old, or the list had changed](removal-overtakes-an-addition-in-another-form.md)
@@ -700,6 +703,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A word that a retried edit adds is there once, if its device has added the same word beside it](retried-word-is-there-once.md)
 - [A job could never move again after a few large edits had been retried](retries-make-a-record-unmovable.md)
 - [After a relaunch, a retry conflicts with the device's own earlier edit](retry-conflicts-with-its-own-device.md)
+- [A retry is hidden for a moment if its record has left and come back](retry-is-hidden-after-a-round-trip.md)
 - [A retry is hidden if its author has made its record anew](retry-is-hidden-on-a-record-made-anew.md)
 - [A retry on a field that starts from another gives a wrong total, or loses words](retry-on-started-field.md)
 - [A late edit is forbidden although its record has come back](returned-record-forbids-child.md)
@@ -820,6 +824,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [A correction of a figure that no rule refuses counts as a difference](correction-counts-as-a-difference.md)
+- [A pending create merges with a record that its author saw leave, if that comes back first](create-merges-with-a-returned-record.md)
 - [After a restore, an acknowledged create shows on a lost record from the other side of a partition](create-shows-on-a-lost-record-across-a-partition.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
