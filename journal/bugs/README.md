@@ -311,6 +311,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A tab deleted a pending edit that another tab had stored again](discarded-edit-is-deleted-again.md)
 - [A disputed op could follow more edits than it may](disputed-op-follows-too-many-edits.md)
 - [A write that the server disputes is stored with another value than it had merged to](disputed-write-merges-otherwise.md)
+- [A retry that cannot reach its record is shown on it, and a colleague's value is then replaced in silence](doomed-retry-hides-a-colleagues-value.md)
 - [The SDK could not move a record whose id is `.` or `..`](dot-id-cannot-move.md)
 - [After a long history, to replace an item was a conflict although it hid nothing](doubt-after-long-history.md)
 - [The server lists a write twice if it is both in doubt and in a race](doubt-and-race-listed-twice.md)

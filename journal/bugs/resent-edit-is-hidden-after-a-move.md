@@ -12,3 +12,4 @@ With a real node, an offline device hid such an edit after `resend`, and after `
 **Cost.** For each op that is made again, the SDK looks up its record and its parents in every space that it has.
 
 **Review.** With a real node we retried an edit that adds to a sum and creates a child, in 14 stories. The job moved on or came back, or a namesake took its id in either space, before the retry or while it was pending. Thirteen held. In the other, [the edit was hidden for a moment](retry-is-hidden-after-a-round-trip.md).
+A run of restores then showed that it also [shows a retry which cannot reach its record](doomed-retry-hides-a-colleagues-value.md).

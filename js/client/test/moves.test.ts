@@ -1230,6 +1230,27 @@ test("the news of a restore leaves a pending edit on a job that has moved", asyn
   expect((await r.until(ana, SOUTH, (job) => job?.mark === 9)).title).toBe("Ana's");
 }, 60_000);
 
+test("a retry stays off its job in another space if a restore may have lost the way there", async () => {
+  const r = await relay(WEST, SOUTH);
+  for (const id of ["x", "y"]) await r.office.space(NORTH).jobs.move(id, WEST);
+  await r.ana.synced();
+  r.ana.disconnect();
+  await r.ana.transact(WEST, ({ jobs }) => {
+    for (const id of ["x", "y"]) jobs.update(id, { title: "Ana's" });
+  });
+  await r.office.space(WEST).jobs.delete("y");
+  await r.office.synced();
+  r.ana.connect();
+  await r.ana.synced();
+  await r.office.space(WEST).jobs.move("x", SOUTH);
+  const ana = await afterRestore(r);
+  ana.connect();
+  await ana.synced();
+  ana.disconnect();
+  await ana.rejected[0].retry();
+  expect(ana.space(SOUTH).jobs.get("x").title).toBeNull();
+}, 60_000);
+
 test("after a restore, a pending edit stays off a namesake in another space", async () => {
   const r = await relay(WEST, SOUTH);
   await r.office.space(NORTH).jobs.move("x", SOUTH);

@@ -49,6 +49,9 @@ export const withBefore = (op: Op, position: number, epoch?: number) =>
 /** Has an op say that a record which it names had come from another space, or had taken the id of another. */
 export const withMovedIn = (op: Op) => naming(op, [0, false], MOVED_IN);
 
+/** Reports whether an op is from before a restore, which may have lost the arrival of its record in its space. */
+export const mayLackArrival = (op: Op) => !!find(op, MOVED_IN) && !!find(op, BEFORE);
+
 /** Returns the last restore point of the history in which a create was made, or 0 if it had none. */
 export const began = (op: Op) => meant(op, BEGAN)[0];
 

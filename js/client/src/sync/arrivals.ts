@@ -26,6 +26,7 @@ import {
   CREATE,
   FORWARD,
   MAX_OPS,
+  mayLackArrival,
   meant,
   PURGE,
   readBefore,
@@ -250,6 +251,8 @@ export function noteLateEdit(tx: Transaction, key: string, held: Held[], reader:
 /** Shows an edit that is made again on those of its records that have moved. It has a new number, so no copy of them holds it. */
 export function showAgain(tx: Transaction, key: string, reader: Translator): void {
   const { space: home, version, seen, ops } = tx.get(QUEUE, key)!;
+  // Its space may then reject it. On show, it would hide a colleague's value from a write that replaces both.
+  if (ops.some(mayLackArrival)) return;
   for (const [space] of tx.all(SPACES)) {
     if (tx.get(FORMER, space) || tx.get(FORMER, home)) continue;
     const children = new Set<string>();
