@@ -831,6 +831,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
 - [A write that the server disputes overwrites its field, if more than four others have written that](disputed-write-overwrites-many.md)
+- [One run of restores ended with an edit on a namesake](edit-ends-on-a-namesake-with-seed-11551.md)
 - [An edit that was rejected before its record was made again outlives that record's erasure](edit-kept-before-a-remaking-outlives-erasure.md)
 - [An edit that was made on a rejected create is hidden on a newcomer that a download has brought](edit-on-a-rejected-create-is-hidden-after-a-download.md)
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
