@@ -34,6 +34,8 @@ type SightedSpace interface {
 	AsSeen() Space
 	// OnlyCreates reports whether the edit's creates are only for new records.
 	OnlyCreates() bool
+	// Held returns what the author's held edits would write to a record.
+	Held(table schema.Slot, id string) []Set
 }
 
 func (d *draft) sightOf(list *shape, of item) Sight {

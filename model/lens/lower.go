@@ -255,7 +255,7 @@ func (d *draft) lowerItem(c *composite, n NamedOp) (ops []NamedOp, err error) {
 		// What has only been sent back is not written.
 		maps.DeleteFunc(n.Set, func(name string, v any) bool {
 			seen, said := n.Base[name]
-			return said && same(v, seen) || !said && !isMeant && same(v, item[name])
+			return said && same(v, seen) || !said && !isMeant && same(v, item[name]) && !d.mayUndoHeld(sh, row.Record, item, name)
 		})
 		if parent == "" || parent == text(n.Base[sh.Source.Parent]) {
 			parent = row.Record

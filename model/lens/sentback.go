@@ -69,6 +69,19 @@ func (t *Translator) Clears(version uint32, named []NamedOp, id string, slot sch
 	})
 }
 
+// mayUndoHeld reports whether a held edit of the author may change a field of an item. To set what that shows now is then a change.
+func (d *draft) mayUndoHeld(sh *shape, record string, item map[string]any, name string) bool {
+	space, sighted := d.under.(SightedSpace)
+	return sighted && slices.ContainsFunc(space.Held(sh.Slot, record), func(held Set) bool {
+		if held.Slot != sh.fields[0].id {
+			return d.Overlaps(held.Slot, sh.fields[0].id)
+		}
+		items := keyed(held.Value.Decode())
+		i := slices.IndexFunc(items, func(other map[string]any) bool { return other["id"] == item["id"] })
+		return i < 0 || !same(items[i][name], item[name])
+	})
+}
+
 // LeaveOut makes an op write nothing to some slots of a record that exists. A create keeps them as fills.
 func (op *Op) LeaveOut(slots []schema.Slot) {
 	isLeftOut := func(set Set) bool { return slices.Contains(slots, set.Slot) }

@@ -194,6 +194,63 @@ func TestAnItemsValueThatIsSetByItselfUndoesAHeldEdit(t *testing.T) {
 	admin.get(crew + "/records/parts/p?version=6").has(`{"note": "Worn"}`)
 }
 
+const (
+	wornSeal = `{"job": "j", "sku": "seal", "note": "Worn", "length": 2}`
+	asItWas  = `{"address": "1 St, Leeds", "hours": "2.0", "parts": [{"sku": "seal", "note": "Worn", "length": "2.0"}]}`
+)
+
+// saveAfterHeld has an edit held, lets the office save at version 7, and applies the held edit. It returns the job at version 6.
+func saveAfterHeld(t *testing.T, holder string, version int, held, save string) answer {
+	admin := start(t)
+	for _, steps := range []string{
+		`{version: 6, steps: [{create: jobs, fields: {risk: int, address: string, hours: string,
+					parts: {type: array, of: {sku: string, note: string, length: string}}}}]}`,
+		`{version: 7, steps: [{split: jobs.address, into: [street, city], separator: ", "},
+					{convert: jobs.hours, to: {hours: number}, up: double(hours), down: string(hours)},
+					{convert: jobs.parts, from: [length], to: {length: number}, up: double(length), down: string(length)},
+					{extract: jobs.parts, into: parts, parent: job, key: sku}]}`,
+	} {
+		admin.do("POST", "/v1/admin/catalog/publish", `{"files": [`+fileJSON("%s", steps)+`]}`).has(`{}`)
+	}
+	desks := map[string]*desk{}
+	for _, name := range []string{"office", "ana"} {
+		desks[name] = admin.member(name, nil).desk(name, "north:crew")
+	}
+	desks["ana"].send(7, op("create", "jobs", "j", `{}`), op("create", "parts", "p", wornSeal))
+	desks["ana"].send(6, op("update", "jobs", "j", asItWas))
+	admin.publishRules(7, `{name: risk, collection: jobs, on: create, allow: 100 / after.risk > 0}`).has(`{}`)
+	desks[holder].look().send(version, held+","+op("create", "jobs", "k", `{"risk": 0}`)).verdicts("rule_undecided")
+	desks["office"].look().send(7, save).verdicts("applied")
+	admin.awaitHeld(1)
+	admin.publishRules(7).has(`{}`)
+	admin.awaitHeld(0)
+	admin.get(crew + "/records/jobs/k?version=7").has(`{"risk": 0}`)
+	return admin.get(crew + "/records/jobs/j?version=6")
+}
+
+// A save of several fields has no base, and puts back what the writer's held edit would change.
+func TestAWholeSaveUndoesItsWritersHeldEdit(t *testing.T) {
+	t.Parallel()
+	job, part := func(set string) string { return op("update", "jobs", "j", set) }, func(set string) string { return op("update", "parts", "p", set) }
+	for _, c := range []struct {
+		name, holder     string
+		version          int
+		held, save, want string
+	}{
+		{"a field", "office", 7, job(`{"city": "York"}`), job(`{"city": "Leeds", "hours": 2}`), asItWas},
+		{"a field at another version", "office", 6, based("update", "jobs", "j", `{"address": "1 St, York"}`, asItWas), job(`{"street": "1 St", "city": "Leeds", "hours": 2}`), asItWas},
+		{"a field that a create sets", "office", 7, job(`{"hours": 3}`), op("create", "jobs", "j", `{"city": "Leeds", "hours": 2}`), `{"hours": "2"}`},
+		{"a converted field", "office", 7, job(`{"hours": 3}`), job(`{"city": "Leeds", "hours": 2}`), `{"hours": "2"}`},
+		{"an item", "office", 7, part(`{"note": "Bent"}`), part(wornSeal), asItWas},
+		{"a colleague's is not undone", "ana", 7, job(`{"hours": 3}`), job(`{"city": "Leeds", "hours": 2}`), `{"hours": "3"}`},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			saveAfterHeld(t, c.holder, c.version, c.held, c.save).has(c.want)
+		})
+	}
+}
+
 // An office reads an item of an extracted array. Before it writes, a colleague moves or removes that item.
 func TestAnEditToAnItemMeetsWhatItsWriterHadMissed(t *testing.T) {
 	t.Parallel()

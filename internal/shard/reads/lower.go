@@ -204,6 +204,11 @@ func (l *lowering) Sight(table schema.Slot, id string, placed *lens.Stamp) lens.
 // OnlyCreates is for [lens.SightedSpace].
 func (l *lowering) OnlyCreates() bool { return l.Edit.OnlyNew }
 
+// Held is for [lens.SightedSpace].
+func (l *lowering) Held(table schema.Slot, id string) []lens.Set {
+	return l.heldSets(l.Edit.Writer, table, id)
+}
+
 // AsSeen is for [lens.SightedSpace].
 func (l *lowering) AsSeen() lens.Space {
 	if l.Edit.Seen == 0 || l.Edit.Seen >= l.Head() {

@@ -22,6 +22,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // All returns the reads that every node must be able to answer.
@@ -106,6 +107,8 @@ type scene struct {
 	err   error // from writing lines
 
 	move uint64 // see [Answer]
+
+	held map[wire.Key][]lens.Set // see [scene.heldSets]
 
 	reader  *space.Reader
 	worked  int            // bytes of records: see meter.go

@@ -63,6 +63,15 @@ func (s *scene) checkGap(writer space.Writer, seq uint64) *model.Problem {
 	return problem
 }
 
+// heldSets returns what a writer's held edits would write to a record.
+func (s *scene) heldSets(writer space.Writer, table schema.Slot, id string) []lens.Set {
+	record := wire.Key{Table: table, ID: id}
+	if s.held == nil && s.HasHadHeld(writer, record) {
+		s.held = s.HeldSets(writer)
+	}
+	return s.held[record]
+}
+
 // A sight follows the records through one writer's next edits.
 type sight struct {
 	*scene
@@ -90,7 +99,7 @@ func (s *sight) Parent(table schema.Slot, id string, link schema.Slot) string {
 }
 
 // leaveOutSentBack takes out of an edit the values that it only sends back, and returns their slots. It leaves any that an
-// earlier op may have changed, since that may be applied or rejected.
+// earlier op or a held edit of the writer may change, since that may be applied or rejected.
 func (s *sight) leaveOutSentBack(version uint32, ops []lens.Op, divided bool) map[int][]schema.Slot {
 	if s.t.Validate(version, ops) != nil {
 		return nil
@@ -104,7 +113,8 @@ func (s *sight) leaveOutSentBack(version uint32, ops []lens.Op, divided bool) ma
 			slots = s.t.SentBack(version, op, s.scene)
 		}
 		slots = slices.DeleteFunc(slots, func(slot schema.Slot) bool {
-			return slices.ContainsFunc(s.written[key], func(other schema.Slot) bool { return s.t.Overlaps(slot, other) })
+			return slices.ContainsFunc(s.written[key], func(other schema.Slot) bool { return s.t.Overlaps(slot, other) }) ||
+				slices.ContainsFunc(s.heldSets(s.Uncursored.Writer, op.Table, op.ID), func(held lens.Set) bool { return s.t.Overlaps(slot, held.Slot) })
 		})
 		if op.LeaveOut(slots); len(slots) > 0 {
 			all[i] = slots

@@ -372,6 +372,27 @@ func (d *decision) isOverruled() bool {
 	})
 }
 
+// HasHadHeld reports whether a writer has had an edit to a record held. It takes far less work than [View.HeldSets].
+func (v *View) HasHadHeld(w Writer, record wire.Key) bool {
+	_, found := v.reader.get(v.markKey(watchMark(record, w, markHolds, 0, 0)))
+	return found
+}
+
+// HeldSets returns what a writer's held edits would write to each record.
+func (v *View) HeldSets(w Writer) map[wire.Key][]lens.Set {
+	all, prefix := map[wire.Key][]lens.Set{}, v.key(kindHeld)
+	for k := range v.reader.scan(prefix, prefix.clone()) {
+		var edit wire.Edit
+		if kept := v.KeptAt(k.lastNumber()); kept != nil && kept.Writer == w && edit.Decode(kept.Body) == nil {
+			for i := range edit.Ops {
+				op := &edit.Ops[i]
+				all[recordOf(op)] = append(all[recordOf(op)], lens.WithoutFills(op.Sets)...)
+			}
+		}
+	}
+	return all
+}
+
 // HeldQuestion asks for a shard's held edits that are due.
 type HeldQuestion struct {
 	After []byte // the Next of the last answer

@@ -528,7 +528,7 @@ test.each(Object.entries(ALIKE))(
   },
 );
 
-test("a form that is saved again adds its item once, though a colleague has written a field that it lacks", async () => {
+async function saveTwice(again: <T>(shown: T) => T) {
   const dir = scratchDir();
   [
     `{create: jobs, fields: {f: ${lines[0]}}}`,
@@ -551,9 +551,18 @@ test("a form that is saved again adds its item once, though a colleague has writ
   const rows = bo.db.space(bo.db.spaces[0]).lines;
   await rows.update(rows.list()[0].id, { count: 2 });
   await sync();
-  await ana.jobs.update(shown, { f });
+  await ana.jobs.update(again(shown), { f });
   await sync();
   expect(ana.jobs.get("j").f).toEqual(f);
+}
+
+test("a form that is saved again adds its item once, though a colleague has written a field that it lacks", async () => {
+  await saveTwice((shown) => shown);
+});
+
+// This is a known issue.
+test.fails("it adds its item once from a fresh copy of what it showed too", async () => {
+  await saveTwice((shown) => structuredClone(shown));
 });
 
 test("a form's addition counts, though it has saved another field before a colleague added the same", async () => {
