@@ -797,6 +797,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A device hides an item that it is sending again, after a second restore](waiting-addition-is-hidden-after-a-second-restore.md)
 - [A device whose storage is full stops sending at a retry that waits](waiting-retry-stalls-a-full-device.md)
 - [The simulator took a shard for whole a moment before a replica had its vote back](whole-before-the-vote-is-back.md)
+- [A whole save did not undo its writer's held edit](whole-save-leaves-a-held-edit.md)
 - [An old app corrects the number of a flat, and the city becomes "5 High St"](whole-write-recuts-parts.md)
 - [A device shows the new children of a moved record that it withholds](withheld-record-shows-children.md)
 - [A word that is cut for the second time stays, if its author has missed over 16 KiB of additions](word-cut-again-far-behind.md)
@@ -820,9 +821,11 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [An amendment does not repair an item that has come back, if its removal had dropped its cell](amend-misses-an-item-whose-cell-has-gone.md)
 - [A write whose `seen` is a bare position changes a record that a restore has brought back](bare-position-hides-a-lost-namesake.md)
+- [An HTTP edit that changes an item and deletes it misses a move in silence](change-and-delete-miss-a-move.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
 - [A colleague's change to an item is taken for an equal one that was rejected](colleagues-change-is-taken-for-a-rejected-one.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
+- [A form that is saved again from a fresh copy adds its item a second time](copied-form-doubles-its-item.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [A correction of a figure that no rule refuses counts as a difference](correction-counts-as-a-difference.md)
 - [A pending create merges with a record that its author saw leave, if that comes back first](create-merges-with-a-returned-record.md)
@@ -842,8 +845,10 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
 - [In Go, a form that showed a dismissed edit conflicts with a write that its user had seen](go-form-conflicts-after-a-dismissal.md)
 - [In Go, a retry does not wait for a pending change to its item](go-retry-does-not-wait.md)
+- [A held edit to an old version's array is not undone by a later edit to its item](held-edit-to-an-older-array-is-not-undone.md)
 - [The history of an item shows another item's change, and that of a union has no earlier values](history-of-a-composite-is-incomplete.md)
 - [A valid HTTP edit to the items of a moved record is rejected as `invalid`](http-edit-to-moved-items-is-invalid.md)
+- [An HTTP writer that uses two versions has a needless conflict with itself](http-writer-conflicts-with-itself.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
 - [A late change to an item with no key can go to a similar one, and nobody is told](late-change-goes-to-a-more-alike-item.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)

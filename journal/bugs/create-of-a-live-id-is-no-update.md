@@ -11,4 +11,6 @@ In the SDK too, a create of a union's `a@emails` made a third record.
 
 **Cost.** In Go and over HTTP, an edit that adds an item reads every record that could hold it, as a change to an item whose id an app chose already did.
 
-**Review.** The three reproductions agree in TypeScript, in Go and over HTTP. The SDK's test fails with its fix undone. No new case was tried.
+**Review.** The three reproductions agree in TypeScript, in Go and over HTTP. The SDK's test fails with its fix undone.
+A second review imported rows twice into an extracted array and a union, with shared and marked ids, and got the same records as before the fix. An import of 2,500 items took 15 s and one of 10,000 took 61 s, both before and after.
+Without `onlyNew`, 1,000 creates of items in 100 records took 102 s, against 82 s before, in one run on a busy machine.

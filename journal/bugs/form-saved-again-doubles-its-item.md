@@ -9,6 +9,6 @@ A `list` did the same if Bo had added an item and removed it again.
 
 **Test.** "a form that is saved again adds its item once" in `js/client/test/forms.test.ts`.
 
-**Cost.** A fresh copy of the shown record is not known to have been saved. The guide still tells an app to use the saved values as `shown` for its next save, and one that does not can add an item twice, as it always could while the first save was pending.
+**Cost.** A fresh copy of the shown record is not known to have been saved. The guide still tells an app to use the saved values as `shown` for its next save, and one that does not [can add an item twice](copied-form-doubles-its-item.md), as it always could while the first save was pending.
 
 **Review.** It remembered too little, so that [a later addition from the same form could be dropped](forms-second-save-is-dropped.md). That is fixed, and the test of this fix still passes.

@@ -10,3 +10,6 @@ It was the same if the office's own writer had moved the item from another form,
 **Test.** "a delete that misses a move is a conflict", and the two removals from another form, in `TestAnEditToAnItemMeetsWhatItsWriterHadMissed` in `internal/edge/api/forms_test.go`.
 
 **Cost.** None.
+
+**Review.** A removal was tried in 24 ways: at both versions, with and without a base and a cursor, and after a colleague's move, a move and its return, and the writer's own move. A writer that knew of its move had no conflict, and `lost.set` brought the item back once.
+[An edit that also changes the item](change-and-delete-miss-a-move.md) still gives no conflict. The tests were not run with the fix undone.

@@ -10,3 +10,6 @@ No HTTP write at that version could clear the text, and no old program could set
 **Test.** "a value that is set by itself is meant", and the case after it, in `TestValuesThatAreSentBackAreNotWritten`, and `TestAnItemsValueThatIsSetByItselfUndoesAHeldEdit`, in `internal/edge/api/forms_test.go`.
 
 **Cost.** A program that sends back one unchanged field by itself, with no base, replaces what its version cannot show. Nothing tells that from a write that is meant, and a base prevents it. In return, an update of one field needs no read.
+
+**Review.** An item's unchanged value was set by itself in 16 ways: with and without a base and a cursor, and before or after a colleague's change or removal. None lost a value or gave a conflict.
+Five kinds of conflict were kept with `lost.set` at two versions, as one op and as an op for each field. Each ended as it did before values were left out. The tests were not run with the fix undone.

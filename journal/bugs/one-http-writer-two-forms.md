@@ -13,5 +13,5 @@ can have written one of its bases. An edit that has to be lowered is on top only
 **Cost.** Nodes and devices must upgrade together. A program that sends its first base again with each write now conflicts with itself.
 
 **Review.** In 500 random histories, one writer sent its true bases at two versions, alone and in batches, with a fresh cursor, an old one or none, and with a colleague between its writes. No value was wrong, and no sum counted twice.
-The fix adds a cost. In 16 histories the writer had a needless conflict with itself, where the old code gave none. Fifteen had a cursor older than their bases, and one had none and wrote over its own "2.0", which its other version showed as 2.
+The fix adds a cost. In 16 histories the writer had [a needless conflict with itself](http-writer-conflicts-with-itself.md), where the old code gave none. Fifteen had a cursor older than their bases, and one had none and wrote over its own "2.0", which its other version showed as 2.
 The four that were read each met its own write at the other version, as two writers would. A fresh cursor gave no conflict. [A removal that missed its own writer's move](http-removal-misses-a-move.md) was still silent, and is mended.

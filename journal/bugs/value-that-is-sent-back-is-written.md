@@ -14,4 +14,5 @@ if the version shows it already and to write it would change another version. It
 
 **Review.** The first reproductions pass. The fix had caused [an update of one field to be left out](lone-value-is-taken-as-sent-back.md), which is mended. Repeated requests got the same answer, and random whole saves with true bases lost nothing.
 The race between the read and the commit was only reasoned about: a write that lands between them stays, as if it had come second. Amendments and imports were not run.
-An edit that undoes a held or a refused one was tried in 28 ways. If it has no base and sets several fields, a value that shows already may count as sent back, and the held edit's then stands, as on a device.
+An edit that undoes a held or a refused one was tried in 28 ways. If it has no base and sets several fields, a value that showed already counted as sent back, and the held edit's then stood. [That is mended](whole-save-leaves-a-held-edit.md).
+A second review ran amendments and an admin's reapply. A figure that a wrong lens had shown, and that was sent back, is now repaired by the amendment. [A save to a deleted record](value-is-sent-back-to-a-moved-record.md) still writes what it sends back.
