@@ -1,9 +1,9 @@
 # A held edit to an old version's array is not undone by a later edit to its item
 
 **How it showed.** An office changes an item's note from "Worn" to "Bent" at a version whose items have no ids, and that edit is held. At a version that has extracted the array, it sets the note to "Worn" again, and that is acknowledged.
-When the rule is mended the note becomes "Bent", with no conflict. It makes no difference whether the second edit has a base. It was so before values were left out, too.
+When the rule is mended the note becomes "Bent", with no conflict. A base with the held value prevents it, unless a lens loses something of the item, as it does if it shows a length of "2.0" as 2. It was so before values were left out, too.
 
-**Cause.** A held edit leaves alone the items that its writer has changed since. The shard names an item with no id by its content, and the two writes seem to give this one different names. That was read in the code, and not traced.
+**Cause.** A held edit leaves alone the items that its writer has changed since. The shard names an item with no id by its content, so the later write's base, translated back, must be exactly the item as the held edit has it.
 
 **Fix.** None yet. [The fix for whole saves](whole-save-leaves-a-held-edit.md) was built to write such a value, and that is enough if both edits are at the new version. Here the value is written, and the held edit still replaces it.
 
