@@ -51,3 +51,20 @@ func TestAFormFromAnEarlierLaunchThatShowedADismissedEditIsNoConflict(t *testing
 		}
 	})
 }
+
+// Ana's old app changes the street in an edit that will be rejected. After an upgrade she writes the same street, with her notes.
+func TestAValueThatRepeatsAnotherVersionsPendingWriteIsWritten(t *testing.T) {
+	crews(t)("a part of a split", 1, 2, func(c *crew) {
+		must.Get(c.hers.Edit(lens.NamedOp{Op: "update", Collection: jobs, ID: "j", Set: fields{"address": "Oak, York"}},
+			lens.NamedOp{Op: "update", Collection: jobs, ID: "missing", Set: fields{"notes": "Any"}}))
+		c.relaunch(2)
+		must.Get(c.hers.Update(jobs, "j", fields{"street": "Oak", "notes": "Mine"}))
+		c.sync(c.ana, c.bo)
+		if c.holds(c.his, jobs, "j", fields{"notes": "Mine"}); len(c.ana.Rejected()) != 1 {
+			c.Fatalf("%d edits are rejected", len(c.ana.Rejected()))
+		}
+		if job, _ := c.his.Get(jobs, "j"); job["street"] != "Oak" {
+			must.KnownBug(c, "the street is %v", job["street"])
+		}
+	})
+}
