@@ -1087,6 +1087,7 @@ The latest time in a log is a true lower bound, since the nodes of this audit sh
 
 It was less strict in one way. It left an excused edit out of the check of order altogether, so two held edits of the replaced device could have changed places unnoticed. That was already so for those received after the restore.
 The edits that one restore makes a device forget must now be in order among themselves. The recording passes that, and fails it if we swap 605 or 604 with 606. A case in `lab/audit/second/probes/checker.test.js` guards it.
+Another reader agrees that this is only stricter: each comparison that was made before is still made. An edit belongs to the first restore that forgets it, so the edits of two copies are not compared. That reader ran the new case, which passes.
 
 ## Three gaps in the first audit's model
 
@@ -1112,6 +1113,8 @@ It cannot judge an edit during which a change arrives or the app dies, or an op 
 
 A second reader found it less strict than before in two ways. It excused any value of a job that the device did not show, although the client leaves out none of those. It now fails the run for that.
 And it accepts that any value on show is left out, although one that comes alone or repeats a pending write must stay. `TestAValueThatIsOnlySentBackIsNotWritten` now checks both of those.
+
+Another reader agrees that both changes are only stricter. An update of a withheld record keeps all of its values, so that is no false alarm. The two new cases fail if the client leaves out a lone value, or one that repeats a pending write.
 
 ## A second reading of the changes for texts and corrections
 

@@ -864,6 +864,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A rejected change comes along with its item after a move or an upgrade](rejected-change-comes-from-afar.md)
 - [An old app's late removal of an item with no key does nothing if a colleague has changed all of it](removal-of-a-wholly-changed-item.md)
 - [A late edit is rejected for removing an item that is now in another space](removal-of-an-item-in-another-space-is-rejected.md)
+- [A value that repeats another version's pending write is left out](repeat-of-another-versions-write-is-left-out.md)
 - [After a restore, a device hides a pending create that will merge, if its id has been used before](resent-create-is-hidden-on-a-successor.md)
 - [A space does not always know where the history of a create's author parted from its own](restore-point-is-missing-or-ambiguous.md)
 - [An addition that is made again doubles its item, if the change that brings it along is in another space](retried-item-is-doubled-while-its-change-travels.md)

@@ -10,3 +10,6 @@ The hours, which it read as null, still read "a day or two" in an old app, after
 **Test.** `TestADeleteOfAPartClearsWhatShowsAsClear` in `client/forms_test.go`, and `TestADeleteOfAPartClearsWhatItsVersionCannotShow` in `internal/edge/api/forms_test.go`.
 
 **Cost.** None.
+
+**Review.** The Go test fails with the fix undone. A Go device deleted a part in 30 ways: with no base, from a form, and with an update of it in the same edit, while a colleague changed a plain field, an unreadable text, a sum, a merged text or the parent, heard of or not.
+Each field was cleared, except that a word added to the merged text stayed, as it should. An unseen write was a conflict, unless the device had it and it read as null, just as the form did. A delete of an array's item from a stale form is still a conflict. Nothing broke. The HTTP path was only read.

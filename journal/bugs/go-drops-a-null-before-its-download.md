@@ -9,3 +9,5 @@
 **Test.** `TestAValueThatIsOnlySentBackIsNotWritten` in `client/forms_test.go`.
 
 **Cost.** Until its first download, a device that saves a whole record writes all of it, and so may conflict with a colleague who has created the same id. The SDK writes only what has changed.
+
+**Review.** The test fails with the fix undone. Before its first download, an old and a new app each cleared values in an update, in a second create and after a relaunch, and cleared alone a text that the new app cannot read. In all eight cases the null was written, and the colleague's value was in a conflict.

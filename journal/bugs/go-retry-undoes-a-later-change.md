@@ -11,3 +11,6 @@ If that conflict is dismissed, it is only hidden until the rejected edit has gon
 **Test.** `TestARetryDoesNotAddAnItemThatALaterChangeHasBroughtAlong` in `client/forms_test.go`, and the cases with a move in `TestARetryMergesAsTheEditWouldHaveAndTakesEffectOnce`. In random histories of rejected and retried items, Go and the SDK ended with the same items.
 
 **Cost.** A retry reads the device's conflicts. A retried item with no key is a conflict if a colleague has added a like one with other values. So is any retried addition to a record that has moved to a space which the device does not follow.
+
+**Review.** The test fails with the fix undone. We retried an edit that added two keyed items and changed a third, when only one had been brought along and the conflict had been dismissed: at once, after an upgrade, after a second rejection, and after a colleague had added an item or changed that one.
+Each ended with the right items and no new conflict. A colleague's own item with that key was a conflict. If the item has been brought along and then removed, the retry adds it as it first was, with no conflict. The SDK does the same.

@@ -10,3 +10,6 @@ The device showed it there without the edit, until that had caught up. Nothing w
 **Test.** `TestARecordThatOvertakesAnEditIsNotShownWithoutIt` in `client/moving_view_test.go`.
 
 **Cost.** Such a record is hidden for as long as the edit is held up.
+
+**Review.** The test fails with the fix undone. We also queued a second edit behind the held one, edited the record while it was withheld, moved it on again, and had the edit rejected.
+The record never showed without an edit that was still to be applied, and each time it showed again, with the right value, once the edit was decided. No fault run was made for this review.

@@ -9,3 +9,5 @@
 **Test.** `TestOfARaceAndADoubtADeviceShowsTheFirstAsTheServerDoes` in `client/forms_test.go`.
 
 **Cost.** None. Conflicts that are stored already keep their keys, and one that is stored under both is listed once.
+
+**Review.** The test fails with the fix undone. In its 24 records, the other new app also lists the server's sides, and a relaunch changes nothing. Each dismissal takes away exactly one conflict, and the hidden one does not appear then or after a relaunch. More than ten overwrites between two writes were not tried.

@@ -12,4 +12,4 @@
 
 **Review.** Go and the SDK were given the same intended writes: a value, a part of a split and a sum that are set back, in one edit, in two, and after a rejected one; a write after a delete and a restore; and a repeat of a pending write. Those ended alike.
 [A delete of a part](delete-of-a-part-leaves-values.md) and [a null before the first download](go-drops-a-null-before-its-download.md) were left out wrongly, and are fixed.
-Both clients leave out a value among others that repeats a pending write which another version made through a lens. If that edit is rejected, the value is kept only there.
+Both clients leave out a value among others that repeats a pending write which another version made through a lens. If that edit is rejected, the value is kept only there. [That is still open](repeat-of-another-versions-write-is-left-out.md).

@@ -12,3 +12,6 @@ Go had the same mistake for `null` alone, which an array of `json` may hold. The
 We also ran 600 random histories whose arrays were mostly of `json`, integers or booleans. The former TypeScript disagreed with the mended Go on 85, and now does on none.
 
 **Cost.** None. Nothing that is stored or sent has changed.
+
+**Review.** On devices, we kept either side from an old and from a new app, in six races: a removal against a change in both orders, two changes, a removal of the empty item, an array that has it twice, and an item that then moves to another record.
+Each was run with `0`, `""`, `false` and `null`, and ended just as it does with `7`, in all 24 combinations. The change to Go was only read.
