@@ -762,6 +762,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [After many writes by an old app, a new item took a removed one's hidden field](tracked-cells-limit.md)
 - [A write to a part changes another field, whose merge had read that part](tracked-write-changes-a-merge.md)
 - [After a race, an addition read one off, behind a lens that truncates fractions](truncated-sum-is-one-off.md)
+- [One of two equal items goes with the other, and the conflict is hidden](twin-is-taken-for-a-restatement.md)
 - [Two people added the same item, one took it back, and the other's went too](twin-item-goes-with-its-double.md)
 - [Two people added the same item, and one took both back, if either app was new or a third had written](twin-item-of-another-version-goes.md)
 - [Two items had one row, and devices disagreed on which it was](twin-items-share-a-row.md)
@@ -875,6 +876,5 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A small edit is rejected as `too_large`, because its space is too large to search](small-edit-is-too-large-for-a-search.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [A device that does not remember a departure lets its create merge with that of the record which left](successor-of-a-forgotten-record.md)
-- [One of two equal items goes with the other, and the conflict is hidden](twin-is-taken-for-a-restatement.md)
 - [Two forms in one request of two versions overwrite each other with no conflict](two-forms-in-a-mixed-request.md)
 - [A value that is sent back with no base is written, if its record has moved](value-is-sent-back-to-a-moved-record.md)

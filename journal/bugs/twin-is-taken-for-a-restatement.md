@@ -6,9 +6,8 @@ Ana and Bo, on either side of that lens, each add an item with the same id, and 
 **Cause.** The conflict is stored, as "Twins" in section 8.2 demands. Its lost side has Ana's stamp and Bo's slot. But a write to a converted array that its version may not write counts as a restatement, and an overwrite that a restatement has lost is hidden.
 `isWithRestatement`, in Go and in the SDK, spares the loser of a share only if the slot is not `keyed`, and twins have shares in one that is.
 
-**Fix.** None yet. We built one in Go, which shows a conflict that has no context, both sides in one slot, and no base in its winner, as a share's has. With it the test passes, and so do the vectors and the tests of amendments.
-It was left out, since it came too late to be made in the SDK and attacked. A plain write over a real restatement can have that form too, and its loser would then be told twice.
+**Fix.** A conflict that has the form of a share's is no longer hidden for its loser. That is one with no context, both sides in one slot, and no base in its winner. Nothing that is stored has changed.
 
-**Test.** `TestToRemoveATwinIsAConflictAcrossALensThatConvertsItems` in `model/lens/known_test.go` is expected to fail.
+**Test.** "apps on either side of a lens that converts items add one with the same id, and one takes it back" in `spec/vectors/lenses/items.yaml`, for Go, the SDK and the reference.
 
-**Cost.** None.
+**Cost.** A plain write over a real restatement can have that form too, and its loser is then told twice.

@@ -197,25 +197,6 @@ func TestAnOldAppsLateChangeSparesANewPartThatIsMoreAlikeThanItsOwn(t *testing.T
 	}
 }
 
-// Ana and Bo each add a bolt, on two versions, and Bo takes his back before he has seen hers. Hers goes too, and she must be told.
-func TestToRemoveATwinIsAConflictAcrossALensThatConvertsItems(t *testing.T) {
-	isTold := func(step string) bool {
-		c := newCrew(map[string]any{"parts": []any{}},
-			"{create: c, fields: {parts: {type: array, of: {sku: string, mm: int}}}}", "{alter: c.parts, type: list, key: sku}", step)
-		ana, bo := c.tablet("ana", 3), c.tablet("bo", 2)
-		bolt := []any{map[string]any{"id": "b", "sku": "bolt"}}
-		c.write(ana, "update", map[string]any{"parts": bolt})
-		c.write(bo, "update", map[string]any{"parts": bolt})
-		c.write(bo, "update", map[string]any{"parts": []any{}})
-		return c.isTold("ana") || len(asArray(c.tablet("", 3).read()["parts"])) > 0
-	}
-	if !isTold("{add: c.parts.colour, type: string}") {
-		t.Error("the bolt has gone with no conflict, although no lens converts it")
-	} else if !isTold(toCentimetres("c.parts", "10.0")) {
-		must.KnownBug(t, "Ana's bolt has gone with no conflict")
-	}
-}
-
 // The server takes the rejected part z, which the array lacks, for the one that Bo has removed. So it does not doubt that w is x.
 func TestAnOldAppsChangeOnTopOfARejectedAdditionReachesNoOtherItem(t *testing.T) {
 	if got, told := playKeyless("bo 2 w create, bo 1 x delete, ana 1 z create rejected, ana 1 x 5"); !told {

@@ -473,7 +473,7 @@ func (t *Translator) IsRestatement(version uint32, op *Op) bool {
 // isWithRestatement reports whether an overwrite says nothing but what one with the restatement's own edit does. The loser of a doubt
 // has no such other conflict. Nor may the loser of a share, who is named in the winner's slot.
 func (t *Translator) isWithRestatement(c *Conflict) bool {
-	s := t.slot(c.Lost.Slot)
+	s, mayBeShare := t.slot(c.Lost.Slot), len(c.Before) == 0 && c.Lost.Slot == c.Won.Slot && c.Won.Base == ""
 	return t.restates(c.Won.Version, c.Won.Slot) ||
-		t.restates(c.Lost.Version, c.Lost.Slot) && !c.Won.tracked() && !c.Won.rebased() && (s.def.Type.Keyed || !s.origin.ruled)
+		t.restates(c.Lost.Version, c.Lost.Slot) && !mayBeShare && !c.Won.tracked() && !c.Won.rebased() && (s.def.Type.Keyed || !s.origin.ruled)
 }

@@ -948,6 +948,30 @@ vectors:
     - bo v1 updates: {tools: [{name: saw}]}
     - conflicts: [v1 tools over v1 tools]
 ---
+about: apps on either side of a lens that converts items add one with the same id, and one takes it back
+bases: true
+migrations:
+  - {version: 1, steps: [{create: c, fields: {lines: {type: array, of: {id: string, qty: string}}}}]}
+  - {version: 2, steps: [{alter: c.lines, type: list}]}
+  - {version: 3, steps: [{convert: c.lines, from: [qty], to: {qty: int}, up: int(qty), down: string(qty)}]}
+given:
+  - v1 creates: {lines: []}
+  - ana goes offline
+  - bo goes offline
+vectors:
+  the older app takes it back:
+    - ana v3 updates: {lines: [{id: "1", qty: 2}]}
+    - bo v2 updates: {lines: [{id: "1", qty: "2"}]}
+    - conflicts: []
+    - bo v2 updates: {lines: []}
+    - conflicts: [v2 lines over v3 lines]
+  the newer app takes it back:
+    - ana v2 updates: {lines: [{id: "1", qty: "2"}]}
+    - bo v3 updates: {lines: [{id: "1", qty: 2}]}
+    - conflicts: []
+    - bo v3 updates: {lines: []}
+    - conflicts: [v3 lines over v2 lines]
+---
 about: apps of any versions add an item with one id, and one of them takes it back
 bases: true
 migrations:

@@ -401,9 +401,10 @@ export class Translator {
    * Reports whether an overwrite says nothing but what one with the restatement's own edit does. The
    * loser of a doubt has no such other conflict. Nor may the loser of a share.
    */
-  private isWithRestatement({ lost, won }: Conflict): boolean {
+  private isWithRestatement({ lost, won, before }: Conflict): boolean {
     if (this.restates(won)) return true;
     if (!this.restates(lost) || isTracked(won) || isRebased(won)) return false;
+    if (!before?.length && lost.slot === won.slot && !won.base) return false;
     const { def, origin } = this.nodes.get(lost.slot)!;
     return !!def.type.keyed || !this.ruled.has(origin);
   }
