@@ -6,8 +6,8 @@ And no event in the history of an item, of a record of a union or of an entity h
 **Cause.** The history of a record in a collection that is made from others is that of the record in which it is stored (`internal/shard/reads/history.go`). An event has room for one translated op, and keeps the last, whichever row that is for.
 `previous` is read from a table of the reader's version, and such a collection has none.
 
-**Fix.** None yet, and none has been built. The read would have to keep the id that it was asked for, choose the translated op with that id, and work out that row from the record as it was before the op.
+**Fix.** The read keeps the id of the item that it was asked for, and shows only the translated op with that id. It works out `previous` from the rows that the stored record held before the op. A write that changed only other items is still an event, with no `translated`.
 
-**Test.** `TestTheHistoryOfAnItemHasItsOwnChange` and `TestTheHistoryOfARecordOfAUnionSaysWhatItsFieldsHeld` in `internal/edge/api/known_test.go`, which are expected to fail.
+**Test.** `TestTheHistoryOfAnItemHasItsOwnChange` and `TestTheHistoryOfARecordOfAUnionSaysWhatItsFieldsHeld` in `internal/edge/api/read_test.go`.
 
-**Cost.** None.
+**Cost.** Each event of such a history translates the stored record once more.

@@ -157,6 +157,11 @@ func (t *Translator) deletedRowsOf(sh *shape, of subject) []Row {
 	return rows
 }
 
+// RowsIn returns the rows that a record of a composite's source holds, whether or not it shows.
+func (t *Translator) RowsIn(version uint32, table schema.Slot, id string, r *Record, src Source) []Row {
+	return t.asRows(t.shape(version, table), subject{id, r, src})
+}
+
 func (t *Translator) asRows(sh *shape, of subject) []Row {
 	doc, untranslated := t.document(sh, of)
 	if sh.Source.Kind == schema.Items {

@@ -67,27 +67,6 @@ func TestAnErasureKeepsARejectedEditToAnItemThatWasGivenOnThoughANamesakeIsErase
 	}
 }
 
-func TestTheHistoryOfARecordOfAUnionSaysWhatItsFieldsHeld(t *testing.T) {
-	t.Parallel()
-	s := startWithSteps(t, `{create: calls, fields: {who: string}}, {create: emails, fields: {who: string}}`, `{union: [calls, emails], into: contacts, by: kind}`)
-	s.write(2, "office", 1, op("create", "contacts", "a", `{"kind": "calls", "who": "Ada"}`), op("update", "contacts", "a", `{"who": "Al"}`))
-	if got := s.get(crew + "/records/contacts/a/history?version=2").has(`{"complete": true}`); !strings.Contains(string(got.body), `"previous":{"who":"Ada"}`) {
-		must.KnownBug(t, "the history is %s", got.body)
-	}
-}
-
-// An old app changes two photos in one write.
-func TestTheHistoryOfAnItemHasItsOwnChange(t *testing.T) {
-	t.Parallel()
-	s, space := startWithChosenIDs(t), crews(t)[0]
-	s.createJob(space, "j", "p", "q")
-	s.syncedDesk("ana", space).send(1, op("update", "jobs", "j", `{"photos": [{"id": "p", "caption": "Pump"}, {"id": "q", "caption": "Quay"}]}`)).verdicts("applied")
-	got := s.get("/v1/spaces/" + space + "/records/photos/p/history?version=2").has(`{"complete": true}`)
-	if !strings.Contains(string(got.body), `"set":{"caption":"Pump"}`) {
-		must.KnownBug(t, "the history is %s", got.body)
-	}
-}
-
 // The office reads its own write at another version, and gives that as its base. It has kept its first cursor.
 func TestAWriterHasNoConflictWithItsOwnWriteAtAnotherVersion(t *testing.T) {
 	t.Parallel()

@@ -323,3 +323,28 @@ func TestRejectionsAreListedInTheOrderOfTheLog(t *testing.T) {
 		t.Errorf("the writers are %v, and not %v", got, want)
 	}
 }
+
+func TestTheHistoryOfARecordOfAUnionSaysWhatItsFieldsHeld(t *testing.T) {
+	t.Parallel()
+	s := startWithSteps(t, `{create: calls, fields: {who: string}}, {create: emails, fields: {who: string}}`, `{union: [calls, emails], into: contacts, by: kind}`)
+	s.write(2, "office", 1, op("create", "contacts", "a", `{"kind": "calls", "who": "Ada"}`), op("update", "contacts", "a", `{"who": "Al"}`))
+	s.get(crew + "/records/contacts/a/history?version=2").says(`"previous":{"who":"Ada"}`)
+}
+
+// An old app changes two photos in one write, and then only the second. Another job's photo has the first one's id.
+func TestTheHistoryOfAnItemHasItsOwnChange(t *testing.T) {
+	t.Parallel()
+	s, space := startWithChosenIDs(t), crews(t)[0]
+	s.createJob(space, "j", "p", "q")
+	ana := s.syncedDesk("ana", space)
+	for _, caption := range []string{"Quay", "Wharf"} {
+		ana.send(1, op("update", "jobs", "j", `{"photos": [{"id": "p", "caption": "Pump"}, {"id": "q", "caption": "`+caption+`"}]}`)).verdicts("applied")
+	}
+	history := func(id string) answer {
+		return s.get("/v1/spaces/" + space + "/records/photos/" + id + "/history?version=2")
+	}
+	history("p").says(`"set":{"caption":"Pump"}`).omits(`"set":{"caption":"Wharf"}`)
+	history("q").says(`"previous":{"caption":"Quay"}`)
+	ana.send(1, op("create", "jobs", "k", `{"photos": [{"id": "p"}]}`)).verdicts("applied")
+	history("p@j").says(`"set":{"caption":"Pump"}`)
+}

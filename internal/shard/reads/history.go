@@ -15,6 +15,7 @@ import (
 // History reads what edits after After did to the record ID of Collection, and to the items now in
 // its lists. A deleted record has a history too.
 var History = define("history", func(s *scene) (model.History, *model.Problem) {
+	item := "" // the id that was asked for, if it is that of an array's item
 	if s.table == nil { // the history of a composite's record is that of the one in which it is stored
 		row, problem := s.row()
 		if problem != nil {
@@ -24,7 +25,9 @@ var History = define("history", func(s *scene) (model.History, *model.Problem) {
 				return model.History{}, problem
 			}
 		}
-		s.table, s.ID = row.Table, row.Record
+		if s.table, s.ID = row.Table, row.Record; row.Table.Source.Kind == schema.Items {
+			item = row.ID
+		}
 	}
 	record := s.Record(s.table.Slot, s.ID)
 	if record == nil {
@@ -42,7 +45,7 @@ var History = define("history", func(s *scene) (model.History, *model.Problem) {
 			page.Earlier = append(page.Earlier, s.describe(key, p.then.Cells)...)
 		}
 	}
-	arrivals, through := s.events(&page, records)
+	arrivals, through := s.events(&page, records, item)
 
 	// A record that has come back has brought its conflicts, so those from before it left need not be read.
 	left := s.Departure(wire.Key{Table: s.table.Slot, ID: s.ID}).Left
@@ -85,7 +88,7 @@ type arrival struct {
 }
 
 // events gives a page the ops on records after After. It returns the arrivals among them, and the position through which it is whole.
-func (s *scene) events(page *model.History, records map[recordKey]*past) (arrivals []arrival, through uint64) {
+func (s *scene) events(page *model.History, records map[recordKey]*past, item string) (arrivals []arrival, through uint64) {
 	from, keys := s.Head(), []wire.Key{}
 	for key, p := range records {
 		from, keys = min(from, bornAt(p.now)-1), append(keys, wire.Key{Table: key.table, ID: key.id})
@@ -111,7 +114,7 @@ func (s *scene) events(page *model.History, records map[recordKey]*past) (arriva
 			if op.Kind == lens.Arrive {
 				page.Complete, arrivals = false, append(arrivals, arrival{at.position(), s.describe(keyOf(op), op.Carried.Cells)})
 			}
-			event := s.event(p, op, i, at)
+			event := s.event(p, op, i, at, item)
 			room.take(2 * (weigh(event.Written.Set) + weigh(event.Previous)))
 			page.History, through = append(page.History, event), at.position()
 		}
@@ -119,22 +122,27 @@ func (s *scene) events(page *model.History, records map[recordKey]*past) (arriva
 	return arrivals, s.Head()
 }
 
-// event advances p by one op, and says what that did.
-func (s *scene) event(p *past, op *lens.Op, index int, at place) model.Event {
+// event advances p by one op, and says what that did to the record, or to one item of its array.
+func (s *scene) event(p *past, op *lens.Op, index int, at place, item string) model.Event {
+	isWanted := func(id string) bool { return item == "" || id == item || id+"@"+s.ID == item }
 	before := p.then.Clone()
 	event := model.Event{Origin: at.origin(), Written: s.t.Describe(at.change.Version, op)}
 	for _, seen := range s.translate(p, op, index, at).ops() {
-		if strings.HasPrefix(seen.Collection+".", s.table.Collection()+".") {
+		if strings.HasPrefix(seen.Collection+".", s.table.Collection()+".") && isWanted(seen.ID) {
 			event.Translated = &seen
 		}
 	}
-	var table *schema.Table // a composite has none
-	if event.Translated != nil && !event.Translated.Omitted {
-		table = s.t.Catalog().Version(s.Version).Table(event.Translated.Collection)
-	}
-	if table != nil && before.Status() != lens.Missing {
-		view, _ := s.t.View(s.Version, table.Identity(), op.ID, before, s)
-		event.Previous = pick(table, "", view, event.Translated.Set)
+	if seen := event.Translated; seen != nil && !seen.Omitted && before.Status() != lens.Missing {
+		if table := s.t.Catalog().Version(s.Version).Table(seen.Collection); table != nil {
+			view, _ := s.t.View(s.Version, table.Identity(), op.ID, before, s)
+			event.Previous = pick(table, "", view, seen.Set)
+		} else { // a composite has no table
+			for _, row := range s.t.RowsIn(s.Version, s.table.Identity(), op.ID, before, s) {
+				if isWanted(row.ID) {
+					event.Previous = pick(s.table, "", row.Document, seen.Set)
+				}
+			}
+		}
 	}
 	pruned := slices.DeleteFunc(before.Cells, func(c lens.Cell) bool {
 		return slices.ContainsFunc(p.then.Cells, func(kept lens.Cell) bool { return kept.Position == c.Position && kept.Slot == c.Slot })
@@ -148,8 +156,9 @@ func pick(table *schema.Table, prefix string, view, set model.Document) model.Do
 	picked := model.Document{}
 	for key, v := range set {
 		picked[key] = view[key]
-		if inner, ok := v.(model.Document); ok && table.Field(prefix+key) == nil {
-			picked[key] = pick(table, prefix+key+".", view[key].(model.Document), inner)
+		was, wasObject := view[key].(model.Document)
+		if inner, ok := v.(model.Document); ok && wasObject && table.Field(prefix+key) == nil {
+			picked[key] = pick(table, prefix+key+".", was, inner)
 		}
 	}
 	return picked
