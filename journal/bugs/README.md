@@ -451,6 +451,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A held edit undid part of what its own device had written since](held-write-overwrites-later-part.md)
 - [A held edit undid what its own device had since written in an older version](held-write-undoes-an-older-version.md)
 - [An entity could be erased or moved through a version that does not show its orders](hidden-order-revives-erased-entity.md)
+- [The history of an item shows another item's change, and that of a union has no earlier values](history-of-a-composite-is-incomplete.md)
 - [A paged history repeated the writes that a record had brought from another space](history-repeats-what-a-record-brought.md)
 - [A rejected edit took effect through the next one in its HTTP request](http-batch-carries-rejected-change.md)
 - [To copy a record over HTTP empties the original's lists](http-copy-takes-items.md)
@@ -847,7 +848,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [In Go, a form that showed a dismissed edit conflicts with a write that its user had seen](go-form-conflicts-after-a-dismissal.md)
 - [In Go, a retry does not wait for a pending change to its item](go-retry-does-not-wait.md)
 - [A held edit to an old version's array is not undone by a later edit to its item](held-edit-to-an-older-array-is-not-undone.md)
-- [The history of an item shows another item's change, and that of a union has no earlier values](history-of-a-composite-is-incomplete.md)
 - [A valid HTTP edit to the items of a moved record is rejected as `invalid`](http-edit-to-moved-items-is-invalid.md)
 - [An HTTP writer that uses two versions has a needless conflict with itself](http-writer-conflicts-with-itself.md)
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)

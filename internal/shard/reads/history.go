@@ -15,7 +15,7 @@ import (
 // History reads what edits after After did to the record ID of Collection, and to the items now in
 // its lists. A deleted record has a history too.
 var History = define("history", func(s *scene) (model.History, *model.Problem) {
-	item := "" // the id that was asked for, if it is that of an array's item
+	item := ""          // the id that was asked for, if it is that of an array's item
 	if s.table == nil { // the history of a composite's record is that of the one in which it is stored
 		row, problem := s.row()
 		if problem != nil {
