@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // These tests show bugs that are still open. See the known issues in the README.
@@ -210,5 +211,30 @@ func TestAnItemWithNoKeyIsFoundAfterAnUpgradeAndARace(t *testing.T) {
 		t.Errorf("the parts are %s, with no conflict", got)
 	} else if got != "[x: 2 y: 4]" {
 		must.KnownBug(t, "the parts are %s", got)
+	}
+}
+
+// The server doubts only z, which a lens would take for y. With z set aside, the lens takes w for it.
+func TestANewAppsChangeToARemovedItemReachesNeitherOfTwoNewOnes(t *testing.T) {
+	if got, told := playKeyless("bo 1 y delete, bo 1 z create, bo 1 w create, ana 2 y 3"); !told {
+		must.KnownBug(t, "the parts are %s, with no conflict", got)
+	}
+}
+
+// Bo changes half of x's values and replaces y. The server takes x, too, for a replacement, so Ana's removal finds nothing.
+func TestANewAppRemovesAMuchChangedItemThoughAnotherHasBeenReplaced(t *testing.T) {
+	const jobs = "{create: jobs, fields: {parts: {type: array, of: {sku: string, maker: string, size: string, colour: string}}}}"
+	part := func(sku string) map[string]any {
+		return map[string]any{"sku": sku, "maker": "of " + sku, "size": "0", "colour": "0"}
+	}
+	d := &stockroom{State: lens.NewState(extend(schema.NewCatalog(), jobs, "{extract: jobs.parts, into: parts, parent: job}")), left: map[string][]lens.Departure{}}
+	d.log(d.copy("office", 1), lens.NamedOp{Op: "create", Collection: "jobs", ID: "a", Set: map[string]any{"parts": []any{part("x"), part("y")}}}, false)
+	ana, bo := d.copy("ana", 2), d.copy("bo", 1)
+	d.log(bo, editOfPart(bo, "update", "x", map[string]any{"size": "1", "colour": "1"}), false)
+	d.log(bo, editOfPart(bo, "create", "z", part("z")), false)
+	d.log(bo, editOfPart(bo, "delete", "y", nil), false)
+	d.log(ana, editOfPart(ana, "delete", "x", nil), false)
+	if parts := partsAt(d.State, 1); len(parts) > 1 && len(d.shown) == 0 {
+		must.KnownBug(t, "the parts are %q, with no conflict", parts)
 	}
 }

@@ -590,3 +590,34 @@ test("a form's addition counts, though it has saved another field before a colle
   await sync();
   expect(ana.jobs.get("j").tags.length + ana.db.conflicts.length).toBe(1);
 });
+
+test.fails(
+  "a form's second save adds its item once, though a colleague has made that change too",
+  async () => {
+    const dir = scratchDir();
+    [
+      `{create: jobs, fields: {f: ${lines[0]}}}`,
+      "{extract: jobs.f, into: lines, parent: job}",
+    ].forEach((steps, i) =>
+      writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${steps}]}`),
+    );
+    const { url, stop } = await startCluster("--migrations", dir);
+    onTestFinished(stop);
+    const online = { url, schema: generate(1, dir) };
+    const [ana, bo] = [await launch(1, online), await launch(1, online)];
+    const sync = async () => {
+      for (const { db } of [ana, bo, ana]) await db.synced();
+    };
+    const [a, x] = [{ sku: "a" }, { sku: "x" }];
+    await ana.jobs.create({ id: "j", f: [a] });
+    await sync();
+    const shown = ana.jobs.get("j");
+    await ana.jobs.update(shown, { f: [a, x] });
+    await sync();
+    await bo.jobs.update("j", { f: [x] });
+    await sync();
+    await ana.jobs.update(shown, { f: [x] });
+    await sync();
+    expect(ana.jobs.get("j").f).toEqual([x]);
+  },
+);
