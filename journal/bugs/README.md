@@ -845,6 +845,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [Erasures can hold a shard's edits back until its copy ends](erasures-starve-edits-during-a-copy.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
+- [A form that saves a second value from the same shown record adds its item again](forms-second-value-doubles-its-item.md)
 - [In Go, a form that showed a dismissed edit conflicts with a write that its user had seen](go-form-conflicts-after-a-dismissal.md)
 - [In Go, a retry does not wait for a pending change to its item](go-retry-does-not-wait.md)
 - [A held edit to an old version's array is not undone by a later edit to its item](held-edit-to-an-older-array-is-not-undone.md)
@@ -875,6 +876,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [To keep a side over HTTP can copy an item, or fail to name it](side-of-an-item-is-kept-by-hand.md)
 - [A small edit is rejected as `too_large`, because its space is too large to search](small-edit-is-too-large-for-a-search.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
+- [A new app's removal of a much changed item does nothing, and its change reaches one of two replacements](stranger-is-misjudged.md)
 - [A device that does not remember a departure lets its create merge with that of the record which left](successor-of-a-forgotten-record.md)
 - [Two forms in one request of two versions overwrite each other with no conflict](two-forms-in-a-mixed-request.md)
 - [A value that is sent back with no base is written, if its record has moved](value-is-sent-back-to-a-moved-record.md)

@@ -9,3 +9,6 @@
 **Test.** "a form's addition counts, though it has saved another field before a colleague added the same" in `js/client/test/forms.test.ts`.
 
 **Cost.** Those values stay in memory for as long as the app keeps the shown record.
+
+**Review.** We ran 11 stories on a real node, before and after, each for a set, a text and an extracted array with no key. Sets and texts did not differ. In the array, [a further save from the same shown record can now double an item](forms-second-value-doubles-its-item.md).
+The fix stays, since the old bug lost an addition, and most such saves doubled the item already.

@@ -11,3 +11,6 @@ And no event in the history of an item, of a record of a union or of an entity h
 **Test.** `TestTheHistoryOfAnItemHasItsOwnChange` and `TestTheHistoryOfARecordOfAUnionSaysWhatItsFieldsHeld` in `internal/edge/api/read_test.go`.
 
 **Cost.** Each event of such a history translates the stored record once more.
+
+**Review.** We read histories over HTTP after an old app had reordered, changed, removed and re-added items, and a new app had changed one and moved another. We also read those of two namesakes in a union.
+Each event had its own record's change and the right `previous`. A moved item's history is that of its new holder, as the guide says. Entities were not tried.

@@ -24,3 +24,6 @@ None yet for two cases.
 `TestAnOldAppsChangeOnTopOfARejectedAdditionReachesNoOtherItem` and `TestAnItemWithNoKeyIsFoundAfterAnUpgradeAndARace` in `model/lens/known_test.go` are expected to fail.
 
 **Cost.** Such an edit is decided alone, with a read of its record. A rejected write leaves one more note. Nodes must upgrade together.
+
+**Review.** We compared the code before and after on 10,000 random histories of three devices and one array, half of them with rejections. Five that had been wrong in silence became right, and one that had been right became wrong in silence.
+Some 20 that had been wrong with a conflict became right, and seven went the other way. With a key, 10,000 more did not differ. The fix stays, but [it drops a rare removal, and misses an item that two have replaced](stranger-is-misjudged.md).

@@ -10,3 +10,6 @@ In 12,000 random histories no value changed, and 242 gained a conflict.
 **Test.** `TestToTakeBackARejectedItemTellsOnlyWhoeverHasAddedItsTwin` in `model/lens/twins_test.go`.
 
 **Cost.** Others who have written that array unseen are told too. Only the first 16 new items of a write are noted, and they count among the 256 removed ids that a record remembers. Nodes must upgrade together.
+
+**Review.** We compared the code before and after on 16,000 random histories with a key. In 3,000 of them, devices often added the same keys and a third of the edits were rejected. No value differed, and one history gained a conflict, rightly.
+Few of these histories reach the fix, so they show mainly that it leaves ordinary edits alone. Moves and restarts were not tried.

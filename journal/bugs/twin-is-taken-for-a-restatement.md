@@ -11,3 +11,6 @@ Ana and Bo, on either side of that lens, each add an item with the same id, and 
 **Test.** "apps on either side of a lens that converts items add one with the same id, and one takes it back" in `spec/vectors/lenses/items.yaml`, for Go, the SDK and the reference.
 
 **Cost.** A plain write over a real restatement can have that form too, and its loser is then told twice.
+
+**Review.** We compared the shown conflicts in Go, before and after, on 1,500 random histories of twins across a converting lens, and on 3,000 of moves across one. Of the first, 75 had shown no conflict and now show one. No history shows fewer.
+In some that had a conflict already, a loser is now told twice, as the cost says. The SDK's condition was read but not run.
