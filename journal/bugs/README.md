@@ -869,8 +869,11 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A value that repeats another version's pending write is left out](repeat-of-another-versions-write-is-left-out.md)
 - [After a restore, a device hides a pending create that will merge, if its id has been used before](resent-create-is-hidden-on-a-successor.md)
 - [A space does not always know where the history of a create's author parted from its own](restore-point-is-missing-or-ambiguous.md)
+- [A retry doubles its item if another record has had its record's id](retried-item-is-doubled-beside-a-namesake.md)
 - [An addition that is made again doubles its item, if the change that brings it along is in another space](retried-item-is-doubled-while-its-change-travels.md)
 - [A retried word comes back in its first place, though its device has moved another word past it](retried-word-is-passed.md)
+- [After a restore, a retry is hidden if its record had moved into its space and has left again](retry-is-hidden-after-a-restore-and-two-moves.md)
+- [A create still overwrites a returned record in silence after 64 more departures, or beyond 256 fields](returned-record-is-overwritten-beyond-two-limits.md)
 - [After an array is written afresh, some authors of lost values are still not told](rewrite-drops-an-authors-cell.md)
 - [An array that was written afresh still grew too large for a rule to read](rewritten-array-outgrows-a-rule.md)
 - [To keep a side over HTTP can copy an item, or fail to name it](side-of-an-item-is-kept-by-hand.md)

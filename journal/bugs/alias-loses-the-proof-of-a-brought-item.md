@@ -9,3 +9,5 @@
 **Test.** "a retry adds no item twice if it names its job by an alias, and the job has been away since the change" in `js/client/test/moves.test.ts`.
 
 **Cost.** For such a retry the SDK looks up the record in every space that it has.
+
+**Review.** The test fails without the fix. With a real node, the saw was added once if the job stayed, made two round trips, or went by way of its first space. With a namesake in either space it was [added twice](retried-item-is-doubled-beside-a-namesake.md), as a conflict, which also happens without the fix and without an alias. No case lost the saw.

@@ -10,3 +10,5 @@ The run had moved the job twice only by accident, but any office may, so the che
 **Test.** `TestACreateThatMeetsARecordWhichHasComeBackIsAConflictWithItsAuthorsOwnValues` in `internal/shard/space/identity_test.go`.
 
 **Cost.** In a space that a record has left, each create of a device takes one more lookup.
+
+**Review.** The test fails without the fix. We tried a crash before the create, a sum, an edit on top, a colleague's write, a deleted job, and round trips before and after the create was made. Each replaced value was one conflict, and a job that stayed away gave none. A value that the create only repeats is now a conflict too, with equal sides. The loss is still silent [after 64 more departures, or beyond 256 fields](returned-record-is-overwritten-beyond-two-limits.md).

@@ -9,4 +9,6 @@ The north rejected Ana's edit, and her app retried it. Her device showed the ret
 
 **Test.** "a retry stays off its job in another space if a restore may have lost the way there" in `js/client/test/moves.test.ts`. Its restore loses nothing, so it shows only that the edit stays hidden.
 
-**Cost.** If the restore has kept that move, such an edit is again hidden until it has been applied, as it was before the earlier fix.
+**Cost.** If the restore has kept that move, such an edit is again [hidden until it has been applied](retry-is-hidden-after-a-restore-and-two-moves.md), as it was before the earlier fix.
+
+**Review.** This was a narrow review. The test fails without the fix. With a real node, the hidden retry showed once it had been applied, and one that was rejected again was kept. The store was only told of a restore, as in the test, so we did not replay the story in which the move is lost. One more run of restores with seed 11551 passed.

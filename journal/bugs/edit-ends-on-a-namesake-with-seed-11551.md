@@ -4,7 +4,7 @@
 
 **Cause.** Not known, since the record of the run was not kept. It may be [the create that meets a record which has come back](create-merges-with-a-returned-record.md), or [one that does not remember a departure](successor-of-a-forgotten-record.md).
 
-**Fix.** None yet. We ran the seed three more times and kept the records, and none of those runs broke D49.
+**Fix.** None yet. We ran the seed three more times and kept the records, and none of those runs broke D49. A fourth, with the fixes that followed, passed, so there is still no record to trace.
 
 **Test.** None.
 

@@ -10,3 +10,5 @@ An erasure does not, and a version that has extracted the list shows an item who
 **Test.** `TestAnErasureLeavesNoItemOfAnExtractedListWithoutItsRecord` in `internal/shard/space/erase_rounds_test.go`.
 
 **Cost.** That of the earlier fix, in more collections: three more ops in the log for each erased record, which is listed among the deleted records, with its id alone, until the erasure is announced.
+
+**Review.** The test fails without the fix. Between the erasure's commands we crashed the shard, restored it from a backup, and sent a restore, a create and a new photo for the job, which were rejected. We also tried more photos than one command takes, and a later rename in the extracted collection. No photo showed without its job. At the end no row held an erased value, the empty record had gone, and another job's photo was intact. We used no device.

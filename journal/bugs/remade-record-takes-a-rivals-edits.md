@@ -11,3 +11,5 @@ After another restore the second is made again, and the create of the first is r
 
 **Cost.** The row has one more byte. In the same stories, 84 wrong edits are now rejected, and so are 136 that would have been right. A device shows such an edit on the record until it has its verdict.
 An edit that comes before the rejected create still [goes to the wrong record](successor-of-a-forgotten-record.md).
+
+**Review.** The test fails without the fix. After the rejected create we crashed the shard, restored it again, moved the job away, moved it away and back, and merged a third create into it. Each time an update and a delete of the first job were rejected and kept, while edits that named the second, or came from its creator's history, were applied. With no rival, all were applied as before. These were stories on one shard, with no device, and they found nothing.

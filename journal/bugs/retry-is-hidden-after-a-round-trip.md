@@ -9,3 +9,5 @@
 **Test.** "a retry stays on show while it is forwarded to a job that has left and come back" in `js/client/test/moves.test.ts`.
 
 **Cost.** None.
+
+**Review.** The test fails without the fix. With a real node, we watched the retry after two round trips and after none, over a colleague's write to the same field and to another, under a later edit, while the job left again, and beside a namesake. It stayed on show and never showed on the namesake. A retry that was rejected again went from the screen. The two devices agreed at the end of each case.

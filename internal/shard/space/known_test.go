@@ -64,6 +64,37 @@ func TestACreateStaysApartFromARecordThatItsAuthorSawLeaveAndThatHasComeBack(t *
 	}
 }
 
+func TestACreateIsAConflictWithARecordThatHasComeBackMoreOftenThanTheSpaceRemembers(t *testing.T) {
+	way := []string{crew}
+	for range maxAddresses {
+		way = append(way, otherCrew, crew)
+	}
+	if y, verdict := meetReturned(t, way...); verdict.Code == "" && len(y.conflictsIn(crew)) == 0 {
+		must.KnownBug(t, "the first job's notes have been replaced, and nobody is told")
+	}
+}
+
+func TestAWideCreateIsAConflictWithEveryValueOfARecordThatHasComeBack(t *testing.T) {
+	fields, first, second := "", map[string]any{}, map[string]any{}
+	for i := range lens.MaxFollows + 1 {
+		name := fmt.Sprint("f", i)
+		fields, first[name], second[name] = fields+name+": int, ", 1, 2
+	}
+	y := startYardOf(t, "{create: inspections, fields: {"+fields+"notes: string}}")
+	createAs := func(identity uint64, set map[string]any) wire.Edit {
+		edit := y.edit(crew, op("create", "inspections", "j", set))
+		edit.Ops[0].Meant = pendingAs(identity)
+		return edit
+	}
+	y.gets("", van, crew, createAs(7, first))
+	y.tour("j", crew, otherCrew)
+	late := createAs(8, second)
+	y.tour("j", otherCrew, crew)
+	if y.send(van, crew, late).Code == "" && len(y.conflictsIn(crew)) < len(second) {
+		must.KnownBug(t, "a value of the first job has been replaced, and nobody is told")
+	}
+}
+
 // One backup is restored twice, and the van reads the first of those histories. The office makes the same job in the second, whose own
 // backup is then restored.
 func TestACreateMergesWithOneFromAnotherHistoryThatBeganAtTheSameBackup(t *testing.T) {

@@ -830,6 +830,19 @@ test.fails("it adds no item twice then either", async () => {
   expect((await retry(releaseChange)).states).toEqual(["worn"]);
 });
 
+// This is a known issue.
+test.fails(
+  "a retry adds no item twice if another job has taken the id in the space that its job has left",
+  async () => {
+    const { ana, office, releaseChange, retry } = await wornSaw(SOUTH);
+    await releaseChange();
+    await office.space(NORTH).jobs.create({ id: "x", tools: [] });
+    for (const db of [office, ana]) await db.synced();
+    expect((await retry()).states).toEqual(["worn"]);
+  },
+  60_000,
+);
+
 test.each(["withheld", "held steady"])(
   "an edit to a job that is %s reaches the namesake of another on the screen",
   async (how) => {
@@ -1230,7 +1243,8 @@ test("the news of a restore leaves a pending edit on a job that has moved", asyn
   expect((await r.until(ana, SOUTH, (job) => job?.mark === 9)).title).toBe("Ana's");
 }, 60_000);
 
-test("a retry stays off its job in another space if a restore may have lost the way there", async () => {
+/** Ana retries an edit to a job that had moved into the west and has gone on south. A restore has lost neither move. */
+async function retryAfterRestore() {
   const r = await relay(WEST, SOUTH);
   for (const id of ["x", "y"]) await r.office.space(NORTH).jobs.move(id, WEST);
   await r.ana.synced();
@@ -1248,8 +1262,25 @@ test("a retry stays off its job in another space if a restore may have lost the 
   await ana.synced();
   ana.disconnect();
   await ana.rejected[0].retry();
+  return { ana, office: r.office };
+}
+
+test("a retry stays off its job in another space if a restore may have lost the way there", async () => {
+  const { ana } = await retryAfterRestore();
   expect(ana.space(SOUTH).jobs.get("x").title).toBeNull();
 }, 60_000);
+
+// A known issue: the device cannot tell that the restore has kept the way there.
+test.fails(
+  "such a retry shows before it has been applied, if the restore has lost nothing",
+  async () => {
+    const { ana, office } = await retryAfterRestore();
+    await office.space(WEST).jobs.restore("y");
+    await office.synced();
+    expect(ana.space(SOUTH).jobs.get("x").title).toBe("Ana's");
+  },
+  60_000,
+);
 
 test("after a restore, a pending edit stays off a namesake in another space", async () => {
   const r = await relay(WEST, SOUTH);
