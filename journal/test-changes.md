@@ -1142,12 +1142,14 @@ That reader also compared the reference's `replacesItem` with section 8.2, and w
 ## The first audit knows of values that are sent back
 
 Its model [wrote every value of an HTTP update](bugs/audit-expects-a-value-that-was-sent-back.md), and so failed correct runs. It now leaves out one that the log lacks, but only on the grounds that section 8.7 gives, which it tests against its own model.
-Each read must still equal one answer. The new test refuses a value that had gone before the edit was made, one that hid nothing, one that its own writer had replaced, and one that an update set by itself. This change has had no second reader.
+Each read must still equal one answer. The new test refuses a value that had gone before the edit was made, one that hid nothing, one that its own writer had replaced, and one that an update set by itself.
+A second reader compared it with section 8.7, and found no ground that the section lacks. The test fails if the check of the grounds, the rule about the writer's own writes, or that about a single value is taken out.
 
 ## The first audit knows of two more writes on top of a rejected one
 
 [Both failed correct runs](bugs/audit-misjudges-a-write-on-a-rejected-one.md). A write to `notes` now has another expected value if it is rebased, and a read must still equal one answer. A part may be logged with another base, or none,
-only after a rejected write of its device that led to its own, and only if the model holds the value that section 8.9 asks for. This change has had no second reader.
+only after a rejected write of its device that led to its own, and only if the model holds the value that section 8.9 asks for.
+A second reader read the code, but not against section 8.9. Each read still has one answer, and the tests fail without the check of the record's value, or if JSON is rebased after a missed write. They pass without the condition that a rejected write came before, so nothing guards that.
 
 ## A second reading of three changes to checkers
 Each read must still equal one answer. The new test refuses a value that had gone before the edit was made, one that hid nothing, and one that its own writer had replaced. This change has had no second reader.
