@@ -676,6 +676,7 @@ The test's last request, which tries an amendment, has the same limit and is not
 | `atRisk` | It takes away no demand. It allows more than is said above: also any conflict of a take-back whose colleague's text exceeds the allowance. CI's random histories of words pass without it, since their texts are short |
 
 The test of held edits after a move now compares the order of the words too, and Go and TypeScript are also compared on texts with very long words. Both are stricter.
+
 ## A late change and a similar item
 
 `TestAnOldAppsLateChangeToARemovedItemSparesASimilarOne` is an expected failure whose story now ends with a conflict. That story is a vector in `spec/vectors/lenses/items.yaml`, and the test has one that still fails, in which an old app removes the item.
@@ -727,6 +728,7 @@ The core may now take 131,000 bytes, which is weaker. The fixes for [retried wor
 
 An op may now say that it repeats a rejected one. The reference then takes its author's own cells for rivals, as section 7 of the specification does, and asks for [the conflict with a stray](bugs/retried-word-is-there-once.md).
 It also asks for [the conflict of a take-back with a forgotten addition](bugs/word-cut-again-far-behind.md). It used to forbid both.
+
 ## Identities
 
 A lost record now counts as made again only if [its create is the same](bugs/positions-cannot-tell-namesakes-apart.md). So "it is made again" and "its arrival is made again" in `TestAnEditFromBeforeARestoreReachesNoNamesake`, and
@@ -853,6 +855,7 @@ It no longer demands one with a writer who has not changed a field that the writ
 "The server and a device list once a clash of such an edit" had a writer who changed only an item that Ana had not, so she is no longer named. That writer now also reorders the items, and the test expects just what it did.
 
 The checkers match a conflict by its `record`, where it has one, since [its `id` may now be an item's](bugs/conflict-names-a-hidden-collection.md). That is the value which they matched before. These two fixes take the SDK's core up by about 2,000 bytes, and its limit with it, which is weaker.
+
 ## The replay allows the conflict of a correction
 
 A shard now [disputes a write that takes back some of a rejected addition](bugs/corrected-sum-goes-negative.md). A history does not say which edits an op was on top of. So the replay allows that conflict, and does not require it, for a write on top whose author has had
@@ -872,6 +875,7 @@ Four of the tests of corrections fail if a shard disputes nothing. No fault run 
 ## The size guard is 139,000 bytes
 
 The fix for [a new child that went from an old copy of its parent](bugs/forwarded-edit-leaves-a-stale-copy.md) took the SDK's core to 138,001 bytes. The guard in `js/client/test/package.test.ts` was raised from 138,000.
+
 ## The size guard after the fixes to conflicts over items
 
 The core may now take 141,000 bytes, which is weaker. [Keeping a side item by item](bugs/keep-removes-a-colleagues-item.md) and [following a moved item](bugs/pending-change-doubles-a-moved-item.md) took it, with other fixes, to 140,472.
@@ -937,6 +941,7 @@ Now the search stops at a form that an applied write of that device gave to the 
 
 The checker still does not ask whether the record lacked the piece, or whether the author had heard of the rejection. So it would miss a server that takes out a rejected value which somebody else has since written, or has applied again.
 `TestAnItemComesAlongWithoutTheRejectedChangesToIt` does not have that case either.
+
 ## An edit on a rejected create now shows at once
 
 "an edit on a rejected create is pending until it shows on a colleague's job" in `js/client/test/restores.test.ts` expected the edit to be hidden, which was [a bug](bugs/edit-is-hidden-after-its-create-is-rejected.md).
@@ -955,6 +960,7 @@ A second reader accepts it. The test is there for an edit that stays pending whi
 
 Three tests in `internal/shard/space/overtaken_test.go` demanded that a held edit be kept as `too_large` if its record had moved and its words were in doubt. That [broke P3](bugs/small-held-edit-is-too-large.md).
 They have the same cases, and now demand that it be applied and be a conflict. The first also demands the right text in every case. The two random tests beside them allowed a rejection, and no longer do.
+
 ## Three allowances are taken back
 
 | Check | Before | Now |
@@ -1139,6 +1145,7 @@ The core may now take 146,000 bytes, since [the fixes to `keep` under three vers
 A second reader measured the same size. The check is weaker by the least step, for a fix to a bug, and it stands.
 That reader also compared the reference's `replacesItem` with section 8.2, and with Go and TypeScript. It says the same, and allows no second answer. But no test of the reference reached it: they all passed with the rule taken out of Go.
 `TestTheReferenceAgreesOnBacklogsThatAddAndRemoveItems` now fails then.
+
 ## The first audit knows of values that are sent back
 
 Its model [wrote every value of an HTTP update](bugs/audit-expects-a-value-that-was-sent-back.md), and so failed correct runs. It now leaves out one that the log lacks, but only on the grounds that section 8.7 gives, which it tests against its own model.
@@ -1151,10 +1158,7 @@ A second reader compared it with section 8.7, and found no ground that the secti
 only after a rejected write of its device that led to its own, and only if the model holds the value that section 8.9 asks for.
 A second reader read the code, but not against section 8.9. Each read still has one answer, and the tests fail without the check of the record's value, or if JSON is rebased after a missed write. They pass without the condition that a rejected write came before, so nothing guards that.
 
-## A second reading of three changes to checkers
-Each read must still equal one answer. The new test refuses a value that had gone before the edit was made, one that hid nothing, and one that its own writer had replaced. This change has had no second reader.
-
-## A second reading of the first audit's model, and of corrections with no base
+## Second readings of the reference, the replay and the first audit's model
 
 The reader wrote none of these.
 
@@ -1168,3 +1172,7 @@ The reader wrote none of these.
 | An edit that the log lacks may have stopped short of a covered write | Slightly weaker, and needed | It applies only where no log gives the cursor, and by the rule that a logged edit must meet. The read must equal that one further answer |
 | A tampering is tried on the whole recording too | As strict | Each must still be caught under its own promise. That shows something only if the recording has no such violation, which the run also requires |
 | `IsWithoutRejected` allows a correction with no base | Sound | The value must be the same, the last write of that base must have been rejected, and the record must hold it. A write with no base has no fewer conflicts. It allows the loss of the base and does not demand it, so only the test in `internal/shard/space` guards the fix |
+
+## A correction is judged by the lenses of its time
+
+The replay [used the last catalog](bugs/checker-judges-a-correction-by-later-lenses.md) to find what a slot had held when a correction was logged. It now uses the catalog of that revision. It still allows one base, and the new test shows that it refuses the one which it had accepted.

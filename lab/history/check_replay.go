@@ -205,9 +205,9 @@ func (r *replay) isSentBack(p *place, record reference.Key, set reference.Set) b
 	})
 }
 
-// pastOf returns what had become of a slot of a record before the edit at p.
+// pastOf returns what had become of a slot of a record before the edit at p, by the lenses that were then in force.
 func (r *replay) pastOf(p *place, record reference.Key, slot schema.Slot) reference.Past {
-	t, read := r.versions.latest(), reference.NewSpace()
+	t, read := r.versions.eras[min(p.Revision, uint64(len(r.versions.entries)))], reference.NewSpace()
 	for _, op := range r.applied[record] {
 		if op.from.Position <= p.Seen || op.from.Author == p.Author {
 			read.Apply(t, []reference.Op{op.Op}, op.from)

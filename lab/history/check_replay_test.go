@@ -92,3 +92,41 @@ func TestTheLogMayLackOnlyWhatWasSentBack(t *testing.T) {
 		}
 	}
 }
+
+// A wrong lens shows 1 kilo as 100 grams. Ana's 500 grams are refused, and she corrects them. The lens is amended only afterwards.
+func TestACorrectionIsJudgedByTheLensesOfItsTime(t *testing.T) {
+	parse := func(factor string) migration.File {
+		return must.Get(migration.Parse("test.yaml", []byte("{version: 2, steps: [{convert: c, from: [kilos], to: {grams: number}, "+
+			"up: {grams: kilos * "+factor+"}, down: {kilos: grams / "+factor+"}}]}")))
+	}
+	catalog := schema.NewCatalog()
+	apply := func(entry schema.Entry, _ any, err error) { catalog = must.Get(catalog.Apply(must.Get(entry, err))) }
+	apply(migration.Publish(catalog, must.Get(migration.Parse("test.yaml", []byte("{version: 1, steps: [{create: c, fields: {kilos: number}}]}")))))
+	apply(migration.Publish(catalog, parse("100.0")))
+	apply(migration.Amend(catalog, parse("1000.0")))
+	for _, base := range []int{100, 1000} {
+		s := &story{events: map[string]*Event{}}
+		for _, entry := range catalog.Entries() {
+			s.add(fmt.Sprint(entry.Revision), Event{Catalog: &Catalog{Entry: entry}})
+		}
+		edit := func(position uint64, version uint32, made Op, logged ...Op) {
+			id, at := EditID{north, "ana", 7, position}, Time(10*position)
+			s.add(fmt.Sprint("edit ", position), Event{Edit: &Edit{EditID: id, Version: version, Ops: []Op{made}, Seen: min(position-1, 1), Start: at}})
+			s.add(fmt.Sprint("logged ", position), Event{Logged: &Logged{
+				EditID: id, Position: position, Version: version, Revision: 2, Seen: min(position-1, 1), Ops: logged, Time: at + 5}})
+		}
+		grams := func(from, to int, onTop bool) Op {
+			return Op{Op: "update", Collection: "c", ID: "r", Set: fields{"grams": to}, Base: fields{"grams": from}, OnTop: onTop}
+		}
+		create := Op{Op: "create", Collection: "c", ID: "r", Set: fields{"kilos": 1}}
+		edit(1, 1, create, create)
+		edit(2, 2, grams(base, 500, false))
+		s.events["edit 2"].Edit.Expect = "rule_refused"
+		edit(3, 2, grams(500, 50, true), grams(base, 50, false))
+		s.add("settled", Event{Settled: &Settled{Author: "ana", Time: 40}})
+		s.add("audit", Event{Audit: &Audit{Space: north, Head: 3, Revision: 3}})
+		if report := s.check(t, 1); report.OK() != (base == 100) {
+			t.Errorf("a correction that is logged with the base %d gives: %v", base, report)
+		}
+	}
+}
