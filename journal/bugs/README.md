@@ -251,6 +251,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A follower of `changes` got no further on a record with a long chain of merges](changes-stall-on-a-long-chain.md)
 - [Two different changes that a newer version cannot tell apart lost one in silence](changes-that-look-the-same.md)
 - [The checker forgot who had added which words when it worked out a device's read](checker-forgets-shares-under-pending-edits.md)
+- [The fault suite judged a correction by lenses that were amended later](checker-judges-a-correction-by-later-lenses.md)
 - [The checker wanted a conflict for a value that had been replaced knowingly](checker-wants-a-replaced-part-reported.md)
 - [A child that is made while its parent's departure is being saved stays on show](child-made-as-its-parent-leaves.md)
 - [A child that is added while a download is being stored shows without its parent](child-shows-without-its-withheld-parent.md)
