@@ -998,7 +998,7 @@ But the change went too far. Its prefix also covered `mobile0` to `mobile2`, whi
 
 `fleet faults --moves` failed P1 with the seeds 11150 and 11207, each time for a correction that was logged with the base of a rejected write. The check was wrong. That write had been forwarded and then refused, and no verdict on it was in the history,
 so the replay took it for an applied one. It now goes by the log of the record's family. Both recorded histories pass, and nothing else is allowed.
-`TestACorrectionMayTakeTheBaseOfAWriteThatAnotherSpaceHasRefused` fails without the change, and still refuses that base after a write that was applied. This change has had no second reader.
+`TestACorrectionMayTakeTheBaseOfAWriteThatAnotherSpaceHasRefused` fails without the change, and still refuses that base after a write that was applied.
 
 ## A second reading of the grounds for rejection
 
@@ -1176,3 +1176,9 @@ The reader wrote none of these.
 ## A correction is judged by the lenses of its time
 
 The replay [used the last catalog](bugs/checker-judges-a-correction-by-later-lenses.md) to find what a slot had held when a correction was logged. It now uses the catalog of that revision. It still allows one base, and the new test shows that it refuses the one which it had accepted.
+
+A second reader finds it as strict. Section 8.9 asks what the slot has when the server logs the write, and the server cannot know of a later lens. The slot is still read through one catalog, and the rejected write that led to the base is still required.
+The revision is the log's own, which is checked never to go back. With the old line, the new test refuses the right base and accepts the wrong one.
+
+The product was right in that run. Edit 232 changed `east` from null and was rejected, and edit 690 corrected it at revision 7. The record's `point` was then "51381, 99568". The lens of that time took `east` from " 99568", which is no numeral, so the slot still had null.
+Only the lens of revision 9 reads it as 51381. The author's cursor was also past that write of `point`, so the new base hid no write from anybody.

@@ -834,6 +834,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A pending create merges with a record that its author saw leave, if that comes back first](create-merges-with-a-returned-record.md)
 - [After a restore, an acknowledged create shows on a lost record from the other side of a partition](create-shows-on-a-lost-record-across-a-partition.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
+- [A delete conflicts with writes that its author saw, if a record below has been deleted](delete-above-a-deleted-child-conflicts.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
 - [A write that the server disputes overwrites its field, if more than four others have written that](disputed-write-overwrites-many.md)

@@ -389,6 +389,46 @@ test.each([
   expect(await deleteOverACoveredWrite(to, deleted)).toHaveLength(n);
 });
 
+/** Returns the notes that Bo is told he has lost, if Ana deletes a job after she has seen his. She has a pending edit to its visit. */
+async function deleteAfterASeenWrite(deletesVisit: boolean) {
+  const steps = [
+    "{create: jobs, fields: {note: string}}",
+    "{create: visits, fields: {note: string, other: string, job: {type: ref, to: jobs, on_delete: cascade}}}",
+  ];
+  const files = scratchDir();
+  writeFileSync(join(files, "1.yaml"), `{version: 1, steps: [${steps}]}`);
+  const { url, stop } = await startCluster("--migrations", files);
+  onTestFinished(stop);
+  const online = { url, schema: generate(1, files) };
+  const [ana, bo] = [await launch(1, online), await launch(1, online)];
+  const [space] = ana.db.spaces;
+  const { visits } = bo.db.space(space);
+  await bo.jobs.create({ id: "j" });
+  await visits.create({ id: "v", job: "j" });
+  for (const { db } of [bo, ana]) await db.synced();
+
+  await shapeshift("space", "quarantine", "north:blocked", "--url", url);
+  await ana.db.space("north:blocked").jobs.create({ id: "other" });
+  await ana.db.space(space).visits.update("v", { note: "Pending" });
+  await visits.update("v", { other: "Bo's" });
+  if (deletesVisit) await visits.delete("v");
+  await bo.jobs.update("j", { note: "Seen" });
+  await new Promise<void>((resolve) => ana.jobs.watchOne("j", (job) => job?.note && resolve()));
+  await ana.jobs.delete("j");
+  await shapeshift("space", "release", "north:blocked", "--url", url);
+  for (const { db } of [ana, bo]) await db.synced();
+  return bo.db.conflicts.filter((c) => c.outcome === "lost").map(({ lost }) => lost.value);
+}
+
+test("a delete is no conflict with writes that a pending edit below it has left on the screen", async () => {
+  expect(await deleteAfterASeenWrite(false)).toEqual([]);
+});
+
+// This is a known issue. The SDK takes Bo's delete of the visit for a pending one of Ana's.
+test.fails("nor is it if a colleague has deleted the record of that pending edit", async () => {
+  expect(await deleteAfterASeenWrite(true)).toEqual([]);
+});
+
 // The record "k" moves away after Bo's write, and another takes its id. Ana sees that one.
 test.each([
   ["on top of a pending edit", "never"],
