@@ -882,6 +882,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A small edit is rejected as `too_large`, because its space is too large to search](small-edit-is-too-large-for-a-search.md)
 - [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [A new app's removal of a much changed item does nothing, and its change reaches one of two replacements](stranger-is-misjudged.md)
+- [A busy space's stream of changes stalls on an overloaded machine](stream-of-a-busy-space-stalls.md)
 - [A device that does not remember a departure lets its create merge with that of the record which left](successor-of-a-forgotten-record.md)
 - [Two forms in one request of two versions overwrite each other with no conflict](two-forms-in-a-mixed-request.md)
 - [A value that is sent back with no base is written, if its record has moved](value-is-sent-back-to-a-moved-record.md)

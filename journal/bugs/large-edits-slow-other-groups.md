@@ -14,6 +14,8 @@ virtual machine, where it first showed.
 
 At `cc811a7` all twenty cases held in one run, on 32 cores that were nearly idle for its first two thirds. The worst p99 was 164 ms, in `packed`. `bytes` gave 79 ms and `churn` 80.
 
+At `4e60632f`, at a load average of about 100, [the promise check](../../lab/promises/PROMISES.md#results) measured 88 ms with seed 12001, and failed with 309 ms with seed 12002. The first run's overload shared the machine with the second's large edits.
+
 **Test.** Two tests in `internal/ops/cli/memory_test.go` count the bytes that the kernel would have to clear, beside a heap of 512 MiB. Without the fix, `TestANodeLeavesNoMoreRoomForGarbageThanGoDoes` finds room for 2,065 MiB of garbage where Go leaves 514,
 and `TestANodeDoesNotAskForHugePages` finds 8 GiB marked for huge pages. `make bench-contain FLAGS='-attacks bytes'` measures the effect, and fails if the p99 is over 250 ms.
 
