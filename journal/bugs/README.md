@@ -823,6 +823,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [An amendment does not repair an item that has come back, if its removal had dropped its cell](amend-misses-an-item-whose-cell-has-gone.md)
+- [The second audit blames a device that was put back to an old copy twice](audit-overlooks-a-second-old-copy.md)
 - [A write whose `seen` is a bare position changes a record that a restore has brought back](bare-position-hides-a-lost-namesake.md)
 - [An HTTP edit that changes an item and deletes it misses a move in silence](change-and-delete-miss-a-move.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
