@@ -7,11 +7,11 @@ It then deleted the loan's work, and claimed to have seen only 6535. [The protoc
 No data was lost or changed: the delete was applied, and the audit found nothing wrong with any read. But such a delete counts as racing with the later writes that its author did see. In a small case, a colleague is told that he has lost a note which the deleter had on her screen.
 The audit does not record conflicts, so we cannot say whether that run had such a one.
 
-**Cause.** [A pending delete of a record below covers all the later writes to it](delete-hides-a-covered-child.md). `coveredWrites` in `js/client/src/edit/covered.ts` takes any deleted record that has a pending edit for such a one, and does not ask whose delete it was.
+**Cause.** [A pending delete of a record below covers all the later writes to it](delete-hides-a-covered-child.md). `coveredWrites` in `js/client/src/edit/covered.ts` took any deleted record that has a pending edit for such a one, and did not ask whose delete it was.
 The Go client's `eachCovered` passes over a record that the server has deleted. We read that code, and did not run the case in Go.
 
-**Fix.** None yet. It was found after the last change to the product, and no fix was built. The SDK should pass over such a record too. The audit is unchanged, so it can fail in this way again.
+**Fix.** The SDK passes over a deleted record unless one of the device's pending edits deletes it.
 
-**Test.** "nor is it if a colleague has deleted the record of that pending edit" in `js/client/test/covered.test.ts` is an expected failure. The test before it has the same story without that delete, and passes.
+**Test.** "nor is it if a colleague has deleted the record of that pending edit" in `js/client/test/covered.test.ts`. The test before it has the same story without that delete.
 
 **Cost.** None.

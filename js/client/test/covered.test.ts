@@ -424,8 +424,7 @@ test("a delete is no conflict with writes that a pending edit below it has left 
   expect(await deleteAfterASeenWrite(false)).toEqual([]);
 });
 
-// This is a known issue. The SDK takes Bo's delete of the visit for a pending one of Ana's.
-test.fails("nor is it if a colleague has deleted the record of that pending edit", async () => {
+test("nor is it if a colleague has deleted the record of that pending edit", async () => {
   expect(await deleteAfterASeenWrite(true)).toEqual([]);
 });
 
