@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
@@ -118,5 +119,26 @@ func TestADeleteThatMissesAMoveIsAConflictThoughItsEditHasChangedTheItem(t *test
 	office.send(2, based("update", "parts", "p", `{"note": "Bent"}`, read)+","+based("delete", "parts", "p", `{}`, read)).verdicts("applied")
 	if !strings.Contains(string(s.conflictsIn(space).body), `"ana"`) {
 		must.KnownBug(t, "Ana is in no conflict")
+	}
+}
+
+// A photo goes from one job to a second, which moves. An old app gives the first job that URL again, and that photo goes to a third.
+func TestAJobMovesThoughItsPhotoHasTheKeyAndFirstJobOfOneThere(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithPhotos(t), crews(t)
+	office := s.desk("office", spaces[0])
+	for _, job := range []string{"first", "second", "third"} {
+		office.send(1, op("create", "jobs", job, `{}`)).verdicts("applied")
+	}
+	giveTo := func(job string) {
+		office.send(1, op("update", "jobs", "first", `{"photos": [{"url": "pump.png"}]}`)).verdicts("applied")
+		photo := decode[model.Records](s.get("/v1/spaces/" + spaces[0] + "/records/photos?version=2").body).Records[0]
+		office.send(2, op("update", "photos", photo["id"].(string), `{"job": "`+job+`"}`)).verdicts("applied")
+	}
+	giveTo("second")
+	s.moveJob("second", spaces[0], spaces[1])
+	giveTo("third")
+	if got := s.do("POST", "/v1/spaces/"+spaces[0]+"/records/jobs/third/move?version=1", `{"to": "`+spaces[1]+`"}`); got.status != 200 {
+		must.KnownBug(t, "the move gives %s", got.body)
 	}
 }
