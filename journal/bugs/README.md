@@ -859,6 +859,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
 - [After dozens of changes to other items, the author of an overwritten value is not told](loser-of-an-item-is-forgotten.md)
 - [After a restore, an HTTP edit is rejected because another record's id had changed hands](lost-cursor-rejects-a-bystanders-edit.md)
+- [A move is refused because two items have one id that no app chose](move-is-refused-for-a-derived-id.md)
 - [A device does not always recognise an item that has moved](moved-item-is-not-recognised.md)
 - [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
