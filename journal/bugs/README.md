@@ -283,6 +283,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A colleague's item is overwritten in silence, after a pending edit has added or removed the same item](covered-twin-or-removal-is-overwritten.md)
 - [A colleague's value that was never on the screen was overwritten with no conflict](covered-write-is-overwritten.md)
 - [After an unsafe recovery, a create changes an earlier record with its id](create-after-a-recovery-changes-a-namesake.md)
+- [A create of an item whose parent has come back is a conflict with its author's own earlier write](create-below-a-returned-parent-conflicts-with-its-author.md)
 - [An amendment moved a new job, if a later version had converted its kind](create-ends-its-own-pin.md)
 - [Three creates of a live id were not updates](create-of-a-live-id-is-no-update.md)
 - [A create overwrites a record that its author saw leave, and nobody is told](create-overwrites-a-returned-record.md)

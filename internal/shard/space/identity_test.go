@@ -747,3 +747,27 @@ func TestACreateThatMeetsARecordWhichHasComeBackIsAConflictWithItsAuthorsOwnValu
 		t.Error("the second job is not an ordinary one if the first stays away")
 	}
 }
+
+// The van makes a reading, sees it leave with its job, and creates it again. The job comes back before that is sent.
+func TestACreateBelowAParentThatHadLeftIsAConflictOnlyIfItsAuthorHadAnother(t *testing.T) {
+	for _, hasAnother := range []bool{false, true} {
+		y := startYardOf(t, twoParents)
+		createAs := func(identity uint64, job string) wire.Edit {
+			edit := y.edit(crew, reading("create", map[string]any{"job": job}))
+			edit.Ops[0].Meant = pendingAs(identity)
+			return edit
+		}
+		y.gets("", office, crew, y.edit(crew, create("j")))
+		y.gets("", van, crew, createAs(7, "j"))
+		y.tour("j", crew, otherCrew)
+		second := createAs(8, "j")
+		if op := &second.Ops[0]; hasAnother {
+			op.Meant = op.Meant.WithParent(op.Sets[0].Slot, lens.Named{Identity: 9, New: true})
+		}
+		y.tour("j", otherCrew, crew)
+		y.gets("", van, crew, second)
+		if all := y.conflictsIn(crew); (len(all) != 0) != hasAnother {
+			t.Errorf("if it is %t that the van had another job, the conflicts are %+v", hasAnother, all)
+		}
+	}
+}
