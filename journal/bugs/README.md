@@ -295,7 +295,6 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A cut that has merged is shown as a conflict, if it would not have merged together with its author's last write](cut-apart-is-judged-as-one.md)
 - [One bad page among the photos made every edit fail](damaged-files-table-blocks-edits.md)
 - [One bad page in a SQLite file lost every long edit and every photo](damaged-sqlite-loses-long-edits.md)
-- [A delete conflicts with writes that its author saw, if a record below has been deleted](delete-above-a-deleted-child-conflicts.md)
 - [A delete conflicted with what its own author had written below the record](delete-conflicts-with-its-authors-child.md)
 - [A delete hides a covered write below its record, and nobody is told](delete-hides-a-covered-child.md)
 - [A delete hides a record that a covered write has put below it, and nobody is told](delete-hides-a-covered-move.md)
@@ -837,6 +836,8 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A pending create merges with a record that its author saw leave, if that comes back first](create-merges-with-a-returned-record.md)
 - [After a restore, an acknowledged create shows on a lost record from the other side of a partition](create-shows-on-a-lost-record-across-a-partition.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
+- [A delete conflicts with writes that its author saw, if a record below has been deleted](delete-above-a-deleted-child-conflicts.md)
+- [A delete hides a covered write below a record that a colleague has deleted and restored](delete-hides-a-write-below-a-restored-record.md)
 - [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
 - [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
 - [A write that the server disputes overwrites its field, if more than four others have written that](disputed-write-overwrites-many.md)

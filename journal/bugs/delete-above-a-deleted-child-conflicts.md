@@ -7,11 +7,17 @@ It then deleted the loan's work, and claimed to have seen only 6535. [The protoc
 No data was lost or changed: the delete was applied, and the audit found nothing wrong with any read. But such a delete counts as racing with the later writes that its author did see. In a small case, a colleague is told that he has lost a note which the deleter had on her screen.
 The audit does not record conflicts, so we cannot say whether that run had such a one.
 
-**Cause.** [A pending delete of a record below covers all the later writes to it](delete-hides-a-covered-child.md). `coveredWrites` in `js/client/src/edit/covered.ts` took any deleted record that has a pending edit for such a one, and did not ask whose delete it was.
+**Cause.** [A pending delete of a record below covers all the later writes to it](delete-hides-a-covered-child.md). `coveredWrites` in `js/client/src/edit/covered.ts` takes any deleted record that has a pending edit for such a one, and does not ask whose delete it was.
 The Go client's `eachCovered` passes over a record that the server has deleted. We read that code, and did not run the case in Go.
 
-**Fix.** The SDK passes over a deleted record unless one of the device's pending edits deletes it.
+**Fix.** None yet. One was built and undone: the SDK passed over a deleted record unless one of the device's pending edits deleted it. That cured this case, but hid a write in silence, which is worse than a needless conflict.
+A sound fix must keep the claim low for a write that a pending edit had covered, and drop it only for the others. That was not built. The audit is unchanged, so it can fail in this way again.
 
-**Test.** "nor is it if a colleague has deleted the record of that pending edit" in `js/client/test/covered.test.ts`. The test before it has the same story without that delete.
+**Test.** "nor is it if a colleague has deleted the record of that pending edit" in `js/client/test/covered.test.ts` is an expected failure. The test before it has the same story without that delete, and passes.
 
 **Cost.** None.
+
+**Review.** Of the fix that was undone. We ran 500 stories against a real node, with the fix and without it. They mixed two users' updates, deletes and restores of a child and a grandchild, with pending edits that were accepted or rejected, and then deleted the parent. Six had a step that the SDK refused.
+With the fix, 16 hid a write that the deleter had never seen, with no conflict. Without it, 6 did, and [those are another bug](delete-hides-a-write-below-a-restored-record.md).
+In the shortest of the ten, Ana's pending edit covers Bo's write to a visit, and he deletes the visit. She deletes the job, he restores the visit before her delete is logged, and her first edit is rejected. All ten have such a restore.
+"a delete tells a colleague of a covered write to a record that he has deleted and restored" in `js/client/test/covered.test.ts` now guards that case.

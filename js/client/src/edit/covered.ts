@@ -47,9 +47,7 @@ export function coveredWrites(
       above.id,
       source,
     )) {
-      const pending = [...(view.layersOf(table, id) ?? [])];
-      const isOurs = pending.some(([{ ops }, at]) => at.some((i) => ops[i].kind === DELETE));
-      const last = isOurs ? pending.at(-1)![0] : undefined;
+      const last = [...(view.layersOf(table, id) ?? [])].at(-1)?.[0];
       const hidden = view.record(table, id).deleted ? last?.seen : since;
       if (hidden !== undefined && !records.has(`${table} ${id}`))
         records.set(`${table} ${id}`, [{ ...op, table, id }, hidden]);
