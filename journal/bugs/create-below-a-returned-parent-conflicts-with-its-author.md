@@ -9,3 +9,6 @@
 **Test.** `TestACreateBelowAParentThatHadLeftIsAConflictOnlyIfItsAuthorHadAnother` in `internal/shard/space/identity_test.go`.
 
 **Cost.** A create that meets a returned record takes two more lookups for each parent that it gives only by id.
+
+**Review.** The test fails without the fix. We ran nine stories on the server, with and without it. A colleague's value is still a conflict, whether it was written before the job left, while it was away or after it came back. So is a create below a job that stayed.
+But [three stories that were rightly conflicts are now silent](create-below-another-parent-overwrites-a-returned-record.md): the author makes another job with that id, in the same edit or an earlier one, or puts the item below a different job that has come back. The test's second case gives a parent's identity, which neither client sends with a `seen`, so the exception for an author who had another parent does not hold for a real device.
