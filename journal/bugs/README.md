@@ -827,12 +827,15 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [The second audit blames a device that was put back to an old copy twice](audit-overlooks-a-second-old-copy.md)
 - [A write whose `seen` is a bare position changes a record that a restore has brought back](bare-position-hides-a-lost-namesake.md)
 - [An HTTP edit that changes an item and deletes it misses a move in silence](change-and-delete-miss-a-move.md)
+- [A change to one item was a conflict with four writes to other items](change-to-an-item-conflicts-with-seed-12100.md)
+- [The check of clashes does not judge where an item is, if its episode has any conflict](clashes-check-excuses-a-misplaced-item.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
 - [A colleague's change to an item is taken for an equal one that was rejected](colleagues-change-is-taken-for-a-rejected-one.md)
 - [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [A form that is saved again from a fresh copy adds its item a second time](copied-form-doubles-its-item.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [A correction of a figure that no rule refuses counts as a difference](correction-counts-as-a-difference.md)
+- [A create below another parent overwrites a returned record, and nobody is told](create-below-another-parent-overwrites-a-returned-record.md)
 - [A pending create merges with a record that its author saw leave, if that comes back first](create-merges-with-a-returned-record.md)
 - [After a restore, an acknowledged create shows on a lost record from the other side of a partition](create-shows-on-a-lost-record-across-a-partition.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
