@@ -862,6 +862,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero](int-on-top-reads-one-off.md)
 - [A late change to an item with no key can go to a similar one, and nobody is told](late-change-goes-to-a-more-alike-item.md)
 - [A writer can erase a file that an admin has uploaded and has yet to name](late-edit-erases-an-admins-file.md)
+- [A round of the long test of agreement exceeds its limit on a busy machine](long-agreement-test-passes-its-limit.md)
 - [After dozens of changes to other items, the author of an overwritten value is not told](loser-of-an-item-is-forgotten.md)
 - [After a restore, an HTTP edit is rejected because another record's id had changed hands](lost-cursor-rejects-a-bystanders-edit.md)
 - [A move is refused because two items have one id that no app chose](move-is-refused-for-a-derived-id.md)
