@@ -1182,3 +1182,9 @@ The revision is the log's own, which is checked never to go back. With the old l
 
 The product was right in that run. Edit 232 changed `east` from null and was rejected, and edit 690 corrected it at revision 7. The record's `point` was then "51381, 99568". The lens of that time took `east` from " 99568", which is no numeral, so the slot still had null.
 Only the lens of revision 9 reads it as 51381. The author's cursor was also past that write of `point`, so the new base hid no write from anybody.
+
+## Two late fixes were undone
+
+A reviewer found that each hid a write in silence. So the tests of [a delete above a deleted child](bugs/delete-above-a-deleted-child-conflicts.md) and of
+[a create below a returned parent](bugs/create-below-a-returned-parent-conflicts-with-its-author.md) are expected failures again, and the stories that broke the fixes are ordinary tests.
+The second test has lost a case that gave a parent's identity, as no client does. The reviewer's story takes its place.

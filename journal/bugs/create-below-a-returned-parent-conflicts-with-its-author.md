@@ -4,11 +4,10 @@
 
 **Cause.** [The fix for a create that overwrites a returned record](create-overwrites-a-returned-record.md) took each such create to mean another record. This device had made no other job, so it could only have meant the first job's item.
 
-**Fix.** A create is not disputed if it gives only the id of a parent that had also left, and has come back. It still is if its author had another parent with that id, or puts it below one that has stayed.
+**Fix.** None yet. One was built (`fd2a4420`): a create was not disputed if it gave only the id of a parent that had also left and come back. Both seeds passed with it.
+But a reviewer found that [it made three rightful conflicts silent](create-below-another-parent-overwrites-a-returned-record.md), since no client sends a parent's identity with a `seen`. That is worse, so it was undone.
+The fix that caused this bug stays, since it ended a silent overwrite. A sound fix needs both clients to send that identity. Until then, a long fault run with moves is likely to fail P12.
 
-**Test.** `TestACreateBelowAParentThatHadLeftIsAConflictOnlyIfItsAuthorHadAnother` in `internal/shard/space/identity_test.go`.
+**Test.** `TestACreateBelowAParentThatHadLeftIsNoConflictWithItsAuthor` in `internal/shard/space/known_test.go` is expected to fail.
 
-**Cost.** A create that meets a returned record takes two more lookups for each parent that it gives only by id.
-
-**Review.** The test fails without the fix. We ran nine stories on the server, with and without it. A colleague's value is still a conflict, whether it was written before the job left, while it was away or after it came back. So is a create below a job that stayed.
-But [three stories that were rightly conflicts are now silent](create-below-another-parent-overwrites-a-returned-record.md): the author makes another job with that id, in the same edit or an earlier one, or puts the item below a different job that has come back. The test's second case gives a parent's identity, which neither client sends with a `seen`, so the exception for an author who had another parent does not hold for a real device.
+**Cost.** None.

@@ -64,33 +64,6 @@ func TestACreateStaysApartFromARecordThatItsAuthorSawLeaveAndThatHasComeBack(t *
 	}
 }
 
-// The van sees a reading leave with its job, and gives its id to a new reading of another job. Both jobs are here when that is sent.
-func TestACreateBelowAnotherParentIsAConflictWithARecordThatHasComeBack(t *testing.T) {
-	for name, job := range map[string]string{"a new job with the same id": "j", "another job that had left": "k"} {
-		t.Run(name, func(t *testing.T) {
-			y := startYardOf(t, twoParents)
-			createAs := func(identity uint64, named lens.NamedOp) wire.Edit {
-				edit := y.edit(crew, named)
-				edit.Ops[0].Meant = pendingAs(identity) // a device sends no parent's identity with a seen
-				return edit
-			}
-			y.gets("", office, crew, y.edit(crew, createJob, create("k")))
-			y.gets("", van, crew, createAs(7, reading("create", map[string]any{"job": "j", "note": "First"})))
-			y.tour("j", crew, otherCrew)
-			y.tour("k", crew, otherCrew)
-			newJob, second := createAs(8, create("j")), createAs(9, reading("create", map[string]any{"job": job, "note": "Second"}))
-			y.tour("j", otherCrew, crew)
-			y.tour("k", otherCrew, crew)
-			if job == "j" {
-				y.gets("", van, crew, newJob)
-			}
-			if y.send(van, crew, second).Code == "" && len(y.conflictsIn(crew)) == 0 {
-				must.KnownBug(t, "the first reading's note has been replaced, and nobody is told")
-			}
-		})
-	}
-}
-
 func TestACreateIsAConflictWithARecordThatHasComeBackMoreOftenThanTheSpaceRemembers(t *testing.T) {
 	way := []string{crew}
 	for range maxAddresses {
@@ -261,5 +234,24 @@ func TestACorrectionThatFollowsItsRecordTellsWhoeverWroteTheRejectedValue(t *tes
 	y.gets("", van, crew, second)
 	if y.holds(otherCrew, "j", "f", "Augusta"); len(y.translator.Load().Unmerged(y.conflictsIn(otherCrew)...)) == 0 {
 		must.KnownBug(t, "the office's first name is replaced with no conflict")
+	}
+}
+
+// The van makes a reading, sees it leave with its job, and creates it again in that job. The job comes back before that is sent.
+func TestACreateBelowAParentThatHadLeftIsNoConflictWithItsAuthor(t *testing.T) {
+	y := startYardOf(t, twoParents)
+	createAs := func(identity uint64) wire.Edit {
+		edit := y.edit(crew, reading("create", map[string]any{"job": "j"}))
+		edit.Ops[0].Meant = pendingAs(identity)
+		return edit
+	}
+	y.gets("", office, crew, y.edit(crew, create("j")))
+	y.gets("", van, crew, createAs(7))
+	y.tour("j", crew, otherCrew)
+	second := createAs(8)
+	y.tour("j", otherCrew, crew)
+	y.gets("", van, crew, second)
+	if all := y.conflictsIn(crew); len(all) != 0 {
+		must.KnownBug(t, "the conflicts are %+v", all)
 	}
 }

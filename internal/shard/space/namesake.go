@@ -279,7 +279,11 @@ func (d *decision) disputeReturned() (found bool) {
 	s, seen := d.space, d.edit.Reached()
 	for i := 0; i < len(d.edit.Ops) && s.moves.departed != 0 && seen != 0 && !d.isLate(); i++ {
 		op := &d.edit.Ops[i]
-		if op.Kind != lens.Create || !op.Meant.Record().New || d.run.Launch == 0 || !s.hasReturned(recordOf(op), seen) || d.isBelowReturned(op, seen) {
+		if op.Kind != lens.Create || !op.Meant.Record().New || d.run.Launch == 0 {
+			continue
+		} else if left := s.address(recordOf(op)); len(left) == 0 || left[0] > seen {
+			continue
+		} else if next := s.tenuresOf(recordOf(op)).at(seen); next == nil || next.arrived < seen {
 			continue
 		}
 		for _, set := range op.Sets {
@@ -288,26 +292,6 @@ func (d *decision) disputeReturned() (found bool) {
 		}
 	}
 	return found
-}
-
-// hasReturned reports whether a record with an id had left by a position, and one has arrived since.
-func (s *state) hasReturned(record wire.Key, seen uint64) bool {
-	if left := s.address(record); len(left) == 0 || left[0] > seen {
-		return false
-	}
-	next := s.tenuresOf(record).at(seen)
-	return next != nil && next.arrived >= seen
-}
-
-// isBelowReturned reports whether an op gives only the id of a parent that had left. Its author had made no other in its place,
-// and so means the one that has come back, with the records that it holds.
-func (d *decision) isBelowReturned(op *lens.Op, seen uint64) bool {
-	for link, parent := range op.Parents(d.links.Load().binding[op.Table]) {
-		if op.Meant.Parent(link.Slot).Identity == 0 && d.space.hasReturned(wire.Key{Table: link.Table, ID: parent}, seen) {
-			return true
-		}
-	}
-	return false
 }
 
 // A space also notes that it has itself created a namesake, on which no guest's row gives a claim: see guests.go.
