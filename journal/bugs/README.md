@@ -283,7 +283,7 @@ has not had that yet. [The README](../../README.md#known-issues) lists the bugs 
 - [A colleague's item is overwritten in silence, after a pending edit has added or removed the same item](covered-twin-or-removal-is-overwritten.md)
 - [A colleague's value that was never on the screen was overwritten with no conflict](covered-write-is-overwritten.md)
 - [After an unsafe recovery, a create changes an earlier record with its id](create-after-a-recovery-changes-a-namesake.md)
-- [A create of an item whose parent has come back is a conflict with its author's own earlier write](create-below-a-returned-parent-conflicts-with-its-author.md)
+- [A create below another parent overwrites a returned record, and nobody is told](create-below-another-parent-overwrites-a-returned-record.md)
 - [An amendment moved a new job, if a later version had converted its kind](create-ends-its-own-pin.md)
 - [Three creates of a live id were not updates](create-of-a-live-id-is-no-update.md)
 - [A create overwrites a record that its author saw leave, and nobody is told](create-overwrites-a-returned-record.md)
@@ -835,7 +835,7 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A form that is saved again from a fresh copy adds its item a second time](copied-form-doubles-its-item.md)
 - [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [A correction of a figure that no rule refuses counts as a difference](correction-counts-as-a-difference.md)
-- [A create below another parent overwrites a returned record, and nobody is told](create-below-another-parent-overwrites-a-returned-record.md)
+- [A create of an item whose parent has come back is a conflict with its author's own earlier write](create-below-a-returned-parent-conflicts-with-its-author.md)
 - [A pending create merges with a record that its author saw leave, if that comes back first](create-merges-with-a-returned-record.md)
 - [After a restore, an acknowledged create shows on a lost record from the other side of a partition](create-shows-on-a-lost-record-across-a-partition.md)
 - [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
