@@ -14,3 +14,6 @@ Two items with the same form share one mark.
 `TestAnItemThatIsAddedAgainComesBackWithItsAppliedChanges` holds random backlogs to a model: 47 of 600 failed without the fix, and none does with it. The fault suite's checker [no longer excuses the first case](../test-changes.md#three-allowances-are-taken-back).
 
 **Cost.** A write on top of a rejected change looks up a mark for each piece that it adds too. If a device gives an item with no id an equal twin, a rejected change to that item is no longer taken out, and comes along with a conflict as it once did.
+
+**Review.** Ten more backlogs were played, each for an array with ids and for JSON. They mixed rejected and applied changes, removals and additions, such as a rejected removal, two additions of one item, and a rejected change after the item was added again.
+Each time the item came back with its last applied quantity. Items with no ids, moves and restores were not tried.

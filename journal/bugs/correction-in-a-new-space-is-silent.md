@@ -9,3 +9,6 @@
 **Test.** `TestACorrectionIsAConflictWheneverItsRecordMoves` in `internal/shard/space/corrections_test.go`, which has five orders.
 
 **Cost.** The story was first played with no rule against 500. [That form is silent](correction-counts-as-a-difference.md), with or without a move.
+
+**Review.** Nine orders were played with three rules, for a correction and for an undo. They had a restore before or after the move, a move back, a colleague's addition, and a mistake that never arrives. Each gave the one right conflict, with one exception.
+A rule about the size of a step gives none if the correction's author had not seen the colleague's addition. That is so with no move too, and is [already known](correction-counts-as-a-difference.md).

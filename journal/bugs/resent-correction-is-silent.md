@@ -11,3 +11,6 @@ An earlier attempt had the SDK dispute each write on top of a rejected one, whic
 **Test.** "so is a correction to 12 that is sent again after a restore", and the same for 10, in `js/client/test/corrections.test.ts`.
 
 **Cost.** A device that had the conflict before the restore then has it twice, and may keep either or both. The story was first played with no rule, and an edit that was rejected for another op. [That form is silent](correction-counts-as-a-difference.md), with or without a restore.
+
+**Review.** Five more backlogs were sent again by the SDK after a real restore. A correction after an addition, before a subtraction, or after a colleague's addition in the restored cluster was a conflict each time. Two backlogs of plain additions beside a colleague's counted once, with no conflict.
+Only a rule that caps the sum was tried. One that reads the sum in `before` is [known not to help after a restore](correction-counts-as-a-difference.md).

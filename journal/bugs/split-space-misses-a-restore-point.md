@@ -10,3 +10,6 @@ If the epoch changes between the freezing and the start of the fill, the split i
 **Test.** `TestASpaceThatIsBeingSplitGetsARestorePoint` in `internal/shard/space/identity_test.go`. The change of epoch before the fill has no test.
 
 **Cost.** A shard's row about its import has one more flag.
+
+**Review.** Ten more orders of the fill and of each shard's notice of the recovery were played, with repeated fills, a repeated notice, crashes of both shards, and a notice to only one of them. The create was refused in each, and was applied when neither shard had the notice.
+These drive the shards directly, so the change of epoch before the fill is still untested.

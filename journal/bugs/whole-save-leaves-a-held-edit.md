@@ -11,3 +11,6 @@ When the rule was mended the hours became 3, with no conflict. It was the same f
 **Test.** `TestAWholeSaveUndoesItsWritersHeldEdit` in `internal/edge/api/forms_test.go`.
 
 **Cost.** While the edit is held, such a save replaces what its version cannot show of that field, as the held edit would. If the writer has had an edit to the record held, the node's read goes through the space's held edits. It sees only those of the space to which the save is sent.
+
+**Review.** About twenty more pairs of a held edit and a save were played: cleared fields, one field of two, two ops on an item, another item, a create as the save, and held edits at the older version. None lost a value in silence, and a save beside a held edit to other fields kept what its version cannot show. Four are now in the test.
+In three kinds the held edit still wins, with a conflict that has the saved value: it clears an item's field, it deletes the item, or it writes a whole address with no base at the older version. The first and the last do so against a save of a single new value too. Moves and restarts were not tried.

@@ -242,6 +242,10 @@ func TestAWholeSaveUndoesItsWritersHeldEdit(t *testing.T) {
 		{"a field that a create sets", "office", 7, job(`{"hours": 3}`), op("create", "jobs", "j", `{"city": "Leeds", "hours": 2}`), `{"hours": "2"}`},
 		{"a converted field", "office", 7, job(`{"hours": 3}`), job(`{"city": "Leeds", "hours": 2}`), `{"hours": "2"}`},
 		{"an item", "office", 7, part(`{"note": "Bent"}`), part(wornSeal), asItWas},
+		{"a cleared field", "office", 7, job(`{"hours": null}`), job(`{"city": "Leeds", "hours": 2}`), `{"hours": "2"}`},
+		{"one field of two", "office", 7, job(`{"hours": 3, "city": "York"}`), job(`{"street": "1 St", "city": "Leeds"}`), `{"address": "1 St, Leeds", "hours": "3"}`},
+		{"two ops on an item", "office", 7, part(`{"note": "Bent"}`) + "," + part(`{"length": 3}`), part(wornSeal), asItWas},
+		{"other fields keep what is not shown", "office", 7, job(`{"risk": 5}`), job(`{"city": "Leeds", "hours": 2}`) + "," + part(wornSeal), asItWas},
 		{"a colleague's is not undone", "ana", 7, job(`{"hours": 3}`), job(`{"city": "Leeds", "hours": 2}`), `{"hours": "3"}`},
 	} {
 		t.Run(c.name, func(t *testing.T) {
