@@ -33,11 +33,38 @@ var layers = [][]string{
 	{"lab/faults", "lab/fleet"},
 	{"internal/ops/cli"},
 	{"cmd", "examples", "lab/bench", "lab/faults/faultnode", "lab/promises", "lab/sim"},
+
+	// The core that will replace the one above, with each package at its future path.
+	{"next/model/items"},
+	{"next/model/lens"},
+	{"next/model/wire", "next/model/rules"},
+	{"next/model/flow", "next/model/pending", "next/model/resolve"},
+	{"next/client", "next/model/story", "next/internal/edge/api/model"},
+	{"next/internal/shard/command", "next/internal/ops/admin"},
+	{"next/internal/shard/store"},
+	{"next/internal/shard/space"},
+	{"next/internal/shard/lead", "next/internal/shard/seat"},
+	{"next/internal/shard/move", "next/internal/shard/erase", "next/internal/shard/quota", "next/internal/shard/files"},
+	{"next/internal/shard/decide"},
+	{"next/internal/shard/query"},
+	{"next/internal/shard/upkeep"},
+	{"next/internal/shard/machine"},
+	{"next/internal/shard/shardtest"},
+	{"next/internal/shard/feed", "next/internal/shard/reads", "next/internal/shard/routing", "next/internal/ops/expiry", "next/internal/ops/scrub"},
+	{"next/internal/edge/presence", "next/internal/ops/check"},
+	{"next/internal/edge/files"},
+	{"next/internal/ops/backup"},
+	{"next/internal/edge/api", "next/internal/edge/gateway", "next/internal/ops/drafts"},
+	{"next/internal/node"},
+	{"next/lab"},
+	{"next/internal/ops/cli"},
+	{"next/cmd", "next/examples"},
 }
 
 // pure are the packages that compute and do nothing else, which is what lets one set of vectors
 // test them against the TypeScript ones.
-var pure = []string{"model/value", "model/expr", "model/schema", "model/schema/itemwise", "model/threeway", "model/lens", "model/rules", "model/wire", "model/flow"}
+var pure = []string{"model/value", "model/expr", "model/schema", "model/schema/itemwise", "model/threeway", "model/lens", "model/rules", "model/wire", "model/flow",
+	"next/model/items", "next/model/lens", "next/model/wire", "next/model/rules", "next/model/flow", "next/model/pending", "next/model/resolve"}
 
 var effects = []string{"os", "net", "syscall", "log", "math/rand", "crypto/rand"}
 
@@ -46,8 +73,8 @@ var confined = map[string][]string{
 	"go.etcd.io/raft":            {"internal/replication"},
 	"cel.dev":                    {"model/expr/cel"},
 	"github.com/go-jose/go-jose": {"internal/edge/auth"},
-	"github.com/minio/minio-go":  {"internal/edge/files"},
-	"github.com/spf13/cobra":     {"internal/ops/cli"},
+	"github.com/minio/minio-go":  {"internal/edge/files", "next/internal/edge/files"},
+	"github.com/spf13/cobra":     {"internal/ops/cli", "next/internal/ops/cli"},
 }
 
 func within(path string, folders ...string) bool {
@@ -77,7 +104,7 @@ func fault(from, imported string) string {
 			return "it is not in a lower layer"
 		case ours == "internal/must" && !strings.HasSuffix(from, "test"):
 			return "that is only for tests"
-		case within(from, "client") && within(ours, "internal", "model/expr/cel", "model/schema/migration"):
+		case within(from, "client", "next/client") && within(ours, "internal", "next/internal", "next/model/resolve", "model/expr/cel", "model/schema/migration"):
 			return "a device carries neither the server nor the compiler"
 		}
 		return ""

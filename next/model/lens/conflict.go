@@ -1,0 +1,56 @@
+package lens
+
+// ConflictKind says what went wrong. Devices show a kind that they do not know as an overwrite.
+type ConflictKind uint8
+
+// The kinds of conflict.
+const (
+	// Overwrite is a value that an op replaced without having seen it, or a figure of a sum that is in doubt.
+	Overwrite ConflictKind = iota
+	// Hidden is work that a delete, or the removal of an item, hides although neither had seen the other.
+	Hidden
+	// Guess is a guess at an item that could matter. Its sides have no values.
+	Guess
+	// Stray is a change to an item that the record does not have.
+	Stray
+	// Relisted is a change to which items a plain array has, or to their order, that a later one undid.
+	Relisted
+)
+
+// A ConflictID tells a conflict from the others of its record. It stays the same through moves, amendments and restores.
+type ConflictID struct {
+	Kind ConflictKind
+	// Lost and Won are the same op if the conflict is a doubt about that op alone.
+	Lost, Won OpKey
+	// Item is the hidden id of the item that the conflict is about, or empty.
+	Item string
+}
+
+// A Conflict is a doubt that stays open until somebody settles it. It holds values of its own record only.
+type Conflict struct {
+	Kind      ConflictKind
+	Item      string
+	Lost, Won Side
+	// Below is the descendant on which the lost op was, if a delete hides work below the record. Otherwise it is zero.
+	Below Key
+	// Extra is for later releases. Readers keep it and ignore it.
+	Extra string
+}
+
+// A Side is one of the two ops of a conflict.
+type Side struct {
+	Stamp
+	// Sets are for display. Read as cells after the record's own, they show it as that side would have it.
+	// In a conflict about an item, an array has only that item, and only the fields in question.
+	Sets []Set
+	// Omitted says that the side has values which are not given.
+	Omitted bool
+}
+
+// ID returns what a [Settlement] names the conflict by.
+func (c *Conflict) ID() ConflictID { return ConflictID{c.Kind, c.Lost.Op, c.Won.Op, c.Item} }
+
+// Concerns reports whether a subject made either side.
+func (c *Conflict) Concerns(subject string) bool {
+	return c.Lost.Subject == subject || c.Won.Subject == subject
+}

@@ -1,0 +1,179 @@
+package lens
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// EffectKind says what an [Effect] does to its record. Devices skip a kind that they do not know.
+type EffectKind uint8
+
+// The kinds of effect. Only Resolve and Skip belong to an op. The others are in entries of the server's own, which have no ops.
+const (
+	// Resolve adds cells, and opens and closes conflicts.
+	Resolve EffectKind = iota
+	// Skip says that the op does nothing here, as when the record has it already.
+	Skip
+	// Put replaces the record with a whole one, which has moved here or has been repaired.
+	Put
+	// Drop takes the record out of the space, because it has moved away or has expired.
+	Drop
+	// Freeze marks the record as about to move, and Thaw as staying after all.
+	Freeze
+	Thaw
+	// Erase drops the record, and tells devices to forget its values wherever else they hold them.
+	// With no id it names a field by its slot, in Table. With no table it names a file by its hash, in ID.
+	Erase
+)
+
+// An Effect is a part of the leader's decision that differs from "each write becomes a cell as it was written".
+type Effect struct {
+	Kind EffectKind
+	// Op is the index of the op that had the effect.
+	Op int
+	// Record is zero for that op's own record. Its Home matters only to an Erase.
+	Record Address
+
+	// Omitted are the slots whose writes add no cell. Overwrote are those whose writes do, and conflict with the
+	// cell that they replace. No lens touches the latter. Only an op's first effect has either, on its own record.
+	Omitted, Overwrote []schema.Slot
+	// Cells follow those of the writes. One with no position has the op's stamp.
+	Cells []Cell
+	// Closed are removed, and Opened are then added. One replaces a conflict with its id that the same edit has opened.
+	Opened []Conflict
+	Closed []ConflictID
+
+	// Whole is the record of a Put.
+	Whole *Record
+	// Space is where the record of a Put has come from, or that of a Drop has gone. It is empty if it has not moved.
+	Space string
+	// Extra is for later releases. Readers keep it and ignore it.
+	Extra string
+}
+
+// A Step is what one entry of a log does to one record: an op with its first effect, or either alone.
+type Step struct {
+	Key Key
+	// Op is nil unless its writes are to be installed, and Index is its place in its edit.
+	Op    *Op
+	Index int
+	// Effect is nil if the op stands as it was written.
+	Effect *Effect
+	// Stamp is that of the op, or else that of the entry.
+	Stamp Stamp
+}
+
+// Steps ranges over what an applied edit does, in order. The effects are in order of op, and edit has the
+// edit's writer and number in its Op. The step is reused.
+func Steps(ops []Op, effects []Effect, edit Stamp) iter.Seq[*Step] {
+	return func(yield func(*Step) bool) {
+		var s Step
+		rest := effects
+		for i := range ops {
+			s = Step{Key: ops[i].Key, Op: &ops[i], Index: i, Stamp: edit.Of(&ops[i], i)}
+			if len(rest) > 0 && rest[0].Op == i && rest[0].Record.Key == (Key{}) {
+				s.Effect, rest = &rest[0], rest[1:]
+			}
+			if (s.Effect == nil || s.Effect.Kind != Skip) && !yield(&s) {
+				return
+			}
+			for ; len(rest) > 0 && rest[0].Op == i; rest = rest[1:] {
+				if s.Key, s.Op, s.Effect = rest[0].Record.Key, nil, &rest[0]; s.Key == (Key{}) {
+					s.Key = ops[i].Key
+				}
+				if !yield(&s) {
+					return
+				}
+			}
+		}
+		for i := range rest {
+			if s = (Step{Key: rest[i].Record.Key, Effect: &rest[i], Stamp: edit}); !yield(&s) {
+				return
+			}
+		}
+	}
+}
+
+// Install makes one step on its record, which may be missing. It runs no lens and needs no catalog.
+// The caller prunes the cells, as seldom as it likes.
+func Install(r *Record, s *Step) {
+	e := s.Effect
+	if e == nil {
+		e = &asWritten
+	}
+	switch e.Kind {
+	case Resolve:
+		installResolved(r, s, e)
+	case Put:
+		*r = *e.Whole.Clone()
+	case Drop, Erase:
+		*r = Record{}
+	case Freeze:
+		r.Frozen = s.Stamp.Position
+	case Thaw:
+		r.Frozen = 0
+	}
+}
+
+var asWritten Effect
+
+func installResolved(r *Record, s *Step, e *Effect) {
+	if op := s.Op; op != nil {
+		if op.Create && r.Born == 0 {
+			r.Born = s.Stamp.Position*MaxOps + uint64(s.Index)
+		}
+		if len(e.Overwrote) > 0 {
+			openOverwrites(r, s, e.Overwrote)
+		}
+		for i := range op.Writes {
+			if w := &op.Writes[i]; !slices.Contains(e.Omitted, w.Slot) {
+				r.Cells = append(r.Cells, Cell{Stamp: s.Stamp, Set: w.Set, Fill: w.Fill})
+			}
+		}
+	}
+	for _, c := range e.Cells {
+		if c.Position == 0 {
+			c.Stamp = s.Stamp
+		}
+		r.Cells = append(r.Cells, c)
+	}
+	if len(e.Closed) > 0 {
+		r.Conflicts = slices.DeleteFunc(r.Conflicts, func(c Conflict) bool { return slices.Contains(e.Closed, c.ID()) })
+	}
+	for _, c := range e.Opened {
+		if i := indexOfRecent(r.Conflicts, c.ID(), s.Stamp.Position); i >= 0 {
+			r.Conflicts[i] = c
+		} else {
+			r.Conflicts = append(r.Conflicts, c)
+		}
+	}
+}
+
+// indexOfRecent finds a conflict among those that the edit at a position has opened.
+func indexOfRecent(conflicts []Conflict, id ConflictID, position uint64) int {
+	for i := len(conflicts) - 1; i >= 0 && max(conflicts[i].Lost.Position, conflicts[i].Won.Position) == position; i-- {
+		if conflicts[i].ID() == id {
+			return i
+		}
+	}
+	return -1
+}
+
+// openOverwrites opens one conflict for each op whose cells in these slots are about to be replaced.
+func openOverwrites(r *Record, s *Step, slots []schema.Slot) {
+	for _, w := range s.Op.Writes {
+		lost := r.Last(w.Slot)
+		if lost == nil || !slices.Contains(slots, w.Slot) {
+			continue
+		}
+		opened := Conflict{Lost: Side{Stamp: lost.Stamp}, Won: Side{Stamp: s.Stamp}}
+		i := indexOfRecent(r.Conflicts, opened.ID(), s.Stamp.Position)
+		if i < 0 {
+			i, r.Conflicts = len(r.Conflicts), append(r.Conflicts, opened)
+		}
+		c := &r.Conflicts[i]
+		c.Lost.Sets, c.Won.Sets = append(slices.Clip(c.Lost.Sets), lost.Set), append(slices.Clip(c.Won.Sets), w.Set)
+	}
+}

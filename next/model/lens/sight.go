@@ -1,0 +1,38 @@
+package lens
+
+import "github.com/shapeshift-sync/shapeshift/model/schema"
+
+// A Cursor is a place in a space's log, in one epoch of the cluster's history. The zero Cursor is before everything.
+type Cursor struct {
+	Epoch, Position uint64
+}
+
+// A Sight is what an op's author had seen. It had seen an earlier op that its own writer made, one that Mine
+// names, and one that is at or before Cursor and the cursor of every exception that applies.
+type Sight struct {
+	Cursor Cursor
+	// Mine has, for each other writer of the author's device, the last of its edits that was on show.
+	Mine   []Numbered
+	Except []Exception
+}
+
+// Numbered is one edit of a writer.
+type Numbered struct {
+	Writer, Seq uint64
+}
+
+// An Exception says that the author's view of something was older than the op's cursor, as it is where a
+// pending write hides what arrives under it.
+type Exception struct {
+	// Record is zero for the op's own record. A delete also names descendants, and an item's move its destination.
+	Record Key
+	// Slot is 0 for every slot. With an Item, it is an array that has that item.
+	Slot schema.Slot
+	// Item is a hidden id, or empty for the slot with all its items.
+	Item string
+	// Field is a field of the item as Slot has it, or empty for all of the item, with its presence and its place.
+	Field  string
+	Cursor Cursor
+	// NoCursor says that only the write's base shows what the author had seen. It overrides every cursor.
+	NoCursor bool
+}
