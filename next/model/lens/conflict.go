@@ -50,7 +50,7 @@ type Side struct {
 // ID returns what a [Settlement] names the conflict by.
 func (c *Conflict) ID() ConflictID { return ConflictID{c.Kind, c.Lost.Op, c.Won.Op, c.Item} }
 
-// Concerns reports whether a subject made either side.
-func (c *Conflict) Concerns(subject string) bool {
-	return c.Lost.Subject == subject || c.Won.Subject == subject
+// Concerns reports whether a device made either side.
+func (c *Conflict) Concerns(author string) bool {
+	return c.Lost.Author == author || c.Won.Author == author
 }

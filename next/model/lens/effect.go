@@ -39,7 +39,7 @@ type Effect struct {
 	// Omitted are the slots whose writes add no cell. Overwrote are those whose writes do, and conflict with the
 	// cell that they replace. No lens touches the latter. Only an op's first effect has either, on its own record.
 	Omitted, Overwrote []schema.Slot
-	// Cells follow those of the writes. One with no position has the op's stamp.
+	// Cells follow those of the writes. A cell, or a side of a conflict, with no position has the op's stamp.
 	Cells []Cell
 	// Closed are removed, and Opened are then added. One replaces a conflict with its id that the same edit has opened.
 	Opened []Conflict
@@ -122,7 +122,7 @@ var asWritten Effect
 func installResolved(r *Record, s *Step, e *Effect) {
 	if op := s.Op; op != nil {
 		if op.Create && r.Born == 0 {
-			r.Born = s.Stamp.Position*MaxOps + uint64(s.Index)
+			r.Home, r.Born = op.Home, s.Stamp.Position*MaxOps+uint64(s.Index)
 		}
 		if len(e.Overwrote) > 0 {
 			openOverwrites(r, s, e.Overwrote)
@@ -134,21 +134,28 @@ func installResolved(r *Record, s *Step, e *Effect) {
 		}
 	}
 	for _, c := range e.Cells {
-		if c.Position == 0 {
-			c.Stamp = s.Stamp
-		}
+		c.Stamp = s.orOwn(c.Stamp)
 		r.Cells = append(r.Cells, c)
 	}
 	if len(e.Closed) > 0 {
 		r.Conflicts = slices.DeleteFunc(r.Conflicts, func(c Conflict) bool { return slices.Contains(e.Closed, c.ID()) })
 	}
 	for _, c := range e.Opened {
+		c.Lost.Stamp, c.Won.Stamp = s.orOwn(c.Lost.Stamp), s.orOwn(c.Won.Stamp)
 		if i := indexOfRecent(r.Conflicts, c.ID(), s.Stamp.Position); i >= 0 {
 			r.Conflicts[i] = c
 		} else {
 			r.Conflicts = append(r.Conflicts, c)
 		}
 	}
+}
+
+// orOwn returns a stamp from an effect, or the step's own if that has no position.
+func (s *Step) orOwn(stamp Stamp) Stamp {
+	if stamp.Position == 0 {
+		return s.Stamp
+	}
+	return stamp
 }
 
 // indexOfRecent finds a conflict among those that the edit at a position has opened.

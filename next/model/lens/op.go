@@ -75,7 +75,7 @@ type Op struct {
 	Settle *Settlement
 	// Again is nil unless an earlier edit had this op.
 	Again *Again
-	// Extra is for later releases. Readers keep it and ignore it.
+	// Extra is for later releases. A reader of the log ignores it. A leader rejects an op that it does not wholly understand.
 	Extra string
 }
 

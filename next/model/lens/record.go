@@ -74,7 +74,7 @@ type Record struct {
 	// Frozen is the position at which it began to move out, or 0. A frozen copy is current only up to there.
 	Frozen uint64
 	Cells  []Cell
-	// Conflicts are in the order in which they were opened. A device has only those that concern its subject.
+	// Conflicts are in the order in which they were opened. A device has only those that concern it.
 	Conflicts []Conflict
 }
 
