@@ -1,0 +1,254 @@
+package items
+
+import (
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A Change is what a write does to one item of an array.
+type Change struct {
+	ID string
+	// Old is nil if the write adds the item or puts it back, and New is nil if it removes the item.
+	Old, New Item
+	// Reordered says that the item is on both sides, and is not among those that have kept their order.
+	Reordered bool
+}
+
+// Places reports whether the change decides where its item goes.
+func (c *Change) Places() bool { return c.Old == nil || c.Reordered }
+
+// Cut compares two arrays of type t by id. It returns a change for each of their own items that differs, first those that
+// the value has, in its order, and then those that it removes. Either array may be null.
+func Cut(t schema.Type, base, value any) (changes []Change) {
+	before, after := list(base), list(value)
+	indexes, kept := indexesOf(IDs(before)), make([]bool, len(before))
+	var order []int
+	for _, item := range after {
+		if j, ok := indexes[ID(item)]; ok {
+			order, kept[j] = append(order, j), true
+		}
+	}
+	stays := make([]bool, len(before))
+	for _, j := range Ascending(order) {
+		stays[j] = true
+	}
+	for _, item := range after {
+		c := Change{ID: ID(item)}
+		c.New, _ = item.(Item)
+		if j, ok := indexes[c.ID]; ok {
+			if c.Old, _ = before[j].(Item); stays[j] && equalObjects(*t.Of, c.Old, c.New) {
+				continue
+			}
+			c.Reordered = !stays[j]
+		}
+		changes = append(changes, c)
+	}
+	for j, item := range before {
+		if old, ok := item.(Item); ok && !kept[j] {
+			changes = append(changes, Change{ID: ID(item), Old: old})
+		}
+	}
+	return changes
+}
+
+// Ascending returns a longest ascending subsequence of some different numbers. It ends with the earliest number that can
+// end one, and each of its numbers follows the earliest that can precede it.
+func Ascending(numbers []int) []int {
+	if slices.IsSorted(numbers) {
+		return numbers
+	}
+	var ends [][]int // by length, the indexes at which subsequences end. Their numbers descend.
+	previous := make([]int, len(numbers))
+	for i, n := range numbers {
+		length := sort.Search(len(ends), func(l int) bool { return numbers[ends[l][len(ends[l])-1]] > n })
+		if length > 0 {
+			shorter := ends[length-1]
+			previous[i] = shorter[sort.Search(len(shorter), func(k int) bool { return numbers[shorter[k]] < n })]
+		}
+		if length == len(ends) {
+			ends = append(ends, nil)
+		}
+		ends[length] = append(ends[length], i)
+	}
+	result := make([]int, len(ends))
+	for k, i := len(ends)-1, ends[len(ends)-1][0]; k >= 0; k, i = k-1, previous[i] {
+		result[k] = numbers[i]
+	}
+	return result
+}
+
+// Place puts each of the moving ids where it disagrees least with the order that its author wanted, and as late as it can.
+// They are placed in that order, and no other id moves. A moving id that is not wanted is left out.
+func Place(order, moving, wanted []string) []string {
+	type ranked struct {
+		id   string
+		rank int // in wanted, or -1
+	}
+	ranks, moves := indexesOf(wanted), indexesOf(moving)
+	placed := make([]ranked, 0, len(order)+len(moving))
+	for _, id := range order {
+		if _, ok := moves[id]; ok {
+			continue
+		} else if rank, ok := ranks[id]; ok {
+			placed = append(placed, ranked{id, rank})
+		} else {
+			placed = append(placed, ranked{id, -1})
+		}
+	}
+	highest := -1
+	for _, other := range placed {
+		highest = max(highest, other.rank)
+	}
+	for rank, id := range wanted {
+		if _, ok := moves[id]; !ok {
+			continue
+		}
+		delete(moves, id)
+		at := len(placed)
+		if rank < highest {
+			score, best := 0, 0
+			at = 0
+			for i, other := range placed {
+				if other.rank > rank {
+					score--
+				} else if other.rank >= 0 {
+					score++
+				}
+				if score >= best {
+					best, at = score, i+1
+				}
+			}
+		}
+		placed = slices.Insert(placed, at, ranked{id, rank})
+	}
+	result := make([]string, len(placed))
+	for i := range placed {
+		result[i] = placed[i].id
+	}
+	return result
+}
+
+// IsCut reports whether a write to a value of type t is cut into changes, and is not one value.
+func IsCut(t schema.Type) bool {
+	return IsList(t) || (t.Kind == schema.Map || t.Kind == schema.Object) && cutsInside(t)
+}
+
+func cutsInside(t schema.Type) bool {
+	if t.Of != nil {
+		return IsCut(*t.Of)
+	}
+	for _, field := range t.Fields {
+		if IsCut(field) {
+			return true
+		}
+	}
+	return false
+}
+
+// Lay returns the present value with a pending write on top. Only the fields, additions, removals and placements in which the write
+// differs from its base are laid on it, at any depth. A change to an item that is not present does not show.
+// To lay a write on a value that contains it already changes nothing.
+func Lay(t schema.Type, base, value, present any) any {
+	switch {
+	case !IsCut(t) || Equal(t, base, present):
+		return value
+	case IsList(t):
+		return layList(t, base, value, present)
+	case value == nil:
+		return nil
+	}
+	return layEntries(t, base, value, present)
+}
+
+func layEntries(t schema.Type, base, value, present any) any {
+	result, _ := present.(map[string]any)
+	if result = maps.Clone(result); result == nil {
+		result = map[string]any{}
+	}
+	for _, name := range Differing(t, base, value) {
+		with(result, name, Lay(TypeAt(t, name), field(base, name), field(value, name), result[name]))
+	}
+	return result
+}
+
+// Differing returns the names of the fields or entries in which two objects or maps of type t differ, in order.
+func Differing(t schema.Type, a, b any) (names []string) {
+	first, _ := a.(map[string]any)
+	second, _ := b.(map[string]any)
+	for name, v := range first {
+		if !Equal(TypeAt(t, name), v, second[name]) {
+			names = append(names, name)
+		}
+	}
+	for name, v := range second {
+		if _, ok := first[name]; !ok && v != nil {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func layList(t schema.Type, base, value, present any) any {
+	byID := make(map[string]any, len(list(present)))
+	for _, item := range list(present) {
+		byID[ID(item)] = item
+	}
+	var moving []string
+	for _, c := range Cut(t, base, value) {
+		item, isPresent := byID[c.ID]
+		switch {
+		case c.New == nil:
+			delete(byID, c.ID)
+		case c.Old == nil && !isPresent:
+			byID[c.ID], moving = c.New, append(moving, c.ID)
+		case c.Old != nil && isPresent:
+			if byID[c.ID] = layEntries(*t.Of, c.Old, c.New, item); c.Reordered {
+				moving = append(moving, c.ID)
+			}
+		}
+	}
+	if len(byID) == 0 && (value == nil || present == nil && base != nil) {
+		return nil
+	}
+	order := slices.DeleteFunc(IDs(present), func(id string) bool { return byID[id] == nil })
+	result := make([]any, 0, len(byID))
+	for _, id := range Place(order, moving, IDs(value)) {
+		result = append(result, byID[id])
+	}
+	return result
+}
+
+// Take returns an array without the item that has a hidden id, and that item. The item is nil if the array has none.
+func Take(array any, id string) (rest any, item Item) {
+	i := Index(array, id)
+	if i < 0 {
+		return array, nil
+	}
+	return slices.Delete(slices.Clone(list(array)), i, i+1), list(array)[i].(Item)
+}
+
+// Moved returns an item of an array of type t as it is once it has moved from one record to another.
+func Moved(t schema.Type, item Item, from, to string) Item {
+	item = with(maps.Clone(item), IDKey, Rehome(ID(item), from, to))
+	if id, ok := item[chosenKey].(string); ok && t.Keyed {
+		item[chosenKey] = Rehome(id, from, to)
+	}
+	return item
+}
+
+// Insert returns an array with one more item, placed by the order that its author wanted, or else last.
+// An array that has an item with that hidden id stays as it is.
+func Insert(array any, item Item, wanted []string) any {
+	id, at := ID(item), len(list(array))
+	if Index(array, id) >= 0 {
+		return array
+	}
+	if slices.Contains(wanted, id) {
+		at = slices.Index(Place(IDs(array), []string{id}, wanted), id)
+	}
+	return slices.Insert(slices.Clone(list(array)), at, any(item))
+}
