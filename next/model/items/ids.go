@@ -212,7 +212,31 @@ func ShownIDs(array any) []string {
 
 // Derive gives an id from its content to each item that has none, so that every reader finds the same one.
 // It serves the items of a create, a default, and the results of expressions.
-func Derive(t schema.Type, v any) any { return derive(t, v, "") }
+func Derive(t schema.Type, v any) any {
+	if !lacksID(t, v) {
+		return v
+	}
+	return derive(t, v, "")
+}
+
+func lacksID(t schema.Type, v any) bool {
+	switch v := v.(type) {
+	case []any:
+		nested := t.Of != nil && HasIDs(*t.Of)
+		for _, part := range v {
+			if IsList(t) && ID(part) == "" || nested && lacksID(*t.Of, part) {
+				return true
+			}
+		}
+	case map[string]any:
+		for name, part := range v {
+			if inner := TypeAt(t, name); HasIDs(inner) && lacksID(inner, part) {
+				return true
+			}
+		}
+	}
+	return false
+}
 
 // derive hashes a scope with the content, so that equal items in different nested arrays have different ids.
 func derive(t schema.Type, v any, scope string) any {
