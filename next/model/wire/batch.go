@@ -144,6 +144,7 @@ func (e *Edits) Append(b []byte) []byte {
 func (e *Edits) Read(r *Reader) {
 	*e = Edits{Count: int(r.Uint32()), columns: r.Bool()}
 	if e.packed.Read(r); e.Count > e.packed.Size || e.packed.Codec == Zstd {
+		*e = Edits{}
 		r.Fail()
 	}
 }

@@ -45,6 +45,27 @@ func (f *Change) Last() uint64 { return f.Position + uint64(f.Edits.Count) - 1 }
 // IsOwn reports whether the server wrote the change. No writer has an empty name.
 func (f *Change) IsOwn() bool { return f.Author == "" }
 
+// CutThrough drops the edits at or before a position, which is before the last one. The change then follows that position.
+func (f *Change) CutThrough(position uint64) error {
+	if position < f.Position {
+		f.Skipped = f.Position - position - 1
+		return nil
+	}
+	var results ResultWriter
+	cut := int(position + 1 - f.Position)
+	err := f.EachResult(func(result *Result) {
+		if result.Index -= cut; result.Index >= 0 {
+			results.Add(result)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	f.Position, f.Skipped, f.Seq, f.Results = position+1, 0, f.Seq+uint64(cut), results.Take()
+	f.Edits, err = f.Edits.After(cut)
+	return err
+}
+
 func (*Change) kind() byte { return kindChange }
 
 func (f *Change) append(b []byte) []byte {
@@ -74,7 +95,7 @@ type Entry struct {
 	Edit
 	Result
 
-	results Reader
+	results resultReader
 }
 
 // Steps ranges over what the entry does to each record.
@@ -87,23 +108,16 @@ func (f *Change) Each(arena *Arena, e *Entry, visit func(*Entry) error) error {
 	if err != nil {
 		return err
 	}
-	results, err := f.Results.UnpackIn(arena, MaxUnpackedBytes)
-	if err != nil {
+	if err := e.results.open(f.Results, arena); err != nil {
 		return err
 	}
-	e.results = NewReader(results)
-	bodies, decided := NewReader(edits.Joined()), e.nextResult(0)
+	bodies := NewReader(edits.Joined())
 	for i := range edits.Count {
 		e.Body, e.Ops, e.Time, e.Result = bodies.Text(), e.Ops[:0], 0, Result{Index: i, Effects: e.Effects[:0]}
-		if uint64(i) == decided {
-			e.Code = lens.Code(e.results.Text())
-			for n := e.results.Count(); n > 0 && !e.results.failed; n-- {
-				e.Effects = appendRead(e.Effects, &e.results, readEffect)
+		if e.results.next == i {
+			if err := e.results.read(&e.Result); err != nil {
+				return err
 			}
-			decided = e.nextResult(decided + 1)
-		}
-		if err := e.results.Err(); err != nil {
-			return err
 		}
 		if e.Code == "" && e.Body != "" {
 			if err := e.Decode(e.Body); err != nil {
@@ -118,20 +132,25 @@ func (f *Change) Each(arena *Arena, e *Entry, visit func(*Entry) error) error {
 			return err
 		}
 	}
-	if decided != noResult {
+	if e.results.next != noResult {
 		return ErrMalformed
 	}
 	return nil
 }
 
-const noResult = ^uint64(0)
-
-// nextResult returns the index of the next edit that has a result, from a given one on.
-func (e *Entry) nextResult(from uint64) uint64 {
-	if !e.results.More() {
-		return noResult
+// EachResult calls visit with each result that the change has, reusing its memory. It does not unpack the edits.
+func (f *Change) EachResult(visit func(*Result)) error {
+	if f.Results.Size == 0 {
+		return nil
 	}
-	return from + e.results.Uint()
+	r, result := new(resultReader), new(Result)
+	err := r.open(f.Results, nil)
+	for err == nil && r.next != noResult {
+		if err = r.read(result); err == nil {
+			visit(result)
+		}
+	}
+	return err
 }
 
 // ShortChange stands for a [Change] that skips no position, and whose space, epoch, revision, writer and version are those of

@@ -54,11 +54,13 @@ func readSide(r *Reader) lens.Side {
 	return lens.Side{Stamp: ReadStamp(r), Sets: ReadList(r, ReadSet), Omitted: r.Bool()}
 }
 
-func appendConflictID(id *lens.ConflictID, b []byte) []byte {
+// AppendConflictID appends id.
+func AppendConflictID(id *lens.ConflictID, b []byte) []byte {
 	return AppendString(AppendOpKey(&id.Won, AppendOpKey(&id.Lost, AppendUint(b, id.Kind))), id.Item)
 }
 
-func readConflictID(r *Reader) lens.ConflictID {
+// ReadConflictID reads what [AppendConflictID] wrote.
+func ReadConflictID(r *Reader) lens.ConflictID {
 	return lens.ConflictID{Kind: lens.ConflictKind(readKind(r)), Lost: ReadOpKey(r), Won: ReadOpKey(r), Item: r.Text()}
 }
 

@@ -82,7 +82,7 @@ func (e *Edit) readOpDetails(op *lens.Op, details string) bool {
 		case opMove:
 			op.Move = readItemMove(r)
 		case opSettle:
-			op.Settle = &lens.Settlement{Conflict: readConflictID(r), Lost: r.Bool(), In: ReadAddress(r)}
+			op.Settle = &lens.Settlement{Conflict: ReadConflictID(r), Lost: r.Bool(), In: ReadAddress(r)}
 		case opAgain:
 			op.Again = &lens.Again{Key: ReadOpKey(r), First: ReadCursor(r), Former: readCursors(r), Rejected: lens.Code(r.Text())}
 		case opIncrement, opFill, opItems:
@@ -135,7 +135,7 @@ func readItemMove(r *Reader) *lens.ItemMove {
 }
 
 func appendSettlement(s *lens.Settlement, b []byte) []byte {
-	return AppendAddress(&s.In, AppendBool(appendConflictID(&s.Conflict, b), s.Lost))
+	return AppendAddress(&s.In, AppendBool(AppendConflictID(&s.Conflict, b), s.Lost))
 }
 
 func appendAgain(a *lens.Again, b []byte) []byte {

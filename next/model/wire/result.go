@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"cmp"
+
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 )
 
@@ -54,6 +56,39 @@ func PackResults(results ...Result) Packed {
 	return w.Take()
 }
 
+// A resultReader reads what a [ResultWriter] wrote.
+type resultReader struct {
+	Reader
+	next int // the index of the next result, or noResult
+}
+
+const noResult = -1
+
+func (r *resultReader) open(results Packed, arena *Arena) error {
+	data, err := results.UnpackIn(arena, MaxUnpackedBytes)
+	r.Reader, r.next = NewReader(data), noResult
+	r.advance()
+	return cmp.Or(err, r.Err())
+}
+
+func (r *resultReader) advance() {
+	if r.More() {
+		r.next += 1 + int(r.Uint32())
+	} else {
+		r.next = noResult
+	}
+}
+
+// read replaces result with the next one, reusing the memory of its effects.
+func (r *resultReader) read(result *Result) error {
+	*result = Result{Index: r.next, Code: lens.Code(r.Text()), Effects: result.Effects[:0]}
+	for n := r.Count(); n > 0 && !r.failed; n-- {
+		result.Effects = appendRead(result.Effects, &r.Reader, readEffect)
+	}
+	r.advance()
+	return r.Err()
+}
+
 // The fields of an effect's details.
 const (
 	effectRecord tag = iota + 1
@@ -81,7 +116,7 @@ func appendEffect(e *lens.Effect, b []byte) []byte {
 	if len(e.Cells) > 0 {
 		b = appendField(b, effectCells, &e.Cells, func(cells *[]lens.Cell, b []byte) []byte { return AppendCells(b, *cells) })
 	}
-	if b = appendFields(appendFields(b, effectOpened, e.Opened, AppendConflict), effectClosed, e.Closed, appendConflictID); e.Whole != nil {
+	if b = appendFields(appendFields(b, effectOpened, e.Opened, AppendConflict), effectClosed, e.Closed, AppendConflictID); e.Whole != nil {
 		b = appendField(b, effectWhole, e.Whole, func(r *lens.Record, b []byte) []byte { return AppendRecord(b, r) })
 		b = appendFields(b, effectWholeConflict, e.Whole.Conflicts, AppendConflict)
 	}
@@ -103,7 +138,7 @@ func readEffect(e *lens.Effect, r *Reader) {
 		case effectOpened:
 			e.Opened = appendRead(e.Opened, r, ReadConflict)
 		case effectClosed:
-			e.Closed = append(e.Closed, readConflictID(r))
+			e.Closed = append(e.Closed, ReadConflictID(r))
 		case effectWhole:
 			if e.Whole = new(lens.Record); DecodeRecord(r.Rest(), e.Whole) != nil {
 				r.Fail()

@@ -75,7 +75,7 @@ type Snapshot struct {
 	Through lens.Key
 
 	// Conflicts, for [UnpackConflicts], are those of the page that concern the device, as of the page's position.
-	// They come with its last piece.
+	// They come with its last piece. If they are many, the rest follow in steps that have no page.
 	Conflicts Packed
 	// Resume continues after this step. It is empty on the last, whose Cursor is where the new copy stands.
 	Resume string

@@ -160,6 +160,22 @@ func TestAChangeGivesEachEditWithItsResult(t *testing.T) {
 	}
 }
 
+func TestAChangeThatIsCutKeepsEachResultWithItsEdit(t *testing.T) {
+	for position, cut := range map[uint64]int{297: 0, 299: 0, 300: 0, 301: 1} {
+		c := *change
+		if err := c.CutThrough(position); err != nil || c.Previous() != position {
+			t.Fatalf("cut through %d, it follows %d: %v", position, c.Previous(), err)
+		}
+		want := entriesOf(t, change)[cut:]
+		for i := range want {
+			want[i].Index = i
+		}
+		if got := entriesOf(t, &c); !reflect.DeepEqual(got, want) {
+			t.Errorf("cut through %d, it has %+v", position, got)
+		}
+	}
+}
+
 func TestARejectedEditNeedNotBeSound(t *testing.T) {
 	c := wire.Change{Edits: wire.MakeEdits(string(edit.Append(nil)), "\xff"), Results: wire.PackResults(wire.Result{Index: 1, Code: lens.Invalid})}
 	if got := entriesOf(t, &c); len(got[0].Ops) != 2 || got[0].Code != "" || got[1].Ops != nil {

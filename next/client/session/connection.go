@@ -1,0 +1,119 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/shapeshift-sync/shapeshift/model/expr"
+	"github.com/shapeshift-sync/shapeshift/next/model/flow"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+const (
+	tokenTimeout = 10 * time.Second
+	// farewellTimeout is how long to go on reading after a write fails, in case a Close says why.
+	farewellTimeout = time.Second
+)
+
+// A connection is one WebSocket, with one goroutine that sends and one that receives.
+type connection struct {
+	*Session
+	socket *websocket.Conn
+	raw    net.Conn
+	opened time.Time
+	heard  atomic.Int64 // when bytes last arrived, as a duration since opened
+	author string
+
+	// These belong to the sender.
+	out    []byte
+	sent   time.Time
+	pinged time.Time // since when there has been a Ping with no Pong
+
+	// These belong to the receiver.
+	heardBytes int
+	change     wire.Change
+	subject    string
+	held       bool
+	proven     bool  // a Pong or Verdicts have come, so a later silence is a break and not a slow link
+	unsaved    error // why the device has refused a frame of a feed, if it has
+	useful     bool  // the server has said more than Welcome, and the device has failed at none of it
+
+	// These are guarded by Session.mu.
+	window       flow.Window
+	pongs        []wire.Frame // still to be sent
+	node         uint64
+	epoch        uint64
+	welcomed     time.Time
+	renewAt      time.Time // zero if the token never expires
+	pushAt       time.Time // no push before then
+	syncSent     uint64
+	syncAnswered uint64
+	// The Sync with id coverID answers the first covered calls of Session.Sync.
+	coverID, covered uint64
+	planned          bool // it has sent its first Follows
+	chasing          bool // an earlier connection has left goals to reach
+	questioning      bool // a question about erasures has no answer
+}
+
+// run connects, and lasts as long as the connection does.
+func (c *connection) run(ctx context.Context) error {
+	token, err := c.token(ctx)
+	if err != nil {
+		return &wire.Close{Cause: wire.NeedsAuth, Reason: err.Error()}
+	}
+	if c.socket, c.raw, err = c.route.open(ctx); err != nil {
+		return err
+	}
+	defer c.socket.CloseNow()
+	c.opened = time.Now()
+	hello := &wire.Hello{Protocol: wire.Protocol, Token: token, Level: expr.Level, Home: c.route.home(), SDK: sdk}
+	c.device.Hello(hello)
+	c.author = hello.Author
+	c.queue(c.route.brevity.greeting(hello)...)
+	c.window.Brief = c.route.brevity.brief
+	c.queue(c.reconnect(c.window.Brief)...)
+	if c.window.Brief { // so that the token arrives, even if nothing else does
+		err = c.flush()
+	}
+
+	ctx, end := context.WithCancelCause(ctx)
+	defer context.AfterFunc(ctx, func() { c.raw.Close() })()
+	received := make(chan struct{})
+	go func() {
+		defer close(received)
+		end(c.receive())
+	}()
+	if err == nil {
+		err = c.send(ctx)
+	}
+	if errors.Is(err, errWrite) {
+		select {
+		case <-received:
+		case <-time.After(farewellTimeout):
+		}
+	}
+	end(err)
+	<-received
+	_, refused := errors.AsType[*wire.Close](context.Cause(ctx))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.route.brevity.ended(refused, !c.welcomed.IsZero(), c.waiting() && c.heardBytes < briefBytes)
+	return context.Cause(ctx)
+}
+
+func (s *Session) token(ctx context.Context) (string, error) {
+	if s.route.Token == nil {
+		return "", nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, tokenTimeout)
+	defer cancel()
+	return s.route.Token(ctx)
+}
+
+// sdk names this library to operators.
+const sdk = "go/0.2.0"

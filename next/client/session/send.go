@@ -1,0 +1,226 @@
+package session
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+const (
+	idlePing   = 30 * time.Second // of sending nothing
+	minRenewal = time.Second      // between two calls for a new token
+	// keptBytes is the largest buffer that an idle connection holds on to.
+	keptBytes = 2 << 10
+)
+
+var (
+	errSilent = errors.New("the server has gone silent")
+	errWrite  = errors.New("cannot send")
+)
+
+// send writes whatever is due, and sleeps until it is woken or something else falls due.
+func (c *connection) send(ctx context.Context) error {
+	timer := time.NewTimer(idlePing)
+	defer timer.Stop()
+	for {
+		c.renewToken(ctx)
+		next, err := c.plan(time.Now())
+		if err == nil && len(c.out) > 0 {
+			err = c.flush()
+		}
+		if err != nil {
+			return err
+		}
+		timer.Reset(time.Until(next))
+		select {
+		case <-c.wake:
+		case <-timer.C:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (c *connection) queue(frames ...wire.Frame) {
+	for _, f := range frames {
+		c.trace(true, f)
+		c.out = wire.AppendFrame(c.out, f)
+	}
+}
+
+func (c *connection) trace(sent bool, f wire.Frame) {
+	if c.route.Trace != nil {
+		c.route.Trace(sent, f)
+	}
+}
+
+func (c *connection) flush() error {
+	err := c.raw.SetWriteDeadline(time.Now().Add(maxPatience))
+	if err == nil {
+		err = c.socket.Write(context.Background(), websocket.MessageBinary, c.out)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errWrite, err)
+	}
+	if c.out = c.out[:0]; cap(c.out) > keptBytes {
+		c.out = nil
+	}
+	return nil
+}
+
+func (c *connection) renewToken(ctx context.Context) {
+	c.mu.Lock()
+	due := !c.renewAt.IsZero() && time.Now().After(c.renewAt)
+	if due {
+		c.renewAt = time.Now().Add(minRenewal) // until a Welcome says otherwise
+	}
+	c.mu.Unlock()
+	if !due {
+		return
+	}
+	if token, err := c.token(ctx); err == nil {
+		c.queue(&wire.Token{Token: token})
+	}
+}
+
+// plan makes the next message, if one is due, and returns when to look again.
+func (c *connection) plan(now time.Time) (time.Time, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.queue(c.pongs...)
+	c.queue(c.pushes.drops...)
+	c.pongs, c.pushes.drops = nil, nil
+	c.planFeeds()
+	more := !now.Before(c.pushAt) && c.planPushes()
+	if c.window.Pings() == 0 {
+		c.pinged = now // in case this message has a Ping
+	}
+	if len(c.out) > 0 {
+		c.out, c.sent = c.window.Seal(c.out, now.Sub(c.opened)), now
+	}
+	next, err := c.planPing(now)
+	for _, at := range []time.Time{c.pushAt, c.renewAt} {
+		if at.After(now) && at.Before(next) {
+			next = at
+		}
+	}
+	if more {
+		next = now
+	}
+	return next, err
+}
+
+// planPushes fills the message as far as the window allows, and reports whether it ran out of room.
+func (c *connection) planPushes() bool {
+	for c.window.Open() {
+		if len(c.out) >= c.window.Cut() {
+			return true
+		}
+		f := c.pushes.unsent()
+		if f == nil {
+			if f = c.pushes.build(&c.window, c.device.Fill); f == nil {
+				break
+			}
+			c.trace(true, &wire.Push{Runs: f.runs})
+		}
+		for i := 0; !f.begun && i < min(len(f.runs), wire.MaxKept); i++ {
+			c.inbox.Keep(&f.runs[i])
+		}
+		c.out = c.pushes.append(c.out, f, &c.window)
+	}
+	return false
+}
+
+func (c *connection) planFeeds() {
+	left, blocked := false, false
+	if !c.planned {
+		if device, ok := c.device.(Leaver); ok {
+			c.queue(device.Cursors()...)
+		}
+		// Only a call that an earlier connection has failed needs its goals.
+		if c.planned, c.chasing = true, c.goalsFor > c.answered; !c.chasing {
+			c.goalsFor = c.asked
+			for _, f := range c.feeds {
+				f.goal = nil
+			}
+		}
+	}
+	if c.question != nil && !c.questioning && !c.waiting() {
+		c.queue(c.question.Erased)
+		c.questioning = true
+	}
+	for _, f := range c.feeds {
+		if f.leaving {
+			c.queue(&wire.Leave{Space: f.space})
+			f.leaving, f.barrier, left = false, c.syncSent+1, true
+		}
+		switch {
+		case !f.wanted || f.open || f.denied:
+		case f.barrier > c.syncAnswered:
+			blocked = true
+		default:
+			follow := &wire.Follow{Space: f.space}
+			c.device.Follow(follow)
+			c.queue(follow)
+			c.inbox.Reached(f.space, follow.Cursor)
+			f.open, f.caughtUp, f.cursor, f.tail = true, false, follow.Cursor, follow.Tail
+			f.askedAt = c.asked
+		}
+	}
+	// A barrier says nothing about a space that is not followed yet.
+	cover := !blocked && c.asked > max(c.covered, c.answered) && c.coverID <= c.syncAnswered
+	if left || cover {
+		c.syncSent++
+		c.queue(&wire.Sync{ID: c.syncSent})
+	}
+	if cover {
+		c.coverID, c.covered = c.syncSent, c.asked
+	}
+	for _, call := range c.early {
+		isWaiting := func(f *feed) bool { return f.wanted && !f.open && !f.denied && slices.Contains(call.spaces, f.space) }
+		if call.id == 0 && !slices.ContainsFunc(c.feeds, isWaiting) {
+			c.syncSent++
+			call.id = c.syncSent
+			c.queue(&wire.Sync{ID: call.id, Spaces: call.spaces})
+		}
+	}
+}
+
+// planPing pings a server that owes an answer and has been quiet for a while, and gives up on one that has
+// said nothing at all since a Ping. No message is large for the link, so none can hold a Pong up for long.
+func (c *connection) planPing(now time.Time) (time.Time, error) {
+	heard, patience := c.opened.Add(time.Duration(c.heard.Load())), c.route.patience()
+	if c.window.Pings() == 0 {
+		due := c.sent.Add(idlePing)
+		if quiet := latest(heard, c.sent).Add(patience / 3); c.waiting() && quiet.Before(due) {
+			due = quiet
+		}
+		if due.After(now) {
+			return due, nil
+		}
+		c.out, c.sent = c.window.Ping(c.out, now.Sub(c.opened)), now
+	}
+	if end := latest(heard, c.pinged).Add(patience); end.After(now) {
+		return end, nil
+	}
+	return now, errSilent
+}
+
+func latest(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// waiting reports whether the server owes an answer.
+func (c *connection) waiting() bool {
+	return len(c.pushes.flights) > 0 || c.welcomed.IsZero() || c.syncSent > c.syncAnswered || c.questioning ||
+		slices.ContainsFunc(c.feeds, func(f *feed) bool { return f.open && !f.caughtUp })
+}
