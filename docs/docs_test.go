@@ -39,7 +39,7 @@ func TestLinksLeadSomewhere(t *testing.T) {
 func TestCodeCitesPagesThatExist(t *testing.T) {
 	for _, file := range append(files(t, ".go", ".ts", ".tsx", ".js", ".mjs", ".yaml"), "Makefile") {
 		for _, page := range citation.FindAllString(read(t, file), -1) {
-			if !exists(page) {
+			if isNext := strings.Contains(file, "next/"); !exists(page) && !(isNext && exists("next/"+page)) {
 				t.Errorf("%s cites %s, which does not exist", file, page)
 			}
 		}
