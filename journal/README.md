@@ -24,6 +24,13 @@ Each entry describes the system as it was when the entry was written. One that a
 | violation | A broken promise, as a checker reports it |
 | fold | In entries about the server, writing the log into records. In entries about lenses, replaying a record's cells to read it |
 
+## The second core
+
+| | The question |
+|---|---|
+| [Why patching did not converge](why-patching-failed.md) | Why did 800 fixes leave more bugs open than before? |
+| [A protocol that can grow](growing-protocol.md) | How can frames and ops gain fields that last year's SDK has never heard of? |
+
 ## Lenses and migrations
 
 | | The question |
