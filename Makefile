@@ -29,6 +29,7 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 .PHONY: release image test-image site
 .PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-s3
 .PHONY: lint lint-go lint-js lint-examples lint-audit
+.PHONY: ordinary test-checks lint-checks lab-godevice
 .PHONY: promises promises-stories promises-3 promises-5 promises-hardware promises-clashes-3 promises-clashes-5
 .PHONY: promises-restores-3 promises-restores-5 promises-drills promises-events promises-outage godevice
 .PHONY: audit audit-second audit-third damage faultnode faults planted-bugs simulate fuzz bench bench-contain bench-sink bench-peers bench-tablet
@@ -81,7 +82,7 @@ examples: build $(SDK) $(EXAMPLE_MODULES)
 # Go's linters compute, and the next two mostly wait. In this order they overlap.
 test:
 	@$(MAKE) $(TOGETHER) test-go test-js lint-go test-examples test-audit test-known \
-		lint-js lint-examples lint-audit
+		test-checks lint-js lint-examples lint-audit lint-checks
 	@echo "All tests and linters passed."
 
 # Tests that start real nodes use the binary that SHAPESHIFT_BIN names.
@@ -138,6 +139,20 @@ audit: test-audit
 	cd lab/audit && node main.js --seed $(SEED) --nodes 3
 	cd lab/audit && node main.js --seed $(SEED) --nodes 5
 	cd lab/audit && node main.js --seed $(SEED) --nodes 5 --steer
+
+# The check of ordinary use: crews on real nodes, judged by what each user meant. FLAGS=--help lists its options.
+SAVES ?= 10000
+NODES ?= 3
+ordinary: build lab-godevice $(SDK)
+	js/node_modules/.bin/tsx lab/checks/ordinary/main.ts --seed $(SEED) --saves $(SAVES) --nodes $(NODES) $(FLAGS)
+
+# The tests of its judge, and one short run.
+test-checks: build lab-godevice $(SDK)
+	js/node_modules/.bin/tsx --test --test-reporter=spec lab/checks/*/*.test.ts
+
+# The harness's devices with the Go client.
+lab-godevice:
+	go build -o bin/lab-godevice ./lab/harness/godevice
 
 # A second audit, of moves, files, merging, rules, erasure and the sink in combination. It needs PostgreSQL installed.
 audit-second: build $(SDK) $(SQLITE)
@@ -269,7 +284,7 @@ $(PEER_MODULES) $(POSTGRES): %/node_modules/.package-lock.json: %/package.json
 	cd $(<D) && npm install --no-package-lock --no-audit --no-fund --loglevel error && touch node_modules/.package-lock.json
 
 lint:
-	@$(MAKE) $(TOGETHER) lint-go lint-js lint-examples lint-audit
+	@$(MAKE) $(TOGETHER) lint-go lint-js lint-examples lint-audit lint-checks
 
 # It waits for the build so as not to compile the same packages at the same time, and gives way to
 # the tests, which have clusters to keep alive. `go tool` would ignore GOFLAGS, and compile the standard library again.
@@ -292,6 +307,11 @@ lint-audit: $(NODE_MODULES)
 	cd lab/bugs && ../../js/node_modules/.bin/oxlint --deny-warnings -c ../../js/.oxlintrc.json
 	cd lab/promises && ../../js/node_modules/.bin/prettier --check .
 	cd lab/promises && ../../js/node_modules/.bin/oxlint --deny-warnings -c ../../js/.oxlintrc.json
+
+lint-checks: $(NODE_MODULES)
+	js/node_modules/.bin/prettier --check lab/harness lab/checks
+	js/node_modules/.bin/oxlint --deny-warnings -c js/.oxlintrc.json lab/harness lab/checks
+	js/node_modules/.bin/tsc -p lab/checks
 
 $(NODE_MODULES) $(EXAMPLE_MODULES) $(EXPO_MODULES) $(SITE_MODULES): %/node_modules/.package-lock.json: %/package-lock.json
 	cd $* && npm ci --ignore-scripts --no-audit --no-fund

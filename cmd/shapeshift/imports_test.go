@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/node", "lab/history"},
 	{"lab/faults", "lab/fleet"},
 	{"internal/ops/cli"},
-	{"cmd", "examples", "lab/bench", "lab/faults/faultnode", "lab/promises", "lab/sim"},
+	{"cmd", "examples", "lab/bench", "lab/faults/faultnode", "lab/harness", "lab/promises", "lab/sim"},
 
 	// The core that will replace the one above, with each package at its future path.
 	{"next/model/items"},

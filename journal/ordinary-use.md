@@ -1,0 +1,3 @@
+# The check of ordinary use
+
+The figures are being taken.

@@ -1,0 +1,120 @@
+// What happens to the cluster while the crews work: releases, a restore from a backup, bad links and failing nodes.
+
+import fs from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import type { Cluster } from "../../harness/cluster.ts";
+import type { Random } from "../../harness/random.ts";
+import type { IsOn } from "./switches.ts";
+import type { Releases } from "./workload/crew.ts";
+
+const APP = fileURLToPath(new URL("app", import.meta.url));
+
+/** A season has this many stretches of work, and at most one release in each. */
+export const STRETCHES = 8;
+
+interface Release {
+  stretch: number;
+  text: string;
+  command: string[];
+  after: Releases;
+}
+
+export class Faults {
+  /** The migrations from which the apps are built. */
+  readonly migrations: string;
+  releases: Releases;
+
+  private readonly plan: Release[] = [];
+  /** The backup is taken before this stretch, and restored one or two stretches later. */
+  private readonly backupAt: number;
+  private readonly restoreAt: number;
+
+  constructor(
+    private readonly cluster: Cluster,
+    private readonly dir: string,
+    private readonly random: Random,
+    private readonly isOn: IsOn,
+  ) {
+    this.migrations = `${dir}/migrations`;
+    fs.cpSync(`${APP}/migrations`, this.migrations, { recursive: true });
+    const mended = `${dir}/004.yaml`;
+    fs.writeFileSync(mended, fs.readFileSync(this.file(4), "utf8").replace('" | "', '" / "'));
+    if (!isOn("amendments")) fs.copyFileSync(mended, this.file(4));
+
+    const first = isOn("migrations") ? 2 : 1;
+    this.releases = { newest: first, current: first };
+    const plan = (
+      stretch: number,
+      verb: string,
+      target: string,
+      newest: number,
+      current = newest,
+    ) => {
+      const text = `${verb} of version ${newest}`;
+      this.plan.push({
+        stretch,
+        text,
+        command: ["migrate", verb, target],
+        after: { newest, current },
+      });
+    };
+    if (isOn("migrations")) {
+      plan(1, "publish", this.file(3), 3);
+      plan(2, "publish", this.file(4), 4);
+      this.plan.at(-1)!.command.push("--allow-loss", "--max-failing=100");
+      if (isOn("amendments")) plan(4, "amend", mended, 4);
+      if (isOn("rollbacks")) plan(5, "publish", this.file(5), 5);
+      if (isOn("rollbacks")) plan(7, "rollback", "5", 5, 4);
+    }
+    this.backupAt = isOn("restores") ? 1 + random.below(STRETCHES - 3) : Infinity;
+    this.restoreAt = this.backupAt + 1 + random.below(2);
+  }
+
+  async publishFirstVersions(): Promise<void> {
+    for (let version = 1; version <= this.releases.newest; version++) {
+      await this.cluster.command("migrate", "publish", this.file(version));
+    }
+    if (this.isOn("close")) await this.cluster.command("rules", "publish", `${APP}/rules.yaml`);
+  }
+
+  /** Takes or restores the backup if it is due before this stretch, and says which it did. */
+  async before(stretch: number): Promise<"backup" | "restore" | undefined> {
+    const { cluster } = this;
+    const backup = `${this.dir}/backup`;
+    if (stretch === this.backupAt) return (await cluster.command("backup", backup), "backup");
+    if (stretch !== this.restoreAt) return;
+    await cluster.wipe();
+    await cluster.command("restore", backup);
+    const lost = this.plan.filter((r) => r.stretch >= this.backupAt && r.stretch < stretch);
+    for (const release of lost) await cluster.command(...release.command);
+    return "restore";
+  }
+
+  /** Makes the release and the faults of one stretch, while the crews work. */
+  async during(stretch: number, announce: (text: string) => void): Promise<void> {
+    const { cluster, random, isOn } = this;
+    const isBad = isOn("bad-links") && random.chance(0.5);
+    for (const { proxy } of cluster.nodes) proxy.breaks = () => isBad && Math.random() < 0.02;
+
+    const release = this.plan.find((release) => release.stretch === stretch);
+    if (release) {
+      await cluster.command(...release.command);
+      this.releases = release.after;
+      announce(release.text);
+    }
+
+    if (!isOn("node-faults") || !random.chance(0.35)) return;
+    const node = random.pick(cluster.nodes);
+    const signal = random.pick(["SIGKILL", "SIGTERM", "SIGSTOP"] as const);
+    const outage = () => sleep(200 + random.below(1500));
+    if (signal === "SIGSTOP") return cluster.pauseNode(node, outage);
+    await cluster.stopNode(node, signal);
+    await outage();
+    await cluster.startNode(node);
+  }
+
+  private file(version: number): string {
+    return `${this.migrations}/00${version}.yaml`;
+  }
+}

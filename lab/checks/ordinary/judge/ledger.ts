@@ -1,0 +1,111 @@
+// Everything that a crew has meant so far, and who knew of what.
+
+import { fact, type Action, type Save, type ShownConflict } from "../history.ts";
+
+/** A save and what became of it. */
+export interface Delivery {
+  save: Save;
+  /** It is `uncertain` if it may rightly have had an effect or none, as when a restore has lost an HTTP edit. */
+  state: "unsent" | "applied" | "rejected" | "uncertain";
+  /** The step of the sync that last brought it to the server. */
+  step: number;
+  /** It has been rejected or lost at some time, so its author may have built on something that was not there. */
+  hasFailed: boolean;
+  /** The code with which the server last rejected it. */
+  rejectedAs?: string;
+  entries: Entry[];
+}
+
+export interface Entry extends Action {
+  delivery: Delivery;
+  user: string;
+  /** Rises with each action of the crew. */
+  number: number;
+}
+
+export const isApplied = ({ delivery }: Entry) => delivery.state === "applied";
+export const mayBeApplied = (entry: Entry) =>
+  isApplied(entry) || entry.delivery.state === "uncertain";
+export const changesList = (entry: Entry) =>
+  entry.order !== undefined || entry.fact === fact.holder(entry.item ?? "");
+export const isInPlainList = ({ delivery, topic }: Entry) =>
+  delivery.save.plain?.some((list) => list === topic) === true;
+
+/** Reports whether the author of `later` had made `earlier` herself, or had been sent it before she acted. */
+export function knew(later: Entry, earlier: Entry): boolean {
+  if (later.user === earlier.user) return earlier.number < later.number;
+  return mayBeApplied(earlier) && earlier.delivery.step <= later.delivery.save.seen;
+}
+
+export class Ledger {
+  readonly entries: Entry[] = [];
+  readonly deliveries: Delivery[] = [];
+  private readonly index = new Map<string, Entry[]>();
+  private readonly wordings = new Map<string | null, string>();
+
+  add(save: Save): Delivery {
+    const delivery: Delivery = {
+      save,
+      state: "unsent",
+      step: Infinity,
+      hasFailed: false,
+      entries: [],
+    };
+    for (const action of save.actions) {
+      const entry = { ...action, delivery, user: save.user, number: this.entries.length };
+      this.entries.push(entry);
+      delivery.entries.push(entry);
+      for (const key of [entry.fact, entry.item, `${entry.job} ${entry.topic}`]) {
+        if (key) this.index.set(key, [...this.on(key), entry]);
+      }
+      if (entry.item && entry.fact === fact.ofItem(entry.item, "text"))
+        this.wordings.set(entry.value, entry.item);
+    }
+    this.deliveries.push(delivery);
+    return delivery;
+  }
+
+  delivery(save: number | undefined): Delivery | undefined {
+    return this.deliveries.find((delivery) => delivery.save.id === save);
+  }
+
+  /** Returns the actions on a fact or on an item. */
+  on(name: string | undefined): Entry[] {
+    return this.index.get(name ?? "") ?? [];
+  }
+
+  inTopic({ job, topic }: Pick<Action, "job" | "topic">): Entry[] {
+    return this.on(`${job} ${topic}`);
+  }
+
+  /** Returns the item for which a wording was meant. */
+  itemOf(wording: string | null): string | undefined {
+    return this.wordings.get(wording);
+  }
+
+  /** Returns the action's job, and every job to which somebody has given its item. */
+  jobsOf({ job, item }: Action): string[] {
+    const holders = item ? this.on(fact.holder(item)) : [];
+    return [job, ...holders.flatMap(({ value }) => value ?? [])];
+  }
+
+  /** Returns the deletes of those jobs. */
+  deletesOver(action: Action): Entry[] {
+    const all = this.jobsOf(action).flatMap((job) => this.on(fact.exists(job)));
+    return all.filter((entry) => entry.value === null && mayBeApplied(entry));
+  }
+
+  /** Reports whether somebody has changed the fact on purpose, knowing of this action. */
+  isReplaced(entry: Entry): boolean {
+    return this.on(entry.fact).some((other) => mayBeApplied(other) && knew(other, entry));
+  }
+
+  /** Reports whether a conflict names the job and the field of an action. */
+  concerns({ kind, job, topic }: ShownConflict, action: Action): boolean {
+    if (job && !this.jobsOf(action).includes(job)) return false;
+    // A conflict over the delete of a job is about all of it, whichever field it names.
+    return (
+      !topic || topic === action.topic || (kind === "delete" && this.deletesOver(action).length > 0)
+    );
+  }
+}

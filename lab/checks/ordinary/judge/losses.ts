@@ -1,0 +1,259 @@
+// Follows each action that was applied. It must stay on show until somebody replaces it on purpose.
+// Otherwise its author must be given a conflict, and to keep her side of that must bring it back.
+
+import { DISPATCHER, fact, type Keep, type ShownConflict } from "../history.ts";
+import type { Kind } from "./findings.ts";
+import { changesList, isApplied, isInPlainList, knew, mayBeApplied } from "./ledger.ts";
+import type { Entry, Ledger } from "./ledger.ts";
+import type { Screen } from "./screen.ts";
+
+/** A conflict as one user has been shown it. */
+export interface Notice extends ShownConflict {
+  user: string;
+  /** The step at which she was first shown it. */
+  step: number;
+}
+
+interface Loss {
+  entry: Entry;
+  /** The last step before which it was not lost, and the step at which it was seen to be. */
+  since: number;
+  step: number;
+  read: string;
+  /** `asked` means that its author has just kept her side. Nothing more is expected once it is `closed`. */
+  state: "untold" | "told" | "asked" | "closed";
+  /** The conflicts that may stand for it on its author's device. */
+  keys: string[];
+  keeps: number;
+  /** A restore has replayed the edits in another order, so any conflict since the action may be the one. */
+  isReplayed: boolean;
+}
+
+export type Report = (
+  kind: Kind,
+  entry: Entry,
+  step: number,
+  expected: string,
+  read: string,
+) => void;
+
+/** To keep a side may bring another conflict, against later work, but not this many times in a row. */
+const MOST_KEEPS = 3;
+
+export class Losses {
+  recovered = 0;
+  private readonly losses = new Map<Entry, Loss>();
+  private readonly lastShown = new Map<Entry, number>();
+  /** For each place, those of its pairs of items that can still be judged. */
+  private readonly pairs = new Map<Entry, [string, string][]>();
+  /** The actions that no screen has been able to judge since the restore. */
+  private readonly replayed = new Set<Entry>();
+
+  constructor(
+    private readonly ledger: Ledger,
+    private readonly notices: readonly Notice[],
+    private readonly report: Report,
+  ) {}
+
+  /** Finds the losses that a screen shows, and those that are over. */
+  look(screen: Screen, step: number): void {
+    for (const entry of this.ledger.entries) {
+      if (!this.isWanted(entry)) continue;
+      const isShown = entry.order ? this.showsOrder(entry, screen) : screen.shows(entry);
+      if (isShown === undefined) continue;
+      const isReplayed = this.replayed.delete(entry);
+      if (isShown) {
+        if (this.losses.get(entry)?.state === "asked") this.recovered++;
+        this.losses.delete(entry);
+        this.lastShown.set(entry, step);
+      } else if (!this.losses.has(entry) && !this.wentWithItsHolder(entry, screen)) {
+        const since = this.lastShown.get(entry) ?? entry.delivery.step - 1;
+        const read = screen.describe(entry);
+        this.losses.set(entry, {
+          entry,
+          since,
+          step,
+          read,
+          state: "untold",
+          keys: [],
+          keeps: 0,
+          isReplayed,
+        });
+      }
+    }
+  }
+
+  /** Holds the conflicts that a user has after a sync against what she has lost. */
+  tell(user: string, open: readonly Notice[], screen: Screen, step: number): void {
+    for (const loss of this.losses.values()) {
+      const { entry } = loss;
+      if (entry.user === DISPATCHER && loss.state === "untold") this.checkUnowned(loss);
+      if (entry.user !== user) continue;
+      const own = open.filter(
+        (notice) => notice.lost === user && this.ledger.concerns(notice, entry),
+      );
+      if (loss.state === "untold") this.checkTold(loss, own);
+      else if (loss.state === "asked") this.checkKept(loss, own, screen, step);
+    }
+  }
+
+  keep({ user, side, conflicts }: Keep): void {
+    for (const loss of this.losses.values()) {
+      const { entry, keys } = loss;
+      const kept = conflicts.filter((c) => c.lost === entry.user && this.ledger.concerns(c, entry));
+      if (kept.length === 0) continue;
+      const isAsked = loss.state === "told" && user === entry.user && side === "lost";
+      const isWhole = keys.every((key) => kept.some((conflict) => conflict.key === key));
+      loss.state = isAsked && isWhole && !this.hasBeenTouched(loss) ? "asked" : "closed";
+    }
+    // To keep a side of a list may put its items in that side's order.
+    for (const entry of this.pairs.keys()) {
+      if (this.losses.get(entry)?.state === "asked") continue;
+      if (conflicts.some((conflict) => this.ledger.concerns(conflict, entry)))
+        this.pairs.set(entry, []);
+    }
+  }
+
+  restore(): void {
+    for (const entry of this.ledger.entries) this.replayed.add(entry);
+    for (const loss of this.losses.values()) {
+      if (loss.state === "untold") loss.isReplayed = true;
+      else loss.state = "closed";
+    }
+  }
+
+  /** Reports whether an action should be on show. Its author no longer wants it once she has removed its item. */
+  private isWanted(entry: Entry): boolean {
+    const isOwnRemoval = (other: Entry) =>
+      other.verb === "remove" &&
+      other.user === entry.user &&
+      mayBeApplied(other) &&
+      knew(other, entry);
+    if (!isApplied(entry) || entry.incidental || this.ledger.isReplaced(entry)) return false;
+    return !this.ledger.on(entry.item).some(isOwnRemoval);
+  }
+
+  private checkTold(loss: Loss, own: readonly Notice[]): void {
+    const { entry } = loss;
+    const isAbout = (notice: Notice) =>
+      notice.step > loss.since ||
+      notice.kind === "delete" ||
+      notice.markers.includes(entry.value ?? "");
+    loss.keys = own.filter(isAbout).map((notice) => notice.key);
+    loss.state = loss.keys.length > 0 && !loss.isReplayed ? "told" : "closed";
+    if (loss.keys.length > 0 || !isApplied(entry)) return;
+
+    // She does not miss what she has herself replaced or removed meanwhile.
+    const ownLater = [
+      ...this.ledger.on(entry.item ?? entry.fact),
+      ...this.ledger.deletesOver(entry),
+    ].filter(
+      (other) =>
+        other.user === entry.user && mayBeApplied(other) && other.delivery.step > loss.step,
+    );
+    if (ownLater.some((other) => other.fact === entry.fact || other.value === null)) return;
+
+    const since = loss.isReplayed ? entry.delivery.step - 1 : loss.since;
+    const heard = this.notices.filter((n) => n.step > since && this.ledger.concerns(n, entry));
+    if (loss.isReplayed && heard.some((notice) => notice.lost === entry.user)) return;
+    // The conflict that a loss brings is shown to the device whose sync caused it.
+    const isKnown = heard.some((notice) => notice.step <= loss.step);
+    this.fail(isKnown ? "untold" : "loss", loss, `or else a conflict for ${entry.user}`);
+  }
+
+  /** The first values of a job have no author to tell, so it is enough that somebody hears of their loss. */
+  private checkUnowned(loss: Loss): void {
+    loss.state = "closed";
+    const isAbout = (notice: Notice) => this.ledger.concerns(notice, loss.entry);
+    if (
+      this.notices.some(
+        (notice) => (loss.isReplayed || notice.step > loss.since) && isAbout(notice),
+      )
+    )
+      return;
+    this.fail("loss", loss, "or else a conflict");
+  }
+
+  private checkKept(loss: Loss, own: readonly Notice[], screen: Screen, step: number): void {
+    const { entry } = loss;
+    loss.keys = own.filter((notice) => notice.step === step).map((notice) => notice.key);
+    loss.state = "told";
+    if (loss.keys.length > 0 && ++loss.keeps < MOST_KEEPS) return;
+    loss.state = "closed";
+    const isGone = entry.order
+      ? this.showsOrder(entry, screen) === false
+      : !this.wentWithItsHolder(entry, screen);
+    if (!isGone || !this.isWanted(entry)) return;
+    this.report(
+      "keep",
+      entry,
+      step,
+      `${meaning(entry)}, since ${entry.user} kept her side`,
+      screen.describe(entry),
+    );
+  }
+
+  /** A `keep` that the rules refuse brings nothing back, and its user knows. */
+  refuseKeep(): void {
+    for (const loss of this.losses.values()) if (loss.state === "asked") loss.state = "closed";
+  }
+
+  private fail(kind: Kind, { entry, step, read }: Loss, otherwise: string): void {
+    const removal = (other: Entry) => other.value === null && other.delivery.state === "rejected";
+    const wasRemoved =
+      !entry.order && read.startsWith("no job") && this.ledger.on(entry.item).some(removal);
+    const isEffect = kind === "loss" && (wasRemoved || this.ledger.on(entry.fact).some(removal));
+    this.report(
+      isEffect ? "rejected-effect" : kind,
+      entry,
+      step,
+      `${meaning(entry)}, ${otherwise}`,
+      read,
+    );
+  }
+
+  /** Reports whether the action's item or job is gone, by the wish of somebody who knew of the action. */
+  private wentWithItsHolder(entry: Entry, screen: Screen): boolean {
+    const { item } = entry;
+    if (item ? screen.holderOf(item) : screen.hasJob(entry.job)) return false;
+    const isWish = (other: Entry) => mayBeApplied(other) && knew(other, entry);
+    const departures = item ? this.ledger.on(fact.holder(item)) : [];
+    return (
+      departures.some(
+        (other) => isWish(other) && (other.value === null || !screen.hasJob(other.value)),
+      ) ||
+      this.ledger.deletesOver(entry).some((other) => isWish(other) && !screen.hasJob(other.job))
+    );
+  }
+
+  /** Reports whether somebody has since worked on the same thing, which a `keep` need not overrule. */
+  private hasBeenTouched({ entry, step }: Loss): boolean {
+    const list = isInPlainList(entry) ? this.ledger.inTopic(entry).filter(changesList) : [];
+    const near = [
+      ...this.ledger.on(entry.item ?? entry.fact),
+      ...this.ledger.deletesOver(entry),
+      ...list,
+    ];
+    return near.some((other) => mayBeApplied(other) && other.delivery.step > step);
+  }
+
+  /** An order is judged only while no reordering has met it unawares, and only among the items that have stayed. */
+  private showsOrder(entry: Entry, screen: Screen): boolean | undefined {
+    const hasStayed = (item: string) =>
+      screen.holderOf(item) === entry.job &&
+      !this.ledger.on(item).some((other) => other.verb === "move-item" && mayBeApplied(other));
+    const pairs = (this.pairs.get(entry) ?? entry.order!).filter((pair) => pair.every(hasStayed));
+    this.pairs.set(entry, pairs);
+    const isRival = (other: Entry) =>
+      other !== entry &&
+      other.verb === "reorder" &&
+      other.delivery.state !== "unsent" &&
+      (!knew(entry, other) || other.delivery.hasFailed || this.losses.has(other));
+    if (pairs.length === 0 || this.ledger.inTopic(entry).some(isRival)) return undefined;
+    return pairs.every(([first, second]) => screen.isBefore(first, second));
+  }
+}
+
+function meaning({ fact, value, order }: Entry): string {
+  return order ? order.map((pair) => pair.join(" before ")).join(", ") : `${fact} = ${value}`;
+}

@@ -1,0 +1,52 @@
+// One short season on real nodes, with all three clients.
+
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { tmpdir } from "node:os";
+import { test } from "node:test";
+import { findProduct } from "../../harness/product.ts";
+import { ERRORS } from "./judge/findings.ts";
+import { judge } from "./judge/judge.ts";
+import { trace } from "./judge/trace.ts";
+import type { Event } from "./history.ts";
+import { playSeason } from "./season.ts";
+
+// These are what the product gets right today. Its errors are in lists, addresses, refused saves, deletes and restores.
+const SOUND_TOPICS = ["status", "contact", "notes", "hours", "tags"];
+const WITHOUT = ["close", "delete", "restores"];
+
+function errors(history: Event[]): string[] {
+  return judge(history)
+    .findings.filter(({ kind, topic }) => kind in ERRORS && SOUND_TOPICS.includes(topic!))
+    .map((finding) => trace(finding, history, "the short run"));
+}
+
+test("a crew's statuses, notes, sums and tags survive releases, moves and faults", async (t) => {
+  const dir = fs.mkdtempSync(`${tmpdir()}/ordinary-`);
+  t.after(() => fs.rmSync(dir, { recursive: true }));
+  const season = {
+    product: findProduct(),
+    dir,
+    seed: "test",
+    saves: 320,
+    nodes: 3,
+    without: WITHOUT,
+  };
+  for (const history of Object.values(await playSeason(season))) {
+    assert.deepEqual(errors(history), []);
+
+    const saves = history.filter((event) => event.type === "save").slice(1);
+    assert.equal(saves.length, 160);
+    assert.deepEqual(
+      new Set(saves.map(({ how }) => how.split(" ")[0])),
+      new Set(["sdk", "go", "http"]),
+    );
+    assert.ok(judge(history).activity.conflicts > 0);
+
+    // The judge sees it if the same history ends with the notes gone.
+    for (const event of history.slice(-10)) {
+      if (event.type === "sync") for (const job of event.jobs) job.notes = [];
+    }
+    assert.match(errors(history)[0], /^silent losses: .*notes/);
+  }
+});

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+)
+
+type device struct {
+	config config
+	client *goClient
+}
+
+// An editReport is the Edit or the Rejection of ../devices/device.ts.
+type editReport struct {
+	Key    string `json:"key"`
+	Ops    string `json:"ops"`
+	Code   any    `json:"code,omitempty"`
+	Reason string `json:"reason,omitempty"`
+}
+
+func (d *device) obey(c command) (any, error) {
+	switch c.Do {
+	case "open":
+		return nil, d.open(c)
+	case "read":
+		return d.read(c), nil
+	case "save":
+		return queued(d.client.Space(c.Space).Edit(c.Ops...))
+	case "sync":
+		return nil, d.sync()
+	case "rejected":
+		return d.rejected()
+	case "retry", "dismiss":
+		for _, e := range d.client.Rejected() {
+			if keyOf(e) == c.Key && c.Do == "retry" {
+				return queued(d.client.Retry(e))
+			} else if keyOf(e) == c.Key {
+				return nil, d.client.Dismiss(e)
+			}
+		}
+		return nil, nil
+	case "conflicts":
+		all := []any{}
+		for _, conflict := range d.client.Conflicts() {
+			all = append(all, conflict)
+		}
+		return all, nil
+	case "dismiss-conflict":
+		return nil, d.client.DismissConflict(d.client.Conflicts()[c.Index])
+	case "close":
+		return nil, d.client.Close()
+	}
+	return nil, fmt.Errorf("there is no command %q", c.Do)
+}
+
+func (d *device) open(c command) error {
+	if d.client != nil {
+		if err := d.client.Close(); err != nil {
+			return err
+		}
+	}
+	catalog, err := loadCatalog(c.Migrations)
+	if err != nil {
+		return err
+	}
+	d.config.Bundle, d.config.Spaces, d.config.Network.URLs = catalog.Bundle(c.Version), c.Spaces, c.URLs
+	d.config.Network.Token = func(context.Context) (string, error) { return c.Token, nil }
+	d.client, err = openClient(d.config)
+	return err
+}
+
+func (d *device) read(c command) map[string]map[string][]map[string]any {
+	spaces := map[string]map[string][]map[string]any{}
+	for _, space := range c.Spaces {
+		spaces[space] = map[string][]map[string]any{}
+		for _, name := range c.Collections {
+			spaces[space][name] = append([]map[string]any{}, d.client.Space(space).List(name)...)
+		}
+	}
+	return spaces
+}
+
+// sync connects afresh whenever it has waited for a while, since the client's own delays grow to many seconds.
+func (d *device) sync() error {
+	for wait := time.Second; ; wait += time.Second {
+		for _, e := range d.client.Aside() {
+			if err := d.client.Resend(e); err != nil {
+				return err
+			}
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), wait)
+		d.client.Connect()
+		err := d.client.Sync(ctx)
+		d.client.Disconnect()
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) && (err != nil || len(d.client.Aside()) == 0) {
+			return err
+		}
+	}
+}
+
+func (d *device) rejected() ([]editReport, error) {
+	all := []editReport{}
+	for _, e := range d.client.Rejected() {
+		verdict, err := e.Wait(context.Background())
+		if err != nil {
+			return nil, err
+		}
+		r := report(e)
+		r.Code, r.Reason = verdict.Code, verdict.Reason
+		all = append(all, r)
+	}
+	return all, nil
+}
+
+// queued reports on the edit that a call has made, unless it wrote nothing.
+func queued(e *edit, err error) (any, error) {
+	if err != nil || len(e.Ops()) == 0 {
+		return nil, err
+	}
+	return report(e), nil
+}
+
+func report(e *edit) editReport {
+	ops, _ := json.Marshal(e.Ops()) // They came from JSON.
+	return editReport{Key: keyOf(e), Ops: string(ops)}
+}
+
+func keyOf(e *edit) string {
+	launch, seq := e.Number()
+	return fmt.Sprint(e.Space, " ", launch, " ", seq)
+}

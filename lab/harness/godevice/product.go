@@ -1,0 +1,23 @@
+package main
+
+// This is the only file that imports the product. To drive another build of the client, change these imports.
+
+import (
+	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+)
+
+type (
+	goClient = client.Client
+	config   = client.Config
+	edit     = client.Edit
+	namedOp  = lens.NamedOp
+	refusal  = lens.Error
+)
+
+var (
+	openClient  = client.Open
+	newStorage  = client.NewMemory
+	loadCatalog = migration.Catalog
+)

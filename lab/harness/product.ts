@@ -1,0 +1,44 @@
+// The build that is under test. The harness knows it only by these three paths.
+
+import { execFile } from "node:child_process";
+import { resolve } from "node:path";
+import { fileURLToPath, pathToFileURL } from "node:url";
+import { promisify } from "node:util";
+
+export interface Product {
+  /** The `shapeshift` binary. */
+  server: string;
+  /** The folder into which the TypeScript SDK was built. */
+  sdk: string;
+  /** The binary that was built from `lab/harness/godevice`. */
+  goDevice: string;
+}
+
+const ROOT = fileURLToPath(new URL("../..", import.meta.url));
+
+/** Takes each path from `given`, or else from the environment, or else from this checkout. */
+export function findProduct(given: Partial<Product> = {}): Product {
+  const { SHAPESHIFT_BIN, SHAPESHIFT_SDK, SHAPESHIFT_GO_DEVICE } = process.env;
+  return {
+    server: resolve(given.server ?? SHAPESHIFT_BIN ?? `${ROOT}bin/shapeshift`),
+    sdk: resolve(given.sdk ?? SHAPESHIFT_SDK ?? `${ROOT}js/client/dist`),
+    goDevice: resolve(given.goDevice ?? SHAPESHIFT_GO_DEVICE ?? `${ROOT}bin/lab-godevice`),
+  };
+}
+
+/** Runs a `shapeshift` command, and returns what it printed. */
+export async function command(product: Product, ...args: string[]): Promise<string> {
+  return (await promisify(execFile)(product.server, args)).stdout;
+}
+
+/** Generates the schema of one version into `dir`, as an app's build would, and loads it. */
+export async function generateSchema(
+  product: Product,
+  migrations: string,
+  version: number,
+  dir: string,
+): Promise<unknown> {
+  const out = `${dir}/schema-${version}.mjs`;
+  await command(product, "gen", "--migrations", migrations, `--version=${version}`, "--out", out);
+  return (await import(pathToFileURL(out).href)).schema;
+}
