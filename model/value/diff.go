@@ -73,6 +73,9 @@ func DiffSize(s string) int {
 	return 0
 }
 
+// IsWhole reports whether d holds a whole value, and is neither empty nor a splice.
+func (d Diff) IsWhole() bool { return d != "" && d[0] == diffWhole }
+
 // parts returns what follows the first byte. The value is empty if d is cut short or of no known kind.
 func (d Diff) parts() (start, end uint64, v Raw) {
 	switch {

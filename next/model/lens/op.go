@@ -150,7 +150,8 @@ type ItemMove struct {
 	To    Address
 	// ToNeeds is the key of the author's pending create of that record, if it had one.
 	ToNeeds OpKey
-	// Order is the ids in the destination's array as the author wants them, with this item's among them.
+	// Order is the ids in the destination's array as the author wants them. Among them is the one that this item
+	// will have there, which is its [items.Rehome].
 	Order []string
 }
 

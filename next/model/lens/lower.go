@@ -1,0 +1,204 @@
+package lens
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// To lower an edit is to turn its named ops into ops on slots. An op writes only what differs from what its author saw,
+// and carries that as its base. A version can also show things that are not stored as records of their own, such as an item
+// of an array. An op on one of those becomes the ops that an older app would have made.
+
+// ErrNeedsRecords refuses an edit that can only be lowered with the records of its space.
+var ErrNeedsRecords = &Error{Invalid, "the edit can only be resolved against the records of its space"}
+
+// An Author is whoever writes an edit, with what they were looking at.
+type Author struct {
+	Version uint32
+	// Space has the records as they are on show now. If it is nil, an edit that needs them fails with [ErrNeedsRecords].
+	Space Space
+	// Saw has, by index, the records as they were when the author began each named op. It may be short, and have nils.
+	// An op that has such a view needs no Base. For any other, only its Base can say that the author saw something older.
+	Saw []Space
+	// Seed makes the ids of new items. It must be random, or a hash of something that no other edit has.
+	Seed uint64
+	// Cursor becomes that of each op.
+	Cursor Cursor
+	// Program says that the author is not a device. It has seen only what its bases and its cursor say, and Space is read
+	// only for what cannot be lowered without it. Its write to a sum with a base is an increment, unless AfterRejection is set.
+	Program, AfterRejection bool
+}
+
+// Lower returns the ops that an edit stands for, and for each the index of the named op from which it comes. They still have
+// to pass [Translator.Validate], and lack their homes, their parents and what they need. The same input always gives the
+// same ops. The error is an [*Error].
+//
+// Null for an object clears each of its fields. A create may hold whole lists, whose entries become creates of their own.
+// An update may not, unless its version shows the list as an array or as its first entry.
+func (t *Translator) Lower(a *Author, named []NamedOp) (ops []Op, from []int, err error) {
+	if t.version(a.Version) == nil {
+		return nil, nil, invalid("version %d is not published", a.Version)
+	}
+	d := draft{Translator: t, Author: a, named: named}
+	for i := range named {
+		n := &named[i]
+		if t.shapeNamed(a.Version, n.Collection) == nil && t.composite(a.Version, n.Collection) == nil {
+			return nil, nil, invalid("version %d has no collection %s; it has %s", a.Version, quote(n.Collection), t.collectionNames(a.Version))
+		}
+		if d.saw = nil; i < len(a.Saw) {
+			d.saw = a.Saw[i]
+		}
+		err := d.add(*n, nil)
+		if rejection, ok := errors.AsType[*Error](err); ok {
+			return nil, nil, rejection
+		} else if err != nil {
+			return nil, nil, invalid("op %d, on %s %s at version %d: %v", i+1, n.Collection, quote(n.ID), a.Version, err)
+		}
+		if len(d.ops) == 0 && i == len(named)-1 { // an edit that changes nothing still gets a verdict
+			d.ops = append(d.ops, d.idle)
+		}
+		from = append(from, slices.Repeat([]int{i}, len(d.ops)-len(from))...)
+	}
+	return d.ops, from, nil
+}
+
+// Resolve is [Translator.Lower] for an author who has no records and has seen nothing.
+func (t *Translator) Resolve(version uint32, named []NamedOp) ([]Op, error) {
+	ops, _, err := t.Lower(&Author{Version: version}, named)
+	return ops, err
+}
+
+func (t *Translator) collectionNames(version uint32) string {
+	var names []string
+	for _, table := range t.catalog.Version(version).Tables {
+		names = append(names, table.Collection())
+	}
+	return strings.Join(slices.Compact(names), ", ")
+}
+
+// A draft is an edit that is being lowered.
+type draft struct {
+	*Translator
+	*Author
+	named []NamedOp // the whole edit
+	ops   []Op
+	idle  Op    // the last update that has turned out to write nothing
+	saw   Space // the view of the named op at hand, or nil
+	seeds uint64
+
+	// listed has, once an entry has needed them, the ids in each whole list that the edit writes, by the list and its parent.
+	listed map[Key]map[string]bool
+
+	// overlay has, once an op has needed it, the space with so many of the ops laid on it.
+	overlay Overlay
+	laid    int
+}
+
+// draftPosition is the position of a draft's ops, which come after all pending ones.
+const draftPosition = 2 * PendingPosition
+
+// now returns the records as the edit's ops so far leave them, or nil if the author has none.
+func (d *draft) now() Space {
+	if d.Space == nil || len(d.ops) == 0 {
+		return d.Space
+	} else if d.overlay.Top == nil {
+		d.overlay = Overlay{d.Space, NewState(d.Translator)}
+	}
+	for ; d.laid < len(d.ops); d.laid++ {
+		d.overlay.Lay(&d.ops[d.laid], Stamp{Position: draftPosition, Version: d.Version, Op: OpKey{Index: uint32(d.laid)}}, true)
+	}
+	return d.overlay
+}
+
+// seen returns the records as the author of the named op at hand saw them, as far as that is known, or nil.
+func (d *draft) seen() Space {
+	if d.saw != nil {
+		return d.saw
+	}
+	return d.now()
+}
+
+// nextSeed returns another seed each time.
+func (d *draft) nextSeed() uint64 {
+	d.seeds++
+	return d.Seed + d.seeds*0x9e3779b97f4a7c15
+}
+
+// push adds an op, unless it does nothing.
+func (d *draft) push(op Op) {
+	op.Program, op.Seen.Cursor = d.Program, d.Cursor
+	if op.Create || len(op.Writes) > 0 || op.Move != nil {
+		d.ops = append(d.ops, op)
+	} else {
+		d.idle = Op{Address: op.Address, Program: d.Program, Seen: Sight{Cursor: d.Cursor}}
+	}
+}
+
+// add lowers one named op. within is the op whose whole list it comes from, or nil.
+func (d *draft) add(n NamedOp, within *Op) error {
+	kind := OpKind(max(0, slices.Index(opNames[:], n.Op)))
+	if kind == 0 {
+		return fmt.Errorf("op must be create, update, delete or restore, not %s", quote(n.Op))
+	} else if len(n.Increment) > 0 && kind != Update {
+		return errors.New("only an update can increment a field")
+	}
+	if d.saw != nil {
+		n.Base = nil
+	}
+	sh := d.shapeNamed(d.Version, n.Collection)
+	if sh == nil {
+		return d.addToComposite(d.composite(d.Version, n.Collection), kind, n)
+	} else if err := d.checkShown(sh, kind, n.ID); err != nil {
+		return err
+	}
+	b := d.newBuilder(sh, kind, &n)
+	if err := b.build(); err != nil {
+		return err
+	}
+	if within != nil {
+		b.op.WholeCopy = within.WholeCopy
+	}
+	entries, err := b.entries()
+	if err != nil {
+		return err
+	}
+	d.push(b.op)
+	for _, e := range entries {
+		e.Exact = n.Exact
+		if err := d.add(e.NamedOp, &b.op); err != nil {
+			return fmt.Errorf("%s: %w", e.path, err)
+		}
+	}
+	return nil
+}
+
+// Agrees reports whether a space can be the view from which an op was made. That is so if the op's Base has each field
+// that it sets, and the space shows its record with every value of that Base.
+func (t *Translator) Agrees(version uint32, n *NamedOp, src Space) bool {
+	doc, _ := t.Get(version, n.Collection, n.ID, src)
+	return doc != nil && len(n.Base) > 0 && covers(n.Base, "", n.Set) && showsAll(doc, "", n.Base)
+}
+
+func covers(base map[string]any, prefix string, set map[string]any) bool {
+	for key, v := range set {
+		inner, _ := v.(map[string]any)
+		if _, said := lookUp(base, prefix+key); !said && (len(inner) == 0 || !covers(base, prefix+key+".", inner)) {
+			return false
+		}
+	}
+	return true
+}
+
+func showsAll(doc map[string]any, prefix string, base map[string]any) bool {
+	for key, said := range base {
+		if shown, ok := lookUp(doc, prefix+key); ok && !equal(shown, said) {
+			return false
+		}
+	}
+	return true
+}
+
+// equal compares two values that an app may have spelled with ints.
+func equal(a, b any) bool { return encoded(a) == encoded(b) }

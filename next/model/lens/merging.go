@@ -1,0 +1,73 @@
+package lens
+
+import (
+	"math"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A setting is the merge setting that a version gives a slot which it shows.
+type setting struct {
+	slot *Slot
+	rule schema.MergeRule
+}
+
+// MergeRule returns the merge setting for a write to s by an app of some version, or "" if the later write simply wins.
+//
+// It is that of the newest version that has the same field, so it holds for old apps that have never heard of it. A field
+// that only withdrawn versions have keeps their setting, since what they wrote must still merge. A slot that names a
+// record's parent has none.
+func (t *Translator) MergeRule(s *Slot, writer uint32) schema.MergeRule {
+	if !s.origin.ruled || s.ties {
+		return ""
+	}
+	for _, number := range [...]uint32{t.head, writer} {
+		for v := t.version(number); v != nil; v = t.version(v.parent) {
+			if rule, shown := v.mergeRule(s); shown {
+				return rule
+			}
+		}
+	}
+	for number := uint32(len(t.versions) - 1); number >= s.origin.ID.Version(); number-- {
+		if rule, shown := t.version(number).mergeRule(s); shown {
+			return rule
+		}
+	}
+	return ""
+}
+
+// mergeRule returns the setting that v, which may be nil, gives the same field as s. Each side of a partition
+// can have a form of that field, so the nearest decides, and there is no setting if the nearest disagree.
+func (v *version) mergeRule(s *Slot) (rule schema.MergeRule, shown bool) {
+	if v == nil {
+		return "", false
+	}
+	least := math.MaxInt
+	for _, other := range v.settings[s.origin] {
+		if distance := s.distance(other.slot); distance < least {
+			rule, least, shown = other.rule, distance, true
+		} else if distance == least && other.rule != rule {
+			rule = ""
+		}
+	}
+	if !rule.Suits(&s.Def.Type) {
+		rule = ""
+	}
+	return rule, shown
+}
+
+// distance is 0 from a slot to itself, 1 to one that comes from it, 2 to any other that comes from its source, and so on.
+func (s *Slot) distance(other *Slot) int {
+	if s == other {
+		return 0
+	}
+	distance := 1
+	for ; !other.comesFrom(s); s = s.source {
+		distance++
+	}
+	return distance
+}
+
+func (s *Slot) comesFrom(other *Slot) bool {
+	return s == other || s.source != nil && s.source.comesFrom(other)
+}

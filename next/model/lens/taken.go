@@ -1,0 +1,99 @@
+package lens
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// The two sides of a partition share their ids, and so do the records on either side of a filter. To create a live id is to
+// update it, so an app that creates the tag "task-7" would overwrite the alarm "task-7", which that collection does not show.
+// Such a create is refused: by its writer if that has the record, and otherwise by the server.
+
+// HidesIn reports whether some collection of a version shows only part of a stored table's records.
+func (t *Translator) HidesIn(version uint32, table schema.Slot) bool {
+	return slices.ContainsFunc(t.shapesOf(version, table), (*shape).hides)
+}
+
+func (sh *shape) hides() bool { return len(sh.conditions) > 0 && sh.Part == nil }
+
+// checkShown refuses a create or a delete of a record that a collection does not show, if the author has the records.
+func (d *draft) checkShown(sh *shape, kind OpKind, id string) error {
+	if kind != Create && kind != Delete || !sh.hides() || d.Space == nil {
+		return nil
+	}
+	src := d.seen()
+	if r := src.Record(sh.Slot, id); !r.Exists() || r.Deleted() && !d.Program || d.meets(sh, subject{id, r, src}) {
+		return nil // a device leaves a deleted record to the server, which knows what the author had seen
+	} else if kind == Delete {
+		return &Error{RecordMissing, fmt.Sprintf("%s does not show a record %s", sh.Name, quote(id))}
+	}
+	return &Error{IDTaken, takenReason(sh, id)}
+}
+
+func takenReason(sh *shape, id string) string {
+	return fmt.Sprintf("%s is the id of a record that %s does not show: choose another", quote(id), sh.Name)
+}
+
+// Takes returns why a create must be rejected as [IDTaken], if no collection through which it can have been written shows
+// its record. A record that may have left the collection since the author saw it is spared, since the create is then a late
+// update. saw reports whether the author had seen the write with a stamp.
+func (t *Translator) Takes(version uint32, op *Op, saw func(*Stamp) bool, src Source) (reason string) {
+	if !op.Create || !t.HidesIn(version, op.Table) {
+		return ""
+	}
+	// Two writers who both give a list its first entry choose one id on purpose.
+	if sh := t.shape(version, op.Table); sh.List != nil && sh.List.Form == schema.AsFirst && strings.HasPrefix(op.ID, op.Text(sh.Link.Slot)+derivedMark) {
+		return ""
+	}
+	r := src.Record(op.Table, op.ID)
+	for _, sh := range t.shapesOf(version, op.Table) {
+		if !r.Exists() || !sh.mayHaveCreated(op) {
+			continue
+		} else if t.meets(sh, subject{op.ID, r, src}) || r.Born/MaxOps <= op.Seen.Cursor.Position && t.mayHaveLeft(sh, r, saw) {
+			return ""
+		}
+		reason = takenReason(sh, op.ID)
+	}
+	return reason
+}
+
+// mayHaveCreated reports whether a create writes only what a collection shows or fills in.
+func (sh *shape) mayHaveCreated(op *Op) bool {
+	return sh.Part == nil && !slices.ContainsFunc(op.Writes, func(w Write) bool { return !sh.shows(w.Slot) && !sh.fillsIn(w.Set) })
+}
+
+func (sh *shape) shows(slot schema.Slot) bool {
+	f := sh.bySlot[slot]
+	return f != nil && !f.hidden
+}
+
+func (sh *shape) fillsIn(set Set) bool {
+	return slices.ContainsFunc(sh.fills, func(fill Write) bool { return fill.Set == set })
+}
+
+// mayHaveLeft reports whether an author has missed a write on which a collection's conditions depend.
+func (t *Translator) mayHaveLeft(sh *shape, r *Record, saw func(*Stamp) bool) bool {
+	return slices.ContainsFunc(r.Cells, func(c Cell) bool {
+		return !saw(&c.Stamp) && slices.ContainsFunc(sh.conditions, func(condition schema.Condition) bool {
+			return t.formulaOf(condition.Slot).watches(func(s *Slot) bool { return t.cellSets(&c, s) })
+		})
+	})
+}
+
+// Sibling returns another collection of a version that has a record, if the table that is named does not. The record may be deleted.
+func (t *Translator) Sibling(version uint32, table *schema.Table, id string, src Source) string {
+	own, of := t.shape(version, table.Identity()), subject{id, src.Record(table.Slot, id), src}
+	if !of.Exists() || t.meets(own, of) {
+		return ""
+	}
+	for _, sh := range own.siblings {
+		isWhole := sh.Part == nil && (sh.Source == nil || sh.Source.Kind != schema.Items)
+		if isWhole && sh.Collection() != own.Collection() && t.meets(sh, of) {
+			return sh.Collection()
+		}
+	}
+	return ""
+}
