@@ -161,7 +161,7 @@ func (t *Translator) Started(s *Slot, id string, r *Record, src Source) []Cell {
 // run returns the formula's value, which is null if it fails.
 func (f *formula) run(inputs []any) (_ value.Raw, failed bool) {
 	v, err := f.program.Eval(inputs)
-	if err != nil || v != nil && !f.slot.Holds(v) {
+	if err != nil || v != nil && !f.slot.Holds(v) && !f.slot.holdsBare(v) {
 		return value.Null, true
 	}
 	raw, _ := value.Encode(v)

@@ -146,7 +146,7 @@ func (b *builder) write(g given) error {
 		w.Value, w.Items = b.give(g.Slot, base, raw.Decode(), doubtful, b.op.Create && !isShown)
 	}
 	hasBase := isShown || isSaid
-	if hasBase && w.Value == encoded(b.shape.display(g.field, base, b.born)) {
+	if hasBase && (w.Value == encoded(b.shape.display(g.field, base, b.born)) || w.Value == value.Null && base == nil && !g.Def.Required) {
 		// A required field shows a zero in place of nothing, so to write that zero can be a change.
 		standsIn := base == nil && g.Def.Required && !b.isForm() && !shown.Untranslated
 		if !standsIn && !(b.asksForZeros() && (base == nil || !isShown)) {

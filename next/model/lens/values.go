@@ -79,7 +79,7 @@ func (r *runner) run(h *Hop, values Values) {
 		}
 		if standIn, ok := to.Value.(fellBack); ok {
 			to = Value{Value: standIn.value, Untranslated: true}
-		} else if to.Value != nil && !s.Holds(to.Value) {
+		} else if to.Value != nil && !s.Holds(to.Value) && !s.holdsBare(to.Value) {
 			to = Value{Untranslated: true}
 		}
 		if to.Value == nil {
@@ -121,7 +121,7 @@ func (values Values) taints(h *Hop, output int) bool {
 	})
 }
 
-// Holds reports whether v, which is not null, is of the slot's type. Its items may have hidden ids.
+// Holds reports whether v, which is not null, is of the slot's type. Its items must have hidden ids.
 func (s *Slot) Holds(v any) bool {
 	t := &s.Def.Type
 	switch v := v.(type) { // the commonest cases, without encoding
@@ -138,6 +138,12 @@ func (s *Slot) Holds(v any) bool {
 	}
 	raw, err := value.Encode(v)
 	return err == nil && s.holdsRaw(raw)
+}
+
+// holdsBare reports whether v is a value of s whose items have yet to get their hidden ids.
+func (s *Slot) holdsBare(v any) bool {
+	raw := encoded(v)
+	return s.hasItems && raw != "" && s.Def.Type.Holds(raw)
 }
 
 func (s *Slot) holdsRaw(raw value.Raw) bool {

@@ -121,10 +121,10 @@ func (t *Translator) pathIn(version uint32, s *Slot) (path string) {
 // put sets a path in an object, making the objects on the way.
 func put(object map[string]any, keys []string, v any) {
 	for _, key := range keys[:len(keys)-1] {
-		inner, ok := object[Key].(map[string]any)
+		inner, ok := object[key].(map[string]any)
 		if !ok {
 			inner = map[string]any{}
-			object[Key] = inner
+			object[key] = inner
 		}
 		object = inner
 	}

@@ -42,7 +42,7 @@ func (values Values) Cell(slots ...*Slot) Cell {
 	return c
 }
 
-// encoded returns the bytes of something that is known to be a value.
+// encoded returns the bytes of a value, or "" if v is not one.
 func encoded(v any) value.Raw {
 	raw, _ := value.Encode(v)
 	return raw
