@@ -40,6 +40,7 @@ func TestABadEditIsAVerdictAndHoldsUpNothing(t *testing.T) {
 	seq := 4
 	for name, c := range map[string]struct{ ops, code string }{
 		"a lone high surrogate": {notes(`"a\ud83db"`), "invalid"},
+		"a long integer":        {update("i1", `{"pressure_psi": 1234567890123456789}`), "invalid"},
 		"a lone low surrogate":  {notes(`"\udc00"`), "invalid"},
 		"two high surrogates":   {notes(`"\ud83d\ud83d"`), "invalid"},
 		"a surrogate in an id": {

@@ -288,6 +288,9 @@ func (e *unreadEdit) readOps() (ops []lens.NamedOp, refused *lens.Error) {
 	case !value.IsUnicodeJSON(e.Ops):
 		return nil, invalid("it holds text that is not well-formed Unicode, such as half of a surrogate pair")
 	}
+	if number := value.FindTooLong(e.Ops); number != "" {
+		return nil, invalid(fmt.Sprintf("%.60s has more digits than a number can hold: send it as a string", number))
+	}
 	decoder := json.NewDecoder(bytes.NewReader(e.Ops))
 	decoder.DisallowUnknownFields() // a misspelt "set" must not pass for an op that sets nothing
 	if token, _ := decoder.Token(); token != json.Delim('[') {
@@ -310,7 +313,7 @@ func (e *unreadEdit) readOps() (ops []lens.NamedOp, refused *lens.Error) {
 // of keys. What it cannot decode without loss it leaves as it is.
 func canonical(data []byte) []byte {
 	var v any
-	if !value.IsUnicodeJSON(data) || json.Unmarshal(data, &v) != nil {
+	if !value.IsUnicodeJSON(data) || value.FindTooLong(data) != "" || json.Unmarshal(data, &v) != nil {
 		return data
 	}
 	data, _ = json.Marshal(v)

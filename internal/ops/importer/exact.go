@@ -7,13 +7,9 @@ import (
 	"fmt"
 	"math"
 	"strconv"
-	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
-
-// floatDigits is how many digits a program may print of a float64, although fewer would do.
-const floatDigits = 17
 
 // parseNumber reads a number, provided that it is the same number when it is read back.
 func parseNumber(text string) (float64, error) {
@@ -21,17 +17,12 @@ func parseNumber(text string) (float64, error) {
 	if err != nil || math.IsInf(n, 0) || math.IsNaN(n) {
 		return 0, fmt.Errorf("%.60q is not a number", text)
 	}
-	given := significantDigits(text)
-	printedAs := func(decimals int) bool { return given == significantDigits(strconv.FormatFloat(n, 'e', decimals, 64)) }
-	if printedAs(-1) || len(given) <= floatDigits && math.Abs(n) <= value.MaxSafeInt && printedAs(len(given)-1) {
+	given := value.SignificantDigits(text)
+	printedAs := func(decimals int) bool { return given == value.SignificantDigits(strconv.FormatFloat(n, 'e', decimals, 64)) }
+	if printedAs(-1) || len(given) <= value.FloatDigits && math.Abs(n) <= value.MaxSafeInt && printedAs(len(given)-1) {
 		return n, nil
 	}
 	return 0, fmt.Errorf("%.60s has more digits than a number can hold: round it, or keep it as a decimal or a string", text)
-}
-
-func significantDigits(number string) string {
-	digits, _, _ := strings.Cut(strings.ToLower(number), "e")
-	return strings.Trim(strings.Replace(digits, ".", "", 1), "+-0")
 }
 
 // parseNumbers replaces each [json.Number] in a value, which it does not change.
