@@ -129,7 +129,7 @@ func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	c := newConn(g, accepted)
-	c.movable = g.Steer.allows(r.Host, g.Cluster.Self().URL)
+	c.movable = g.Steer.allows(r.URL.Query().Get(wire.DialledParameter), g.Cluster.Self().URL)
 	if refusal := g.add(c); refusal != nil {
 		c.close(refusal)
 		accepted.Linger()

@@ -27,8 +27,17 @@ func TestADeviceIsNotMovedWhileAPageIsOnItsWay(t *testing.T) {
 func TestByDefaultADeviceBehindALoadBalancerIsNotSteered(t *testing.T) {
 	const own = "https://n1.example.com:7400"
 	for steer, want := range map[Steer][2]bool{SteerNone: {false, false}, SteerDirect: {true, false}, SteerAll: {true, true}} {
-		if got := [2]bool{steer.allows("N1.example.com:7400", own), steer.allows("sync.example.com", own)}; got != want {
+		if got := [2]bool{steer.allows("WSS://N1.example.com:7400/", own), steer.allows("https://sync.example.com", own)}; got != want {
 			t.Errorf("with %s, a direct device and a balanced one are steered: %v", steer, got)
+		}
+	}
+}
+
+// A proxy may end TLS, and put the node's own address in the Host header.
+func TestByDefaultADeviceMustSayThatItDialledTheNodeItself(t *testing.T) {
+	for _, dialled := range []string{"", "https://n1:7400", "http://n1"} {
+		if SteerDirect.allows(dialled, "http://n1:7400") {
+			t.Errorf("a device that dialled %q is steered", dialled)
 		}
 	}
 }

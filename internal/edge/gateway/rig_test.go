@@ -85,7 +85,7 @@ func hello(token string, version uint32) *wire.Hello {
 }
 
 func (s server) dial(t *testing.T, frames ...wire.Frame) *device {
-	socket, _, err := websocket.Dial(t.Context(), s.URL+wire.Path, nil)
+	socket, _, err := websocket.Dial(t.Context(), s.URL+wire.Path+"?at="+s.URL, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

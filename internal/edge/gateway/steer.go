@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"math/rand/v2"
-	"net/url"
-	"strings"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -21,8 +19,8 @@ type Steer string
 // The values of [Steer]. The zero value steers nobody.
 const (
 	SteerNone Steer = "false"
-	// SteerDirect is for devices that reached this node at its own URL, and so can presumably reach the others at
-	// theirs. One that came through a load balancer asked for another host, and stays.
+	// SteerDirect is for devices that say they dialled this node's own URL, and so can presumably reach the others at
+	// theirs. The Host header cannot tell, since a proxy may replace it with the node's address.
 	SteerDirect Steer = "auto"
 	SteerAll    Steer = "true"
 )
@@ -30,13 +28,9 @@ const (
 // Any reports whether some devices may be steered.
 func (s Steer) Any() bool { return s == SteerDirect || s == SteerAll }
 
-// allows reports whether a device may be steered that asked for host, at the node with this URL.
-func (s Steer) allows(host, nodeURL string) bool {
-	if s != SteerDirect {
-		return s == SteerAll
-	}
-	own, err := url.Parse(nodeURL)
-	return err == nil && strings.EqualFold(own.Host, host)
+// allows reports whether a device that dialled one URL may be steered by the node that has another.
+func (s Steer) allows(dialled, own string) bool {
+	return s == SteerAll || s == SteerDirect && wire.SameOrigin(dialled, own)
 }
 
 // steering is the shard whose leader a device should be with. It is guarded by conn.mu.

@@ -129,7 +129,7 @@ describe("connecting", () => {
     await (await server.accept()).say(close("moved", { url: "http://c.example" }));
     await (await server.accept()).emit("close");
     await server.accept();
-    const [first, second, moved] = server.lines.map((line) => line.url);
+    const [first, second, moved] = server.lines.map((line) => line.url.split("?")[0]);
     expect([first, second].sort()).toEqual(["ws://a.example/v1/sync", "wss://b.example/v1/sync"]);
     expect(moved).toBe("ws://c.example/v1/sync");
     expect(server.lines.map((line) => line.hello.home)).toEqual([SPACE, SPACE, "", ""]);
@@ -150,7 +150,7 @@ describe("connecting", () => {
     await line.emit("close");
     commitMs = 0;
     await pass(20_000);
-    expect((await server.accept()).url).toBe("ws://c.example/v1/sync");
+    expect((await server.accept()).url).toBe("ws://c.example/v1/sync?at=http%3A%2F%2Fc.example");
   });
 
   test("a token is renewed before it expires, and denied spaces are asked for again", async () => {

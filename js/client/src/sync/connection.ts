@@ -158,7 +158,8 @@ export class Connection {
     const [index, began] = [this.attempts++, this.now];
     this.nextAttemptMs = Math.min(route.patienceMs / 2, MAX_HEAD_START_MS) * 2 ** index;
     const url = route.url(index);
-    const socket = new WebSocket(url.replace(/^http/i, "ws").replace(/\/+$/, "") + PATH);
+    const base = url.replace(/^http/i, "ws").replace(/\/+$/, "");
+    const socket = new WebSocket(base + PATH + route.query(url));
     this.sockets.push(socket);
     socket.binaryType = "arraybuffer";
     socket.addEventListener("open", () => {

@@ -13,6 +13,8 @@ const MAX_PATIENCE_MS = 60_000;
 /** How long a device stays at its own URLs after a move that failed. */
 const STAY_MS = 10 * 60_000;
 
+const isSecure = (url: string) => /^(http|ws)s:/i.test(url);
+
 export class Route {
   readonly brevity = new Brevity();
 
@@ -41,6 +43,11 @@ export class Route {
     return this.movedTo ?? this.urls[(this.index + attempt) % this.urls.length];
   }
 
+  /** Returns the query that tells a node which URL was dialled, if the device may offer to move. */
+  query(url: string): string {
+    return this.homeSpace && `?at=${encodeURIComponent(url)}`;
+  }
+
   get home(): string {
     const staying = Math.abs(Date.now() - this.failedMoveAt) < STAY_MS;
     return this.movedTo || staying ? "" : this.homeSpace;
@@ -63,9 +70,11 @@ export class Route {
    */
   next({ cause, wait, url, useful, mayBeSlow }: Ending, welcomed: boolean): number {
     const moved = this.movedTo !== undefined;
-    this.movedTo = cause === "moved" && !moved ? url : undefined;
+    // The token would travel in the clear.
+    const unsafe = cause === "moved" && isSecure(this.url(0)) && !isSecure(url ?? "");
+    this.movedTo = cause === "moved" && !moved && !unsafe ? url : undefined;
     if (this.movedTo) return 0;
-    if (moved && !welcomed) this.failedMoveAt = Date.now();
+    if (unsafe || (moved && !welcomed)) this.failedMoveAt = Date.now();
     if (mayBeSlow) this.measure(this.patienceMs / 2); // which doubles it
     if (useful) this.waitedMs = 0;
     if ([LOST, SILENT, "busy", "different_cluster"].includes(cause)) {
