@@ -14,7 +14,7 @@ export async function openDevice() {
   const db = await open({
     url: process.env.EXPO_PUBLIC_SHAPESHIFT_URL ?? "http://127.0.0.1:7400",
     schema,
-    storage: expoSqlite(() => openDatabaseAsync(FILE), damagedFile(FILE)),
+    storage: expoSqlite((options) => openDatabaseAsync(FILE, options), damagedFile(FILE)),
     spaces: [SPACE],
   });
   reconnectOnChange(db, { AppState, addNetworkStateListener });

@@ -103,3 +103,11 @@ test("IndexedDB gives the rows of one moment, although another tab writes while 
   expect(loaded.rows.map(([, , value]) => value)).toEqual(Array(300).fill({ n: loaded.revision }));
   await Promise.all([reader.close(), writer.close()]);
 });
+
+test("expo-sqlite is asked for a connection of its own, and a shared one is refused", async () => {
+  const opened = (options: object) => ({ ...likeExpo(new Database(":memory:")), options });
+  await expect(expoSqlite(async () => opened({})).open()).rejects.toThrow("connection of its own");
+  const storage = await expoSqlite(async (options) => opened(options)).open();
+  expect((await storage.load()).rows).toEqual([]);
+  await storage.close();
+});
