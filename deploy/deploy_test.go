@@ -48,7 +48,7 @@ func TestEveryFileNamesTheSameRelease(t *testing.T) {
 	release := strings.Fields(string(printed))[1]
 	const npm, image = `"version": "(.*)"`, `shapeshift:(\d+\.\d+\.\d+)`
 	for path, pattern := range map[string]string{
-		"../CHANGELOG.md": `(?m)^## (\S+)`, "../js/client/package.json": npm, "../js/react/package.json": npm,
+		"../CHANGELOG.md": `(?m)^## (\d\S+)`, "../js/client/package.json": npm, "../js/react/package.json": npm,
 		"kubernetes/shapeshift.yaml": image, "README.md": image,
 	} {
 		if first := named(t, path, pattern)[0]; first != release {

@@ -162,7 +162,7 @@ func Start(config Config) (*Node, error) {
 		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, revoked.Run,
 		func(ctx context.Context) { n.Shards.RetryHeld(ctx, store, config.Cluster.Logger) },
 		func(ctx context.Context) { n.Shards.PrepareRules(ctx, store.Load, config.Cluster.Logger) },
-		func(ctx context.Context) { auth.Maintain(ctx, config.Verifier) },
+		func(ctx context.Context) { auth.Maintain(ctx, config.Verifier, config.Cluster.Logger) },
 		func(ctx context.Context) { n.publish(ctx, config.Migrations) },
 		func(ctx context.Context) { n.Shards.RunSplits(ctx, backup.Copier(member), config.Cluster.Logger) },
 		func(ctx context.Context) { n.Shards.RunDeliveries(ctx, store, shared, config.Cluster.Logger) },

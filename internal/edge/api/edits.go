@@ -33,6 +33,9 @@ func (s *Server) edits(c *call) error {
 	if err != nil {
 		return err
 	}
+	if err := c.grant.FitsEdits(); err != nil {
+		return model.NeedsAuth.With("%v", err)
+	}
 	var in submission
 	if err := c.decode(&in); err != nil {
 		return err

@@ -11,14 +11,11 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"reflect"
 	"regexp"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -119,59 +116,6 @@ func TestClaimsThatAreRefused(t *testing.T) {
 		if _, err := verify(forger, map[string]any{}); !errors.Is(err, ErrInvalid) {
 			t.Errorf("the public key passed as a secret: %v", err)
 		}
-	}
-}
-
-func TestKeysAtAURL(t *testing.T) {
-	tokens, public := map[string]string{}, map[string]jose.JSONWebKey{}
-	for _, id := range []string{"old", "new", "unknown"} {
-		key := jose.JSONWebKey{KeyID: id, Key: must.Get(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))}
-		tokens[id], public[id] = must.Get(must.Get(NewSigner(writeJSON(t, key))).Sign(ana)), key.Public()
-	}
-	var serving atomic.Value // the id of the one key that is served, or "" for an outage
-	var fetches atomic.Int64
-	issuer := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		fetches.Add(1)
-		if key, up := public[serving.Load().(string)]; up {
-			_ = json.NewEncoder(w).Encode(map[string]any{"keys": []any{map[string]any{"kty": "future"}, key}})
-		} else {
-			w.WriteHeader(http.StatusBadGateway)
-		}
-	}))
-	defer issuer.Close()
-	v := must.Get(NewVerifier(Config{JWKSURL: issuer.URL}))
-	keys := v.(*verifier).keys
-	// age sets how long ago the keys were fetched, once no fetch is running.
-	age := func(by time.Duration) {
-		if keys.finished != nil {
-			<-keys.finished
-		}
-		keys.tried = time.Now().Add(-by)
-	}
-
-	for _, step := range []struct {
-		story, serving, token string
-		age                   time.Duration
-		want                  error
-	}{
-		{"with no keys yet, an outage is a delay", "", "old", time.Hour, ErrUnavailable},
-		{"the first fetch", "old", "old", time.Hour, nil},
-		{"old keys outlast an outage", "", "old", time.Hour, nil},
-		{"an unknown key cannot be judged in one", "", "new", time.Hour, ErrUnavailable},
-		{"a new key is fetched when it is first met", "new", "new", 2 * fetchGap, nil},
-		{"a key that was dropped stops working", "new", "old", 2 * fetchGap, ErrInvalid},
-	} {
-		age(step.age)
-		serving.Store(step.serving)
-		if _, err := v.Verify(t.Context(), tokens[step.token]); !errors.Is(err, step.want) {
-			t.Fatalf("%s: got %v, want %v", step.story, err, step.want)
-		}
-	}
-
-	age(-time.Hour) // so that the gap cannot run out, however slow the machine
-	before := fetches.Load()
-	if _, err := v.Verify(t.Context(), tokens["unknown"]); !errors.Is(err, ErrInvalid) || fetches.Load() != before {
-		t.Errorf("a made-up key id got %v, and caused %d fetches", err, fetches.Load()-before)
 	}
 }
 

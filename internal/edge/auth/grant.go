@@ -59,7 +59,19 @@ type Grant struct {
 	// Claims is an object of what the token says of its subject, for the rules.
 	Claims value.Raw
 
+	lacksSpaces bool
 	origin
+}
+
+var errNoSpaces = invalid("it has no `spaces` claim; it may be an ID token, or the provider may not be set up to add that claim")
+
+// FitsEdits returns an error for a token that says nothing about spaces. That is a mistake in the set-up, and not a
+// withdrawal of access, so no edit may be rejected and no record taken from a device because of it.
+func (g *Grant) FitsEdits() error {
+	if g.lacksSpaces {
+		return errNoSpaces
+	}
+	return nil
 }
 
 // Payer returns the subject whose budget and quota pay for what the grant is used for. Admins have no

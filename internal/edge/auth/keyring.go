@@ -2,8 +2,10 @@ package auth
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"reflect"
@@ -22,7 +24,7 @@ const (
 	fileRefresh = 2 * time.Second
 	urlRefresh  = 30 * time.Second
 	// fetchGap is the least time between fetches, so that made-up key ids cannot flood the issuer.
-	fetchGap     = 5 * time.Second
+	fetchGap     = time.Second
 	fetchTimeout = 5 * time.Second
 	maxJWKSBytes = 1 << 20
 )
@@ -31,15 +33,16 @@ const (
 // is used for as long as no newer one can be had: an outage of the identity service must not lock out
 // devices whose tokens are still good.
 type keyring struct {
-	fetch   func() (keySet, error)
-	refresh time.Duration
-	changes atomic.Uint64 // how often the keys have changed
+	fetch    func() (keySet, error)
+	refresh  time.Duration
+	fetching sync.Mutex    // so that an older copy never replaces a newer
+	changes  atomic.Uint64 // how often the keys have changed
 
-	mu       sync.Mutex
-	keys     keySet
-	tried    time.Time     // when the last fetch began
-	err      error         // of the last fetch that ended
-	finished chan struct{} // closed when the last fetch ends
+	mu    sync.Mutex
+	keys  keySet
+	tried time.Time     // when the last fetch began
+	err   error         // of the last fetch that ended
+	next  chan struct{} // closed when a fetch ends that has yet to begin; nil if none is planned
 }
 
 func keysInFile(path string) (*keyring, error) {
@@ -47,7 +50,7 @@ func keysInFile(path string) (*keyring, error) {
 		keys, err := readKeys(path)
 		return keys.public(), err
 	}}
-	<-r.startFetch(0)
+	r.take(r.fetch())
 	return r, r.err
 }
 
@@ -59,10 +62,24 @@ func keysAtURL(address string) (*keyring, error) {
 	return &keyring{refresh: urlRefresh, fetch: func() (keySet, error) { return fetchJWKS(address) }}, nil
 }
 
-// run keeps the keys fresh until ctx ends.
-func (r *keyring) run(ctx context.Context) {
-	for pause.For(ctx, r.refresh) {
-		r.startFetch(0)
+// run keeps the keys fresh until ctx ends. It logs each new reason for which it cannot.
+func (r *keyring) run(ctx context.Context, logger *slog.Logger) {
+	for last, more := "", true; more; more = pause.For(ctx, r.refresh) {
+		select {
+		case <-r.fetchSoon():
+		case <-ctx.Done():
+			return
+		}
+		r.mu.Lock()
+		known, err := len(r.keys), r.err
+		r.mu.Unlock()
+		if err == nil && last != "" {
+			last = ""
+			logger.Info("the keys that sign tokens can be read again")
+		} else if err != nil && err.Error() != last {
+			last = err.Error()
+			logger.Error("the keys that sign tokens cannot be read; check --auth-jwks or --auth-key", "error", err, "keys_still_known", known)
+		}
 	}
 }
 
@@ -78,7 +95,7 @@ func (r *keyring) find(ctx context.Context, id string) ([]jose.JSONWebKey, error
 		return keys, nil
 	}
 	select {
-	case <-r.startFetch(fetchGap):
+	case <-r.fetchSoon():
 	case <-ctx.Done():
 		return nil, fmt.Errorf("%w: %v", ErrUnavailable, ctx.Err())
 	}
@@ -90,20 +107,25 @@ func (r *keyring) find(ctx context.Context, id string) ([]jose.JSONWebKey, error
 	return r.keys.find(id), nil
 }
 
-// startFetch begins a fetch, unless one began less than gap ago. It returns a channel that is closed when
-// the latest has ended.
-func (r *keyring) startFetch(gap time.Duration) <-chan struct{} {
+// fetchSoon returns a channel that is closed after a fetch which begins later than this call. One that began earlier
+// may have missed a key that the provider has just begun to use.
+func (r *keyring) fetchSoon() <-chan struct{} {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if time.Since(r.tried) >= gap {
+	if r.next == nil {
 		finished := make(chan struct{})
-		r.tried, r.finished = time.Now(), finished
-		go func() {
+		r.next = finished
+		time.AfterFunc(fetchGap-time.Since(r.tried), func() {
 			defer close(finished)
+			r.fetching.Lock()
+			defer r.fetching.Unlock()
+			r.mu.Lock()
+			r.tried, r.next = time.Now(), nil
+			r.mu.Unlock()
 			r.take(r.fetch())
-		}()
+		})
 	}
-	return r.finished
+	return r.next
 }
 
 func (r *keyring) take(keys keySet, err error) {
@@ -130,6 +152,15 @@ func fetchJWKS(address string) (keySet, error) {
 		return nil, err
 	}
 	keys, err := parseJWKS(data)
+	if err != nil {
+		var discovery struct {
+			JWKS string `json:"jwks_uri"`
+		}
+		if json.Unmarshal(data, &discovery) == nil && discovery.JWKS != "" {
+			return nil, fmt.Errorf("the JWKS URL is that of a discovery document: give its jwks_uri, %.300s", discovery.JWKS)
+		}
+		return nil, fmt.Errorf("the JWKS URL answered with %q that is not a JWK set: %w", response.Header.Get("Content-Type"), err)
+	}
 	// A secret that is published is no secret.
-	return slices.DeleteFunc(keys, isSecret).public(), err
+	return slices.DeleteFunc(keys, isSecret).public(), nil
 }

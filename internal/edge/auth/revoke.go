@@ -2,6 +2,7 @@ package auth
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"sync"
 	"sync/atomic"
@@ -15,10 +16,7 @@ type origin struct {
 	revocations *Revocations // nil if it did not come through [Revocations.Guard]
 }
 
-var (
-	errWithdrawn = invalid("the key that signed it is no longer trusted")
-	errRevoked   = invalid("it has been revoked")
-)
+var errWithdrawn = invalid("the key that signed it is no longer trusted")
 
 // Revoked returns an error if the token has been taken back since it was verified. It is cheap enough to
 // ask of every connection, every second.
@@ -30,7 +28,8 @@ func (g *Grant) Revoked() error {
 		// A token that claims to come from the future must not slip past the cutoff.
 		cutoff, ok := g.revocations.All()[g.Subject]
 		if ok && (g.issued.Unix() <= cutoff || time.Until(g.issued) > clockSlack) {
-			return errRevoked
+			// Some providers date a token minutes before they issue it, so a new one may be refused for that long.
+			return invalid(fmt.Sprintf("it has been revoked, with all whose iat is %s or earlier", time.Unix(cutoff, 0).UTC().Format(time.RFC3339)))
 		}
 	}
 	return nil

@@ -72,7 +72,7 @@ func (s *Signer) Sign(c Claims) (string, error) {
 	if c.Audience != "" {
 		claims.Audience = jwt.Audience{c.Audience}
 	}
-	claims.Spaces.Read, claims.Spaces.Write = c.Read, c.Write
+	claims.Spaces = &spaceLists{Read: c.Read, Write: c.Write}
 	var scopes []string
 	if c.Admin {
 		scopes = append(scopes, AdminScope)
@@ -83,7 +83,9 @@ func (s *Signer) Sign(c Claims) (string, error) {
 	if c.Check {
 		scopes = append(scopes, CheckScope)
 	}
-	claims.Scope = strings.Join(scopes, " ")
+	if len(scopes) > 0 {
+		claims.Scope = strings.Join(scopes, " ")
+	}
 	return jwt.Signed(s.signer).Claims(c.Extra).Claims(claims).Serialize()
 }
 

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/go-jose/go-jose/v4"
@@ -36,13 +36,17 @@ var algorithms = []jose.SignatureAlgorithm{
 type Config struct {
 	// KeyFile holds keys as PEM, as a JWK or as a JWK set. It may be changed in place.
 	KeyFile string
-	// JWKSURL serves a JWK set. It is fetched when first needed, and kept fresh.
+	// JWKSURL serves a JWK set, which is kept fresh. It needs Issuer and Audience, because a provider signs with the
+	// same keys for all its apps, and perhaps for all its customers.
 	JWKSURL string
 	// Issuer and Audience, where set, must match the token's.
 	Issuer, Audience string
 	// MaxLifetime, if set, refuses a token that expires longer than this after it was issued.
 	MaxLifetime time.Duration
 }
+
+// ErrUnbounded is the error for a JWKS URL that lacks an issuer or an audience.
+var ErrUnbounded = errors.New("without an issuer and an audience, a token that the provider signed for anybody else would be accepted")
 
 type verifier struct {
 	config     Config
@@ -60,7 +64,9 @@ func NewVerifier(config Config) (Verifier, error) {
 	case config.KeyFile != "":
 		v.keys, err = keysInFile(config.KeyFile)
 	default:
-		v.keys, err = keysAtURL(config.JWKSURL)
+		if v.keys, err = keysAtURL(config.JWKSURL); err == nil && (config.Issuer == "" || config.Audience == "") {
+			err = ErrUnbounded
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -68,21 +74,11 @@ func NewVerifier(config Config) (Verifier, error) {
 	return v, nil
 }
 
-// Maintain keeps a verifier's keys fresh, if it has any, until ctx ends.
-func Maintain(ctx context.Context, v Verifier) {
+// Maintain keeps a verifier's keys fresh, if it has any, until ctx ends. It logs why they cannot be read.
+func Maintain(ctx context.Context, v Verifier, logger *slog.Logger) {
 	if v, ok := v.(*verifier); ok {
-		v.keys.run(ctx)
+		v.keys.run(ctx, logger)
 	}
-}
-
-// payload is the claims of a token.
-type payload struct {
-	jwt.Claims
-	Spaces struct {
-		Read  []string `json:"read,omitempty"`
-		Write []string `json:"write,omitempty"`
-	} `json:"spaces,omitzero"`
-	Scope string `json:"scope,omitempty"`
 }
 
 func (v *verifier) Verify(ctx context.Context, token string) (*Grant, error) {
@@ -106,7 +102,7 @@ func (v *verifier) Verify(ctx context.Context, token string) (*Grant, error) {
 func (v *verifier) checkSignature(ctx context.Context, token string) (*signature, error) {
 	parsed, err := jwt.ParseSigned(token, algorithms)
 	if err != nil {
-		return nil, invalid("it is not a signed JWT")
+		return nil, invalid("it is not a signed JWT; many providers give one only to an app that asks for an API's audience")
 	}
 	keys, err := v.keys.find(ctx, parsed.Headers[0].KeyID)
 	if err != nil {
@@ -119,7 +115,7 @@ func (v *verifier) checkSignature(ctx context.Context, token string) (*signature
 		case err == nil:
 			return &signature{ring: v.keys, keyID: parsed.Headers[0].KeyID, key: key.Key, claims: claims, forRules: claimsForRules(all)}, nil
 		case parsed.Claims(key.Key) == nil:
-			return nil, invalid("its claims have the wrong types")
+			return nil, invalid(fmt.Sprintf("its claims have the wrong types: %.200v", err))
 		}
 	}
 	return nil, invalid("no trusted key signed it")
@@ -146,11 +142,12 @@ func (v *verifier) grant(signed *signature, now time.Time) (*Grant, error) {
 	case claims.NotBefore.Time().After(now.Add(clockSlack)):
 		return nil, invalid("it is not valid yet")
 	case v.config.Issuer != "" && claims.Issuer != v.config.Issuer:
-		return nil, invalid("it is from another issuer")
+		return nil, invalid(fmt.Sprintf("it is from another issuer, %.200q", claims.Issuer))
 	case v.config.Audience != "" && !claims.Audience.Contains(v.config.Audience):
-		return nil, invalid("it is for another audience")
+		return nil, invalid(fmt.Sprintf("it is for another audience, %.200q", []string(claims.Audience)))
 	}
-	scopes := strings.Fields(claims.Scope)
+	scopes := claims.scopes()
+	spaces, hasSpaces := claims.spaces()
 	admin := slices.Contains(scopes, AdminScope)
 	return &Grant{
 		Subject: claims.Subject,
@@ -158,10 +155,12 @@ func (v *verifier) grant(signed *signature, now time.Time) (*Grant, error) {
 		Admin:   admin,
 		Metrics: admin || slices.Contains(scopes, MetricsScope),
 		Check:   admin || slices.Contains(scopes, CheckScope),
-		Read:    claims.Spaces.Read,
-		Write:   claims.Spaces.Write,
-		Claims:  signed.forRules,
-		origin:  origin{issued: issued, signed: signed},
+		Read:    spaces.Read,
+		Write:   spaces.Write,
+
+		lacksSpaces: !hasSpaces && !admin,
+		Claims:      signed.forRules,
+		origin:      origin{issued: issued, signed: signed},
 	}, nil
 }
 
@@ -170,7 +169,7 @@ func (v *verifier) grant(signed *signature, now time.Time) (*Grant, error) {
 func claimsForRules(claims map[string]any) value.Raw {
 	maps.DeleteFunc(claims, func(name string, claim any) bool {
 		_, err := value.Encode(map[string]any{name: claim})
-		return err != nil || slices.Contains([]string{"exp", "iat", "nbf", "jti", "spaces"}, name)
+		return err != nil || slices.Contains([]string{"exp", "iat", "nbf", "jti", "spaces", "spaces_read", "spaces_write"}, name)
 	})
 	encoded, _ := value.Encode(claims)
 	return encoded

@@ -90,6 +90,9 @@ func (c *conn) verify(token string) (*auth.Grant, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, shardTimeout)
 	defer cancel()
 	grant, err := c.gateway.Verifier.Verify(ctx, token)
+	if err == nil {
+		err = grant.FitsEdits()
+	}
 	switch {
 	case errors.Is(err, auth.ErrUnavailable):
 		return nil, busy(err.Error())

@@ -44,7 +44,8 @@ func newServeCommand(adjust ...func(*node.Config)) *cobra.Command {
 A single node needs only to be told whose tokens to trust. For a cluster, give every node the same
 --seeds. Each flag can also be a variable: --peer-listen is SHAPESHIFT_PEER_LISTEN.`,
 		Example: `  shapeshift serve --auth-key shapeshift.key.pub
-  shapeshift serve --auth-jwks https://id.example.com/jwks.json --data /var/lib/shapeshift \
+  shapeshift serve --auth-jwks https://id.example.com/jwks.json --auth-issuer https://id.example.com \
+      --auth-audience shapeshift --data /var/lib/shapeshift \
       --advertise n1:7500 --seeds n1:7500,n2:7500,n3:7500 \
       --peer-ca ca.crt --peer-cert n1.crt --peer-key n1.key`,
 		Args: cobra.NoArgs,

@@ -33,7 +33,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 
 func (s *settings) bindAccess(f *pflag.FlagSet) {
 	f.StringVar(&s.auth.KeyFile, "auth-key", "", "trust tokens signed by a key in this `file` (PEM, JWK or JWK set)")
-	f.StringVar(&s.auth.JWKSURL, "auth-jwks", "", "trust tokens signed by a key at this `URL`")
+	f.StringVar(&s.auth.JWKSURL, "auth-jwks", "", "trust tokens signed by a key at this `URL`; it needs the next two flags")
 	f.StringVar(&s.auth.Issuer, "auth-issuer", "", "the iss that tokens must have")
 	f.StringVar(&s.auth.Audience, "auth-audience", "", "the aud that tokens must have")
 	f.DurationVar(&s.maxLifetime, "auth-max-lifetime", auth.DefaultMaxLifetime, "refuse tokens that last longer than this; 0 is no limit")

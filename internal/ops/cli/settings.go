@@ -117,7 +117,9 @@ func (s *settings) verifier() (auth.Verifier, error) {
 	}
 	s.auth.MaxLifetime = s.maxLifetime
 	verifier, err := auth.NewVerifier(s.auth)
-	if err != nil {
+	if errors.Is(err, auth.ErrUnbounded) {
+		return nil, fmt.Errorf("--auth-jwks needs --auth-issuer and --auth-audience, which are the iss and aud of your access tokens: %w", err)
+	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", cmp.Or(when(s.auth.KeyFile != "", "--auth-key"), "--auth-jwks"), err)
 	}
 	return verifier, nil

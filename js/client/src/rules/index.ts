@@ -12,7 +12,7 @@ import { Judge, type Objection } from "./judge.js";
 export type { Objection };
 
 /** The claims that the server keeps from the rules. */
-const HIDDEN_CLAIMS = ["exp", "iat", "nbf", "jti", "spaces"];
+const HIDDEN_CLAIMS = ["exp", "iat", "nbf", "jti", "spaces", "spaces_read", "spaces_write"];
 
 const books = new WeakMap<Lenses, Book>();
 

@@ -1,0 +1,93 @@
+package auth
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/go-jose/go-jose/v4/jwt"
+)
+
+// payload is the claims of a token, in each of the shapes that identity providers give them.
+type payload struct {
+	jwt.Claims
+	Spaces *spaceLists `json:"spaces,omitempty"`
+	// These two are for providers whose claims can only be text, or lists of text.
+	SpacesRead  words `json:"spaces_read,omitempty"`
+	SpacesWrite words `json:"spaces_write,omitempty"`
+
+	// Scope is the standard name. Entra ID and Okta call it scp, and Entra ID gives a program roles instead.
+	Scope any `json:"scope,omitempty"`
+	Scp   any `json:"scp,omitempty"`
+	Roles any `json:"roles,omitempty"`
+}
+
+// scopes passes over whatever is not text, since these claims have other uses too.
+func (p *payload) scopes() (scopes []string) {
+	for _, claim := range []any{p.Scope, p.Scp} {
+		if text, ok := claim.(string); ok {
+			scopes = append(scopes, strings.Fields(text)...)
+		}
+	}
+	for _, claim := range []any{p.Scope, p.Scp, p.Roles} {
+		list, _ := claim.([]any)
+		for _, item := range list {
+			if text, ok := item.(string); ok {
+				scopes = append(scopes, text)
+			}
+		}
+	}
+	return scopes
+}
+
+// spaces also reports whether the token says anything about spaces, if only that it allows none.
+func (p *payload) spaces() (all spaceLists, mentioned bool) {
+	if p.Spaces != nil {
+		all = *p.Spaces
+	}
+	all = spaceLists{Read: slices.Concat(all.Read, p.SpacesRead), Write: slices.Concat(all.Write, p.SpacesWrite)}
+	return all, p.Spaces != nil || p.SpacesRead != nil || p.SpacesWrite != nil
+}
+
+// spaceLists is the claim "spaces".
+type spaceLists struct {
+	Read  words `json:"read,omitempty"`
+	Write words `json:"write,omitempty"`
+}
+
+// UnmarshalJSON takes an object, or a string that holds one as JSON. It refuses an object that has only other
+// keys, which would otherwise pass for the withdrawal of all access.
+func (s *spaceLists) UnmarshalJSON(data []byte) error {
+	var text string
+	if json.Unmarshal(data, &text) == nil {
+		data = []byte(text)
+	}
+	var members map[string]json.RawMessage
+	if json.Unmarshal(data, &members) != nil || len(members) > 0 && members["read"] == nil && members["write"] == nil {
+		return errors.New(`spaces must be an object such as {"read": ["north:*"], "write": ["north:crew-12"]}`)
+	}
+	for key, list := range map[string]*words{"read": &s.Read, "write": &s.Write} {
+		if members[key] != nil {
+			if err := list.UnmarshalJSON(members[key]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// words is a list of strings, or one string with blanks between its words. Some providers write a list of one as a string.
+type words []string
+
+func (w *words) UnmarshalJSON(data []byte) error {
+	if json.Unmarshal(data, (*[]string)(w)) == nil {
+		return nil
+	}
+	var text string
+	if json.Unmarshal(data, &text) != nil {
+		return errors.New("spaces are listed in an array of strings, or in one string with blanks between them")
+	}
+	*w = append(words{}, strings.Fields(text)...)
+	return nil
+}
