@@ -89,6 +89,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       hasFiles: !!keepFiles,
       lenses: () => this.views.lenses,
       onReport: () => this.notify(),
+      retry: (key) => this.editor.retry(key),
     });
     const [{ link, urls }, spaces, closed] = [this, () => this.followed, () => !!this.closing];
     const saved = () => this.editor.saved();

@@ -53,7 +53,8 @@ export async function openWith<C extends SchemaTypes<C>>(
     await credentials.signIn().catch(unlessFull);
     await loadTables(store);
     // A token that comes late may be newer than that of the tab which has the connection.
-    identified?.ever.then(() => credentials.signIn()).catch(() => {});
+    const signIn = () => credentials.signIn();
+    identified?.ever.then(signIn, signIn).catch(() => {});
     const db = new Database(store, credentials, options, repaired, keepFiles);
     if (urls.length > 0 && options.connect !== false) db.connect();
     await Database.prepare(db);
@@ -76,7 +77,7 @@ async function loadTables({ rows }: Store): Promise<void> {
   }
 }
 
-/** A callback that fails or is slow, as it may be offline, leaves the last user in place. */
+/** While a callback is slow, the device is nobody's. One that fails, as it may offline, leaves the last user in place. */
 function identify(credentials: Credentials) {
   const ever = credentials.token();
   const soon = new Promise<void>((resolve) => {

@@ -5,6 +5,7 @@ import { DAMAGED, device, QUEUE, SPACES, WHOLE } from "./store/layout.js";
 import type { Lenses } from "./store/lenses.js";
 import { isOwn, undecided } from "./store/queue.js";
 import type { Rows } from "./store/rows.js";
+import { awaitingAccess } from "./sync/access.js";
 import { withheld } from "./sync/arrivals.js";
 import type { Report } from "./sync/peers.js";
 import type { Details, Status, StorageProblem } from "./types.js";
@@ -47,7 +48,9 @@ export function statusOf(situation: Situation): { status: Status; reason?: strin
       (space) => rows.get(SPACES, space)?.download && !(space in (report.denied ?? {})),
     );
   const isWhole = isCaughtUp(situation) && withheld(rows, report.caughtUp ?? []).length === 0;
-  return { status: isWhole && !front && !saving && !isDownloading() ? "synced" : "syncing" };
+  if (!isWhole || front || saving || isDownloading()) return { status: "syncing" };
+  const [refused] = awaitingAccess(rows, user);
+  return refused ? { status: "held", reason: refused[1].reason } : { status: "synced" };
 }
 
 /** Reports whether queries show all that the cursors stand for. */

@@ -166,8 +166,7 @@ test("offline edits that new rules forbid are kept, and go through when allowed"
 
   db.setToken(() => sign("--write", SPACE));
   await until(db, () => db.status === "synced");
-  expect(await (await db.rejected[0].retry()).verdict).toEqual({ status: "applied" });
-  await db.synced();
+  expect([db.rejected, db.pending]).toEqual([[], []]);
   expect([db.details.denied, inspections.get("a").title]).toEqual([{}, "Made underground"]);
 });
 

@@ -200,8 +200,9 @@ export class Editor {
         .map((op, i) => stillHeard(space, edit.ops[i], op));
       const ops = afterOwn(views.space(space), { ...edit, ops: again }, number);
       const loose = rejected.code === "record_missing" && ops.every(goesById) && { loose: true };
+      const retried = rejected.awaitsAccess && { retried: true };
       // With a new time, the server can tell it from any edit that it has had and forgotten.
-      return [{ edit: { ...edit, ...loose, ops, time: Date.now() } }];
+      return [{ edit: { ...edit, ...loose, ...retried, ops, time: Date.now() } }];
     };
     await this.commit(take, ([fresh]) => (verdict = this.options.verdict(fresh)));
     return { verdict };

@@ -55,6 +55,8 @@ export interface WrittenEdit {
   identities?: readonly number[];
   /** It gives a child to a record that had moved into its space. If it is made again and that is missing, it is elsewhere. */
   parentMovedIn?: boolean;
+  /** It is the retry of an earlier edit, so its place in the queue does not say when it was made. */
+  retried?: boolean;
   /** It is the retry of one whose record was missing. The server goes by its ids, so it shows on a record that has been made since. */
   loose?: boolean;
   /** The records from before a restore hold it, so it is not shown on them again. */
@@ -134,6 +136,8 @@ export interface StoredRejection extends WrittenEdit, Grounds {
   number?: [launch: number, seq: number];
   /** The hashes of the ids that were in the way of its creates. */
   taken?: number[];
+  /** The token could not write to its space, and it is retried once one can. */
+  awaitsAccess?: boolean;
 }
 
 export interface StoredConflict extends Conflict {

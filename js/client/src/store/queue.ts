@@ -18,6 +18,9 @@ import type { Readable, Transaction } from "./rows.js";
 /** How many dismissed rejections are remembered. */
 export const MAX_DISMISSED = 1000;
 
+/** How the reason begins when a token may not write to a space. The code `forbidden` has other causes too. */
+const NO_ACCESS = "the token does not allow writing to ";
+
 /** Returns the edit's key. */
 export function enqueue(tx: Transaction, edit: QueuedEdit): string {
   const [edits, { author }] = [device(tx).edits + 1, device(tx)];
@@ -108,6 +111,7 @@ export function reject(
   tx.put(REJECTED, key, {
     ...edit,
     ...hashes,
+    ...(code === "forbidden" && reason.startsWith(NO_ACCESS) && { awaitsAccess: true }),
     code,
     reason,
     ticket,

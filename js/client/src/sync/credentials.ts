@@ -30,6 +30,8 @@ export class Credentials {
   private recorded?: string;
   /** The last token that the present source has given. */
   private given?: string;
+  /** The function that `open` was given has neither answered nor failed, so it may yet name anybody. */
+  private unsure: boolean;
 
   constructor(
     private readonly store: Store,
@@ -38,11 +40,12 @@ export class Credentials {
     private named: string | undefined,
   ) {
     if (typeof source === "string") [this.subject, this.given] = [subjectOf(source), source];
+    this.unsure = typeof source === "function" && named === undefined;
   }
 
   /** Failing any better word, it is whoever last used the device. */
   get user(): string {
-    return this.named ?? this.subject ?? device(this.store.rows).user;
+    return this.named ?? this.subject ?? (this.unsure ? "" : device(this.store.rows).user);
   }
 
   /** Reports whether a source has been given that has yet to name its user. */
@@ -64,6 +67,7 @@ export class Credentials {
   use(source: TokenSource): void {
     [this.source, this.signedOut, this.answered] = [source, false, false];
     this.recorded = this.given = undefined;
+    this.unsure = false;
     const uses = ++this.uses;
     const token = typeof source === "function" ? ask(source) : source;
     const identify = (subject: string | undefined) => {
@@ -78,7 +82,7 @@ export class Credentials {
 
   /** Forgets the user and their token. Nothing connects until `use` is called. */
   signOut(): void {
-    [this.named, this.signedOut] = [undefined, true];
+    [this.named, this.signedOut, this.unsure] = [undefined, true, false];
     this.uses++;
     this.subject = "";
     this.onChange();
@@ -88,7 +92,13 @@ export class Credentials {
   async token(): Promise<string> {
     if (this.signedOut) throw new Error("nobody is signed in");
     const { source, uses } = this;
-    const token = (typeof source === "function" ? await source() : source) ?? "";
+    let token: string;
+    try {
+      token = (typeof source === "function" ? await source() : source) ?? "";
+    } catch (error) {
+      this.endDoubt(); // it may be offline, and the last user must be able to work
+      throw error;
+    }
     if (uses !== this.uses) return this.token();
     const subject = subjectOf(token);
     if (this.named !== undefined && subject !== undefined && subject !== this.named) {
@@ -96,11 +106,13 @@ export class Credentials {
     }
     [this.answered, this.given] = [true, token];
     this.learn(subject);
+    this.endDoubt();
     return token;
   }
 
   /** Records the user on the device. It must succeed before anything is sent in their name. */
   async signIn(): Promise<void> {
+    if (this.unsure) return; // the last user must be remembered, in case the function fails
     let isCramped = false;
     const step = (tx: Transaction) => {
       signIn(tx, this.user, this.user === this.recorded);
@@ -127,6 +139,12 @@ export class Credentials {
     if (last && (last.hash === hashText(given) || last.issued > issued)) return false;
     tx.put(TOKENS, user, { hash: hashText(given), issued });
     return !!last;
+  }
+
+  private endDoubt(): void {
+    if (!this.unsure) return;
+    this.unsure = false;
+    if (this.subject === undefined) this.onChange();
   }
 
   private learn(subject: string | undefined): void {

@@ -16,6 +16,7 @@ import { ALONE } from "../storage/storage.js";
 import { device, updateDevice } from "../store/layout.js";
 import type { Lenses } from "../store/lenses.js";
 import type { Store } from "../store/store.js";
+import { allowedBy, takeAllowed } from "./access.js";
 import {
   Connection,
   LOST,
@@ -57,6 +58,8 @@ export interface LinkOptions {
   hasFiles: boolean;
   lenses(): Lenses;
   onReport(): void;
+  /** Moves a rejected edit to the back of the queue. */
+  retry(key: string): Promise<unknown>;
 }
 
 export class Link {
@@ -245,6 +248,8 @@ export class Link {
       this.leading = true;
       if (!isRefusal(this.report)) this.setReport({ state: "connecting" });
       const token = await this.fetchToken(signal);
+      if (typeof token === "string" && allowedBy(token, store.rows, user).length > 0)
+        await this.retryAllowed(token, user, signal).catch(() => {}); // the next connection tries again
       if (this.carried?.pushes.user !== user) this.carried = carry(store.rows, user, lenses);
       const session = new Session(store.rows, lenses, this.carried);
       let ending = typeof token === "string" ? await this.connect(token, session, signal) : token;
@@ -266,6 +271,20 @@ export class Link {
       await this.sleep(waitMs, signal);
     }
     return 0;
+  }
+
+  private async retryAllowed(token: string, user: string, signal: AbortSignal): Promise<void> {
+    const { store, retry } = this.options;
+    const keys = await store.transact((tx) => takeAllowed(tx, token, user));
+    for (const key of keys.sort()) if (!signal.aborted) await retry(key);
+  }
+
+  /** A token that allows edits which were rejected gets a connection of its own, which begins with them. */
+  private async renew(): Promise<string> {
+    const { store, credentials } = this.options;
+    const token = await credentials.token();
+    if (allowedBy(token, store.rows, this.user).length > 0) this.restart();
+    return token;
   }
 
   /** The edits that it gets through then make room for the restore. */
@@ -314,7 +333,7 @@ export class Link {
     store = this.options.store,
     instead?: Partial<ConnectionOptions>,
   ): Promise<Ending> {
-    const { route, credentials, WebSocket } = this.options;
+    const { route, WebSocket } = this.options;
     try {
       if (signal.aborted) throw signal.reason;
       this.connection = new Connection(store, session, {
@@ -322,7 +341,7 @@ export class Link {
         route,
         hello: session.hello(token, route.home),
         wants: () => this.peers.wants(),
-        renew: () => credentials.token(),
+        renew: () => this.renew(),
         onProgress: () => {
           if (session.welcomed) this.setReport({ state: "online", ...session.progress });
         },

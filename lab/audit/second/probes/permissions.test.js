@@ -143,8 +143,8 @@ story("P16: an edit and its photo outlast the loss of write access", {}, async (
   await sleep(1000);
   db.setToken(s.cluster.token("ana", { spaces: { write: [A] } }));
   await sync(db);
-  await db.rejected[0].retry();
   await sync(db);
+  assert.deepEqual(db.rejected, []);
   assert.ok(await hasFile(s.admin, A, ref));
 });
 
