@@ -132,6 +132,7 @@ func Start(config Config) (*Node, error) {
 	n := &Node{Cluster: member, Shards: routing.New(member, catalog, store.Vetted()), disk: disk, store: store, failed: make(chan error, 1)}
 	n.Shards.Quotas = config.Quotas
 	n.Files = files.New(config.Files, n.Shards, config.Cluster.Logger, registry)
+	n.Files.GuardStore(member)
 	n.Shards.Files = n.Files
 	hub := feed.NewHub(member, n.Shards)
 	sightings := presence.New(member)
@@ -179,6 +180,7 @@ func Start(config Config) (*Node, error) {
 				store.SetLeading(member.Leads)
 			}
 		},
+		func(ctx context.Context) { n.Files.Owner.Run(ctx, config.Cluster.Logger) },
 		func(ctx context.Context) { n.Files.PayDebts(ctx, member.Leads) },
 		func(ctx context.Context) { events.Serve(ctx, member.Peers(), replicas{member, store}, hub) },
 		func(ctx context.Context) { events.rebuildCorrupt(ctx, member, config.Cluster.Logger) },

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -21,6 +23,11 @@ import (
 const maxBackupIDBytes = 128
 
 func (s *Server) backupInfo(c *call) error {
+	// A command of 0.1 would label the backup with its own format.
+	if format := cmp.Or(c.query.Get("format"), strconv.Itoa(model.FirstBackupFormat)); format != strconv.Itoa(space.BackupFormat) {
+		return model.Refused.With("this node writes backups of format %d, and the command reads format %.20s: use the node's release",
+			space.BackupFormat, format)
+	}
 	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
 	defer cancel()
 	if err := s.Shards.AwaitSplit(ctx); err != nil {
@@ -34,7 +41,9 @@ func (s *Server) backupInfo(c *call) error {
 		return err
 	}
 	entries := append([]schema.Entry{}, s.Shards.Translator().Catalog().Entries()...)
-	return c.reply(model.BackupInfo{Epoch: s.Cluster.Identity().Epoch, Shards: s.Shards.Count(), Catalog: entries, Revoked: revoked})
+	return c.reply(model.BackupInfo{
+		Format: space.BackupFormat, Epoch: s.Cluster.Identity().Epoch, Shards: s.Shards.Count(), Catalog: entries, Revoked: revoked,
+	})
 }
 
 func (s *Server) backupShard(c *call) error {
@@ -62,8 +71,14 @@ func (s *Server) beginRestore(c *call) error {
 	if in.Backup == "" || len(in.Backup) > maxBackupIDBytes || in.Parts < 1 {
 		return model.BadRequest.With("give the backup's id, of at most %d bytes, and its number of parts", maxBackupIDBytes)
 	}
+	if format := cmp.Or(in.Format, model.FirstBackupFormat); format != space.BackupFormat {
+		return model.Refused.With("the backup is of format %d, and this node reads format %d", format, space.BackupFormat)
+	}
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()
+	if err := s.Files.Owner.Check(ctx); err != nil {
+		return restoreProblem(err)
+	}
 	r, err := s.Shards.BeginRestore(ctx, in.Backup, in.Parts)
 	s.Logger.Info("an operator asked to restore a backup", "backup", in.Backup, "by", c.grant.Subject, "error", err)
 	if err != nil {
@@ -125,7 +140,7 @@ func (s *Server) finishRestore(c *call) error {
 
 func restoreProblem(err error) error {
 	switch {
-	case errors.Is(err, routing.ErrOccupied), errors.Is(err, routing.ErrOutOfOrder):
+	case errors.Is(err, routing.ErrOccupied), errors.Is(err, routing.ErrOutOfOrder), errors.As(err, new(ownership.Refusal)):
 		return model.Refused.With("%v", err)
 	case errors.Is(err, wire.ErrMalformed):
 		return model.BadRequest.With("the part is damaged: %v", err)

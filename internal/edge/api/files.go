@@ -171,3 +171,16 @@ func (s *Server) restoreFile(c *call) error {
 	}
 	return c.reply(struct{}{})
 }
+
+// adoptFiles makes this node's file store the cluster's.
+func (s *Server) adoptFiles(c *call) error {
+	if err := c.decode(&struct{}{}); err != nil {
+		return err
+	}
+	err := s.Files.AdoptStore(c.ctx)
+	s.Logger.Info("an operator asked to adopt this node's file store", "by", c.grant.Subject, "error", err)
+	if err != nil {
+		return err
+	}
+	return c.reply(struct{}{})
+}

@@ -784,6 +784,8 @@ paths:
     get:
       operationId: getBackupInfo
       summary: What a backup needs besides the shards; read it again after them
+      parameters:
+        - { name: format, in: query, description: The backup format that the caller reads. The default is 18., schema: { type: integer } }
       responses:
         "200":
           description: The cluster's epoch, its number of shards, its catalog and its revocations.
@@ -793,6 +795,7 @@ paths:
                 type: object
                 required: [epoch, shards, catalog]
                 properties:
+                  format: { type: integer, description: The backup format of this node's parts. }
                   epoch: { type: integer }
                   shards: { type: integer }
                   catalog: &entries { type: array, items: { type: object } }
@@ -827,6 +830,17 @@ paths:
           content: *hold
         default: *problem
 
+  /v1/admin/files/adopt:
+    post:
+      operationId: adoptFiles
+      summary: Make this node's file store the cluster's, whoever owned it
+      requestBody: { required: true, content: { application/json: { schema: { type: object } } } }
+      responses:
+        "200":
+          description: The store is marked as this cluster's.
+          content: { application/json: { schema: { type: object } } }
+        default: *problem
+
   /v1/admin/restore/begin:
     post:
       operationId: beginRestore
@@ -841,6 +855,7 @@ paths:
               properties:
                 backup: &backup { type: string, minLength: 1, maxLength: 128 }
                 parts: { type: integer, minimum: 1 }
+                format: { type: integer, description: The backup's. The default is 18. }
                 imported: { type: array, readOnly: true, items: { type: integer } }
                 finished: { type: boolean, readOnly: true }
       responses:

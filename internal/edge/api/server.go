@@ -194,6 +194,7 @@ func (s *Server) routes() []route {
 		{post, "/v1/admin/moves/hold", operator, s.formed(s.holdMoves)},
 		{get, "/v1/admin/backup/files/{hash}", operator, s.backupFile},
 		{post, "/v1/admin/restore/files/{hash}", operator, s.restoreFile},
+		{post, "/v1/admin/files/adopt", operator, s.formed(s.adoptFiles)},
 		{post, "/v1/admin/restore/begin", operator, s.formed(s.beginRestore)},
 		{post, "/v1/admin/restore/part", operator, s.formed(s.restorePart)},
 		{post, "/v1/admin/restore/finish", operator, s.formed(s.finishRestore)},

@@ -172,6 +172,9 @@ func (s *Service) emptyTrash(ctx context.Context, name string, trash []space.Fil
 
 func (s *Service) deleteBytes(ctx context.Context, trash []space.File) error {
 	for _, f := range trash {
+		if err := s.CheckOwner(ctx); err != nil {
+			return err
+		}
 		ctx, cancel := withStoreTimeout(ctx, 0)
 		err := s.Store.Remove(ctx, folderOf(&f))
 		if cancel(); err != nil {

@@ -12,6 +12,7 @@
 //     space, and knowing a hash proves nothing.
 //   - An uploader is told that a file is stored only once it is whole, checked and durable.
 //   - Bytes are deleted only after the space's log has put their generation in the trash (collect.go).
+//   - Bytes are stored and deleted only in a store that is marked as this cluster's (owner.go).
 //
 // Errors that a caller can act on are a [*model.Problem]. Any other is a delay.
 package files
@@ -33,6 +34,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -55,6 +57,8 @@ const (
 type Options struct {
 	// Store is nil on a node that has none. Uploads and downloads then fail, and say why.
 	Store Store
+	// InDataDirectory says that the store is part of a single node's data, and so needs no mark of its owner.
+	InDataDirectory bool
 	// FileBytes is the size of the largest file. Zero is [MaxFileBytes].
 	FileBytes int64
 	Quotas    space.FileQuotas
@@ -68,6 +72,8 @@ type Service struct {
 	Options
 	// Yield is called before each piece of an upload, and returns once the node has time to spare from edits.
 	Yield func(context.Context)
+	// Owner is set by [Service.GuardStore].
+	Owner *ownership.Guard
 
 	shards *routing.Client
 	logger *slog.Logger
@@ -201,7 +207,7 @@ func (s *Service) OpenStored(ctx context.Context, row *space.File) (r io.ReadSee
 
 // PutStored stores the bytes of a row, if their hash is right.
 func (s *Service) PutStored(ctx context.Context, row *space.File, r io.Reader, size int64) error {
-	if err := s.needStore(); err != nil {
+	if err := cmp.Or(s.needStore(), s.CheckOwner(ctx)); err != nil {
 		return err
 	}
 	checked := NewChecker(r, row.Hash, size)

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"regexp"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -93,6 +94,21 @@ func (b *bucket) Remove(ctx context.Context, folder string, names ...string) (er
 		err = b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, folder, names[i]), minio.RemoveObjectOptions{})
 	}
 	return err
+}
+
+// fileFolder matches the name of a folder that holds files.
+var fileFolder = regexp.MustCompile(`^[0-9a-f]{2}/$`)
+
+func (b *bucket) HasFiles(ctx context.Context) (bool, error) {
+	prefix := strings.TrimPrefix(b.prefix+"/", "/")
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: prefix}) {
+		if object.Err != nil {
+			return false, translate(object.Err)
+		} else if fileFolder.MatchString(strings.TrimPrefix(object.Key, prefix)) {
+			return true, nil
+		}
+	}
+	return false, ctx.Err()
 }
 
 func translate(err error) error {

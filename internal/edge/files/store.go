@@ -27,6 +27,8 @@ type Store interface {
 	List(ctx context.Context, folder string) ([]string, error)
 	// Remove deletes these objects of a folder. With none given, it deletes the folder and all that is in it.
 	Remove(ctx context.Context, folder string, names ...string) error
+	// HasFiles reports whether it holds the bytes of any file.
+	HasFiles(ctx context.Context) (bool, error)
 }
 
 // OpenStore returns the store at a directory, or at the http or https URL of an S3 bucket.
@@ -141,4 +143,15 @@ func (d Dir) Remove(_ context.Context, folder string, names ...string) (err erro
 		err = errors.Join(err, os.RemoveAll(filepath.Join(d.Path, folder, name)))
 	}
 	return err
+}
+
+// HasFiles implements [Store].
+func (d Dir) HasFiles(ctx context.Context) (bool, error) {
+	for first := range 256 {
+		folder := fmt.Sprintf("%02x", first)
+		if names, err := d.List(ctx, folder); err != nil || len(names) > 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }

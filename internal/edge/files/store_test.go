@@ -60,6 +60,12 @@ func TestTheContractOfAStore(t *testing.T) {
 	} else if len(must.Get(store.List(ctx, "a/bc"))) != 1 {
 		t.Error("a folder's neighbour went with it")
 	}
+
+	before := must.Get(store.HasFiles(ctx))
+	must.Do(t, store.Put(ctx, "9f/9f86-1/data", strings.NewReader("x"), 1, hashOf("x")))
+	if before || !must.Get(store.HasFiles(ctx)) {
+		t.Error("HasFiles does not tell files from other objects")
+	}
 }
 
 func TestADirectoryLeavesRoomOnItsDisk(t *testing.T) {

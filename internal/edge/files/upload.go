@@ -65,6 +65,8 @@ func (s *Service) Begin(ctx context.Context, grant *auth.Grant, account *budget.
 		return nil, model.Forbidden.With("the token does not allow writing to %s", name)
 	} else if file.Size > s.FileBytes {
 		return nil, model.TooLarge.With("the file has %d bytes, and --quota-file allows %d", file.Size, s.FileBytes)
+	} else if err := s.CheckOwner(ctx); err != nil {
+		return nil, err
 	}
 	done, err := account.Turn(ctx, budget.Writes(s.shards.Of(name)), budget.Edits(1, 1, 0)+4*budget.Query)
 	if err != nil {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,19 @@ func IsFinal(err error) bool {
 }
 
 // BackupInfo returns the cluster's epoch, its number of shards, its whole catalog and its revocations.
-func (c *Client) BackupInfo(ctx context.Context) (model.BackupInfo, error) {
-	return Get[model.BackupInfo](ctx, c, "/v1/admin/backup")
+// It fails unless the node writes backups of the given format.
+func (c *Client) BackupInfo(ctx context.Context, format int) (model.BackupInfo, error) {
+	info, err := Get[model.BackupInfo](ctx, c, fmt.Sprint("/v1/admin/backup?format=", format))
+	if info.Format = cmp.Or(info.Format, model.FirstBackupFormat); err == nil && info.Format != format {
+		err = fmt.Errorf("the node writes backups of format %d, and this command reads format %d: use the node's release", info.Format, format)
+	}
+	return info, err
+}
+
+// AdoptFiles makes the file store of the node that answers the cluster's.
+func (c *Client) AdoptFiles(ctx context.Context) error {
+	_, err := Post[struct{}](ctx, c, "/v1/admin/files/adopt", struct{}{})
+	return err
 }
 
 // BackupShard returns the compressed backup of one shard, which the caller must close.
@@ -33,8 +45,8 @@ func (c *Client) BackupShard(ctx context.Context, shard int) (io.ReadCloser, err
 }
 
 // BeginRestore claims an empty cluster for a backup, or says how far it has got with that backup.
-func (c *Client) BeginRestore(ctx context.Context, backup string, parts int) (model.Restore, error) {
-	return Post[model.Restore](ctx, c, "/v1/admin/restore/begin", model.Restore{Backup: backup, Parts: parts})
+func (c *Client) BeginRestore(ctx context.Context, backup string, format, parts int) (model.Restore, error) {
+	return Post[model.Restore](ctx, c, "/v1/admin/restore/begin", model.Restore{Backup: backup, Format: format, Parts: parts})
 }
 
 // RestorePart sends the file that BackupShard gave. It tries once, and after a failure moves on to

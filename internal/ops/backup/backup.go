@@ -99,7 +99,7 @@ type Progress struct {
 // Take backs a cluster up to dir, which must not hold a finished backup. What an interrupted one
 // left there is replaced. The backup may lack files that the store has lost: see [Files.Lacking].
 func Take(ctx context.Context, client *admin.Client, dir string, report func(Progress)) (*Manifest, error) {
-	before, err := client.BackupInfo(ctx)
+	before, err := client.BackupInfo(ctx, space.BackupFormat)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +109,7 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 	}
 	defer claimed.Close()
 	m := &Manifest{
-		Format: space.BackupFormat, Epoch: before.Epoch, Began: time.Now().UTC(), Parts: make([]Part, before.Shards),
+		Format: before.Format, Epoch: before.Epoch, Began: time.Now().UTC(), Parts: make([]Part, before.Shards),
 	}
 	cuts := make([]cut, before.Shards)
 	copyPart := func(ctx context.Context, part int) error {
@@ -128,7 +128,7 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 	if m.Files, err = takeFiles(ctx, client, dir, len(m.Parts)); err != nil {
 		return nil, err
 	}
-	after, err := client.BackupInfo(ctx)
+	after, err := client.BackupInfo(ctx, space.BackupFormat)
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -93,7 +94,7 @@ func (s *site) story(space string) []model.Verdict {
 
 // contents returns all that can be read of a cluster, with its epoch taken out.
 func (s *site) contents() map[string]string {
-	epoch := strings.TrimPrefix(model.Cursor{Epoch: must.Get(s.BackupInfo(s.ctx)).Epoch}.String(), "0")
+	epoch := strings.TrimPrefix(model.Cursor{Epoch: must.Get(s.BackupInfo(s.ctx, space.BackupFormat)).Epoch}.String(), "0")
 	paths := []string{"/v1/catalog"}
 	for space, err := range s.Spaces(s.ctx) {
 		must.Do(s.t, err)
@@ -251,7 +252,7 @@ func TestAnUnfinishedRestoreOnlyDelaysAndIsResumed(t *testing.T) {
 	if err := old.backUp().Restore(fresh.ctx, fresh.Client, quiet); !admin.Is(err, model.Refused) {
 		t.Errorf("another backup got %v", err)
 	}
-	if state := must.Get(fresh.BeginRestore(fresh.ctx, b.ID, len(b.Parts))); len(state.Imported) == 0 || state.Finished {
+	if state := must.Get(fresh.BeginRestore(fresh.ctx, b.ID, model.FirstBackupFormat, len(b.Parts))); len(state.Imported) == 0 || state.Finished {
 		t.Errorf("the cluster has got to %+v", state)
 	}
 
@@ -309,7 +310,7 @@ func TestAnHTTPWriteOnTopOfALostOneMakesOnlyItsOwnChange(t *testing.T) {
 		e.Ops[0].Base, e.Seen = fields{"used": from}, seen
 		return e
 	}
-	lost := model.Cursor{Position: 3, Epoch: must.Get(old.BackupInfo(old.ctx)).Epoch}
+	lost := model.Cursor{Position: 3, Epoch: must.Get(old.BackupInfo(old.ctx, space.BackupFormat)).Epoch}
 	for i, seen := range []model.Cursor{lost, {}} {
 		id := []string{"a", "b"}[i]
 		restored.write(crew, "bo", add(i+1, id, 5, 6, seen))

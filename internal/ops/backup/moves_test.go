@@ -84,7 +84,7 @@ func TestAClusterThatHasLostHalfOfAMoveCanBeBackedUp(t *testing.T) {
 	b, after := old.backUpAfter("")
 
 	mixed := start(t, local.Config{Shards: 2})
-	must.Get(mixed.BeginRestore(mixed.ctx, "mixed", 2))
+	must.Get(mixed.BeginRestore(mixed.ctx, "mixed", model.FirstBackupFormat, 2))
 	for part, dir := range []string{before, after} {
 		must.Do(t, mixed.RestorePart(mixed.ctx, "mixed", part, filepath.Join(dir, fmt.Sprintf("shard-%04d.zst", part))))
 	}
@@ -114,7 +114,7 @@ func TestAMoveBelowALostPositionIsNotMissed(t *testing.T) {
 	must.Get(old.Move(old.ctx, spaces[0], "inspections", "0", 1, spaces[1]))
 	b, after := old.backUpAfter("")
 	mixed := start(t, local.Config{Shards: 2})
-	must.Get(mixed.BeginRestore(mixed.ctx, "mixed", 2))
+	must.Get(mixed.BeginRestore(mixed.ctx, "mixed", model.FirstBackupFormat, 2))
 	for part, dir := range []string{after, before} {
 		must.Do(t, mixed.RestorePart(mixed.ctx, "mixed", part, filepath.Join(dir, fmt.Sprintf("shard-%04d.zst", part))))
 	}

@@ -93,7 +93,7 @@ func (b *Backup) Verify(ctx context.Context, report func(Progress)) error {
 func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(Progress)) error {
 	var state model.Restore
 	err := persevere(ctx, func() (err error) {
-		state, err = client.BeginRestore(ctx, b.ID, len(b.Parts))
+		state, err = client.BeginRestore(ctx, b.ID, b.Format, len(b.Parts))
 		return err
 	})
 	if err != nil {

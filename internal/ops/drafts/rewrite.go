@@ -252,6 +252,9 @@ func (k *Keeper) restoreCatalog(ctx context.Context, client *admin.Client) error
 	if err != nil {
 		return err
 	}
+	if err := client.AdoptFiles(ctx); err != nil { // from the cluster that this one replaces
+		return err
+	}
 	empty.Catalog = k.state.Unfinished
 	return empty.Restore(ctx, client, quiet)
 }

@@ -18,7 +18,9 @@ func parseNumber(text string) (float64, error) {
 		return 0, fmt.Errorf("%.60q is not a number", text)
 	}
 	given := value.SignificantDigits(text)
-	printedAs := func(decimals int) bool { return given == value.SignificantDigits(strconv.FormatFloat(n, 'e', decimals, 64)) }
+	printedAs := func(decimals int) bool {
+		return given == value.SignificantDigits(strconv.FormatFloat(n, 'e', decimals, 64))
+	}
 	if printedAs(-1) || len(given) <= value.FloatDigits && math.Abs(n) <= value.MaxSafeInt && printedAs(len(given)-1) {
 		return n, nil
 	}

@@ -251,6 +251,15 @@ func (n *Node) Identity() Identity {
 	return Identity{Epoch: m.Epoch ^ n.peers.Era(), Shards: m.Shards(), Replicas: m.Replicas, FirstShards: m.FirstShards}
 }
 
+// FoundingID returns the random number that the cluster got when it was founded, or zero until the node is formed.
+// It outlasts growth and recoveries, and no backup carries it.
+func (n *Node) FoundingID() uint64 {
+	if m := n.layout.Load(); m != nil {
+		return m.Epoch
+	}
+	return 0
+}
+
 // Close stops the node and closes its Machines. Call Drain first to spare the cluster elections.
 func (n *Node) Close() (err error) {
 	n.closeOnce.Do(func() {

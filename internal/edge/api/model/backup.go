@@ -2,8 +2,12 @@ package model
 
 import "github.com/shapeshift-sync/shapeshift/model/schema"
 
+// FirstBackupFormat is that of release 0.1, whose nodes and commands do not say which they use.
+const FirstBackupFormat = 18
+
 // BackupInfo is what a backup needs besides the shards.
 type BackupInfo struct {
+	Format  int            `json:"format"` // of the node's parts
 	Epoch   uint64         `json:"epoch"`
 	Shards  int            `json:"shards"`
 	Catalog []schema.Entry `json:"catalog"`
@@ -18,6 +22,7 @@ type Revoked = map[string]int64
 type Restore struct {
 	Backup   string `json:"backup"`
 	Parts    int    `json:"parts"`
+	Format   int    `json:"format,omitempty"`
 	Imported []int  `json:"imported,omitempty"`
 	Finished bool   `json:"finished,omitempty"`
 }

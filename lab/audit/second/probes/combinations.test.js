@@ -477,6 +477,7 @@ story("after a restore, edits that the backup holds are not sent twice", {}, asy
   await s.cluster.stop(node);
   fs.rmSync(node.data, { recursive: true });
   s.cluster.start(node);
+  await s.cluster.must("cluster", "adopt-files");
   await s.cluster.must("restore", `${s.cluster.dir}/backup`);
   await sync(ana);
   await ana.resend();

@@ -1,0 +1,193 @@
+// Package ownership ties a file store to one cluster.
+//
+// A cluster that is restored from a backup names the same objects as the original, so with one store between them, either
+// would delete the other's files. And a node whose store is not the others', as when a mount is missing, would confirm
+// uploads that nobody else can read.
+//
+// So the first node to see the store puts a mark in it, whose name is the cluster's id and a random word, and records
+// that name in the cluster's directory. A node stores or deletes a file only if its store has the mark that was recorded last.
+package ownership
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+)
+
+const (
+	folder   = "owner"
+	listName = "file store"
+
+	pollEvery   = 2 * time.Second
+	pollTimeout = 30 * time.Second
+)
+
+// A Refusal says why a node must not write to its store. Any other error is a delay.
+type Refusal string
+
+func (r Refusal) Error() string { return string(r) }
+
+// The refusals.
+const (
+	ErrForeign Refusal = "the file store belongs to another cluster. Give this one --files of its own or, " +
+		"if the other is gone for good, run `shapeshift cluster adopt-files`"
+	ErrNotShared Refusal = "this node's file store is not the cluster's. Check its --files and its mounts or, " +
+		"if the cluster's store has been lost or replaced, run `shapeshift cluster adopt-files` at this node"
+)
+
+// A Store is what is needed of a file store.
+type Store interface {
+	Put(ctx context.Context, name string, r io.Reader, size int64, hash string) error
+	List(ctx context.Context, folder string) ([]string, error)
+	Remove(ctx context.Context, folder string, names ...string) error
+	HasFiles(ctx context.Context) (bool, error)
+}
+
+// A Cluster is what is needed of a [cluster.Node].
+type Cluster interface {
+	FoundingID() uint64
+	List(ctx context.Context, list string, after uint64) ([][]byte, error)
+	Append(ctx context.Context, list string, after uint64, item []byte) error
+}
+
+// A Guard is one node's check of its store. It is safe for concurrent use. A nil Guard allows everything.
+type Guard struct {
+	Store   Store
+	Cluster Cluster
+	// KnowsFiles reports whether the cluster has a record of any file. If not, files in a store with no mark are another's.
+	KnowsFiles func(context.Context) (bool, error)
+
+	mark atomic.Pointer[string] // the last that was read from the directory
+}
+
+// Check returns nil if the store is the cluster's. It claims a store that is nobody's, unless the cluster has one.
+func (g *Guard) Check(ctx context.Context) error {
+	if g == nil {
+		return nil
+	}
+	if known := g.mark.Load(); known != nil { // so the directory need not be up
+		if marks, err := g.Store.List(ctx, folder); err != nil || slices.Contains(marks, *known) {
+			return err
+		}
+	}
+	for {
+		if err := g.checkOrClaim(ctx); !errors.Is(err, cluster.ErrConflict) {
+			return err
+		}
+	}
+}
+
+func (g *Guard) checkOrClaim(ctx context.Context) error {
+	recorded, err := g.refresh(ctx)
+	if err != nil {
+		return err
+	}
+	marks, err := g.Store.List(ctx, folder)
+	switch {
+	case err != nil:
+		return err
+	case len(recorded) > 0 && slices.Contains(marks, string(recorded[len(recorded)-1])):
+		return nil
+	case slices.ContainsFunc(marks, g.isForeign):
+		return ErrForeign
+	case len(recorded) > 0:
+		return ErrNotShared
+	case len(marks) == 0:
+		if foreign, err := g.hasOthersFiles(ctx); err != nil {
+			return err
+		} else if foreign {
+			return ErrForeign
+		}
+	}
+	return g.claim(ctx, 0, false)
+}
+
+// hasOthersFiles asks the store first: a file of this cluster is known to it before it is stored.
+func (g *Guard) hasOthersFiles(ctx context.Context) (bool, error) {
+	if has, err := g.Store.HasFiles(ctx); err != nil || !has {
+		return false, err
+	}
+	knows, err := g.KnowsFiles(ctx)
+	return !knows, err
+}
+
+// Adopt makes this node's store the cluster's, whoever owned it. A former owner then stores and deletes nothing there.
+func (g *Guard) Adopt(ctx context.Context) error {
+	if g == nil {
+		return nil
+	}
+	recorded, err := g.refresh(ctx)
+	if err != nil {
+		return err
+	}
+	return g.claim(ctx, len(recorded), true)
+}
+
+// claim marks the store, provided that the directory has recorded so many marks.
+func (g *Guard) claim(ctx context.Context, recorded int, fromOthers bool) error {
+	mark := g.prefix() + strings.ToLower(rand.Text())
+	const note = "The name of this file says which Shapeshift cluster owns the store. Keep it with the other files.\n"
+	if err := g.Store.Put(ctx, folder+"/"+mark, strings.NewReader(note), int64(len(note)), fmt.Sprintf("%x", sha256.Sum256([]byte(note)))); err != nil {
+		return err
+	}
+	marks, err := g.Store.List(ctx, folder)
+	if err != nil {
+		return err
+	}
+	others := slices.DeleteFunc(marks, func(other string) bool { return !g.isForeign(other) })
+	if len(others) > 0 && !fromOthers { // two clusters have claimed it at once
+		return errors.Join(ErrForeign, g.Store.Remove(ctx, folder, mark))
+	} else if len(others) > 0 {
+		if err := g.Store.Remove(ctx, folder, others...); err != nil {
+			return err
+		}
+	}
+	if err = g.Cluster.Append(ctx, listName, uint64(recorded), []byte(mark)); errors.Is(err, cluster.ErrConflict) {
+		return errors.Join(err, g.Store.Remove(ctx, folder, mark))
+	} else if err == nil {
+		g.mark.Store(&mark)
+	}
+	return err
+}
+
+func (g *Guard) prefix() string { return fmt.Sprintf("%d-", g.Cluster.FoundingID()) }
+
+func (g *Guard) isForeign(mark string) bool { return !strings.HasPrefix(mark, g.prefix()) }
+
+// refresh returns the marks that the directory has recorded.
+func (g *Guard) refresh(ctx context.Context) ([][]byte, error) {
+	recorded, err := g.Cluster.List(ctx, listName, 0)
+	if len(recorded) > 0 {
+		g.mark.Store(new(string(recorded[len(recorded)-1])))
+	}
+	return recorded, err
+}
+
+// Run claims or checks the store, and logs a refusal. Until ctx ends, it then watches for the adoption of another store.
+func (g *Guard) Run(ctx context.Context, logger *slog.Logger) {
+	var passed bool
+	var logged Refusal
+	for more := g != nil; more; more = pause.For(ctx, pollEvery) {
+		poll, cancel := context.WithTimeout(ctx, pollTimeout)
+		if passed {
+			_, _ = g.refresh(poll) // the last mark stands meanwhile
+		} else if err := g.Check(poll); err == nil {
+			passed = true
+		} else if refusal, ok := errors.AsType[Refusal](err); ok && refusal != logged {
+			logged = refusal
+			logger.Error("this node takes no uploads, and deletes no files", "error", refusal)
+		}
+		cancel()
+	}
+}

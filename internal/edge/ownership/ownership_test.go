@@ -1,0 +1,89 @@
+package ownership_test
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/directory"
+)
+
+// A site is a cluster of which only the directory is real.
+type site struct {
+	id         uint64
+	knowsFiles bool
+	down       error
+
+	mu    sync.Mutex
+	state directory.State
+}
+
+func (s *site) FoundingID() uint64 { return s.id }
+
+func (s *site) List(_ context.Context, list string, after uint64) ([][]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.down != nil {
+		return nil, s.down
+	}
+	return s.state.Answer(directory.Query{List: list, After: after}).Items, nil
+}
+
+func (s *site) Append(_ context.Context, list string, after uint64, item []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.state.Apply(directory.Command{List: list, After: after, Item: item}) {
+		return cluster.ErrConflict
+	}
+	return nil
+}
+
+func (s *site) node(store files.Dir) *ownership.Guard {
+	return &ownership.Guard{Store: store, Cluster: s, KnowsFiles: func(context.Context) (bool, error) { return s.knowsFiles, nil }}
+}
+
+func check(t *testing.T, g *ownership.Guard, want error) {
+	t.Helper()
+	if err := g.Check(t.Context()); !errors.Is(err, want) {
+		t.Errorf("got %v, want %v", err, want)
+	}
+}
+
+func TestNodesThatStartTogetherProveThatTheyShareAStore(t *testing.T) {
+	s, store := &site{id: 1}, files.Dir{Path: t.TempDir()}
+	var nodes sync.WaitGroup
+	for range 8 {
+		nodes.Go(func() { check(t, s.node(store), nil) })
+	}
+	nodes.Wait()
+	check(t, s.node(files.Dir{Path: t.TempDir()}), ownership.ErrNotShared)
+
+	node := s.node(store)
+	check(t, node, nil)
+	s.down = errors.New("the directory is down")
+	check(t, node, nil)
+}
+
+func TestAStoreHasOneOwner(t *testing.T) {
+	store := files.Dir{Path: t.TempDir()}
+	live, restored := (&site{id: 1}).node(store), (&site{id: 12, knowsFiles: true}).node(store)
+	check(t, live, nil)
+	check(t, restored, ownership.ErrForeign)
+	must.Do(t, restored.Adopt(t.Context()))
+	check(t, restored, nil)
+	check(t, live, ownership.ErrForeign)
+}
+
+// Release 0.1 left no mark.
+func TestAStoreWithFilesAndNoMarkGoesOnlyToAClusterThatHasFiles(t *testing.T) {
+	store := files.Dir{Path: t.TempDir()}
+	must.Do(t, store.Put(t.Context(), "9f/9f86-1/data", strings.NewReader("x"), 1, ""))
+	check(t, (&site{id: 2}).node(store), ownership.ErrForeign)
+	check(t, (&site{id: 1, knowsFiles: true}).node(store), nil)
+}
