@@ -143,3 +143,4 @@ Each entry describes the system as it was when the entry was written. One that a
 | [The baseline](baseline.md) | How fast was the first version that worked? |
 | [The example app](example-app.md) | Do files, rules, moves and a real identity provider work together for a new user? |
 | [The first run](first-run.md) | What works on a machine that nobody has prepared? |
+| [Safe defaults](safe-defaults.md) | What should a node or a device do when it cannot know which cluster, store or user is meant? |

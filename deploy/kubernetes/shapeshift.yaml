@@ -103,8 +103,6 @@ spec:
             - name: POD
               valueFrom:
                 fieldRef: { fieldPath: metadata.name }
-            # This is true only for the very first start, so that empty volumes never begin a second cluster: see deploy/README.md.
-            - { name: SHAPESHIFT_FOUND, value: "false" }
             - { name: GOMEMLIMIT, value: 6GiB }
             # For photos and other files, name a bucket, and give the pods its keys or a role: see docs/files.md.
             # - { name: SHAPESHIFT_FILES, value: "https://s3.eu-west-2.amazonaws.com/example-files" }

@@ -6,7 +6,7 @@
 
 **Fix.** None yet for nodes that have the flags of their first start, and [none is possible](../alone-at-the-start.md). The flags can now say more. With `--found=false`, which the files for systemd and Kubernetes set, empty nodes never found a cluster. And a node whose stored map does not know one of its seeds starts no shard cold until that seed has answered.
 
-**Test.** `TestEmptySeedsThatMayNotFoundWaitForTheirCluster` and `TestFoundersThatArePutBackWaitForASeedThatJoinedLater` in `internal/replication/cluster/history_test.go`, and the story `lab/sim/testdata/unheard_seed.txt`. What is left is expected to fail in `internal/replication/cluster/known_test.go` and `lab/sim/known_test.go`.
+**Test.** `TestEmptySeedsThatMayNotFoundWaitForTheirCluster` and `TestFoundersThatArePutBackWaitForASeedThatJoinedLater` in `internal/replication/cluster/history_test.go`, and the story `lab/sim/testdata/unheard_seed.txt`. What is left is expected to fail in `lab/sim/known_test.go`. The case of empty seeds was [closed later](../safe-defaults.md).
 
 **Cost.** One more step in a first deployment. A cluster that restarts as a whole waits for any seed that has never joined it, until that answers or is taken off the list.
 

@@ -39,6 +39,8 @@ func newClusterCommand() *cobra.Command {
 		newClusterAbandonCommand(r),
 		newClusterSalvageCommand(r),
 		newClusterCertsCommand(),
+		newClusterFoundCommand(),
+		newClusterAdoptFilesCommand(r),
 	)
 	r.bind(cmd)
 	return cmd

@@ -42,7 +42,8 @@ func newServeCommand(adjust ...func(*node.Config)) *cobra.Command {
 		Long: `Run one node until SIGTERM, on which it hands over its shards and sends its devices elsewhere.
 
 A single node needs only to be told whose tokens to trust. For a cluster, give every node the same
---seeds. Each flag can also be a variable: --peer-listen is SHAPESHIFT_PEER_LISTEN.`,
+--seeds. Unless it listens only on loopback, a new cluster also needs "shapeshift cluster found", once.
+Each flag can also be a variable: --peer-listen is SHAPESHIFT_PEER_LISTEN.`,
 		Example: `  shapeshift serve --auth-key shapeshift.key.pub
   shapeshift serve --auth-jwks https://id.example.com/jwks.json --auth-issuer https://id.example.com \
       --auth-audience shapeshift --data /var/lib/shapeshift \

@@ -16,7 +16,7 @@ import (
 // bind declares the flags of serve, in the order in which its help lists them.
 func (s *settings) bind(f *pflag.FlagSet) {
 	f.SortFlags = false
-	f.StringVar(&s.node.Cluster.Dir, "data", "shapeshift-data", "the data `directory`")
+	f.StringVar(&s.node.Cluster.Dir, "data", defaultData, "the data `directory`")
 	f.StringVar(&s.fileStore, "files", "",
 		"where files are kept: the `URL` of an S3 bucket, or a directory that every node shares (default DATA/files, on a single node)")
 	f.StringVar(&s.listen, "listen", fmt.Sprintf(":%d", defaultPort), "the `address` for devices and the HTTP API")
@@ -47,7 +47,10 @@ func (s *settings) bindAccess(f *pflag.FlagSet) {
 func (s *settings) bindCluster(f *pflag.FlagSet) {
 	c := &s.node.Cluster
 	f.StringVar(&s.seeds, "seeds", "", "the founding nodes' peer `addresses`, with commas between; the same on every node")
-	f.BoolVar(&s.found, "found", true, "let empty data directories begin a new cluster; give --found=false after the first start")
+	f.StringVar(&c.Name, "cluster", "", "the cluster's `name`; an empty node joins only nodes that have the same")
+	f.StringVar(&s.found, "found", foundOnLoopback,
+		"let empty data directories begin a new cluster without \"shapeshift cluster found\": true, false, or auto if they listen only on loopback")
+	f.Lookup("found").NoOptDefVal = "true"
 	f.StringVar(&c.Listen, "peer-listen", fmt.Sprintf(":%d", defaultPeerPort),
 		"the `address` for other nodes; unused without --seeds")
 	f.StringVar(&c.Advertise, "advertise", "",
@@ -96,5 +99,5 @@ func (s *settings) bindLimits(f *pflag.FlagSet) {
 		"how long a deleted record can be restored, an idle writer is remembered, and an unused file is kept")
 	f.Int64Var(&s.node.CacheBytes, "cache-bytes", space.DefaultCacheBytes, "the size of the cache of disk blocks")
 	f.Int64Var(&s.node.IndexedIDs, "indexed-ids", defaultIndexedIDs(),
-		"how many record ids are kept in memory, at about 30 bytes each; the default would fill an eighth of this machine's")
+		"how many record ids are kept in memory, at about 30 bytes each; the default would fill an eighth of this machine's memory")
 }

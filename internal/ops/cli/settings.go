@@ -28,7 +28,12 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
-const defaultPeerPort = 7500
+const (
+	defaultPeerPort = 7500
+	defaultData     = "shapeshift-data"
+	// foundOnLoopback is the default of --found.
+	foundOnLoopback = "auto"
+)
 
 // settings are the flags of serve. Each error that they cause names the flag, and the fix.
 type settings struct {
@@ -37,7 +42,8 @@ type settings struct {
 
 	listen, publicBase, seeds, migrations, pidFile string
 	maxLifetime                                    time.Duration
-	noAuth, peerInsecure, found                    bool
+	found                                          string
+	noAuth, peerInsecure                           bool
 	tlsCert, tlsKey                                string
 	peerCA, peerCert, peerKey                      string
 	fileStore                                      string
@@ -55,7 +61,7 @@ func (s *settings) nodeConfig(logs io.Writer) (_ node.Config, err error) {
 	if config.Verifier, err = s.verifier(); err != nil {
 		return *config, err
 	}
-	err = cmp.Or(s.checkNumbers(), s.checkSteer(), s.checkData(), s.checkOrigins(), s.checkPeers(), s.checkReplicas(), s.checkPublicURL())
+	err = cmp.Or(s.checkNumbers(), s.checkSteer(), s.checkData(), s.checkOrigins(), s.checkPeers(), s.checkFound(), s.checkReplicas(), s.checkPublicURL())
 	if err != nil {
 		return *config, err
 	}
@@ -82,6 +88,7 @@ func (s *settings) files() (files.Store, error) {
 	} else if s.fileStore == "" && s.seeds != "" {
 		return nil, nil
 	}
+	s.node.Files.InDataDirectory = s.fileStore == ""
 	store, err := files.OpenStore(cmp.Or(s.fileStore, filepath.Join(s.node.Cluster.Dir, "files")))
 	if err != nil {
 		return nil, fmt.Errorf("--files: %w", err)
@@ -205,7 +212,7 @@ func (s *settings) checkOrigins() error {
 // checkPeers also completes the addresses. A node with no seeds opens no peer port.
 func (s *settings) checkPeers() error {
 	c := &s.node.Cluster
-	if c.NeverFound = !s.found; s.seeds == "" {
+	if s.seeds == "" {
 		if c.Listen = ""; c.Advertise != "" {
 			return errors.New("--advertise is for a node of a cluster: give --seeds too, or leave it out")
 		}
@@ -226,6 +233,21 @@ func (s *settings) checkPeers() error {
 		return fmt.Errorf("--advertise: other nodes cannot dial %q; "+
 			"give this node's host and peer port, as --seeds would", c.Advertise)
 	}
+	return nil
+}
+
+// checkFound needs the addresses that checkPeers completes.
+func (s *settings) checkFound() error {
+	c := &s.node.Cluster
+	if s.found == foundOnLoopback {
+		c.NeverFound = !isLoopback(s.listen) || s.seeds != "" && !isLoopback(c.Listen)
+		return nil
+	}
+	found, err := strconv.ParseBool(s.found)
+	if err != nil {
+		return fmt.Errorf("--found: %q is not one of auto, true and false", s.found)
+	}
+	c.NeverFound = !found
 	return nil
 }
 
@@ -287,6 +309,9 @@ func (s *settings) names(listening *net.TCPAddr) []string {
 func (s *settings) warn(logger *slog.Logger) {
 	if s.noAuth && !isLoopback(s.listen) {
 		logger.Warn("--no-auth: anyone who can reach this address can read and change everything", "listen", s.listen)
+	}
+	if !s.node.Cluster.NeverFound && !isLoopback(s.listen) {
+		logger.Warn("--found: if the data directory is ever empty, a new cluster begins. Leave it out after the first start")
 	}
 	if u, err := url.Parse(s.auth.JWKSURL); err == nil && u.Scheme == "http" &&
 		!isLoopback(net.JoinHostPort(u.Hostname(), "80")) {

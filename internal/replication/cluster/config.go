@@ -49,9 +49,11 @@ type Config struct {
 	// node that is in the list founds the cluster with the others; any other node joins it.
 	// Without seeds the node is a cluster of one, and opens no peer port.
 	Seeds []string
-	// NeverFound forbids the node to take part in founding a new cluster. Without it, seeds that have all lost their disks and
-	// can hear nobody else cannot be told from new ones.
+	// NeverFound forbids the node to take part in founding a new cluster, unless a seed has had [PermitFounding]. Without it,
+	// seeds that have all lost their disks and can hear nobody else cannot be told from new ones.
 	NeverFound bool
+	// Name is the cluster's. An empty node founds or joins one only with nodes that were given the same.
+	Name string
 	// Shards and Replicas are read only when the cluster is founded. By default there are four
 	// shards a founder, rounded up to a power of two and at least 8, and up to three replicas.
 	Shards, Replicas int

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,6 +64,8 @@ type greeting struct {
 	// Listening says that it is too soon to say so, or that the node has been called by a member of some cluster.
 	Listening  bool
 	NeverFound bool
+	Permitted  bool // to found
+	Name       string
 	Seeds      []string
 	Node       placement.NodeView
 }
@@ -74,16 +77,18 @@ func (n *Node) answerHello(_ context.Context, h hello) (greeting, error) {
 	f := &n.founding
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	g := greeting{Epoch: f.label.Epoch, Recoveries: n.recovered()}
+	g := greeting{Epoch: f.label.Epoch, Recoveries: n.recovered(), Name: n.config.Name}
 	if m := n.layout.Load(); m != nil {
 		if h.WantsMap && (h.Epoch == 0 || h.Epoch == m.Epoch) && h.Revision < m.Revision {
-			g.Map = m.Since(h.Revision)
+			if g.Map = m.Since(h.Revision); h.Epoch == 0 {
+				g.Seeds = n.config.Seeds
+			}
 		}
 	} else if !f.unclaimed {
 		g.Listening = true
 	} else if !f.label.used {
 		g.Empty, g.NeverFound, g.Seeds, g.Node = true, n.config.NeverFound, n.config.Seeds, n.founderView()
-		if h.Founder != 0 {
+		if g.Permitted = n.config.hasPermit(); h.Founder != 0 {
 			f.pledge = h.Founder
 		}
 	}
@@ -146,8 +151,8 @@ func (n *Node) form() error {
 		return fmt.Errorf("%s has lost its log, and there is no other copy: restore a backup", n.config.Dir)
 	}
 	alone := n.config.Advertise == peer.LocalAddress // so nobody can call
-	if alone && n.config.NeverFound {
-		return fmt.Errorf("%s is empty: check the mount or, for a first start, give --found", n.config.Dir)
+	if alone && n.config.NeverFound && !n.config.hasPermit() {
+		return fmt.Errorf("%s is empty: check the mount or, for a first start, run `shapeshift cluster found --data %[1]s`", n.config.Dir)
 	}
 	n.founding.mu.Lock()
 	n.founding.unclaimed = alone
@@ -188,12 +193,19 @@ func (n *Node) tryToForm(single *placement.Map, listened bool) error {
 	pledge := f.pledge
 	f.mu.Unlock()
 	greetings := callAll[greeting](n.ctx, n.peers, n.config.Seeds, methodHello, h)
+	var stranger string
+	isNew := h.Epoch == 0 // otherwise its disk says which cluster is its own
+	if isNew {
+		stranger = n.config.dropStrangers(greetings)
+	}
 	var members []string
 	if !slices.ContainsFunc(slices.Collect(maps.Values(greetings)), func(g greeting) bool { return g.Map != nil }) {
 		var others map[string]greeting
 		others, members = n.askCallers(hello{Epoch: h.Epoch, WantsMap: true})
 		maps.DeleteFunc(others, func(_ string, g greeting) bool { return g.Map == nil })
-		maps.Copy(greetings, others)
+		if maps.Copy(greetings, others); isNew {
+			stranger = cmp.Or(stranger, n.config.dropStrangers(greetings))
+		}
 	}
 
 	f.mu.Lock()
@@ -202,6 +214,10 @@ func (n *Node) tryToForm(single *placement.Map, listened bool) error {
 		greetings[n.config.Advertise] = greeting{Empty: true, Seeds: n.config.Seeds, Node: n.founderView()}
 	}
 	m, founded, waiting := n.chooseMap(greetings, h.Founder != 0, single)
+	if m == nil && stranger != "" {
+		f.waiting = "its own cluster, since " + stranger
+		return nil
+	}
 	if f.waiting = waiting; len(members) > 0 && (m == nil || founded) {
 		f.waiting = "the map of the cluster that has called this node. To begin a new one instead, stop these and restart this: " +
 			strings.Join(members, ", ")
@@ -273,10 +289,9 @@ func (n *Node) chooseMap(greetings map[string]greeting, founds bool, single *pla
 		return nil, false, "a seed that has the cluster's map, since these are not new or list other seeds: " +
 			strings.Join(unfit, ", ")
 	}
-	for _, addr := range n.config.Seeds {
-		if greetings[addr].NeverFound && single == nil {
-			return nil, false, "a node that has the cluster's map, since " + addr + " may not found one. For a first start, give it --found"
-		}
+	if single == nil && !mayFound(n.config.Seeds, greetings) {
+		return nil, false, "a node that has the cluster's map, since empty seeds may not found one. " +
+			"For a first start, run `shapeshift cluster found --data DIR` on one of them"
 	}
 	if !founds {
 		return nil, false, n.config.Seeds[0] + " to found the cluster"
@@ -310,6 +325,11 @@ func (n *Node) belong(m *placement.Map) error {
 		return fmt.Errorf("%s is labelled for cluster %d, but its log is of cluster %d", n.config.Dir, had.Epoch, m.Epoch)
 	} else if had != l {
 		if err := writeLabel(n.config, l); err != nil {
+			return err
+		}
+	}
+	if n.config.hasPermit() {
+		if err := n.config.FS.Remove(n.config.path(permitFile)); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,31 @@
+package cli
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/spf13/pflag"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+)
+
+func TestByDefaultOnlyNodesOnLoopbackFoundACluster(t *testing.T) {
+	for flags, want := range map[string]bool{
+		"":                                   false,
+		"--listen 10.0.0.1:7400":             false,
+		"--found":                            true,
+		"--listen 127.0.0.1:1":               true,
+		"--listen localhost:1 --found=false": false,
+		"--listen 127.0.0.1:1 --seeds n1:2 --advertise n1:2":                 false,
+		"--listen 127.0.0.1:1 --seeds 127.0.0.1:2 --peer-listen 127.0.0.1:2": true,
+	} {
+		var s settings
+		set := pflag.NewFlagSet("serve", pflag.ContinueOnError)
+		s.bind(set)
+		must.Do(t, set.Parse(strings.Fields(flags)))
+		must.Do(t, s.checkPeers())
+		if must.Do(t, s.checkFound()); s.node.Cluster.NeverFound == want {
+			t.Errorf("with %q, an empty directory founds a cluster: %v", flags, !want)
+		}
+	}
+}

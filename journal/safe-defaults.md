@@ -1,0 +1,53 @@
+# Defaults that cannot lose or leak
+
+**The problem.** Nine faults at the edges of 0.1 had one cause: the system guessed where it could not know, and the guess was the unsafe one. Several had a
+warning in the guides or a flag that avoided them. Each was reproduced by a script. Nothing here was timed; the options were weighed by reasoning and by tests.
+
+## Founding
+
+An empty directory founded a cluster and took writes, unless `--found=false` was given.
+
+| Option | Why not, or why |
+|---|---|
+| Make `--found=false` the default | Half of the fix. A flag that is given for the first start stays in a unit file or a container's settings, and acts again when the disks are lost |
+| Refuse to start with `--found` on a directory that is in use | It forces the flag out, by making the first restart an outage |
+| **A permit in the data directory** | `cluster found` writes it, and the node deletes it once it has a cluster. A lost disk loses the permit too, so it cannot act twice |
+
+Nodes on loopback found without it, since they are somebody's trial. This closes the first case of [nodes that start alone](alone-at-the-start.md), and not the second.
+
+## Joining
+
+An empty node took the map of whoever answered at a seed's address. A required name would settle that, and break every set-up that exists. Equal lists of seeds would refuse
+a cluster whose seeds had been changed, which the guide allows. So an unnamed node joins if the seeds are equal or most of them are members, and a name overrides both. An unnamed node with
+one seed still trusts whoever is there, unless certificates differ.
+
+## The file store
+
+A restored cluster names the same objects as its original, so an erasure in a rehearsal deleted the live photo.
+
+| Option | Why not, or why |
+|---|---|
+| A folder for each cluster | Nothing is ever refused. But after a real restore the old cluster's copies stay in the bucket, where no erasure reaches them, and nobody is told |
+| A mark with the cluster's id | It stops the rehearsal. It does not show that two nodes share a store, since each would mark its own |
+| **A mark with a random name, recorded in the directory** | It does both. It costs one listing of a one-object folder when an upload begins, one when it is stored, and one for each deletion |
+
+The id that devices know would not do, because a restore carries it over on purpose. A store of 0.1 has no mark, so one with files goes only to a cluster that already has records of files.
+We first planned a flag for the takeover, and made it a command for the reason above. We had missed that `dev` restores into its own store when it rebuilds a draft.
+
+## Edits that lack access
+
+| Option | Why not, or why |
+|---|---|
+| The device holds back edits that its token does not allow | It keeps their order. But they would never get a verdict, `synced()` would never resolve, and one space would block the others |
+| **Refuse a token that has no `spaces` claim** | That is a mistake in the set-up, so nothing is rejected. It protects devices of 0.1 too |
+| **Retry when a token lists the space** | For the other cases. A retry goes to the back of the queue, so one that would undo a later pending edit is left to the app |
+
+## A slow token function
+
+`open` assumed the last user after a second. Now the device is nobody's until the function answers or fails. A failure still means the last user. To show nothing then would
+lock a lone user out while offline, and give her edits to whoever signed in next.
+
+## Steering
+
+The node took the Host header for what the device had dialled, and a proxy's default replaces it. Headers such as `X-Forwarded-Proto` are absent from the same default. So the device says what it dialled, and
+also refuses to leave TLS. A device of 0.1 says nothing, and is no longer steered by default.
