@@ -51,3 +51,13 @@ lock a lone user out while offline, and give her edits to whoever signed in next
 
 The node took the Host header for what the device had dialled, and a proxy's default replaces it. Headers such as `X-Forwarded-Proto` are absent from the same default. So the device says what it dialled, and
 also refuses to leave TLS. A device of 0.1 says nothing, and is no longer steered by default.
+
+## What YAML drops
+
+The parser keeps no trace of a lone `!`, so the check reads the source at each node's position. To honour the `!` would need a parser of our own, and would change what a published file means. So it is refused.
+A `#` that is joined to a word is refused only after values that are free text, because `type: string #note` is a common comment and loses nothing.
+
+## A rule that is published again
+
+At a later version a rule no longer reached a list that had become a collection. We could have made rules on a parent guard every extracted child. That changes the verdicts of rules that are already published,
+and nothing could turn it off. So publishing is refused until the file says what holds for the new collection. A partition had the same fault.

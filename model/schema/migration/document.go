@@ -26,8 +26,10 @@ func parseDocument(data []byte) *node {
 		r.decoder.UseNumber()
 		return r.read(0).expect(mapping)
 	}
-	r := yamlReader{bytesLeft: MaxFileBytes}
-	return r.read(parseYAML(data), 0).expect(mapping)
+	r, document := yamlReader{bytesLeft: MaxFileBytes}, parseYAML(data)
+	root := r.read(document, 0)
+	checkSpelling(data, document)
+	return root.expect(mapping)
 }
 
 var yamlError = regexp.MustCompile(`(?s)^(?:yaml: )?(?:line (\d+): )?(.*)$`)
@@ -43,7 +45,7 @@ func parseYAML(data []byte) *yaml.Node {
 			match := yamlError.FindStringSubmatch(err.Error())
 			line, _ := strconv.Atoi(match[1])
 			(&node{line: max(line, 1)}).fail(
-				"check the indentation and brackets from here on, and put quotes around text that has any of : # , [ ] { }",
+				"check the indentation and brackets from here on, and put quotes around text that has any of : # , [ ] { } or starts with !",
 				"this is not valid YAML: %s", match[2])
 		}
 		if documents = append(documents, document.Content...); len(documents) > 1 {

@@ -14,9 +14,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -117,7 +115,7 @@ func parseSteps(root *node) []*node {
 }
 
 // Load reads one file, or every .yaml, .yml and .json file in a directory, oldest version first.
-// In a directory it passes over hidden files and JSON Schemas (*.schema.json).
+// It fails if the directory has anything else that may have been meant as a migration.
 func Load(path string) ([]File, error) {
 	paths, err := list(path)
 	if err != nil {
@@ -130,23 +128,6 @@ func Load(path string) ([]File, error) {
 		}
 	}
 	return inOrder(files)
-}
-
-func list(path string) (paths []string, err error) {
-	if info, err := os.Stat(path); err != nil {
-		return nil, err
-	} else if !info.IsDir() {
-		return []string{path}, nil
-	}
-	entries, err := os.ReadDir(path)
-	for _, entry := range entries {
-		name := entry.Name()
-		if !entry.IsDir() && !strings.HasPrefix(name, ".") && !strings.HasSuffix(name, ".schema.json") &&
-			slices.Contains([]string{".yaml", ".yml", ".json"}, filepath.Ext(name)) {
-			paths = append(paths, filepath.Join(path, name))
-		}
-	}
-	return paths, err
 }
 
 func read(path string) (File, error) {

@@ -178,5 +178,6 @@ func (n *node) json() any {
 		}
 		return object
 	}
+	n.checkNumber()
 	return n.value
 }

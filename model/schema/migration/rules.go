@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/expr/cel"
@@ -14,6 +15,9 @@ import (
 // It reports no change if those are the same rules. The name is for error messages.
 func Rules(c *schema.Catalog, name string, data []byte) (entry schema.Entry, changed bool, err error) {
 	defer catch(&err, name)
+	if at := strings.IndexRune(string(data), utf8.RuneError); at >= 0 { // which is what other encodings become on the way here
+		(&node{line: 1 + strings.Count(string(data[:at]), "\n")}).fail("save it as UTF-8", "the file is not UTF-8 text")
+	}
 	root := parseDocument(data)
 	root.allow("version", "rules")
 	number := root.need("version: 2", "version")
@@ -36,6 +40,7 @@ func Rules(c *schema.Catalog, name string, data []byte) (entry schema.Entry, cha
 		}
 		rules.List = append(rules.List, rc.Rule)
 	}
+	checkReach(c, rules, list)
 	present, _ := json.Marshal(c.Rules()) // both hold only what JSON can
 	if proposed, _ := json.Marshal(rules); string(present) == string(proposed) {
 		return schema.Entry{}, false, nil

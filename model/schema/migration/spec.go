@@ -228,11 +228,14 @@ func (s *spec) setDefault(n *node) {
 }
 
 func parseValue(n *node, t schema.Type) any {
-	v, fix := n.json(), "give a value of that type, such as "+asJSON(t.Zero())
+	var v any
+	fix := "give a value of that type, such as " + asJSON(t.Zero())
 	if t.Kind == schema.Enum {
 		v, fix = n.string(), suggest(n.text, t.Values)
 	} else if t.Kind == schema.Decimal {
 		v = n.string() // as written, since YAML would make a float of it
+	} else {
+		v = n.json()
 	}
 	if !holds(t, v) {
 		n.fail(fix, "the value is not of type %s", t)
