@@ -162,15 +162,16 @@ func (b *builder) write(g given) error {
 		w.Increment = b.Program && isSaid && !b.AfterRejection && g.value != nil && b.MergeRule(g.Slot, b.Version) == schema.MergeSum
 	}
 	if isSaid {
-		b.sawOnlyBase(isStale, Exception{Slot: g.ID})
+		b.sawOnlyBase(isStale, g.ID)
 	}
 	b.op.Writes = append(b.op.Writes, w)
 	return nil
 }
 
-// sawOnlyBase notes that only a base shows what the author had seen of something, unless a cursor can be trusted to say that.
-func (b *builder) sawOnlyBase(isStale bool, of Exception) {
-	if of.NoCursor = true; b.Program && b.Cursor == (Cursor{}) || !b.Program && isStale {
+// sawOnlyBase notes that only a base shows what the author had seen of a slot, unless a cursor can be trusted to say that.
+func (b *builder) sawOnlyBase(isStale bool, slot schema.Slot) {
+	of := Exception{Slot: slot, NoCursor: true}
+	if (b.Program && b.Cursor == (Cursor{}) || !b.Program && isStale) && !slices.Contains(b.op.Seen.Except, of) {
 		b.op.Seen.Except = append(b.op.Seen.Except, of)
 	}
 }

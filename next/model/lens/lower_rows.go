@@ -254,7 +254,7 @@ func (b *builder) recallItem(array []any, index int) []any {
 		if isStale {
 			item[name], _ = items.Give(t, item[name], raw.Decode(), items.Save{Seed: b.nextSeed()})
 		}
-		b.sawOnlyBase(isStale, Exception{Slot: f.ID, Item: items.ID(item), Field: name})
+		b.sawOnlyBase(isStale, f.ID)
 	}
 	maps.DeleteFunc(item, func(_ string, v any) bool { return v == nil })
 	array[index] = item

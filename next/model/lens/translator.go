@@ -90,6 +90,14 @@ func (t *Translator) Slot(id schema.Slot) *Slot {
 	return nil
 }
 
+// Slots returns every slot that the records of a stored table have had, by [Slot.Index]. The caller must not change the result.
+func (t *Translator) Slots(table schema.Slot) []*Slot {
+	if g := t.graphs[table]; g != nil {
+		return g.slots
+	}
+	return nil
+}
+
 // shape returns a table as a version sees it, or nil.
 func (t *Translator) shape(version uint32, table schema.Slot) *shape {
 	if v := t.version(version); v != nil {

@@ -79,7 +79,7 @@ func (r *runner) run(h *Hop, values Values) {
 		}
 		if standIn, ok := to.Value.(fellBack); ok {
 			to = Value{Value: standIn.value, Untranslated: true}
-		} else if to.Value != nil && !s.Holds(to.Value) && !s.holdsBare(to.Value) {
+		} else if to.Value != nil && h.Items == nil && !s.Holds(to.Value) && !s.holdsBare(to.Value) {
 			to = Value{Untranslated: true}
 		}
 		if to.Value == nil {

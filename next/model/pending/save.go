@@ -1,0 +1,178 @@
+package pending
+
+import (
+	"fmt"
+	"hash/fnv"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/model/items"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+)
+
+// Save gives a new edit, which has its writer, number, version and time, the valid ops that some named ops stand for.
+// The caller then stores it, and shows it with [Device.Add]. The error is a [*lens.Error].
+//
+// from has, by index, the view from which each named op was made. It may be short, and have nils. For an op that has none, the
+// newest remembered view that equals its Base is taken. Failing that, each slot that differs from the Base is sent with no cursor.
+// An op with neither a view nor a Base is made from what is on show now.
+//
+// Save returns, for each op that had a view, the view of the values that were saved. It remembers those too.
+func (s *Space) Save(e *Edit, named []lens.NamedOp, from ...*View) (saved []*View, _ error) {
+	t, seed := s.device.t, fnv.New64a()
+	fmt.Fprint(seed, e.Writer, e.Seq)
+	author, views := lens.Author{Version: e.Version, Space: s, Saw: make([]lens.Space, len(named)), Seed: seed.Sum64()}, make([]*View, len(named))
+	copy(views, from)
+	for i := range named {
+		if views[i] == nil && named[i].Base != nil {
+			views[i] = s.recall(e.Version, &named[i])
+		}
+		if views[i] != nil {
+			author.Saw[i] = views[i]
+		}
+	}
+	ops, origins, err := t.Lower(&author, named)
+	if err != nil {
+		return nil, err
+	} else if err := t.Validate(e.Version, ops); err != nil {
+		return nil, err
+	}
+	e.Space, e.Ops = s.name, ops
+	w, byOrigin := saving{s, map[lens.Key]sight{}}, make([][]queued, len(named))
+	for i, origin := range origins {
+		w.complete(queued{e, i}, views[origin])
+		byOrigin[origin] = append(byOrigin[origin], queued{e, i})
+	}
+	for i, v := range views {
+		if v != nil {
+			views[i] = v.after(byOrigin[i])
+			s.views.add(views[i])
+		}
+	}
+	return views, nil
+}
+
+// saving is a space with the earlier ops of the edit that is being made.
+type saving struct {
+	*Space
+	covered map[lens.Key]sight
+}
+
+func (w saving) sightOf(v *View, key lens.Key) sight {
+	look, isCovered := w.covered[key]
+	if !isCovered || v != nil && v.records[key].record != nil {
+		return w.Space.sightOf(v, key)
+	}
+	return look
+}
+
+// address returns a record's address as an op of this space spells it, and its pending create.
+func (w saving) address(v *View, key lens.Key) (lens.Address, lens.OpKey) {
+	look := w.sightOf(v, key)
+	return relative(lens.Address{Key: key, Home: look.home}, w.name), look.needs
+}
+
+// complete says in an op which record it means, what it needs, and what its author had seen in a view, which may be nil.
+func (w saving) complete(q queued, v *View) {
+	t, op := w.device.t, q.op()
+	look := w.sightOf(v, op.Key)
+	op.Seen.Cursor = look.cursor
+	if op.Address, op.Needs = w.address(v, op.Key); op.Create {
+		op.Needs = lens.OpKey{}
+	}
+	for link, id := range op.Links(linksOf(t, q.Version, op.Table)) {
+		parent := lens.Parent{Slot: link.Slot}
+		if parent.Address, parent.Needs = w.address(v, lens.Key{Table: link.Table, ID: id}); parent.Home != "" || !parent.Needs.IsZero() {
+			op.Parents = append(op.Parents, parent)
+		}
+	}
+	for _, parent := range look.parents {
+		if parent.Address = relative(parent.Address, w.name); !op.Create && op.Find(parent.Slot) == nil {
+			op.Parents = append(op.Parents, parent)
+		}
+	}
+
+	touches := func(slot schema.Slot) bool { return touches(t, op, slot) }
+	look.tell(op, q.Writer, op.Key, touches)
+	if m := op.Move; m != nil {
+		m.To, m.ToNeeds = w.address(v, m.To.Key)
+		to := w.sightOf(v, m.To.Key)
+		to.tell(op, q.Writer, m.To.Key, touches)
+	} else if op.Kind() == lens.Delete {
+		for _, key := range w.descendants(op.Key) {
+			below := w.sightOf(v, key)
+			below.tell(op, q.Writer, key, touches)
+		}
+	}
+
+	for _, key := range q.keys() {
+		look := w.sightOf(nil, key)
+		if look.cover(t, q, key, true); op.Create {
+			look.parents = w.device.createdBelow(q)
+		}
+		w.covered[key] = look
+	}
+}
+
+// touches reports whether what an op's author had seen of a slot can matter to the op.
+func touches(t *lens.Translator, op *lens.Op, slot schema.Slot) bool {
+	connects := func(written schema.Slot) bool {
+		s := t.Slot(written)
+		return written == slot || s != nil && slices.Contains(s.Field(), t.Slot(slot))
+	}
+	return op.Kind() == lens.Delete || op.Settle != nil || op.Move != nil && connects(op.Move.Slot) ||
+		slices.ContainsFunc(op.Writes, func(w lens.Write) bool { return connects(w.Slot) })
+}
+
+// descendants returns the records on show that any version puts below one, in a fixed order.
+func (s *Space) descendants(top lens.Key) []lens.Key {
+	found, met := []lens.Key{top}, map[lens.Key]bool{top: true}
+	for i := 0; i < len(found); i++ {
+		for _, link := range s.device.t.Below(found[i].Table) {
+			for id, child := range s.Children(link.Table, link.Slot, found[i].ID) {
+				if key := (lens.Key{Table: link.Table, ID: id}); !met[key] && child.Text(link.Slot) == found[i].ID {
+					met[key], found = true, append(found, key)
+				}
+			}
+		}
+	}
+	return slices.SortedFunc(slices.Values(found[1:]), lens.Key.Compare)
+}
+
+// Keep gives a new edit the op that settles a conflict of a record on show, for the side that lost or else for the winner.
+// As with [Space.Save], the caller stores and adds the edit, and the error is a [*lens.Error].
+func (s *Space) Keep(e *Edit, record lens.Key, id lens.ConflictID, lost bool) error {
+	conflicts := s.Record(record.Table, record.ID).Clone().Conflicts
+	i := slices.IndexFunc(conflicts, func(c lens.Conflict) bool { return c.ID() == id })
+	if i < 0 || !s.isCurrent() {
+		return &lens.Error{Code: lens.ConflictClosed, Reason: "the conflict has been settled, or no longer exists"}
+	}
+	w, op := saving{s, map[lens.Key]sight{}}, lens.Op{Address: lens.Address{Key: record}, Settle: &lens.Settlement{Conflict: id, Lost: lost}}
+	if id.Kind == lens.Stray && lost {
+		if holder, ok := s.holderOf(record, id.Item); ok {
+			op.Settle.In, _ = w.address(nil, holder)
+		}
+	}
+	e.Space, e.Ops = s.name, []lens.Op{op}
+	w.complete(queued{e, 0}, nil)
+	return s.device.t.Validate(e.Version, e.Ops)
+}
+
+// holderOf returns the record on show that has an item, given its hidden id in a record that it has left.
+func (s *Space) holderOf(left lens.Key, item string) (lens.Key, bool) {
+	for id, r := range s.Scan(left.Table, "") {
+		there := items.Rehome(item, left.ID, id)
+		mentions := func(c lens.Cell) bool { return c.Wide != nil || strings.Contains(string(c.Value), there) }
+		if !r.Exists() || !slices.ContainsFunc(r.Cells, mentions) {
+			continue
+		}
+		values := s.device.t.Fold(left.Table, r.Cells)
+		for _, slot := range s.device.t.Slots(left.Table) {
+			if !slot.IsMemory() && items.IsList(slot.Def.Type) && items.Index(values[slot.Index].Value, there) >= 0 {
+				return lens.Key{Table: left.Table, ID: id}, true
+			}
+		}
+	}
+	return lens.Key{}, false
+}
