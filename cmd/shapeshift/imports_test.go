@@ -64,7 +64,7 @@ var layers = [][]string{
 // pure are the packages that compute and do nothing else, which is what lets one set of vectors
 // test them against the TypeScript ones.
 var pure = []string{"model/value", "model/expr", "model/schema", "model/schema/itemwise", "model/threeway", "model/lens", "model/rules", "model/wire", "model/flow",
-	"next/model/items", "next/model/lens", "next/model/wire", "next/model/rules", "next/model/flow", "next/model/pending", "next/model/resolve"}
+	"next/model/items", "next/model/lens", "next/model/wire", "next/model/rules", "next/model/flow", "next/model/pending", "next/model/resolve", "next/model/resolve/field"}
 
 var effects = []string{"os", "net", "syscall", "log", "math/rand", "crypto/rand"}
 

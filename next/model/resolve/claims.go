@@ -1,0 +1,155 @@
+package resolve
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// claims are all that is derived from the start of a record's history. They never change, so a record and its forks can share them.
+type claims struct {
+	// offset is the end of the entries that they cover, and cells are the record's pruned cells at that point.
+	offset int
+	cells  []lens.Cell
+	// birth is the record's create, or nil if it is older than any history.
+	birth  *field.Actor
+	fields []fieldClaims
+}
+
+// fieldClaims are the claims of one field, or of a part of one that a lens has since joined to others.
+type fieldClaims struct {
+	slot  schema.Slot // any of the field's
+	book  field.Book
+	items itemState
+}
+
+// claimsOf derives whatever claims a record still lacks, and returns them.
+func (res *Resolver) claimsOf(table schema.Slot, r *Record) *claims {
+	if r.claims == nil && r.checkpoint != "" {
+		r.claims = decodeClaims(r.checkpoint)
+	} else if r.claims == nil {
+		r.claims = r.originalClaims()
+	}
+	for offset, raw := range r.entries(r.claims.offset) {
+		if raw.kind() == stepEntry {
+			r.claims = res.follow(table, r.claims, raw.decode())
+		} else {
+			r.claims = new(*r.claims)
+		}
+		r.claims.offset = offset + len(raw)
+	}
+	return r.claims
+}
+
+// originalClaims gives each original cell's op a claim on its value.
+func (r *Record) originalClaims() *claims {
+	c := &claims{cells: r.start()}
+	for _, raw := range r.entries(0) {
+		if raw.kind() == birthEntry {
+			c.birth = raw.decode().actor()
+		}
+		break
+	}
+	by := c.birth
+	for i := range c.cells {
+		cell := &c.cells[i]
+		if c.birth != nil && c.birth.Stamp == cell.Stamp {
+			by = c.birth
+		} else if by == nil || by.Stamp != cell.Stamp {
+			by = &field.Actor{Stamp: cell.Stamp, First: cell.Position}
+		}
+		var book field.Book
+		for set := range cell.All {
+			book = book.Imply(uint32(set.Slot), set.Value, by)
+		}
+		if !cell.Fill {
+			c.fields = append(c.fields, fieldClaims{slot: cell.Slot, book: book})
+		}
+	}
+	return c
+}
+
+// follow returns the claims after a logged step. The step is taken again, but its values and conflicts are those of the log.
+func (res *Resolver) follow(table schema.Slot, before *claims, e *entry) *claims {
+	s := res.stepOf(lens.Key{Table: table}, before, e)
+	s.logged, s.unclaimed = &e.effect, slices.Clone(e.effect.Cells)
+	s.run()
+	s.claims.cells = res.t.Prune(table, e.cellsAfter(before.cells))
+	return s.claims
+}
+
+// take removes the claims of a field from c, and returns them.
+func (c *claims) take(f *compiledField) fieldClaims {
+	taken, found := fieldClaims{slot: f.id(0)}, false
+	c.fields = slices.DeleteFunc(c.fields, func(other fieldClaims) bool {
+		if !f.has(other.slot) {
+			return false
+		} else if found {
+			taken.book, taken.items = taken.book.Join(other.book), taken.items.join(other.items)
+		} else {
+			taken.book, taken.items, found = other.book, other.items, true
+		}
+		return true
+	})
+	return taken
+}
+
+// all ranges over the slot and the op of each claim, those on items included.
+func (c *claims) all(yield func(schema.Slot, *field.Actor) bool) {
+	for i := range c.fields {
+		f := &c.fields[i]
+		for slot, by := range f.book.Claims() {
+			if !yield(schema.Slot(slot), by) {
+				return
+			}
+		}
+		for by := range f.items.work {
+			if !yield(f.slot, by) {
+				return
+			}
+		}
+	}
+}
+
+// Claims ranges over the slot and the op of each claim that stands in a record. An op may come more than once.
+func (res *Resolver) Claims(table schema.Slot, r *Record) iter.Seq2[schema.Slot, *lens.Stamp] {
+	return func(yield func(schema.Slot, *lens.Stamp) bool) {
+		for slot, by := range res.claimsOf(table, r).all {
+			if !yield(slot, &by.Stamp) {
+				return
+			}
+		}
+	}
+}
+
+func (c *claims) encode() string {
+	var e field.Encoder
+	e.Uint(uint64(c.offset), uint64(len(c.fields)))
+	if e.Bytes = wire.AppendBool(wire.AppendCells(e.Bytes, c.cells), c.birth != nil); c.birth != nil {
+		e.Actor(c.birth)
+	}
+	for _, f := range c.fields {
+		e.Uint(uint64(f.slot))
+		e.Book(f.book)
+		f.items.encode(&e)
+	}
+	return wire.Freeze(e.Bytes)
+}
+
+func decodeClaims(checkpoint string) *claims {
+	d := field.Decoder{Reader: wire.NewReader(checkpoint)}
+	c := &claims{offset: int(d.Uint())}
+	count := d.Count()
+	if c.cells = wire.ReadCells(&d.Reader, nil); d.Bool() {
+		c.birth = d.Actor()
+	}
+	for range count {
+		c.fields = append(c.fields, fieldClaims{schema.Slot(d.Uint32()), d.Book(), decodeItemState(&d)})
+	}
+	mustBeSound(d.Done())
+	return c
+}

@@ -1,0 +1,173 @@
+package field
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// A Book is what the server remembers of one field, besides its values. The zero Book is empty.
+//
+// A Book is a value, and [Graph.Resolve] returns a new one in a time that does not depend on the field's past. The two share memory.
+// So a Book stays good while those that come from it are tried and thrown away, but resolving against it again spoils them.
+type Book struct {
+	claims []claim // oldest first
+	// removed has the words and members that were taken out, and replaced the values that the field has held.
+	removed  journal[removal]
+	replaced journal[replacement]
+	tallies  []tally
+	cuts     []oddCut // oldest first
+}
+
+const (
+	// maxClaimants is how many writers keep a claim on one thing. Older ones are not told of its loss.
+	maxClaimants = 64
+	// maxOddCuts is how many former cuts of a text a field remembers.
+	maxOddCuts = 16
+)
+
+type kind uint8
+
+// The kinds of claim. The first three are on a slot's value.
+const (
+	exact  kind = iota // the author wrote the value
+	vague              // the author wrote a whole, and may or may not have changed this part of it
+	side               // the author's change to another part altered this one
+	share              // the author's change was merged into the slot
+	member             // the author added a member
+	words              // the author added a run of words
+)
+
+// A claim is a change that still stands.
+type claim struct {
+	by       *Actor
+	value    value.Raw // of a slot, or of a member
+	slot     uint32
+	from, to int32 // the indexes of the words
+	kind     kind
+	// original says that the value is the first that is known, so no copy can be older.
+	original bool
+	// slid says that a merge put text into the part which its writer did not type there.
+	slid bool
+}
+
+// A removal is the last op that took a word or a member out of a slot.
+type removal struct {
+	hash uint64
+	by   *Actor
+}
+
+func (r removal) key() uint64 { return r.hash }
+
+// A replacement says where a slot last ceased to hold a value.
+type replacement struct{ hash, position uint64 }
+
+func (r replacement) key() uint64 { return r.hash }
+
+// hashOf identifies a value or a piece of a slot. A collision can only cause a needless conflict.
+func hashOf[T ~string](slot uint32, s T) uint64 {
+	return xxh3.HashStringSeed(string(s), uint64(slot)) & value.MaxSafeInt
+}
+
+// An oddCut is a text that the field has held, with parts that its lens might not give it.
+type oddCut struct {
+	slot  uint32 // of the first part
+	whole string
+	parts []string
+}
+
+// Imply returns the book with the claim of a cell whose base is unknown: that of a create, or one that is older than any history.
+func (b Book) Imply(slot uint32, v value.Raw, by *Actor) Book {
+	b.claims = append(slices.Clip(b.claims), claim{by: by, slot: slot, value: v, original: true})
+	return b
+}
+
+// Join returns the book of a field that a new lens has made of two.
+func (b Book) Join(other Book) Book {
+	b.claims, b.tallies, b.cuts = slices.Concat(b.claims, other.claims), slices.Concat(b.tallies, other.tallies), slices.Concat(b.cuts, other.cuts)
+	for _, r := range other.removed.all() {
+		b.removed.add(r)
+	}
+	for _, r := range other.replaced.all() {
+		b.replaced.add(r)
+	}
+	return b
+}
+
+// Claims ranges over the slot and the op of each claim, oldest first.
+func (b Book) Claims() iter.Seq2[uint32, *Actor] {
+	return func(yield func(uint32, *Actor) bool) {
+		for i := 0; i < len(b.claims) && yield(b.claims[i].slot, b.claims[i].by); i++ {
+		}
+	}
+}
+
+// A journal is a list that only grows, and finds its entries by key. Copies of one share its entries, and each knows how many are its own.
+type journal[E interface{ key() uint64 }] struct {
+	*entries[E]
+	length int
+}
+
+type entries[E any] struct {
+	list []E
+	// index has the places of the first so many entries, by key. It is built only when it is needed.
+	index   map[uint64][]int32
+	indexed int
+}
+
+func (j journal[E]) all() []E {
+	if j.length == 0 {
+		return nil
+	}
+	return j.list[:j.length]
+}
+
+// add appends an entry, in place of any that a discarded copy has added.
+func (j *journal[E]) add(e E) {
+	if j.length == 0 {
+		j.entries = &entries[E]{}
+	}
+	for ; j.indexed > j.length; j.indexed-- {
+		key := j.list[j.indexed-1].key()
+		j.index[key] = j.index[key][:len(j.index[key])-1]
+	}
+	j.list, j.length = append(j.list[:j.length], e), j.length+1
+}
+
+// find returns the places of the entries with a key, in order.
+func (j journal[E]) find(key uint64) []int32 {
+	if j.length == 0 {
+		return nil
+	} else if j.index == nil {
+		j.index = map[uint64][]int32{}
+	}
+	for ; j.indexed < j.length; j.indexed++ {
+		key := j.list[j.indexed].key()
+		j.index[key] = append(j.index[key], int32(j.indexed))
+	}
+	places := j.index[key]
+	for len(places) > 0 && int(places[len(places)-1]) >= j.length {
+		places = places[:len(places)-1]
+	}
+	return places
+}
+
+func (j journal[E]) last(key uint64) (e E, ok bool) {
+	if places := j.find(key); len(places) > 0 {
+		return j.list[places[len(places)-1]], true
+	}
+	return e, false
+}
+
+// latest returns the last entry of each key, in order.
+func (j journal[E]) latest() (latest []E) {
+	for i, e := range j.all() {
+		if places := j.find(e.key()); int(places[len(places)-1]) == i {
+			latest = append(latest, e)
+		}
+	}
+	return latest
+}

@@ -1,0 +1,229 @@
+package field
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// refine turns the claims on a whole value into claims on what a merge keeps apart: a share, and each word or member.
+func (r *resolution) refine(c *change) {
+	id, isWhole := r.slots[c.slot].ID, func(old claim) bool {
+		return old.kind <= side && old.value != value.Null && r.isForm(c.slot, r.Index(old.slot))
+	}
+	if !slices.ContainsFunc(r.book.claims, isWhole) {
+		return
+	}
+	var refined []claim
+	for _, old := range r.book.claims {
+		if !isWhole(old) {
+			refined = append(refined, old)
+			continue
+		}
+		refined = append(refined, claim{by: old.by, slot: id, kind: share, original: old.original})
+		if count := len(r.before.words(c.slot)); count > 0 && old.kind == exact {
+			refined = append(refined, claim{by: old.by, slot: id, kind: words, to: int32(count), original: old.original})
+		}
+		for _, piece := range membersOf(r.now[c.slot].Value) {
+			if old.kind == exact {
+				refined = append(refined, claim{by: old.by, slot: id, kind: member, value: value.Raw(piece), original: old.original})
+			}
+		}
+	}
+	r.book.claims = refined
+}
+
+// misses reports whether the author had not seen a claim.
+func (r *resolution) misses(c *claim) bool {
+	w := r.w
+	slot := r.Index(c.slot)
+	switch {
+	case !c.original && c.by.IsColleague(w.By) && slices.ContainsFunc(r.undoing, func(u change) bool { return r.Reaches(u.slot, slot) }):
+		return true
+	case w.View.Saw(c.by):
+		return false
+	case !w.View.NoCursor && !(w.By.Program && c.by.Op.Writer == w.By.Op.Writer):
+		return true
+	case c.kind == words: // only the base says what was seen, and a write can remove no word that is not in it
+		return false
+	case c.kind == share:
+		return !equal(r.now[w.Slot].Value, w.Base)
+	case r.shown == nil:
+		r.shown = &snapshot{Graph: r.Graph, state: r.put(r.now, w.Slot, w.Base)}
+	}
+	return !r.shown.stands(c)
+}
+
+func (r *resolution) missesAny() bool {
+	return slices.ContainsFunc(r.book.claims, func(c claim) bool { return r.misses(&c) })
+}
+
+// ends reports whether some changes, which lead to another state, end a claim or a part of it.
+func (r *resolution) ends(c *claim, next *snapshot, made []change) bool {
+	slot := r.Index(c.slot)
+	switch c.kind {
+	case share:
+		replaces := func(m change) bool { return m.rule == "" && r.isForm(m.slot, slot) }
+		merges := func(m change) bool { return m.rule != "" && r.Reaches(m.slot, slot) }
+		isSum := schema.MergeSum.Suits(r.slots[slot].Type)
+		return slices.ContainsFunc(made, replaces) || isSum && !r.same(slot, r.now, next.state) && !slices.ContainsFunc(made, merges)
+	case words:
+		return !r.same(slot, r.now, next.state) && len(r.lostPieces(c, next)) > 0
+	}
+	return !next.stands(c)
+}
+
+// updateBook reports the claims that the write ends unseen, keeps those that still stand, and adds the write's own.
+func (r *resolution) updateBook() {
+	r.findUndoing()
+	var clashed []int
+	for _, c := range slices.Concat(r.made, r.undoing) {
+		if r.clashes(c) || c.rule == "" && slices.ContainsFunc(r.undoing, func(u change) bool { return u.slot == c.slot }) {
+			clashed = append(clashed, r.slots[c.slot].forms...)
+		}
+	}
+	old, reported := r.book.claims, len(r.losses)
+	kept := make([]claim, 0, len(old)+len(r.made)+1)
+	var lostPieces []pieceLoss
+	for i := range old {
+		c := &old[i]
+		isEnded := r.ends(c, &r.after, r.made)
+		if c.kind == words {
+			kept = r.appendMoved(kept, c)
+		} else if !isEnded {
+			kept = append(kept, *c)
+		}
+		switch slot := r.Index(c.slot); {
+		case !isEnded:
+		case c.kind == exact || c.kind == vague:
+			kept = r.endValue(c, clashed, kept)
+		case !r.misses(c):
+		case c.kind > share:
+			lostPieces = addPieceLoss(lostPieces, c.by, slot, r.lostPieces(c, &r.after))
+		case c.kind == share && !r.same(slot, r.now, r.after.state) || c.kind == side && slices.Contains(clashed, slot):
+			r.lose(c.by, slot, r.before.raw(slot))
+		}
+	}
+	r.reportPieces(r.findReturns(lostPieces))
+	if len(r.losses) == reported && len(clashed) > 0 {
+		r.reportUncertainCuts(old, clashed)
+	}
+	r.book.claims = kept
+	r.addClaims()
+	r.remember()
+}
+
+// endValue ends a claim on a value. If that is a whole, its author keeps claims on the parts that stay, and loses only on a clash.
+func (r *resolution) endValue(c *claim, clashed []int, kept []claim) []claim {
+	parts, lostPart := r.partsOf(c), false
+	isLost := r.misses(c) && (len(clashed) > 0 || c.kind == exact && len(parts) == 0)
+	for _, s := range parts {
+		if part := (claim{by: c.by, slot: r.slots[s].ID, value: r.before.raw(s), kind: vague, original: c.original}); r.after.stands(&part) {
+			kept = append(kept, part)
+		} else if isLost && slices.Contains(clashed, s) && !r.now[s].Untranslated {
+			lostPart = true
+			r.lose(c.by, s, part.value)
+		}
+	}
+	if isLost && !lostPart {
+		r.lose(c.by, r.Index(c.slot), c.value)
+	}
+	return kept
+}
+
+// partsOf returns the parts of a value that was claimed whole. One that is joined to others and cut again has parts only if it fills several.
+func (r *resolution) partsOf(c *claim) (parts []int) {
+	slot := r.Index(c.slot)
+	if c.value == value.Null || !r.slots[slot].fansOut {
+		return nil
+	}
+	without := r.blot(slot)
+	for _, h := range r.slots[slot].route {
+		filled := 0
+		for _, s := range h.to {
+			if !r.same(s, without, r.now) {
+				filled++
+			}
+		}
+		if h.fansOut && filled > 1 {
+			parts = append(parts, h.to...)
+		}
+	}
+	return parts
+}
+
+// blot returns the present state with a slot's value struck out, which shows where that value goes. An empty text would shift its neighbours.
+func (r *resolution) blot(slot int) State {
+	if r.slots[slot].Type.Kind == schema.String {
+		return r.put(r.now, slot, "?")
+	}
+	return r.put(r.now, slot, nil)
+}
+
+// reportUncertainCuts finds a loser for a clash that has ended no unseen claim, because text has moved between parts.
+func (r *resolution) reportUncertainCuts(claims []claim, clashed []int) {
+	w := r.w
+	isRagged := slices.ContainsFunc(r.made, func(c change) bool { return c.ragged && r.clashes(c) })
+	for i := range claims {
+		c, slot := &claims[i], r.Index(claims[i].slot)
+		if isRagged && r.misses(c) && !r.same(w.Slot, r.blot(slot), r.now) {
+			r.lose(c.by, w.Slot, r.before.raw(w.Slot))
+		} else if c.slid && slot != w.Slot && slices.Contains(clashed, slot) && !w.View.hadRead(c.by) && !r.after.stands(c) {
+			r.lose(c.by, slot, c.value)
+		}
+	}
+}
+
+// appendMoved appends the runs of claimed words that are still there, at their new places.
+func (r *resolution) appendMoved(kept []claim, c *claim) []claim {
+	slot := r.Index(c.slot)
+	if r.same(slot, r.now, r.after.state) {
+		return append(kept, *c)
+	}
+	return appendRuns(kept, *c, r.movedTo(&r.after, slot)[c.from:c.to])
+}
+
+// appendRuns appends a claim like c for each run of consecutive places. It passes over -1.
+func appendRuns(claims []claim, c claim, places []int) []claim {
+	first := len(claims)
+	for _, place := range places {
+		if at := int32(place); len(claims) > first && claims[len(claims)-1].to == at {
+			claims[len(claims)-1].to++
+		} else if place >= 0 {
+			c.from, c.to = at, at+1
+			claims = append(claims, c)
+		}
+	}
+	return claims
+}
+
+// A pieceLoss is the words or members on which one op has lost.
+type pieceLoss struct {
+	by     *Actor
+	slot   int
+	pieces map[string]bool
+}
+
+func addPieceLoss(losses []pieceLoss, by *Actor, slot int, pieces []string) []pieceLoss {
+	i := slices.IndexFunc(losses, func(l pieceLoss) bool { return l.by == by && l.slot == slot })
+	if i < 0 {
+		i, losses = len(losses), append(losses, pieceLoss{by, slot, map[string]bool{}})
+	}
+	for _, piece := range pieces {
+		losses[i].pieces[piece] = true
+	}
+	return losses
+}
+
+func (r *resolution) reportPieces(losses []pieceLoss) {
+	for i := 0; i < len(losses) && r.w.Logged == nil; i++ {
+		l, rule := &losses[i], r.slots[losses[i].slot].rule
+		if r.slots[l.slot].Type.Kind == schema.String {
+			rule = schema.MergeText
+		} else if rule != schema.MergeList {
+			rule = schema.MergeSet
+		}
+		r.lose(l.by, l.slot, encode(undo(rule, r.now[l.slot].Value, r.after.state[l.slot].Value, func(piece string) bool { return l.pieces[piece] })))
+	}
+}

@@ -1,0 +1,47 @@
+package field
+
+import "github.com/shapeshift-sync/shapeshift/model/schema"
+
+// A whole copy is of unknown age. Ana copies a record, Bo changes its city, and she saves the copy. Her device sends the old city
+// as a change from Bo's. So such an op has not seen a colleague's claim that it ends by going back to what the field has held.
+
+// findUndoing finds the changes of a whole copy that may only be old, and reports a sum that has gone back to an old figure.
+func (r *resolution) findUndoing() {
+	w := r.w
+	if !w.By.WholeCopy || w.Logged != nil {
+		return
+	}
+	for _, c := range r.made {
+		if c.rule != schema.MergeSum {
+			if _, held := r.book.replaced.last(hashOf(r.slots[c.slot].ID, encode(c.value))); held || c.rule != "" {
+				r.undoing = append(r.undoing, c)
+			}
+			continue
+		}
+		since, held := r.book.replaced.last(hashOf(r.slots[w.Slot].ID, encode(w.Value)))
+		if w.Value == 0.0 && !held {
+			since, held = r.book.replaced.last(hashOf(r.slots[w.Slot].ID, encode(nil)))
+		}
+		for _, other := range r.book.claims {
+			if held && !w.Increment && other.kind == share && other.by.Position >= since.position && other.by.IsColleague(w.By) && r.isForm(c.slot, r.Index(other.slot)) {
+				r.lose(other.by, w.Slot, r.before.raw(w.Slot))
+			}
+		}
+	}
+}
+
+// findReturns adds the words and members that a whole copy has brought back, after a colleague had removed them.
+func (r *resolution) findReturns(losses []pieceLoss) []pieceLoss {
+	for _, c := range r.undoing {
+		if c.rule == "" {
+			continue
+		}
+		added, _ := difference(c)
+		for _, piece := range added {
+			if gone, ok := r.book.removed.last(hashOf(r.slots[c.slot].ID, piece)); ok && gone.by.IsColleague(r.w.By) && !r.before.has(c.slot, piece) {
+				losses = addPieceLoss(losses, gone.by, c.slot, []string{piece})
+			}
+		}
+	}
+	return losses
+}

@@ -1,0 +1,102 @@
+package field
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// An op is late if it was held, if a restore lost it, or if it settles a conflict. It must not undo the work that came after it.
+
+// giveWay drops the changes that would end a later claim, and reports whether all are left.
+func (r *resolution) giveWay() (isWhole bool) {
+	if r.w.By.First == r.w.By.Position {
+		return true
+	}
+	isWhole = true
+	var allowed []change
+	for _, c := range r.made {
+		var kept bool
+		if c.rule == "" || c.rule == schema.MergeSum {
+			kept = r.mayMake(c)
+		} else {
+			c, kept = r.withoutLaterPieces(c)
+		}
+		if isWhole = isWhole && kept; kept || c.rule != "" && c.rule != schema.MergeSum {
+			allowed = append(allowed, c)
+		}
+	}
+	r.made = allowed
+	return isWhole
+}
+
+func (r *resolution) isLater(other *Actor) bool { return other.First > r.w.By.First }
+
+// mayMake reports whether a change leaves every later claim standing.
+func (r *resolution) mayMake(c change) bool {
+	trial, may := snapshot{Graph: r.Graph, state: r.make(r.now, c)}, true
+	for i := range r.book.claims {
+		if later := &r.book.claims[i]; r.isLater(later.by) && r.ends(later, &trial, []change{c}) {
+			may = false
+			r.yield(later, Side{r.w.By, c.slot, trial.raw(c.slot)})
+		}
+	}
+	return may
+}
+
+// yield reports a change that has given way, unless the later op's author had seen it, and so meant to replace it.
+func (r *resolution) yield(later *claim, lost Side) {
+	if later.by.WholeCopy || !r.w.SeenBy(later.by) {
+		won := Side{By: later.by, Slot: lost.Slot}
+		if s := r.Index(later.slot); r.isForm(lost.Slot, s) {
+			won.Slot = s
+		}
+		r.report(Loss{Lost: lost, Won: won})
+	}
+}
+
+// withoutLaterPieces returns a change to a text or a set without the words or members that later ops have decided otherwise.
+func (r *resolution) withoutLaterPieces(c change) (_ change, isWhole bool) {
+	id, trial := r.slots[c.slot].ID, snapshot{Graph: r.Graph, state: r.make(r.now, c)}
+	added, removed := difference(c)
+	type decided struct {
+		by    *Actor
+		piece string
+	}
+	var blocked []decided
+	for _, piece := range added {
+		if gone, ok := r.book.removed.last(hashOf(id, piece)); ok && r.isLater(gone.by) && !r.before.has(c.slot, piece) {
+			blocked = append(blocked, decided{gone.by, piece})
+		}
+	}
+	for i := range r.book.claims {
+		later := &r.book.claims[i]
+		if !r.isLater(later.by) || later.kind == share || !r.ends(later, &trial, []change{c}) {
+			continue
+		}
+		lost := slices.Concat(added, removed) // a claim in another form has no pieces in common with the change
+		if later.slot == id && later.kind > share {
+			lost = r.lostPieces(later, &trial)
+		}
+		for _, piece := range lost {
+			blocked = append(blocked, decided{later.by, piece})
+		}
+	}
+	leavingOut := func(except *Actor) change {
+		less := c
+		less.value = undo(c.rule, c.base, c.value, func(piece string) bool {
+			return slices.ContainsFunc(blocked, func(b decided) bool { return b.piece == piece && b.by != except })
+		})
+		return less
+	}
+	for i, b := range blocked {
+		if i == 0 || b.by != blocked[i-1].by {
+			wanted, _ := merge(leavingOut(b.by), r.now[c.slot].Value)
+			r.yield(&claim{by: b.by, slot: id}, Side{r.w.By, c.slot, encode(wanted)})
+		}
+	}
+	if len(blocked) == 0 {
+		return c, true
+	}
+	return leavingOut(nil), false
+}

@@ -1,0 +1,139 @@
+package field
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// addClaims adds the claims of the changes that were made.
+func (r *resolution) addClaims() {
+	merges := false
+	for _, c := range r.made {
+		id := r.slots[c.slot].ID
+		if c.rule == "" {
+			r.addClaim(claim{slot: id, value: r.after.raw(c.slot)})
+			continue
+		}
+		merges = true
+		if r.addClaim(claim{slot: id, kind: share}); c.rule != schema.MergeSum {
+			r.claimPieces(c)
+		}
+	}
+	if !merges && len(r.made) > 0 {
+		r.claimSideEffects()
+	}
+}
+
+// addClaim adds a claim of the write. That takes the place of its writer's earlier claim on the same thing, or of the oldest of too many.
+func (r *resolution) addClaim(c claim) {
+	c.by = r.w.By
+	displaced, count := -1, 0
+	for i := range r.book.claims {
+		other := &r.book.claims[i]
+		if other.kind != c.kind || other.slot != c.slot || other.from != c.from || other.to != c.to || other.value != c.value {
+			continue
+		} else if other.by.Op.Writer == c.by.Op.Writer && other.by.Op.Seq <= c.by.Op.Seq && other.by.First <= c.by.First {
+			displaced, count = i, maxClaimants
+			break
+		} else if count++; count == 1 {
+			displaced = i
+		}
+	}
+	if count >= maxClaimants {
+		r.book.claims = slices.Delete(r.book.claims, displaced, displaced+1)
+	}
+	r.book.claims = append(r.book.claims, c)
+}
+
+// claimPieces claims the words or members that a change adds, even if they were there already, and notes those that it removes.
+func (r *resolution) claimPieces(c change) {
+	id := r.slots[c.slot].ID
+	added, removed := difference(c)
+	for _, piece := range removed {
+		r.book.removed.add(removal{hashOf(id, piece), r.w.By})
+	}
+	if c.rule == schema.MergeText {
+		r.claimWords(c.slot, added)
+		return
+	}
+	for _, piece := range added {
+		if own := (claim{by: r.w.By, slot: id, kind: member, value: value.Raw(piece)}); r.before.has(c.slot, piece) {
+			r.addClaim(own)
+		} else if r.after.has(c.slot, piece) {
+			r.book.claims = append(r.book.claims, own)
+		}
+	}
+}
+
+// claimWords claims the words that are new in a text. An added word that is not new is one that somebody else had added in the same place.
+func (r *resolution) claimWords(slot int, added []string) {
+	if len(added) == 0 {
+		return
+	}
+	all, own := r.after.words(slot), claim{by: r.w.By, slot: r.slots[slot].ID, kind: words}
+	isOld, wanted := make([]bool, len(all)), map[string]int{}
+	for _, place := range r.movedTo(&r.after, slot) {
+		if place >= 0 {
+			isOld[place] = true
+		}
+	}
+	for _, word := range added {
+		wanted[word]++
+	}
+	var fresh, shared []int
+	for place, word := range all {
+		if !isOld[place] {
+			fresh = append(fresh, place)
+			wanted[word.Text]--
+		}
+	}
+	for i := len(r.book.claims) - 1; i >= 0 && len(fresh) < len(added); i-- {
+		other := &r.book.claims[i]
+		for place := int(other.from); other.slot == own.slot && place < int(other.to); place++ {
+			if word := all[place].Text; wanted[word] > 0 && isOld[place] {
+				shared, isOld[place] = append(shared, place), false
+				wanted[word]--
+			}
+		}
+	}
+	r.book.claims = appendRuns(r.book.claims, own, fresh)
+	for _, run := range appendRuns(nil, own, shared) {
+		r.addClaim(run)
+	}
+}
+
+// claimSideEffects claims the parts that the write has altered without meaning to, since text can slide from one part to another.
+func (r *resolution) claimSideEffects() {
+	w, next := r.w, r.after.state
+	for _, h := range r.slots[w.Slot].route {
+		for _, s := range h.to {
+			if !h.fansOut || next[s].Untranslated || r.same(s, r.now, next) || slices.ContainsFunc(r.made, func(c change) bool { return c.slot == s }) {
+				continue
+			}
+			slid := !equal(next[w.Slot].Value, w.Value) && !r.same(s, next, r.Plain(r.now, w.Slot, w.Value))
+			r.addClaim(claim{slot: r.slots[s].ID, kind: side, value: r.after.raw(s), slid: slid})
+		}
+	}
+}
+
+// remember notes what later writes may need to know of the state that this one replaces.
+func (r *resolution) remember() {
+	next := r.after.state
+	for s := range r.slots {
+		if slot := &r.slots[s]; (slot.rule == "" || slot.rule == schema.MergeSum) && !slot.Memory && !slot.Quiet && !r.same(s, r.now, next) {
+			r.book.replaced.add(replacement{hashOf(slot.ID, r.before.raw(s)), r.w.By.Position})
+		}
+	}
+	for _, h := range r.cutters {
+		if !r.agree(h.to, r.now, next) && h.hasSurplus(r.now) {
+			cut := oddCut{slot: r.slots[h.to[0]].ID, whole: text(r.now[h.from[0]].Value)}
+			for _, s := range h.to {
+				cut.parts = append(cut.parts, text(r.now[s].Value))
+			}
+			r.book.cuts = append(slices.Clip(r.book.cuts[max(len(r.book.cuts)+1-maxOddCuts, 0):]), cut)
+		}
+	}
+	r.tally(next)
+}

@@ -1,0 +1,226 @@
+package field
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/threeway"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// A Write is an author's change to one slot.
+type Write struct {
+	Slot        int
+	Base, Value any
+	// Increment says that the author meant to add the difference, whatever the figure is.
+	Increment bool
+	// Keeps says that the write brings back the lost side of a conflict.
+	Keeps bool
+
+	By *Actor
+	// View is what the author had seen of the slot.
+	View View
+	// SeenBy reports whether the author of an op that was applied earlier, though it is the later, had seen this write.
+	SeenBy func(later *Actor) bool
+
+	// Crowded asks for a cell of the whole field, which lets a reader drop all earlier cells. Narrow forbids one.
+	Crowded, Narrow bool
+	// Logged is nil unless the write was decided before. It is then the state after its logged cell, and only the book is worked out.
+	Logged State
+}
+
+// A Result is what becomes of a write.
+type Result struct {
+	// Next is the state that a reader has after the cell.
+	Next State
+	Book Book
+	// Cell has the slots of the cell to log, whose values are in Next. It is empty if the write has no effect.
+	Cell []int
+	// AsWritten says that the cell is the write itself.
+	AsWritten bool
+	Losses    []Loss
+}
+
+// A Loss is something that one op wrote, and that the field does not show because of another. The two are the same op in a doubt.
+type Loss struct {
+	Lost, Won Side
+}
+
+// A Side is what one op of a [Loss] would have a slot hold. To write the lost side's value brings it back.
+type Side struct {
+	By    *Actor
+	Slot  int
+	Value value.Raw
+}
+
+// A resolution is the work on one write.
+type resolution struct {
+	*Graph
+	w             *Write
+	book          Book
+	now           State
+	before, after snapshot
+	shown         *snapshot // what the author had on show, if that was needed
+	made          []change
+	// undoing has those of the changes that may be a whole copy's return to an older value.
+	undoing []change
+	// losses lack their winners' values until the result is known.
+	losses []Loss
+}
+
+// Resolve applies one write to a field that has this book and this state. It changes neither.
+func (g *Graph) Resolve(book Book, now State, w *Write) Result {
+	r := &resolution{Graph: g, w: w, book: book, now: now, before: snapshot{Graph: g, state: now}}
+	r.book.claims = slices.DeleteFunc(slices.Clone(book.claims), func(c claim) bool { return !r.before.stands(&c) })
+	r.made = r.changes(w.Slot, w.Base, w.Value)
+	for i := range r.made {
+		if c := &r.made[i]; c.rule != "" {
+			r.refine(c)
+		} else if r.rebase(c) {
+			r.lose(w.By, c.slot, r.before.raw(c.slot))
+		}
+	}
+	isWhole := r.giveWay() && r.keepsFigure()
+	result := Result{Next: w.Logged}
+	if w.Logged == nil {
+		result = r.cellFor(r.makeAll(isWhole))
+	}
+	r.after = snapshot{Graph: g, state: result.Next}
+	r.updateBook()
+	if result.Book = r.book; w.Logged == nil && !g.slots[w.Slot].Quiet {
+		result.Losses = r.finishLosses()
+	}
+	return result
+}
+
+// keepsFigure drops a kept figure, and reports false, if its sum has changed since the conflict.
+func (r *resolution) keepsFigure() bool {
+	w, now := r.w, r.now[r.w.Slot].Value
+	if !w.Keeps || r.slots[w.Slot].rule != schema.MergeSum || len(r.made) == 0 || equal(now, w.Base) {
+		return true
+	} else if !equal(now, w.Value) {
+		r.lose(w.By, w.Slot, encode(w.Value))
+	}
+	r.made = nil
+	return false
+}
+
+// makeAll returns the state after the changes. isWhole says that none of the write's has been dropped.
+func (r *resolution) makeAll(isWhole bool) State {
+	w := r.w
+	if isWhole && !r.IsDelicate(w.Slot) && equal(r.now[w.Slot].Value, w.Base) {
+		return r.Plain(r.now, w.Slot, w.Value)
+	}
+	state := r.now
+	for _, c := range r.made {
+		if r.isDoubtful(c) {
+			r.lose(w.By, w.Slot, encode(w.Value))
+		}
+		if c.rule == "" || c.rule == schema.MergeSum {
+			state = r.make(state, c)
+			continue
+		}
+		merged, clashed := merge(c, state[c.slot].Value)
+		if clashed {
+			r.reportClash(c)
+		} else if c.rule == schema.MergeText {
+			r.checkRetry(c, merged)
+		}
+		state = r.put(state, c.slot, merged)
+	}
+	return state
+}
+
+// reportClash reports a merge that may lack a part of either side. The loser is the last writer whom the author had not seen.
+func (r *resolution) reportClash(c change) {
+	for _, rival := range slices.Backward(r.book.claims) {
+		if r.misses(&rival) {
+			r.lose(rival.by, c.slot, r.before.raw(c.slot))
+			return
+		}
+	}
+	r.lose(r.w.By, c.slot, encode(c.value))
+}
+
+// checkRetry reports a retried change to a text, if its writer has since typed on top of it and the merge has to guess.
+// Ana adds "very" in an edit that is rejected, and then a second "very". If she retries the first, the merge keeps one copy.
+func (r *resolution) checkRetry(c change, merged any) {
+	by := r.w.By
+	i := slices.IndexFunc(r.book.claims, func(other claim) bool {
+		return other.kind == share && other.by.Op.Writer == by.Op.Writer && other.by.Op.Seq > by.Op.Seq && other.by.First < by.First
+	})
+	if i < 0 {
+		return
+	}
+	now := r.now[c.slot].Value
+	if other := threeway.OtherText(c.base, now, c.value); other != merged {
+		r.lose(r.book.claims[i].by, c.slot, encode(other))
+	} else if threeway.Adjoins(text(c.base), text(now), text(c.value)) || keepsCutWord(c, now, merged) {
+		r.lose(r.book.claims[i].by, c.slot, r.before.raw(c.slot))
+	}
+}
+
+// cellFor finds the smallest cell that gives a state: the write itself if that will do, and at worst the whole field.
+func (r *resolution) cellFor(next State) Result {
+	w := r.w
+	asWritten := Result{Next: r.Plain(r.now, w.Slot, w.Value), Cell: []int{w.Slot}, AsWritten: true}
+	all := make([]int, len(next))
+	for s := range all {
+		all[s] = s
+	}
+	if w.Crowded && !w.Narrow && r.IsDelicate(w.Slot) {
+		return Result{Next: next, Cell: all}
+	} else if r.agreeWholly(asWritten.Next, next) {
+		return asWritten
+	} else if r.agreeWholly(r.now, next) {
+		return Result{Next: r.now}
+	}
+	candidates := []int{w.Slot}
+	for _, c := range r.made {
+		candidates = append(candidates, c.slot)
+	}
+	for _, s := range append(candidates, all...) {
+		if r.slots[s].Memory || next[s].Untranslated || r.same(s, r.now, next) {
+			continue
+		} else if read := r.Plain(r.now, s, next[s].Value); r.agreeWholly(read, next) {
+			return Result{Next: read, Cell: []int{s}}
+		}
+	}
+	if w.Narrow {
+		return Result{Next: r.Plain(r.now, w.Slot, next[w.Slot].Value), Cell: []int{w.Slot}}
+	}
+	return Result{Next: next, Cell: all}
+}
+
+// lose reports that the write has undone what an op would have a slot hold, unless that is reported already.
+func (r *resolution) lose(lost *Actor, slot int, v value.Raw) {
+	r.report(Loss{Lost: Side{lost, slot, v}, Won: Side{By: r.w.By, Slot: r.cause(slot)}})
+}
+
+func (r *resolution) report(l Loss) {
+	if !slices.ContainsFunc(r.losses, func(o Loss) bool { return o.Lost.By == l.Lost.By && o.Won.By == l.Won.By && o.Lost.Slot == l.Lost.Slot }) {
+		r.losses = append(r.losses, l)
+	}
+}
+
+// cause returns the slot of the change that has altered another slot. A lossy form of it would misreport what the author wrote.
+func (r *resolution) cause(slot int) int {
+	for _, related := range []func(int, int) bool{r.isForm, r.Reaches} {
+		for _, c := range r.made {
+			if c.rule == "" && related(c.slot, slot) {
+				return c.slot
+			} else if related(c.slot, slot) {
+				return slot
+			}
+		}
+	}
+	return slot
+}
+
+func (r *resolution) finishLosses() []Loss {
+	for i := range r.losses {
+		won := &r.losses[i].Won
+		won.Value = encode(r.after.state[won.Slot].Value)
+	}
+	return r.losses
+}

@@ -1,0 +1,119 @@
+package resolve
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+)
+
+// Expire forgets a record's ops up to a position, as the retention passes, and reports whether there were any. No value changes.
+// Their claims give way to those that the cells imply, an amendment no longer repairs what they merged, and only the keys of
+// creates and retries stay. A record for which [Resolver.NeedsRepair] holds is left alone, since its repair needs them.
+func (res *Resolver) Expire(table schema.Slot, r *Record, position uint64) bool {
+	isOld := false
+	for _, raw := range r.entries(0) {
+		if e, _ := raw.head(); e.kind == stepEntry {
+			isOld = e.stamp.Position <= position
+			break
+		}
+	}
+	if !isOld || res.NeedsRepair(table, r) {
+		return false
+	}
+	res.prune(table, r)
+	start := r.start()
+	r.rewrite(func(e *entry) bool {
+		if e.kind != stepEntry || e.stamp.Position > position {
+			return true
+		}
+		start = res.t.Prune(table, e.cellsAfter(start))
+		*e = entry{kind: keyEntry, stamp: e.stamp, op: e.op, note: (&note{first: decodeNote(e.note).first}).encode()}
+		return e.op != nil && (e.op.Create || e.op.Again != nil)
+	})
+	r.startWith(start)
+	return true
+}
+
+// ExpiredConflicts returns the conflicts that were opened at or before a position. Devices hold them, so to close them is an entry of the log.
+func ExpiredConflicts(r *lens.Record, position uint64) (ids []lens.ConflictID) {
+	for i := range r.Conflicts {
+		if c := &r.Conflicts[i]; openedAt(c) <= position {
+			ids = append(ids, c.ID())
+		}
+	}
+	return ids
+}
+
+// EraseSlots takes the values of some slots, which are whole fields, out of a record's cells, conflicts and ledger.
+// It reports whether there were any.
+func (res *Resolver) EraseSlots(table schema.Slot, r *Record, slots []schema.Slot) bool {
+	e := eraser{slots: slots}
+	res.prune(table, r)
+	start, before := e.cells(r.start()), r.ledger
+	r.Cells = e.cells(r.Cells)
+	r.rewrite(func(entry *entry) bool {
+		e.entry(entry)
+		return true
+	})
+	r.startWith(start)
+	conflicts := slices.Clone(r.Conflicts)
+	r.Conflicts = conflicts[:0]
+	for _, c := range conflicts {
+		had := len(c.Lost.Sets) + len(c.Won.Sets)
+		if c.Lost.Sets, c.Won.Sets = e.sets(c.Lost.Sets), e.sets(c.Won.Sets); had == 0 || len(c.Lost.Sets)+len(c.Won.Sets) > 0 {
+			r.Conflicts = append(r.Conflicts, c)
+		}
+	}
+	if !e.found {
+		r.ledger = before
+	}
+	return e.found
+}
+
+// rewrite replaces the history with the entries that a function keeps, which it may change. It drops all that was derived,
+// and the original cells that were pruned, so [Record.startWith] must follow.
+func (r *Record) rewrite(keep func(*entry) bool) {
+	old := Record{ledger: r.ledger}
+	r.ledger = ledger{last: old.last, sound: old.sound}
+	for _, raw := range old.entries(0) {
+		if e := raw.decode(); e.kind != shedEntry && keep(e) {
+			r.append(e)
+		}
+	}
+}
+
+// An eraser takes some slots out of lists, without changing those in place.
+type eraser struct {
+	slots []schema.Slot
+	found bool
+}
+
+func (e *eraser) has(slot schema.Slot) bool {
+	isErased := slices.Contains(e.slots, slot)
+	e.found = e.found || isErased
+	return isErased
+}
+
+func (e *eraser) cells(cells []lens.Cell) []lens.Cell {
+	return slices.DeleteFunc(slices.Clone(cells), func(c lens.Cell) bool { return e.has(c.Slot) })
+}
+
+func (e *eraser) sets(sets []lens.Set) []lens.Set {
+	return slices.DeleteFunc(slices.Clone(sets), func(set lens.Set) bool { return e.has(set.Slot) })
+}
+
+func (e *eraser) writes(writes []lens.Write) []lens.Write {
+	return slices.DeleteFunc(slices.Clone(writes), func(w lens.Write) bool { return e.has(w.Slot) })
+}
+
+func (e *eraser) entry(entry *entry) {
+	n := decodeNote(entry.note)
+	n.writes, n.starts, n.items = e.writes(n.writes), e.sets(n.starts), eraseItemNote(n.items, e.has)
+	entry.note, entry.effect.Cells = n.encode(), e.cells(entry.effect.Cells)
+	if op := entry.op; op != nil {
+		if op.Writes = e.writes(op.Writes); op.Move != nil && e.has(op.Move.Slot) {
+			op.Move = nil
+		}
+	}
+}
