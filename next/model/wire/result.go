@@ -24,7 +24,7 @@ type ResultWriter struct {
 
 // Add appends a result. It keeps nothing of it.
 func (w *ResultWriter) Add(result *Result) {
-	w.b = AppendList(AppendString(AppendUint(w.b, result.Index-w.next), result.Code), result.Effects, appendEffect)
+	w.b = AppendList(AppendString(AppendUint(w.b, result.Index-w.next), result.Code), result.Effects, AppendEffect)
 	w.next = result.Index + 1
 }
 
@@ -83,7 +83,7 @@ func (r *resultReader) advance() {
 func (r *resultReader) read(result *Result) error {
 	*result = Result{Index: r.next, Code: lens.Code(r.Text()), Effects: result.Effects[:0]}
 	for n := r.Count(); n > 0 && !r.failed; n-- {
-		result.Effects = appendRead(result.Effects, &r.Reader, readEffect)
+		result.Effects = appendRead(result.Effects, &r.Reader, ReadEffect)
 	}
 	r.advance()
 	return r.Err()
@@ -102,7 +102,8 @@ const (
 	effectSpace
 )
 
-func appendEffect(e *lens.Effect, b []byte) []byte {
+// AppendEffect appends one effect.
+func AppendEffect(e *lens.Effect, b []byte) []byte {
 	b, start := begin(AppendUint(AppendUint(b, e.Kind), e.Op))
 	if e.Record != (lens.Address{}) {
 		b = appendField(b, effectRecord, &e.Record, AppendAddress)
@@ -123,7 +124,8 @@ func appendEffect(e *lens.Effect, b []byte) []byte {
 	return end(append(appendTextField(b, effectSpace, e.Space), e.Extra...), start)
 }
 
-func readEffect(e *lens.Effect, r *Reader) {
+// ReadEffect reads what [AppendEffect] wrote.
+func ReadEffect(e *lens.Effect, r *Reader) {
 	*e = lens.Effect{Kind: lens.EffectKind(readKind(r)), Op: int(r.Uint32())}
 	e.Extra = readDetails(r, r.Text(), func(t tag, r *Reader) bool {
 		switch t {
