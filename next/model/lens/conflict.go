@@ -50,6 +50,9 @@ type Side struct {
 // ID returns what a [Settlement] names the conflict by.
 func (c *Conflict) ID() ConflictID { return ConflictID{c.Kind, c.Lost.Op, c.Won.Op, c.Item} }
 
+// Position returns that of the later side, at which the conflict was opened.
+func (c *Conflict) Position() uint64 { return max(c.Lost.Position, c.Won.Position) }
+
 // Concerns reports whether a device made either side.
 func (c *Conflict) Concerns(author string) bool {
 	return c.Lost.Author == author || c.Won.Author == author

@@ -1,6 +1,7 @@
 package lens
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -16,7 +17,7 @@ const PendingPosition = 1 << 40
 // An array shows item by item. A change to a sum or a set shows as a difference if differences is set, which the caller may
 // do only if the records cannot contain the op already. Anything else shows as it was written.
 func (o Overlay) Lay(op *Op, stamp Stamp, differences bool) {
-	t, r := o.Top.translator, o.Record(op.Table, op.ID).Clone()
+	t, r := o.Top.translator, o.Record(op.Table, op.ID).withOwnCells()
 	writes := op.Writes
 	if op.Create && r.Exists() {
 		writes = t.CreateAgain(r.Cells, writes)
@@ -36,6 +37,13 @@ func (o Overlay) Lay(op *Op, stamp Stamp, differences bool) {
 		o.layMove(r, op, stamp)
 	}
 	o.put(op.Key, r)
+}
+
+// withOwnCells is [Record.Clone], but shares the conflicts, which may be many.
+func (r *Record) withOwnCells() *Record {
+	clone := *cmp.Or(r, new(Record))
+	clone.Cells = slices.Clone(clone.Cells)
+	return &clone
 }
 
 func (o Overlay) put(key Key, r *Record) {
@@ -110,7 +118,7 @@ func withMembers(base, v, present any, repeats bool) []any {
 // layMove takes an item out of r and puts it into another record, with the values that other versions hold in it.
 func (o Overlay) layMove(r *Record, op *Op, stamp Stamp) {
 	t, m := o.Top.translator, op.Move
-	s, to := t.Slot(m.Slot), o.Record(m.To.Table, m.To.ID).Clone()
+	s, to := t.Slot(m.Slot), o.Record(m.To.Table, m.To.ID).withOwnCells()
 	if s == nil {
 		return
 	}
@@ -140,7 +148,7 @@ func (t *Translator) laySettlement(r *Record, settle *Settlement, stamp Stamp) {
 		return
 	}
 	c := r.Conflicts[i]
-	if r.Conflicts = slices.Delete(r.Conflicts, i, i+1); !settle.Lost || c.Kind != Overwrite && c.Kind != Hidden {
+	if r.Conflicts = slices.Concat(r.Conflicts[:i], r.Conflicts[i+1:]); !settle.Lost || c.Kind != Overwrite && c.Kind != Hidden {
 		return
 	}
 	if c.Kind == Hidden && c.Item == "" {

@@ -1,6 +1,7 @@
 package pending
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"slices"
@@ -89,8 +90,8 @@ type recorder struct {
 func (r recorder) Record(table schema.Slot, id string) *lens.Record {
 	key := lens.Key{Table: table, ID: id}
 	if _, ok := r.view.records[key]; !ok {
-		record := *r.Space.Record(table, id).Clone()
-		record.Conflicts = nil
+		record := *cmp.Or(r.Space.Record(table, id), new(lens.Record))
+		record.Cells, record.Conflicts = slices.Clone(record.Cells), nil
 		r.view.records[key] = captured{&record, r.lookAt(key)}
 	}
 	return r.view.records[key].record
