@@ -4,7 +4,7 @@ import fs from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import type { Cluster } from "../../harness/cluster.ts";
-import type { Random } from "../../harness/random.ts";
+import { Random } from "../../harness/random.ts";
 import type { IsOn } from "./switches.ts";
 import type { Releases } from "./workload/crew.ts";
 
@@ -82,7 +82,10 @@ export class Faults {
   async before(stretch: number): Promise<"backup" | "restore" | undefined> {
     const { cluster } = this;
     const backup = `${this.dir}/backup`;
-    if (stretch === this.backupAt) return (await cluster.command("backup", backup), "backup");
+    if (stretch === this.backupAt) {
+      await cluster.command("backup", backup);
+      return "backup";
+    }
     if (stretch !== this.restoreAt) return;
     await cluster.wipe();
     await cluster.command("restore", backup);
@@ -95,7 +98,8 @@ export class Faults {
   async during(stretch: number, announce: (text: string) => void): Promise<void> {
     const { cluster, random, isOn } = this;
     const isBad = isOn("bad-links") && random.chance(0.5);
-    for (const { proxy } of cluster.nodes) proxy.breaks = () => isBad && Math.random() < 0.02;
+    const noise = new Random(`${random.fraction()}`);
+    for (const { proxy } of cluster.nodes) proxy.breaks = () => isBad && noise.chance(0.02);
 
     const release = this.plan.find((release) => release.stretch === stretch);
     if (release) {

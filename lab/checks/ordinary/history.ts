@@ -154,7 +154,7 @@ export type Event =
   | Sync
   | Keep
   | { type: "retry"; user: string; save: number }
-  | { type: "move-job"; job: string }
+  | { type: "move-job"; job: string; refusal?: string }
   /** Something that only appears in traces: those with its job and its user, if it names them. */
   | { type: "notice"; text: string; job?: string; user?: string }
   | { type: "backup" }

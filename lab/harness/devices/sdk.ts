@@ -138,7 +138,7 @@ export class SdkDevice implements Device {
 
   /** Makes a call, and returns the last edit that it queued. */
   private async queued(call: () => unknown): Promise<Edit | undefined> {
-    const before = this.db.pending.at(-1)?.key;
+    const before = new Set(this.db.pending.map((edit) => edit.key));
     try {
       await call();
     } catch (error) {
@@ -146,8 +146,8 @@ export class SdkDevice implements Device {
         ? new Refusal(error.code, error.message)
         : error;
     }
-    const last = this.db.pending.at(-1);
-    return last && last.key !== before ? named(last) : undefined;
+    const last = this.db.pending.findLast((edit) => !before.has(edit.key));
+    return last && named(last);
   }
 
   private write(collections: Record<string, Collection>, op: Op, style: Style): unknown {

@@ -7,16 +7,20 @@ import type { Delivery, Entry, Ledger } from "./ledger.ts";
 const areUnaware = (a: Entry, b: Entry) => a.user !== b.user && !knew(a, b) && !knew(b, a);
 const takesItemAway = ({ verb, value }: Entry) => verb === "move-item" || value === null;
 
+const jobsChangedBy = ({ verb, job, value }: Entry) =>
+  verb === "move-item" ? [job, value] : [job];
+
 /** Reports whether two actions cannot both stand, given that each author was unaware of the other. */
 function collide(a: Entry, b: Entry, ledger: Ledger): boolean {
   if (a.fact === b.fact) return a.value !== b.value;
   if (b.fact === fact.exists(b.job)) return ledger.jobsOf(a).includes(b.job);
   if (a.topic !== b.topic) return false;
   if (b.item && a.item === b.item && changesList(b) && takesItemAway(b)) return true;
-  if (a.job !== b.job) return false;
+  if (!jobsChangedBy(a).some((job) => jobsChangedBy(b).includes(job))) return false;
   if (b.verb === "keep" || (a.verb === "reorder" && b.verb === "reorder")) return true;
-  // To put an item next to one that somebody else has just moved is a doubt too.
-  if (a.verb === "reorder" && b.verb === "move-item") return true;
+  // Of two neighbours that have changed places, either may be the one that was moved.
+  const isSwap = a.verb === "reorder" && a.order!.length === 1;
+  if (isSwap && a.order![0].includes(b.item!) && takesItemAway(b)) return true;
   if (!changesList(b) || !(isInPlainList(a) || isInPlainList(b))) return false;
   // A plain list is one value, so `b` also takes away the items of which it was unaware.
   return (

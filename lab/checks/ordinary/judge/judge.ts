@@ -61,7 +61,7 @@ class Judge {
       case "sync":
         return this.sync(event);
       case "move-job":
-        return void this.movedJobs.add(event.job);
+        return this.moveJob(event.job, event.refusal);
       case "backup":
         return void (this.backupStep = this.step);
       case "restore":
@@ -89,6 +89,19 @@ class Judge {
     this.activity.saves++;
     if (save.refused) this.reject({ delivery, code: save.refused.code }, save.refused.reason);
     else this.person(save.user).outbox.push(delivery);
+  }
+
+  private moveJob(job: string, refusal?: string): void {
+    if (!refusal) return void this.movedJobs.add(job);
+    const [step, expected] = [this.step, `${job} moves`];
+    this.findings.push({
+      kind: "needless-rejection",
+      step,
+      job,
+      items: [],
+      expected,
+      read: refusal,
+    });
   }
 
   private restore(): void {
@@ -124,7 +137,9 @@ class Judge {
     for (const { save, code, reason } of sync.rejected) {
       const delivery = save === undefined ? undefined : this.ledger.delivery(save);
       // A restore brings old edits before the server again, and it may decide them otherwise.
-      const isCertain = delivery && outbox.includes(delivery) && code !== "partly_applied";
+      const mayBeOld = sync.recovering && delivery?.hasFailed;
+      const isCertain =
+        delivery && outbox.includes(delivery) && !mayBeOld && code !== "partly_applied";
       if (!delivery) this.losses.refuseKeep();
       else if (isCertain) Object.assign(delivery, { state: "rejected", rejectedAs: code });
       else if (delivery.state === "applied") delivery.state = "uncertain";

@@ -42,7 +42,9 @@ export function meantByKeep(keep: Keep, before: Screen, after: Screen, ledger: L
     // was rejected has no other way in.
     if (!hasHolder(change, before) || !hasHolder(change, after))
       return isOwnWork && !writers.some(mayBeApplied);
-    if (isOwnWork) return true;
+    const isUndelete =
+      conflict.kind === "delete" && change.value !== null && before.value(change.fact) === null;
+    if (isOwnWork || (isUndelete && writers.some(mayBeApplied))) return true;
     if (change.value !== null && !writers.some(mayBeApplied)) return false;
     const isStanding = (entry: Entry) =>
       mayBeApplied(entry) && !ledger.isReplaced(entry) && before.shows(entry);

@@ -135,12 +135,13 @@ export class Crew {
   private async takeTurn(member: Member, { current }: Releases): Promise<void> {
     const { random, isOn } = this.site;
     const index = this.members.indexOf(member);
-    const isOnline = member.device.client === "http";
+    const isOnline = member.device.client === "http" || !isOn("offline");
     const mayUpgrade = isOn("upgrades") && index !== this.laggard && member.version !== current;
     if (mayUpgrade && random.chance(0.08)) {
       await member.install(this.world.apps[current]);
       if (isOnline) await member.sync();
     }
+    if (!isOn("offline")) await member.sync();
     await member.work();
     if (!isOnline && !random.chance(this.syncChances[index])) return;
     await member.sync();

@@ -76,12 +76,8 @@ export class Dispatcher {
     const to = this.spaces.find((space) => space !== from);
     const path = `/v1/spaces/${from}/records/jobs/${job}/move?version=1`;
     const { status, body } = await this.api.call(path, { to });
-    const refusal = {
-      type: "notice",
-      job,
-      text: `the move of ${job} is refused: ${JSON.stringify(body)}`,
-    } as const;
-    this.history.push(status === 200 ? { type: "move-job", job } : refusal);
+    const refusal = status === 200 ? undefined : JSON.stringify(body);
+    this.history.push({ type: "move-job", job, refusal });
   }
 
   private async find(id: string) {
