@@ -131,6 +131,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [The audit](audit.md) | Do the promises hold when somebody who has not read the code checks them? |
 | [The second audit](second-audit.md) | Do they hold when moves, files, merging and erasure are used together? |
 | [The third audit](third-audit.md) | Do they hold in the newest parts: the packed index, late edits, tickets, and fields that are recomputed? |
+| [The check of ordinary use](ordinary-use.md) | Does each user get what she meant, and how can a judge tell without restating the specification? |
 | [Mutants](mutants.md) | Which wrong code would the tests let through? |
 | [What was suspected](suspicions.md) | Which of the faults that were only reasoned turned out to be real? |
 | [The rollback](rollback.md) | After ten million edits under a wrong lens, is every record right, and how soon? |

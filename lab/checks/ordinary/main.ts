@@ -127,9 +127,10 @@ async function main(): Promise<boolean> {
   console.log(`The traces, histories and logs are in ${out}\n`);
   if (finished.length > 0) console.log(summary(result));
   const unfinished = results.length - finished.length;
-  if (unfinished > 0)
-    console.log(`FAIL: ${unfinished} of ${results.length} seasons did not finish`);
-  return unfinished === 0 && failures(result).length === 0;
+  if (unfinished > 0) console.log(`${unfinished} of ${results.length} seasons did not finish`);
+  const hasPassed = unfinished === 0 && failures(result).length === 0;
+  console.log(hasPassed ? "\nPASS" : "\nFAIL");
+  return hasPassed;
 }
 
 try {

@@ -74,7 +74,5 @@ export function summary(result: Result): string {
     "",
     "Apart, for copies of items that have no key:",
     ...rows(GUESSES),
-    "",
-    failed.length > 0 ? "FAIL" : "PASS",
   ].join("\n");
 }
