@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -64,7 +65,7 @@ func (r *route) open(ctx context.Context) (*websocket.Conn, net.Conn, error) {
 // race makes one attempt, and closes its socket if the race is over by then.
 func (n *Network) race(ctx context.Context, index int, url string, ended chan<- attempt) {
 	a, began := attempt{index: index}, time.Now()
-	a.socket, a.raw, a.err = n.Open(ctx, url, wire.Path)
+	a.socket, a.raw, a.err = n.Open(ctx, url, n.syncPath(url))
 	a.took = time.Since(began)
 	select {
 	case ended <- a:
@@ -73,6 +74,14 @@ func (n *Network) race(ctx context.Context, index int, url string, ended chan<- 
 			a.socket.CloseNow()
 		}
 	}
+}
+
+// syncPath tells the node which URL was dialled, if the device may offer to move.
+func (n *Network) syncPath(dialled string) string {
+	if n.Home == "" {
+		return wire.Path
+	}
+	return wire.Path + "?" + url.Values{wire.DialledParameter: {dialled}}.Encode()
 }
 
 // Open opens a WebSocket at one node. It keeps the connection under the WebSocket, since deadlines on that cost far less than a context for

@@ -116,6 +116,9 @@ func (r *route) ended(welcomed, useful bool, closed *wire.Close) time.Duration {
 	case wasMoved && !welcomed:
 		r.stayUntil = time.Now().Add(stayFor)
 	case wasMoved:
+	case closed.Cause == wire.Moved && wire.IsSecure(r.url(0)) && !wire.IsSecure(closed.URL):
+		r.stayUntil = time.Now().Add(stayFor) // the token would travel in the clear
+		return 0
 	case closed.Cause == wire.Moved && closed.URL != "":
 		r.movedTo = closed.URL
 		return 0
