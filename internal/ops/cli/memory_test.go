@@ -77,7 +77,10 @@ func TestANodeDoesNotAskForHugePages(t *testing.T) {
 		return
 	}
 	ctx, stop := context.WithCancel(t.Context())
-	serve := newServeCommand(func(*node.Config) { stop() })
+	serve := newServeCommand(func(config node.Config) (Node, error) {
+		stop()
+		return node.Start(config)
+	})
 	serve.SetArgs([]string{"--data", t.TempDir(), "--listen", "127.0.0.1:0", "--no-auth", "--shards", "1"})
 	serve.SetErr(io.Discard)
 	must.Do(t, serve.ExecuteContext(ctx))

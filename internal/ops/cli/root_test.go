@@ -8,7 +8,7 @@ import (
 
 func TestEachCommandIsListedOnceAndSaysWhatItDoes(t *testing.T) {
 	listed := map[string]bool{}
-	for queue := []*cobra.Command{newRootCommand()}; len(queue) > 0; queue = queue[1:] {
+	for queue := []*cobra.Command{newRootCommand(nil)}; len(queue) > 0; queue = queue[1:] {
 		cmd := queue[0]
 		if listed[cmd.CommandPath()] || cmd.Short == "" {
 			t.Errorf("%q is listed twice, or has no summary", cmd.CommandPath())

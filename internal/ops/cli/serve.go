@@ -34,7 +34,19 @@ const (
 	waitingNotice = 10 * time.Second
 )
 
-func newServeCommand(adjust ...func(*node.Config)) *cobra.Command {
+// A Node is what `serve` needs of a running [node.Node].
+type Node interface {
+	http.Handler
+	io.Closer
+	Ready() error
+	Failed() <-chan error
+	Drain(context.Context) error
+}
+
+// StartNode starts the node that the flags of `serve` describe.
+type StartNode func(node.Config) (Node, error)
+
+func newServeCommand(start StartNode) *cobra.Command {
 	var s settings
 	cmd := &cobra.Command{
 		Use:   "serve",
@@ -50,13 +62,13 @@ Each flag can also be a variable: --peer-listen is SHAPESHIFT_PEER_LISTEN.`,
       --advertise n1:7500 --seeds n1:7500,n2:7500,n3:7500 \
       --peer-ca ca.crt --peer-cert n1.crt --peer-key n1.key`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return serve(cmd.Context(), &s, cmd.ErrOrStderr(), adjust) },
+		RunE: func(cmd *cobra.Command, _ []string) error { return serve(cmd.Context(), &s, cmd.ErrOrStderr(), start) },
 	}
 	s.bind(cmd.Flags())
 	return cmd
 }
 
-func serve(ctx context.Context, s *settings, logs io.Writer, adjust []func(*node.Config)) error {
+func serve(ctx context.Context, s *settings, logs io.Writer, start StartNode) error {
 	signal.Ignore(syscall.SIGHUP, syscall.SIGPIPE) // a lost terminal or log reader is no reason to drop a replica
 	syscall.Umask(0o077)                           // the data is for its owner alone
 	config, err := s.nodeConfig(logs)
@@ -87,11 +99,8 @@ func serve(ctx context.Context, s *settings, logs io.Writer, adjust []func(*node
 
 	listening := listener.Addr().(*net.TCPAddr)
 	config.Cluster.URL, config.API.Names = s.publicURL(listening), s.names(listening)
-	for _, change := range adjust {
-		change(&config)
-	}
 	relaxTimers()
-	n, err := node.Start(config)
+	n, err := start(config)
 	if err != nil {
 		return err
 	}
@@ -115,7 +124,7 @@ func closeWithin(c io.Closer, limit time.Duration) error {
 }
 
 // runNode serves until ctx ends, and then drains; or until the node fails.
-func runNode(ctx context.Context, n *node.Node, server *http.Server, listener net.Listener, logger *slog.Logger) error {
+func runNode(ctx context.Context, n Node, server *http.Server, listener net.Listener, logger *slog.Logger) error {
 	defer server.Close()
 	failed := make(chan error, 1)
 	go func() {
@@ -149,7 +158,7 @@ func runNode(ctx context.Context, n *node.Node, server *http.Server, listener ne
 	return nil
 }
 
-func reportReadiness(ctx context.Context, n *node.Node, logger *slog.Logger) {
+func reportReadiness(ctx context.Context, n Node, logger *slog.Logger) {
 	began, noticed := time.Now(), time.Now()
 	for err := n.Ready(); err != nil; err = n.Ready() {
 		if time.Since(noticed) > waitingNotice {
