@@ -129,7 +129,7 @@ func (res *Resolver) Claims(table schema.Slot, r *Record) iter.Seq2[schema.Slot,
 func (c *claims) encode() string {
 	var e field.Encoder
 	e.Uint(uint64(c.offset), uint64(len(c.fields)))
-	if e.Bytes = wire.AppendBool(wire.AppendCells(e.Bytes, c.cells), c.birth != nil); c.birth != nil {
+	if e.Bytes = wire.AppendBool(e.Bytes, c.birth != nil); c.birth != nil {
 		e.Actor(c.birth)
 	}
 	for _, f := range c.fields {
@@ -137,19 +137,20 @@ func (c *claims) encode() string {
 		e.Book(f.book)
 		f.items.encode(&e)
 	}
-	return wire.Freeze(e.Bytes)
+	return wire.Freeze(wire.AppendCells(e.Bytes, c.cells))
 }
 
 func decodeClaims(checkpoint string) *claims {
 	d := field.Decoder{Reader: wire.NewReader(checkpoint)}
 	c := &claims{offset: int(d.Uint())}
 	count := d.Count()
-	if c.cells = wire.ReadCells(&d.Reader, nil); d.Bool() {
+	if d.Bool() {
 		c.birth = d.Actor()
 	}
 	for range count {
 		c.fields = append(c.fields, fieldClaims{schema.Slot(d.Uint32()), d.Book(), decodeItemState(&d)})
 	}
+	c.cells = wire.ReadCells(&d.Reader, nil)
 	mustBeSound(d.Done())
 	return c
 }

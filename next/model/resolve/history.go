@@ -49,8 +49,8 @@ func (r *Record) append(e *entry) {
 		}
 	}
 	if effect := &e.effect; len(effect.Cells)+len(effect.Omitted)+len(effect.Closed) > 0 {
-		b = wire.AppendList(wire.AppendCells(b, effect.Cells), effect.Omitted, appendSlot)
-		b = wire.AppendList(b, effect.Closed, wire.AppendConflictID)
+		b = wire.AppendList(wire.AppendList(b, effect.Omitted, appendSlot), effect.Closed, wire.AppendConflictID)
+		b = wire.AppendCells(b, effect.Cells)
 	}
 	binary.LittleEndian.PutUint32(b[start:], uint32(len(b)-start))
 	if r.history = b; e.kind == stepEntry {
@@ -117,8 +117,9 @@ func (raw rawEntry) decode() *entry {
 		wire.ReadOp(e.op, &in)
 	}
 	if in.More() {
-		e.effect.Cells, e.effect.Omitted = wire.ReadCells(&in, nil), wire.ReadList(&in, readSlot)
+		e.effect.Omitted = wire.ReadList(&in, readSlot)
 		e.effect.Closed = wire.ReadList(&in, func(id *lens.ConflictID, in *wire.Reader) { *id = wire.ReadConflictID(in) })
+		e.effect.Cells = wire.ReadCells(&in, nil)
 	}
 	mustBeSound(in.Done())
 	return &e
