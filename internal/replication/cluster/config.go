@@ -80,6 +80,9 @@ type Config struct {
 	// Recovered, if set, encodes a command that a shard applies before any other of the epoch which an unsafe recovery has begun.
 	// Each node proposes it, so it may come again later.
 	Recovered func(epoch uint64) []byte
+	// Format is the number in the data directory's label, and is [DiskFormat] by default. From [DatedFormat] on, epochs are
+	// times: see [Node.Epochs].
+	Format int
 	// TLS, if set, secures traffic between nodes, with certificates at both ends.
 	TLS *tls.Config
 	// FS, Dial and Cores replace the file system, TCP dialling and /proc/stat. Faults go in through them.
@@ -111,6 +114,7 @@ func (c Config) complete() (_ Config, err error) {
 	c.Shards = cmp.Or(c.Shards, max(minDefaultShards, 1<<bits.Len(uint(shardsPerFounder*founders-1))))
 	c.Replicas = cmp.Or(c.Replicas, min(defaultReplicas, founders))
 	c.TrimBytes = cmp.Or(c.TrimBytes, defaultTrimBytes)
+	c.Format = cmp.Or(c.Format, DiskFormat)
 	c.Protocols = cmp.Or(c.Protocols, peer.ThisRelease)
 	c.FS = cmp.Or(c.FS, vfs.Default)
 	if c.Pressure == nil {

@@ -23,6 +23,9 @@ import (
 // and state too. A directory of any other format is refused.
 const DiskFormat = 19
 
+// DatedFormat is the format of the core in which leaders decide, and epochs are named by their times.
+const DatedFormat = 20
+
 // What the data directory holds, beside the Machines' own "state".
 const (
 	labelFile     = "NODE"          // whose directory this is
@@ -81,8 +84,8 @@ func readLabel(c Config) (label, error) {
 	switch {
 	case !bytes.Equal(content, sealed(line)) || json.Unmarshal(line, &l) != nil:
 		return label{used: true}, nil // it is written again from the map
-	case l.Format != DiskFormat:
-		return l, fmt.Errorf("%s has format %d, and this version reads only format %d", c.Dir, l.Format, DiskFormat)
+	case l.Format != c.Format:
+		return l, fmt.Errorf("%s has format %d, and this version reads only format %d", c.Dir, l.Format, c.Format)
 	case l.Address == c.Advertise:
 		return l, nil
 	case l.Address == peer.LocalAddress && c.founder() && c.Replicas > 1:

@@ -299,7 +299,11 @@ func (n *Node) chooseMap(greetings map[string]greeting, founds bool, single *pla
 	if single != nil {
 		return placement.Widen(single, n.config.Advertise, n.config.Replicas, founders), true, ""
 	}
-	return placement.Found(randomID(), n.config.Shards, n.config.Replicas, founders), true, ""
+	m := placement.Found(randomID(), n.config.Shards, n.config.Replicas, founders)
+	if n.config.Format >= DatedFormat {
+		m.Founded = uint64(max(time.Now().UnixMilli(), 1))
+	}
+	return m, true, ""
 }
 
 // discardStrays deletes the state of shards that moved away while the node was down. The log that
@@ -320,7 +324,7 @@ func (n *Node) belong(m *placement.Map) error {
 	if err := n.speaks(m); err != nil {
 		return err
 	}
-	l := label{Format: DiskFormat, Epoch: m.Epoch, Address: n.config.Advertise, Replicas: m.Replicas, used: true}
+	l := label{Format: n.config.Format, Epoch: m.Epoch, Address: n.config.Advertise, Replicas: m.Replicas, used: true}
 	if had := n.founding.label; had.Epoch != 0 && had.Epoch != m.Epoch {
 		return fmt.Errorf("%s is labelled for cluster %d, but its log is of cluster %d", n.config.Dir, had.Epoch, m.Epoch)
 	} else if had != l {

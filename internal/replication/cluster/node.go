@@ -44,7 +44,7 @@ var ErrClosed = errors.New("the node has stopped")
 
 // Identity is what a client must know of a cluster.
 type Identity struct {
-	// Epoch is random, not zero, and below 2^53. It changes when acknowledged writes may have been
+	// Epoch is not zero, and is below 2^53. It changes when acknowledged writes may have been
 	// lost, before any answer can show that.
 	Epoch    uint64 `json:"epoch"`
 	Shards   int    `json:"shards"`
@@ -62,6 +62,7 @@ type Node struct {
 	lock     io.Closer
 	metrics  *metrics
 	indexed  atomic.Pointer[indexed]
+	handler  atomic.Pointer[LeaderHandler]
 	process  uint64 // random: names this run of the node
 
 	ctx       context.Context // its cause says why the node stopped
@@ -184,6 +185,7 @@ func (n *Node) run() error {
 const (
 	methodReplica   = "r" // short: it is on every message between replicas
 	methodPropose   = "p"
+	methodCall      = "c"
 	methodCopy      = "cluster.copy"
 	methodHold      = "cluster.hold"
 	methodQuery     = "cluster.query"
@@ -205,6 +207,7 @@ func (n *Node) serve() {
 	n.peers.HandlePost(methodReplica, n.loop.receive)
 	n.peers.HandleStream(methodCopy, n.serveCopy)
 	n.peers.Handle(methodPropose, n.serveReplica((*worker).propose))
+	n.peers.Handle(methodCall, n.serveReplica((*worker).call))
 	n.peers.Handle(methodHold, n.serveReplica((*worker).hold))
 	n.peers.Handle(methodQuery, n.serveReplica((*worker).query))
 	n.peers.Handle(methodDownload, n.serveReplica((*worker).query))
@@ -248,7 +251,11 @@ func (n *Node) Identity() Identity {
 	if m == nil {
 		return Identity{}
 	}
-	return Identity{Epoch: m.Epoch ^ n.peers.Era(), Shards: m.Shards(), Replicas: m.Replicas, FirstShards: m.FirstShards}
+	epoch := m.Epoch ^ n.peers.Era()
+	if m.Founded != 0 {
+		epoch = n.recovered().lastEpoch(m.Founded)
+	}
+	return Identity{Epoch: epoch, Shards: m.Shards(), Replicas: m.Replicas, FirstShards: m.FirstShards}
 }
 
 // FoundingID returns the random number that the cluster got when it was founded, or zero until the node is formed.

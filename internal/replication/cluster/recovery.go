@@ -79,10 +79,15 @@ func (set recoveries) includes(other recoveries) bool { return len(union(set, ot
 // nextID returns the id of a new recovery. It also rises with the clock, so that a recovery which joins estranged nodes
 // is likely to keep the later of their histories.
 func (set recoveries) nextID() uint64 {
-	const stride, lastMinute = 1 << 28, 1 << 24 // so that terms stay below 2^53
-	minute := min(max(time.Since(time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC))/time.Minute, 0), lastMinute)
-	return max(set.latest()/stride+1, uint64(minute))*stride + rand.Uint64N(stride/2)
+	const lastMinute = 1 << 24 // so that terms stay below 2^53
+	minute := min(max(time.Since(firstMinute)/time.Minute, 0), lastMinute)
+	return max(set.latest()/idsPerMinute+1, uint64(minute))*idsPerMinute + rand.Uint64N(idsPerMinute/2)
 }
+
+// A recovery's id counts minutes from firstMinute, in steps of idsPerMinute.
+const idsPerMinute = 1 << 28
+
+var firstMinute = time.Date(2026, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // A directive is an operator's instruction to the fence. It holds for a short while.
 type directive struct {

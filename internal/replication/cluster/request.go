@@ -46,8 +46,13 @@ func (n *Node) Propose(ctx context.Context, shard uint32, cmd []byte) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
+	return n.timed(func() ([]byte, error) { return n.propose(ctx, group, cmd) })
+}
+
+// timed records how long a proposal takes, if it succeeds.
+func (n *Node) timed(propose func() ([]byte, error)) ([]byte, error) {
 	start := time.Now()
-	result, err := n.propose(ctx, group, cmd)
+	result, err := propose()
 	if err == nil {
 		n.metrics.proposals.Observe(time.Since(start).Seconds())
 	}
@@ -159,7 +164,7 @@ func (n *Node) atLeader(ctx context.Context, era, group uint64, method string, s
 	for ctx.Err() == nil {
 		if n.ctx.Err() != nil {
 			return nil, ErrClosed
-		} else if method == methodPropose && era != n.peers.Era() {
+		} else if (method == methodPropose || method == methodCall) && era != n.peers.Era() {
 			return nil, errNewEpoch
 		}
 		h := route.hop.Load()

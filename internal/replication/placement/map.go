@@ -29,6 +29,8 @@ type Map struct {
 	Epoch    uint64 `json:"epoch"`
 	Revision uint64 `json:"revision"`
 	Replicas int    `json:"replicas"`
+	// Founded is when that was, in Unix milliseconds. It is 0 in a cluster whose epochs are random.
+	Founded uint64 `json:"founded,omitempty"`
 	// FirstShards is how many shards it was founded with.
 	FirstShards int `json:"first_shards"`
 	// Protocol is the newest version that every node has been seen to speak. It only rises.
