@@ -1,0 +1,116 @@
+package space
+
+import (
+	"container/list"
+	"strings"
+	"sync"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+)
+
+// A Cache keeps the pages and tails that readers have lately unpacked. Each is a fact about the past, so nothing in it is ever
+// wrong: it only falls out of use.
+type Cache struct {
+	mu     sync.Mutex
+	room   int       // bytes
+	order  list.List // of *cacheItem, the last used first
+	byName map[cacheKey]*list.Element
+}
+
+// The things that are cached.
+const (
+	cachedRecords = iota
+	cachedLedgers
+	cachedConflicts
+	cachedLinks
+	cachedTail
+)
+
+// A cacheKey identifies one item in the cache.
+type cacheKey struct {
+	loading uint64 // of the replica, whose content a restore replaces
+	space   string
+	past    uint64 // see [Layout]
+	what    int
+	// Of a page, these are its range and position. Of a tail, number is the catalog's revision.
+	after, through lens.Key
+	number         uint64
+	link           schema.Slot
+}
+
+// itemBytes is about what the cache spends on an item, besides its value.
+const itemBytes = 400
+
+type cacheItem struct {
+	name  cacheKey
+	value any
+	bytes int
+}
+
+// NewCache returns a cache of so many bytes.
+func NewCache(bytes int) *Cache { return &Cache{room: bytes, byName: map[cacheKey]*list.Element{}} }
+
+// cached returns what load makes of something in a space, unless the cache has it already.
+func cached[T any](v *View, name cacheKey, load func() (value T, bytes int)) T {
+	if value, ok := v.recall(name).(T); ok {
+		return value
+	}
+	value, bytes := load()
+	v.Fail(v.Use(bytes))
+	v.keep(name, value, bytes)
+	return value
+}
+
+func (v *View) complete(name cacheKey) cacheKey {
+	name.loading, name.space, name.past = v.facts.Loading, v.name, v.layout.past
+	return name
+}
+
+func (v *View) recall(name cacheKey) any {
+	c := v.replica.Cache
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e := c.byName[v.complete(name)]
+	if e == nil {
+		return nil
+	}
+	c.order.MoveToFront(e)
+	return e.Value.(*cacheItem).value
+}
+
+// keep puts something in the cache, unless the read that made it has failed.
+func (v *View) keep(name cacheKey, value any, bytes int) {
+	if v.Err() != nil {
+		return
+	}
+	c, item := v.replica.Cache, &cacheItem{v.complete(name), value, bytes}
+	item.name.space = strings.Clone(item.name.space)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e := c.byName[item.name]; e != nil {
+		c.remove(e)
+	}
+	c.byName[item.name] = c.order.PushFront(item)
+	// The newest stays, or a tail that is over the limit by itself would be read again for every edit.
+	for c.room -= itemBytes + item.bytes; c.room < 0 && c.order.Len() > 1; {
+		c.remove(c.order.Back())
+	}
+}
+
+// Forget drops all that the cache has of a space, as an erasure must.
+func (c *Cache) Forget(space string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for name, e := range c.byName {
+		if name.space == space {
+			c.remove(e)
+		}
+	}
+}
+
+func (c *Cache) remove(e *list.Element) {
+	item := c.order.Remove(e).(*cacheItem)
+	delete(c.byName, item.name)
+	c.room += itemBytes + item.bytes
+}

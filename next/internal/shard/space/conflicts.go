@@ -1,0 +1,164 @@
+package space
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/store"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// The open conflicts of a page rest in layers. Nearly every fold only opens conflicts, so it adds a layer and reads none of the
+// others. It merges them into one if it closes a conflict or cuts the page afresh, or once there are maxLayers.
+//
+// A layer has a section for each author, with the conflicts that concern it, packed as a download sends them. So a conflict between
+// two authors is stored twice, and a download unpacks nobody else's.
+const (
+	conflictRows = string(rune(store.KindLast - 1)) // the page's last key, a number -> sections
+	maxLayers    = 16
+)
+
+// layersOf returns the prefix of the keys of a page's layers.
+func layersOf(through lens.Key) string {
+	return wire.Freeze(wire.AppendKey([]byte(conflictRows), through))
+}
+
+// A layer is one of those rows.
+type layer struct{ key, value string }
+
+// layers ranges over a page's layers, oldest first. Each is valid until the next.
+func (p *Page) layers(yield func(layer) bool) {
+	if p.view.layout.ConflictBytes == 0 {
+		return
+	}
+	for key, value := range p.view.scan(layersOf(p.Through), "") {
+		if !yield(layer{key, value}) {
+			return
+		}
+	}
+}
+
+// sections ranges over the authors in a layer, each with its conflicts.
+func (v *View) sections(l layer) iter.Seq2[string, wire.Packed] {
+	return func(yield func(string, wire.Packed) bool) {
+		for r := wire.NewReader(l.value); r.More(); {
+			var packed wire.Packed
+			author := r.Text()
+			packed.Read(&r)
+			if v.Unreadable(r.Err()); r.Err() != nil || !yield(author, packed) {
+				return
+			}
+		}
+	}
+}
+
+// ConflictsFor returns the page's conflicts that concern an author, oldest first, in parts for [wire.UnpackConflicts].
+func (p *Page) ConflictsFor(author string) (parts []wire.Packed) {
+	for l := range p.layers {
+		for name, packed := range p.view.sections(l) {
+			if name == author {
+				packed.Data = strings.Clone(packed.Data)
+				parts = append(parts, packed)
+			}
+		}
+	}
+	return parts
+}
+
+// An encodedConflict is what [wire.KeyedConflict.Append] wrote, with what it takes to file that.
+type encodedConflict struct {
+	record    lens.Key
+	lost, won string // authors
+	opened    uint64
+	encoded   string
+}
+
+func encodeConflict(record lens.Key, c *lens.Conflict) encodedConflict {
+	return fileConflict(record, c, wire.Freeze(wire.AppendConflict(c, wire.AppendKey(make([]byte, 0, 256), record))))
+}
+
+func fileConflict(record lens.Key, c *lens.Conflict, encoded string) encodedConflict {
+	return encodedConflict{record, c.Lost.Author, c.Won.Author, max(c.Lost.Position, c.Won.Position), encoded}
+}
+
+// byRecord orders conflicts by record, and then by their later sides.
+func byRecord(a, b encodedConflict) int {
+	return cmp.Or(a.record.Compare(b.record), cmp.Compare(a.opened, b.opened))
+}
+
+// unpackConflicts returns all of a page's conflicts in that order, and the unpacked size of its layers.
+func (p *Page) unpackConflicts() (all []encodedConflict, size int) {
+	var c wire.KeyedConflict
+	for l := range p.layers {
+		for author, packed := range p.view.sections(l) {
+			data, err := packed.AppendUnpacked(nil, wire.MaxUnpackedBytes)
+			p.view.Unreadable(err)
+			size += len(data)
+			for rest := wire.Freeze(data); rest != "" && p.view.Err() == nil; {
+				r := wire.NewReader(rest)
+				c.Read(&r)
+				p.view.Unreadable(r.Err())
+				after := r.Rest()
+				if c.Won.Author == author {
+					all = append(all, fileConflict(c.Record, &c.Conflict, rest[:len(rest)-len(after)]))
+				}
+				rest = after
+			}
+		}
+	}
+	slices.SortStableFunc(all, byRecord)
+	return all, size
+}
+
+// Conflicts returns the conflicts that a record had open at the page's position, in the order of their later sides.
+func (p *Page) Conflicts(record lens.Key) []lens.Conflict {
+	if p.view.layout.ConflictBytes == 0 {
+		return nil
+	}
+	all := cached(p.view, p.cacheKey(cachedConflicts), func() ([]encodedConflict, int) {
+		const perConflict = 80
+		all, size := p.unpackConflicts()
+		return all, size + perConflict*len(all)
+	})
+	return decodeConflicts(conflictsOf(all, record))
+}
+
+// conflictsOf returns those of one record, from conflicts that are in order.
+func conflictsOf(all []encodedConflict, record lens.Key) []encodedConflict {
+	first, _ := slices.BinarySearchFunc(all, record, func(c encodedConflict, k lens.Key) int { return c.record.Compare(k) })
+	last := first
+	for last < len(all) && all[last].record == record {
+		last++
+	}
+	return all[first:last]
+}
+
+// decodeConflicts cannot fail, since each has been decoded before.
+func decodeConflicts(encoded []encodedConflict) (conflicts []lens.Conflict) {
+	for _, e := range encoded {
+		var c wire.KeyedConflict
+		c.Read(new(wire.NewReader(e.encoded)))
+		conflicts = append(conflicts, c.Conflict)
+	}
+	return conflicts
+}
+
+// packLayer returns the value of a layer, and its unpacked size.
+func packLayer(conflicts []encodedConflict) (value string, size int) {
+	sections := map[string][]byte{}
+	for _, c := range conflicts {
+		if sections[c.won] = append(sections[c.won], c.encoded...); c.lost != c.won {
+			sections[c.lost] = append(sections[c.lost], c.encoded...)
+		}
+	}
+	var b []byte
+	for _, author := range slices.Sorted(maps.Keys(sections)) {
+		packed := wire.PackQuickly(wire.Freeze(sections[author]))
+		b, size = packed.Append(wire.AppendString(b, author)), size+packed.Size
+	}
+	return wire.Freeze(b), size
+}

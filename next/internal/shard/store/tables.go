@@ -1,0 +1,40 @@
+package store
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// No Pebble table (an sstable) has keys of two shards. This lets a damaged replica be deleted safely. To cut one
+// shard out of a table that others share, Pebble must read the table, and it handles damage there badly: it fails, or
+// retries for ever, or takes a bad block for the end of the table and drops the other shards' keys. A table that
+// belongs wholly to one shard is deleted without being read. journal/latent-damage.md has the story.
+
+// maxSplitShards is the most shards whose pages and logs have tables of their own. That costs a flush three
+// more files for each, and their syncs.
+const maxSplitShards = 64
+
+// splitTables says where a table must end: with its shard, and where each of the large kinds begins. Those are nearly all of the
+// bytes, and would otherwise be rewritten by compactions of the small keys beside them, which change all the time.
+func (s *Store) splitTables(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	shard, kind := shardOf(first), first[kindEnd-1]
+	if n := len(s.open); n == 0 || n > maxSplitShards || kind >= KindLast {
+		return pebble.SpanPolicy{}, shardSpan(shard).End, nil
+	}
+	return pebble.SpanPolicy{}, shardKey(shard, max(kind+1, KindLog)), nil
+}
+
+// tables returns the tables that are wanted, by the shards of their first and last keys.
+func (s *Store) tables(wanted func(first, last uint32) bool) ([]pebble.SSTableInfo, error) {
+	levels, err := s.db.SSTables()
+	return slices.DeleteFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool {
+		return !wanted(shardOf(t.Smallest.UserKey), shardOf(t.Largest.UserKey))
+	}), err
+}
+
+func (s *Store) tablesOf(shard uint32) ([]pebble.SSTableInfo, error) {
+	return s.tables(func(first, _ uint32) bool { return first == shard })
+}

@@ -1,0 +1,75 @@
+package upkeep
+
+import (
+	"runtime"
+	"time"
+)
+
+const (
+	// measureEvery is how often the load is measured.
+	measureEvery = time.Second
+
+	// A node is in a storm while it applies more than stormEditsPerCore each second. A fold then waits until the tail is
+	// stormTail intervals long.
+	stormEditsPerCore = 8000
+	stormTail         = 2
+
+	// People are at work while more than busyChangesPerCore small changes are applied each second.
+	busyChangesPerCore = 50
+
+	// Folds lag when the tails that wait for one are more than easyTail intervals long on average. A tail
+	// counts for no more than longTail, and the average is over at least fewTails, so that a few
+	// spaces cannot slow down everybody's backlogs.
+	easyTail, longTail = 2 * stormTail, 16
+	fewTails           = 32
+)
+
+// A tally counts events, and keeps a moving average of their rate.
+type tally struct {
+	count uint64 // since it was last measured
+	rate  float64
+}
+
+// measure returns how many there have lately been each second.
+func (t *tally) measure(elapsed time.Duration) float64 {
+	t.count, t.rate = 0, (t.rate+float64(t.count)/elapsed.Seconds())/2
+	return t.rate
+}
+
+// A Load says how busy a node is, so that other work can yield to it.
+type Load struct {
+	// Storm says that edits are arriving so fast that work which nobody waits for should be put off.
+	Storm bool
+	// Busy says that people are at work, whose edits should not wait for the CPU.
+	Busy bool
+	// Pressure says how short of CPU the node is while they work. It is 0 if nothing waits for a core, and at most 1.
+	Pressure float64
+	// FoldLag is 0 while folds keep up, and then 1 for each further interval by which the tails that wait
+	// for one have grown.
+	FoldLag float64
+}
+
+// Load returns how hard the node is pressed. It can be a second old.
+func (u *Upkeep) Load() Load { return *u.load.Load() }
+
+// measureLoad is called at intervals, with the time since the last call.
+func (u *Upkeep) measureLoad(elapsed time.Duration) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	var tails, intervals float64
+	for _, s := range u.spaces {
+		if u.foldIsDue(s) && u.mayWorkOn(s) {
+			tails, intervals = tails+1, intervals+min(u.tailIntervals(s), longTail)
+		}
+	}
+	cores := float64(runtime.GOMAXPROCS(0))
+	load := Load{
+		Storm:   u.edits.measure(elapsed) > stormEditsPerCore*cores,
+		Busy:    u.small.measure(elapsed) > busyChangesPerCore*cores,
+		FoldLag: max(intervals/max(tails, fewTails)-easyTail, 0),
+	}
+	if load.Busy {
+		load.Pressure = u.gauge.pressure()
+	}
+	u.load.Store(&load)
+}
