@@ -31,6 +31,7 @@ A restored cluster names the same objects as its original, so an erasure in a re
 | A mark with the cluster's id | It stops the rehearsal. It does not show that two nodes share a store, since each would mark its own |
 | **A mark with a random name, recorded in the directory** | It does both. It costs one listing of a one-object folder when an upload begins, one when it is stored, and one for each deletion |
 
+The first version let the node that made the mark confirm uploads at once, though the store might be its alone. So a second node must now record that it sees the mark.
 The id that devices know would not do, because a restore carries it over on purpose. A store of 0.1 has no mark, so one with files goes only to a cluster that already has records of files.
 We first planned a flag for the takeover, and made it a command for the reason above. We had missed that `dev` restores into its own store when it rebuilds a draft.
 

@@ -5,7 +5,8 @@
 // uploads that nobody else can read.
 //
 // So the first node to see the store puts a mark in it, whose name is the cluster's id and a random word, and records
-// that name in the cluster's directory. A node stores or deletes a file only if its store has the mark that was recorded last.
+// that name in the cluster's directory. A node stores or deletes a file only if its store has the mark that was recorded last,
+// and, unless it is alone, two nodes have recorded that they see that mark.
 package ownership
 
 import (
@@ -29,6 +30,11 @@ const (
 	folder   = "owner"
 	listName = "file store"
 
+	// witnesses is how many nodes must see a mark. A check waits so long for them, and looks this often.
+	witnesses   = 2
+	witnessWait = 5 * time.Second
+	witnessPoll = 50 * time.Millisecond
+
 	pollEvery   = 2 * time.Second
 	pollTimeout = 30 * time.Second
 )
@@ -44,6 +50,7 @@ const (
 		"if the other is gone for good, run `shapeshift cluster adopt-files`"
 	ErrNotShared Refusal = "this node's file store is not the cluster's. Check its --files and its mounts or, " +
 		"if the cluster's store has been lost or replaced, run `shapeshift cluster adopt-files` at this node"
+	ErrUnproven Refusal = "no other node has seen this node's file store. Give every node the same bucket, or a directory that they all mount"
 )
 
 // A Store is what is needed of a file store.
@@ -57,6 +64,8 @@ type Store interface {
 // A Cluster is what is needed of a [cluster.Node].
 type Cluster interface {
 	FoundingID() uint64
+	Self() cluster.NodeInfo
+	Nodes() []cluster.NodeInfo
 	List(ctx context.Context, list string, after uint64) ([][]byte, error)
 	Append(ctx context.Context, list string, after uint64, item []byte) error
 }
@@ -68,7 +77,7 @@ type Guard struct {
 	// KnowsFiles reports whether the cluster has a record of any file. If not, files in a store with no mark are another's.
 	KnowsFiles func(context.Context) (bool, error)
 
-	mark atomic.Pointer[string] // the last that was read from the directory
+	mark atomic.Pointer[string] // the last that was read from the directory, if it has its witnesses
 }
 
 // Check returns nil if the store is the cluster's. It claims a store that is nobody's, unless the cluster has one.
@@ -81,8 +90,10 @@ func (g *Guard) Check(ctx context.Context) error {
 			return err
 		}
 	}
-	for {
-		if err := g.checkOrClaim(ctx); !errors.Is(err, cluster.ErrConflict) {
+	for deadline := time.Now().Add(witnessWait); ; {
+		err := g.checkOrClaim(ctx)
+		isEarly := errors.Is(err, ErrUnproven) && time.Now().Before(deadline) && pause.For(ctx, witnessPoll)
+		if !isEarly && !errors.Is(err, cluster.ErrConflict) {
 			return err
 		}
 	}
@@ -97,11 +108,11 @@ func (g *Guard) checkOrClaim(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
-	case len(recorded) > 0 && slices.Contains(marks, string(recorded[len(recorded)-1])):
-		return nil
+	case slices.Contains(marks, recorded.mark):
+		return g.witness(ctx, recorded)
 	case slices.ContainsFunc(marks, g.isForeign):
 		return ErrForeign
-	case len(recorded) > 0:
+	case recorded.items > 0:
 		return ErrNotShared
 	case len(marks) == 0:
 		if foreign, err := g.hasOthersFiles(ctx); err != nil {
@@ -110,7 +121,25 @@ func (g *Guard) checkOrClaim(ctx context.Context) error {
 			return ErrForeign
 		}
 	}
-	return g.claim(ctx, 0, false)
+	if err := g.claim(ctx, 0, false); err != nil {
+		return err
+	}
+	return g.checkOrClaim(ctx)
+}
+
+// witness records that this node sees the mark, if that is still wanted. It returns nil if enough nodes do.
+func (g *Guard) witness(ctx context.Context, recorded record) error {
+	self := g.Cluster.Self().Address
+	switch {
+	case len(recorded.seenBy) >= witnesses || len(g.Cluster.Nodes()) == 1:
+		return nil
+	case slices.Contains(recorded.seenBy, self):
+		return ErrUnproven
+	}
+	if err := g.Cluster.Append(ctx, listName, recorded.items, []byte(recorded.mark+" "+self)); err != nil {
+		return err
+	}
+	return g.checkOrClaim(ctx)
 }
 
 // hasOthersFiles asks the store first: a file of this cluster is known to it before it is stored.
@@ -131,11 +160,11 @@ func (g *Guard) Adopt(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return g.claim(ctx, len(recorded), true)
+	return g.claim(ctx, recorded.items, true)
 }
 
-// claim marks the store, provided that the directory has recorded so many marks.
-func (g *Guard) claim(ctx context.Context, recorded int, fromOthers bool) error {
+// claim marks the store, provided that the directory's list has so many items.
+func (g *Guard) claim(ctx context.Context, items uint64, fromOthers bool) error {
 	mark := g.prefix() + strings.ToLower(rand.Text())
 	const note = "The name of this file says which Shapeshift cluster owns the store. Keep it with the other files.\n"
 	if err := g.Store.Put(ctx, folder+"/"+mark, strings.NewReader(note), int64(len(note)), fmt.Sprintf("%x", sha256.Sum256([]byte(note)))); err != nil {
@@ -153,11 +182,10 @@ func (g *Guard) claim(ctx context.Context, recorded int, fromOthers bool) error 
 			return err
 		}
 	}
-	if err = g.Cluster.Append(ctx, listName, uint64(recorded), []byte(mark)); errors.Is(err, cluster.ErrConflict) {
+	if err = g.Cluster.Append(ctx, listName, items, []byte(mark)); errors.Is(err, cluster.ErrConflict) {
 		return errors.Join(err, g.Store.Remove(ctx, folder, mark))
-	} else if err == nil {
-		g.mark.Store(&mark)
 	}
+	g.mark.Store(nil)
 	return err
 }
 
@@ -165,26 +193,46 @@ func (g *Guard) prefix() string { return fmt.Sprintf("%d-", g.Cluster.FoundingID
 
 func (g *Guard) isForeign(mark string) bool { return !strings.HasPrefix(mark, g.prefix()) }
 
-// refresh returns the marks that the directory has recorded.
-func (g *Guard) refresh(ctx context.Context) ([][]byte, error) {
-	recorded, err := g.Cluster.List(ctx, listName, 0)
-	if len(recorded) > 0 {
-		g.mark.Store(new(string(recorded[len(recorded)-1])))
-	}
-	return recorded, err
+// A record is what the directory says. Each item of its list is a new mark, or else a mark and a node that has seen it.
+type record struct {
+	items  uint64
+	mark   string // the last
+	seenBy []string
 }
 
-// Run claims or checks the store, and logs a refusal. Until ctx ends, it then watches for the adoption of another store.
+func (g *Guard) refresh(ctx context.Context) (r record, _ error) {
+	items, err := g.Cluster.List(ctx, listName, 0)
+	if err != nil {
+		return r, err
+	}
+	for _, item := range items {
+		if mark, node, seen := strings.Cut(string(item), " "); seen {
+			r.seenBy = append(r.seenBy, node)
+		} else {
+			r.mark, r.seenBy = mark, nil
+		}
+	}
+	if r.items = uint64(len(items)); len(r.seenBy) >= witnesses {
+		g.mark.Store(&r.mark)
+	} else {
+		g.mark.Store(nil)
+	}
+	return r, nil
+}
+
+// Run claims or checks the store, and logs a refusal. Until ctx ends, it checks again whenever the directory's record changes.
 func (g *Guard) Run(ctx context.Context, logger *slog.Logger) {
-	var passed bool
+	var passed record
 	var logged Refusal
 	for more := g != nil; more; more = pause.For(ctx, pollEvery) {
 		poll, cancel := context.WithTimeout(ctx, pollTimeout)
-		if passed {
-			_, _ = g.refresh(poll) // the last mark stands meanwhile
-		} else if err := g.Check(poll); err == nil {
-			passed = true
-		} else if refusal, ok := errors.AsType[Refusal](err); ok && refusal != logged {
+		recorded, err := g.refresh(poll)
+		if err == nil && (passed.items == 0 || recorded.items != passed.items) {
+			if err = g.Check(poll); err == nil {
+				passed = recorded
+			}
+		}
+		if refusal, ok := errors.AsType[Refusal](err); ok && refusal != logged {
 			logged = refusal
 			logger.Error("this node takes no uploads, and deletes no files", "error", refusal)
 		}

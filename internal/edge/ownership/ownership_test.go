@@ -2,10 +2,12 @@ package ownership_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
@@ -17,6 +19,7 @@ import (
 // A site is a cluster of which only the directory is real.
 type site struct {
 	id         uint64
+	others     int // how many nodes it has, less one
 	knowsFiles bool
 	down       error
 
@@ -44,8 +47,17 @@ func (s *site) Append(_ context.Context, list string, after uint64, item []byte)
 	return nil
 }
 
+func (s *site) Nodes() []cluster.NodeInfo { return make([]cluster.NodeInfo, 1+s.others) }
+
+type member struct {
+	*site
+	address string
+}
+
+func (m member) Self() cluster.NodeInfo { return cluster.NodeInfo{Address: m.address} }
+
 func (s *site) node(store files.Dir) *ownership.Guard {
-	return &ownership.Guard{Store: store, Cluster: s, KnowsFiles: func(context.Context) (bool, error) { return s.knowsFiles, nil }}
+	return &ownership.Guard{Store: store, Cluster: member{s, rand.Text()}, KnowsFiles: func(context.Context) (bool, error) { return s.knowsFiles, nil }}
 }
 
 func check(t *testing.T, g *ownership.Guard, want error) {
@@ -56,7 +68,7 @@ func check(t *testing.T, g *ownership.Guard, want error) {
 }
 
 func TestNodesThatStartTogetherProveThatTheyShareAStore(t *testing.T) {
-	s, store := &site{id: 1}, files.Dir{Path: t.TempDir()}
+	s, store := &site{id: 1, others: 9}, files.Dir{Path: t.TempDir()}
 	var nodes sync.WaitGroup
 	for range 8 {
 		nodes.Go(func() { check(t, s.node(store), nil) })
@@ -86,4 +98,16 @@ func TestAStoreWithFilesAndNoMarkGoesOnlyToAClusterThatHasFiles(t *testing.T) {
 	must.Do(t, store.Put(t.Context(), "9f/9f86-1/data", strings.NewReader("x"), 1, ""))
 	check(t, (&site{id: 2}).node(store), ownership.ErrForeign)
 	check(t, (&site{id: 1, knowsFiles: true}).node(store), nil)
+}
+
+func TestNoNodePassesIfEachHasAStoreOfItsOwn(t *testing.T) {
+	first, second := files.Dir{Path: t.TempDir()}, files.Dir{Path: t.TempDir()}
+	synctest.Test(t, func(t *testing.T) {
+		s := &site{id: 1, others: 2}
+		claimer := s.node(first)
+		check(t, claimer, ownership.ErrUnproven)
+		check(t, s.node(second), ownership.ErrNotShared)
+		check(t, s.node(first), nil)
+		check(t, claimer, nil)
+	})
 }
