@@ -1,6 +1,7 @@
 package field
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -92,12 +93,10 @@ func membersOf(v any) []string {
 
 // follow returns the index in the new text of each word of the old one, or -1. A word that has only moved is still there.
 func follow(old, new []threeway.Word) []int {
-	moved := make([]int, len(old))
-	for i := range moved {
-		moved[i] = -1
-	}
+	pairs, moved := threeway.PairWords(new, old), slices.Repeat([]int{-1}, len(old))
+	slide(pairs, new)
 	var fresh map[string][]int
-	for j, i := range threeway.PairWords(new, old) {
+	for j, i := range pairs {
 		if i >= 0 {
 			moved[i] = j
 		} else if fresh == nil {
@@ -106,12 +105,27 @@ func follow(old, new []threeway.Word) []int {
 			fresh[new[j].Text] = append(fresh[new[j].Text], j)
 		}
 	}
+	slide(moved, old)
 	for i := 0; fresh != nil && i < len(old); i++ {
 		if places := fresh[old[i].Text]; moved[i] < 0 && len(places) > 0 {
 			moved[i], fresh[old[i].Text] = places[0], places[1:]
 		}
 	}
 	return moved
+}
+
+// slide moves each run of unpaired words as far on as it can go. To add "Hose not ok." after "Seal not ok." is also to add
+// "not ok. Hose" after "Seal", and the merge sees it in the first way.
+func slide(pairs []int, words []threeway.Word) {
+	start := 0
+	for i := range pairs {
+		if pairs[i] >= 0 && start < i && words[start].Text == words[i].Text {
+			pairs[start], pairs[i] = pairs[i], -1
+			start++
+		} else if pairs[i] >= 0 {
+			start = i + 1
+		}
+	}
 }
 
 // movedTo follows the words that a slot has now into another state.

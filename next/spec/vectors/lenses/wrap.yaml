@@ -1,0 +1,156 @@
+about: a string
+migrations:
+  - version: 1
+    steps:
+      - {create: c, fields: {s: string}}
+  - version: 2
+    steps:
+      - {wrap: c.s, into: all}
+vectors:
+  a scalar is an array of one:
+    - v1 writes: {s: A}
+    - v2 reads: {all: [A]}
+  null is null:
+    - v1 writes: {s: null}
+    - v2 reads: {all: null}
+  empty text is an element:
+    - v1 writes: {s: ""}
+    - v2 reads: {all: [""]}
+  the scalar is the head:
+    - v2 writes: {all: [A, B, C]}
+    - v1 reads: {s: A}
+  an empty array has no head:
+    - v2 writes: {all: []}
+    - v1 reads: {s: null}
+    - v2 reads: {all: []}
+  a null array has no head:
+    - v1 writes: {s: A}
+    - v2 writes: {all: null}
+    - v1 reads: {s: null}
+  writing the head keeps the tail:
+    - v2 writes: {all: [A, B, C]}
+    - v1 writes: {s: X}
+    - v2 reads: {all: [X, B, C]}
+  clearing the head keeps the tail:
+    - v2 writes: {all: [A, B, C]}
+    - v1 writes: {s: null}
+    - v2 reads: {all: [B, C]}
+    - v1 reads: {s: null}
+  clearing the head twice takes one element:
+    - v2 writes: {all: [A, B, C]}
+    - v1 writes: {s: null}
+    - v1 writes: {s: null}
+    - v2 reads: {all: [B, C]}
+  clearing the only element leaves an empty array:
+    - v2 writes: {all: [A]}
+    - v1 writes: {s: null}
+    - v2 reads: {all: []}
+  a head can be put on an empty array:
+    - v2 writes: {all: []}
+    - v1 writes: {s: X}
+    - v2 reads: {all: [X]}
+  a new array replaces the tail:
+    - v2 writes: {all: [A, B, C]}
+    - v2 writes: {all: [D]}
+    - v1 writes: {s: X}
+    - v2 reads: {all: [X]}
+  a null array forgets the tail:
+    - v2 writes: {all: [A, B]}
+    - v2 writes: {all: null}
+    - v1 writes: {s: X}
+    - v2 reads: {all: [X]}
+  equal elements stay apart:
+    - v2 writes: {all: [A, B]}
+    - v1 writes: {s: B}
+    - v2 reads: {all: [B, B]}
+  the tail is in no view:
+    - v2 writes: {all: [A, B]}
+    - v1 shows: {id: r, s: A}
+    - v2 shows: {id: r, all: [A, B]}
+---
+about: other types
+migrations:
+  - version: 1
+    steps:
+      - {create: c, fields: {n: int, j: json, q: {type: bool, required: true}, d: {type: string, default: none}}}
+  - version: 2
+    steps:
+      - {wrap: c.n, into: ns}
+      - {wrap: c.j, into: js}
+      - {wrap: c.q, into: qs}
+      - {wrap: c.d, into: ds}
+vectors:
+  zero and false are elements:
+    - v1 writes: {n: 0, q: false}
+    - v2 reads: {ns: [0], qs: [false]}
+  an array in a json head is not flattened:
+    - v1 writes: {q: true, j: [1, 2]}
+    - v2 reads: {js: [[1, 2]]}
+  a null element is a null head:
+    - v2 writes: {qs: [true], js: [null, 2]}
+    - v1 reads: {j: null}
+    - v1 writes: {j: 1}
+    - v2 reads: {js: [1, 2]}
+  a required head of an empty array shows its zero:
+    - v2 writes: {qs: []}
+    - v1 reads: {q: false}
+    - v2 reads: {qs: []}
+  a default is wrapped:
+    - v1 writes: {q: true}
+    - v2 reads: {ds: [none]}
+  the head of an empty array shows its default:
+    - v2 writes: {qs: [], ds: []}
+    - v1 reads: {d: none}
+    - v2 reads: {ds: []}
+---
+about: unwrap
+migrations:
+  - version: 1
+    steps:
+      - {create: c, fields: {all: {type: array, of: string}}}
+  - version: 2
+    steps:
+      - {unwrap: c.all, into: s}
+vectors:
+  the new scalar is the head:
+    - v1 writes: {all: [A, B]}
+    - v2 reads: {s: A}
+  writing it keeps the tail:
+    - v1 writes: {all: [A, B]}
+    - v2 writes: {s: X}
+    - v1 reads: {all: [X, B]}
+  clearing it and writing it keeps the tail:
+    - v1 writes: {all: [A, B, C]}
+    - v2 writes: {s: null}
+    - v2 writes: {s: X}
+    - v1 reads: {all: [X, B, C]}
+  with no array it makes one:
+    - v2 writes: {s: X}
+    - v1 reads: {all: [X]}
+  an empty array reads as null:
+    - v1 writes: {all: []}
+    - v2 reads: {s: null}
+---
+about: and then unwrap
+migrations:
+  - version: 1
+    steps:
+      - {create: c, fields: {s: string}}
+  - version: 2
+    steps:
+      - {wrap: c.s, into: all}
+  - version: 3
+    steps:
+      - {unwrap: c.all, into: t}
+vectors:
+  the scalars agree:
+    - v1 writes: {s: A}
+    - v3 reads: {t: A}
+    - v3 writes: {t: B}
+    - v1 reads: {s: B}
+  the tail outlives both ends:
+    - v2 writes: {all: [A, B]}
+    - v1 writes: {s: X}
+    - v3 writes: {t: Z}
+    - v1 writes: {s: W}
+    - v2 reads: {all: [W, B]}
