@@ -78,7 +78,7 @@ func (s *Shard) write(b *bufferedSpace, row command.Row) {
 
 // dropLoose deletes a value of loose entries. One that is still in the buffer has never been in Pebble, and leaves no trace.
 func (s *Shard) dropLoose(b *bufferedSpace, k string) {
-	if row, _ := b.rows.Get(k); isLoose(row) {
+	if row, ok := b.rows.Get(k); ok && isLoose(row) {
 		b.rows.tree.Delete(k)
 	} else {
 		s.write(b, command.Row{Key: k, Deleted: true})
