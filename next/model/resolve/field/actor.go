@@ -16,12 +16,14 @@ type Actor struct {
 	Seen   lens.Sight
 	// These are the flags of the [lens.Op].
 	Create, WholeCopy, Program bool
+	// Repeats says that an earlier edit had the op.
+	Repeats bool
 }
 
 // NewActor returns the actor of an op that is applied with this stamp.
 func NewActor(op *lens.Op, stamp lens.Stamp) *Actor {
 	a := &Actor{Stamp: stamp, First: stamp.Position, Seen: op.Seen, Create: op.Create, WholeCopy: op.WholeCopy, Program: op.Program}
-	if op.Again != nil {
+	if a.Repeats = op.Again != nil; a.Repeats {
 		if a.Former = op.Again.Former; op.Again.First.Position != 0 {
 			a.First = min(a.First, op.Again.First.Position)
 		}

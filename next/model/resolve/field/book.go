@@ -46,7 +46,7 @@ type claim struct {
 	by       *Actor
 	value    value.Raw // of a slot, or of a member
 	slot     uint32
-	from, to int32 // the indexes of the words
+	from, to int32 // the bytes of the words
 	kind     kind
 	// original says that the value is the first that is known, so no copy can be older.
 	original bool

@@ -189,7 +189,7 @@ func merge(c change, now any) (merged any, clashed bool) {
 	case equal(c.base, c.value) && now != nil, equal(c.value, now) && c.rule != schema.MergeList:
 		return now, false
 	case c.rule == schema.MergeText:
-		merged, clashed, _ = threeway.Text(c.base, now, c.value)
+		return mergeText(c.base, now, c.value)
 	case c.rule == schema.MergeSet:
 		merged, clashed, _ = threeway.Set(c.base, now, c.value)
 	default:

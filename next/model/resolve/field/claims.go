@@ -12,7 +12,11 @@ func (r *resolution) refine(c *change) {
 	id, isWhole := r.slots[c.slot].ID, func(old claim) bool {
 		return old.kind <= side && old.value != value.Null && r.isForm(c.slot, r.Index(old.slot))
 	}
-	if !slices.ContainsFunc(r.book.claims, isWhole) {
+	first := 0
+	for first < len(r.book.claims) && (r.book.claims[first].kind > side || !isWhole(r.book.claims[first])) {
+		first++
+	}
+	if first == len(r.book.claims) {
 		return
 	}
 	var refined []claim
@@ -22,7 +26,7 @@ func (r *resolution) refine(c *change) {
 			continue
 		}
 		refined = append(refined, claim{by: old.by, slot: id, kind: share, original: old.original})
-		if count := len(r.before.words(c.slot)); count > 0 && old.kind == exact {
+		if count := len(text(r.now[c.slot].Value)); count > 0 && old.kind == exact {
 			refined = append(refined, claim{by: old.by, slot: id, kind: words, to: int32(count), original: old.original})
 		}
 		for _, piece := range membersOf(r.now[c.slot].Value) {
@@ -69,7 +73,7 @@ func (r *resolution) ends(c *claim, next *snapshot, made []change) bool {
 		isSum := schema.MergeSum.Suits(r.slots[slot].Type)
 		return slices.ContainsFunc(made, replaces) || isSum && !r.same(slot, r.now, next.state) && !slices.ContainsFunc(made, merges)
 	case words:
-		return !r.same(slot, r.now, next.state) && len(r.lostPieces(c, next)) > 0
+		return len(r.reworded(next, slot).lost(c)) > 0
 	}
 	return !next.stands(c)
 }
@@ -90,7 +94,7 @@ func (r *resolution) updateBook() {
 		c := &old[i]
 		isEnded := r.ends(c, &r.after, r.made)
 		if c.kind == words {
-			kept = r.appendMoved(kept, c)
+			kept = r.reworded(&r.after, r.Index(c.slot)).appendMoved(kept, c)
 		} else if !isEnded {
 			kept = append(kept, *c)
 		}
@@ -173,29 +177,6 @@ func (r *resolution) reportUncertainCuts(claims []claim, clashed []int) {
 			r.lose(c.by, slot, c.value)
 		}
 	}
-}
-
-// appendMoved appends the runs of claimed words that are still there, at their new places.
-func (r *resolution) appendMoved(kept []claim, c *claim) []claim {
-	slot := r.Index(c.slot)
-	if r.same(slot, r.now, r.after.state) {
-		return append(kept, *c)
-	}
-	return appendRuns(kept, *c, r.movedTo(&r.after, slot)[c.from:c.to])
-}
-
-// appendRuns appends a claim like c for each run of consecutive places. It passes over -1.
-func appendRuns(claims []claim, c claim, places []int) []claim {
-	first := len(claims)
-	for _, place := range places {
-		if at := int32(place); len(claims) > first && claims[len(claims)-1].to == at {
-			claims[len(claims)-1].to++
-		} else if place >= 0 {
-			c.from, c.to = at, at+1
-			claims = append(claims, c)
-		}
-	}
-	return claims
 }
 
 // A pieceLoss is the words or members on which one op has lost.

@@ -40,7 +40,7 @@ func (e *Encoder) Actor(a *Actor) {
 	}
 	e.actors[a] = len(e.actors) + 1
 	op := lens.Op{Create: a.Create, WholeCopy: a.WholeCopy, Program: a.Program, Seen: a.Seen}
-	if len(a.Former) > 0 {
+	if a.Repeats {
 		op.Again = &lens.Again{Key: a.Op, Former: a.Former}
 	}
 	e.Uint(0, a.First)

@@ -19,11 +19,10 @@ type snapshot struct {
 }
 
 type slotForms struct {
-	raw    value.Raw
-	words  []threeway.Word
-	pieces map[string]bool
-	// moved has the index in this text of each word of the present one, or -1.
-	moved []int
+	raw     value.Raw
+	members map[string]bool
+	// reworded leads from the present text to this one.
+	reworded *rewording
 }
 
 func (s *snapshot) formsOf(slot int) *slotForms {
@@ -43,27 +42,20 @@ func (s *snapshot) raw(slot int) value.Raw {
 	return f.raw
 }
 
-func (s *snapshot) words(slot int) []threeway.Word {
-	f := s.formsOf(slot)
-	if f.words == nil {
-		f.words = threeway.Words(text(s.state[slot].Value))
-	}
-	return f.words
-}
-
 // has reports whether a slot has a piece.
 func (s *snapshot) has(slot int, piece string) bool {
+	if text, isText := s.state[slot].Value.(string); isText {
+		return hasWord(text, piece)
+	}
 	f := s.formsOf(slot)
-	if f.pieces == nil {
-		f.pieces = map[string]bool{}
-		for _, member := range membersOf(s.state[slot].Value) {
-			f.pieces[member] = true
-		}
-		for _, word := range s.words(slot) {
-			f.pieces[word.Text] = true
+	if f.members == nil {
+		members := membersOf(s.state[slot].Value)
+		f.members = make(map[string]bool, len(members))
+		for _, member := range members {
+			f.members[member] = true
 		}
 	}
-	return f.pieces[piece]
+	return f.members[piece]
 }
 
 // stands reports whether a state has the value or the member that is claimed. Words are followed from state to state instead.
@@ -72,7 +64,7 @@ func (s *snapshot) stands(c *claim) bool {
 	case slot < 0:
 		return false
 	case c.kind == words:
-		return int(c.to) <= len(s.words(slot))
+		return int(c.to) <= len(text(s.state[slot].Value))
 	case c.kind == share:
 		return true
 	case c.kind == member:
@@ -82,153 +74,88 @@ func (s *snapshot) stands(c *claim) bool {
 	}
 }
 
+// membersOf returns the encoding of each member of an array.
 func membersOf(v any) []string {
 	array, _ := v.([]any)
-	members := make([]string, len(array))
-	for i, item := range array {
-		members[i] = string(encode(item))
+	if len(array) == 0 {
+		return nil
+	}
+	members := make([]string, 0, len(array))
+	for _, member := range encode(v).Items {
+		members = append(members, string(member))
 	}
 	return members
 }
 
-// follow returns the index in the new text of each word of the old one, or -1. A word that has only moved is still there.
-func follow(old, new []threeway.Word) []int {
-	pairs, moved := threeway.PairWords(new, old), slices.Repeat([]int{-1}, len(old))
-	slide(pairs, new)
-	var fresh map[string][]int
-	for j, i := range pairs {
-		if i >= 0 {
-			moved[i] = j
-		} else if fresh == nil {
-			fresh = map[string][]int{new[j].Text: {j}}
-		} else {
-			fresh[new[j].Text] = append(fresh[new[j].Text], j)
-		}
-	}
-	slide(moved, old)
-	for i := 0; fresh != nil && i < len(old); i++ {
-		if places := fresh[old[i].Text]; moved[i] < 0 && len(places) > 0 {
-			moved[i], fresh[old[i].Text] = places[0], places[1:]
-		}
-	}
-	return moved
-}
-
-// slide moves each run of unpaired words as far on as it can go. To add "Hose not ok." after "Seal not ok." is also to add
-// "not ok. Hose" after "Seal", and the merge sees it in the first way.
-func slide(pairs []int, words []threeway.Word) {
-	start := 0
-	for i := range pairs {
-		if pairs[i] >= 0 && start < i && words[start].Text == words[i].Text {
-			pairs[start], pairs[i] = pairs[i], -1
-			start++
-		} else if pairs[i] >= 0 {
-			start = i + 1
-		}
-	}
-}
-
-// movedTo follows the words that a slot has now into another state.
-func (r *resolution) movedTo(next *snapshot, slot int) []int {
+// reworded follows the words that a slot has now into another state.
+func (r *resolution) reworded(next *snapshot, slot int) *rewording {
 	f := next.formsOf(slot)
-	if f.moved == nil {
-		f.moved = follow(r.before.words(slot), next.words(slot))
+	if f.reworded == nil {
+		f.reworded = reword(text(r.now[slot].Value), text(next.state[slot].Value))
 	}
-	return f.moved
+	return f.reworded
 }
 
 // lostPieces returns the claimed words or member that another state lacks.
-func (r *resolution) lostPieces(c *claim, next *snapshot) (lost []string) {
-	slot := r.Index(c.slot)
-	if c.kind == member && !next.has(slot, string(c.value)) {
+func (r *resolution) lostPieces(c *claim, next *snapshot) []string {
+	if slot := r.Index(c.slot); c.kind == words {
+		return r.reworded(next, slot).lost(c)
+	} else if !next.has(slot, string(c.value)) {
 		return []string{string(c.value)}
 	}
-	for i := c.from; i < c.to; i++ {
-		if word := r.before.words(slot)[i].Text; r.movedTo(next, slot)[i] < 0 && word != "" {
-			lost = append(lost, word)
-		}
-	}
-	return lost
+	return nil
 }
 
 // difference returns the pieces that a change to a text or a set adds, and those that it removes.
 func difference(c change) (added, removed []string) {
-	base, ours := membersOf(c.base), membersOf(c.value)
 	if c.rule == schema.MergeText {
-		base, ours = changedWords(text(c.base), text(c.value))
+		return wordDifference(text(c.base), text(c.value))
 	}
-	surplus := func(of, over []string) (extra []string) {
-		counts := make(map[string]int, len(over))
-		for _, piece := range over {
-			counts[piece]++
-		}
-		for _, piece := range of {
-			if counts[piece] == 0 {
-				extra = append(extra, piece)
-			} else if c.rule != schema.MergeSet {
-				counts[piece]--
-			}
-		}
-		return extra
-	}
-	return surplus(ours, base), surplus(base, ours)
+	base, ours := membersOf(c.base), membersOf(c.value)
+	return surplus(ours, base, c.rule != schema.MergeSet), surplus(base, ours, c.rule != schema.MergeSet)
 }
 
-// changedWords returns the words of two texts, without the lines of words that they share at their start and at their end.
-func changedWords(a, b string) (inA, inB []string) {
-	start, end := 0, 0
-	for start < min(len(a), len(b)) && a[start] == b[start] {
-		start++
+// surplus returns the pieces of one list that another lacks. If counted is set, it also returns further copies of those that it has.
+func surplus(of, over []string, counted bool) (extra []string) {
+	counts := make(map[string]int, len(over))
+	for _, piece := range over {
+		counts[piece]++
 	}
-	start = strings.LastIndexByte(a[:start], ' ') + 1
-	for end < min(len(a), len(b))-start && a[len(a)-1-end] == b[len(b)-1-end] {
-		end++
-	}
-	if i := strings.IndexByte(a[len(a)-end:], ' '); i >= 0 {
-		end -= i
-	} else {
-		end = 0
-	}
-	texts := func(s string) (all []string) {
-		for _, word := range threeway.Words(s[start : len(s)-end]) {
-			if word.Text != "" {
-				all = append(all, word.Text)
-			}
+	for _, piece := range of {
+		if counts[piece] == 0 {
+			extra = append(extra, piece)
+		} else if counted {
+			counts[piece]--
 		}
-		return all
 	}
-	return texts(a), texts(b)
+	return extra
 }
 
 // keepsCutWord reports whether a merge still has a word that a change has cut, because both sides cut the same one of several copies.
 func keepsCutWord(c change, now, merged any) bool {
 	_, cut := difference(c)
-	_, gone := difference(change{rule: c.rule, base: now, value: merged})
-	stayed, _ := difference(change{rule: c.rule, base: strings.Join(gone, " "), value: strings.Join(cut, " ")})
-	for _, word := range threeway.Words(text(merged)) {
-		for _, other := range stayed {
-			if word.Text == other {
-				return true
-			}
-		}
-	}
-	return false
+	_, gone := wordDifference(text(now), text(merged))
+	return slices.ContainsFunc(surplus(cut, gone, true), func(word string) bool { return hasWord(text(merged), word) })
 }
 
 // undo returns a text or a set as it would be if the change to it from base had left some pieces alone.
 func undo(rule schema.MergeRule, base, v any, isUndone func(piece string) bool) any {
 	if rule == schema.MergeText {
-		return undoWords(threeway.Words(text(base)), threeway.Words(text(v)), isUndone)
+		old, new := text(base), text(v)
+		start, end := sharedEnds(old, new) // with one more word on each side, so that spaces are mended there
+		start, end = max(strings.LastIndexByte(new[:start], ' '), 0), max(end-1-strings.IndexByte(new[len(new)-max(end-1, 0):]+" ", ' '), 0)
+		undone := undoWords(threeway.Words(old[start:len(old)-end]), threeway.Words(new[start:len(new)-end]), start == 0, isUndone)
+		return new[:start] + undone + new[len(new)-end:]
 	}
 	added, removed := difference(change{rule: rule, base: base, value: v})
-	surplus := map[string]int{}
+	extra := map[string]int{}
 	for _, piece := range added {
-		surplus[piece]++
+		extra[piece]++
 	}
 	undone := []any{}
 	for _, piece := range membersOf(v) {
-		if surplus[piece] > 0 && isUndone(piece) {
-			surplus[piece]--
+		if extra[piece] > 0 && isUndone(piece) {
+			extra[piece]--
 		} else {
 			undone = append(undone, value.Raw(piece).Decode())
 		}
@@ -241,10 +168,10 @@ func undo(rule schema.MergeRule, base, v any, isUndone func(piece string) bool) 
 	return undone
 }
 
-func undoWords(old, new []threeway.Word, isUndone func(string) bool) string {
+func undoWords(old, new []threeway.Word, isFirst bool, isUndone func(string) bool) string {
 	var out strings.Builder
 	write := func(word threeway.Word, index int) {
-		if out.Len() == 0 && index > 0 {
+		if isFirst && out.Len() == 0 && index > 0 {
 			word.Spaces = ""
 		} else if out.Len() > 0 && index == 0 && word.Spaces == "" && threeway.NeedsSpace(word.Text) {
 			word.Spaces = " "

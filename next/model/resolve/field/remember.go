@@ -72,34 +72,28 @@ func (r *resolution) claimWords(slot int, added []string) {
 	if len(added) == 0 {
 		return
 	}
-	all, own := r.after.words(slot), claim{by: r.w.By, slot: r.slots[slot].ID, kind: words}
-	isOld, wanted := make([]bool, len(all)), map[string]int{}
-	for _, place := range r.movedTo(&r.after, slot) {
-		if place >= 0 {
-			isOld[place] = true
+	change, own := r.reworded(&r.after, slot), claim{by: r.w.By, slot: r.slots[slot].ID, kind: words}
+	older := r.book.claims
+	fresh, texts := runs{claims: older, first: len(older), like: own, text: change.newText}, []string(nil)
+	for _, j := range change.added() {
+		fresh.add(change.newAt[j], change.newAt[j]+len(change.new[j].Text))
+		texts = append(texts, change.new[j].Text)
+	}
+	wanted, shared := surplus(added, texts, true), runs{like: own, text: change.newText}
+	for i := len(older) - 1; i >= 0 && len(wanted) > 0; i-- {
+		if older[i].kind != words || older[i].slot != own.slot {
+			continue
 		}
-	}
-	for _, word := range added {
-		wanted[word]++
-	}
-	var fresh, shared []int
-	for place, word := range all {
-		if !isOld[place] {
-			fresh = append(fresh, place)
-			wanted[word.Text]--
-		}
-	}
-	for i := len(r.book.claims) - 1; i >= 0 && len(fresh) < len(added); i-- {
-		other := &r.book.claims[i]
-		for place := int(other.from); other.slot == own.slot && place < int(other.to); place++ {
-			if word := all[place].Text; wanted[word] > 0 && isOld[place] {
-				shared, isOld[place] = append(shared, place), false
-				wanted[word]--
+		claimed, offsets := wordsIn(change.newText, int(older[i].from), int(older[i].to))
+		for j, word := range claimed {
+			if k := slices.Index(wanted, word.Text); k >= 0 {
+				wanted = slices.Delete(wanted, k, k+1)
+				shared.add(offsets[j], offsets[j]+len(word.Text))
 			}
 		}
 	}
-	r.book.claims = appendRuns(r.book.claims, own, fresh)
-	for _, run := range appendRuns(nil, own, shared) {
+	r.book.claims = fresh.claims
+	for _, run := range shared.claims {
 		r.addClaim(run)
 	}
 }

@@ -71,7 +71,12 @@ type resolution struct {
 // Resolve applies one write to a field that has this book and this state. It changes neither.
 func (g *Graph) Resolve(book Book, now State, w *Write) Result {
 	r := &resolution{Graph: g, w: w, book: book, now: now, before: snapshot{Graph: g, state: now}}
-	r.book.claims = slices.DeleteFunc(slices.Clone(book.claims), func(c claim) bool { return !r.before.stands(&c) })
+	for i := range book.claims {
+		if !r.before.stands(&book.claims[i]) { // as with a create's cell that another of its cells has partly replaced
+			r.book.claims = slices.DeleteFunc(slices.Clone(book.claims), func(c claim) bool { return !r.before.stands(&c) })
+			break
+		}
+	}
 	r.made = r.changes(w.Slot, w.Base, w.Value)
 	for i := range r.made {
 		if c := &r.made[i]; c.rule != "" {
@@ -123,7 +128,7 @@ func (r *resolution) makeAll(isWhole bool) State {
 		merged, clashed := merge(c, state[c.slot].Value)
 		if clashed {
 			r.reportClash(c)
-		} else if c.rule == schema.MergeText {
+		} else if c.rule == schema.MergeText && w.By.Repeats {
 			r.checkRetry(c, merged)
 		}
 		state = r.put(state, c.slot, merged)

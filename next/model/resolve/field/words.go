@@ -1,0 +1,282 @@
+package field
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/threeway"
+)
+
+// A claim on words is a range of bytes, which follows its words as the text changes. Only the part of a text that has changed is ever
+// cut into words, so a keystroke costs little however long the text is.
+
+// A rewording is the difference between two texts.
+type rewording struct {
+	oldText, newText string
+	// The texts share the bytes before start, and those from oldEnd and newEnd on. old and new are the words between.
+	start, oldEnd, newEnd int
+	old, new              []threeway.Word
+	// oldAt and newAt have the offset of each word. moved has the index of each old word among the new ones, or -1.
+	oldAt, newAt, moved []int
+}
+
+// sharedEnds returns how many bytes two texts share at their start, up to a space, and then at their end, from a space.
+func sharedEnds(a, b string) (start, end int) {
+	const stride = 64 // equal strings are compared much faster than bytes
+	limit := min(len(a), len(b))
+	for start+stride <= limit && a[start:start+stride] == b[start:start+stride] {
+		start += stride
+	}
+	for start < limit && a[start] == b[start] {
+		start++
+	}
+	limit, start = limit-start, max(strings.LastIndexAny(a[:start], " \n"), 0)
+	for end+stride <= limit && a[len(a)-end-stride:len(a)-end] == b[len(b)-end-stride:len(b)-end] {
+		end += stride
+	}
+	for end < limit && a[len(a)-1-end] == b[len(b)-1-end] {
+		end++
+	}
+	if i := strings.IndexAny(a[len(a)-end:], " \n"); i >= 0 {
+		return start, end - i
+	}
+	return start, 0
+}
+
+// wordsIn returns the words of a part of a text, and their offsets in the whole.
+func wordsIn(text string, from, to int) (words []threeway.Word, offsets []int) {
+	words = threeway.Words(text[from:to])
+	if n := len(words); n > 0 && words[n-1].Text == "" {
+		words = words[:n-1]
+	}
+	offsets = make([]int, len(words))
+	for i, word := range words {
+		offsets[i] = from + len(word.Spaces)
+		from = offsets[i] + len(word.Text)
+	}
+	return words, offsets
+}
+
+// reword follows the words of one text into another. A word that has only moved is still there.
+func reword(old, new string) *rewording {
+	start, end := sharedEnds(old, new)
+	r := rewordBetween(old, new, start, end)
+	next, _, _ := strings.Cut(strings.TrimSpace(new[r.newEnd:]), " ")
+	if added := r.added(); end > 0 && slices.ContainsFunc(added, func(j int) bool { return strings.HasPrefix(next, r.new[j].Text) }) {
+		return rewordBetween(old, new, start, 0) // an addition may slide into the words that the texts end with
+	}
+	return r
+}
+
+func rewordBetween(old, new string, start, end int) *rewording {
+	r := &rewording{oldText: old, newText: new, start: start, oldEnd: len(old) - end, newEnd: len(new) - end}
+	r.old, r.oldAt = wordsIn(old, start, r.oldEnd)
+	r.new, r.newAt = wordsIn(new, start, r.newEnd)
+	r.moved = slices.Repeat([]int{-1}, len(r.old))
+	pairs := threeway.PairWords(r.new, r.old)
+	slide(pairs, r.new)
+	for j, i := range pairs {
+		if i >= 0 {
+			r.moved[i] = j
+		}
+	}
+	if slide(r.moved, r.old); !slices.Contains(r.moved, -1) {
+		return r
+	}
+	fresh := map[string][]int{}
+	for j, i := range pairs {
+		if i < 0 {
+			fresh[r.new[j].Text] = append(fresh[r.new[j].Text], j)
+		}
+	}
+	for i, word := range r.old {
+		if places := fresh[word.Text]; r.moved[i] < 0 && len(places) > 0 {
+			r.moved[i], fresh[word.Text] = places[0], places[1:]
+		}
+	}
+	return r
+}
+
+// slide moves each run of unpaired words as far on as it can go. To add "Hose not ok." after "Seal not ok." is also to add
+// "not ok. Hose" after "Seal", and the merge sees it in the first way.
+func slide(pairs []int, words []threeway.Word) {
+	start := 0
+	for i := range pairs {
+		if pairs[i] >= 0 && start < i && words[start].Text == words[i].Text {
+			pairs[start], pairs[i] = pairs[i], -1
+			start++
+		} else if pairs[i] >= 0 {
+			start = i + 1
+		}
+	}
+}
+
+// within returns the indexes of the first of the old words that a claim has, and of the first after those.
+func (r *rewording) within(c *claim) (from, to int) {
+	if int(c.to) <= r.start || int(c.from) >= r.oldEnd {
+		return 0, 0
+	}
+	from, _ = slices.BinarySearch(r.oldAt, int(c.from))
+	to, _ = slices.BinarySearch(r.oldAt, int(c.to))
+	return from, to
+}
+
+// lost returns the claimed words that have gone.
+func (r *rewording) lost(c *claim) (words []string) {
+	for i, to := r.within(c); i < to; i++ {
+		if r.moved[i] < 0 {
+			words = append(words, r.old[i].Text)
+		}
+	}
+	return words
+}
+
+// appendMoved appends the runs of claimed words that are still there, at their new places.
+func (r *rewording) appendMoved(claims []claim, c *claim) []claim {
+	shift := int32(r.newEnd - r.oldEnd)
+	if int(c.to) <= r.start {
+		return append(claims, *c)
+	} else if int(c.from) >= r.oldEnd {
+		claims = append(claims, *c)
+		claims[len(claims)-1].from, claims[len(claims)-1].to = c.from+shift, c.to+shift
+		return claims
+	}
+	runs := runs{claims: claims, first: len(claims), like: *c, text: r.newText}
+	runs.add(int(c.from), r.start)
+	for i, to := r.within(c); i < to; i++ {
+		if j := r.moved[i]; j >= 0 {
+			runs.add(r.newAt[j], r.newAt[j]+len(r.new[j].Text))
+		}
+	}
+	runs.add(r.newEnd, int(c.to+shift))
+	return runs.claims
+}
+
+// added returns the indexes of the new words that are not old ones.
+func (r *rewording) added() (indexes []int) {
+	isOld := make([]bool, len(r.new))
+	for _, j := range r.moved {
+		if j >= 0 {
+			isOld[j] = true
+		}
+	}
+	for j := range r.new {
+		if !isOld[j] {
+			indexes = append(indexes, j)
+		}
+	}
+	return indexes
+}
+
+// runs collects claims on parts of a text, from first on. It joins those that only spaces divide.
+type runs struct {
+	claims []claim
+	first  int
+	like   claim
+	text   string
+}
+
+func (r *runs) add(from, to int) {
+	if from >= to || isBlank(r.text[from:to]) {
+		return
+	} else if n := len(r.claims); n > r.first && int(r.claims[n-1].to) <= from && isBlank(r.text[r.claims[n-1].to:from]) {
+		r.claims[n-1].to = int32(to)
+		return
+	}
+	r.like.from, r.like.to = int32(from), int32(to)
+	r.claims = append(r.claims, r.like)
+}
+
+func isBlank(s string) bool { return strings.TrimLeft(s, " \t\n\v\f\r") == "" }
+
+const (
+	// longText is the length from which a text is narrowed before it is merged.
+	longText = 512
+	// anchorTries is how many words on each side of a change may be tried as its anchor.
+	anchorTries = 24
+)
+
+// mergeText is [threeway.Text]. In a long text it first sets aside what lies beyond two anchors: words on either side of our change that
+// each text has exactly once. That keeps the work small, and keeps our change in its place however much they have written elsewhere.
+func mergeText(base, theirs, ours any) (merged any, clashed bool) {
+	b, t, o := text(base), text(theirs), text(ours)
+	if len(t) >= longText && ours != nil {
+		start, end := sharedEnds(b, o)
+		from, theirFrom := anchorBefore(b, t, start)
+		to, theirTo := anchorAfter(b, t, len(b)-end)
+		if theirFrom <= theirTo {
+			b, o, part := b[from:to], o[from:len(o)-len(b)+to], t[theirFrom:theirTo]
+			if _, cut := wordDifference(b, o); !slices.ContainsFunc(cut, func(word string) bool { return hasLeft(word, b, part, t) }) {
+				merged, clashed, _ = threeway.Text(b, part, o)
+				return t[:theirFrom] + text(merged) + t[theirTo:], clashed
+			}
+		}
+	}
+	merged, clashed, _ = threeway.Text(base, theirs, ours)
+	return merged, clashed
+}
+
+// hasLeft reports whether they may have moved a word out of a part of their text. Only a merge of the whole can follow it.
+func hasLeft(word, base, part, whole string) bool {
+	stayed := strings.Count(part, word)
+	return stayed < strings.Count(base, word) && strings.Count(whole, word) > stayed
+}
+
+// anchorBefore returns where an anchor starts in the base and in theirs, or zeros. It leaves at least one word between itself and a place.
+func anchorBefore(base, theirs string, place int) (inBase, inTheirs int) {
+	for tries := 0; tries < anchorTries && place > 0; tries++ {
+		start := max(strings.LastIndexByte(base[:place], ' '), 0)
+		if at := onlyPlace(base, theirs, start, place); at >= 0 && tries > 0 {
+			return start + 1, at + 1
+		}
+		place = start
+	}
+	return 0, 0
+}
+
+// anchorAfter returns where an anchor ends in the base and in theirs, or their lengths.
+func anchorAfter(base, theirs string, place int) (inBase, inTheirs int) {
+	for tries := 0; tries < anchorTries && place < len(base); tries++ {
+		end := place + 1 + strings.IndexByte(base[place+1:], ' ')
+		if end == place {
+			break
+		} else if at := onlyPlace(base, theirs, place, end); at >= 0 && tries > 0 {
+			return end, at + end - place
+		}
+		place = end
+	}
+	return len(base), len(theirs)
+}
+
+// onlyPlace returns where theirs has the word that lies between two spaces of the base, with those spaces, if each text has it exactly once.
+func onlyPlace(base, theirs string, from, to int) int {
+	if base[from] != ' ' || base[to] != ' ' || to-from < 2 {
+		return -1
+	}
+	word := base[from : to+1]
+	at := strings.Index(theirs, word)
+	if at < 0 || strings.Contains(theirs[at+1:], word) || strings.Index(base, word) != from || strings.Contains(base[from+1:], word) {
+		return -1
+	}
+	return at
+}
+
+// wordDifference returns the words that a change to a text adds, and those that it removes.
+func wordDifference(base, ours string) (added, removed []string) {
+	start, end := sharedEnds(base, ours)
+	texts := func(s string) (all []string) {
+		for _, word := range threeway.Words(s[start : len(s)-end]) {
+			if word.Text != "" {
+				all = append(all, word.Text)
+			}
+		}
+		return all
+	}
+	was, is := texts(base), texts(ours)
+	return surplus(is, was, true), surplus(was, is, true)
+}
+
+// hasWord reports whether a text has a word.
+func hasWord(text, word string) bool {
+	return strings.Contains(text, word) && slices.ContainsFunc(threeway.Words(text), func(w threeway.Word) bool { return w.Text == word })
+}
