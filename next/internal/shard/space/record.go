@@ -56,13 +56,20 @@ func (v *View) recordIn(p *Page, k lens.Key, withConflicts bool) *lens.Record {
 // Whole returns a record with its ledger and its conflicts. If there is none, it is a missing record, and never nil.
 func (v *View) Whole(k lens.Key) *resolve.Record {
 	p := v.Page(k)
+	return p.wholeAfter(k, v.touchesOf(k, p.AsOf))
+}
+
+// Whole is [View.Whole] as of the page's own position.
+func (p *Page) Whole(k lens.Key) *resolve.Record { return p.wholeAfter(k, nil) }
+
+func (p *Page) wholeAfter(k lens.Key, own []touch) *resolve.Record {
 	var stored storedRecord
 	var conflicts []lens.Conflict
 	if i, found := p.Find(k); found {
 		stored, conflicts = storedRecord{p.Records()[i], p.Ledgers()[i]}, p.Conflicts(k)
 	}
 	stored.Key = k
-	return v.install(stored, conflicts, v.touchesOf(k, p.AsOf))
+	return p.view.install(stored, conflicts, own)
 }
 
 // A storedRecord is a record as a page holds it. Its body is empty if it is missing.

@@ -1,0 +1,171 @@
+package marks
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/resolve"
+)
+
+// maxDepth is how many ancestors a shortcut looks at. References may go round in a circle.
+const maxDepth = 8
+
+// Shortcut returns the effects that the resolver would give a valid edit, if the marks can tell them. The edit is then applied, and has
+// no notes. It must be a new one, whose number is later than all of its writer's others. The effects are valid until the next call.
+//
+// rejected is a position at or after that of the subject's last rejection. An author who had read so far did not write on top of one.
+func (s *Space) Shortcut(ops []lens.Op, stamp *lens.Stamp, rejected uint64) (_ []lens.Effect, ok bool) {
+	s.edit++
+	s.effects, s.slots = s.effects[:0], s.slots[:0]
+	for i := range ops {
+		op := &ops[i]
+		isOrdinary := !op.WholeCopy && !op.Program && op.Home == "" && op.Move == nil && op.Settle == nil && op.Again == nil && len(op.Seen.Except) == 0
+		if !isOrdinary || op.Seen.Cursor.Epoch != stamp.Epoch && op.Seen.Cursor != (lens.Cursor{}) {
+			return nil, false
+		}
+		n, v := s.find(op.Key), view{s, op, stamp, op.Seen.Cursor.Position, op.Seen.Cursor.Position >= rejected}
+		if s.records[n].edit == s.edit {
+			return nil, false // the marks lack the op before
+		}
+		first := len(s.slots)
+		if op.Create && !v.isFirstCreate(n, i) || !op.Create && !v.isSimpleUpdate(n) {
+			return nil, false
+		}
+		if s.records[n].edit = s.edit; len(s.slots) > first {
+			s.effects = append(s.effects, lens.Effect{Op: i, Overwrote: s.slots[first:]})
+		}
+	}
+	return s.effects, true
+}
+
+// A view is what the author of an op had seen.
+type view struct {
+	*Space
+	op     *lens.Op
+	stamp  *lens.Stamp
+	cursor uint64
+	// isTrusted says that no rejected edit is in the op's bases. A base is then the present value if its author had seen every write.
+	isTrusted bool
+}
+
+// made reports whether the author's own device had made an edit, and was showing it.
+func (v *view) made(by author) bool {
+	w := &v.writers[by.writer]
+	if w.number == v.stamp.Op.Writer && w.subject == v.stamp.Subject {
+		return by.seq <= v.stamp.Op.Seq
+	}
+	return by.writer != 0 && slices.ContainsFunc(v.op.Seen.Mine, func(n lens.Numbered) bool { return n.Writer == w.number && by.seq <= n.Seq })
+}
+
+func (v *view) isFirstCreate(n uint32, index int) bool {
+	if v.records[n].state != missing || !v.op.Needs.IsZero() || !v.hasNeededParents() {
+		return false
+	}
+	for i := range v.op.Writes {
+		w := &v.op.Writes[i]
+		for _, table := range v.layout.slot(w.Slot).parents {
+			if id := w.Value.Text(); id != "" && !v.isInSight(v.find(lens.Key{Table: table, ID: id})) {
+				return false
+			}
+		}
+	}
+	r := &v.records[n] // a later op of the edit may need it
+	r.birth, r.birthOp = v.authorOf(v.stamp), uint16(index)
+	return true
+}
+
+func (v *view) hasNeededParents() bool {
+	for _, p := range v.op.Parents {
+		if n := v.find(p.Key); p.Home != "" || !v.isInSight(n) || !v.isBornOf(n, p.Needs) {
+			return false
+		}
+	}
+	return true
+}
+
+// isBornOf reports whether a key is zero, or is that of a record's create.
+func (v *view) isBornOf(n uint32, create lens.OpKey) bool {
+	r := &v.records[n]
+	return create.IsZero() || create == lens.OpKey{Writer: v.writers[r.birth.writer].number, Seq: r.birth.seq, Index: uint32(r.birthOp)}
+}
+
+// isInSight reports whether a record is surely live, and below none that is deleted. One that the edit has created is.
+func (v *view) isInSight(n uint32) bool {
+	for range maxDepth {
+		r := &v.records[v.read(n)]
+		if r.edit == v.edit && r.state == missing {
+			return true
+		} else if r.state != live || r.flags&irregular != 0 {
+			return false
+		} else if n = r.parent; n == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *view) isSimpleUpdate(n uint32) bool {
+	if v.records[n].flags&suspect != 0 || !v.isInSight(n) || !v.isBornOf(n, v.op.Needs) || !v.hasNeededParents() {
+		return false
+	}
+	r := &v.records[n]
+	for i := range v.op.Writes {
+		w := &v.op.Writes[i]
+		slot := v.layout.slot(w.Slot)
+		if w.Slot == lens.DeletedSlot {
+			return w.Value == lens.True && v.isSimpleDelete(r, w)
+		}
+		isRepeated := slices.ContainsFunc(v.op.Writes[:i], func(other lens.Write) bool { return v.layout.slot(other.Slot).Field == slot.Field })
+		if slot.Kind == resolve.Delicate || len(slot.parents) > 0 || isRepeated || !v.isSimpleWrite(r, w, slot) {
+			return false
+		}
+	}
+	return true
+}
+
+// isSimpleWrite reports whether a write becomes a cell as it was written. If it overwrites unseen work, it adds its slot to the list.
+func (v *view) isSimpleWrite(r *record, w *lens.Write, slot *slot) bool {
+	if w.Base == "" || w.Increment && slot.Kind != resolve.Merging {
+		return false
+	}
+	base, m := w.Base.Apply(w.Value), v.markOf(r, slot.Field)
+	switch {
+	case base == w.Value:
+		return false
+	case m == nil:
+		return v.sawUnmarked(r) && v.isTrusted && (!slot.mustMatch || base == slot.initial)
+	case slot.Kind == resolve.Plain && m.isSole():
+		// Values with different hashes differ. If the hashes are equal, the resolver compares the values.
+		if !v.saw(m) && !slot.isOrder {
+			v.slots = append(v.slots, w.Slot)
+		}
+		return m.hash != hashOf(w.Value)
+	case m.slot == w.Slot:
+		return v.saw(m) && v.isTrusted && m.hash == hashOf(base)
+	}
+	return m.at <= v.cursor && m.others <= v.cursor && v.isTrusted && !slot.mustMatch
+}
+
+// saw reports whether the author had seen every claim that a mark stands for.
+func (v *view) saw(m *mark) bool {
+	return m.others <= v.cursor && (m.at <= v.cursor || v.made(author{m.seq, m.by}))
+}
+
+func (v *view) sawUnmarked(r *record) bool {
+	return r.floor <= v.cursor || r.flags&onlyBorn != 0 && v.made(r.birth)
+}
+
+// isSimpleDelete reports whether a delete hides no work that it had not seen, on a record that can have no children.
+func (v *view) isSimpleDelete(r *record, w *lens.Write) bool {
+	for i := r.firstMark; i != 0; i = v.marks[i].next {
+		if !v.saw(&v.marks[i]) {
+			return false
+		}
+	}
+	return v.sawUnmarked(r) && w.Base != "" && w.Base.Apply(w.Value) != lens.True && !v.hasChildren(r.table)
+}
+
+func (s *Space) hasChildren(table schema.Slot) bool {
+	return len(s.layout.resolver.Translator().Below(table)) > 0
+}

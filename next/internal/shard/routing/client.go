@@ -1,0 +1,175 @@
+// Package routing is how any node talks to any shard: it carries edits to their leaders, pulls logs, runs reads, and
+// carries the catalog from the directory into every shard's log.
+//
+// It keeps a device's edits in the order in which they were made (P5). Consecutive runs for one shard, called a
+// stretch, go in one call, and a stretch is sent only once all before it are decided. So even if a call times out and
+// takes effect later, the edits before it already have their verdicts.
+package routing
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
+)
+
+const (
+	// stepTimeout bounds one attempt to bring a shard's catalog up to date, and one step of a restore.
+	stepTimeout = 10 * time.Second
+	// shardsAtOnce is how many shards a publication or a restore writes to at a time.
+	shardsAtOnce = 64
+	// movePoll is how often a request that waits for a split looks at the node's map.
+	movePoll = 10 * time.Millisecond
+)
+
+// A Client reaches every shard from one node. Its calls need a cluster that has formed, and they
+// wait through a failover until their context ends.
+type Client struct {
+	*Catalog
+	// Fetch, if set, moves the seat of a record that is yet to be created. It must be set before the first edit.
+	Fetch  Fetcher
+	node   *cluster.Node
+	leader *lead.Leader
+
+	informing singleflight.Group
+	informed  sync.Map      // shardInEpoch -> a revision that it is known to have
+	gathered  atomic.Uint64 // the last epoch in which the directory was given the shards' catalog
+}
+
+// New returns a client that keeps catalog up to date with what it hears.
+func New(node *cluster.Node, catalog *Catalog, leader *lead.Leader) *Client {
+	return &Client{Catalog: catalog, node: node, leader: leader}
+}
+
+// Count returns the number of shards.
+func (c *Client) Count() int { return c.node.Identity().Shards }
+
+// FirstCount returns the number that the cluster was founded with.
+func (c *Client) FirstCount() int { return c.node.Identity().FirstShards }
+
+// Of returns the shard that holds a space, as this node last heard.
+func (c *Client) Of(name string) uint32 { return c.home(name).Shard }
+
+func (c *Client) home(name string) placement.Range {
+	return c.node.Ranges().Of(uint64(space.Hash(name)))
+}
+
+// Of returns the shard that holds a space in a cluster that was founded with count shards, until that is split.
+func Of(name string, count int) uint32 { return placement.FirstShard(uint64(space.Hash(name)), count) }
+
+// AskAbout is Ask for a read of one space, which it follows if that moves.
+func AskAbout[Q, A any](ctx context.Context, c *Client, name string, read query.Read[Q, A], question Q) (answer A, err error) {
+	err = c.atHome(ctx, name, func(shard uint32) (err error) {
+		answer, err = Ask(ctx, c, shard, read, question)
+		return err
+	})
+	return answer, err
+}
+
+// Ask runs a read on a replica of a shard. Unless it is [query.Read.Stale], it sees all that was acknowledged before the call.
+func Ask[Q, A any](ctx context.Context, c *Client, shard uint32, read query.Read[Q, A], question Q) (answer A, err error) {
+	asked, err := read.Query(question)
+	if err != nil {
+		return answer, err
+	}
+	ask := c.node.Query
+	if read.Stale {
+		ask = c.node.QueryStale
+	}
+	encoded, err := ask(ctx, shard, asked)
+	if err != nil {
+		return answer, err
+	}
+	return read.Answer(encoded)
+}
+
+// Call is [lead.Method.Call] at the leader of a space's shard, which it follows if that is split.
+func Call[Q, A any](ctx context.Context, c *Client, name string, method lead.Method[Q, A], request Q) (answer A, err error) {
+	err = c.atHome(ctx, name, func(shard uint32) (err error) {
+		answer, err = method.Call(ctx, c.leader, shard, request)
+		return err
+	})
+	return answer, err
+}
+
+// Pull returns the next page of what a device has missed. By then the node has the catalog that the page needs.
+func (c *Client) Pull(ctx context.Context, pull *query.Pull) (page query.Pulled, err error) {
+	err = c.atHome(ctx, pull.Space, func(shard uint32) error {
+		encoded, err := c.node.Download(ctx, shard, pull.Query(), false)
+		if err != nil {
+			return err
+		}
+		if page, err = query.DecodePulled(encoded); err == nil && page.Revision > c.Revision() {
+			err = c.Learn(ctx, shard)
+		}
+		return err
+	})
+	return page, err
+}
+
+// AwaitMove returns once this node's map has taken some hashes from a shard that has said [space.ErrMoved].
+func (c *Client) AwaitMove(ctx context.Context, from placement.Range) error {
+	for c.node.Ranges().Of(from.Start) == from {
+		if !pause.For(ctx, movePoll) {
+			return fmt.Errorf("%w: %w", space.ErrMoved, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// AwaitSplit returns once every split that began before the call has given its child its range, in this node's map.
+func (c *Client) AwaitSplit(ctx context.Context) error {
+	if err := c.node.RefreshMap(ctx); err != nil {
+		return err
+	}
+	split, splitting := c.node.Splitting()
+	for splitting && c.Count() <= int(split.Child) {
+		if !pause.For(ctx, movePoll) {
+			return fmt.Errorf("shard %d is being split: %w", split.Parent, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// atHome has work done at the shard that holds a space, and again at the next if the space turns out to have moved.
+func (c *Client) atHome(ctx context.Context, name string, work func(shard uint32) error) error {
+	for {
+		home := c.home(name)
+		if err := work(home.Shard); !space.Is(err, space.ErrMoved) {
+			return err
+		}
+		if err := c.AwaitMove(ctx, home); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) propose(ctx context.Context, shard uint32, proposal []byte) (command.Result, error) {
+	encoded, err := c.node.Propose(ctx, shard, proposal)
+	if err != nil {
+		return command.Result{}, err
+	}
+	return command.DecodeResult(encoded)
+}
+
+// everyShard does work for a few shards at a time, and stops at the first error.
+func (c *Client) everyShard(ctx context.Context, work func(context.Context, uint32) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(shardsAtOnce)
+	for shard := range uint32(c.Count()) {
+		group.Go(func() error { return work(ctx, shard) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,262 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// A space's other writers wait while a transaction decides a stretch. So a stretch ends once it has either of these.
+const (
+	stretchRuns  = 128
+	stretchBytes = 512 << 10 // unpacked
+)
+
+// Reasons for a shard to decide nothing more of a submission.
+var (
+	ErrRetired     = errors.New("the caller's version is retired")
+	ErrWriterTaken = errors.New("another subject uses this writer id")
+	ErrNotKept     = errors.New("the edit has been applied again already, or is no longer kept")
+	ErrSpent       = errors.New("the shard has no room for more of this subject's rejected edits, so this one must wait")
+)
+
+// A MismatchError says that a program has used one number for two edits that are not known to be the same.
+type MismatchError struct{ Next uint64 }
+
+func (e *MismatchError) Error() string {
+	return fmt.Sprintf("a number was used before, for a different edit or for one too old to compare; the next is %d", e.Next)
+}
+
+// A Run is consecutive edits of one writer to one space.
+type Run = decide.Run
+
+// A Submission is edits of one author, in the order that it made them.
+type Submission struct {
+	Subject, Author string
+	Caller          uint32 // the version of the app that sends them
+	Runs            []Run
+	OnlyNew         bool // see [decide.Request]
+	// Account is charged for the work. If it is nil or has no limits, the subject has no daily quota either.
+	Account *budget.Account
+	// Claims are those of the token, for the rules. An Admin is bound only by the rules about values.
+	Claims value.Raw
+	Admin  bool
+	// CanWrite, unless it is nil, says whether the token may write to a space to which an edit's records have moved.
+	CanWrite func(space string) bool
+}
+
+// Size returns how many edits the submission has, and their bytes once they are unpacked.
+func (s *Submission) Size() (edits, bytes int) {
+	for i := range s.Runs {
+		edits, bytes = edits+s.Runs[i].Count(), bytes+sizeOf(&s.Runs[i])
+	}
+	return edits, bytes
+}
+
+func sizeOf(run *Run) int {
+	bytes := run.Edits.Size()
+	for _, draft := range run.Drafts {
+		bytes += len(draft.Text)
+	}
+	return bytes
+}
+
+// Price returns the work of deciding the submission.
+func (s *Submission) Price() time.Duration {
+	edits, bytes := s.Size()
+	return budget.Edits(len(s.Runs), edits, bytes)
+}
+
+// Submit gets verdicts on runs, in order, and returns the outcomes of the first few: of all, unless
+// the last outcome is not Decided or there is an error. Runs that it leaves without an outcome may
+// have been decided all the same, in whole or in part.
+func (c *Client) Submit(ctx context.Context, s Submission) ([]wire.Outcome, error) {
+	k := carrier{Client: c, Submission: &s, rest: s.Runs}
+	for len(k.rest) > 0 {
+		if status, err := k.step(ctx); err != nil {
+			return k.outcomes, err
+		} else if status != wire.Decided {
+			return append(k.outcomes, wire.Outcome{Status: status, Next: k.begun.Next}), nil
+		}
+	}
+	return k.outcomes, nil
+}
+
+// A carrier takes one submission to its leaders. It stores nothing, so it may stop at any step, and may race with its twins.
+type carrier struct {
+	*Client
+	*Submission
+	outcomes []wire.Outcome
+	// rest are the runs that have no outcomes. The first has lost the edits whose verdicts are in begun.
+	rest  []Run
+	begun wire.Outcome
+	// found is nil unless the records of the next edit have been looked for.
+	found *finding
+	waits int // how often that edit has had to wait for a move
+}
+
+// step sends the next stretch to its leader, and deals with whatever stops that.
+func (k *carrier) step(ctx context.Context) (wire.Status, error) {
+	home := k.home(k.rest[0].Space)
+	if !k.knows(k.rest[0].Version) {
+		if err := k.Learn(ctx, home.Shard); err != nil || !k.knows(k.rest[0].Version) {
+			return wire.Unpublished, err
+		}
+	}
+	n, bytes := 1, sizeOf(&k.rest[0])
+	for ; n < min(len(k.rest), stretchRuns) && bytes < stretchBytes && k.knows(k.rest[n].Version) && k.home(k.rest[n].Space) == home; n++ {
+		bytes += sizeOf(&k.rest[n])
+	}
+	reply, err := k.send(ctx, k.rest[0].Space, k.rest[:n], nil)
+	if err == nil {
+		err = k.take(reply.Outcomes)
+	}
+	if err == nil && reply.Stop == decide.Elsewhere {
+		reply, err = k.follow(ctx, &reply.Search)
+	}
+	if err != nil {
+		return wire.Decided, err
+	}
+	return k.heed(ctx, reply.Stop)
+}
+
+func (c *Client) knows(version uint32) bool { return c.Translator().Catalog().Version(version) != nil }
+
+// send has the leader of a space decide runs, once its shard has this node's catalog.
+func (k *carrier) send(ctx context.Context, name string, runs []Run, visit *decide.Visit) (reply decide.Reply, err error) {
+	request := decide.Request{
+		Caller:     decide.Caller{Subject: k.Subject, Author: k.Author, Claims: k.Claims, Admin: k.Admin},
+		AppVersion: k.Caller, Unmetered: k.Account.Subject() == "", OnlyNew: k.OnlyNew, Runs: runs, Visit: visit,
+	}
+	home := k.home(name)
+	encoded, err := k.leader.Call(ctx, home.Shard, decide.Method, request.Encode())
+	if err != nil {
+		return reply, err
+	}
+	if reply, err = decide.DecodeReply(encoded); reply.Ops > 0 {
+		k.Account.Spend(budget.Ops(reply.Ops))
+	}
+	switch {
+	case err != nil:
+	case reply.Stop == decide.Behind:
+		err = k.inform(ctx, home.Shard, k.Revision())
+	case reply.Stop == decide.ShardSplit:
+		err = k.AwaitMove(ctx, home)
+	}
+	return reply, err
+}
+
+// take takes in the outcomes of the next runs. The last may lack some of its verdicts.
+func (k *carrier) take(outcomes []wire.Outcome) (err error) {
+	for _, outcome := range outcomes {
+		decided := 0
+		for _, v := range outcome.Verdicts {
+			k.begun.Verdicts, decided = wire.AddVerdict(k.begun.Verdicts, v), decided+int(v.Count)
+		}
+		if k.begun.Next = max(k.begun.Next, outcome.Next); decided > 0 {
+			k.found, k.waits = nil, 0
+		}
+		if run := k.rest[0]; decided == run.Count() {
+			k.begun.Next = max(k.begun.Next, run.Seq+uint64(decided))
+			k.outcomes, k.begun, k.rest = append(k.outcomes, k.begun), wire.Outcome{}, k.rest[1:]
+		} else if decided > 0 {
+			k.rest = slices.Clone(k.rest)
+			k.rest[0], err = run.Slice(decided, run.Count())
+		}
+	}
+	return err
+}
+
+// heed returns why the submission can go no further, if it cannot.
+func (k *carrier) heed(ctx context.Context, stop decide.Stop) (wire.Status, error) {
+	var err error
+	switch stop {
+	case decide.NotStopped, decide.Behind, decide.ShardSplit:
+	case decide.Moving:
+		err = k.awaitMove(ctx)
+	case decide.Gap:
+		return wire.Gap, nil
+	case decide.NumberUsed:
+		err = &MismatchError{k.begun.Next}
+	case decide.Retired:
+		err = ErrRetired
+	case decide.Spent:
+		err = ErrSpent
+	case decide.WriterTaken:
+		err = ErrWriterTaken
+	case decide.NotKept:
+		err = ErrNotKept
+	case decide.Malformed:
+		err = fmt.Errorf("a run cannot be unpacked: %w", wire.ErrMalformed)
+	case decide.Quarantined:
+		err = space.ErrQuarantined
+	case decide.Restoring:
+		err = space.ErrRestoring
+	default:
+		err = fmt.Errorf("a shard has stopped for reason %d, which this release does not know", stop)
+	}
+	return wire.Decided, err
+}
+
+// numbers are those of a run.
+type numbers struct {
+	Space              string
+	Writer, Seq, Count uint64
+}
+
+type repeatQuestion struct {
+	Subject string
+	Runs    []numbers
+	query.PaidFor
+}
+
+// readRepeats returns the outcomes of the first runs, for as long as every edit has a receipt.
+var readRepeats = query.Read[repeatQuestion, []wire.Outcome]{Name: "repeats", Run: func(r *space.Reader, q repeatQuestion) (found []wire.Outcome, _ error) {
+	for _, run := range q.Runs {
+		v := r.Space(run.Space)
+		outcome, ok := decide.Repeated(v, q.Subject, run.Writer, run.Seq, run.Count)
+		if !ok || v.Quarantined() {
+			break
+		}
+		found = append(found, outcome)
+	}
+	return found, nil
+}}
+
+// Repeated returns the outcomes of those runs at the front of a device's submission that have been decided before.
+// It asks each shard once, where Submit would wait for a commit each time that the runs change space.
+func (c *Client) Repeated(ctx context.Context, s Submission) (outcomes []wire.Outcome, _ error) {
+	homes, asked := make([]uint32, len(s.Runs)), map[uint32][]numbers{}
+	for i, run := range s.Runs {
+		homes[i] = c.Of(run.Space)
+		asked[homes[i]] = append(asked[homes[i]], numbers{run.Space, run.Writer, run.Seq, uint64(run.Count())})
+	}
+	answers := map[uint32][]wire.Outcome{}
+	for _, shard := range homes {
+		found, ok := answers[shard]
+		if !ok {
+			done, err := s.Account.Turn(ctx, budget.Reads(shard), budget.Query)
+			if err != nil {
+				return outcomes, err
+			}
+			found, err = Ask(ctx, c, shard, readRepeats, repeatQuestion{s.Subject, asked[shard], query.PaidFor{Payer: s.Account.Subject()}})
+			if done(); err != nil {
+				return outcomes, err
+			}
+		}
+		if len(found) == 0 {
+			break
+		}
+		outcomes, answers[shard] = append(outcomes, found[0]), found[1:]
+	}
+	return outcomes, nil
+}
