@@ -6,6 +6,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/resolve/array"
 	"github.com/shapeshift-sync/shapeshift/next/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
@@ -24,7 +25,7 @@ type claims struct {
 type fieldClaims struct {
 	slot  schema.Slot // any of the field's
 	book  field.Book
-	items itemState
+	items array.Book
 }
 
 // claimsOf derives whatever claims a record still lacks, and returns them.
@@ -89,7 +90,7 @@ func (c *claims) take(f *compiledField) fieldClaims {
 		if !f.has(other.slot) {
 			return false
 		} else if found {
-			taken.book, taken.items = taken.book.Join(other.book), taken.items.join(other.items)
+			taken.book, taken.items = taken.book.Join(other.book), taken.items.Join(other.items)
 		} else {
 			taken.book, taken.items, found = other.book, other.items, true
 		}
@@ -107,7 +108,7 @@ func (c *claims) all(yield func(schema.Slot, *field.Actor) bool) {
 				return
 			}
 		}
-		for by := range f.items.work {
+		for by := range f.items.Work {
 			if !yield(f.slot, by) {
 				return
 			}
@@ -135,7 +136,7 @@ func (c *claims) encode() string {
 	for _, f := range c.fields {
 		e.Uint(uint64(f.slot))
 		e.Book(f.book)
-		f.items.encode(&e)
+		f.items.Encode(&e)
 	}
 	return wire.Freeze(wire.AppendCells(e.Bytes, c.cells))
 }
@@ -148,7 +149,7 @@ func decodeClaims(checkpoint string) *claims {
 		c.birth = d.Actor()
 	}
 	for range count {
-		c.fields = append(c.fields, fieldClaims{schema.Slot(d.Uint32()), d.Book(), decodeItemState(&d)})
+		c.fields = append(c.fields, fieldClaims{schema.Slot(d.Uint32()), d.Book(), array.DecodeBook(&d)})
 	}
 	c.cells = wire.ReadCells(&d.Reader, nil)
 	mustBeSound(d.Done())

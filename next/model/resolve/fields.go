@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/resolve/array"
 	"github.com/shapeshift-sync/shapeshift/next/model/resolve/field"
 )
 
@@ -33,7 +34,7 @@ type compiledField struct {
 	// sides are the collections into which a partition has cut the table, if they give the field different merge settings.
 	sides []*schema.Table
 	// items is nil unless the field is resolved item by item.
-	items *itemField
+	items *array.Field
 }
 
 var deletedField = &compiledField{Graph: field.NewGraph([]field.Slot{{ID: uint32(lens.DeletedSlot), Type: &schema.Type{Kind: schema.Bool}}}, nil)}
@@ -72,7 +73,7 @@ func (res *Resolver) compile(key fieldKey) *compiledField {
 		lenses[i] = field.Lens{Def: up.Lens, Older: f.indexes(up.From), Newer: f.indexes(up.To), Up: f.runner(up), Down: f.runner(up.Back)}
 	}
 	f.Graph = field.NewGraph(slots, lenses)
-	f.items = res.compileItems(f)
+	f.items = array.Compile(res.t.Catalog(), f.slots, key.era.head)
 	return f
 }
 
@@ -187,9 +188,9 @@ func (f *compiledField) has(slot schema.Slot) bool {
 
 func (f *compiledField) kind(index int) Kind {
 	switch {
-	case f.IsDelicate(index) || f.sides != nil || f.items != nil && f.items.isDelicate():
+	case f.IsDelicate(index) || f.sides != nil || f.items != nil: // a change may be waiting for an item that a write adds
 		return Delicate
-	case f.Merges(index) || f.items != nil:
+	case f.Merges(index):
 		return Merging
 	case len(f.slots) > 1:
 		return Lensed

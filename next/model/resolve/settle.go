@@ -50,7 +50,10 @@ func (d *decision) settleAgain() *lens.Error {
 }
 
 // keepsLost reports whether the conflicts that an entry closes have had their lost sides brought back.
-func (e *entry) keepsLost() bool { return e.op == nil || e.op.Settle == nil || e.op.Settle.Lost }
+// Those of an item that moves away are only handed over.
+func (e *entry) keepsLost() bool {
+	return e.op == nil || e.op.Move == nil && (e.op.Settle == nil || e.op.Settle.Lost)
+}
 
 // isAboutItems reports whether a conflict is about the items of an array.
 func isAboutItems(id lens.ConflictID) bool { return id.Item != "" || id.Kind > lens.Hidden }
