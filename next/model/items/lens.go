@@ -90,12 +90,12 @@ func (d *Direction) Wraps() bool {
 
 func (d *Direction) translate(v, memory any) any {
 	switch {
+	case d.Wraps():
+		return d.wrap(v, list(memory))
 	case v == nil:
 		return nil
 	case d.back.Wraps():
 		return d.unwrap(list(v))
-	case d.Wraps():
-		return d.wrap(list(v), list(memory))
 	}
 	var shown any
 	if d.Computes() && memory != nil {
@@ -116,7 +116,8 @@ func (d *Direction) unwrap(items []any) any {
 }
 
 // wrap makes objects of plain values. A remembered item that unwrap leaves out stays at its index.
-func (d *Direction) wrap(values, memory []any) any {
+func (d *Direction) wrap(v any, memory []any) any {
+	values := list(v)
 	var visible, shown []any
 	var valueless []int
 	for i, item := range memory {
@@ -125,6 +126,9 @@ func (d *Direction) wrap(values, memory []any) any {
 		} else {
 			valueless = append(valueless, i)
 		}
+	}
+	if v == nil && valueless == nil {
+		return nil
 	}
 	written := expr.MapItems(values, func(plain any) any { return with(nil, schema.ScalarField, Strip(*d.source.Of, plain)) })
 	items := make([]any, len(values), len(values)+len(valueless))

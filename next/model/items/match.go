@@ -216,18 +216,18 @@ func (m *matcher) byContent() {
 	}
 }
 
-// byGuess pairs the items that are left on both sides, with the best evidence first. All of those are in doubt.
+// byGuess pairs the items that are left on both sides, with the best evidence first. All of those are in doubt,
+// unless their keys tell them apart.
 func (m *matcher) byGuess() {
 	left, free := m.left(), m.free()
 	if len(left) == 0 || len(free) == 0 {
 		return
 	}
-	for _, j := range free {
-		m.unsure[j] = true
-	}
 	if len(left)*len(m.taken) > maxComparisons {
-		for n := range min(len(left), len(free)) {
-			m.join(left[n], free[n])
+		for n, j := range free {
+			if m.unsure[j] = true; n < len(left) && !m.hasOtherKey(left[n], j) {
+				m.join(left[n], j)
+			}
 		}
 		return
 	}
@@ -237,6 +237,13 @@ func (m *matcher) byGuess() {
 	}
 	var guesses []guess
 	savedGap, shownGap := m.gaps()
+	surplus := map[int]int{} // of the saved items that are left over the shown ones, by gap
+	for _, i := range left {
+		surplus[savedGap[i]]++
+	}
+	for _, j := range free {
+		surplus[shownGap[j]]--
+	}
 	shownTriples := make([]map[string]bool, len(m.taken))
 	for j := range shownTriples {
 		shownTriples[j] = m.triples(&m.shown, j)
@@ -245,10 +252,17 @@ func (m *matcher) byGuess() {
 		likest, lead := mostLike(m.triples(&m.saved, i), shownTriples)
 		for _, j := range free {
 			score := float64(m.sharedRareValues(i, j))
+			if m.hasOtherKey(i, j) { // it is another item, unless somebody has corrected the key
+				m.unsure[j] = m.unsure[j] || score > 0 || m.differsOnlyInLabel(i, j)
+				continue
+			}
+			m.unsure[j] = true
 			if label := m.labelOf(&m.saved, i); label != "" && label == m.labelOf(&m.shown, j) {
 				score++
 			}
-			if savedGap[i] == shownGap[j] && j == len(m.taken)-1 {
+			if Variant && savedGap[i] == shownGap[j] && surplus[savedGap[i]] != 0 {
+				score += 0.5
+			} else if savedGap[i] == shownGap[j] && j == len(m.taken)-1 {
 				score += 0.5 // new items usually come last, so that place says less
 			} else if savedGap[i] == shownGap[j] {
 				score++
@@ -265,6 +279,23 @@ func (m *matcher) byGuess() {
 	for _, g := range guesses {
 		m.join(g.i, g.j)
 	}
+}
+
+var Variant bool
+
+// hasOtherKey reports whether a saved and a shown item both have a key, and not the same.
+func (m *matcher) hasOtherKey(i, j int) bool {
+	saved, shown := m.labelOf(&m.saved, i), m.labelOf(&m.shown, j)
+	return m.isKey && saved != "" && shown != "" && saved != shown
+}
+
+func (m *matcher) differsOnlyInLabel(i, j int) bool {
+	for f, text := range m.saved.texts[i] {
+		if f != m.label && text != m.shown.texts[j][f] {
+			return false
+		}
+	}
+	return true
 }
 
 func (m *matcher) sharedRareValues(i, j int) (n int) {
