@@ -237,13 +237,6 @@ func (m *matcher) byGuess() {
 	}
 	var guesses []guess
 	savedGap, shownGap := m.gaps()
-	surplus := map[int]int{} // of the saved items that are left over the shown ones, by gap
-	for _, i := range left {
-		surplus[savedGap[i]]++
-	}
-	for _, j := range free {
-		surplus[shownGap[j]]--
-	}
 	shownTriples := make([]map[string]bool, len(m.taken))
 	for j := range shownTriples {
 		shownTriples[j] = m.triples(&m.shown, j)
@@ -260,9 +253,7 @@ func (m *matcher) byGuess() {
 			if label := m.labelOf(&m.saved, i); label != "" && label == m.labelOf(&m.shown, j) {
 				score++
 			}
-			if Variant && savedGap[i] == shownGap[j] && surplus[savedGap[i]] != 0 {
-				score += 0.5
-			} else if savedGap[i] == shownGap[j] && j == len(m.taken)-1 {
+			if savedGap[i] == shownGap[j] && j == len(m.taken)-1 {
 				score += 0.5 // new items usually come last, so that place says less
 			} else if savedGap[i] == shownGap[j] {
 				score++
@@ -280,8 +271,6 @@ func (m *matcher) byGuess() {
 		m.join(g.i, g.j)
 	}
 }
-
-var Variant bool
 
 // hasOtherKey reports whether a saved and a shown item both have a key, and not the same.
 func (m *matcher) hasOtherKey(i, j int) bool {

@@ -115,22 +115,20 @@ func TestWrongMatchesAreRareAndAreMarkedAsGuesses(t *testing.T) {
 	}{
 		{"tick and remark", (*form).tick, 0}, {"reorder", (*form).reorder, 0}, {"reword", (*form).reword, 8},
 		{"remove and add", (*form).replace, 8}, {"three changes", (*form).threeChanges, 15},
-		{"remove and reword", func(f *form) { f.remove(); f.reword() }, 16},
+		{"remove and reword", func(f *form) { f.remove(); f.reword() }, 12},
 	} {
-		for _, items.Variant = range []bool{false, true} {
-			for _, repeats := range []bool{false, true} {
-				r, wrong, sure := rand.New(rand.NewPCG(1, 1)), 0, 0
-				for range saves {
-					if isWrong, isSure := save(r, repeats, c.change); isSure {
-						wrong, sure = wrong+1, sure+1
-					} else if isWrong {
-						wrong++
-					}
+		for _, repeats := range []bool{false, true} {
+			r, wrong, sure := rand.New(rand.NewPCG(1, 1)), 0, 0
+			for range saves {
+				if isWrong, isSure := save(r, repeats, c.change); isSure {
+					wrong, sure = wrong+1, sure+1
+				} else if isWrong {
+					wrong++
 				}
-				t.Logf("%v %s, repeated wordings %v: %d of %d saves are matched wrongly, and %d of those are taken as sure", items.Variant, c.name, repeats, wrong, saves, sure)
-				if !repeats && (wrong*100 > c.most*saves || sure > 0) || sure*200 > saves {
-					t.Errorf("%s: that is too many", c.name)
-				}
+			}
+			t.Logf("%s, repeated wordings %v: %d of %d saves are matched wrongly, and %d of those are taken as sure", c.name, repeats, wrong, saves, sure)
+			if !repeats && (wrong*100 > c.most*saves || sure > 0) || sure*200 > saves {
+				t.Errorf("%s: that is too many", c.name)
 			}
 		}
 	}

@@ -94,6 +94,7 @@ func DecodeBook(from *field.Decoder) Book {
 func (p *Parcel) Encode(to *field.Encoder) {
 	e := encoder{to}
 	e.Text(p.id)
+	e.Text(p.from)
 	e.forms(p.forms)
 	e.nodes(p.nodes)
 }
@@ -101,7 +102,7 @@ func (p *Parcel) Encode(to *field.Encoder) {
 // DecodeParcel reads a parcel.
 func DecodeParcel(from *field.Decoder) *Parcel {
 	d := decoder{from}
-	return &Parcel{d.Text(), d.forms(), d.nodes()}
+	return &Parcel{d.Text(), d.Text(), d.forms(), d.nodes()}
 }
 
 func (e encoder) birth(b birth) {

@@ -247,8 +247,8 @@ func (r *resolution) stray(p path, old, new any, to lens.Address) {
 }
 
 // guess notes that an item was matched by a guess. That matters if the item has values which its author cannot see, or work
-// which its author had not seen.
-func (r *resolution) guess(st *site, p path) {
+// which its author had not seen. If the guess is that it was removed, the conflict can bring it back.
+func (r *resolution) guess(st *site, p path, isRemoval bool) {
 	n := r.node(r.form, p)
 	if r.at(st.before[r.form], p) == nil {
 		st = &site{before: r.load(n.ghost), ghost: p}
@@ -267,7 +267,9 @@ func (r *resolution) guess(st *site, p path) {
 				owner = c.by
 			}
 		}
-		r.doubt(owner, p)
+		if r.doubt(owner, p); isRemoval {
+			r.losses = append(r.losses, loss{kind: lens.Hidden, lost: owner, won: r.by, form: r.form, path: p, lostItem: r.at(st.before[r.form], p)})
+		}
 	}
 	n.add(claim{by: r.by, kind: guessed})
 }

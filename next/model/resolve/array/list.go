@@ -36,7 +36,7 @@ func (r *resolution) holder(st *site, t schema.Type, parent path, name string, b
 		earlier: keysOf(present), wanted: keysOf(value), changed: map[string]any{}}
 	for i := 0; len(r.guessed) > 0 && i < len(list(base)); i++ {
 		if id := items.ID(list(base)[i]); r.guessed[id] && (l.item(id) != nil || r.hasGhost(l.path(id))) {
-			r.guess(st, l.path(id))
+			r.guess(st, l.path(id), r.child(value, id) == nil)
 		}
 	}
 	if t.Kind == schema.Map {

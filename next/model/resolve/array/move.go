@@ -11,7 +11,9 @@ import (
 
 // A Parcel is an item on its way to another record, in every form and with its claims.
 type Parcel struct {
-	id    string
+	id string
+	// from is the id of the record that the item has left, once it is rehomed.
+	from  string
 	forms []savedForm
 	nodes map[string]*node
 }
@@ -74,9 +76,11 @@ func (f *Field) Take(scene *Scene, slot *lens.Slot, move *lens.ItemMove) (Result
 
 // Rehome returns a parcel as it is in another record.
 func (p *Parcel) Rehome(catalog *schema.Catalog, from, to string) *Parcel {
-	return p.with(items.Rehome(p.id, from, to), func(slot schema.Slot, item items.Item) items.Item {
+	moved := p.with(items.Rehome(p.id, from, to), func(slot schema.Slot, item items.Item) items.Item {
 		return items.Moved(catalog.Slot(slot).Type, item, from, to)
 	})
+	moved.from = from
+	return moved
 }
 
 // with returns a parcel whose item has another id, and is changed by a function in each form.
@@ -90,7 +94,7 @@ func (p *Parcel) with(id string, change func(schema.Slot, items.Item) items.Item
 		}
 		return saved
 	}
-	moved := &Parcel{id: id, forms: changeAll(p.forms), nodes: maps.Clone(p.nodes)}
+	moved := &Parcel{id: id, from: p.from, forms: changeAll(p.forms), nodes: maps.Clone(p.nodes)}
 	for name, n := range moved.nodes {
 		copied := *n
 		copied.path, copied.ghost = slices.Concat(path{{key: id}}, n.path[1:]), changeAll(n.ghost)
@@ -132,6 +136,9 @@ func (f *Field) Put(scene *Scene, slot *lens.Slot, parcel *Parcel, order []strin
 		r.hideWork(p)
 	} else {
 		item := r.load(parcel.forms)
+		if id, ok := object(r.at(item[r.form], p))["id"].(string); ok && r.typeOf(r.form).Keyed && slices.Contains(items.ShownIDs(after[r.form]), id) {
+			item = r.put(item, r.form, r.withField(item[r.form], p, "id", id+"@"+parcel.from)) // as its row was called, since two items had that id
+		}
 		for form := range r.nForms {
 			after[form] = items.Insert(after[form], object(r.at(item[form], p)), order)
 		}
@@ -172,7 +179,7 @@ func (r *resolution) repair(parcel *Parcel) *Parcel {
 		}
 		return r.save(state)
 	}
-	repaired := &Parcel{id: parcel.id, forms: rewrite(parcel.forms, ""), nodes: maps.Clone(parcel.nodes)}
+	repaired := &Parcel{id: parcel.id, from: parcel.from, forms: rewrite(parcel.forms, ""), nodes: maps.Clone(parcel.nodes)}
 	for name, n := range repaired.nodes {
 		copied := *n
 		copied.ghost, repaired.nodes[name] = rewrite(n.ghost, name), &copied

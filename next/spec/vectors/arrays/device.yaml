@@ -123,6 +123,13 @@ give:
     shown: [{$id: a, x: 1, y: 1}, {$id: b, x: 2, y: 2}]
     saved: [{x: 2, y: 1}, {x: 1, y: 2}]
     is: [{$id: b, x: 2, y: 1}, {$id: a, x: 1, y: 2}]
+  - about: an item with another key is new, and the removal is a guess if the key may have been corrected
+    type: tasks
+    keys: [[text]]
+    shown: [{$id: a, text: A1O7, remark: worn}, {$id: b, text: B2, remark: bent}, {$id: c, text: C3}]
+    saved: [{text: A107, remark: worn}, {text: D4, remark: new}, {text: C3}]
+    is: [{$id: ~00000001z0, text: A107, remark: worn}, {$id: ~00000001z1, text: D4, remark: new}, {$id: c, text: C3}]
+    guessed: [a]
   - about: a draft's items keep their ids, a second use of one is new, and an unknown one is put back
     type: tasks
     exact: true

@@ -68,7 +68,7 @@ vectors:
     - di v1 updates: {parts: [{id: seal, qty: 1}, {id: hose, qty: 1}]}
     - conflicts: []
     - ana v1 updates: {parts: [{id: seal, qty: 3}]}
-    - conflicts: [v1 parts over v3 parts, v1 parts over v1 parts]
+    - conflicts: [v1 parts over v3 parts]
   it is not if its author's removal of the item has been applied:
     - bo v3 updates: {parts: [{id: seal}]}
     - ana v1 updates: {parts: []}

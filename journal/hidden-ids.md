@@ -1,0 +1,1 @@
+# Each item of an array has a hidden id from birth
