@@ -30,6 +30,8 @@ Each entry describes the system as it was when the entry was written. One that a
 |---|---|
 | [Why patching did not converge](why-patching-failed.md) | Why did 800 fixes leave more bugs open than before? |
 | [A protocol that can grow](growing-protocol.md) | How can frames and ops gain fields that last year's SDK has never heard of? |
+| [Hidden ids](hidden-ids.md) | How does a tick find its checklist item, and why are items not records? |
+| [The stories about items that changed](changed-item-stories.md) | Which expectations about arrays differ from release 0.1, and why? |
 
 ## Lenses and migrations
 

@@ -10,7 +10,7 @@ Six of those were faults of the new code or of its design, and the code changed:
 - **Clearing an array of plain values removed a row that had no value.** The port of the lens had returned early for null.
 - **A row's id changed when it moved** to a record that had an item with the same chosen id. It now keeps the mark that its row had.
 
-The other 43 changed, for these reasons. One of the six also changed in its display.
+The other 43 changed, for these reasons.
 
 | Stories | Before | Now | Why |
 |---|---|---|---|
