@@ -90,7 +90,7 @@ func (r *Replica) read(change *wire.Change, news *News, isWanted func(*lens.Step
 		}
 		for step := range e.Steps() {
 			if step.Effect != nil && step.Effect.Kind == lens.Erase {
-				r.erase(step, news)
+				r.erase(step.Effect.Record, news)
 			} else if isWanted(step) {
 				r.install(step, news)
 			}
@@ -138,12 +138,23 @@ func replaces(e *lens.Effect) bool {
 	return e.Kind == lens.Put || e.Kind == lens.Drop || e.Kind == lens.Erase
 }
 
-func (r *Replica) erase(step *lens.Step, news *News) {
-	erased := step.Effect.Record
+// Forget drops the copies of some erased records, and the values of some erased fields. space is the replica's own,
+// and the addresses have their homes spelled out.
+func (r *Replica) Forget(space string, erased []lens.Address) (news News) {
+	for _, a := range erased {
+		if a.Home == space {
+			a.Home = ""
+		}
+		r.erase(a, &news)
+	}
+	return news
+}
+
+func (r *Replica) erase(erased lens.Address, news *News) {
 	news.Erased = append(news.Erased, erased)
 	if erased.ID != "" {
 		if record := r.Record(erased.Table, erased.ID); record != nil && record.Home == erased.Home {
-			r.install(step, news)
+			r.install(&lens.Step{Key: erased.Key, Effect: &lens.Effect{Kind: lens.Erase}}, news)
 		}
 		return
 	}

@@ -8,6 +8,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 )
 
+// ErasedReason replaces the reason for which an edit was invalid, since that may have quoted an erased value.
+const ErasedReason = "erased"
+
 // Erase takes the values of some records and fields out of a device's edits, and forgets its views. The addresses have their
 // homes spelled out, and a field has its slot for a table and no id. The edits are all that the device keeps, oldest first,
 // whether or not they are on show.
@@ -37,7 +40,7 @@ func (d *Device) Erase(edits []*Edit, addresses []lens.Address) (changed []*Edit
 		}
 		if e.Ops, changed = ops, append(changed, e); e.Verdict != nil && e.Verdict.Code == lens.Invalid {
 			verdict := *e.Verdict
-			verdict.Reason, e.Verdict = "erased", &verdict // the reason may have quoted a value
+			verdict.Reason, e.Verdict = ErasedReason, &verdict
 		}
 	}
 	d.ForgetViews()

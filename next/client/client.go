@@ -1,0 +1,330 @@
+// Package client is the Go client: a device that reads and edits offline, in its own version.
+//
+// A client holds the server's cells for each space that it follows, and one queue of its own edits. The app sees those cells
+// with the queued edits on top, translated to the app's version. So an app upgrades simply by opening the same [Storage]
+// with a newer bundle.
+//
+// The server merges an edit with the writes that its author had not seen. By default the author has seen what the device shows.
+// A form may be older than that, so it passes the record that it showed as the Base of its ops: see [Space.Edit]. What cannot
+// be merged is a [Conflict], which [Client.Keep] settles. A rejected edit is kept, and made again with [Client.Retry].
+//
+// Storage always holds some state that the client was in, including every edit whose call has returned. Each event
+// changes memory, and then commits all its changes at once. If that fails, memory goes back to what storage holds, so
+// the app is never shown something that would be gone after a crash.
+// From its first edit on, a device keeps 1 MiB of its storage in reserve, so that one which is full can still sync.
+//
+// Package session speaks the protocol, package replica installs what it brings, and package pending lays the queue on top.
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/client/session"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/pending"
+)
+
+// ErrClosed is returned by a client that has been closed.
+var ErrClosed = errors.New("the client is closed")
+
+// Config is what an app gives [Open].
+type Config struct {
+	Network session.Network
+	// Bundle is the app's version, from schema.Catalog.Bundle.
+	Bundle schema.Bundle
+	// Storage is used by one client at a time. The client does not close it.
+	Storage Storage
+	// Spaces are followed, as are all that were followed before and not left.
+	Spaces []string
+	// User says who is using a shared device. Other users' edits wait for them, unseen. All of one
+	// user's tokens must have the same subject.
+	User string
+	// Offline puts off connecting until [Client.Connect].
+	Offline bool
+	// OnVerdict, if it is set, is told of each verdict, on edits of earlier launches too. Syncing
+	// waits for it, so it must not call Sync, Disconnect or Close.
+	OnVerdict func(*Edit, Verdict)
+}
+
+// A Client is one launch of an app. It is safe for concurrent use.
+type Client struct {
+	config  Config
+	version *schema.Version
+	session *session.Session
+	closed  context.Context
+	close   context.CancelCauseFunc
+
+	control sync.Mutex // orders Connect and Disconnect, which wait and so cannot hold mu
+	stop    func()     // ends the session's run; nil while offline
+
+	// wantsSync asks for a Sync that the client itself needs.
+	wantsSync chan struct{}
+
+	mu         sync.Mutex
+	identity   identity
+	catalog    *schema.Catalog          // the server's entries
+	translator *lens.Translator         // those, and the bundles
+	bundles    map[string]schema.Bundle // of every app that has made an edit here, by bundleKey
+	spaces     map[string]*Space
+	shown      *pending.Device // what the user sees
+	dismissed  map[string]bool // by conflictName
+
+	edits       map[stamp]*Edit // all that the device keeps, of every user
+	queue       []*Edit         // those that have no verdict, in the order made
+	held        []*Edit         // those that a rule has held, and about which this connection has yet to ask
+	lastID      uint64
+	hasUnplaced bool
+	restores    uint64 // how many this launch has been told of
+
+	status session.Status
+	// subjectIsSure is set once this connection can only be for the subject that identity has for the user.
+	subjectIsSure bool
+	pushed        bool // this launch has given the session edits, which it may send again
+
+	unsaved map[string][]byte // writes that no commit has taken yet
+	// repairs are those of them that undo the commit of a new edit, which may have been made although it failed.
+	repairs map[string][]byte
+	// unsavedEntries are the entries of the catalog that have found no room.
+	unsavedEntries map[string][]byte
+	reserved       bool    // the storage is known to hold the reserve
+	erasing        bool    // the storage has yet to be rid of old copies of erased values
+	decided        []*Edit // verdicts that the app has not been told
+	forgotten      []*Edit // edits that the present event has forgotten, which come back if it cannot be saved
+	changed        chan struct{}
+}
+
+// Open loads a device from its storage, and connects unless config.Offline is set.
+func Open(config Config) (*Client, error) {
+	if config.Storage == nil || len(config.Network.URLs) == 0 {
+		return nil, errors.New("a client needs storage and at least one URL")
+	}
+	c := &Client{
+		config:         config,
+		spaces:         map[string]*Space{},
+		wantsSync:      make(chan struct{}, 1),
+		status:         session.Status{State: session.Offline},
+		unsaved:        map[string][]byte{},
+		unsavedEntries: map[string][]byte{},
+		changed:        make(chan struct{}),
+	}
+	c.closed, c.close = context.WithCancelCause(context.Background())
+	stored, err := config.Storage.Load()
+	if err == nil {
+		err = c.load(stored, nil)
+	}
+	if err == nil {
+		err = c.commit()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open the device's storage: %w", err)
+	}
+	if c.version = c.translator.Catalog().Version(config.Bundle.Version); c.version == nil {
+		return nil, fmt.Errorf("the bundle lacks its own version, %d", config.Bundle.Version)
+	}
+	c.session = session.New(config.Network, (*device)(c))
+	for name, s := range c.spaces {
+		if s.followed {
+			c.session.Follow(name)
+		}
+	}
+	for _, name := range config.Spaces {
+		if err := c.Follow(name); err != nil {
+			return nil, err
+		}
+	}
+	if !config.Offline {
+		c.Connect()
+	}
+	return c, nil
+}
+
+// Connect keeps the client connected from now on. It does not wait.
+func (c *Client) Connect() {
+	c.control.Lock()
+	defer c.control.Unlock()
+	if c.stop == nil {
+		ctx, cancel := context.WithCancel(c.closed)
+		var barriers sync.WaitGroup
+		barriers.Go(func() { c.syncWhenWanted(ctx) })
+		stop := c.session.Start(c.closed)
+		c.stop = func() {
+			stop()
+			cancel()
+			barriers.Wait()
+		}
+	}
+}
+
+// Disconnect works offline until the next Connect.
+func (c *Client) Disconnect() {
+	c.control.Lock()
+	defer c.control.Unlock()
+	if c.stop != nil {
+		c.stop()
+		c.stop = nil
+	}
+}
+
+// Close disconnects for good. Pending edits stay in storage for the next launch.
+func (c *Client) Close() error {
+	c.close(ErrClosed)
+	c.Disconnect()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.commit()
+}
+
+// Sync waits until every edit made so far has its verdict, and the device holds everything that
+// was acknowledged in its spaces by then. It does not connect a client that is offline.
+func (c *Client) Sync(ctx context.Context) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(c.closed, func() { cancel(ErrClosed) })()
+	for {
+		restores := locked(c, &c.restores)
+		for _, edit := range c.Pending() {
+			if _, err := edit.Wait(ctx); err != nil {
+				return err
+			}
+		}
+		unplaced := c.unplaced()
+		err := c.session.Sync(ctx)
+		if err = cmp.Or(c.place(unplaced, err == nil), err); err != nil {
+			return err
+		} else if locked(c, &c.restores) == restores { // a restore meanwhile has taken verdicts back
+			return c.askAboutErasures(ctx)
+		}
+	}
+}
+
+// syncWhenWanted passes the barriers that the client itself needs.
+func (c *Client) syncWhenWanted(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.wantsSync:
+			_ = c.Sync(ctx) // if it fails, the edits that it was for ask again
+		}
+	}
+}
+
+// place absorbs some edits that were unplaced before a barrier, if that has been passed.
+func (c *Client) place(edits []*Edit, passed bool) error {
+	if len(edits) == 0 {
+		return nil
+	}
+	return c.update(func() error {
+		for _, e := range edits {
+			if !passed {
+				c.placeSoon()
+			} else if e.isShown && e.isApplied() {
+				c.absorb(e)
+			}
+		}
+		return nil
+	})
+}
+
+// Changed returns a channel that is closed when anything that the client shows may have changed.
+func (c *Client) Changed() <-chan struct{} { return locked(c, &c.changed) }
+
+// Status returns the state of the connection.
+func (c *Client) Status() session.Status { return locked(c, &c.status) }
+
+// Progress returns how far the device has got with sending its queue, and with receiving what it had missed.
+// It moves with every acknowledgement, which [Client.Changed] does not report, so ask again as often as you like.
+func (c *Client) Progress() (sending, receiving session.Transfer) {
+	return c.session.Progress(len(c.Pending()))
+}
+
+// Catalog returns the catalog as the device last heard it. It says, for one, whether the app's
+// version has been rolled back.
+func (c *Client) Catalog() *schema.Catalog { return locked(c, &c.catalog) }
+
+// Epoch returns the cluster's epoch, or 0 before the first connection. It changes when the cluster
+// is restored from a backup, which may lack edits that were acknowledged.
+func (c *Client) Epoch() uint64 { return locked(c, &c.identity.Epoch) }
+
+// Author returns the device's id.
+func (c *Client) Author() string { return c.identity.Author }
+
+func locked[T any](c *Client, field *T) T {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return *field
+}
+
+// update handles one event: it changes memory, commits, and then tells the app.
+func (c *Client) update(change func() error) error {
+	c.mu.Lock()
+	err := context.Cause(c.closed)
+	if err == nil {
+		err = change()
+	}
+	if err == nil {
+		err = c.settle()
+	}
+	decided := slices.DeleteFunc(c.decided, func(e *Edit) bool { return e.edit.Verdict == nil })
+	verdicts, promises := make([]Verdict, len(decided)), make([]*promise, len(decided))
+	for i, edit := range decided {
+		verdicts[i], promises[i] = *edit.verdict(), edit.promise
+	}
+	c.decided, c.forgotten = nil, nil
+	c.notify()
+	c.mu.Unlock()
+	for i, edit := range decided {
+		if c.config.OnVerdict != nil {
+			c.config.OnVerdict(edit, verdicts[i])
+		}
+		promises[i].keep(verdicts[i])
+	}
+	return err
+}
+
+// settle commits an event. If there is no room, the history of applied edits makes way, since it is only a precaution.
+func (c *Client) settle() error {
+	for _, absorbed := range c.shown.Absorbed() {
+		if e := c.edits[stamp{absorbed.Writer, absorbed.Seq}]; e != nil && e.isApplied() && !e.isAbsorbed {
+			c.absorb(e)
+		}
+	}
+	err := c.commit()
+	if err == nil {
+		return nil
+	}
+	for _, s := range c.spaces {
+		s.trimHistory(0)
+	}
+	if len(c.forgotten) > 0 && c.commit() == nil {
+		return nil
+	}
+	return errors.Join(err, c.rewind())
+}
+
+func (c *Client) notify() {
+	close(c.changed)
+	c.changed = make(chan struct{})
+}
+
+func (c *Client) setCatalog(catalog *schema.Catalog) error {
+	translator, err := lens.New(c.readable(catalog))
+	if err != nil {
+		return err
+	}
+	c.catalog, c.translator = catalog, translator
+	for _, s := range c.spaces {
+		s.replica.SetTranslator(translator)
+		s.showCopy()
+	}
+	if c.shown.SetTranslator(translator); len(c.editsWhere(func(e *Edit) bool { return e.isShown != c.belongsOnShow(e) })) > 0 {
+		c.showEdits()
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package client
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/pending"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// A Conflict says that two edits collided, because one author had not seen the other's. This device made one of the two.
+// It stays open, for everybody, until somebody settles it with [Client.Keep].
+type Conflict struct {
+	Space string
+	lens.NamedConflict
+
+	record lens.Key
+	id     lens.ConflictID
+	at     uint64 // the position of its later side
+}
+
+// A Side is one of the two sides of a conflict.
+type Side bool
+
+// The sides.
+const (
+	Won  Side = false
+	Lost Side = true
+)
+
+// conflictName names a conflict by what no move or restore changes. It holds no value.
+func conflictName(record lens.Key, id lens.ConflictID) string {
+	sum := sha256.Sum256(wire.AppendConflictID(&id, wire.AppendKey(nil, record)))
+	return fmt.Sprintf("%x", sum[:16])
+}
+
+// Conflicts returns the open conflicts in collections that the app's version has, in each space's log order.
+// It leaves out those that have been dismissed on this device.
+func (c *Client) Conflicts() (all []Conflict) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range c.spaces {
+		shown := s.shown()
+		for key, found := range shown.Conflicts {
+			if s.former != nil || c.dismissed[conflictName(key, found.ID())] {
+				continue
+			}
+			if named, ok := c.translator.TranslateConflict(key, shown.Record(key.Table, key.ID), found, c.version.Number, shown); ok {
+				all = append(all, Conflict{s.name, named, key, found.ID(), found.Position()})
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Conflict) int {
+		return cmp.Or(cmp.Compare(a.Space, b.Space), cmp.Compare(a.at, b.at), a.record.Compare(b.record))
+	})
+	return all
+}
+
+// Keep settles a conflict for everybody. To keep the winner writes nothing. To keep the loser brings back its values, or the
+// record that a delete hid, but never undoes later work: that makes a new conflict instead.
+//
+// Like any edit it works offline. It is rejected as [lens.ConflictClosed] if somebody has kept the other side first.
+func (c *Client) Keep(conflict Conflict, side Side) (*Edit, error) {
+	s := c.Space(conflict.Space)
+	return s.write(func(e *pending.Edit) error { return s.shown().Keep(e, conflict.record, conflict.id, bool(side)) })
+}
+
+// DismissConflict hides a conflict on this device. It stays open for everybody else.
+func (c *Client) DismissConflict(conflict Conflict) error {
+	return c.update(func() error {
+		name := conflictName(conflict.record, conflict.id)
+		c.dismissed[name], c.unsaved[kindDismissed+"/"+name] = true, []byte{1}
+		return nil
+	})
+}
+
+// maxDismissed is how many dismissed conflicts are remembered before those are forgotten that the device no longer has.
+// One may come back with its record, or with a space that is followed again.
+const maxDismissed = 10_000
+
+func (c *Client) trimDismissed() {
+	if len(c.dismissed) <= maxDismissed {
+		return
+	}
+	open := map[string]bool{}
+	for _, s := range c.spaces {
+		for key, record := range s.replica.All {
+			for i := range record.Conflicts {
+				open[conflictName(key, record.Conflicts[i].ID())] = true
+			}
+		}
+	}
+	for name := range c.dismissed {
+		if !open[name] {
+			delete(c.dismissed, name)
+			c.unsaved[kindDismissed+"/"+name] = nil
+		}
+	}
+}

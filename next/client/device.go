@@ -1,0 +1,234 @@
+package client
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/client/replica"
+	"github.com/shapeshift-sync/shapeshift/next/client/session"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// A device is a Client as its session sees it. Each method is a rule of spec/protocol.md.
+type device Client
+
+func (d *device) Hello(hello *wire.Hello) {
+	c := (*Client)(d)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	hello.Author, hello.Version, hello.Fingerprint = c.identity.Author, c.version.Number, c.version.Fingerprint
+	hello.Cluster, hello.Epoch, hello.Revision = c.identity.Cluster, c.identity.Epoch, c.catalog.Revision()
+	if hello.Revision > 0 {
+		hello.Digest = c.catalog.Entries()[hello.Revision-1].Digest
+	}
+	c.held = c.editsWhere(func(e *Edit) bool {
+		return c.own(e) && e.edit.Verdict != nil && e.edit.Verdict.Code == lens.RuleUndecided
+	})
+	// Under another subject the server would take an edit that it has decided for a new one.
+	subject, known := c.identity.Subjects[c.config.User]
+	hello.Subject, hello.Pinned = subject, known && (c.pushed || len(c.held) > 0 || slices.ContainsFunc(c.queue, c.isSendable))
+	c.subjectIsSure = hello.Pinned
+}
+
+func (d *device) Follow(follow *wire.Follow) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	s := (*Client)(d).space(follow.Space)
+	follow.Cursor, follow.Time, follow.Resume, s.denied = s.replica.Cursor, s.replica.Time, s.replica.Download.Resume, ""
+}
+
+func (d *device) Cursors() (cursors []wire.Frame) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, s := range d.spaces {
+		if s.left != nil && (*Client)(d).hasEditsTo(s.name) {
+			cursors = append(cursors, s.left)
+		}
+	}
+	return cursors
+}
+
+// Fill sends each held edit once on each connection, since only its present verdict can say that it has been released.
+func (d *device) Fill(batch *session.Batch) {
+	c := (*Client)(d)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.subjectIsSure || c.commit() != nil { // if it cannot commit, it could not save a verdict
+		return
+	}
+	for _, edits := range [...][]*Edit{c.held, c.queue} {
+		for _, e := range edits {
+			if head := e.run(); c.isSendable(e) && c.has(e) {
+				if c.pushed = true; !batch.Add(&head, wire.Freeze(e.body)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (d *device) Status(status session.Status) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.status = status
+	(*Client)(d).notify()
+}
+
+func (d *device) Welcome(welcome *wire.Welcome) error {
+	c := (*Client)(d)
+	return c.update(func() error {
+		c.subjectIsSure = true
+		subject, known := c.identity.Subjects[c.config.User]
+		if known && subject == welcome.Subject && c.identity.Cluster == welcome.Cluster && c.identity.Epoch == welcome.Epoch {
+			return nil // so that it needs no room
+		}
+		c.identity.Cluster, c.identity.Epoch = welcome.Cluster, welcome.Epoch
+		c.identity.Subjects[c.config.User], c.shown.Subject = welcome.Subject, welcome.Subject
+		c.shown.SetEpoch(welcome.Epoch)
+		c.saveIdentity()
+		return nil
+	})
+}
+
+func (d *device) Catalog(text string) error {
+	var entry schema.Entry
+	if err := json.Unmarshal([]byte(text), &entry); err != nil {
+		return fmt.Errorf("%w: a catalog entry: %w", session.ErrProtocol, err)
+	}
+	c := (*Client)(d)
+	return c.update(func() error {
+		if entry.Revision <= c.catalog.Revision() {
+			return nil
+		}
+		catalog, err := c.catalog.Apply(entry)
+		if err == nil {
+			err = c.setCatalog(catalog)
+		}
+		if err == nil {
+			c.unsavedEntries[entryKey(entry.Revision)] = []byte(text)
+			_ = c.commitEntries() // only the feeds have to wait for that
+		}
+		return err
+	})
+}
+
+// onFeed handles a frame of a space's feed, unless the app has just left the space.
+func (d *device) onFeed(name string, handle func(*Client, *Space) error) error {
+	c := (*Client)(d)
+	return c.update(func() error {
+		s := c.spaces[name]
+		if s == nil || !s.followed {
+			return nil
+		} else if err := c.commitEntries(); err != nil {
+			return err
+		} else if err := handle(c, s); err != nil {
+			return fmt.Errorf("%s: %w", s.name, err)
+		}
+		c.saveSpace(s)
+		return nil
+	})
+}
+
+func (d *device) Change(change *wire.Change) error {
+	return d.onFeed(change.Space, func(c *Client, s *Space) error {
+		news, err := s.replica.Advance(change)
+		if err != nil {
+			return err
+		}
+		c.dropStaged(s) // the server chose the log after all
+		c.saveNews(s, &news)
+		c.recognise(s, news.Applied)
+		if s.shown().Copy().Records == s.replica.State {
+			s.shown().Advance(s.cursor(), news.Touched...)
+		} else {
+			s.showCopy()
+		}
+		c.erase(s.name, news.Erased)
+		return nil
+	})
+}
+
+// recognise takes the device's own edits in the log of a space for their verdicts. A rejected edit that an admin
+// has applied is known by its ops.
+func (c *Client) recognise(s *Space, applied []replica.Applied) {
+	for _, a := range applied {
+		for _, key := range [...]lens.OpKey{a.Op, a.First} {
+			e := c.edits[stamp{key.Writer, key.Seq}]
+			if e != nil && c.identity.Subjects[e.notes.User] == a.Subject && (key == a.Op || e.isRejected()) {
+				v := wire.Verdict{At: lens.Cursor{Epoch: a.Epoch, Position: a.Position}, Stray: a.Stray}
+				if s.name != e.Space {
+					v.Space = s.name
+				}
+				c.decide(e, v)
+			}
+		}
+	}
+}
+
+func (d *device) Snapshot(step *wire.Snapshot) error {
+	return d.onFeed(step.Space, func(c *Client, s *Space) error {
+		if step.First {
+			c.dropStaged(s)
+		}
+		if err := s.replica.Download.Add(step); err != nil {
+			return err
+		} else if step.Resume != "" {
+			c.unsaved[stagedKey(s.name, s.replica.Download.Steps-1)] = wire.AppendFrame(nil, step)
+			return nil
+		}
+		old := *s.replica
+		news, err := s.replica.Install(step)
+		for i := range old.Download.Steps - 1 {
+			c.unsaved[stagedKey(s.name, i)] = nil
+		}
+		if err != nil {
+			return err
+		}
+		c.saveState(s.name, old.State, false)
+		c.saveState(s.name, s.replica.State, true)
+		s.former = nil
+		c.recognise(s, news.Applied)
+		s.showCopy()
+		c.erase(s.name, news.Erased)
+		c.trimDismissed()
+		return nil
+	})
+}
+
+func (d *device) CaughtUp(*wire.CaughtUp) error { return nil }
+
+func (d *device) Denied(denied *wire.Denied) error {
+	c := (*Client)(d)
+	return c.update(func() error {
+		c.space(denied.Space).denied = denied.Reason
+		return nil
+	})
+}
+
+// Outcome fails if a rejection cannot be saved. If the app were told of that and then killed, the edit would come back into its view.
+// An applied edit shows the same either way. So with no room its verdict stays in memory, and the rest of the queue can go.
+func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
+	c, rejects, isHandled := (*Client)(d), false, false
+	err := c.update(func() error {
+		isHandled = true
+		for v := range outcome.Each {
+			if e := c.edits[stamp{run.Writer, v.Seq}]; e != nil && outcome.Status == wire.Decided {
+				c.held, rejects = slices.DeleteFunc(c.held, func(held *Edit) bool { return held == e }), rejects || v.Code != ""
+				c.decide(e, v)
+			}
+		}
+		return nil
+	})
+	if isHandled && !rejects {
+		return nil
+	}
+	return err
+}
+
+func (d *device) Restored(epoch uint64) error {
+	c := (*Client)(d)
+	return c.update(func() error { return c.startOver(epoch) })
+}

@@ -1,0 +1,103 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/pending"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// erase forgets the values of the records and fields that one space has announced as erased, wherever the device has them.
+// A record may have a copy in a space that it has left.
+func (c *Client) erase(space string, announced []lens.Address) {
+	var erased []lens.Address
+	for _, a := range announced {
+		if a.Home = cmp.Or(a.Home, space); a.Table != 0 { // this client holds no files
+			erased = append(erased, a)
+		}
+	}
+	if len(erased) == 0 {
+		return
+	}
+	c.erasing = true
+	for _, s := range c.spaces {
+		if news := s.replica.Forget(s.name, erased); len(news.Touched) > 0 {
+			c.saveNews(s, &news)
+			s.showCopy()
+		}
+	}
+	var edits []*pending.Edit
+	for _, e := range c.editsWhere(anyEdit) {
+		edits = append(edits, &e.edit)
+	}
+	for _, changed := range c.shown.Erase(edits, erased) {
+		e := c.edits[stamp{changed.Writer, changed.Seq}]
+		if e.notes.Rejection != nil && e.notes.Rejection.Code == lens.Invalid {
+			e.notes.Rejection = &Verdict{lens.Invalid, pending.ErasedReason}
+		}
+		body := e.edit.Body()
+		if e.isAbsorbed {
+			c.space(e.Space).historyBytes += len(body) - len(e.body)
+		}
+		e.body = body
+		c.saveEdit(e)
+	}
+}
+
+// askAboutErasures forgets what has been erased in the spaces of which the device keeps edits, and has no feed.
+func (c *Client) askAboutErasures(ctx context.Context) error {
+	for name, records := range c.unwatched() {
+		for some := range slices.Chunk(slices.Collect(maps.Keys(records)), wire.MaxErasedRecords) {
+			answer, err := c.session.Erased(ctx, name, some)
+			if err == nil {
+				err = c.update(func() error {
+					c.erase(name, slices.DeleteFunc(answer.Records, func(a lens.Address) bool { return !c.keepsValuesOf(a) }))
+					return nil
+				})
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// unwatched returns the records of those edits that have values, by the space that decided each. Their homes are spelled as there.
+func (c *Client) unwatched() map[string]map[lens.Address]bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	records := map[string]map[lens.Address]bool{}
+	for _, e := range c.edits {
+		name := e.Space
+		if e.edit.Verdict != nil {
+			name = cmp.Or(e.edit.Verdict.Space, name)
+		}
+		if s := c.spaces[name]; s != nil && s.followed && s.denied == "" && (e.verdict() == nil || e.verdict().Code != lens.RecordErased) {
+			continue
+		}
+		for _, op := range e.edit.Ops {
+			if a := op.Address; len(op.Writes) > 0 || op.Move != nil {
+				if a.Home = cmp.Or(a.Home, e.Space); a.Home == name {
+					a.Home = ""
+				}
+				if records[name] == nil {
+					records[name] = map[lens.Address]bool{}
+				}
+				records[name][a] = true
+			}
+		}
+	}
+	return records
+}
+
+// keepsValuesOf reports whether any edit still has a value of an erased field. An answer names every such field each time.
+func (c *Client) keepsValuesOf(a lens.Address) bool {
+	return a.ID != "" || len(c.editsWhere(func(e *Edit) bool {
+		return slices.ContainsFunc(e.edit.Ops, func(op lens.Op) bool { return op.Find(a.Table) != nil })
+	})) > 0
+}

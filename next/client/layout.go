@@ -1,0 +1,193 @@
+package client
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+
+	"github.com/shapeshift-sync/shapeshift/next/client/replica"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// format is the number of the layout below. A change that another release would misread needs a new one.
+// Release 0.1 wrote formats 1 to 3.
+const format = 4
+
+// The first part of each key in storage, and what follows it.
+const (
+	kindIdentity  = "identity"  // an identity, as JSON
+	kindEntry     = "catalog"   // /revision: a catalog entry, as JSON
+	kindBundle    = "bundle"    // /version.fingerprint: a bundle, as JSON
+	kindEdit      = "edit"      // /id: a storedEdit, as JSON
+	kindVerdict   = "verdict"   // /id: whether that edit is absorbed, and its verdict as on the wire
+	kindSpace     = "space"     // /space: a place, as JSON
+	kindRecord    = "record"    // /space/table/id: a record's body
+	kindConflict  = "conflict"  // /space/name: a conflict with the key of its record, as on the wire
+	kindDismissed = "dismissed" // /name: a conflict that has been dismissed
+	kindStaged    = "staged"    // /space/number: a step of an unfinished download, as on the wire
+	kindReserve   = "~reserve"  // /number: a part of the reserve. It sorts after all else
+)
+
+// An identity is who the device is, and to whom.
+type identity struct {
+	Format   int               `json:"format"`
+	Author   string            `json:"author"`
+	Cluster  uint64            `json:"cluster"`
+	Epoch    uint64            `json:"epoch"`
+	Subjects map[string]string `json:"subjects"` // of each user's tokens
+}
+
+// A place is how far the device has got in a space.
+type place struct {
+	Cursor     uint64  `json:"cursor"`
+	Time       uint64  `json:"time,omitempty"`
+	Downloaded uint64  `json:"downloaded,omitempty"`
+	Former     *former `json:"former,omitempty"`
+	Left       bool    `json:"left,omitempty"` // the space is no longer followed
+}
+
+type storedEdit struct {
+	Space   string `json:"space"`
+	Writer  uint64 `json:"writer"`
+	Seq     uint64 `json:"seq"`
+	Version uint32 `json:"version"`
+	Body    []byte `json:"body"`
+	notes
+}
+
+func numberedKey(kind string, n uint64) string { return fmt.Sprintf("%s/%016x", kind, n) }
+func entryKey(revision uint64) string          { return numberedKey(kindEntry, revision) }
+func stagedKey(space string, step int) string {
+	return numberedKey(kindStaged+"/"+space, uint64(step))
+}
+
+func (c *Client) saveJSON(key string, v any) {
+	data, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // only this package's plain structs come here
+	}
+	c.unsaved[key] = data
+}
+
+func (c *Client) saveIdentity() { c.saveJSON(kindIdentity, c.identity) }
+
+func (c *Client) saveEdit(e *Edit) {
+	c.saveJSON(numberedKey(kindEdit, e.id), storedEdit{e.Space, e.edit.Writer, e.edit.Seq, e.Version, e.body, e.notes})
+	c.saveVerdict(e)
+}
+
+// saveVerdict needs little room, since the edit itself is not written again.
+func (c *Client) saveVerdict(e *Edit) {
+	key := numberedKey(kindVerdict, e.id)
+	if c.unsaved[key] = nil; e.edit.Verdict != nil {
+		v := *e.edit.Verdict
+		v.Seq, v.Count = e.edit.Seq, 1
+		c.unsaved[key] = v.Append(wire.AppendBool(nil, e.isAbsorbed))
+	}
+}
+
+func (c *Client) unsaveEdit(e *Edit) {
+	c.unsaved[numberedKey(kindEdit, e.id)], c.unsaved[numberedKey(kindVerdict, e.id)] = nil, nil
+}
+
+func (c *Client) saveSpace(s *Space) {
+	switch key := kindSpace + "/" + s.name; {
+	case s.followed:
+		c.saveJSON(key, place{Cursor: s.replica.Cursor, Time: s.replica.Time, Downloaded: s.replica.Downloaded, Former: s.former})
+	case s.left != nil:
+		c.saveJSON(key, place{Cursor: s.left.Position, Time: s.left.Time, Left: true})
+	default:
+		c.unsaved[key] = nil
+	}
+}
+
+// saveRecord stores a record without its conflicts. Nil deletes it.
+func (c *Client) saveRecord(space string, key lens.Key, record *lens.Record) {
+	name := fmt.Sprintf("%s/%s/%x/%s", kindRecord, space, key.Table, key.ID)
+	if c.unsaved[name] = nil; record != nil {
+		c.unsaved[name] = wire.AppendRecord(nil, record)
+	}
+}
+
+// saveConflict stores each conflict by itself, so that a record which has many is no dearer to change.
+func (c *Client) saveConflict(space string, news replica.ConflictNews) {
+	name := fmt.Sprintf("%s/%s/%s", kindConflict, space, conflictName(news.Record, news.ID))
+	if c.unsaved[name] = nil; news.Open != nil {
+		c.unsaved[name] = (&wire.KeyedConflict{Record: news.Record, Conflict: *news.Open}).Append(nil)
+	}
+}
+
+func (c *Client) saveNews(s *Space, news *replica.News) {
+	saved := map[lens.Key]bool{}
+	for _, key := range news.Touched {
+		if !saved[key] {
+			saved[key] = true
+			c.saveRecord(s.name, key, s.replica.Record(key.Table, key.ID))
+		}
+	}
+	for _, conflict := range news.Conflicts {
+		c.saveConflict(s.name, conflict)
+	}
+}
+
+// saveState stores all the records of a space with their conflicts, or else deletes them.
+func (c *Client) saveState(space string, state *lens.State, keep bool) {
+	for key, record := range state.All {
+		for i := range record.Conflicts {
+			news := replica.ConflictNews{Record: key, ID: record.Conflicts[i].ID()}
+			if keep {
+				news.Open = &record.Conflicts[i]
+			}
+			c.saveConflict(space, news)
+		}
+		if !keep {
+			record = nil
+		}
+		c.saveRecord(space, key, record)
+	}
+}
+
+func (c *Client) dropStaged(s *Space) {
+	for step := range s.replica.Download.Steps {
+		c.unsaved[stagedKey(s.name, step)] = nil
+	}
+	s.replica.Download = replica.Download{}
+}
+
+// commit saves what is unsaved. If that fails while there are edits to get through, it is given the reserve.
+func (c *Client) commit() error {
+	err := c.commitBesideReserve()
+	if err != nil && len(c.edits) > 0 && c.setReserve(false) == nil {
+		return c.commitBesideReserve()
+	}
+	return err
+}
+
+// commitEntries saves the catalog's new entries too. If they find no room, they hold up no other commit.
+func (c *Client) commitEntries() error {
+	maps.Copy(c.unsaved, c.unsavedEntries)
+	err := c.commit()
+	if err == nil {
+		clear(c.unsavedEntries)
+	}
+	for key := range c.unsavedEntries {
+		delete(c.unsaved, key)
+	}
+	return err
+}
+
+func (c *Client) commitBesideReserve() error {
+	if len(c.unsaved) == 0 {
+		return nil
+	}
+	if err := c.config.Storage.Commit(c.unsaved); err != nil {
+		return fmt.Errorf("save to the device's storage: %w", err)
+	}
+	c.unsaved, c.repairs = map[string][]byte{}, nil
+	// The commit stands even if this fails, and the next one tries again.
+	if storage, ok := c.config.Storage.(Compactor); ok && c.erasing {
+		c.erasing = storage.Compact() != nil
+	}
+	return nil
+}

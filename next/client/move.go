@@ -1,0 +1,85 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// A request for a move is tried on one node for moveTimeout, and after movePause on the next.
+const (
+	moveTimeout = 30 * time.Second
+	movePause   = 500 * time.Millisecond
+)
+
+// A MoveError is the server's refusal of a move. docs/http.md lists the codes.
+type MoveError struct{ Code, Detail string }
+
+func (e *MoveError) Error() string { return e.Detail }
+
+// Move moves a record to another space, with its children, once the edits made so far have their verdicts. It
+// returns when the device shows the result. A move is not queued as an edit is: if ctx ends first, it may or
+// may not happen, and to ask again is safe.
+func (s *Space) Move(ctx context.Context, collection, id, to string) error {
+	c, network := s.client, &s.client.config.Network
+	if err := c.Sync(ctx); err != nil {
+		return err
+	}
+	transport := &http.Transport{DialContext: network.Dial, TLSClientConfig: network.TLS}
+	defer transport.CloseIdleConnections()
+	path := fmt.Sprintf("/v1/spaces/%s/records/%s/%s/move?version=%d", url.PathEscape(s.name), url.PathEscape(collection),
+		strings.ReplaceAll(url.PathEscape(id), ".", "%2E"), c.version.Number)
+	for try := 0; ; try++ {
+		node := strings.TrimSuffix(network.URLs[try%len(network.URLs)], "/")
+		if rest, ok := strings.CutPrefix(node, "ws"); ok {
+			node = "http" + rest
+		}
+		refusal, err := c.askToMove(ctx, &http.Client{Transport: transport, Timeout: moveTimeout}, node+path, to)
+		if refusal != nil {
+			return refusal
+		} else if err == nil {
+			return c.Sync(ctx)
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w, after: %w", context.Cause(ctx), err)
+		case <-time.After(movePause):
+		}
+	}
+}
+
+// askToMove asks one node. Its error is a delay.
+func (c *Client) askToMove(ctx context.Context, client *http.Client, target, to string) (*MoveError, error) {
+	body, _ := json.Marshal(map[string]string{"to": to}) // it holds only text
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	if source := c.config.Network.Token; source != nil {
+		token, err := source(ctx)
+		if err != nil {
+			return nil, err
+		}
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	refusal, status := &MoveError{Detail: response.Status}, response.StatusCode
+	_ = json.NewDecoder(io.LimitReader(response.Body, 64<<10)).Decode(refusal) // a proxy may answer in its own words
+	switch {
+	case status == http.StatusOK:
+		return nil, nil
+	case status == http.StatusTooManyRequests || status >= http.StatusInternalServerError:
+		return nil, refusal
+	}
+	return refusal, nil
+}

@@ -1,0 +1,290 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/next/client/session"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// Pending returns the user's edits that have no verdict, oldest first.
+func (c *Client) Pending() []*Edit {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.queue), func(e *Edit) bool { return !c.isSendable(e) || e.notes.Rejection != nil })
+}
+
+// Rejected returns the user's rejected edits, oldest first. They are kept until they are dismissed or retried.
+func (c *Client) Rejected() []*Edit {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.editsWhere(func(e *Edit) bool { return c.own(e) && e.isRejected() })
+}
+
+// Aside returns the user's edits that are set aside, oldest first: by [Client.SetAside], or by a restore whose operator asked for that.
+func (c *Client) Aside() []*Edit {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.editsWhere(func(e *Edit) bool { return c.own(e) && (e.notes.Aside || e.isReturned()) })
+}
+
+// editsWhere returns those of all the device's edits that pass a test, oldest first.
+func (c *Client) editsWhere(test func(*Edit) bool) []*Edit {
+	found := slices.DeleteFunc(slices.Collect(maps.Values(c.edits)), func(e *Edit) bool { return !test(e) })
+	slices.SortFunc(found, byID)
+	return found
+}
+
+func byID(a, b *Edit) int { return cmp.Compare(a.id, b.id) }
+func anyEdit(*Edit) bool  { return true }
+
+func (c *Client) own(e *Edit) bool        { return e.notes.User == c.config.User }
+func (c *Client) has(e *Edit) bool        { return c.edits[e.stamp()] == e }
+func (c *Client) isSendable(e *Edit) bool { return c.own(e) && !e.notes.Aside }
+
+// Retry dismisses a rejected edit, and makes it again at the back of the queue. It merges as it would have the first time, and
+// takes effect only once, even if an admin applies it too. To pass its [Edit.Ops] to [Space.Edit] would make a second change.
+//
+// An edit that was rejected as [lens.Parted] becomes one edit for each of its ops, and Retry returns the last.
+func (c *Client) Retry(e *Edit) (again *Edit, err error) {
+	defer c.session.Wake()
+	err = c.update(func() error {
+		if !c.has(e) || !e.isRejected() {
+			return errors.New("the edit is not rejected, or has been dismissed or retried")
+		}
+		var parts []*Edit
+		for i, ops := range e.edit.Retry() {
+			parts = append(parts, c.space(e.Space).newEdit(i, e.Version, e.notes.Fingerprint))
+			parts[i].edit.Ops = ops
+		}
+		if err := c.enqueue(parts, e); err != nil {
+			return err
+		}
+		again = parts[len(parts)-1]
+		return nil
+	})
+	return again, err
+}
+
+// SetAside takes a pending edit whose version is not published out of the line, so that the edits
+// behind it can be sent. It is kept, unseen, until it is dismissed or sent again.
+func (c *Client) SetAside(e *Edit) error {
+	defer c.session.Wake()
+	return c.update(func() error {
+		if !c.has(e) || e.verdict() != nil {
+			return errDecided
+		} else if v := c.catalog.Version(e.Version); v != nil && v.Fingerprint == e.notes.Fingerprint {
+			return fmt.Errorf("version %d is published, so the edit will get a verdict", e.Version)
+		}
+		e.notes.Aside = true
+		c.hide(e)
+		c.saveEdit(e)
+		return nil
+	})
+}
+
+var errDecided = errors.New("the edit has a verdict, or has been dismissed")
+
+// Resend makes an edit that was set aside pending again. Its ops keep their keys, so none is applied twice.
+func (c *Client) Resend(e *Edit) error {
+	defer c.session.Wake()
+	return c.update(func() error {
+		if !c.has(e) || e.verdict() != nil && !e.isReturned() {
+			return errDecided
+		} else if !e.notes.Aside && !e.isReturned() {
+			return nil
+		}
+		// The server may have passed its number, so it goes under a writer of its own.
+		c.untrack(e)
+		e.edit.Ops = slices.Concat(e.edit.Retry()...)
+		e.edit.Writer, e.edit.Seq, e.edit.Verdict, e.notes.Aside, e.notes.Rejection = session.NewWriter(), 1, nil, false, nil
+		e.body = e.edit.Body()
+		c.track(e)
+		c.saveEdit(e)
+		c.showEdits()
+		return nil
+	})
+}
+
+// Dismiss forgets an edit that is rejected or set aside.
+func (c *Client) Dismiss(e *Edit) error {
+	return c.update(func() error {
+		if c.has(e) && (e.notes.Aside || e.isRejected() || e.isReturned()) {
+			c.forget(e)
+		}
+		return nil
+	})
+}
+
+// enqueue commits some new edits of one space, in place of another unless that is nil. If that fails they do not exist, and the
+// next commit removes whatever the failed one may have left.
+func (c *Client) enqueue(edits []*Edit, instead *Edit) error {
+	for _, e := range edits {
+		if e.body = e.edit.Body(); len(e.body) > wire.MaxEditBytes {
+			return &lens.Error{Code: lens.TooLarge, Reason: fmt.Sprintf("one edit can take at most %d bytes", wire.MaxEditBytes)}
+		}
+	}
+	if err := c.setReserve(true); err != nil {
+		return fmt.Errorf("keep a reserve in the device's storage: %w", err)
+	}
+	c.keepBundle()
+	for _, e := range edits {
+		c.saveEdit(e)
+	}
+	if instead != nil {
+		c.unsaveEdit(instead)
+	}
+	if err := c.commitBesideReserve(); err != nil {
+		for _, e := range edits {
+			c.unsaveEdit(e)
+		}
+		if instead != nil {
+			c.saveEdit(instead)
+		}
+		c.repairs = maps.Clone(c.unsaved)
+		return err
+	}
+	if instead != nil {
+		c.untrack(instead)
+	}
+	for _, e := range edits {
+		c.lastID, c.space(e.Space).seq = e.id, e.edit.Seq
+		c.track(e)
+		c.show(e)
+	}
+	return nil
+}
+
+// track lists an edit where its state says that it belongs.
+func (c *Client) track(e *Edit) {
+	c.edits[e.stamp()] = e
+	if e.isAbsorbed {
+		s := c.space(e.Space)
+		s.history, s.historyBytes = append(s.history, e), s.historyBytes+len(e.body)
+	} else if e.edit.Verdict == nil {
+		i, _ := slices.BinarySearchFunc(c.queue, e, byID)
+		c.queue = slices.Insert(c.queue, i, e)
+	}
+	if e.verdict() == nil && e.promise.isKept() {
+		e.promise = newPromise()
+	}
+}
+
+// untrack takes an edit that is not absorbed out of memory.
+func (c *Client) untrack(e *Edit) {
+	c.hide(e)
+	c.dequeue(e)
+	delete(c.edits, e.stamp())
+}
+
+func (c *Client) forget(e *Edit) {
+	c.untrack(e)
+	c.unsaveEdit(e)
+	c.forgotten = append(c.forgotten, e)
+}
+
+func (c *Client) dequeue(e *Edit) {
+	if i, found := slices.BinarySearchFunc(c.queue, e, byID); found && i == 0 { // this costs nothing for the length of a backlog
+		c.queue[0], c.queue = nil, c.queue[1:]
+	} else if found {
+		c.queue = slices.Delete(c.queue, i, i+1)
+	}
+}
+
+func (c *Client) belongsOnShow(e *Edit) bool {
+	return c.isSendable(e) && !e.isAbsorbed && (e.verdict() == nil || e.isApplied()) && c.canRead(e)
+}
+
+func (c *Client) show(e *Edit) {
+	if e.isShown = c.belongsOnShow(e); e.isShown {
+		c.shown.Add(&e.edit)
+	}
+}
+
+func (c *Client) hide(e *Edit) {
+	c.shown.Remove(&e.edit)
+	e.isShown = false
+}
+
+// showEdits puts on show, in order, just the edits that belong there.
+func (c *Client) showEdits() {
+	edits := c.editsWhere(func(e *Edit) bool { return !e.isAbsorbed })
+	for _, e := range edits {
+		c.hide(e)
+	}
+	for _, e := range edits {
+		c.show(e)
+	}
+}
+
+// decide gives an edit a verdict. Only a rejection can give way to another, as when a held edit is released.
+func (c *Client) decide(e *Edit, v wire.Verdict) {
+	old := e.verdict()
+	if e.isApplied() || e.edit.Verdict != nil && v.Code != "" && (old.Code != lens.RuleUndecided || v.Code == old.Code || v.Code == lens.Forgotten) {
+		return
+	}
+	c.dequeue(e)
+	c.shown.Decide(&e.edit, v)
+	if e.notes.Rejection != nil && e.notes.Rejection.Code == v.Code {
+		e.edit.Verdict.Reason = e.notes.Rejection.Reason
+	} else if c.decided = append(c.decided, e); e.promise.isKept() {
+		e.promise = newPromise()
+	}
+	c.saveVerdict(e)
+	if v.Code != "" {
+		c.hide(e)
+	} else if old != nil {
+		c.show(e)
+	}
+	switch {
+	case v.Code == lens.RecordErased: // only the server can say which of its records is erased
+		c.syncSoon()
+	case v.Code == "" && c.own(e) && !e.isShown:
+		c.absorb(e)
+	case v.Code == "" && v.At.Position == 0:
+		c.placeSoon()
+	}
+}
+
+// absorb moves an applied edit that need no longer be shown to the history of its space.
+func (c *Client) absorb(e *Edit) {
+	s := c.space(e.Space)
+	c.hide(e)
+	e.isAbsorbed = true
+	c.track(e)
+	c.saveVerdict(e)
+	if s.followed {
+		s.trimHistory(historyBytes)
+	} else {
+		s.trimHistory(0)
+	}
+}
+
+// unplaced returns the applied edits on show whose positions the server has forgotten. Any copy that is brought up to date has them.
+func (c *Client) unplaced() []*Edit {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.hasUnplaced {
+		return nil
+	}
+	c.hasUnplaced = false
+	return c.editsWhere(func(e *Edit) bool { return e.isShown && e.isApplied() && e.edit.Verdict.At.Position == 0 })
+}
+
+// placeSoon has a barrier passed, after which the unplaced edits are absorbed.
+func (c *Client) placeSoon() {
+	c.hasUnplaced = true
+	c.syncSoon()
+}
+
+func (c *Client) syncSoon() {
+	select {
+	case c.wantsSync <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,240 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/client/replica"
+	"github.com/shapeshift-sync/shapeshift/next/client/session"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/pending"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// A Space reads and edits one space in the app's version.
+type Space struct {
+	client *Client
+	name   string
+
+	// The rest is guarded by client.mu.
+	writer, seq uint64 // of this launch, and its last edit
+	denied      string // why the feed was refused
+	held
+}
+
+// held is what storage has of a space.
+type held struct {
+	followed bool
+	replica  *replica.Replica
+	// former is nil unless the replica is from before a restore.
+	former *former
+	// left is how far the device had read the space when it left that with edits still to send, or nil.
+	left *wire.Cursor
+	// history has the applied edits that the replica has reached, oldest first: see restore.go.
+	history      []*Edit
+	historyBytes int
+}
+
+// Space returns a space. One that is not followed can be edited, but shows only pending edits.
+func (c *Client) Space(name string) *Space {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.space(name)
+}
+
+func (c *Client) space(name string) *Space {
+	if c.spaces[name] == nil {
+		c.spaces[name] = &Space{client: c, name: name, writer: session.NewWriter(), held: held{replica: replica.New(c.translator, c.identity.Author)}}
+	}
+	return c.spaces[name]
+}
+
+func (s *Space) shown() *pending.Space { return s.client.shown.Space(s.name) }
+
+// Edit makes an atomic edit, and returns once it is safe on the device. An edit that is invalid
+// for the app's version, or too large, or that creates or deletes a record which its collection hides, is an error, a *lens.Error.
+// All else is for the server to decide.
+//
+// Only the values that differ from what the user saw are written. To save a form, give each op the record that the form
+// showed as its Base. Its changes then merge or conflict with any write that has arrived since. With no Base, the user is
+// taken to have seen what the device shows now. If such an op also repeats a value that is on show, it may be an old copy of
+// the record, so to undo a colleague's change is then a conflict.
+func (s *Space) Edit(named ...lens.NamedOp) (*Edit, error) {
+	return s.write(func(e *pending.Edit) error {
+		_, err := s.shown().Save(e, named)
+		return err
+	})
+}
+
+// write queues an edit whose ops a function makes.
+func (s *Space) write(build func(*pending.Edit) error) (edit *Edit, err error) {
+	if err := wire.CheckSpace(s.name); err != nil {
+		return nil, err
+	}
+	c := s.client
+	defer c.session.Wake()
+	err = c.update(func() error {
+		e := s.newEdit(0, c.version.Number, c.version.Fingerprint)
+		if err := build(&e.edit); err != nil {
+			return err
+		} else if err := c.enqueue([]*Edit{e}, nil); err != nil {
+			return err
+		}
+		edit = e
+		return nil
+	})
+	return edit, err
+}
+
+// Create makes a record.
+func (s *Space) Create(collection, id string, set map[string]any) (*Edit, error) {
+	return s.Edit(lens.NamedOp{Op: lens.Create.String(), Collection: collection, ID: id, Set: set})
+}
+
+// Update changes the fields that set names, and no others. To save a form, use [Space.Edit] with a Base.
+func (s *Space) Update(collection, id string, set map[string]any) (*Edit, error) {
+	return s.Edit(lens.NamedOp{Op: lens.Update.String(), Collection: collection, ID: id, Set: set})
+}
+
+// Increment adds a number to a field that has `merge: sum`, whatever its figure is by then. It is never a conflict.
+func (s *Space) Increment(collection, id, field string, by float64) (*Edit, error) {
+	return s.Edit(lens.NamedOp{Op: lens.Update.String(), Collection: collection, ID: id, Increment: map[string]float64{field: by}})
+}
+
+// Delete hides a record and its children.
+func (s *Space) Delete(collection, id string) (*Edit, error) {
+	return s.Edit(lens.NamedOp{Op: lens.Delete.String(), Collection: collection, ID: id})
+}
+
+// Restore brings back what Delete hid.
+func (s *Space) Restore(collection, id string) (*Edit, error) {
+	return s.Edit(lens.NamedOp{Op: lens.Restore.String(), Collection: collection, ID: id})
+}
+
+// Get returns a record with its lists, or nil if the app's version shows none. It also returns the
+// fields on the way to which a lens failed.
+func (s *Space) Get(collection, id string) (map[string]any, []lens.Untranslated) {
+	s.client.mu.Lock()
+	defer s.client.mu.Unlock()
+	doc, untranslated, _ := s.shown().Get(s.client.version.Number, collection, id)
+	return doc, untranslated
+}
+
+// List returns the records of a collection, in order of id.
+func (s *Space) List(collection string) []map[string]any {
+	s.client.mu.Lock()
+	defer s.client.mu.Unlock()
+	return s.shown().List(s.client.version.Number, collection)
+}
+
+// Cursor returns the last position of the space's log that the device holds.
+func (s *Space) Cursor() uint64 {
+	s.client.mu.Lock()
+	defer s.client.mu.Unlock()
+	return s.replica.Cursor
+}
+
+// Denied returns why the server refuses to send the space, or "" if it does not.
+func (s *Space) Denied() string { return locked(s.client, &s.denied) }
+
+// Follow keeps a copy of a space on the device, in this launch and later ones.
+func (c *Client) Follow(name string) error {
+	if err := wire.CheckSpace(name); err != nil {
+		return err
+	}
+	defer c.session.Follow(name)
+	return c.update(func() error {
+		if s := c.space(name); !s.followed { // so that a device with no room can be opened
+			s.followed, s.left = true, nil
+			c.saveSpace(s)
+			s.showCopy()
+		}
+		return nil
+	})
+}
+
+// Leave drops the device's copy of a space. Edits to it are still sent.
+func (c *Client) Leave(name string) error {
+	c.session.Leave(name)
+	return c.update(func() error {
+		s := c.space(name)
+		if !s.followed {
+			return nil
+		}
+		c.erasing = true // it will hear of no erasure there, so no old copy may stay in the file
+		c.dropStaged(s)
+		c.saveState(name, s.replica.State, false)
+		s.trimHistory(0)
+		left := &wire.Cursor{Space: name, Position: s.replica.Cursor, Time: s.replica.Time}
+		if s.held = (held{replica: replica.New(c.translator, c.identity.Author)}); left.Position > 0 && c.hasEditsTo(name) {
+			s.left = left
+		}
+		c.saveSpace(s)
+		s.showCopy()
+		return nil
+	})
+}
+
+func (c *Client) hasEditsTo(space string) bool {
+	return slices.ContainsFunc(c.queue, func(e *Edit) bool { return e.Space == space })
+}
+
+// cursor returns how far the replica is current.
+func (s *Space) cursor() lens.Cursor {
+	if s.former != nil {
+		return s.former.Cursor
+	} else if s.replica.Cursor == 0 {
+		return lens.Cursor{}
+	}
+	return lens.Cursor{Epoch: s.client.identity.Epoch, Position: s.replica.Cursor}
+}
+
+// showCopy puts the replica on show, after more than a change of its log has altered it.
+func (s *Space) showCopy() {
+	var shown pending.Copy
+	if s.followed {
+		shown = pending.Copy{Records: s.readableCells(), Cursor: s.cursor(), Downloaded: s.replica.Downloaded}
+	}
+	s.shown().SetCopy(shown)
+}
+
+// readableCells returns the replica's records, without the cells of a version that has the number
+// of one that the app reads through but another fingerprint, or of any later one. Their slots mean other things.
+func (s *Space) readableCells() *lens.State {
+	c := s.client
+	for _, read := range c.translator.Catalog().Versions() {
+		var written string
+		if s.former != nil {
+			written = s.former.Fingerprints[read.Number]
+		} else if v := c.catalog.Version(read.Number); v != nil {
+			written = v.Fingerprint
+		}
+		if written == "" || written == read.Fingerprint {
+			continue
+		}
+		foreign, state := schema.MakeSlot(read.Number, 0), lens.NewState(c.translator)
+		for key, record := range s.replica.All {
+			if key.Table < foreign {
+				record = record.Clone()
+				record.Conflicts = nil
+				for _, slot := range slotsFrom(record, foreign) {
+					record.EraseSlot(slot)
+				}
+				state.Put(key, record)
+			}
+		}
+		return state
+	}
+	return s.replica.State
+}
+
+func slotsFrom(r *lens.Record, least schema.Slot) (slots []schema.Slot) {
+	for i := range r.Cells {
+		for set := range r.Cells[i].All {
+			if set.Slot >= least {
+				slots = append(slots, set.Slot)
+			}
+		}
+	}
+	return slots
+}
