@@ -32,6 +32,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [A protocol that can grow](growing-protocol.md) | How can frames and ops gain fields that last year's SDK has never heard of? |
 | [Hidden ids](hidden-ids.md) | How does a tick find its checklist item, and why are items not records? |
 | [The stories about items that changed](changed-item-stories.md) | Which expectations about arrays differ from release 0.1, and why? |
+| [How a device knows what its user had seen](device-views.md) | How does a save of plain data say which writes were on show? |
 
 ## Lenses and migrations
 

@@ -1,9 +1,11 @@
 package lens_test
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +14,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/next/model/items"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/story"
+	"github.com/shapeshift-sync/shapeshift/next/model/story/storytest"
 )
 
 var firstSeed, seedCount = flag.Uint64("first", 0, "the first seed"), flag.Uint64("seeds", 0, "how many seeds each law plays")
@@ -35,19 +39,26 @@ type world struct {
 }
 
 func TestLaws(t *testing.T) {
-	for seed := range seeds(20) {
+	for seed := range seeds(21) {
 		w := world{T: t, seed: seed}
-		history(seed, func(e event) {
-			if t.Failed() {
-				return
-			} else if e.catalog != nil {
-				w.migrate(e.catalog)
-			} else {
-				w.edit(e.step)
+		dice := rand.New(rand.NewPCG(seed, 0)).IntN
+		steps := storytest.History(dice, 40)
+		if seed%3 == 1 {
+			steps = storytest.WideHistory(dice, 40, storytest.WideStepKinds[dice(len(storytest.WideStepKinds))])
+		} else if seed%3 == 2 {
+			steps = storytest.ItemsHistory(dice, 20)
+		}
+		catalog := schema.NewCatalog()
+		for i := 0; i < len(steps) && !t.Failed(); i++ {
+			if step := steps[i]; step.Do == story.Migrate {
+				catalog = must.Get(catalog.Apply(*step.Entry))
+				w.migrate(catalog)
+			} else if step.Do == story.Edit {
+				w.save(step.Version, uint64(i), step.Named)
 			}
 			w.expect("pruning changes no view", w.views(w.pruned, true), w.views(w.unpruned, true))
 			w.expect("a wide cell stands for its field", w.views(w.widened, false), w.views(w.pruned, false))
-		})
+		}
 	}
 }
 
@@ -97,9 +108,30 @@ func (w *world) migrate(c *schema.Catalog) {
 	}
 }
 
+// save lowers an edit as a device would that has seen everything, and installs it as it was written.
+func (w *world) save(version uint32, position uint64, named []lens.NamedOp) {
+	for i := range named {
+		named[i].Base = nil
+	}
+	ops, _, err := w.t.Lower(&lens.Author{Version: version, Space: w.pruned, Seed: position}, named)
+	if err != nil || w.t.Validate(version, ops) != nil {
+		return
+	}
+	for step := range lens.Steps(ops, nil, lens.Stamp{Position: position, Version: version}) {
+		if step.Op.Move == nil && (step.Op.Create || w.pruned.Record(step.Key.Table, step.Key.ID).Exists()) {
+			w.edit(step)
+		}
+	}
+	if doc, _ := w.pruned.Get(version, named[0].Collection, named[0].ID); doc != nil && len(named) == 1 && named[0].Op == "update" && ops[len(ops)-1].Move == nil {
+		again, _, _ := w.t.Lower(&lens.Author{Version: version, Space: w.pruned}, named)
+		for _, op := range again {
+			w.expect("to save the same values again writes nothing", show(op.Writes), show([]lens.Write(nil)))
+		}
+	}
+}
+
 func (w *world) edit(step *lens.Step) {
 	key, version := step.Key, step.Stamp.Version
-	w.checkLowering(step)
 	install(w.pruned, step)
 	all := w.unpruned.Record(key.Table, key.ID).Clone()
 	lens.Install(all, step)
@@ -131,24 +163,12 @@ func (w *world) edit(step *lens.Step) {
 	}
 }
 
-// checkLowering spells an update by its names, and lowers that as a device would which shows the space.
-func (w *world) checkLowering(step *lens.Step) {
-	version := step.Stamp.Version
-	n := w.t.Describe(version, step.Op)
-	if doc, _ := w.pruned.Get(version, n.Collection, n.ID); doc == nil || n.Op != "update" || n.Parent != "" {
-		return
+// install does what a leader would with an op that meets nothing.
+func install(s *lens.State, step *lens.Step) {
+	if r := s.Record(step.Key.Table, step.Key.ID); step.Op.Create && r.Exists() {
+		step.Op.Writes = s.Translator().CreateAgain(r.Cells, step.Op.Writes)
 	}
-	ops, _, err := w.t.Lower(&lens.Author{Version: version, Space: w.pruned, Seed: step.Stamp.Position}, []lens.NamedOp{n})
-	if err == nil {
-		err = w.t.Validate(version, ops)
-	}
-	if w.expect("a valid op can be spelled and lowered", err, nil); err != nil {
-		return
-	}
-	shown := lens.Overlay{Under: w.pruned, Top: lens.NewState(w.t)}
-	shown.Lay(&ops[0], lens.Stamp{Position: lens.PendingPosition, Version: version}, true)
-	if doc, _ := w.t.Get(version, n.Collection, n.ID, shown); doc != nil && !hasKeyedItems(w.t.Catalog()) {
-		again, _, _ := w.t.Lower(&lens.Author{Version: version, Space: shown}, []lens.NamedOp{n})
-		w.expect("to save the same values again writes nothing", show(again[0].Writes), show([]lens.Write(nil)))
-	}
+	s.Install(step)
 }
+
+func show(v ...any) string { return string(must.Get(json.Marshal(v))) }

@@ -149,13 +149,14 @@ func (b *builder) write(g given) error {
 	if hasBase && (w.Value == encoded(b.shape.display(g.field, base, b.born)) || w.Value == value.Null && base == nil && !g.Def.Required) {
 		// A required field shows a zero in place of nothing, so to write that zero can be a change.
 		standsIn := base == nil && g.Def.Required && !b.isForm() && !shown.Untranslated
-		if !standsIn && !(b.asksForZeros() && (base == nil || !isShown)) {
+		clears := b.kind == Delete // a part loses even what shows as clear, which may be all that this version can show of a value
+		if !standsIn && !clears && !(b.asksForZeros() && (base == nil || !isShown)) {
 			if b.repeats = true; b.op.Create {
 				b.op.Writes = append(b.op.Writes, Write{Set: w.Set, Fill: true})
 			}
 			return nil
 		}
-		hasBase = isShown
+		hasBase = isShown && !clears
 	}
 	if hasBase {
 		w.Base = value.MakeDiff(encoded(base), w.Value)

@@ -1,7 +1,6 @@
 package lens_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -74,14 +73,6 @@ func uncontested(op *released.Op) lens.Op {
 	return next
 }
 
-// install does what a leader would with an op that meets nothing.
-func install(s *lens.State, step *lens.Step) {
-	if r := s.Record(step.Key.Table, step.Key.ID); step.Op.Create && r.Exists() {
-		step.Op.Writes = s.Translator().CreateAgain(r.Cells, step.Op.Writes)
-	}
-	s.Install(step)
-}
-
 // hasKeyedItems reports whether the ids of items show anywhere. Those are what the two releases derive differently.
 func hasKeyedItems(c *schema.Catalog) bool {
 	return slices.ContainsFunc(c.Versions(), func(v *schema.Version) bool {
@@ -89,8 +80,6 @@ func hasKeyedItems(c *schema.Catalog) bool {
 			slices.ContainsFunc(v.Slots, func(def schema.SlotDef) bool { return def.Type.Keyed && items.HasIDs(def.Type) })
 	})
 }
-
-func show(v ...any) string { return string(must.Get(json.Marshal(v))) }
 
 func TestReadsWhatTheLastReleaseRead(t *testing.T) {
 	compared := 0

@@ -3,6 +3,7 @@ package pending
 import (
 	"fmt"
 	"hash/fnv"
+	"maps"
 	"slices"
 	"strings"
 
@@ -100,10 +101,7 @@ func (w saving) complete(q queued, v *View) {
 		to := w.sightOf(v, m.To.Key)
 		to.tell(op, q.Writer, m.To.Key, touches)
 	} else if op.Kind() == lens.Delete {
-		for _, key := range w.descendants(op.Key) {
-			below := w.sightOf(v, key)
-			below.tell(op, q.Writer, key, touches)
-		}
+		w.tellBelow(q, v)
 	}
 
 	for _, key := range q.keys() {
@@ -125,19 +123,35 @@ func touches(t *lens.Translator, op *lens.Op, slot schema.Slot) bool {
 		slices.ContainsFunc(op.Writes, func(w lens.Write) bool { return connects(w.Slot) })
 }
 
-// descendants returns the records on show that any version puts below one, in a fixed order.
-func (s *Space) descendants(top lens.Key) []lens.Key {
-	found, met := []lens.Key{top}, map[lens.Key]bool{top: true}
-	for i := 0; i < len(found); i++ {
-		for _, link := range s.device.t.Below(found[i].Table) {
-			for id, child := range s.Children(link.Table, link.Slot, found[i].ID) {
-				if key := (lens.Key{Table: link.Table, ID: id}); !met[key] && child.Text(link.Slot) == found[i].ID {
-					met[key], found = true, append(found, key)
+// tellBelow adds to a delete what its author had seen of each record on show that any version puts below its own.
+// A pending delete of one of those has hidden all that has since arrived in it and below it.
+func (w saving) tellBelow(q queued, v *View) {
+	type descendant struct {
+		lens.Key
+		hidden []lens.Exception
+	}
+	op := q.op()
+	met := map[lens.Key]bool{op.Key: true}
+	for found := []descendant{{Key: op.Key}}; len(found) > 0; found = found[1:] {
+		for _, link := range w.device.t.Below(found[0].Table) {
+			children := maps.Collect(w.Children(link.Table, link.Slot, found[0].ID))
+			for _, id := range slices.Sorted(maps.Keys(children)) {
+				child := descendant{lens.Key{Table: link.Table, ID: id}, found[0].hidden}
+				if met[child.Key] || children[id].Text(link.Slot) != found[0].ID {
+					continue
 				}
+				look := w.sightOf(v, child.Key)
+				for _, x := range look.covers {
+					if x.Slot == lens.DeletedSlot && children[id].Deleted() {
+						child.hidden = withCover(child.hidden, lens.Exception{Cursor: x.Cursor, NoCursor: x.NoCursor})
+					}
+				}
+				look.covers = slices.Concat(look.covers, child.hidden)
+				look.tell(op, q.Writer, child.Key, func(schema.Slot) bool { return true })
+				met[child.Key], found = true, append(found, child)
 			}
 		}
 	}
-	return slices.SortedFunc(slices.Values(found[1:]), lens.Key.Compare)
 }
 
 // Keep gives a new edit the op that settles a conflict of a record on show, for the side that lost or else for the winner.

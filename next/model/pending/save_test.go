@@ -91,6 +91,14 @@ func TestADeleteSaysWhatWasSeenOfTheChildren(t *testing.T) {
 	w.expect(w.job(), map[string]any(nil))
 }
 
+func TestADeleteHasNotSeenWhatArrivedUnderAPendingDeleteOfAChild(t *testing.T) {
+	w := newWorld(t)
+	child := w.save(`{"op": "delete", "collection": "jobs.visits", "id": "v"}`).Ops[0]
+	w.colleague(1, `{"op": "update", "collection": "jobs.visits", "id": "v", "set": {"who": "Cy"}}`)
+	except := w.save(`{"op": "delete", "collection": "jobs", "id": "j"}`).Ops[0].Seen.Except
+	w.expect(except[len(except)-1], lens.Exception{Record: child.Key, Cursor: at(1)})
+}
+
 func TestAnOpOnTopOfAPendingCreateNamesItAndItsParent(t *testing.T) {
 	w := newWorld(t)
 	job := w.save(`{"op": "create", "collection": "jobs", "id": "k", "set": {"visits": [{"id": "w", "who": "Ana"}]}}`)
