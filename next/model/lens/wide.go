@@ -53,9 +53,8 @@ func (c *crossing) offer() (sets []Set) {
 	for i := 0; c != nil && i < len(c.inputs); i++ {
 		if input := c.inputs[i]; input.crossing != nil && !input.returnsBy(c.hop) {
 			return input.crossing.offer()
-		} else if input.Value != nil {
-			sets = append(sets, Set{c.hop.From[i].ID, encoded(input.Value)})
 		}
+		sets = append(sets, Set{c.hop.From[i].ID, encoded(c.inputs[i].Value)})
 	}
 	return sets
 }
