@@ -82,7 +82,7 @@ func TestAfterARestoreOldRecordsAreReadThroughTheFormerCatalog(t *testing.T) {
 	publish(t, c, draft(t, "colour"))
 	edits := wire.MakeEdits(string(newer.Pending()[0].body))
 	change := wire.Change{Space: here, Position: 1, Revision: 6, Author: "office", Writer: 1, Seq: 1, Version: 6, Edits: edits}
-	if err := errors.Join((*device)(c).Change(&change), (*device)(c).Restored(firstEpoch + 1)); err != nil {
+	if err := errors.Join((*device)(c).Change(&change), (*device)(c).Restored(firstEpoch+1)); err != nil {
 		t.Fatal(err)
 	}
 	if record, _ := offline(t, storage, bundle(t, 1)).Space(here).Get("inspections", "i1"); record["address"] != "1 High St, York, YO1" {
