@@ -11,6 +11,7 @@ PEER_MODULES := $(foreach peer,pouchdb jazz,lab/bench/peers/$(peer)/node_modules
 POSTGRES := lab/postgres/node_modules/.package-lock.json
 SQLITE := js/node_modules/better-sqlite3/build/Release/better_sqlite3.node
 SDK := js/react/dist/index.js
+NEXT_SDK := js/next/dist/index.js
 
 # Every Go command has the same settings, so that each package is compiled once. They leave out what only a
 # debugger needs, which is slow to make. Stack traces and profiles do not use it. The compiler and the linker
@@ -25,7 +26,7 @@ JOBS ?= $(shell expr $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2)
 TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 	$(if $(filter output-sync,$(.FEATURES)),--output-sync=target)
 
-.PHONY: build demo app sdk packages postgres examples clean
+.PHONY: build demo app sdk sdk-next packages postgres examples clean
 .PHONY: release image test-image site
 .PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-s3
 .PHONY: lint lint-go lint-js lint-examples lint-audit
@@ -47,6 +48,9 @@ app: examples
 	@cd examples/fernhollow/app && exec node --import tsx server/main.ts
 
 sdk: $(SDK)
+
+# The SDK of the second core.
+sdk-next: $(NEXT_SDK)
 
 # The SDK as a registry would serve it, in bin/.
 packages: $(SDK)
@@ -324,5 +328,8 @@ $(SQLITE): $(NODE_MODULES)
 $(SDK): $(NODE_MODULES) $(shell find js/client/src js/react/src -type f)
 	cd js && npm run build -w client -w react
 
+$(NEXT_SDK): $(NODE_MODULES) $(shell find js/next/src -type f)
+	cd js && npm run build -w next
+
 clean:
-	rm -rf bin js/client/dist js/react/dist
+	rm -rf bin js/client/dist js/next/dist js/react/dist

@@ -1,0 +1,135 @@
+// One collection of one space, as the app uses it.
+
+import { isPlain, valueAt, type Plain } from "../base/data.js";
+import { invalid } from "../base/errors.js";
+import type { Listeners } from "../base/listeners.js";
+import { newId } from "../base/random.js";
+import { CompositeWriter, keyOf } from "../edit/composite.js";
+import type { Editor } from "../edit/editor.js";
+import { RowWriter } from "../edit/rows.js";
+import { RecordWriter, type Write } from "../edit/writer.js";
+import type { Shape } from "../lens/index.js";
+import { Result } from "../view/result.js";
+import type { SpaceView } from "../view/space-view.js";
+import type { Change, Collection, CollectionWriter, Query, Reads, Untyped } from "./types.js";
+
+export interface Place {
+  view: SpaceView;
+  /** Of the collection. */
+  name: string;
+}
+
+function reads({ view, name }: Place): Reads<Untyped[string]> {
+  const document = (id: string) => {
+    view.refresh();
+    return view.read(view.shape(name)!, id);
+  };
+  const result = (query: Query<any>) => {
+    view.refresh();
+    return new Result(view, name, query);
+  };
+  return {
+    get: (id) => document(id)?.fields,
+    untranslated: (id) => document(id)?.untranslated ?? [],
+    list: (query = {}) => result(query).read(),
+    count: (query = {}) => result(query).count(),
+  };
+}
+
+/** Returns the collection as part of an edit that is being made. */
+export function collectionWriter(place: Place, write: Write): CollectionWriter {
+  const [{ view }, shape] = [place, place.view.shape(place.name)!];
+  const Writer = !shape.sources
+    ? RecordWriter
+    : shape.source!.kind === "items"
+      ? RowWriter
+      : CompositeWriter;
+  const writer = () => {
+    view.refresh();
+    return new Writer(view, shape, write);
+  };
+  return {
+    ...reads(place),
+    create(fields) {
+      const id = idFor(shape, fields);
+      writer().create(id, fields as Plain);
+      return id;
+    },
+    update(target: string | object, change: Change<Untyped[string]>) {
+      const id = idOf(target);
+      if (typeof target !== "string") {
+        if (typeof change === "function") throw invalid("with a record, pass the form's values");
+        writer().save(id, target as Plain, change);
+      } else if (typeof change === "function")
+        writer().edit(id, change as (draft: unknown) => unknown);
+      else writer().update(id, change);
+    },
+    increment: (id, field, by) => writer().increment(id, field, by),
+    delete: (id) => writer().delete(id),
+    restore: (id) => writer().restore(id),
+  };
+}
+
+export function collection(
+  place: Place,
+  editor: Editor,
+  queries: Listeners,
+  move: Collection["move"],
+): Collection {
+  const { view, name } = place;
+  const { get, ...otherReads } = reads(place);
+  const edit = async (id: string, change: (writer: CollectionWriter) => void) => {
+    const made = await editor.edit(view.name, (write) => change(collectionWriter(place, write)));
+    return { id, verdict: made.verdict };
+  };
+  return {
+    get,
+    ...otherReads,
+    watchOne: (id, listener) => queries.watch(() => get(id), listener),
+    watch(query, listener) {
+      const result = new Result(view, name, query);
+      const read = () => {
+        view.refresh();
+        return result.read();
+      };
+      const stop = view.observe(view.shape(name)!, result.expire);
+      view.live.add(result);
+      return queries.watch(read, listener, () => {
+        view.live.delete(result);
+        stop();
+      });
+    },
+    watchCount(query, listener) {
+      let count: number | undefined;
+      const read = () => {
+        view.refresh();
+        return (count ??= otherReads.count(query));
+      };
+      const stop = view.observe(view.shape(name)!, () => (count = undefined));
+      return queries.watch(read, listener, stop);
+    },
+    async create(fields) {
+      const id = idFor(view.shape(name)!, fields);
+      return edit(id, (writer) => writer.create({ ...fields, id }));
+    },
+    update: async (target: string | object, change: Change<Untyped[string]>) =>
+      edit(idOf(target), (writer) => writer.update(target as string, change)),
+    increment: (id, field, by) => edit(id, (writer) => writer.increment(id, field, by)),
+    delete: (id) => edit(id, (writer) => writer.delete(id)),
+    restore: (id) => edit(id, (writer) => writer.restore(id)),
+    move,
+  };
+}
+
+/** Returns the id of a record that is to be created. A part has that of its owner. */
+function idFor(shape: Shape, fields: unknown): string {
+  const { part } = shape;
+  const given = valueAt(fields, ["id"]) ?? (part?.owner && valueAt(fields, [part.owner]));
+  return (given as string | undefined) ?? keyOf(shape, fields) ?? newId();
+}
+
+function idOf(target: unknown): string {
+  const id = isPlain(target) ? target.id : target;
+  if (typeof id !== "string") throw invalid("update needs an id, or a record that has one");
+  return id;
+}

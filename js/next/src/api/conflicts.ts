@@ -1,0 +1,170 @@
+// The conflicts that the app sees, and what it can do about them. The leader has found them, and the log says when they close.
+
+import { entry, freeze } from "../base/data.js";
+import { invalid } from "../base/errors.js";
+import type { Editor } from "../edit/editor.js";
+import { DELETED, HIDDEN, idOfConflict, nameOfConflict, OVERWRITE, STRAY } from "../lens/index.js";
+import type { SlotValue, Stamp } from "../lens/index.js";
+import { eachItem, idOf, rehome, same } from "../lens/items/index.js";
+import type { RowWrite } from "../storage/storage.js";
+import { hideConflict, lastingName } from "../store/conflicts.js";
+import {
+  ARRIVALS,
+  BUNDLES,
+  CATALOG,
+  CONFLICTS,
+  device,
+  HIDDEN_CONFLICTS,
+} from "../store/layout.js";
+import { nameOfAddress, QUEUE, READERS, WRITERS, type StoredConflict } from "../store/layout.js";
+import { placeOf } from "../store/places.js";
+import { mayRead } from "../store/readers.js";
+import type { Store } from "../store/store.js";
+import { describeConflict } from "../view/describe.js";
+import type { SpaceView } from "../view/space-view.js";
+import type { Views } from "../view/views.js";
+import type { Conflict, Edit } from "./types.js";
+
+export class Conflicts {
+  private items = new WeakMap<StoredConflict, Conflict | undefined>();
+  private list: readonly Conflict[] = Object.freeze([]);
+  private stale = true;
+  /** Some pending settlement hid a conflict when the list was made. */
+  private hasSettlements = false;
+
+  constructor(
+    private readonly store: Store,
+    private readonly views: Views,
+    private readonly editor: Editor,
+    private user: string,
+  ) {}
+
+  /** The list and its items keep their identity until they change. */
+  read(): readonly Conflict[] {
+    if (!this.stale) return this.list;
+    [this.stale, this.hasSettlements] = [false, false];
+    const { rows } = this.store;
+    const open = [...rows.all(CONFLICTS).values()].filter((row) => {
+      const isThere = mayRead(rows, row.space, this.user) && placeOf(rows, row) === row.space;
+      return isThere && !rows.get(HIDDEN_CONFLICTS, lastingName(row)) && !this.isBeingSettled(row);
+    });
+    const list = open
+      .sort((a, b) => positionOf(a) - positionOf(b))
+      .flatMap((row) => entry(this.items, row, () => this.present(row)) ?? []);
+    const isSame = list.length === this.list.length && list.every((x, i) => x === this.list[i]);
+    return isSame ? this.list : (this.list = Object.freeze(list));
+  }
+
+  /** Takes in writes that have reached the rows, and reports whether the list may have changed. */
+  update(writes: readonly RowWrite[], user: string): boolean {
+    const wrote = (...buckets: string[]) => writes.some(([bucket]) => buckets.includes(bucket));
+    const all = user !== this.user || wrote(CATALOG, BUNDLES, READERS);
+    if (all) [this.items, this.user] = [new WeakMap(), user];
+    const settles = ([bucket, key]: RowWrite) =>
+      bucket === QUEUE &&
+      (this.hasSettlements || !!this.store.rows.get(QUEUE, key)?.ops[0]?.settle);
+    const changed = all || wrote(CONFLICTS, HIDDEN_CONFLICTS, ARRIVALS) || writes.some(settles);
+    this.stale ||= changed;
+    return changed;
+  }
+
+  private isBeingSettled(row: StoredConflict): boolean {
+    const name = nameOfConflict(idOfConflict(row));
+    for (const { op, address } of this.views.replica.pending.in(row.table).get(row.id) ?? [])
+      if (op.settle && address.home === row.home && nameOfConflict(op.settle.conflict) === name)
+        return (this.hasSettlements = true);
+    return false;
+  }
+
+  /** One in a collection that this version lacks waits for a version that has it. */
+  private present(row: StoredConflict): Conflict | undefined {
+    const view = this.views.space(row.space);
+    view.refresh();
+    const named = describeConflict(view, row);
+    return (
+      named && {
+        key: `${nameOfAddress(row)} ${nameOfConflict(idOfConflict(row))}`,
+        space: row.space,
+        ...freeze(named),
+        outcome: this.share(row.won.stamp) >= this.share(row.lost.stamp) ? "won" : "lost",
+        dismiss: () => this.store.transact((tx) => hideConflict(tx, row)),
+        keep: (side) => this.keep(row, side),
+      }
+    );
+  }
+
+  /**
+   * Says how surely the present user made a write on this device. Both sides of a conflict have its
+   * id if they are two users of it, or if one is from a copy of its storage.
+   */
+  private share({ author, op }: Stamp): number {
+    const { rows } = this.store;
+    if (author !== device(rows).author) return 0;
+    const user = rows.get(WRITERS, String(op.writer))?.user;
+    return user === undefined ? 1 : user === this.user || user === "" ? 3 : 2;
+  }
+
+  /** The leader has the writes that bring back the lost side, so the op only names the conflict. */
+  private async keep(row: StoredConflict, side: unknown): Promise<Edit> {
+    if (side !== "lost" && side !== "won") throw invalid('keep "lost" or "won"');
+    const [space, lost] = [placeOf(this.store.rows, row), side === "lost"];
+    const view = this.views.space(space);
+    return this.editor.edit(space, (write) => {
+      view.refresh();
+      const { table, id, home } = row;
+      const effects = lost
+        ? {
+            shows: shownIfKept(view, row),
+            in: row.kind === STRAY ? holderOf(view, row) : undefined,
+          }
+        : {};
+      write([
+        {
+          shape: view.shape(table)!,
+          id,
+          writes: [],
+          settle: { conflict: idOfConflict(row), lost, home, ...effects },
+        },
+      ]);
+    });
+  }
+}
+
+const positionOf = ({ lost, won }: StoredConflict) =>
+  Math.max(lost.stamp.position, won.stamp.position);
+
+/** Returns what a record shows until the verdict if its lost side is kept. That is nothing if somebody has written over the winner since. */
+function shownIfKept(
+  view: SpaceView,
+  { table, id, kind, item, lost, won }: StoredConflict,
+): SlotValue[] | undefined {
+  if (kind === HIDDEN && !item) return [{ slot: DELETED, value: false }];
+  const [{ reader }, { cells }] = [view.lenses, view.record(table, id)];
+  const isOvertaken = ({ slot, value }: SlotValue) =>
+    reader.nodes.has(slot) &&
+    !same(reader.nodes.get(slot)!.def.type, reader.slotValue(slot, cells), value);
+  return (kind === OVERWRITE || kind === HIDDEN) && (item || !won.sets.some(isOvertaken))
+    ? lost.sets
+    : undefined;
+}
+
+/** Returns the record in which the device now sees the item of a stray. */
+function holderOf(
+  view: SpaceView,
+  { table, id: from, item, lost }: StoredConflict,
+): string | undefined {
+  const { reader } = view.lenses;
+  const slots = lost.sets.flatMap(({ slot }) => (reader.nodes.get(slot)?.hasIds ? slot : []));
+  return [...view.ids(table)].find((id) => {
+    const [{ cells }, wanted] = [view.record(table, id), rehome(item, from, id)];
+    let has = false;
+    for (const slot of slots)
+      eachItem(
+        reader.nodes.get(slot)!.def.type,
+        reader.slotValue(slot, cells),
+        null,
+        (each) => (has ||= idOf(each) === wanted),
+      );
+    return has;
+  });
+}

@@ -1,0 +1,471 @@
+// The object that an app holds. It wires the parts together, and decides nothing itself.
+//
+//   a call -> edit/ -> store/ <-> sync/ <-> wire/ <-> a node
+//                        |
+//                     replica/ -> view/ (through lens/) -> the app's listeners
+
+import { collection, collectionWriter, type Place } from "./collection.js";
+import { entry, equal, freeze } from "../base/data.js";
+import { Editor } from "../edit/editor.js";
+import { mustNotBeAsync, type Write } from "../edit/writer.js";
+import { invalid, ShapeshiftError } from "../base/errors.js";
+import type { FileKeeper, Files, KeepFiles } from "../files/types.js";
+import { Ledger } from "./ledger.js";
+import type { Bundle } from "../lens/index.js";
+import { Listeners } from "../base/listeners.js";
+import { randomNumber } from "../base/random.js";
+import { awaitsFeed, detailsOf, isCaughtUp, isSound, statusOf, type Situation } from "./status.js";
+import type { Layer } from "../replica/pending.js";
+import type { RowWrite } from "../storage/storage.js";
+import { changeEpoch, forget, keep, markDamaged } from "../store/copies.js";
+import { DEVICE, device, numbered, QUEUE, updateDevice } from "../store/layout.js";
+import { READERS, SENT, SIGN_OUTS } from "../store/layout.js";
+import { undecided } from "../store/queue.js";
+import { removeReader, signIn } from "../store/readers.js";
+import type { Store } from "../store/store.js";
+import { Credentials, type TokenSource } from "../sync/credentials.js";
+import { Link } from "../sync/link.js";
+import { askToMove } from "../sync/moves.js";
+import { Route } from "../sync/route.js";
+import type { Conflict, Details, Edit, Options, PendingEdit, RejectedEdit } from "./types.js";
+import type { SchemaTypes, SetAsideEdit, Space, SpaceWriter, Status, Untyped } from "./types.js";
+import { Indexer } from "../view/indexer.js";
+import type { SpaceView } from "../view/space-view.js";
+import { Views } from "../view/views.js";
+import { isSpaceName } from "../wire/frames.js";
+
+/** While the device catches up, live queries rest for this many times as long as they last took. */
+const QUERY_REST = 9;
+
+/** One device's data, seen through one version. `open` makes one. */
+export class Database<C extends SchemaTypes<C> = Untyped> {
+  private readonly views: Views;
+  private readonly ledger: Ledger;
+  private readonly editor: Editor;
+  private readonly link: Link;
+  private readonly fileKeeper?: FileKeeper;
+  private readonly indexer: Indexer;
+  private readonly listeners: Listeners;
+  /** The listeners that watch records. */
+  private readonly queries: Listeners;
+  /** Those who wait in `synced`. */
+  private readonly waiting = new Set<() => void>();
+  private readonly handles = new Map<string, Space<C>>();
+  private readonly urls: string[];
+  private followed: readonly string[];
+  /** The user as of the last call to the listeners. Another's records must leave the screen at once. */
+  private shownTo?: string;
+  private queriesRestUntil = 0;
+  private lastDetails?: Details;
+  private closing?: Promise<void>;
+
+  constructor(
+    private readonly store: Store,
+    private readonly credentials: Credentials,
+    options: Options<C>,
+    private readonly repaired: boolean,
+    keepFiles?: KeepFiles,
+  ) {
+    this.urls = [options.url ?? []].flat().map(String);
+    this.followed = Object.freeze([...new Set(options.spaces)]);
+    this.listeners = new Listeners(options.onError);
+    this.queries = new Listeners(options.onError);
+    this.views = new Views(store.rows, options.schema as unknown as Bundle, this.user);
+    this.editor = new Editor({
+      store,
+      views: this.views,
+      user: () => this.user,
+      awaitsUser: () => credentials.awaitsUser,
+      verdict: (key) => this.ledger.verdict(key),
+      onChange: () => {
+        this.queries.notify(); // an edit shows at once, even if that means indexing on the spot
+        this.notify();
+      },
+    });
+    this.ledger = new Ledger(store, this.views, this.user, this.editor);
+    this.link = new Link({
+      store,
+      credentials,
+      route: new Route(this.urls, options.home),
+      WebSocket: options.WebSocket ?? globalThis.WebSocket,
+      hasFiles: !!keepFiles,
+      lenses: () => this.views.lenses,
+      onReport: () => this.notify(),
+      retry: (key) => this.editor.retry(key),
+    });
+    const [{ link, urls }, spaces, closed] = [this, () => this.followed, () => !!this.closing];
+    const saved = () => this.editor.saved();
+    this.fileKeeper = keepFiles?.({
+      store,
+      credentials,
+      link,
+      urls,
+      options,
+      spaces,
+      closed,
+      saved,
+    });
+    this.indexer = new Indexer(store, this.views, () => this.notify(), options.onError);
+    store.rows.onDamage = (space) => this.downloadAgain(space);
+    for (const space of store.rows.damaged) this.downloadAgain(space);
+    store.onFailure = () => this.notify();
+    void store.lost?.then(() => {
+      this.link.stop(); // or it would speak for the tabs that open the next storage of that name
+      this.link.peers.close();
+      this.notify();
+    });
+    store.onWrites = (writes) => this.update(writes);
+    credentials.onChange = () => this.update([]);
+    this.link.follow(this.followed);
+    globalThis.addEventListener?.("online", this.link.hurry);
+  }
+
+  /** Resolves once the first query will be quick. `open` waits for it. */
+  static async prepare(db: Database<any>): Promise<void> {
+    await db.indexer.start();
+  }
+
+  /** Returns the edit that `transact` would make, for the rules to judge. */
+  static rehearse(
+    db: Database<any>,
+    space: string,
+    build: (collections: any) => void,
+  ): [SpaceView, Layer] {
+    return [db.views.space(space), db.editor.rehearse(space, db.builder(space, build))];
+  }
+
+  /** The app's version. */
+  get version(): number {
+    return this.views.lenses.version;
+  }
+
+  /** The device's id, which the log and conflicts name as the author of its edits. */
+  get author(): string {
+    return device(this.store.rows).author;
+  }
+
+  /** Whose pending and rejected edits these are. It is "" until somebody has signed in. */
+  get user(): string {
+    return this.credentials.user;
+  }
+
+  get status(): Status {
+    return statusOf(this.situation).status;
+  }
+
+  get details(): Details {
+    return this.detailsIn(this.situation);
+  }
+
+  /** Photos, signatures and other files. */
+  get files(): Files {
+    if (!this.fileKeeper) throw invalid("the package's /core has no files");
+    return this.fileKeeper.files;
+  }
+
+  /** The spaces that are followed. */
+  get spaces(): readonly string[] {
+    return this.followed;
+  }
+
+  /** Edits that are safe on the device and have no verdict, oldest first. */
+  get pending(): readonly PendingEdit[] {
+    return this.ledger.pending.read();
+  }
+
+  /** They stay, across launches and upgrades, until they are dismissed or retried. */
+  get rejected(): readonly RejectedEdit[] {
+    return this.ledger.rejected.read();
+  }
+
+  /** Edits that are kept, but neither shown nor sent, until they are dismissed or sent again. */
+  get setAside(): readonly SetAsideEdit[] {
+    return this.ledger.setAside.read();
+  }
+
+  /** How many edits each user of the device has that are pending or set aside, this one included. */
+  get unsent(): Readonly<Record<string, number>> {
+    return this.ledger.unsent;
+  }
+
+  get conflicts(): readonly Conflict[] {
+    return this.ledger.conflicts.read();
+  }
+
+  /** Calls the listener after a change to any of the properties above. Returns a way to stop. */
+  readonly subscribe = (listener: () => void): (() => void) => {
+    let [last, started] = [[] as unknown[], false];
+    const read = () => {
+      // To read the lists themselves would cost each edit as much as the backlog is long.
+      const { situation, ledger } = this;
+      const { user, spaces } = situation;
+      const now = [
+        statusOf(situation).status,
+        this.detailsIn(situation),
+        user,
+        spaces,
+        ledger.revision,
+      ];
+      return now.every((value, i) => value === last[i]) ? last : (last = now);
+    };
+    const stop = this.listeners.watch(read, () => started && listener());
+    started = true;
+    return stop;
+  };
+
+  /** Returns the collections of a space. One that is not followed can still be written to. */
+  space(name: string): Space<C> {
+    const make = (place: Place) =>
+      collection(place, this.editor, this.queries, (id, to) =>
+        this.move([name, "records", place.name, id], to),
+      );
+    return entry(this.handles, name, () => this.collections(name, make) as Space<C>);
+  }
+
+  /** Makes one edit of every write in `build`. All of them are applied, or none. */
+  async transact(space: string, build: (collections: SpaceWriter<C>) => void): Promise<Edit> {
+    return this.editor.edit(space, this.builder(space, build));
+  }
+
+  /**
+   * Until the result is called, a record that this tab updates shows nobody else's changes, and further edits
+   * to it merge with those as if the device were offline. It is for the time that an input method composes a word,
+   * which any other change to the input would break. `ShapeshiftProvider` calls it by itself.
+   */
+  steady(): () => void {
+    return this.editor.steady();
+  }
+
+  /** Starts to keep a space up to date. It does not wait for the records; `synced` does. */
+  async follow(space: string): Promise<void> {
+    checkSpace(space);
+    if (!this.followed.includes(space)) this.setFollowed([...this.followed, space]);
+    await this.store.transact((tx) => keep(tx, space));
+  }
+
+  /** Stops following a space, and frees its records unless another tab follows it. */
+  async leave(space: string): Promise<void> {
+    this.setFollowed(this.followed.filter((name) => name !== space));
+    await this.store.transact((tx) => {
+      const wanted = this.followed.includes(space) || this.link.peers.wantedElsewhere(space);
+      if (!wanted) forget(tx, space);
+    });
+  }
+
+  /** Connects, or tries again now rather than after the wait. */
+  connect(): void {
+    if (this.closing) throw new ShapeshiftError("closed", "the database is closed");
+    if (this.store.loss) throw this.store.loss;
+    if (this.urls.length === 0) throw invalid("the database was opened without a url");
+    this.link.start();
+  }
+
+  /** Drops the connection and makes another now, unless the app has disconnected. */
+  reconnect(): void {
+    this.link.reconnect();
+  }
+
+  disconnect(): void {
+    this.link.stop();
+  }
+
+  /**
+   * Syncs with the cluster that the device has found at its URL, while the status is
+   * "different-cluster". Its records are replaced by that cluster's, and its pending edits are sent there.
+   */
+  async adoptCluster(): Promise<void> {
+    if (this.status !== "different-cluster")
+      throw invalid("the device has met no different cluster");
+    await this.store.transact((tx) => {
+      changeEpoch(tx, 0, [...this.views.lenses.catalog.versions.values()], true);
+      updateDevice(tx, { cluster: 0 });
+    });
+    this.link.restart();
+  }
+
+  /** Connects again with another token. From this call on, edits are those of its subject. */
+  setToken(token: TokenSource): void {
+    this.credentials.use(token);
+    this.link.restartAsLeader();
+  }
+
+  /**
+   * Ends the user's turn on the device, in every tab. Their spaces are hidden, or with `remove` deleted
+   * unless another user may read them. Their unsent edits are kept until they sign in again.
+   */
+  async signOut({ remove = false } = {}): Promise<{ unsent: number }> {
+    const { user, store } = this;
+    this.credentials.signOut();
+    this.link.restart();
+    const saved = this.editor.saved();
+    await store.transact((tx) => {
+      signIn(tx, "");
+      tx.put(SIGN_OUTS, user, { tab: this.link.peers.tab, nonce: randomNumber() });
+      for (const [space] of remove ? tx.all(READERS) : []) removeReader(tx, space, user);
+      for (const [hash, sent] of remove ? tx.all(SENT) : [])
+        if (sent.user === user) tx.delete(SENT, hash);
+    });
+    await saved;
+    if (remove) await this.fileKeeper?.tidy();
+    return { unsent: new Map(Object.entries(this.unsent)).get(user) ?? 0 };
+  }
+
+  /** Makes every edit in `setAside` pending again, in the order in which they were made. */
+  resend(): Promise<Edit[]> {
+    return this.editor.resend(this.setAside.map(({ key }) => key));
+  }
+
+  /**
+   * Resolves once every edit made before the call has its verdict, and the device holds all that
+   * was acknowledged, to anyone, in its spaces before then. It waits through any time offline, and
+   * rejects only if the database is closed or the app needs an upgrade.
+   */
+  synced(): Promise<void> {
+    let { user } = this; // if they sign out, it waits until they are back and their edits have gone
+    const done = (async () => {
+      await this.editor.saved();
+      const last = numbered(device(this.store.rows).edits);
+      const passed = this.link.sync(); // beside the edits, and not a round trip after them
+      const hasVerdicts = () => {
+        const [front] = undecided(this.store.rows, (user ||= this.user));
+        return !front || front[0] > last;
+      };
+      // The feed brings an applied edit by itself, with its conflicts.
+      const level = () => {
+        const { situation } = this;
+        const holdsAll =
+          (passed("passed") && isCaughtUp(situation)) || (passed("reached") && isSound(situation));
+        return holdsAll && situation.lenses.published && !awaitsFeed(situation, last);
+      };
+      await this.until(() => hasVerdicts() && level());
+    })();
+    done.catch(() => {}); // a caller that has stopped waiting should not crash when the app closes
+    return done;
+  }
+
+  /** Saves the edits that are on their way to the storage, and lets go of everything. */
+  close(): Promise<void> {
+    return (this.closing ??= (async () => {
+      this.listeners.clear();
+      this.queries.clear();
+      this.indexer.stop();
+      globalThis.removeEventListener?.("online", this.link.hurry);
+      this.link.stop();
+      await this.editor.close();
+      this.notify();
+      this.link.peers.close();
+      await this.store.close();
+    })());
+  }
+
+  private async move(record: string[], to: string): Promise<void> {
+    checkSpace(to);
+    // As an edit does, a move belongs to whoever asked for it, and waits while somebody else is signed in.
+    let { user } = this;
+    const isBack = () => this.user === (user ||= this.user);
+    const token = async (): Promise<string> => {
+      const given = await this.until(isBack).then(() => this.credentials.token());
+      return isBack() ? given : token();
+    };
+    await this.synced();
+    // A URL cannot hold the ids "." and ".." as they are. The server ignores the byte in front.
+    const parts = record.map((part) => encodeURIComponent(part).replace(/^\.\.?$/, "%FF$&"));
+    const path = `/v1/spaces/${parts.join("/")}/move?version=${this.version}`;
+    await askToMove(this.urls, path, to, token);
+    await this.synced();
+  }
+
+  private get situation(): Situation {
+    const { store, views, link, editor, indexer, user, spaces, repaired } = this;
+    const [{ rows }, { lenses }, { report }] = [store, views, link];
+    const failure = store.loss ?? store.failure;
+    const [saving, indexing] = [editor.busy, indexer.behind];
+    return { rows, lenses, report, user, spaces, saving, indexing, failure, repaired };
+  }
+
+  private detailsIn(situation: Situation): Details {
+    const details = detailsOf(situation);
+    if (!equal(details, this.lastDetails)) this.lastDetails = freeze(details);
+    return this.lastDetails!;
+  }
+
+  private builder(space: string, build: (collections: SpaceWriter<C>) => void) {
+    checkSpace(space);
+    return (write: Write) => {
+      const writers = this.collections(space, (place) => collectionWriter(place, write));
+      mustNotBeAsync(build(writers as SpaceWriter<C>));
+    };
+  }
+
+  private collections(space: string, make: (place: Place) => object): object {
+    checkSpace(space);
+    const view = this.views.space(space);
+    const shapes = view.lenses.reader.shapes(this.version).filter((shape) => !shape.list);
+    const names = new Set(shapes.map((shape) => shape.source?.collection ?? shape.name));
+    return Object.fromEntries([...names].map((name) => [name, make({ view, name })]));
+  }
+
+  private setFollowed(spaces: string[]): void {
+    this.followed = Object.freeze(spaces);
+    this.link.follow(spaces);
+    this.notify();
+  }
+
+  /** If this fails, the next launch finds the damage again. */
+  private downloadAgain(space: string): void {
+    this.store.transact((tx) => markDamaged(tx, space)).catch(() => {});
+  }
+
+  private update(writes: readonly RowWrite[]): void {
+    const signedOut = writes.some(([bucket, key]) => bucket === SIGN_OUTS && key === this.user);
+    const elsewhere =
+      signedOut && this.store.rows.get(SIGN_OUTS, this.user)!.tab !== this.link.peers.tab;
+    const { user } = this;
+    this.views.update(writes, user);
+    this.ledger.update(writes, user);
+    if (writes.some(([bucket]) => bucket !== QUEUE && bucket !== DEVICE)) this.indexer.update();
+    this.link.update();
+    this.notify();
+    if (elsewhere && this.user !== "") this.credentials.signOut();
+  }
+
+  /** While many new records are being indexed, live queries wait rather than do it all at once. */
+  private notify(): void {
+    const [{ state, receiving }, start] = [this.link.report, performance.now()];
+    // More is on its way, and brings another call with it.
+    const catchingUp = state === "online" && receiving;
+    const resting = catchingUp && start < this.queriesRestUntil && !isCaughtUp(this.situation);
+    if (!(resting || this.indexer.behind) || this.shownTo !== this.user) {
+      this.queries.notify();
+      this.queriesRestUntil = start + (QUERY_REST + 1) * (performance.now() - start);
+    }
+    this.shownTo = this.user;
+    this.listeners.notify();
+    this.fileKeeper?.update();
+    for (const check of this.waiting) check();
+  }
+
+  private until(holds: () => boolean): Promise<void> {
+    return new Promise((resolve, reject) => {
+      const check = () => {
+        const { status, reason } = statusOf(this.situation);
+        if (this.closing) reject(new ShapeshiftError("closed", "the database is closed"));
+        else if (status === "upgrade-required")
+          reject(new ShapeshiftError("upgrade_required", reason!));
+        else if (holds()) resolve();
+        else return;
+        this.waiting.delete(check);
+      };
+      this.waiting.add(check);
+      check();
+    });
+  }
+}
+
+export function checkSpace(name: string): void {
+  if (isSpaceName(name)) return;
+  throw invalid(
+    `"${name}" cannot name a space: use "group:name", such as "north:crew-12", ` +
+      "in at most 128 ASCII letters, digits and -_.:@+=~",
+  );
+}

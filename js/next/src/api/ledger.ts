@@ -1,0 +1,197 @@
+// What has become of the device's edits: those pending, rejected, set aside and in conflict.
+// All of it is read from the store, so it is the same in every tab and at every launch.
+
+import { entry, equal, freeze } from "../base/data.js";
+import { invalid } from "../base/errors.js";
+import type { Editor } from "../edit/editor.js";
+import type { RowWrite } from "../storage/storage.js";
+import type { Bucket } from "../store/buckets.js";
+import {
+  BUNDLES,
+  CATALOG,
+  device,
+  DISMISSED,
+  FORMER,
+  QUEUE,
+  READERS,
+  REJECTED,
+} from "../store/layout.js";
+import type { QueuedEdit, StoredRejection, WrittenEdit } from "../store/layout.js";
+import { dismiss, dropSetAside, isOwn, isPending, setEditAside } from "../store/queue.js";
+import type { Store } from "../store/store.js";
+import { describe, translate } from "../view/describe.js";
+import type { Views } from "../view/views.js";
+import { Conflicts } from "./conflicts.js";
+import type { EditInfo, PendingEdit, RejectedEdit, SetAsideEdit, Verdict } from "./types.js";
+
+/** A bucket as the app sees it. The list and its items keep their identity until they change. */
+class Listing<Row extends object, Item extends { key: string }> {
+  private items = new WeakMap<Row, Item | undefined>();
+  private list: readonly Item[] = Object.freeze([]);
+  private stale = true;
+
+  constructor(
+    private readonly store: Store,
+    readonly bucket: Bucket<Row>,
+    /** Returns nothing for a row that the app should not see. */
+    private readonly present: (key: string, row: Row) => Item | undefined,
+  ) {}
+
+  read(): readonly Item[] {
+    if (!this.stale) return this.list;
+    this.stale = false;
+    const list: Item[] = [];
+    for (const [key, row] of this.store.rows.all(this.bucket)) {
+      if (!this.items.has(row)) this.items.set(row, this.present(key, row));
+      const item = this.items.get(row);
+      if (item) list.push(item);
+    }
+    const same = list.length === this.list.length && list.every((x, i) => x === this.list[i]);
+    return same ? this.list : (this.list = Object.freeze(list));
+  }
+
+  expire(itemsToo: boolean): void {
+    this.stale = true;
+    if (itemsToo) this.items = new WeakMap();
+  }
+}
+
+export class Ledger {
+  readonly pending: Listing<QueuedEdit, PendingEdit>;
+  readonly rejected: Listing<StoredRejection, RejectedEdit>;
+  readonly setAside: Listing<QueuedEdit, SetAsideEdit>;
+  readonly conflicts: Conflicts;
+
+  /** Goes up whenever one of the lists may have changed. */
+  revision = 0;
+
+  private forgotten: number;
+  private counted?: { revision: number; unsent: Readonly<Record<string, number>> };
+  private readonly awaited = new Map<
+    string,
+    { promise: Promise<Verdict>; give(v: Verdict): void }
+  >();
+
+  constructor(
+    private readonly store: Store,
+    private readonly views: Views,
+    private user: string,
+    private readonly editor: Editor,
+  ) {
+    this.forgotten = device(store.rows).forgotten;
+    this.pending = new Listing(store, QUEUE, (key, row) => this.presentPending(key, row));
+    this.rejected = new Listing(store, REJECTED, (key, row) => this.presentRejected(key, row));
+    this.setAside = new Listing(store, QUEUE, (key, row) => this.presentSetAside(key, row));
+    this.conflicts = new Conflicts(store, views, editor, user);
+  }
+
+  /** Returns how many edits each user has that are pending or set aside. */
+  get unsent(): Readonly<Record<string, number>> {
+    if (this.counted?.revision === this.revision) return this.counted.unsent;
+    const counts = new Map<string, number>();
+    for (const { user, applied, quiet } of this.store.rows.all(QUEUE).values()) {
+      if (!applied && !quiet) counts.set(user, (counts.get(user) ?? 0) + 1);
+    }
+    const [unsent, before] = [freeze(Object.fromEntries(counts)), this.counted?.unsent];
+    this.counted = { revision: this.revision, unsent: equal(unsent, before) ? before! : unsent };
+    return this.counted.unsent;
+  }
+
+  /** The edit must have no verdict yet. */
+  verdict(key: string): Promise<Verdict> {
+    return entry(this.awaited, key, () => {
+      let give!: (verdict: Verdict) => void;
+      return { promise: new Promise<Verdict>((resolve) => (give = resolve)), give };
+    }).promise;
+  }
+
+  /** Takes in writes that have reached the rows, and who the user now is. */
+  update(writes: readonly RowWrite[], user: string): void {
+    const buckets = new Set(writes.map(([bucket]) => bucket));
+    const all =
+      user !== this.user || [CATALOG, BUNDLES, READERS, FORMER].some((each) => buckets.has(each));
+    this.user = user;
+    if (this.conflicts.update(writes, user)) this.revision++;
+    for (const listing of [this.pending, this.rejected, this.setAside]) {
+      if (!all && !buckets.has(listing.bucket)) continue;
+      listing.expire(all);
+      this.revision++;
+    }
+    const { forgotten } = device(this.store.rows);
+    const certain = forgotten === this.forgotten;
+    this.forgotten = forgotten;
+    for (const [bucket, key] of writes) {
+      if (bucket === QUEUE || bucket === REJECTED) this.settle(key, certain);
+    }
+  }
+
+  /**
+   * An edit that has left the queue, and no trace of a rejection, was applied. That is not `certain`
+   * if these writes sum up many commits, and some traces have gone. No verdict beats a wrong one.
+   */
+  private settle(key: string, certain: boolean): void {
+    const queued = this.store.rows.get(QUEUE, key);
+    if (queued && !queued.applied && !queued.quiet) return;
+    const rejected = this.store.rows.get(REJECTED, key) ?? this.store.rows.get(DISMISSED, key);
+    const verdict: Verdict = rejected
+      ? { status: "rejected", code: rejected.code, reason: rejected.reason }
+      : { status: "applied" };
+    if (queued || rejected || certain) this.awaited.get(key)?.give(verdict);
+    this.awaited.delete(key);
+  }
+
+  private presentEdit(key: string, edit: WrittenEdit): EditInfo {
+    const { space, version, time } = edit;
+    const writer = this.views.lenses.writer(edit);
+    const view = this.views.space(space);
+    return {
+      key,
+      space,
+      version,
+      time,
+      ops: freeze(writer ? edit.ops.map((op) => describe(writer, version, op)) : []),
+      translate() {
+        view.refresh();
+        const ops = view.lenses.canRead(edit) ? edit.ops : [];
+        return freeze(ops.flatMap((op) => translate(view, version, op)));
+      },
+    };
+  }
+
+  private presentPending(key: string, edit: QueuedEdit): PendingEdit | undefined {
+    if (!isOwn(edit, this.user, this.store.rows.tab)) return undefined;
+    if (!isPending(edit) || edit.quiet) return undefined;
+    return {
+      ...this.presentEdit(key, edit),
+      verdict: this.verdict(key),
+      unpublished: !this.views.lenses.isPublished(edit),
+      setAside: async () => {
+        if (this.views.lenses.isPublished(edit)) {
+          throw invalid(`version ${edit.version} is published, so the edit will get a verdict`);
+        }
+        await this.store.transact((tx) => setEditAside(tx, key));
+      },
+    };
+  }
+
+  private presentSetAside(key: string, edit: QueuedEdit): SetAsideEdit | undefined {
+    if (!isOwn(edit, this.user, this.store.rows.tab) || !edit.aside) return undefined;
+    return {
+      ...this.presentEdit(key, edit),
+      reason: edit.aside,
+      dismiss: () => this.store.transact((tx) => dropSetAside(tx, key)),
+      resend: async () => (await this.editor.resend([key]))[0],
+    };
+  }
+
+  private presentRejected(key: string, edit: StoredRejection): RejectedEdit | undefined {
+    if (!isOwn(edit, this.user)) return undefined;
+    return {
+      ...this.presentEdit(key, edit),
+      code: edit.code,
+      reason: edit.reason,
+      dismiss: () => this.store.transact((tx) => void dismiss(tx, key)),
+      retry: () => this.editor.retry(key),
+    };
+  }
+}

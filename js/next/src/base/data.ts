@@ -1,0 +1,103 @@
+// Small things done to plain data.
+
+export type Plain = Record<string, unknown>;
+
+export function isPlain(value: unknown): value is Plain {
+  return Object.prototype.toString.call(value) === "[object Object]";
+}
+
+/** Compares JSON values and bytes by content. */
+export function equal(a: unknown, b: unknown): boolean {
+  if (a === b) return true;
+  if (Array.isArray(a) || ArrayBuffer.isView(a)) {
+    const [x, y] = [a as unknown[], b as unknown[]];
+    const alike = Array.isArray(a) ? Array.isArray(b) : ArrayBuffer.isView(b);
+    return alike && x.length === y.length && x.every((item, i) => equal(item, y[i]));
+  }
+  if (!isPlain(a) || !isPlain(b)) return false;
+  const keys = Object.keys(a);
+  return (
+    keys.length === Object.keys(b).length &&
+    keys.every((key) => Object.hasOwn(b, key) && equal(a[key], b[key]))
+  );
+}
+
+/** Returns the index of the first item that passes a test which all later ones pass too, or else the length. */
+export function search<T>(items: readonly T[], passes: (item: T) => boolean): number {
+  let [low, high] = [0, items.length];
+  while (low < high) {
+    const middle = (low + high) >> 1;
+    if (passes(items[middle])) high = middle;
+    else low = middle + 1;
+  }
+  return low;
+}
+
+/** Freezes a JSON value all the way down. */
+export function freeze<T>(value: T): T {
+  if (typeof value !== "object" || value === null || Object.isFrozen(value)) return value;
+  if (Array.isArray(value))
+    value.forEach(freeze); // for-in would make a string of each index
+  else for (const key in value) freeze(value[key]);
+  return Object.freeze(value);
+}
+
+/** Returns what is at a path: null at or under a null, and undefined if it is absent. */
+export function valueAt(object: unknown, keys: readonly string[]): unknown {
+  for (const key of keys) {
+    if (object === null) break;
+    object = isPlain(object) && Object.hasOwn(object, key) ? object[key] : undefined;
+  }
+  return object;
+}
+
+/**
+ * Returns `{ ...object, ...more }`. Where a spread adds a property, V8 can give each copy a hidden
+ * class of its own, and a loop over thousands of them is then many times slower.
+ */
+export function extended<T extends object, U extends object>(object: T, more: U): T & U {
+  return Object.assign({}, object, more);
+}
+
+/** Returns the map's entry for a key, making it first if there is none. */
+export function entry<K, V>(
+  map: Map<K, V> | WeakMap<K & object, V>,
+  key: K,
+  make: () => NoInfer<V>,
+): V {
+  let value = map.get(key as K & object);
+  if (value === undefined) map.set(key as K & object, (value = make()));
+  return value;
+}
+
+/** Returns a frozen copy of an object, with one more property that is made when it is first read. */
+export function withLazy<T extends object, K extends string, V>(object: T, key: K, make: () => V) {
+  let value: V | undefined;
+  const property = { enumerable: true, get: () => (value ??= freeze(make())) };
+  return Object.freeze(Object.defineProperty({ ...freeze(object) }, key, property)) as T &
+    Record<K, V>;
+}
+
+/** Sets a path in an object, making the objects on the way. It never touches a prototype. */
+export function put(object: Plain, keys: readonly string[], value: unknown): void {
+  const last = keys.length - 1;
+  for (let i = 0; i < last; i++) {
+    if (!Object.hasOwn(object, keys[i]) || !object[keys[i]]) define(object, keys[i], {});
+    object = object[keys[i]] as Plain;
+  }
+  define(object, keys[last], value);
+}
+
+/** Sets a member, even one named `__proto__`. */
+export function define(object: Plain, key: string, value: unknown): void {
+  if (key !== "__proto__") {
+    object[key] = value;
+    return;
+  }
+  Object.defineProperty(object, key, {
+    value,
+    enumerable: true,
+    writable: true,
+    configurable: true,
+  });
+}

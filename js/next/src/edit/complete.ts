@@ -1,0 +1,197 @@
+// From what a call means to change to the op that is sent: where its record is from, what it rests on, and what its author had seen.
+
+import { ShapeshiftError, invalid } from "../base/errors.js";
+import {
+  anyDeleted,
+  checkOp,
+  isDeleted,
+  isSameCursor,
+  kindOf,
+  START,
+  text,
+} from "../lens/index.js";
+import type {
+  Address,
+  Cursor,
+  ItemMove,
+  Key,
+  Parent,
+  Settlement,
+  Shape,
+  SlotValue,
+} from "../lens/index.js";
+import type { Sight, SlotWrite } from "../lens/index.js";
+import type { Layer } from "../replica/pending.js";
+import { SightBuilder, type Basis } from "../replica/sight.js";
+import type { OwnOp } from "../store/layout.js";
+import type { SpaceView } from "../view/space-view.js";
+import type { Shown } from "./shown.js";
+
+/** What a call means to do to one record. */
+export interface Intent {
+  shape: Shape;
+  id: string;
+  create?: boolean;
+  writes: SlotWrite[];
+  /** The record as a form showed it. Without it, the author saw the record as it is now. */
+  shown?: Shown;
+  /** The cursor of that form. */
+  cursor?: Cursor;
+  wholeCopy?: boolean;
+  /** The move of an item to the record with the id `to`. */
+  move?: Omit<ItemMove, "to" | "toNeeds"> & { to: string; carries: SlotValue[] };
+  /** `home` is that of the conflict's record, which the device may no longer show. */
+  settle?: Omit<Settlement, "in"> & { home: string; in?: string; shows?: SlotValue[] };
+}
+
+/** Bounds the search for a record's ancestors, since references may go round in a circle. */
+const MAX_ANCESTORS = 64;
+
+/** Returns the op that is to come next in a layer. It throws if the server is sure to reject that, or to hide it. */
+export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
+  const { shape, id, create, shown, move, settle } = intent;
+  const writes = [...intent.writes].sort((a, b) => a.slot - b.slot);
+  const problem = !move && !settle && checkOp(shape, { id, create, writes });
+  if (problem) throw invalid(`${shape.name} "${id}": ${problem}`);
+  const look = view.record(shape.slot, id);
+  const basis = (shown?.basis ?? look.basis) as Basis;
+  if (look.born && basis.home !== look.home)
+    throw new ShapeshiftError(
+      "record_missing",
+      `${shape.name} "${id}" has gone, and another now has its id`,
+    );
+  const addressOf = (
+    table: number,
+    other: string,
+    { home } = view.record(table, other) as { home: string },
+  ): Address => ({
+    table,
+    id: other,
+    ...(home !== layer.space && { home }),
+  });
+  const needsOf = (table: number, other: string) =>
+    view.record(table, other).basis.create?.stamp.op;
+
+  const op: OwnOp = {
+    ...addressOf(shape.slot, id, settle ?? look),
+    writes,
+    seen: sightOf(view, layer, intent, basis),
+  };
+  if (create) op.create = true;
+  else if (basis.create) op.needs = basis.create.stamp.op;
+  if (intent.wholeCopy) op.wholeCopy = true;
+  if (move) {
+    const { carries, to, ...rest } = move;
+    [op.move, op.carries] = [
+      { ...rest, to: addressOf(shape.slot, to), toNeeds: needsOf(shape.slot, to) },
+      carries,
+    ];
+  } else if (settle) {
+    op.settle = {
+      conflict: settle.conflict,
+      lost: settle.lost,
+      in: settle.in ? addressOf(shape.slot, settle.in) : undefined,
+    };
+    op.shows = settle.shows;
+  }
+
+  const parents: Parent[] = [];
+  for (const [slot, table] of tiesOf(shape)) {
+    const written = writes.find((write) => write.slot === slot);
+    const parent = written
+      ? (written.value as string | null)
+      : op.needs && text({ cells: basis.create!.op.writes }, slot);
+    if (!parent) continue;
+    const [address, needs] = [addressOf(table, parent), needsOf(table, parent)];
+    if (!written || needs || address.home) parents.push({ slot, ...address, needs });
+    if (create && view.record(table, parent).born) op.under ??= address;
+  }
+  if (parents.length > 0) op.parents = parents;
+  if (!settle) mustBeLive(view, shape, op);
+  return op;
+}
+
+/** Returns the slots by which a version hides a table's records with others, each with the table of those. */
+const tiesOf = ({ siblings }: Shape) =>
+  new Map(siblings.flatMap(({ ties }) => ties.map(({ slot, to }) => [slot, to.slot])));
+
+/** The server would apply the op out of sight, and that is never what the app means. */
+function mustBeLive(view: SpaceView, shape: Shape, op: OwnOp): void {
+  const [record, kind] = [view.record(shape.slot, op.id), kindOf(op)];
+  const refuse = (why: string) =>
+    new ShapeshiftError("record_deleted", `${shape.name} "${op.id}" ${why}`);
+  if (kind !== "restore" && isDeleted(record)) throw refuse("was deleted");
+  const after = { ...record, cells: [...record.cells, ...op.writes] } as typeof record;
+  // A record may be taken away from a reference that hides it, and deleted or restored below one.
+  const ties =
+    kind === "create" || kind === "update"
+      ? shape.siblings[0].ties
+      : shape.ties.slice(0, shape.link ? 1 : 0);
+  if (anyDeleted(ties, after, view)) throw refuse("goes with a record that was deleted");
+}
+
+function sightOf(view: SpaceView, layer: Layer, intent: Intent, basis: Basis): Sight {
+  const { shape, id, writes, shown, move } = intent;
+  const sight = new SightBuilder(
+    view.lenses.reader,
+    layer.writer,
+    basis.cursor ?? intent.cursor ?? view.cursor,
+  );
+  const isDelete = kindOf(intent) === "delete";
+  const touched = move ? [{ slot: move.slot, value: null }] : writes;
+  sight.saw(basis, isDelete ? undefined : touched);
+  for (const slot of shown?.stale ?? [])
+    if (isDelete || touched.some((write) => write.slot === slot)) sight.sawOnlyBase(slot);
+  if (move)
+    sight.saw(view.record(shape.slot, move.to).basis, touched, { table: shape.slot, id: move.to });
+  if (isDelete && shown) sawEntries(sight, shape, shown);
+  else if (isDelete) {
+    for (const below of editedBelow(view, layer, { table: shape.slot, id }))
+      sight.saw(
+        { ...view.record(below.table, below.id).basis, cursor: undefined },
+        undefined,
+        below,
+      );
+  }
+  return sight.finish();
+}
+
+/** A delete says what was seen of each entry that goes with its record. */
+function sawEntries(sight: SightBuilder, shape: Shape, shown: Shown): void {
+  for (const key of shown.unseen ?? []) sight.sawOnlyBase(0, key);
+  shape.lists.forEach((list, i) => {
+    for (const entry of shown.lists?.[i] ?? []) {
+      const key = { table: list.slot, id: entry.id };
+      sight.saw(entry.basis as Basis, undefined, key);
+      for (const slot of entry.stale ?? []) sight.sawOnlyBase(slot, key);
+      sawEntries(sight, list, entry);
+    }
+  });
+}
+
+/** Returns the records below one that have pending ops of which a delete's own writer and cursor do not tell enough. */
+function editedBelow(view: SpaceView, layer: Layer, root: Key): Key[] {
+  const [found, { cursor }] = [new Map<string, Key>(), view];
+  const isBelow = ({ table, id }: Key, depth: number): boolean => {
+    const shape = view.shape(table);
+    return (
+      depth < MAX_ANCESTORS &&
+      [...(shape ? tiesOf(shape) : [])].some(([slot, above]) => {
+        const parent = text(view.record(table, id), slot);
+        return (
+          !!parent &&
+          ((above === root.table && parent === root.id) ||
+            isBelow({ table: above, id: parent }, depth + 1))
+        );
+      })
+    );
+  };
+  for (const { address, stamp, op } of view.replica.pending.all()) {
+    const isPlain =
+      isSameCursor(op.seen.cursor, cursor) ||
+      (isSameCursor(op.seen.cursor, START) && !!(op.create || op.needs));
+    if (stamp.op.writer === layer.writer && isPlain && !op.seen.except && !op.seen.mine) continue;
+    if (isBelow(address, 0)) found.set(`${address.table} ${address.id}`, address);
+  }
+  return [...found.values()];
+}

@@ -1,0 +1,87 @@
+// A draft is a copy of a record that remembers where the app has assigned to it. Comparing values
+// is not enough: assigning the value already shown is sometimes a write (see ops.ts).
+
+import { define, isPlain, type Plain } from "../base/data.js";
+
+/** Deeper than any valid value, so a cycle ends here and is then refused as too deep. */
+const MAX_COPY_DEPTH = 40;
+
+/** What is known of one object of a draft. */
+interface Drafted {
+  original: object;
+  /** The keys that have been assigned or deleted. */
+  assigned: Set<PropertyKey>;
+}
+
+const drafted = new WeakMap<object, Drafted>();
+/** The originals whose keys the app has listed in the latest draft, as it does to make a copy. */
+let listed = new WeakSet<object>();
+
+/** Returns a draft, and calls the app's function with it. */
+export function withDraft<T>(
+  value: T,
+  change: (draft: T) => unknown,
+): [draft: T, returned: unknown] {
+  const noted = new WeakSet<object>();
+  let isOpen = true;
+  const draft = makeDraft(value, (original) => isOpen && noted.add(original));
+  const returned = change(draft);
+  [listed, isOpen] = [noted, false];
+  return [draft, returned];
+}
+
+function makeDraft<T>(value: T, onList: (original: object) => unknown): T {
+  if (Array.isArray(value)) return value.map((item) => makeDraft(item, onList)) as T;
+  if (!isPlain(value)) return value;
+  const [assigned, fields] = [new Set<PropertyKey>(), {}];
+  for (const key of Object.keys(value)) define(fields, key, makeDraft(value[key], onList));
+  const draft = new Proxy(fields, {
+    set: (target, key, v) => assigned.add(key) && Reflect.set(target, key, v),
+    deleteProperty: (target, key) => assigned.add(key) && Reflect.deleteProperty(target, key),
+    ownKeys: (target) => (onList(value), Reflect.ownKeys(target)),
+  });
+  drafted.set(draft, { original: value, assigned });
+  return draft as T;
+}
+
+/** Returns the object that a part of a draft was made from. */
+export const originalOf = (part: unknown) => drafted.get(part as object)?.original;
+
+/** Reports whether the app may have copied an object of the latest draft, as with `{ ...item }`. */
+export const wasCopied = (original: unknown) => listed.has(original as object);
+
+/** Reports whether the app put there what is at a path, itself or as part of an object. */
+export function wasAssigned(object: unknown, keys: readonly string[]): boolean {
+  for (const key of keys) {
+    if (drafted.get(object as object)?.assigned.has(key) ?? true) return true;
+    object = (object as Plain)[key];
+  }
+  return false;
+}
+
+/** Reports whether the app assigned the very field at a path of a draft, or gave no other field. */
+export function isSingledOut(object: unknown, keys: readonly string[]): boolean {
+  let [alone, own] = [true, false];
+  for (const key of keys) {
+    if (!isPlain(object)) return false;
+    alone &&= Object.keys(object).length === 1;
+    own = drafted.get(object)?.assigned.has(key) ?? false;
+    object = object[key];
+  }
+  return alone || own;
+}
+
+/** Reports whether an object is the draft or a part of it, as the result of an assignment is. */
+export function isWithin(draft: unknown, object: object): boolean {
+  if (typeof draft !== "object" || draft === null) return false;
+  return draft === object || Object.values(draft).some((part) => isWithin(part, object));
+}
+
+/** Returns a copy that the app cannot change later. What is not JSON is left for validation. */
+export function detach(value: unknown, depth = 0): unknown {
+  if (depth > MAX_COPY_DEPTH) return undefined;
+  if (Array.isArray(value)) return Array.from(value, (item) => detach(item, depth + 1));
+  if (!isPlain(value)) return value === 0 ? 0 : value; // zero has no sign
+  const present = Object.entries(value).filter(([, v]) => v !== undefined);
+  return Object.fromEntries(present.map(([key, v]) => [key, detach(v, depth + 1)]));
+}

@@ -1,0 +1,290 @@
+// From a call to the queue.
+//
+// An edit shows at once, so that the next call builds on it, and the call resolves when it is on
+// disk. Edits made while one commit is under way share the next. If a commit fails, every edit that
+// is not yet saved fails with it, since any of them may have been built on one that failed.
+
+import { entry, equal } from "../base/data.js";
+import { invalid, ShapeshiftError } from "../base/errors.js";
+import { randomNumber } from "../base/random.js";
+import { keyOfOp, MAX_OPS, type Numbered, type SlotWrite } from "../lens/index.js";
+import type { Layer } from "../replica/pending.js";
+import { disowned } from "../store/copies.js";
+import { heldUpTo, QUEUE, UNKNOWN_EPOCH, type OwnOp, type WrittenEdit } from "../store/layout.js";
+import { asWritten, dismiss, enqueue, noteWriter } from "../store/queue.js";
+import { withAllRoom } from "../store/repair.js";
+import type { Transaction } from "../store/rows.js";
+import type { Store } from "../store/store.js";
+import type { SpaceView } from "../view/space-view.js";
+import type { Views } from "../view/views.js";
+import { encodeEdit, MAX_EDIT_BYTES } from "../wire/edit.js";
+import { complete } from "./complete.js";
+import type { Edit, Verdict } from "./types.js";
+import type { Write } from "./writer.js";
+
+interface Unsaved {
+  edit: WrittenEdit;
+  shown: { layer: Layer };
+  resolve(edit: Edit): void;
+  reject(error: unknown): void;
+}
+
+export interface EditorOptions {
+  store: Store;
+  views: Views;
+  user(): string;
+  /** Reports whether this tab's edits belong to whoever signs in next. */
+  awaitsUser(): boolean;
+  verdict(key: string): Promise<Verdict>;
+  /** The views have changed, and the store has not. */
+  onChange(): void;
+}
+
+export class Editor {
+  private unsaved: Unsaved[] = [];
+  private saving = false;
+  private lastSave: Promise<unknown> = Promise.resolve();
+  /** By space, the present user's writer in this launch, with the last number that it has used. */
+  private writers = { user: "", bySpace: new Map<string, Numbered>() };
+  private building = false;
+  private closed = false;
+  /** How many calls of `steady` have not ended. */
+  private steadying = 0;
+
+  constructor(private readonly options: EditorOptions) {}
+
+  /** Reports whether any edit has yet to reach the store. */
+  get busy(): boolean {
+    return this.unsaved.length > 0;
+  }
+
+  /** Makes one edit of all that `build` writes. If it throws, the edit leaves no trace. */
+  async edit(space: string, build: (write: Write) => void): Promise<Edit> {
+    const { store, views, onChange } = this.options;
+    if (this.closed) throw new ShapeshiftError("closed", "the database is closed");
+    const shown = this.build(space, build);
+    const { writer, seq, version, made, ops } = shown.layer;
+    if (ops.length === 0) return { verdict: Promise.resolve({ status: "applied" }) };
+
+    const [user, { fingerprint }] = [this.options.user(), views.lenses];
+    const edit: WrittenEdit = {
+      space,
+      user,
+      version,
+      fingerprint,
+      writer,
+      seq,
+      ops,
+      time: Date.now(),
+      made,
+    };
+    if (this.options.awaitsUser()) edit.unnamed = store.rows.tab;
+    if (!fits(edit)) edit.ops = lightened(views.space(space), ops);
+    if (edit.ops !== ops && !fits(edit)) {
+      views.replica.discard(shown);
+      throw new ShapeshiftError("too_large", `one edit can take at most ${MAX_EDIT_BYTES} bytes`);
+    }
+    // A commit that reports failure may still have happened, so a number is never used again.
+    this.writerOf(space).seq = seq;
+    const saved = new Promise<Edit>((resolve, reject) =>
+      this.unsaved.push({ edit, shown, resolve, reject }),
+    );
+    if (this.steadying > 0) views.replica.pin(shown.layer);
+    this.lastSave = saved.catch(() => {});
+    if (!this.saving) void this.saveAll();
+    onChange();
+    return saved;
+  }
+
+  /** Until the result is called, a record that is updated shows no changes but this tab's. */
+  steady(): () => void {
+    let ended = false;
+    this.steadying++;
+    return () => {
+      if (ended) return;
+      ended = true;
+      if (--this.steadying > 0) return;
+      this.options.views.replica.unpin();
+      this.options.onChange();
+    };
+  }
+
+  /** Builds an edit, and takes it back before anything else can see it. */
+  rehearse(space: string, build: (write: Write) => void): Layer {
+    const shown = this.build(space, build);
+    this.options.views.replica.discard(shown);
+    return shown.layer;
+  }
+
+  /** Moves a rejected edit to the back of the queue. The verdict is the first rejection of any of its parts. */
+  async retry(key: string): Promise<Edit> {
+    await this.saved();
+    let verdicts: Promise<Verdict>[] = [];
+    const take = (tx: Transaction) => {
+      const rejected = dismiss(tx, key);
+      if (!rejected) throw invalid("it has been dismissed or retried");
+      // Retries have a writer of their own, so that none overtakes an edit that is still being saved.
+      const [edit, last] = [again(tx, rejected), this.writerOf(`${rejected.space} retries`)];
+      const parts = rejected.code === "parted" ? edit.ops.map((op) => [op]) : [edit.ops];
+      return parts.map((ops) =>
+        enqueue(tx, { ...edit, ops, writer: last.writer, seq: ++last.seq }),
+      );
+    };
+    await this.commit(take, (keys) => (verdicts = keys.map(this.options.verdict)));
+    return {
+      verdict: Promise.all(verdicts).then(
+        (all) => all.find(({ status }) => status === "rejected") ?? all[0],
+      ),
+    };
+  }
+
+  /** Makes edits that were set aside pending again, in their old places. The server may have passed their numbers, so they get new ones. */
+  async resend(keys: readonly string[]): Promise<Edit[]> {
+    await this.saved();
+    let edits: Edit[] = [];
+    const take = (tx: Transaction) => {
+      const writers = new Map<string, Numbered>();
+      for (const key of keys) {
+        const edit = tx.get(QUEUE, key);
+        if (!edit?.aside) throw invalid("it has been dismissed or sent again");
+        const last = entry(writers, edit.space, () => ({ writer: randomNumber(), seq: 0 }));
+        tx.put(QUEUE, key, {
+          ...again(tx, edit),
+          author: edit.author,
+          writer: last.writer,
+          seq: ++last.seq,
+        });
+        noteWriter(tx, tx.get(QUEUE, key)!);
+      }
+      return [...keys];
+    };
+    await this.commit(
+      take,
+      () => (edits = keys.map((key) => ({ verdict: this.options.verdict(key) }))),
+    );
+    return edits;
+  }
+
+  /** Resolves once each edit made so far is in the queue, or has failed. */
+  async saved(): Promise<void> {
+    await this.lastSave;
+  }
+
+  close(): Promise<void> {
+    this.closed = true;
+    return this.saved();
+  }
+
+  private writerOf(space: string): Numbered {
+    const user = this.options.user();
+    if (this.writers.user !== user) this.writers = { user, bySpace: new Map() };
+    return entry(this.writers.bySpace, space, () => ({ writer: randomNumber(), seq: 0 }));
+  }
+
+  private build(space: string, build: (write: Write) => void): { layer: Layer } {
+    if (this.building) throw invalid("an edit cannot start inside another");
+    const { views } = this.options;
+    const [{ replica, lenses }, view, { writer, seq }] = [
+      views,
+      views.space(space),
+      this.writerOf(space),
+    ];
+    const shown = replica.begin({ space, version: lenses.version, writer, seq: seq + 1 });
+    let open = (this.building = true);
+    try {
+      build((intents) => {
+        if (!open) throw invalid("the edit is over; it cannot be async");
+        if (shown.layer.ops.length + intents.length > MAX_OPS)
+          throw new ShapeshiftError("too_large", `one edit can change at most ${MAX_OPS} records`);
+        const count = shown.layer.ops.length;
+        try {
+          return intents.flatMap((intent) => {
+            const parts = replica.add(shown.layer, complete(view, shown.layer, intent));
+            view.refresh();
+            return parts;
+          });
+        } catch (error) {
+          // The app may catch this inside a transaction, and go on.
+          replica.truncate(shown, count);
+          throw error;
+        }
+      });
+      if (shown.layer.ops.length === 0) replica.discard(shown);
+      return shown;
+    } catch (error) {
+      replica.discard(shown);
+      throw error;
+    } finally {
+      open = this.building = false;
+    }
+  }
+
+  private async saveAll(): Promise<void> {
+    const { views, verdict, onChange } = this.options;
+    let batch: Unsaved[] = [];
+    const take = (tx: Transaction) =>
+      (batch = [...this.unsaved]).map(({ edit }) => {
+        const isDisowned = heldUpTo(tx, edit.space).epoch === UNKNOWN_EPOCH;
+        return enqueue(tx, {
+          ...(isDisowned ? disowned(edit, edit.made.epoch) : edit),
+          user: edit.user || this.options.user(),
+        });
+      });
+    const committed = (keys: string[]) => {
+      this.unsaved = this.unsaved.slice(batch.length);
+      batch.forEach(({ shown, resolve }, i) => {
+        views.replica.saved(shown, keys[i]);
+        resolve({ verdict: verdict(keys[i]) });
+      });
+    };
+    this.saving = true;
+    try {
+      while (this.unsaved.length > 0) await this.commit(take, committed);
+      this.saving = false;
+    } catch (error) {
+      views.replica.unpin();
+      for (const { shown, reject } of this.unsaved.splice(0)) {
+        views.replica.discard(shown);
+        reject(error);
+      }
+      this.saving = false;
+      onChange();
+    }
+  }
+
+  private commit(queue: (tx: Transaction) => string[], committed: (keys: string[]) => void) {
+    const { store, views } = this.options;
+    const step = (tx: Transaction) => {
+      views.lenses.keepBundle(tx); // `open` may have found no room for it
+      return queue(tx);
+    };
+    return withAllRoom(store, () => store.grow(step, committed));
+  }
+}
+
+/** Returns a new edit with the same ops, which has yet to be numbered. They keep their keys and cursors, so each counts once, and merges as it would have. */
+function again(tx: Transaction, edit: WrittenEdit): WrittenEdit {
+  const ops = edit.ops.map((op, i) => ({
+    ...op,
+    again: { key: keyOfOp(edit, op, i), former: op.again?.former },
+  }));
+  // With a new time, the server can tell it from any edit that it has had and forgotten.
+  return { ...asWritten(edit), ops, time: Date.now(), made: heldUpTo(tx, edit.space) };
+}
+
+const fits = (edit: WrittenEdit) => encodeEdit(edit).length <= MAX_EDIT_BYTES;
+
+/** Returns ops without the bases that they can best spare: those of fields that never merge, and of those that they clear. */
+function lightened({ lenses: { reader, version } }: SpaceView, ops: readonly OwnOp[]): OwnOp[] {
+  const canSpare = ({ slot, value }: SlotWrite) => {
+    const node = reader.nodes.get(slot);
+    const isPlain = node?.route.length === 0 && !node.hasIds && !reader.rules.of(slot, version);
+    return isPlain || value === null || value === "" || equal(value, []);
+  };
+  return ops.map((op) => ({
+    ...op,
+    writes: op.writes.map((write) =>
+      canSpare(write) ? { slot: write.slot, value: write.value, fill: write.fill } : write,
+    ),
+  }));
+}

@@ -1,0 +1,109 @@
+// Which item of an array each object of a saved value is. An object that the device gave out is known by its identity, and so is
+// its copy in a draft. Any other is matched with what was on show.
+
+import { entry, valueAt } from "../base/data.js";
+import { invalid } from "../base/errors.js";
+import { randomNumber } from "../base/random.js";
+import { keysOf, type ShapeField, type Slot, type Value, type View } from "../lens/index.js";
+import {
+  cut,
+  eachItem,
+  give,
+  ID,
+  idOf,
+  idsOf,
+  isList,
+  listOf,
+  type Given,
+  type Item,
+} from "../lens/items/index.js";
+import { originalOf, wasCopied } from "./draft.js";
+import type { Shown } from "./shown.js";
+
+/** What a call knows of where the objects that it saves have come from. */
+export interface Origins {
+  /** The values are those of a draft. */
+  draft?: boolean;
+  /** The SDK has made the values itself, as for a row's array, and has left the hidden ids in them. */
+  withIds?: boolean;
+  /** The record that a form passed, which may be a copy of the one on show. */
+  passed?: { view: View; fields: object };
+  /** Returns earlier views of the record, from which the app may have taken an item to put back. */
+  earlier?(): readonly View[];
+}
+
+/** By view and slot, the items that saves from that view have added. */
+const addedItems = new WeakMap<View, Map<Slot, Item[]>>();
+
+/**
+ * Returns the value that a field is to have, with a hidden id in each item, and its base. `saved` is the app's own value, and
+ * `value` a copy of it, which this changes.
+ */
+export function identify(
+  field: ShapeField,
+  shown: Shown | undefined,
+  saved: unknown,
+  value: Value,
+  origins: Origins,
+): Given & { base: Value } {
+  const [{ slot, node, path }, { type }] = [field, field.def];
+  const onShow = shown?.withIds?.get(slot) ?? null;
+  const { withIds, draft, passed } = origins;
+  const ids = new Map<unknown, string>();
+  const learn = (view: View, fields: object) =>
+    eachItem(type, view.withIds?.get(slot) ?? null, valueAt(fields, field.keys), (item, given) =>
+      ids.set(given, idOf(item)),
+    );
+  if (shown && !withIds) learn(shown, shown.fields);
+  if (shown && passed?.view === shown) learn(shown, passed.fields);
+  let [hasKnown, hasSearched] = [false, false];
+  eachItem(type, withIds ? null : value, saved, (item, own) => {
+    if (idOf(item)) throw invalid(`${path} cannot have a member named ${ID}`);
+    const original = originalOf(own) ?? own;
+    // Only what the device has given out is frozen.
+    if (!ids.has(original) && Object.isFrozen(original) && !hasSearched) {
+      hasSearched = true;
+      for (const view of origins.earlier?.() ?? []) learn(view, view.fields);
+    }
+    if (ids.has(original)) [item[ID], hasKnown] = [ids.get(original)!, true];
+  });
+
+  // A form that is saved twice adds its new items once.
+  const added = (shown && addedItems.get(shown)?.get(slot)) ?? [];
+  const [addedIds, base] = [
+    new Set(idsOf(added)),
+    added.length > 0 ? [...listOf(onShow), ...added] : onShow,
+  ];
+  // An item that a draft has lost without being copied has been removed, unless the whole array has been made anew.
+  const copied =
+    draft && hasKnown
+      ? new Set([...ids].flatMap(([object, id]) => (wasCopied(object) ? id : [])))
+      : undefined;
+  const mayBeCopied = (id: string) => !addedIds.has(id) && (copied?.has(id) ?? true);
+  const given = give(type, base, value, {
+    keys: keysOf(node),
+    seed: randomNumber(),
+    create: !shown,
+    mayBeCopied,
+  });
+  const kept = new Set(added.length > 0 ? idsOf(given.value) : []);
+  const result = {
+    ...given,
+    base:
+      kept.size > 0
+        ? listOf(base).filter((item) => !addedIds.has(idOf(item)) || kept.has(idOf(item)))
+        : onShow,
+  };
+  if (!shown || !isList(type)) return result;
+
+  const changes = passed || shown.unsure?.length ? cut(type, result.base, given.value) : [];
+  for (const { id, before } of changes)
+    if (before && shown.unsure?.includes(id) && !given.guessed.includes(id)) given.guessed.push(id);
+  const additions = changes.flatMap(({ id, after, before }) =>
+    after && (!before || addedIds.has(id)) ? [after] : [],
+  );
+  const others = added.filter((item) => !idsOf(additions).includes(idOf(item)));
+  if (passed && additions.length > 0)
+    entry(addedItems, shown, () => new Map()).set(slot, [...others, ...additions]);
+  return result;
+}

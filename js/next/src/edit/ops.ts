@@ -1,0 +1,423 @@
+// Turns what the app wants a record to be into the fewest ops, against what was on show.
+//
+// Ops name only the slots and the entries that changed. That is all it takes for a write to leave
+// alone what its version cannot see: hidden fields, and entries that it has not heard of yet.
+
+import { entry, equal, isPlain, put, valueAt, type Plain } from "../base/data.js";
+import { invalid, ShapeshiftError } from "../base/errors.js";
+import { newId } from "../base/random.js";
+import {
+  bornKey,
+  checkValue,
+  DELETED,
+  entriesOf,
+  isDeleted,
+  listValue,
+  makeDiff,
+} from "../lens/index.js";
+import { MAX_OPS, meets, text, visible, zero } from "../lens/index.js";
+import type {
+  Fields,
+  Shape,
+  ShapeField,
+  SlotValue,
+  SlotWrite,
+  Value,
+  View,
+} from "../lens/index.js";
+import { derive, same, strip } from "../lens/items/index.js";
+import { FIRST_PENDING_POSITION } from "../replica/pending.js";
+import { device } from "../store/layout.js";
+import type { SpaceView } from "../view/space-view.js";
+import type { Intent } from "./complete.js";
+import { detach, isSingledOut, wasAssigned } from "./draft.js";
+import { identify, type Origins } from "./identity.js";
+import { match } from "./match.js";
+import { place, positionAtEnd, type Standing } from "./positions.js";
+import { asEntries, asShown, type Shown } from "./shown.js";
+
+/** How the values of one call were given. */
+export interface Manner extends Origins {
+  /** They are a form's, whose record may have changed since it was shown. */
+  form?: boolean;
+}
+
+/** By the view of a record and the name of a list, the entries that saves from that view have added. */
+const addedEntries = new WeakMap<View, Map<string, Shown[]>>();
+
+/** Builds the ops of one call. A field that the values leave out stays as it is, unless they are a draft. */
+export class OpBuilder {
+  private readonly intents: Intent[] = [];
+  /** Entries that have left their lists. They are deleted last, unless they turn up in another. */
+  private readonly removed = new Map<string, Intent>();
+  /** Additions wait until all removals are known, so that a move is a move in either direction. */
+  private readonly additions: (() => void)[] = [];
+  private readonly added = new Set<string>();
+
+  constructor(
+    private readonly view: SpaceView,
+    private readonly manner: Manner = {},
+  ) {}
+
+  /** `links` are the parent and the position of a list's entry. It returns the record as it has been saved. */
+  create(shape: Shape, id: string, wanted: unknown, links: SlotValue[] = []): Shown {
+    checkNames(shape, id, wanted);
+    this.mustShow(shape, id, "id_taken");
+    const record = this.view.record(shape.slot, id);
+    // To create a record that is on show is to update it, so that the values which it has already stay as they are.
+    if (record.born || shape.part)
+      return this.update(shape, this.present(shape, id), wanted, links);
+    const writes = new Map(shape.fills);
+    for (const field of shape.fields) {
+      const write = this.write(shape, field, undefined, valueAt(wanted, field.keys));
+      if (!write) continue;
+      writes.set(field.slot, write);
+      for (const [pin, inputs] of shape.pins)
+        if (inputs.some((input) => this.view.lenses.reader.marks(field.slot, input)))
+          writes.delete(pin);
+    }
+    // An unplaced record would show a position that changes when it is applied, and so misplace its neighbours.
+    const slot = !shape.list && shape.position;
+    if (slot && !writes.get(slot)?.value)
+      writes.set(slot, {
+        slot,
+        value: positionAtEnd(this.view.cursor.position, device(this.view.rows)),
+        fill: true,
+      });
+    const all = [...writes.values(), ...links];
+    this.intents.push({ shape, id, create: true, writes: all });
+    const blank = this.view.lenses.reader.view(shape, id, record, this.view);
+    return this.lists(shape, blank, after(shape, blank, all), wanted);
+  }
+
+  update(shape: Shape, shown: Shown, wanted: unknown, links: SlotValue[] = []): Shown {
+    checkNames(shape, shown.id || (valueAt(wanted, ["id"]) as string), wanted);
+    const writes = shape.fields.flatMap((field) => this.change(shape, field, shown, wanted) ?? []);
+    const record = this.view.record(shape.slot, shown.id);
+    // There is no need to place an entry that a colleague has removed.
+    for (const { slot, value } of record.born && (!isDeleted(record) || !this.manner.form)
+      ? links
+      : [])
+      writes.push({ slot, value, base: [text(record, slot) || null] });
+    if (writes.length > 0 && shown.id) this.push({ shape, id: shown.id, writes }, shown);
+    return this.lists(shape, shown, after(shape, shown, writes), wanted);
+  }
+
+  /** Adds to a sum, whatever its figure is. */
+  increment(shape: Shape, shown: View, path: unknown, by: unknown): void {
+    const field = shape.fields.find((each) => each.path === path);
+    if (!field) throw invalid(`${shape.name} has no field "${path}"`);
+    const { reader, version } = this.view.lenses;
+    if (reader.rules.of(field.slot, version) !== "sum")
+      throw invalid(`${path} cannot be incremented, since it does not have \`merge: sum\``);
+    if (typeof by !== "number") throw invalid(`${path} can only be incremented by a number`);
+    const base = baseIn(shown, field);
+    const write = {
+      slot: field.slot,
+      value: Number(base) + by,
+      base: makeDiff(base, 0),
+      increment: true,
+    };
+    if (by !== 0) this.push({ shape, id: shown.id, writes: [write] }, shown);
+  }
+
+  /** A part's record belongs to another collection, so to delete a part is to clear its fields. */
+  delete(shape: Shape, id: string): void {
+    this.mustShow(shape, id, "record_missing");
+    if (!shape.part) return void this.intents.push(deletion(shape, id, true));
+    const shown = this.present(shape, id);
+    const blank = (field: ShapeField): SlotWrite => {
+      const { type, required, default: fallback } = field.def;
+      const value = derive(type, fallback ?? (required ? zero(type) : null));
+      return { slot: field.slot, value, base: makeDiff(baseIn(shown, field), value) };
+    };
+    this.intents.push({ shape, id, writes: shape.fields.map(blank) });
+  }
+
+  restore(shape: Shape, id: string): void {
+    this.intents.push(deletion(shape, id, false));
+  }
+
+  finish(): Intent[] {
+    for (const add of this.additions) add(); // an addition may bring more
+    return [...this.intents, ...this.removed.values()];
+  }
+
+  private present(shape: Shape, id: string): View {
+    return this.view.lenses.reader.assemble(shape, id, this.view.record(shape.slot, id), this.view);
+  }
+
+  private push(intent: Intent, shown: Shown): void {
+    this.intents.push(this.manner.form ? { ...intent, shown } : intent);
+  }
+
+  /**
+   * An assignment of the value on show is dropped, so that saving a form again does not flatten what a newer version
+   * wrote. It is kept if that value is only the zero that stands in for a required one. If the zero hides what another
+   * version wrote, the app must ask for it, and not just pass it back.
+   */
+  private change(
+    shape: Shape,
+    field: ShapeField,
+    shown: Shown,
+    wanted: unknown,
+  ): SlotWrite | undefined {
+    const { keys, slot, def } = field;
+    let saved = valueAt(wanted, keys);
+    if (saved === undefined && this.manner.draft) saved = def.default ?? null;
+    const onShow = valueAt(shown.fields, keys);
+    if (saved !== onShow && !equal(saved, onShow)) return this.write(shape, field, shown, saved);
+    const hides = shown.standIns?.get(slot);
+    // A scalar list is one array to the app, which cannot be said to assign an entry's field.
+    if (hides === undefined || this.manner.form || shape.list?.scalar || !wasAssigned(wanted, keys))
+      return undefined;
+    return !hides || isSingledOut(wanted, keys)
+      ? this.write(shape, field, shown, saved)
+      : undefined;
+  }
+
+  /** Without a record on show, the write is that of a create. It returns nothing if there is nothing to write. */
+  private write(
+    shape: Shape,
+    field: ShapeField,
+    shown: Shown | undefined,
+    saved: unknown,
+  ): SlotWrite | undefined {
+    if (saved === undefined) return undefined;
+    const [{ slot, def, node }, value] = [
+      field,
+      this.manner.withIds ? (saved as Value) : (detach(saved) as Value),
+    ];
+    const problem = checkValue(shape, field, value);
+    if (problem)
+      throw invalid(`${shape.name}${shown?.id ? ` "${shown.id}"` : ""}: ${field.path} ${problem}`);
+    if (!node.hasIds) {
+      if (!shown) return { slot, value };
+      return equal(value, baseIn(shown, field))
+        ? undefined
+        : { slot, value, base: makeDiff(baseIn(shown, field), value) };
+    }
+    const {
+      base,
+      guessed,
+      returned,
+      value: given,
+    } = identify(field, shown, saved, value, this.manner);
+    if (!shown) return { slot, value: given };
+    if (same(def.type, base, given)) return undefined;
+    const notes = { ...(guessed[0] && { guessed }), ...(returned[0] && { returned }) };
+    return { slot, value: given, base: makeDiff(base, given), ...notes };
+  }
+
+  /** Writes the lists of a record, and puts them in `saved`. */
+  private lists(shape: Shape, shown: Shown, saved: Shown, wanted: unknown): Shown {
+    saved.lists = shape.lists.map((list, i) => {
+      const [seen, value] = [shown.lists?.[i] ?? [], valueAt(wanted, list.keys)];
+      const isKept =
+        value === undefined ? !this.manner.draft : value === valueAt(shown.fields, list.keys);
+      if (isKept) return seen;
+      const entries = asEntries(list, value);
+      return list.list!.form === "first"
+        ? this.first(list, shown.id, seen[0], entries[0])
+        : this.list(list, shown, seen, entries);
+    });
+    return saved;
+  }
+
+  /**
+   * Writes or deletes the first entry of a list, and leaves the others. A new one has an id that any
+   * writer would give it, so that two who both find the list empty make one entry, and not two.
+   */
+  private first(
+    shape: Shape,
+    parent: string,
+    first: Shown | undefined,
+    wanted: Fields | undefined,
+  ): Shown[] {
+    if (!wanted) {
+      // An entry whose one field is null shows as null, so to pass that back is not to remove it.
+      if (first && shape.list!.scalar && first.fields[shape.fields[0].path] === null)
+        return [first];
+      if (first) this.remove(shape, first);
+      return [];
+    }
+    const [unseen] = first ? [] : entriesOf(shape, parent, this.view);
+    const nulls = Object.fromEntries(shape.fields.map(({ keys }) => [keys[0], null]));
+    if (unseen) first = asShown(this.view, shape, this.present(shape, unseen.id), nulls);
+    if (first) return [this.update(shape, first, wanted)];
+    let id = `${parent}~${shape.slot}`;
+    for (let n = 1; this.view.record(shape.slot, id).born; n++) id = `${parent}~${shape.slot}-${n}`;
+    const saved: Shown[] = [];
+    this.additions.push(() =>
+      saved.push(this.add(shape, parent, { ...wanted, id: wanted.id ?? id }, [])),
+    );
+    return saved;
+  }
+
+  private list(shape: Shape, parent: Shown, seen: Shown[], wanted: Fields[]): Shown[] {
+    // A form that is saved twice adds its new entries once.
+    const added = this.manner.form
+      ? entry(
+          entry(addedEntries, parent, () => new Map()),
+          shape.name,
+          () => [],
+        )
+      : [];
+    const matches = match(shape, [...seen, ...added], wanted);
+    const kept = new Set(matches);
+    for (const each of seen) if (!kept.has(each)) this.remove(shape, each);
+
+    // An entry that comes back, or comes from another list, has an old position to be rid of.
+    const standings = matches.map((each, i) => {
+      if (each) return standing(each);
+      const { id } = wanted[i];
+      return typeof id === "string" && this.view.record(shape.slot, id).born ? "astray" : "new";
+    });
+    // Changing fields and removing entries moves nothing, even where two entries share a position.
+    const staying = seen.filter((each) => kept.has(each));
+    const isUnmoved =
+      matches.length === staying.length && matches.every((each, i) => each === staying[i]);
+    const positions = isUnmoved ? [] : place(standings, this.view.cursor.position);
+    const saved: Shown[] = [];
+    wanted.forEach((values, i) => {
+      const [known, links] = [
+        matches[i],
+        positions[i] ? [{ slot: shape.list!.order, value: positions[i] }] : [],
+      ];
+      if (known) saved[i] = this.update(shape, known, values, links);
+      else
+        this.additions.push(() =>
+          added.push((saved[i] = this.add(shape, parent.id, values, links))),
+        );
+    });
+    return saved;
+  }
+
+  private remove(shape: Shape, shown: Shown): void {
+    const record = this.view.record(shape.slot, shown.id);
+    if (!record.born || isDeleted(record)) return;
+    this.removed.set(keyOf(shape, shown.id), {
+      ...deletion(shape, shown.id, true),
+      ...(this.manner.form && { shown }),
+    });
+  }
+
+  /** Adds an entry that the list did not have. If it is still in another list, this is a copy. */
+  private add(shape: Shape, parent: string, wanted: Fields, order: SlotValue[]): Shown {
+    const links = [{ slot: shape.link!.slot, value: parent }, ...order];
+    const id = (wanted.id as string | undefined) ?? newId();
+    const record = this.view.record(shape.slot, id);
+    const first = !this.added.has(keyOf(shape, id));
+    this.added.add(keyOf(shape, id));
+    if (first && !record.born) return this.create(shape, id, wanted, links);
+    const live = { ...record, cells: record.cells.filter(({ slot }) => slot !== DELETED) };
+    if (first && this.isLeaving(shape, id)) this.removed.delete(keyOf(shape, id));
+    else if (first && isDeleted(record) && visible(shape, id, live, this.view))
+      this.restore(shape, id);
+    else return this.create(shape, newId(), { ...wanted, id: undefined }, links);
+    const builder = new OpBuilder(this.view, { ...this.manner, form: false });
+    const saved = builder.update(shape, this.present(shape, id), wanted, links);
+    this.intents.push(...builder.finish());
+    return saved;
+  }
+
+  /** Reports whether this call takes a live entry out of its list, or takes out what holds it. */
+  private isLeaving(shape: Shape, id: string): boolean {
+    const record = this.view.record(shape.slot, id);
+    if (!shape.list || isDeleted(record)) return false;
+    return (
+      this.removed.has(keyOf(shape, id)) ||
+      this.isLeaving(shape.parent!, text(record, shape.link!.slot))
+    );
+  }
+
+  /** Throws if an id is that of a live record on the other side of a partition or a filter. */
+  private mustShow(shape: Shape, id: string, code: "id_taken" | "record_missing"): void {
+    const record = this.view.record(shape.slot, id);
+    if (!record.born || shape.part) return;
+    if (isDeleted(record))
+      throw new ShapeshiftError("record_deleted", `${shape.name} "${id}" was deleted`);
+    if (!meets(shape, id, record.cells, this.view))
+      throw new ShapeshiftError(
+        code,
+        `"${id}" is the id of a record that ${shape.name} does not show`,
+      );
+  }
+}
+
+export const deletion = (shape: Shape, id: string, deleted: boolean): Intent => ({
+  shape,
+  id,
+  writes: [{ slot: DELETED, value: deleted, base: [!deleted] }],
+});
+
+/** Returns what a slot held, with its hidden ids. */
+const baseIn = ({ fields, standIns, withIds }: View, { slot, keys }: ShapeField) =>
+  standIns?.has(slot) ? null : (withIds?.get(slot) ?? (valueAt(fields, keys) as Value));
+
+/** Returns a record as its author sees it once some writes are made. Its fields lack its lists until `withLists` has run. */
+function after(shape: Shape, shown: Shown, writes: readonly SlotWrite[]): Shown {
+  const saved: Shown = {
+    ...shown,
+    fields: { ...shown.fields },
+    withIds: new Map(shown.withIds),
+    standIns: new Map(shown.standIns),
+  };
+  for (const { slot, value } of writes) {
+    const field = shape.fields.find((each) => each.slot === slot);
+    if (slot === shape.list?.order) saved.placed = value as string;
+    if (!field) continue;
+    putInCopy(saved.fields, field.keys, strip(field.def.type, value));
+    saved.standIns!.delete(slot);
+    if (field.node.hasIds) saved.withIds!.set(slot, value);
+  }
+  return saved;
+}
+
+/** Puts the lists of a saved record in its fields, once every entry has been added. */
+export function withLists(shape: Shape, saved: Shown): Shown {
+  shape.lists.forEach((list, i) => {
+    const entries = saved.lists![i].map((each) =>
+      withLists(list, { ...each, fields: { ...each.fields } }),
+    );
+    putInCopy(saved.fields, list.keys, listValue(list, entries));
+  });
+  return saved;
+}
+
+/** The objects on the way may be shared with the record that was on show. */
+function putInCopy(fields: Fields, keys: readonly string[], value: Value): void {
+  if (keys.length > 1) fields[keys[0]] = detach(fields[keys[0]]) as Value;
+  put(fields, keys, value);
+}
+
+const keyOf = (shape: Shape, id: string) => `${shape.slot} ${id}`;
+
+function standing({ placed, born }: View): Standing {
+  const isPending = born === 0 || born >= FIRST_PENDING_POSITION * MAX_OPS;
+  return { position: placed || bornKey(born), provisional: isPending && !placed };
+}
+
+/** Throws if the record has a field that the version lacks, which would otherwise be lost. */
+export function checkNames(shape: Shape, id: string, wanted: unknown): void {
+  if (!isPlain(wanted)) throw invalid(`a record of ${shape.name} must be an object`);
+  if ((wanted.id ?? id) !== id) throw invalid("the id of a record cannot change");
+  const paths = ["id", ...shape.fields.map((f) => f.path), ...shape.lists.map((l) => l.list!.path)];
+  const owner = shape.part?.owner;
+  if (owner && (wanted[owner] ?? id) !== id) throw invalid(`${owner} must be the same as id`);
+  if (owner) paths.push(owner);
+  const check = (object: Plain, prefix: string) => {
+    for (const [key, value] of Object.entries(object)) {
+      const path = prefix + key;
+      if (value === undefined) continue;
+      if (key.includes(".")) throw invalid(`"${path}" must be written as nested objects`);
+      if (paths.includes(path)) continue;
+      if (!paths.some((known) => known.startsWith(`${path}.`))) {
+        throw invalid(`${shape.name} has no field "${path}"`);
+      }
+      if (isPlain(value)) check(value, `${path}.`);
+      else if (value !== null) throw invalid(`${shape.name}.${path} must be an object`);
+    }
+  };
+  check(wanted, "");
+}

@@ -1,0 +1,272 @@
+// Writing to a collection whose records are the items of arrays. A change to a row is a write to its array, as an older app
+// would have made it. Only a move to another record is an op of its own.
+
+import { equal, isPlain, type Plain } from "../base/data.js";
+import { invalid, ShapeshiftError } from "../base/errors.js";
+import { ITEMS, rowsOf, type Row, type Shape, type Value, type View } from "../lens/index.js";
+import {
+  CHOSEN,
+  hasIds,
+  idOf,
+  idsOf,
+  isList,
+  isLocal,
+  listOf,
+  moved,
+  rehome,
+} from "../lens/items/index.js";
+import { withMember, type Item } from "../lens/items/index.js";
+import { formsOf } from "../replica/lay.js";
+import { rowsByFields } from "../view/composed.js";
+import { mayBeCopyOf } from "../view/recall.js";
+import type { SpaceView } from "../view/space-view.js";
+import type { Document } from "../view/table-cache.js";
+import { detach, isWithin, withDraft } from "./draft.js";
+import { checkNames } from "./ops.js";
+import type { Shown } from "./shown.js";
+import { RecordWriter, type Write } from "./writer.js";
+
+export class RowWriter {
+  private readonly source: Shape;
+  private readonly holders: RecordWriter;
+
+  constructor(
+    private readonly view: SpaceView,
+    private readonly shape: Shape,
+    private readonly write: Write,
+  ) {
+    this.source = shape.sources![0];
+    this.holders = new RecordWriter(view, this.source, write);
+  }
+
+  create(id: string, values: Plain): void {
+    const { parent: parentPath, position = "" } = this.shape.source!;
+    checkNames(this.shape, id, values);
+    const [rows, parent] = [this.view.composed(this.shape), values[parentPath!]];
+    const row = rows.get(id) ?? rows.get(`${id}@${parent}`);
+    if (row) return this.change(row, row, values);
+    if (typeof parent !== "string") throw invalid(`${this.shape.name} needs ${parentPath}`);
+    if (isLocal(id)) throw invalid("an id cannot start with ~");
+    const holder = this.holders.present(parent);
+    const array = this.arrayOf(holder);
+    const item = this.withValues({ [CHOSEN]: id }, values, Object.keys(values));
+    this.writeArray(holder, spliced(array, indexFor(values[position], array.length), 0, item));
+  }
+
+  update(id: string, values: Plain): void {
+    checkNames(this.shape, id, values);
+    const row = this.row(id);
+    const repeats = (name: string) =>
+      values[name] !== undefined && equal(values[name], row.view.fields[name]);
+    this.change(row, row, values, Object.keys(values).some(repeats));
+  }
+
+  edit(id: string, change: (draft: unknown) => unknown): void {
+    const row = this.row(id);
+    const [draft, returned] = withDraft<Plain>(row.view.fields, change);
+    if (returned instanceof Promise || (isPlain(returned) && !isWithin(draft, returned)))
+      throw invalid("the function must change the draft, at once; what it returns is not written");
+    checkNames(this.shape, id, draft);
+    const names = Object.keys({ ...row.view.fields, ...draft });
+    this.change(row, row, Object.fromEntries(names.map((name) => [name, draft[name] ?? null])));
+  }
+
+  /** Compares some values with the row that a form showed. */
+  save(id: string, passed: Plain, values: Plain): void {
+    checkNames(this.shape, id, values);
+    const parent = passed[this.shape.source!.parent!];
+    const shown = this.recalled(id, passed, parent);
+    const present = this.presentRow(id, passed, parent, shown);
+    if (shown && (!present || present.record === shown.record))
+      return this.change(shown, present ?? shown, values);
+    if (!present) throw this.missing(id);
+    this.change(this.asShown(present, passed), present, values);
+  }
+
+  increment(_id: string, _field: unknown, _by: unknown): void {
+    throw invalid("the fields of an item cannot be incremented, since none has `merge: sum`");
+  }
+
+  delete(id: string): void {
+    const { holder, index } = this.row(id);
+    this.writeArray(holder, spliced(this.arrayOf(holder), index, 1));
+  }
+
+  restore(_id: string): void {
+    throw invalid("create a deleted item again instead");
+  }
+
+  private row(id: string): Row {
+    const row = this.view.composed(this.shape).get(id);
+    if (row) return row;
+    throw this.missing(id);
+  }
+
+  private missing(id: string): ShapeshiftError {
+    return new ShapeshiftError(
+      "record_missing",
+      `${this.shape.name} "${id}" is not on this device`,
+    );
+  }
+
+  /** Returns the row that a form showed, if the device remembers it. */
+  private recalled(id: string, passed: Plain, parent: unknown): Row | undefined {
+    const { view, source } = this;
+    const known = rowsByFields.get(passed);
+    const holder =
+      known?.record ??
+      (typeof parent === "string" ? parent : view.composed(this.shape).get(id)?.record);
+    const present = holder === undefined ? undefined : view.document(source, holder);
+    const isShown = (row: Row) =>
+      [row.view.fields.id, `${row.view.fields.id}@${holder}`].includes(id) &&
+      mayBeCopyOf({ ...passed, id: undefined }, row.view.fields);
+    // A row that has not changed is still on show, however its neighbours have.
+    const now = present && rowsOf(source, holder!, present).find(isShown);
+    if (now || known?.source.name === source.name) return now ?? known;
+    for (const earlier of holder === undefined ? [] : view.recall.earlierOf(source.name, holder)) {
+      const row = rowsOf(source, holder!, earlier).find(isShown);
+      if (row) return row;
+    }
+    return undefined;
+  }
+
+  /**
+   * Returns the row that a form showed, as it is now. Two records may each have an item "1", and which row has
+   * that id can change. So the row must also have the parent that was shown, unless it has surely moved.
+   */
+  private presentRow(id: string, passed: Plain, parent: unknown, shown?: Row): Row | undefined {
+    const rows = this.view.composed(this.shape);
+    if (typeof parent !== "string") return rows.get(id);
+    const own = id.endsWith(`@${parent}`) ? id.slice(0, -parent.length - 1) : id;
+    const candidates = [id, own, `${own}@${parent}`].flatMap((each) => rows.get(each) ?? []);
+    if (shown)
+      return candidates.find(
+        ({ item, record }) => item === rehome(shown.item, shown.record, record),
+      );
+    const there = candidates.find(({ record }) => record === parent);
+    const { parent: parentPath, position } = this.shape.source!;
+    const isAlike = ([name, value]: [string, unknown]) =>
+      name === parentPath || name === position || equal(value, passed[name]);
+    const givesIds = this.source.fields[0].node.route.some(({ items }) => items?.dropsIds);
+    return (
+      there ??
+      [rows.get(id)].find(
+        (row) => row && (givesIds || Object.entries(row.view.fields).every(isAlike)),
+      )
+    );
+  }
+
+  /** Returns a present row with the values that a form showed put back. Only those say what its user had seen. */
+  private asShown(row: Row, passed: Plain): Row {
+    const { slot } = this.source.fields[0];
+    const stale = Object.keys(passed).filter(
+      (name) => passed[name] !== undefined && !equal(passed[name], row.view.fields[name]),
+    );
+    const array = this.arrayOf(row.holder);
+    const item = this.withValues(
+      array[row.index],
+      passed,
+      stale.filter((name) => !isNested(this.source, name)),
+    );
+    const holder: Shown = {
+      ...row.holder,
+      withIds: new Map([[slot, spliced(array, row.index, 1, item)]]),
+      stale: [slot],
+    };
+    return {
+      ...row,
+      holder,
+      view: { ...row.view, fields: { ...row.view.fields, ...(detach(passed) as Item) } },
+    };
+  }
+
+  /** Writes what differs from the row on show, and then moves the present one if it is to have another parent. */
+  private change(shown: Row, present: Row, values: Plain, wholeCopy = false): void {
+    const { parent: parentPath = "", position = "" } = this.shape.source!;
+    const changed = Object.keys(values).filter(
+      (name) => values[name] !== undefined && !equal(detach(values[name]), shown.view.fields[name]),
+    );
+    const parent = changed.includes(parentPath) ? values[parentPath] : present.record;
+    if (typeof parent !== "string") throw invalid(`${this.shape.name} needs ${parentPath}`);
+    const [array, index] = [
+      this.arrayOf(shown.holder),
+      changed.includes(position) ? values[position] : undefined,
+    ];
+    const item = this.withValues(array[shown.index], values, changed);
+    const stays = parent === present.record;
+    const others = spliced(array, shown.index, 1);
+    this.writeArray(
+      shown.holder,
+      spliced(others, indexFor(stays ? index : undefined, shown.index), 0, item),
+      wholeCopy,
+    );
+    if (!stays) this.move(present, parent, index);
+  }
+
+  private move({ record: from, item: id }: Row, to: string, index: unknown): void {
+    const { view, source } = this;
+    const { slot, node } = source.fields[0];
+    const order = idsOf(this.arrayOf(this.holders.present(to))).filter(
+      (other) => other !== rehome(id, from, to),
+    );
+    order.splice(indexFor(index, order.length), 0, rehome(id, from, to));
+    // Every form of the array is connected with this one, in one direction or the other.
+    const { nodes } = view.lenses.reader;
+    const connected = new Set([slot]);
+    for (const each of connected) for (const other of nodes.get(each)!.marks) connected.add(other);
+    const slots = [...connected]
+      .filter((each) => isList(nodes.get(each)!.def.type))
+      .sort((a, b) => a - b);
+    const forms = formsOf(view.lenses.reader, from, view.record(source.slot, from).cells, slots);
+    const items = forms.map((form) => listOf(form).find((item) => idOf(item) === id));
+    const value = items[slots.indexOf(node.slot)];
+    if (!value) throw this.missing(id);
+    const carries = slots.flatMap((each, i) =>
+      items[i] ? { slot: each, value: moved(nodes.get(each)!.def.type, items[i], from, to) } : [],
+    );
+    this.write([
+      { shape: source, id: from, writes: [], move: { slot, item: id, value, to, order, carries } },
+    ]);
+  }
+
+  /** Returns an item with some of a row's values. Those that say where it is are not its own. */
+  private withValues(item: Item, values: Plain, names: string[]): Item {
+    const { parent, position } = this.shape.source!;
+    const result = { ...item };
+    for (const name of names)
+      if (![CHOSEN, parent, position].includes(name))
+        withMember(result, name, (detach(values[name]) ?? null) as Value);
+    return result;
+  }
+
+  /** Returns the items in one record, with their hidden ids. A write would replace any that a lens could not bring here. */
+  private arrayOf({ id, untranslated, withIds }: View): Item[] {
+    if (untranslated.some(({ field }) => field === ITEMS))
+      throw invalid(`this version cannot show the ${this.shape.name} that "${id}" has`);
+    return listOf(withIds?.get(this.source.fields[0].slot));
+  }
+
+  private writeArray(holder: View, array: Item[], wholeCopy = false): void {
+    this.holders.present(holder.id);
+    const write: Write = (intents) =>
+      this.write(intents.map((intent) => ({ ...intent, wholeCopy })));
+    new RecordWriter(this.view, this.source, write).saveFrom(
+      holder as Document,
+      { [ITEMS]: array },
+      { withIds: true },
+    );
+  }
+}
+
+const isNested = ({ fields: [{ def }] }: Shape, name: string) => hasIds(def.type.of!.fields![name]);
+
+/** Returns the index that a row's position asks for. */
+const indexFor = (position: unknown, otherwise: number) =>
+  typeof position === "number" ? Math.max(position, 0) : otherwise;
+
+/** Returns a copy of an array, with some items taken out at an index and others put in. */
+const spliced = (array: Item[], index: number, count: number, ...added: Item[]) => [
+  ...array.slice(0, index),
+  ...added,
+  ...array.slice(index + count),
+];

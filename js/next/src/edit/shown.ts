@@ -1,0 +1,119 @@
+// What an app had on show when its user made a change. A save is compared with that, and not with the record as it is now:
+//
+//   shown     { status: "open", notes: "" }
+//   values    { status: "open", notes: "Leak" }   the user typed the notes
+//   present   { status: "done", notes: "" }       a colleague closed the job meanwhile
+//
+// Only `notes` is written, with the cursor from when the form was opened. So the job stays done, and had the colleague
+// written notes too, the server would merge the two or report a conflict.
+
+import { equal, isPlain, put, valueAt } from "../base/data.js";
+import { invalid } from "../base/errors.js";
+import { randomNumber } from "../base/random.js";
+import { holds, keysOf, listValue } from "../lens/index.js";
+import type { Fields, Key, Shape, Slot, Value, View } from "../lens/index.js";
+import { give } from "../lens/items/index.js";
+import { mayBeCopyOf } from "../view/recall.js";
+import type { SpaceView } from "../view/space-view.js";
+import type { Document } from "../view/table-cache.js";
+import { detach } from "./draft.js";
+import { match } from "./match.js";
+
+/** A record as it was on show. Unless the device remembers that, it is the present one with the form's values put back. */
+export interface Shown extends View {
+  /** The slots that have changed since. Only their values say what the user had seen. */
+  stale?: Slot[];
+  /** The hidden ids of the items that may have been matched wrongly with the present ones. */
+  unsure?: string[];
+  /** The entries that its lists have gained since. */
+  unseen?: Key[];
+  lists?: Shown[][];
+}
+
+/** Returns the document that a form showed, given the record as the app has passed it. */
+export function findShown(
+  view: SpaceView,
+  shape: Shape,
+  present: Document,
+  shown: object,
+): Document & Shown {
+  const known = view.recall.of(shown);
+  if (known?.collection === shape.name) return known;
+  const recent = [present, ...view.recall.earlierOf(shape.name, present.id)];
+  return (
+    recent.find(({ fields }) => mayBeCopyOf(shown, fields)) ?? {
+      ...present,
+      ...asShown(view, shape, present, shown),
+    }
+  );
+}
+
+/** Returns a record with the values that a form showed in place of its present ones. */
+export function asShown(view: SpaceView, shape: Shape, present: View, shown: unknown): Shown {
+  const result: Shown = {
+    ...present,
+    fields: detach(present.fields) as Fields,
+    stale: [],
+    unsure: [],
+    unseen: [],
+  };
+  [result.withIds, result.standIns] = [new Map(present.withIds), new Map(present.standIns)];
+  for (const { keys, slot, def, node } of shape.fields) {
+    const value = detach(valueAt(shown, keys)) as Value | undefined;
+    // A value that the field cannot hold was never on show.
+    if (
+      value === undefined ||
+      equal(value, valueAt(present.fields, keys)) ||
+      (value !== null && !holds(def.type, value))
+    )
+      continue;
+    put(result.fields, keys, value);
+    result.stale!.push(slot);
+    result.standIns.delete(slot);
+    if (!node.hasIds) continue;
+    const given = give(def.type, present.withIds!.get(slot)!, value, {
+      keys: keysOf(node),
+      seed: randomNumber(),
+    });
+    result.withIds.set(slot, given.value);
+    result.unsure!.push(...given.guessed);
+  }
+  result.lists = shape.lists.map((list, i) => {
+    const [now, value] = [present.lists?.[i] ?? [], valueAt(shown, list.keys)];
+    if (value === undefined) return now;
+    const entries = entriesAsShown(view, list, now, asEntries(list, value));
+    for (const { id } of now)
+      if (!entries.some((entry) => entry.id === id)) result.unseen!.push({ table: list.slot, id });
+    put(result.fields, list.keys, listValue(list, entries));
+    return entries;
+  });
+  return result;
+}
+
+function entriesAsShown(view: SpaceView, list: Shape, now: View[], shown: Fields[]): Shown[] {
+  const matches =
+    list.list!.form === "first" && shown[0]?.id === undefined ? now : match(list, now, shown);
+  return shown.map((fields, i) => {
+    // An entry that has gone keeps its id. A plain value has none, so nothing can be written to it.
+    const id = typeof fields.id === "string" ? fields.id : "";
+    const entry =
+      matches[i] ?? view.lenses.reader.assemble(list, id, view.record(list.slot, id), view);
+    return asShown(view, list, entry, fields);
+  });
+}
+
+/** Returns the entries of a list as objects, whatever form the app sees them in. */
+export function asEntries(shape: Shape, value: unknown): Fields[] {
+  const { scalar, form } = shape.list!;
+  if (value === null || value === undefined) return [];
+  if (form !== "first" && !Array.isArray(value)) throw invalid(`${shape.name} must be an array`);
+  return Array.from((form === "first" ? [value] : value) as Value[], (entry) => {
+    if (scalar) return { [shape.fields[0].path]: entry };
+    if (isPlain(entry)) return entry as Fields;
+    throw invalid(
+      form === "first"
+        ? `${shape.name} must be an object`
+        : `each item of ${shape.name} must be an object`,
+    );
+  });
+}

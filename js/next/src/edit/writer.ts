@@ -1,0 +1,153 @@
+// One collection as part of an edit that is being made. Its writes are synchronous.
+
+import { equal, isPlain, valueAt } from "../base/data.js";
+import { invalid, ShapeshiftError } from "../base/errors.js";
+import { isDeleted, type Shape } from "../lens/index.js";
+import type { PendingOp } from "../replica/pending.js";
+import { withOp, type Basis } from "../replica/sight.js";
+import type { SpaceView } from "../view/space-view.js";
+import type { Document } from "../view/table-cache.js";
+import type { Intent } from "./complete.js";
+import { isWithin, withDraft } from "./draft.js";
+import { OpBuilder, withLists, type Manner } from "./ops.js";
+import { findShown, type Shown } from "./shown.js";
+
+/** Adds ops to the edit that is being made, and returns what they do to each record. */
+export type Write = (intents: readonly Intent[]) => PendingOp[];
+
+/** Writes to a collection that is not a composite. */
+export class RecordWriter {
+  constructor(
+    private readonly view: SpaceView,
+    private readonly shape: Shape,
+    private readonly write: Write,
+  ) {}
+
+  create(id: string, fields: unknown): void {
+    this.build({}, (builder) => builder.create(this.shape, id, fields));
+  }
+
+  /** Compares some values with the record as it is now. */
+  update(id: string, values: unknown): void {
+    const present = this.present(id);
+    const flags = isWholeCopy(this.shape, present, values) ? { wholeCopy: true } : {};
+    this.build(this.originsOf(id), (builder) => builder.update(this.shape, present, values), flags);
+  }
+
+  /** Updates a record with a function that changes a draft of it. */
+  edit(id: string, change: (draft: unknown) => unknown): void {
+    const present = this.present(id);
+    const [draft, returned] = withDraft(present.fields, change);
+    mustNotBeAsync(returned);
+    const parts = this.build({ ...this.originsOf(id), draft: true }, (builder) =>
+      builder.update(this.shape, present, draft),
+    );
+    // `(d) => ({ ...d, title })` would be called applied, with nothing written.
+    if (parts.length === 0 && isPlain(returned) && !isWithin(draft, returned))
+      throw invalid("the function must change the draft; what it returns is not written");
+  }
+
+  /** Compares some values with the record that a form showed. */
+  save(id: string, passed: object, values: unknown): void {
+    const shown = findShown(this.view, this.shape, this.present(id), passed);
+    this.saveFrom(shown, values, {
+      ...this.originsOf(id),
+      passed: { view: shown, fields: passed },
+    });
+  }
+
+  /** The same, given the document that the form showed. */
+  saveFrom(shown: Document & Shown, values: unknown, manner: Manner): void {
+    const { view, shape } = this;
+    // While a document is still the present one, its user has seen all that the device has.
+    const cursor = shown === view.document(shape, shown.id) ? view.cursor : shown.cursor;
+    let saved!: Shown;
+    const parts = this.build(
+      { ...manner, form: true },
+      (builder) => (saved = builder.update(shape, shown, values)),
+      { cursor },
+    );
+    if (parts.length === 0) return;
+    // The app may pass the saved values as the record on show next time.
+    noteOps(shape, saved, parts);
+    view.recall.keep({ ...withLists(shape, saved), collection: shape.name, cursor });
+  }
+
+  increment(id: string, field: unknown, by: unknown): void {
+    this.build({}, (builder) => builder.increment(this.shape, this.present(id), field, by));
+  }
+
+  delete(id: string): void {
+    this.build({}, (builder) => builder.delete(this.shape, id));
+  }
+
+  restore(id: string): void {
+    this.build({}, (builder) => builder.restore(this.shape, id));
+  }
+
+  /** Returns a record that is on show, or else throws. */
+  present(id: string): Document {
+    const { view, shape } = this;
+    const document = view.document(shape, id);
+    if (document) return document;
+    const record = view.record(shape.slot, id);
+    const gone =
+      !isDeleted(record) && shape.conditions.length > 0
+        ? "was deleted, or has left this collection"
+        : "was deleted";
+    const [code, why] = record.born
+      ? (["record_deleted", gone] as const)
+      : (["record_missing", "is not on this device"] as const);
+    throw new ShapeshiftError(code, `${shape.name} "${id}" ${why}`);
+  }
+
+  private originsOf(id: string): Manner {
+    return {
+      earlier: () =>
+        [...this.view.recall.earlierOf(this.shape.name, id), this.present(id)].reverse(),
+    };
+  }
+
+  private build(
+    manner: Manner,
+    add: (builder: OpBuilder) => unknown,
+    flags: Partial<Intent> = {},
+  ): PendingOp[] {
+    const builder = new OpBuilder(this.view, manner);
+    add(builder);
+    const { cursor, wholeCopy } = flags;
+    return this.write(
+      builder.finish().map((intent) => ({ ...intent, wholeCopy, cursor: intent.shown && cursor })),
+    );
+  }
+}
+
+/** Values that repeat anything on show, even the id, are most likely a copy of the record, whose age nobody knows. */
+function isWholeCopy(shape: Shape, { fields }: Document, values: unknown): boolean {
+  const paths = [
+    ["id"],
+    ...shape.fields.map(({ keys }) => keys),
+    ...shape.lists.map(({ keys }) => keys),
+  ];
+  return paths.some(
+    (keys) =>
+      valueAt(values, keys) !== undefined && equal(valueAt(values, keys), valueAt(fields, keys)),
+  );
+}
+
+/** Puts the ops of a save on top of the records in its view. */
+function noteOps(shape: Shape, saved: Shown, parts: readonly PendingOp[]): void {
+  for (const part of parts) {
+    const { table, id } = part.address;
+    if (table === shape.slot && id === saved.id)
+      saved.basis = withOp(saved.basis as Basis, part, false, !!part.op.create);
+  }
+  shape.lists.forEach((list, i) => saved.lists![i].forEach((entry) => noteOps(list, entry, parts)));
+}
+
+/** What a function did after its first `await` would be lost without a word. */
+export function mustNotBeAsync(returned: unknown): void {
+  if (!(returned instanceof Promise)) return;
+  returned.catch(() => {});
+  throw invalid("the function that makes an edit cannot be async");
+}

@@ -1,0 +1,244 @@
+// Sending files. An edit that names a file adds a row to the uploads, in the transaction that queues the edit.
+// The row goes only when the server says that the file is stored, and until then the device keeps its copy.
+// The tab that holds the connection for edits does the sending. If it has no code for files, the others do.
+
+import { entry } from "../base/data.js";
+import { isFull, messageOf } from "../base/errors.js";
+import {
+  device,
+  FILES,
+  numbered,
+  QUEUE,
+  REJECTED,
+  SENT,
+  SPACES,
+  UPLOADS,
+} from "../store/layout.js";
+import type { Upload } from "../store/layout.js";
+import { filesIn, isOwn, isPending, undecided } from "../store/queue.js";
+import type { Transaction } from "../store/rows.js";
+import { parse, PART_BYTES, type Copies, type File } from "./copies.js";
+import { Failure, Pipe } from "./pipe.js";
+import type { Host, UploadError } from "./types.js";
+
+/** A file that was refused is tried again after a wait that doubles, within these limits. */
+const FIRST_RETRY_MS = 5000;
+const MAX_RETRY_MS = 600_000;
+/** How many files are remembered that went to a space which the device does not keep. */
+const MAX_SENT = 10_000;
+
+/** An upload that has been refused, while it waits to be tried again. */
+interface Rest {
+  timer: ReturnType<typeof setTimeout>;
+  /** Why, if the storage could not record that. */
+  unrecorded?: UploadError;
+}
+
+export interface Neighbours {
+  onProgress(): void;
+  sleep(ms: number): Promise<void>;
+  /** Downloads a file that a space lacks from one that has it. It returns nothing if there is no need. */
+  borrow(file: File, lacking: string): Promise<string | undefined>;
+}
+
+export class Uploads {
+  readonly pipe: Pipe;
+  /** The upload that is under way, and how much of it the server has. */
+  current?: { hash: string; done: number };
+
+  private readonly resting = new Map<string, Rest>();
+  private readonly refusals = new Map<string, number>();
+  /** By upload, the key of the device's last edit when it was first online with that upload. */
+  private readonly backlogs = new Map<string, string>();
+  /** For each upload that the server has stored, the step that records that, while there is no room for it. */
+  private readonly unnoted = new Map<string, (tx: Transaction) => void>();
+  private running = false;
+
+  constructor(
+    private readonly host: Host,
+    private readonly copies: Copies,
+    private readonly neighbours: Neighbours,
+  ) {
+    this.pipe = new Pipe(host);
+  }
+
+  /** The present user's, oldest first. */
+  get own(): [string, Upload][] {
+    return this.of(this.host.credentials.user);
+  }
+
+  of(user: string): [string, Upload][] {
+    return [...this.host.store.rows.all(UPLOADS)].filter(([, upload]) => isOwn(upload, user));
+  }
+
+  unrecorded(key: string): UploadError | undefined {
+    return this.resting.get(key)?.unrecorded;
+  }
+
+  /** Has a user's refused uploads tried again now. The tab that sends them sees that their errors have gone. */
+  async tryAgain(user: string): Promise<void> {
+    const clear = (tx: Transaction) => {
+      for (const [key, { error, ...upload }] of tx.all(UPLOADS))
+        if (error && isOwn(upload, user)) tx.put(UPLOADS, key, upload);
+    };
+    await this.host.store.transact(clear).catch(() => {}); // the last errors then stand
+    this.wake();
+    this.update();
+  }
+
+  update(): void {
+    this.pipe.update();
+    if (!this.running && this.host.link.report.state === "online") void this.run();
+  }
+
+  /** Ends the waits of those that were refused. */
+  wake(): void {
+    for (const { timer } of this.resting.values()) clearTimeout(timer);
+    this.resting.clear();
+  }
+
+  /**
+   * A file waits for the verdict on its edit, and for any backlog behind that, but not for ever more edits. In a full storage it does
+   * not, since there may be no room for a verdict until a file has gone.
+   */
+  private due(): [string, Upload] | undefined {
+    const { store, link } = this.host;
+    const full = !!store.failure && isFull(store.failure);
+    const isSender = link.isLeading || (link.isRunning && link.report.noFiles);
+    if (!isSender) return undefined;
+    const [own, last] = [this.own, numbered(device(store.rows).edits)];
+    const [[front] = []] = own.length > 0 ? undecided(store.rows, this.host.credentials.user) : [];
+    return own.find(([key, { edit, error }]) => {
+      const backlog = entry(this.backlogs, key, () => last);
+      const queued = store.rows.get(QUEUE, edit);
+      const rests =
+        this.resting.has(key) && (error || this.unrecorded(key) || this.unnoted.has(key));
+      const waits = link.report.sending || (queued && isPending(queued));
+      return !rests && (full || !waits || (front !== undefined && front > backlog));
+    });
+  }
+
+  private async run(): Promise<void> {
+    this.running = true;
+    for (let next; (next = this.due());) {
+      const [key, upload] = next;
+      clearTimeout(this.resting.get(key)?.timer);
+      this.resting.delete(key);
+      try {
+        await (this.unnoted.has(key) ? this.note(key) : this.send(key, upload));
+      } catch (error) {
+        if (error instanceof Failure && error.passing)
+          await this.neighbours.sleep(this.pipe.fail(error));
+        else await this.refuse(key, error);
+      }
+    }
+    [this.running, this.current] = [false, undefined];
+  }
+
+  private async send(key: string, { ref, space, repeats }: Upload): Promise<void> {
+    const { pipe, copies, neighbours } = this;
+    const [file, { user }] = [parse(ref), this.host.credentials];
+    const { restores } = device(this.host.store.rows);
+    // One user may save a form that another began. And an edit may only repeat a reference, or bring one over from another space.
+    const unlessRepeated = (error: Failure) => {
+      if (!repeats || error.code !== "not_arrived") throw error;
+    };
+    const id =
+      copies.whole(file, true) ?? (await neighbours.borrow(file, space).catch(unlessRepeated));
+    if (user !== this.host.credentials.user) return;
+    let stored = !id;
+    const take = (answer: { received?: number; stored?: boolean }) => {
+      stored = !!answer.stored;
+      this.current = { hash: file.hash, done: answer.received ?? 0 };
+      neighbours.onProgress();
+    };
+    if (id) take(await pipe.ask({ put: ref, space }));
+    if (id && !stored) {
+      let [start, part] = [-1, new Uint8Array() as Uint8Array];
+      const read = async (at: number, length: number): Promise<[object, Uint8Array]> => {
+        const offset = at % PART_BYTES;
+        if (start !== at - offset) part = await copies.read(id, (start = at - offset));
+        if (part.length >= offset + length) return [{}, part.subarray(offset, offset + length)];
+        // If another space has the file, the next try fetches it from there.
+        if (this.host.store.rows.get(FILES, id)?.spaces.length) await copies.remove(id);
+        throw new Failure("damaged", "the device's copy of the file is damaged");
+      };
+      await pipe.pump([this.current!.done, file.size], read, take);
+    }
+    if (!stored) throw new Failure("unavailable", "the server has not stored the file");
+    this.refusals.delete(key);
+    this.backlogs.delete(key);
+    const { store } = this.host;
+    const done = (tx: Transaction) => {
+      tx.delete(UPLOADS, key);
+      if (id && !tx.get(SPACES, space)) noteSent(tx, file.hash, space, user);
+      for (const [id, { user: adder }] of copies.of(file, true)) {
+        const copy = tx.get(FILES, id);
+        if (!copy) continue;
+        const spaces = [...new Set([...copy.spaces, space])];
+        tx.put(FILES, id, { ...copy, spaces, ...(adder !== undefined && { restores }) });
+      }
+    };
+    await store.transact(done).catch(async (error) => {
+      if (!isFull(error)) throw error;
+      // This frees its bytes before it writes anything.
+      if (id && !this.isNeededBeyond(key, file.hash)) await copies.remove(id).catch(() => {});
+      this.unnoted.set(key, done);
+      await this.note(key);
+    });
+  }
+
+  /** If there is still no room, the upload has not failed. It rests, while the others go and free theirs. */
+  private async note(key: string): Promise<void> {
+    try {
+      await this.host.store.transact(this.unnoted.get(key)!);
+    } catch (error) {
+      if (isFull(error)) return this.rest(key, FIRST_RETRY_MS);
+    }
+    this.unnoted.delete(key);
+  }
+
+  private rest(key: string, ms: number, unrecorded?: UploadError): void {
+    if (this.host.closed()) return;
+    const retry = () => (this.resting.delete(key), this.update());
+    this.resting.set(key, { timer: setTimeout(retry, ms), unrecorded });
+    this.neighbours.onProgress();
+  }
+
+  private isNeededBeyond(key: string, hash: string): boolean {
+    const { rows } = this.host.store;
+    return (
+      [...rows.all(UPLOADS).keys()].some((other) => other !== key && other.includes(hash)) ||
+      [...rows.all(REJECTED).values()].some(({ ops }) => filesIn(ops).has(hash))
+    );
+  }
+
+  /** The device keeps the file, whatever the reason, unless that is an erasure. */
+  private async refuse(key: string, cause: unknown): Promise<void> {
+    const { store } = this.host;
+    const [{ code = "failed" }, upload] = [cause as Failure, store.rows.get(UPLOADS, key)];
+    if (!upload || this.host.closed()) return;
+    const refusals = this.refusals.get(key) ?? 0;
+    this.refusals.set(key, refusals + 1);
+    const error = { code, message: messageOf(cause) };
+    let unrecorded: UploadError | undefined;
+    try {
+      if (code === "erased")
+        for (const [id] of this.copies.of(parse(upload.ref), true)) await this.copies.remove(id);
+      await store.transact((tx) => {
+        const now = tx.get(UPLOADS, key);
+        tx.put(UPLOADS, key, now && code !== "erased" ? { ...now, error } : undefined);
+      });
+    } catch {
+      // The storage has failed, which the app is told of. The upload is still there to be tried again.
+      unrecorded = error;
+    }
+    this.rest(key, Math.min(FIRST_RETRY_MS * 2 ** refusals, MAX_RETRY_MS), unrecorded);
+  }
+}
+
+function noteSent(tx: Transaction, hash: string, space: string, user: string): void {
+  const [oldest] = tx.before.all(SENT).keys();
+  if (tx.before.all(SENT).size >= MAX_SENT) tx.delete(SENT, oldest);
+  tx.put(SENT, hash, { space, user });
+}

@@ -1,0 +1,12 @@
+// The package for Node: that for browsers, with the WebSocket that Node 20 lacks.
+
+import { open as openAnywhere, type Socket } from "./browser.js";
+import { NodeSocket } from "./sync/node-socket.js";
+
+export * from "./browser.js";
+
+/** Opens a device's data. It needs no network, and connects in the background. */
+export const open: typeof openAnywhere = (options) => {
+  const socket = NodeSocket as unknown as new (url: string) => Socket;
+  return openAnywhere({ ...options, WebSocket: options.WebSocket ?? socket });
+};

@@ -1,0 +1,202 @@
+// Showing one pending op on top of a record. Nothing here merges, or finds a conflict: the leader may decide otherwise, and the
+// device then shows what the log says. So any SDK may improve on this.
+
+import { entry, equal } from "../base/data.js";
+import { toJson } from "../expr/index.js";
+import {
+  applyDiff,
+  fold,
+  holds,
+  makeCell,
+  MAX_OPS,
+  NO_RECORDS,
+  prune,
+  Reading,
+} from "../lens/index.js";
+import type {
+  Cell,
+  SlotNode,
+  SlotValue,
+  SlotWrite,
+  Stamp,
+  StoredRecord,
+  Translator,
+} from "../lens/index.js";
+import type { Type, Value } from "../lens/index.js";
+import { at, idOf, idsOf, insert, isCut, isList, lay, listOf } from "../lens/items/index.js";
+import { typeAt, withMember, type Item } from "../lens/items/index.js";
+import type { PendingOp } from "./pending.js";
+
+const bases = new WeakMap<SlotWrite, Value>();
+
+/** Returns the value that was on show to the author of a write. It is always the same object. */
+export const baseOf = (write: SlotWrite): Value =>
+  entry(bases, write, () => applyDiff(write.base!, write.value));
+
+/** Reports whether a write can show as a difference from a sum, or from a set or a list of plain values. */
+export function isDifference(
+  reader: Translator,
+  { slot, base, value }: SlotWrite,
+  version: number,
+): boolean {
+  const rule = base && value !== null ? reader.rules.of(slot, version) : undefined;
+  return !!rule && rule !== "text" && !isCut(reader.nodes.get(slot)!.def.type);
+}
+
+/**
+ * Lays an op on a record, in place. An array shows item by item. A change to a sum or a set shows as a difference if
+ * `differences` is set, which the caller may do only if the record cannot contain the op already. Anything else shows as it was written.
+ */
+export function layOp(
+  reader: Translator,
+  record: StoredRecord,
+  part: PendingOp,
+  differences: boolean,
+): void {
+  const { op, stamp } = part;
+  const { cells } = record;
+  const writes =
+    op.create && record.born ? reader.formulas.createAgain(cells, op.writes) : op.writes;
+  if (op.create) record.born ||= stamp.position * MAX_OPS + part.index;
+  for (const write of writes) {
+    const node = reader.nodes.get(write.slot);
+    const isLaid =
+      node &&
+      write.base &&
+      (isCut(node.def.type) || (differences && isDifference(reader, write, stamp.version)));
+    cells.push(
+      makeCell(
+        stamp,
+        write.slot,
+        isLaid ? laid(reader, node, write, stamp, cells) : write.value,
+        write.fill,
+      ),
+    );
+  }
+  if (op.shows)
+    cells.push(...sideCells(reader, cells, op.shows, !!op.settle!.conflict.item, stamp));
+  if (op.move) layMove(reader, cells, part);
+  prune(reader.nodes, cells);
+}
+
+/** Returns the value of a slot once the difference that a write makes is laid on some cells. */
+function laid(
+  reader: Translator,
+  node: SlotNode,
+  write: SlotWrite,
+  { version }: Stamp,
+  cells: Cell[],
+): Value {
+  const isWritten = reader.isWritten(node.slot, cells);
+  fold(reader.nodes, [{ node }], cells);
+  // Neither a failure nor a formula is merged with.
+  if (node.untranslated || (node.started && !isWritten)) return write.value;
+  const [{ value: present, def }, base, { value }] = [node, baseOf(write), write];
+  if (isCut(def.type)) return lay(def.type, base, value, present);
+  if (equal(base, present)) return value;
+  const rule = reader.rules.of(node.slot, version);
+  if (rule !== "sum") return withMembers(base, value, present, rule === "list");
+  if (present === null && isWritten) return value; // to add to a sum that has been cleared is to replace it
+  const total = Number(present) + (Number(value) - Number(base));
+  return holds(def.type, total) ? total : value;
+}
+
+/** Returns, by its JSON, how many more times a value has each member than its base has. */
+export function surplusOf(base: Value, value: Value): Map<string, number> {
+  const surplus = new Map<string, number>();
+  for (const [members, step] of [[value, 1] as const, [base, -1] as const])
+    for (const name of listOf(members).map((member) => toJson(member)))
+      surplus.set(name, (surplus.get(name) ?? 0) + step);
+  for (const [name, count] of surplus) if (count === 0) surplus.delete(name);
+  return surplus;
+}
+
+/** Makes in the present members the additions and removals by which a value differs from its base. */
+function withMembers(base: Value, value: Value, present: Value, repeats: boolean): Value {
+  const surplus = surplusOf(base, value);
+  const take = (member: Value, sign: number) => {
+    const [name, count] = [toJson(member), surplus.get(toJson(member)) ?? 0];
+    return Math.sign(count) === sign && surplus.set(name, count - sign);
+  };
+  const kept = listOf(present).filter((member) => !take(member, -1));
+  const isNew = (member: Value) => repeats || !kept.some((other) => equal(member, other));
+  return [...kept, ...listOf(value).filter((member) => take(member, 1) && isNew(member))];
+}
+
+/** An item that arrives is put in every form of the array, so it shows with the values that other versions hold in it. */
+function layMove(
+  reader: Translator,
+  cells: Cell[],
+  { op, address, stamp, arrives }: PendingOp,
+): void {
+  const { slot, item, order } = op.move!;
+  const forms = arrives
+    ? op.carries!.filter((form) => reader.nodes.has(form.slot))
+    : [{ slot, value: null }];
+  const arrays = formsOf(
+    reader,
+    address.id,
+    cells,
+    forms.map((form) => form.slot),
+  );
+  const [first, ...sets] = forms.map((form, i) => ({
+    slot: form.slot,
+    value: arrives
+      ? insert(arrays[i], form.value as Item, order)
+      : listOf(arrays[i]).filter((each) => idOf(each) !== item),
+  }));
+  if (first)
+    cells.push(
+      makeCell(stamp, first.slot, first.value, false, sets[0] && { sets, untranslated: [] }),
+    );
+}
+
+/** Returns what some slots hold, with their hidden ids. */
+export function formsOf(
+  reader: Translator,
+  id: string,
+  cells: readonly Cell[],
+  slots: number[],
+): Value[] {
+  const shown = slots.map((slot) => ({ node: reader.nodes.get(slot)! }));
+  fold(reader.nodes, shown, new Reading(reader.formulas, slots).started(id, cells, NO_RECORDS));
+  return shown.map(({ node }) => node.value);
+}
+
+/** Returns the cells that, after a record's own, show it as one side of a conflict would have it. */
+export function sideCells(
+  reader: Translator,
+  cells: readonly Cell[],
+  sets: readonly SlotValue[],
+  isItem: boolean,
+  stamp: Stamp,
+): Cell[] {
+  const added: Cell[] = [];
+  for (const { slot, value } of sets) {
+    const node = reader.nodes.get(slot);
+    const whole =
+      isItem && node?.hasIds
+        ? withPart(node.def.type, reader.slotValue(slot, [...cells, ...added]), value)
+        : value;
+    added.push(makeCell(stamp, slot, whole));
+  }
+  return added;
+}
+
+/** Returns a value with the items of another, which has only those of their fields that are in question. */
+function withPart(type: Type | undefined, whole: Value, part: Value): Value {
+  if (!type || typeof part !== "object" || part === null) return part;
+  if (isList(type)) {
+    const [items, ids] = [[...listOf(whole)] as Value[], idsOf(whole)];
+    for (const item of listOf(part)) {
+      const i = ids.includes(idOf(item)) ? ids.indexOf(idOf(item)) : items.length;
+      items[i] = withPart(type.of, items[i] ?? null, item);
+    }
+    return items;
+  }
+  if (type.kind !== "object" && !isCut(type)) return part;
+  const result = { ...(whole as Item) };
+  for (const name of Object.keys(part))
+    withMember(result, name, withPart(typeAt(type, name), at(whole, name), at(part, name)));
+  return result;
+}

@@ -1,0 +1,104 @@
+// The device's own edits that its copies may not hold yet, by the records that they are on.
+
+import { entry } from "../base/data.js";
+import { nameOfKey, NOBODY, type Address, type Key, type Slot, type Stamp } from "../lens/index.js";
+import { keyOfOp } from "../lens/index.js";
+import type { Applied, OwnOp, WrittenEdit } from "../store/layout.js";
+
+/** Pending edits take positions from here up, beyond the end of any real log. */
+export const FIRST_PENDING_POSITION = 2 ** 40;
+
+/** One edit on top of the server's records. */
+export interface Layer extends Pick<WrittenEdit, "space" | "version" | "writer" | "seq" | "made"> {
+  readonly position: number;
+  readonly ops: OwnOp[];
+  readonly parts: PendingOp[];
+  applied?: Applied;
+}
+
+/** What one op does to one record. The move of an item is on two. */
+export interface PendingOp {
+  readonly layer: Layer;
+  readonly op: OwnOp;
+  /** The op's place in its edit. */
+  readonly index: number;
+  readonly address: Required<Address>;
+  readonly stamp: Stamp;
+  /** The record is the one to which an item moves. */
+  readonly arrives: boolean;
+}
+
+const NONE: ReadonlyMap<string, ReadonlySet<PendingOp>> = new Map();
+
+export class Pending {
+  /** By table and id, oldest first. Records in several spaces may share those. */
+  private readonly tables = new Map<Slot, Map<string, Set<PendingOp>>>();
+  /** By parent, the creates of the records that show wherever it does. */
+  private readonly below = new Map<string, Set<PendingOp>>();
+  private nextPosition = FIRST_PENDING_POSITION;
+
+  /** Returns the ops on each record of a table that has any. */
+  in(table: Slot): ReadonlyMap<string, ReadonlySet<PendingOp>> {
+    return this.tables.get(table) ?? NONE;
+  }
+
+  *all(): Iterable<PendingOp> {
+    for (const records of this.tables.values()) for (const parts of records.values()) yield* parts;
+  }
+
+  createsBelow(parent: Key): Iterable<PendingOp> {
+    return this.below.get(nameOfKey(parent)) ?? [];
+  }
+
+  /** Starts a layer, which lies above all others. */
+  begin({
+    space,
+    version,
+    writer,
+    seq,
+    made,
+    applied,
+  }: Omit<Layer, "position" | "ops" | "parts">): Layer {
+    return {
+      space,
+      version,
+      writer,
+      seq,
+      made,
+      applied,
+      position: this.nextPosition++,
+      ops: [],
+      parts: [],
+    };
+  }
+
+  /** Adds an op to the top layer, and returns what it does to each record. */
+  add(layer: Layer, op: OwnOp): PendingOp[] {
+    const index = layer.ops.push(op) - 1;
+    const { position, version, space } = layer;
+    const stamp = { ...NOBODY, position, version, op: keyOfOp(layer, op, index) };
+    const records = op.erased ? [] : op.move ? [op, op.move.to] : [op];
+    return records.map(({ table, id, home = space }, i) => {
+      const part = { layer, op, index, address: { table, id, home }, stamp, arrives: i > 0 };
+      entry(
+        entry(this.tables, table, () => new Map()),
+        id,
+        () => new Set(),
+      ).add(part);
+      if (op.under) entry(this.below, nameOfKey(op.under), () => new Set()).add(part);
+      layer.parts.push(part);
+      return part;
+    });
+  }
+
+  remove(layer: Layer): void {
+    for (const part of layer.parts) {
+      removeFrom(this.tables.get(part.address.table)!, part.address.id, part);
+      if (part.op.under) removeFrom(this.below, nameOfKey(part.op.under), part);
+    }
+  }
+}
+
+function removeFrom(sets: Map<string, Set<PendingOp>>, key: string, part: PendingOp): void {
+  if (sets.get(key)?.delete(part) && sets.get(key)!.size === 0) sets.delete(key);
+}

@@ -1,0 +1,322 @@
+// The device's records: the newest copy of each from the server, with the device's own pending ops on top.
+//
+// It caches nothing but the order of those ops. Whoever caches records is told which may have changed.
+
+import { missingRecord, START } from "../lens/index.js";
+import type { Address, Bundle, Cursor, Key, Slot, StoredRecord } from "../lens/index.js";
+import type { RowWrite } from "../storage/storage.js";
+import {
+  ARRIVALS,
+  BUNDLES,
+  CATALOG,
+  DAMAGED,
+  device,
+  FORMER,
+  heldUpTo,
+  nameOfAddress,
+  QUEUE,
+} from "../store/layout.js";
+import { READERS, SPACES, type OwnOp, type QueuedEdit } from "../store/layout.js";
+import { hasReached, placeOf } from "../store/places.js";
+import { isOwn } from "../store/queue.js";
+import { mayRead } from "../store/readers.js";
+import { changedCopy, type Rows } from "../store/rows.js";
+import { Table } from "../store/table.js";
+import { layOp } from "./lay.js";
+import { Lenses } from "./lenses.js";
+import { Pending, type Layer, type PendingOp } from "./pending.js";
+import { withOp, type Basis } from "./sight.js";
+
+/** A record as it is on show. Its `home` is always spelled out. */
+export interface Look extends StoredRecord {
+  basis: Basis;
+}
+
+/** Hears what has changed in a replica. */
+export interface Watcher {
+  /** A record may have changed, in any space. */
+  onRecord(key: Key): void;
+  /** An op has been put on top of all others. */
+  onOp(part: PendingOp): void;
+  /** The server's records of a space may have changed, or whether the user may see them. */
+  onCopy(space: string): void;
+  /** Any record may have changed, and perhaps the lenses. */
+  onEverything(): void;
+}
+
+/** Bounds a chain of pending creates, each below the last. */
+const MAX_DEPTH = 64;
+
+const NO_RECORDS = new Table();
+
+export class Replica {
+  lenses: Lenses;
+  readonly pending = new Pending();
+
+  /** The queued edits that are on show, by key. They lie in the order of the queue. */
+  private readonly queued = new Map<string, Layer>();
+  /** Edits that are not yet in the store. They lie above all the queued ones. */
+  private readonly unsaved = new Set<{ layer: Layer }>();
+  private lastKey = "";
+  /** By space, table and id, the records that show no changes but this tab's: see `Database.steady`. */
+  private readonly pins = new Map<string, Look>();
+
+  constructor(
+    readonly rows: Rows,
+    private readonly bundle: Bundle,
+    private user: string,
+    private readonly watcher: Watcher,
+  ) {
+    this.lenses = new Lenses(rows, bundle);
+  }
+
+  /** Returns the server's records of one table, as far as the user may see them. */
+  stored(space: string, table: Slot): Table {
+    const shows =
+      mayRead(this.rows, space, this.user) && table < this.lenses.of(space).firstForeignSlot;
+    return shows ? this.rows.copy(space).table(table) : NO_RECORDS;
+  }
+
+  /** Returns how much of a space's log the records on show hold. */
+  cursor(space: string): Cursor {
+    // Where a record is damaged, an older copy of it may show.
+    const damage = this.rows.get(DAMAGED, space);
+    return damage && !damage.behind ? START : heldUpTo(this.rows, space);
+  }
+
+  /** Returns a record as a space shows it, given its table there. It is missing if its newest copy is elsewhere. */
+  look(space: string, table: Slot, id: string, stored = this.stored(space, table)): Look {
+    const pinned = this.pins.size > 0 && this.pins.get(`${space} ${table} ${id}`);
+    if (pinned) return pinned;
+    const lenses = this.lenses.of(space);
+    let record = lenses.decode(stored.get(id));
+    if (record.born && placeOf(this.rows, { table, id, home: record.home || space }) !== space)
+      record = missingRecord();
+    const parts = this.pending.in(table).get(id);
+    const here =
+      record.born || !parts ? undefined : [...parts].find((part) => this.showsIn(part) === space);
+    const home = record.born ? record.home || space : (here?.address.home ?? space);
+    const cursor = !record.born
+      ? START
+      : record.frozen
+        ? { ...this.cursor(space), position: record.frozen }
+        : undefined;
+    const look = Object.assign(record, { home, basis: { home, cursor } });
+    if (record.born || here) for (const part of parts ?? []) this.lay(space, look, part);
+    return look;
+  }
+
+  /** Returns a record with one more op on top, unless that takes more than the record to tell. */
+  after(space: string, before: Look, part: PendingOp): Look | undefined {
+    if (!before.born) return undefined;
+    const look = { ...before, cells: [...before.cells] };
+    return this.lay(space, look, part) ? look : before;
+  }
+
+  /** Returns the ids of a table's records that have newer copies in other spaces, and perhaps of others. */
+  *superseded(space: string, table: Slot): Iterable<string> {
+    for (const arrival of this.rows.all(ARRIVALS).values())
+      if (
+        arrival.table === table &&
+        placeOf(this.rows, arrival) !== space &&
+        this.stored(space, table).find(arrival.id)
+      )
+        yield arrival.id;
+  }
+
+  /** Starts an edit, to which the caller adds ops. It ends with `saved` or `discard`. */
+  begin(edit: Pick<Layer, "space" | "version" | "writer" | "seq">): { layer: Layer } {
+    const unsaved = {
+      layer: this.pending.begin({ ...edit, made: heldUpTo(this.rows, edit.space) }),
+    };
+    this.unsaved.add(unsaved);
+    return unsaved;
+  }
+
+  /** Adds an op to the edit that is being made. */
+  add(layer: Layer, op: OwnOp): PendingOp[] {
+    this.rows.deferred.finish();
+    const parts = this.pending.add(layer, op);
+    for (const part of parts) {
+      const name = `${layer.space} ${part.address.table} ${part.address.id}`;
+      const pinned = this.pins.get(name);
+      if (pinned) this.pins.set(name, this.after(layer.space, pinned, part)!);
+      if (pinned) this.watcher.onRecord(part.address);
+      else this.watcher.onOp(part);
+    }
+    return parts;
+  }
+
+  /** Takes the last ops out of the edit that is being made, so that it has so many. */
+  truncate(unsaved: { layer: Layer }, count: number): void {
+    const { layer } = unsaved;
+    if (layer.ops.length === count) return;
+    this.discard(unsaved);
+    this.unsaved.add(
+      Object.assign(unsaved, { layer: this.show({ ...layer, ops: layer.ops.slice(0, count) }) }),
+    );
+  }
+
+  saved(unsaved: { layer: Layer }, key: string): void {
+    this.unsaved.delete(unsaved);
+    this.queued.set((this.lastKey = key), unsaved.layer);
+  }
+
+  discard(unsaved: { layer: Layer }): void {
+    const { space, parts } = unsaved.layer;
+    for (const { address } of parts) this.pins.delete(`${space} ${address.table} ${address.id}`);
+    this.unsaved.delete(unsaved);
+    this.remove(unsaved.layer);
+  }
+
+  /** Goes on showing the records that an edit has changed just as they are now, whatever else changes them. */
+  pin({ space, parts }: Layer): void {
+    for (const { table, id } of parts.map(({ address }) => address)) {
+      const look = this.look(space, table, id);
+      const basis = { ...look.basis, cursor: look.basis.cursor ?? this.cursor(space) };
+      if (look.born) this.pins.set(`${space} ${table} ${id}`, { ...look, basis });
+      this.watcher.onRecord({ table, id });
+    }
+  }
+
+  unpin(): void {
+    if (this.pins.size === 0) return;
+    this.rows.deferred.finish();
+    for (const name of this.pins.keys()) {
+      const [, table, ...id] = name.split(" ");
+      this.watcher.onRecord({ table: Number(table), id: id.join(" ") });
+    }
+    this.pins.clear();
+  }
+
+  /** Takes in writes that have reached the rows, and who the user now is. */
+  update(writes: readonly RowWrite[], user: string): void {
+    const wrote = (...buckets: string[]) => writes.some(([bucket]) => buckets.includes(bucket));
+    const isOther = user !== this.user || writes.some(([, key]) => key === "erasures");
+    if (isOther) this.rows.deferred.finish();
+    this.user = user;
+    if (isOther || wrote(FORMER)) this.unpin();
+    const hasOtherLenses = wrote(CATALOG, BUNDLES, FORMER);
+    if (hasOtherLenses) this.lenses = new Lenses(this.rows, this.bundle);
+    let restack = isOther || hasOtherLenses;
+    if (restack) this.watcher.onEverything();
+    for (const [bucket, key] of writes) {
+      const space = bucket === READERS ? key : changedCopy(bucket, key);
+      if (space) this.watcher.onCopy(space);
+      else if (bucket === QUEUE && !restack) restack = !this.updateEdit(key);
+      else if (bucket === ARRIVALS) this.noteMoved(key);
+      else if (bucket === SPACES) this.noteCursor(key);
+    }
+    if (restack) this.restack();
+  }
+
+  /** Lays the queue, and then the unsaved edits, on the records afresh. */
+  restack(): void {
+    const unsaved = [...this.unsaved];
+    for (const layer of [...this.queued.values(), ...unsaved.map((each) => each.layer)])
+      this.remove(layer);
+    this.queued.clear();
+    this.lastKey = "";
+    for (const [key, edit] of this.rows.all(QUEUE))
+      if (this.belongs(edit)) this.queued.set((this.lastKey = key), this.show(edit));
+    for (const each of unsaved) each.layer = this.show(each.layer);
+  }
+
+  /** Returns the space that shows an op's record, given that the device has no copy of it there. */
+  private showsIn({ address, op, layer }: PendingOp, depth = 0): string | undefined {
+    if (!op.under || this.rows.get(ARRIVALS, nameOfAddress(address))) {
+      // Any other op goes wherever the create of its record does.
+      const create = op.create ? undefined : this.createOf(address);
+      return create ? this.showsIn(create, depth) : placeOf(this.rows, address);
+    }
+    const parent = { ...op.under, home: op.under.home ?? layer.space };
+    const place = placeOf(this.rows, parent);
+    if (this.stored(place, parent.table).get(parent.id)) return place;
+    const create = depth < MAX_DEPTH && this.createOf(parent);
+    return create ? this.showsIn(create, depth + 1) : undefined;
+  }
+
+  private createOf({ table, id, home }: Required<Address>): PendingOp | undefined {
+    for (const part of this.pending.in(table).get(id) ?? [])
+      if (part.op.create && part.address.home === home) return part;
+    return undefined;
+  }
+
+  /** Lays an op on a record, in place, unless it is for another or the record has it. It reports whether it did. */
+  private lay(space: string, look: Look, part: PendingOp): boolean {
+    const { layer, op, index } = part;
+    const { applied, made } = layer;
+    const { epoch, cursor = 0, downloaded = 0 } = this.rows.get(SPACES, space) ?? {};
+    const isLogged = look.basis.cursor !== START;
+    // The id of a record that has moved is taken for ever.
+    if (part.address.home !== look.home || (op.create && look.arrived)) return false;
+    if (
+      applied &&
+      epoch !== undefined &&
+      hasReached(this.rows, space, applied.at[index], look.frozen)
+    )
+      return false;
+    // A copy from before a restore holds the edits that are being sent again.
+    const isFormer = isLogged && epoch !== device(this.rows).epoch;
+    if (isFormer && op.again?.former?.some((at) => at.epoch === epoch && at.position <= cursor))
+      return false;
+    // Without a verdict, the device knows that a copy lacks an edit only if it has read every entry since that was made.
+    const hasReadAll =
+      !op.again && epoch === made.epoch && Math.max(downloaded, look.arrived) <= made.position;
+    const differences = applied ? !isFormer : hasReadAll && space === layer.space;
+    look.basis = withOp(look.basis, part, differences, !!op.create && !look.born);
+    layOp(this.lenses.of(space).reader, look, part, differences);
+    return true;
+  }
+
+  /** The name of an address is its home, its table and its id. */
+  private noteMoved(name: string): void {
+    const [, table, ...id] = name.split(" ");
+    this.watcher.onRecord({ table: Number(table), id: id.join(" ") });
+  }
+
+  /** A download changes how pending ops show, even on the records that it leaves as they were. */
+  private noteCursor(space: string): void {
+    const copy = this.rows.get(SPACES, space);
+    if (copy && copy.downloaded !== copy.cursor) return;
+    for (const { address } of this.pending.all()) this.watcher.onRecord(address);
+  }
+
+  /** Returns false if the edit should be on show, but not on top. */
+  private updateEdit(key: string): boolean {
+    const [edit, layer] = [this.rows.get(QUEUE, key), this.queued.get(key)];
+    if (!edit || !this.belongs(edit)) {
+      this.queued.delete(key);
+      if (layer) this.remove(layer);
+    } else if (!layer) {
+      if (key <= this.lastKey || this.unsaved.size > 0) return false;
+      this.queued.set((this.lastKey = key), this.show(edit));
+    } else if (layer.applied !== edit.applied) {
+      layer.applied = edit.applied;
+      for (const { address } of layer.parts) this.watcher.onRecord(address);
+    }
+    return true;
+  }
+
+  private belongs(edit: QueuedEdit): boolean {
+    return (
+      isOwn(edit, this.user, this.rows.tab) &&
+      !edit.aside &&
+      !edit.quiet &&
+      this.lenses.canRead(edit)
+    );
+  }
+
+  private show(edit: Omit<Layer, "position" | "parts" | "ops"> & { ops: readonly OwnOp[] }): Layer {
+    const layer = this.pending.begin(edit);
+    for (const op of edit.ops)
+      for (const part of this.pending.add(layer, op)) this.watcher.onOp(part);
+    return layer;
+  }
+
+  private remove(layer: Layer): void {
+    this.rows.deferred.finish();
+    this.pending.remove(layer);
+    for (const { address } of layer.parts) this.watcher.onRecord(address);
+  }
+}

@@ -1,0 +1,149 @@
+// What the author of an op had seen. That is the log up to a cursor, and the device's own edits that were on show.
+// But a pending write hides whatever arrives under it, so the slots that it reaches keep the cursor of that write.
+
+import { entry } from "../base/data.js";
+import { isSameCursor, nameOfKey, START } from "../lens/index.js";
+import type { Cursor, Exception, Key, Sight, Slot, SlotWrite, Translator } from "../lens/index.js";
+import { UNKNOWN_EPOCH } from "../store/layout.js";
+import { baseOf, isDifference, surplusOf } from "./lay.js";
+import type { PendingOp } from "./pending.js";
+
+/** How the device came by a record as it is on show. It never changes, so a view can keep it. */
+export interface Basis {
+  /** That of the record's address. */
+  readonly home: string;
+  /** It is set if the copy is not current up to its space's cursor, as when it is frozen, or missing. */
+  readonly cursor?: Cursor;
+  /** The last pending op on show. */
+  readonly top?: Laid;
+  /** The pending create without which the record would be missing. */
+  readonly create?: PendingOp;
+}
+
+/** A pending op on show, with those under it. */
+export interface Laid {
+  readonly part: PendingOp;
+  /** Its changes to sums and sets show as differences, and so hide nothing. */
+  readonly differences: boolean;
+  readonly under?: Laid;
+}
+
+/** Returns a basis with one more op on top. `makes` says that the op brings the record into being. */
+export const withOp = (
+  basis: Basis,
+  part: PendingOp,
+  differences: boolean,
+  makes: boolean,
+): Basis => ({
+  home: basis.home,
+  cursor: basis.cursor,
+  top: { part, differences, under: basis.top },
+  create: makes ? part : basis.create,
+});
+
+/** Works out the sight of one op. */
+export class SightBuilder {
+  private readonly mine = new Map<number, number>();
+  /** By record and slot, the lowest position in each epoch. No cursor at all is kept as epoch -1. */
+  private readonly older = new Map<
+    string,
+    { record?: Key; slot: Slot; positions: Map<number, number> }
+  >();
+
+  constructor(
+    private readonly reader: Translator,
+    private readonly writer: number,
+    private readonly cursor: Cursor,
+  ) {}
+
+  /**
+   * Takes in a record that was on show: the op's own unless `record` is given. With `writes`, only what those replace
+   * matters. Otherwise all of the record does, as for a delete.
+   */
+  saw({ cursor, top }: Basis, writes?: readonly SlotWrite[], record?: Key): this {
+    if (cursor) this.except(record, 0, cursor);
+    const wanted = writes && new Set(writes.flatMap(({ slot }) => this.marks(slot)));
+    for (let laid = top; laid; laid = laid.under) {
+      const { op, stamp } = laid.part;
+      this.name(stamp.op);
+      for (const each of op.seen.mine ?? []) this.name(each);
+      const isOlder = op.seen.except || !isSameCursor(op.seen.cursor, this.cursor);
+      if (op.move) this.cover(laid, op.move.slot, wanted, record);
+      for (const { slot } of op.shows ?? []) this.cover(laid, slot, wanted, record);
+      for (const write of op.writes) {
+        if (write.returned) this.cover(laid, write.slot, wanted, record, START);
+        else if (isOlder && this.hides(laid, write, writes))
+          this.cover(laid, write.slot, wanted, record);
+      }
+    }
+    return this;
+  }
+
+  /** Says that the author's view of a slot, or of every slot if it is 0, is known only from the write's base. */
+  sawOnlyBase(slot: Slot, record?: Key): void {
+    this.except(record, slot, undefined);
+  }
+
+  finish(): Sight {
+    if (this.cursor.epoch === UNKNOWN_EPOCH) this.sawOnlyBase(0);
+    const sight: Sight = { cursor: this.cursor };
+    this.mine.delete(this.writer);
+    if (this.mine.size > 0)
+      sight.mine = Array.from(this.mine, ([writer, seq]) => ({ writer, seq }));
+    const except = [...this.older.values()].flatMap(({ record, slot, positions }) =>
+      Array.from(positions, ([epoch, position]): Exception => ({
+        ...(record && { record: { table: record.table, id: record.id } }),
+        slot,
+        ...(epoch >= 0 && { cursor: { epoch, position } }),
+      })),
+    );
+    return except.length > 0 ? { ...sight, except } : sight;
+  }
+
+  private name({ writer, seq }: { writer: number; seq: number }): void {
+    if (writer !== this.writer && seq > (this.mine.get(writer) ?? 0)) this.mine.set(writer, seq);
+  }
+
+  private marks(slot: Slot): Slot[] {
+    return [...(this.reader.nodes.get(slot)?.marks ?? [slot])];
+  }
+
+  /** A difference from a set hides only a colleague's change to the same members. */
+  private hides(
+    { differences, part }: Laid,
+    write: SlotWrite,
+    writes?: readonly SlotWrite[],
+  ): boolean {
+    if (!differences || !isDifference(this.reader, write, part.stamp.version)) return true;
+    if (!Array.isArray(write.value)) return false;
+    const next = writes?.find(({ slot }) => slot === write.slot);
+    if (!next?.base) return true;
+    const changed = surplusOf(baseOf(next), next.value);
+    return [...surplusOf(baseOf(write), write.value).keys()].some((member) => changed.has(member));
+  }
+
+  /** Gives the slots that a pending write reaches the cursors that it had itself. */
+  private cover(
+    { part }: Laid,
+    written: Slot,
+    wanted: Set<Slot> | undefined,
+    record?: Key,
+    cursor = part.op.seen.cursor,
+  ): void {
+    const inherited = part.op.seen.except?.filter((each) => !!each.record === part.arrives) ?? [];
+    for (const slot of this.marks(written)) {
+      if (wanted && !wanted.has(slot)) continue;
+      this.except(record, slot, cursor);
+      for (const each of inherited)
+        if ([0, written, slot].includes(each.slot)) this.except(record, slot, each.cursor);
+    }
+  }
+
+  private except(record: Key | undefined, slot: Slot, cursor: Cursor | undefined): void {
+    if (cursor?.epoch === this.cursor.epoch && cursor.position >= this.cursor.position) return;
+    const name = `${slot} ${record ? nameOfKey(record) : ""}`;
+    const { positions } = entry(this.older, name, () => ({ record, slot, positions: new Map() }));
+    const { epoch = -1, position = 0 } = cursor ?? {};
+    positions.set(epoch, Math.min(position, positions.get(epoch) ?? Infinity));
+  }
+}

@@ -1,0 +1,258 @@
+// Judges an edit by the rules. It is the twin of model/rules/judge.go, but for the limits on a
+// server's work, which it does not know.
+
+import { equal } from "../base/data.js";
+import { Failure } from "../expr/index.js";
+import { DELETED, isDeleted, kindOf, missingRecord, text } from "../lens/index.js";
+import type { Rule, Shape, Slot, StoredRecord, Value } from "../lens/index.js";
+import { layOp } from "../replica/lay.js";
+import type { PendingOp } from "../replica/pending.js";
+import type { Book, CompiledRule } from "./book.js";
+
+/** Why the rules would not allow an edit. */
+export interface Objection {
+  /** With "rule_undecided", the server would hold the edit until the rule is mended. */
+  readonly code: "rule_refused" | "rule_undecided";
+  /** The rule's name. */
+  readonly rule: string;
+  readonly reason: string;
+  /** What the rule's author wrote for the user, if anything. */
+  readonly message?: string;
+}
+
+export interface Caller {
+  claims: Record<string, Value>;
+  /** It is bound only by the rules about values. */
+  admin: boolean;
+}
+
+type Action = Exclude<Rule["on"][number], "move">;
+
+/** One state of a record. */
+interface State extends StoredRecord {
+  id: string;
+  /** It is live or deleted. */
+  exists: boolean;
+  live: boolean;
+  /** The edit has created it. */
+  created?: boolean;
+}
+
+/** What one op does to one record: it writes these slots, or else changes an item of this list. */
+interface Change {
+  table: Slot;
+  before: State;
+  after: State;
+  written: Slot[];
+  list?: Slot;
+  /** The record does not exist yet, so that a rule has none of its values to read. */
+  unborn?: boolean;
+}
+
+const NOUNS = { create: "creation", update: "update", delete: "deletion" };
+
+const failed = (value: unknown): value is Failure => value instanceof Failure;
+
+/** It judges one edit. */
+export class Judge {
+  private objection?: Objection;
+  private readonly touched = new Map<string, State>();
+  /** The lists of the items whose parents do not exist, and the ids of those parents. */
+  private readonly orphans: [Slot, string][] = [];
+
+  constructor(
+    private readonly book: Book,
+    private readonly caller: Caller,
+    private readonly record: (table: Slot, id: string) => StoredRecord | undefined,
+  ) {}
+
+  edit(parts: readonly PendingOp[]): Objection | undefined {
+    parts.forEach((part) => {
+      const [{ op }, { table, id }, kind] = [part, part.address, kindOf(part.op)];
+      const before = this.current(table, id);
+      const created = before.created || (kind === "create" && !before.live);
+      const live = kind !== "delete";
+      const after = { ...before, cells: [...before.cells], exists: true, live, created };
+      layOp(this.book.lenses, after, part, true);
+      this.touched.set(`${table}/${id}`, after);
+      const written = (op.move ? [op.move] : op.writes)
+        .map(({ slot }) => slot)
+        .filter((slot) => slot !== DELETED);
+      const change = { table, before, after, written };
+      const onlyPlaces = kind === "update" && equal(written, [this.shape(table)?.list?.order]);
+      if (!onlyPlaces) {
+        this.judge(change);
+        this.judgeRelink(change);
+      }
+      this.judgeParents(change);
+    });
+    for (const [list, id] of this.orphans) {
+      // It will be one of its parent's first items. A later op may have created that parent.
+      const { table } = this.shape(list)!.link!;
+      const parent = this.current(table, id);
+      const [before, after] = [false, true].map((live) => ({ ...parent, live }));
+      const outer = { table, before, after, written: [], list, unborn: !parent.exists };
+      this.judge(outer);
+      this.judgeParents(outer);
+    }
+    return this.objection;
+  }
+
+  private shape(table: Slot): Shape | undefined {
+    return this.book.lenses.shape(this.book.version, table);
+  }
+
+  private current(table: Slot, id: string): State {
+    const record = this.record(table, id) ?? missingRecord();
+    const stored = {
+      ...record,
+      id,
+      exists: record.born > 0,
+      live: record.born > 0 && !isDeleted(record),
+    };
+    return this.touched.get(`${table}/${id}`) ?? stored;
+  }
+
+  /** Returns the record's parent, or both if it moves. */
+  private parents({ before, after }: Change, { link }: Shape): State[] {
+    const ids = (before.live ? [before, after] : [after]).map((state) => text(state, link!.slot));
+    return [...new Set(ids)].map((id) => this.current(link!.table, id));
+  }
+
+  /** Judges an item as deleted if it leaves a live parent for none, and as created if it does the reverse. */
+  private judgeRelink(change: Change): void {
+    const { table, before, after } = change;
+    const shape = this.shape(table);
+    if (!shape?.list || !before.live || !after.live) return;
+    const [was, is = was] = this.parents(change, shape).map(({ live }) => live);
+    const left = { ...(is ? after : before), live: is }; // a delete has only the one parent
+    if (was !== is) this.judge({ ...change, before: { ...before, live: was }, after: left });
+  }
+
+  /** Judges a change to an item as an update of the record whose list it is in, or leaves. */
+  private judgeParents(change: Change): void {
+    const shape = this.shape(change.table);
+    for (const parent of shape?.list ? this.parents(change, shape) : []) {
+      if (!parent.exists) {
+        const holds = change.after.live && parent.id === text(change.after, shape!.link!.slot);
+        if (parent.id && holds) this.orphans.push([change.table, parent.id]);
+        continue;
+      }
+      const after = { ...parent, live: true }; // a deleted one may be restored, with the item
+      const before = { ...after, live: !after.created };
+      const outer = { table: shape!.link!.table, before, after, written: [], list: change.table };
+      this.judge(outer);
+      this.judgeParents(outer);
+    }
+  }
+
+  private value(slot: Slot, { id, cells }: State) {
+    return this.book.value(slot, id, cells);
+  }
+
+  private shows({ misfit, collection }: CompiledRule, state: State): boolean {
+    const meets = ({ slot, is }: Shape["conditions"][number]) => {
+      const held = this.value(slot, state);
+      return held === is || failed(held);
+    };
+    return state.live && (misfit !== "" || collection.conditions.every(meets));
+  }
+
+  private judge(change: Change): void {
+    for (const rule of this.book.rules.get(change.table) ?? []) {
+      const [was, is] = [this.shows(rule, change.before), this.shows(rule, change.after)];
+      let action: Action = !was ? "create" : !is ? "delete" : "update";
+      if (was && is && rule.collection.part && !change.list && !rule.on.includes("update"))
+        action = this.actionOnPart(rule, change);
+      if ((this.caller.admin && !rule.valid) || (!was && !is) || !rule.on.includes(action))
+        continue;
+      if (!this.concerns(rule, change, action)) continue;
+      if (rule.misfit) {
+        const why = `it does not fit the schema, since ${rule.misfit}`;
+        this.fail(rule, change, action, "rule_undecided", why);
+      } else if (rule.inputs.some(({ from }) => from === "parent")) {
+        for (const parent of this.parents(change, rule.collection))
+          this.test(rule, change, action, parent);
+      } else this.test(rule, change, action);
+    }
+  }
+
+  /** Says what an update does to a part. To create a part is to fill it in, and to delete one is to clear it. */
+  private actionOnPart({ collection, misfit, on }: CompiledRule, change: Change): Action {
+    // A misfit's values cannot be read, so any write to them may be either.
+    if (misfit) return on.find((action) => action !== "move") ?? "update";
+    const [was, is] = [change.before, change.after].map((state) =>
+      collection.fields.every(({ slot, def }) => {
+        const held = this.value(slot, state);
+        const blanks = [null, def.default ?? null, this.value(slot, { ...state, cells: [] })];
+        return !failed(held) && blanks.some((blank) => equal(held, blank));
+      }),
+    );
+    return was === is ? "update" : was ? "create" : "delete";
+  }
+
+  /** Reports whether a change is to any of the fields that a rule is limited to. */
+  private concerns(rule: CompiledRule, change: Change, action: Action) {
+    const { fields, valid, misfit, inputs, collection } = rule;
+    const { book } = this;
+    const { table, after, written, list } = change;
+    const moves = (slot: Slot, to: Slot[]) => to.some((field) => book.lenses.marks(slot, field));
+    const canRead = !change.unborn || !inputs.some(({ slot }) => slot);
+    if (list) return (fields.length === 0 && !valid && canRead) || fields.includes(list);
+    if (fields.length === 0 || !after.live || (valid && action === "create")) return true;
+    if (misfit && (!change.before.live || (action === "create" && !collection.part))) return true;
+    if (misfit) return written.some((s) => moves(s, fields) || !book.reaches(s, book.version));
+
+    const old = action === "create" ? { ...after, cells: [], live: false } : change.before;
+    const differs = (slot: Slot) => {
+      const [was, is] = [this.value(slot, old), this.value(slot, after)];
+      if (failed(was) || failed(is)) return !old.live || written.some((s) => moves(s, [slot]));
+      return !equal(was, is);
+    };
+    // A change that a lens hides from the rules' version counts for every field that it reaches.
+    const shown = this.shape(table)!.siblings.flatMap((shape) => shape.fields.map((f) => f.slot));
+    const hidden = (slot: Slot) =>
+      moves(slot, fields) && differs(slot) && !shown.some((s) => moves(slot, [s]) && differs(s));
+    return fields.some((slot) => shown.includes(slot) && differs(slot)) || written.some(hidden);
+  }
+
+  private test(rule: CompiledRule, change: Change, action: Action, parent?: State): void {
+    const { claims } = this.caller;
+    const sides = {
+      before: action !== "create" && change.before,
+      after: action !== "delete" && change.after,
+      parent: parent?.live && parent,
+    };
+    const inputs = rule.inputs.map(({ from, slot }) => {
+      if (from === "auth" || from === "id") return from === "id" ? change.after.id : claims;
+      return sides[from] ? this.value(slot!, sides[from]) : null;
+    });
+    const fail = (code: Objection["code"], why = "") => this.fail(rule, change, action, code, why);
+    try {
+      if (rule.run(inputs as Value[]) !== true) fail("rule_refused", rule.message);
+    } catch (error) {
+      if (!failed(error)) throw error;
+      const unread = inputs.find(failed);
+      const lacking = rule.claims?.find((claim) => (claims[claim] ?? null) === null);
+      if (unread) fail("rule_undecided", unread.message);
+      else if (rule.valid && inputs.includes(null))
+        return; // what is absent is not invalid
+      else if (lacking === undefined) fail("rule_undecided", error.message);
+      else fail("rule_refused", `${rule.message ?? ""} (the token has no claim ${lacking})`.trim());
+    }
+  }
+
+  private fail(
+    rule: CompiledRule,
+    { after }: Change,
+    action: Action,
+    code: Objection["code"],
+    why: string,
+  ) {
+    if (this.objection?.code === code || this.objection?.code === "rule_refused") return;
+    const verb = code === "rule_refused" ? "refuses" : "cannot judge";
+    const what = `the ${NOUNS[action]} of ${rule.collection.name} "${after.id}"`;
+    const reason = `rule ${rule.name} ${verb} ${what}${why && ": " + why}`;
+    this.objection = { code, rule: rule.name, reason, message: rule.message };
+  }
+}

@@ -1,0 +1,123 @@
+import type Database from "better-sqlite3";
+import { closeSync, openSync, readSync, statSync } from "node:fs";
+import { copyFile, readFile, rename, rm, writeFile } from "node:fs/promises";
+import { entry } from "../base/data.js";
+import { randomName } from "../base/random.js";
+import { Pages, type Bytes } from "./pages.js";
+import { recovering } from "./recovery.js";
+import { findRows, sealedSql, type SqlStorage } from "./sql.js";
+import type { Row, Storage } from "./storage.js";
+
+/**
+ * Keeps data in a SQLite file, through better-sqlite3. The file is made if it is missing. If SQLite
+ * finds it corrupt, what can be read goes into a new file, and the old one is kept as FILE.damaged.
+ */
+export function sqlite(file: string): Storage {
+  return recovering(
+    () => connect(file),
+    (revision) => rebuild(file, revision),
+  );
+}
+
+async function connect(file: string): Promise<SqlStorage> {
+  const db = new (await driver())(file);
+  const statements = new Map<string, Database.Statement>();
+  let seal = "";
+  const storage = await sealedSql(
+    () => ({
+      query(text, parameters) {
+        const statement = entry(statements, text, () => db.prepare(text));
+        if (statement.reader) return statement.all(parameters);
+        statement.run(parameters);
+        return [];
+      },
+      close: () => db.close(),
+    }),
+    () => seal,
+  ).open();
+  try {
+    seal = sealOf(db);
+  } catch (error) {
+    // With no room to seal its rows, an older file goes on as it is.
+    if ((error as { code: string }).code === "SQLITE_FULL") return storage;
+    db.close();
+    throw error;
+  }
+  if (!db.memory && (await readText(`${file}.seal`)) !== seal)
+    await writeFile(`${file}.seal`, seal).catch(() => {}); // it is only a second copy
+  return storage;
+}
+
+const readText = (file: string) => readFile(file, "utf8").catch(() => "");
+
+// A repair searches the raw bytes of the file for rows, and those bytes include what other people have
+// written. So each row begins with the file's seal, which they cannot know. FILE.seal has a copy.
+const SEALS = /#seal \w{14} /g;
+
+/** Returns the file's seal. If it has none yet, it makes one, and seals the rows that it has. */
+function sealOf(db: Database.Database): string {
+  db.exec("CREATE TABLE IF NOT EXISTS shapeshift_seal (seal TEXT NOT NULL)");
+  const read = () => db.prepare<[], string>("SELECT seal FROM shapeshift_seal").pluck().get();
+  const make = db.transaction(() => {
+    if (read()) return;
+    const seal = `#seal ${randomName()} `;
+    db.prepare("INSERT INTO shapeshift_seal VALUES (?)").run(seal);
+    db.prepare("UPDATE shapeshift_rows SET value = ? || value WHERE typeof(value) = 'text'").run(
+      seal,
+    );
+  });
+  return read() ?? (make.immediate(), read()!);
+}
+
+/** Returns the rows in a file's raw bytes. Without the copy of its seal, the file must have no other. */
+async function findSealed(file: string): Promise<Row[]> {
+  const text = `${await readText(file)}\n${await readText(`${file}-wal`)}`;
+  const [seals, copy] = [new Set(text.match(SEALS)), await readText(`${file}.seal`)];
+  if (seals.has(copy) || (copy && seals.size === 0)) return findRows(text, copy);
+  return seals.size > 1 ? [] : findRows(text, ...seals);
+}
+
+/** The new file takes the old one's place in one step, so a kill on the way loses nothing more. */
+async function rebuild(file: string, revision: number): Promise<void> {
+  const fresh = `${file}.new`;
+  for (const suffix of ["", "-wal", "-shm", ".seal"]) await rm(fresh + suffix, { force: true });
+  const found = await findSealed(file);
+  const storage = await connect(fresh);
+  try {
+    await storage.restore(new Pages(bytesOf(file), bytesOf(`${file}-wal`)), found, revision);
+  } finally {
+    await storage.close();
+  }
+
+  await copyFile(file, `${file}.damaged`);
+  await rename(`${file}-wal`, `${file}.damaged-wal`).catch(() => {}); // there may be none
+  await rm(`${file}-shm`, { force: true });
+  await rename(fresh, file);
+  await rm(`${fresh}.seal`, { force: true });
+}
+
+/** Reads a file a piece at a time, since its photos may not fit in memory. A missing file is empty. */
+function bytesOf(file: string): Bytes {
+  const length = statSync(file, { throwIfNoEntry: false })?.size ?? 0;
+  return {
+    length,
+    subarray(start, end) {
+      if (start >= length) return new Uint8Array();
+      const [bytes, descriptor] = [new Uint8Array(end - start), openSync(file, "r")];
+      try {
+        return bytes.subarray(0, readSync(descriptor, bytes, 0, bytes.length, start));
+      } finally {
+        closeSync(descriptor);
+      }
+    },
+  };
+}
+
+/** It is not a dependency, or every app for a browser would have to install native code too. */
+async function driver(): Promise<typeof Database> {
+  try {
+    return (await import("better-sqlite3")).default;
+  } catch (cause) {
+    throw new Error("sqlite() needs its driver: run `npm install better-sqlite3@12`", { cause });
+  }
+}

@@ -1,0 +1,73 @@
+// What the SDK needs from a disk: read everything once, then write atomically.
+//
+// An adapter knows nothing of edits, records or versions, and has no schema that an upgrade could
+// change. test/storage/conformance.ts is the contract in executable form.
+
+/** Bytes, or an object that survives JSON. Nobody changes one once it has been written. */
+export type RowValue = Uint8Array | object;
+
+export type Row = readonly [bucket: string, key: string, value: RowValue];
+
+/** Puts a row, or deletes it if the value is undefined. */
+export type RowWrite = readonly [bucket: string, key: string, value: RowValue | undefined];
+
+/** What `load` gives as the value of a row that is damaged. The SDK deletes it, and repairs the rest. */
+export const UNREADABLE = { unreadable: true };
+
+export const isUnreadable = (value: RowValue) => (value as typeof UNREADABLE).unreadable === true;
+
+/** Starts the name of each bucket that holds records from the server, which can be downloaded again. */
+export const CHUNKS_PREFIX = "chunks ";
+
+/** A place that holds one device's data. */
+export interface Storage {
+  open(): Promise<OpenStorage>;
+}
+
+export interface OpenStorage {
+  /**
+   * Returns every row and the revision, as of one moment. The revision counts commits, from 0.
+   * Within a bucket, keys made of digits come in ascending order.
+   */
+  load(): Promise<{ revision: number; rows: Row[] }>;
+  /**
+   * Returns the revision that it found. If that is the one expected, it has also made all of the
+   * writes and added one to the revision, atomically and durably. Otherwise it has done nothing.
+   * `erases` says that no older copy of these rows should be left, as in a journal.
+   */
+  commit(expected: number, writes: readonly RowWrite[], erases?: boolean): Promise<number>;
+  /**
+   * Deletes rows that can be done without, and leaves the revision alone. It is for a storage that is so far over
+   * its quota that it refuses any commit, since each writes the revision. Like `commit`, it returns the revision
+   * that it found, and does nothing unless that is the one expected.
+   */
+  discard?(rows: readonly RowWrite[], expected: number): Promise<number>;
+  close(): Promise<void>;
+  /** Resolves if something else deletes the storage while it is open. It then tells other tabs nothing. */
+  readonly lost?: Promise<void>;
+  /** Takes a listener for when a damaged file is replaced by what could be saved of it. */
+  onRebuilt?(listener: () => void): void;
+  /** Lets all who have this storage open share a connection, and see each other's edits at once. */
+  readonly tabs?: Tabs;
+  /** Without it the bytes of files are rows, and so are all in memory while the storage is open. */
+  readonly files?: FileParts;
+}
+
+/** The bytes of files, in parts of up to 1 MiB. They are not among the rows, and do not change the revision. */
+export interface FileParts {
+  get(key: string): Promise<Uint8Array | undefined>;
+  /** Stores a part durably, or deletes it if it is undefined. */
+  put(key: string, part: Uint8Array | undefined): Promise<void>;
+}
+
+/** Locks and messages among those who have one storage open. */
+export interface Tabs {
+  /** Holds a lock, which a tab also loses by dying, while `work` runs. The signal ends the wait. */
+  withLock<T>(name: string, work: () => Promise<T>, signal?: AbortSignal): Promise<T>;
+  /** Sends a message to every other tab. One tab's messages arrive in order. */
+  post(message: unknown): void;
+  listen(listener: (message: unknown) => void): void;
+}
+
+/** Stands for the other tabs where there can be none. */
+export const ALONE: Tabs = { withLock: (_, work) => work(), post() {}, listen() {} };

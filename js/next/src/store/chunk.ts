@@ -1,0 +1,153 @@
+// A chunk is one row of the storage that holds many records of one table. It never changes.
+//
+// A storage is slow for each row and quick for each byte: IndexedDB takes longer to write one record
+// as a row than to write a hundred as one. A chunk is used as it lies, with nothing decoded until a
+// record is asked for. It is made of 32-bit words, in the device's own byte order:
+//
+//   the checksum of this header, the table, the count, the rows with the lowest and the highest id
+//   for each record, the hash of its id; then where each ends; then the checksum of each
+//   each record's id and body, padded to a whole word
+
+import { hashText } from "../base/hash.js";
+import { compareText } from "../expr/index.js";
+import { Reader, Writer } from "../wire/codec.js";
+
+/** A chunk stops growing at this size, which takes a few milliseconds to index. */
+export const CHUNK_BYTES = 128 << 10;
+/** Or at this many records. */
+export const CHUNK_RECORDS = 1 << 11;
+
+const FIXED_WORDS = 5;
+
+/** The chunks that this launch has made. They have never been on a disk, so they need no checking. */
+const madeHere = new WeakSet<object>();
+
+export type NamedBytes = readonly [id: string, body: Uint8Array];
+
+export class Chunk {
+  readonly table: number;
+  readonly count: number;
+  readonly hashes: Int32Array;
+  /** Marks the records that a later chunk has replaced. The table that holds this one keeps it. */
+  readonly replaced: Uint8Array;
+
+  private readonly ends: Int32Array;
+  private readonly sums: Int32Array;
+  /** Marks the records whose checksums have been checked. */
+  private readonly sound: Uint8Array;
+
+  private constructor(
+    readonly key: string,
+    readonly bytes: Uint8Array,
+    private readonly words: Int32Array,
+  ) {
+    const count = (this.count = words[2]);
+    const column = (n: number) => words.subarray(FIXED_WORDS + n * count).subarray(0, count);
+    this.table = words[1];
+    this.hashes = column(0);
+    this.ends = column(1);
+    this.sums = column(2);
+    this.sound = new Uint8Array(count);
+    this.replaced = new Uint8Array(count);
+  }
+
+  /** Returns nothing if the header is damaged. */
+  static read(key: string, stored: object): Chunk | undefined {
+    if (!ArrayBuffer.isView(stored)) return undefined;
+    const { byteOffset, byteLength } = stored;
+    const unaligned = new Uint8Array(stored.buffer, byteOffset, byteLength);
+    const bytes = byteOffset % 4 === 0 ? unaligned : unaligned.slice();
+    const words = new Int32Array(bytes.buffer, bytes.byteOffset, byteLength >> 2);
+    const end = FIXED_WORDS + 3 * words[2];
+    const sound = end >= FIXED_WORDS && end <= words.length && checksum(words, 1, end) === words[0];
+    const chunk = sound ? new Chunk(key, bytes, words) : undefined;
+    if (madeHere.has(stored)) chunk?.sound.fill(1);
+    return chunk;
+  }
+
+  /** Returns nothing if the record is damaged. */
+  id(row: number): string | undefined {
+    return this.check(row) ? new Reader(this.bytes, this.start(row) * 4).text() : undefined;
+  }
+
+  /** Reports whether no record that counts is damaged. */
+  isSound(): boolean {
+    for (let row = 0; row < this.count; row++) {
+      if (!this.replaced[row] && !this.check(row)) return false;
+    }
+    return true;
+  }
+
+  /** Its lowest and highest id, unless those records are damaged. */
+  get bounds(): (string | undefined)[] {
+    return [this.id(this.words[3]), this.id(this.words[4])];
+  }
+
+  /** The record must have an id. */
+  body(row: number): Uint8Array {
+    const reader = new Reader(this.bytes, this.start(row) * 4);
+    reader.skipText();
+    return this.bytes.subarray(reader.position, this.ends[row]);
+  }
+
+  private check(row: number): number {
+    const { words, ends, sums, sound } = this;
+    return (sound[row] ||= +(checksum(words, this.start(row), wordsFor(ends[row])) === sums[row]));
+  }
+
+  private start(row: number): number {
+    return row === 0 ? FIXED_WORDS + 3 * this.count : wordsFor(this.ends[row - 1]);
+  }
+}
+
+/** Cuts records into runs that each make one chunk. */
+export function* cut(records: Iterable<NamedBytes>): Iterable<NamedBytes[]> {
+  let [run, bytes] = [[] as NamedBytes[], 0];
+  for (const record of records) {
+    run.push(record);
+    bytes += record[0].length + record[1].length;
+    if (bytes < CHUNK_BYTES && run.length < CHUNK_RECORDS) continue;
+    yield run;
+    [run, bytes] = [[], 0];
+  }
+  if (run.length > 0) yield run;
+}
+
+export function encodeChunk(table: number, records: readonly NamedBytes[]): Uint8Array {
+  const count = records.length;
+  const header = new Int32Array(FIXED_WORDS + 3 * count);
+  const size = records.reduce((sum, [id, body]) => sum + id.length + body.length + 8, 0);
+  const writer = new Writer(header.byteLength + size).raw(new Uint8Array(header.buffer));
+  const ends = records.map(([id, body]) => {
+    const end = writer.text(id).raw(body).size;
+    while (writer.size % 4 !== 0) writer.number(0);
+    return end;
+  });
+
+  const bytes = writer.finish();
+  const words = new Int32Array(bytes.buffer);
+  let [lowest, highest] = [0, 0];
+  for (let row = 1; row < count; row++) {
+    if (compareText(records[row][0], records[highest][0]) > 0) highest = row;
+    else if (compareText(records[row][0], records[lowest][0]) < 0) lowest = row;
+  }
+  words.set([table, count, lowest, highest], 1);
+  words.set(ends, FIXED_WORDS + count);
+  for (let row = 0, start = header.length; row < count; start = wordsFor(ends[row++])) {
+    words[FIXED_WORDS + row] = hashText(records[row][0]);
+    words[FIXED_WORDS + 2 * count + row] = checksum(words, start, wordsFor(ends[row]));
+  }
+  words[0] = checksum(words, 1, header.length);
+  madeHere.add(bytes);
+  return bytes;
+}
+
+/** Each step can be undone, so a change to any one word always changes the result. */
+function checksum(words: Int32Array, start: number, end: number): number {
+  let sum = end - start;
+  for (let i = start; i < end; i++)
+    sum = Math.imul((sum << 5) | (sum >>> 27), 0x9e3779b1) ^ words[i];
+  return sum;
+}
+
+const wordsFor = (bytes: number) => (bytes + 3) >> 2;

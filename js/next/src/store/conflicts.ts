@@ -1,0 +1,65 @@
+// The open conflicts in which this device made a side. They are rows of their own, apart from the records, so that
+// listing them reads no record, and installing a write does not depend on how many its record has.
+
+import { idOfConflict, nameOfConflict, nameOfKey } from "../lens/index.js";
+import type { Conflict, ConflictId, Key } from "../lens/index.js";
+import { decodedConflict } from "../wire/record.js";
+import {
+  CONFLICTS,
+  COUNTERS,
+  device,
+  HIDDEN_CONFLICTS,
+  nameOfAddress,
+  type StoredConflict,
+} from "./layout.js";
+import type { Transaction } from "./rows.js";
+
+/** How many conflicts the app can hide, before the first of those that are still open shows again. */
+const MAX_HIDDEN = 10_000;
+
+const rowKey = (space: string, record: Key, id: ConflictId) =>
+  JSON.stringify([space, nameOfKey(record), nameOfConflict(id)]);
+
+/** Names a conflict in the same way wherever its record goes. */
+export const lastingName = (conflict: StoredConflict) =>
+  JSON.stringify([nameOfAddress(conflict), nameOfConflict(idOfConflict(conflict))]);
+
+/** Keeps those of some conflicts that concern the device. `home` is as the record has it. */
+export function openConflicts(
+  tx: Transaction,
+  space: string,
+  { table, id }: Key,
+  home: string,
+  conflicts: readonly Conflict[],
+): void {
+  const { author } = device(tx);
+  for (const conflict of conflicts) {
+    if (conflict.lost.stamp.author !== author && conflict.won.stamp.author !== author) continue;
+    const row = { ...decodedConflict(conflict), space, table, id, home: home || space };
+    tx.put(CONFLICTS, rowKey(space, row, idOfConflict(conflict)), row);
+  }
+}
+
+export function closeConflict(tx: Transaction, space: string, record: Key, id: ConflictId): void {
+  if (tx.get(CONFLICTS, rowKey(space, record, id))) tx.delete(CONFLICTS, rowKey(space, record, id));
+}
+
+/** Drops the conflicts of some of a space's records. */
+export function dropConflicts(
+  tx: Transaction,
+  space: string,
+  isOf: (record: Key) => boolean,
+): void {
+  for (const [key, row] of tx.all(CONFLICTS))
+    if (row.space === space && isOf(row)) tx.delete(CONFLICTS, key);
+}
+
+/** Hides a conflict on this device, even if a move or a download brings it again. */
+export function hideConflict(tx: Transaction, conflict: StoredConflict): void {
+  const last = (tx.get(COUNTERS, HIDDEN_CONFLICTS)?.last ?? 0) + 1;
+  tx.put(COUNTERS, HIDDEN_CONFLICTS, { last });
+  tx.put(HIDDEN_CONFLICTS, lastingName(conflict), { number: last });
+  if (tx.before.all(HIDDEN_CONFLICTS).size < MAX_HIDDEN) return;
+  for (const [key, { number }] of tx.all(HIDDEN_CONFLICTS))
+    if (number <= last - MAX_HIDDEN) tx.delete(HIDDEN_CONFLICTS, key);
+}

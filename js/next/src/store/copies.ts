@@ -1,0 +1,138 @@
+// The device's copies of spaces: starting one, giving one up, and starting again after a restore.
+
+import { START, type Cursor, type Key, type Op, type Version } from "../lens/index.js";
+import { dropConflicts } from "./conflicts.js";
+import { addToHistory, afterRestore, takeHistory, type DecidedEdit } from "./history.js";
+import {
+  BUNDLES,
+  CATALOG,
+  chunks,
+  CONFLICTS,
+  cursorOf,
+  DAMAGED,
+  device,
+  FORMER,
+} from "./layout.js";
+import {
+  history,
+  noteErasure,
+  UNKNOWN_EPOCH,
+  QUEUE,
+  READERS,
+  REJECTED,
+  SPACES,
+  updateDevice,
+} from "./layout.js";
+import type { WrittenEdit } from "./layout.js";
+import { forgetArrivals } from "./places.js";
+import { asWritten, dropApplied, isPending } from "./queue.js";
+import type { Transaction } from "./rows.js";
+
+export function keep(tx: Transaction, space: string): void {
+  if (!tx.get(SPACES, space)) tx.put(SPACES, space, { cursor: 0, epoch: 0, downloaded: 0 });
+}
+
+/** Frees the server's records. Pending and rejected edits stay. */
+export function forget(tx: Transaction, space: string): void {
+  if (tx.before.all(chunks(space)).size > 0) noteErasure(tx);
+  const [cursor, time] = [cursorOf(tx, space), tx.get(SPACES, space)?.time];
+  const last = [...tx.all(QUEUE)].findLast(([, edit]) => edit.space === space && isPending(edit));
+  if (cursor && last) tx.put(QUEUE, last[0], { ...last[1], read: { cursor, time } });
+  tx.records.clear(space);
+  tx.clear(history(space));
+  for (const bucket of [SPACES, DAMAGED, FORMER, READERS]) tx.delete(bucket, space);
+  dropConflicts(tx, space, () => true);
+  const isKept = (key: Key) => [...tx.all(SPACES)].some(([other]) => tx.records.peek(other, key));
+  forgetArrivals(tx, space, isKept);
+  addToHistory(tx, dropApplied(tx));
+}
+
+/** Has a space downloaded again. Its sound records stay on show until then. */
+export function markDamaged(tx: Transaction, space: string): void {
+  if (!tx.get(SPACES, space)) return;
+  tx.put(DAMAGED, space, {});
+  rewind(tx, space);
+}
+
+export function discardPages(tx: Transaction, space: string): void {
+  if (!tx.get(SPACES, space)?.download) return;
+  const { download: _, ...copy } = tx.get(SPACES, space)!;
+  tx.records.discard(space);
+  tx.put(SPACES, space, copy);
+}
+
+/** Makes the next connection download all of a space. */
+export function rewind(tx: Transaction, space: string): void {
+  const { cursor, epoch, downloaded } = tx.get(SPACES, space)!;
+  tx.records.discard(space);
+  tx.put(SPACES, space, { cursor, epoch, downloaded, refetch: true });
+}
+
+/**
+ * Forgets all that the device believed about a cluster which may have lost edits, and queues its decided edits again.
+ * The old records stay on show until downloads replace them, so the old lenses stay too.
+ *
+ * An epoch of 0 means that the positions which the device has seen may be used again, so nothing may go on naming them.
+ * A device that `adopts` another cluster sends it only the edits that are still in the queue.
+ */
+export function changeEpoch(
+  tx: Transaction,
+  epoch: number,
+  known: Version[],
+  adopts = false,
+): void {
+  const { restores, epoch: ended } = device(tx);
+  if (ended === epoch) return;
+  updateDevice(tx, { epoch, restores: restores + 1 });
+  if (known.length > 0) tx.put(BUNDLES, "former catalog", { version: 0, versions: known });
+  const fingerprints = Object.fromEntries(known.map((v) => [v.number, v.fingerprint]));
+  tx.clear(CATALOG);
+  tx.clear(CONFLICTS);
+  const former = epoch === 0 ? UNKNOWN_EPOCH : ended;
+  for (const [space, copy] of tx.all(SPACES)) {
+    if (!tx.get(FORMER, space)) tx.put(FORMER, space, fingerprints);
+    if (copy.epoch === ended) tx.put(SPACES, space, { ...copy, epoch: former });
+    rewind(tx, space);
+  }
+  for (const [key, { read, ...edit }] of tx.all(QUEUE)) if (read) tx.put(QUEUE, key, edit);
+  requeue(tx, ended, adopts);
+  for (const bucket of epoch === 0 ? ([QUEUE, REJECTED] as string[]) : [])
+    for (const [key, edit] of tx.all<WrittenEdit>(bucket))
+      tx.put<WrittenEdit>(bucket, key, disowned(edit, ended));
+}
+
+/** The device cannot tell which edits a restore has lost, so it sends all that it has, rejected ones too. */
+function requeue(tx: Transaction, ended: number, adopts: boolean): void {
+  const decided = takeHistory(tx);
+  if (adopts) decided.clear();
+  for (const [key, edit] of adopts ? [] : tx.all(REJECTED))
+    decided.set(key, { ...asWritten(edit), code: edit.code, held: edit.held });
+  for (const [key, { applied, quiet, ...edit }] of tx.all(QUEUE)) {
+    if (applied) decided.set(key, { ...asWritten(edit), applied });
+    else if (!quiet) decided.delete(key);
+  }
+  const { author } = device(tx);
+  const queued = (edit: DecidedEdit) => ({
+    ...afterRestore(edit, ended),
+    author,
+    ...(edit.code && { quiet: true }),
+  });
+  for (const [key, edit] of decided) tx.put(QUEUE, key, queued(edit));
+}
+
+/** Returns an edit that names no position of an epoch. The bases of its writes then say what its author had seen. */
+export function disowned<T extends WrittenEdit>(edit: T, epoch: number): T {
+  const ops = edit.ops.map((op): Op => {
+    const { seen, again } = op;
+    const renamed = (cursor: Cursor) =>
+      cursor.epoch === epoch ? { ...cursor, epoch: UNKNOWN_EPOCH } : cursor;
+    return {
+      ...op,
+      seen: { cursor: START, mine: seen.mine, except: [{ slot: 0 }] },
+      ...(again && {
+        again: { key: again.key, rejected: again.rejected, former: again.former?.map(renamed) },
+      }),
+    };
+  });
+  return { ...edit, ops, made: START };
+}

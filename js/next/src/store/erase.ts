@@ -1,0 +1,163 @@
+// Forgetting what the server has erased: records, fields and files.
+
+import {
+  DELETED,
+  nameOfKey,
+  type Address,
+  type Cell,
+  type Side,
+  type SlotValue,
+} from "../lens/index.js";
+import { MAX_ERASED_RECORDS, type Erased } from "../wire/frames.js";
+import { decodeHead, decodeRecord, encodeRecord } from "../wire/record.js";
+import type { Readable } from "./buckets.js";
+import { changeHistory } from "./history.js";
+import { CONFLICTS, FILES, nameOfAddress, noteErasure, QUEUE, REJECTED, SENT } from "./layout.js";
+import { SPACES, UPLOADS, type OwnOp, type WrittenEdit } from "./layout.js";
+import { filesIn, withoutValues } from "./queue.js";
+import type { Transaction } from "./rows.js";
+
+/** What has been erased in a space: a record, a field if there is no id, or a file if there is no table. */
+export interface Erasure extends Address {
+  space: string;
+}
+
+/** Yields the record and the slot of each value in the conflicts, and in the edits that are rejected or set aside. */
+function* keptValues(rows: Readable): Iterable<[space: string, record: Address, slot: number]> {
+  const edits = [...rows.all(REJECTED), ...[...rows.all(QUEUE)].filter(([, edit]) => edit.aside)];
+  for (const [, { space, ops }] of edits)
+    for (const op of ops) for (const { slot } of valuesOf(op)) yield [space, op, slot];
+  for (const [, c] of rows.all(CONFLICTS))
+    for (const { slot } of [...c.lost.sets, ...c.won.sets]) yield [c.space, c, slot];
+}
+
+const valuesOf = ({ writes, move, shows = [] }: OwnOp): SlotValue[] =>
+  [...writes, ...shows, ...(move ? [move] : [])].filter(({ slot }) => slot !== DELETED);
+
+/** Returns questions about the records whose values the device keeps, in the spaces from which no feed brings erasures. */
+export function erasureQuestions(rows: Readable, hasFeed: (space: string) => boolean): Erased[] {
+  const bySpace = new Map<string, Map<string, Address>>();
+  for (const [space, { table, id, home = space }] of keptValues(rows)) {
+    if (hasFeed(space)) continue;
+    const address = { table, id, ...(home !== space && { home }) };
+    bySpace.set(
+      space,
+      (bySpace.get(space) ?? new Map()).set(nameOfAddress({ table, id, home }), address),
+    );
+  }
+  const questions: Erased[] = [];
+  for (const [space, addresses] of bySpace) {
+    for (const all = [...addresses.values()]; all.length > 0;)
+      questions.push({ kind: "erased", id: 0, space, records: all.splice(-MAX_ERASED_RECORDS) });
+  }
+  return questions;
+}
+
+/** Returns what the answer to one calls for. Every answer names all the erased fields, so most call for nothing. */
+export function erasuresIn(rows: Readable, { space, records }: Erased): Erasure[] {
+  const erased = new Set(records.map(nameOfKey));
+  for (const [within, record, slot] of records.length > 0 ? keptValues(rows) : [])
+    if (within === space && (erased.has(nameOfKey(record)) || erased.has(`${slot} `)))
+      return records.map((address) => ({ ...address, space }));
+  return [];
+}
+
+/** Takes some values out of everything that the device holds, in every space. It comes once all else is in its place. */
+export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
+  if (erasures.length === 0) return;
+  const records = erasures
+    .filter(({ table, id }) => table && id)
+    .map((e) => ({ ...e, home: e.home ?? e.space }));
+  const names = new Set(records.map(nameOfAddress));
+  const fields = new Set(erasures.flatMap(({ table, id }) => (id ? [] : table)));
+  const stays = ({ slot }: SlotValue) => !fields.has(slot);
+
+  const redact = <T extends WrittenEdit>(edit: T): T => {
+    const isErased = ({ table, id, home = edit.space }: Address) =>
+      names.has(nameOfAddress({ table, id, home }));
+    const ops = edit.ops.map((op): OwnOp => {
+      // A record that is not born yet goes with its parent, and an item with the record that it was moving to.
+      const above =
+        op.create || op.needs ? [...(op.parents ?? []), ...(op.under ? [op.under] : [])] : [];
+      const goes =
+        [op, ...above, ...(op.move ? [op.move.to] : [])].some(isErased) ||
+        (op.move && !stays(op.move));
+      if (goes && op.create) names.add(nameOfAddress({ home: edit.space, ...op }));
+      if (goes) return { ...withoutValues(op), erased: true };
+      return fields.size > 0
+        ? { ...op, writes: op.writes.filter(stays), shows: op.shows?.filter(stays) }
+        : op;
+    });
+    return { ...edit, ops };
+  };
+  changeHistory(tx, redact);
+  for (const [key, edit] of tx.all(REJECTED)) {
+    const redacted = redact(edit);
+    const hasLost = redacted.ops.some(
+      (op, i) => valuesOf(op).length < valuesOf(edit.ops[i]).length,
+    );
+    // The reason may have quoted a value.
+    tx.put(
+      REJECTED,
+      key,
+      hasLost && edit.code === "invalid" ? { ...redacted, reason: "erased" } : redacted,
+    );
+  }
+  for (const [key, edit] of tx.all(QUEUE)) {
+    tx.put(QUEUE, key, redact(edit));
+    dropUploads(tx, edit, key, tx.get(QUEUE, key)!.ops);
+  }
+  for (const [key, conflict] of tx.all(CONFLICTS)) {
+    const { lost, won } = conflict;
+    const side = (of: Side) => ({ ...of, sets: of.sets.filter(stays) });
+    const sets = [...lost.sets, ...won.sets];
+    const goes = names.has(nameOfAddress(conflict)) || (sets.length > 0 && !sets.some(stays));
+    tx.put(CONFLICTS, key, goes ? undefined : { ...conflict, lost: side(lost), won: side(won) });
+  }
+  eraseFiles(
+    tx,
+    erasures.flatMap(({ table, id }) => (table ? [] : id)),
+  );
+
+  const spaces = new Set(erasures.map(({ space }) => space));
+  for (const [space, { download }] of tx.all(SPACES)) {
+    // A space that the record has left may still have an older copy. A download replaces that by itself.
+    for (const record of download ? [] : records) {
+      const body = tx.records.peek(space, record);
+      if (!body || (decodeHead(body).home || space) !== record.home) continue;
+      tx.records.put(space, record.table, record.id);
+      spaces.add(space);
+    }
+    if (spaces.has(space))
+      tx.records.rewrite(space, fields.size > 0 && ((body) => withoutFields(body, stays)));
+  }
+  noteErasure(tx);
+}
+
+/** The slots of a wide cell are one field, which is erased as a whole. */
+function withoutFields(body: Uint8Array, stays: (cell: Cell) => boolean): Uint8Array {
+  const record = decodeRecord(body, true);
+  return encodeRecord({ ...record, cells: record.cells.filter(stays) });
+}
+
+function eraseFiles(tx: Transaction, hashes: string[]): void {
+  // No device keeps a space with no name, so the file leaves the cache.
+  for (const [id, copy] of tx.all(FILES))
+    if (hashes.includes(copy.hash)) tx.put(FILES, id, { ...copy, spaces: [""] });
+  for (const hash of hashes) tx.delete(SENT, hash);
+}
+
+/** Drops each unsent file that no edit needs once a queued one has only some ops left. The server could not tell whose it was. */
+function dropUploads(tx: Transaction, edit: WrittenEdit, editKey: string, left: readonly OwnOp[]) {
+  const stay = filesIn(left);
+  for (const [hash] of filesIn(edit.ops)) {
+    const key = `${edit.space} ${hash} ${edit.user}`;
+    const upload = tx.get(UPLOADS, key);
+    if (stay.has(hash) || !upload?.named || editKey < upload.named[0]) continue;
+    const [first, count] = upload.named;
+    tx.put(UPLOADS, key, count > 1 ? { ...upload, named: [first, count - 1] } : undefined);
+    for (const [id, copy] of count > 1 ? [] : tx.all(FILES))
+      if (copy.hash === hash && copy.spaces.length === 0)
+        tx.put(FILES, id, { ...copy, spaces: [""] });
+  }
+}

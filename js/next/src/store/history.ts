@@ -1,0 +1,102 @@
+// The device's own decided edits, kept in case the cluster is restored from a backup that lacks them. The device may then
+// hold the only copy. It cannot tell which edits are lost, so it sends them all again, and the server counts each op once.
+
+import { entry } from "../base/data.js";
+import { decodeUtf8, encodeUtf8 } from "../base/platform.js";
+import { keyOfOp, type Again, type Code, type Cursor } from "../lens/index.js";
+import { Chunk, encodeChunk, type NamedBytes } from "./chunk.js";
+import { history, spaceOfHistory, SPACES, type Applied, type WrittenEdit } from "./layout.js";
+import type { Transaction } from "./rows.js";
+
+/** For each space. It is some 10,000 edits of a field or two. */
+const MAX_BYTES = 4 << 20;
+/** Edits are added to the last row until it is this large. */
+const ROW_BYTES = 16 << 10;
+
+/** An edit with what became of it. */
+export interface DecidedEdit extends WrittenEdit {
+  applied?: Applied;
+  code?: Code;
+  /** Where a rule held it. */
+  held?: Cursor;
+}
+
+/** Adds edits, each with the key that it had in the queue, and drops the oldest that no longer fit. Only a space that the device keeps has a history, since no erasure would reach another. */
+export function addToHistory(tx: Transaction, edits: Iterable<[string, DecidedEdit]>): void {
+  const bySpace = new Map<string, NamedBytes[]>();
+  for (const [key, edit] of edits)
+    if (tx.get(SPACES, edit.space)) entry(bySpace, edit.space, () => []).push([key, encode(edit)]);
+  for (const [space, added] of bySpace) {
+    const rows = [...tx.all(history(space))];
+    const [lastKey = "", last] = rows.at(-1) ?? [];
+    const appends = last && last.length < ROW_BYTES;
+    const row = encodeChunk(0, appends ? [...read(last), ...added] : added);
+    // The rows must sort by age, although an edit may be decided after later ones.
+    const key = appends ? lastKey : String(Number(lastKey) + 1).padStart(16, "0");
+    tx.put(history(space), key, row);
+
+    let bytes = rows.reduce((sum, [, each]) => sum + each.length, row.length);
+    for (const [old, oldest] of appends ? rows.slice(0, -1) : rows) {
+      if ((bytes -= oldest.length) > MAX_BYTES) tx.delete(history(space), old);
+    }
+  }
+}
+
+const spacesOf = (tx: Transaction) =>
+  tx.bucketNames().flatMap((name) => spaceOfHistory(name) ?? []);
+
+/** Makes room in a full storage. */
+export function dropHistory(tx: Transaction): void {
+  for (const space of spacesOf(tx)) tx.clear(history(space));
+}
+
+/** Removes all the edits, and returns the last that is known of each. */
+export function takeHistory(tx: Transaction): Map<string, DecidedEdit> {
+  const rows = spacesOf(tx).flatMap((space) => [...tx.all(history(space))]);
+  dropHistory(tx);
+  return new Map(rows.flatMap(([, row]) => read(row)).map(([key, bytes]) => [key, decode(bytes)]));
+}
+
+/** Visits every edit, and stores what is returned in its place. */
+export function changeHistory(tx: Transaction, change: (edit: DecidedEdit) => DecidedEdit): void {
+  for (const space of spacesOf(tx)) {
+    for (const [rowKey, row] of tx.all(history(space))) {
+      const edits = read(row).map(([key, bytes]) => [key, encode(change(decode(bytes)))] as const);
+      tx.put(history(space), rowKey, encodeChunk(0, edits));
+    }
+  }
+}
+
+/** Returns an edit as it is sent after a restore: each op says what became of it in the history that may be lost. `ended` is the epoch of that. */
+export function afterRestore(
+  { applied, code, held, ...edit }: DecidedEdit,
+  ended: number,
+): WrittenEdit {
+  const ops = edit.ops.map((op, i) => {
+    const again: Again = { ...op.again, key: keyOfOp(edit, op, i) };
+    const at = applied?.at[i].position ? applied.at[i] : undefined;
+    again.first ??= at ?? held;
+    // An op that outlived one restore was in the history that has now ended too, at the same position.
+    const epochs = at && !applied!.strayed ? [at.epoch, ended] : [];
+    for (const epoch of epochs)
+      if (!again.former?.some((each) => each.epoch === epoch))
+        again.former = [...(again.former ?? []), { epoch, position: at!.position }];
+    again.rejected = code === "rule_undecided" ? undefined : code;
+    return { ...op, again };
+  });
+  return { ...edit, ops };
+}
+
+const encode = (edit: DecidedEdit) => encodeUtf8(JSON.stringify(edit));
+const decode = (bytes: Uint8Array): DecidedEdit => JSON.parse(decodeUtf8(bytes));
+
+/** Leaves out any that are damaged. */
+function read(row: Uint8Array): NamedBytes[] {
+  const chunk = Chunk.read("", row);
+  const edits: NamedBytes[] = [];
+  for (let i = 0; chunk && i < chunk.count; i++) {
+    const key = chunk.id(i);
+    if (key) edits.push([key, chunk.body(i)]);
+  }
+  return edits;
+}

@@ -1,0 +1,298 @@
+// What a device stores. Apart from the indexes, which are caches, none of it is in the shape of any
+// one version. That is why an upgrade or a downgrade has nothing to convert.
+
+import { ShapeshiftError } from "../base/errors.js";
+import type { Address, Bundle, Code, Conflict, Cursor, Entry, Numbered } from "../lens/index.js";
+import type { Op, SlotValue } from "../lens/index.js";
+import { CHUNKS_PREFIX } from "../storage/storage.js";
+import type { Range } from "../wire/pages.js";
+import type { Bucket, Readable, Writable } from "./buckets.js";
+
+/** The number of this layout. An SDK refuses a store with another, rather than wiping it. */
+export const FORMAT = 5;
+
+export interface Device {
+  format: number;
+  author: string;
+  /** Who last signed in; "" until somebody has. */
+  user: string;
+  /** The permanent id of the cluster that the data comes from; 0 before the first connection. */
+  cluster: number;
+  /** Of the cluster that the cursors and the catalog come from; 0 before the first connection. */
+  epoch: number;
+  /** How many times the epoch has changed. */
+  restores: number;
+  /** How many edits have ever been queued. */
+  edits: number;
+  /** No queued edit with a higher key has a verdict, so a backlog need not be searched for one. */
+  lastDecided: string;
+  /** How many edits have left the queue unapplied, with no trace left of why. */
+  forgotten: number;
+  /** How many times a tab has given up on the one that held the connection. */
+  takeovers: number;
+}
+
+/** An op, with notes that only its device needs. They are never sent. */
+export interface OwnOp extends Op {
+  /** In a create, the parent that was on show. The new record shows wherever that one does. */
+  under?: Address;
+  /** In a settlement, the side that the record shows until the verdict. An array has only the conflict's item. */
+  shows?: SlotValue[];
+  /** In the move of an item, that item as each form of its array had it. */
+  carries?: SlotValue[];
+  /** Its record has been erased. It is still sent, with no values, but is shown nowhere. */
+  erased?: boolean;
+}
+
+/** An edit as it was made. */
+export interface WrittenEdit extends Numbered {
+  space: string;
+  user: string;
+  /** The tab that made it, if that had signed out or its token had yet to name its user. Nobody who was signed in elsewhere may take it. */
+  unnamed?: string;
+  version: number;
+  fingerprint: string;
+  ops: readonly OwnOp[];
+  /** By the device's clock, for people only. */
+  time: number;
+  /** How far the device had read the space. */
+  made: Cursor;
+}
+
+/** Where the server has applied an edit. */
+export interface Applied {
+  /** One for each op. A position is 0 if the server has forgotten it, and every copy that is up to date then has the op. */
+  at: Cursor[];
+  /** The space that decided it, if that is not its own. */
+  space?: string;
+  /** A change found no item, so nobody has seen it. */
+  strayed?: boolean;
+}
+
+/** Its version was not published, or a restore lost it and the operator has asked for such edits to be set aside. */
+export type SetAsideReason = "unpublished" | "restored";
+
+/** An edit stays in the queue until it has its verdict and the device's copies hold it. */
+export interface QueuedEdit extends WrittenEdit {
+  /** The device's id, repeated here in case a damaged storage loses its own row. */
+  author?: string;
+  applied?: Applied;
+  /** It has been rejected, and is sent only so that the server knows that, or says otherwise. It is neither shown nor listed. */
+  quiet?: boolean;
+  /** Set while it is neither shown nor sent. */
+  aside?: SetAsideReason;
+  /** How far the device had read its space when it left that, if this was its last pending edit there. */
+  read?: { cursor: number; time?: number };
+}
+
+export interface Grounds {
+  code: Code;
+  reason: string;
+}
+
+export interface StoredRejection extends WrittenEdit, Grounds {
+  /** Where a rule holds it. */
+  held?: Cursor;
+  /** The token could not write to its space, and it is retried once one can. */
+  awaitsAccess?: boolean;
+}
+
+/** An open conflict of one record, in which this device took part. */
+export interface StoredConflict extends Conflict, Required<Address> {
+  space: string;
+}
+
+/** The last place at which a record is known to have arrived. */
+export interface Arrival extends Required<Address>, Cursor {
+  space: string;
+}
+
+/** Stands for a history whose positions have since been used again. No cluster descends from it. */
+export const UNKNOWN_EPOCH = Number.MAX_SAFE_INTEGER;
+
+/** A space of which the device keeps a copy. */
+export interface SpaceCopy {
+  /** The records hold the log up to this position, in this epoch. */
+  cursor: number;
+  epoch: number;
+  /** Of the change at the cursor. By it a lone node can tell that it has since lost that change. */
+  time?: number;
+  /** The position of the last download. The device has read every change since. */
+  downloaded: number;
+  /** The next connection downloads all of the space. The present records stay on show until then. */
+  refetch?: boolean;
+  download?: Download;
+}
+
+/** A snapshot on its way, whose records are staged. */
+export interface Download {
+  resume: string;
+  received: number;
+  total: number;
+  /** What its pages have covered, in order of key, each with the first chunk that is as new as the page. */
+  spans: readonly (Range & { asOf: number; chunk: string })[];
+  /** A page has been laid over some of the staged chunks before this one. */
+  contested: string;
+  /** It has taken part of the log, which can make records where no page has been. */
+  logged?: boolean;
+  /** That has told of an erasure, whose values older copies of records may still hold. */
+  erased?: boolean;
+  /** Something in it is damaged. */
+  spoiled?: boolean;
+}
+
+/** A file that an edit names, until the server has it in the edit's space. */
+export interface Upload {
+  ref: string;
+  space: string;
+  user: string;
+  /** The key in the queue of the last edit that named it. */
+  edit: string;
+  /** The key of the first, and how many have named it from that one on and have not been erased since, if that is known. */
+  named?: [first: string, count: number];
+  /** Its edits only repeat a reference that their records had, so the file is another device's to send. */
+  repeats?: boolean;
+  error?: { code: string; message: string };
+}
+
+/** One copy of a file on the device. */
+export interface StoredFile {
+  hash: string;
+  size: number;
+  /** How many of its bytes the device has, or -1 while it is being added. */
+  have: number;
+  /** Those that are known to have it on the server. Their readers may see it. */
+  spaces: readonly string[];
+  /** Who added it, if it was not downloaded. */
+  user?: string;
+  /** The device's count of restores when the server confirmed the upload. */
+  restores?: number;
+  /** When it was last read, to within an hour, by the device's clock. */
+  used: number;
+  /** While no edit names it, how many days (or hours, while it is being added) the device has seen pass. */
+  age?: number;
+}
+
+export const DEVICE: Bucket<Device> = "device";
+/** By revision. */
+export const CATALOG: Bucket<Entry> = "catalog";
+/** Of every app that has opened this store, so that any of them can read the others' edits. */
+export const BUNDLES: Bucket<Bundle> = "bundles";
+/** By the order in which the edits were made. */
+export const QUEUE: Bucket<QueuedEdit> = "queue";
+/** By the key that the edit had in the queue. */
+export const REJECTED: Bucket<StoredRejection> = "rejected";
+/** The last rejections to be dismissed or retried, for a tab that has yet to hear of them. */
+export const DISMISSED: Bucket<Grounds> = "dismissed";
+/** By space, record and the conflict's id. */
+export const CONFLICTS: Bucket<StoredConflict> = "conflicts";
+/** The last conflicts that the app has hidden on this device, by address and id, each with its number among them. */
+export const HIDDEN_CONFLICTS: Bucket<{ number: number }> = "hidden conflicts";
+/** The device's latest writers, by their numbers, with who used each. */
+export const WRITERS: Bucket<{ user: string; edits: number }> = "writers";
+export const SPACES: Bucket<SpaceCopy> = "spaces";
+/** By `nameOfAddress`, the records that have moved. */
+export const ARRIVALS: Bucket<Arrival> = "arrivals";
+
+/** The spaces that have a download staged, each with the key of its first chunk, and whether the earlier ones stay. */
+export const STAGED: Bucket<{ from: string; keep: boolean }> = "staged";
+/**
+ * The spaces whose stored records are damaged, until they have been downloaded again. With `behind`, they may only
+ * lack some of the device's own edits, until their feed has caught up.
+ */
+export const DAMAGED: Bucket<{ behind?: boolean }> = "damaged";
+/**
+ * Its one row is deleted along with edits that the records do not hold yet. A storage that is over its quota can write
+ * nothing, so only something missing can tell the next launch.
+ */
+export const WHOLE: Bucket<object> = "whole";
+/** The spaces whose records are from before a restore, each with the fingerprints that the versions then had. */
+export const FORMER: Bucket<Record<number, string>> = "former";
+/** By collection, the fields that the queries of the last launch used. */
+export const QUERIED: Bucket<{ paths: string[] }> = "queried";
+/** By space, the users to whom the server has sent it. */
+export const READERS: Bucket<{ users: string[] }> = "readers";
+/** By user, the tab that last signed them out. The others see the row change, and do the same. */
+export const SIGN_OUTS: Bucket<{ tab: string; nonce: number }> = "sign-outs";
+/** By user, a hash of the newest token that any tab has been given, and when that was issued. */
+export const TOKENS: Bucket<{ hash: number; issued: number }> = "tokens";
+/** By space, hash and user. */
+export const UPLOADS: Bucket<Upload> = "uploads";
+/** By hash, the last files to be uploaded to a space that the device does not keep, so that it can find them again. */
+export const SENT: Bucket<{ space: string; user: string }> = "sent";
+/** By a random id, which also names its parts. */
+export const FILES: Bucket<StoredFile> = "files";
+export const COUNTERS: Bucket<{ last: number }> = "counters";
+
+/** The server's cells, in chunks by number. */
+export const chunks = (space: string): Bucket<Uint8Array> => CHUNKS_PREFIX + space;
+
+/** Undoes `chunks`, if that made this name. */
+export function spaceOfChunks(bucket: string): string | undefined {
+  return bucket.startsWith(CHUNKS_PREFIX) ? bucket.slice(CHUNKS_PREFIX.length) : undefined;
+}
+
+/** The device's own last edits to a space, once they have left the queue. */
+export const history = (space: string): Bucket<Uint8Array> => `history ${space}`;
+
+/** Undoes `history`, if that made this name. */
+export const spaceOfHistory = (bucket: string) => /^history (.*)/.exec(bucket)?.[1];
+
+/** The front of a page that is too large for one frame, by offset. */
+export const pieces = (space: string): Bucket<Uint8Array> => `pieces ${space}`;
+
+/** Caches that make queries quick. Each key starts with that of a chunk, followed by a blank. */
+export const indexes = (space: string): Bucket<Uint8Array> => `indexes ${space}`;
+
+/** Returns a key that sorts as its number does. */
+export const numbered = (n: number) => String(n).padStart(16, "0");
+
+export const bundleKey = (version: number, fingerprint: string) => `${version} ${fingerprint}`;
+
+export function device(rows: Readable): Device {
+  return rows.get(DEVICE, "")!;
+}
+
+export function updateDevice(tx: Writable, change: Partial<Device>): void {
+  tx.put(DEVICE, "", { ...device(tx), ...change });
+}
+
+/** This write has the storage overwrite old copies of its rows, and the cache of files tidy itself. */
+export function noteErasure(tx: Writable): void {
+  tx.put(COUNTERS, "erasures", { last: (tx.get(COUNTERS, "erasures")?.last ?? 0) + 1 });
+}
+
+/** Returns the position after which a space's feed is to go on. */
+export function cursorOf(rows: Readable, space: string): number {
+  const copy = rows.get(SPACES, space);
+  return !copy || copy.refetch ? 0 : copy.cursor;
+}
+
+/** Returns how much of a space's log the device's records hold. It may be in an epoch that a restore has ended. */
+export function heldUpTo(rows: Readable, space: string): Cursor {
+  const { epoch = 0, cursor = 0 } = rows.get(SPACES, space) ?? {};
+  return { epoch, position: cursor };
+}
+
+/** A space's name has no blank, so this can be taken apart again. */
+export const nameOfAddress = ({ home, table, id }: Required<Address>) => `${home} ${table} ${id}`;
+
+/** Throws unless the store is new, or has this SDK's format. It must come before any write. */
+export function checkFormat(rows: Readable): void {
+  // A damaged store may have lost the device's row. The edits of release 0.1 have a launch.
+  const isOld = () =>
+    [...rows.all(QUEUE), ...rows.all(REJECTED)].some(([, edit]) => "launch" in edit);
+  const format = rows.get(DEVICE, "")?.format ?? (isOld() ? FORMAT - 1 : FORMAT);
+  if (format === FORMAT) return;
+  const by = format < FORMAT ? "release 0.1" : "a later SDK";
+  const problem = `the storage was written by ${by}, in format ${format}, and this SDK reads format ${FORMAT}`;
+  throw new ShapeshiftError("upgrade_required", `${problem}. It has been left as it was`);
+}
+
+/** Makes a new store into a device. */
+export function initialize(tx: Writable, author: string): void {
+  if (tx.get(DEVICE, "")) return;
+  tx.put(WHOLE, "", {});
+  const counts = { cluster: 0, epoch: 0, restores: 0, edits: 0, forgotten: 0, takeovers: 0 };
+  tx.put(DEVICE, "", { author, user: "", lastDecided: "", ...counts, format: FORMAT });
+}

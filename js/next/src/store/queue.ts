@@ -1,0 +1,204 @@
+// The device's one queue, shared by every launch, tab, version and user.
+//
+// Unless the app sets an edit aside and dismisses it, an edit leaves the queue in only two ways: to
+// the rejected edits, or once it is applied and nothing that the device shows depends on the queued
+// copy. The second happens in the transaction that moves the cursor, so a view never flickers back.
+
+import { extended } from "../base/data.js";
+import { DELETED, type Cursor, type Op } from "../lens/index.js";
+import { decodeHead, decodeRecord } from "../wire/record.js";
+import type { Readable } from "./buckets.js";
+import type { DecidedEdit } from "./history.js";
+import { device, DISMISSED, noteErasure, numbered, QUEUE, REJECTED, SPACES } from "./layout.js";
+import { updateDevice, UPLOADS, WRITERS, type Applied, type Grounds } from "./layout.js";
+import type { QueuedEdit, StoredRejection, Upload, WrittenEdit } from "./layout.js";
+import { hasReached, placeOf } from "./places.js";
+import type { Transaction } from "./rows.js";
+
+/** How many dismissed rejections are remembered. */
+export const MAX_DISMISSED = 1000;
+
+/** Returns the edit's key. */
+export function enqueue(tx: Transaction, edit: QueuedEdit): string {
+  const [edits, { author }] = [device(tx).edits + 1, device(tx)];
+  updateDevice(tx, { edits });
+  tx.put(QUEUE, numbered(edits), extended(edit, { author }));
+  noteWriter(tx, edit);
+  const { space, user } = edit;
+  for (const [hash, ref] of filesIn(edit.ops)) {
+    const key = `${space} ${hash} ${user}`;
+    const known = tx.get(UPLOADS, key);
+    const repeats = (known?.repeats ?? !known) && isNamed(tx, edit, hash);
+    const [first, count = 0] = known ? (known.named ?? []) : [numbered(edits)];
+    const upload: Upload = { ref, space, user, edit: numbered(edits), repeats };
+    tx.put(UPLOADS, key, first ? { ...upload, named: [first, count + 1] } : upload);
+  }
+  return numbered(edits);
+}
+
+/** Reports whether the server's copy of a record that an edit changes names a file already. */
+function isNamed({ before }: Transaction, { space, ops }: WrittenEdit, hash: string): boolean {
+  return ops.some(({ table, id }) => {
+    const { cells } = decodeRecord(before.copy(space).table(table).get(id));
+    return JSON.stringify(cells.map(({ value }) => value)).includes(hash);
+  });
+}
+
+/** Returns the files that ops name, by hash. It looks in values of any type, since a lens may make a file of one. */
+export function filesIn(ops: readonly Op[]): Map<string, string> {
+  const values = JSON.stringify(ops.map((op) => op.writes.map((write) => write.value)));
+  const found = values.match(/sha256:[0-9a-f]{64}:(0|[1-9]\d{0,14}):[\w/.+-]{0,255}/g) ?? [];
+  return new Map(found.map((ref) => [ref.split(":")[1], ref]));
+}
+
+/** How many writers are remembered, to tell the device's own writes from those of a copy of it. */
+const MAX_WRITERS = 1000;
+
+export function noteWriter(tx: Transaction, { writer, user }: WrittenEdit): void {
+  if (tx.get(WRITERS, String(writer))) return;
+  tx.put(WRITERS, String(writer), { user, edits: device(tx).edits });
+  if (tx.before.all(WRITERS).size < MAX_WRITERS) return;
+  const [[oldest]] = [...tx.all(WRITERS)].sort(([, a], [, b]) => a.edits - b.edits);
+  tx.delete(WRITERS, oldest);
+}
+
+/** An edit made before anybody had signed in is that of whoever does first, unless it waits for another tab's token. */
+export function isOwn(edit: Pick<WrittenEdit, "user" | "unnamed">, user: string, tab?: string) {
+  return edit.user === user || (edit.user === "" && (!edit.unnamed || edit.unnamed === tab));
+}
+
+/** Reports whether an edit is waiting for its verdict. */
+export function isPending(edit: QueuedEdit): boolean {
+  return !edit.applied && !edit.aside;
+}
+
+/** Yields, in order, a user's edits that are waiting for their verdicts. */
+export function* undecided(rows: Readable, user: string): Iterable<[string, QueuedEdit]> {
+  for (const row of rows.all(QUEUE)) {
+    if (isOwn(row[1], user, rows.tab) && isPending(row[1])) yield row;
+  }
+}
+
+/** Returns an edit without what the queue or a verdict has added to it. */
+export function asWritten(edit: WrittenEdit): WrittenEdit {
+  const { space, user, version, fingerprint, writer, seq, ops, time, made } = edit;
+  return { space, user, version, fingerprint, writer, seq, ops, time, made };
+}
+
+/** Records where the server has applied an edit. One that had been rejected no longer is. */
+export function acknowledge(tx: Transaction, key: string, applied: Applied): void {
+  const edit = tx.get(QUEUE, key)!;
+  tx.put(QUEUE, key, extended(edit, edit.quiet ? { applied, quiet: false } : { applied }));
+  if (edit.quiet) tx.delete(REJECTED, key);
+  if (key > device(tx).lastDecided) updateDevice(tx, { lastDecided: key });
+}
+
+/** How the reason begins when a token may not write to a space. The code `forbidden` has other causes too. */
+const NO_ACCESS = "the token does not allow writing to ";
+
+/** Takes a rejected edit out of the queue, and returns it for the history. `at` is where it was decided. */
+export function reject(
+  tx: Transaction,
+  key: string,
+  { code, reason }: Grounds,
+  at: Cursor,
+): DecidedEdit | undefined {
+  const queued = tx.get(QUEUE, key)!;
+  if (code === "restored" && !queued.quiet)
+    return void tx.put(QUEUE, key, { ...queued, aside: "restored" });
+  const edit = asWritten(queued);
+  // The device may not know which of the ops are on erased records. The server keeps the others.
+  if (code === "record_erased") {
+    edit.ops = edit.ops.map(withoutValues);
+    noteErasure(tx);
+  }
+  const held = code === "rule_undecided" && at.position ? at : undefined;
+  const awaitsAccess = code === "forbidden" && reason.startsWith(NO_ACCESS);
+  const earlier = tx.get(REJECTED, key);
+  // The first grounds are the best, unless a rule was only holding the edit.
+  if (!queued.quiet || (earlier?.code === "rule_undecided" && code !== earlier.code))
+    tx.put(REJECTED, key, {
+      ...edit,
+      code,
+      reason,
+      ...(held && { held }),
+      ...(awaitsAccess && { awaitsAccess }),
+    });
+  tx.delete(QUEUE, key);
+  return { ...edit, code, held };
+}
+
+/** Returns an op that still says what kind it is, and which record it is on. */
+export function withoutValues({
+  table,
+  id,
+  home,
+  create,
+  writes,
+  seen,
+  needs,
+  parents,
+  again,
+}: Op): Op {
+  const deletion = writes.filter(({ slot }) => slot === DELETED);
+  return { table, id, home, create, writes: deletion, seen, needs, parents, again };
+}
+
+/** Queues the edits that a rule holds once more, since the server's answer says whether it has released them. */
+export function askAboutHeld(tx: Transaction, user: string): void {
+  for (const [key, edit] of tx.all(REJECTED))
+    if (edit.code === "rule_undecided" && isOwn(edit, user) && !tx.get(QUEUE, key))
+      tx.put(QUEUE, key, { ...asWritten(edit), quiet: true });
+}
+
+/** Takes an edit from among the rejected, if it is there, and leaves only its verdict. */
+export function dismiss(tx: Transaction, key: string): StoredRejection | undefined {
+  const rejected = tx.get(REJECTED, key);
+  if (!rejected) return undefined;
+  if (tx.before.all(DISMISSED).size >= MAX_DISMISSED) {
+    const [[oldest]] = tx.all(DISMISSED);
+    tx.delete(DISMISSED, oldest);
+    updateDevice(tx, { forgotten: device(tx).forgotten + 1 });
+  }
+  tx.put(DISMISSED, key, { code: rejected.code, reason: rejected.reason });
+  tx.delete(REJECTED, key);
+  return rejected;
+}
+
+/** Takes a pending edit out of the line. */
+export function setEditAside(tx: Transaction, key: string): void {
+  const edit = tx.get(QUEUE, key);
+  if (edit && isPending(edit)) tx.put(QUEUE, key, { ...edit, aside: "unpublished" });
+}
+
+/** Takes an edit that is set aside out of the queue, if it is still there. */
+export function dropSetAside(tx: Transaction, key: string): void {
+  if (!tx.get(QUEUE, key)?.aside) return;
+  tx.delete(QUEUE, key);
+  updateDevice(tx, { forgotten: device(tx).forgotten + 1 });
+}
+
+/** Reports whether the device's copies hold an applied edit, as far as it keeps any that will. */
+export function isHeld(tx: Transaction, { space, ops }: WrittenEdit, applied: Applied): boolean {
+  const decider = applied.space ?? space;
+  return ops.every(({ table, id, home = space }, i) => {
+    const place = placeOf(tx, { table, id, home });
+    // Until a copy has gone from the space that the record has left, it needs the edit on top.
+    const record =
+      place !== decider ? decodeHead(tx.records.peek(place, { table, id })) : undefined;
+    if (record?.born) return hasReached(tx, place, applied.at[i], record.frozen);
+    return !tx.get(SPACES, decider) || hasReached(tx, decider, applied.at[i]);
+  });
+}
+
+/** Takes out the applied edits that need no longer be shown, and returns them for the history. */
+export function dropApplied(tx: Transaction): [string, DecidedEdit][] {
+  const [{ lastDecided }, dropped] = [device(tx), [] as [string, DecidedEdit][]];
+  for (const [key, edit] of tx.all(QUEUE)) {
+    if (key > lastDecided) break;
+    if (!edit.applied || !isHeld(tx, edit, edit.applied)) continue;
+    tx.delete(QUEUE, key);
+    dropped.push([key, extended(asWritten(edit), { applied: edit.applied })]);
+  }
+  return dropped;
+}

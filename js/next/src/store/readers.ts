@@ -1,0 +1,52 @@
+// Who may see the device's copy of each space. Users of one tablet share its copies, so that a crew
+// downloads its records once, but each sees only the spaces that the server has sent to them.
+
+import type { Readable } from "./buckets.js";
+import { forget } from "./copies.js";
+import {
+  FILES,
+  QUEUE,
+  READERS,
+  REJECTED,
+  updateDevice,
+  UPLOADS,
+  type WrittenEdit,
+} from "./layout.js";
+import type { Transaction } from "./rows.js";
+
+/** A copy that was downloaded with no user, from a server that checks no tokens, is open to all. */
+export function mayRead(rows: Readable, space: string, user: string): boolean {
+  return rows.get(READERS, space)?.users.some((each) => each === user || each === "") ?? false;
+}
+
+/** Records that the server lets a user read a space. */
+export function addReader(tx: Transaction, space: string, user: string): void {
+  const users = tx.get(READERS, space)?.users ?? [];
+  if (users.includes(user)) return;
+  tx.put(READERS, space, { users: [...users.filter((each) => each !== ""), user] });
+}
+
+/** Hides a space from a user. If nobody else may read it, it leaves the device. */
+export function removeReader(tx: Transaction, space: string, user: string): void {
+  if (!mayRead(tx, space, user)) return;
+  const users = tx.get(READERS, space)!.users.filter((each) => each !== user && each !== "");
+  if (users.length > 0) return tx.put(READERS, space, { users });
+  forget(tx, space);
+}
+
+/**
+ * Records who is using the device, and gives them the edits, files and copies that were nobody's. If they are signing in
+ * `again`, as for each connection, they take nothing while another tab's edits wait for its token.
+ */
+export function signIn(tx: Transaction, user: string, again = false): void {
+  updateDevice(tx, { user });
+  if (user === "") return;
+  if (again && [...tx.all(QUEUE)].some(([, edit]) => edit.unnamed && edit.user === "")) return;
+  for (const bucket of [QUEUE, REJECTED, UPLOADS, FILES] as string[]) {
+    for (const [key, edit] of tx.all<WrittenEdit>(bucket)) {
+      if (edit.user === "") tx.put<WrittenEdit>(bucket, key, { ...edit, user });
+    }
+  }
+  for (const [space, { users }] of tx.all(READERS))
+    if (users.includes("")) addReader(tx, space, user);
+}

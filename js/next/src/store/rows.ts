@@ -1,0 +1,165 @@
+// The storage's rows in memory, and transactions over them.
+
+import { entry, equal } from "../base/data.js";
+import { Deferred } from "../base/pace.js";
+import { randomName } from "../base/random.js";
+import type { Row, RowValue, RowWrite } from "../storage/storage.js";
+import type { Bucket, Readable, Writable } from "./buckets.js";
+import { DAMAGED, QUEUE, spaceOfChunks, STAGED } from "./layout.js";
+import { RecordWrites } from "./records.js";
+import { Copy } from "./table.js";
+
+const EMPTY: ReadonlyMap<string, never> = new Map<string, never>();
+
+/** Returns the space whose records a write changes, if it changes any. */
+export function changedCopy(bucket: string, key: string): string | undefined {
+  return bucket === STAGED ? key : spaceOfChunks(bucket);
+}
+
+export class Rows implements Readable {
+  tab = randomName();
+  /** The spaces in which this launch has found damage, until their chunks are replaced. */
+  readonly damaged = new Set<string>();
+  onDamage: (space: string) => void = () => {};
+  /** Results that are still being read from these rows. */
+  readonly deferred = new Deferred();
+
+  private readonly copies = new Map<string, Copy>();
+  private readonly downloads = new Map<string, { copy: Copy; spoiled: boolean }>();
+  private readonly buckets = new Map<string, Map<string, RowValue>>();
+  /** The highest key that the queue has had. */
+  private lastQueued = "";
+
+  get<T extends RowValue>(bucket: Bucket<T>, key: string): T | undefined {
+    return this.all(bucket).get(key);
+  }
+
+  all<T extends RowValue>(bucket: Bucket<T>): ReadonlyMap<string, T> {
+    return (this.buckets.get(bucket) as Map<string, T> | undefined) ?? EMPTY;
+  }
+
+  bucketNames(): Iterable<string> {
+    return this.buckets.keys();
+  }
+
+  /** Returns the server's records of a space. */
+  copy(space: string): Copy {
+    return entry(this.copies, space, () => new Copy(this, space, () => this.reportDamage(space)));
+  }
+
+  /** Returns them as they will be once its download is installed, and whether reading has found damage. */
+  staged(space: string): { copy: Copy; spoiled: boolean } {
+    return entry(this.downloads, space, () => {
+      const download: { copy: Copy; spoiled: boolean } = {
+        copy: new Copy(this, space, () => (download.spoiled = true), true),
+        spoiled: false,
+      };
+      return download;
+    });
+  }
+
+  reportDamage(space: string): void {
+    if (this.damaged.has(space)) return;
+    this.damaged.add(space);
+    this.onDamage(space);
+  }
+
+  apply(writes: readonly RowWrite[]): void {
+    this.deferred.finish();
+    let isQueueInOrder = true;
+    for (const [bucket, key, value] of writes) {
+      if (value && bucket === QUEUE && !this.get(QUEUE, key)) {
+        if (key < this.lastQueued) isQueueInOrder = false;
+        else this.lastQueued = key;
+      }
+      if (value) entry(this.buckets, bucket, () => new Map()).set(key, value);
+      else this.buckets.get(bucket)?.delete(key);
+      const space = changedCopy(bucket, key);
+      if (space) this.copies.get(space)?.expire();
+      if (space) this.downloads.get(space)?.copy.expire();
+      if (bucket === STAGED) this.downloads.delete(key);
+      if (bucket === DAMAGED && !value) this.damaged.delete(key);
+    }
+    // An edit that is sent again comes back under its old key.
+    if (!isQueueInOrder)
+      this.buckets.set(QUEUE, new Map([...this.all(QUEUE)].sort(([a], [b]) => (a < b ? -1 : 1))));
+  }
+
+  /** Returns the writes that would turn these rows into the given ones. */
+  diff(rows: readonly Row[]): RowWrite[] {
+    const target = new Rows();
+    target.apply(rows);
+    const writes: RowWrite[] = rows.filter(([bucket, key, value]) => {
+      const known = this.get(bucket, key);
+      return spaceOfChunks(bucket) ? !known : !equal(known, value); // a chunk never changes
+    });
+    for (const [bucket, key] of this) {
+      if (!target.get(bucket, key)) writes.push([bucket, key, undefined]);
+    }
+    return writes;
+  }
+
+  *[Symbol.iterator](): Iterator<Row> {
+    for (const [bucket, rows] of this.buckets) {
+      for (const [key, value] of rows) yield [bucket, key, value];
+    }
+  }
+}
+
+/** Collects writes, and reads as if they had been made. */
+export class Transaction implements Writable {
+  readonly records = new RecordWrites(this);
+
+  private readonly written = new Map<string, Map<string, RowValue | undefined>>();
+
+  constructor(readonly before: Rows) {}
+
+  get tab(): string {
+    return this.before.tab;
+  }
+
+  get<T extends RowValue>(bucket: Bucket<T>, key: string): T | undefined {
+    const written = this.written.get(bucket);
+    return written?.has(key) ? (written.get(key) as T) : this.before.get(bucket, key);
+  }
+
+  *all<T extends RowValue>(bucket: Bucket<T>): Iterable<[string, T]> {
+    const before = this.before.all(bucket);
+    for (const key of before.keys()) {
+      const value = this.get(bucket, key);
+      if (value) yield [key, value];
+    }
+    for (const [key, value] of this.written.get(bucket) ?? EMPTY) {
+      if (value && !before.has(key)) yield [key, value as T];
+    }
+  }
+
+  put<T extends RowValue>(bucket: Bucket<T>, key: string, value: NoInfer<T> | undefined): void {
+    entry(this.written, bucket, () => new Map()).set(key, value);
+  }
+
+  delete(bucket: string, key: string): void {
+    this.put(bucket, key, undefined);
+  }
+
+  /** Some of them may be empty. */
+  bucketNames(): string[] {
+    return [...new Set([...this.before.bucketNames(), ...this.written.keys()])];
+  }
+
+  clear(bucket: string): void {
+    for (const [key] of this.all(bucket)) this.delete(bucket, key);
+  }
+
+  /** Leaves out the writes that would change nothing. */
+  writes(): RowWrite[] {
+    this.records.finish();
+    const writes: RowWrite[] = [];
+    for (const [bucket, rows] of this.written) {
+      for (const [key, value] of rows) {
+        if (!equal(this.before.get(bucket, key), value)) writes.push([bucket, key, value]);
+      }
+    }
+    return writes;
+  }
+}

@@ -1,0 +1,354 @@
+// The device's durable state, mirrored in memory.
+//
+// Why a kill at any instruction is safe: the mirror changes only by taking writes that the storage
+// has already committed, and all that the SDK shows or sends about durable things is computed from
+// the mirror. So there is no state that a relaunch could fail to find.
+//
+// Why two tabs, or two processes, are safe: a transaction is a function of the rows, and commits
+// only if the storage is still at the revision that it read. Otherwise the mirror catches up and the
+// function runs again. Locks and messages between tabs make that rare and cheap; nothing that is
+// written depends on them.
+
+import { isFull, messageOf, ShapeshiftError } from "../base/errors.js";
+import { Pace } from "../base/pace.js";
+import { ALONE, isUnreadable } from "../storage/storage.js";
+import type { OpenStorage, RowWrite, Storage, Tabs } from "../storage/storage.js";
+import {
+  BUNDLES,
+  DEVICE,
+  FILES,
+  QUEUE,
+  REJECTED,
+  spaceOfChunks,
+  UPLOADS,
+  WHOLE,
+} from "./layout.js";
+import { Reserve } from "./reserve.js";
+import { Rows, Transaction } from "./rows.js";
+
+/** How long to wait for word of another tab's commit before reading everything again. */
+const WORD_TIMEOUT_MS = 250;
+/** How long to wait for the lock on writing, which a suspended tab may hold. */
+const LOCK_TIMEOUT_MS = 1000;
+/** How often one transaction may lose a race to a writer that takes no locks. */
+const MAX_ATTEMPTS = 50;
+/** What the server cannot send again. */
+const PRECIOUS: string[] = [DEVICE, BUNDLES, QUEUE, REJECTED, UPLOADS, FILES];
+
+interface Commit {
+  type: "commit";
+  revision: number;
+  /** Left out by a tab that knows of no other, since to copy a download for nobody is slow. */
+  writes?: readonly RowWrite[];
+}
+
+export class Store {
+  readonly rows = new Rows();
+  readonly tabs: Tabs;
+  /** Of the storage, as the mirror has it. It is -1 until the first load. */
+  revision = -1;
+  /** Called after the mirror has changed, whichever tab changed it. */
+  onWrites: (writes: readonly RowWrite[]) => void = () => {};
+
+  /** Why the last commit failed, if it did. */
+  failure?: ShapeshiftError;
+  onFailure = () => {};
+  /** Set for good if the storage has been deleted while it was open, and `lost` then resolves. */
+  loss?: ShapeshiftError;
+  readonly lost?: Promise<void>;
+  /** Deletes the files that the server has. */
+  emptyCache = async () => {};
+
+  /** Commits of other tabs that have overtaken earlier ones, by revision. */
+  private readonly early = new Map<number, readonly RowWrite[]>();
+  /** The keys of the edits that are only in the mirror, each with the epoch in which the server has applied it. */
+  private readonly discarded = new Map<string, number>();
+  private readonly reserve: Reserve;
+  private readonly pace = new Pace();
+  /** Holds back the next transaction, so that a run of them leaves time for the screen. */
+  private pause?: Promise<void>;
+  private onAdvance = () => {};
+  private lastTask: Promise<unknown> = Promise.resolve();
+  private alone = true;
+  private lockIsStuck = false;
+  private closed = false;
+
+  private constructor(private readonly storage: OpenStorage) {
+    this.tabs = storage.tabs ?? ALONE;
+    this.lost = storage.lost?.then(() => {
+      this.loss = new ShapeshiftError("storage", "the storage has been deleted: open it again");
+    });
+    this.reserve = new Reserve(storage.files, this.tabs);
+    storage.onRebuilt?.(() => void this.writeAgain());
+    this.tabs.listen((message) => {
+      this.alone = false;
+      if ((message as Commit).type === "commit") this.hear(message as Commit);
+    });
+  }
+
+  static async open(storage: Storage): Promise<Store> {
+    const store = new Store(await guard(() => storage.open()));
+    try {
+      await store.inTurn(() => store.reload());
+    } catch (error) {
+      await store.close();
+      throw error;
+    }
+    return store;
+  }
+
+  /**
+   * Commits what `step` writes. It may run more than once, and so must do nothing else. `committed`
+   * runs just before the writes reach the mirror, with nothing in between. If the storage is full,
+   * it is given the reserve.
+   */
+  transact<T>(step: (tx: Transaction) => T, committed?: (result: T) => void): Promise<T> {
+    return this.run(step, committed, (commit) =>
+      commit().catch(async (error) => {
+        if (!isFull(error) || !this.storage.files) throw error;
+        await this.reserve.release();
+        return commit();
+      }),
+    );
+  }
+
+  /** The same, for writes that can be refused, such as a new edit. They must leave the reserve alone. */
+  grow<T>(step: (tx: Transaction) => T, committed?: (result: T) => void): Promise<T> {
+    return this.run(step, committed, (commit) => this.besideReserve(commit));
+  }
+
+  /** The same, for a step that only deletes rows which can be done without. It never fails, and reports whether the storage has dropped them. */
+  async shed(step: (tx: Transaction) => void): Promise<boolean> {
+    const discard = async (error: unknown) => {
+      if (!isFull(error) || !this.storage.discard) return false;
+      const tx = new Transaction(this.rows);
+      step(tx);
+      if (!(await this.deleteRows(tx.writes(), this.revision))) return false;
+      await this.transact(step).catch(() => {});
+      return true;
+    };
+    return this.transact(step)
+      .then(() => true, discard)
+      .catch(() => false);
+  }
+
+  get canDiscard(): boolean {
+    return !!this.storage.discard;
+  }
+
+  /**
+   * Deletes applied edits from the storage, even over its quota. They stay in the mirror, and are not stored again.
+   * It does nothing if there is a commit first, since that may tell of a restore which has lost them.
+   */
+  async discard(keys: readonly string[], epoch: number): Promise<void> {
+    const rows = keys.map((key): RowWrite => [QUEUE, key, undefined]);
+    if (rows.length === 0) return;
+    const { revision } = this;
+    if (!(await this.deleteRows([...rows, [WHOLE, "", undefined]], revision))) return;
+    if (this.revision === revision) for (const key of keys) this.discarded.set(key, epoch);
+  }
+
+  /** Reports whether the storage was still at a revision, and so has deleted the rows. */
+  private deleteRows(rows: readonly RowWrite[], expected: number): Promise<boolean> {
+    return this.inTurn(async () => {
+      const found = await guard(() => this.storage.discard!(rows, expected));
+      await this.catchUp(found);
+      return found === expected;
+    });
+  }
+
+  /** The cluster has been restored, and may have lost the edits of other epochs. So those are stored again. */
+  hearOfRestore(epoch: number): void {
+    for (const [key, applied] of this.discarded) if (applied !== epoch) this.discarded.delete(key);
+  }
+
+  /** Stores a part of a file, which must leave the reserve alone too. */
+  putPart(key: string, part: Uint8Array): Promise<void> {
+    const { files } = this.storage;
+    return this.noteFailure(guard(() => this.besideReserve(() => files!.put(key, part))));
+  }
+
+  /** A storage that has been rebuilt may lack rows that the mirror still has. */
+  private async writeAgain(): Promise<void> {
+    if (this.revision < 0) return;
+    const write = async () => {
+      const [expected, writes] = [
+        this.revision,
+        [...this.rows].filter(([bucket]) => PRECIOUS.includes(bucket)),
+      ];
+      if ((await this.storage.commit(expected, writes)) === expected)
+        this.publish(expected + 1, writes);
+    };
+    await this.inTurn(write).catch(() => {}); // they are still sent from memory
+  }
+
+  private besideReserve<T>(write: () => Promise<T>): Promise<T> {
+    const { reserve, rows } = this;
+    return reserve.missing ? reserve.hold(rows.all(QUEUE).size === 0).then(write) : write();
+  }
+
+  private run<T>(
+    step: (tx: Transaction) => T,
+    committed: ((result: T) => void) | undefined,
+    around: (commit: () => Promise<number>) => Promise<number>,
+  ): Promise<T> {
+    return this.inTurn(() =>
+      this.withWriteLock(async () => {
+        for (let attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+          const start = performance.now();
+          const [tx, expected] = [new Transaction(this.rows), this.revision];
+          const result = step(tx);
+          const writes = tx.writes();
+          const erases = writes.some(([, key]) => key === "erasures");
+          const [stored, dropped] = this.withoutDiscarded(writes);
+          const commit = () =>
+            around(() => guard(() => this.storage.commit(expected, stored, erases)));
+          const found = writes.length > 0 ? await this.noteFailure(guard(commit)) : expected;
+          if (found === expected) {
+            for (const key of dropped) this.discarded.delete(key);
+            const reading = writes.length > 0 && this.rows.deferred.idle;
+            if (reading) await reading; // or `apply` would have to finish that work in one block
+            committed?.(result);
+            if (writes.length > 0) this.publish(found + 1, writes);
+            this.pause = this.pace.spend(start);
+            return result;
+          }
+          if (found < expected) throw new ShapeshiftError("storage", "the storage was replaced");
+          await this.catchUp(found);
+        }
+        throw new ShapeshiftError("storage", "another process keeps writing to the storage");
+      }),
+    );
+  }
+
+  /** Returns what the storage gets of some writes, and the keys of the discarded edits that they take out of the mirror. */
+  private withoutDiscarded(writes: RowWrite[]): [RowWrite[], string[]] {
+    const dropped: string[] = [];
+    if (this.discarded.size === 0) return [writes, dropped];
+    const stored = writes.map((write): RowWrite => {
+      const [bucket, key, value] = write;
+      if (bucket !== QUEUE || !this.discarded.has(key)) return write;
+      if (!value) dropped.push(key);
+      return [bucket, key, undefined];
+    });
+    if (dropped.length === this.discarded.size) stored.push([WHOLE, "", {}]);
+    return [stored, dropped];
+  }
+
+  get files() {
+    return this.storage.files;
+  }
+
+  /** Resolves once the mirror has reached a revision that another tab has seen. */
+  reach(revision: number): Promise<void> {
+    return this.inTurn(() => this.catchUp(revision));
+  }
+
+  /** Lets the transactions that have been asked for finish first. */
+  close(): Promise<void> {
+    return this.inTurn(() => {
+      this.closed = true;
+      return this.storage.close();
+    });
+  }
+
+  private async noteFailure<T>(commit: Promise<T>): Promise<T> {
+    try {
+      const result = await commit;
+      this.failure = undefined;
+      return result;
+    } catch (error) {
+      this.failure = error as ShapeshiftError;
+      this.onFailure();
+      throw error;
+    }
+  }
+
+  private inTurn<T>(task: () => Promise<T>): Promise<T> {
+    const result = this.lastTask.then(() => {
+      if (this.closed) throw new ShapeshiftError("closed", "the database is closed");
+      return task();
+    });
+    this.lastTask = result.catch(() => {}).then(() => this.pause);
+    return result;
+  }
+
+  /** After one wait that is too long, this tab does without the lock until its turn has come. */
+  private withWriteLock<T>(work: () => Promise<T>): Promise<T> {
+    if (this.lockIsStuck || this.tabs === ALONE) return work();
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(() => {
+        this.lockIsStuck = true;
+        resolve(work());
+      }, LOCK_TIMEOUT_MS);
+      const turn = async () => {
+        clearTimeout(timer);
+        if (this.lockIsStuck) this.lockIsStuck = false;
+        else await work().then(resolve, reject);
+      };
+      this.tabs.withLock("write", turn).catch(() => {}); // the timer then does the work
+    });
+  }
+
+  private publish(revision: number, writes: readonly RowWrite[]): void {
+    const unheard = this.alone && writes.some(([bucket]) => spaceOfChunks(bucket));
+    this.tabs.post({
+      type: "commit",
+      revision,
+      writes: unheard ? undefined : writes,
+    } satisfies Commit);
+    this.advance(revision, writes);
+  }
+
+  private hear({ revision, writes }: Commit): void {
+    if (this.closed || revision <= this.revision) return;
+    // That tab may have stored a discarded edit again, for a restore of which this one has not heard.
+    for (const [bucket, key] of writes ?? []) if (bucket === QUEUE) this.discarded.delete(key);
+    if (writes && revision === this.revision + 1) return this.advance(revision, writes);
+    if (writes) this.early.set(revision, writes);
+    // If this fails, the next transaction finds the mirror behind, and tries again.
+    this.reach(revision).catch(() => {});
+  }
+
+  private advance(revision: number, writes: readonly RowWrite[]): void {
+    for (let next: typeof writes | undefined = writes; next; next = this.early.get(++revision)) {
+      this.revision = revision;
+      this.rows.apply(next);
+      this.onWrites(next);
+    }
+    for (const early of this.early.keys()) if (early < revision) this.early.delete(early);
+    this.onAdvance();
+  }
+
+  /** Word of a commit is usually on its way, unless its tab died just after making it. */
+  private async catchUp(revision: number): Promise<void> {
+    if (this.revision < revision && this.tabs !== ALONE) {
+      let timer: ReturnType<typeof setTimeout> | undefined;
+      await new Promise<void>((resolve) => {
+        timer = setTimeout(resolve, WORD_TIMEOUT_MS);
+        this.onAdvance = () => this.revision >= revision && resolve();
+      });
+      clearTimeout(timer);
+    }
+    if (this.revision < revision) await this.reload();
+  }
+
+  private async reload(): Promise<void> {
+    const { revision, rows } = await guard(() => this.storage.load());
+    if (revision <= this.revision) return;
+    if (this.revision >= 0 && rows.some(([, , value]) => isUnreadable(value))) {
+      throw new ShapeshiftError("storage", "the storage is damaged: open it again to repair it");
+    }
+    this.discarded.clear(); // the mirror will have only what is stored
+    this.advance(revision, this.revision < 0 ? rows : this.rows.diff(rows));
+  }
+}
+
+export async function guard<T>(call: () => Promise<T>): Promise<T> {
+  try {
+    return await call();
+  } catch (cause) {
+    if (cause instanceof ShapeshiftError) throw cause;
+    throw new ShapeshiftError("storage", `the storage failed: ${messageOf(cause)}`, { cause });
+  }
+}

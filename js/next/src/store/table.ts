@@ -1,0 +1,184 @@
+// The server's records of one table, as a log of chunks in which the last copy of a record counts.
+//
+// This is the design of Bitcask: a commit appends one chunk with all the records that it changed, a
+// hash index in memory finds the last copy, and chunks that are mostly replaced are compacted away.
+// The index is built from the hashes in the chunks' headers, so opening a table reads no record.
+
+import { entry } from "../base/data.js";
+import { hashText } from "../base/hash.js";
+import type { Slot } from "../lens/index.js";
+import type { Readable } from "./buckets.js";
+import { Chunk, CHUNK_RECORDS, type NamedBytes } from "./chunk.js";
+import { HashIndex } from "./hashes.js";
+import { chunks, STAGED } from "./layout.js";
+
+export class Table {
+  /** Oldest first, each with how many of its records no later chunk has replaced. */
+  readonly chunks = new Map<Chunk, number>();
+  /** Of the newest chunk. */
+  lastKey = "";
+
+  /** A record's place is its chunk's index in here times CHUNK_RECORDS, plus its row. */
+  private readonly placed: (Chunk | undefined)[] = [];
+  private readonly places = new HashIndex();
+
+  constructor(private readonly onDamage: () => void = () => {}) {}
+
+  /** Returns the chunks that are newer than a key. */
+  after(key: string): Chunk[] {
+    return key === this.lastKey ? [] : [...this.chunks.keys()].filter((chunk) => chunk.key > key);
+  }
+
+  /** Returns nothing if the record is missing or damaged. */
+  get(id: string): Uint8Array | undefined {
+    const found = this.find(id);
+    const body = found?.chunk.body(found.row);
+    return body?.length ? body : undefined;
+  }
+
+  /** Finds the last copy of a record. If its body is empty, the server no longer has it. */
+  find(id: string): { chunk: Chunk; row: number } | undefined {
+    const hash = hashText(id);
+    for (let at = this.places.find(hash); at; at = this.places.find(hash, at)) {
+      const { chunk, row } = this.locate(at);
+      if (this.id(chunk, row) === id) return { chunk, row };
+    }
+    return undefined;
+  }
+
+  /** Returns nothing if the record is damaged. */
+  id(chunk: Chunk, row: number): string | undefined {
+    const id = chunk.id(row);
+    if (id === undefined) this.onDamage();
+    return id;
+  }
+
+  /** Returns the records of a chunk that no later one has replaced. */
+  current(chunk: Chunk): NamedBytes[] {
+    const records: NamedBytes[] = [];
+    for (let row = 0; row < chunk.count; row++) {
+      const id = chunk.replaced[row] ? undefined : this.id(chunk, row);
+      if (id) records.push([id, chunk.body(row)]);
+    }
+    return records;
+  }
+
+  /** Makes room for some chunks, and takes in the first few. They are the newest, in order. */
+  append(added: readonly Chunk[], limit: number): void {
+    const { places, placed } = this;
+    places.reserve(added.reduce((sum, chunk) => sum + chunk.count, 0));
+    for (const chunk of added.slice(0, limit)) {
+      const free = placed.indexOf(undefined);
+      const index = free < 0 ? placed.length : free;
+      placed[index] = chunk;
+      this.lastKey = chunk.key;
+      chunk.replaced.fill(0);
+      this.chunks.set(chunk, chunk.count);
+      for (let row = 0; row < chunk.count; row++) {
+        const hash = chunk.hashes[row];
+        let earlier = places.find(hash);
+        while (earlier && !this.replace(earlier, chunk, row)) earlier = places.find(hash, earlier);
+        if (earlier) places.setValue(earlier, index * CHUNK_RECORDS + row);
+        else places.add(hash, index * CHUNK_RECORDS + row);
+      }
+    }
+  }
+
+  /** Lets go of a chunk whose records have all been replaced. */
+  remove(chunk: Chunk): void {
+    this.chunks.delete(chunk);
+    this.placed[this.placed.indexOf(chunk)] = undefined;
+  }
+
+  /** Marks an earlier record as replaced, unless it only has the same hash as the new one. */
+  private replace(at: number, by: Chunk, byRow: number): boolean {
+    const { chunk, row } = this.locate(at);
+    const [earlier, later] = [chunk.id(row), by.id(byRow)];
+    if (earlier && later && earlier !== later) return false;
+    chunk.replaced[row] = 1;
+    this.chunks.set(chunk, this.chunks.get(chunk)! - 1);
+    return true;
+  }
+
+  private locate(at: number): { chunk: Chunk; row: number } {
+    const place = this.places.value(at);
+    return { chunk: this.placed[Math.floor(place / CHUNK_RECORDS)]!, row: place % CHUNK_RECORDS };
+  }
+}
+
+/** The device's copy of one space. It reads the rows again when it is told that they have changed. */
+export class Copy {
+  private readonly parsed = new Map<string, Chunk | undefined>();
+  private readonly tables = new Map<Slot, Table>();
+  /** The tables that have caught up with the rows. */
+  private readonly fresh = new Set<Slot>();
+  private listed?: Chunk[];
+
+  constructor(
+    private readonly rows: Readable,
+    private readonly space: string,
+    private readonly onDamage: () => void,
+    /** Whether to read the space as it will be once its download is installed. */
+    private readonly staged = false,
+  ) {}
+
+  expire(): void {
+    this.listed = undefined;
+    this.fresh.clear();
+  }
+
+  /** Oldest first, including those of a download that is not installed yet. */
+  get chunks(): readonly Chunk[] {
+    if (this.listed) return this.listed;
+    const bucket = chunks(this.space);
+    for (const key of this.parsed.keys()) if (!this.rows.get(bucket, key)) this.parsed.delete(key);
+    this.listed = [];
+    for (const [key, bytes] of this.rows.all(bucket)) {
+      const chunk = entry(this.parsed, key, () => Chunk.read(key, bytes));
+      if (chunk) this.listed.push(chunk);
+      else if (!this.staged || this.counts(key)) this.onDamage();
+    }
+    return this.listed;
+  }
+
+  /** Returns the same object for as long as records have only been added or replaced. */
+  table(slot: Slot): Table {
+    while (!this.fresh.has(slot)) this.load(slot, Infinity);
+    return this.tables.get(slot)!;
+  }
+
+  /** Returns the installed chunks that their tables have yet to take in. */
+  unloaded(): Chunk[] {
+    return this.installed.filter((chunk) => !this.tables.get(chunk.table)?.chunks.has(chunk));
+  }
+
+  /** Brings a table up to date, or as near as it gets by taking in so many chunks. */
+  load(slot: Slot, limit: number): void {
+    if (this.fresh.has(slot)) return;
+    const installed = new Set(this.installed.filter((chunk) => chunk.table === slot));
+    let table = this.tables.get(slot);
+    const gone = [...(table?.chunks.keys() ?? [])].filter((chunk) => !installed.has(chunk));
+    // After a whole download, nothing is gained by matching the new records with the old.
+    if (!table || (gone.length > 0 && gone.length === table.chunks.size)) {
+      this.tables.set(slot, (table = new Table(this.onDamage)));
+      gone.length = 0;
+    }
+    const missing = [...installed].filter((chunk) => !table.chunks.has(chunk));
+    table.append(missing, limit);
+    if (missing.length > limit) return;
+    if (gone.some((chunk) => table.chunks.get(chunk)! > 0)) return void this.tables.delete(slot);
+    for (const chunk of gone) table.remove(chunk);
+    this.fresh.add(slot);
+  }
+
+  private get installed(): readonly Chunk[] {
+    const isStaging = this.rows.get(STAGED, this.space);
+    return isStaging ? this.chunks.filter(({ key }) => this.counts(key)) : this.chunks;
+  }
+
+  /** Reports whether a chunk is part of this copy. A download does not suffer from damage to what it replaces. */
+  private counts(key: string): boolean {
+    const { from, keep } = this.rows.get(STAGED, this.space) ?? {};
+    return !from || (this.staged ? keep || key >= from : key < from);
+  }
+}

@@ -1,0 +1,64 @@
+// Edits that were rejected only because the token could not write to their space. They are sent
+// again once the user has a token that can.
+
+import { kindOf } from "../lens/index.js";
+import type { Readable } from "../store/buckets.js";
+import { QUEUE, REJECTED, type WrittenEdit } from "../store/layout.js";
+import { isOwn } from "../store/queue.js";
+import type { Transaction } from "../store/rows.js";
+import { claimsOf } from "./credentials.js";
+
+/** Returns a user's rejected edits that wait for access. */
+export function awaitingAccess(rows: Readable, user: string) {
+  return [...rows.all(REJECTED)].filter(([, e]) => e.awaitsAccess && isOwn(e, user));
+}
+
+/** Returns those of them that a token allows. */
+export function allowedBy(token: string, rows: Readable, user: string) {
+  const waiting = awaitingAccess(rows, user);
+  const patterns = writable(claimsOf(token) ?? {});
+  return waiting.filter(([, { space }]) => patterns.some((pattern) => pattern.test(space)));
+}
+
+/**
+ * Returns the keys of the edits to send again with a token. A retry goes to the back of the queue, so one
+ * that would there undo a later edit waits no longer, and is left to the app as any other rejected edit is.
+ */
+export function takeAllowed(tx: Transaction, token: string, user: string): string[] {
+  const allowed = allowedBy(token, tx, user);
+  const queue = [...tx.all(QUEUE)].filter(([, edit]) => isOwn(edit, user));
+  return allowed.flatMap(([key, edit]) => {
+    if (!queue.some(([at, later]) => at > key && !later.ops[0].again && overlap(edit, later)))
+      return key;
+    tx.put(REJECTED, key, { ...edit, awaitsAccess: false });
+    return [];
+  });
+}
+
+/** Two versions may keep one field in different slots. */
+function overlap(a: WrittenEdit, b: WrittenEdit): boolean {
+  if (a.space !== b.space) return false;
+  return a.ops.some((x) =>
+    b.ops.some(
+      (y) =>
+        x.table === y.table &&
+        x.id === y.id &&
+        (a.version !== b.version ||
+          ["delete", "restore"].includes(kindOf(x)) ||
+          x.writes.some(({ slot }) => y.writes.some((set) => set.slot === slot))),
+    ),
+  );
+}
+
+/** Reads the spaces that a token lists for writing. A mistake here costs only a second rejection, or leaves the retry to the app. */
+function writable({ spaces, spaces_write }: Record<string, any>): RegExp[] {
+  try {
+    const { write } = typeof spaces === "string" ? JSON.parse(spaces) : (spaces ?? {});
+    return [write, spaces_write]
+      .join()
+      .split(/[ ,]/)
+      .map((pattern) => new RegExp(`^${pattern.replace(/[.+]/g, "\\$&").replace(/\*+/g, ".*")}$`));
+  } catch {
+    return [];
+  }
+}

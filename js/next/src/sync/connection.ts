@@ -1,0 +1,321 @@
+// One WebSocket from start to end: it gives a session its socket, its clock and its disk.
+
+import { isFull, messageOf } from "../base/errors.js";
+import { dropHistory } from "../store/history.js";
+import { device, QUEUE } from "../store/layout.js";
+import { makeRoom } from "../store/repair.js";
+import type { Transaction } from "../store/rows.js";
+import type { Store } from "../store/store.js";
+import { PATH } from "../wire/frames.js";
+import type { DeviceFrame, Hello, ServerFrame } from "../wire/frames.js";
+import { batchLength, inPieces, restoredTo } from "./batches.js";
+import { BRIEF_BYTES } from "./brevity.js";
+import { Channel } from "./channel.js";
+import type { Route } from "./route.js";
+import type { Session, Want } from "./session.js";
+import { LOST, SILENT, type Ending, type Socket, type SocketClass } from "./socket.js";
+
+/** Silence is counted in ticks, so that neither a wrong clock nor a sleeping tablet can upset it. */
+const TICK_MS = 500;
+const IDLE_PING_MS = 30_000;
+/** How many sockets race to open one connection. */
+const MAX_ATTEMPTS = 3;
+/** The longest that the first has to itself. Each later one has twice as long as the one before. */
+const MAX_HEAD_START_MS = 4000;
+/** The least wait after Verdicts that have decided nothing. */
+const MIN_PAUSE_MS = 50;
+/** A token is renewed when this much of its life has passed. */
+const RENEW_FRACTION = 0.7;
+/** How soon a renewal that has brought no Welcome is tried again. */
+const RENEW_AGAIN_MS = 5000;
+/** How long one transaction spends on frames. Each costs an fsync, so it is longer than other slices of work. */
+const RECORD_MS = 16;
+/** A socket cannot be told to wait, so one that is this far ahead of the disk is dropped. */
+const MAX_INBOX_BYTES = 128 << 20;
+/** How long a connection that is stuck for lack of room stays, before the next tries again. */
+const STUCK_MS = 5000;
+
+export interface ConnectionOptions {
+  WebSocket: SocketClass;
+  route: Route;
+  hello: Hello;
+  wants(): ReadonlyMap<string, Want>;
+  /** Returns a new token for the same user. */
+  renew(): Promise<string>;
+  onProgress(): void;
+}
+
+export class Connection {
+  readonly ended: Promise<Ending>;
+
+  private readonly channel: Channel;
+  /** The sockets that are racing to open, and then the one that won. */
+  private sockets: Socket[] = [];
+  private attempts = 0;
+  private nextAttemptMs = 0;
+  private url: string;
+  private readonly began = performance.now();
+  private readonly ticker = setInterval(() => this.tick(), TICK_MS);
+  private resolve!: (ending: Ending) => void;
+  private state: "opening" | "open" | "ended" = "opening";
+  private pause?: ReturnType<typeof setTimeout>;
+
+  private readonly inbox: ServerFrame[] = [];
+  /** The size of each message in the inbox, under its last frame. */
+  private readonly sizes = new Map<ServerFrame, number>();
+  private inboxBytes = 0;
+  /** Of messages that have yet to put a frame in the inbox. */
+  private partBytes = 0;
+  private draining?: Promise<void>;
+  /** How many frames one transaction takes at most. It falls while the storage is full. */
+  private batchLimit = Infinity;
+  private hasMadeRoom = false;
+  private stuckMs = 0;
+
+  private heardBytes = 0;
+  private sinceSentMs = 0;
+  private sinceHeardMs = 0;
+  private renewInMs = Infinity;
+  private useful = false;
+  /** A Pong or Verdicts have come. */
+  private answered = false;
+
+  constructor(
+    private readonly store: Store,
+    private readonly session: Session,
+    private readonly options: ConnectionOptions,
+  ) {
+    this.ended = new Promise((resolve) => (this.resolve = resolve));
+    const { pushes, inbox } = session.carried;
+    this.channel = new Channel(options.hello, pushes, inbox, options.route.brevity);
+    this.channel.onMeasure = (ms) => {
+      this.answered = true;
+      options.route.measure(ms);
+    };
+    this.url = options.route.url(0);
+    this.attempt(() => this.race());
+  }
+
+  /** Sends whatever the store and the tabs now call for. */
+  flush(): void {
+    if (this.state === "open")
+      this.attempt(() => this.send(this.session.plan(this.options.wants())));
+  }
+
+  /** Finds out soon whether the socket still leads anywhere, as after a change of network. */
+  probe(): void {
+    if (this.state !== "open" || this.channel.pinged) return;
+    this.sinceHeardMs = 0;
+    this.attempt(() => this.write(this.channel.ping(this.now)));
+  }
+
+  end(ending: Ending): void {
+    if (this.state === "ended") return;
+    if (this.state === "open") {
+      const { welcomed, waiting } = this.session;
+      const closed = ending.cause !== LOST && ending.cause !== SILENT;
+      this.options.route.brevity.ended(closed, welcomed, waiting && this.heardBytes < BRIEF_BYTES);
+    }
+    this.state = "ended";
+    clearInterval(this.ticker);
+    clearTimeout(this.pause);
+    for (const socket of this.sockets) socket.close();
+    this.resolve({ ...ending, useful: this.useful });
+  }
+
+  private get now(): number {
+    return performance.now() - this.began;
+  }
+
+  /**
+   * Tries the next node, without giving up on those that are slow to answer. So a frozen node costs
+   * little, and a slow link is not given up on.
+   */
+  private race(): void {
+    const { route, WebSocket } = this.options;
+    if (this.attempts === MAX_ATTEMPTS)
+      return this.end({ cause: LOST, reason: this.silence, mayBeSlow: true });
+    const [index, began] = [this.attempts++, this.now];
+    this.nextAttemptMs = Math.min(route.patienceMs / 2, MAX_HEAD_START_MS) * 2 ** index;
+    const url = route.url(index);
+    const base = url.replace(/^http/i, "ws").replace(/\/+$/, "");
+    const socket = new WebSocket(base + PATH + route.query(url));
+    this.sockets.push(socket);
+    socket.binaryType = "arraybuffer";
+    socket.addEventListener("open", () => {
+      if (this.state !== "opening") return;
+      const losers = this.sockets.filter((other) => other !== socket);
+      [this.sockets, this.url] = [[socket], url];
+      for (const loser of losers) loser.close();
+      route.opened(index, this.now - began);
+      this.opened();
+    });
+    socket.addEventListener("message", ({ data }) => {
+      if (socket === this.sockets[0]) this.receive(new Uint8Array(data as ArrayBuffer));
+    });
+    for (const event of ["close", "error"] as const) {
+      socket.addEventListener(event, () => this.lost(socket));
+    }
+  }
+
+  /** Frames that came first are still handled, since a Close may be among them. */
+  private async lost(socket: Socket): Promise<void> {
+    if (!this.sockets.includes(socket)) return;
+    if (this.sockets.length > 1) return void this.sockets.splice(this.sockets.indexOf(socket), 1);
+    clearInterval(this.ticker); // or a slow disk would look like a silent server
+    await this.draining;
+    this.end({ cause: LOST, reason: `there is no connection to ${this.url}` });
+  }
+
+  private opened(): void {
+    this.state = "open";
+    this.attempt(() => this.write(this.channel.open(this.now)));
+    this.flush();
+  }
+
+  private send(frames: DeviceFrame[]): void {
+    if (this.state !== "open") return;
+    for (const message of this.channel.messages(frames, () => this.now)) this.write(message);
+  }
+
+  private write(message: Uint8Array): void {
+    this.sinceSentMs = 0;
+    this.sockets[0].send(message as Uint8Array<ArrayBuffer>);
+  }
+
+  private receive(message: Uint8Array): void {
+    if (this.state !== "open") return;
+    this.sinceHeardMs = 0;
+    this.useful = this.session.welcomed;
+    this.attempt(() => {
+      this.session.carried.download.received(message.length);
+      this.heardBytes += message.length;
+      this.partBytes += message.length;
+      const frames = this.channel.receive(message, this.now).flatMap(inPieces);
+      this.send([]); // a Pong must not wait for the disk, and may have opened the window
+      if (frames.length === 0) return this.options.onProgress();
+      for (const frame of frames) this.inbox.push(frame);
+      this.sizes.set(frames.at(-1)!, this.partBytes);
+      [this.inboxBytes, this.partBytes] = [this.inboxBytes + this.partBytes, 0];
+      if (this.inboxBytes > MAX_INBOX_BYTES) throw new Error("the storage cannot keep up");
+      this.draining ??= this.drain();
+    });
+  }
+
+  private async drain(): Promise<void> {
+    try {
+      do {
+        if (restoredTo(this.inbox[0])) this.store.hearOfRestore(restoredTo(this.inbox[0]));
+        // The reserve is for getting the queue through, and not for a download.
+        const way = this.store.rows.all(QUEUE).size > 0 ? "transact" : "grow";
+        await this.store[way](
+          (tx) => this.record(tx),
+          (taken) => this.take(taken),
+        ).catch((error) => this.copeWith(error));
+        this.flush();
+        if (this.state === "open") this.options.onProgress();
+      } while (this.inbox.length > 0 && this.state === "open");
+    } catch (error) {
+      this.fail(error);
+    }
+    this.draining = undefined;
+  }
+
+  private take(count: number): void {
+    [this.batchLimit, this.hasMadeRoom] = [2 * this.batchLimit, false];
+    if (this.state === "open") this.inbox.splice(0, count).forEach((frame) => this.note(frame));
+  }
+
+  /** Each time that the storage is full, it gives up a little more. The last thing to go on is sending the queue. */
+  private async copeWith(error: unknown): Promise<void> {
+    const { session, inbox } = this;
+    if (!isFull(error) || this.state !== "open") throw error;
+    const tried = Math.min(this.batchLimit, batchLength(inbox));
+    const epoch = restoredTo(inbox[0]);
+    if (!this.hasMadeRoom) {
+      this.hasMadeRoom = true;
+      await makeRoom(this.store, true);
+    } else if (epoch && epoch !== session.carried.shortage.unsavedEpoch) {
+      // The edits that are kept for a restore are wanted now, so a relay has its turn before they are shed.
+      this.note(inbox.shift()!);
+    } else if (tried > 1) {
+      this.batchLimit = tried >> 1;
+    } else if (session.mayDiscard && this.store.canDiscard && inbox[0].kind !== "verdicts") {
+      await this.store.discard(session.discard(), device(this.store.rows).epoch);
+    } else if (session.economize(inbox[0])) {
+      await this.store.shed(dropHistory);
+    } else {
+      if (!session.passOver(inbox[0])) throw error;
+      this.note(inbox.shift()!);
+    }
+  }
+
+  /** Takes as many frames as it can without holding up the screen, and returns how many. */
+  private record(tx: Transaction): number {
+    if (this.state !== "open") return 0;
+    const batch = this.inbox.slice(0, Math.min(this.batchLimit, batchLength(this.inbox)));
+    const deadline = performance.now() + RECORD_MS;
+    return this.session.record(tx, batch, () => performance.now() > deadline);
+  }
+
+  private note(frame: ServerFrame): void {
+    this.inboxBytes -= this.sizes.get(frame) ?? 0;
+    this.sizes.delete(frame);
+    this.useful = this.session.welcomed;
+    this.session.note(frame);
+    this.answered ||= frame.kind === "verdicts";
+    if (frame.kind === "close") this.end(frame);
+    if (frame.kind === "welcome") this.renewInMs = frame.expiresIn * RENEW_FRACTION || Infinity;
+    const { pushes } = this.session.carried;
+    if (frame.kind === "verdicts" && pushes.paused) {
+      const resume = () => {
+        pushes.paused = false;
+        this.flush();
+      };
+      this.pause = setTimeout(resume, Math.max(frame.wait, MIN_PAUSE_MS));
+    }
+  }
+
+  private get silence(): string {
+    return `${this.url} does not answer`;
+  }
+
+  /** No message is large for the link, so a server that says nothing at all after a Ping is out of reach. */
+  private tick(): void {
+    if (this.state === "opening") {
+      if ((this.nextAttemptMs -= TICK_MS) <= 0) this.attempt(() => this.race());
+      return;
+    }
+    this.stuckMs = this.session.stuck ? this.stuckMs + TICK_MS : 0;
+    if (this.stuckMs >= STUCK_MS) return this.fail("the storage is full");
+    const [{ pinged }, { patienceMs }] = [this.channel, this.options.route];
+    this.sinceSentMs += TICK_MS;
+    this.sinceHeardMs = pinged || this.session.waiting ? this.sinceHeardMs + TICK_MS : 0;
+    if (pinged && this.sinceHeardMs >= patienceMs) {
+      return this.end({ cause: SILENT, reason: this.silence, mayBeSlow: !this.answered });
+    }
+    if (this.sinceSentMs >= IDLE_PING_MS || this.sinceHeardMs >= patienceMs / 3) this.probe();
+    if ((this.renewInMs -= TICK_MS) <= 0) {
+      this.renewInMs = RENEW_AGAIN_MS;
+      // If no token comes in time, the server closes with needs_auth, and the app hears of that.
+      this.options
+        .renew()
+        .then((token) => this.send([{ kind: "token", token }]))
+        .catch(() => {});
+    }
+  }
+
+  private attempt(action: () => void): void {
+    try {
+      action();
+    } catch (error) {
+      this.fail(error);
+    }
+  }
+
+  /** Whatever went wrong, a new connection starts again from what is in the store. */
+  private fail(error: unknown): void {
+    this.useful = false;
+    this.end({ cause: LOST, reason: messageOf(error) });
+  }
+}

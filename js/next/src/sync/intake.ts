@@ -1,0 +1,213 @@
+// What a space's feed does to the store: the leader's decisions are installed, and downloads replace what was there.
+
+import { entry } from "../base/data.js";
+import { DROP, ERASE, install, prune, PUT, stepsOf, STRAY } from "../lens/index.js";
+import type { Key, Slot, StoredRecord, Translator } from "../lens/index.js";
+import { closeConflict, dropConflicts, openConflicts } from "../store/conflicts.js";
+import { discardPages, keep } from "../store/copies.js";
+import { beginDownload, getStaged, install as installDownload } from "../store/download.js";
+import { stagedAsOf, stagePage, updateDownload } from "../store/download.js";
+import type { Erasure } from "../store/erase.js";
+import { cursorOf, device, QUEUE, SPACES, STAGED } from "../store/layout.js";
+import { noteArrival } from "../store/places.js";
+import { acknowledge, askAboutHeld } from "../store/queue.js";
+import type { Transaction } from "../store/rows.js";
+import { entryOf, type Change } from "../wire/change.js";
+import { ProtocolError } from "../wire/codec.js";
+import { changesIn } from "../wire/decode.js";
+import type { ServerFrame, Snapshot } from "../wire/frames.js";
+import { compareKeys } from "../wire/pages.js";
+import { decodeHead, decodeRecord, encodeRecord } from "../wire/record.js";
+
+/** Who a connection speaks for. */
+export interface Speaker {
+  /** As the device tags its edits. */
+  user: string;
+  /** As the server tags them, which is "" if it checks no tokens. */
+  subject: string;
+}
+
+/** How many edits {@link changesAt} puts together, and how many of their bytes. */
+const JOINT_EDITS = 128;
+const JOINT_BYTES = 256 << 10;
+
+const lastOf = ({ position, edits }: Change) => position + edits.length - 1;
+const sizeOf = ({ edits }: Change) => edits.reduce((sum, body) => sum + body.length, 0);
+
+/** Returns the change at an index of some frames, and those after it that can be installed with it. A record is read and written once for them all. */
+export function changesAt(frames: readonly ServerFrame[], index: number): Change[] {
+  const changes = [frames[index] as Change];
+  for (let [edits, bytes] = [changes[0].edits.length, sizeOf(changes[0])]; ;) {
+    const [last, next] = [changes.at(-1)!, frames[index + changes.length]];
+    if (
+      next?.kind !== "change" ||
+      next.space !== last.space ||
+      next.position - next.skipped !== lastOf(last) + 1
+    )
+      break;
+    if ((edits += next.edits.length) > JOINT_EDITS || (bytes += sizeOf(next)) > JOINT_BYTES) break;
+    changes.push(next);
+  }
+  return changes;
+}
+
+/** The records of a space, or those of its download. */
+interface Target {
+  /** Returns the position through which a record holds the log already. */
+  asOf(table: Slot, id: string): number;
+  get(table: Slot, id: string): Uint8Array | undefined;
+  /** Without a body, it removes the record. */
+  put(table: Slot, id: string, body: Uint8Array | undefined): void;
+}
+
+/** Takes the frames of one transaction. */
+export class Intake {
+  /** The caller carries these out, once all else is in its place. */
+  readonly erasures: Erasure[] = [];
+
+  constructor(
+    private readonly tx: Transaction,
+    private readonly translator: () => Translator,
+    private readonly by: Speaker,
+  ) {}
+
+  /** Edits at or before the cursor are skipped: another process may have stored them already. */
+  changes(all: Change[]): void {
+    const [{ tx }, { space, position, skipped }] = [this, all[0]];
+    const cursor = cursorOf(tx, space);
+    if (position - skipped > cursor + 1)
+      throw new ProtocolError(`the feed of ${space} jumps from ${cursor} to ${position}`);
+    const changes = all.filter((change) => lastOf(change) > cursor);
+    const last = changes.at(-1);
+    if (!last) return;
+    if (tx.get(SPACES, space)?.refetch)
+      throw new ProtocolError(`the records of ${space} must be downloaded again`);
+
+    discardPages(tx, space);
+    this.installAll(space, changes, {
+      asOf: () => cursor,
+      get: (table, id) => tx.records.get(space, table, id),
+      put: (table, id, body) => tx.records.put(space, table, id, body),
+    });
+    const { downloaded = 0 } = tx.get(SPACES, space) ?? {};
+    tx.put(SPACES, space, {
+      cursor: lastOf(last),
+      epoch: device(tx).epoch,
+      time: last.time,
+      downloaded,
+    });
+    for (const change of changes)
+      if (change.author === device(tx).author) this.takeAsVerdicts(change);
+  }
+
+  /** Takes a step of a download. `resume` is that of the last which this connection brought, or asked to follow. */
+  step(step: Snapshot, resume: string): void {
+    const [{ tx }, { space }] = [this, step];
+    keep(tx, space);
+    if (step.first) beginDownload(tx, step);
+    else if (tx.get(SPACES, space)!.download?.resume !== resume)
+      throw new ProtocolError(`a step of ${space} does not follow those that the device holds`);
+    if (step.pageBytes > 0) this.page(step);
+    for (const [key, conflict] of step.conflicts)
+      openConflicts(tx, space, key, decodeHead(getStaged(tx, space, key.table, key.id)).home, [
+        conflict,
+      ]);
+    // The records that no page covers are the present copy's, which another connection may have brought further.
+    const [known, erasures] = [cursorOf(tx, space), this.erasures.length];
+    const unsent = tx.get(STAGED, space)!.keep ? known : 0;
+    this.installAll(space, changesIn(step.log), {
+      asOf(table, id) {
+        if (step.through && compareKeys({ table, id }, step.through) > 0) return Infinity;
+        return Math.max(step.cursor, stagedAsOf(tx, space, table, id) ?? unsent);
+      },
+      get: (table, id) => getStaged(tx, space, table, id),
+      put: (table, id, body) => tx.records.stage(space, table, id, body),
+    });
+    if (step.log.length > 0) updateDownload(tx, space, { logged: true });
+    if (this.erasures.length > erasures) updateDownload(tx, space, { erased: true });
+    if (tx.records.isSpoiled(space)) updateDownload(tx, space, { spoiled: true });
+    if (step.resume) return updateDownload(tx, space, { resume: step.resume });
+    // A view never goes back, even if another process has got further meanwhile.
+    if (step.cursor < known) return discardPages(tx, space);
+    if (installDownload(tx, step)) askAboutHeld(tx, this.by.user);
+  }
+
+  private page(step: Snapshot): void {
+    const [{ tx }, { space }] = [this, step];
+    const page = stagePage(tx, step);
+    if (!page) return;
+    dropConflicts(
+      tx,
+      space,
+      (key) => compareKeys(page.after, key) < 0 && compareKeys(key, page.through) <= 0,
+    );
+    for (const record of page.records) noteArrival(tx, space, record, decodeHead(record.body));
+  }
+
+  /** Installs what the records lack of some changes. No value is decoded, unless it is in one of the device's conflicts. */
+  private installAll(space: string, changes: Change[], target: Target): void {
+    const [{ tx }, touched] = [this, new Map<Slot, Map<string, StoredRecord>>()];
+    const entries = changes.flatMap((change) =>
+      change.edits.flatMap((_, i) => entryOf(change, i) ?? []),
+    );
+    for (const step of entries.flatMap(stepsOf)) {
+      const [{ table, id }, { kind, closed = [] }] = [step.record, step.effect];
+      if (kind === ERASE)
+        this.erasures.push({ table, id, home: step.record.home || undefined, space });
+      if (!table || !id || step.stamp.position <= target.asOf(table, id)) continue;
+      const record = entry(
+        entry(touched, table, () => new Map()),
+        id,
+        () => decodeRecord(target.get(table, id), true),
+      );
+      // An erasure may name a record that has left, and whose id another has had here.
+      if (kind === ERASE && (step.record.home ?? "") !== record.home) continue;
+      const opened = install(record, step);
+      if (kind === PUT || kind === DROP)
+        dropConflicts(tx, space, (key: Key) => key.table === table && key.id === id);
+      for (const each of closed) closeConflict(tx, space, step.record, each);
+      if (opened.length > 0) openConflicts(tx, space, step.record, record.home, opened);
+    }
+    for (const [table, records] of touched) {
+      for (const [id, record] of records) {
+        prune(this.translator().nodes, record.cells);
+        target.put(table, id, record.born ? encodeRecord(record) : undefined);
+        noteArrival(tx, space, { table, id }, record);
+      }
+    }
+  }
+
+  /** An applied edit with the device's own stamp needs no other verdict. Anybody can claim this device's id, so the subject must match too. */
+  private takeAsVerdicts({
+    space,
+    via,
+    subject,
+    writer,
+    seq,
+    epoch,
+    position,
+    edits,
+    results,
+  }: Change): void {
+    const { tx, by } = this;
+    const user = subject === by.subject ? by.user : subject;
+    const isAnybodys = subject === "" && by.subject === ""; // the server checks no tokens
+    let unknown = edits.filter((_, i) => !results[i]?.code).length;
+    for (const [key, edit] of tx.all(QUEUE)) {
+      if (edit.writer !== writer || (edit.user !== user && !isAnybodys)) continue;
+      const index = edit.seq - seq;
+      if (index >= edits.length) break; // the rest of a backlog is later still
+      // Only the verdict gives the reason for a rejection.
+      if (index < 0 || results[index]?.code) continue;
+      unknown--;
+      if (edit.applied) continue;
+      const strayed = results[index]?.effects.some(({ opened }) =>
+        opened?.some(({ kind }) => kind === STRAY),
+      );
+      const at = edit.ops.map(() => ({ epoch, position: position + index }));
+      acknowledge(tx, key, { at, ...(via && { space }), ...(strayed && { strayed }) });
+    }
+    // The server may have released an edit that a rule held.
+    if (unknown > 0) askAboutHeld(tx, by.user);
+  }
+}

@@ -1,0 +1,89 @@
+// Where to connect next, and when.
+
+import { Brevity } from "./brevity.js";
+import { LOST, SILENT, type Ending } from "./socket.js";
+
+const FIRST_BACKOFF_MS = 250;
+const MAX_BACKOFF_MS = 10_000;
+/** The part of a server's wait that is added at random, in case it tells everybody the same. */
+const WAIT_JITTER = 0.25;
+/** A server may say nothing for four times as long as answers have lately taken, within these limits. */
+const MIN_PATIENCE_MS = 3000;
+const MAX_PATIENCE_MS = 60_000;
+/** How long a device stays at its own URLs after a move that failed. */
+const STAY_MS = 10 * 60_000;
+
+const isSecure = (url: string) => /^(http|ws)s:/i.test(url);
+
+export class Route {
+  readonly brevity = new Brevity();
+
+  private index: number;
+  /** Between attempts, since the last useful connection. */
+  private waitedMs = 0;
+  /** Of the link's recent answers. */
+  private slowestMs = 0;
+  private movedTo?: string;
+  private failedMoveAt = -Infinity;
+
+  constructor(
+    private readonly urls: readonly string[],
+    private readonly homeSpace = "",
+  ) {
+    this.index = Math.floor(Math.random() * urls.length);
+  }
+
+  /** How long a server that owes an answer may say nothing. */
+  get patienceMs(): number {
+    return Math.min(Math.max(4 * this.slowestMs, MIN_PATIENCE_MS), MAX_PATIENCE_MS);
+  }
+
+  /** Returns where the first, the second or a later attempt at the next connection goes. */
+  url(attempt: number): string {
+    return this.movedTo ?? this.urls[(this.index + attempt) % this.urls.length];
+  }
+
+  /** Returns the query that tells a node which URL was dialled, if the device may offer to move. */
+  query(url: string): string {
+    return this.homeSpace && `?at=${encodeURIComponent(url)}`;
+  }
+
+  get home(): string {
+    const staying = Math.abs(Date.now() - this.failedMoveAt) < STAY_MS;
+    return this.movedTo || staying ? "" : this.homeSpace;
+  }
+
+  /** Takes note of how long an answer took. A slow one counts at once, and is forgotten gradually. */
+  measure(ms: number): void {
+    this.slowestMs = Math.max(ms, (3 * this.slowestMs + ms) / 4);
+  }
+
+  /** Says which attempt won, and how long it took. */
+  opened(attempt: number, ms: number): void {
+    this.index = (this.index + attempt) % this.urls.length;
+    this.measure(ms);
+  }
+
+  /**
+   * Moves on after a connection, and returns how many milliseconds to wait. That is up to half as long
+   * as the outage has lasted, so a short gap is noticed promptly.
+   */
+  next({ cause, wait, url, useful, mayBeSlow }: Ending, welcomed: boolean): number {
+    const moved = this.movedTo !== undefined;
+    // The token would travel in the clear.
+    const unsafe = cause === "moved" && isSecure(this.url(0)) && !isSecure(url ?? "");
+    this.movedTo = cause === "moved" && !moved && !unsafe ? url : undefined;
+    if (this.movedTo) return 0;
+    if (unsafe || (moved && !welcomed)) this.failedMoveAt = Date.now();
+    if (mayBeSlow) this.measure(this.patienceMs / 2); // which doubles it
+    if (useful) this.waitedMs = 0;
+    if ([LOST, SILENT, "busy", "different_cluster"].includes(cause)) {
+      this.index = (this.index + 1) % this.urls.length;
+    }
+    if (wait) return wait * (1 + WAIT_JITTER * Math.random());
+    const ms =
+      Math.min(Math.max(this.waitedMs / 2, FIRST_BACKOFF_MS), MAX_BACKOFF_MS) * Math.random();
+    this.waitedMs += ms;
+    return ms;
+  }
+}

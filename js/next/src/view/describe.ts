@@ -1,0 +1,207 @@
+// Ops and conflicts in words that people can read.
+
+import { equal, put, valueAt, withLazy } from "../base/data.js";
+import { DELETED, GUESS, HIDDEN, kindOf, makeCell, NOBODY, rowsOf, STRAY } from "../lens/index.js";
+import type { Fields, Op, Shape, Side, SlotValue, Translator, Value, View } from "../lens/index.js";
+import { CHOSEN, at, rowId, strip } from "../lens/items/index.js";
+import { sideCells } from "../replica/lay.js";
+import { FIRST_PENDING_POSITION } from "../replica/pending.js";
+import type { StoredConflict } from "../store/layout.js";
+import type { SpaceView } from "./space-view.js";
+import type { ConflictSide, NamedOp } from "./types.js";
+
+type Described = Pick<Op, "table" | "id" | "create" | "writes" | "move">;
+
+/** Returns an op as its writer named it. The move of an item is an update of its row, and a settlement is one that sets nothing. */
+export function describe(translator: Translator, version: number, op: Described): NamedOp {
+  const values = new Map(
+    op.writes.map(({ slot, value }) => [slot, strip(translator.nodes.get(slot)?.def.type, value)]),
+  );
+  return (
+    describeMove(translator, version, op) ?? name(translator.writerOf(version, op)!, op, values)
+  );
+}
+
+function describeMove(
+  translator: Translator,
+  version: number,
+  { table, id, move }: Described,
+): NamedOp | undefined {
+  const holdsRows = ({ source, fields }: Shape) =>
+    source?.kind === "items" && translator.marks(move!.slot, fields[0].slot);
+  const source = move && translator.shape(version, table)?.siblings.find(holdsRows)?.source;
+  if (!source) return undefined;
+  const row = rowId(id, (at(move.value, CHOSEN) as string | null) ?? move.item);
+  return {
+    op: "update",
+    collection: source.collection,
+    id: row,
+    set: { [source.parent!]: move.to.id },
+  };
+}
+
+/** Returns what an op would set in the view's version, or nothing if that has no such table. */
+export function translate(view: SpaceView, version: number, op: Op): NamedOp[] {
+  const { reader } = view.lenses;
+  const [record, stamp] = [
+    view.record(op.table, op.id),
+    { ...NOBODY, position: FIRST_PENDING_POSITION, version },
+  ];
+  const cells = [
+    ...record.cells,
+    ...op.writes.map(({ slot, value, fill }) => makeCell(stamp, slot, value, fill)),
+  ];
+  const shape = reader.showing(
+    view.lenses.version,
+    op.table,
+    op.id,
+    cells,
+    op.writes.map(({ slot }) => slot),
+  );
+  if (!shape) return [];
+  const { fields } = reader.view(shape, op.id, { ...record, cells }, view);
+  const values = new Map(op.writes.map(({ slot, value }) => [slot, value]));
+  for (const { slot, keys } of shape.fields)
+    if (op.writes.some((write) => reader.marks(write.slot, slot)))
+      values.set(slot, valueAt(fields, keys) as Value);
+  return [describeMove(reader, view.lenses.version, op) ?? name(shape, op, values)];
+}
+
+function name(shape: Shape, op: Described, values: Map<number, Value>): NamedOp {
+  const named: Fields = { op: kindOf(op), collection: shape.name, id: op.id };
+  if (!values.has(DELETED)) named.set = {};
+  for (const [slot, value] of values) {
+    const field = shape.bySlot.get(slot);
+    // A list's link and order are the op's `parent` and `position`.
+    if (field && !field.node.condition)
+      put(
+        named,
+        shape.fields.includes(field) || field.hidden ? ["set", ...field.keys] : field.keys,
+        value,
+      );
+  }
+  return named as unknown as NamedOp;
+}
+
+/** A conflict as some version sees it. */
+export interface NamedConflict {
+  kind: "overwrite" | "delete";
+  collection: string;
+  id: string;
+  record?: string;
+  fields: string[];
+  lost: ConflictSide;
+  won: ConflictSide;
+  work?: NamedOp[];
+  rejected?: boolean;
+}
+
+/** Returns a conflict as the view's version sees it, or nothing if that has no such table. */
+export function describeConflict(
+  view: SpaceView,
+  conflict: StoredConflict,
+): NamedConflict | undefined {
+  const [{ reader, version }, { table, id, kind, item, lost, won }] = [view.lenses, conflict];
+  const record = view.record(table, id);
+  const slots = [...lost.sets, ...won.sets].map(({ slot }) => slot);
+  const shape = reader.showing(version, table, id, record.cells, slots);
+  if (!shape) return undefined;
+  const fields = shape.fields.filter(({ slot }) =>
+    slots.some((written) => reader.marks(written, slot)),
+  );
+  const holdsRows = shape.source?.kind === "items";
+  const isOmitted = (side: Side) => side.omitted || kind === GUESS;
+  const kept = (side: Side) => {
+    const cells = [
+      ...record.cells,
+      ...sideCells(reader, record.cells, side.sets, !!item, side.stamp),
+    ];
+    return reader.view(shape, id, { ...record, cells }, view);
+  };
+  const nameSide = (side: Side, set: () => Fields): ConflictSide => {
+    const sets = side.sets.filter(({ slot }) => slot !== DELETED);
+    const isValue = ({ slot }: SlotValue) =>
+      !shape.list || (slot !== shape.list.order && slot !== shape.link!.slot);
+    const write = reader.write(
+      side.stamp,
+      sets.find(isValue) ?? sets[0] ?? { slot: 0, value: null },
+    );
+    if (isOmitted(side)) return { ...write, value: null, set: {}, omitted: true };
+    // Many small conflicts may be about one large value, so it is put together only when it is asked for.
+    return sets.length > 0 || kind !== HIDDEN || item
+      ? withLazy(write, "set", set)
+      : { ...write, set: {} };
+  };
+  const pick = (side: Side) => () => {
+    const [{ fields: all }, set] = [kept(side), {}];
+    for (const { keys } of fields) put(set, keys, valueAt(all, keys));
+    return set;
+  };
+  const named: NamedConflict = {
+    kind: kind === HIDDEN && (!item || holdsRows) ? "delete" : "overwrite",
+    collection: shape.name,
+    id,
+    fields: fields.map(({ path }) => path),
+    lost: nameSide(lost, pick(lost)),
+    won: nameSide(won, pick(won)),
+    ...(kind === STRAY && { rejected: true }),
+  };
+  if (named.kind === "delete")
+    Object.assign(named, { work: describeWork(reader, conflict), rejected: false });
+  if (!shape.source) return named;
+  if (!holdsRows)
+    return {
+      ...named,
+      record: id,
+      collection: shape.source.collection,
+      id: idInUnion(view, shape, id),
+    };
+  // A conflict over a whole array keeps the source's names, since no one row could say what was lost.
+  if (!item) return { ...named, record: id };
+  const row = contestedRow(shape, id, item, kept(lost), kept(won));
+  const sides = { lost: nameSide(lost, () => row.lost), won: nameSide(won, () => row.won) };
+  return {
+    ...named,
+    ...sides,
+    record: id,
+    collection: shape.source.collection,
+    id: row.id,
+    fields: isOmitted(lost) ? [] : row.fields,
+  };
+}
+
+function describeWork(reader: Translator, conflict: StoredConflict): NamedOp[] {
+  const [{ table, id }, { stamp, sets }] = [conflict.below ?? conflict, conflict.lost];
+  const writes = sets.filter(({ slot }) => slot !== DELETED);
+  return reader.shape(stamp.version, table)
+    ? [describe(reader, stamp.version, { table, id, writes })]
+    : [];
+}
+
+/** The oldest record that has an id keeps it, and each of the others adds its source. */
+function idInUnion(view: SpaceView, source: Shape, id: string): string {
+  const born = ({ slot }: Shape) => view.record(slot, id).born || Infinity;
+  const isOlder = (other: Shape) =>
+    other.source?.collection === source.source!.collection && born(other) < born(source);
+  return view.lenses.shapes.some(isOlder) ? `${id}@${source.name.split(".")[1]}` : id;
+}
+
+/** Returns the row that a conflict is about, and the fields in which its two sides differ. */
+function contestedRow(source: Shape, record: string, item: string, ...sides: View[]) {
+  const [lost, won] = sides.map(
+    (side) => rowsOf(source, record, side).find((row) => row.item === item)?.view.fields,
+  );
+  const { parent, position } = source.source!;
+  const isPlace = (name: string) => !won && (name === parent || name === position);
+  const fields = Object.keys(lost ?? {}).filter(
+    (name) => name !== "id" && !isPlace(name) && !equal(lost![name], won?.[name] ?? null),
+  );
+  const pick = (row?: Fields) =>
+    Object.fromEntries(row ? fields.map((name) => [name, row[name]]) : []);
+  return {
+    id: ((lost ?? won)?.id as string | undefined) ?? rowId(record, item),
+    fields: fields.sort(),
+    lost: pick(lost),
+    won: pick(won),
+  };
+}

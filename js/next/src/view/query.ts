@@ -1,0 +1,126 @@
+// A query, compiled. It never looks at a record itself, but at a row of the values that it needs, so
+// the same code runs over documents and over the columns of an index.
+
+import { equal, isPlain } from "../base/data.js";
+import { invalid } from "../base/errors.js";
+import type { Fields, Shape } from "../lens/index.js";
+import type { Query } from "./types.js";
+import { keyMaker, keyReader } from "./columns.js";
+
+/** The value of each of a plan's paths, for one record. The first is its id. */
+export type Row = unknown[];
+
+type Test = (row: Row) => boolean;
+
+const ordered = (value: unknown, bound: unknown, holds: (sign: number) => boolean) =>
+  value !== null && holds(compareValues(value, bound));
+
+const OPERATORS = new Map<string, (value: unknown, operand: unknown) => boolean>([
+  ["eq", equal],
+  ["ne", (value, operand) => !equal(value, operand)],
+  ["in", (value, operand) => (operand as unknown[]).some((each) => equal(value, each))],
+  ["gt", (value, bound) => ordered(value, bound, (sign) => sign > 0)],
+  ["gte", (value, bound) => ordered(value, bound, (sign) => sign >= 0)],
+  ["lt", (value, bound) => ordered(value, bound, (sign) => sign < 0)],
+  ["lte", (value, bound) => ordered(value, bound, (sign) => sign <= 0)],
+]);
+
+export class Plan {
+  readonly paths = ["id"];
+  readonly compare: (a: Row, b: Row) => number;
+  /** The app's own function, which needs the whole document. */
+  readonly filter?: (record: Fields) => boolean;
+  /** The result is the matches from `start` up to `end`. */
+  readonly start: number;
+  readonly end: number;
+
+  private readonly tests: Test[] = [];
+  private readonly readers: ((record: Fields) => unknown)[];
+
+  constructor(
+    private readonly shape: Shape,
+    { where, orderBy, after, offset = 0, limit = Infinity, parent }: Query<any>,
+  ) {
+    if (parent !== undefined && !shape.link && !shape.source?.parent)
+      throw invalid(`${shape.name} has no parent`);
+    if (!(limit >= 0)) throw invalid("a limit cannot be negative");
+    if (!(offset >= 0)) throw invalid("an offset cannot be negative");
+    [this.start, this.end] = [offset, offset + limit];
+    this.compare = this.compileOrder(orderBy);
+    const sortedBy = this.paths.length;
+    if (typeof where === "function") this.filter = where as Plan["filter"];
+    else this.compileWhere(where ?? {}, "");
+    this.readers = this.paths.map((path) => keyReader(shape, path));
+    if (after === undefined) return;
+    const bound = this.row(after as Fields);
+    const missing = bound.slice(0, sortedBy).indexOf(undefined);
+    if (missing >= 0) throw invalid(`the record to list after has no "${this.paths[missing]}"`);
+    this.tests.push((row) => this.compare(row, bound) > 0);
+  }
+
+  row(record: Fields): Row {
+    return this.readers.map((read) => read(record));
+  }
+
+  /** Leaves out `filter`. */
+  test(row: Row): boolean {
+    const { tests } = this;
+    for (let i = 0; i < tests.length; i++) if (!tests[i](row)) return false;
+    return true;
+  }
+
+  private compileWhere(where: object, prefix: string): void {
+    for (const [name, condition] of Object.entries(where)) {
+      const path = prefix + name;
+      if (condition === undefined) continue;
+      if (isPlain(condition) && this.shape.fields.some((f) => f.path.startsWith(`${path}.`))) {
+        this.compileWhere(condition, `${path}.`);
+        continue;
+      }
+      const column = this.column(path);
+      const comparison = isPlain(condition) ? condition : { eq: condition };
+      for (const [operator, given] of Object.entries(comparison)) {
+        const holds = OPERATORS.get(operator);
+        if (!holds)
+          throw invalid(`"${operator}" is not one of ${[...OPERATORS.keys()].join(", ")}`);
+        if (given === undefined) continue;
+        const operand = keyMaker(this.shape, path)(given);
+        this.tests.push((row) => holds(row[column], operand));
+      }
+    }
+  }
+
+  private compileOrder(orderBy: Query<any>["orderBy"]): Plan["compare"] {
+    const terms = [orderBy ?? [], "id"].flat().flatMap((order): [string, unknown][] => {
+      if (typeof order !== "string") return Object.entries(order);
+      return [order.startsWith("-") ? [order.slice(1), "desc"] : [order, "asc"]];
+    });
+    const comparisons = terms.map(([path, direction]): Plan["compare"] => {
+      if (direction !== "asc" && direction !== "desc") throw invalid('an order is "asc" or "desc"');
+      const [column, sign] = [this.column(path), direction === "asc" ? 1 : -1];
+      return (a, b) => sign * compareValues(a[column], b[column]);
+    });
+    return comparisons.reduceRight((rest, first) => (a, b) => first(a, b) || rest(a, b));
+  }
+
+  /** A field that the version lacks is an error, since a query on it would quietly match nothing. */
+  private column(path: string): number {
+    const { shape, paths } = this;
+    if (paths.includes(path)) return paths.indexOf(path);
+    const known =
+      shape.fields.some((field) => field.path === path) ||
+      shape.part?.owner === path ||
+      shape.lists.some((child) => child.list!.path === path);
+    if (!known) throw invalid(`${shape.name} has no field "${path}"`);
+    return paths.push(path) - 1;
+  }
+}
+
+/** A total order, as a binary search needs, even over a JSON field of mixed types. */
+function compareValues(a: unknown, b: unknown): number {
+  if (a === b) return 0;
+  if (a === null || b === null) return a === null ? -1 : 1;
+  if (typeof a !== typeof b) return typeof a < typeof b ? -1 : 1;
+  if (typeof a === "object") return compareValues(JSON.stringify(a), JSON.stringify(b));
+  return a! < b! ? -1 : 1;
+}

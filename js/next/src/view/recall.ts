@@ -1,0 +1,62 @@
+// The documents that the app has been given lately. Records are plain data, with no token or symbol. So when a form is saved,
+// the device finds what it showed by the object's identity, or else by its values.
+
+import { entry, equal, isPlain } from "../base/data.js";
+import type { Fields } from "../lens/index.js";
+import type { Document } from "./table-cache.js";
+
+/** How many earlier documents are kept of one record, and of how many records. */
+const MAX_DOCUMENTS = 32;
+const MAX_RECORDS = 512;
+
+export class Recall {
+  private byFields = new WeakMap<object, Document>();
+  /** By collection and id, the latest first. The record that changed last comes last. */
+  private readonly earlier = new Map<string, Document[]>();
+
+  /** Notes the document that an object now stands for. */
+  give(fields: Fields, document: Document): void {
+    this.byFields.set(fields, document);
+  }
+
+  /** Keeps a document that is no longer its record's present one. */
+  keep(document: Document): void {
+    const name = `${document.collection} ${document.id}`;
+    const documents = entry(this.earlier, name, () => []);
+    documents.length = Math.min(documents.unshift(document), MAX_DOCUMENTS);
+    this.earlier.delete(name);
+    this.earlier.set(name, documents);
+    if (this.earlier.size > MAX_RECORDS) this.earlier.delete(this.earlier.keys().next().value!);
+  }
+
+  /** Returns the document that gave the app this very object. */
+  of(fields: object): Document | undefined {
+    return this.byFields.get(fields);
+  }
+
+  /** Returns the earlier documents of a record, the latest first. */
+  earlierOf(collection: string, id: string): readonly Document[] {
+    return this.earlier.get(`${collection} ${id}`) ?? [];
+  }
+
+  clear(): void {
+    this.byFields = new WeakMap();
+    this.earlier.clear();
+  }
+}
+
+/** Reports whether a copy may have been made from some fields. It may leave out members, and null counts as absent. */
+export function mayBeCopyOf(copy: unknown, original: unknown, depth = 0): boolean {
+  if (Array.isArray(copy) && Array.isArray(original))
+    return (
+      copy.length === original.length &&
+      copy.every((item, i) => mayBeCopyOf(item, original[i], depth + 1))
+    );
+  if (!isPlain(copy) || !isPlain(original)) return equal(copy ?? null, original ?? null);
+  const names = depth === 0 ? Object.keys(copy) : Object.keys({ ...original, ...copy });
+  // A new entry of a list has an id that the form which added it never had.
+  const isLeftOut = (name: string) => copy[name] === undefined && (depth === 0 || name === "id");
+  return names.every(
+    (name) => isLeftOut(name) || mayBeCopyOf(copy[name], original[name], depth + 1),
+  );
+}

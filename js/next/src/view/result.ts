@@ -1,0 +1,228 @@
+// The result of a query. It is found by one pass over the index, and from then on it stays up to
+// date by looking again only at the records that change.
+
+import { search } from "../base/data.js";
+import { text } from "../lens/index.js";
+import type { Fields, Shape } from "../lens/index.js";
+import type { Query } from "./types.js";
+import { isIndexed } from "./columns.js";
+import { lazyArray, sortOnDemand } from "./lazy.js";
+import { Plan, type Row } from "./query.js";
+import type { SpaceView } from "./space-view.js";
+
+/** With more changed records than this, one sort is cheaper than placing each. */
+const MAX_SINGLE_CHANGES = 256;
+/** How many matches are kept beyond the limit, so that one which leaves has a successor at hand. */
+const SPARE_MATCHES = 64;
+/** A result that would have to make more documents than this makes them when they are read. */
+const MAX_EAGER_DOCUMENTS = 2048;
+
+export class Result {
+  private readonly plan: Plan;
+  /** The first matches, in order. */
+  private matches: Row[] = [];
+  /** Set if there are further matches. They all come after it. */
+  private horizon?: Row;
+  /** Built at the first change. */
+  private byId?: Map<unknown, Row>;
+  /** Undefined when any record may have changed. */
+  private changed?: Set<string>;
+  /** What has changed since `prepare` began, for as long as its work is of use. */
+  private meanwhile?: Set<string>;
+  /** `prepare` has replaced the matches that the window was made from. */
+  private prepared = false;
+  private window: readonly Fields[] = Object.freeze([]);
+
+  constructor(
+    private readonly view: SpaceView,
+    private readonly name: string,
+    private readonly query: Query<any>,
+  ) {
+    this.plan = new Plan(this.shape, query);
+  }
+
+  /** An observer of the collection. */
+  readonly expire = (id?: string): void => {
+    if (id === undefined) this.changed = this.meanwhile = undefined;
+    else (this.changed ?? this.meanwhile)?.add(id);
+  };
+
+  /** Reports whether the next `read` would make a document of every match, among many records. */
+  get slow(): boolean {
+    const { view, plan } = this;
+    if ((plan.end < Infinity && !plan.filter) || !view.isLarge(this.shape)) return false;
+    view.refresh();
+    return !this.changed;
+  }
+
+  /** Does the work of a slow `read` in small steps. It gives up if a read comes first. */
+  *prepare(): Iterator<void> {
+    if (!this.slow) return;
+    const [found, matches, meanwhile] = [[] as Row[], [] as Row[], new Set<string>()];
+    this.meanwhile = meanwhile;
+    this.scan((row) => found.push(row.slice()));
+    for (const row of found) {
+      yield;
+      this.view.refresh();
+      if (this.meanwhile !== meanwhile) return;
+      if (this.documentOf(row) && this.passesFilter(row)) matches.push(row);
+    }
+    const sorted = sortOnDemand(matches, this.plan.compare);
+    for (let i = 0; i < matches.length; i++) yield void sorted(i);
+    if (this.meanwhile !== meanwhile) return;
+    [this.matches, this.horizon, this.byId] = [matches, undefined, undefined];
+    [this.changed, this.meanwhile, this.prepared] = [meanwhile, undefined, true];
+    yield;
+  }
+
+  /** Returns the same array until its contents change. */
+  read(): readonly Fields[] {
+    const { changed, plan } = this;
+    if (changed?.size === 0 && !this.prepared) return this.window;
+    this.changed = undefined; // so that if the app's filter throws, the next read starts afresh
+    [this.meanwhile, this.prepared] = [undefined, false];
+    if (changed?.size) this.update(changed);
+    if (!changed || (this.horizon && this.matches.length < plan.end)) {
+      this.findAll();
+      const deferred = this.defer();
+      if (deferred) {
+        this.changed = new Set();
+        return (this.window = deferred);
+      }
+      this.matches.sort(plan.compare);
+    }
+    const window = this.matches
+      .slice(plan.start, plan.end)
+      .map((row) => this.documentOf(row))
+      .filter((record) => record !== undefined); // the index may list one that is now damaged
+    this.changed = new Set();
+
+    const same =
+      window.length === this.window.length && window.every((r, i) => r === this.window[i]);
+    return same ? this.window : (this.window = Object.freeze(window));
+  }
+
+  /** Returns how many records `read` would. Unless there is a filter function, it makes none. */
+  count(): number {
+    let count = 0;
+    this.scan((row) => this.passesFilter(row) && count++);
+    return Math.max(Math.min(count, this.plan.end) - this.plan.start, 0);
+  }
+
+  private get shape(): Shape {
+    return this.view.shape(this.name)!;
+  }
+
+  /** A match keeps its document after its values. When the record changes, the match is replaced. */
+  private documentOf(match: Row): Fields | undefined {
+    return (match[this.plan.paths.length] ??= this.document(match[0] as string)) as Fields;
+  }
+
+  private document(id: string): Fields | undefined {
+    return this.view.read(this.shape, id, this.query.deleted)?.fields;
+  }
+
+  /**
+   * Returns the window without making its documents, if they are many. Each is made when the app reads it, or
+   * else in the background. Nothing changes until all are made and the matches are sorted, so it is still a snapshot.
+   */
+  private defer(): readonly Fields[] | undefined {
+    const { view, shape, matches, plan } = this;
+    const length = Math.min(matches.length, plan.end) - plan.start;
+    // One as long as the last may have the same contents, and only its documents can tell.
+    if (length <= MAX_EAGER_DOCUMENTS || length === this.window.length) return undefined;
+    let unmade = 0;
+    matches.some((row) => !view.isMade(shape, row[0] as string) && ++unmade > MAX_EAGER_DOCUMENTS);
+    if (unmade <= MAX_EAGER_DOCUMENTS || !view.isSound(shape)) return undefined;
+
+    const [sorted, made] = [sortOnDemand(matches, plan.compare), new Array<Fields>(length)];
+    const get = (i: number) => (made[i] ??= this.documentOf(sorted(plan.start + i))!);
+    // Documents are quicker to make in the order of their chunks.
+    const unsorted = length === matches.length ? [...matches] : [];
+    const make = (match: Row) => void this.documentOf(match);
+    view.rows.deferred.add(
+      (function* () {
+        for (const match of unsorted) yield make(match);
+        for (let i = 0; i < matches.length; i++) yield void sorted(i);
+        for (let i = 0; i < length; i++) yield void get(i);
+      })(),
+    );
+    let asked = 0;
+    return lazyArray(length, (i) => {
+      // No screen shows so many, so the app is reading them all.
+      if (!made[i] && ++asked === MAX_EAGER_DOCUMENTS) view.rows.deferred.finish();
+      return get(i);
+    });
+  }
+
+  /** Keeps the best so far, and sorts and trims them whenever there are twice as many as needed. It leaves the last unsorted. */
+  private findAll(): void {
+    const { compare, end } = this.plan;
+    [this.matches, this.horizon, this.byId] = [[], undefined, undefined];
+    this.scan((row) => {
+      if ((this.horizon && compare(row, this.horizon) > 0) || !this.passesFilter(row)) return;
+      if (this.matches.push(row.slice()) < 2 * (end + SPARE_MATCHES)) return;
+      this.matches.sort(compare).length = Math.ceil(end) + SPARE_MATCHES;
+      this.horizon = this.matches.at(-1);
+    });
+  }
+
+  /** Visits the rows that pass the plan's tests. The visitor must copy a row to keep it. */
+  private scan(visit: (row: Row) => unknown): void {
+    const { view, shape, plan, query } = this;
+    const needsLists = shape.lists.some((child) => plan.paths.includes(child.list!.path));
+    let rest: Iterable<string>;
+    if (shape.sources) rest = view.composed(shape, query.deleted).keys();
+    else if (query.parent !== undefined) rest = view.childIds(shape, query.parent);
+    else if (needsLists || !isIndexed(shape)) rest = view.ids(shape.slot);
+    else if (query.deleted) rest = view.hiddenIds(shape);
+    else rest = view.scan(shape, plan.paths, (row) => plan.test(row) && visit(row));
+    for (const id of rest) {
+      const row = this.rowOf(id);
+      if (row) visit(row);
+    }
+  }
+
+  /** Returns nothing unless the record passes the plan's tests. */
+  private rowOf(id: string): Row | undefined {
+    const { plan } = this;
+    const { parent } = this.query;
+    if (parent !== undefined && this.parentOf(id) !== parent) return undefined;
+    const record = this.document(id);
+    const row = record && plan.row(record);
+    return row && plan.test(row) ? row : undefined;
+  }
+
+  private parentOf(id: string): string | undefined {
+    const { view, shape } = this;
+    if (shape.sources) return view.composed(shape, this.query.deleted).get(id)?.record;
+    return text(view.record(shape.slot, id), shape.link!.slot);
+  }
+
+  private passesFilter(row: Row): boolean {
+    const { filter } = this.plan;
+    const record = filter && this.document(row[0] as string);
+    return !filter || (!!record && filter(record));
+  }
+
+  private update(changed: Set<string>): void {
+    const { matches, horizon } = this;
+    const { compare } = this.plan;
+    const byId = (this.byId ??= new Map(matches.map((row) => [row[0], row])));
+    const inPlace = changed.size <= MAX_SINGLE_CHANGES;
+    for (const id of changed) {
+      const before = byId.get(id);
+      if (before && inPlace) matches.splice(this.search(before), 1);
+      byId.delete(id);
+      const after = this.rowOf(id);
+      if (!after || (horizon && compare(after, horizon) > 0) || !this.passesFilter(after)) continue;
+      byId.set(id, after);
+      if (inPlace) matches.splice(this.search(after), 0, after);
+    }
+    if (!inPlace) this.matches = [...byId.values()].sort(compare);
+  }
+
+  private search(row: Row): number {
+    return search(this.matches, (match) => this.plan.compare(match, row) >= 0);
+  }
+}

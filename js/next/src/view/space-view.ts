@@ -1,0 +1,479 @@
+// One space as the app sees it: the server's cells, then the device's own edits, through one version.
+//
+// Everything here is a cache, filled when it is read. A change to a record drops the documents that
+// show it (its own, those of the parents whose lists hold it, and those of children that it hides
+// or reveals) and tells the queries which they were. A document that comes out the same keeps its
+// identity, so a pending edit that turns into the server's cells makes nothing render.
+//
+// Most records are never shown: a query finds its few in the index (columns.ts). Of those that are,
+// the cells are decoded to make the document and then dropped.
+
+import { entry, equal, freeze } from "../base/data.js";
+import { isDeleted, text, visible } from "../lens/index.js";
+import type { Child, Cursor, Shape, Slot, Source, View } from "../lens/index.js";
+import type { Lenses } from "../replica/lenses.js";
+import type { PendingOp } from "../replica/pending.js";
+import type { Look, Replica } from "../replica/replica.js";
+import type { Chunk } from "../store/chunk.js";
+import type { Rows } from "../store/rows.js";
+import { Columns, SHOWN } from "./columns.js";
+import { Composed } from "./composed.js";
+import { Links } from "./links.js";
+import type { Row } from "./query.js";
+import { Readers } from "./readers.js";
+import { Recall } from "./recall.js";
+import { ShapeCache, TableCache, type Document, type Observer } from "./table-cache.js";
+
+/**
+ * When more records than this arrive at once, it is quicker to run every query again, unless they are
+ * few beside the documents that would all have to be made again.
+ */
+const MAX_TRACKED_CHANGES = 512;
+
+/** A result that the app is watching. */
+export interface LiveQuery {
+  /** Its next read would take long. */
+  readonly slow: boolean;
+  /** Does that work in small steps. */
+  prepare(): Iterator<void>;
+}
+
+export class SpaceView implements Source {
+  readonly live = new Set<LiveQuery>();
+  readonly recall = new Recall();
+  lenses: Lenses;
+
+  private readonly tables = new Map<Slot, TableCache>();
+  private readonly caches = new Map<string, ShapeCache>();
+  private readonly composites = new Map<string, Composed>();
+  private readonly readers = new Readers();
+  private behindStore = false;
+
+  constructor(
+    readonly name: string,
+    readonly replica: Replica,
+  ) {
+    this.lenses = replica.lenses.of(name);
+  }
+
+  get rows(): Rows {
+    return this.replica.rows;
+  }
+
+  get cursor(): Cursor {
+    return this.replica.cursor(this.name);
+  }
+
+  /** Returns a table, by its slot or by its name, as the app's version sees it. */
+  shape(table: Slot | string): Shape | undefined {
+    return this.lenses.reader.shape(this.lenses.version, table);
+  }
+
+  record(table: Slot, id: string): Look {
+    const cached = this.table(table).records;
+    let record = cached.get(id);
+    if (!record) cached.set(id, (record = this.merge(table, id)));
+    return record;
+  }
+
+  children(table: Slot, link: Slot, parent: string): Child[] {
+    const shapes = this.shapes.filter((each) => each.slot === table && each.link?.slot === link);
+    const ids = shapes[0] ? this.childIds(shapes[0], parent) : this.referrers(table, link, parent);
+    const children: Child[] = [];
+    for (const id of ids) {
+      const record = this.peek(table, id);
+      if (text(record, link) !== parent) continue;
+      for (const shape of shapes) this.cache(shape).readFor.set(id, parent);
+      children.push({ id, record });
+    }
+    return children;
+  }
+
+  /** It may have other records too. */
+  childIds(shape: Shape, parent: string): string[] {
+    const cache = this.cache(shape);
+    if (!cache.links) {
+      cache.links = new Links(this.columns(shape));
+      cache.links.follow(this.table(shape.slot).stored);
+      for (const id of this.edited(shape.slot)) {
+        cache.links.addEdited(id, text(this.record(shape.slot, id), shape.link!.slot));
+      }
+    }
+    return cache.links.children(parent);
+  }
+
+  /** Includes those of records that are hidden. */
+  ids(table: Slot): Set<string> {
+    const { stored } = this.table(table);
+    const ids = new Set(this.edited(table));
+    for (const chunk of stored.chunks.keys()) for (const [id] of stored.current(chunk)) ids.add(id);
+    return ids;
+  }
+
+  /**
+   * Visits the indexed values of each record that a collection shows, in one array that it reuses.
+   * It leaves out, and returns, the records of which the index may be wrong.
+   */
+  scan(shape: Shape, paths: readonly string[], visit: (row: Row) => unknown): Set<string> {
+    const { stored } = this.table(shape.slot);
+    const doubtful = this.doubtful(shape);
+    const skipped = new Map<Chunk, Uint8Array>();
+    for (const id of doubtful) {
+      const found = stored.find(id);
+      if (found) entry(skipped, found.chunk, () => found.chunk.replaced.slice())[found.row] = 1;
+    }
+    const index = this.columns(shape);
+    for (const path of paths) index.queried.add(path);
+    const row: Row = [];
+    for (const chunk of stored.chunks.keys()) {
+      const skip = skipped.get(chunk) ?? chunk.replaced;
+      const shown = index.get(chunk, SHOWN);
+      const columns = paths.map((path) => index.get(chunk, path));
+      for (let i = 0; i < chunk.count; i++) {
+        if (skip[i] || !shown[i]) continue;
+        for (let j = 0; j < columns.length; j++) row[j] = columns[j][i];
+        visit(row);
+      }
+    }
+    return doubtful;
+  }
+
+  /** Returns the records of a composite by id, or those that are deleted. */
+  composed(shape: Shape, deleted?: boolean) {
+    const composite = entry(this.composites, shape.name, () => new Composed(this));
+    return deleted ? composite.readDeleted(shape) : composite.read(shape);
+  }
+
+  /** Returns what the app reads of a record, of any collection. */
+  read(
+    shape: Shape,
+    id: string,
+    deleted?: boolean,
+  ): Pick<View, "fields" | "untranslated"> | undefined {
+    if (shape.sources) return this.composed(shape, deleted).get(id)?.view;
+    return deleted ? this.deletedDocument(shape, id) : this.document(shape, id);
+  }
+
+  /** The collection must not be a composite. */
+  document(shape: Shape, id: string): Document | undefined {
+    const { documents } = this.cache(shape);
+    const cached = documents.get(id);
+    if (cached && !cached.stale) return cached.view;
+    // A shape of earlier lenses would not fail by itself, but read every field as null.
+    if (!this.shapes.includes(shape)) throw new Error(`the shape of ${shape.name} is out of date`);
+    const source = shape.readsOthers ? this.readers.watching(this, shape, id) : this;
+    const made = this.lenses.reader.document(shape, id, this.peek(shape.slot, id), source);
+    const view = made && Object.assign(made, { collection: shape.name, cursor: this.cursor });
+    const before = cached?.view;
+    if (view)
+      view.fields = equal(before?.fields, view.fields) ? before!.fields : freeze(view.fields);
+    if (view) this.recall.give(view.fields, view);
+    if (before && before.fields !== view?.fields) this.recall.keep(before);
+    documents.set(id, { view, stale: false });
+    return view;
+  }
+
+  /** Returns nothing unless the record, or one of its ancestors, is deleted. */
+  deletedDocument(shape: Shape, id: string): View | undefined {
+    if (this.document(shape, id)) return undefined;
+    const cached = this.cache(shape).documents.get(id)!;
+    cached.deleted ??= this.lenses.reader.deletedDocument(
+      shape,
+      id,
+      this.peek(shape.slot, id),
+      shape.readsOthers ? this.readers.watching(this, shape, id) : this,
+    );
+    freeze(cached.deleted?.fields);
+    return cached.deleted;
+  }
+
+  /** Returns the ids of all the records that a collection does not show, and perhaps of others. */
+  hiddenIds(shape: Shape): Set<string> {
+    const ids = this.doubtful(shape);
+    for (const id of this.unshown(shape)) ids.add(id);
+    return ids;
+  }
+
+  /** Makes, one at each step, the documents that the device has edited, which every query reads. */
+  *readEdited(): Iterator<void> {
+    for (const { name, slot } of this.shapes.filter(({ list }) => !list)) {
+      for (const id of this.edited(slot)) {
+        this.refresh();
+        this.document(this.shape(name)!, id); // the lenses may have changed since the last step
+        yield;
+      }
+    }
+  }
+
+  /** Reports whether to make a document of each of a collection's records would hold up the screen. */
+  isLarge({ slot }: Shape): boolean {
+    let count = 0;
+    for (const current of this.replica.stored(this.name, slot).chunks.values()) count += current;
+    return count > MAX_TRACKED_CHANGES;
+  }
+
+  /** Reports whether a record's document is at hand. */
+  isMade(shape: Shape, id: string): boolean {
+    return !!shape.sources || this.cache(shape).documents.get(id)?.stale === false;
+  }
+
+  /** Reports whether none of a collection's records is damaged, so that each which the index lists has a document. */
+  isSound({ slot }: Shape): boolean {
+    return [...this.table(slot).stored.chunks.keys()].every((chunk) => chunk.isSound());
+  }
+
+  /** Returns the index of every collection and list. */
+  allColumns(): Columns[] {
+    return this.shapes.map((shape) => this.columns(shape));
+  }
+
+  /** Returns a way to stop. */
+  observe(shape: Shape, observer: Observer): () => void {
+    const { observers } = this.cache(shape);
+    observers.add(observer);
+    return () => void observers.delete(observer);
+  }
+
+  /** Takes in an op that lies on top of all others. A cached record is brought forward, and not made again. */
+  advance(part: PendingOp): void {
+    const { table, id } = part.address;
+    const cache = this.tables.get(table);
+    const before = this.behindStore || cache?.dirty.has(id) ? undefined : cache?.records.get(id);
+    const after = before && this.replica.after(this.name, before, part);
+    if (!after) this.doubt(table, id);
+    else if (after !== before) this.replace(table, id, after);
+  }
+
+  /** Says that a record may have changed. */
+  doubt(table: Slot, id: string): void {
+    this.tables.get(table)?.dirty.add(id);
+  }
+
+  /** Says that the server's records may have changed, or whether the user may see them. */
+  invalidate(): void {
+    this.behindStore = true;
+  }
+
+  /** Lets go of every earlier value, as after an erasure. Documents that are still right keep their identity. */
+  forget(): void {
+    this.refresh();
+    for (const [name, { documents }] of this.caches) {
+      const shape = this.shape(name)!;
+      for (const [id, { view }] of documents)
+        if (view && !this.peek(shape.slot, id).born) documents.delete(id);
+    }
+    this.recall.clear();
+  }
+
+  setLenses(lenses: Lenses): void {
+    const sameViews = lenses.signature === this.lenses.signature;
+    this.lenses = lenses;
+    this.behindStore = true; // other tables may be foreign now, or hidden
+    for (const cache of this.caches.values()) {
+      cache.links = undefined;
+      if (sameViews) cache.columns?.setLenses(lenses);
+      else cache.columns = undefined;
+    }
+    this.expireAll();
+  }
+
+  /** Takes in what has been invalidated. It must come between any change and the next read. */
+  refresh(): void {
+    if (this.behindStore) this.followStore();
+    // To take in a record can put others in doubt.
+    for (let isDone = false; !isDone;) {
+      isDone = true;
+      for (const [table, { dirty, records }] of this.tables) {
+        for (const id of dirty) {
+          isDone = !dirty.delete(id);
+          if (this.inUse || records.has(id)) this.replace(table, id, this.merge(table, id));
+        }
+      }
+    }
+  }
+
+  /** Reports whether anything has been read that a change could make wrong. */
+  private get inUse(): boolean {
+    for (const { documents, observers, links } of this.caches.values()) {
+      if (documents.size > 0 || observers.size > 0 || links) return true;
+    }
+    return this.composites.size > 0;
+  }
+
+  private get shapes(): readonly Shape[] {
+    return this.lenses.shapes;
+  }
+
+  private table(table: Slot): TableCache {
+    let cache = this.tables.get(table);
+    if (!cache)
+      this.tables.set(table, (cache = new TableCache(this.replica.stored(this.name, table))));
+    return cache;
+  }
+
+  /** Returns the ids of the records that have pending ops, in any space. */
+  private edited(table: Slot): Iterable<string> {
+    return this.replica.pending.in(table).keys();
+  }
+
+  private cache({ name }: Shape): ShapeCache {
+    return entry(this.caches, name, () => new ShapeCache());
+  }
+
+  private columns(shape: Shape): Columns {
+    return (this.cache(shape).columns ??= new Columns(
+      this.name,
+      this.rows,
+      this.lenses,
+      shape.name,
+    ));
+  }
+
+  /** Marks the records of new chunks as dirty, or else everything. */
+  private followStore(): void {
+    this.behindStore = false;
+    let [tracked, limit] = [true, MAX_TRACKED_CHANGES];
+    for (const { documents } of this.caches.values()) limit += documents.size / 8;
+    for (const [table, cache] of this.tables) {
+      const stored = this.replica.stored(this.name, table);
+      const added = stored.after(cache.lastChunk);
+      const count = added.reduce((sum, chunk) => sum + chunk.count, 0);
+      tracked &&= stored === cache.stored && count <= limit;
+      [cache.stored, cache.lastChunk] = [stored, stored.lastKey];
+      if (!tracked) continue;
+      for (const chunk of added) for (const [id] of stored.current(chunk)) cache.dirty.add(id);
+    }
+    for (const shape of this.shapes) {
+      this.caches.get(shape.name)?.links?.follow(this.table(shape.slot).stored);
+    }
+    if (!tracked) this.expireAll();
+  }
+
+  /** Returns the records that the device has edited, those that have newer copies elsewhere, and those that an ancestor may hide. */
+  private doubtful(shape: Shape): Set<string> {
+    const ids = new Set([
+      ...this.edited(shape.slot),
+      ...this.replica.superseded(this.name, shape.slot),
+    ]);
+    if (!shape.parent) return ids;
+    const parents = this.doubtful(shape.parent);
+    for (const id of this.unshown(shape.parent)) parents.add(id);
+    for (const parent of parents) {
+      const record = this.record(shape.parent.slot, parent);
+      if (visible(shape.parent, parent, record, this)) continue;
+      for (const id of this.childIds(shape, parent)) ids.add(id);
+    }
+    return ids;
+  }
+
+  /** Does for a reference what `childIds` does for a link. It reads the whole table once. */
+  private referrers(table: Slot, slot: Slot, target: string): Iterable<string> {
+    const { referrers } = this.table(table);
+    if (!referrers.has(slot)) {
+      const byTarget = new Map<string, Set<string>>();
+      for (const id of this.ids(table))
+        entry(byTarget, text(this.peek(table, id), slot), () => new Set()).add(id);
+      referrers.set(slot, byTarget);
+    }
+    return referrers.get(slot)!.get(target) ?? [];
+  }
+
+  /** Returns the ids of the server's records that the index marks as not shown. */
+  private unshown(shape: Shape): string[] {
+    const { stored } = this.table(shape.slot);
+    const ids: string[] = [];
+    for (const chunk of stored.chunks.keys()) {
+      this.columns(shape)
+        .get(chunk, SHOWN)
+        .forEach((shown, row) => {
+          const id = shown || chunk.replaced[row] ? undefined : stored.id(chunk, row);
+          if (id) ids.push(id);
+        });
+    }
+    return ids;
+  }
+
+  /** Returns a record without caching it. */
+  private peek(table: Slot, id: string): Look {
+    return this.table(table).records.get(id) ?? this.merge(table, id);
+  }
+
+  private merge(table: Slot, id: string): Look {
+    return this.replica.look(this.name, table, id, this.table(table).stored);
+  }
+
+  private replace(table: Slot, id: string, after: Look): void {
+    const { records, referrers } = this.table(table);
+    const before = records.get(id);
+    records.set(id, after);
+    // A record that is not born yet shows only while its parent does.
+    if (!before?.born !== !after.born || !before)
+      for (const { address } of this.replica.pending.createsBelow({ table, id }))
+        if (address.id !== id) this.doubt(address.table, address.id);
+    for (const [slot, index] of referrers) entry(index, text(after, slot), () => new Set()).add(id);
+    this.readers.changed(table, id, after, (name, reader) =>
+      this.expire(this.shape(name)!, reader),
+    );
+    for (const shape of this.shapes) {
+      if (shape.slot !== table) continue;
+      const { links, readFor } = this.cache(shape);
+      const [from, to] = [before, after].map((r) => (shape.link ? text(r, shape.link.slot) : ""));
+      if (after.basis.top || after.basis.cursor) links?.addEdited(id, to);
+      this.expire(shape, id);
+      if (shape.list && (readFor.get(id) ?? to) !== to)
+        this.expire(shape.parent!, readFor.get(id)!);
+      // If it was not cached, it may have been anything: a query can list children from the index.
+      const moved =
+        from !== to || before?.born !== after.born || isDeleted(before) !== isDeleted(after);
+      if (moved) this.expireChildren(shape, id);
+    }
+  }
+
+  /** Drops the document that shows a record. */
+  private expire(shape: Shape, id: string): void {
+    if (shape.list) {
+      return this.expire(shape.parent!, text(this.peek(shape.slot, id), shape.link!.slot));
+    }
+    const { documents, observers } = this.cache(shape);
+    const document = documents.get(id);
+    if (document) document.stale = true;
+    for (const observer of observers) observer(id);
+    for (const [name, composite] of this.composites) {
+      const { sources, referrers } = this.shape(name)!;
+      if (composite.stale || !(sources!.includes(shape) || referrers!.includes(shape))) continue;
+      composite.stale = true;
+      for (const observer of this.caches.get(name)?.observers ?? []) observer();
+    }
+  }
+
+  private expireChildren(parent: Shape, id: string): void {
+    for (const shape of this.shapes) {
+      if (shape.parent !== parent || !this.isReadAtOrBelow(shape)) continue;
+      for (const child of this.childIds(shape, id)) {
+        if (!shape.list) this.expire(shape, child);
+        this.expireChildren(shape, child);
+      }
+    }
+  }
+
+  private isReadAtOrBelow(shape: Shape): boolean {
+    const { documents, observers } = this.cache(shape);
+    if (documents.size > 0 || observers.size > 0) return true;
+    return this.shapes.some((child) => child.parent === shape && this.isReadAtOrBelow(child));
+  }
+
+  private expireAll(): void {
+    this.readers.clear();
+    for (const composite of this.composites.values()) composite.stale = true;
+    for (const [table, cache] of this.tables) {
+      cache.records.clear();
+      cache.referrers.clear();
+      cache.stored = this.replica.stored(this.name, table);
+      cache.lastChunk = cache.stored.lastKey;
+    }
+    for (const { documents, observers } of this.caches.values()) {
+      for (const document of documents.values()) document.stale = true;
+      for (const observer of observers) observer();
+    }
+  }
+}
