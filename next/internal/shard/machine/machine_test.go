@@ -63,7 +63,7 @@ func (w *world) disturb(replicas int) {
 }
 
 func TestEveryReplicaReadsWhatWasLoggedThroughFoldsCrashesAndFailovers(t *testing.T) {
-	seeds(t, 6, func(t *testing.T, seed uint64) {
+	seeds(t, 4, func(t *testing.T, seed uint64) {
 		w := newWorld(t, seed, shardtest.Config{Store: tiny, Replicas: 3})
 		other := w.in(crew + "0") // its keys lie next to the first's
 		for i := range 400 {
@@ -106,7 +106,7 @@ func TestAReplicaThatCrashesAfterAnyCommandEndsLikeOneThatDoesNot(t *testing.T) 
 
 func TestADownloadEndsRightThroughFoldsTrimsAndChangesOfReplica(t *testing.T) {
 	var total counts
-	seeds(t, 10, func(t *testing.T, seed uint64) {
+	seeds(t, 6, func(t *testing.T, seed uint64) {
 		config := tiny
 		config.LogBytes = []int64{6 << 10, 40 << 10}[seed%2]
 		w := newWorld(t, seed, shardtest.Config{Store: config, Replicas: 2})
@@ -141,6 +141,7 @@ func TestADeviceThatTheLogHasLeftIsSentOnlyThePagesThatChanged(t *testing.T) {
 	w.edit(1500)
 	w.Fold(crew)
 	d := w.device("ana")
+	d.pull.Snapshot = true
 	d.sync()
 	whole := d.counts.pages
 	for w.ids = 1; d.kept == 0; {

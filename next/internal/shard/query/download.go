@@ -47,7 +47,8 @@ type download struct {
 	sent   uint64   // bytes of pages and of the log
 	logged uint64   // how far the log has been sent between the pages. No later page may be from before that
 
-	// Of the page that follows after, the device has offset bytes, if it still has this checksum.
+	// Of the page that follows after, the device has offset bytes, if that and its conflicts still have this checksum.
+	// Past the page's end, offset counts the further parts of the conflicts.
 	offset, checksum uint64
 }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"hash/crc32"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
@@ -43,7 +45,7 @@ func (s *sender) pass(through lens.Key) {
 	}
 }
 
-// sendPage sends a page, or its next piece or slice.
+// sendPage sends a page or its next slice, as far as there is room: its pieces, and then any further parts of its conflicts.
 func (s *sender) sendPage(page *space.Page) {
 	out := outgoingPage{page.After, page.Through, page.Encoded()}
 	if len(out.encoded) < crc32.Size { // the view has failed
@@ -51,33 +53,38 @@ func (s *sender) sendPage(page *space.Page) {
 	} else if s.pull.Sliced && len(out.encoded) <= s.pieceBytes {
 		out = s.slice(page)
 	}
-	step := wire.Snapshot{Page: out.encoded, PageBytes: uint64(len(out.encoded))}
-	checksum := uint64(binary.LittleEndian.Uint32([]byte(out.encoded[len(out.encoded)-crc32.Size:])))
-	if s.offset < step.PageBytes && s.checksum == checksum {
-		step.Offset, step.Page = s.offset, step.Page[s.offset:]
+	size, conflicts := uint64(len(out.encoded)), s.conflictsOf(page, out)
+	checksum := binary.LittleEndian.Uint32([]byte(out.encoded[size-crc32.Size:]))
+	for i := range conflicts {
+		checksum = uint32(xxh3.HashStringSeed(conflicts[i].Data, uint64(checksum)))
 	}
-	if size := min(len(step.Page), s.pieceBytes); size > pullBytes {
-		// A subject's devices copy large records one at a time. The gateway charges the memory, and can wait for it.
-		if err := s.view.Use(size); !errors.Is(err, budget.ErrNoRoom) {
+	parts := uint64(max(len(conflicts), 1))
+	if s.checksum != uint64(checksum) || s.offset >= size+parts-1 {
+		s.offset, s.checksum = 0, uint64(checksum)
+	}
+	for done := false; !done && s.room > 0; {
+		var step wire.Snapshot
+		if s.offset < size {
+			step = wire.Snapshot{Page: out.encoded[s.offset:min(s.offset+uint64(s.pieceBytes), size)], Offset: s.offset, PageBytes: size}
+			s.charge(len(step.Page))
+		}
+		if s.offset += uint64(max(len(step.Page), 1)); s.offset >= size && len(conflicts) > 0 {
+			step.Conflicts = conflicts[s.offset-size]
+		}
+		if done = s.offset == size+parts-1; done {
+			s.pass(out.through)
+		}
+		s.send(&step)
+	}
+}
+
+// charge has a subject's devices copy large records one at a time. The gateway charges the memory, and can wait for it.
+func (s *sender) charge(bytes int) {
+	if bytes > pullBytes {
+		if err := s.view.Use(bytes); !errors.Is(err, budget.ErrNoRoom) {
 			s.view.Fail(err)
 		}
 	}
-	if len(step.Page) > s.pieceBytes {
-		step.Page, s.offset, s.checksum = step.Page[:s.pieceBytes], step.Offset+uint64(s.pieceBytes), checksum
-		s.send(&step)
-		return
-	}
-	// A device that stops between two parts of the conflicts is sent the page again.
-	s.offset, s.checksum = 0, 0
-	for i, part := range s.conflictsOf(page, out) {
-		if i > 0 {
-			s.send(&step)
-			step = wire.Snapshot{}
-		}
-		step.Conflicts = part
-	}
-	s.pass(out.through)
-	s.send(&step)
 }
 
 // slice returns the first few records of a page that the device lacks, as a page of their own.
