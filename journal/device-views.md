@@ -31,6 +31,12 @@ download or an arrival replaces its record, which storage would have to keep too
 after the last download and the record's arrival, the device has read every entry since, and would have met its own stamp. An op
 from an old form is judged more strictly than it need be, and shows as written until its verdict.
 
+## A space's cursor says nothing of a record that it lacks
+
+At first every op took the cursor of its space. But a child of a job that is moving is born in the job's new space, whose log only jumps past
+the freeze. The old space's cursor can be higher than a colleague's write to that child, which would then count as seen. So an op on a record
+with no copy takes the cursor of its pending create, which is no later than its parent's, or else zero.
+
 ## Items have no cursors of their own
 
 The model of arrays keeps a cursor for each field of each item that a pending write covers. A tablet that ticks 150 items while a

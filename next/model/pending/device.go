@@ -30,7 +30,7 @@ type Device struct {
 	ops     map[lens.Key][]queued // in the order of their edits. An item's move is under both of its records.
 	applied []*Edit               // those that have been applied, and that some copy has yet to reach
 	reached []*Edit               // see [Device.Absorbed]
-	moved   map[lens.Key]bool     // the records of which some copy has come from another space
+	moved   map[lens.Key]bool     // the records of which some copy has come from another space, or is not in its home
 	stale   map[lens.Key]bool     // the records that must be laid again before they are read
 }
 
@@ -80,7 +80,7 @@ func (s *Space) SetCopy(c Copy) {
 	d := s.device
 	if s.copy = c; c.Records != nil {
 		for key, r := range c.Records.All {
-			if r.Arrived != 0 {
+			if r.Arrived != 0 || r.Home != "" {
 				d.moved[key] = true
 			}
 		}
@@ -97,7 +97,7 @@ func (s *Space) Advance(to lens.Cursor, touched ...lens.Key) {
 	for _, key := range touched {
 		if r := s.stored(key); r == nil {
 			hasMoved = true
-		} else if r.Arrived > from {
+		} else if r.Arrived > from || r.Home != "" && !d.moved[key] {
 			hasMoved, d.moved[key] = true, true
 		}
 		d.invalidate(key)

@@ -82,12 +82,20 @@ func (w saving) complete(q queued, v *View) {
 	if op.Address, op.Needs = w.address(v, op.Key); op.Create {
 		op.Needs = lens.OpKey{}
 	}
+	isNew := op.Create && !look.hasCopy && look.needs.IsZero()
+	if isNew {
+		op.Seen.Cursor = w.copy.Cursor
+	}
 	for link, id := range op.Links(linksOf(t, q.Version, op.Table)) {
-		parent := lens.Parent{Slot: link.Slot}
-		if parent.Address, parent.Needs = w.address(v, lens.Key{Table: link.Table, ID: id}); parent.Home != "" || !parent.Needs.IsZero() {
+		key, parent := lens.Key{Table: link.Table, ID: id}, lens.Parent{Slot: link.Slot}
+		if parent.Address, parent.Needs = w.address(v, key); parent.Home != "" || !parent.Needs.IsZero() {
 			op.Parents = append(op.Parents, parent)
 		}
+		if seen := w.sightOf(v, key).cursor; isNew && seen.Position < op.Seen.Cursor.Position { // it will be made where its parent is
+			op.Seen.Cursor = seen
+		}
 	}
+	look.cursor = op.Seen.Cursor
 	for _, parent := range look.parents {
 		if parent.Address = relative(parent.Address, w.name); !op.Create && op.Find(parent.Slot) == nil {
 			op.Parents = append(op.Parents, parent)

@@ -10,8 +10,11 @@ import (
 
 // A sight is what somebody has seen who looks at one record. Its slices are never changed in place.
 type sight struct {
-	home   string
-	cursor lens.Cursor
+	home string
+	// cursor is how far the record's copy is current. With no copy it is that of the pending create, or else zero. The space's
+	// cursor would say too much, since the record may be in another space, whose log has other entries at those positions.
+	cursor  lens.Cursor
+	hasCopy bool
 	// mine has, for each writer of the device, its last edit that lies on the record.
 	mine []lens.Numbered
 	// covers have a slot and a cursor for each epoch, where a pending write hides what arrives under it.
@@ -29,8 +32,8 @@ func (s *Space) lookAt(key lens.Key) sight {
 	} else if r.Exists() && s.copy.Cursor == (lens.Cursor{}) {
 		look.covers = []lens.Exception{{NoCursor: true}}
 	}
-	if look.cursor = s.cursorOf(r); r.Exists() {
-		look.home = cmp.Or(r.Home, s.name)
+	if r.Exists() {
+		look.home, look.cursor, look.hasCopy = cmp.Or(r.Home, s.name), s.cursorOf(r), true
 	}
 	return look
 }
@@ -40,7 +43,9 @@ func (look *sight) cover(t *lens.Translator, q queued, record lens.Key, differen
 	op, key := q.op(), q.Key(q.index)
 	look.mine = withMine(withMine(look.mine, op.Seen.Mine...), lens.Numbered{Writer: key.Writer, Seq: key.Seq})
 	if op.Create {
-		look.needs = key
+		if look.needs = key; !look.hasCopy {
+			look.cursor = op.Seen.Cursor
+		}
 	}
 	if record == op.Key {
 		record = lens.Key{}

@@ -247,7 +247,7 @@ func (s *Space) surelyLacks(q queued, r *lens.Record) bool {
 	if r != nil {
 		installed = max(installed, r.Arrived)
 	}
-	return q.op().Again == nil && (installed == 0 || seen.Epoch == s.copy.Cursor.Epoch && seen.Position >= installed)
+	return q.op().Again == nil && q.Space == s.name && (installed == 0 || seen.Epoch == s.copy.Cursor.Epoch && seen.Position >= installed)
 }
 
 // Conflicts ranges, in no order, over the open conflicts of the records on show. It leaves out those that a pending

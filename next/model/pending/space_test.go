@@ -59,6 +59,28 @@ func TestOnlyTheNewestCopyOfAMovedRecordShows(t *testing.T) {
 	w.expect([]any{op.Home, op.Seen.Cursor}, []any{"a", at(20)})
 }
 
+// Positions are of one space's log, so they say nothing of a record that may be in another.
+func TestAnOpClaimsNoCursorThatItsRecordMayNotShare(t *testing.T) {
+	w := newWorld(t)
+	w.a.Copy().Records.Record(w.key("j").Table, "j").Frozen = 2
+	w.a.Advance(at(30), w.key("j"))
+	child := w.save(`{"op": "create", "collection": "jobs.visits", "id": "w", "parent": "j"}`)
+	w.a.Advance(at(40))
+	for op, want := range map[string]lens.Cursor{
+		`{"op": "update", "collection": "jobs.visits", "id": "w", "set": {"who": "Ana"}}`: at(2),
+		`{"op": "update", "collection": "jobs", "id": "gone", "set": {"note": "x"}}`:      {},
+		`{"op": "create", "collection": "jobs", "id": "new"}`:                             at(40),
+	} {
+		w.expect(w.save(op).Ops[0].Seen, lens.Sight{Cursor: want})
+	}
+
+	b, key := w.Space("b"), child.Ops[0].Key // the child is born where its parent has gone
+	b.SetCopy(pending.Copy{Records: lens.NewState(w.t), Cursor: at(3)})
+	b.Copy().Records.Put(key, &lens.Record{Home: "a", Born: 1})
+	b.Advance(at(4), key)
+	w.expect([]any{w.a.Record(key.Table, key.ID).Exists(), b.Record(key.Table, key.ID).Text(child.Ops[0].Writes[0].Slot)}, []any{false, "j"})
+}
+
 func TestAnOpDoesNotShowOnAnotherRecordWithItsID(t *testing.T) {
 	w := newWorld(t)
 	w.save(`{"op": "create", "collection": "jobs", "id": "k", "set": {"note": "mine"}}`)
