@@ -47,7 +47,7 @@ var layers = [][]string{
 	{"next/internal/shard/seat"},
 	{"next/internal/shard/move", "next/internal/shard/erase", "next/internal/shard/quota", "next/internal/shard/files"},
 	{"next/internal/shard/decide", "next/internal/shard/census"},
-	{"next/internal/shard/query"},
+	{"next/internal/shard/query", "next/internal/shard/program"},
 	{"next/internal/shard/upkeep"},
 	{"next/internal/shard/machine"},
 	{"next/internal/shard/shardtest"},

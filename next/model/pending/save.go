@@ -5,10 +5,8 @@ import (
 	"hash/fnv"
 	"maps"
 	"slices"
-	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/next/model/items"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 )
 
@@ -86,7 +84,7 @@ func (w saving) complete(q queued, v *View) {
 	if isNew {
 		op.Seen.Cursor = w.copy.Cursor
 	}
-	for link, id := range op.Links(linksOf(t, q.Version, op.Table)) {
+	for link, id := range op.Links(t.LinksOf(q.Version, op.Table)) {
 		key, parent := lens.Key{Table: link.Table, ID: id}, lens.Parent{Slot: link.Slot}
 		if parent.Address, parent.Needs = w.address(v, key); parent.Home != "" || !parent.Needs.IsZero() {
 			op.Parents = append(op.Parents, parent)
@@ -172,29 +170,11 @@ func (s *Space) Keep(e *Edit, record lens.Key, id lens.ConflictID, lost bool) er
 	}
 	w, op := saving{s, map[lens.Key]sight{}}, lens.Op{Address: lens.Address{Key: record}, Settle: &lens.Settlement{Conflict: id, Lost: lost}}
 	if id.Kind == lens.Stray && lost {
-		if holder, ok := s.holderOf(record, id.Item); ok {
+		if holder, ok := s.device.t.HolderOf(record, id.Item, s); ok {
 			op.Settle.In, _ = w.address(nil, holder)
 		}
 	}
 	e.Space, e.Ops = s.name, []lens.Op{op}
 	w.complete(queued{e, 0}, nil)
 	return s.device.t.Validate(e.Version, e.Ops)
-}
-
-// holderOf returns the record on show that has an item, given its hidden id in a record that it has left.
-func (s *Space) holderOf(left lens.Key, item string) (lens.Key, bool) {
-	for id, r := range s.Scan(left.Table, "") {
-		there := items.Rehome(item, left.ID, id)
-		mentions := func(c lens.Cell) bool { return c.Wide != nil || strings.Contains(string(c.Value), there) }
-		if !r.Exists() || !slices.ContainsFunc(r.Cells, mentions) {
-			continue
-		}
-		values := s.device.t.Fold(left.Table, r.Cells)
-		for _, slot := range s.device.t.Slots(left.Table) {
-			if !slot.IsMemory() && items.IsList(slot.Def.Type) && items.Index(values[slot.Index].Value, there) >= 0 {
-				return lens.Key{Table: left.Table, ID: id}, true
-			}
-		}
-	}
-	return lens.Key{}, false
 }

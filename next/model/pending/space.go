@@ -130,7 +130,7 @@ func (d *Device) placeOf(a lens.Address, depth int) *Space {
 func (d *Device) parentsOf(q queued) []lens.Parent {
 	op := q.op()
 	parents := slices.Clip(op.Parents)
-	for link, id := range op.Links(linksOf(d.t, q.Version, op.Table)) {
+	for link, id := range op.Links(d.t.LinksOf(q.Version, op.Table)) {
 		if !slices.ContainsFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot }) {
 			parents = append(parents, lens.Parent{Slot: link.Slot, Address: lens.Address{Key: lens.Key{Table: link.Table, ID: id}}})
 		}
@@ -145,22 +145,6 @@ func (d *Device) createdBelow(q queued) (parents []lens.Parent) {
 		parents = append(parents, parent)
 	}
 	return parents
-}
-
-// linksOf returns the ways in which a version puts the records of a stored table below others.
-func linksOf(t *lens.Translator, version uint32, table schema.Slot) (links []schema.Link) {
-	v := t.Catalog().Version(version)
-	for i := 0; v != nil && i < len(v.Tables); i++ {
-		if v.Tables[i].Slot != table {
-			continue
-		}
-		for _, link := range v.Tables[i].Parents() {
-			if !slices.Contains(links, link) {
-				links = append(links, link)
-			}
-		}
-	}
-	return links
 }
 
 // refresh lays the pending ops again on the records that have changed, and on those that trade items with them.

@@ -1,10 +1,6 @@
 package model
 
-import (
-	"time"
-
-	"github.com/shapeshift-sync/shapeshift/model/lens"
-)
+import "time"
 
 // Census counts devices by the version of the app that each was last seen with.
 type Census struct {
@@ -82,46 +78,6 @@ type Held struct {
 	Values uint64 `json:"values"`
 	// Partly says that other versions see a part of each value, such as the first of several.
 	Partly bool `json:"partly,omitempty"`
-}
-
-// Review is a page of the edits that were made while a wrong lens was in use.
-type Review struct {
-	Edits []Suspect `json:"edits"`
-	// Trimmed names spaces whose logs may no longer hold all such edits.
-	Trimmed []string `json:"trimmed,omitempty"`
-	Next    *string  `json:"next"`
-}
-
-// A Suspect is an edit that a wrong lens may have misled.
-type Suspect struct {
-	Space string `json:"space"`
-	Logged
-	Why Suspicion `json:"why"`
-	// Late says that it arrived after the amendment, from a device that may not have had that yet.
-	Late bool `json:"late"`
-}
-
-// A Suspicion is a reason to review an edit.
-type Suspicion string
-
-// The suspicions.
-const (
-	Wrote Suspicion = "wrote" // a version with the lens wrote one of its fields
-	Saw   Suspicion = "saw"   // a version with the lens changed something else in a record that has its fields
-	Older Suspicion = "older" // a version without the lens changed one of its fields, perhaps to correct it
-)
-
-// UntranslatedRecords is a page of the records of a space in which a lens fails.
-type UntranslatedRecords struct {
-	Records []UntranslatedRecord `json:"records"`
-	Next    *string              `json:"next"`
-}
-
-// An UntranslatedRecord is a record, or an item of a list, and its untranslated fields.
-type UntranslatedRecord struct {
-	Collection string              `json:"collection"`
-	ID         string              `json:"id"`
-	Fields     []lens.Untranslated `json:"fields"`
 }
 
 // Live is what the whole cluster did in one second.

@@ -25,38 +25,6 @@ type Edit struct {
 	Ops     []lens.NamedOp `json:"ops"`
 }
 
-// Verdicts answers [Edits], with one verdict for each edit.
-type Verdicts struct {
-	Verdicts []Verdict `json:"verdicts"`
-}
-
-// The statuses of an edit.
-const (
-	Applied  = "applied"
-	Rejected = "rejected"
-)
-
-// A Verdict is what became of an edit.
-type Verdict struct {
-	Seq    uint64    `json:"seq"`
-	Status string    `json:"status"`
-	Code   lens.Code `json:"code,omitempty"`
-	Reason string    `json:"reason,omitempty"`
-	Rule   string    `json:"rule,omitempty"` // the one that stopped the edit, if a rule did
-	// Rejected names the records whose ops were rejected, if the code is partly_applied. The edit's other ops are applied.
-	Rejected []RejectedPart `json:"rejected,omitempty"`
-}
-
-// A RejectedPart is the ops on one record, of an edit that was partly applied.
-type RejectedPart struct {
-	Collection string    `json:"collection"`
-	ID         string    `json:"id"`
-	Code       lens.Code `json:"code"`
-}
-
-// A Document is a record as one version sees it, with its id and its lists.
-type Document = map[string]any
-
 // Records is a page of a collection, in order of id.
 type Records struct {
 	Records []Document `json:"records"`
@@ -193,42 +161,4 @@ type Rejection struct {
 	Raw []byte `json:"raw,omitempty"`
 	// Reapplied is the position at which an admin has applied it since.
 	Reapplied uint64 `json:"reapplied,omitempty"`
-}
-
-// Reapply is a request to apply a rejected edit again.
-type Reapply struct {
-	// Restore first brings back the deleted records that it writes to.
-	Restore bool `json:"restore,omitempty"`
-}
-
-// Reapplied answers [Reapply] with the position of the new edit.
-type Reapplied struct {
-	Position uint64 `json:"position"`
-}
-
-// Quarantine is a request to set a space aside, or to release it, and also its answer.
-type Quarantine struct {
-	Quarantined bool `json:"quarantined"`
-}
-
-// Move is a request to move a record to another space.
-type Move struct {
-	To string `json:"to"`
-}
-
-// Moved answers [Move] with where the record left the log of one space, and where it arrived in the other's.
-type Moved struct {
-	From    string `json:"from"`
-	To      string `json:"to"`
-	Left    Cursor `json:"left"`
-	Arrived Cursor `json:"arrived"`
-}
-
-// An Upload says how far the upload of a file has got.
-type Upload struct {
-	// Ref is what to write in a field of type file.
-	Ref      string `json:"ref"`
-	Received int64  `json:"received"`
-	// Stored says that the whole file has been checked, and is durable.
-	Stored bool `json:"stored"`
 }

@@ -143,8 +143,8 @@ func Held(v *space.View, after uint64) iter.Seq2[uint64, bool] {
 }
 
 // Again returns the run that decides a kept edit again, in the space that keeps it: one that releases it, or else one by which an admin
-// applies it. A catalog must have the edit's version.
-func (k *Kept) Again(space string, t *lens.Translator, release bool) Run {
+// applies it. Any first ops are put before its own, as part of it. A catalog must have the edit's version.
+func (k *Kept) Again(space string, t *lens.Translator, release bool, first ...lens.Op) Run {
 	run := Run{Redo: &Redo{Position: k.Position, Held: release}}
 	run.Space, run.Writer, run.Seq, run.Version = space, k.Writer, k.Seq, k.Version
 	run.Fingerprint, run.Edits = t.Catalog().Version(k.Version).Fingerprint, wire.MakeEdits(k.Body)
@@ -157,6 +157,10 @@ func (k *Kept) Again(space string, t *lens.Translator, release bool) Run {
 			op.Again = cmp.Or(op.Again, &lens.Again{Key: lens.OpKey{Writer: k.Writer, Seq: k.Seq, Index: uint32(i)}})
 			op.Again.Rejected = ""
 		}
+		for i := range first {
+			first[i].Again = &lens.Again{Key: lens.OpKey{Writer: k.Writer, Seq: k.Seq, Index: uint32(len(edit.Ops) + i)}}
+		}
+		edit.Ops = slices.Concat(first, edit.Ops)
 		run.Edits = wire.MakeEdits(wire.Freeze(edit.Append(nil)))
 	}
 	return run

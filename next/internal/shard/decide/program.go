@@ -1,10 +1,12 @@
 package decide
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
@@ -44,7 +46,14 @@ type Lowering struct {
 	// Records has the present state, with every earlier edit. It is valid only during the call, and nothing may change its records.
 	Records lens.Space
 	// View gives the catalog, the seats and other rows. Its log and its records may lack the latest edits of the run.
-	View *space.View
+	View  *space.View
+	Seats *seat.Index
+	// Named is empty unless the edit has followed its records out of Origin. It then has what its ids meant there, with their homes.
+	Named []lens.Address
+	// OnlyNew is that of the [Request].
+	OnlyNew bool
+	// Rejected returns the code with which an earlier edit of the writer was rejected, or "".
+	Rejected func(seq uint64) lens.Code
 }
 
 // lower gives a program's edit its body.
@@ -55,12 +64,25 @@ func (w *work) lower(e *edit) *lens.Error {
 	w.edit.Time = 0
 	w.place(e)
 	ops, err := w.config.Lower(&Lowering{
+		Seats: w.seats, Named: cmp.Or(w.request.Visit, &Visit{}).Named, OnlyNew: w.request.OnlyNew, Rejected: w.rejected,
 		Text: w.run.Drafts[e.index].Text, Stamp: w.stamp, Origin: w.run.Space, AfterRejection: w.afterRejection, Records: present{w}, View: w.tx.View,
 	})
 	if err == nil {
 		e.body = wire.Freeze((&wire.Edit{Ops: ops}).Append(nil))
 	}
 	return asRejection(err)
+}
+
+func (w *work) rejected(seq uint64) lens.Code {
+	verdicts := w.decided
+	if seq < w.run.Seq {
+		rs := readReceipts(w.tx.View, w.request.Subject, w.run.Writer)
+		verdicts = rs.between(seq, seq+1)
+	}
+	if v := seek(&verdicts, seq); v != nil {
+		return v.Code
+	}
+	return ""
 }
 
 // present is the records of a work's space, with all the edits that it has applied.

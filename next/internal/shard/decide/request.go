@@ -138,6 +138,8 @@ type Visit struct {
 	Allowed bool
 	// Overtaken says that the edit's own space, asked after the seat was found, had a verdict on a later number.
 	Overtaken bool
+	// Named is that of the [Search].
+	Named []lens.Address
 }
 
 // Encode returns the request for [Method].
@@ -150,7 +152,7 @@ func (q *Request) Encode() []byte {
 	b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, q.Unmetered), q.OnlyNew), q.Runs, (*Run).append)
 	if v := q.Visit; v != nil {
 		b = wire.AppendBool(wire.AppendUint(wire.AppendString(b, v.Space), v.Stay), v.Apart)
-		b = wire.AppendBool(wire.AppendBool(b, v.Allowed), v.Overtaken)
+		b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, v.Allowed), v.Overtaken), v.Named, wire.AppendAddress)
 	}
 	return b
 }
@@ -160,7 +162,7 @@ func (q *Request) decode(encoded []byte) error {
 	q.Caller.read(&r)
 	q.AppVersion, q.Unmetered, q.OnlyNew, q.Runs = r.Uint32(), r.Bool(), r.Bool(), wire.ReadList(&r, (*Run).read)
 	if r.More() {
-		q.Visit = &Visit{Space: r.Text(), Stay: r.Uint(), Apart: r.Bool(), Allowed: r.Bool(), Overtaken: r.Bool()}
+		q.Visit = &Visit{Space: r.Text(), Stay: r.Uint(), Apart: r.Bool(), Allowed: r.Bool(), Overtaken: r.Bool(), Named: wire.ReadList(&r, readAddress)}
 		if len(q.Runs) != 1 || q.Runs[0].Count() != 1 {
 			r.Fail()
 		}

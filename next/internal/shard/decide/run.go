@@ -37,6 +37,8 @@ type work struct {
 	log   stretch
 	// afterRejection says that an earlier edit of the request was rejected.
 	afterRejection bool
+	// decided are the verdicts on the run so far.
+	decided []wire.Verdict
 }
 
 // decideAll decides runs in order, and stops at the first edit that it cannot decide, so that none is decided before an earlier one.
@@ -88,6 +90,7 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 	rows := wire.NewReader(bodies.Joined())
 	for i := 0; i < run.Count() && w.tx.Err() == nil; i++ {
 		e := edit{index: i, seq: run.Seq + uint64(i)}
+		w.decided = outcome.Verdicts
 		if len(run.Drafts) == 0 {
 			e.body = rows.Text()
 		}

@@ -50,7 +50,9 @@ type Client struct {
 
 // New returns a client that keeps catalog up to date with what it hears.
 func New(node *cluster.Node, catalog *Catalog, leader *lead.Leader) *Client {
-	return &Client{Catalog: catalog, node: node, leader: leader}
+	c := &Client{Catalog: catalog, node: node, leader: leader}
+	quarantine.Handle(leader, c.setQuarantined)
+	return c
 }
 
 // Count returns the number of shards.

@@ -115,7 +115,7 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 	k.found = nil
 	reply, err := k.send(ctx, found.Space, []Run{run}, &decide.Visit{
 		Space: found.Space, Stay: found.Stay, Apart: found.apart, Overtaken: run.Redo == nil && run.Seq < k.begun.Next,
-		Allowed: search.Follows || k.CanWrite != nil && k.CanWrite(found.Space),
+		Allowed: search.Follows || k.CanWrite != nil && k.CanWrite(found.Space), Named: search.Named,
 	})
 	if err != nil || reply.Stop != decide.NotStopped {
 		return reply, err

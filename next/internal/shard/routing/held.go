@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
 
@@ -67,8 +68,8 @@ func (c *Client) kept(ctx context.Context, q keptQuestion) (all []*decide.Kept, 
 }
 
 // Reapply has the edit that a space keeps at a position decided again, for an admin who has these claims. The edit keeps its subject and
-// its author. If it is rejected again, its first verdict stands. It fails with [ErrNotKept] if there is nothing to apply.
-func (c *Client) Reapply(ctx context.Context, name string, position uint64, claims value.Raw) (wire.Verdict, error) {
+// its author, and any first ops become part of it. If it is rejected again, its first verdict stands. It fails with [ErrNotKept] if there is nothing to apply.
+func (c *Client) Reapply(ctx context.Context, name string, position uint64, claims value.Raw, first ...lens.Op) (wire.Verdict, error) {
 	found, err := c.kept(ctx, keptQuestion{Space: name, Position: position})
 	if err != nil {
 		return wire.Verdict{}, err
@@ -77,7 +78,7 @@ func (c *Client) Reapply(ctx context.Context, name string, position uint64, clai
 	}
 	kept, t := found[0], c.Translator()
 	outcomes, err := c.Submit(ctx, Submission{
-		Subject: kept.Subject, Author: kept.Author, Caller: t.Catalog().Head(), Runs: []Run{kept.Again(name, t, false)},
+		Subject: kept.Subject, Author: kept.Author, Caller: t.Catalog().Head(), Runs: []Run{kept.Again(name, t, false, first...)},
 		Claims: claims, Admin: true, CanWrite: func(string) bool { return true },
 	})
 	if err != nil {

@@ -119,12 +119,15 @@ func (p *Page) Conflicts(record lens.Key) []lens.Conflict {
 	if p.view.layout.ConflictBytes == 0 {
 		return nil
 	}
-	all := cached(p.view, p.cacheKey(cachedConflicts), func() ([]encodedConflict, int) {
+	return decodeConflicts(conflictsOf(p.encodedConflicts(), record))
+}
+
+func (p *Page) encodedConflicts() []encodedConflict {
+	return cached(p.view, p.cacheKey(cachedConflicts), func() ([]encodedConflict, int) {
 		const perConflict = 80
 		all, size := p.unpackConflicts()
 		return all, size + perConflict*len(all)
 	})
-	return decodeConflicts(conflictsOf(all, record))
 }
 
 // conflictsOf returns those of one record, from conflicts that are in order.

@@ -1,0 +1,1655 @@
+openapi: 3.0.3
+info:
+  title: Shapeshift
+  version: "1"
+  description: >
+    Any node answers, and translates to the version that the caller names. Reads are linearizable
+    for each space. Every error is an RFC 9457 problem document, and every request is safe to send
+    again. Devices use the WebSocket at /v1/sync instead, which docs/protocol.md defines.
+    People use the web console at /console/, whose files need no token and hold no data.
+  license: { name: Apache-2.0 }
+security: [{ token: [] }]
+
+paths:
+  /v1/spaces/{space}/edits:
+    post:
+      operationId: submitEdits
+      summary: Get a verdict on each of a writer's edits, in order
+      description: >
+        Whatever is wrong inside an edit's ops is that edit's verdict, and does not hold up the
+        next. An edit that is sent again gets its first verdict. A gap in the numbers, or a used
+        number with other content, gets 409 with the next number. A retired caller gets 426.
+      parameters: [$ref: "#/components/parameters/space"]
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Edits" } } }
+      responses:
+        "200":
+          description: The verdicts, which are durable.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [verdicts]
+                properties:
+                  verdicts: { type: array, items: { $ref: "#/components/schemas/Verdict" } }
+        default: &problem { $ref: "#/components/responses/Problem" }
+
+  /v1/spaces/{space}/records/{collection}:
+    get:
+      operationId: listRecords
+      summary: Read a page of a collection, in order of id
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/fingerprint"
+        - $ref: "#/components/parameters/retired"
+        - $ref: "#/components/parameters/deleted"
+        - name: search
+          in: query
+          description: Only the records that have this text, in any case, in their id or a value. A page can then be empty.
+          schema: { type: string }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: The page.
+          headers: &moment
+            Shapeshift-Cursor: { $ref: "#/components/headers/Cursor" }
+            Shapeshift-Revision: { $ref: "#/components/headers/Revision" }
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [records, next]
+                properties:
+                  records: { type: array, items: { $ref: "#/components/schemas/Record" } }
+                  next: { $ref: "#/components/schemas/Next" }
+                  untranslated:
+                    description: By id, the fields on which a lens failed.
+                    type: object
+                    additionalProperties: { $ref: "#/components/schemas/Untranslated" }
+        default: *problem
+
+  /v1/spaces/{space}/records/{collection}/{id}:
+    get:
+      operationId: getRecord
+      summary: Read one record, with its lists
+      description: A record that is missing, deleted, or hidden with its parent gets 404.
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/fingerprint"
+        - $ref: "#/components/parameters/retired"
+        - $ref: "#/components/parameters/deleted"
+      responses:
+        "200":
+          description: The record.
+          headers:
+            <<: *moment
+            Shapeshift-Untranslated:
+              description: Up to 16 fields on which a lens failed. The history has what was written.
+              schema: { type: string }
+          content: { application/json: { schema: { $ref: "#/components/schemas/Record" } } }
+        default: *problem
+
+  /v1/spaces/{space}/records/{collection}/{id}/history:
+    get:
+      operationId: getHistory
+      summary: Read what happened to a record and to the items now in its lists, oldest first
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/fingerprint"
+        - $ref: "#/components/parameters/retired"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page of the history.
+          headers: *moment
+          content: { application/json: { schema: { $ref: "#/components/schemas/History" } } }
+        default: *problem
+
+  /v1/spaces/{space}/records/{collection}/{id}/move:
+    post:
+      operationId: moveRecord
+      summary: Move a record to another space, with its children
+      description: >
+        The token must allow writing to both spaces. To ask again is safe: a record that has already gone
+        to that space gets the same answer.
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/fingerprint"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [to], properties: { to: { type: string, example: "north:crew-9" } } }
+      responses:
+        "200":
+          description: The record has left the one space, and is in the other.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [from, to, left, arrived]
+                properties:
+                  from: { type: string }
+                  to: { type: string }
+                  left: { $ref: "#/components/schemas/Cursor" }
+                  arrived: { $ref: "#/components/schemas/Cursor" }
+        default: *problem
+
+  /v1/spaces/{space}/known/{collection}:
+    post:
+      operationId: knownIds
+      summary: Tell which ids are taken, even by a record that is deleted, hidden or erased, or has moved away
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/fingerprint"
+      requestBody:
+        required: true
+        content: &ids
+          application/json:
+            schema:
+              type: object
+              required: [ids]
+              properties: { ids: { type: array, maxItems: 1000, items: { type: string } } }
+      responses:
+        "200": { description: Those of the ids that are taken., content: *ids }
+        default: *problem
+
+  /v1/spaces/{space}/records/{collection}/{id}/erase:
+    post:
+      operationId: eraseRecord
+      summary: Erase a record for good, with its children, its history and its files
+      description: >
+        It needs an admin's token. The record may be deleted, or may have moved: it is erased in every space
+        that it has been in. To ask again is safe.
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/collection"
+        - $ref: "#/components/parameters/id"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/fingerprint"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                reserve: { type: boolean, description: Erase the id even if the space has no trace of it. }
+                childless: { type: boolean, description: Refuse if the record has a child that would go with it. }
+                spared: { type: array, items: { type: string }, description: From the list of erasures. With childless these items count as children. }
+      responses:
+        "200":
+          description: The record is erased. These are the spaces in which this request found something to erase.
+          content:
+            application/json:
+              schema: { type: object, required: [spaces], properties: { spaces: { type: array, items: { type: string } } } }
+        default: *problem
+
+  /v1/spaces/{space}/changes:
+    get:
+      operationId: streamChanges
+      summary: Follow a space's applied edits, translated
+      description: >
+        One change to a line, or to an event if Accept has text/event-stream. The stream may end at
+        any time; resume it after the last cursor received. A cursor whose own edit has been trimmed
+        gets 410.
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/fingerprint"
+        - $ref: "#/components/parameters/retired"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/cursor"
+        - { name: Last-Event-ID, in: header, description: Replaces `after`., schema: { type: string } }
+        - name: follow
+          in: query
+          description: If false, end at the head of the log instead of waiting for more.
+          schema: { type: boolean, default: true }
+        - name: limit
+          in: query
+          description: End after this many changes.
+          schema: { type: integer, minimum: 1 }
+      responses:
+        "200":
+          description: The changes.
+          headers: *moment
+          content:
+            application/x-ndjson: { schema: { $ref: "#/components/schemas/Change" } }
+            text/event-stream: { schema: { type: string } }
+        default: *problem
+
+  /v1/spaces/{space}/conflicts:
+    get:
+      operationId: listConflicts
+      summary: Read the writes and deletes that overrode work which their author had not seen
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/fingerprint"
+        - $ref: "#/components/parameters/retired"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page, in the log order of the writes that won.
+          headers: *moment
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [conflicts, next]
+                properties:
+                  conflicts: { type: array, items: { $ref: "#/components/schemas/Conflict" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: *problem
+
+  /v1/spaces/{space}/rejections:
+    get:
+      operationId: listRejections
+      summary: Read a space's rejected edits, each with its ops, subject and reason
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page, in the order of the log. Those that took no place in the log come first.
+          headers: *moment
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [rejections, next]
+                properties:
+                  rejections: { type: array, items: { $ref: "#/components/schemas/Rejection" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: *problem
+
+  /v1/spaces/{space}/log:
+    get:
+      operationId: getLog
+      summary: Read a space's edits as they were written
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+        - { name: bases, in: query, description: Adds the base of each op., schema: { type: boolean } }
+      responses:
+        "200":
+          description: A page. Where the log is trimmed, it starts after `floor`.
+          headers: *moment
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [edits, next, head, floor]
+                properties:
+                  edits: { type: array, items: { $ref: "#/components/schemas/Logged" } }
+                  next: { $ref: "#/components/schemas/Next" }
+                  head: { type: integer, description: The last position. }
+                  floor: { type: integer, description: The log is trimmed through this position. }
+        default: *problem
+
+  /v1/spaces/{space}/files/{hash}:
+    get:
+      operationId: getFile
+      summary: Read a file, or a range of it
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - &hash { name: hash, in: path, required: true, description: The file's SHA-256., schema: { type: string, pattern: "^[0-9a-f]{64}$" } }
+      responses: &bytes
+        "200": { description: The file., content: { application/octet-stream: {} } }
+        "206": { description: The range that was asked for., content: { application/octet-stream: {} } }
+        default: *problem
+
+  /v1/spaces/{space}/files/{hash}/upload:
+    post:
+      operationId: uploadFile
+      summary: Send some or all of a file; with no body, ask how far its upload has got
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - *hash
+        - { name: size, in: query, description: Of the whole file. The default is that of the body., schema: { type: integer, minimum: 0 } }
+        - { name: offset, in: query, description: Where the body starts in the file., schema: { type: integer, minimum: 0 } }
+        - { name: type, in: query, description: The media type to put in the reference., schema: { type: string } }
+      requestBody: { content: { application/octet-stream: {} } }
+      responses:
+        "200":
+          description: The bytes are saved, and any node can take the rest.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [ref, received, stored]
+                properties:
+                  ref: { type: string, description: What to write in a field of type file. }
+                  received: { type: integer, description: The offset from which to go on. }
+                  stored: { type: boolean, description: "The whole file has been checked, and is durable." }
+        default: *problem
+
+  /v1/catalog:
+    get:
+      operationId: getCatalog
+      summary: List the versions, and the entries that made them
+      responses:
+        "200":
+          description: The catalog.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Catalog" } } }
+        default: *problem
+
+  /v1/spaces/{space}/untranslated:
+    get:
+      operationId: listUntranslated
+      summary: Find the records in which a lens fails; a page may be empty and have a next
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/fingerprint"
+        - $ref: "#/components/parameters/retired"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/UntranslatedRecords" } } }
+        default: *problem
+
+  /v1/admin/catalog/check:
+    post:
+      operationId: check
+      summary: Try files on generated values and on real records, and change nothing
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [files]
+              properties:
+                files: &files
+                  { type: array, minItems: 1, items: { $ref: "#/components/schemas/File" } }
+                amend: { type: boolean, description: The one file is an amendment. }
+                all: { type: boolean, description: "A page of every record, instead of a sample." }
+                after: { type: string, description: The `next` of the page before. }
+      responses:
+        "200":
+          description: What was found. Over pages, add up `records` and each `real`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Checked" } } }
+        default: *problem
+
+  /v1/admin/catalog/publish:
+    post:
+      operationId: publish
+      summary: Publish those of the files that are not published yet
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [files]
+              properties:
+                files: *files
+                allowLoss: &allowLoss
+                  { type: boolean, description: Accept a lens that the check takes for a mistake. }
+      responses: &evolved
+        "200":
+          description: Every shard has the change.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Evolved" } } }
+        default: *problem
+
+  /v1/admin/catalog/amend:
+    post:
+      operationId: amend
+      summary: Replace a published version's lens functions
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [file]
+              properties:
+                file: { $ref: "#/components/schemas/File" }
+                allowLoss: *allowLoss
+      responses: *evolved
+
+  /v1/admin/catalog/rollback:
+    post:
+      operationId: rollback
+      summary: Withdraw a version and its descendants, and perhaps amend it
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version]
+              properties:
+                version: &version { $ref: "#/components/schemas/Version" }
+                amend: { $ref: "#/components/schemas/File" }
+                allowLoss: *allowLoss
+      responses: *evolved
+
+  /v1/admin/catalog/retire:
+    post:
+      operationId: retire
+      summary: Refuse apps at a version
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [version], properties: { version: *version } }
+      responses: *evolved
+
+  /v1/admin/catalog/erase:
+    post:
+      operationId: eraseField
+      summary: Erase the values of a removed field, in every space
+      description: It is refused while a rule, or a version that is not retired, depends on the field.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version, field]
+              properties: { version: *version, field: { type: string, example: customers.birthday } }
+      responses: *evolved
+
+  /v1/admin/erasures:
+    get:
+      operationId: listErasures
+      summary: List the erased fields and records
+      parameters:
+        - { name: after, in: query, description: The `next` of the page before., schema: { type: string } }
+      responses:
+        "200":
+          description: A page of erasures. Each has a field, or else a space, a collection and an id.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [erasures, next]
+                properties:
+                  next: { $ref: "#/components/schemas/Next" }
+                  erasures:
+                    type: array
+                    items:
+                      type: object
+                      required: [version, time]
+                      properties:
+                        version: *version
+                        field: { type: string }
+                        space: { type: string }
+                        collection: { type: string }
+                        id: { type: string }
+                        subject: { type: string }
+                        time: { type: string, format: date-time }
+                        spared: { type: array, items: { type: string }, description: Hashes of the ids of the items that the record had given away. That of a derived id begins with a tilde. A minus sign before that says that the item has been erased. }
+        default: *problem
+
+  /v1/admin/rules:
+    get:
+      operationId: getRules
+      summary: List the rules, those that no longer fit, and the edits that are held
+      responses:
+        "200":
+          description: The rules.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Rules" } } }
+        default: *problem
+
+  /v1/admin/rules/try:
+    post:
+      operationId: tryRules
+      summary: Say what a rules file would have made of recent edits
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [file]
+              properties:
+                file: { $ref: "#/components/schemas/File" }
+                space: { type: string, description: Take edits from this space alone. }
+                claims: { type: object, additionalProperties: { $ref: "#/components/schemas/Fields" }, description: The claims of each subject. }
+                admins: { type: array, items: { type: string }, description: The subjects that write with an admin's token. }
+      responses:
+        "200":
+          description: What the rules would have stopped.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Trial" } } }
+        default: *problem
+
+  /v1/admin/rules/publish:
+    post:
+      operationId: publishRules
+      summary: Replace the rules
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [file], properties: { file: { $ref: "#/components/schemas/File" } } }
+      responses: *evolved
+
+  /v1/admin/catalog/impact:
+    get:
+      operationId: getImpact
+      summary: Count what amending or rolling back a version touches
+      parameters:
+        - $ref: "#/components/parameters/version"
+      responses:
+        "200":
+          description: The figures.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Impact" } } }
+        default: *problem
+
+  /v1/admin/catalog/review:
+    get:
+      operationId: review
+      summary: List the edits that a version's wrong lenses may have misled
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200":
+          description: A page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Review" } } }
+        default: *problem
+
+  /v1/admin/catalog/devices:
+    get:
+      operationId: listDevices
+      summary: List the devices that were last seen on a version
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Devices" } } }
+        default: *problem
+
+  /v1/admin/devices:
+    get:
+      operationId: countDevices
+      summary: Count the devices on each version
+      responses:
+        "200":
+          description: The figures.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Census" } } }
+        default: *problem
+
+  /v1/admin/live:
+    get:
+      operationId: getLive
+      summary: Measure every node for one second
+      responses:
+        "200":
+          description: The figures.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Live" } } }
+        default: *problem
+
+  /v1/admin/spaces:
+    get:
+      operationId: listSpaces
+      summary: List the spaces, by shard and then by name
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/cursor"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [spaces, next]
+                properties:
+                  spaces: { type: array, items: { $ref: "#/components/schemas/Space" } }
+                  next: { $ref: "#/components/schemas/Next" }
+        default: *problem
+
+  /v1/admin/spaces/{space}/quarantine:
+    post:
+      operationId: quarantineSpace
+      summary: Stop all work on one space, or release it
+      parameters:
+        - $ref: "#/components/parameters/space"
+      requestBody:
+        content: &quarantine
+          application/json:
+            schema:
+              type: object
+              properties: { quarantined: { type: boolean, default: true } }
+      responses:
+        "200":
+          description: The shard has logged it.
+          content: *quarantine
+        default: *problem
+
+  /v1/admin/spaces/{space}/rejections/{position}/apply:
+    post:
+      operationId: reapplyEdit
+      summary: Apply a rejected edit again, as a new edit of the admin's
+      parameters:
+        - $ref: "#/components/parameters/space"
+        - { name: position, in: path, required: true, schema: { type: integer } }
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                restore: { type: boolean, description: First bring back the deleted records that it writes to. }
+      responses:
+        "200":
+          description: It has been applied, now or earlier, and only once.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [position]
+                properties: { position: { type: integer } }
+        default: *problem
+
+  /v1/admin/tokens/revoke:
+    post:
+      operationId: revokeTokens
+      summary: Take back every token that has been issued to a subject so far
+      requestBody:
+        content: &revocation
+          application/json:
+            schema:
+              type: object
+              required: [subject]
+              properties:
+                subject: { type: string }
+                issuedThrough: { type: string, format: date-time, description: Set in the answer. }
+      responses:
+        "200":
+          description: The cluster has logged it, and every node enforces it within 5 s.
+          content: *revocation
+        default: *problem
+
+  /v1/admin/feed:
+    post:
+      operationId: followFeed
+      summary: Stream the records of many spaces at one version, and then each record that changes
+      description: >
+        Apply each line and store its cursor together. The stream may break at any time; resume it with the
+        last cursor of each space. The feed repairs the copy by itself after an amendment, a restore or a trimmed log.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [version]
+              properties:
+                version: *version
+                fingerprint: { type: string }
+                spaces:
+                  description: Patterns, in which * stands for any text. The default is every space.
+                  type: array
+                  items: { type: string }
+                cursors: { description: By space., type: object, additionalProperties: { type: string } }
+                once: { description: End when all that was acknowledged before the request has been sent., type: boolean }
+      responses:
+        "200":
+          description: Each line has a space with a cursor and changes, or a space with a problem, or progress.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                properties:
+                  space: { type: string }
+                  cursor: { type: string }
+                  changes:
+                    description: To be applied in order.
+                    type: array
+                    items:
+                      type: object
+                      required: [collection]
+                      properties:
+                        collection: { type: string }
+                        range:
+                          description: >
+                            Remove every other record whose id is after `after` and not after `through`, in the
+                            order of their bytes. A `through` of null means the end.
+                          type: object
+                          required: [after, through]
+                          properties: { after: { type: string }, through: { type: string, nullable: true } }
+                        records: { type: array, items: { $ref: "#/components/schemas/Record" } }
+                        removed: { type: array, items: { type: string } }
+                  problem: { description: Why the space is left as it is for now., type: object }
+                  progress:
+                    type: object
+                    required: [copied, toCopy]
+                    properties:
+                      asOf:
+                        description: Every edit that was acknowledged before this time is in the lines above.
+                        type: string
+                        format: date-time
+                      copied: { type: integer }
+                      toCopy: { type: integer }
+        default: *problem
+
+  /v1/admin/export:
+    get:
+      operationId: export
+      summary: Stream the records of one space or of all, at any version, even a retired one
+      description: An export that fails part of the way breaks its connection.
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - { name: space, in: query, description: The default is every space., schema: { type: string } }
+      responses:
+        "200":
+          description: One record to a line.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [space, collection, version, record]
+                properties:
+                  space: { type: string }
+                  collection: { type: string }
+                  version: *version
+                  record: { $ref: "#/components/schemas/Record" }
+        default: *problem
+
+  /v1/admin/backup:
+    get:
+      operationId: getBackupInfo
+      summary: What a backup needs besides the shards; read it again after them
+      parameters:
+        - { name: format, in: query, description: The backup format that the caller reads. The default is 18., schema: { type: integer } }
+      responses:
+        "200":
+          description: The cluster's epoch, its number of shards, its catalog and its revocations.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [epoch, shards, catalog]
+                properties:
+                  format: { type: integer, description: The backup format of this node's parts. }
+                  epoch: { type: integer }
+                  shards: { type: integer }
+                  catalog: &entries { type: array, items: { type: object } }
+                  revoked: &revoked
+                    type: object
+                    description: By subject, the last Unix second in which a token that is now revoked was issued.
+                    additionalProperties: { type: integer }
+        default: *problem
+
+  /v1/admin/backup/{shard}:
+    get:
+      operationId: backUpShard
+      summary: Stream one shard at one moment, with every edit that it has acknowledged
+      description: A copy that fails part of the way breaks its connection.
+      parameters:
+        - { name: shard, in: path, required: true, schema: { type: integer, minimum: 0 } }
+      responses:
+        "200": { description: One part of a backup., content: { application/zstd: {} } }
+        default: *problem
+
+  /v1/admin/moves/hold:
+    post:
+      operationId: holdMoves
+      summary: Hold moves and forwarded edits back for 5 s, so that a backup can catch up with them, or let them go on
+      requestBody:
+        content: &hold
+          application/json:
+            schema: { type: object, properties: { hold: { type: boolean } } }
+      responses:
+        "200":
+          description: Every shard has heard.
+          content: *hold
+        default: *problem
+
+  /v1/admin/files/adopt:
+    post:
+      operationId: adoptFiles
+      summary: Make this node's file store the cluster's, whoever owned it
+      requestBody: { required: true, content: { application/json: { schema: { type: object } } } }
+      responses:
+        "200":
+          description: The store is marked as this cluster's.
+          content: { application/json: { schema: { type: object } } }
+        default: *problem
+
+  /v1/admin/restore/begin:
+    post:
+      operationId: beginRestore
+      summary: Claim an empty cluster for a backup, or ask how far that backup has got
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: &restore
+              type: object
+              required: [backup, parts]
+              properties:
+                backup: &backup { type: string, minLength: 1, maxLength: 128 }
+                parts: { type: integer, minimum: 1 }
+                format: { type: integer, description: The backup's. The default is 18. }
+                imported: { type: array, readOnly: true, items: { type: integer } }
+                finished: { type: boolean, readOnly: true }
+      responses:
+        "200":
+          description: Until the restore is finished, edits and reads get 503.
+          content: { application/json: { schema: *restore } }
+        default: *problem
+
+  /v1/admin/restore/part:
+    post:
+      operationId: restorePart
+      summary: Import one part of the backup
+      parameters:
+        - { name: backup, in: query, required: true, schema: *backup }
+        - { name: part, in: query, required: true, schema: { type: integer, minimum: 0 } }
+      requestBody: { required: true, content: { application/zstd: {} } }
+      responses: &restored
+        "200": { description: It is done., content: { application/json: { schema: { type: object } } } }
+        default: *problem
+
+  /v1/admin/backup/files/{hash}:
+    get:
+      operationId: backUpFile
+      summary: Read a file that the backup of a shard has a row for
+      parameters:
+        - *hash
+        - &generation { name: generation, in: query, required: true, schema: { type: integer, minimum: 1 } }
+        - name: storedIn
+          in: query
+          description: The space, if its row says that the file was stored. If the store has lost it, the answer is then file_lost.
+          schema: { type: string }
+      responses: *bytes
+
+  /v1/admin/restore/files/{hash}:
+    post:
+      operationId: restoreFile
+      summary: Put one file of the backup in the file store
+      parameters:
+        - *hash
+        - *generation
+        - { name: size, in: query, required: true, schema: { type: integer, minimum: 0 } }
+      requestBody: { required: true, content: { application/octet-stream: {} } }
+      responses: *restored
+
+  /v1/admin/restore/finish:
+    post:
+      operationId: finishRestore
+      summary: Bring in the backup's catalog, once every part is in, and start serving
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object, required: [backup], properties: { backup: *backup, catalog: *entries, revoked: *revoked } }
+      responses: *restored
+
+  /v1/admin/cluster:
+    get:
+      operationId: getCluster
+      summary: List the nodes, and the placement of every shard
+      responses:
+        "200":
+          description: The cluster.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Cluster" } } }
+        default: *problem
+
+  /v1/admin/cluster/add:
+    post:
+      operationId: addNodes
+      summary: Take back nodes that were removed; a new node joins by itself
+      requestBody: &members
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Members" } } }
+      responses: &accepted
+        "200":
+          description: The change has begun.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Members" } } }
+        default: *problem
+
+  /v1/admin/cluster/remove:
+    post:
+      operationId: removeNodes
+      summary: Move the replicas of nodes elsewhere, and then forget those nodes
+      requestBody: *members
+      responses: *accepted
+
+  /v1/admin/cluster/split:
+    post:
+      operationId: splitShard
+      summary: Give half of a shard's spaces to a new shard; edits to them wait while they are copied
+      requestBody:
+        required: true
+        content: { application/json: { schema: { $ref: "#/components/schemas/Split" } } }
+      responses:
+        "200":
+          description: The split has begun.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Split" } } }
+        default: *problem
+
+  /v1/admin/cluster/destroyed:
+    post:
+      operationId: declareDestroyed
+      summary: Stop waiting for these nodes, which are down and whose disks are gone; loses nothing
+      requestBody: *members
+      responses: *accepted
+
+  /v1/admin/cluster/abandon:
+    post:
+      operationId: abandonNodes
+      summary: Stop waiting for these nodes, and for emptied disks; may lose acknowledged edits
+      requestBody: *members
+      responses: *accepted
+
+  /healthz:
+    get:
+      operationId: getHealth
+      summary: Succeeds while the process runs
+      security: []
+      responses: &status
+        "200":
+          description: It is so.
+          content:
+            application/json:
+              schema: { type: object, required: [status], properties: { status: { type: string } } }
+        default: *problem
+
+  /readyz:
+    get:
+      operationId: getReadiness
+      summary: Succeeds while the node should be sent traffic, and otherwise says why not
+      security: []
+      responses: *status
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics, for the scope shapeshift:metrics
+      responses:
+        "200": { description: The metrics., content: { text/plain: {} } }
+        default: *problem
+
+  /debug/pprof/{profile}:
+    get:
+      operationId: getProfile
+      summary: A Go profile of this node, for the admin scope
+      parameters:
+        - name: profile
+          in: path
+          required: true
+          schema:
+            type: string
+            enum: [allocs, block, goroutine, heap, mutex, profile, threadcreate, trace]
+        - { name: seconds, in: query, schema: { type: integer, minimum: 1 } }
+      responses:
+        "200": { description: The profile., content: { application/octet-stream: {} } }
+        default: *problem
+
+  /v1/openapi.yaml:
+    get:
+      operationId: getOpenAPI
+      summary: This file
+      security: []
+      responses:
+        "200": { description: This file., content: { application/yaml: {} } }
+        default: *problem
+
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      bearerFormat: JWT
+      description: Paths under /v1/admin need the scope shapeshift:admin.
+
+  parameters:
+    deleted:
+      name: deleted
+      in: query
+      description: Reads the records that are deleted, or hidden with a deleted parent, instead of the live ones.
+      schema: { type: boolean }
+    space:
+      name: space
+      in: path
+      required: true
+      example: north:crew-12
+      schema: { type: string, maxLength: 128, pattern: "^[-\\w.@+=~]+:[-\\w.:@+=~]+$" }
+    collection:
+      name: collection
+      in: path
+      required: true
+      description: A collection, or the path of a list, such as inspections.photos.
+      schema: { type: string }
+    id: { name: id, in: path, required: true, schema: { type: string } }
+    version:
+      { name: version, in: query, required: true, description: The reader's., schema: *version }
+    fingerprint:
+      name: fingerprint
+      in: query
+      description: That of the version, as the reader knows it. If the cluster's differs, the answer is 410.
+      schema: { type: string }
+    retired:
+      name: retired
+      in: query
+      description: Lets an admin read at a retired version. Anyone else still gets 426.
+      schema: { type: boolean, default: false }
+    after:
+      name: after
+      in: query
+      description: The `next` of the page before, or the last cursor received.
+      schema: { type: string }
+    cursor: { name: cursor, in: query, description: Another name for `after`., schema: { type: string } }
+    limit:
+      name: limit
+      in: query
+      description: A page also ends at 10,000 items, and at about 4 MiB.
+      schema: { type: integer, minimum: 1, default: 1000 }
+
+  headers:
+    Cursor:
+      description: Where the space's log stood. A 404 has it too.
+      required: true
+      schema: { $ref: "#/components/schemas/Cursor" }
+    Revision:
+      description: The revision of the catalog that translated the answer.
+      required: true
+      schema: { type: integer }
+
+  responses:
+    Problem:
+      description: After 429 or 503, wait for Retry-After seconds and send the same request again.
+      headers:
+        Retry-After: { schema: { type: integer } }
+      content: { application/problem+json: { schema: { $ref: "#/components/schemas/Problem" } } }
+
+  schemas:
+    Version: { type: integer, minimum: 1 }
+    Cursor: { type: string, description: A place in a space's log., example: 17.e1jtvqemy8fr.tmyc8g2kw }
+    Next: { type: string, nullable: true, description: Pass it as `after`. Null on the last page. }
+    Fields: { type: object, additionalProperties: true }
+    Code: { type: string, enum: [invalid, record_missing, record_deleted, record_erased, forbidden, too_large, overtaken, quota_exceeded, writer_forgotten, id_taken, rule_refused, rule_undecided, partly_applied] }
+
+    Problem:
+      type: object
+      required: [type, title, status, detail, code]
+      properties:
+        type: { type: string }
+        title: { type: string }
+        status: { type: integer }
+        detail: { type: string }
+        code:
+          type: string
+          enum:
+            [bad_request, unpublished, needs_auth, forbidden, writer_taken, no_route, no_collection,
+             no_record, wrong_method, gap, number_used, trimmed, restored, too_large, refused,
+             upgrade_required, rate_limited, unavailable, no_rejection, quarantined, id_taken, rule_refused, rule_undecided,
+             not_arrived, file_lost, erased, wrong_hash, no_file_store, quota_exceeded, store_full]
+        next: { type: integer, description: "With 409: the number of the writer's next edit, or the offset from which to send a file." }
+        verdicts:
+          description: "With 409: the verdicts on the request's first edits, if it got that far."
+          type: array
+          items: { $ref: "#/components/schemas/Verdict" }
+        movedTo: { type: string, description: "With 404: the space to which the record has gone." }
+        oldest: { $ref: "#/components/schemas/Cursor" }
+
+    Edits:
+      type: object
+      required: [version, writer, edits]
+      properties:
+        version: *version
+        fingerprint: { type: string, description: "That of the version, as the caller knows it. If the cluster's differs, the answer is 410." }
+        writer: { type: string, minLength: 1, maxLength: 128 }
+        onlyNew: { type: boolean, description: "Reject an edit that creates an id which is taken, and hold none that the rules cannot judge." }
+        edits:
+          type: array
+          maxItems: 100000
+          items:
+            type: object
+            required: [seq, ops]
+            properties:
+              seq: { type: integer, minimum: 1 }
+              version: *version
+              seen: { $ref: "#/components/schemas/Cursor" }
+              ops: { type: array, maxItems: 4096, items: { $ref: "#/components/schemas/Op" } }
+    Op:
+      type: object
+      required: [op, collection, id]
+      properties:
+        op: { type: string, enum: [create, update, delete, restore, purge, arrive, forward, erase], description: Only the server writes the last four. }
+        collection: { type: string }
+        id: { type: string }
+        parent: { type: string, description: The record whose list holds this item. }
+        position: { type: string, description: Items are in order of position. }
+        set: { $ref: "#/components/schemas/Fields" }
+        base:
+          description: The values that the author saw, shaped like set. With them, the write can merge with others. An update normally leaves out a value that equals its base.
+          allOf: [{ $ref: "#/components/schemas/Fields" }]
+    Verdict:
+      type: object
+      required: [seq, status]
+      properties:
+        seq: { type: integer }
+        status: &verdict { type: string, enum: [applied, rejected] }
+        code: { $ref: "#/components/schemas/Code" }
+        reason: { type: string }
+        rule: { type: string, description: "The rule that stopped the edit, if one did." }
+        rejected:
+          type: array
+          description: If the code is partly_applied, the records whose ops were rejected. The edit's other ops are applied.
+          items:
+            type: object
+            required: [collection, id, code]
+            properties:
+              collection: { type: string }
+              id: { type: string }
+              code: { $ref: "#/components/schemas/Code" }
+    Rejection:
+      type: object
+      required: [time, version, author, seq, count, code, reason]
+      properties:
+        <<: &writer
+          time: { type: string, format: date-time, description: For people only. }
+          version: *version
+          subject: { type: string }
+          author: { type: string, description: "A device, or an HTTP writer." }
+          launch: { type: integer, description: Absent for an HTTP writer. }
+          seq: { type: integer }
+        count: { type: integer, description: "How many edits, numbered from seq." }
+        code: { $ref: "#/components/schemas/Code" }
+        reason: { type: string }
+        rule: { type: string, description: "The rule that stopped the edit, if one did." }
+        position: { type: integer, description: Its place in the log. Forbidden and overtaken edits have none. }
+        ops:
+          description: In its writer's words, and not necessarily valid. Absent if the edit is not kept.
+          type: array
+          items: { nullable: true }
+        raw: { type: string, format: byte, description: "The edit as it arrived, if `ops` may not show all of it." }
+        reapplied: { type: integer, description: The position at which an admin has applied it since. }
+
+    Record:
+      type: object
+      required: [id]
+      properties: { id: { type: string } }
+      additionalProperties: true
+    Write:
+      type: object
+      required: [version, field, value]
+      properties:
+        position: { type: integer }
+        version: *version
+        subject: { type: string }
+        author: { type: string }
+        deviceTime: &deviceTime { type: string, format: date-time, description: "When it was made, by its device's clock." }
+        field: { type: string }
+        value: { nullable: true }
+    Untranslated:
+      type: array
+      items:
+        type: object
+        required: [field, written]
+        properties:
+          field: { type: string }
+          written: { type: array, items: { $ref: "#/components/schemas/Write" } }
+    Conflict:
+      type: object
+      required: [kind, collection, id, fields, lost, won]
+      properties:
+        kind: { type: string, enum: [overwrite, delete] }
+        collection: { type: string }
+        id: { type: string }
+        record: { type: string, description: "The id of the stored record, if the collection is made from others. For an item, it is that of the record which holds it." }
+        fields: { type: array, items: { type: string } }
+        lost: &side
+          allOf:
+            - $ref: "#/components/schemas/Write"
+            - properties:
+                set: { $ref: "#/components/schemas/Fields" }
+                omitted: { type: boolean, description: "The value is large, and a much smaller write left a doubt about its items." }
+        won: *side
+        work:
+          description: What the edit that lost to a delete wrote, in the words of its own version.
+          type: array
+          items: { $ref: "#/components/schemas/Op" }
+        rejected: { type: boolean, description: "The delete came first, so the work was rejected." }
+
+    Origin:
+      type: object
+      required: [position, time, revision, version, author, seq]
+      properties:
+        <<: *writer
+        position: { type: integer }
+        revision: { type: integer, description: Of the catalog when the edit was decided. }
+        deviceTime: *deviceTime
+        via: { type: string, description: "The space to which the edit was sent, and in which it has its `seq`, if it has followed its record from there." }
+        movedTo: { type: string, description: "In a move's old space, the new one. A move has no author." }
+        movedFrom: { type: string, description: "In a move's new space, the old one." }
+    Logged:
+      allOf:
+        - $ref: "#/components/schemas/Origin"
+        - required: [status, seen, ops]
+          properties:
+            status: *verdict
+            seen: { type: integer }
+            ops: { type: array, items: { $ref: "#/components/schemas/Op" } }
+            rejection: { $ref: "#/components/schemas/Rejection" }
+    Translated:
+      nullable: true
+      allOf:
+        - $ref: "#/components/schemas/Op"
+        - properties:
+            untranslated: { $ref: "#/components/schemas/Untranslated" }
+            inexact:
+              description: A lens may have needed a value that is both overwritten and trimmed.
+              type: boolean
+            omitted:
+              description: The edit is too costly to translate whole, so this op comes without its values. Read the record.
+              type: boolean
+    Change:
+      allOf:
+        - $ref: "#/components/schemas/Origin"
+        - required: [cursor, ops]
+          properties:
+            cursor: { $ref: "#/components/schemas/Cursor" }
+            ops: { type: array, items: { $ref: "#/components/schemas/Translated" } }
+            stale:
+              description: What to read again, since the edit may have changed it in ways that the ops do not say. With no id, it is the whole collection.
+              type: array
+              items: { type: object, required: [collection], properties: { collection: { type: string }, id: { type: string } } }
+            erased: { type: boolean, description: The ops delete records that have been erased. }
+    Written:
+      type: array
+      items:
+        type: object
+        required: [position, version, author, written]
+        properties:
+          position: { type: integer }
+          version: *version
+          subject: { type: string }
+          author: { type: string }
+          deviceTime: *deviceTime
+          written: { $ref: "#/components/schemas/Op" }
+    History:
+      type: object
+      required: [history, conflicts, next, complete]
+      properties:
+        history:
+          type: array
+          items:
+            allOf:
+              - $ref: "#/components/schemas/Origin"
+              - required: [written, translated]
+                properties:
+                  written: { $ref: "#/components/schemas/Op" }
+                  translated: { $ref: "#/components/schemas/Translated" }
+                  previous: { $ref: "#/components/schemas/Fields" }
+                  overwritten: { $ref: "#/components/schemas/Written" }
+        conflicts: { type: array, items: { $ref: "#/components/schemas/Conflict" } }
+        next: { $ref: "#/components/schemas/Next" }
+        rejected: { type: array, items: { $ref: "#/components/schemas/Rejection" } }
+        complete: { type: boolean, description: "False if the record is older than the log, or has come from another space." }
+        earlier: { $ref: "#/components/schemas/Written" }
+        untranslated: { $ref: "#/components/schemas/Untranslated" }
+
+    Catalog:
+      type: object
+      required: [revision, head, versions]
+      properties:
+        revision: { type: integer }
+        head: { type: integer, description: "The newest version that is not withdrawn, or 0." }
+        versions:
+          type: array
+          items:
+            type: object
+            required: [version, parent, description, fingerprint, amended, withdrawn, retired]
+            properties:
+              version: *version
+              parent: { type: integer }
+              description: { type: string }
+              fingerprint: { type: string }
+              amended: { type: boolean }
+              withdrawn: { type: boolean }
+              retired: { type: boolean }
+        entries:
+          type: array
+          items:
+            type: object
+            required: [revision, kind, number]
+            properties:
+              revision: { type: integer }
+              kind: { type: string, enum: [publish, amend, rollback, retire, rules, erase] }
+              number: *version
+              version: { type: object, description: The compiled shape and lenses. }
+              cluster: { type: integer, description: "The cluster's permanent id, in the first entry only." }
+              replaced: { type: boolean, description: The version was published together with a later one that replaces it. }
+              time: { type: integer, description: Unix milliseconds. }
+              source: { type: string, description: The migration file. Only admins get it. }
+              by: { type: string, description: Only admins get it. }
+    File:
+      type: object
+      required: [name, source]
+      properties:
+        name: { type: string, description: For error messages. }
+        source: { type: string, description: "A migration file, in YAML or JSON." }
+    Evolved:
+      type: object
+      required: [revision, results]
+      properties:
+        revision: { type: integer }
+        results:
+          type: array
+          items:
+            type: object
+            required: [version, changed, note]
+            properties: { version: *version, changed: { type: boolean }, note: { type: string } }
+        warnings: { type: array, items: { type: string }, description: Each rule that does not fit the catalog as it now is. }
+
+    Rules:
+      type: object
+      required: [version, source, rules, held, complete]
+      properties:
+        version: { type: integer, description: The version whose fields the rules name. 0 if none were ever published. }
+        source: { type: string }
+        rules:
+          type: array
+          items:
+            type: object
+            required: [name, collection, "on"]
+            properties:
+              name: { type: string }
+              collection: { type: string }
+              "on": { type: array, items: { type: string, enum: [create, update, delete, move] } }
+              misfit: { type: string, description: Why it does not fit the newest version. }
+        held: { type: object, additionalProperties: { type: integer }, description: How many edits each space holds. }
+        complete: { type: boolean }
+
+    Trial:
+      type: object
+      required: [spaces, edits, rules, complete]
+      properties:
+        spaces: { type: integer }
+        edits: { type: integer }
+        complete: { type: boolean }
+        rules:
+          type: array
+          items:
+            type: object
+            required: [name, refused, held, unknown, examples]
+            properties:
+              name: { type: string }
+              refused: { type: integer }
+              held: { type: integer }
+              unknown: { type: integer, description: Edits whose verdict depends on a claim that the request did not give. }
+              examples:
+                type: array
+                items:
+                  type: object
+                  properties:
+                    space: { type: string }
+                    position: { type: integer }
+                    subject: { type: string }
+                    version: *version
+                    code: { $ref: "#/components/schemas/Code" }
+                    reason: { type: string }
+
+    Checked:
+      type: object
+      required: [versions, records, complete, progress, next]
+      properties:
+        versions: { type: array, items: { $ref: "#/components/schemas/CheckedVersion" } }
+        records: { type: integer }
+        complete: { type: boolean }
+        progress: { type: number }
+        next: { $ref: "#/components/schemas/Next" }
+    CheckedVersion:
+      type: object
+      required: [version, parent, amendment, lenses]
+      properties:
+        version: *version
+        parent: { type: integer }
+        amendment: { type: boolean }
+        lenses: { type: array, items: { $ref: "#/components/schemas/CheckedLens" } }
+        unseen: { type: array, items: { $ref: "#/components/schemas/Unseen" } }
+        previews: { type: array, items: { $ref: "#/components/schemas/Preview" } }
+    CheckedLens:
+      type: object
+      required: [kind, collection, from, to, generated, real]
+      properties:
+        kind: { type: string }
+        collection: { type: string }
+        from: { type: array, items: { type: string } }
+        to: { type: array, items: { type: string } }
+        mistake: { type: string, description: Why the lens is refused. }
+        warnings: { type: array, items: { type: string } }
+        generated: { $ref: "#/components/schemas/Tally" }
+        real: { $ref: "#/components/schemas/Tally" }
+    Tally:
+      type: object
+      required: [values, fellBack, failed, inexact, changed]
+      properties:
+        values: { type: integer }
+        fellBack: { type: integer }
+        failed: { type: integer }
+        inexact: { type: integer }
+        changed: { type: integer }
+        examples: { type: array, items: { $ref: "#/components/schemas/Example" } }
+    Example:
+      type: object
+      required: [outcome, before, after]
+      properties:
+        outcome: { type: string, enum: [exact, fell_back, failed, inexact, changed] }
+        space: { type: string }
+        id: { type: string }
+        before: { $ref: "#/components/schemas/Fields" }
+        after: { $ref: "#/components/schemas/Fields" }
+        back: { $ref: "#/components/schemas/Fields" }
+    Unseen:
+      type: object
+      required: [version, fields]
+      properties:
+        version: *version
+        fields: { type: array, items: { type: string } }
+    Preview:
+      type: object
+      required: [space, collection, id, before, after]
+      properties:
+        space: { type: string }
+        collection: { type: string }
+        id: { type: string }
+        before: { $ref: "#/components/schemas/Fields" }
+        after: { $ref: "#/components/schemas/Fields" }
+
+    Impact:
+      type: object
+      required: [versions, only, records, sampled, complete]
+      properties:
+        versions: { type: array, items: { $ref: "#/components/schemas/Usage" } }
+        only: { type: array, items: { $ref: "#/components/schemas/Held" } }
+        records: { type: integer }
+        sampled: { type: boolean }
+        complete: { type: boolean }
+    Usage:
+      type: object
+      required: [version, edits, devices]
+      properties:
+        version: *version
+        edits: { type: integer }
+        devices: { type: integer }
+    Held:
+      type: object
+      required: [field, values]
+      properties:
+        field: { type: string }
+        values: { type: integer }
+    Review:
+      type: object
+      required: [edits, next]
+      properties:
+        edits: { type: array, items: { $ref: "#/components/schemas/Suspect" } }
+        trimmed: { type: array, items: { type: string } }
+        next: { $ref: "#/components/schemas/Next" }
+    Suspect:
+      allOf:
+        - $ref: "#/components/schemas/Logged"
+        - type: object
+          required: [space, why, late]
+          properties:
+            space: { type: string }
+            why: { type: string, enum: [wrote, saw, older] }
+            late: { type: boolean }
+    UntranslatedRecords:
+      type: object
+      required: [records, next]
+      properties:
+        records: { type: array, items: { $ref: "#/components/schemas/UntranslatedRecord" } }
+        next: { $ref: "#/components/schemas/Next" }
+    UntranslatedRecord:
+      type: object
+      required: [collection, id, fields]
+      properties:
+        collection: { type: string }
+        id: { type: string }
+        fields: { $ref: "#/components/schemas/Untranslated" }
+
+    Census:
+      type: object
+      required: [versions]
+      properties:
+        versions: { type: array, items: { $ref: "#/components/schemas/Cohort" } }
+    Cohort:
+      type: object
+      required: [version, devices, refused, lastSeen, hour, day, week]
+      properties:
+        version: { type: integer }
+        devices: { type: integer }
+        refused: { type: integer }
+        lastSeen: { type: string, format: date-time }
+        hour: { type: integer }
+        day: { type: integer }
+        week: { type: integer }
+    Devices:
+      type: object
+      required: [devices, next]
+      properties:
+        devices: { type: array, items: { $ref: "#/components/schemas/Device" } }
+        next: { $ref: "#/components/schemas/Next" }
+    Device:
+      type: object
+      required: [author, version, lastSeen]
+      properties:
+        author: { type: string }
+        subject: { type: string }
+        version: { type: integer }
+        lastSeen: { type: string, format: date-time }
+        refused: { type: string }
+
+    Live:
+      type: object
+      required: [time, total, nodes]
+      properties:
+        time: { type: string, format: date-time }
+        total: { $ref: "#/components/schemas/Pulse" }
+        nodes: { type: array, items: { $ref: "#/components/schemas/NodePulse" } }
+    Pulse:
+      type: object
+      required: [connections, catchingUp, editsPerSecond, rejectedPerSecond, ackP50Ms, ackP99Ms]
+      properties:
+        connections: { type: number }
+        catchingUp: { type: number }
+        editsPerSecond: { type: number }
+        rejectedPerSecond: { type: number }
+        ackP50Ms: { type: number }
+        ackP99Ms: { type: number }
+    NodePulse:
+      allOf:
+        - $ref: "#/components/schemas/Pulse"
+        - type: object
+          required: [address, answered]
+          properties: { address: { type: string }, answered: { type: boolean } }
+
+    Space:
+      type: object
+      required: [name, shard, head, floor, records]
+      properties:
+        name: { type: string }
+        shard: { type: integer }
+        head: { type: integer }
+        floor: { type: integer }
+        records: { type: integer, description: "Roughly, with list items and deleted records." }
+        quarantined: { type: boolean }
+    Members:
+      type: object
+      properties:
+        addresses: { type: array, description: Peer addresses., items: { type: string } }
+    Split:
+      type: object
+      required: [shard]
+      properties:
+        shard: { type: integer }
+    Shard:
+      type: object
+      properties:
+        shard: { type: integer }
+        leader: { type: string }
+        replicas:
+          type: array
+          items:
+            type: object
+            properties:
+              address: { type: string }
+              voter: { type: boolean }
+              fenced: { type: boolean, description: "It takes no part yet, as after a start, or its node does not answer." }
+              current: { type: boolean }
+              applied: { type: integer }
+              waiting: { type: string }
+    Cluster:
+      type: object
+      required: [epoch, shards, replicas, nodes, directory, placement, settled]
+      properties:
+        epoch: { type: integer }
+        shards: { type: integer }
+        first_shards: { type: integer, description: How many there were before any was split. }
+        replicas: { type: integer }
+        settled: { type: boolean }
+        directory: { $ref: "#/components/schemas/Shard" }
+        placement: { type: array, items: { $ref: "#/components/schemas/Shard" } }
+        nodes:
+          type: array
+          items:
+            type: object
+            properties:
+              address: { type: string }
+              url: { type: string }
+              zone: { type: string }
+              live: { type: boolean }
+              leaving: { type: boolean }
+              slow: { type: boolean }
+              replicas: { type: integer }
+              leaders: { type: integer }
+              problem: { type: string }

@@ -1,0 +1,144 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+
+	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// maxOpsBytes bounds the JSON of one edit that is worth decoding. It is more than the largest
+// edit takes with every character escaped.
+const maxOpsBytes = 8 * wire.MaxEditBytes
+
+// maxOpsWeight likewise bounds the memory that it may take to decode that JSON.
+const maxOpsWeight = 128 << 20
+
+// maxDraftBytes bounds the JSON of a rejected edit that is kept, if it cannot be read.
+const maxDraftBytes = 4 * wire.MaxEditBytes
+
+// maxKeepBytes is far more than the key of any conflict takes.
+const maxKeepBytes = 64 << 10
+
+// A submission is [model.Edits] with each edit's ops still unread, since what is wrong with those
+// is the verdict on one edit, and not a fault of the request.
+type submission struct {
+	Version     uint32      `json:"version"`
+	Fingerprint string      `json:"fingerprint"`
+	Writer      string      `json:"writer"`
+	OnlyNew     bool        `json:"onlyNew"`
+	Edits       unreadEdits `json:"edits"`
+}
+
+type unreadEdit struct {
+	Seq     uint64          `json:"seq"`
+	Version uint32          `json:"version"`
+	Seen    model.Cursor    `json:"seen"`
+	Ops     json.RawMessage `json:"ops"`
+	Keep    *model.Keep     `json:"keep"`
+
+	weight int // of Ops, by weighJSON
+}
+
+func (e *unreadEdit) tooLarge() bool { return len(e.Ops) > maxOpsBytes || e.weight > maxOpsWeight }
+
+type unreadEdits []unreadEdit
+
+// UnmarshalJSON stops at the limit, before a body of empty objects can fill the memory.
+func (edits *unreadEdits) UnmarshalJSON(data []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	if token, _ := decoder.Token(); token != json.Delim('[') {
+		return model.BadRequest.With("edits must be an array")
+	}
+	for *edits = (unreadEdits{}); decoder.More(); {
+		if len(*edits) == MaxRequestEdits {
+			return model.TooLarge.With("a request may hold %d edits", MaxRequestEdits)
+		}
+		var edit unreadEdit
+		if err := decoder.Decode(&edit); err != nil {
+			return model.BadRequest.With("edits[%d] cannot be read: %s", len(*edits), explainJSON(err))
+		}
+		*edits = append(*edits, edit)
+	}
+	return nil
+}
+
+// check returns an error unless every edit has a writer, a number and a version.
+func (s *submission) check() error {
+	switch {
+	case s.Version == 0:
+		return model.BadRequest.With("version is missing: give the caller's, such as 1")
+	case s.Writer == "" || len(s.Writer) > wire.MaxAuthorBytes:
+		return model.BadRequest.With("writer must be a name of 1 to %d bytes", wire.MaxAuthorBytes)
+	case s.Edits == nil:
+		return model.BadRequest.With("edits is missing")
+	}
+	for i := range s.Edits {
+		edit := &s.Edits[i]
+		if edit.Seq == 0 || edit.Seq >= value.MaxSafeInt {
+			return model.BadRequest.With("edits[%d] needs a seq: a writer numbers its edits to a space from 1", i)
+		}
+		if k := edit.Keep; k != nil && len(k.Conflict)+len(k.Side) > maxKeepBytes {
+			return model.BadRequest.With("edits[%d].keep is too long to name a conflict", i)
+		}
+		edit.Version = cmp.Or(edit.Version, s.Version)
+	}
+	return nil
+}
+
+var errTooLarge = &lens.Error{
+	Code:   lens.TooLarge,
+	Reason: fmt.Sprintf("an edit may have %d ops and take %d bytes", lens.MaxOps, wire.MaxEditBytes),
+}
+
+func invalid(reason string) *lens.Error { return &lens.Error{Code: lens.Invalid, Reason: reason} }
+
+func (e *unreadEdit) readOps() (ops []lens.NamedOp, refused *lens.Error) {
+	switch {
+	case e.Keep != nil && e.Ops != nil:
+		return nil, invalid("an edit has either ops or keep")
+	case e.Keep != nil:
+		return nil, nil
+	case e.tooLarge():
+		return nil, errTooLarge
+	case !value.IsUnicodeJSON(e.Ops):
+		return nil, invalid("it holds text that is not well-formed Unicode, such as half of a surrogate pair")
+	}
+	if number := value.FindTooLong(e.Ops); number != "" {
+		return nil, invalid(fmt.Sprintf("%.60s has more digits than a number can hold: send it as a string", number))
+	}
+	decoder := json.NewDecoder(bytes.NewReader(e.Ops))
+	decoder.DisallowUnknownFields() // a misspelt "set" must not pass for an op that sets nothing
+	if token, _ := decoder.Token(); token != json.Delim('[') {
+		return nil, invalid("ops must be an array")
+	}
+	for decoder.More() {
+		if len(ops) == lens.MaxOps {
+			return nil, errTooLarge
+		}
+		var op lens.NamedOp
+		if err := decoder.Decode(&op); err != nil {
+			return nil, invalid(fmt.Sprintf("op %d: %s", len(ops)+1, explainJSON(err)))
+		} else if op.Increment != nil {
+			return nil, invalid(fmt.Sprintf(`op %d: unknown field "increment": to add to a sum, give a base`, len(ops)+1))
+		}
+		ops = append(ops, op)
+	}
+	return ops, nil
+}
+
+// canonical returns JSON that is not ops in a form that does not depend on spacing or on the order
+// of keys. What it cannot decode without loss it leaves as it is.
+func canonical(data []byte) []byte {
+	var v any
+	if !value.IsUnicodeJSON(data) || value.FindTooLong(data) != "" || json.Unmarshal(data, &v) != nil {
+		return data
+	}
+	data, _ = json.Marshal(v)
+	return data
+}

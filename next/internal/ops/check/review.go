@@ -1,0 +1,196 @@
+package check
+
+import (
+	"encoding/json"
+	"math"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/reads"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// A page of a review ends with the change that takes it to one of these.
+const (
+	reviewEdits     = 100_000 // looked at
+	reviewPageBytes = 256 << 10
+)
+
+// An Inquiry asks a shard for the page of a version's review that follows After.
+type Inquiry struct {
+	Version uint32
+	After   Place
+}
+
+// Reviewed is a page of a review. Next is nil at the end of the shard.
+type Reviewed struct {
+	Edits   []model.Suspect
+	Trimmed []string
+	Next    *Place
+}
+
+// Review lists the edits that a version's wrong lenses and formulas may have misled. An amendment repairs every
+// view, but not a value that somebody typed in because of what they saw.
+//
+// The wrong ones are those that an amendment has replaced or, until there is one, all of the
+// version's. The list errs towards too many, since the log does not say what anybody looked at.
+var Review = query.Read[Inquiry, Reviewed]{Name: "review", Run: func(r *space.Reader, q Inquiry) (Reviewed, error) {
+	p := &reviewer{incident: incidentOf(r.Translator(), q.Version), edits: reviewEdits, bytes: reviewPageBytes}
+	for name := range r.Spaces("") {
+		at := Place{Shard: q.After.Shard, Space: name}
+		if name == q.After.Space {
+			at = q.After
+		}
+		if name >= q.After.Space && len(p.wrong) > 0 && p.Next == nil {
+			if err := p.review(r.Space(name), at); err != nil {
+				return Reviewed{}, err
+			}
+		}
+	}
+	return p.Reviewed, nil
+}}
+
+// An incident is the time for which some functions of a version were wrong.
+type incident struct {
+	t    *lens.Translator
+	line []uint32 // the versions that have the functions
+	// They were in use from the first of these revisions, until the second.
+	published, amended uint64
+	wrong              []function
+}
+
+// A function is a lens or a formula, as far as a review needs to know it.
+type function struct {
+	source string        // as JSON
+	slots  []schema.Slot // those to which it gives values
+	// A condition says which records a version shows. If it narrows, those are the versions that lack it.
+	condition, narrows bool
+}
+
+func functionsOf(v *schema.Version) (all []function) {
+	source := func(of any) string {
+		text, _ := json.Marshal(of) // it has come from JSON
+		return string(text)
+	}
+	for _, l := range v.Lenses {
+		all = append(all, function{source: source(l), slots: l.Introduces})
+	}
+	for _, f := range v.Formulas {
+		selects := slices.ContainsFunc(v.Tables, func(t schema.Table) bool {
+			return slices.ContainsFunc(t.Where, func(c schema.Condition) bool { return c.Slot == f.Slot })
+		})
+		all = append(all, function{source(f), []schema.Slot{f.Slot}, selects, slices.Contains(v.Narrows, f.Slot)})
+	}
+	return all
+}
+
+func incidentOf(t *lens.Translator, version uint32) incident {
+	catalog := t.Catalog()
+	in := incident{t: t, line: catalog.Descendants(version), amended: math.MaxUint64}
+	var earlier []function
+	for _, e := range catalog.Entries() {
+		if e.Number != version || e.Version == nil {
+			continue
+		}
+		functions := functionsOf(e.Version)
+		if e.Kind == schema.Publish {
+			in.published, in.wrong = e.Revision, functions
+		} else {
+			in.amended = e.Revision
+			in.wrong = slices.DeleteFunc(slices.Clone(earlier), func(f function) bool {
+				return slices.ContainsFunc(functions, func(kept function) bool { return kept.source == f.source })
+			})
+		}
+		earlier = append(earlier, functions...)
+	}
+	return in
+}
+
+// suspicion returns the gravest reason to review an edit, or "".
+func (in *incident) suspicion(version uint32, ops []lens.Op) (why model.Suspicion) {
+	hasFunction := slices.Contains(in.line, version)
+	for _, op := range ops {
+		for _, f := range in.wrong {
+			if in.t.Catalog().Slot(f.slots[0]).Table != op.Table {
+				continue
+			}
+			crosses := slices.ContainsFunc(op.Writes, func(w lens.Write) bool { return movesAny(in.t, w.Slot, f.slots) }) ||
+				op.Move != nil && movesAny(in.t, op.Move.Slot, f.slots)
+			switch {
+			case hasFunction && (crosses || f.condition && op.Create): // a create writes what meets the condition
+				return model.Wrote
+			case !hasFunction && f.narrows: // somebody may have made a record again because it was hidden
+				why = model.Older
+			case op.Create: // there was nothing yet to see
+			case hasFunction:
+				why = model.Saw
+			case crosses:
+				why = model.Older
+			}
+		}
+	}
+	return why
+}
+
+// A reviewer fills one page.
+type reviewer struct {
+	incident
+	Reviewed
+	edits, bytes int // the room that is left
+}
+
+// review reads a log from a place. It keeps Amended at the last position decided before the
+// amendment: a device that had seen no further may not have had the amendment either.
+func (p *reviewer) review(v *space.View, at Place) error {
+	hasLens := func(u space.Usage) bool { return slices.Contains(p.line, u.Version) }
+	narrows := slices.ContainsFunc(p.wrong, func(f function) bool { return f.narrows })
+	if at.Position == 0 && !narrows && !slices.ContainsFunc(v.Usage(), hasLens) {
+		return nil // nobody wrote through the lenses, so the older versions saw nothing wrong
+	}
+	trimmed := at.Position < v.Floor()
+	if trimmed {
+		at.Position, at.Amended = v.Floor(), v.Floor()
+	}
+	for change := range v.Log(at.Position) {
+		if trimmed && change.Revision >= p.published {
+			p.Trimmed = append(p.Trimmed, at.Space)
+		}
+		if trimmed = false; p.edits <= 0 || p.bytes <= 0 {
+			p.Next = &at
+			return nil
+		}
+		at.Position, p.edits = change.Last(), p.edits-change.Edits.Count
+		if change.Revision < p.amended {
+			at.Amended = at.Position
+		}
+		if change.Revision >= p.published {
+			if err := p.take(change, at.Amended); err != nil {
+				return err
+			}
+		}
+	}
+	if trimmed {
+		p.Trimmed = append(p.Trimmed, at.Space)
+	}
+	return nil
+}
+
+func (p *reviewer) take(change *wire.Change, amendedAt uint64) error {
+	late := change.Revision >= p.amended
+	return change.Each(nil, new(wire.Entry), func(e *wire.Entry) error {
+		why := p.suspicion(change.Version, e.Ops)
+		if why == "" {
+			return nil
+		}
+		// An HTTP writer has no lenses of its own.
+		if logged := reads.Logged(p.t, change, e); !late || !e.Ops[0].Program && logged.Seen <= amendedAt {
+			p.Edits = append(p.Edits, model.Suspect{Space: change.Space, Logged: logged, Why: why, Late: late})
+			p.bytes -= len(e.Body)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,135 @@
+package program
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// Lower is the [decide.Lowerer] for drafts.
+func Lower(in *decide.Lowering) (ops []lens.Op, err error) {
+	l := lowering{Lowering: in, t: in.View.Translator()}
+	l.version = l.t.Catalog().Version(in.Stamp.Version)
+	switch l.draft, err = Decode(in.Text); {
+	case err != nil:
+	case l.draft.Refused != nil:
+		err = l.draft.Refused
+	case l.draft.Keep != nil:
+		ops, err = l.settle(l.draft.Keep)
+	default:
+		ops, err = l.lower()
+	}
+	if err != nil {
+		return nil, err
+	}
+	for i := range ops {
+		l.locate(&ops[i])
+	}
+	return ops, nil
+}
+
+// A lowering is one draft on its way to ops.
+type lowering struct {
+	*decide.Lowering
+	t       *lens.Translator
+	version *schema.Version
+	draft   Draft
+}
+
+func (l *lowering) lower() ([]lens.Op, error) {
+	var named []lens.NamedOp
+	if err := json.Unmarshal([]byte(l.draft.Ops), &named); err != nil {
+		return nil, err
+	}
+	ops, _, err := l.t.Lower(&lens.Author{
+		Version: l.version.Number, Space: l.Records, Cursor: l.cursor(), Seed: l.seed(),
+		Program: true, AfterRejection: l.AfterRejection || l.draft.AfterRejection,
+	}, named)
+	if taken := l.checkTaken(named, ops); taken != nil {
+		return nil, taken
+	}
+	return ops, err
+}
+
+// cursor returns what the writer had seen. A bare position is taken to be from the first epoch.
+func (l *lowering) cursor() lens.Cursor {
+	seen := l.draft.Seen
+	if seen.Position == 0 {
+		return lens.Cursor{}
+	}
+	return lens.Cursor{Epoch: cmp.Or(seen.Epoch, l.View.Epochs()[0]), Position: seen.Position}
+}
+
+// seed makes the ids of new items. After a restore, a number may come again with another edit.
+func (l *lowering) seed() uint64 {
+	return xxh3.Hash(wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, l.Stamp.Op.Writer), l.Stamp.Op.Seq), l.Stamp.Epoch))
+}
+
+// checkTaken refuses an edit that goes on from a create which was rejected because another record has its id. To change that
+// record, or its lists or its parts, or to give it a child, would reach the wrong one. The ops are nil if they could not be made.
+func (l *lowering) checkTaken(named []lens.NamedOp, ops []lens.Op) error {
+	for _, create := range l.draft.Follows {
+		if l.Rejected(create.Seq) != lens.IDTaken || !l.isTaken(create.Name) {
+			continue
+		}
+		reaches := slices.ContainsFunc(named, func(n lens.NamedOp) bool {
+			return n.Op != lens.Create.String() && n.Collection == create.Collection && n.ID == create.ID
+		})
+		if table := l.version.Table(create.Collection); table != nil {
+			reaches = reaches || slices.ContainsFunc(ops, func(op lens.Op) bool { return l.reaches(&op, lens.Key{Table: table.Slot, ID: create.ID}) })
+		}
+		if reaches {
+			return &lens.Error{Code: lens.RecordMissing, Reason: fmt.Sprintf("%.80q was never created, since another record has its id", create.ID)}
+		}
+	}
+	return nil
+}
+
+// isTaken reports whether a record can have been the one for which an edit was rejected as [lens.IDTaken].
+func (l *lowering) isTaken(name lens.Name) bool {
+	shown, _ := l.t.Get(l.version.Number, name.Collection, name.ID, l.Records)
+	return l.OnlyNew || shown == nil
+}
+
+func (l *lowering) reaches(op *lens.Op, record lens.Key) bool {
+	for link, id := range op.Links(l.t.LinksOf(l.version.Number, op.Table)) {
+		if record == (lens.Key{Table: link.Table, ID: id}) {
+			return true
+		}
+	}
+	return op.Key == record && !op.Create || op.Move != nil && op.Move.To.Key == record
+}
+
+// locate gives an op the homes of the records that it names.
+func (l *lowering) locate(op *lens.Op) {
+	if op.Address = l.address(op.Key); op.Move != nil {
+		op.Move.To = l.address(op.Move.To.Key)
+	}
+	if op.Settle != nil && op.Settle.In.ID != "" {
+		op.Settle.In = l.address(op.Settle.In.Key)
+	}
+	for link, id := range op.Links(l.t.LinksOf(l.version.Number, op.Table)) {
+		if parent := l.address(lens.Key{Table: link.Table, ID: id}); parent.Home != "" {
+			op.Parents = append(op.Parents, lens.Parent{Slot: link.Slot, Address: parent})
+		}
+	}
+}
+
+// address returns the record that an id means, relative to the space to which the edit was sent. An edit that has followed its
+// records out of there still means what its ids meant there.
+func (l *lowering) address(key lens.Key) lens.Address {
+	if i := slices.IndexFunc(l.Named, func(a lens.Address) bool { return a.Key == key }); i >= 0 {
+		return seat.Rebase(l.Named[i], "", l.Origin)
+	}
+	owner, _ := l.Seats.Read(l.View, key).Owner()
+	return seat.Rebase(lens.Address{Key: key, Home: owner.Home}, l.View.Name(), l.Origin)
+}

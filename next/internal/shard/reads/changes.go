@@ -1,0 +1,73 @@
+package reads
+
+import (
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+)
+
+// A Stretch is the applied edits of a log up to a position.
+type Stretch struct {
+	Cursors []model.Cursor // of the answer's lines, each a model.Change
+	Through uint64
+}
+
+// Changes reads the applied edits after After, as the reader's version sees them.
+var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
+	stretch := Stretch{Through: s.After}
+	// A cursor at the floor cannot be checked against its change.
+	if s.After < s.Floor() || s.After == s.Floor() && s.AfterTime != 0 {
+		problem := model.Trimmed.With("the log of %s is trimmed through position %d: "+
+			"read the records again, and follow from the cursor of the first page", s.Space, s.Floor())
+		problem.Oldest = s.cursor(s.Floor())
+		return stretch, problem
+	}
+	late, records := s.timer(changesShare), s.newPasts()
+	room, dependencies := s.budget(), s.t.Dependencies(s.Version)
+	for at := range s.entries(s.After) {
+		if room.spent() || room.took && late() {
+			break // a small edit can be a large change
+		}
+		if stretch.Through = at.position(); at.Code != "" {
+			continue
+		}
+		change := records.change(at, dependencies)
+		if !at.change.IsOwn() || len(change.Ops)+len(change.Stale) > 0 || change.MovedTo+change.MovedFrom != "" {
+			room.take(s.writeChange(change))
+			stretch.Cursors = append(stretch.Cursors, change.Cursor)
+		}
+	}
+	if stretch.Through == s.Head() && !s.Following {
+		s.noteMove()
+	}
+	return stretch, nil
+})
+
+// change installs an entry, and returns what the reader sees of it.
+func (p *pasts) change(at entry, dependencies *lens.Dependencies) *model.Change {
+	change := &model.Change{
+		Cursor: model.Cursor{Position: at.position(), Epoch: p.Epoch, Time: at.change.Time}, Origin: at.origin(), Ops: []model.Translated{},
+	}
+	stale := p.newStaleness(dependencies)
+	for logged := range at.Steps() {
+		step, seen := asDrop(logged), translation{exact: true}
+		switch {
+		case !writes(step):
+			continue
+		case step != logged:
+			// The record's edits have been blanked, so nothing says what it was, or where it showed.
+			seen.changes, change.Erased = p.omit(step), true
+			delete(p.records, step.Key)
+		case step.Effect != nil && step.Effect.Kind == lens.Drop && step.Effect.Space == "": // it was deleted long ago
+			delete(p.records, step.Key)
+		case isRepair(step.Effect):
+			seen.exact = false
+			delete(p.records, step.Key)
+		default:
+			seen = p.translate(step)
+		}
+		change.Ops = append(change.Ops, seen.ops()...)
+		stale.note(step, seen)
+	}
+	change.Stale = stale.places()
+	return change
+}

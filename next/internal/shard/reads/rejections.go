@@ -1,0 +1,133 @@
+package reads
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/program"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/rules"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// Rejections reads the space's rejected edits in the order of the log, which is the order in which to apply them again.
+// AfterKey is a position.
+var Rejections = define("rejections", func(s *scene) (model.Rejections, *model.Problem) {
+	page := model.Rejections{Rejections: []model.Rejection{}}
+	last, err := strconv.ParseUint(cmp.Or(s.AfterKey, "0"), 10, 53)
+	if err != nil {
+		return page, model.BadRequest.With("after must be the next of an earlier page")
+	}
+	room := s.budget()
+	for kept := range decide.KeptAfter(s.View, last) {
+		if room.spent() {
+			page.Next = new(strconv.FormatUint(last, 10))
+			break
+		}
+		page.Rejections, last = append(page.Rejections, s.describeKept(kept, &room)), kept.Position
+		room.take(len(kept.Reason))
+	}
+	return page, nil
+})
+
+// describeKept puts a rejected edit into its writer's words, and takes their size from a page.
+func (s *scene) describeKept(kept *decide.Kept, room *pageRoom) model.Rejection {
+	j := model.Rejection{
+		Time: timeOf(kept.Time), Version: kept.Version, Subject: kept.Subject, Author: kept.Author,
+		Launch: launchOf(kept.Writer, kept.Subject, kept.Author, cmp.Or(kept.Via, s.Space)), Seq: kept.Seq, Count: 1,
+		Code: kept.Code, Reason: kept.Reason, Rule: rules.Named(kept.Code, kept.Reason), Position: kept.Position, Reapplied: kept.Reapplied,
+	}
+	draft, _ := program.Decode(kept.Text) // a device's edit has none
+	ops, isDecoded := opsOf(kept)
+	if j.Keep = cmp.Or(draft.Keep, keepOf(ops)); isArray(draft.Ops) {
+		j.Ops = json.RawMessage(draft.Ops)
+	} else if isDecoded {
+		named := []lens.NamedOp{}
+		for i := range ops {
+			named = append(named, s.t.Describe(kept.Version, &ops[i]))
+		}
+		s.use(weighOps(named))
+		j.Ops, _ = json.Marshal(named) // they hold only values that have passed their check
+	}
+	if j.Ops == nil || kept.Code == lens.Invalid && kept.Text == "" {
+		j.Raw = []byte(cmp.Or(draft.Ops, kept.Body)) // its version may have no words for some of it
+	}
+	room.grow(len(j.Ops) + 2*len(j.Raw))
+	return j
+}
+
+// opsOf returns the ops of a kept edit, if it has a body that can be read.
+func opsOf(kept *decide.Kept) (_ []lens.Op, ok bool) {
+	var edit wire.Edit
+	if kept.Body == "" || edit.Decode(kept.Body) != nil {
+		return nil, false
+	}
+	return edit.Ops, true
+}
+
+// isArray reports whether text is a JSON array that any reader could decode, even from deep in an answer.
+func isArray(text string) bool {
+	const depth = 16
+	nested := strings.Repeat("[", depth) + text + strings.Repeat("]", depth)
+	return strings.HasPrefix(text, "[") && utf8.ValidString(text) && json.Valid([]byte(nested))
+}
+
+// rejectedEdits returns a page of the kept edits after After, and up to end, that would have changed the
+// records or added to their lists. The page has all of them through the position returned.
+func (s *scene) rejectedEdits(end uint64, records map[lens.Key]*lens.Record) (page []model.Rejection, through uint64) {
+	room := s.budget()
+	for kept := range decide.KeptAfter(s.View, s.After) {
+		if s.use(0); kept.Position > end || s.stopped != nil {
+			break
+		}
+		if !slices.ContainsFunc(s.targetsOf(kept), func(key lens.Key) bool { return records[key] != nil }) {
+			continue
+		}
+		if room.spent() {
+			return page, through
+		}
+		page, through = append(page, s.describeKept(kept, &room)), kept.Position
+		room.take(len(kept.Reason))
+	}
+	return page, end
+}
+
+// targetsOf returns the records that a kept edit names, as parents too.
+func (s *scene) targetsOf(kept *decide.Kept) (targets []lens.Key) {
+	version := s.t.Catalog().Version(kept.Version)
+	if ops, ok := opsOf(kept); ok {
+		for i := range ops {
+			op := &ops[i]
+			if targets = append(targets, op.Key); op.Move != nil {
+				targets = append(targets, op.Move.To.Key)
+			}
+			if table := version.TableBySlot(op.Table); table != nil && table.Link != nil {
+				targets = append(targets, lens.Key{Table: table.Link.Table, ID: op.Text(table.Link.Slot)})
+			}
+		}
+		return targets
+	}
+	draft, _ := program.Decode(kept.Text) // a device's edit has none
+	decoder := json.NewDecoder(strings.NewReader(draft.Ops))
+	if token, _ := decoder.Token(); token != json.Delim('[') {
+		return nil
+	}
+	for n := 0; n < lens.MaxOps && decoder.More(); n++ {
+		var op struct{ Collection, ID, Parent string }
+		if decoder.Decode(&op) != nil {
+			break
+		}
+		if table := version.Table(op.Collection); table != nil {
+			if targets = append(targets, lens.Key{Table: table.Slot, ID: op.ID}); table.Link != nil {
+				targets = append(targets, lens.Key{Table: table.Link.Table, ID: op.Parent})
+			}
+		}
+	}
+	return targets
+}
