@@ -15,6 +15,7 @@ package decide
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide/marks"
@@ -43,6 +44,8 @@ type Decider struct {
 	meter     quota.Meter
 	catalogs  sync.Map // shard -> *compiled
 	unblocked sync.Map // shard -> true, if some of its held edits have lately become due
+	// shortcuts and resolved count the edits that were applied from marks alone, and by the full steps.
+	shortcuts, resolved atomic.Uint64
 
 	// noShortcuts has every edit take the full steps. Tests and benchmarks compare the two.
 	noShortcuts bool
@@ -132,6 +135,8 @@ func (d *Decider) decide(ctx context.Context, shard uint32, q *Request, runs []R
 	} else if err != nil {
 		return err
 	}
+	d.shortcuts.Add(w.applied - w.resolved)
+	d.resolved.Add(w.resolved)
 	if d.meter.Add(now, shard, q.Subject, w.written); w.hasUnblocked {
 		d.unblocked.Store(shard, true)
 	}
@@ -150,6 +155,11 @@ func stopFor(err error) Stop {
 		return ShardSplit
 	}
 	return NotStopped
+}
+
+// Applied returns how many edits the node has applied from its marks alone, and how many by reading their records.
+func (d *Decider) Applied() (shortcuts, resolved uint64) {
+	return d.shortcuts.Load(), d.resolved.Load()
 }
 
 // TakeUnblocked reports whether some held edits of a shard have become due since the last call, other than by a change of the catalog.

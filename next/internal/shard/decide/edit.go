@@ -187,6 +187,9 @@ func (w *work) apply(e *edit) *lens.Error {
 	m.Add(&marks.Edit{
 		Stamp: w.stamp, Body: e.body, Ops: ops, Effects: out.Effects, Notes: w.log.notes, Index: index, IsShortcut: isShortcut, Changed: out.Changed,
 	})
+	if w.applied++; !isShortcut {
+		w.resolved++
+	}
 	w.noteCreates()
 	w.written, w.reply.Ops = w.written+uint64(len(e.body)+len(ops)*quota.OpBytes), w.reply.Ops+len(ops)-1
 	e.verdict = w.verdictAt(e, w.stamp.Position)
@@ -286,7 +289,7 @@ func (w *work) checkQuotas(out *resolve.Outcome) (problem *lens.Error) {
 		problem = quotas.SubjectFull()
 	case quota.Reaches(w.spaceBytes(), quotas.Space):
 		problem = quotas.SpaceFull(w.tx.Name())
-	case quotas.Record != 0 && w.marks.MayHold(quotas.Record):
+	case quota.Reaches(w.spaceBytes(), quotas.Record): // nearly every space is too small to hold a full record
 		for i := 0; i < len(ops) && problem == nil; i++ {
 			if holder := w.marks.Holder(&ops[i]); quota.Adds(ops[i:i+1]) && w.marks.Holds(holder, quotas.Record) {
 				problem = quotas.RecordFull(holder.ID)

@@ -93,10 +93,6 @@ func (p present) Record(table schema.Slot, id string) *lens.Record {
 }
 
 func (p present) Children(table, link schema.Slot, parent string) iter.Seq2[string, *lens.Record] {
-	if !p.tx.Translator().IsLink(link) {
-		p.flush()
-		return p.tx.Children(table, link, parent)
-	}
 	return func(yield func(string, *lens.Record) bool) {
 		for id, record := range p.openMarks().Children(table, link, parent) {
 			if !yield(id, record.Public()) {

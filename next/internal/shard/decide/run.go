@@ -23,6 +23,8 @@ type work struct {
 	// today is how many bytes the subject had written today before this work, and written how many it adds.
 	today, written uint64
 	hasUnblocked   bool
+	// applied counts its edits, and resolved those of them that took the full steps.
+	applied, resolved uint64
 
 	seats    *seat.Index
 	marks    *marks.Space // nil until an edit needs them

@@ -23,8 +23,9 @@ type slot struct {
 	resolve.Class
 	// parents are the tables whose records the slot may name as its record's parent.
 	parents []schema.Slot
-	isList  bool
-	isOrder bool
+	// isLink says that records are found by it, and isList that it puts its record in a list.
+	isLink, isList bool
+	isOrder        bool
 	// mustMatch says that a base is never taken on trust, since a wrong one would change the result, or a lens may have made one.
 	mustMatch bool
 	// isHashed says that some slot of its field must match, so that the field has a mark from its first cell on.
@@ -52,7 +53,7 @@ func NewLayout(resolver *resolve.Resolver) *Layout {
 			if s == nil { // it is a table's
 				continue
 			}
-			own.Class, own.isOrder = resolver.Class(s.ID), s.IsOrder()
+			own.Class, own.isOrder, own.isLink = resolver.Class(s.ID), s.IsOrder(), t.IsLink(s.ID)
 			own.mustMatch = own.Kind >= resolve.Merging ||
 				own.Kind == resolve.Lensed && slices.ContainsFunc(s.Field()[1:], func(form *lens.Slot) bool { return amended[form.ID.Version()] })
 			if !s.IsStarted() {

@@ -207,16 +207,20 @@ func (s *Space) takeCell(n uint32, c *lens.Cell, m *mark) {
 		if s.records[n].state = live; c.Value == lens.True {
 			s.records[n].state = deleted
 		}
-	} else if len(slot.parents) > 0 {
-		s.adopt(n, slot, c.Value.Text())
+	} else if slot.isLink {
+		s.adopt(n, c.Slot, c.Value.Text())
 	}
 	s.grow(n, sizeOf(c), c.Slot == lens.DeletedSlot)
 }
 
 // adopt notes that a record has been given a parent, or none if that is empty.
-func (s *Space) adopt(n uint32, link *slot, id string) {
+func (s *Space) adopt(n uint32, by schema.Slot, id string) {
 	if id == "" {
 		return // it may seem to be below a deleted record, which only costs it the shortcuts
+	}
+	family, link := s.number(lens.Key{Table: by, ID: id}), s.layout.slot(by)
+	if first := s.records[family].firstEdge; s.edges[first].child != n {
+		s.records[family].firstEdge, s.edges = uint32(len(s.edges)), append(s.edges, edge{n, first})
 	}
 	for _, table := range link.parents {
 		parent := s.number(lens.Key{Table: table, ID: id})
@@ -226,8 +230,6 @@ func (s *Space) adopt(n uint32, link *slot, id string) {
 		} else if r.parent != 0 {
 			r.flags |= irregular
 		}
-		s.edges = append(s.edges, edge{n, s.records[parent].firstEdge})
-		s.records[parent].firstEdge = uint32(len(s.edges) - 1)
 		if link.isList || r.flags&inList == 0 {
 			r.parent = parent
 		}
@@ -244,7 +246,7 @@ func (s *Space) reset(n uint32, whole *lens.Record, last uint64) {
 	if r.state == unread { // its children may have been read, and have told it their sizes
 		r.state = missing
 	} else {
-		*r = record{state: missing, hash: r.hash, table: r.table, id: r.id, firstEdge: r.firstEdge, lastStep: r.lastStep, size: r.size}
+		*r = record{state: missing, hash: r.hash, table: r.table, id: r.id, lastStep: r.lastStep, size: r.size}
 	}
 	if !whole.Exists() {
 		return

@@ -14,8 +14,7 @@ func (s *Space) grow(n uint32, bytes int, isToggled bool) {
 	}
 	for range maxDepth {
 		r := &s.records[n]
-		r.size, r.flags = uint32(min(int(r.size)+bytes, math.MaxInt32)), r.flags&^measured
-		if s.largest = max(s.largest, r.size); r.flags&inList == 0 {
+		if r.size, r.flags = uint32(min(int(r.size)+bytes, math.MaxInt32)), r.flags&^measured; r.flags&inList == 0 {
 			return
 		}
 		n = r.parent
@@ -23,9 +22,9 @@ func (s *Space) grow(n uint32, bytes int, isToggled bool) {
 }
 
 // Holder returns the record whose lists an op's record is in, through any number of others, or else that record itself.
-// An earlier op of the same edit may have created either.
+// If that is another, it reads the pages of the op's table, so that every item there counts towards its holder's size.
 func (s *Space) Holder(op *lens.Op) lens.Key {
-	n := s.number(op.Key)
+	n := s.find(op.Key)
 	for i := range op.Writes {
 		if slot := s.layout.slot(op.Writes[i].Slot); slot.isList && op.Writes[i].Value.Text() != "" {
 			n = s.number(lens.Key{Table: slot.parents[0], ID: op.Writes[i].Value.Text()})
@@ -34,11 +33,12 @@ func (s *Space) Holder(op *lens.Op) lens.Key {
 	for depth := 0; depth < maxDepth && s.records[s.read(n)].flags&inList != 0; depth++ {
 		n = s.records[n].parent
 	}
-	return s.keyOf(n)
+	holder := s.keyOf(n)
+	if holder != op.Key {
+		s.indexTable(op.Table)
+	}
+	return holder
 }
-
-// MayHold reports whether any record that it knows of may hold so many bytes.
-func (s *Space) MayHold(bytes uint64) bool { return uint64(s.largest) >= bytes }
 
 // Holds reports whether the values of a record, with those of the live items in its lists, take at least so many bytes.
 // It reads them only if its upper bound does not rule that out, and then only once until the record changes.

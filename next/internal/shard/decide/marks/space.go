@@ -42,7 +42,6 @@ type Space struct {
 	writers []writer
 	numbers map[writer]uint32
 	indexed []keyRange // the ranges whose pages have been read, in order
-	largest uint32     // at least the size of every record
 
 	tail    tail
 	decoded decodedRecords
@@ -65,7 +64,8 @@ type record struct {
 	id        uint32 // its place in Space.ids
 	parent    uint32
 	firstMark uint32
-	firstEdge uint32 // of the list of its children
+	// firstEdge is used only if the key is a link with an id, in place of a table. It begins the list of the records that have held that.
+	firstEdge uint32
 	lastStep  uint32
 	// size is at least that of its values, with those of the items in its lists.
 	size uint32
@@ -91,7 +91,7 @@ const (
 	inList                      // its size counts towards its parent's
 )
 
-// An edge says that a record has been the child of another. It may have left since.
+// An edge says that a record has held an id in a link. It may have been given another since.
 type edge struct{ child, next uint32 }
 
 type writer struct {

@@ -211,10 +211,14 @@ func (s *Space) Children(table, link schema.Slot, parent string) iter.Seq2[strin
 // children returns, in order of id, some records of a table among which are all whose link holds parent.
 func (s *Space) children(table, link schema.Slot, parent string) (found []uint32) {
 	s.indexTable(table)
-	for _, to := range s.layout.slot(link).parents {
-		for e := s.records[s.number(lens.Key{Table: to, ID: parent})].firstEdge; e != 0; e = s.edges[e].next {
-			if child := s.edges[e].child; s.records[child].table == table {
-				found = append(found, child)
+	if s.layout.slot(link).isLink && parent != "" {
+		for e := s.records[s.number(lens.Key{Table: link, ID: parent})].firstEdge; e != 0; e = s.edges[e].next {
+			found = append(found, s.edges[e].child)
+		}
+	} else {
+		for n := range s.records {
+			if r := &s.records[n]; r.table == table && r.state >= live {
+				found = append(found, uint32(n))
 			}
 		}
 	}
