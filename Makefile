@@ -26,7 +26,7 @@ JOBS ?= $(shell expr $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2)
 TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 	$(if $(filter output-sync,$(.FEATURES)),--output-sync=target)
 
-.PHONY: build demo app sdk sdk-next packages postgres examples clean
+.PHONY: build build-next demo app sdk sdk-next packages postgres examples clean
 .PHONY: release image test-image site
 .PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-s3
 .PHONY: lint lint-go lint-js lint-examples lint-audit
@@ -38,6 +38,10 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 # One static binary. Go's own cache decides what to rebuild.
 build:
 	go build -o $(BIN) ./cmd/shapeshift
+
+# The same binary with the core that is being built in next/.
+build-next:
+	go build -o $(BIN)-next ./next/cmd/shapeshift
 
 # The Fernhollow story, on three nodes that last as long as it does.
 demo: build

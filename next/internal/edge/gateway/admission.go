@@ -1,0 +1,213 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+const (
+	// A push within both of these is live, and passes every backlog.
+	liveEdits = 32
+	liveBytes = 16 << 10
+	// A backlog within both of these is short, as when somebody at work has been cut off for a few minutes. It
+	// does not queue behind the long ones, or that device might not get back to live pushes until they had all drained.
+	shortEdits = 256
+	shortBytes = 64 << 10
+
+	// What one node has in flight to one shard. The limits are by shard so that one which has
+	// stalled, or is hot, holds up nobody else.
+	backlogsPerShard = 2
+	pullsPerShard    = 16
+
+	// Long backlogs that wait may take one part in queueShare of the node's budget. A subject's own share is not enough of a
+	// limit, since thousands of subjects would together leave nothing for live edits, changes and downloads.
+	queueShare = 2
+	// fullWait is about how long a device waits when that is full. The queue then takes minutes to get through.
+	fullWait = 15 * time.Second
+
+	// retryWait is about how long a device waits after a shard did not answer.
+	retryWait = 500 * time.Millisecond
+)
+
+// admission queues backlogs and pulls, before any work is done on them.
+type admission struct {
+	lanes  sync.Map // shard -> *lanes
+	window *window
+	queue  *budget.Node // the room for long backlogs, which subjects share as they do the whole budget
+	pages  pageLine
+}
+
+var errQueueFull = errors.New("too many backlogs are waiting")
+
+func queueBudget(shared *budget.Node) *budget.Node { return budget.New(shared.Size() / queueShare) }
+
+func isShort(edits, bytes int) bool { return edits <= shortEdits && bytes <= shortBytes }
+
+// hold charges the memory of a push to its subject, and to the queue if it is a long backlog. [push.settle] gives it back.
+func (a *admission) hold(p *push, bytes int) error {
+	if err := p.tab.Add(bytes); err != nil || isShort(p.edits, p.bytes) {
+		return err
+	}
+	p.queued.Account = a.queue.Open(p.tab.Account.Subject())
+	defer p.queued.Account.Close()
+	if p.queued.Add(bytes) != nil {
+		p.settle()
+		return errQueueFull
+	}
+	return nil
+}
+
+type lanes struct{ short, long, pulls *lane }
+
+func (a *admission) lanesOf(shard uint32) *lanes {
+	l, ok := a.lanes.Load(shard)
+	if !ok {
+		l, _ = a.lanes.LoadOrStore(shard, &lanes{newLane(backlogsPerShard), newLane(backlogsPerShard), newLane(pullsPerShard)})
+	}
+	return l.(*lanes)
+}
+
+// backlog runs work for a push of this size in its turn: first in its shard's lane, and then in the node's
+// window. The queue is bounded by [admission.hold].
+func (a *admission) backlog(ctx context.Context, shard uint32, space string, edits, bytes int, work func(context.Context) error) error {
+	l := a.lanesOf(shard).long
+	if isShort(edits, bytes) {
+		l = a.lanesOf(shard).short
+	}
+	return l.inTurn(ctx, space, func() error {
+		leave, err := a.window.enter(ctx, edits, bytes)
+		if err != nil {
+			return err
+		}
+		defer leave()
+		return l.timed(ctx, work)
+	})
+}
+
+// pull runs work in its turn. The queue is bounded by the number of connections.
+func (a *admission) pull(ctx context.Context, shard uint32, space string, work func(context.Context) error) error {
+	l := a.lanesOf(shard).pulls
+	return l.inTurn(ctx, space, func() error {
+		err := a.pages.await(ctx, work)
+		if err == errStalled {
+			l.dismiss()
+		}
+		return err
+	})
+}
+
+// A pageLine times a node's pulls. Their answers wait in line for the links between nodes, and for the leaders' disks.
+// So a pull is given up only when neither it nor any that began before it has been answered for shardTimeout. Those
+// are finitely many, so a pull to a shard that is down still ends.
+//
+// With a fixed deadline, each answer in a long line would reach the front just as its time ran out. It would cross
+// the link, be thrown away and be asked for again, and no download would finish.
+type pageLine struct {
+	mu   sync.Mutex
+	slow []slowPage // those of the last shardTimeout, in the order of their answers
+}
+
+// A slowPage is a pull that took long enough to have held others up.
+type slowPage struct{ began, answered time.Time }
+
+var errStalled = errors.New("the shard did not answer in time")
+
+// await runs a pull, and returns errStalled if it had to be given up.
+func (p *pageLine) await(ctx context.Context, pull func(context.Context) error) error {
+	began := time.Now()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var check func()
+	check = func() {
+		if left := p.timeLeft(began); left > 0 && ctx.Err() == nil {
+			time.AfterFunc(left, check)
+		} else {
+			cancel(errStalled)
+		}
+	}
+	defer time.AfterFunc(shardTimeout, check).Stop()
+	err := pull(ctx)
+	if err != nil && context.Cause(ctx) == errStalled {
+		return errStalled
+	} else if err == nil && time.Since(began) > shardTimeout/10 {
+		p.note(began)
+	}
+	return err
+}
+
+func (p *pageLine) note(began time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(p.slow) > 0 && time.Since(p.slow[0].answered) > shardTimeout {
+		p.slow = p.slow[1:]
+	}
+	p.slow = append(p.slow, slowPage{began, time.Now()})
+}
+
+// timeLeft returns how much longer a pull may take that has had shardTimeout already.
+func (p *pageLine) timeLeft(began time.Time) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, page := range slices.Backward(p.slow) {
+		if !page.began.After(began) {
+			return shardTimeout - time.Since(page.answered)
+		}
+	}
+	return 0
+}
+
+// A lane is the queue of work for one shard. Groups take turns in it, and so do the spaces of each group, so that a
+// busy group or space mostly delays only itself. Waiting work has no deadline as long as the queue is moving.
+//
+// If the wait counted towards a deadline, then in a long queue all work would begin just before it timed out. The
+// shard would do the work, nobody would take the answer, and the device would send it again.
+type lane struct {
+	places rota
+
+	mu     sync.Mutex
+	moving context.Context // ends, and is replaced, when the shard does not answer in time
+	stall  context.CancelFunc
+}
+
+func newLane(places int) *lane {
+	l := &lane{places: rota{free: places}}
+	l.moving, l.stall = context.WithCancel(context.Background())
+	return l
+}
+
+// inTurn runs f once it has a place.
+func (l *lane) inTurn(ctx context.Context, space string, f func() error) error {
+	l.mu.Lock()
+	moving := l.moving
+	l.mu.Unlock()
+	if err := l.places.take(ctx, moving, wire.Group(space), space); err != nil {
+		return err
+	}
+	defer l.places.release()
+	return f()
+}
+
+// timed gives work shardTimeout. If that runs out, all who wait behind it fail too, so that a shard
+// which is down holds no memory.
+func (l *lane) timed(ctx context.Context, work func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	defer cancel()
+	err := work(ctx)
+	if err != nil && ctx.Err() == context.DeadlineExceeded {
+		l.dismiss()
+	}
+	return err
+}
+
+func (l *lane) dismiss() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.stall()
+	l.moving, l.stall = context.WithCancel(context.Background())
+}

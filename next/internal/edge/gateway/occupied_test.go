@@ -1,0 +1,43 @@
+package gateway
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// A feed has caught up as soon as its last page is queued, however long the link takes to carry that.
+func TestADeviceIsNotMovedWhileAPageIsOnItsWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &conn{gateway: &Gateway{metrics: newMetrics(prometheus.NewRegistry())}}
+		c.ctx, c.cancel = context.WithCancel(t.Context())
+		c.steering = steering{hasHome: true, offered: true}
+		c.follows, c.writing = map[string]*follow{"north:a": {caughtUp: true}}, true
+		elsewhere := func(uint32) string { return "http://leader" }
+		c.steer(time.Now(), elsewhere)
+		if c.steer(time.Now().Add(steerSpread), elsewhere); c.closing {
+			t.Error("it was sent away, and has only closeTimeout to take the page")
+		}
+	})
+}
+
+func TestByDefaultADeviceBehindALoadBalancerIsNotSteered(t *testing.T) {
+	const own = "https://n1.example.com:7400"
+	for steer, want := range map[Steer][2]bool{SteerNone: {false, false}, SteerDirect: {true, false}, SteerAll: {true, true}} {
+		if got := [2]bool{steer.allows("WSS://N1.example.com:7400/", own), steer.allows("https://sync.example.com", own)}; got != want {
+			t.Errorf("with %s, a direct device and a balanced one are steered: %v", steer, got)
+		}
+	}
+}
+
+// A proxy may end TLS, and put the node's own address in the Host header.
+func TestByDefaultADeviceMustSayThatItDialledTheNodeItself(t *testing.T) {
+	for _, dialled := range []string{"", "https://n1:7400", "http://n1"} {
+		if SteerDirect.allows(dialled, "http://n1:7400") {
+			t.Errorf("a device that dialled %q is steered", dialled)
+		}
+	}
+}

@@ -1,0 +1,314 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// A pushQueue is the pushes of one connection that have no verdicts. They are decided strictly one after another,
+// and none after one that was left undecided, which is what keeps a device's order (P5). It is guarded by conn.mu.
+type pushQueue struct {
+	pushes   []*push // the first is being decided
+	halted   bool    // pushes are ignored until the device rewinds
+	arriving *arrival
+}
+
+// A push is a Push that has been weighed, or the place of one that cannot be decided.
+type push struct {
+	routing.Submission
+	edits, bytes int // unpacked
+	arrived      time.Time
+	tab, queued  budget.Tab // in the node's budget, and in the queue's
+	grant        *auth.Grant
+	trouble      error
+	verdicts     wire.Verdicts
+}
+
+// isLive reports whether p is small enough to be somebody at work, rather than a backlog.
+func (p *push) isLive() bool { return p.edits <= liveEdits && p.bytes <= liveBytes }
+
+func (p *push) settle() {
+	p.tab.Settle()
+	p.queued.Settle()
+}
+
+func (c *conn) push(frame *wire.Push) error {
+	grant, err := c.currentGrant()
+	if err != nil {
+		return err
+	}
+	if len(frame.Runs) == 0 {
+		return malformed("a push has at least one run")
+	}
+	p := &push{Submission: routing.Submission{Subject: grant.Subject, Author: c.hello.Author, Caller: c.hello.Version}}
+	p.Account, p.grant, p.Claims, p.Admin = c.subject.account, grant, grant.Claims, grant.Exempt()
+	p.CanWrite = grant.CanWrite
+	packed, allowed := 0, true
+	for _, run := range frame.Runs {
+		if err := checkRun(&run); err != nil {
+			return malformed("%v", err)
+		}
+		forbidden := !grant.CanWrite(run.Space)
+		allowed = allowed && c.audit(grant, "push", run.Space, !forbidden) // one refusal stands for the push
+		p.Runs = append(p.Runs, routing.Run{Run: run, Forbidden: forbidden})
+		p.edits, p.bytes, packed = p.edits+run.Edits.Count, p.bytes+run.Edits.Size(), packed+run.Edits.PackedSize()
+	}
+	if p.edits > wire.MaxPushEdits || p.bytes > wire.MaxDeviceMessageBytes {
+		return malformed("a push has at most %d edits, and %d bytes unpacked", wire.MaxPushEdits, wire.MaxDeviceMessageBytes)
+	}
+	// Even a small push keeps alive the whole message that it came in.
+	pinned := c.subject.message.Bytes() / 2
+	if p.tab.Account = c.subject.account; !p.isLive() || pinned > 0 {
+		p.trouble = c.gateway.admission.hold(p, max(pinned, packed)+packed+p.bytes) // that, the command made from it, and its bodies
+	}
+	return c.queuePush(p)
+}
+
+func (c *conn) queuePush(p *push) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.halted || len(c.pushes) == wire.MaxPushes {
+		if p.settle(); c.halted {
+			return nil
+		}
+		return malformed("at most %d pushes may wait for verdicts", wire.MaxPushes)
+	}
+	for i := range min(len(p.Runs), wire.MaxKept) {
+		if run := &p.Runs[i]; c.follows[run.Space] != nil {
+			c.out.Keeps(run.Digest())
+		}
+	}
+	p.arrived = time.Now()
+	c.gateway.metrics.undecided.Inc()
+	if c.pushes = append(c.pushes, p); len(c.pushes) == 1 {
+		c.gateway.deciders.run(c)
+	}
+	return nil
+}
+
+func (c *conn) rewind() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.halted = false
+}
+
+func checkRun(run *wire.Run) error {
+	switch {
+	case run.Writer == 0:
+		return errors.New("a writer is not 0")
+	case run.Edits.Count == 0:
+		return errors.New("a run has at least one edit")
+	case run.Edits.PackedSize() > run.Edits.Size():
+		return errors.New("a run is larger packed than unpacked")
+	case run.Seq == 0 || run.Seq > value.MaxSafeInt-uint64(run.Edits.Count):
+		return errors.New("edits are numbered from 1")
+	}
+	return wire.CheckSpace(run.Space)
+}
+
+// decideAll answers pushes until none is left. It carries on if the link drops, because on a link that
+// keeps dropping the last byte of a push may always arrive just before it does.
+func (c *conn) decideAll() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for more := true; more; {
+		p, done := c.pushes[0], 1
+		if c.refused || c.outdated() != nil || !c.answerGuarded(p) {
+			c.halted, done = true, len(c.pushes)
+		}
+		for _, p := range c.pushes[:done] {
+			p.settle()
+		}
+		c.gateway.metrics.undecided.Sub(float64(done))
+		c.pushes = slices.Delete(c.pushes, 0, done)
+		more = len(c.pushes) > 0 // if not, a push that arrives during the write starts a goroutine of its own
+		if c.claimWriting() {
+			c.unlocked(func() { c.guard(c.flush) })
+		}
+	}
+	c.roomy.Broadcast()
+}
+
+// deciders are goroutines that have decided one connection's pushes, and wait for another's. Deciding takes a deep
+// stack, which a new goroutine would first have to grow.
+type deciders chan *conn
+
+// run has c.decideAll called at once, by a new goroutine if none is waiting.
+func (d deciders) run(c *conn) {
+	select {
+	case d <- c:
+	default:
+		go d.work(c)
+	}
+}
+
+func (d deciders) work(c *conn) {
+	for c != nil {
+		c.decideAll()
+		select {
+		case c = <-d:
+		case <-c.gateway.stopped:
+			return
+		}
+	}
+}
+
+// dismiss ends those that are waiting.
+func (d deciders) dismiss() {
+	for {
+		select {
+		case d <- nil:
+		default:
+			return
+		}
+	}
+}
+
+// answerGuarded is [conn.answer] for a caller that holds c.mu, which is released meanwhile.
+func (c *conn) answerGuarded(p *push) (decided bool) {
+	c.unlocked(func() { c.guard(func() { decided = c.answer(p) }) })
+	return decided
+}
+
+// answer queues the verdicts on a push, or says how long to wait, and reports whether all of it is decided.
+func (c *conn) answer(p *push) bool {
+	verdicts := c.decide(p)
+	answer := encode(verdicts)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.afford(len(answer)) { // the device sends the runs again, and they get the same verdicts
+		verdicts = &wire.Verdicts{Wait: jitter(busyWait)}
+		answer = encode(verdicts)
+	}
+	if c.admit(answer) {
+		c.out.Urgent(answer)
+	}
+	n := len(verdicts.Outcomes)
+	return n > 0 && n == len(p.Runs) && verdicts.Outcomes[n-1].Status == wire.Decided
+}
+
+func (c *conn) decide(p *push) *wire.Verdicts {
+	g, verdicts, err := c.gateway, &p.verdicts, p.trouble
+	if err == nil {
+		err = c.checkCursors()
+	}
+	if err == nil {
+		verdicts.Outcomes, err = c.submit(p)
+	}
+	switch last := len(verdicts.Outcomes) - 1; {
+	case errors.Is(err, routing.ErrRetired):
+		c.close(upgradeRequired("version %d is retired", c.hello.Version))
+	case errors.Is(err, space.ErrQuarantined) || errors.Is(err, routing.ErrSpent):
+		verdicts.Wait = p.wait(heldWait)
+	case errors.Is(err, wire.ErrMalformed):
+		c.close(malformed("%v", err))
+	case errors.Is(err, budget.ErrNoRoom):
+		verdicts.Wait = p.wait(busyWait)
+	case errors.Is(err, errQueueFull):
+		verdicts.Wait = p.wait(fullWait)
+	case errors.Is(err, errPartsLost):
+	case err != nil:
+		g.Logger.Debug("a push was not decided", "author", p.Author, "error", err)
+		verdicts.Wait = p.wait(retryWait)
+	case verdicts.Outcomes[last].Status == wire.Unpublished:
+		verdicts.Wait = p.wait(heldWait)
+	}
+	if errors.Is(err, errPartsLost) {
+		verdicts.Outcomes = []wire.Outcome{{Status: wire.Incomplete}}
+	} else {
+		g.metrics.answered(p, verdicts, time.Since(p.arrived))
+	}
+	return verdicts
+}
+
+// wait is [jitter] for the answer to a push. Verdicts that are too long for one connection can be continued on
+// the next only if they have the same bytes, so with outcomes the wait depends on the push alone.
+func (p *push) wait(d time.Duration) uint64 {
+	if len(p.verdicts.Outcomes) == 0 {
+		return jitter(d)
+	}
+	ms, first := uint64(d.Milliseconds()), &p.Runs[0]
+	return ms/2 + (first.Writer+first.Seq)%ms // a writer is a random number
+}
+
+// awaitPushes keeps an ended connection in its subject's count until its pushes are decided.
+func (c *conn) awaitPushes() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.pushes) > 0 {
+		c.roomy.Wait()
+	}
+}
+
+// submit waits for the subject's own turn before it unpacks anything, or joins any queue that others share.
+func (c *conn) submit(p *push) ([]wire.Outcome, error) {
+	g, ctx := c.gateway, context.Background()
+	if outcomes := c.repeated(p); len(outcomes) == len(p.Runs) {
+		return outcomes, nil
+	} else if len(outcomes) > 0 {
+		return outcomes, errPartlyDecided
+	}
+	done, err := c.subject.account.Turn(ctx, budget.Writes(g.Shards.Of(p.Runs[0].Space)), p.Price())
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	if err := p.grant.Revoked(); err != nil { // it may have waited long, and its connection may have gone
+		return nil, err
+	}
+	if !p.isLive() {
+		return c.submitInTurns(ctx, p.Submission)
+	}
+	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	defer cancel()
+	return g.Shards.Submit(ctx, p.Submission)
+}
+
+// manyRuns is how many runs a push may have and still be proposed again when it is repeated.
+const manyRuns = 8
+
+var errPartlyDecided = errors.New("an earlier connection has had only a part of the push decided")
+
+// repeated returns what is known already of a push of many runs. To propose those again one after another could take
+// longer than the device's connections last, and it would then never get a verdict (P13).
+func (c *conn) repeated(p *push) []wire.Outcome {
+	if len(p.Runs) <= manyRuns || p.grant.Revoked() != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), shardTimeout)
+	defer cancel()
+	outcomes, _ := c.gateway.Shards.Repeated(ctx, p.Submission) // to propose them is right whatever went wrong
+	return outcomes
+}
+
+// submitInTurns is Submit for a backlog. It queues anew at each change of shard, so that it holds no
+// place in one shard's lane while it waits for another.
+func (c *conn) submitInTurns(ctx context.Context, rest routing.Submission) (outcomes []wire.Outcome, err error) {
+	g := c.gateway
+	for len(rest.Runs) > 0 {
+		shard, part := g.Shards.Of(rest.Runs[0].Space), rest
+		if n := slices.IndexFunc(rest.Runs, func(run routing.Run) bool { return g.Shards.Of(run.Space) != shard }); n > 0 {
+			part.Runs = rest.Runs[:n]
+		}
+		edits, bytes := part.Size()
+		err = g.admission.backlog(ctx, shard, part.Runs[0].Space, edits, bytes, func(ctx context.Context) error {
+			decided, err := g.Shards.Submit(ctx, part)
+			outcomes = append(outcomes, decided...)
+			return err
+		})
+		if err != nil || outcomes[len(outcomes)-1].Status != wire.Decided {
+			break
+		}
+		rest.Runs = rest.Runs[len(part.Runs):]
+	}
+	return outcomes, err
+}

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// shedAfter is how long a push may wait at a slow node before its device is sent to the others.
+const shedAfter = 3 * time.Second
+
+// A shedder sends devices away from a node that is far slower than the rest, once they have had to wait for verdicts (P14).
+// Such a node still answers pings, so they would otherwise stay, and its queue would grow for as long as a storm lasts.
+//
+// A device may know of no other node, and loses its place each time that it comes back. So each time it is left to
+// wait twice as long, and in the end has its turn. Only the gateway's sweep uses a shedder.
+type shedder struct {
+	times map[sender]int // how often each device has been sent away; nil unless the node is slow
+	most  int            // devices to remember
+}
+
+type sender struct{ subject, author string }
+
+// review starts or stops shedding. If every node is slow, a device is no better off elsewhere.
+func (s *shedder) review(self string, nodes []cluster.NodeInfo) {
+	isSlow := slices.ContainsFunc(nodes, func(n cluster.NodeInfo) bool { return n.Address == self && n.Slow })
+	if !isSlow || !slices.ContainsFunc(nodes, func(n cluster.NodeInfo) bool { return n.Live && !n.Leaving && !n.Slow }) {
+		s.times = nil
+	} else if s.times == nil {
+		s.times = map[sender]int{}
+	}
+}
+
+// sheds reports whether a device that has waited so long is to be sent away, and notes it if so.
+func (s *shedder) sheds(device sender, waited time.Duration) bool {
+	times, known := s.times[device]
+	if s.times == nil || waited < shedAfter<<times || !known && len(s.times) >= s.most {
+		return false
+	}
+	s.times[device]++
+	return true
+}
+
+// shed closes the connection if the shedder says so. A device that has offered to move goes to the leader of its shard.
+func (c *conn) shed(s *shedder, now time.Time, leaderURL func(shard uint32) string) {
+	if s.times == nil {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.pushes) == 0 || c.refused || !s.sheds(sender{c.pushes[0].Subject, c.pushes[0].Author}, now.Sub(c.pushes[0].arrived)) {
+		return
+	}
+	const reason = "this node is far slower than the others"
+	if c.offered && leaderURL(c.home) != "" {
+		c.closeLocked(&wire.Close{Cause: wire.Moved, Reason: reason, URL: leaderURL(c.home)})
+	} else {
+		c.closeLocked(&wire.Close{Cause: wire.Busy, Reason: reason, Wait: jitter(drainWait)})
+	}
+}

@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// A device is served where it arrives, and sent to the leader of its shard afterwards. Sending it at
+// once would put a second handshake before its backlog. journal/steering.md has the measurements.
+
+// steerSpread is over how long devices go to their leaders, so that they do not all arrive together.
+const steerSpread = 10 * time.Second
+
+// Steer says which devices may be sent to other nodes.
+type Steer string
+
+// The values of [Steer]. The zero value steers nobody.
+const (
+	SteerNone Steer = "false"
+	// SteerDirect is for devices that say they dialled this node's own URL, and so can presumably reach the others at
+	// theirs. The Host header cannot tell, since a proxy may replace it with the node's address.
+	SteerDirect Steer = "auto"
+	SteerAll    Steer = "true"
+)
+
+// Any reports whether some devices may be steered.
+func (s Steer) Any() bool { return s == SteerDirect || s == SteerAll }
+
+// allows reports whether a device that dialled one URL may be steered by the node that has another.
+func (s Steer) allows(dialled, own string) bool {
+	return s == SteerAll || s == SteerDirect && wire.SameOrigin(dialled, own)
+}
+
+// steering is the shard whose leader a device should be with. It is guarded by conn.mu.
+type steering struct {
+	movable bool
+	hasHome bool
+	offered bool // it named its home, and so will go where it is sent
+	home    uint32
+	leaveAt time.Time // set while another node leads it
+}
+
+// leaderURL returns where to send the devices of a shard, or "" if this node will do.
+func (g *Gateway) leaderURL(shard uint32) string {
+	leader, _ := g.Cluster.Route(shard)
+	if leader == g.Cluster.Self().Address {
+		return ""
+	}
+	for _, node := range g.Cluster.Nodes() {
+		if node.Address == leader && node.Live && !node.Leaving {
+			return node.URL
+		}
+	}
+	return ""
+}
+
+// leaderURLs returns a leaderURL that asks once for each shard.
+func (g *Gateway) leaderURLs() func(shard uint32) string {
+	known := map[uint32]string{}
+	return func(shard uint32) string {
+		if _, ok := known[shard]; !ok {
+			known[shard] = g.leaderURL(shard)
+		}
+		return known[shard]
+	}
+}
+
+// noteHome takes up a device's offer to move. The caller holds c.mu.
+func (c *conn) noteHome(space string) {
+	if c.movable && space != "" {
+		c.hasHome, c.offered, c.home = true, true, c.gateway.Shards.Of(space)
+	}
+}
+
+// guessHome is for a device that names no home, as one that was sent here does not. It takes the
+// first space that it follows, if this node leads that. The caller holds c.mu.
+func (c *conn) guessHome(space string) {
+	if g := c.gateway; c.movable && !c.hasHome && c.follows == nil && g.Cluster.Leads(g.Shards.Of(space)) {
+		c.hasHome, c.home = true, g.Shards.Of(space)
+	}
+}
+
+// steer lets go of a device whose shard is led elsewhere, once it is not in the midst of anything. One
+// that has been moved already is told only to come back, and then offers to move again.
+func (c *conn) steer(now time.Time, leaderURL func(shard uint32) string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.hasHome {
+		return
+	}
+	switch url := leaderURL(c.home); {
+	case url == "":
+		c.leaveAt = time.Time{}
+	case c.leaveAt.IsZero():
+		c.leaveAt = now.Add(rand.N(steerSpread))
+	case now.Before(c.leaveAt) || c.occupied():
+	case c.offered:
+		c.closeLocked(&wire.Close{Cause: wire.Moved, Reason: "another node leads this device's shard", URL: url})
+	default:
+		c.closeLocked(&wire.Close{Cause: wire.Busy, Reason: "another node now leads this device's shard", Wait: 1})
+	}
+}
+
+// occupied reports whether a device is sending, waits for verdicts, has yet to catch up or is being written
+// to: a Close would leave a slow link only closeTimeout for its last page. The caller holds c.mu.
+func (c *conn) occupied() bool {
+	for _, f := range c.follows {
+		if !f.caughtUp {
+			return true
+		}
+	}
+	return c.receiving || c.arriving != nil || len(c.pushes) > 0 || c.writing || c.out.Bytes() > 0
+}

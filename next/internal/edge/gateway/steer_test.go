@@ -1,0 +1,80 @@
+package gateway_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/gateway"
+	"github.com/shapeshift-sync/shapeshift/next/internal/node"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// steered returns a device that has caught up at a node which does not lead its shard, and has then gone
+// where it was sent, and the node there.
+func steered(t *testing.T, servers []server) (*device, server) {
+	catchUp := func(at server, home string) *device {
+		greeting := hello("ana:north", 5)
+		greeting.Home = home
+		d := at.dial(t, greeting)
+		d.send(&wire.Follow{Space: crew})
+		await[*wire.CaughtUp](d)
+		return d
+	}
+	first := servers[slices.IndexFunc(servers, func(s server) bool { return !s.Cluster.Leads(s.Shards.Of(crew)) })]
+	moved := await[*wire.Close](catchUp(first, crew))
+	if moved.Cause != wire.Moved {
+		t.Fatalf("closed with %v", moved)
+	}
+	at := servers[slices.IndexFunc(servers, func(s server) bool { return s.URL == moved.URL })]
+	if !at.Cluster.Leads(at.Shards.Of(crew)) {
+		t.Fatalf("the device was sent to %s, which does not lead its shard", at.URL)
+	}
+	return catchUp(at, ""), at
+}
+
+func TestADeviceFollowsTheLeaderOfItsShard(t *testing.T) {
+	t.Parallel()
+	servers := startNodes(t, 3, func(config *node.Config) { config.Steer = gateway.SteerDirect })
+	awaitSettled(t, servers[0])
+	d, first := steered(t, servers)
+
+	must.Do(t, first.Cluster.Drain(t.Context())) // its gateway stays open
+	d.awaitClose(wire.Busy)
+	if _, second := steered(t, servers); second.URL == first.URL {
+		t.Error("the device was sent back to a node that does not lead")
+	}
+}
+
+func TestADeviceThatCameDuringAnElectionGoesToTheWinner(t *testing.T) {
+	t.Parallel()
+	servers := startNodes(t, 3, func(config *node.Config) { config.Steer = gateway.SteerAll })
+	awaitSettled(t, servers[0])
+	_, leader := steered(t, servers)
+	deputy := must.Get(leader.Cluster.Status(t.Context())).Placement[leader.Shards.Of(crew)].Deputy
+	must.Do(t, leader.Cluster.Close())
+	survivors := slices.DeleteFunc(servers, func(s server) bool { return s.URL == leader.URL })
+
+	// Whoever wins the election, the deputy leads in the end, and the other survivor must send its device there.
+	greeting := hello("ana:north", 5)
+	greeting.Home = crew
+	var devices []*device
+	for _, s := range survivors {
+		for at, _ := s.Cluster.Route(s.Shards.Of(crew)); at == leader.Cluster.Self().Address; {
+			time.Sleep(time.Millisecond)
+			at, _ = s.Cluster.Route(s.Shards.Of(crew))
+		}
+		devices = append(devices, s.dial(t, greeting))
+	}
+	winner := slices.IndexFunc(survivors, func(s server) bool { return s.Cluster.Self().Address == deputy })
+	if closed := await[*wire.Close](devices[1-winner]); closed.URL != survivors[winner].URL || !survivors[winner].Cluster.Leads(leader.Shards.Of(crew)) {
+		t.Errorf("closed with %v", closed)
+	}
+}
+
+func awaitSettled(t *testing.T, s server) {
+	for !must.Get(s.Cluster.Status(t.Context())).Settled {
+		time.Sleep(10 * time.Millisecond)
+	}
+}

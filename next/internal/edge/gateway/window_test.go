@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/upkeep"
+)
+
+func TestFilesWaitWhileBacklogsDoButNotForEver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWindow(func() upkeep.Load { return upkeep.Load{} })
+		for _, test := range []struct {
+			backlogs int
+			want     time.Duration
+		}{{0, 0}, {3, 3 * windowLease}, {30, maxYield}} {
+			for range test.backlogs {
+				go w.enter(t.Context(), int(w.size), 0) // each fills the window for a whole lease
+			}
+			time.Sleep(time.Millisecond)
+			began := time.Now()
+			if w.yield(t.Context()); time.Since(began) != test.want {
+				t.Errorf("behind %d backlogs, a file waited %v", test.backlogs, time.Since(began))
+			}
+		}
+	})
+}

@@ -1,0 +1,52 @@
+package presence
+
+import (
+	"context"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/census"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
+)
+
+// Absences says, for each space that absent devices follow, when the last of them was heard. Spaces are keyed
+// by [census.Tag], so two may share an entry, which then has the later time.
+type Absences map[uint32]time.Time
+
+// Latest returns the zero time if none of the space's followers is absent.
+func (a Absences) Latest(name string) time.Time { return a[census.Tag(name)] }
+
+func (a Absences) note(tag uint32, heard time.Time) {
+	if heard.After(a[tag]) {
+		a[tag] = heard
+	}
+}
+
+var absent = query.Read[time.Time, Absences]{Name: "absences", Run: func(r *space.Reader, since time.Time) (Absences, error) {
+	all := Absences{}
+	for s := range census.Sightings(r, census.Sighting{}) {
+		if s.Time.Before(since) || s.Refused != "" {
+			for _, tag := range s.Spaces {
+				all.note(tag, s.Time)
+			}
+		}
+	}
+	return all, nil
+}}
+
+// AbsentSince finds the devices that may hold edits which they have not been able to send: those that have not been
+// heard since a time, and those that were last turned away.
+func AbsentSince(ctx context.Context, c *routing.Client, since time.Time) (Absences, error) {
+	all := Absences{}
+	for home := range census.Homes(c.FirstCount()) {
+		part, err := routing.Ask(ctx, c, home, absent, since)
+		if err != nil {
+			return nil, err
+		}
+		for tag, heard := range part {
+			all.note(tag, heard)
+		}
+	}
+	return all, nil
+}

@@ -1,0 +1,225 @@
+// Package node wires one node together: the store, the cluster, the feed, the gateway and the API.
+// A single node runs the same code as one of a thousand.
+//
+// [Start] is the map of the server: each part is made there, and given those that it calls. The only
+// policy here is what no one part can decide: what to do about a store that is damaged (store.go), or
+// a disk that is full (patient.go) or failing (watched.go), and when the node is ready (ready.go).
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/trail"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/pulse"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api"
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/gateway"
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/presence"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/census"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/feed"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/program"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/store"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// Config describes a node. Its logger and its file system are those in Cluster.
+type Config struct {
+	Cluster  cluster.Config
+	Verifier auth.Verifier
+	API      api.Options
+	// Collectors are served with the node's own metrics.
+	Collectors []prometheus.Collector
+	// Migrations are published, if they are not yet, before the node is ready.
+	Migrations []migration.File
+
+	// MemoryBytes is the size of the budget. See [budget.New].
+	MemoryBytes int
+	// Quotas limit what is stored. The zero value is no limits.
+	Quotas quota.Quotas
+	// See [machine.Config].
+	LogBytes, HistoryBytes, CacheBytes int64
+	// MemoBytes bounds what the leaders on this node remember of their spaces. See [lead.Config].
+	MemoBytes int
+	// Retention is how long deleted records, histories and idle writers are kept.
+	Retention time.Duration
+	// EraseWithin is how soon after an erasure the node's files must be rid of the values. The default is an hour.
+	EraseWithin time.Duration
+	// See [gateway.Config].
+	MaxConnections int
+	FanOut         int
+	Steer          gateway.Steer
+}
+
+// A Node is a running node. It serves devices and the HTTP API as an [http.Handler].
+type Node struct {
+	http.Handler
+	Cluster *cluster.Node
+	Leader  *lead.Leader
+	Shards  *routing.Client
+	Gateway *gateway.Gateway
+
+	disk    *patientDisk
+	store   *machine.Store
+	api     *api.Server
+	stop    context.CancelFunc
+	workers sync.WaitGroup
+
+	published, draining atomic.Bool
+	failed              chan error
+}
+
+// Start opens the node's data and returns at once. [Node.Ready] says when it can serve.
+func Start(config Config) (*Node, error) {
+	if config.Cluster.Logger == nil {
+		config.Cluster.Logger = slog.New(slog.DiscardHandler)
+	}
+	if config.Cluster.FS == nil {
+		config.Cluster.FS = vfs.Default
+	}
+	watched := newWatchedDisk(config.Cluster.FS)
+	disk := newPatientDisk(watched, config.Cluster.Logger)
+	config.Cluster.FS = disk
+	registry := prometheus.NewRegistry()
+	config.Cluster.Metrics, config.Cluster.Format, config.Cluster.MayWait = registry, cluster.DatedFormat, command.MayWait
+	config.Cluster.Steered = config.Steer.Any()
+	// A quarter leaves time for a file of the log to be ended, to grow old and to be trimmed.
+	config.Cluster.LogAge = cmp.Or(config.EraseWithin, store.DefaultEraseWithin) / 4
+	if err := cluster.Check(config.Cluster); err != nil {
+		return nil, err
+	}
+	catalog, err := routing.NewCatalog()
+	if err != nil {
+		return nil, err
+	}
+	events := &observer{Source: feed.NewSource(), catalog: catalog, corrupt: make(chan uint32, maxCorruptReports)}
+	shared := budget.New(config.MemoryBytes)
+	state, err := openStore(config, events, shared)
+	if err != nil {
+		return nil, err
+	}
+	config.Cluster.Pressure = func() float64 {
+		if load := state.Load(); !load.Storm {
+			return load.Pressure
+		}
+		return 1 // a storm needs whatever CPU is left
+	}
+	member, err := cluster.Start(config.Cluster, state)
+	if err != nil {
+		return nil, errors.Join(err, state.Close())
+	}
+	go watched.watch(member.Done(), member.Fail)
+
+	leader := lead.New(lead.Config{Cluster: member, Replicas: state, MemoBytes: config.MemoBytes})
+	decider := decide.New(decide.Config{Leader: leader, Quotas: config.Quotas, Lower: program.Lower})
+	census.Serve(leader)
+	n := &Node{Cluster: member, Leader: leader, Shards: routing.New(member, catalog, leader), disk: disk, store: state, failed: make(chan error, 1)}
+	hub := feed.NewHub(member, n.Shards)
+	sightings := presence.New(member, func(ctx context.Context, home uint32, all []census.Sighting) error {
+		return census.Record(ctx, leader, home, all)
+	})
+	revoked := revocation.Open(member, config.Cluster.Dir, config.Cluster.Logger)
+	verifier, audit := revoked.Guard(config.Verifier), trail.New(config.Cluster.Logger)
+	n.Gateway = gateway.New(gateway.Config{
+		Cluster: member, Shards: n.Shards, Hub: hub, Presence: sightings, Verifier: verifier, Budget: shared, Trail: audit,
+		Load: state.Load, MaxConnections: config.MaxConnections, FanOut: config.FanOut, Steer: config.Steer,
+		Logger: config.Cluster.Logger, Metrics: registry,
+	})
+	n.api = api.New(api.Config{
+		Options: config.API, Cluster: member, Shards: n.Shards, Hub: hub, Verifier: verifier, Budget: shared, Trail: audit,
+		Revocations: revoked, Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
+	})
+	n.registerMetrics(registry, shared)
+	registry.MustRegister(config.Collectors...)
+	pulse.Serve(member, registry)
+	mux := http.NewServeMux()
+	mux.Handle("GET "+wire.Path, n.api.GuardSocket(n.Gateway))
+	mux.Handle("/", n.api)
+	n.Handler = api.LimitUnreadBodies(mux)
+
+	n.run(
+		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, revoked.Run,
+		func(ctx context.Context) { state.Run(ctx, leader) },
+		func(ctx context.Context) { n.Shards.RetryHeld(ctx, decider, config.Cluster.Logger) },
+		func(ctx context.Context) { auth.Maintain(ctx, config.Verifier, config.Cluster.Logger) },
+		func(ctx context.Context) { n.publish(ctx, config.Migrations) },
+		func(ctx context.Context) { events.Serve(ctx, member.Peers(), replicas{member, state}, hub) },
+		func(ctx context.Context) { events.rebuildCorrupt(ctx, member, config.Cluster.Logger) },
+	)
+	return n, nil
+}
+
+// run starts the node's background work, once the cluster has formed.
+func (n *Node) run(workers ...func(context.Context)) {
+	var ctx context.Context
+	ctx, n.stop = context.WithCancel(context.Background())
+	n.workers.Go(func() { n.watchCluster(ctx) })
+	for _, work := range workers {
+		n.workers.Go(func() {
+			select {
+			case <-n.Cluster.Formed():
+				work(ctx)
+			case <-ctx.Done():
+			}
+		})
+	}
+}
+
+func (n *Node) registerMetrics(registry *prometheus.Registry, shared *budget.Node) {
+	gauge := func(name, help string, read func() float64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
+	}
+	registry.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		gauge("shapeshift_pressure_ratio", "How short of CPU the node is while people are at work, from 0 to 1.",
+			func() float64 { return n.store.Load().Pressure }),
+		gauge("shapeshift_fold_debt_edits", "Edits in this node's replicas that are due to be sealed or folded.",
+			func() float64 { return float64(n.store.FoldDebt()) }),
+		gauge("shapeshift_history_bytes", "Disk taken by logs that have been folded, which --history-bytes bounds.",
+			func() float64 { return float64(n.store.HistoryBytes()) }),
+		gauge("shapeshift_budget_used_ratio", "The part of the node's memory budget that requests hold.",
+			func() float64 { return float64(shared.Held()) / float64(shared.Size()) }),
+		gauge("shapeshift_catalog_revision", "Catalog entries that this node knows of.",
+			func() float64 { return float64(n.Shards.Revision()) }),
+	)
+}
+
+// Drain sends devices to other nodes and hands over the shards that this one leads.
+func (n *Node) Drain(ctx context.Context) error {
+	n.draining.Store(true)
+	n.api.Drain()
+	n.Gateway.Drain()
+	return n.Cluster.Drain(ctx)
+}
+
+// Close stops the node.
+func (n *Node) Close() error {
+	n.disk.closing.Store(true)
+	n.api.Drain()
+	n.Gateway.Drain()
+	n.stop()
+	n.workers.Wait()
+	n.Leader.Close()
+	return errors.Join(n.Cluster.Close(), n.store.Close())
+}

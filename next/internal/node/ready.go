@@ -1,0 +1,71 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
+)
+
+// republishPause is how long a node waits before it tries again to publish its migrations.
+const republishPause = 500 * time.Millisecond
+
+// Ready returns nil if the node should be sent traffic, and otherwise why not.
+func (n *Node) Ready() error {
+	if n.draining.Load() {
+		return errors.New("the node is stopping")
+	}
+	if err := n.Cluster.Ready(); err != nil {
+		return err
+	}
+	if !n.published.Load() {
+		return errors.New("the node is publishing its migrations")
+	}
+	return nil
+}
+
+// Failed delivers the reason when the node cannot go on. Its process should then end.
+func (n *Node) Failed() <-chan error { return n.failed }
+
+func (n *Node) fail(err error) {
+	select {
+	case n.failed <- err:
+	default:
+	}
+}
+
+func (n *Node) watchCluster(ctx context.Context) {
+	select {
+	case <-n.Cluster.Done():
+		n.fail(n.Cluster.Err())
+	case <-ctx.Done():
+	}
+}
+
+// publish publishes the migrations that the node was started with. Other nodes may be doing the
+// same, and a catalog that they are half way through can look wrong, so a refusal counts only
+// when it comes twice at one revision.
+func (n *Node) publish(ctx context.Context, files []migration.File) {
+	var refusedAt *uint64
+	for len(files) > 0 {
+		_, err := n.api.Publish(ctx, "", files, true) // with nobody to ask, a loss is only logged
+		if err == nil {
+			break
+		}
+		if _, refused := errors.AsType[*model.Problem](err); refused {
+			if refusedAt != nil && *refusedAt == n.Shards.Revision() {
+				n.fail(fmt.Errorf("its migrations cannot be published: %w", err))
+				return
+			}
+			refusedAt = new(n.Shards.Revision())
+		}
+		if !pause.For(ctx, republishPause) {
+			return
+		}
+	}
+	n.published.Store(true)
+}
