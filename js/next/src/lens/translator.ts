@@ -84,10 +84,17 @@ export class Translator {
   }
 
   /** Returns the table that best shows a record, given its cells and the slots that were written. */
-  showing(version: number, table: Slot, id: string, cells: readonly Cell[], written: Slot[]) {
+  showing(
+    version: number,
+    table: Slot,
+    id: string,
+    cells: readonly Cell[],
+    written: Slot[],
+    source: Source,
+  ) {
     return best(this.shape(version, table), (shape) => {
       const sees = shape.fields.some(({ slot }) => written.some((each) => this.marks(each, slot)));
-      return (sees ? 2 : 0) + (!shape.part && meets(shape, id, cells, NO_RECORDS) ? 1 : 0);
+      return (sees ? 2 : 0) + (!shape.part && meets(shape, id, cells, source) ? 1 : 0);
     });
   }
 

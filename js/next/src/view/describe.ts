@@ -57,6 +57,7 @@ export function translate(view: SpaceView, version: number, op: Op): NamedOp[] {
     op.id,
     cells,
     op.writes.map(({ slot }) => slot),
+    view,
   );
   if (!shape) return [];
   const { fields } = reader.view(shape, op.id, { ...record, cells }, view);
@@ -104,7 +105,7 @@ export function describeConflict(
   const [{ reader, version }, { table, id, kind, item, lost, won }] = [view.lenses, conflict];
   const record = view.record(table, id);
   const slots = [...lost.sets, ...won.sets].map(({ slot }) => slot);
-  const shape = reader.showing(version, table, id, record.cells, slots);
+  const shape = reader.showing(version, table, id, record.cells, slots, view);
   if (!shape) return undefined;
   const fields = shape.fields.filter(({ slot }) =>
     slots.some((written) => reader.marks(written, slot)),

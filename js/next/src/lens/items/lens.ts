@@ -82,12 +82,12 @@ export class Direction {
 
   private translate(value: Value, memory: Value): Value {
     const { source, target, back, route } = this;
+    if (this.wraps) return this.wrap(value, listOf(memory));
     if (value === null) return null;
     if (back.wraps)
       return listOf(value)
         .filter((item) => back.showsValue(item))
         .map((item) => at(item, VALUE));
-    if (this.wraps) return this.wrap(value as Value[], listOf(memory));
     this.left = back.left = PASS_BUDGET;
     const shown =
       this.compute.length > 0 && !this.renames
@@ -102,8 +102,12 @@ export class Direction {
   }
 
   /** Plain values have no ids, so they find their items by content. An item with no value stays at its index. */
-  private wrap(values: Value[], memory: Item[]): Value {
-    const visible = memory.filter((item) => this.showsValue(item));
+  private wrap(value: Value, memory: Item[]): Value {
+    const [values, visible] = [
+      listOf(value) as Value[],
+      memory.filter((item) => this.showsValue(item)),
+    ];
+    if (value === null && visible.length === memory.length) return null;
     const bare = (plain: Value) => withMember({}, VALUE, strip(this.source.of, plain));
     const pairs = align([
       values.map(bare),

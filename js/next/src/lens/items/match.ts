@@ -141,6 +141,11 @@ class Matcher {
     );
   }
 
+  private hasOtherKey(i: number, j: number): boolean {
+    const [saved, shown] = [this.labelOf(this.saved, i), this.labelOf(this.shown, j)];
+    return this.isKey && saved !== "" && shown !== "" && saved !== shown;
+  }
+
   /** Pairs the items whose label occurs once on each side, and returns the shown ones that are left. */
   private byLabel(): number[] {
     const holders = new Map(this.free().map((j) => [this.labelOf(this.shown, j), j]));
@@ -174,12 +179,15 @@ class Matcher {
         this.unsure.add(j);
   }
 
-  /** Pairs the items that are left on both sides, with the best evidence first. All of those are in doubt. */
+  /** Pairs the items that are left on both sides, with the best evidence first. All of those are in doubt, unless their keys tell them apart. */
   private byGuess(free: number[]): void {
     const [{ shown, saved }, left, count] = [this, this.left(), this.shown.contents.length];
     if (left.length === 0 || free.length === 0) return;
-    for (const j of free) this.unsure.add(j);
-    if (left.length * count > MAX_COMPARISONS) return left.forEach((i, n) => this.join(i, free[n]));
+    if (left.length * count > MAX_COMPARISONS)
+      return free.forEach((j, n) => {
+        this.unsure.add(j);
+        if (n < left.length && !this.hasOtherKey(left[n], j)) this.join(left[n], j);
+      });
     // An item's gap is how many of the pairs that have kept their order come before it.
     const anchors = new Set(ascending(this.pairs.filter((j) => j >= 0)));
     const gaps = (indexes: number[], passed = 0) =>
@@ -192,6 +200,15 @@ class Matcher {
         let score = saved.texts[i].filter(
           (text, f) => !COMMON.includes(text) && this.isRare(f, i, j),
         ).length;
+        if (this.hasOtherKey(i, j)) {
+          // It is another item, unless somebody has corrected the key.
+          const isAlike = saved.texts[i].every(
+            (text, f) => f === this.label || text === shown.texts[j][f],
+          );
+          if (score > 0 || isAlike) this.unsure.add(j);
+          return { score: 0, i, j };
+        }
+        this.unsure.add(j);
         if (this.labelOf(saved, i) && this.labelOf(saved, i) === this.labelOf(shown, j)) score++;
         // New items usually come last, so that place says less.
         if (savedGaps[i] === shownGaps[j]) score += j === count - 1 ? 0.5 : 1;
