@@ -29,6 +29,8 @@ type Author struct {
 	// Program says that the author is not a device. It has seen only what its bases and its cursor say, and Space is read
 	// only for what cannot be lowered without it. Its write to a sum with a base is an increment, unless AfterRejection is set.
 	Program, AfterRejection bool
+	// OnlyNew says that a create must never change a row. Its id is then looked for only in the record that it names.
+	OnlyNew bool
 }
 
 // Lower returns the ops that an edit stands for, and for each the index of the named op from which it comes. They still have

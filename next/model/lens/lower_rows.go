@@ -151,6 +151,8 @@ func (d *draft) addToItem(c *composite, kind OpKind, n NamedOp) error {
 	holder := cmp.Or(row.Record, text(n.Base[sh.Source.Parent]))
 	if !exists && kind == Create {
 		holder = parent
+	} else if kind == Create && d.OnlyNew {
+		return &Error{IDTaken, fmt.Sprintf("%s %s exists already", c.name, quote(n.ID))}
 	} else if holder == "" {
 		return missing(c, n.ID)
 	}
@@ -306,7 +308,7 @@ func (d *draft) findItem(c *composite, kind OpKind, n *NamedOp, parent string) (
 				return row, true
 			}
 		}
-		if !sh.givesIDs() {
+		if !sh.givesIDs() || kind == Create && d.OnlyNew {
 			return Row{}, false
 		}
 	}

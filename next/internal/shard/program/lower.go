@@ -52,7 +52,7 @@ func (l *lowering) lower() ([]lens.Op, error) {
 	}
 	ops, _, err := l.t.Lower(&lens.Author{
 		Version: l.version.Number, Space: l.Records, Cursor: l.cursor(), Seed: l.seed(),
-		Program: true, AfterRejection: l.AfterRejection || l.draft.AfterRejection,
+		Program: true, AfterRejection: l.AfterRejection || l.draft.AfterRejection, OnlyNew: l.OnlyNew,
 	}, named)
 	if taken := l.checkTaken(named, ops); taken != nil {
 		return nil, taken
