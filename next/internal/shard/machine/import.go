@@ -71,10 +71,9 @@ func (m *machine) takeIn(index uint64, c *command.Import) (command.Refusal, erro
 	return command.NotRefused, nil
 }
 
-// ReadBackup calls f with each item in what [Store.Backup] wrote, and returns the shard's lineage. Those of [space.Own] are for
-// the caller to place or to drop. An item that no replica could have held is an error: once imported, it would look like damage
-// to all of them. Nothing can be trusted until it has returned nil.
-func ReadBackup(r io.Reader, f func(command.Item) error) (epochs []uint64, err error) {
+// ReadItems calls f with each item in what [Store.Backup] wrote, and returns the shard's lineage. Those of [space.Own] are for
+// the caller to place or to drop. The checksum comes last, so nothing can be trusted until it has returned nil.
+func ReadItems(r io.Reader, f func(command.Item) error) (epochs []uint64, err error) {
 	err = store.ReadBackup(r, func(fact store.Fact) error {
 		if fact.Name != factState {
 			return nil
@@ -82,11 +81,17 @@ func ReadBackup(r io.Reader, f func(command.Item) error) (epochs []uint64, err e
 		state, err := decodeState(fact.Value)
 		epochs = state.Epochs
 		return err
-	}, func(item command.Item) error {
+	}, f)
+	return epochs, err
+}
+
+// ReadBackup is [ReadItems] for bytes from outside the cluster. An item that no replica could have held is an error: once
+// imported, it would look like damage to all of them.
+func ReadBackup(r io.Reader, f func(command.Item) error) (epochs []uint64, err error) {
+	return ReadItems(r, func(item command.Item) error {
 		if err := space.Check(item); err != nil {
 			return fmt.Errorf("key %.80q of %q: %w", item.Key, item.Space, err)
 		}
 		return f(item)
 	})
-	return epochs, err
 }

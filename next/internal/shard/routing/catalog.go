@@ -141,6 +141,9 @@ func (c *Client) Evolve(ctx context.Context, next func(*schema.Catalog) (schema.
 }
 
 func (c *Client) tryAppend(ctx context.Context, next func(*schema.Catalog) (schema.Entry, bool, error)) error {
+	if err := c.refuseWhileRestoring(ctx); err != nil {
+		return err
+	}
 	if err := errors.Join(c.gather(ctx), c.Refresh(ctx)); err != nil {
 		return err
 	}

@@ -1,0 +1,250 @@
+package routing
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/census"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+)
+
+const (
+	// restoreList is the directory's list of the steps of a restore that are done.
+	restoreList = "restore"
+	// maxImportingBytes is how much of one part may wait in memory for its shards.
+	maxImportingBytes = 16 << 20
+)
+
+// Reasons to refuse a step of a restore.
+var (
+	ErrOccupied = errors.New("the cluster is not empty: " +
+		"restore into new data directories, on nodes started without --migrations")
+	ErrOutOfOrder = errors.New("the restore has not reached this step")
+)
+
+// A Restore is how far a cluster has got with taking in a backup. Every step of it can be repeated,
+// through any node, and the shards stay closed from the first until the last.
+type Restore struct {
+	Backup   string // its id; empty if no restore has begun
+	Parts    int    // how many it has
+	Imported []int  // those that are wholly in the shards
+	Finished bool
+	Epochs   []uint64 // the lineage of those parts
+
+	steps uint64
+}
+
+// A restoreStep has one of: the backup and its number of parts, a part with its lineage, or the end.
+type restoreStep struct {
+	Backup   string   `json:"backup,omitempty"`
+	Parts    int      `json:"parts,omitempty"`
+	Imported []int    `json:"imported,omitempty"`
+	Epochs   []uint64 `json:"epochs,omitempty"`
+	Finished bool     `json:"finished,omitempty"`
+}
+
+func (c *Client) restore(ctx context.Context) (r Restore, err error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	items, err := c.node.List(ctx, restoreList, 0)
+	for _, item := range items {
+		var step restoreStep
+		if err := json.Unmarshal(item, &step); err != nil {
+			return r, err
+		}
+		r.Backup, r.Parts = r.Backup+step.Backup, r.Parts+step.Parts
+		r.Imported, r.Finished = append(r.Imported, step.Imported...), step.Finished
+		if len(step.Epochs) > len(r.Epochs) { // a shard that has taken no edit since a recovery lacks its epoch
+			r.Epochs, step.Epochs = step.Epochs, r.Epochs
+		}
+		r.Epochs = machine.Lineage(r.Epochs, step.Epochs)
+		r.steps++
+	}
+	return r, err
+}
+
+// record appends a step, unless done finds that there is no need.
+func (c *Client) record(ctx context.Context, step restoreStep, done func(Restore) bool) error {
+	item, err := json.Marshal(step)
+	for err == nil {
+		var r Restore
+		if r, err = c.restore(ctx); err != nil || r.Finished || done(r) {
+			break
+		}
+		if err = c.node.Append(ctx, restoreList, r.steps, item); !errors.Is(err, cluster.ErrConflict) {
+			break
+		}
+		err = nil
+	}
+	return err
+}
+
+// refuseWhileRestoring keeps migrations out of a catalog whose place is kept for a backup's.
+func (c *Client) refuseWhileRestoring(ctx context.Context) error {
+	r, err := c.restore(ctx)
+	if err == nil && r.Backup != "" && !r.Finished {
+		return space.ErrRestoring
+	}
+	return err
+}
+
+// BeginRestore claims an empty cluster for a backup, and closes every shard. If the cluster has
+// begun on this backup before, the result says what is left to do.
+func (c *Client) BeginRestore(ctx context.Context, backup string, parts int) (Restore, error) {
+	if err := c.Refresh(ctx); err != nil {
+		return Restore{}, err
+	}
+	err := c.record(ctx, restoreStep{Backup: backup, Parts: parts}, func(r Restore) bool {
+		return r.Backup != "" || c.Revision() > 0
+	})
+	if err != nil {
+		return Restore{}, err
+	}
+	r, err := c.restore(ctx)
+	switch {
+	case err != nil:
+		return r, err
+	case r.Backup != backup || r.Parts != parts:
+		return r, ErrOccupied
+	}
+	return r, c.everyShard(ctx, func(ctx context.Context, shard uint32) error {
+		return c.importInto(ctx, shard, command.Backup(backup).Begin())
+	})
+}
+
+// RestorePart imports the backup of one old shard, each space and each sighting into the shard that now holds it.
+func (c *Client) RestorePart(ctx context.Context, backup string, part int, from io.Reader) error {
+	if r, err := c.restore(ctx); err != nil || r.Backup != backup || part >= r.Parts {
+		return cmp.Or(err, ErrOutOfOrder)
+	}
+	in := newImporter(c, command.Backup(backup), c.Of)
+	epochs, err := machine.ReadBackup(from, func(item command.Item) error {
+		if item.Space != space.Own {
+			return in.add(ctx, item)
+		}
+		sighting, err := census.In(item)
+		if sighting == nil || err != nil { // the old shard's other rows mean nothing here
+			return err
+		}
+		return in.addTo(ctx, sighting.Home(c.FirstCount()), item)
+	})
+	if err != nil {
+		return err
+	}
+	if err := in.flush(ctx); err != nil {
+		return err
+	}
+	return c.record(ctx, restoreStep{Imported: []int{part}, Epochs: epochs}, func(r Restore) bool {
+		return slices.Contains(r.Imported, part)
+	})
+}
+
+// FinishRestore brings in the catalog, once every part is in, and opens the shards. It calls beforeOpening
+// only if the cluster is ready for that.
+func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens.Translator, beforeOpening func() error) error {
+	r, err := c.restore(ctx)
+	switch {
+	case err != nil:
+		return err
+	case r.Backup != backup || len(r.Imported) < r.Parts:
+		return ErrOutOfOrder
+	case r.Finished:
+		return nil
+	}
+	commands, err := c.restoreCatalog(ctx, catalog.Catalog().Entries())
+	if err == nil {
+		err = beforeOpening()
+	}
+	if err != nil {
+		return err
+	}
+	commands = append(commands, command.Backup(backup).End(r.Epochs))
+	err = c.everyShard(ctx, func(ctx context.Context, shard uint32) error { return c.importInto(ctx, shard, commands...) })
+	if err != nil {
+		return err
+	}
+	return c.record(ctx, restoreStep{Finished: true}, func(Restore) bool { return false })
+}
+
+// restoreCatalog puts entries in the directory, and returns the commands that put them in a shard.
+func (c *Client) restoreCatalog(ctx context.Context, entries []schema.Entry) ([][]byte, error) {
+	for i, entry := range entries {
+		item, err := json.Marshal(entry)
+		if err != nil {
+			return nil, err
+		}
+		if err := c.node.Append(ctx, catalogList, uint64(i), item); errors.Is(err, cluster.ErrConflict) {
+			return nil, ErrOccupied // a publication got in as the restore began
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return catalogCommands(entries)
+}
+
+func (c *Client) importInto(ctx context.Context, shard uint32, commands ...[]byte) error {
+	for _, proposal := range commands {
+		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+		result, err := c.propose(ctx, shard, proposal)
+		cancel()
+		if err != nil {
+			return err
+		}
+		if result.Refusal != command.NotRefused {
+			return fmt.Errorf("shard %d: %w", shard, ErrOccupied)
+		}
+	}
+	return nil
+}
+
+// An importer gathers items by shard, and sends to all of them at once when any has a command's worth.
+type importer struct {
+	client  *Client
+	id      command.Backup
+	shardOf func(space string) uint32
+	items   map[uint32][]command.Item
+	bytes   map[uint32]int
+	total   int
+}
+
+func newImporter(c *Client, id command.Backup, shardOf func(string) uint32) *importer {
+	return &importer{client: c, id: id, shardOf: shardOf, items: map[uint32][]command.Item{}, bytes: map[uint32]int{}}
+}
+
+func (in *importer) add(ctx context.Context, item command.Item) error {
+	return in.addTo(ctx, in.shardOf(item.Space), item)
+}
+
+func (in *importer) addTo(ctx context.Context, shard uint32, item command.Item) error {
+	size := len(item.Key) + len(item.Value)
+	in.items[shard] = append(in.items[shard], item)
+	in.bytes[shard] += size
+	if in.total += size; in.bytes[shard] < command.ImportBytes && in.total < maxImportingBytes {
+		return nil
+	}
+	return in.flush(ctx)
+}
+
+func (in *importer) flush(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(shardsAtOnce)
+	for shard, items := range in.items {
+		group.Go(func() error { return in.client.importInto(ctx, shard, in.id.Items(items)...) })
+	}
+	clear(in.items)
+	clear(in.bytes)
+	in.total = 0
+	return group.Wait()
+}
