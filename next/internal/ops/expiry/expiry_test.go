@@ -74,7 +74,9 @@ func (r *rig) write(k lens.Key, slot schema.Slot, v value.Raw, effects ...lens.E
 	r.log([]lens.Op{{Address: lens.Address{Key: k}, Writes: []lens.Write{{Set: lens.Set{Slot: slot, Value: v}}}}}, effects...)
 }
 
-func (r *rig) title() schema.Slot { return r.translator.Catalog().Version(1).Table("jobs").Field("title").Slot }
+func (r *rig) title() schema.Slot {
+	return r.translator.Catalog().Version(1).Table("jobs").Field("title").Slot
+}
 
 func (r *rig) retitle(id, title string, effects ...lens.Effect) {
 	r.write(r.job(id), r.title(), must.Get(value.Encode(title)), effects...)
