@@ -1,6 +1,8 @@
 package resolve
 
 import (
+	"iter"
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -22,17 +24,48 @@ func (res *Resolver) Expire(table schema.Slot, r *Record, position uint64) bool 
 		return false
 	}
 	res.prune(table, r)
-	start := r.start()
+	start, resolved := r.start(), maps.Collect(r.Outlived())
 	r.rewrite(func(e *entry) bool {
 		if e.kind != stepEntry || e.stamp.Position > position {
-			return true
+			return e.kind != outlivedEntry
+		}
+		for _, slot := range e.resolvedSlots() {
+			if s := res.t.Slot(slot); s != nil && len(s.Field()) > 1 {
+				resolved[slot] = max(e.revision, r.sound)
+			}
 		}
 		start = res.t.Prune(table, e.cellsAfter(start))
 		*e = entry{kind: keyEntry, stamp: e.stamp, op: e.op, note: (&note{first: decodeNote(e.note).first}).encode()}
 		return e.op != nil && (e.op.Create || e.op.Again != nil)
 	})
+	for _, slot := range slices.Sorted(maps.Keys(resolved)) {
+		r.append(&entry{kind: outlivedEntry, revision: resolved[slot], effect: lens.Effect{Omitted: []schema.Slot{slot}}})
+	}
 	r.startWith(start)
 	return true
+}
+
+// resolvedSlots returns the slots in which an entry's cells are not its writes.
+func (e *entry) resolvedSlots() []schema.Slot {
+	slots := slices.Clone(e.effect.Omitted)
+	for i := range e.effect.Cells {
+		slots = append(slots, e.effect.Cells[i].Slot)
+	}
+	return slots
+}
+
+// Outlived ranges over the slots with lenses in which expired ops were resolved, each with the last revision of the catalog that was used.
+// An amendment after that revision cannot repair them.
+func (r *Record) Outlived() iter.Seq2[schema.Slot, uint64] {
+	return func(yield func(schema.Slot, uint64) bool) {
+		for _, raw := range r.entries(0) {
+			if raw.kind() != outlivedEntry {
+				continue
+			} else if e := raw.decode(); !yield(e.effect.Omitted[0], e.revision) {
+				return
+			}
+		}
+	}
 }
 
 // ExpiredConflicts returns the conflicts that were opened at or before a position. Devices hold them, so to close them is an entry of the log.

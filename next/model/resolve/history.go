@@ -23,6 +23,8 @@ const (
 	keyEntry
 	// shedEntry has original cells that have been pruned.
 	shedEntry
+	// outlivedEntry has, as its one omitted slot, a slot in which an op that has expired was resolved.
+	outlivedEntry
 )
 
 // An entry is one part of a history.

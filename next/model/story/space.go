@@ -137,16 +137,21 @@ func (s *Space) append(c wire.Change, notes []string) *Entry {
 // Submit returns the verdict of an edit, which it decides unless it has already. If refusal is not empty, it rejects the edit
 // with that code as a rule would, once the edit has been resolved.
 func (s *Space) Submit(author string, e *pending.Edit, refusal lens.Code) wire.Verdict {
-	if v, ok := s.receipts[lens.Numbered{Writer: e.Writer, Seq: e.Seq}]; ok {
+	if v := s.Receipt(e); v.Count > 0 {
 		return v
 	}
 	return s.decide(author, e, refusal, 0)
 }
 
+// Receipt returns the verdict of an edit, which is zero if it has none.
+func (s *Space) Receipt(e *pending.Edit) wire.Verdict {
+	return s.receipts[lens.Numbered{Writer: e.Writer, Seq: e.Seq}]
+}
+
 // Release decides an edit again that is held, since it was refused as [lens.RuleUndecided].
 func (s *Space) Release(author string, e *pending.Edit) wire.Verdict {
-	v, ok := s.receipts[lens.Numbered{Writer: e.Writer, Seq: e.Seq}]
-	if !ok || v.Code != lens.RuleUndecided {
+	v := s.Receipt(e)
+	if v.Code != lens.RuleUndecided {
 		return v
 	}
 	return s.decide(author, e, "", v.At.Position)

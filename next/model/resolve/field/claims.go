@@ -146,7 +146,8 @@ func (r *resolution) partsOf(c *claim) (parts []int) {
 	for _, h := range r.slots[slot].route {
 		filled := 0
 		for _, s := range h.to {
-			if !r.same(s, without, r.now) {
+			// A lens that fails on the blot spoils all that is joined to it, which says nothing of where the value goes.
+			if !r.same(s, without, r.now) && (!without[s].Untranslated || len(h.from) == 1 && r.isForm(slot, h.from[0])) {
 				filled++
 			}
 		}

@@ -16,15 +16,11 @@ func (h *hop) rounds() bool {
 	return u != nil && (h.up && u.RoundsUp || !h.up && u.RoundsDown)
 }
 
-// narrows reports whether a sum has coarser units between finer ones, as with items, then boxes, then items again.
+// narrows reports whether a sum has no finest form, because it has coarser units between finer ones: items, boxes, and items again.
 func (g *Graph) narrows(slot int) bool {
-	var up, down bool
-	for _, h := range g.slots[slot].route {
-		if u := h.def.Units; u != nil {
-			up, down = up || u.RoundsUp, down || u.RoundsDown
-		}
-	}
-	return up && down
+	return !slices.ContainsFunc(g.slots[slot].forms, func(form int) bool {
+		return !slices.ContainsFunc(g.slots[form].route, func(h *hop) bool { return h.back.rounds() })
+	})
 }
 
 // carry gives one form of a sum a new figure, and adds the difference to each finer form, which so keeps its remainder.
