@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -124,15 +125,28 @@ func (cf *catalogFrames) of(catalog *schema.Catalog) []sentEntry {
 	cf.mu.Lock()
 	defer cf.mu.Unlock()
 	for _, entry := range catalog.Entries()[min(uint64(len(cf.entries)), catalog.Revision()):] {
-		sent := schema.Entry{Revision: entry.Revision, Kind: entry.Kind, Number: entry.Number, Version: entry.Version, Rules: entry.Rules, Slots: entry.Slots}
+		sent := schema.Entry{Revision: entry.Revision, Kind: entry.Kind, Number: entry.Number, Version: entry.Version, Rules: entry.Rules}
 		var before uint64
 		if n := len(cf.entries); n > 0 {
 			before = cf.entries[n-1].digest
 		}
-		sent.Digest = 1 + xxh3.HashStringSeed(marshal(sent), before)%value.MaxSafeInt
+		sent.Digest = 1 + xxh3.HashStringSeed(marshal(withoutUnits(sent)), before)%value.MaxSafeInt
+		sent.Slots = entry.Slots // outside the digest, which devices that were never sent these still hold
 		cf.entries = append(cf.entries, sentEntry{encode(&wire.Catalog{Entry: marshal(sent)}), sent.Digest})
 	}
 	return cf.entries[:catalog.Revision()]
+}
+
+// withoutUnits returns an entry without what was measured of its lenses, which follows from the rest.
+func withoutUnits(entry schema.Entry) schema.Entry {
+	if entry.Version != nil {
+		entry.Version = new(*entry.Version)
+		entry.Version.Lenses = slices.Clone(entry.Version.Lenses)
+		for i := range entry.Version.Lenses {
+			entry.Version.Lenses[i].Units = nil
+		}
+	}
+	return entry
 }
 
 func marshal(entry schema.Entry) string {

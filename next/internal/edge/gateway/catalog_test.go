@@ -12,7 +12,7 @@ import (
 // Devices keep a digest through a node's restarts and upgrades, and start over if a lone node has
 // another for the same entries. So a new field of an entry must be left out where it is not set.
 func TestTheDigestOfACatalogDoesNotChange(t *testing.T) {
-	const dir, want = "../../../examples/fernhollow/", 7208174246610661
+	const dir, want = "../../../../examples/fernhollow/", 7208174246610661
 	catalog := must.Get(migration.Catalog(dir+"migrations", dir+"incident/006-bad.yaml"))
 	var running catalogFrames
 	running.of(catalog)

@@ -22,13 +22,13 @@ import (
 
 const (
 	crew       = "north:crew-12"
-	migrations = "../../../examples/fernhollow/migrations"
+	migrations = "../../../../examples/fernhollow/migrations"
 	// patience is how long a test waits for something that must happen.
 	patience = time.Minute
 )
 
 // apps has the versions that test devices are built with. Version 6 is not published at first.
-var apps = must.Get(lens.New(must.Get(migration.Catalog(migrations, "../../../examples/fernhollow/incident/006-bad.yaml"))))
+var apps = must.Get(lens.New(must.Get(migration.Catalog(migrations, "../../../../examples/fernhollow/incident/006-bad.yaml"))))
 
 // tokens takes a token to be "subject:group", and grants that group. The subject "brief" expires soon.
 type tokens struct{}

@@ -104,7 +104,7 @@ func TestThePulseAddsUpEveryNode(t *testing.T) {
 func TestALateBacklogIsListedForReview(t *testing.T) {
 	t.Parallel()
 	nodes, operator := startOperated(t, 1)
-	const incident = "../../../examples/fernhollow/incident/"
+	const incident = "../../../../examples/fernhollow/incident/"
 	must.Get(operator.Publish(t.Context(), must.Get(admin.LoadFiles(incident+"006-bad.yaml"))...))
 	d := nodes[0].dial(t, hello("ana:north", 6))
 	d.push(run(crew, 1, 6, create("a", "x")))
