@@ -95,6 +95,8 @@ test:
 
 # Tests that start real nodes use the binary that SHAPESHIFT_BIN names.
 test-go test-js: export SHAPESHIFT_BIN := $(abspath $(BIN))
+test-go test-js: export SHAPESHIFT_NEXT_BIN := $(abspath $(BIN))-next
+test-go test-js: build-next
 
 # lint-go runs all of vet.
 test-go: build $(SDK) $(POSTGRES)
