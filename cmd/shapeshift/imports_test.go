@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/node", "lab/history"},
 	{"lab/faults", "lab/fleet"},
 	{"internal/ops/cli"},
-	{"cmd", "examples", "lab/bench", "lab/faults/faultnode", "lab/harness", "lab/promises", "lab/sim"},
+	{"cmd", "examples", "lab/bench", "lab/faults/faultnode", "lab/harness", "lab/promises"},
 
 	// The core that will replace the one above, with each package at its future path.
 	{"next/model/items"},
@@ -58,6 +58,7 @@ var layers = [][]string{
 	{"next/internal/edge/api", "next/internal/edge/gateway", "next/internal/ops/drafts"},
 	{"next/internal/node"},
 	{"next/lab"},
+	{"lab/sim"},
 	{"next/internal/ops/cli"},
 	{"next/cmd", "next/examples"},
 }

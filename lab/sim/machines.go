@@ -26,8 +26,10 @@ type machines interface {
 }
 
 func (w *world) openMachines(disk vfs.FS) machines {
-	if w.Real {
+	if w.Moves {
 		return openShards(w, disk)
+	} else if w.Real {
+		return openInstallers(w, disk)
 	}
 	return &counters{world: w, disk: disk, open: map[uint32]*counter{}}
 }

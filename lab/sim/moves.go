@@ -388,7 +388,7 @@ func (c *client) overwrite(j *job, at string) {
 
 // withTasks makes a cluster whose two shards know of tasks, and runs a story in it.
 func withTasks(config Config, story func(*world, *lens.Translator)) (result Result) {
-	config.Real, config.Shards, config.Replicas = true, 2, 3
+	config.Real, config.Moves, config.Shards, config.Replicas = true, true, 2, 3
 	w, t := newWorld(config), tasks()
 	defer w.close()
 	result.Err = w.guard(func() {

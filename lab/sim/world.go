@@ -43,6 +43,8 @@ type Config struct {
 	Zones bool
 	// Real makes each shard a real one, on a real store.
 	Real bool
+	// Moves makes those shards of the kind that decides edits on every replica, and can move records.
+	Moves bool
 	// Trace, if set, is told of everything that happens.
 	Trace io.Writer
 }

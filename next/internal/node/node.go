@@ -30,6 +30,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/gateway"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/presence"
+	"github.com/shapeshift-sync/shapeshift/next/internal/ops/expiry"
+	"github.com/shapeshift-sync/shapeshift/next/internal/ops/scrub"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/census"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
@@ -61,7 +63,7 @@ type Config struct {
 	LogBytes, HistoryBytes, CacheBytes int64
 	// MemoBytes bounds what the leaders on this node remember of their spaces. See [lead.Config].
 	MemoBytes int
-	// Retention is how long deleted records, histories and idle writers are kept.
+	// Retention is how long deleted records, histories and rejected edits are kept. See [expiry.Config].
 	Retention time.Duration
 	// EraseWithin is how soon after an erasure the node's files must be rid of the values. The default is an hour.
 	EraseWithin time.Duration
@@ -151,6 +153,8 @@ func Start(config Config) (*Node, error) {
 	})
 	n.registerMetrics(registry, shared)
 	registry.MustRegister(config.Collectors...)
+	routing.ServeCopies(member.Peers(), state)
+	scrubber := scrub.New(member, config.Cluster.Logger, registry)
 	pulse.Serve(member, registry)
 	mux := http.NewServeMux()
 	mux.Handle("GET "+wire.Path, n.api.GuardSocket(n.Gateway))
@@ -161,6 +165,11 @@ func Start(config Config) (*Node, error) {
 		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, revoked.Run,
 		func(ctx context.Context) { state.Run(ctx, leader) },
 		func(ctx context.Context) { n.Shards.RetryHeld(ctx, decider, config.Cluster.Logger) },
+		func(ctx context.Context) { n.Shards.RunSplits(ctx, config.Cluster.Logger) },
+		func(ctx context.Context) { scrubber.Run(ctx, n.Shards.Count) },
+		func(ctx context.Context) {
+			expiry.Run(ctx, expiry.Config{Leader: leader, Upkeep: state.Upkeep, Retention: config.Retention, Logger: config.Cluster.Logger}, n.Shards.Count)
+		},
 		func(ctx context.Context) { auth.Maintain(ctx, config.Verifier, config.Cluster.Logger) },
 		func(ctx context.Context) { n.publish(ctx, config.Migrations) },
 		func(ctx context.Context) { events.Serve(ctx, member.Peers(), replicas{member, state}, hub) },

@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/presence"
 	"github.com/shapeshift-sync/shapeshift/next/internal/ops/check"
+	"github.com/shapeshift-sync/shapeshift/next/internal/ops/scrub"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/feed"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/reads"
@@ -27,7 +28,7 @@ func openStore(config Config, events *observer, shared *budget.Node) (*machine.S
 		Dir: fs.PathJoin(config.Cluster.Dir, "state"), FS: fs,
 		LogBytes: config.LogBytes, HistoryBytes: config.HistoryBytes,
 		CacheBytes: config.CacheBytes, EraseWithin: config.EraseWithin,
-		Reads:  slices.Concat(routing.Reads, check.Reads, presence.Reads, reads.All()),
+		Reads:  slices.Concat(routing.Reads, check.Reads, presence.Reads, scrub.Reads, reads.All()),
 		Budget: shared, Observer: events, Logger: logger,
 	}
 	store, err := machine.Open(settings)

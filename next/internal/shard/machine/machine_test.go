@@ -318,3 +318,33 @@ func TestALoneReplicaNoticesACursorFromAnotherHistory(t *testing.T) {
 		w.expect("whether it is forked", pulled.Forked, forked)
 	}
 }
+
+func TestARewrittenLogIsWhatEverybodyReadsAndFolds(t *testing.T) {
+	w := newWorld(t, 5, shardtest.Config{Store: machine.Config{SegmentBytes: 900}, Replicas: 2})
+	for range 80 {
+		w.write()
+	}
+	w.verifyAll(2) // which fills the caches
+	w.Do(crew, (*lead.Tx).Seal)
+	var overtaken *space.Rewrite
+	w.View(crew, func(v *space.View) {
+		for overtaken = range v.Fold(1 << 20) {
+		}
+	})
+	for through := uint64(0); through < w.head; {
+		w.Do(crew, func(tx *lead.Tx) {
+			through = tx.RewriteLog(through, 2000, func(c *wire.Change, notes *space.Notes) bool {
+				c.Edits, c.Results, *notes = wire.MakeEdits(make([]string, c.Edits.Count)...), wire.Packed{}, nil
+				return true
+			})
+		})
+	}
+	w.Do(crew, func(tx *lead.Tx) {
+		w.expect("whether a fold of the old log is installed", tx.Install(overtaken), false)
+	})
+	clear(w.records)
+	w.applied = 0
+	w.verifyAll(2)
+	w.Fold(crew)
+	w.device("ana").sync()
+}

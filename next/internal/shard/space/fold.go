@@ -95,7 +95,8 @@ func (tx *Tx) Install(w *Rewrite) bool {
 	if w.isRevision {
 		l.past = w.to
 	} else if w.isLast {
-		l.Folded, l.FoldedEnd, tx.sealing = w.asOf, w.end, true
+		l.Folded, l.FoldedEnd = w.asOf, w.end
+		tx.Seal()
 	}
 	tx.pages, tx.linked = [len(tx.pages)]*Page{}, nil
 	return true

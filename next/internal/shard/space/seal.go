@@ -63,6 +63,13 @@ func (s *sealing) finish() {
 	if s.count == 0 {
 		return
 	}
+	e := s.pack()
+	s.tx.write(command.Row{Key: store.LogKey(e.Last), Value: wire.Freeze(e.Append(nil))})
+	s.tx.layout.LogBytes += storedSize(&e)
+	*s = sealing{tx: s.tx, frames: s.frames[:0], notes: s.notes[:0]}
+}
+
+func (s *sealing) pack() command.Entry {
 	e := s.last
 	if e.Frame = wire.Freeze(s.frames); s.count > 1 {
 		e.Frame, e.Note = wire.Freeze(wire.AppendFrame(nil, &wire.Segment{Size: s.size, Frames: wire.PackQuickly(e.Frame)})), ""
@@ -70,7 +77,43 @@ func (s *sealing) finish() {
 			e.Note = wire.Freeze(new(wire.PackQuickly(wire.Freeze(s.notes))).Append(nil))
 		}
 	}
-	s.tx.write(command.Row{Key: store.LogKey(e.Last), Value: wire.Freeze(e.Append(nil))})
-	s.tx.layout.LogBytes += storedSize(&e)
-	*s = sealing{tx: s.tx, frames: s.frames[:0], notes: s.notes[:0]}
+	return e
+}
+
+// RewriteLog gives a function each change of the entries that end after a position. It may alter the change's edits, results and
+// notes in place, but not their number, and reports whether it has. Devices that have the change are not told.
+//
+// RewriteLog stops at the first loose entry, so a transaction before it should [Tx.Seal]. It also stops once it has read so many
+// bytes, unpacked. It returns the position that it has reached.
+func (tx *Tx) RewriteLog(after, maxBytes uint64, alter func(*wire.Change, *Notes) (altered bool)) (through uint64) {
+	through = max(after, tx.layout.Floor)
+	var read uint64
+	for e := range tx.Entries(through) {
+		if e.Loose || e.Last > tx.rows.Head || read >= maxBytes {
+			break
+		}
+		again, altered := sealing{tx: tx}, false
+		for _, c := range tx.open(e) {
+			if alter(c.Change, &c.notes) {
+				altered, c.Edits = true, packLarge(c.Edits)
+			}
+			again.add(&command.Entry{Last: e.Last, End: e.End, Frame: wire.Freeze(wire.AppendFrame(nil, c.Change)), Note: encodeNotes(c.notes)})
+		}
+		if through, read = e.Last, read+uint64(again.size); altered {
+			tx.layout.LogBytes -= min(storedSize(e), tx.layout.LogBytes)
+			again.finish()
+			// No fold may go on from the old log, and no cache may be trusted.
+			tx.layout.past = randomNumber()
+			tx.layout.version, tx.tails = tx.layout.past, [len(tx.tails)]*tail{}
+		}
+	}
+	return through
+}
+
+// packLarge packs edits that would otherwise stay unpacked in an entry of their own.
+func packLarge(edits wire.Edits) wire.Edits {
+	if size := edits.Size(); size >= aloneBytes && size == edits.PackedSize() {
+		return edits.Pack()
+	}
+	return edits
 }

@@ -73,6 +73,9 @@ func (tx *Tx) SetQuarantined(quarantined bool) { tx.layout.Quarantined = quarant
 // SetUrgent keeps the transaction from waiting while its shard outpaces a copy of itself. It is for erasures.
 func (tx *Tx) SetUrgent() { tx.urgent = true }
 
+// Seal has the transaction seal the entries that were loose when it began, however few they are.
+func (tx *Tx) Seal() { tx.sealing = true }
+
 // Append appends a change to the log, with private notes in order of edit and op. It keeps nothing of either.
 //
 // It fills in the change's Space, Epoch, Revision and Skipped, and its Time and Position unless those are set. A position past the
@@ -87,9 +90,7 @@ func (tx *Tx) Append(change *wire.Change, notes ...Note) {
 		change.Time = uint64(max(time.Now().UnixMilli(), 1))
 	}
 	logged := *change
-	if size := logged.Edits.Size(); size >= aloneBytes && size == logged.Edits.PackedSize() {
-		logged.Edits = logged.Edits.Pack()
-	}
+	logged.Edits = packLarge(logged.Edits)
 	const head = 128
 	frame := wire.Freeze(wire.AppendFrame(make([]byte, 0, head+logged.Edits.PackedSize()+len(logged.Results.Data)), &logged))
 	size, err := wire.UnpackedSize(frame)
