@@ -288,7 +288,7 @@ func (c *Client) update(change func() error) error {
 	return err
 }
 
-// settle commits an event. If there is no room, the history of applied edits makes way, since it is only a precaution.
+// settle commits an event, or takes it back.
 func (c *Client) settle() error {
 	for _, absorbed := range c.shown.Absorbed() {
 		if e := c.edits[stamp{absorbed.Writer, absorbed.Seq}]; e != nil && e.isApplied() && !e.isAbsorbed {
@@ -299,10 +299,7 @@ func (c *Client) settle() error {
 	if err == nil {
 		return nil
 	}
-	for _, s := range c.spaces {
-		s.trimHistory(0)
-	}
-	if len(c.forgotten) > 0 && c.commit() == nil {
+	if c.dropHistory() && c.commit() == nil {
 		return nil
 	}
 	return errors.Join(err, c.rewind())

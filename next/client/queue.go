@@ -121,14 +121,37 @@ func (c *Client) Dismiss(e *Edit) error {
 	})
 }
 
-// enqueue commits some new edits of one space, in place of another unless that is nil. If that fails they do not exist, and the
-// next commit removes whatever the failed one may have left.
+// enqueue commits and shows some new edits of one space, in place of another unless that is nil.
 func (c *Client) enqueue(edits []*Edit, instead *Edit) error {
 	for _, e := range edits {
 		if e.body = e.edit.Body(); len(e.body) > wire.MaxEditBytes {
 			return &lens.Error{Code: lens.TooLarge, Reason: fmt.Sprintf("one edit can take at most %d bytes", wire.MaxEditBytes)}
 		}
 	}
+	err := c.commitEdits(edits, instead)
+	if err != nil && c.dropHistory() {
+		if c.commit() == nil {
+			err = c.commitEdits(edits, instead)
+		} else {
+			err = errors.Join(err, c.rewind())
+		}
+	}
+	if err != nil {
+		return err
+	} else if instead != nil {
+		c.untrack(instead)
+	}
+	for _, e := range edits {
+		c.lastID, c.space(e.Space).seq = e.id, e.edit.Seq
+		c.track(e)
+		c.show(e)
+	}
+	return nil
+}
+
+// commitEdits stores new edits beside the reserve. If that fails they do not exist, and the next commit removes whatever
+// the failed one may have left.
+func (c *Client) commitEdits(edits []*Edit, instead *Edit) error {
 	if err := c.setReserve(true); err != nil {
 		return fmt.Errorf("keep a reserve in the device's storage: %w", err)
 	}
@@ -148,14 +171,6 @@ func (c *Client) enqueue(edits []*Edit, instead *Edit) error {
 		}
 		c.repairs = maps.Clone(c.unsaved)
 		return err
-	}
-	if instead != nil {
-		c.untrack(instead)
-	}
-	for _, e := range edits {
-		c.lastID, c.space(e.Space).seq = e.id, e.edit.Seq
-		c.track(e)
-		c.show(e)
 	}
 	return nil
 }

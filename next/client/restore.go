@@ -32,6 +32,16 @@ func (s *Space) trimHistory(bytes int) {
 	}
 }
 
+// dropHistory forgets all the applied edits, and reports whether there were any. They are only a precaution, so they make way
+// when the storage is full.
+func (c *Client) dropHistory() (had bool) {
+	for _, s := range c.spaces {
+		had = had || len(s.history) > 0
+		s.trimHistory(0)
+	}
+	return had
+}
+
 // AdoptCluster makes the device sync with the cluster that it has found at its URL, while its state is
 // [session.DifferentCluster]. Its records are replaced by that cluster's, and its pending edits are sent there.
 func (c *Client) AdoptCluster() error {
@@ -42,9 +52,7 @@ func (c *Client) AdoptCluster() error {
 	defer c.Connect()
 	return c.update(func() error {
 		c.identity.Cluster = 0
-		for _, s := range c.spaces { // those edits are another cluster's data
-			s.trimHistory(0)
-		}
+		c.dropHistory() // those edits are another cluster's data
 		return c.startOver(0)
 	})
 }

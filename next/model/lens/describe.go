@@ -139,7 +139,7 @@ func (t *Translator) TranslateConflict(key Key, now *Record, c *Conflict, to uin
 		named.Kind, named.Work = "delete", []NamedOp{t.describeWork(key, c)}
 	}
 	if sh.composite != nil {
-		named = sh.composeConflict(named, of, c.Item, t)
+		named = t.composeConflict(sh, of, c, named)
 	}
 	return named, true
 }
@@ -189,16 +189,18 @@ func (t *Translator) showing(version uint32, table schema.Slot, touches func(*fi
 
 // composeConflict turns what a source sees of a conflict into what its composite does. One over a whole array keeps the
 // source's names, since no one row could say what was lost.
-func (sh *shape) composeConflict(named NamedConflict, of subject, item string, t *Translator) NamedConflict {
+func (t *Translator) composeConflict(sh *shape, of subject, c *Conflict, named NamedConflict) NamedConflict {
 	if named.Record = of.id; !sh.holdsRows() {
 		named.Collection, named.ID = sh.Collection(), sh.rowID(of)
 		return named
-	} else if item == "" {
+	} else if c.Item == "" {
 		return named
 	}
-	f, id := sh.fields[0], item
-	if present := t.FoldField(f.Slot, of.Cells)[f.Index].Value; items.Index(present, item) >= 0 {
-		id = items.ShownIDs(present)[items.Index(present, item)]
+	f, id := sh.fields[0], c.Item
+	for _, side := range []*Side{&c.Won, &c.Lost} { // the record may not have the item
+		if array := t.FoldField(f.Slot, t.withSide(of.Cells, c, side, side.Stamp))[f.Index].Value; items.Index(array, c.Item) >= 0 {
+			id = items.ShownIDs(array)[items.Index(array, c.Item)]
+		}
 	}
 	named.Collection, named.ID, named.Fields = sh.Collection(), items.RowID(of.id, id), []string{}
 	rowOf := func(side *ConflictSide) (doc map[string]any) {

@@ -101,15 +101,19 @@ func (sh *shape) asEntries(v any) ([]map[string]any, error) {
 	return sets, nil
 }
 
-// createEntries returns the creates for the list of a new record. Two creates of one record give their equal entries the same ids.
+// createEntries returns the creates for the list of a new record. A program may post one create twice, so its entries take their
+// ids from their content. A device never lowers an edit twice, so its entries are its own.
 func (d *draft) createEntries(w *wholeList) (ops []NamedOp) {
-	equals := map[string]int{}
+	equals, salt := map[string]int{}, ""
+	if !d.Program && d.Seed != 0 {
+		salt = fmt.Sprint("/", d.nextSeed())
+	}
 	for _, set := range w.wanted {
 		id, named := set["id"].(string)
 		if !named && w.List.Form == schema.AsFirst {
 			id = firstID(w.shape, w.parent, func(string) bool { return false })
 		} else if content := expr.ToJSON(set); !named {
-			id = mintID(w.shape, w.parent+content, equals[content])
+			id = mintID(w.shape, w.parent+salt+content, equals[content])
 			equals[content]++
 		} else {
 			id, set = d.copyIfTaken(w, id, set)

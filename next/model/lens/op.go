@@ -112,8 +112,8 @@ type Set struct {
 // A Write is an author's change to one slot.
 type Write struct {
 	Set
-	// Base is the value that was on show, as a difference from Value. It is empty in a create, and where a
-	// program gave none.
+	// Base is the value that was on show, as a difference from Value. It is empty where the author had no copy
+	// of the record, and where a program gave none.
 	Base value.Diff
 	// Increment says that the author meant to add the difference between Base and Value, whatever the figure is.
 	Increment bool

@@ -1,0 +1,193 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/next/client"
+	"github.com/shapeshift-sync/shapeshift/next/client/session"
+	"github.com/shapeshift-sync/shapeshift/next/internal/node"
+	"github.com/shapeshift-sync/shapeshift/next/internal/node/nodetest"
+)
+
+var (
+	roamingSeed  = flag.Uint64("roaming-seed", 1, "the seed of TestDevicesOnBadLinksAgreeWithTheServer")
+	roamingSteps = flag.Int("roaming-steps", 500, "how many steps it takes")
+)
+
+var roamingMigrations = []string{
+	"{create: jobs, fields: {address: string, notes: string, hours: {type: number, merge: sum}}}",
+	`{split: jobs.address, into: [street, city], separator: ", ", rest: street}, {convert: jobs, from: [hours],
+	to: {minutes: {type: number, merge: sum}}, up: {minutes: hours * 60.0}, down: {hours: minutes / 60.0}}`,
+}
+
+// A shortConn breaks once it has brought so many bytes.
+type shortConn struct {
+	net.Conn
+	left int
+}
+
+func (c *shortConn) Read(b []byte) (int, error) {
+	if c.left == 0 {
+		c.Close()
+	}
+	n, err := c.Conn.Read(b[:min(len(b), max(c.left, 1))])
+	c.left -= n
+	return n, err
+}
+
+// A roamer is a device whose connections never last long. It adds to three digits of its own in each job's sum.
+type roamer struct {
+	*client.Client
+	storage client.Storage
+	version uint32
+	unit    float64
+	added   map[string]int
+}
+
+func hoursOf(job fields) float64 {
+	if minutes, ok := job["minutes"].(float64); ok {
+		return math.Round(minutes / 60)
+	}
+	return math.Round(job["hours"].(float64))
+}
+
+// find returns a job and its space, and fails unless the job has each of the device's own additions once.
+func (r *roamer) find(t *testing.T, spaces []string, id string) (fields, *client.Space) {
+	for _, name := range spaces {
+		if job, _ := r.Space(name).Get("jobs", id); job != nil {
+			if own := int(hoursOf(job)/r.unit) % 1000; own != r.added[id] {
+				t.Fatalf("%s shows %d of the device's %d additions to %s", name, own, r.added[id], id)
+			}
+			return job, r.Space(name)
+		}
+	}
+	return nil, nil
+}
+
+// Devices on two versions edit records while the log is trimmed, and none ever shows an addition of its own twice. At the end
+// each has drained on the same bad link, and has the sums and the conflicts that a fresh download gives it.
+func TestDevicesOnBadLinksAgreeWithTheServer(t *testing.T) {
+	t.Parallel()
+	dir, ctx, random := t.TempDir(), t.Context(), rand.New(rand.NewPCG(*roamingSeed, 0))
+	for i, steps := range roamingMigrations {
+		must.Do(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(i+1, ".yaml")), fmt.Appendf(nil, "{version: %d, steps: [%s]}", i+1, steps), 0o600))
+	}
+	url := nodetest.Start(t, 1, func(config *node.Config) {
+		config.Cluster.Shards, config.Migrations, config.LogBytes = 2, must.Get(migration.Load(dir)), 32<<10
+	})[0].URL
+	catalog := must.Get(migration.Catalog(dir))
+	ids, spaces := []string{"a", "b", "c"}, []string{"north:crew", "south:crew", "east:crew"}
+	var mu sync.Mutex
+	lives := rand.New(rand.NewPCG(*roamingSeed, 1))
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, address)
+		mu.Lock()
+		defer mu.Unlock()
+		return &shortConn{conn, 1000 + lives.IntN(20_000)}, err
+	}
+	launch := func(r *roamer) {
+		r.version = 1 + random.Uint32N(2)
+		c := must.Get(client.Open(client.Config{Network: session.Network{URLs: []string{url}, Dial: dial},
+			Bundle: catalog.Bundle(r.version), Storage: r.storage, Spaces: spaces}))
+		t.Cleanup(func() { c.Close() })
+		r.Client = c
+	}
+	var devices []*roamer
+	for i := range 4 {
+		devices = append(devices, &roamer{storage: client.NewMemory(), unit: math.Pow(1000, float64(i)), added: map[string]int{}})
+		launch(devices[i])
+	}
+	syncAll := func() {
+		for _, r := range slices.Concat(devices, devices) {
+			r.Connect()
+			must.Do(t, r.Sync(ctx))
+		}
+	}
+	office := must.Get(client.Open(client.Config{Network: session.Network{URLs: []string{url}}, Bundle: catalog.Bundle(1), Storage: client.NewMemory()}))
+	defer office.Close()
+	for i, id := range ids {
+		must.Get(office.Space(spaces[i]).Create("jobs", id, fields{"address": "1 Elm, York", "hours": 0}))
+	}
+	must.Do(t, office.Sync(ctx))
+	syncAll()
+
+	for step := range *roamingSteps {
+		r, action, id, n := devices[random.IntN(4)], random.IntN(16), ids[random.IntN(3)], random.IntN(1000)
+		for _, each := range devices {
+			each.find(t, spaces, id)
+		}
+		job, s := r.find(t, spaces, id)
+		part := fmt.Sprint("Part ", step)
+		switch {
+		case action == 0:
+			r.Disconnect()
+		case action < 4:
+			r.Connect()
+		case action == 4 && n%4 == 0:
+			must.Do(t, r.Close())
+			launch(r)
+		case job == nil:
+		case action < 11:
+			field, by := map[uint32]string{1: "hours", 2: "minutes"}[r.version], map[uint32]float64{1: r.unit, 2: 60 * r.unit}[r.version]
+			must.Get(s.Increment("jobs", id, field, by))
+			r.added[id]++
+		case action < 15 && r.version == 1:
+			must.Get(s.Update("jobs", id, fields{"address": part + ", " + []string{"York", part}[n%2]}))
+		case action < 15:
+			must.Get(s.Update("jobs", id, fields{[]string{"street", "city"}[n%2]: part}))
+		default:
+			var notes strings.Builder
+			for range 60 {
+				fmt.Fprintf(&notes, "%x", random.Uint64())
+			}
+			must.Get(s.Update("jobs", id, fields{"notes": notes.String()}))
+		}
+		if n%16 == 0 && r.Status().State != session.Offline { // so that the devices get on, however busy the machine is
+			must.Do(t, r.Sync(ctx))
+		}
+	}
+
+	syncAll()
+	for _, r := range devices {
+		state := func() (lines []string) {
+			for _, id := range ids {
+				job, _ := r.find(t, spaces, id)
+				lines = append(lines, fmt.Sprintln(job))
+				for _, other := range devices {
+					if got := int(hoursOf(job)/other.unit) % 1000; got != other.added[id] {
+						t.Errorf("%s has %d of a device's %d additions", id, got, other.added[id])
+					}
+				}
+			}
+			for _, c := range r.Conflicts() {
+				lines = append(lines, fmt.Sprintf("%s: %.20v lost to %.20v\n", c.ID, c.Lost.Value, c.Won.Value))
+			}
+			slices.Sort(lines)
+			return lines
+		}
+		followed := state()
+		r.Disconnect()
+		for _, space := range spaces {
+			must.Do(t, errors.Join(r.Leave(space), r.Follow(space)))
+		}
+		r.Connect()
+		must.Do(t, r.Sync(ctx))
+		if downloaded := state(); !slices.Equal(followed, downloaded) || len(r.Rejected()) > 0 {
+			t.Errorf("a device has %d rejected edits, and showed\n%v\nwhere a download has\n%v", len(r.Rejected()), followed, downloaded)
+		}
+	}
+}
