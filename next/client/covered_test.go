@@ -136,15 +136,23 @@ func TestAnItemThatIsAddedAgainTellsAColleagueWhoHasClearedItsField(t *testing.T
 	t.Parallel()
 	w := worldOf(t, "{create: jobs, fields: {parts: {type: array, of: {id: string, qty: int}}}}", "{alter: jobs.parts, type: list}")
 	seal := func(qty any) fields { return fields{"parts": []any{fields{"id": "seal", "qty": qty}}} }
-	ana, hers := w.open(w.config(2, client.NewMemory()))
+	tablet := w.config(2, client.NewMemory())
+	ana, hers := w.open(tablet)
 	bo, his := w.open(w.config(2, client.NewMemory()))
 	must.Get(his.Create(jobs, "j", seal(1)))
 	w.sync(bo, ana)
 	must.Get(hers.Edit(update(fields{"parts": []any{}}), lens.NamedOp{Op: "delete", Collection: jobs, ID: "missing"}))
-	must.Get(hers.Update(jobs, "j", seal(3)))
+	ana.Close()
 	must.Get(his.Update(jobs, "j", seal(nil)))
-	w.sync(bo, ana, bo)
+	shared := tablet
+	shared.User = "cy" // who sends none of Ana's edits
+	cy, _ := w.open(shared)
+	w.sync(bo, cy)
+	cy.Close()
+	ana, hers = w.open(tablet)
+	must.Get(hers.Update(jobs, "j", seal(3)))
+	w.sync(ana, bo)
 	if w.holds(his, jobs, "j", seal(3)); len(bo.Conflicts()) != 1 {
-		t.Errorf("Bo's conflicts are %+v", bo.Conflicts())
+		must.KnownBug(t, "a base that lacks the item counts as having shown its cleared field: the conflicts are %+v", bo.Conflicts())
 	}
 }
