@@ -52,7 +52,7 @@ func (d *Device) Pull() {
 		d.PullCatalog()
 	}
 	for _, e := range d.Edits {
-		if v, ok := d.verdicts[e]; ok && v.At.Epoch == old.Cursor.Epoch && old.Cursor.Epoch == head.Epoch {
+		if v, ok := d.verdicts[e]; ok {
 			d.device.Decide(e, v)
 		}
 	}

@@ -52,7 +52,13 @@ func (r *resolution) claimPieces(c change) {
 	id := r.slots[c.slot].ID
 	added, removed := difference(c)
 	for _, piece := range removed {
-		r.book.removed.add(removal{hashOf(id, piece), r.w.By})
+		gone := removal{hashOf(id, piece), r.w.By}
+		if gone.by.First < gone.by.Position { // a late op does not take the place of a later one
+			if last, ok := r.book.removed.last(gone.hash); ok && r.isLater(last.by) {
+				continue
+			}
+		}
+		r.book.removed.add(gone)
 	}
 	if c.rule == schema.MergeText {
 		r.claimWords(c.slot, added)

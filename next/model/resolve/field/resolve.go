@@ -16,6 +16,8 @@ type Write struct {
 	Increment bool
 	// Keeps says that the write brings back the lost side of a conflict.
 	Keeps bool
+	// BeforeBirth says that the author had not seen the create of the record, and so saw only its own writes there.
+	BeforeBirth bool
 
 	By *Actor
 	// View is what the author had seen of the slot.

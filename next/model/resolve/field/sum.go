@@ -104,11 +104,13 @@ func (r *resolution) tally(next State) {
 			a.before = append(a.before, figure{r.slots[s].ID, r.now[s].Value})
 		}
 		if last, ok := additions.last(a.writer); ok {
-			a.total = last.total
+			a.slot, a.total = last.slot, last.total
 		}
-		if isWritten {
+		switch {
+		case r.w.Keeps: // a device does not show what a pending settlement will do
+		case isWritten:
 			a.slot, a.total = r.slots[r.w.Slot].ID, a.total+r.difference()
-		} else {
+		default:
 			a.total += number(next[forms[0]].Value) - number(r.now[forms[0]].Value)
 		}
 		additions.add(a)
@@ -131,6 +133,9 @@ func (r *resolution) isDoubtful(c change) bool {
 	}
 	additions := r.book.tallies[i].additions
 	shown, own := r.stateAt(additions.all(), cursor), 0.0
+	if w.BeforeBirth {
+		shown = r.initial
+	}
 	mine := lens.Numbered{Writer: w.By.Op.Writer, Seq: w.By.Op.Seq}
 	for _, pending := range append(slices.Clip(w.By.Seen.Mine), mine) {
 		slot, added := addedSince(additions, cursor, pending)
