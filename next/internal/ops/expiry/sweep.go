@@ -61,11 +61,7 @@ func (s *sweep) run() error {
 	if err := s.Upkeep.Fold(s.ctx, s.Leader, s.shard, s.name); err != nil {
 		return err
 	}
-	return s.Upkeep.Revise(s.ctx, s.Leader, s.shard, s.name, func(v *space.View) space.Reviser {
-		return func(k lens.Key, r *resolve.Record) bool {
-			return r.Frozen == 0 && v.Facts().Resolver.Expire(k.Table, r, s.horizon)
-		}
-	})
+	return s.Upkeep.ExpireHistories(s.ctx, s.Leader, s.shard, s.name, s.horizon)
 }
 
 // find returns the deleted records that are old enough, and the records that have conflicts which are.

@@ -18,7 +18,8 @@ type Sized interface{ Bytes() int }
 
 // memos is what the leader keeps in memory of one space, from one transaction to the next.
 type memos struct {
-	all []Sized
+	all   []Sized
+	bytes int // as they were last measured
 	// They are right for this state of the space alone.
 	basis   command.Basis
 	loading uint64
@@ -48,18 +49,18 @@ func DropMemo[T Sized](tx *Tx) {
 // DropMemos is for work that changes a space in a way which its log does not show.
 func (tx *Tx) DropMemos() { tx.memos.all = nil }
 
-func (m *memos) bytes() (size int) {
+func (m *memos) measure() {
 	const perMemo = 256
+	m.bytes = 0
 	for _, memo := range m.all {
-		size += perMemo + memo.Bytes()
+		m.bytes += perMemo + memo.Bytes()
 	}
-	return size
 }
 
 // rest files a queue that has no work, and drops the memos that were used longest ago if there are too many. The caller holds l.mu.
 func (l *Leader) rest(q *queue) {
-	q.place, l.memoBytes = l.idle.PushFront(q), l.memoBytes+q.memoBytes
-	if q.memoBytes == 0 {
+	q.place, l.memoBytes = l.idle.PushFront(q), l.memoBytes+q.memos.bytes
+	if q.memos.bytes == 0 {
 		l.forget(q)
 	}
 	// The newest stays, or a space that is over the limit by itself would be read again for every edit.
@@ -71,7 +72,7 @@ func (l *Leader) rest(q *queue) {
 // wake undoes rest.
 func (l *Leader) wake(q *queue) {
 	l.idle.Remove(q.place)
-	q.place, l.memoBytes = nil, l.memoBytes-q.memoBytes
+	q.place, l.memoBytes = nil, l.memoBytes-q.memos.bytes
 }
 
 func (l *Leader) forget(q *queue) {

@@ -29,10 +29,9 @@ const (
 // A queue is the work that waits for one space. While there is any, one goroutine does it, and that alone uses the memos.
 type queue struct {
 	spaceID
-	waiting   []*job
-	place     *list.Element // in Leader.idle, or nil while it is at work
-	memos     memos
-	memoBytes int
+	waiting []*job
+	place   *list.Element // in Leader.idle, or nil while it is at work
+	memos   memos
 }
 
 type job struct {
@@ -111,7 +110,6 @@ func (l *Leader) enqueue(id spaceID, j *job) error {
 func (l *Leader) drain(q *queue, jobs []*job) {
 	for more := true; more; {
 		jobs = l.transact(q, jobs)
-		q.memoBytes = q.memos.bytes()
 		l.mu.Lock()
 		jobs, q.waiting = append(jobs, q.waiting...), nil
 		if more = len(jobs) > 0; !more {
@@ -218,6 +216,7 @@ func (l *Leader) begin(replica *space.Replica, id spaceID) (*space.Tx, error) {
 
 func (l *Leader) commit(replica *space.Replica, tx *Tx) (err error) {
 	defer replica.Contain(&err)
+	tx.memos.measure()
 	commands, changes, err := tx.Finish()
 	for i := 0; i < len(commands) && err == nil; i++ {
 		var result command.Result

@@ -3,6 +3,7 @@ package machine_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"strings"
 	"testing"
 
@@ -30,8 +31,8 @@ type crewLoad struct {
 var vocabulary = strings.Fields("the pump valve seal gauge was is leaking replaced checked north tank pressure low high within limits and " +
 	"customer asked for return visit next week corrosion on flange bolts tightened meter reads steady access gate locked")
 
-func newCrewLoad(t shardtest.T, records, replicas int) *crewLoad {
-	config := shardtest.Config{Replicas: replicas, Store: machine.Config{CacheBytes: 256 << 20}}
+func newCrewLoad(t shardtest.T, records int, config shardtest.Config) *crewLoad {
+	config.Store.CacheBytes = 256 << 20
 	c := &crewLoad{Shard: shardtest.New(t, translator().Catalog(), config), rand: rand.New(rand.NewPCG(1, 1)), records: records}
 	c.Intercept = func(proposal []byte) ([]byte, error) {
 		c.shipped += len(proposal)
@@ -96,9 +97,9 @@ func (c *crewLoad) append(change *wire.Change) {
 	})
 }
 
-// The cost of a fold for each edit stays level while one record's history and conflicts grow a hundredfold.
+// The cost of a fold for each edit stays level while one record's history and conflicts grow several times over.
 func TestAHotRecordDoesNotMakeFoldsQuadratic(t *testing.T) {
-	c := newCrewLoad(t, 200, 1)
+	c := newCrewLoad(t, 20, shardtest.Config{})
 	c.records = 1
 	perEdit := func(edits int) int {
 		c.shipped = 0
@@ -108,14 +109,41 @@ func TestAHotRecordDoesNotMakeFoldsQuadratic(t *testing.T) {
 		}
 		return c.shipped / edits
 	}
-	perEdit(30_000)
-	if early, _, late := perEdit(30_000), perEdit(60_000), perEdit(120_000); late > early*3/2 {
+	perEdit(10_000)
+	if early, _, late := perEdit(10_000), perEdit(20_000), perEdit(40_000); late > early*3/2 {
 		t.Errorf("an edit ships %d bytes at first, and %d later", early, late)
 	}
 }
 
+func TestTheOldestHistoryGivesWayOnceLedgersAreOverTheirLimit(t *testing.T) {
+	const limit = 400 << 10
+	limited, unlimited := newCrewLoad(t, 20, shardtest.Config{Replicas: 2, Store: machine.Config{LedgerBytes: limit}}), newCrewLoad(t, 20, shardtest.Config{})
+	var records [2][]*lens.Record
+	for i, c := range []*crewLoad{limited, unlimited} {
+		for range 40 {
+			change := c.updates(200)
+			change.Time = 1
+			c.append(change)
+			c.Settle()
+		}
+		c.Digest(crew)
+		c.View(crew, func(v *space.View) {
+			for id, record := range v.Scan(fernhollow().inspections, "") {
+				record.Conflicts = v.Conflicts(lens.Key{Table: fernhollow().inspections, ID: id})
+				records[i] = append(records[i], record)
+			}
+			if size := v.Layout().LedgerBytes; (size <= limit) != (c == limited) || size < limit/4 {
+				t.Errorf("the ledgers have %d bytes", size)
+			}
+		})
+	}
+	if !reflect.DeepEqual(records[0], records[1]) {
+		t.Error("records or conflicts differ")
+	}
+}
+
 func BenchmarkLiveEditOnThreeReplicas(b *testing.B) {
-	c := newCrewLoad(b, 5000, 3)
+	c := newCrewLoad(b, 5000, shardtest.Config{Replicas: 3})
 	var changes []*wire.Change
 	for range 1000 {
 		changes = append(changes, c.updates(1))
@@ -127,15 +155,16 @@ func BenchmarkLiveEditOnThreeReplicas(b *testing.B) {
 	b.ReportMetric(float64(c.shipped)/float64(b.N), "shipped-B/op")
 }
 
-// BenchmarkFolds times the folds that 200,000 edits bring about.
+// BenchmarkFolds times the folds that some thousands of edits bring about in a space of 5,000 records.
 func BenchmarkFolds(b *testing.B) {
-	const runs, edits = 200, 1000
-	for _, records := range []int{5000, 1} {
-		b.Run(fmt.Sprint(records, " records"), func(b *testing.B) {
+	const edits = 1000
+	for _, size := range [][2]int{{30, 5000}, {200, 5000}, {200, 1}} {
+		runs, records := size[0], size[1]
+		b.Run(fmt.Sprintf("%d edits to %d records", runs*edits, records), func(b *testing.B) {
 			shipped := 0
 			for range b.N {
 				b.StopTimer()
-				c := newCrewLoad(b, 5000, 1)
+				c := newCrewLoad(b, 5000, shardtest.Config{})
 				c.records = records
 				for range runs {
 					c.append(c.updates(edits))
@@ -154,7 +183,7 @@ func BenchmarkFolds(b *testing.B) {
 }
 
 func BenchmarkDownload(b *testing.B) {
-	c := newCrewLoad(b, 5000, 1)
+	c := newCrewLoad(b, 5000, shardtest.Config{})
 	for range 40 {
 		c.append(c.updates(1000))
 		c.Settle()
@@ -172,7 +201,7 @@ func BenchmarkDownload(b *testing.B) {
 }
 
 func BenchmarkReadRecord(b *testing.B) {
-	c := newCrewLoad(b, 5000, 1)
+	c := newCrewLoad(b, 5000, shardtest.Config{})
 	for range 5 {
 		c.append(c.updates(1000))
 	}

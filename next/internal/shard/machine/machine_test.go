@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/shardtest"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
 
@@ -347,4 +348,44 @@ func TestARewrittenLogIsWhatEverybodyReadsAndFolds(t *testing.T) {
 	w.verifyAll(2)
 	w.Fold(crew)
 	w.device("ana").sync()
+}
+
+func TestAFoldThatIsNeverCommittedLeavesNothingInTheCache(t *testing.T) {
+	config := tiny
+	config.LogBytes = 1000
+	w := newWorld(t, 6, shardtest.Config{Store: config})
+	for range 60 {
+		w.edit(2)
+	}
+	w.Do(crew, (*lead.Tx).Seal)
+	tx := must.Get(w.Leading().Store.Replica(shardtest.ID).Begin(crew))
+	w.View(crew, func(v *space.View) {
+		for rewrite := range v.Fold(1 << 20) {
+			tx.Install(rewrite)
+		}
+	})
+	tx.Trim(0, 0)
+	w.verify(tx.View)
+	must.Do(t, tx.Close())
+	w.verifyAll(1)
+}
+
+func TestConflictsOutliveManyFoldsThatOnlyAddToThem(t *testing.T) {
+	c := newCrewLoad(t, 3, shardtest.Config{})
+	opened := 0
+	for range 40 {
+		change := c.updates(20)
+		must.Do(t, change.Each(nil, new(wire.Entry), func(e *wire.Entry) error { opened += len(e.Effects); return nil }))
+		c.append(change)
+		c.Fold(crew)
+	}
+	c.View(crew, func(v *space.View) {
+		found := 0
+		for k := range v.Keys(lens.Key{}) {
+			found += len(v.Conflicts(k))
+		}
+		if parts := len(v.Page(lens.Key{}).ConflictsFor(c.id(-1))); found != opened || parts == 0 || parts > 16 {
+			t.Errorf("%d of %d conflicts are open, and a device's come in %d parts", found, opened, parts)
+		}
+	})
 }

@@ -48,8 +48,9 @@ type Config struct {
 
 	// Uncontained lets a panic through. It is for tests, which must not miss a bug.
 	Uncontained bool
-	// Tests make these small: the size of a page, of a segment, of one transaction of a fold, and of a piece of a download.
-	PageBytes, SegmentBytes, RewriteBytes, PieceBytes int
+	// Tests make these small: the size of a page, of a segment, of one transaction of a fold, of a piece of a download,
+	// and of the ledgers that a space may have.
+	PageBytes, SegmentBytes, RewriteBytes, PieceBytes, LedgerBytes int
 }
 
 // An Observer hears what happens to the replicas in a store. Its methods must not block.
@@ -103,7 +104,8 @@ func Open(config Config) (*Store, error) {
 	}
 	s := &Store{
 		Upkeep: upkeep.New(upkeep.Config{
-			LogBytes: config.LogBytes, HistoryBytes: config.HistoryBytes, RewriteBytes: config.RewriteBytes, Logger: config.Logger,
+			LogBytes: config.LogBytes, HistoryBytes: config.HistoryBytes, Logger: config.Logger,
+			RewriteBytes: config.RewriteBytes, LedgerBytes: config.LedgerBytes,
 		}),
 		config: config, queries: query.NewServer(config.Reads, config.Budget, 1+rand.Uint64N(value.MaxSafeInt)),
 		options: &space.Options{

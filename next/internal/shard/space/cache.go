@@ -79,9 +79,9 @@ func (v *View) recall(name cacheKey) any {
 	return e.Value.(*cacheItem).value
 }
 
-// keep puts something in the cache, unless the read that made it has failed.
+// keep puts something in the cache, unless the read that made it has failed, or has seen a rewrite that may never be committed.
 func (v *View) keep(name cacheKey, value any, bytes int) {
-	if v.Err() != nil {
+	if v.Err() != nil || v.layout.version != v.committed.version {
 		return
 	}
 	c, item := v.replica.Cache, &cacheItem{v.complete(name), value, bytes}

@@ -98,7 +98,7 @@ func (tx *Tx) Install(w *Rewrite) bool {
 		l.Folded, l.FoldedEnd = w.asOf, w.end
 		tx.Seal()
 	}
-	tx.pages, tx.linked = [len(tx.pages)]*Page{}, nil
+	tx.pages, tx.linked, tx.tails[0] = [len(tx.pages)]*Page{}, nil, nil
 	return true
 }
 

@@ -3,6 +3,7 @@ package space
 import (
 	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -199,7 +200,10 @@ func (p *packer) writePage(through lens.Key, records []storedRecord) {
 	p.write(command.Row{Key: rowOf(pageRows, through), Value: wire.Freeze(encoded)})
 	s := &p.next.sizes
 	s.Records, s.RecordBytes, s.PageBytes = s.Records+uint64(page.Count), s.RecordBytes+uint64(page.Records.Size), s.PageBytes+uint64(len(encoded))
-	if ledgerBytes == 0 {
+	if max(page.Records.Size, ledgerBytes+binary.MaxVarintLen32*len(records)) > wire.MaxUnpackedBytes {
+		p.view.Fail(fmt.Errorf("the page through %q would be too large to read, so the log is kept instead", through.ID))
+	}
+	if ledgerBytes == 0 || p.view.Err() != nil {
 		return
 	}
 	ledgers := p.arena.Room(ledgerBytes + 3*len(records))

@@ -183,7 +183,7 @@ func (t *tail) appendTouches(own []touch, record lens.Key, after, through uint64
 // eachTail calls f with the tail of what is committed, and then with that of the transaction's own entries. Each is locked
 // meanwhile, and comes with the last of its positions that the view can see.
 func (v *View) eachTail(f func(t *tail, through uint64)) {
-	if v.rows.Head > v.committed.Folded {
+	if v.rows.Head > v.layout.Folded {
 		v.withSharedTail(f)
 	}
 	if len(v.appended) > 0 {
@@ -201,8 +201,8 @@ func (v *View) withSharedTail(f func(t *tail, through uint64)) {
 	name, isShared := cacheKey{what: cachedTail, number: v.facts.Revision()}, true
 	if v.tails[0] == nil {
 		shared, _ := v.recall(name).(*tail)
-		if v.tails[0] = shared; shared == nil || shared.after != v.committed.Folded {
-			v.tails[0], isShared = newTail(v.committed.Folded), shared == nil || shared.after < v.committed.Folded
+		if v.tails[0] = shared; shared == nil || shared.after != v.layout.Folded {
+			v.tails[0], isShared = newTail(v.layout.Folded), shared == nil || shared.after < v.layout.Folded
 		}
 	}
 	t := v.tails[0]

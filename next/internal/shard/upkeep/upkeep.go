@@ -54,9 +54,9 @@ type Config struct {
 	// LogBytes is how much of each space's log is kept once it is folded, unpacked. HistoryBytes is how
 	// much of the disk all logs may take together. A device that has missed more is sent pages.
 	LogBytes, HistoryBytes int64
-	// RewriteBytes is the constant of that name, unless a test sets it.
-	RewriteBytes int
-	Logger       *slog.Logger
+	// RewriteBytes and LedgerBytes are the constants of those names, unless a test sets them.
+	RewriteBytes, LedgerBytes int
+	Logger                    *slog.Logger
 }
 
 // Upkeep knows the sizes of all the spaces on a node, and works on those that the node leads. It is safe for concurrent use.
@@ -95,6 +95,7 @@ type spaceState struct {
 func New(config Config) *Upkeep {
 	config.LogBytes, config.HistoryBytes = cmp.Or(config.LogBytes, DefaultLogBytes), cmp.Or(config.HistoryBytes, DefaultHistoryBytes)
 	config.RewriteBytes, config.Logger = cmp.Or(config.RewriteBytes, rewriteBytes), cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.LedgerBytes = cmp.Or(config.LedgerBytes, ledgerBytes)
 	u := &Upkeep{config: config, spaces: map[spaceID]*spaceState{}, historyShare: math.MaxUint64, leads: func(uint32) bool { return false }}
 	u.load.Store(new(Load))
 	return u
@@ -221,7 +222,9 @@ func (u *Upkeep) tend(ctx context.Context, leader *lead.Leader, s *spaceState) (
 	folds, trims := u.foldIsDue(s), u.trimIsDue(s)
 	u.mu.Unlock()
 	if folds {
-		err = u.Fold(ctx, leader, s.shard, s.name)
+		if err = u.Fold(ctx, leader, s.shard, s.name); err == nil {
+			err = u.shortenHistories(ctx, leader, s.shard, s.name)
+		}
 	} else if trims {
 		err = leader.Do(ctx, s.shard, s.name, func(tx *lead.Tx) error { u.trim(tx); return nil })
 	}
