@@ -13,13 +13,14 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/gateway"
 	"github.com/shapeshift-sync/shapeshift/next/internal/node"
+	commands "github.com/shapeshift-sync/shapeshift/next/internal/ops/cli"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/quota"
 )
 
 // bytesPerIndexedID turns --indexed-ids into the memory that it stands for.
 const bytesPerIndexedID = 30
 
-func main() { os.Exit(cli.MainWith(start)) }
+func main() { os.Exit(cli.MainWith(start, commands.Fleet())) }
 
 func start(flags released.Config) (cli.Node, error) {
 	return node.Start(node.Config{
