@@ -190,3 +190,14 @@ func TestCompactingASpaceRidsTheFilesOfWhatItHasDeleted(t *testing.T) {
 		t.Errorf("the files held the value: %t, and hold it now: %t", before, holds())
 	}
 }
+
+func TestAStoreClosesThoughACopyHasBeenDropped(t *testing.T) {
+	s := must.Get(Open(Config{Dir: "state", FS: vfs.NewMem()}))
+	shard := must.Get(s.Shard(1))
+	must.Get(shard.Transfer())
+	shard.Close()
+	_ = s.Close() // Pebble may complain of the iterator
+	if err := shard.Snapshot().Close(); err != ErrClosed {
+		t.Errorf("a later read fails with %v", err)
+	}
+}

@@ -18,6 +18,7 @@ type Snapshot struct {
 	iterator *pebble.Iterator   // nil until it is needed, or if it could not be opened
 	spares   []*pebble.Iterator // clones that are not lent out
 	steps    int                // of all its scans
+	holds    bool               // it keeps the store from closing
 	err      error
 
 	// Meter, if set, is called every few hundred keys. Its error fails the snapshot.
@@ -46,10 +47,16 @@ func (s *Snapshot) open() {
 		s.Fail(ErrClosed)
 		return
 	}
-	var err error
-	if s.iterator, err = store.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}); err != nil {
-		store.using.Done()
-		s.Fail(err)
+	iterator, err := store.db.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	s.iterator, s.holds = iterator, true
+	s.Fail(err)
+}
+
+// release lets the store close without waiting for the snapshot.
+func (s *Snapshot) release() {
+	if s.holds {
+		s.holds = false
+		s.shard.store.using.Done()
 	}
 }
 
@@ -72,8 +79,8 @@ func (s *Snapshot) Close() error {
 			s.Fail(it.Close())
 		}
 		s.iterator, s.spares = nil, nil
-		s.shard.store.using.Done()
 	}
+	s.release()
 	err := s.err
 	s.Fail(errUsedAfterClose)
 	return err

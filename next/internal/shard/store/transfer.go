@@ -144,6 +144,7 @@ func (s *Shard) Transfer() (cluster.Snapshot, error) {
 	if m.err != nil {
 		return nil, m.Close()
 	}
+	m.release() // the cluster reads it only while the machine is open, and may drop it as the node stops
 	return &transfer{moment: m, from: shardKey(s.id, 0)}, nil
 }
 
