@@ -106,6 +106,10 @@ func (d *decision) checkProgram() *lens.Error {
 			return nil
 		}
 		r, table := d.Record(op.Table, op.ID), d.table(op.Table)
+		if r == nil && op.Create {
+			r = new(lens.Record)
+			lens.Install(r, &lens.Step{Op: op})
+		}
 		hiders := d.deletedAbove(op.Key, r)
 		if r.Deleted() && op.Kind() != lens.Restore {
 			hiders = slices.Insert(hiders, 0, op.Key)

@@ -1,7 +1,6 @@
 package field
 
 import (
-	"math"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -93,7 +92,7 @@ func (r *resolution) merging(rule schema.MergeRule, slot int, was, is State) (c 
 		c.base = nil // an empty sum is zero, whatever default another form has
 	}
 	sum, _ := merge(c, r.now[meet].Value)
-	if math.IsInf(number(sum), 0) || g.slots[meet].Type.Kind == schema.Int && !value.IsSafeInt(number(sum)) {
+	if !g.holds(meet, sum) {
 		return c, false
 	} else if len(forms) == 1 {
 		return c, true
@@ -172,7 +171,7 @@ func (r *resolution) rebase(c *change) (carried bool) {
 		return false
 	}
 	merged, trouble := threeway.Changes(c.base, now.Value, c.value)
-	if merged != nil && !t.Holds(encode(merged)) {
+	if merged != nil && !r.holds(c.slot, merged) {
 		return false
 	}
 	c.base, c.value = now.Value, merged
@@ -205,6 +204,12 @@ func (g *Graph) make(state State, c change) State {
 		return g.carry(state, c.slot, merged)
 	}
 	return g.put(state, c.slot, merged)
+}
+
+// holds reports whether a value that has been computed is one that a slot can hold.
+func (g *Graph) holds(slot int, v any) bool {
+	raw, err := value.Encode(v)
+	return err == nil && g.slots[slot].Type.Holds(raw)
 }
 
 // encode returns the bytes of a value that a cell or a lens gave, which always has them.

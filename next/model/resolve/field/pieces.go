@@ -187,10 +187,14 @@ func undoWords(old, new []threeway.Word, isFirst bool, isUndone func(string) boo
 		if run < len(new) {
 			upTo = pairs[run]
 		}
+		first := next
 		for ; next < upTo; next++ {
 			if isUndone(old[next].Text) {
 				write(old[next], next)
 			}
+		}
+		if run == j && run < len(new) && upTo > first && isUndone(old[upTo-1].Text) {
+			new[run].Spaces = old[upTo].Spaces // it follows its former neighbour again
 		}
 		for next++; j <= run; j++ {
 			if j < len(new) && (j == run || !isUndone(new[j].Text)) {

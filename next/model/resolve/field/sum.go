@@ -36,7 +36,7 @@ func (g *Graph) carry(state State, slot int, figure any) State {
 			gave, ok2 := rerun[s].Value.(float64)
 			gives, ok3 := next[s].Value.(float64)
 			sum := gives + (had - gave)
-			if ok1 && ok2 && ok3 && !h.rounds() && !next[s].Untranslated && g.slots[s].Type.Holds(encode(sum)) {
+			if ok1 && ok2 && ok3 && !h.rounds() && !next[s].Untranslated && g.holds(s, sum) {
 				next[s].Value = sum
 			}
 		}

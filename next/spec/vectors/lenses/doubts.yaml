@@ -1,0 +1,228 @@
+about: settling a conflict
+migrations: [examples/fernhollow/migrations]
+record: inspections/i1
+given:
+  - cy v1 creates: {title: Valve, address: "12 Elm, Dover, 19901", status: open}
+  - bo goes offline
+  - ana v1 writes: {title: Pump, address: "12 Elm, Hull, 19901"}
+vectors:
+  to keep the winner closes it, and writes nothing:
+    - bo v1 writes: {title: Seal}
+    - ana keeps the winner
+    - open conflicts: []
+    - v1 reads: {title: Seal}
+  to keep the lost side brings back only what was lost:
+    - bo v1 writes: {address: "14 Elm, York, 19901"}
+    - ana keeps the lost side
+    - open conflicts: []
+    - v1 reads: {address: "14 Elm, Hull, 19901"}
+  it never undoes later work:
+    - bo v1 writes: {title: Seal}
+    - cy v1 writes: {title: Hose}
+    - ana keeps the lost side
+    - open conflicts: [v1 title over keep]
+    - v1 reads: {title: Hose}
+    - ana keeps the lost side
+    - open conflicts: []
+    - v1 reads: {title: Pump}
+  whoever asks for the other side second is rejected:
+    - bo v1 writes: {title: Seal}
+    - cy goes offline
+    - ana keeps the lost side
+    - cy keeps the winner
+    - rejected: conflict_closed
+    - v1 reads: {title: Pump}
+  whoever asks for the same side second changes nothing:
+    - bo v1 writes: {title: Seal}
+    - cy goes offline
+    - ana keeps the lost side
+    - ana v1 writes: {title: Hose}
+    - cy keeps the lost side
+    - open conflicts: []
+    - v1 reads: {title: Hose}
+  it can be settled when the history has expired:
+    - bo v1 writes: {address: "14 Elm, York, 19901"}
+    - the retention passes
+    - ana keeps the lost side
+    - v1 reads: {address: "14 Elm, Hull, 19901"}
+  to keep work that a delete hides undeletes the record, and closes every such conflict:
+    - di goes offline
+    - bo v1 deletes
+    - di v1 writes: {status: done}
+    - open conflicts: [v1 delete over v1 address, v1 delete over v1 status]
+    - di goes offline
+    - ana keeps the lost side
+    - open conflicts: []
+    - v1 reads: {title: Pump, status: done}
+    - di keeps the lost side
+  a conflict is still found when the history has expired:
+    - the retention passes
+    - bo v1 writes: {address: "12 Elm, York, 19901"}
+    - conflicts: [v1 address over v1 address]
+  and parts still merge:
+    - the retention passes
+    - bo v1 writes: {address: "14 Elm, Dover, 19901"}
+    - conflicts: []
+    - v1 reads: {address: "14 Elm, Hull, 19901"}
+---
+about: a figure in doubt
+migrations:
+  - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}, plain: int}}]}
+given:
+  - v1 creates: {n: 10}
+  - ana goes offline
+  - ana v1 edits: [{op: update, collection: c, id: r, set: {n: 500}}, {op: delete, collection: c, id: none}]
+  - rejected: record_missing
+vectors:
+  a correction of a rejected figure is a conflict, which offers what was typed:
+    - ana v1 writes: {n: 12}
+    - v1 compares: [{lost: {n: 12}, won: {n: -478}}]
+    - bo keeps the lost side
+    - v1 reads: {n: 12}
+  the figure is not applied once the sum has changed:
+    - ana v1 writes: {n: 12}
+    - bo v1 increments: {n: 1}
+    - bo keeps the lost side
+    - v1 compares: [{lost: {n: 12}, won: {n: -477}}]
+  an increment is never in doubt:
+    - ana v1 increments: {n: 2}
+    - conflicts: []
+    - v1 reads: {n: 12}
+  a retry of the rejected edit counts once:
+    - ana retries
+    - ana retries
+    - conflicts: []
+    - v1 reads: {n: 500}
+  two creates whose sums combine conflict:
+    - bo v1 creates c/fixed: {n: 5}
+    - ana v1 creates c/fixed: {n: 7}
+    - v1 compares: [{lost: {n: 7}, won: {n: 12}}]
+    - ana v1 updates c/fixed: {n: 8}
+    - conflicts: []
+    - v1 reads c/fixed: {n: 13}
+---
+about: a whole copy of unknown age
+migrations:
+  - version: 1
+    steps: [{create: c, fields: {city: string, n: {type: int, merge: sum}, tags: {type: array, of: string, merge: set}, notes: {type: string, merge: text}}}]
+given:
+  - v1 creates: {city: Dover, n: 10, tags: [oil], notes: Pump leaks}
+vectors:
+  to put back a value that a colleague replaced is a conflict:
+    - bo v1 writes: {city: Hull}
+    - ana v1 copies: {city: Dover}
+    - v1 compares: [{lost: {city: Hull}, won: {city: Dover}}]
+  a new value is not:
+    - bo v1 writes: {city: Hull}
+    - ana v1 copies: {city: York}
+    - conflicts: []
+  nor is it to undo one's own change:
+    - ana v1 writes: {city: Hull}
+    - ana v1 copies: {city: Dover}
+    - conflicts: []
+  an old figure is:
+    - bo v1 writes: {n: 15}
+    - ana v1 copies: {n: 10}
+    - v1 compares: [{lost: {n: 15}, won: {n: 10}}]
+  so is a member or a word that a colleague removed or added:
+    - bo v1 writes: {tags: [], notes: Pump leaks badly}
+    - ana v1 copies: {tags: [oil], notes: Pump leaks}
+    - v1 compares: [{lost: {tags: [], notes: Pump leaks badly}, won: {tags: [oil], notes: Pump leaks}}]
+  what the record has had from the start may go:
+    - ana v1 copies: {tags: [], notes: Pump}
+    - conflicts: []
+---
+about: edits that return after a restore
+migrations:
+  - {version: 1, steps: [{create: c, fields: {city: string, n: {type: int, merge: sum}, notes: {type: string, merge: text}}}]}
+given:
+  - v1 creates: {city: Dover, n: 10, notes: Pump}
+  - ana v1 writes: {n: 11}
+  - back up
+  - ana v1 writes: {city: York, n: 12, notes: Pump leaks badly}
+  - bo v1 writes: {city: Hull, n: 13, notes: Pump leaks}
+  - restore
+vectors:
+  they count once, and the newer value stands:
+    - ana comes back
+    - bo comes back
+    - v1 reads: {city: Hull, notes: Pump leaks, n: 13}
+  so it does in the other order:
+    - bo comes back
+    - ana comes back
+    - v1 reads: {city: Hull, notes: Pump leaks, n: 13}
+  a write since the restore stands too, and its author had not seen them:
+    - cy v1 writes: {city: Ely}
+    - ana comes back
+    - conflicts: [v1 city over v1 city]
+    - v1 reads: {city: Ely}
+---
+about: an HTTP writer
+migrations:
+  - {version: 1, steps: [{create: c, fields: {s: string, n: {type: int, merge: sum}, l: {type: list, of: {s: string}}}}]}
+given:
+  - ana v1 creates: {s: x, n: 10, l: [{id: p}]}
+vectors:
+  with no base it has seen nothing of other writers:
+    - api v1 posts: [{op: update, collection: c, id: r, set: {s: y}}]
+    - conflicts: [v1 s over v1 s]
+    - api v1 posts: [{op: update, collection: c, id: r, set: {s: z}}]
+    - conflicts: []
+  it has seen what its base holds:
+    - api v1 posts: [{op: update, collection: c, id: r, set: {s: y}, base: {s: x}}]
+    - conflicts: []
+  and has not seen even its own write, unless its base holds that:
+    - api v1 posts: [{op: update, collection: c, id: r, set: {s: y}, base: {s: x}}]
+    - api v1 posts: [{op: update, collection: c, id: r, set: {s: z}, base: {s: x}}]
+    - v1 compares: [{lost: {s: y}, won: {s: z}}]
+  a figure with a base is an increment, and one with none is the new figure:
+    - api v1 posts: [{op: update, collection: c, id: r, set: {n: 3}, base: {n: 1}}]
+    - conflicts: []
+    - v1 reads: {n: 12}
+    - api v1 posts: [{op: update, collection: c, id: r, set: {n: 3}}]
+    - v1 reads: {n: 3}
+  its edit is rejected if all of its records are deleted:
+    - ana v1 deletes
+    - api v1 posts: [{op: update, collection: c, id: r, set: {s: y}}, {op: update, collection: c.l, id: p, set: {s: y}}]
+    - rejected: record_deleted
+    - api v1 posts: [{op: create, collection: c.l, id: q, parent: r}]
+    - rejected: record_deleted
+    - api v1 posts: [{op: restore, collection: c, id: r}, {op: update, collection: c, id: r, set: {s: y}, base: {s: x}}]
+    - v1 reads: {s: y}
+  but to remove an item again is no fault:
+    - ana v1 deletes c.l/p
+    - api v1 posts: [{op: delete, collection: c.l, id: p}]
+---
+about: a sum that starts from a formula
+migrations:
+  - {version: 1, steps: [{create: c, fields: {planned: int}}]}
+  - {version: 2, steps: [{add: c.left, type: int, merge: sum, from: planned}]}
+given:
+  - v1 creates: {planned: 10}
+  - ana goes offline
+vectors:
+  the formula's value is never merged with:
+    - v1 writes: {planned: 15}
+    - ana v2 writes: {left: 12}
+    - conflicts: []
+    - v2 reads: {left: 12}
+  two first writes add up:
+    - bo v2 writes: {left: 9}
+    - ana v2 writes: {left: 8}
+    - conflicts: []
+    - v2 reads: {left: 7}
+  a write on top of a rejected one starts from the formula:
+    - ana v2 edits: [{op: update, collection: c, id: r, set: {left: 500}}, {op: delete, collection: c, id: none}]
+    - rejected: record_missing
+    - ana v2 increments: {left: 1}
+    - v2 reads: {left: 11}
+---
+about: a sum at the edge of what a number can hold
+migrations:
+  - {version: 1, steps: [{create: c, fields: {n: {type: number, merge: sum}}}]}
+  - {version: 2, steps: [{convert: c.n, to: {n: number}, up: n * 0.0 + 1.0, down: -n}]}
+vectors:
+  a remainder that overflows is dropped:
+    - v1 creates: {n: 1.7e+308}
+    - v2 writes: {n: -1.7e+308}
+    - v2 reads: {n: -1.7e+308}
