@@ -27,6 +27,9 @@ func TestLinksLeadSomewhere(t *testing.T) {
 	for _, page := range files(t, ".md") {
 		for _, target := range links(t, page) {
 			file, anchor, _ := strings.Cut(target, "#")
+			if released := strings.TrimPrefix(file, "next/"); !exists(file) {
+				file = released // next/ has only the pages that will change
+			}
 			if !exists(file) {
 				t.Errorf("%s links to %s, which does not exist", page, file)
 			} else if anchor != "" && path.Ext(file) == ".md" && !slices.Contains(anchors(t, file), anchor) {
