@@ -30,6 +30,9 @@ Each entry describes the system as it was when the entry was written. One that a
 |---|---|
 | [Why patching did not converge](why-patching-failed.md) | Why did 800 fixes leave more bugs open than before? |
 | [A protocol that can grow](growing-protocol.md) | How can frames and ops gain fields that last year's SDK has never heard of? |
+| [One command for everything](leader-transactions.md) | What is left for a replica to do once the leader decides, and what does a transaction cost? |
+| [Folds on the leader](leader-folds.md) | Where do ledgers and conflicts rest, and how does a fold stay cheap while history grows? |
+| [Expiry at the leader](expiry-at-the-leader.md) | Which of the first design's rules for expiry are still needed? |
 | [Hidden ids](hidden-ids.md) | How does a tick find its checklist item, and why are items not records? |
 | [The stories about items that changed](changed-item-stories.md) | Which expectations about arrays differ from release 0.1, and why? |
 | [How a device knows what its user had seen](device-views.md) | How does a save of plain data say which writes were on show? |
