@@ -98,6 +98,13 @@ func (r *resolution) merging(rule schema.MergeRule, slot int, was, is State) (c 
 		return c, true
 	}
 	next := g.make(r.now, c)
+	own := change{slot: slot, base: was[slot].Value, value: is[slot].Value, rule: rule, carries: true}
+	if exact, _ := merge(own, r.now[slot].Value); g.slots[slot].Type.Kind == schema.Int && exact != next[slot].Value && g.holds(slot, exact) {
+		// A lens that truncates a binary fraction can make the figure one off, although the finer form is all but the same.
+		if carried := g.make(r.now, own); g.slots[meet].Type.Kind == schema.Number && isNear(carried[meet].Value, sum) {
+			return own, true
+		}
+	}
 	return c, next[slot].Value != nil && !next[slot].Untranslated && !r.isHiddenByClamp(slot, next)
 }
 
