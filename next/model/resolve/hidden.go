@@ -22,27 +22,29 @@ func (d *decision) reportHidden(own *step) {
 		own.closeHidden()
 	}
 	for _, s := range slices.Clone(d.steps) {
+		r := s.preview()
+		if !r.Deleted() && len(d.parents[s.key.Table]) == 0 {
+			continue
+		}
 		work, isWork := s.work()
 		if !isWork {
 			continue
 		}
-		r := s.preview()
 		if r.Deleted() {
 			d.reportHiddenBy(s, s.key, work)
 		}
-		for _, key := range d.deletedAbove(s.key, r) {
+		for _, key := range d.deletedAbove(s.key, &r) {
 			d.reportHiddenBy(d.step(key), s.key, work)
 		}
 	}
 }
 
 // preview returns the cells that the step's record has after it.
-func (s *step) preview() *lens.Record {
+func (s *step) preview() (r lens.Record) {
 	if s.record.Exists() {
-		return &lens.Record{Born: s.record.Born, Cells: s.claims.cells}
+		return lens.Record{Born: s.record.Born, Cells: s.claims.cells}
 	}
-	r := new(lens.Record)
-	lens.Install(r, &lens.Step{Op: s.op, Stamp: s.by.Stamp})
+	lens.Install(&r, &lens.Step{Op: s.op, Stamp: s.by.Stamp})
 	return r
 }
 

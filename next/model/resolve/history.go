@@ -47,7 +47,8 @@ func (r *Record) append(e *entry) {
 	} else {
 		b = wire.AppendString(wire.AppendStamp(wire.AppendUint(b, e.revision), &e.stamp), e.note)
 		if b = wire.AppendBool(b, e.op != nil); e.op != nil {
-			b = wire.AppendOp(e.storedOp(), b)
+			op := e.storedOp()
+			b = wire.AppendOp(&op, b)
 		}
 	}
 	if effect := &e.effect; len(effect.Cells)+len(effect.Omitted)+len(effect.Closed) > 0 {
@@ -63,13 +64,13 @@ func (r *Record) append(e *entry) {
 }
 
 // storedOp returns the entry's op without what the history has no use for.
-func (e *entry) storedOp() *lens.Op {
+func (e *entry) storedOp() lens.Op {
 	op := *e.op
 	op.Address, op.Needs, op.Parents = lens.Address{}, lens.OpKey{}, nil
 	if e.kind != stepEntry {
 		op = lens.Op{Create: op.Create, Program: op.Program, Again: op.Again}
 	}
-	return &op
+	return op
 }
 
 func appendSlot(s *schema.Slot, b []byte) []byte { return wire.AppendUint(b, *s) }

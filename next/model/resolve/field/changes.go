@@ -36,6 +36,13 @@ func (r *resolution) changes(slot int, base, value any) []change {
 		return whole
 	case rule == schema.MergeSum && (value == nil || base != nil && r.isCleared(slot)):
 		return whole
+	case rule != "" && len(g.slots[slot].route) == 0: // there is no other form to choose
+		c := change{slot: slot, base: base, value: value, rule: rule}
+		if rule == schema.MergeSum && !g.holds(slot, number(r.now[slot].Value)+(number(value)-number(base))) {
+			return whole
+		}
+		whole[0] = c
+		return whole
 	}
 	was, is := g.alone(slot, base), g.alone(slot, value)
 	if rule != "" {
@@ -94,8 +101,6 @@ func (r *resolution) merging(rule schema.MergeRule, slot int, was, is State) (c 
 	sum, _ := merge(c, r.now[meet].Value)
 	if !g.holds(meet, sum) {
 		return c, false
-	} else if len(forms) == 1 {
-		return c, true
 	}
 	next := g.make(r.now, c)
 	own := change{slot: slot, base: was[slot].Value, value: is[slot].Value, rule: rule, carries: true}
@@ -111,12 +116,15 @@ func (r *resolution) merging(rule schema.MergeRule, slot int, was, is State) (c 
 // parts returns the changes of the parts into which a hop cuts a slot, or nil if the write must stay whole.
 func (r *resolution) parts(h *hop, slot int, from, to State) (parts []change) {
 	g, now := r.Graph, r.now
-	theirs := g.alone(slot, now[slot].Value)
-	g.cutLike(h, theirs, now)
 	if g.cutLike(h, from, r.cutOf(h, from)); !g.cutLike(h, to, from) {
 		g.cutLike(h, to, now)
 	}
-	if !g.agree(h.to, theirs, now) || !g.rebuilds(h, slot, from) || !g.rebuilds(h, slot, to) || !g.rebuilds(h, slot, now) {
+	theirs, isBase := from, g.same(slot, from, now)
+	if !isBase {
+		theirs = g.alone(slot, now[slot].Value)
+		g.cutLike(h, theirs, now)
+	}
+	if !g.agree(h.to, theirs, now) || !g.rebuilds(h, slot, from) || !g.rebuilds(h, slot, to) || !isBase && !g.rebuilds(h, slot, now) {
 		return nil
 	}
 	for i, s := range h.to {
@@ -215,12 +223,16 @@ func (g *Graph) make(state State, c change) State {
 
 // holds reports whether a value that has been computed is one that a slot can hold.
 func (g *Graph) holds(slot int, v any) bool {
+	if n, isNumber := v.(float64); isNumber && g.slots[slot].Type.Kind == schema.Int {
+		return value.IsSafeInt(n)
+	}
 	raw, err := value.Encode(v)
 	return err == nil && g.slots[slot].Type.Holds(raw)
 }
 
 // encode returns the bytes of a value that a cell or a lens gave, which always has them.
 func encode(v any) value.Raw {
-	raw, _ := value.Encode(v)
-	return raw
+	var buffer [64]byte
+	raw, _ := value.Append(buffer[:0], v)
+	return value.Raw(raw)
 }

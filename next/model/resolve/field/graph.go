@@ -40,6 +40,7 @@ type Graph struct {
 	slots   []slot
 	ups     []*hop // oldest first
 	initial State
+	indexes []int   // of all the slots
 	sums    [][]int // the forms of each sum, oldest first
 	cutters []*hop
 }
@@ -71,7 +72,7 @@ type hop struct {
 func NewGraph(slots []Slot, lenses []Lens) *Graph {
 	g := &Graph{slots: make([]slot, len(slots)), initial: make(State, len(slots))}
 	for i, s := range slots {
-		g.slots[i].Slot, g.initial[i] = s, s.Initial
+		g.slots[i].Slot, g.initial[i], g.indexes = s, s.Initial, append(g.indexes, i)
 	}
 	for _, l := range lenses {
 		up := &hop{def: l.Def, up: true, from: l.Older, to: l.Newer, run: l.Up}

@@ -107,6 +107,8 @@ func (g *Graph) cutLike(h *hop, state, like State) bool {
 	whole := state[h.from[0]]
 	if h.literals == nil || whole.Untranslated || text(whole.Value) == "" {
 		return false
+	} else if h.def.Text.Pattern == nil && !h.hasSurplus(like) { // with as many pieces, the lens has cut it there already
+		return strings.Count(text(whole.Value), h.def.Text.Separator) == len(h.to)-1
 	}
 	cut, last := slices.Clone(state), len(h.to)-1
 	rest := strings.TrimSuffix(strings.TrimPrefix(text(whole.Value), h.literals[0]), h.literals[last+1])

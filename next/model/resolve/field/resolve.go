@@ -37,6 +37,7 @@ type Result struct {
 	Next State
 	Book Book
 	// Cell has the slots of the cell to log, whose values are in Next. It is empty if the write has no effect.
+	// The caller must not change it.
 	Cell []int
 	// AsWritten says that the cell is the write itself.
 	AsWritten bool
@@ -170,33 +171,41 @@ func (r *resolution) checkRetry(c change, merged any) {
 // cellFor finds the smallest cell that gives a state: the write itself if that will do, and at worst the whole field.
 func (r *resolution) cellFor(next State) Result {
 	w := r.w
-	asWritten := Result{Next: r.Plain(r.now, w.Slot, w.Value), Cell: []int{w.Slot}, AsWritten: true}
-	all := make([]int, len(next))
-	for s := range all {
-		all[s] = s
-	}
 	if w.Crowded && !w.Narrow && r.IsDelicate(w.Slot) {
-		return Result{Next: next, Cell: all}
-	} else if r.agreeWholly(asWritten.Next, next) {
-		return asWritten
-	} else if r.agreeWholly(r.now, next) {
+		return Result{Next: next, Cell: r.indexes}
+	}
+	// readsAs returns the result of a cell of one slot, if a reader would then have the state.
+	readsAs := func(slot int) (_ Result, ok bool) {
+		read := next
+		if len(next) > 1 {
+			read = r.Plain(r.now, slot, next[slot].Value)
+		}
+		return Result{Next: read, Cell: r.indexes[slot : slot+1]}, r.agreeWholly(read, next)
+	}
+	if !next[w.Slot].Untranslated && equal(next[w.Slot].Value, w.Value) {
+		if result, ok := readsAs(w.Slot); ok {
+			result.AsWritten = true
+			return result
+		}
+	}
+	if r.agreeWholly(r.now, next) {
 		return Result{Next: r.now}
 	}
-	candidates := []int{w.Slot}
+	candidates := append(make([]int, 0, 16), w.Slot)
 	for _, c := range r.made {
 		candidates = append(candidates, c.slot)
 	}
-	for _, s := range append(candidates, all...) {
+	for _, s := range append(candidates, r.indexes...) {
 		if r.slots[s].Memory || next[s].Untranslated || r.same(s, r.now, next) {
 			continue
-		} else if read := r.Plain(r.now, s, next[s].Value); r.agreeWholly(read, next) {
-			return Result{Next: read, Cell: []int{s}}
+		} else if result, ok := readsAs(s); ok {
+			return result
 		}
 	}
 	if w.Narrow {
 		return Result{Next: r.Plain(r.now, w.Slot, next[w.Slot].Value), Cell: []int{w.Slot}}
 	}
-	return Result{Next: next, Cell: all}
+	return Result{Next: next, Cell: r.indexes}
 }
 
 // lose reports that the write has undone what an op would have a slot hold, unless that is reported already.
