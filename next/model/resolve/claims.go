@@ -47,8 +47,11 @@ func (res *Resolver) claimsOf(table schema.Slot, r *Record) *claims {
 }
 
 // originalClaims gives each original cell's op a claim on its value.
-func (r *Record) originalClaims() *claims {
-	c := &claims{cells: r.start()}
+func (r *Record) originalClaims() *claims { return r.claimsOn(r.start()) }
+
+// claimsOn is originalClaims for some of those cells.
+func (r *Record) claimsOn(cells []lens.Cell) *claims {
+	c := &claims{cells: cells}
 	for _, raw := range r.entries(0) {
 		if raw.kind() == birthEntry {
 			c.birth = raw.decode().actor()

@@ -115,6 +115,7 @@ func (s *step) adoptClaims(own *fieldClaims, result array.Result) {
 	for _, id := range result.Closed {
 		s.close(id)
 	}
+	s.readsConflicts = s.readsConflicts || len(result.Restored) > 0
 	for i := 0; len(result.Restored) > 0 && i < len(s.record.Conflicts); i++ {
 		if c := &s.record.Conflicts[i]; slices.Contains(result.Restored, c.Item) && array.HidesOutermost(c) {
 			s.close(c.ID())

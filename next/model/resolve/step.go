@@ -35,6 +35,8 @@ type step struct {
 	note   note
 	// blank are the writes so far that gave no cell.
 	blank []schema.Slot
+	// readsConflicts says that its effect depends on the conflicts that its record has open.
+	readsConflicts bool
 }
 
 func (res *Resolver) newStep(key lens.Key, before *claims, op *lens.Op, by *field.Actor, revision uint64) *step {

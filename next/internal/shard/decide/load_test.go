@@ -203,7 +203,9 @@ func (c *crewPlay) cellsAt(id string, position uint64) []lens.Cell {
 	return nil
 }
 
-func (c *crewPlay) table(h *hand) *schema.Table { return c.t.Catalog().Version(h.version).Table("inspections") }
+func (c *crewPlay) table(h *hand) *schema.Table {
+	return c.t.Catalog().Version(h.version).Table("inspections")
+}
 
 func (c *crewPlay) create(h *hand, id string) lens.Op {
 	op := lens.Op{Address: lens.Address{Key: lens.Key{Table: c.table(h).Slot, ID: id}}, Create: true}

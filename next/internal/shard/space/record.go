@@ -62,6 +62,15 @@ func (v *View) Whole(k lens.Key) *resolve.Record {
 // Whole is [View.Whole] as of the page's own position.
 func (p *Page) Whole(k lens.Key) *resolve.Record { return p.wholeAfter(k, nil) }
 
+// WithoutConflicts is [Page.Whole] for a caller who needs only the record's cells and ledger.
+func (p *Page) WithoutConflicts(k lens.Key) *resolve.Record {
+	stored := storedRecord{}
+	if i, found := p.Find(k); found {
+		stored = storedRecord{p.Records()[i], p.Ledgers()[i]}
+	}
+	return p.view.install(stored, nil, nil)
+}
+
 func (p *Page) wholeAfter(k lens.Key, own []touch) *resolve.Record {
 	var stored storedRecord
 	var conflicts []lens.Conflict

@@ -70,18 +70,22 @@ type Edit struct {
 // Add takes in the next edit. The caller must append it to the log, or fail. It keeps nothing of it but the changed records.
 func (s *Space) Add(e *Edit) {
 	s.add(e, s.tx.Facts().Revision())
-	s.head = e.Stamp.Position
+	s.last = e.Stamp.Position
+	for i := 0; e.IsShortcut && i < len(s.staged); i++ {
+		h := s.staged[i]
+		h.Head, h.through, h.steps = h.next, s.last, h.steps+1
+	}
 	for _, c := range e.Changed {
 		n := s.number(c.Key)
 		if d := s.decoded.all[n]; d != nil {
-			d.Record, d.through, d.steps = c.Record, s.head, d.steps+1
+			d.Record, d.through, d.steps = c.Record, s.last, d.steps+1
 		}
 		s.records[n].flags &^= suspect // the resolver is given no record that needs repair
 	}
 }
 
 // Skip takes in a position whose edit was rejected.
-func (s *Space) Skip(position uint64) { s.head = position }
+func (s *Space) Skip(position uint64) { s.last = position }
 
 func (s *Space) add(e *Edit, revision uint64) {
 	body := e.Body
@@ -99,7 +103,7 @@ func (s *Space) add(e *Edit, revision uint64) {
 		if len(e.Notes) > 0 {
 			note = e.Notes.Of(e.Index, step)
 		}
-		s.records[n].lastStep = s.tail.add(s.records[n].lastStep, step, revision, op, note)
+		s.records[n].lastStep = s.tail.add(s.records[n].lastStep, step, s.layout.fieldOf(step, note), revision, op, note)
 		s.take(n, step, e)
 		if revision < s.layout.amended {
 			s.records[n].flags |= suspect
@@ -169,10 +173,11 @@ func (s *Space) takeWrites(n uint32, step *lens.Step, effect *lens.Effect, e *Ed
 		slot := s.layout.slot(w.Slot)
 		m := s.mark(&s.records[n], slot.Field)
 		hasCell := !slices.Contains(effect.Omitted, w.Slot)
+		isSimple := e.IsShortcut && !slices.ContainsFunc(s.staged, func(h stagedHead) bool { return h.name == fieldOf{n, slot.Field} })
 		switch {
-		case slot.Kind == resolve.Plain && hasCell && !w.Fill && (e.IsShortcut || s.endsAllClaims(n, m, w, effect, e)):
+		case slot.Kind == resolve.Plain && hasCell && !w.Fill && (isSimple || s.endsAllClaims(n, m, w, effect, e)):
 			m.others = 0
-		case !e.IsShortcut: // the value that its writer goes on from may not be the present one
+		case !isSimple: // the value that its writer goes on from may not be the present one
 			m.others = step.Stamp.Position
 		case m.by != by.writer:
 			m.others = max(m.others, m.at)

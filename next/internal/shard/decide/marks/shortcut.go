@@ -11,30 +11,27 @@ import (
 // maxDepth is how many ancestors a shortcut looks at. References may go round in a circle.
 const maxDepth = 8
 
-// Shortcut returns the effects that the resolver would give a valid edit, if the marks can tell them. The edit is then applied, and has
+// Shortcut returns the effects that the resolver would give a valid edit, if marks and heads can tell them. The edit is then applied, and has
 // no notes. It must be a new one, whose number is later than all of its writer's others. The effects are valid until the next call.
 //
 // rejected is a position at or after that of the subject's last rejection. An author who had read so far did not write on top of one.
 func (s *Space) Shortcut(ops []lens.Op, stamp *lens.Stamp, rejected uint64) (_ []lens.Effect, ok bool) {
 	s.edit++
-	s.effects, s.slots = s.effects[:0], s.slots[:0]
+	s.effects, s.slots, s.staged = s.effects[:0], s.slots[:0], s.staged[:0]
 	for i := range ops {
 		op := &ops[i]
-		isOrdinary := !op.WholeCopy && !op.Program && op.Home == "" && op.Move == nil && op.Settle == nil && op.Again == nil && len(op.Seen.Except) == 0
-		if !isOrdinary || op.Seen.Cursor.Epoch != stamp.Epoch && op.Seen.Cursor != (lens.Cursor{}) {
+		if op.Home != "" || op.Move != nil || op.Settle != nil || op.Again != nil {
 			return nil, false
 		}
-		n, v := s.find(op.Key), view{s, op, stamp, op.Seen.Cursor.Position, op.Seen.Cursor.Position >= rejected}
-		if s.records[n].edit == s.edit {
-			return nil, false // the marks lack the op before
-		}
-		first := len(s.slots)
-		if op.Create && !v.isFirstCreate(n, i) || !op.Create && !v.isSimpleUpdate(n) {
+		n, cursor := s.find(op.Key), op.Seen.Cursor
+		v := view{Space: s, op: op, stamp: stamp, cursor: cursor.Position, isTrusted: cursor.Position >= rejected, isAlone: len(ops) == 1}
+		v.isExact = !op.WholeCopy && !op.Program && len(op.Seen.Except) == 0 && (cursor.Epoch == stamp.Epoch || cursor == lens.Cursor{})
+		if s.records[n].edit == s.edit { // the marks lack the op before
+			return nil, false
+		} else if op.Create && !v.isFirstCreate(n, i) || !op.Create && !v.update(n, i) {
 			return nil, false
 		}
-		if s.records[n].edit = s.edit; len(s.slots) > first {
-			s.effects = append(s.effects, lens.Effect{Op: i, Overwrote: s.slots[first:]})
-		}
+		s.records[n].edit = s.edit
 	}
 	return s.effects, true
 }
@@ -47,6 +44,9 @@ type view struct {
 	cursor uint64
 	// isTrusted says that no rejected edit is in the op's bases. A base is then the present value if its author had seen every write.
 	isTrusted bool
+	// isExact says that the cursor and the device's own writers tell all that the author had seen.
+	isExact bool
+	isAlone bool // it is its edit's only op
 }
 
 // made reports whether the author's own device had made an edit, and was showing it.
@@ -105,21 +105,38 @@ func (v *view) isInSight(n uint32) bool {
 	return false
 }
 
-func (v *view) isSimpleUpdate(n uint32) bool {
+// update adds the effect of an op that is no create, if it has any. It reports whether it could tell.
+func (v *view) update(n uint32, index int) bool {
 	if v.records[n].flags&suspect != 0 || !v.isInSight(n) || !v.isBornOf(n, v.op.Needs) || !v.hasNeededParents() {
 		return false
 	}
-	r := &v.records[n]
+	first, hard := len(v.slots), v.hard[:0]
 	for i := range v.op.Writes {
 		w := &v.op.Writes[i]
 		slot := v.layout.slot(w.Slot)
 		if w.Slot == lens.DeletedSlot {
-			return w.Value == lens.True && v.isSimpleDelete(r, w)
+			return w.Value == lens.True && v.isExact && v.isSimpleDelete(n, w)
 		}
 		isRepeated := slices.ContainsFunc(v.op.Writes[:i], func(other lens.Write) bool { return v.layout.slot(other.Slot).Field == slot.Field })
-		if slot.Kind == resolve.Delicate || len(slot.parents) > 0 || isRepeated || !v.isSimpleWrite(r, w, slot) {
+		if len(slot.parents) > 0 || isRepeated {
+			return false
+		} else if slot.Kind == resolve.Delicate || !v.isExact || !v.isSimpleWrite(&v.records[n], w, slot) {
+			hard = append(hard, *w)
+		}
+	}
+	var effect lens.Effect
+	if v.hard = hard; len(hard) > 0 {
+		var ok bool
+		// Two writes that overwrite one op are one conflict, which only the resolver can put together.
+		if effect, ok = v.decideOnHeads(n, index, hard); !ok || len(v.slots) > first && len(effect.Opened)+len(effect.Overwrote) > 0 {
 			return false
 		}
+	}
+	if effect.Op = index; len(v.slots) > first {
+		effect.Overwrote = v.slots[first:]
+	}
+	if len(effect.Omitted)+len(effect.Overwrote)+len(effect.Cells)+len(effect.Opened)+len(effect.Closed) > 0 {
+		v.effects = append(v.effects, effect)
 	}
 	return true
 }
@@ -137,10 +154,11 @@ func (v *view) isSimpleWrite(r *record, w *lens.Write, slot *slot) bool {
 		return v.sawUnmarked(r) && v.isTrusted && (!slot.mustMatch || base == slot.initial)
 	case slot.Kind == resolve.Plain && m.isSole():
 		// Values with different hashes differ. If the hashes are equal, the resolver compares the values.
-		if !v.saw(m) && !slot.isOrder {
+		differs := m.hash != hashOf(w.Value)
+		if differs && !v.saw(m) && !slot.isOrder {
 			v.slots = append(v.slots, w.Slot)
 		}
-		return m.hash != hashOf(w.Value)
+		return differs
 	case m.slot == w.Slot:
 		return v.saw(m) && v.isTrusted && m.hash == hashOf(base)
 	}
@@ -156,16 +174,18 @@ func (v *view) sawUnmarked(r *record) bool {
 	return r.floor <= v.cursor || r.flags&onlyBorn != 0 && v.made(r.birth)
 }
 
-// isSimpleDelete reports whether a delete hides no work that it had not seen, on a record that can have no children.
-func (v *view) isSimpleDelete(r *record, w *lens.Write) bool {
+// isSimpleDelete reports whether a delete had seen all the work on a record that has never had children.
+func (v *view) isSimpleDelete(n uint32, w *lens.Write) bool {
+	r, key := &v.records[n], v.op.Key
 	for i := r.firstMark; i != 0; i = v.marks[i].next {
 		if !v.saw(&v.marks[i]) {
 			return false
 		}
 	}
-	return v.sawUnmarked(r) && w.Base != "" && w.Base.Apply(w.Value) != lens.True && !v.hasChildren(r.table)
-}
-
-func (s *Space) hasChildren(table schema.Slot) bool {
-	return len(s.layout.resolver.Translator().Below(table)) > 0
+	if !v.sawUnmarked(r) || w.Base != "" && w.Base.Apply(w.Value) == lens.True {
+		return false
+	}
+	below := v.layout.resolver.Translator().Below(key.Table)
+	// Another op of the edit could create a child, or write to one.
+	return len(below) == 0 || v.isAlone && !slices.ContainsFunc(below, func(link schema.Link) bool { return len(v.children(link.Table, link.Slot, key.ID)) > 0 })
 }

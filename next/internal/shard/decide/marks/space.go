@@ -31,8 +31,8 @@ var seed = maphash.MakeSeed()
 type Space struct {
 	tx     *lead.Tx
 	layout *Layout
-	// head is the last position that it has taken in, and folded the one through which the tail has been dropped.
-	head, folded uint64
+	// last is the last position that it has taken in, and folded the one through which the tail has been dropped.
+	last, folded uint64
 
 	records []record
 	buckets []uint32 // a hash table of records, by key
@@ -45,9 +45,15 @@ type Space struct {
 
 	tail    tail
 	decoded decodedRecords
-	edit    uint32 // counts the edits that have been tried
+	heads   heads
+	pages   []*space.Page // those that the present work has needed, in order
+
+	// These are about the edit that is being tried. edit counts those.
+	edit    uint32
 	effects []lens.Effect
 	slots   []schema.Slot
+	hard    []lens.Write
+	staged  []stagedHead
 }
 
 // A record is what is known of a key without reading it.
@@ -111,12 +117,12 @@ type keyRange struct{ after, through lens.Key }
 func Of(tx *lead.Tx, layout *Layout) *Space {
 	build := func() *Space {
 		return &Space{
-			head: tx.Folded(), folded: tx.Folded(), records: make([]record, 1), marks: make([]mark, 1), edges: make([]edge, 1),
+			last: tx.Folded(), folded: tx.Folded(), records: make([]record, 1), marks: make([]mark, 1), edges: make([]edge, 1),
 			writers: make([]writer, 1), numbers: map[writer]uint32{}, buckets: make([]uint32, 16),
 		}
 	}
 	s := lead.Memo(tx, build)
-	if s.head < tx.Folded() || s.isOutgrown() {
+	if s.last < tx.Folded() || s.isOutgrown() {
 		*s = *build()
 	}
 	if s.tx, s.layout = tx, layout; s.folded < tx.Folded() {
@@ -131,32 +137,33 @@ func (s *Space) isOutgrown() bool { return max(len(s.ids), len(s.tail.steps)) >=
 
 // CatchUp takes in whatever has been appended to the log without being given to [Space.Add].
 func (s *Space) CatchUp() {
-	if s.head >= s.tx.Head() {
+	if s.last >= s.tx.Head() {
 		return
 	}
 	var entry wire.Entry
-	for change, notes := range s.tx.Log(s.head) {
+	for change, notes := range s.tx.Log(s.last) {
 		s.tx.Unreadable(change.Each(nil, &entry, func(e *wire.Entry) error {
-			if e.Stamp.Position > s.head {
+			if e.Stamp.Position > s.last {
 				s.add(&Edit{Stamp: e.Stamp, Body: e.Body, Ops: e.Ops, Effects: e.Effects, Notes: notes, Index: e.Index}, change.Revision)
 			}
 			return nil
 		}))
 	}
-	s.head = s.tx.Head()
+	s.last = s.tx.Head()
 }
 
 // Done ends the use of the marks by one piece of work.
 func (s *Space) Done() {
 	s.decoded.trim()
-	s.tx = nil
+	s.heads.trim()
+	s.tx, s.pages, s.effects, s.hard, s.staged = nil, nil, nil, nil, nil
 }
 
 // Bytes implements [lead.Sized].
 func (s *Space) Bytes() int {
 	const perWriter = 128
 	return cap(s.records)*int(unsafe.Sizeof(record{})) + cap(s.marks)*int(unsafe.Sizeof(mark{})) + cap(s.edges)*int(unsafe.Sizeof(edge{})) +
-		4*len(s.buckets) + cap(s.ids) + perWriter*(len(s.writers)+len(s.tail.sources)) + cap(s.tail.steps) + s.decoded.bytes
+		4*len(s.buckets) + cap(s.ids) + perWriter*(len(s.writers)+len(s.tail.sources)) + cap(s.tail.steps) + s.decoded.bytes + s.heads.bytes
 }
 
 func (s *Space) keyOf(n uint32) lens.Key {
@@ -192,11 +199,20 @@ func (s *Space) find(key lens.Key) uint32 { return s.read(s.number(key)) }
 func (s *Space) read(n uint32) uint32 {
 	if s.records[n].state == unread {
 		if key := s.keyOf(n); !s.isIndexed(key) {
-			s.index(s.tx.Page(key))
+			s.index(s.page(key))
 		}
 		s.records[n].state = max(s.records[n].state, missing)
 	}
 	return n
+}
+
+// page returns the page that covers a key. Each is unpacked at most once in a piece of work.
+func (s *Space) page(key lens.Key) *space.Page {
+	i, _ := slices.BinarySearchFunc(s.pages, key, func(p *space.Page, k lens.Key) int { return p.Through.Compare(k) })
+	if i == len(s.pages) || !s.pages[i].Covers(key) {
+		s.pages = slices.Insert(s.pages, i, s.tx.Page(key))
+	}
+	return s.pages[i]
 }
 
 func (s *Space) rangeFor(key lens.Key) int {
@@ -240,7 +256,7 @@ func (s *Space) index(p *space.Page) {
 func (s *Space) indexTable(table schema.Slot) {
 	for next := space.Successor(lens.Key{Table: table}); next.Table == table && s.tx.Err() == nil; {
 		if !s.isIndexed(next) {
-			s.index(s.tx.Page(next))
+			s.index(s.page(next))
 		} else {
 			next = space.Successor(s.indexed[s.rangeFor(next)].through)
 		}
