@@ -3,6 +3,7 @@ package decide
 import (
 	"encoding/binary"
 	"iter"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/quota"
@@ -25,12 +26,26 @@ type standing struct {
 	rejected uint64
 }
 
-func readStanding(v *space.View, subject string) (s standing) {
-	v.Decode(standingRows, subject, func(r *wire.Reader) { s = standing{r.Uint(), r.Uint()} })
+// standings are those that the leader has read. Nearly every subject has no row, and to find that out is slow.
+type standings map[string]standing
+
+// Bytes implements [lead.Sized].
+func (all standings) Bytes() int { return 128 * len(all) }
+
+func standingsOf(tx *lead.Tx) standings { return lead.Memo(tx, func() standings { return standings{} }) }
+
+func readStanding(tx *lead.Tx, subject string) standing {
+	all := standingsOf(tx)
+	s, ok := all[subject]
+	if !ok {
+		tx.Decode(standingRows, subject, func(r *wire.Reader) { s = standing{r.Uint(), r.Uint()} })
+		all[strings.Clone(subject)] = s
+	}
 	return s
 }
 
 func (s standing) save(tx *lead.Tx, subject string) {
+	standingsOf(tx)[strings.Clone(subject)] = s
 	tx.Put(standingRows, subject, wire.Freeze(wire.AppendUint(wire.AppendUint(nil, s.kept), s.rejected)))
 }
 
@@ -111,7 +126,7 @@ func KeptAfter(v *space.View, position uint64) iter.Seq[*Kept] {
 
 // Blank replaces the content of a kept edit, as an erasure must.
 func Blank(tx *lead.Tx, kept *Kept, body, text string) {
-	s := readStanding(tx.View, kept.Subject)
+	s := readStanding(tx, kept.Subject)
 	if s.kept -= min(kept.size(), s.kept); kept.IsHeld() {
 		unhold(tx, kept)
 	}
@@ -134,7 +149,7 @@ func ExpireKept(tx *lead.Tx, through uint64, most int) (isDone bool) {
 		} else if kept.IsHeld() {
 			unhold(tx, kept)
 		}
-		s := readStanding(tx.View, kept.Subject)
+		s := readStanding(tx, kept.Subject)
 		s.kept -= min(kept.size(), s.kept)
 		s.save(tx, kept.Subject)
 		tx.Delete(keptRows, space.Number(kept.Position))

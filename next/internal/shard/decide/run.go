@@ -45,7 +45,7 @@ type work struct {
 
 // decideAll decides runs in order, and stops at the first edit that it cannot decide, so that none is decided before an earlier one.
 func (w *work) decideAll(runs []Run, unpacked []wire.Edits) {
-	w.seats, w.standing = seat.IndexOf(w.tx), readStanding(w.tx.View, w.request.Subject)
+	w.seats, w.standing = seat.IndexOf(w.tx), readStanding(w.tx, w.request.Subject)
 	began := w.standing
 	for i := 0; i < len(runs) && w.reply.Stop == NotStopped && w.tx.Err() == nil; i++ {
 		var outcome wire.Outcome
