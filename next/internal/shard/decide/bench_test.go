@@ -34,7 +34,7 @@ func BenchmarkLeader(b *testing.B) {
 		{name: "hot", crew: 200, folded: 6000, tail: 3000, gap: 1, merges: true},
 		{name: "storm-merging", returning: 0.37, backlogs: []int{2000, 600, 600, 600}, folded: 6000, tail: 3000, gap: 4.5, merges: true},
 		{name: "weeks-merging", returning: 0.28, backlogs: []int{2000}, folded: 9500, tail: 6000, gap: 4.5, isLongAway: true, merges: true},
-		{name: "hot-crew", crew: 150, returning: 1, backlogs: []int{1500}},
+		{name: "hot-crew", crew: 150, returning: 1, backlogs: []int{1500}, rarelyDeletes: true},
 	} {
 		b.Run(load.name, func(b *testing.B) {
 			crews := *crewCount

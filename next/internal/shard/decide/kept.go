@@ -32,7 +32,9 @@ type standings map[string]standing
 // Bytes implements [lead.Sized].
 func (all standings) Bytes() int { return 128 * len(all) }
 
-func standingsOf(tx *lead.Tx) standings { return lead.Memo(tx, func() standings { return standings{} }) }
+func standingsOf(tx *lead.Tx) standings {
+	return lead.Memo(tx, func() standings { return standings{} })
+}
 
 func readStanding(tx *lead.Tx, subject string) standing {
 	all := standingsOf(tx)

@@ -24,14 +24,15 @@ import (
 // A load is two minutes in the life of Fernhollow's crews, with the mix of lab/scenarios/fernhollow.yaml: 5,000 records of 500 bytes,
 // chosen by Zipf's law, five versions, a third of edits through lenses, and half of all texts corrected by a word.
 type load struct {
-	name         string
-	crew         int     // its size, if that is not about 10
-	returning    float64 // the share of a crew that comes back with a backlog
-	backlogs     []int
-	folded, tail int     // the edits before the two minutes
-	gap          float64 // the seconds between a device's live edits, or 0 for none
-	isLongAway   bool    // the backlogs were made before all of those
-	merges       bool    // notes merge as text, and priorities add up
+	name          string
+	crew          int     // its size, if that is not about 10
+	returning     float64 // the share of a crew that comes back with a backlog
+	backlogs      []int
+	folded, tail  int     // the edits before the two minutes
+	gap           float64 // the seconds between a device's live edits, or 0 for none
+	isLongAway    bool    // the backlogs were made before all of those
+	rarelyDeletes bool    // one edit in 10,000 is a delete, and not 50
+	merges        bool    // notes merge as text, and priorities add up
 }
 
 const crewRecords = 5000
@@ -57,6 +58,7 @@ type push struct {
 // A crewPlay makes one crew's edits. Each base is what its author had on show.
 type crewPlay struct {
 	*rand.Rand
+	*load
 	name       string
 	t          *lens.Translator
 	shards     []bench
@@ -81,7 +83,7 @@ type hand struct {
 func (l *load) play(b *testing.B, timed bench, number int) (pushes []push) {
 	scratch := &cleaner{B: b}
 	defer func() { scratch.clean() }()
-	c := &crewPlay{Rand: rand.New(rand.NewPCG(uint64(number), 2)), name: crewName(number), t: must.Get(lens.New(l.catalog())), past: map[string][]pastRecord{}}
+	c := &crewPlay{load: l, Rand: rand.New(rand.NewPCG(uint64(number), 2)), name: crewName(number), t: must.Get(lens.New(l.catalog())), past: map[string][]pastRecord{}}
 	copied := shardtest.New(scratch, l.catalog(), shardtest.Config{})
 	c.shards = []bench{{copied, decide.New(decide.Config{Leader: copied.Leader})}, timed}
 	for rank, total := 1, 0.0; rank <= crewRecords; rank++ {
@@ -236,6 +238,9 @@ func (c *crewPlay) edit(h *hand, index int) string {
 // op returns one with no writes if the hand has hit on a deleted record, or on the value that is there.
 func (c *crewPlay) op(h *hand) (op lens.Op) {
 	roll, table := c.Float64(), c.table(h)
+	if c.rarelyDeletes && roll >= 0.0501 && roll < 0.055 {
+		return op
+	}
 	rank := sort.SearchFloat64s(c.popularity, c.Float64()*c.popularity[crewRecords-1])
 	if roll < 0.05 {
 		h.created = c.create(h, fmt.Sprintf("c%011x", c.Uint64N(1<<44)))

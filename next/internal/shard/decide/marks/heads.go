@@ -33,7 +33,7 @@ type heads struct {
 const (
 	// A head outlasts its work if it has had keptHeadSteps. It is kept as bytes, unless it has over encodedHeadBytes, so that
 	// encoding it each time would cost more than the write.
-	keptHeadSteps, encodedHeadBytes = 4, 2 << 10
+	keptHeadSteps, encodedHeadBytes = 4, 512
 	perHead                         = 160
 	maxHeadBytes                    = 64 << 20
 )
