@@ -55,12 +55,9 @@ func (s *Space) head(name fieldOf) *head {
 	step := lens.Step{Key: s.keyOf(n)}
 	places, areOrdinary := s.tail.onField(h.through, s.records[n].lastStep, field)
 	if h.through == 0 || !areOrdinary {
-		record, after := new(resolve.Record), uint64(0)
-		if s.records[n].flags&hasOrigin == 0 || !s.layout.slot(field).stays {
-			p := s.page(step.Key)
-			record, after = p.WithoutConflicts(step.Key), p.AsOf
-		}
-		places, _ = s.tail.onField(after, s.records[n].lastStep, field)
+		p := s.page(step.Key)
+		record := p.WithoutConflicts(step.Key)
+		places, _ = s.tail.onField(p.AsOf, s.records[n].lastStep, field)
 		s.install(record, places, &step)
 		h.Head, h.encoded = resolver.HeadOf(step.Key.Table, record, field), ""
 		h.steps += len(places) + record.LedgerBytes()/ledgerBytesPerStep

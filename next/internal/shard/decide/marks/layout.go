@@ -30,8 +30,6 @@ type slot struct {
 	mustMatch bool
 	// isHashed says that some slot of its field must match, so that the field has a mark from its first cell on.
 	isHashed bool
-	// stays says that the steps on its field stay in memory after a fold.
-	stays bool
 	// initial is the value before any cell. It is empty if a formula gives that.
 	initial value.Raw
 }
@@ -58,7 +56,6 @@ func NewLayout(resolver *resolve.Resolver) *Layout {
 			own.Class, own.isOrder, own.isLink = resolver.Class(s.ID), s.IsOrder(), t.IsLink(s.ID)
 			own.mustMatch = own.Kind >= resolve.Merging ||
 				own.Kind == resolve.Lensed && slices.ContainsFunc(s.Field()[1:], func(form *lens.Slot) bool { return amended[form.ID.Version()] })
-			own.stays = staysInMemory(s, own.Kind)
 			if !s.IsStarted() {
 				own.initial, _ = value.Encode(s.Initial())
 			}
@@ -67,13 +64,13 @@ func NewLayout(resolver *resolve.Resolver) *Layout {
 			l.addTable(&v.Tables[i])
 		}
 	}
-	hashed, leaves := map[schema.Slot]bool{}, map[schema.Slot]bool{}
+	hashed := map[schema.Slot]bool{}
 	for _, s := range slices.Concat(l.slots...) {
-		hashed[s.Field], leaves[s.Field] = hashed[s.Field] || s.mustMatch, leaves[s.Field] || !s.stays
+		hashed[s.Field] = hashed[s.Field] || s.mustMatch
 	}
 	for _, slots := range l.slots {
 		for i := range slots {
-			slots[i].isHashed, slots[i].stays = hashed[slots[i].Field], !leaves[slots[i].Field]
+			slots[i].isHashed = hashed[slots[i].Field]
 		}
 	}
 	return l

@@ -103,13 +103,7 @@ func (s *Space) add(e *Edit, revision uint64) {
 		if len(e.Notes) > 0 {
 			note = e.Notes.Of(e.Index, step)
 		}
-		r, field := &s.records[n], s.layout.fieldOf(step, note)
-		if r.state == missing && r.lastStep == 0 && step.Op != nil && step.Op.Create && step.Effect == nil && note == "" {
-			r.flags |= hasOrigin
-		} else if field == anyField {
-			r.flags &^= hasOrigin
-		}
-		r.lastStep = s.tail.add(r.lastStep, step, field, revision, op, note)
+		s.records[n].lastStep = s.tail.add(s.records[n].lastStep, step, s.layout.fieldOf(step, note), revision, op, note)
 		s.take(n, step, e)
 		if revision < s.layout.amended {
 			s.records[n].flags |= suspect

@@ -94,7 +94,6 @@ const (
 	irregular                   // it has several parents, or a home elsewhere, so it gets no shortcut
 	suspect                     // it may need repair
 	measured                    // its size is exact
-	hasOrigin                   // its steps begin with its birth, and have all on the slots that stay in memory; the others are ordinary
 	inList                      // its size counts towards its parent's
 )
 
@@ -238,9 +237,6 @@ func (s *Space) index(p *space.Page) {
 				return
 			}
 			s.reset(n, &plain, whole.LastChange())
-			if s.records[n].flags&onlyBorn != 0 {
-				s.addOrigin(n, &plain)
-			}
 			if cells = plain.Cells; s.layout.amended != 0 && s.layout.resolver.NeedsRepair(stored.Table, whole) {
 				s.records[n].flags |= suspect
 			}

@@ -132,23 +132,10 @@ func (s *Space) dropFolded() {
 	var step lens.Step
 	for i := range s.records {
 		r := &s.records[i]
-		places, kept := old.after(0, r.lastStep), 0
+		last := r.lastStep
 		r.lastStep = 0
-		for _, place := range places {
+		for _, place := range old.after(s.folded, last) {
 			revision, note := old.read(place, &step)
-			if step.Stamp.Position <= s.folded {
-				if r.flags&hasOrigin == 0 {
-					continue
-				}
-				bytes, matters := s.layout.narrow(&step)
-				if bytes > maxOriginBytes || kept > maxOriginSteps {
-					r.flags, r.lastStep = r.flags&^hasOrigin, 0
-					continue
-				} else if !matters {
-					continue
-				}
-				kept++
-			}
 			r.lastStep = s.tail.add(r.lastStep, &step, s.layout.fieldOf(&step, note), revision, "", note)
 		}
 	}
