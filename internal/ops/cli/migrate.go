@@ -78,15 +78,15 @@ func evolveCommand(r *remote, cmd *cobra.Command, change func(*admin.Client, []s
 	return cmd
 }
 
-// unrepaired returns an error if an amendment has left an item as it was that had moved or come back, or if that could not be checked.
+// unrepaired returns an error if an amendment has left some values as they were, or if that could not be checked.
 func (o *outcome) unrepaired() error {
 	switch {
 	case len(o.Results) == 0 || !o.Results[0].MayMissItems:
 		return nil
 	case o.Impact != nil && len(o.Impact.Unrepaired) > 0:
-		return errors.New("the amendment has taken effect, but may not have repaired some items that were moved or brought back: check the items of the records listed")
+		return errors.New("the amendment has taken effect, but may not have repaired some values that the wrong lens had merged: check the records listed")
 	case o.Impact == nil || !o.Impact.Complete:
-		return fmt.Errorf("the amendment has taken effect, but whether it has repaired every moved item could not be checked: run `shapeshift migrate impact %d`",
+		return fmt.Errorf("the amendment has taken effect, but whether it has repaired every record could not be checked: run `shapeshift migrate impact %d`",
 			o.Results[0].Version)
 	}
 	return nil

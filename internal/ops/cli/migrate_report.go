@@ -169,7 +169,7 @@ func printImpact(out io.Writer, impact model.Impact) {
 			when(impact.Sampled, " in a sample of "+plural(impact.Records, "record")))
 	}
 	for _, record := range impact.Unrepaired {
-		fmt.Fprintf(out, "  an amendment may not repair every item that was moved or brought back to %s %q in %s\n", record.Collection, record.ID, record.Space)
+		fmt.Fprintf(out, "  an amendment may not repair every value of %s %q in %s\n", record.Collection, record.ID, record.Space)
 	}
 	version := impact.Versions[0].Version
 	if !impact.Complete {

@@ -47,7 +47,7 @@ func TestAnAmendmentFailsUnlessItHasRepairedEveryMovedItem(t *testing.T) {
 	for impact, want := range map[string]string{
 		`"complete": true`:  "",
 		`"complete": false`: "could not be checked",
-		`"complete": true, "unrepaired": [{"space": "crew:1", "collection": "jobs", "id": "b"}]`: `moved or brought back to jobs "b" in crew:1`,
+		`"complete": true, "unrepaired": [{"space": "crew:1", "collection": "jobs", "id": "b"}]`: `every value of jobs "b" in crew:1`,
 	} {
 		cluster := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			_, _ = w.Write([]byte(`{"results": [{"version": 2, "mayMissItems": true}], "versions": [{"version": 2}], ` + impact + `}`))

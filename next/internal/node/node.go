@@ -149,7 +149,7 @@ func Start(config Config) (*Node, error) {
 	})
 	n.api = api.New(api.Config{
 		Options: config.API, Cluster: member, Shards: n.Shards, Hub: hub, Verifier: verifier, Budget: shared, Trail: audit,
-		Revocations: revoked, Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
+		Revocations: revoked, Retention: cmp.Or(config.Retention, expiry.DefaultRetention), Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
 	})
 	n.registerMetrics(registry, shared)
 	registry.MustRegister(config.Collectors...)

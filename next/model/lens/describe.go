@@ -136,7 +136,7 @@ func (t *Translator) TranslateConflict(key Key, now *Record, c *Conflict, to uin
 	}
 	named.Lost, named.Won = t.nameSide(sh, of, fields, c, &c.Lost), t.nameSide(sh, of, fields, c, &c.Won)
 	if c.Kind == Hidden && (c.Item == "" || sh.holdsRows()) {
-		named.Kind, named.Work = "delete", []NamedOp{t.describeWork(key, c)}
+		named.Kind, named.Work = "delete", []NamedOp{t.describeWork(key, of, c)}
 	}
 	if sh.composite != nil {
 		named = t.composeConflict(sh, of, c, named)
@@ -158,14 +158,31 @@ func (t *Translator) nameSide(sh *shape, of subject, fields []*field, c *Conflic
 	return named
 }
 
-func (t *Translator) describeWork(key Key, c *Conflict) NamedOp {
+func (t *Translator) describeWork(key Key, of subject, c *Conflict) NamedOp {
 	work := Op{Address: Address{Key: cmp.Or(c.Below, key)}}
 	for _, set := range c.Lost.Sets {
 		if set.Slot != DeletedSlot {
 			work.Writes = append(work.Writes, Write{Set: set})
 		}
 	}
-	return t.Describe(c.Lost.Version, &work)
+	named := t.Describe(c.Lost.Version, &work)
+	if sh := t.writerOf(c.Lost.Version, &work); sh != nil && c.Item == "" && !c.Lost.Omitted {
+		// A lens may have cut a write into slots that its writer's version lacks.
+		cut := sh.filter(func(f *field) bool {
+			return work.Find(f.ID) == nil && slices.ContainsFunc(work.Writes, func(w Write) bool { return sh.bySlot[w.Slot] == nil && t.Moves(w.Slot, f.ID) })
+		})
+		if len(cut) > 0 {
+			whole := t.nameSide(sh, of, cut, c, &c.Lost).Set
+			for _, f := range cut {
+				v, _ := lookUp(whole, f.path)
+				if named.Set == nil {
+					named.Set = map[string]any{}
+				}
+				put(named.Set, f.keys, v)
+			}
+		}
+	}
+	return named
 }
 
 // showing returns the table in which a version best shows a record that had some writes: one

@@ -29,6 +29,8 @@ type Author struct {
 	// Program says that the author is not a device. It has seen only what its bases and its cursor say, and Space is read
 	// only for what cannot be lowered without it. Its write to a sum with a base is an increment, unless AfterRejection is set.
 	Program, AfterRejection bool
+	// Writer is a program's number. Where it gives no base, it knows the entries that it has itself put in a list.
+	Writer uint64
 	// OnlyNew says that a create must never change a row. Its id is then looked for only in the record that it names.
 	OnlyNew bool
 }
@@ -128,10 +130,12 @@ func (d *draft) nextSeed() uint64 {
 	return d.Seed + d.seeds*0x9e3779b97f4a7c15
 }
 
+func isIdle(op *Op) bool { return !op.Create && len(op.Writes) == 0 && op.Move == nil }
+
 // push adds an op, unless it does nothing.
 func (d *draft) push(op Op) {
 	op.Program, op.Seen.Cursor = d.Program, d.Cursor
-	if op.Create || len(op.Writes) > 0 || op.Move != nil {
+	if !isIdle(&op) {
 		d.ops = append(d.ops, op)
 	} else {
 		d.idle = Op{Address: op.Address, Program: d.Program, Seen: Sight{Cursor: d.Cursor}}
@@ -166,7 +170,9 @@ func (d *draft) add(n NamedOp, within *Op) error {
 	if err != nil {
 		return err
 	}
-	d.push(b.op)
+	if d.push(b.op); d.Program && within == nil && isIdle(&b.op) { // only the leader can tell that its record is missing or deleted
+		d.ops = append(d.ops, d.idle)
+	}
 	for _, e := range entries {
 		e.Exact = n.Exact
 		if err := d.add(e.NamedOp, &b.op); err != nil {

@@ -139,8 +139,7 @@ func (d *draft) seenEntries(w *wholeList) (seen []seenEntry) {
 	present := d.entries(w.shape, w.parent, d.seen())
 	if w.base == nil && w.List.Form != schema.AsFirst && d.Program && d.Cursor != (Cursor{}) {
 		present = slices.DeleteFunc(present, func(e entry) bool {
-			placed := e.Last(w.Link.Slot).Position
-			return placed > d.Cursor.Position && placed != draftPosition
+			return e.Last(w.Link.Slot).Position > d.Cursor.Position && !d.hasPlaced(w, &e)
 		})
 	}
 	for i := range present {
@@ -157,6 +156,12 @@ func (d *draft) seenEntries(w *wholeList) (seen []seenEntry) {
 		}
 	}
 	return said
+}
+
+// hasPlaced reports whether it was the author, a program, that put an entry in its list.
+func (d *draft) hasPlaced(w *wholeList, e *entry) bool {
+	placed := e.Last(w.Link.Slot)
+	return placed.Position == draftPosition || placed.Op.Writer == d.Writer
 }
 
 // pairEntries returns the index of the seen entry that each of some others is, or -1. An entry is that whose id it names,
@@ -198,7 +203,11 @@ func pairEntries(entries []map[string]any, seen []seenEntry) []int {
 func (d *draft) replace(w *wholeList) (ops []NamedOp) {
 	seen := d.seenEntries(w)
 	if w.List.Form == schema.AsFirst {
-		return d.replaceFirst(w, seen)
+		ops = d.replaceFirst(w, seen)
+		for i := range ops {
+			ops[i].byBase = len(w.base) > 0 && isAnonymous(w.base[0])
+		}
+		return ops
 	}
 	found := pairEntries(w.wanted, seen)
 	// Unplaced entries stand at the end, so positions are needed only if the order is not already right.
@@ -234,7 +243,7 @@ func (d *draft) replace(w *wholeList) (ops []NamedOp) {
 	}
 	for at, was := range seen {
 		// A list that cannot be updated whole loses only entries that the author surely knew.
-		if !stays[at] && was.now != nil && (w.List.Form != "" || w.base != nil || !d.Program || d.Cursor != (Cursor{})) {
+		if !stays[at] && was.now != nil && (w.List.Form != "" || w.base != nil || !d.Program || d.Cursor != (Cursor{}) || d.hasPlaced(w, was.now)) {
 			ops = append(ops, w.removal(was.now.id, was.fields))
 		}
 	}

@@ -130,6 +130,9 @@ func (b *builder) write(g given) error {
 	if isShown {
 		shown = b.shown[g.Index]
 	}
+	if b.isSentBack(g, raw) {
+		return nil
+	}
 	w, base, isStale := Write{Set: Set{g.ID, raw}}, shown.Value, false
 	said, isSaid := lookUp(b.name.Base, g.path)
 	var doubtful []string
@@ -169,10 +172,23 @@ func (b *builder) write(g given) error {
 	return nil
 }
 
+// isSentBack reports whether a program that gives no base has only repeated what a field shows, although to write that would change
+// what another version shows, such as a finer figure or a text that a lens failed on. An op that sets nothing else does mean that.
+func (b *builder) isSentBack(g given, raw value.Raw) bool {
+	_, isSaid := lookUp(b.name.Base, g.path)
+	if !b.Program || isSaid || b.kind > Update || len(g.route) == 0 || g.hasItems || len(b.given) == 1 && !b.repeats || !b.read() ||
+		raw != encoded(g.Bare(b.shape.display(g.field, b.shown[g.Index].Value, b.born))) {
+		return false
+	}
+	after := slices.Clone(b.shown)
+	b.Apply(b.op.Table, after, &Cell{Set: Set{g.ID, raw}})
+	return slices.ContainsFunc(g.Field(), func(s *Slot) bool { return s != g.Slot && !after[s.Index].Equal(b.shown[s.Index]) })
+}
+
 // sawOnlyBase notes that only a base shows what the author had seen of a slot, unless a cursor can be trusted to say that.
 func (b *builder) sawOnlyBase(isStale bool, slot schema.Slot) {
 	of := Exception{Slot: slot, NoCursor: true}
-	if (b.Program && b.Cursor == (Cursor{}) || !b.Program && isStale) && !slices.Contains(b.op.Seen.Except, of) {
+	if (b.Program && (b.Cursor == (Cursor{}) || b.name.byBase) || !b.Program && isStale) && !slices.Contains(b.op.Seen.Except, of) {
 		b.op.Seen.Except = append(b.op.Seen.Except, of)
 	}
 }
@@ -248,7 +264,7 @@ func (b *builder) increment(path string, by float64) error {
 // noteUnseen compares all that the author of a delete says it saw of a record, since the delete hides all of it.
 func (b *builder) noteUnseen(sh *shape, id string, base map[string]any) {
 	src := b.now()
-	if base == nil || src == nil || b.Program && b.Cursor != (Cursor{}) || !src.Record(sh.Slot, id).Exists() {
+	if base == nil || src == nil || b.Program && b.Cursor != (Cursor{}) && !b.name.byBase || !src.Record(sh.Slot, id).Exists() {
 		return
 	}
 	record := Key{sh.Slot, id}

@@ -156,8 +156,13 @@ func (d *draft) addToItem(c *composite, kind OpKind, n NamedOp) error {
 	} else if holder == "" {
 		return missing(c, n.ID)
 	}
-	if parent == "" || kind == Delete || kind == Update && parent == text(n.Base[sh.Source.Parent]) {
+	seenIn := text(n.Base[sh.Source.Parent])
+	if parent == "" || kind == Delete || parent == seenIn && (exists || kind == Update) {
 		parent = holder
+	}
+	if !exists && kind == Delete && d.Program && sh.givesIDs() { // no record has it, so a colleague has removed it too
+		d.push(Op{Address: Address{Key: Key{sh.Slot, holder}}})
+		return nil
 	}
 	b := d.newBuilder(sh, kind, &n)
 	b.op.ID, b.repeats = holder, n.Set["id"] != nil
@@ -171,7 +176,7 @@ func (d *draft) addToItem(c *composite, kind OpKind, n NamedOp) error {
 		index = len(base)
 	}
 	if !exists && kind != Create { // it has gone since its author saw it, so the server keeps the change as a conflict
-		base = append(base, items.Item{items.IDKey: items.Rehome(n.ID, holder, holder)})
+		base = append(base, b.goneItem(holder))
 	}
 	item := items.Item{"id": n.ID}
 	if index < len(base) {
@@ -198,11 +203,32 @@ func (d *draft) addToItem(c *composite, kind OpKind, n NamedOp) error {
 	if written != encoded(stored) {
 		b.op.Writes = []Write{{Set: Set{f.ID, written}, Base: value.MakeDiff(encoded(stored), written), Items: notes}}
 	}
+	var missed []Exception
+	if d.Program && seenIn != "" && seenIn != holder { // it has not seen the item come to this record
+		missed = []Exception{{Slot: f.ID}}
+	}
+	if kind == Delete && missed != nil {
+		b.op.Seen.Except = missed
+	}
 	b.noteWholeCopy()
 	if d.push(b.op); parent == holder {
 		return nil
 	}
-	return d.addMove(sh, written.Decode().([]any)[index].(items.Item), holder, parent, position)
+	return d.addMove(sh, written.Decode().([]any)[index].(items.Item), holder, parent, position, missed)
+}
+
+// goneItem returns an item that its record no longer has, as far as the op's Base says what it was.
+func (b *builder) goneItem(holder string) items.Item {
+	item := items.Item{items.IDKey: items.Rehome(b.name.ID, holder, holder)}
+	if !isDerived(b.name.ID) {
+		item["id"] = b.name.ID
+	}
+	for name, t := range b.shape.itemFields(b.name.Base) {
+		if raw := encoded(b.name.Base[name]); raw != "" && raw != value.Null {
+			item[name], _ = items.Give(t, nil, raw.Decode(), items.Save{Seed: b.nextSeed()})
+		}
+	}
+	return item
 }
 
 func (sh *shape) checkItemOp(kind OpKind, n *NamedOp, parent string) error {
@@ -281,14 +307,14 @@ func (b *builder) setFields(item items.Item) error {
 	return nil
 }
 
-func (d *draft) addMove(sh *shape, item items.Item, from, to string, position any) error {
+func (d *draft) addMove(sh *shape, item items.Item, from, to string, position any, missed []Exception) error {
 	array, err := d.array(sh, to)
 	if err != nil {
 		return err
 	}
 	id := items.Rehome(items.ID(item), from, to)
 	order := slices.DeleteFunc(items.IDs(array), func(other string) bool { return other == id })
-	d.push(Op{Address: Address{Key: Key{sh.Slot, from}}, Move: &ItemMove{
+	d.push(Op{Address: Address{Key: Key{sh.Slot, from}}, Seen: Sight{Except: missed}, Move: &ItemMove{
 		Slot: sh.fields[0].ID, Item: items.ID(item), Value: encoded(item), To: Address{Key: Key{sh.Slot, to}},
 		Order: slices.Insert(order, placeAt(position, len(order), len(order)), id),
 	}})

@@ -24,6 +24,9 @@ type NamedOp struct {
 	Increment map[string]float64 `json:"increment,omitempty"`
 	// Exact says that each item in Set which was on show has its hidden id, so any other is new.
 	Exact bool `json:"-"`
+
+	// byBase says that Base may be of another record, so that a cursor cannot say what its author had seen.
+	byBase bool
 }
 
 // A NamedWrite is a cell as its writer's version names it.

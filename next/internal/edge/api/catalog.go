@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/next/internal/ops/check"
 )
 
 // freshCatalog returns a catalog that has every change that was reported before the call.
@@ -80,6 +81,7 @@ func (s *Server) evolveOne(c *call, version uint32, done string, command command
 	if !changed {
 		result.Note = "already " + done
 	}
+	result.MayMissItems = strings.HasPrefix(done, "amended") && check.MayHaveOutlived(s.Shards.Translator(), version, s.Retention)
 	return s.replyEvolved(c, result)
 }
 

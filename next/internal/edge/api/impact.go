@@ -62,6 +62,11 @@ func (s *Server) impact(c *call) error {
 		}
 		impact.Records, impact.Sampled = impact.Records+counts.Records, impact.Sampled || counts.Next != nil
 	})
+	if answered && check.MayHaveOutlived(t, version, s.Retention) {
+		answered = survey(c.ctx, s, check.Unrepaired, version, func(records []model.Unrepaired) {
+			impact.Unrepaired = append(impact.Unrepaired, records...)
+		})
+	}
 	impact.Complete = counting.Wait() == nil && answered
 	for i := range impact.Versions {
 		impact.Versions[i].Devices = census.Of(impact.Versions[i].Version).Devices

@@ -1094,7 +1094,7 @@ components:
     Cursor: { type: string, description: A place in a space's log., example: 17.e1jtvqemy8fr.tmyc8g2kw }
     Next: { type: string, nullable: true, description: Pass it as `after`. Null on the last page. }
     Fields: { type: object, additionalProperties: true }
-    Code: { type: string, enum: [invalid, record_missing, record_deleted, record_erased, forbidden, too_large, overtaken, quota_exceeded, writer_forgotten, id_taken, rule_refused, rule_undecided, partly_applied] }
+    Code: { type: string, enum: [invalid, record_missing, record_deleted, record_erased, forbidden, too_large, overtaken, quota_exceeded, writer_forgotten, id_taken, rule_refused, rule_undecided, parted, conflict_closed, restored] }
 
     Problem:
       type: object
@@ -1132,17 +1132,26 @@ components:
           maxItems: 100000
           items:
             type: object
-            required: [seq, ops]
+            description: An edit has either ops or keep.
+            required: [seq]
             properties:
               seq: { type: integer, minimum: 1 }
               version: *version
               seen: { $ref: "#/components/schemas/Cursor" }
               ops: { type: array, maxItems: 4096, items: { $ref: "#/components/schemas/Op" } }
+              keep: { $ref: "#/components/schemas/Keep" }
+    Keep:
+      type: object
+      description: Settles a conflict for everybody.
+      required: [conflict, side]
+      properties:
+        conflict: { type: string, description: As the conflict is listed. }
+        side: { type: string, enum: [lost, won] }
     Op:
       type: object
       required: [op, collection, id]
       properties:
-        op: { type: string, enum: [create, update, delete, restore, purge, arrive, forward, erase], description: Only the server writes the last four. }
+        op: { type: string, enum: [create, update, delete, restore, purge, arrive, repair, erase], description: Only the server writes the last four. }
         collection: { type: string }
         id: { type: string }
         parent: { type: string, description: The record whose list holds this item. }
@@ -1160,16 +1169,6 @@ components:
         code: { $ref: "#/components/schemas/Code" }
         reason: { type: string }
         rule: { type: string, description: "The rule that stopped the edit, if one did." }
-        rejected:
-          type: array
-          description: If the code is partly_applied, the records whose ops were rejected. The edit's other ops are applied.
-          items:
-            type: object
-            required: [collection, id, code]
-            properties:
-              collection: { type: string }
-              id: { type: string }
-              code: { $ref: "#/components/schemas/Code" }
     Rejection:
       type: object
       required: [time, version, author, seq, count, code, reason]
@@ -1185,11 +1184,12 @@ components:
         code: { $ref: "#/components/schemas/Code" }
         reason: { type: string }
         rule: { type: string, description: "The rule that stopped the edit, if one did." }
-        position: { type: integer, description: Its place in the log. Forbidden and overtaken edits have none. }
+        position: { type: integer, description: Its place in the log. Forbidden edits have none. }
         ops:
           description: In its writer's words, and not necessarily valid. Absent if the edit is not kept.
           type: array
           items: { nullable: true }
+        keep: { $ref: "#/components/schemas/Keep" }
         raw: { type: string, format: byte, description: "The edit as it arrived, if `ops` may not show all of it." }
         reapplied: { type: integer, description: The position at which an admin has applied it since. }
 
@@ -1219,8 +1219,9 @@ components:
           written: { type: array, items: { $ref: "#/components/schemas/Write" } }
     Conflict:
       type: object
-      required: [kind, collection, id, fields, lost, won]
+      required: [conflict, kind, collection, id, fields, lost, won]
       properties:
+        conflict: { type: string, description: Names the conflict in an edit that settles it. }
         kind: { type: string, enum: [overwrite, delete] }
         collection: { type: string }
         id: { type: string }
@@ -1231,13 +1232,13 @@ components:
             - $ref: "#/components/schemas/Write"
             - properties:
                 set: { $ref: "#/components/schemas/Fields" }
-                omitted: { type: boolean, description: "The value is large, and a much smaller write left a doubt about its items." }
+                omitted: { type: boolean, description: "The side has values that are not given, as when the conflict is a guess at an item." }
         won: *side
         work:
           description: What the edit that lost to a delete wrote, in the words of its own version.
           type: array
           items: { $ref: "#/components/schemas/Op" }
-        rejected: { type: boolean, description: "The delete came first, so the work was rejected." }
+        rejected: { type: boolean, description: "The lost change has not been made, since the record did not have its item." }
 
     Origin:
       type: object
@@ -1258,6 +1259,7 @@ components:
             status: *verdict
             seen: { type: integer }
             ops: { type: array, items: { $ref: "#/components/schemas/Op" } }
+            keep: { $ref: "#/components/schemas/Keep" }
             rejection: { $ref: "#/components/schemas/Rejection" }
     Translated:
       nullable: true
@@ -1266,7 +1268,7 @@ components:
         - properties:
             untranslated: { $ref: "#/components/schemas/Untranslated" }
             inexact:
-              description: A lens may have needed a value that is both overwritten and trimmed.
+              description: The server no longer knows all that the record held before the op.
               type: boolean
             omitted:
               description: The edit is too costly to translate whole, so this op comes without its values. Read the record.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"errors"
+	"math"
 	"net/http"
 	"net/http/pprof"
 	"strings"
@@ -70,6 +71,14 @@ func (s *Server) removeNodes(c *call) error {
 func (s *Server) abandonNodes(c *call) error { return s.changeMembers(c, s.Cluster.Abandon) }
 
 func (s *Server) declareDestroyed(c *call) error { return s.changeMembers(c, s.Cluster.Destroyed) }
+
+func (s *Server) splitShard(c *call) error {
+	in := model.Split{Shard: math.MaxUint32} // which there never is
+	if err := c.decode(&in); err != nil {
+		return err
+	}
+	return s.changeCluster(c, in, func(ctx context.Context) error { return s.Shards.Split(ctx, in.Shard) })
+}
 
 func oneByOne(change func(context.Context, string) error) func(context.Context, []string) error {
 	return func(ctx context.Context, addresses []string) error {

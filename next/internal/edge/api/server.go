@@ -69,6 +69,8 @@ type Config struct {
 	Budget      *budget.Node
 	Trail       *trail.Trail
 	Revocations *revocation.List
+	// Retention is how long the histories of records are kept.
+	Retention time.Duration
 	// Ready returns nil once the node should be sent traffic.
 	Ready   func() error
 	Logger  *slog.Logger
@@ -186,6 +188,7 @@ func (s *Server) routes() []route {
 		{post, "/v1/admin/cluster/add", operator, s.formed(s.addNodes)},
 		{post, "/v1/admin/cluster/remove", operator, s.formed(s.removeNodes)},
 		{post, "/v1/admin/cluster/abandon", operator, s.formed(s.abandonNodes)},
+		{post, "/v1/admin/cluster/split", operator, s.formed(s.splitShard)},
 		{post, "/v1/admin/cluster/destroyed", operator, s.formed(s.declareDestroyed)},
 	}
 }

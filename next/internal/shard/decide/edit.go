@@ -48,7 +48,7 @@ func (w *work) decideEdit(e *edit) Stop {
 		return Spent
 	}
 	problem := w.decode(e)
-	if len(w.edit.Ops) > 0 {
+	if _, ok := w.anchor(); ok {
 		objection, stop := w.checkSeats(e)
 		if stop != NotStopped || e.isRepeat {
 			return stop

@@ -137,16 +137,34 @@ func (w *work) checkNumbers(rs *receipts) Stop {
 	return NotStopped
 }
 
-// keepDigests remembers the content of a program's edits that have just been decided, which are consecutive.
-func (w *work) keepDigests(rs *receipts, fresh []wire.Verdict) {
-	run, last := w.run, fresh[len(fresh)-1]
-	if len(run.Drafts) == 0 {
+// IsOvertaken reports whether a writer has gone on past an edit that has no verdict, given its next number.
+func (run *Run) IsOvertaken(seq, next uint64) bool {
+	if len(run.Drafts) > 0 { // the edit may have reserved its number
+		return seq+1 < next
+	}
+	return seq < next
+}
+
+// toReserve returns the number of a program's edit that is about to be taken to another space for the first time, or 0. Its own
+// space keeps its number and its digest meanwhile, so that whatever becomes of the carrier, no other edit can have that number.
+func (w *work) toReserve(rs *receipts, decided []wire.Verdict) (seq uint64) {
+	if seq = w.run.Seq; len(decided) > 0 {
+		seq = decided[len(decided)-1].Seq + decided[len(decided)-1].Count
+	}
+	if len(w.run.Drafts) == 0 || w.reply.Stop != Elsewhere || seq < rs.next {
+		return 0
+	}
+	return seq
+}
+
+// keepDigests remembers the content of a program's edits from a number on, which have just been decided or reserved.
+func (w *work) keepDigests(rs *receipts, began uint64) {
+	run, seq, end := w.run, began, rs.next
+	if len(run.Drafts) == 0 || seq == end {
 		return
 	} else if _, found := w.tx.Get(programRows, ownerRow+w.request.Author); !found && !run.Forbidden {
 		w.tx.Put(programRows, ownerRow+w.request.Author, w.request.Subject)
 	}
-	seq, end := fresh[0].Seq, last.Seq+last.Count
-	began := seq
 	for drafts := range slices.Chunk(run.Drafts[seq-run.Seq:end-run.Seq], rowDigests) {
 		seq += uint64(len(drafts))
 		digests := wire.AppendList(nil, drafts, func(d *Draft, b []byte) []byte { return appendDigest(b, d.Digest) })

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
 
@@ -34,6 +35,8 @@ type receipts struct {
 	time    uint64
 	recent  []wire.Verdict // the latest plain ones, in order
 	hasRows bool
+	// by is the sender of the run whose verdicts are being added.
+	by sender
 }
 
 func writerRow(subject string, writer uint64) string {
@@ -88,7 +91,11 @@ func (rs *receipts) add(tx *lead.Tx, verdicts []wire.Verdict) {
 
 func (rs *receipts) put(tx *lead.Tx, kind string, v *wire.Verdict) {
 	rs.hasRows = true
-	tx.Put(verdictRows, rs.row+kind+space.Number(v.Seq+v.Count-1), wire.Freeze(v.Append(nil)))
+	b := v.Append(nil)
+	if v.Code == lens.Forbidden && v.At.Position == 0 && rs.by.Author != "" {
+		b = rs.by.append(b)
+	}
+	tx.Put(verdictRows, rs.row+kind+space.Number(v.Seq+v.Count-1), wire.Freeze(b))
 }
 
 // replace changes the verdict on one edit that was rejected. The caller saves the receipts.
@@ -120,7 +127,7 @@ func (rs *receipts) rows(kind string, from, to uint64) (found []wire.Verdict) {
 		var v wire.Verdict
 		r := wire.NewReader(stored)
 		v.Read(&r)
-		if rs.view.Unreadable(r.Done()); v.Seq >= to {
+		if rs.view.Unreadable(r.Err()); v.Seq >= to {
 			break
 		}
 		found = append(found, v)

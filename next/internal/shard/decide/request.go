@@ -42,17 +42,24 @@ type Redo struct {
 }
 
 func (redo *Redo) append(b []byte) []byte {
-	if b = wire.AppendBool(wire.AppendBool(wire.AppendUint(b, redo.Position), redo.Held), redo.Decided != nil); redo.Decided != nil {
-		b = redo.Decided.Append(b)
+	return appendDecided(wire.AppendBool(wire.AppendUint(b, redo.Position), redo.Held), redo.Decided)
+}
+
+func (redo *Redo) read(r *wire.Reader) { *redo = Redo{r.Uint(), r.Bool(), readDecided(r)} }
+
+func appendDecided(b []byte, v *wire.Verdict) []byte {
+	if b = wire.AppendBool(b, v != nil); v != nil {
+		b = v.Append(b)
 	}
 	return b
 }
 
-func (redo *Redo) read(r *wire.Reader) {
-	if redo.Position, redo.Held = r.Uint(), r.Bool(); r.Bool() {
-		redo.Decided = new(wire.Verdict)
-		redo.Decided.Read(r)
+func readDecided(r *wire.Reader) (v *wire.Verdict) {
+	if r.Bool() {
+		v = new(wire.Verdict)
+		v.Read(r)
 	}
+	return v
 }
 
 // A Draft is an edit of a program, such as an HTTP writer, which the leader turns into ops: see [Lowerer].
@@ -61,6 +68,8 @@ type Draft struct {
 	Text string
 	// Digest identifies the edit's content, so that one number cannot be used for two edits.
 	Digest uint64
+	// Decided is nil unless another space has decided the edit, and only its own is left to hear of that.
+	Decided *wire.Verdict
 }
 
 // Count returns the number of edits.
@@ -84,7 +93,7 @@ func (run *Run) Slice(from, to int) (Run, error) {
 
 func (run *Run) append(b []byte) []byte {
 	b = wire.AppendList(wire.AppendBool(run.Run.Append(b), run.Forbidden), run.Drafts, func(d *Draft, b []byte) []byte {
-		return appendDigest(wire.AppendString(b, d.Text), d.Digest)
+		return appendDecided(appendDigest(wire.AppendString(b, d.Text), d.Digest), d.Decided)
 	})
 	if b = wire.AppendBool(b, run.Redo != nil); run.Redo != nil {
 		b = run.Redo.append(b)
@@ -95,7 +104,7 @@ func (run *Run) append(b []byte) []byte {
 func (run *Run) read(r *wire.Reader) {
 	run.Run.Read(r)
 	run.Forbidden = r.Bool()
-	run.Drafts = wire.ReadList(r, func(d *Draft, r *wire.Reader) { *d = Draft{r.Text(), readDigest(r)} })
+	run.Drafts = wire.ReadList(r, func(d *Draft, r *wire.Reader) { *d = Draft{r.Text(), readDigest(r), readDecided(r)} })
 	if r.Bool() {
 		run.Redo = new(Redo)
 		run.Redo.read(r)

@@ -96,8 +96,11 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 		if len(run.Drafts) == 0 {
 			e.body = rows.Text()
 		}
-		if e.isOvertaken = e.seq < rs.next; len(known) > 0 && seek(&known, e.seq) != nil {
+		if e.isOvertaken = run.IsOvertaken(e.seq, rs.next); len(known) > 0 && seek(&known, e.seq) != nil {
 			e.verdict, e.isRepeat = known[0].Of(e.seq), true
+		} else if len(run.Drafts) > 0 && run.Drafts[i].Decided != nil {
+			w.flush()
+			e.verdict = *run.Drafts[i].Decided
 		} else if w.reply.Stop = w.decideEdit(&e); w.reply.Stop != NotStopped {
 			break
 		}
@@ -109,9 +112,15 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 		}
 		outcome.Verdicts, w.afterRejection = wire.AddVerdict(outcome.Verdicts, e.verdict), w.afterRejection || e.verdict.Code != ""
 	}
-	if w.flush(); len(fresh) > 0 && !w.isGuest() {
-		w.keepDigests(&rs, fresh)
-		rs.add(w.tx, fresh)
+	reserved := w.toReserve(&rs, outcome.Verdicts)
+	if w.flush(); (len(fresh) > 0 || reserved != 0) && !w.isGuest() {
+		began := rs.next
+		rs.by = sender{w.request.Author, run.Version, w.now}
+		if rs.add(w.tx, fresh); reserved != 0 {
+			rs.put(w.tx, isGap, &wire.Verdict{Seq: reserved, Count: 1})
+			rs.next = reserved + 1
+		}
+		w.keepDigests(&rs, began)
 		rs.save(w.tx, w.now)
 		outcome.Next, w.written = rs.next, w.written+quota.RunBytes
 	}

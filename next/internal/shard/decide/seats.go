@@ -88,6 +88,17 @@ func (w *work) localize(e *edit) (hasForeign bool, _ *lens.Error) {
 
 func (w *work) seatOf(a lens.Address) seat.Seat { return w.seats.Read(w.tx.View, a.Key).Of(a.Home) }
 
+// anchor returns the record whose seat decides the edit: that of its first op. A program's ops depend on the space in which they
+// are made, so for a visitor it is the one that they began with in its own.
+func (w *work) anchor() (_ lens.Address, ok bool) {
+	if visit := w.request.Visit; visit != nil && len(w.run.Drafts) > 0 && len(visit.Named) > 0 {
+		return seat.Rebase(visit.Named[0], "", w.tx.Name()), true
+	} else if len(w.edit.Ops) == 0 {
+		return lens.Address{}, false
+	}
+	return w.edit.Ops[0].Address, true
+}
+
 // checkSeats finds out whether the edit is this space's to decide now, and whether its seats have a verdict on it or an objection to it.
 func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
 	hasForeign, problem := w.localize(e)
@@ -95,7 +106,7 @@ func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
 	if problem != nil || !hasForeign && visit == nil && w.seats.IsEmpty() {
 		return problem, NotStopped
 	}
-	first := w.edit.Ops[0].Address
+	first, _ := w.anchor()
 	anchor := w.seatOf(first)
 	if visit != nil && (!anchor.IsHere() || anchor.Stay != visit.Stay) {
 		return nil, Moving
@@ -139,8 +150,8 @@ func (w *work) findGuestReceipt(e *edit, anchor lens.Address) {
 
 // keepGuestReceipt puts the verdict on a guest on the seat of its first op's record.
 func (w *work) keepGuestReceipt(e *edit) {
-	if w.isGuest() && len(w.edit.Ops) > 0 {
-		seat.PutReceipt(w.tx, w.edit.Ops[0].Address, &seat.Receipt{Subject: w.request.Subject, Writer: w.run.Writer, Verdict: e.verdict})
+	if anchor, ok := w.anchor(); ok && w.isGuest() {
+		seat.PutReceipt(w.tx, anchor, &seat.Receipt{Subject: w.request.Subject, Writer: w.run.Writer, Verdict: e.verdict})
 	}
 }
 

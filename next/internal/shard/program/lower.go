@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 
@@ -50,11 +51,11 @@ func (l *lowering) lower() ([]lens.Op, error) {
 	if err := json.Unmarshal([]byte(l.draft.Ops), &named); err != nil {
 		return nil, err
 	}
-	ops, _, err := l.t.Lower(&lens.Author{
-		Version: l.version.Number, Space: l.Records, Cursor: l.cursor(), Seed: l.seed(),
+	ops, from, err := l.t.Lower(&lens.Author{
+		Version: l.version.Number, Space: l.Records, Cursor: l.cursor(), Seed: l.seed(), Writer: l.Stamp.Op.Writer,
 		Program: true, AfterRejection: l.AfterRejection || l.draft.AfterRejection, OnlyNew: l.OnlyNew,
 	}, named)
-	if taken := l.checkTaken(named, ops); taken != nil {
+	if taken := l.checkTaken(named, ops, from); taken != nil {
 		return nil, taken
 	}
 	return ops, err
@@ -76,16 +77,18 @@ func (l *lowering) seed() uint64 {
 
 // checkTaken refuses an edit that goes on from a create which was rejected because another record has its id. To change that
 // record, or its lists or its parts, or to give it a child, would reach the wrong one. The ops are nil if they could not be made.
-func (l *lowering) checkTaken(named []lens.NamedOp, ops []lens.Op) error {
+func (l *lowering) checkTaken(named []lens.NamedOp, ops []lens.Op, from []int) error {
 	for _, create := range l.draft.Follows {
-		if l.Rejected(create.Seq) != lens.IDTaken || !l.isTaken(create.Name) {
+		if l.Rejected(create.Seq) != lens.IDTaken || l.knows(create.Collection, create.ID) {
 			continue
 		}
 		reaches := slices.ContainsFunc(named, func(n lens.NamedOp) bool {
 			return n.Op != lens.Create.String() && n.Collection == create.Collection && n.ID == create.ID
 		})
-		if table := l.version.Table(create.Collection); table != nil {
-			reaches = reaches || slices.ContainsFunc(ops, func(op lens.Op) bool { return l.reaches(&op, lens.Key{Table: table.Slot, ID: create.ID}) })
+		table := l.version.Table(create.Collection)
+		for i := 0; table != nil && i < len(ops) && !reaches; i++ {
+			outer, _, _ := strings.Cut(named[from[i]].Collection, ".") // an op may name the other record by a collection that shows it
+			reaches = l.reaches(&ops[i], lens.Key{Table: table.Slot, ID: create.ID}) && !(l.storedIn(outer) == table.Slot && l.knows(outer, create.ID))
 		}
 		if reaches {
 			return &lens.Error{Code: lens.RecordMissing, Reason: fmt.Sprintf("%.80q was never created, since another record has its id", create.ID)}
@@ -94,10 +97,14 @@ func (l *lowering) checkTaken(named []lens.NamedOp, ops []lens.Op) error {
 	return nil
 }
 
-// isTaken reports whether a record can have been the one for which an edit was rejected as [lens.IDTaken].
-func (l *lowering) isTaken(name lens.Name) bool {
-	shown, _ := l.t.Get(l.version.Number, name.Collection, name.ID, l.Records)
-	return l.OnlyNew || shown == nil
+// knows reports whether a record is one that the writer can mean by its id in a collection.
+func (l *lowering) knows(collection, id string) bool {
+	shown, _ := l.t.Get(l.version.Number, collection, id, l.Records)
+	return shown != nil && !l.OnlyNew
+}
+
+func (l *lowering) storedIn(collection string) schema.Slot {
+	return cmp.Or(l.version.Table(collection), new(schema.Table)).Slot
 }
 
 func (l *lowering) reaches(op *lens.Op, record lens.Key) bool {

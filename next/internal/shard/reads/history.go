@@ -122,6 +122,9 @@ func (h *chronicle) events(after uint64) (through uint64) {
 				h.arrivals = append(h.arrivals, arrival{at.position(), h.describe(step.Key, h.withoutErased(e.Whole.Clone()).Cells)})
 			}
 			event := h.event(at, step)
+			if isRepair(step.Effect) && event.Translated == nil {
+				continue
+			}
 			room.take(2 * (weigh(event.Written.Set) + weigh(event.Previous)))
 			h.page.History, through = append(h.page.History, event), at.position()
 		}

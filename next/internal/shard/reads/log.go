@@ -47,15 +47,20 @@ func (s *scene) entries(after uint64) iter.Seq[entry] {
 	}
 }
 
+// origin gives an entry of the server's own the first version that has all its records.
 func (e entry) origin() model.Origin {
 	c := e.change
 	origin := model.Origin{
-		Position: e.position(), Time: timeOf(c.Time), Revision: c.Revision, Version: c.Version,
+		Position: e.position(), Time: timeOf(c.Time), Revision: c.Revision, Version: max(c.Version, 1),
 		Subject: c.Subject, Author: c.Author, Launch: launchOf(c.Writer, c.Subject, c.Author, cmp.Or(c.Via, c.Space)), Seq: e.Stamp.Op.Seq,
 		DeviceTime: (&lens.Stamp{Time: e.Time}).When(), Via: c.Via,
 	}
 	for i := range e.Effects {
-		switch effect := &e.Effects[i]; effect.Kind {
+		effect := &e.Effects[i]
+		if c.IsOwn() {
+			origin.Version = max(origin.Version, effect.Record.Table.Version())
+		}
+		switch effect.Kind {
 		case lens.Put:
 			origin.MovedFrom = cmp.Or(origin.MovedFrom, effect.Space)
 		case lens.Drop:

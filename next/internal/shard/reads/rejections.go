@@ -2,6 +2,7 @@ package reads
 
 import (
 	"cmp"
+	"encoding/hex"
 	"encoding/json"
 	"slices"
 	"strconv"
@@ -16,25 +17,48 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
 
-// Rejections reads the space's rejected edits in the order of the log, which is the order in which to apply them again.
-// AfterKey is a position.
+// Rejections reads the space's rejected edits in the order of the log, which is the order in which to apply them again. Those that
+// were forbidden have no place there, and come first. AfterKey is a position, or else the key of one of those.
 var Rejections = define("rejections", func(s *scene) (model.Rejections, *model.Problem) {
-	page := model.Rejections{Rejections: []model.Rejection{}}
-	last, err := strconv.ParseUint(cmp.Or(s.AfterKey, "0"), 10, 53)
-	if err != nil {
-		return page, model.BadRequest.With("after must be the next of an earlier page")
-	}
-	room := s.budget()
-	for kept := range decide.KeptAfter(s.View, last) {
+	const keyMark = "k"
+	page, room, last := model.Rejections{Rejections: []model.Rejection{}}, s.budget(), cmp.Or(s.AfterKey, keyMark)
+	add := func(next string, describe func() model.Rejection) bool {
 		if room.spent() {
-			page.Next = new(strconv.FormatUint(last, 10))
+			page.Next = &last
+			return false
+		}
+		j := describe()
+		page.Rejections, last = append(page.Rejections, j), next
+		room.take(len(j.Reason))
+		return true
+	}
+	position, notPosition := strconv.ParseUint(last, 10, 53)
+	if notPosition != nil {
+		encoded, isKey := strings.CutPrefix(last, keyMark)
+		after, err := hex.DecodeString(encoded)
+		if position = 0; !isKey || err != nil {
+			return page, model.BadRequest.With("after must be the next of an earlier page")
+		}
+		for key, t := range decide.Trespasses(s.View, string(after)) {
+			if !add(keyMark+hex.EncodeToString([]byte(key)), func() model.Rejection { return s.describeTrespass(t) }) {
+				return page, nil
+			}
+		}
+	}
+	for kept := range decide.KeptAfter(s.View, position) {
+		if !add(strconv.FormatUint(kept.Position, 10), func() model.Rejection { return s.describeKept(kept, &room) }) {
 			break
 		}
-		page.Rejections, last = append(page.Rejections, s.describeKept(kept, &room)), kept.Position
-		room.take(len(kept.Reason))
 	}
 	return page, nil
 })
+
+func (s *scene) describeTrespass(t *decide.Trespass) model.Rejection {
+	return model.Rejection{
+		Time: timeOf(t.Time), Version: t.Version, Subject: t.Subject, Author: t.Author, Launch: launchOf(t.Writer, t.Subject, t.Author, s.Space),
+		Seq: t.Seq, Count: t.Count, Code: t.Code, Reason: t.Reason,
+	}
+}
 
 // describeKept puts a rejected edit into its writer's words, and takes their size from a page.
 func (s *scene) describeKept(kept *decide.Kept, room *pageRoom) model.Rejection {

@@ -114,17 +114,22 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 	found := k.found
 	k.found = nil
 	reply, err := k.send(ctx, found.Space, []Run{run}, &decide.Visit{
-		Space: found.Space, Stay: found.Stay, Apart: found.apart, Overtaken: run.Redo == nil && run.Seq < k.begun.Next,
+		Space: found.Space, Stay: found.Stay, Apart: found.apart, Overtaken: run.Redo == nil && run.IsOvertaken(run.Seq, k.begun.Next),
 		Allowed: search.Follows || k.CanWrite != nil && k.CanWrite(found.Space), Named: search.Named,
 	})
 	if err != nil || reply.Stop != decide.NotStopped {
 		return reply, err
-	} else if run.Redo == nil || found.Space == run.Space {
+	} else if run.Redo == nil && len(run.Drafts) == 0 || found.Space == run.Space {
 		return decide.Reply{}, k.take(reply.Outcomes)
 	}
-	// The space that keeps the edit is yet to hear what has become of it.
-	k.rest = slices.Clone(k.rest)
-	k.rest[0].Redo = &decide.Redo{Position: run.Redo.Position, Held: run.Redo.Held, Decided: &reply.Outcomes[0].Verdicts[0]}
+	// The space that keeps the edit, or its program's numbers, is yet to hear what has become of it.
+	verdict := &reply.Outcomes[0].Verdicts[0]
+	if k.rest = slices.Clone(k.rest); run.Redo != nil {
+		k.rest[0].Redo = &decide.Redo{Position: run.Redo.Position, Held: run.Redo.Held, Decided: verdict}
+	} else {
+		k.rest[0].Drafts = slices.Clone(k.rest[0].Drafts)
+		k.rest[0].Drafts[0].Decided = verdict
+	}
 	return decide.Reply{}, nil
 }
 

@@ -57,7 +57,7 @@ func (f *Field) Take(scene *Scene, slot *lens.Slot, move *lens.ItemMove) (Result
 	r := f.resolutionIn(scene, slot)
 	id := r.unalias(move.Item)
 	p, after := path{{key: id}}, r.before
-	if !r.hasItem(r.before, r.form, p) {
+	if !r.hasItem(r.before, r.form, p) || r.missesArrival(p) {
 		r.stray(p, move.Value.Decode(), move.Value.Decode(), move.To)
 		r.report(after)
 		return r.finish(r.Family, after, r.form, true, nil), nil
@@ -72,6 +72,18 @@ func (f *Field) Take(scene *Scene, slot *lens.Slot, move *lens.ItemMove) (Result
 		r.book.set(r.keyOf(id), &entry{hasLeft: true, strays: e.strays})
 	}
 	return r.finish(r.Family, after, r.form, true, nil), parcel
+}
+
+// missesArrival reports whether a program says that it has not seen an item in this record. The leader has aimed its move at
+// the record that has the item now, where a device would have named the one in which it saw that.
+func (r *resolution) missesArrival(p path) bool {
+	view := r.view(r.by, p.top())
+	if !r.by.Program || r.by.Seen.Cursor == (lens.Cursor{}) && !view.SawNothing() {
+		return false
+	}
+	return slices.ContainsFunc(r.node(r.form, p).claims, func(c claim) bool {
+		return c.kind == added && !c.vague && !view.Saw(c.by) && !view.IsOwnProgram(c.by)
+	})
 }
 
 // Rehome returns a parcel as it is in another record.

@@ -69,6 +69,14 @@ func (a *Actor) View(lineage Lineage, applies func(*lens.Exception) bool) View {
 // Saw reports whether the author had seen another op, as far as that can be told without the base of a write.
 func (v *View) Saw(other *Actor) bool { return v.made(other) || v.hadRead(other) }
 
+// SawNothing reports whether an exception says that the author had seen nothing of the thing.
+func (v *View) SawNothing() bool { return !v.NoCursor && slices.Contains(v.older, lens.Cursor{}) }
+
+// IsOwnProgram reports whether the author is a program that also made another op. Its base may then show that it had seen that.
+func (v *View) IsOwnProgram(other *Actor) bool {
+	return v.by.Program && other.Op.Writer == v.by.Op.Writer && !v.SawNothing()
+}
+
 // made reports whether the author's own device had made another op, and was showing it.
 func (v *View) made(other *Actor) bool {
 	mine, theirs := v.by.Op, other.Op

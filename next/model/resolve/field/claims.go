@@ -47,7 +47,7 @@ func (r *resolution) misses(c *claim) bool {
 		return true
 	case w.View.Saw(c.by):
 		return false
-	case !w.View.NoCursor && !(w.By.Program && c.by.Op.Writer == w.By.Op.Writer):
+	case !w.View.NoCursor && !w.View.IsOwnProgram(c.by):
 		return true
 	case c.kind == words: // only the base says what was seen, and a write can remove no word that is not in it
 		return false

@@ -163,7 +163,7 @@ type Rejections struct {
 	Next       *string     `json:"next"`
 }
 
-// A Rejection is a rejected edit with its verdict.
+// A Rejection is the verdict on Count edits of one writer, numbered from Seq.
 type Rejection struct {
 	Time    time.Time `json:"time"`
 	Version uint32    `json:"version"`
@@ -171,11 +171,11 @@ type Rejection struct {
 	Author  string    `json:"author"`
 	Launch  uint64    `json:"launch,omitempty"`
 	Seq     uint64    `json:"seq"`
-	Count   uint64    `json:"count"` // always 1
+	Count   uint64    `json:"count"`
 	Code    lens.Code `json:"code"`
 	Reason  string    `json:"reason"`
 	Rule    string    `json:"rule,omitempty"` // the one that stopped the edit, if a rule did
-	// Position is its place in the log.
+	// Position is its place in the log. Edits that were forbidden have none.
 	Position uint64 `json:"position,omitempty"`
 	// Ops are in its writer's words, and need not be valid. They are absent if the edit is not kept.
 	Ops json.RawMessage `json:"ops,omitempty"`
