@@ -148,7 +148,7 @@ func (t *Translator) nameSide(sh *shape, of subject, fields []*field, c *Conflic
 	named := ConflictSide{NamedWrite: t.NameWrite(&side.Stamp, Set{}), Set: map[string]any{}, Omitted: side.Omitted || c.Kind == Guess}
 	sets := slices.DeleteFunc(slices.Clone(side.Sets), func(set Set) bool { return set.Slot == DeletedSlot })
 	if i := slices.IndexFunc(sets, func(set Set) bool { return !t.IsStructure(set.Slot) }); i >= 0 || len(sets) > 0 {
-		named.NamedWrite = t.NameWrite(&side.Stamp, sets[max(i, 0)])
+		named.NamedWrite = t.NameWrite(&side.Stamp, t.asWritten(of, c, side, sets[max(i, 0)]))
 	}
 	if named.Omitted {
 		named.Value = nil
@@ -156,6 +156,22 @@ func (t *Translator) nameSide(sh *shape, of subject, fields []*field, c *Conflic
 		t.read(sh, subject{of.id, &Record{Born: of.Born, Cells: t.withSide(of.Cells, c, side, side.Stamp)}, of.src}, fields, named.Set)
 	}
 	return named
+}
+
+// asWritten returns a set of one side in a slot of its writer's version. A conflict keeps only the part that clashed,
+// and that version may have just the whole.
+func (t *Translator) asWritten(of subject, c *Conflict, side *Side, set Set) Set {
+	s := t.Slot(set.Slot)
+	if s == nil || c.Item != "" || t.pathIn(side.Version, s) != "" {
+		return set
+	}
+	for _, sh := range t.shapesOf(side.Version, s.Def.Table) {
+		if i := slices.IndexFunc(sh.fields, func(f *field) bool { return t.Moves(set.Slot, f.ID) }); i >= 0 {
+			whole := sh.fields[i]
+			return Set{whole.ID, encoded(t.FoldField(whole.Slot, t.withSide(of.Cells, c, side, side.Stamp))[whole.Index].Value)}
+		}
+	}
+	return set
 }
 
 func (t *Translator) describeWork(key Key, of subject, c *Conflict) NamedOp {
