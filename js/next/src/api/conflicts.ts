@@ -4,7 +4,7 @@ import { entry, freeze } from "../base/data.js";
 import { invalid } from "../base/errors.js";
 import type { Editor } from "../edit/editor.js";
 import { DELETED, HIDDEN, idOfConflict, nameOfConflict, OVERWRITE, STRAY } from "../lens/index.js";
-import type { SlotValue, Stamp } from "../lens/index.js";
+import type { ConflictId, Settlement, SlotValue, Stamp } from "../lens/index.js";
 import { eachItem, idOf, rehome, same } from "../lens/items/index.js";
 import type { RowWrite } from "../storage/storage.js";
 import { hideConflict, lastingName } from "../store/conflicts.js";
@@ -69,9 +69,12 @@ export class Conflicts {
   }
 
   private isBeingSettled(row: StoredConflict): boolean {
-    const name = nameOfConflict(idOfConflict(row));
+    const id = idOfConflict(row);
+    // To bring back a record closes all the conflicts with its delete.
+    const closes = ({ conflict, lost }: Settlement) =>
+      nameOfConflict(conflict) === nameOfConflict(id) || (lost && [conflict, id].every(isOfDelete));
     for (const { op, address } of this.views.replica.pending.in(row.table).get(row.id) ?? [])
-      if (op.settle && address.home === row.home && nameOfConflict(op.settle.conflict) === name)
+      if (op.settle && address.home === row.home && closes(op.settle))
         return (this.hasSettlements = true);
     return false;
   }
@@ -86,7 +89,10 @@ export class Conflicts {
         key: `${nameOfAddress(row)} ${nameOfConflict(idOfConflict(row))}`,
         space: row.space,
         ...freeze(named),
-        outcome: this.share(row.won.stamp) >= this.share(row.lost.stamp) ? "won" : "lost",
+        outcome:
+          row.kind === STRAY || this.share(row.won.stamp) < this.share(row.lost.stamp)
+            ? "lost"
+            : "won",
         dismiss: () => this.store.transact((tx) => hideConflict(tx, row)),
         keep: (side) => this.keep(row, side),
       }
@@ -130,6 +136,8 @@ export class Conflicts {
   }
 }
 
+const isOfDelete = ({ kind, item }: Pick<ConflictId, "kind" | "item">) => kind === HIDDEN && !item;
+
 const positionOf = ({ lost, won }: StoredConflict) =>
   Math.max(lost.stamp.position, won.stamp.position);
 
@@ -138,7 +146,7 @@ function shownIfKept(
   view: SpaceView,
   { table, id, kind, item, lost, won }: StoredConflict,
 ): SlotValue[] | undefined {
-  if (kind === HIDDEN && !item) return [{ slot: DELETED, value: false }];
+  if (isOfDelete({ kind, item })) return [{ slot: DELETED, value: false }];
   const [{ reader }, { cells }] = [view.lenses, view.record(table, id)];
   const isOvertaken = ({ slot, value }: SlotValue) =>
     reader.nodes.has(slot) &&

@@ -7,6 +7,7 @@ import {
   isDeleted,
   isSameCursor,
   kindOf,
+  nameOfKey,
   START,
   text,
 } from "../lens/index.js";
@@ -23,7 +24,7 @@ import type {
 import type { Sight, SlotWrite } from "../lens/index.js";
 import type { Layer } from "../replica/pending.js";
 import { SightBuilder, type Basis } from "../replica/sight.js";
-import type { OwnOp } from "../store/layout.js";
+import { WRITERS, type OwnOp, type WrittenEdit } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Shown } from "./shown.js";
 
@@ -111,6 +112,29 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
   return op;
 }
 
+/**
+ * Returns an op for a retry. It replaces what its user has written since, which is on show, and that is no conflict.
+ * An op that merges keeps its sight, since its bases go with that.
+ */
+export function overOwnWrites(view: SpaceView, op: OwnOp, { user, version }: WrittenEdit): OwnOp {
+  view.refresh();
+  const { reader } = view.lenses;
+  if (
+    op.writes.some(({ slot }) => reader.rules.of(slot, version) || reader.nodes.get(slot)?.hasIds)
+  )
+    return op;
+  const mine = new Map(op.seen.mine?.map(({ writer, seq }) => [writer, seq]));
+  for (const { stamp } of view.record(op.table, op.id).cells) {
+    const { writer, seq } = stamp.op;
+    if (view.rows.get(WRITERS, String(writer))?.user === user)
+      mine.set(writer, Math.max(seq, mine.get(writer) ?? 0));
+  }
+  return {
+    ...op,
+    seen: { ...op.seen, mine: Array.from(mine, ([writer, seq]) => ({ writer, seq })) },
+  };
+}
+
 /** Returns the slots by which a version hides a table's records with others, each with the table of those. */
 const tiesOf = ({ siblings }: Shape) =>
   new Map(siblings.flatMap(({ ties }) => ties.map(({ slot, to }) => [slot, to.slot])));
@@ -146,12 +170,10 @@ function sightOf(view: SpaceView, layer: Layer, intent: Intent, basis: Basis): S
     sight.saw(view.record(shape.slot, move.to).basis, touched, { table: shape.slot, id: move.to });
   if (isDelete && shown) sawEntries(sight, shape, shown);
   else if (isDelete) {
-    for (const below of editedBelow(view, layer, { table: shape.slot, id }))
-      sight.saw(
-        { ...view.record(below.table, below.id).basis, cursor: undefined },
-        undefined,
-        below,
-      );
+    for (const [key, deleted] of editedBelow(view, layer, { table: shape.slot, id })) {
+      sight.saw({ ...view.record(key.table, key.id).basis, cursor: undefined }, undefined, key);
+      if (deleted) for (const below of descendants(view, key)) sight.sawOnlyBefore(deleted, below);
+    }
   }
   return sight.finish();
 }
@@ -169,29 +191,51 @@ function sawEntries(sight: SightBuilder, shape: Shape, shown: Shown): void {
   });
 }
 
-/** Returns the records below one that have pending ops of which a delete's own writer and cursor do not tell enough. */
-function editedBelow(view: SpaceView, layer: Layer, root: Key): Key[] {
-  const [found, { cursor }] = [new Map<string, Key>(), view];
-  const isBelow = ({ table, id }: Key, depth: number): boolean => {
-    const shape = view.shape(table);
-    return (
-      depth < MAX_ANCESTORS &&
-      [...(shape ? tiesOf(shape) : [])].some(([slot, above]) => {
-        const parent = text(view.record(table, id), slot);
-        return (
-          !!parent &&
-          ((above === root.table && parent === root.id) ||
-            isBelow({ table: above, id: parent }, depth + 1))
-        );
-      })
-    );
+/**
+ * Returns the records below one that have pending ops of which a delete's own writer and cursor do not tell enough.
+ * Each has the cursor of its pending delete, if it has one.
+ */
+function editedBelow(view: SpaceView, layer: Layer, root: Key): Iterable<[Key, Cursor?]> {
+  const [found, { cursor }] = [new Map<string, [Key, Cursor?]>(), view];
+  // A pending op may hide a colleague's write that has put its record there.
+  const forms = ({ table, id }: Key) => [
+    view.record(table, id),
+    view.lenses.decode(view.replica.stored(view.name, table).get(id)),
+  ];
+  const parentsOf = (key: Key): Key[] => {
+    const [shape, parents] = [view.shape(key.table), new Map<string, Key>()];
+    for (const [slot, table] of shape ? tiesOf(shape) : [])
+      for (const id of forms(key).map((record) => text(record, slot)))
+        if (id) parents.set(nameOfKey({ table, id }), { table, id });
+    return [...parents.values()];
   };
+  const isBelow = (key: Key, depth: number): boolean =>
+    depth < MAX_ANCESTORS &&
+    parentsOf(key).some(
+      (parent) => nameOfKey(parent) === nameOfKey(root) || isBelow(parent, depth + 1),
+    );
   for (const { address, stamp, op } of view.replica.pending.all()) {
     const isPlain =
       isSameCursor(op.seen.cursor, cursor) ||
       (isSameCursor(op.seen.cursor, START) && !!(op.create || op.needs));
     if (stamp.op.writer === layer.writer && isPlain && !op.seen.except && !op.seen.mine) continue;
-    if (isBelow(address, 0)) found.set(`${address.table} ${address.id}`, address);
+    if (isBelow(address, 0))
+      found.set(nameOfKey(address), [
+        address,
+        kindOf(op) === "delete" ? op.seen.cursor : undefined,
+      ]);
   }
-  return [...found.values()];
+  return found.values();
+}
+
+function descendants(view: SpaceView, root: Key): Iterable<Key> {
+  const found = new Map([[nameOfKey(root), root]]);
+  for (const parent of found.values())
+    for (const shape of view.lenses.shapes)
+      for (const { slot, to } of shape.ties)
+        for (const { id } of to.slot === parent.table
+          ? view.children(shape.slot, slot, parent.id)
+          : [])
+          found.set(nameOfKey({ table: shape.slot, id }), { table: shape.slot, id });
+  return found.values();
 }

@@ -17,6 +17,7 @@ import {
   type Given,
   type Item,
 } from "../lens/items/index.js";
+import { surplusOf } from "../replica/lay.js";
 import { originalOf, wasCopied } from "./draft.js";
 import type { Shown } from "./shown.js";
 
@@ -106,4 +107,25 @@ export function identify(
   if (passed && additions.length > 0)
     entry(addedItems, shown, () => new Map()).set(slot, [...others, ...additions]);
   return result;
+}
+
+/** By view and slot, how many of each plain value saves from that view have added. */
+const addedValues = new WeakMap<View, Map<Slot, Map<string, number>>>();
+
+/** Returns the base for a form's write to a list of plain values. It has those that the form has added before, and still has. */
+export function withAdded(shown: View, slot: Slot, base: Value, value: Value): Value {
+  const added = entry(
+    entry(addedValues, shown, () => new Map()),
+    slot,
+    () => new Map(),
+  );
+  const [surplus, repeated] = [surplusOf(base, value), [] as Value[]];
+  for (const [member, count] of surplus) {
+    const before = added.get(member) ?? 0;
+    for (let n = Math.min(before, count); n > 0; n--) repeated.push(JSON.parse(member));
+    added.set(member, Math.max(before, count));
+  }
+  if (repeated.length === 0) return base;
+  const whole = [...listOf(base), ...repeated];
+  return surplusOf(whole, value).size > 0 ? whole : value;
 }

@@ -31,7 +31,7 @@ import { device } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Intent } from "./complete.js";
 import { detach, isSingledOut, wasAssigned } from "./draft.js";
-import { identify, type Origins } from "./identity.js";
+import { identify, withAdded, type Origins } from "./identity.js";
 import { match } from "./match.js";
 import { place, positionAtEnd, type Standing } from "./positions.js";
 import { asEntries, asShown, type Shown } from "./shown.js";
@@ -94,10 +94,7 @@ export class OpBuilder {
     checkNames(shape, shown.id || (valueAt(wanted, ["id"]) as string), wanted);
     const writes = shape.fields.flatMap((field) => this.change(shape, field, shown, wanted) ?? []);
     const record = this.view.record(shape.slot, shown.id);
-    // There is no need to place an entry that a colleague has removed.
-    for (const { slot, value } of record.born && (!isDeleted(record) || !this.manner.form)
-      ? links
-      : [])
+    for (const { slot, value } of links)
       writes.push({ slot, value, base: [text(record, slot) || null] });
     if (writes.length > 0 && shown.id) this.push({ shape, id: shown.id, writes }, shown);
     return this.lists(shape, shown, after(shape, shown, writes), wanted);
@@ -193,9 +190,12 @@ export class OpBuilder {
       throw invalid(`${shape.name}${shown?.id ? ` "${shown.id}"` : ""}: ${field.path} ${problem}`);
     if (!node.hasIds) {
       if (!shown) return { slot, value };
-      return equal(value, baseIn(shown, field))
-        ? undefined
-        : { slot, value, base: makeDiff(baseIn(shown, field), value) };
+      const { reader, version } = this.view.lenses;
+      const repeats = this.manner.form && reader.rules.of(slot, version) === "list";
+      const base = repeats
+        ? withAdded(shown, slot, baseIn(shown, field), value)
+        : baseIn(shown, field);
+      return equal(value, base) ? undefined : { slot, value, base: makeDiff(base, value) };
     }
     const {
       base,
@@ -267,17 +267,7 @@ export class OpBuilder {
     const kept = new Set(matches);
     for (const each of seen) if (!kept.has(each)) this.remove(shape, each);
 
-    // An entry that comes back, or comes from another list, has an old position to be rid of.
-    const standings = matches.map((each, i) => {
-      if (each) return standing(each);
-      const { id } = wanted[i];
-      return typeof id === "string" && this.view.record(shape.slot, id).born ? "astray" : "new";
-    });
-    // Changing fields and removing entries moves nothing, even where two entries share a position.
-    const staying = seen.filter((each) => kept.has(each));
-    const isUnmoved =
-      matches.length === staying.length && matches.every((each, i) => each === staying[i]);
-    const positions = isUnmoved ? [] : place(standings, this.view.cursor.position);
+    const positions = this.positions(shape, seen, matches, wanted);
     const saved: Shown[] = [];
     wanted.forEach((values, i) => {
       const [known, links] = [
@@ -291,6 +281,30 @@ export class OpBuilder {
         );
     });
     return saved;
+  }
+
+  /** Returns a position for each entry of a list that needs one. */
+  private positions(shape: Shape, seen: Shown[], matches: (Shown | undefined)[], wanted: Fields[]) {
+    const record = (id: string) => this.view.record(shape.slot, id);
+    // There is no need to place an entry that a colleague has removed.
+    const isLive = (each?: Shown) => !each || (record(each.id).born && !isDeleted(record(each.id)));
+    const indexes = [...matches.keys()].filter((i) => isLive(matches[i]));
+    const order = new Map(seen.map((each, i) => [each, i]));
+    const ranks = indexes.flatMap((i) => order.get(matches[i]!) ?? []);
+    const reorders = ranks.some((rank, i) => rank < ranks[i - 1]);
+    // Changing fields and removing entries moves nothing, even where two entries share a position.
+    if (!reorders && ranks.length === indexes.length) return [];
+    const standings = indexes.map((i) => {
+      const [each, { id }] = [matches[i], wanted[i]];
+      // An entry that comes back, or comes from another list, has an old position to be rid of.
+      if (!each) return typeof id === "string" && record(id).born ? "astray" : "new";
+      // A form's order prevails over a colleague's only if the form has changed it.
+      const now = reorders && record(each.id);
+      return standing(now ? { placed: text(now, shape.list!.order), born: now.born } : each);
+    });
+    const positions: (string | undefined)[] = [];
+    place(standings, this.view.cursor.position).forEach((key, i) => (positions[indexes[i]] = key));
+    return positions;
   }
 
   private remove(shape: Shape, shown: Shown): void {
@@ -393,7 +407,7 @@ function putInCopy(fields: Fields, keys: readonly string[], value: Value): void 
 
 const keyOf = (shape: Shape, id: string) => `${shape.slot} ${id}`;
 
-function standing({ placed, born }: View): Standing {
+function standing({ placed, born }: Pick<View, "placed" | "born">): Standing {
   const isPending = born === 0 || born >= FIRST_PENDING_POSITION * MAX_OPS;
   return { position: placed || bornKey(born), provisional: isPending && !placed };
 }

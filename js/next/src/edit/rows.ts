@@ -77,10 +77,12 @@ export class RowWriter {
     const parent = passed[this.shape.source!.parent!];
     const shown = this.recalled(id, passed, parent);
     const present = this.presentRow(id, passed, parent, shown);
-    if (shown && (!present || present.record === shown.record))
-      return this.change(shown, present ?? shown, values);
     if (!present) throw this.missing(id);
-    this.change(this.asShown(present, passed), present, values);
+    this.change(
+      shown?.record === present.record ? shown : this.asShown(present, passed),
+      present,
+      values,
+    );
   }
 
   increment(_id: string, _field: unknown, _by: unknown): void {

@@ -151,6 +151,13 @@ function layMove(
     );
 }
 
+/** Reports whether a pending op may have put an item in its record. */
+export const mayAdd = ({ op, arrives }: PendingOp, item: string): boolean =>
+  arrives ||
+  op.create ||
+  !!op.settle ||
+  op.writes.some((w) => !w.base || !idsOf(baseOf(w)).includes(item));
+
 /** Returns what some slots hold, with their hidden ids. */
 export function formsOf(
   reader: Translator,

@@ -22,7 +22,8 @@ import { isOwn } from "../store/queue.js";
 import { mayRead } from "../store/readers.js";
 import { changedCopy, type Rows } from "../store/rows.js";
 import { Table } from "../store/table.js";
-import { layOp } from "./lay.js";
+import { idsOf } from "../lens/items/index.js";
+import { formsOf, layOp, mayAdd } from "./lay.js";
 import { Lenses } from "./lenses.js";
 import { Pending, type Layer, type PendingOp } from "./pending.js";
 import { withOp, type Basis } from "./sight.js";
@@ -256,6 +257,7 @@ export class Replica {
       hasReached(this.rows, space, applied.at[index], look.frozen)
     )
       return false;
+    if (part.arrives && !this.hasItemFor(space, part)) return false;
     // A copy from before a restore holds the edits that are being sent again.
     const isFormer = isLogged && epoch !== device(this.rows).epoch;
     if (isFormer && op.again?.former?.some((at) => at.epoch === epoch && at.position <= cursor))
@@ -267,6 +269,17 @@ export class Replica {
     look.basis = withOp(look.basis, part, differences, !!op.create && !look.born);
     layOp(this.lenses.of(space).reader, look, part, differences);
     return true;
+  }
+
+  /** Reports whether the record from which an item moves still has it. A colleague may have moved or removed it first. */
+  private hasItemFor(space: string, { op, layer, index }: PendingOp): boolean {
+    const [{ table, id }, { slot, item }, lenses] = [op, op.move!, this.lenses.of(space)];
+    for (const part of this.pending.in(table).get(id) ?? []) {
+      if (part.layer === layer && part.index === index) break;
+      if (mayAdd(part, item)) return true;
+    }
+    const { cells } = lenses.decode(this.stored(space, table).get(id));
+    return idsOf(formsOf(lenses.reader, id, cells, [slot])[0]).includes(item);
   }
 
   /** The name of an address is its home, its table and its id. */
@@ -303,6 +316,7 @@ export class Replica {
       isOwn(edit, this.user, this.rows.tab) &&
       !edit.aside &&
       !edit.quiet &&
+      !(edit.refused && !edit.applied) &&
       this.lenses.canRead(edit)
     );
   }

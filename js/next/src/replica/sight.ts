@@ -2,7 +2,7 @@
 // But a pending write hides whatever arrives under it, so the slots that it reaches keep the cursor of that write.
 
 import { entry } from "../base/data.js";
-import { isSameCursor, nameOfKey, START } from "../lens/index.js";
+import { isSameCursor, kindOf, nameOfKey, START } from "../lens/index.js";
 import type { Cursor, Exception, Key, Sight, Slot, SlotWrite, Translator } from "../lens/index.js";
 import { UNKNOWN_EPOCH } from "../store/layout.js";
 import { baseOf, isDifference, surplusOf } from "./lay.js";
@@ -68,6 +68,7 @@ export class SightBuilder {
       this.name(stamp.op);
       for (const each of op.seen.mine ?? []) this.name(each);
       const isOlder = op.seen.except || !isSameCursor(op.seen.cursor, this.cursor);
+      if (!writes && kindOf(op) === "delete") this.sawOnlyBefore(op.seen.cursor, record);
       if (op.move) this.cover(laid, op.move.slot, wanted, record);
       for (const { slot } of op.shows ?? []) this.cover(laid, slot, wanted, record);
       for (const write of op.writes) {
@@ -82,6 +83,11 @@ export class SightBuilder {
   /** Says that the author's view of a slot, or of every slot if it is 0, is known only from the write's base. */
   sawOnlyBase(slot: Slot, record?: Key): void {
     this.except(record, slot, undefined);
+  }
+
+  /** Says that a pending delete has hidden a record from the author since a cursor. */
+  sawOnlyBefore(cursor: Cursor, record?: Key): void {
+    this.except(record, 0, cursor);
   }
 
   finish(): Sight {

@@ -94,7 +94,8 @@ export function changeEpoch(
     if (copy.epoch === ended) tx.put(SPACES, space, { ...copy, epoch: former });
     rewind(tx, space);
   }
-  for (const [key, { read, ...edit }] of tx.all(QUEUE)) if (read) tx.put(QUEUE, key, edit);
+  for (const [key, { read, refused, ...edit }] of tx.all(QUEUE))
+    if (read || refused) tx.put(QUEUE, key, edit);
   requeue(tx, ended, adopts);
   for (const bucket of epoch === 0 ? ([QUEUE, REJECTED] as string[]) : [])
     for (const [key, edit] of tx.all<WrittenEdit>(bucket))

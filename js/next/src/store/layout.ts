@@ -79,6 +79,8 @@ export interface QueuedEdit extends WrittenEdit {
   applied?: Applied;
   /** It has been rejected, and is sent only so that the server knows that, or says otherwise. It is neither shown nor listed. */
   quiet?: boolean;
+  /** The log says that it was rejected, and only its verdict will say why. It is no longer shown. */
+  refused?: boolean;
   /** Set while it is neither shown nor sent. */
   aside?: SetAsideReason;
   /** How far the device had read its space when it left that, if this was its last pending edit there. */

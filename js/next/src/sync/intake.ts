@@ -197,7 +197,7 @@ export class Intake {
       if (edit.writer !== writer || (edit.user !== user && !isAnybodys)) continue;
       const index = edit.seq - seq;
       if (index >= edits.length) break; // the rest of a backlog is later still
-      // Only the verdict gives the reason for a rejection.
+      if (results[index]?.code) tx.put(QUEUE, key, { ...edit, refused: true });
       if (index < 0 || results[index]?.code) continue;
       unknown--;
       if (edit.applied) continue;

@@ -2,7 +2,17 @@
 
 import { equal, put, valueAt, withLazy } from "../base/data.js";
 import { DELETED, GUESS, HIDDEN, kindOf, makeCell, NOBODY, rowsOf, STRAY } from "../lens/index.js";
-import type { Fields, Op, Shape, Side, SlotValue, Translator, Value, View } from "../lens/index.js";
+import type {
+  Fields,
+  Op,
+  Shape,
+  Side,
+  Slot,
+  SlotValue,
+  Translator,
+  Value,
+  View,
+} from "../lens/index.js";
 import { CHOSEN, at, rowId, strip } from "../lens/items/index.js";
 import { sideCells } from "../replica/lay.js";
 import { FIRST_PENDING_POSITION } from "../replica/pending.js";
@@ -112,21 +122,22 @@ export function describeConflict(
   );
   const holdsRows = shape.source?.kind === "items";
   const isOmitted = (side: Side) => side.omitted || kind === GUESS;
-  const kept = (side: Side) => {
-    const cells = [
-      ...record.cells,
-      ...sideCells(reader, record.cells, side.sets, !!item, side.stamp),
-    ];
-    return reader.view(shape, id, { ...record, cells }, view);
+  const withSide = (side: Side) => ({
+    ...record,
+    cells: [...record.cells, ...sideCells(reader, record.cells, side.sets, !!item, side.stamp)],
+  });
+  const kept = (side: Side) => reader.view(shape, id, withSide(side), view);
+  // The leader keeps only the part that clashed, and the writer's version may have just the whole.
+  const asWritten = (side: Side, set: SlotValue): SlotValue => {
+    const slot = !item && wholeOf(reader, table, side.stamp.version, set.slot);
+    return slot ? { slot, value: reader.slotValue(slot, withSide(side).cells) } : set;
   };
   const nameSide = (side: Side, set: () => Fields): ConflictSide => {
     const sets = side.sets.filter(({ slot }) => slot !== DELETED);
     const isValue = ({ slot }: SlotValue) =>
       !shape.list || (slot !== shape.list.order && slot !== shape.link!.slot);
-    const write = reader.write(
-      side.stamp,
-      sets.find(isValue) ?? sets[0] ?? { slot: 0, value: null },
-    );
+    const written = sets.find(isValue) ?? sets[0] ?? { slot: 0, value: null };
+    const write = reader.write(side.stamp, asWritten(side, written));
     if (isOmitted(side)) return { ...write, value: null, set: {}, omitted: true };
     // Many small conflicts may be about one large value, so it is put together only when it is asked for.
     return sets.length > 0 || kind !== HIDDEN || item
@@ -148,7 +159,10 @@ export function describeConflict(
     ...(kind === STRAY && { rejected: true }),
   };
   if (named.kind === "delete")
-    Object.assign(named, { work: describeWork(reader, conflict), rejected: false });
+    Object.assign(named, {
+      work: describeWork(reader, conflict, (set) => asWritten(lost, set)),
+      rejected: false,
+    });
   if (!shape.source) return named;
   if (!holdsRows)
     return {
@@ -171,9 +185,20 @@ export function describeConflict(
   };
 }
 
-function describeWork(reader: Translator, conflict: StoredConflict): NamedOp[] {
+/** Returns the slot of a version that a write to another sets, unless the version has that other. */
+function wholeOf(reader: Translator, table: Slot, version: number, slot: Slot): Slot | undefined {
+  const fields = reader.shape(version, table)?.siblings.flatMap((each) => each.fields) ?? [];
+  if (fields.some((field) => field.slot === slot)) return undefined;
+  return fields.find((field) => reader.marks(slot, field.slot))?.slot;
+}
+
+function describeWork(
+  reader: Translator,
+  conflict: StoredConflict,
+  asWritten: (set: SlotValue) => SlotValue,
+): NamedOp[] {
   const [{ table, id }, { stamp, sets }] = [conflict.below ?? conflict, conflict.lost];
-  const writes = sets.filter(({ slot }) => slot !== DELETED);
+  const writes = sets.filter(({ slot }) => slot !== DELETED).map(asWritten);
   return reader.shape(stamp.version, table)
     ? [describe(reader, stamp.version, { table, id, writes })]
     : [];

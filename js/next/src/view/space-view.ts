@@ -341,7 +341,12 @@ export class SpaceView implements Source {
       tracked &&= stored === cache.stored && count <= limit;
       [cache.stored, cache.lastChunk] = [stored, stored.lastKey];
       if (!tracked) continue;
-      for (const chunk of added) for (const [id] of stored.current(chunk)) cache.dirty.add(id);
+      const pending = this.replica.pending.in(table);
+      for (const [id] of added.flatMap((chunk) => stored.current(chunk))) {
+        cache.dirty.add(id);
+        // An item shows where it is moving only while its record has it.
+        for (const { op } of pending.get(id) ?? []) if (op.move) cache.dirty.add(op.move.to.id);
+      }
     }
     for (const shape of this.shapes) {
       this.caches.get(shape.name)?.links?.follow(this.table(shape.slot).stored);

@@ -1,4 +1,4 @@
-// Schemas as `shapeshift gen` writes them. The binary comes from `make build`.
+// Schemas as `shapeshift gen` writes them. The binary comes from `make build-next`.
 
 import { execFileSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
@@ -9,7 +9,7 @@ import type { Bundle } from "../../src/lens/index.js";
 
 export const ROOT = join(import.meta.dirname, "../../../..");
 
-export const BINARY = process.env.SHAPESHIFT_BIN ?? join(ROOT, "bin/shapeshift");
+export const BINARY = process.env.SHAPESHIFT_NEXT_BIN ?? join(ROOT, "bin/shapeshift-next");
 export const MIGRATIONS = join(ROOT, "examples/fernhollow/migrations");
 export const INCIDENT = join(ROOT, "examples/fernhollow/incident");
 

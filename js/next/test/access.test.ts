@@ -1,0 +1,152 @@
+// Tokens that come late, or that allow less than they should, against a node that checks them.
+
+import { createPrivateKey, randomBytes, sign } from "node:crypto";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { afterAll, beforeAll, expect, test } from "vitest";
+import { memory } from "../src/storage/memory.js";
+import { Route } from "../src/sync/route.js";
+import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
+import { launch, until } from "./support/device.js";
+import { MIGRATIONS } from "./support/schemas.js";
+
+const keys = mkdtempSync(join(tmpdir(), "shapeshift-keys-"));
+const key = join(keys, "signing.key");
+let cluster: Cluster;
+beforeAll(async () => {
+  await shapeshift("token", "keygen", key);
+  cluster = await startCluster("--migrations", MIGRATIONS, "--auth-key", key);
+});
+afterAll(() => cluster.stop().then(() => rmSync(keys, { recursive: true })));
+
+function signed(claims: object, seconds = 3600): string {
+  const part = (value: object) => Buffer.from(JSON.stringify(value)).toString("base64url");
+  const exp = Math.ceil(Date.now() / 1000) + seconds;
+  const body = `${part({ alg: "EdDSA" })}.${part({ sub: "ana", exp, ...claims })}`;
+  const signature = sign(null, Buffer.from(body), createPrivateKey(readFileSync(key)));
+  return `${body}.${signature.toString("base64url")}`;
+}
+const NORTH = { spaces: { write: ["north:*"] } };
+
+/** Ana's tablet, with one record synced. It is then offline. */
+async function anasTablet() {
+  const spaces = [`north:${randomBytes(4).toString("hex")}`];
+  const options = { url: cluster.url, spaces, storage: memory() };
+  const device = await launch(1, { ...options, token: signed(NORTH) });
+  await device.inspections.create({ id: "a", title: "Valve" });
+  await device.db.synced();
+  device.db.disconnect();
+  const onServer = async () => {
+    const office = await launch(1, { ...options, storage: memory(), token: signed(NORTH) });
+    await office.db.synced();
+    return office.inspections.list({ orderBy: "id" });
+  };
+  return { ...device, options, onServer };
+}
+
+/** The same, after three edits have been rejected for a token with these claims. */
+async function refusedTablet(claims: object) {
+  const tablet = await anasTablet();
+  const { db, inspections } = tablet;
+  await inspections.update("a", { title: "First" });
+  await inspections.create({ id: "b", title: "Pump" });
+  await inspections.update("b", { notes: "Leaks" });
+  db.setToken(signed(claims));
+  db.connect();
+  await until(db, () => db.status === "held");
+  expect(db.details.reason).toContain(tablet.options.spaces[0]);
+  expect(db.rejected.map(({ code }) => code)).toEqual(["forbidden", "forbidden", "forbidden"]);
+  return tablet;
+}
+const ALL_EDITS = [{ title: "First" }, { title: "Pump", notes: "Leaks" }];
+
+test("a token with no spaces claim rejects nothing, and takes no record away", async () => {
+  const { db, inspections, onServer } = await anasTablet();
+  await inspections.update("a", { notes: "Offline" });
+  db.setToken(signed({}));
+  db.connect();
+  await until(db, () => db.status === "needs-auth");
+  expect(db.details.reason).toContain("`spaces`");
+  expect([inspections.count(), db.pending.length, db.rejected]).toEqual([1, 1, []]);
+  db.setToken(signed(NORTH));
+  await db.synced();
+  expect(await onServer()).toMatchObject([{ notes: "Offline" }]);
+});
+
+test.each([
+  [{ spaces: {} }, NORTH],
+  [{ spaces: { read: ["*"] } }, { spaces_write: "south:* north:*" }],
+  [{ spaces: { write: ["south:*"] } }, { spaces: JSON.stringify(NORTH.spaces) }],
+])("edits that were rejected with %j go through with %j", async (wrong, right) => {
+  const { db, inspections, onServer } = await refusedTablet(wrong);
+  db.setToken(signed(right));
+  await until(db, () => db.status === "synced");
+  expect([db.rejected, db.conflicts]).toEqual([[], []]);
+  expect(await onServer()).toMatchObject(ALL_EDITS);
+  expect(inspections.list({ orderBy: "id" })).toMatchObject(ALL_EDITS);
+});
+
+test("they go through after a relaunch, when a renewal brings the access", async () => {
+  const { db: before, options, onServer } = await refusedTablet({ spaces: {} });
+  await before.close();
+  let claims: object = { spaces: {} };
+  const { db } = await launch(1, { ...options, token: () => signed(claims, 3) });
+  await until(db, () => db.status === "held");
+  claims = NORTH;
+  await until(db, () => db.status === "synced");
+  expect(await onServer()).toMatchObject(ALL_EDITS);
+});
+
+test("an edit that is sent again by itself does not undo a later one", async () => {
+  const { db, inspections, onServer } = await refusedTablet({ spaces: { read: ["*"] } });
+  db.disconnect();
+  await inspections.update("a", { title: "Second" });
+  db.setToken(signed(NORTH));
+  db.connect();
+  await until(db, () => db.status === "synced");
+  expect(await onServer()).toMatchObject([{ title: "Second" }, ALL_EDITS[1]]);
+  expect(db.rejected).toMatchObject([{ ops: [{ id: "a" }] }]);
+});
+
+/** Ana's tablet, opened again with a token function that has yet to answer. */
+async function reopened() {
+  const { db, options } = await anasTablet();
+  await db.close();
+  let answer!: (token: string | Promise<string>) => void;
+  const token = new Promise<string>((resolve) => (answer = resolve));
+  const device = await launch(1, { ...options, connect: false, token: () => token });
+  expect([device.db.user, device.inspections.count()]).toEqual(["", 0]);
+  await device.inspections.create({ title: "Made meanwhile" });
+  return { ...device, options, answer };
+}
+
+test.each([
+  ["bo", 1, () => signed({ sub: "bo", spaces: {} })],
+  ["ana", 2, () => signed(NORTH)],
+  ["ana", 2, () => Promise.reject(new Error("offline"))],
+])("a slow token function leaves the tablet nobody's, and then %s's", async (user, count, give) => {
+  const { db, inspections, answer } = await reopened();
+  answer(give());
+  await until(db, () => db.unsent[user] === 1);
+  expect([db.user, inspections.count(), db.unsent]).toEqual([user, count, { [user]: 1 }]);
+});
+
+test("the last user is remembered if the app ends before the token comes", async () => {
+  const { db, options } = await reopened();
+  await db.close();
+  const token = () => Promise.reject(new Error("offline"));
+  const again = await launch(1, { ...options, connect: false, token });
+  expect([again.db.user, again.inspections.count()]).toEqual(["ana", 2]);
+});
+
+test.each([
+  ["https://front", "http://node", "https://front"],
+  ["WSS://front", "http://node", "WSS://front"],
+  ["https://front", "https://node", "https://node"],
+  ["http://front", "http://node", "http://node"],
+])("a device at %s that is sent to %s goes to %s", (own, url, next) => {
+  const route = new Route([own], "north:crew-12");
+  route.next({ cause: "moved", reason: "", url }, true);
+  expect([route.url(0), route.home]).toEqual([next, ""]);
+});

@@ -1,0 +1,158 @@
+// Several people and one tablet, against a node that checks tokens.
+
+import { randomBytes } from "node:crypto";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
+import { encrypted } from "../src/storage/encrypted.js";
+import { memory } from "../src/storage/memory.js";
+import { sqlite } from "../src/storage/sqlite.js";
+import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
+import { launch, scratchDir, until } from "./support/device.js";
+import { MIGRATIONS } from "./support/schemas.js";
+
+const keys = mkdtempSync(join(tmpdir(), "shapeshift-keys-"));
+const key = join(keys, "signing.key");
+let cluster: Cluster;
+beforeAll(async () => {
+  await shapeshift("token", "keygen", key);
+  cluster = await startCluster("--migrations", MIGRATIONS, "--auth-key", key);
+});
+afterAll(() => cluster.stop().then(() => rmSync(keys, { recursive: true })));
+
+const sign = (subject: string, spaces: string) =>
+  shapeshift("token", "--key", key, "--subject", subject, "--write", spaces);
+
+/** Ana's tablet, with one record synced. */
+async function anasTablet(storage = memory()) {
+  const spaces = [`north:${randomBytes(4).toString("hex")}`];
+  const options = { url: cluster.url, spaces, storage };
+  const token = await sign("ana", "north:*");
+  const device = await launch(1, { ...options, token });
+  await device.inspections.create({ id: "a", title: "Secret valve" });
+  await device.db.synced();
+  return { ...device, options, token };
+}
+
+test("the next user sees neither the spaces that they are denied nor another's edits", async () => {
+  const { db, inspections, options, token } = await anasTablet();
+  const otherTab = await launch(1, { ...options, token, connect: false });
+  db.disconnect();
+  let shown: unknown;
+  inspections.watch({}, (records) => (shown = records));
+  void inspections.update("a", { notes: "Unsent" });
+  let anaIsSynced = false;
+  const synced = db.synced().then(() => (anaIsSynced = true));
+
+  const signingOut = db.signOut();
+  expect([db.user, shown]).toEqual(["", []]);
+  expect(await signingOut).toEqual({ unsent: 1 });
+  await until(otherTab.db, () => otherTab.db.user === "");
+  expect(otherTab.inspections.list()).toEqual([]);
+  expect((await launch(1, { ...options, connect: false })).inspections.list()).toEqual([]);
+
+  db.setToken(await sign("bo", "south:*"));
+  db.connect();
+  await db.synced();
+  expect([shown, db.pending, db.unsent]).toEqual([[], [], { ana: 1 }]);
+  expect(anaIsSynced).toBe(false);
+
+  db.disconnect();
+  db.setToken(token);
+  expect(shown).toMatchObject([{ title: "Secret valve", notes: "Unsent" }]);
+  db.connect();
+  await synced;
+  expect(db.unsent).toEqual({});
+});
+
+test("a colleague sees the same copy once the server has let them, and keeps it", async () => {
+  const { db, inspections, token } = await anasTablet();
+  await db.signOut();
+  await until(db, () => db.status === "needs-auth");
+  db.setToken(await sign("bo", "north:*"));
+  expect(inspections.count()).toBe(0);
+  await db.synced();
+  expect(inspections.count()).toBe(1);
+
+  db.disconnect();
+  await db.signOut({ remove: true });
+  db.setToken(token);
+  expect(inspections.count()).toBe(1);
+});
+
+test.each(["signs out", "loses access"])(
+  "a space leaves the file when its user %s",
+  async (how) => {
+    const file = join(scratchDir(), "tablet.db");
+    const { db, inspections, options, token } = await anasTablet(sqlite(file));
+    if (how === "signs out") {
+      await db.signOut({ remove: true });
+    } else {
+      db.setToken(await sign("ana", "south:*"));
+      await db.synced();
+    }
+    expect(inspections.list()).toEqual([]);
+    await db.close();
+    expect(readFileSync(file, "latin1")).not.toContain("Secret valve");
+
+    const again = await launch(1, { ...options, token });
+    await again.db.synced();
+    expect(again.inspections.count()).toBe(1);
+  },
+);
+
+test("an encrypted storage shows nothing, and a wrong key or none harms nothing", async () => {
+  const [file, key] = [join(scratchDir(), "tablet.db"), randomBytes(32)];
+  const { db, inspections, options } = await anasTablet(encrypted(sqlite(file), key));
+  db.disconnect();
+  await inspections.update("a", { notes: "Unsent" });
+  await db.close();
+  expect(readFileSync(file, "latin1")).not.toMatch(/Secret valve|Unsent|north:|inspections/);
+
+  await expect(launch(1, { storage: encrypted(sqlite(file), randomBytes(32)) })).rejects.toThrow(
+    "the key",
+  );
+  await expect(launch(1, { storage: sqlite(file) })).rejects.toThrow("encrypted");
+
+  // As on React Native, there is no WebCrypto.
+  vi.stubGlobal("crypto", { getRandomValues: crypto.getRandomValues.bind(crypto) });
+  onTestFinished(() => void vi.unstubAllGlobals());
+  const again = await launch(1, { ...options, connect: false });
+  expect(again.inspections.list()).toMatchObject([{ title: "Secret valve", notes: "Unsent" }]);
+});
+
+test("a move waits for the user who asked for it, and is not made with the next one's token", async () => {
+  const { db, inspections, options, token } = await anasTablet();
+  const asked = vi.spyOn(globalThis, "fetch");
+  onTestFinished(() => asked.mockRestore());
+  db.disconnect();
+  const move = inspections.move("a", `south:${options.spaces[0].slice(6)}`).catch((error) => error);
+  await db.signOut();
+  db.setToken(await sign("bo", "*"));
+  db.connect();
+  await db.synced();
+  await db.synced();
+  expect(asked).not.toHaveBeenCalled();
+  db.setToken(token);
+  expect(await move).toMatchObject({ code: "refused" });
+});
+
+test("to bring back a record shows another user's late change to it", async () => {
+  const { db, inspections, options, token } = await anasTablet();
+  const office = await launch(1, { ...options, storage: memory(), token: await sign("cy", "*") });
+  db.disconnect();
+  await inspections.update("a", { notes: "Leaks" });
+  await office.db.synced();
+  await office.inspections.delete("a");
+  await office.db.synced();
+  db.connect();
+  await db.synced();
+  db.setToken(await sign("bo", "north:*"));
+  await db.synced();
+  await (
+    await db.conflicts[0].keep("lost")
+  ).verdict;
+  db.setToken(token);
+  expect([inspections.get("a").notes, db.rejected.length]).toEqual(["Leaks", 0]);
+});
