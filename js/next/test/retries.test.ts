@@ -86,7 +86,7 @@ test.each(STORIES.map((story, n) => [JSON.stringify(story), story, n] as const))
 );
 
 test.each([0, 1])(
-  "after a relaunch, a retry conflicts with none of the device's own edits, of which %i came later",
+  "after a relaunch, a retry conflicts only with those of the device's own edits that came later (%i)",
   async (later) => {
     const space = `north:relaunch${later}`;
     const options = { url: cluster.url, spaces: [space], schema: generate(1, dir) };
@@ -111,6 +111,7 @@ test.each([0, 1])(
     await db.rejected[0].retry();
     await db.synced();
     expect(jobs.get("j").note).toBe("Cakes");
-    expect(db.conflicts.filter(({ kind }) => kind === "overwrite")).toEqual([]);
+    const overwrites = db.conflicts.filter(({ kind }) => kind === "overwrite");
+    expect(overwrites.map(({ lost }) => lost.value)).toEqual(later ? ["Pies"] : []);
   },
 );

@@ -24,7 +24,7 @@ import type {
 import type { Sight, SlotWrite } from "../lens/index.js";
 import type { Layer } from "../replica/pending.js";
 import { SightBuilder, type Basis } from "../replica/sight.js";
-import { WRITERS, type OwnOp, type WrittenEdit } from "../store/layout.js";
+import type { OwnOp } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Shown } from "./shown.js";
 
@@ -110,29 +110,6 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
   if (parents.length > 0) op.parents = parents;
   if (!settle) mustBeLive(view, shape, op);
   return op;
-}
-
-/**
- * Returns an op for a retry. It replaces what its user has written since, which is on show, and that is no conflict.
- * An op that merges keeps its sight, since its bases go with that.
- */
-export function overOwnWrites(view: SpaceView, op: OwnOp, { user, version }: WrittenEdit): OwnOp {
-  view.refresh();
-  const { reader } = view.lenses;
-  if (
-    op.writes.some(({ slot }) => reader.rules.of(slot, version) || reader.nodes.get(slot)?.hasIds)
-  )
-    return op;
-  const mine = new Map(op.seen.mine?.map(({ writer, seq }) => [writer, seq]));
-  for (const { stamp } of view.record(op.table, op.id).cells) {
-    const { writer, seq } = stamp.op;
-    if (view.rows.get(WRITERS, String(writer))?.user === user)
-      mine.set(writer, Math.max(seq, mine.get(writer) ?? 0));
-  }
-  return {
-    ...op,
-    seen: { ...op.seen, mine: Array.from(mine, ([writer, seq]) => ({ writer, seq })) },
-  };
 }
 
 /** Returns the slots by which a version hides a table's records with others, each with the table of those. */

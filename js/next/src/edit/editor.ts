@@ -18,7 +18,7 @@ import type { Store } from "../store/store.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Views } from "../view/views.js";
 import { encodeEdit, MAX_EDIT_BYTES } from "../wire/edit.js";
-import { complete, overOwnWrites } from "./complete.js";
+import { complete } from "./complete.js";
 import type { Edit, Verdict } from "./types.js";
 import type { Write } from "./writer.js";
 
@@ -125,8 +125,6 @@ export class Editor {
       if (!rejected) throw invalid("it has been dismissed or retried");
       // Retries have a writer of their own, so that none overtakes an edit that is still being saved.
       const [edit, last] = [again(tx, rejected), this.writerOf(`${rejected.space} retries`)];
-      const view = this.options.views.space(edit.space);
-      edit.ops = edit.ops.map((op) => overOwnWrites(view, op, edit));
       const parts = rejected.code === "parted" ? edit.ops.map((op) => [op]) : [edit.ops];
       return parts.map((ops) =>
         enqueue(tx, { ...edit, ops, writer: last.writer, seq: ++last.seq }),

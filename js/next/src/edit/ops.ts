@@ -126,7 +126,13 @@ export class OpBuilder {
     const blank = (field: ShapeField): SlotWrite => {
       const { type, required, default: fallback } = field.def;
       const value = derive(type, fallback ?? (required ? zero(type) : null));
-      return { slot: field.slot, value, base: makeDiff(baseIn(shown, field), value) };
+      // With a base, a field that shows as clear would be no change, and would keep what another version has there.
+      const base = baseIn(shown, field);
+      return {
+        slot: field.slot,
+        value,
+        ...(!equal(base, value) && { base: makeDiff(base, value) }),
+      };
     };
     this.intents.push({ shape, id, writes: shape.fields.map(blank) });
   }

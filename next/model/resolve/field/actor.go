@@ -80,10 +80,9 @@ func (v *View) IsOwnProgram(other *Actor) bool {
 // made reports whether the author's own device had made another op, and was showing it.
 func (v *View) made(other *Actor) bool {
 	mine, theirs := v.by.Op, other.Op
-	if mine.Writer == theirs.Writer && v.by.Subject == other.Subject && theirs.Seq <= mine.Seq {
-		return theirs.Seq == mine.Seq || !v.by.Program
+	if mine.Writer == theirs.Writer && v.by.Subject == other.Subject {
+		return theirs.Seq == mine.Seq || theirs.Seq < mine.Seq && !v.by.Program
 	}
-	// A retry keeps its key, so it may name later edits of its own writer.
 	return slices.ContainsFunc(v.by.Seen.Mine, func(n lens.Numbered) bool { return n.Writer == theirs.Writer && theirs.Seq <= n.Seq })
 }
 
