@@ -26,7 +26,7 @@ and the barring of entries is gone.
 | A transaction's snapshot | None until its first scan; a point read checks the revision instead | A Pebble iterator for each | A live edit reads only its writer's receipt, which is still in memory |
 | The shard's own rows | A space with the empty name, which no split moves | More kinds of command | The census and the running time needed no code on replicas |
 
-Only the last-but-one row and the buffer below were chosen for speed. The alternatives in the table were reasoned, and not built.
+The alternatives in the table were reasoned, and not built.
 
 ## The write-back buffer stays
 
