@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -388,4 +389,32 @@ func TestConflictsOutliveManyFoldsThatOnlyAddToThem(t *testing.T) {
 			t.Errorf("%d of %d conflicts are open, and a device's come in %d parts", found, opened, parts)
 		}
 	})
+}
+
+func TestPagesThatHaveShrunkAreJoinedWithTheirConflicts(t *testing.T) {
+	c := newCrewLoad(t, 30, shardtest.Config{Store: machine.Config{PageBytes: 8 << 10}})
+	writeAll := func(words int, overwrites bool) (pages, conflicts int) {
+		c.append(c.change(30, func(i int, op *lens.Op) bool {
+			for _, slot := range fernhollow().texts {
+				op.ID, op.Writes = c.id(i), append(op.Writes, lens.Write{Set: lens.Set{Slot: slot, Value: text(strings.Repeat("word ", words))}})
+			}
+			return overwrites
+		}))
+		c.Fold(crew)
+		must.Do(t, c.Leading().Store.ExpireHistories(t.Context(), c.Leader, shardtest.ID, crew, c.head))
+		c.View(crew, func(v *space.View) {
+			for p := range v.Pages(lens.Key{}) {
+				pages++
+				for _, r := range p.Records() {
+					conflicts += len(p.Conflicts(r.Key))
+				}
+			}
+		})
+		return pages, conflicts
+	}
+	before, _ := writeAll(300, true)
+	writeAll(0, false)
+	if after, conflicts := writeAll(0, false); after > before/3 || conflicts != 30 {
+		t.Errorf("%d pages have become %d, with %d conflicts", before, after, conflicts)
+	}
 }
