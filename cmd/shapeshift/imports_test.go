@@ -51,7 +51,7 @@ var layers = [][]string{
 	{"next/internal/shard/upkeep"},
 	{"next/internal/shard/machine"},
 	{"next/internal/shard/shardtest"},
-	{"next/internal/shard/feed", "next/internal/shard/reads", "next/internal/shard/routing", "next/internal/ops/expiry", "next/internal/ops/scrub"},
+	{"next/internal/shard/feed", "next/internal/shard/reads", "next/internal/shard/routing", "next/internal/ops/expiry", "next/internal/ops/repair", "next/internal/ops/scrub"},
 	{"next/internal/edge/presence", "next/internal/ops/check"},
 	{"next/internal/edge/files"},
 	{"next/internal/ops/backup"},

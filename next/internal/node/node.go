@@ -31,6 +31,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/gateway"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/presence"
 	"github.com/shapeshift-sync/shapeshift/next/internal/ops/expiry"
+	"github.com/shapeshift-sync/shapeshift/next/internal/ops/repair"
 	"github.com/shapeshift-sync/shapeshift/next/internal/ops/scrub"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/census"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/command"
@@ -147,11 +148,12 @@ func Start(config Config) (*Node, error) {
 		Load: state.Load, MaxConnections: config.MaxConnections, FanOut: config.FanOut, Steer: config.Steer,
 		Logger: config.Cluster.Logger, Metrics: registry,
 	})
+	sweeper := repair.New(leader, n.Shards.Count, config.Cluster.Logger)
 	n.api = api.New(api.Config{
 		Options: config.API, Cluster: member, Shards: n.Shards, Hub: hub, Verifier: verifier, Budget: shared, Trail: audit,
-		Revocations: revoked, Retention: cmp.Or(config.Retention, expiry.DefaultRetention), Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
+		Revocations: revoked, Repairs: sweeper, Retention: cmp.Or(config.Retention, expiry.DefaultRetention), Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
 	})
-	n.registerMetrics(registry, shared)
+	n.registerMetrics(registry, shared, sweeper)
 	registry.MustRegister(config.Collectors...)
 	routing.ServeCopies(member.Peers(), state)
 	scrubber := scrub.New(member, config.Cluster.Logger, registry)
@@ -162,7 +164,7 @@ func Start(config Config) (*Node, error) {
 	n.Handler = api.LimitUnreadBodies(mux)
 
 	n.run(
-		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, revoked.Run,
+		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, revoked.Run, sweeper.Run,
 		func(ctx context.Context) { state.Run(ctx, leader) },
 		func(ctx context.Context) { n.Shards.RetryHeld(ctx, decider, config.Cluster.Logger) },
 		func(ctx context.Context) { n.Shards.RunSplits(ctx, config.Cluster.Logger) },
@@ -194,7 +196,7 @@ func (n *Node) run(workers ...func(context.Context)) {
 	}
 }
 
-func (n *Node) registerMetrics(registry *prometheus.Registry, shared *budget.Node) {
+func (n *Node) registerMetrics(registry *prometheus.Registry, shared *budget.Node, sweeper *repair.Sweeper) {
 	gauge := func(name, help string, read func() float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
 	}
@@ -209,6 +211,8 @@ func (n *Node) registerMetrics(registry *prometheus.Registry, shared *budget.Nod
 			func() float64 { return float64(n.store.HistoryBytes()) }),
 		gauge("shapeshift_budget_used_ratio", "The part of the node's memory budget that requests hold.",
 			func() float64 { return float64(shared.Held()) / float64(shared.Size()) }),
+		gauge("shapeshift_shards_unrepaired", "Shards that this node leads, and has yet to repair after an amendment.",
+			func() float64 { return float64(len(sweeper.Due())) }),
 		gauge("shapeshift_catalog_revision", "Catalog entries that this node knows of.",
 			func() float64 { return float64(n.Shards.Revision()) }),
 	)

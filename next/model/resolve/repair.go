@@ -22,10 +22,25 @@ func amendedSlots(before, after *schema.Version) (slots []schema.Slot) {
 	return slots
 }
 
+// LastAmendment returns the revision of the catalog's last amendment, or 0.
+func (res *Resolver) LastAmendment() uint64 {
+	if len(res.amendments) == 0 {
+		return 0
+	}
+	return res.amendments[len(res.amendments)-1].revision
+}
+
+// Amends reports whether any lens of a table has been amended.
+func (res *Resolver) Amends(table schema.Slot) bool {
+	return slices.ContainsFunc(res.amendments, func(a amendment) bool {
+		return slices.ContainsFunc(a.slots, func(slot schema.Slot) bool { return res.t.Slot(slot).Def.Table == table })
+	})
+}
+
 // NeedsRepair reports whether any op in a record's history was decided with a lens that has since been amended.
 // It reads the history only once for each amendment.
 func (res *Resolver) NeedsRepair(table schema.Slot, r *Record) bool {
-	if r.Public() == nil || r.sound == 0 || len(res.amendments) == 0 || res.amendments[len(res.amendments)-1].revision <= r.sound {
+	if r.Public() == nil || r.sound == 0 || res.LastAmendment() <= r.sound {
 		return false
 	}
 	for _, raw := range r.entries(0) {

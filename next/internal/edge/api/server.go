@@ -35,6 +35,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/trail"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/next/internal/ops/repair"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/feed"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
@@ -69,6 +70,7 @@ type Config struct {
 	Budget      *budget.Node
 	Trail       *trail.Trail
 	Revocations *revocation.List
+	Repairs     *repair.Sweeper
 	// Retention is how long the histories of records are kept.
 	Retention time.Duration
 	// Ready returns nil once the node should be sent traffic.
