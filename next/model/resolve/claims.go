@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 	"github.com/shapeshift-sync/shapeshift/next/model/resolve/array"
 	"github.com/shapeshift-sync/shapeshift/next/model/resolve/field"
@@ -35,15 +36,29 @@ func (res *Resolver) claimsOf(table schema.Slot, r *Record) *claims {
 	} else if r.claims == nil {
 		r.claims = r.originalClaims()
 	}
-	for offset, raw := range r.entries(r.claims.offset) {
-		if raw.kind() == stepEntry {
-			r.claims = res.follow(table, r.claims, raw.decode())
-		} else {
-			r.claims = new(*r.claims)
-		}
-		r.claims.offset = offset + len(raw)
+	if r.claims.offset == len(r.history) {
+		return r.claims
 	}
-	return r.claims
+	c := r.claims.scratch()
+	for _, raw := range r.entries(r.claims.offset) {
+		if raw.kind() == stepEntry {
+			res.follow(table, c, raw.decode())
+		}
+	}
+	c.offset, c.cells, r.claims = len(r.history), slices.Clip(c.cells), c
+	return c
+}
+
+// clone returns claims whose fields can be replaced, and to whose cells more can be appended.
+func (c *claims) clone() *claims {
+	return &claims{cells: slices.Clip(c.cells), birth: c.birth, fields: slices.Clone(c.fields)}
+}
+
+// scratch returns a copy of the claims for [Resolver.follow] to change.
+func (c *claims) scratch() *claims {
+	own := c.clone()
+	own.cells = append(make([]lens.Cell, 0, len(c.cells)+2), c.cells...)
+	return own
 }
 
 // originalClaims gives each original cell's op a claim on its value.
@@ -77,28 +92,57 @@ func (r *Record) claimsOn(cells []lens.Cell) *claims {
 	return c
 }
 
-// follow returns the claims after a logged step. The step is taken again, but its values and conflicts are those of the log.
-func (res *Resolver) follow(table schema.Slot, before *claims, e *entry) *claims {
-	s := res.stepOf(lens.Key{Table: table}, before, e)
-	s.logged, s.unclaimed = &e.effect, slices.Clone(e.effect.Cells)
-	s.run()
-	s.claims.cells = res.t.Prune(table, e.cellsAfter(before.cells))
-	return s.claims
+// follow updates some claims, in place, with a logged step. The step is taken again, but its values and conflicts are those of the log.
+func (res *Resolver) follow(table schema.Slot, c *claims, e *entry) {
+	count := len(c.cells)
+	if !res.followPlain(c, e) {
+		s := res.stepOf(lens.Key{Table: table}, c, e)
+		s.logged, s.unclaimed = &e.effect, slices.Clone(e.effect.Cells)
+		s.run()
+	}
+	c.cells = res.t.Prune(table, e.appendCells(c.cells[:count]))
+}
+
+// followPlain is a shortcut through a step whose writes are all to plain slots, and stand as written. It reports whether it could be taken.
+func (res *Resolver) followPlain(c *claims, e *entry) bool {
+	op := e.op
+	if op == nil || op.Create || op.Again != nil || len(op.Writes) == 0 || e.note != "" || len(e.effect.Omitted) > 0 {
+		return false
+	}
+	fields := make([]*compiledField, 0, 8)
+	for _, w := range op.Writes {
+		f := res.field(fieldKey{slot: w.Slot, era: res.era(e.revision), version: e.stamp.Version})
+		if fields = append(fields, f); f == nil || w.Increment || len(f.formulas) > 0 || f.kind(0) != Plain || f != deletedField && len(f.slots[0].Field()) > 1 {
+			return false
+		}
+	}
+	by, record := e.actor(), lens.Record{Cells: c.cells}
+	for i, f := range fields {
+		own, old := c.take(f), value.Raw("")
+		if cell := record.Last(op.Writes[i].Slot); cell != nil {
+			old = cell.Value
+		}
+		own.book = f.Overwrite(own.book, old, op.Writes[i].Value, by)
+		c.fields = append(c.fields, own)
+	}
+	return true
 }
 
 // take removes the claims of a field from c, and returns them.
 func (c *claims) take(f *compiledField) fieldClaims {
 	taken, found := fieldClaims{slot: f.id(0)}, false
-	c.fields = slices.DeleteFunc(c.fields, func(other fieldClaims) bool {
+	for i := 0; i < len(c.fields); i++ {
+		other := &c.fields[i]
 		if !f.has(other.slot) {
-			return false
+			continue
 		} else if found {
 			taken.book, taken.items = taken.book.Join(other.book), taken.items.Join(other.items)
 		} else {
 			taken.book, taken.items, found = other.book, other.items, true
 		}
-		return true
-	})
+		c.fields = slices.Delete(c.fields, i, i+1)
+		i--
+	}
 	return taken
 }
 

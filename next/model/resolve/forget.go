@@ -3,6 +3,7 @@ package resolve
 import (
 	"iter"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -11,23 +12,56 @@ import (
 
 // Expire forgets a record's ops up to a position, as the retention passes, and reports whether there were any. No value changes.
 // Their claims give way to those that the cells imply, an amendment no longer repairs what they merged, and only the keys of
-// creates and retries stay. A record for which [Resolver.NeedsRepair] holds is left alone, since its repair needs them.
+// creates, retries and released ops stay. A record for which [Resolver.NeedsRepair] holds is left alone, since its repair needs them.
 func (res *Resolver) Expire(table schema.Slot, r *Record, position uint64) bool {
-	isOld := false
-	for _, raw := range r.entries(0) {
-		if e, _ := raw.head(); e.kind == stepEntry {
-			isOld = e.stamp.Position <= position
-			break
-		}
-	}
-	if !isOld || res.NeedsRepair(table, r) {
+	if min(r.oldest(stepEntry), r.oldest(trimmedEntry)) > position || res.NeedsRepair(table, r) {
 		return false
 	}
+	res.dropHistory(table, r, position)
+	return true
+}
+
+// Trim is [Resolver.Expire] for ops that are still within the retention, when a history takes too much room. It keeps their claims
+// on values until they expire, so a device that has not read them still finds its conflicts, and its figures are not doubted.
+func (res *Resolver) Trim(table schema.Slot, r *Record, position uint64) bool {
+	oldest := r.oldest(stepEntry)
+	if oldest > position || res.NeedsRepair(table, r) {
+		return false
+	}
+	kept, trimmed := res.claimsOf(table, r).clone(), min(oldest, r.oldest(trimmedEntry))
+	res.dropHistory(table, r, position)
+	r.append(&entry{kind: trimmedEntry, stamp: lens.Stamp{Position: trimmed}})
+	// Removed items go, since only a history says which files they need.
+	for _, f := range slices.Clone(kept.fields) {
+		if f.items.IsStarted() {
+			isPart := func(other fieldClaims) bool { return res.sameField(other.slot, f.slot) }
+			derived := slices.DeleteFunc(slices.Clone(res.claimsOf(table, r).fields), func(other fieldClaims) bool { return !isPart(other) })
+			kept.fields = append(slices.DeleteFunc(kept.fields, isPart), derived...)
+		}
+	}
+	kept.offset = len(r.history)
+	r.claims, r.checkpoint, r.unchecked = kept, kept.encode(), 0
+	return true
+}
+
+// oldest returns the position of the first entry of a kind, or the highest number if there is none.
+func (r *Record) oldest(kind entryKind) uint64 {
+	for _, raw := range r.entries(0) {
+		if raw.kind() == kind {
+			e, _ := raw.head()
+			return e.stamp.Position
+		}
+	}
+	return math.MaxUint64
+}
+
+// dropHistory drops the steps up to a position, and all that was derived.
+func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) {
 	res.prune(table, r)
 	start, resolved := r.start(), maps.Collect(r.Outlived())
 	r.rewrite(func(e *entry) bool {
 		if e.kind != stepEntry || e.stamp.Position > position {
-			return e.kind != outlivedEntry
+			return e.kind != outlivedEntry && e.kind != trimmedEntry
 		}
 		for _, slot := range e.resolvedSlots() {
 			if s := res.t.Slot(slot); s != nil && len(s.Field()) > 1 {
@@ -35,14 +69,14 @@ func (res *Resolver) Expire(table schema.Slot, r *Record, position uint64) bool 
 			}
 		}
 		start = res.t.Prune(table, e.cellsAfter(start))
-		*e = entry{kind: keyEntry, stamp: e.stamp, op: e.op, note: (&note{first: decodeNote(e.note).first}).encode()}
-		return e.op != nil && (e.op.Create || e.op.Again != nil)
+		first := decodeNote(e.note).first
+		*e = entry{kind: keyEntry, stamp: e.stamp, op: e.op, note: (&note{first: first}).encode()}
+		return e.op != nil && (e.op.Create || e.op.Again != nil || first != 0)
 	})
 	for _, slot := range slices.Sorted(maps.Keys(resolved)) {
 		r.append(&entry{kind: outlivedEntry, revision: resolved[slot], effect: lens.Effect{Omitted: []schema.Slot{slot}}})
 	}
 	r.startWith(start)
-	return true
 }
 
 // resolvedSlots returns the slots in which an entry's cells are not its writes.

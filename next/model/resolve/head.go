@@ -73,8 +73,9 @@ func (res *Resolver) HeadOf(table schema.Slot, r *Record, slot schema.Slot) Head
 		}
 	}
 	h = h.narrowed(c)
+	h.claims = h.claims.scratch()
 	for _, e := range own {
-		h.claims = res.follow(table, h.claims, e)
+		res.follow(table, h.claims, e)
 	}
 	return h
 }
@@ -91,7 +92,8 @@ func (res *Resolver) Follow(h Head, s *lens.Step, revision uint64) Head {
 	e := &entry{revision: revision, stamp: s.Stamp, op: new(*s.Op), effect: *effectOf(s)}
 	if h.restrict(e) {
 		e.op.Seen.Mine = slices.Clone(e.op.Seen.Mine)
-		h.claims = res.follow(s.Key.Table, h.claims, e)
+		h.claims = h.claims.scratch()
+		res.follow(s.Key.Table, h.claims, e)
 	}
 	return h
 }

@@ -25,6 +25,8 @@ const (
 	shedEntry
 	// outlivedEntry has, as its one omitted slot, a slot in which an op that has expired was resolved.
 	outlivedEntry
+	// trimmedEntry has the position of the oldest op that is in the checkpoint, and no longer in the history.
+	trimmedEntry
 )
 
 // An entry is one part of a history.
@@ -41,6 +43,9 @@ type entry struct {
 
 func (r *Record) append(e *entry) {
 	start := len(r.history)
+	if room := e.leastBytes(); cap(r.history)-start < room { // append alone would copy a long history five times over
+		r.history = slices.Grow(r.history, room+start/2+start/4)
+	}
 	b := append(r.history, 0, 0, 0, 0, byte(e.kind))
 	if e.kind == shedEntry {
 		b = wire.AppendList(b, e.places, func(i *int, b []byte) []byte { return wire.AppendUint(b, *i) })
@@ -61,6 +66,18 @@ func (r *Record) append(e *entry) {
 			r.sound = e.revision
 		}
 	}
+}
+
+// leastBytes returns about how many bytes the entry takes, or fewer.
+func (e *entry) leastBytes() int {
+	bytes := 48 + len(e.stamp.Subject) + len(e.stamp.Author)
+	for i := 0; e.kind == stepEntry && e.op != nil && i < len(e.op.Writes); i++ {
+		bytes += len(e.op.Writes[i].Value) + len(e.op.Writes[i].Base)
+	}
+	for i := range e.effect.Cells {
+		bytes += len(e.effect.Cells[i].Value)
+	}
+	return bytes
 }
 
 // storedOp returns the entry's op without what the history has no use for.
@@ -143,7 +160,12 @@ func (e *entry) actor() *field.Actor {
 
 // cellsAfter returns some cells followed by those that the entry added. It does not change them.
 func (e *entry) cellsAfter(cells []lens.Cell) []lens.Cell {
-	r := lens.Record{Born: 1, Cells: append(make([]lens.Cell, 0, len(cells)+2), cells...)}
+	return e.appendCells(append(make([]lens.Cell, 0, len(cells)+2), cells...))
+}
+
+// appendCells appends the cells that the entry added.
+func (e *entry) appendCells(cells []lens.Cell) []lens.Cell {
+	r := lens.Record{Born: 1, Cells: cells}
 	lens.Install(&r, &lens.Step{Op: e.op, Effect: &lens.Effect{Omitted: e.effect.Omitted, Cells: e.effect.Cells}, Stamp: e.stamp})
 	return r.Cells
 }

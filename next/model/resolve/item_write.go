@@ -52,14 +52,21 @@ func (s *step) writeItems(f *compiledField, own *fieldClaims, w *lens.Write) {
 		return
 	}
 
-	before, cells, blank, noted := s.effect, s.claims.cells, s.blank, s.note.blank
+	// The ids that the author's device derived are in the cell of the merge, and not in the logged one. So a logged write is merged again.
+	before, cells, blank, noted, logged := s.effect, s.claims.cells, s.blank, s.note.blank, s.logged
+	s.logged = nil
 	s.writeValue(f, own, w)
+	s.logged = logged
 	result := f.items.Follow(scene, write, s.t.FoldField(write.Slot, s.cellsAfter(starts)))
 	result.Opened = slices.DeleteFunc(result.Opened, func(c lens.Conflict) bool { // the write as a whole is in conflict with that op already
 		return slices.ContainsFunc(s.effect.Opened[len(before.Opened):], func(whole lens.Conflict) bool { return whole.Lost.Op == c.Lost.Op })
 	})
-	if s.logged == nil && len(result.Cell) > 0 {
+	if logged != nil || len(result.Cell) > 0 {
 		s.effect.Omitted, s.effect.Cells, s.claims.cells, s.blank, s.note.blank = before.Omitted, before.Cells, cells, blank, noted
+	}
+	if logged != nil {
+		s.followCell(f, w)
+	} else if len(result.Cell) > 0 {
 		s.addCell(f, w, new(result.Next.Cell(result.Cell...)))
 	}
 	s.adoptClaims(own, result)

@@ -163,7 +163,7 @@ func (c *crew) fresh(name string, shown any) any {
 		}
 		return strings.Join(pieces, "|")
 	case "used", "boxes":
-		return float64(cmp.Or(number(shown), 1200) + pick(c.dice, -2, 1, 1, 2, 5, 490))
+		return float64(cmp.Or(number(shown), 48000) + pick(c.dice, -2, 1, 1, 2, 5, 490))
 	case "crew":
 		member := fmt.Sprint("m", c.IntN(3))
 		if slices.Contains(members(shown), member) {
@@ -369,6 +369,13 @@ func (c *crew) actions() []action {
 		{some(3), func(*worker) { c.refusal = pick(c.dice, "", "", lens.RuleRefused, lens.RuleUndecided) }},
 		{some(2), func(*worker) { c.backups = append(c.backups, c.server.BackUp()) }},
 		{some(1), func(*worker) { c.restore() }}, {some(1), func(*worker) { c.amend() }},
+		{some(1), func(*worker) {
+			// An amendment, and an op's return after a restore, need the history.
+			if c.isCalm && len(c.backups) == 0 {
+				c.tell("trim")
+				c.server.Trim(c.Uint64N(c.server.Head().Position))
+			}
+		}},
 	}
 }
 

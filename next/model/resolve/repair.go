@@ -122,7 +122,7 @@ func openedAt(c *lens.Conflict) uint64 { return max(c.Lost.Position, c.Won.Posit
 
 // replay decides one entry again, on a record that has had those before it.
 func (res *Resolver) replay(key lens.Key, r *Record, e *entry, isFoundAnew func(lens.ConflictID) bool) {
-	s := res.stepOf(key, res.claimsOf(key.Table, r), e)
+	s := res.stepOf(key, res.claimsOf(key.Table, r).clone(), e)
 	s.record, s.effect.Closed, s.note.blank = r, e.effect.Closed, nil
 	if e.op != nil && e.op.Settle != nil && e.op.Settle.Lost && !isAboutItems(e.op.Settle.Conflict) && isFoundAnew(e.op.Settle.Conflict) {
 		s.note.writes = nil // with the right lens, there may have been no conflict

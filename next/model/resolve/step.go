@@ -40,15 +40,12 @@ type step struct {
 }
 
 func (res *Resolver) newStep(key lens.Key, before *claims, op *lens.Op, by *field.Actor, revision uint64) *step {
-	own := &claims{cells: slices.Clip(before.cells), birth: before.birth, fields: slices.Clone(before.fields)}
-	return &step{Resolver: res, key: key, op: op, by: by, revision: revision, claims: own}
+	return &step{Resolver: res, key: key, op: op, by: by, revision: revision, claims: before.clone()}
 }
 
-// stepOf returns a step that takes an entry of a history again.
-func (res *Resolver) stepOf(key lens.Key, before *claims, e *entry) *step {
-	s := res.newStep(key, before, e.op, e.actor(), e.revision)
-	s.note = decodeNote(e.note)
-	return s
+// stepOf returns a step that takes an entry of a history again, and changes some claims in place.
+func (res *Resolver) stepOf(key lens.Key, own *claims, e *entry) *step {
+	return &step{Resolver: res, key: key, op: e.op, by: e.actor(), revision: e.revision, claims: own, note: decodeNote(e.note)}
 }
 
 // run takes the step.
@@ -166,7 +163,7 @@ func (s *step) fieldWrite(f *compiledField, w *lens.Write, now field.State) fiel
 	if w.Base != "" {
 		write.Base = w.Base.Apply(w.Value).Decode()
 	} else if !s.racesBirth() {
-		write.Base = now[write.Slot].Value
+		write.Base, write.Replaces = now[write.Slot].Value, s.by.Program
 	}
 	return write
 }

@@ -224,6 +224,13 @@ func (s *Space) Expire(position uint64) {
 	}
 }
 
+// Trim drops the ops up to a position from the histories, as a server does in a very busy space.
+func (s *Space) Trim(position uint64) {
+	for key, r := range s.records {
+		s.resolver.Trim(key.Table, r, position)
+	}
+}
+
 // A Backup is a space as it once was, without its catalog.
 type Backup struct {
 	log      []Entry

@@ -3,6 +3,7 @@ package upkeep
 import (
 	"context"
 
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
@@ -35,6 +36,13 @@ func HistoryFloor(v *space.View) uint64 { return readExpired(v).through }
 
 // ExpireHistories has the records that a space has folded forget their ops through a position. The node must lead the shard.
 func (u *Upkeep) ExpireHistories(ctx context.Context, leader *lead.Leader, shard uint32, name string, through uint64) error {
+	return u.dropHistories(ctx, leader, shard, name, through, (*resolve.Resolver).Expire)
+}
+
+// dropper is [resolve.Resolver.Expire] or [resolve.Resolver.Trim].
+type dropper func(*resolve.Resolver, schema.Slot, *resolve.Record, uint64) bool
+
+func (u *Upkeep) dropHistories(ctx context.Context, leader *lead.Leader, shard uint32, name string, through uint64, drop dropper) error {
 	err := leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
 		floor := max(HistoryFloor(tx.View), through)
 		tx.Put(expiredRow, "", wire.Freeze(wire.AppendUint(wire.AppendUint(nil, floor), tx.Layout().FoldedEnd)))
@@ -45,7 +53,7 @@ func (u *Upkeep) ExpireHistories(ctx context.Context, leader *lead.Leader, shard
 	}
 	return u.Revise(ctx, leader, shard, name, func(v *space.View) space.Reviser {
 		return func(k lens.Key, r *resolve.Record) bool {
-			return r.Frozen == 0 && v.Facts().Resolver.Expire(k.Table, r, through)
+			return r.Frozen == 0 && drop(v.Facts().Resolver, k.Table, r, through)
 		}
 	})
 }
@@ -65,7 +73,7 @@ func (u *Upkeep) shortenHistories(ctx context.Context, leader *lead.Leader, shar
 		if err != nil || !isDue || last.through+1 >= l.Folded {
 			return err
 		}
-		if err := u.ExpireHistories(ctx, leader, shard, name, last.through+(l.Folded-last.through)/2); err != nil {
+		if err := u.dropHistories(ctx, leader, shard, name, last.through+(l.Folded-last.through)/2, (*resolve.Resolver).Trim); err != nil {
 			return err
 		}
 	}

@@ -81,7 +81,7 @@ type oddCut struct {
 
 // Imply returns the book with the claim of a cell whose base is unknown: that of a create, or one that is older than any history.
 func (b Book) Imply(slot uint32, v value.Raw, by *Actor) Book {
-	b.claims = append(slices.Clip(b.claims), claim{by: by, slot: slot, value: v, original: true})
+	b.claims = append(slices.Clip(b.claims), claim{by: by, slot: slot, value: canonical(v), original: true})
 	return b
 }
 

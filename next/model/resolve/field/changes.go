@@ -32,6 +32,8 @@ func (r *resolution) changes(slot int, base, value any) []change {
 	switch {
 	case r.now[slot].Untranslated: // the slot shows a stand-in, with which nothing can be merged
 		return whole
+	case r.w.Replaces && slot == r.w.Slot && (rule != "" || set >= 0):
+		return whole
 	case rule == "" && set < 0 && !g.slots[slot].fansOut:
 		return whole
 	case rule == schema.MergeSum && (value == nil || base != nil && r.isCleared(slot)):
@@ -228,6 +230,14 @@ func (g *Graph) holds(slot int, v any) bool {
 	}
 	raw, err := value.Encode(v)
 	return err == nil && g.slots[slot].Type.Holds(raw)
+}
+
+// canonical returns the bytes that [encode] gives a value. A device may send the members of an object in any order.
+func canonical(raw value.Raw) value.Raw {
+	if raw == "" || value.Tag(raw[0]) == value.TagString && len(raw) < 0x80 && int(raw[1]) == len(raw)-2 {
+		return raw
+	}
+	return encode(raw.Decode())
 }
 
 // encode returns the bytes of a value that a cell or a lens gave, which always has them.

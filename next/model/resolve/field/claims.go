@@ -88,13 +88,22 @@ func (r *resolution) updateBook() {
 		}
 	}
 	old, reported := r.book.claims, len(r.losses)
-	kept := make([]claim, 0, len(old)+len(r.made)+1)
+	kept := make([]claim, 0, len(old)+len(r.made)+4)
 	var lostPieces []pieceLoss
+	var text *rewording
+	var textSlot uint32
 	for i := range old {
 		c := &old[i]
+		if c.kind == words && (text == nil || c.slot != textSlot) {
+			text, textSlot = r.reworded(&r.after, r.Index(c.slot)), c.slot
+		}
+		if c.kind == words && (int(c.to) <= text.start || int(c.from) >= text.oldEnd) { // most of a long text's
+			kept = text.appendMoved(kept, c)
+			continue
+		}
 		isEnded := r.ends(c, &r.after, r.made)
 		if c.kind == words {
-			kept = r.reworded(&r.after, r.Index(c.slot)).appendMoved(kept, c)
+			kept = text.appendMoved(kept, c)
 		} else if !isEnded {
 			kept = append(kept, *c)
 		}
@@ -121,7 +130,9 @@ func (r *resolution) updateBook() {
 // endValue ends a claim on a value. If that is a whole, its author keeps claims on the parts that stay, and loses only on a clash.
 func (r *resolution) endValue(c *claim, clashed []int, kept []claim) []claim {
 	parts, lostPart := r.partsOf(c), false
-	isLost := r.misses(c) && (len(clashed) > 0 || c.kind == exact && len(parts) == 0)
+	// A cell whose history has expired may hold a colleague's part, even if it is the author's own.
+	mayHoldOthers := c.original && !c.by.Create && len(r.slots) > 1 && !r.w.View.NoCursor && !r.w.View.hadRead(c.by)
+	isLost := len(clashed) > 0 && mayHoldOthers || r.misses(c) && (len(clashed) > 0 || c.kind == exact && len(parts) == 0)
 	for _, s := range parts {
 		if part := (claim{by: c.by, slot: r.slots[s].ID, value: r.before.raw(s), kind: vague, original: c.original}); r.after.stands(&part) {
 			kept = append(kept, part)

@@ -63,9 +63,7 @@ func (s *snapshot) stands(c *claim) bool {
 	switch slot := s.Index(c.slot); {
 	case slot < 0:
 		return false
-	case c.kind == words:
-		return int(c.to) <= len(text(s.state[slot].Value))
-	case c.kind == share:
+	case c.kind == share || c.kind == words:
 		return true
 	case c.kind == member:
 		return s.has(slot, string(c.value))

@@ -14,6 +14,8 @@ type Write struct {
 	Base, Value any
 	// Increment says that the author meant to add the difference, whatever the figure is.
 	Increment bool
+	// Replaces says that the author gave no base, and so means the value to stand whatever the merge setting.
+	Replaces bool
 	// Keeps says that the write brings back the lost side of a conflict.
 	Keeps bool
 	// BeforeBirth says that the author had not seen the create of the record, and so saw only its own writes there.
@@ -75,7 +77,7 @@ type resolution struct {
 func (g *Graph) Resolve(book Book, now State, w *Write) Result {
 	r := &resolution{Graph: g, w: w, book: book, now: now, before: snapshot{Graph: g, state: now}}
 	for i := range book.claims {
-		if !r.before.stands(&book.claims[i]) { // as with a create's cell that another of its cells has partly replaced
+		if c := &book.claims[i]; (c.kind != words || len(g.slots) > 1) && !r.before.stands(c) { // as with a create's cell that another of its cells has partly replaced
 			r.book.claims = slices.DeleteFunc(slices.Clone(book.claims), func(c claim) bool { return !r.before.stands(&c) })
 			break
 		}
@@ -99,6 +101,28 @@ func (g *Graph) Resolve(book Book, now State, w *Write) Result {
 		result.Losses = r.finishLosses()
 	}
 	return result
+}
+
+// Overwrite returns the book that [Graph.Resolve] would, without decoding a value. The field must have one slot that does not merge,
+// and the write must be neither late nor an increment. old is the value that it replaces, or empty if the slot has none yet.
+func (g *Graph) Overwrite(book Book, old, v value.Raw, by *Actor) Book {
+	if old, v = canonical(old), canonical(v); old == "" {
+		old = encode(g.initial[0].Value)
+	}
+	r := resolution{w: &Write{By: by}, book: book}
+	r.book.claims = make([]claim, 0, 1)
+	for _, c := range book.claims {
+		if c.kind <= side && c.value == old && old == v {
+			r.book.claims = append(r.book.claims, c)
+		} else if c.kind > side { // an increment, or a merge setting that has been withdrawn
+			now, next := State{{Value: old.Decode()}}, State{{Value: v.Decode()}}
+			return g.Resolve(book, now, &Write{Base: now[0].Value, Value: next[0].Value, By: by, View: View{by: by}, Logged: next}).Book
+		}
+	}
+	if r.addClaim(claim{slot: g.slots[0].ID, value: v}); old != v && !g.slots[0].Quiet {
+		r.book.replaced.add(replacement{hashOf(g.slots[0].ID, old), by.Position})
+	}
+	return r.book
 }
 
 // keepsFigure drops a kept figure, and reports false, if its sum has changed since the conflict.

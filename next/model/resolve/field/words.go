@@ -136,9 +136,12 @@ func (r *rewording) appendMoved(claims []claim, c *claim) []claim {
 	shift := int32(r.newEnd - r.oldEnd)
 	if int(c.to) <= r.start {
 		return append(claims, *c)
-	} else if int(c.from) >= r.oldEnd {
+	} else if int(c.from) >= r.oldEnd && int(c.to) <= len(r.oldText) {
 		claims = append(claims, *c)
 		claims[len(claims)-1].from, claims[len(claims)-1].to = c.from+shift, c.to+shift
+		return claims
+	}
+	if int(c.to) > len(r.oldText) { // the text is not the one that was claimed, as after an amendment that came too late to repair it
 		return claims
 	}
 	runs := runs{claims: claims, first: len(claims), like: *c, text: r.newText}

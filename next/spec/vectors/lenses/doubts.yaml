@@ -59,6 +59,11 @@ vectors:
     - the retention passes
     - bo v1 writes: {address: "12 Elm, York, 19901"}
     - conflicts: [v1 address over v1 address]
+  so it is if the only cell left is the author's own:
+    - bo v1 writes: {address: "14 Elm, Dover, 19904"}
+    - the retention passes
+    - bo v1 writes: {address: "14 Elm, York, 19904"}
+    - v2 compares: [{lost: {city: Hull}, won: {city: York}}]
   and parts still merge:
     - the retention passes
     - bo v1 writes: {address: "14 Elm, Dover, 19901"}
@@ -180,6 +185,7 @@ vectors:
     - conflicts: []
     - v1 reads: {n: 12}
     - api v1 posts: [{op: update, collection: c, id: r, set: {n: 3}}]
+    - conflicts: [v1 n over v1 n]
     - v1 reads: {n: 3}
   its edit is rejected if all of its records are deleted:
     - ana v1 deletes
