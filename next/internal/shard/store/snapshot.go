@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 
@@ -82,7 +83,7 @@ func (s *Snapshot) Close() error {
 	}
 	s.release()
 	err := s.err
-	s.Fail(errUsedAfterClose)
+	s.err = cmp.Or(err, errUsedAfterClose) // and not through Fail, which takes microseconds to classify an error
 	return err
 }
 
