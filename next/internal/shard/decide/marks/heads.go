@@ -57,18 +57,18 @@ func (s *Space) head(name fieldOf) *head {
 	if h.through == 0 || !areOrdinary {
 		p := s.page(step.Key)
 		record := p.WithoutConflicts(step.Key)
-		places, _ = s.tail.onField(p.AsOf, s.records[n].lastStep, field)
-		s.install(record, places, &step)
+		places, areOrdinary = s.tail.onField(p.AsOf, s.records[n].lastStep, field)
+		if h.steps += len(places) + record.LedgerBytes()/ledgerBytesPerStep; !areOrdinary {
+			s.install(record, places, &step)
+			places = nil
+		}
 		h.Head, h.encoded = resolver.HeadOf(step.Key.Table, record, field), ""
-		h.steps += len(places) + record.LedgerBytes()/ledgerBytesPerStep
-	} else {
-		if h.encoded != "" {
-			h.Head, h.encoded = resolver.DecodeHead(field, h.encoded), ""
-		}
-		for _, place := range places {
-			revision, _ := s.tail.read(place, &step)
-			h.Head = resolver.Follow(h.Head, &step, revision)
-		}
+	} else if h.encoded != "" {
+		h.Head, h.encoded = resolver.DecodeHead(field, h.encoded), ""
+	}
+	for _, place := range places {
+		revision, _ := s.tail.read(place, &step)
+		h.Head = resolver.Follow(h.Head, &step, revision)
 	}
 	h.through = s.last
 	return h

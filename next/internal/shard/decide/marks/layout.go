@@ -28,9 +28,7 @@ type slot struct {
 	isOrder        bool
 	// mustMatch says that a base is never taken on trust, since a wrong one would change the result, or a lens may have made one.
 	mustMatch bool
-	// isHashed says that some slot of its field must match, so that the field has a mark from its first cell on.
-	isHashed bool
-	// initial is the value before any cell. It is empty if a formula gives that.
+	// initial is the value of a slot that must match while its field has no mark. It is empty if a formula or a lens could give another.
 	initial value.Raw
 }
 
@@ -54,23 +52,14 @@ func NewLayout(resolver *resolve.Resolver) *Layout {
 				continue
 			}
 			own.Class, own.isOrder, own.isLink = resolver.Class(s.ID), s.IsOrder(), t.IsLink(s.ID)
-			own.mustMatch = own.Kind >= resolve.Merging ||
+			own.mustMatch = own.Kind == resolve.Merging ||
 				own.Kind == resolve.Lensed && slices.ContainsFunc(s.Field()[1:], func(form *lens.Slot) bool { return amended[form.ID.Version()] })
-			if !s.IsStarted() {
+			if !s.IsStarted() && len(s.Field()) == 1 {
 				own.initial, _ = value.Encode(s.Initial())
 			}
 		}
 		for i := range v.Tables {
 			l.addTable(&v.Tables[i])
-		}
-	}
-	hashed := map[schema.Slot]bool{}
-	for _, s := range slices.Concat(l.slots...) {
-		hashed[s.Field] = hashed[s.Field] || s.mustMatch
-	}
-	for _, slots := range l.slots {
-		for i := range slots {
-			slots[i].isHashed = hashed[slots[i].Field]
 		}
 	}
 	return l

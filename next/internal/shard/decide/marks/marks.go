@@ -159,9 +159,10 @@ func (s *Space) takeBirth(n uint32, step *lens.Step) {
 
 // takeOriginal takes a cell that is no later than its record's floor. Its field gets a mark only for the sake of the hash.
 func (s *Space) takeOriginal(n uint32, c *lens.Cell) {
-	var m *mark
-	if slot := s.layout.slot(c.Slot); slot.isHashed {
-		m = s.mark(&s.records[n], slot.Field)
+	r, slot := &s.records[n], s.layout.slot(c.Slot)
+	m := s.markOf(r, slot.Field)
+	if slot.mustMatch {
+		m = s.mark(r, slot.Field)
 	}
 	s.takeCell(n, c, m)
 }
