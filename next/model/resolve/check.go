@@ -53,6 +53,7 @@ func (d *decision) check() *lens.Error {
 	case r != nil && (r.Arrived != 0 || r.Home != op.Home):
 		return &lens.Error{Code: lens.IDTaken, Reason: d.name(op.Key) + " is the id of a record that has moved here from another space"}
 	case r != nil:
+		d.prune(op.Table, d.record(op.Key)) // or the answer would depend on when the record was last pruned
 		view := d.by.View(d.lineage, aboutSlot(0))
 		saw := func(stamp *lens.Stamp) bool { return view.Saw(&field.Actor{Stamp: *stamp}) }
 		if reason := d.t.Takes(d.by.Version, op, saw, d); reason != "" {

@@ -20,7 +20,7 @@ import (
 
 var (
 	crewCount = flag.Int("crews", 30, "how many spaces a benchmark has")
-	fullOnly  = flag.Bool("full", false, "benchmark without the shortcuts")
+	fullOnly  = flag.Bool("full", false, "turn the shortcuts off, to time that or to tell whose fault a difference is")
 	coldStart = flag.Bool("cold", false, "benchmark a leader that has just taken over")
 )
 

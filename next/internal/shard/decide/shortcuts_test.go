@@ -36,6 +36,9 @@ func TestShortcutsGiveTheResultsOfTheFullSteps(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			h := &history{rig: emptyRig(t, quota.Quotas{}), dice: rand.New(rand.NewPCG(seed, 1)).IntN, devices: map[string]*story.Device{}}
 			h.server, h.full = story.NewSpace(h.t), fullSteps{records: map[lens.Key]*resolve.Record{}, rejected: map[string]uint64{}}
+			if *fullOnly {
+				h.decider.TakeFullSteps()
+			}
 			h.play()
 			some, others := h.decider.Applied()
 			shortcuts, resolved, overwrites = shortcuts+some, resolved+others, overwrites+h.full.overwrites
