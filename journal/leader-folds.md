@@ -44,14 +44,19 @@ Layers save a fifth of the bytes. The time that they save is within the noise he
 A whole download of that space, after 40,000 edits, is 1.2 MB and takes the shard 0.67 to 0.86 ms (`BenchmarkDownload`). Reading one record
 through a tail of 5,000 edits takes 16 to 18 µs once its page and the tail are cached.
 
+On real nodes, one checked run of `small-storm.yaml` at `d24e9295`, with three nodes and the generator on four shared cores, had no violation. Folds took
+12.2 of the 38.6 CPU seconds in the servers' profiles, or 21 µs an edit. Its spaces have only 500 records, so nearly every backlog brings about a fold.
+Of that, packing public pages was 3.2 s, checkpoints of claims 2.8, packing ledgers 1.4, installing 1.4, reading the tail 1.0 and packing conflicts 0.5.
+Applying commands on all three replicas took 0.9 s, or 1.5 µs an edit. A longer least interval would make that scenario cheaper and change nothing for
+spaces of the real size, so we left it.
+
 ## History needs a limit of its own
 
 The interval cannot grow for ever, since a fold holds its tail in memory. It stops at 16 MB, which ledgers reach at 256 MB, or about two million edits.
 At the 440 edits a second of `hot-crew.yaml` that is 75 minutes. By reasoning, its history would fill the default quota of 4 GiB within a day, and a
 counter that is written ten times a second would in nine days have a ledger too large to unpack. The design had thought only of the retention.
 
-So once a space's ledgers are over 256 MB, and over four times its records, the older half of its history expires early, by the same function
-as with the retention. No value changes and no conflict closes. What is lost is what the retention would take later: an amendment no longer repairs what
+So once a space's ledgers are over 256 MB, and over four times its records, the older half of its history expires early. No value changes and no conflict closes. What is lost is what the retention would take later: an amendment no longer repairs what
 those ops merged. We rejected a limit for each record, which leaves a hot space of many records unbounded.
 
 ## Not built
