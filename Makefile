@@ -26,7 +26,7 @@ JOBS ?= $(shell expr $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2)
 TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 	$(if $(filter output-sync,$(.FEATURES)),--output-sync=target)
 
-.PHONY: build build-next demo app sdk sdk-next packages postgres examples clean
+.PHONY: build build-next demo demo-next app sdk sdk-next packages postgres examples clean
 .PHONY: release image test-image site
 .PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-s3
 .PHONY: lint lint-go lint-js lint-examples lint-audit
@@ -46,6 +46,9 @@ build-next:
 # The Fernhollow story, on three nodes that last as long as it does.
 demo: build
 	@go run ./examples/fernhollow/demo -binary $(BIN)
+
+demo-next: build-next
+	@go run ./next/examples/fernhollow/demo -binary $(BIN)-next
 
 # The Fernhollow tablet app in a browser, until Ctrl-C.
 app: examples
