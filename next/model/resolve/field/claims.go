@@ -148,6 +148,7 @@ func (r *resolution) endValue(c *claim, clashed []int, kept []claim) []claim {
 }
 
 // partsOf returns the parts of a value that was claimed whole. One that is joined to others and cut again has parts only if it fills several.
+// A list of one item has both of a wrap's parts, since its author may have removed the rest.
 func (r *resolution) partsOf(c *claim) (parts []int) {
 	slot := r.Index(c.slot)
 	if c.value == value.Null || !r.slots[slot].fansOut {
@@ -162,7 +163,7 @@ func (r *resolution) partsOf(c *claim) (parts []int) {
 				filled++
 			}
 		}
-		if h.fansOut && filled > 1 {
+		if h.fansOut && (filled > 1 || filled == 1 && h.wraps()) {
 			parts = append(parts, h.to...)
 		}
 	}
