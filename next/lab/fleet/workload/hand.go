@@ -31,8 +31,9 @@ type Hand struct {
 type pendingWrite struct {
 	lens.Set
 	edit  lens.Numbered
-	index int    // of the edit, among those that the hand has made
-	saw   uint64 // how far its author had seen the slot
+	mine  []lens.Numbered // that its op named
+	index int             // of the edit, among those that the hand has made
+	saw   uint64          // how far its author had seen the slot
 }
 
 // A creation is a create that the device has made.
@@ -75,9 +76,10 @@ func (h *Hand) pendingOn(key lens.Key) []pendingWrite {
 func (h *Hand) tell(op *lens.Op) {
 	t, seen := h.Model.translator, &op.Seen
 	for _, p := range h.pendingOn(op.Key) {
-		if p.edit.Writer != h.last.Writer {
-			seen.Mine = append(slices.DeleteFunc(seen.Mine, func(n lens.Numbered) bool { return n.Writer == p.edit.Writer }), p.edit)
+		for _, n := range p.mine {
+			h.name(seen, n)
 		}
+		h.name(seen, p.edit)
 		written := t.Slot(p.Slot)
 		if p.saw >= seen.Cursor.Position || written == nil {
 			continue
@@ -98,6 +100,15 @@ func (h *Hand) tell(op *lens.Op) {
 	}
 }
 
+// name says that an edit of the device was on show. The present writer's need no naming.
+func (h *Hand) name(seen *lens.Sight, edit lens.Numbered) {
+	if i := slices.IndexFunc(seen.Mine, func(n lens.Numbered) bool { return n.Writer == edit.Writer }); i >= 0 {
+		seen.Mine[i].Seq = max(seen.Mine[i].Seq, edit.Seq)
+	} else if edit.Writer != h.last.Writer {
+		seen.Mine = append(seen.Mine, edit)
+	}
+}
+
 // lay puts the writes of the edit that is being made on show.
 func (h *Hand) lay(op *lens.Op) {
 	if h.pending == nil {
@@ -105,7 +116,7 @@ func (h *Hand) lay(op *lens.Op) {
 	}
 	writes := h.pendingOn(op.Key)
 	for _, w := range op.Writes {
-		p := pendingWrite{Set: cloneSet(w.Set), edit: h.last, index: h.made - 1, saw: op.Seen.Cursor.Position}
+		p := pendingWrite{Set: cloneSet(w.Set), edit: h.last, mine: op.Seen.Mine, index: h.made - 1, saw: op.Seen.Cursor.Position}
 		for _, x := range op.Seen.Except {
 			if x.Slot == w.Slot {
 				p.saw = x.Cursor.Position
