@@ -465,8 +465,7 @@ async function mismeasured() {
   return { ...apps, seal, hose };
 }
 
-// It waits for the server to repair records after an amendment.
-test.skip("an amendment repairs a moved item, and spares one that the new app measured", async () => {
+test("an amendment repairs a moved item, and spares one that the new app measured", async () => {
   const { v1, v2, old, now, sync, amend, seal, hose } = await mismeasured();
   await now.parts.update(hose, { cm: 30 });
   for (const id of [seal, hose]) await now.parts.update(id, { job: "b" });
@@ -500,8 +499,7 @@ test.skip.each(["a", "b"])(
   },
 );
 
-// It waits for the server to repair records after an amendment.
-test.skip("an amendment repairs each of many items that a device moved offline", async () => {
+test("an amendment repairs each of many items that a device moved offline", async () => {
   const { v1, v2, old, now, sync, amend } = await mismeasured();
   const parts = Array.from({ length: 42 }, (_, n) => ({ name: `part ${n}`, mm: 100 + n }));
   await old.jobs.create({ id: "c", parts });

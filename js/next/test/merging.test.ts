@@ -215,8 +215,7 @@ test("any number of writes merge in a row, and only one that loses something is 
   expect([a, b].map(outcome)).toEqual([a, b].map(() => ["2x250", 1]));
 });
 
-// It waits for the server to repair records after an amendment.
-test.skip("after an amendment, writes merge as they would have under the right lens", async () => {
+test("after an amendment, writes merge as they would have under the right lens", async () => {
   const [[a, b], [c, d]] = [await devices(1, 5), await devices(1, 5)];
   for (const old of [a, c]) await old.parcels.update("p", { size: "11x20" });
   await b.parcels.update("p", { width: 21 });

@@ -1,20 +1,9 @@
 // The SDK reads what Go reads, in every story and on random histories. STORY_EDITS and STORY_SEED make those longer, or different.
 
-import { execFileSync } from "node:child_process";
 import { describe, expect, test } from "vitest";
-import { Player } from "./support/player.js";
-import { ROOT } from "./support/schemas.js";
+import { Player, scripts } from "./support/player.js";
 
 const { STORY_EDITS = 1500, STORY_SEED = 1 } = process.env;
-
-function scripts(...flags) {
-  const args = ["run", "./next/model/story/storytest/scripts", ...flags];
-  const lines = execFileSync("go", args, { cwd: ROOT, encoding: "utf8", maxBuffer: 1 << 29 });
-  return lines
-    .trimEnd()
-    .split("\n")
-    .map((line) => JSON.parse(line));
-}
 
 function play({ steps }, skips = () => false) {
   const player = new Player();

@@ -94,8 +94,9 @@ export function changeEpoch(
     if (copy.epoch === ended) tx.put(SPACES, space, { ...copy, epoch: former });
     rewind(tx, space);
   }
-  for (const [key, { read, refused, ...edit }] of tx.all(QUEUE))
-    if (read || refused) tx.put(QUEUE, key, edit);
+  // Every row changes, so those that a full storage had given up are stored again.
+  for (const [key, edit] of tx.all(QUEUE))
+    tx.put(QUEUE, key, { ...edit, read: undefined, refused: undefined, restores: restores + 1 });
   requeue(tx, ended, adopts);
   for (const bucket of epoch === 0 ? ([QUEUE, REJECTED] as string[]) : [])
     for (const [key, edit] of tx.all<WrittenEdit>(bucket))

@@ -81,6 +81,8 @@ export interface QueuedEdit extends WrittenEdit {
   quiet?: boolean;
   /** The log says that it was rejected, and only its verdict will say why. It is no longer shown. */
   refused?: boolean;
+  /** The device's count of restores, if there has been one since it was queued. */
+  restores?: number;
   /** Set while it is neither shown nor sent. */
   aside?: SetAsideReason;
   /** How far the device had read its space when it left that, if this was its last pending edit there. */

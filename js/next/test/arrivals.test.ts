@@ -1,0 +1,85 @@
+// A record that moves between two followed spaces, whose feeds come in any order, on a scripted server.
+
+import { expect, test } from "vitest";
+import { DROP, FREEZE, PUT } from "../src/lens/index.js";
+import { memory } from "../src/storage/memory.js";
+import { SPACE } from "./support/device.js";
+import { connected, job, JOBS, logged } from "./support/jobs.js";
+import { inline } from "./support/schemas.js";
+import { CREATE, effects, recordOf, scripted, UPDATE, verdicts } from "./support/script.js";
+
+const OTHER = "south:depot";
+const READINGS = "{create: readings, fields: {of: {type: ref, to: jobs, on_delete: cascade}}}";
+
+/** The job "a" has 10 hours. The steps of its move are ready to be said. */
+async function moving() {
+  const [schema, storage] = [inline(`${JOBS}, ${READINGS}`), memory()];
+  const { db, jobs, line } = await connected(scripted(), schema, storage);
+  await db.follow(OTHER);
+  const create = job(schema, CREATE, "a", "hours", 10);
+  await line.say(logged(schema, 1, [create]));
+  const [record, whole] = [
+    { table: create.table, id: "a" },
+    { ...recordOf(create), home: SPACE, arrived: 5 },
+  ];
+  const put = { kind: PUT, record: { ...record, home: SPACE }, whole, space: SPACE };
+  const steps = {
+    freeze: effects(2, { kind: FREEZE, record }),
+    arrive: { ...effects(5, put), space: OTHER, skipped: 4 },
+    leave: effects(3, { kind: DROP, record, space: OTHER }),
+  };
+  const shown = () => [jobs, db.space(OTHER).jobs].map((each) => each.get("a")?.hours);
+  return { db, jobs, line, schema, storage, shown, ...steps };
+}
+
+test("only the newest copy shows, with a pending addition on it once", async () => {
+  const { db, jobs, line, shown, freeze, arrive, leave } = await moving();
+  await jobs.increment("a", "hours", 5);
+  const [run] = line.runs;
+  await line.say(arrive);
+  expect(shown()).toEqual([undefined, 15]);
+  await line.say(freeze, leave, verdicts([{ through: 6, space: OTHER }]));
+  expect(shown()).toEqual([undefined, 15]);
+  const followed = {
+    ...job(inline(`${JOBS}, ${READINGS}`), UPDATE, "a", "hours", 15),
+    home: SPACE,
+  };
+  const { edits } = logged({ version: 1 }, 6, [followed]);
+  await line.say({ ...line.echo({ ...run, edits }, 6), space: OTHER, via: SPACE });
+  expect([shown(), db.pending]).toEqual([[undefined, 15], []]);
+});
+
+test("a frozen copy keeps an edit that was applied after it had left", async () => {
+  const { jobs, line, schema, shown, freeze } = await moving();
+  await jobs.increment("a", "hours", 5);
+  const later = ["b", "c", "d", "e", "f"].map((id) => job(schema, CREATE, id, "hours", 0));
+  await line.say(freeze, logged(schema, 3, later), verdicts([{ through: 6, space: OTHER }]));
+  expect(shown()).toEqual([15, undefined]);
+});
+
+test("a write to a frozen copy has the cursor at which it was frozen", async () => {
+  const { jobs, line, schema, storage, freeze } = await moving();
+  await line.say(freeze, logged(schema, 3, [job(schema, CREATE, "b", "hours", 0)]));
+  await jobs.update("a", { status: "late" });
+  const { rows } = await (await storage.open()).load();
+  const [, , { ops }] = rows.find(([bucket]) => bucket === "queue");
+  expect(ops[0].seen.cursor).toEqual({ epoch: 1, position: 2 });
+});
+
+test("a pending child shows wherever its parent does, and nowhere while that is away", async () => {
+  const { db, line, freeze, arrive, leave } = await moving();
+  await db.space(SPACE).readings.create({ of: "a" });
+  const counts = () => [SPACE, OTHER].map((space) => db.space(space).readings.count());
+  expect(counts()).toEqual([1, 0]);
+  await line.say(freeze, leave);
+  expect(counts()).toEqual([0, 0]);
+  await line.say(arrive);
+  expect(counts()).toEqual([0, 1]);
+});
+
+test("an older copy stays hidden after the device has left the space of the newer", async () => {
+  const { db, line, shown, arrive } = await moving();
+  await line.say(arrive);
+  await db.leave(OTHER);
+  expect(shown()).toEqual([undefined, undefined]);
+});

@@ -1,0 +1,216 @@
+// How a device connects, is refused and tries again, against a scripted server.
+
+import { describe, expect, test, vi } from "vitest";
+import { memory } from "../src/storage/memory.js";
+import { intercept, launch, SPACE, tokenFor } from "./support/device.js";
+import { editing } from "./support/editing.js";
+import { close, pass, scripted, verdicts } from "./support/script.js";
+
+describe("connecting", () => {
+  test.each([
+    ["busy", "offline"],
+    ["malformed", "offline"],
+    ["needs_auth", "needs-auth"],
+    ["held", "held"],
+    ["different_cluster", "different-cluster"],
+  ])("%s shows as %s, and the same edit goes again after the wait", async (cause, status) => {
+    const { db, line, server, run } = await editing();
+    await line.say(close(cause, { wait: 4000 }));
+    expect([db.status, db.details.reason]).toEqual([status, "because"]);
+    await pass(3999);
+    expect(server.lines).toHaveLength(1);
+    const next = await server.accept();
+    expect(next.runs).toEqual([run]);
+  });
+
+  test("upgrade_required is the end of trying", async () => {
+    const { db, line, server } = await editing();
+    await line.say(close("upgrade_required"));
+    expect([db.status, db.pending.length]).toEqual(["upgrade-required", 1]);
+    await expect(db.synced()).rejects.toMatchObject({ code: "upgrade_required" });
+    await expect(server.accept()).rejects.toThrow("stopped trying");
+  });
+
+  test.each([0, 60_000])("devices told to wait %i ms do not return together", async (wait) => {
+    const server = scripted();
+    const draws = Array.from({ length: 10 }, (_, i) => (i + 0.5) / 10);
+    for (const _ of draws) await launch(1, server.options);
+    for (const draw of draws) {
+      vi.spyOn(Math, "random").mockReturnValueOnce(draw);
+      await (await server.accept()).say(close("busy", { wait }));
+    }
+    await pass(wait * 1.25 || 250);
+    const returns = server.lines.slice(draws.length).map((line) => line.openedAt);
+    expect(new Set(returns).size).toBeGreaterThanOrEqual(draws.length);
+  });
+
+  test("a backlog on a slow link does not hold up Hello, which both ends time", async () => {
+    const server = scripted();
+    const { db, inspections } = await launch(1, { ...server.options, connect: false });
+    await inspections.create({ title: "Valve" });
+    db.connect();
+    const line = await server.accept();
+    expect([line.messages[0], line.runs.length]).toEqual([[line.hello], 1]);
+  });
+
+  test("a silent link is pinged and then dropped, with more patience the next time", async () => {
+    const { line, server } = await editing();
+    await pass(1000);
+    expect(line.sent("ping")).toHaveLength(1);
+    await pass(3000);
+    expect(line.closed).toBe(true);
+    const slow = await server.accept();
+    await slow.welcome();
+    await pass(5500);
+    expect(slow.closed).toBe(false);
+    await pass(500);
+    expect(slow.closed).toBe(true);
+  });
+
+  test("a link that worked and then fell silent is given no longer the next time", async () => {
+    const { line, server, inspections } = await editing();
+    await line.say(verdicts([{ through: 2 }]));
+    await inspections.update("a", { title: "Newer" });
+    await pass(4000);
+    expect(line.closed).toBe(true);
+    const next = await server.accept();
+    await next.welcome();
+    await pass(4000);
+    expect(next.closed).toBe(true);
+  });
+
+  test("a link that has been slow to answer is given longer", async () => {
+    const { line } = await editing();
+    await pass(3500);
+    await line.say({ kind: "pong", at: 0 });
+    await pass(10_000);
+    expect([line.sent("ping").length, line.closed]).toEqual([2, false]);
+  });
+
+  test("a node that is slow to open races the next, and only the winner is heard", async () => {
+    const server = scripted();
+    const { db } = await launch(1, {
+      ...server.options,
+      url: ["http://a.example", "http://b.example"],
+    });
+    await pass(1500);
+    const [frozen, second] = server.lines;
+    expect([frozen.closed, frozen.url === second.url]).toEqual([false, false]);
+    await second.emit("open");
+    await second.welcome();
+    await frozen.emit("open");
+    await frozen.say(close("upgrade_required"));
+    await frozen.emit("close");
+    expect([frozen.closed, frozen.messages, second.closed, db.status]).toEqual([
+      true,
+      [],
+      false,
+      "syncing",
+    ]);
+  });
+
+  test("the wait between connections stays short while each of them is of use", async () => {
+    const { line, server } = await editing();
+    for (let [last, i] = [line, 0]; i < 30; i++) {
+      await last.emit("close");
+      const lostAt = Date.now();
+      last = await server.accept();
+      expect(last.openedAt - lostAt).toBeLessThanOrEqual(250);
+      await last.welcome();
+      await last.say({ kind: "ping" });
+    }
+  });
+
+  test("the device goes round its URLs, and comes back from a move that fails", async () => {
+    const server = scripted();
+    const url = ["http://a.example", "https://b.example/"];
+    await launch(1, { ...server.options, url, home: SPACE });
+    await (await server.accept()).emit("close");
+    await (await server.accept()).say(close("moved", { url: "http://c.example" }));
+    await (await server.accept()).emit("close");
+    await server.accept();
+    const [first, second, moved] = server.lines.map((line) => line.url.split("?")[0]);
+    expect([first, second].sort()).toEqual(["ws://a.example/v1/sync", "wss://b.example/v1/sync"]);
+    expect(moved).toBe("ws://c.example/v1/sync");
+    expect(server.lines.map((line) => line.hello.home)).toEqual([SPACE, SPACE, "", ""]);
+  });
+
+  test("a device whose disk is slow still takes what came before the socket closed", async () => {
+    const server = scripted();
+    let commitMs = 0;
+    const storage = intercept(memory(), async (commit) => {
+      if (commitMs) await new Promise((resolve) => setTimeout(resolve, commitMs));
+      return commit();
+    });
+    await launch(1, { ...server.options, storage, home: SPACE });
+    const line = await server.accept();
+    commitMs = 20_000;
+    await line.welcome();
+    await line.say(close("moved", { url: "http://c.example" }));
+    await line.emit("close");
+    commitMs = 0;
+    await pass(20_000);
+    expect((await server.accept()).url).toBe("ws://c.example/v1/sync?at=http%3A%2F%2Fc.example");
+  });
+
+  test("a token is renewed before it expires, and denied spaces are asked for again", async () => {
+    const server = scripted();
+    const { db } = await launch(1, { ...server.options, token: async () => tokenFor("ana") });
+    const line = await server.accept();
+    await line.welcome({ subject: "ana", expiresIn: 10_000 });
+    await line.say({ kind: "denied", space: SPACE, reason: "no" }, { kind: "synced", id: 1 });
+    expect([db.status, db.details.denied]).toEqual(["synced", { [SPACE]: "no" }]);
+    await pass(9000);
+    expect(line.sent("token")).toHaveLength(1);
+    await line.say({
+      kind: "welcome",
+      cluster: 1,
+      epoch: 1,
+      subject: "ana",
+      expiresIn: 10_000,
+      node: 1,
+    });
+    expect(line.sent("follow")).toHaveLength(2);
+  });
+
+  test.each([
+    ["a function", () => tokenFor("bo"), "bo"],
+    ["an async function", async () => tokenFor("bo"), "bo"],
+    ["no token", "", ""],
+  ])("the edit after setToken with %s is not the previous user's", async (_, token, user) => {
+    const { db, inspections } = await launch(1, { token: tokenFor("ana") });
+    db.setToken(token);
+    await inspections.create({ title: "Not Ana's" });
+    expect([db.user, db.pending.length]).toEqual([user, 1]);
+    db.setToken(tokenFor("bo"));
+    await inspections.create({ title: "Bo's" });
+    expect(db.pending).toHaveLength(2);
+    db.setToken(tokenFor("ana"));
+    expect(db.pending).toEqual([]);
+  });
+
+  test("another user's edits are held for them, unseen, and block nobody", async () => {
+    const [server, storage] = [scripted(), memory()];
+    const nobody = await launch(1, { storage });
+    await nobody.inspections.create({ title: "Before signing in" });
+    await nobody.db.close();
+    const { db, inspections } = await launch(1, {
+      storage,
+      ...server.options,
+      token: tokenFor("ana"),
+    });
+    const anas = (await server.accept()).runs;
+    expect(anas).toHaveLength(1);
+
+    db.setToken(tokenFor("bo"));
+    expect([db.user, db.pending, inspections.list()]).toEqual(["bo", [], []]);
+    await inspections.create({ title: "Bo's" });
+    const line = await server.accept();
+    expect([line.hello.token, line.runs.length]).toEqual([tokenFor("bo"), 1]);
+    expect(line.runs[0].writer).not.toBe(anas[0].writer);
+
+    db.setToken(async () => tokenFor("ana"));
+    expect((await server.accept()).runs).toEqual(anas);
+    expect(inspections.list()).toMatchObject([{ title: "Before signing in" }]);
+  });
+});
