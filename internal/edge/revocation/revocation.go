@@ -58,16 +58,21 @@ type List struct {
 // Open returns the list as the node last knew it. It needs [List.Run].
 func Open(node *cluster.Node, dir string, logger *slog.Logger) *List {
 	l := &List{node: node, path: filepath.Join(dir, fileName), logger: logger, opened: time.Now(), read: make(chan struct{})}
-	var known auth.Cutoffs
-	data, err := os.ReadFile(l.path)
-	if err == nil {
-		err = json.Unmarshal(data, &known)
-	}
+	known, err := Stored(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Warn("the copy of the revocations cannot be read, and will be fetched again", "error", err)
 	}
 	l.Add(known)
 	return l
+}
+
+// Stored returns the copy of the list in a node's data directory.
+func Stored(dir string) (known auth.Cutoffs, _ error) {
+	data, err := os.ReadFile(filepath.Join(dir, fileName))
+	if err == nil {
+		err = json.Unmarshal(data, &known)
+	}
+	return known, err
 }
 
 // Run keeps the list level with the directory's until ctx ends.

@@ -108,8 +108,13 @@ func (c *Client) Quarantine(ctx context.Context, space string, quarantined bool)
 
 // Move moves a record to another space.
 func (c *Client) Move(ctx context.Context, space, collection, id string, version uint32, to string) (model.Moved, error) {
+	return c.MoveAs(ctx, space, collection, id, version, model.Move{To: to})
+}
+
+// MoveAs is [Client.Move] with all of the request.
+func (c *Client) MoveAs(ctx context.Context, space, collection, id string, version uint32, how model.Move) (model.Moved, error) {
 	path := fmt.Sprintf("%s?version=%d", spacePath(space, "records", collection, id, "move"), version)
-	return Post[model.Moved](ctx, c, path, model.Move{To: to})
+	return Post[model.Moved](ctx, c, path, how)
 }
 
 // UploadFile gives a space the whole of the file at a path, which must have this hash. It tries once.

@@ -26,7 +26,7 @@ func newSpaceCommand() *cobra.Command {
 }
 
 func newMoveCommand(r *remote) *cobra.Command {
-	var to string
+	var how model.Move
 	var version uint32
 	cmd := &cobra.Command{
 		Use:   "move SPACE COLLECTION ID --to SPACE --version N",
@@ -36,9 +36,11 @@ before they heard of the move follow it. To run the command again is safe.`,
 		Example: "  shapeshift space move north:crew-12 jobs pump-7 --to north:crew-9 --version 5",
 		Args:    cobra.ExactArgs(3),
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-			done, err := client.Move(cmd.Context(), args[0], args[1], args[2], version, to)
+			done, err := client.MoveAs(cmd.Context(), args[0], args[1], args[2], version, how)
 			if err != nil {
 				return err
+			} else if how.CutOff && !done.CutOff {
+				return errors.New("the record has moved, but the server's release cannot cut off the old space's writers")
 			}
 			out := cmd.OutOrStdout()
 			return r.print(out, done, func() {
@@ -47,7 +49,8 @@ before they heard of the move follow it. To run the command again is safe.`,
 			})
 		}),
 	}
-	cmd.Flags().StringVar(&to, "to", "", "the space to move it to")
+	cmd.Flags().StringVar(&how.To, "to", "", "the space to move it to")
+	cmd.Flags().BoolVar(&how.CutOff, "cut-off", false, "reject, and keep, the later edits of those who may write only to the old space")
 	cmd.Flags().Uint32Var(&version, "version", 0, "the version that has a collection of that name")
 	_ = errors.Join(cmd.MarkFlagRequired("to"), cmd.MarkFlagRequired("version")) // both have just been defined
 	return cmd

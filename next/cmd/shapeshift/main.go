@@ -20,7 +20,7 @@ import (
 // bytesPerIndexedID turns --indexed-ids into the memory that it stands for.
 const bytesPerIndexedID = 30
 
-func main() { os.Exit(cli.MainWith(start, commands.Fleet())) }
+func main() { os.Exit(cli.MainWith(start, commands.Fleet(), commands.Backup(), commands.Restore())) }
 
 func start(flags released.Config) (cli.Node, error) {
 	return node.Start(node.Config{

@@ -134,9 +134,11 @@ func Start(config Config) (*Node, error) {
 	go watched.watch(member.Done(), member.Fail)
 
 	leader := lead.New(lead.Config{Cluster: member, Replicas: state, MemoBytes: config.MemoBytes})
-	decider := decide.New(decide.Config{Leader: leader, Quotas: config.Quotas, Lower: program.Lower})
+	shards := routing.New(member, catalog, leader)
+	decider := decide.New(decide.Config{Leader: leader, Quotas: config.Quotas, Lower: program.Lower, SetAsideBefore: shards.SetAsideBefore})
+	mover := routing.NewMover(shards, decider)
 	census.Serve(leader)
-	n := &Node{Cluster: member, Leader: leader, Shards: routing.New(member, catalog, leader), disk: disk, store: state, failed: make(chan error, 1)}
+	n := &Node{Cluster: member, Leader: leader, Shards: shards, disk: disk, store: state, failed: make(chan error, 1)}
 	hub := feed.NewHub(member, n.Shards)
 	sightings := presence.New(member, func(ctx context.Context, home uint32, all []census.Sighting) error {
 		return census.Record(ctx, leader, home, all)
@@ -167,6 +169,7 @@ func Start(config Config) (*Node, error) {
 		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, revoked.Run, sweeper.Run,
 		func(ctx context.Context) { state.Run(ctx, leader) },
 		func(ctx context.Context) { n.Shards.RetryHeld(ctx, decider, config.Cluster.Logger) },
+		func(ctx context.Context) { mover.Run(ctx, config.Cluster.Logger) },
 		func(ctx context.Context) { n.Shards.RunSplits(ctx, config.Cluster.Logger) },
 		func(ctx context.Context) { scrubber.Run(ctx, n.Shards.Count) },
 		func(ctx context.Context) {

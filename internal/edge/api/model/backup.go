@@ -12,6 +12,8 @@ type BackupInfo struct {
 	Shards  int            `json:"shards"`
 	Catalog []schema.Entry `json:"catalog"`
 	Revoked Revoked        `json:"revoked,omitempty"`
+	// SetAsideBefore is 0 unless the cluster descends from a restore that set lost edits aside. It is then the epoch that began with that.
+	SetAsideBefore uint64 `json:"setAsideBefore,omitempty"`
 }
 
 // Revoked has, by subject, the last Unix second in which a token that is now revoked was issued.
@@ -32,6 +34,9 @@ type RestoreEnd struct {
 	Backup  string         `json:"backup"`
 	Catalog []schema.Entry `json:"catalog"`
 	Revoked Revoked        `json:"revoked,omitempty"`
+	// SetAside has the edits that the backup lacks handed back to their devices. SetAsideBefore is that of the backup.
+	SetAside       bool   `json:"setAside,omitempty"`
+	SetAsideBefore uint64 `json:"setAsideBefore,omitempty"`
 }
 
 // Hold is a request to hold moves back for a few seconds, or to let them go on, and also its answer.

@@ -22,6 +22,8 @@ type Quarantine struct {
 // Move is a request to move a record to another space.
 type Move struct {
 	To string `json:"to"`
+	// CutOff rejects the later edits of those who may write to the record's old space, and not to its new one.
+	CutOff bool `json:"cutOff,omitempty"`
 }
 
 // Moved answers [Move] with where the record left the log of one space, and where it arrived in the other's.
@@ -30,6 +32,8 @@ type Moved struct {
 	To      string `json:"to"`
 	Left    Cursor `json:"left"`
 	Arrived Cursor `json:"arrived"`
+	// CutOff repeats that of the request. A server that cannot cut writers off leaves it out.
+	CutOff bool `json:"cutOff,omitempty"`
 }
 
 // An Upload says how far the upload of a file has got.

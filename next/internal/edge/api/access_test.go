@@ -23,7 +23,7 @@ import (
 )
 
 // awaited matches the endpoints that this core may not serve yet.
-var awaited = regexp.MustCompile(`/(backup|restore|files|erase|erasures|move|moves)\b`)
+var awaited = regexp.MustCompile(`/(files|erase|erasures)\b`)
 
 func TestTheOpenAPIFileHasExactlyTheRoutes(t *testing.T) {
 	if err := description().Validate(t.Context()); err != nil {
@@ -103,7 +103,7 @@ func TestEveryEndpointAgainstEveryToken(t *testing.T) {
 
 	for _, endpoint := range api.Endpoints() {
 		method, path, _ := strings.Cut(endpoint, " ")
-		target := fill.Replace(path) + "?version=1&follow=false"
+		target := fill.Replace(path) + "?format=20&version=1&follow=false"
 		erases := strings.HasSuffix(path, "{id}/erase")
 		if erases { // it needs no body, so it is stopped by an id that does not exist
 			target = strings.Replace(target, "/i1/", "/none/", 1)

@@ -135,7 +135,16 @@ paths:
         required: true
         content:
           application/json:
-            schema: { type: object, required: [to], properties: { to: { type: string, example: "north:crew-9" } } }
+            schema:
+              type: object
+              required: [to]
+              properties:
+                to: { type: string, example: "north:crew-9" }
+                cutOff:
+                  type: boolean
+                  description: >
+                    Reject as forbidden, and keep, the later edits of those who may write to the old space and not to the
+                    record's. It also works on a record that has already gone there.
       responses:
         "200":
           description: The record has left the one space, and is in the other.
@@ -149,6 +158,7 @@ paths:
                   to: { type: string }
                   left: { $ref: "#/components/schemas/Cursor" }
                   arrived: { $ref: "#/components/schemas/Cursor" }
+                  cutOff: { type: boolean }
         default: *problem
 
   /v1/spaces/{space}/known/{collection}:
@@ -803,6 +813,9 @@ paths:
                     type: object
                     description: By subject, the last Unix second in which a token that is now revoked was issued.
                     additionalProperties: { type: integer }
+                  setAsideBefore: &setAsideBefore
+                    type: integer
+                    description: The epoch that began with the last restore which set lost edits aside, if there was one.
         default: *problem
 
   /v1/admin/backup/{shard}:
@@ -819,7 +832,7 @@ paths:
   /v1/admin/moves/hold:
     post:
       operationId: holdMoves
-      summary: Hold moves and forwarded edits back for 5 s, so that a backup can catch up with them, or let them go on
+      summary: Keep moves from beginning for 5 s, so that a backup can catch up with them, or let them go on
       requestBody:
         content: &hold
           application/json:
@@ -908,7 +921,15 @@ paths:
         required: true
         content:
           application/json:
-            schema: { type: object, required: [backup], properties: { backup: *backup, catalog: *entries, revoked: *revoked } }
+            schema:
+              type: object
+              required: [backup]
+              properties:
+                backup: *backup
+                catalog: *entries
+                revoked: *revoked
+                setAside: { type: boolean, description: Hand the edits that the backup lacks back to their devices. }
+                setAsideBefore: *setAsideBefore
       responses: *restored
 
   /v1/admin/cluster:

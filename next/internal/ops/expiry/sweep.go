@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 	"github.com/shapeshift-sync/shapeshift/next/model/resolve"
@@ -52,9 +53,11 @@ func (s *sweep) run() error {
 	if err := s.announce(deleted, s.drop); err != nil {
 		return err
 	}
-	for isDone := false; !isDone; {
-		if err := s.do(func(tx *lead.Tx) { isDone = decide.ExpireKept(tx, s.horizon, stepRecords) }); err != nil {
-			return err
+	for _, expire := range [...]func(tx *lead.Tx, through uint64, most int) bool{decide.ExpireKept, move.Expire} {
+		for isDone := false; !isDone; {
+			if err := s.do(func(tx *lead.Tx) { isDone = expire(tx, s.horizon, stepRecords) }); err != nil {
+				return err
+			}
 		}
 	}
 	// The fold takes what has been dropped out of the pages, and puts the histories of a quiet space in them.

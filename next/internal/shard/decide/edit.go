@@ -55,15 +55,21 @@ func (w *work) decideEdit(e *edit) Stop {
 		}
 		problem = cmp.Or(objection, problem)
 	}
+	isSetAside, stop := w.setAside()
 	switch {
+	case stop != NotStopped:
+		return stop
 	case w.run.Forbidden:
 		problem = w.forbidden(w.run.Space)
-	case e.isOvertaken:
+	case e.isOvertaken && !w.hasReturned():
 		problem = rejection(lens.Overtaken, "a later edit of the same device has been decided, and to apply this one now would undo it")
 	case problem == nil:
 		if problem = w.validate(); problem == nil {
 			problem = w.apply(e)
 		}
+	}
+	if problem != nil && problem.Code == lens.Restored && isSetAside {
+		problem = rejection(lens.Restored, "the server was restored from a backup that lacks this edit, and its operator asked for such edits to be set aside")
 	}
 	if problem != nil {
 		return w.reject(e, problem)

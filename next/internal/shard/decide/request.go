@@ -143,7 +143,7 @@ type Visit struct {
 	Stay  uint64
 	// Apart says that some record of the edit was found in yet another space.
 	Apart bool
-	// Allowed says that the edit may be applied in Space.
+	// Allowed says that the edit may be applied where its records were found.
 	Allowed bool
 	// Overtaken says that the edit's own space, asked after the seat was found, had a verdict on a later number.
 	Overtaken bool
@@ -217,8 +217,6 @@ type Search struct {
 	Named []lens.Address
 	// Births are the records that it creates below others.
 	Births []Birth
-	// Follows says that the edit may follow its records out of its own space, even to one that its token may not write.
-	Follows bool
 }
 
 // A Birth is a create of a record below a parent.
@@ -227,16 +225,14 @@ type Birth struct{ Child, Parent lens.Address }
 func readAddress(a *lens.Address, r *wire.Reader) { *a = wire.ReadAddress(r) }
 
 func (s *Search) append(b []byte) []byte {
-	b = wire.AppendList(wire.AppendList(b, s.Named, wire.AppendAddress), s.Births, func(birth *Birth, b []byte) []byte {
+	return wire.AppendList(wire.AppendList(b, s.Named, wire.AppendAddress), s.Births, func(birth *Birth, b []byte) []byte {
 		return wire.AppendAddress(&birth.Parent, wire.AppendAddress(&birth.Child, b))
 	})
-	return wire.AppendBool(b, s.Follows)
 }
 
 func (s *Search) read(r *wire.Reader) {
 	s.Named = wire.ReadList(r, readAddress)
 	s.Births = wire.ReadList(r, func(birth *Birth, r *wire.Reader) { *birth = Birth{wire.ReadAddress(r), wire.ReadAddress(r)} })
-	s.Follows = r.Bool()
 }
 
 func (a *Reply) encode() []byte {

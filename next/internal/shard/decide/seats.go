@@ -37,15 +37,22 @@ func writtenBy(op *lens.Op) iter.Seq[lens.Key] {
 	}
 }
 
-// parentOf returns the parent that an op gives its record, or that the record's pending create did. A reference is no parent.
+// parentOf returns the parent that an op gives its record, or that the record's pending create did. Only a new record goes by a
+// reference that cascades, and then by its first: any other may name a record that the space does not have.
 func (w *work) parentOf(op *lens.Op) (parent lens.Parent, isSpelled bool) {
 	table := w.table(op.Table)
-	if table == nil || table.Link == nil {
+	if table == nil || table.Link == nil && (len(table.Refs) == 0 || !op.Create && op.Needs.IsZero()) {
 		return parent, false
-	} else if i := slices.IndexFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == table.Link.Slot }); i >= 0 {
-		return op.Parents[i], true
 	}
-	parent.Slot, parent.Key = table.Link.Slot, lens.Key{Table: table.Link.Table, ID: op.Text(table.Link.Slot)}
+	for _, link := range table.Parents() {
+		if i := slices.IndexFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot }); i >= 0 {
+			return op.Parents[i], true
+		}
+		parent.Slot, parent.Key = link.Slot, lens.Key{Table: link.Table, ID: op.Text(link.Slot)}
+		if parent.ID != "" || table.Link != nil {
+			break
+		}
+	}
 	return parent, false
 }
 
@@ -157,13 +164,13 @@ func (w *work) keepGuestReceipt(e *edit) {
 
 // search describes the edit for a carrier who must find its records.
 func (w *work) search() Search {
-	search, seen := Search{Follows: true}, map[lens.Address]bool{}
+	search, seen := Search{}, map[lens.Address]bool{}
 	absolute := func(a lens.Address) lens.Address { return seat.Rebase(a, w.tx.Name(), "") }
 	for i := range w.edit.Ops {
 		op := &w.edit.Ops[i]
 		for _, a := range w.named(op) {
-			if s := w.seatOf(a); !seen[a] {
-				seen[a], search.Named, search.Follows = true, append(search.Named, absolute(a)), search.Follows && (s.IsHere() || s.Follows)
+			if !seen[a] {
+				seen[a], search.Named = true, append(search.Named, absolute(a))
 			}
 		}
 		if parent, _ := w.parentOf(op); op.Create && parent.ID != "" {
@@ -191,8 +198,8 @@ func (w *work) objection(e *edit, isApart bool) *lens.Error {
 		w.rewrite(e)
 	}
 	switch {
-	case w.isGuest() && !w.request.Visit.Allowed:
-		return w.forbidden(w.tx.Name())
+	case w.request.Visit != nil && !w.request.Visit.Allowed:
+		return rejection(lens.Forbidden, "a record of this edit is in another space, which this writer is cut off from")
 	case erased == nil && isApart:
 		return rejection(lens.Parted, "the edit's records are in different spaces, so its ops must be retried one by one")
 	}

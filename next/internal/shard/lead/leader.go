@@ -12,6 +12,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
@@ -48,6 +49,7 @@ type Config struct {
 type Leader struct {
 	config   Config
 	handlers sync.Map // name -> Handler
+	gate     atomic.Pointer[func(shard uint32, epoch uint64) bool]
 
 	ctx     context.Context // of its proposals, which outlast those who wait for them
 	stop    context.CancelFunc

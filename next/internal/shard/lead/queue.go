@@ -37,6 +37,7 @@ type queue struct {
 type job struct {
 	work       func(*Tx) error
 	regardless bool // of a quarantine
+	atGate     bool // it need not wait for the gate
 	done       chan error
 	stale      int
 	endsBatch  bool
@@ -62,6 +63,14 @@ func (l *Leader) Do(ctx context.Context, shard uint32, name string, work func(*T
 // DoRegardless is [Leader.Do] for an operator's work, which a quarantine does not stop.
 func (l *Leader) DoRegardless(ctx context.Context, shard uint32, name string, work func(*Tx) error) error {
 	return l.do(ctx, spaceID{shard, name}, &job{work: work, regardless: true})
+}
+
+// SetGate keeps each shard from taking work in an epoch until isOpen says so. Callers are told to come back meanwhile.
+func (l *Leader) SetGate(isOpen func(shard uint32, epoch uint64) bool) { l.gate.Store(&isOpen) }
+
+// DoAtGate is [Leader.DoRegardless] for the work that must be done before the gate can open.
+func (l *Leader) DoAtGate(ctx context.Context, shard uint32, name string, work func(*Tx) error) error {
+	return l.do(ctx, spaceID{shard, name}, &job{work: work, regardless: true, atGate: true})
 }
 
 func (l *Leader) do(ctx context.Context, id spaceID, j *job) error {
@@ -133,9 +142,14 @@ func (l *Leader) transact(q *queue, jobs []*job) (left []*job) {
 	}
 	tx, began := &Tx{begun, &q.memos}, time.Now()
 	var taken []*job
+	gate := l.gate.Load()
+	isShut := gate != nil && !(*gate)(q.shard, tx.Epoch())
 	for full := false; len(jobs) > 0 && !full; jobs = jobs[1:] {
 		j := jobs[0]
-		if tx.Quarantined() && !j.regardless {
+		if isShut && !j.atGate {
+			j.done <- cluster.ErrBusy
+			continue
+		} else if tx.Quarantined() && !j.regardless {
 			j.done <- space.ErrQuarantined
 			continue
 		}

@@ -20,8 +20,8 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/query"
-	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 )
@@ -30,7 +30,7 @@ import (
 func All() []query.Runner {
 	return []query.Runner{
 		Record, Records, Known, Untranslated, History, Changes, Log, Conflicts, Rejections, Reapplication,
-		Spaces, LostCursors, Trial, CountHeld, Stirred, Feed,
+		Movable, CursorAt, Spaces, LostCursors, Trial, CountHeld, Stirred, Feed,
 	}
 }
 
@@ -114,7 +114,7 @@ func (s *scene) noteMove() {
 	if s.ID != "" && s.table != nil && len(s.table.Parents()) == 0 {
 		s.move = s.View.Record(s.table.Slot, s.ID).Clone().Frozen
 	} else {
-		s.move = seat.Leaving(s.View)
+		s.move = move.Leaving(s.View).Number
 	}
 }
 

@@ -38,14 +38,13 @@ const (
 // wait through a failover until their context ends.
 type Client struct {
 	*Catalog
-	// Fetch, if set, moves the seat of a record that is yet to be created. It must be set before the first edit.
-	Fetch  Fetcher
 	node   *cluster.Node
 	leader *lead.Leader
 
 	informing singleflight.Group
-	informed  sync.Map      // shardInEpoch -> a revision that it is known to have
-	gathered  atomic.Uint64 // the last epoch in which the directory was given the shards' catalog
+	informed  sync.Map                // shardInEpoch -> a revision that it is known to have
+	gathered  atomic.Uint64           // the last epoch in which the directory was given the shards' catalog
+	restored  atomic.Pointer[Restore] // nil until it is known to be final
 }
 
 // New returns a client that keeps catalog up to date with what it hears.

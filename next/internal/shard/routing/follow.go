@@ -26,16 +26,14 @@ import (
 // A twin of the carrier can have the edit decided in its own space only while the seat is there. If that was before step 1, step 2 finds
 // the receipt. If it was after, step 3 finds that the seat has moved. So an edit is decided once.
 
-// A Fetcher moves the seat of an address whose record is yet to be created, from one space to another. It may fail, or find that
-// the seat has gone. The address names its home.
-type Fetcher func(ctx context.Context, address lens.Address, from, to string) error
-
 // A Place is where the seat of an address was found.
 type Place struct {
 	Space string
 	seat.Seat
 	// Exists says that the address has a record, deleted or not.
 	Exists bool
+	// IsCutOff says that some move on the way there has cut off the writers of the space that it left.
+	IsCutOff bool `json:"-"`
 }
 
 type seatQuestion struct {
@@ -90,6 +88,7 @@ func (c *Client) Locate(ctx context.Context, account *budget.Account, from strin
 			return nil, err
 		}
 		for j, i := range asked {
+			answers[j].IsCutOff = places[i].IsCutOff || !answers[j].IsHere() && !answers[j].Follows
 			places[i] = answers[j]
 		}
 	}
@@ -100,6 +99,8 @@ func (c *Client) Locate(ctx context.Context, account *budget.Account, from strin
 type finding struct {
 	Place // of its first op's record
 	apart bool
+	// allowed says that the edit may be applied wherever its records are.
+	allowed bool
 }
 
 // follow takes the next step with an edit that its own space cannot decide by itself. The reply has no outcomes.
@@ -115,7 +116,7 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 	k.found = nil
 	reply, err := k.send(ctx, found.Space, []Run{run}, &decide.Visit{
 		Space: found.Space, Stay: found.Stay, Apart: found.apart, Overtaken: run.Redo == nil && run.IsOvertaken(run.Seq, k.begun.Next),
-		Allowed: search.Follows || k.CanWrite != nil && k.CanWrite(found.Space), Named: search.Named,
+		Allowed: found.allowed, Named: search.Named,
 	})
 	if err != nil || reply.Stop != decide.NotStopped {
 		return reply, err
@@ -134,22 +135,40 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 }
 
 // find looks for an edit's records. If it creates one below a parent in another space, that seat is first taken there.
+// An address that has never been in the edit's space counts as cut off from it.
 func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply, error) {
 	run := &k.rest[0]
 	places, err := k.Locate(ctx, k.Account, run.Space, search.Named...)
 	if err != nil {
 		return decide.Reply{}, err
 	}
-	placeOf := func(a lens.Address) Place { return places[slices.Index(search.Named, a)] }
-	for _, birth := range search.Births {
-		child, parent := placeOf(birth.Child), placeOf(birth.Parent)
-		mayGo := !run.Forbidden && (search.Follows || k.CanWrite != nil && k.CanWrite(parent.Space) && k.CanWrite(child.Space))
-		if k.Fetch != nil && mayGo && !child.Exists && !child.Erased && !child.Moved && child.Space != parent.Space {
-			return decide.Reply{Stop: decide.Moving}, k.Fetch(ctx, birth.Child, child.Space, parent.Space)
+	isForbidden := func(p Place) bool {
+		return p.Space != run.Space && p.IsCutOff && (k.CanWrite == nil || !k.CanWrite(p.Space))
+	}
+	found := &finding{places[0], slices.ContainsFunc(places, func(p Place) bool { return p.Space != places[0].Space }), !slices.ContainsFunc(places, isForbidden)}
+	if found.apart && found.allowed && !run.Forbidden {
+		if children, parent, from, to := apartFromParent(search, places); children != nil {
+			return decide.Reply{Stop: decide.Moving}, k.fetch(ctx, children, parent, from, to)
 		}
 	}
-	k.found = &finding{places[0], slices.ContainsFunc(places, func(p Place) bool { return p.Space != places[0].Space })}
+	k.found = found
 	return decide.Reply{}, nil
+}
+
+// apartFromParent returns some records that an edit creates, whose seats are in one space while their parent's is in another.
+func apartFromParent(search *decide.Search, places []Place) (children []lens.Address, parent lens.Address, from, to string) {
+	placeOf, isSeen := map[lens.Address]Place{}, map[lens.Address]bool{}
+	for i, a := range search.Named {
+		placeOf[a] = places[i]
+	}
+	for _, birth := range search.Births {
+		child, above := placeOf[birth.Child], placeOf[birth.Parent]
+		isWanted := !isSeen[birth.Child] && !child.Exists && !child.Erased && !child.Moved && child.Space != above.Space
+		if isSeen[birth.Child] = true; isWanted && (children == nil || birth.Parent == parent && child.Space == from) {
+			children, parent, from, to = append(children, birth.Child), birth.Parent, child.Space, above.Space
+		}
+	}
+	return children, parent, from, to
 }
 
 // awaitMove waits a random time, which grows each time that one edit must wait again.

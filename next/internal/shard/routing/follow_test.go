@@ -1,8 +1,8 @@
 package routing_test
 
 import (
-	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -10,50 +10,19 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
-	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 	"github.com/shapeshift-sync/shapeshift/next/model/pending"
-	"github.com/shapeshift-sync/shapeshift/next/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
 
-// moveSeat takes one seat, with its record if it has one, through the three steps of a move. The address names its home.
-func (n *node) moveSeat(address lens.Address, from, to string, follows bool) {
-	old, arrived := seat.Rebase(address, "", from), seat.Rebase(address, "", to)
-	var s seat.Seat
-	var record *resolve.Record
-	var ledger string
-	var receipts []*seat.Receipt
-	n.do(from, func(tx *lead.Tx) {
-		s, record, receipts = seat.Read(tx.View, old.Key).Of(old.Home), tx.Whole(old.Key), slices.Collect(seat.Receipts(tx.View, old))
-		s.Frozen, s.Bound, ledger = tx.Head()+1, true, tx.Facts().Resolver.Pack(old.Table, record)
-		tx.Append(new(wire.OwnChange()))
-		seat.Put(tx, old.Key, s)
-	})
-	n.do(to, func(tx *lead.Tx) {
-		stay, change := max(tx.Head(), s.Frozen)+1, wire.OwnChange()
-		if record.Home, record.Arrived = arrived.Home, stay; record.Exists() {
-			change = wire.OwnChange(lens.Effect{Kind: lens.Put, Record: arrived, Whole: &record.Record, Space: from})
-		}
-		change.Position = stay
-		tx.Append(&change, space.Note{Text: ledger})
-		seat.Put(tx, old.Key, seat.Seat{Home: arrived.Home, Stay: stay, Bound: true, Moved: record.Exists()})
-		for _, receipt := range receipts {
-			seat.PutReceipt(tx, arrived, receipt)
-		}
-	})
-	n.do(from, func(tx *lead.Tx) {
-		tx.Append(new(wire.OwnChange(lens.Effect{Kind: lens.Drop, Record: old, Space: to})))
-		seat.Put(tx, old.Key, seat.Seat{Home: old.Home, Pointer: to, Bound: true, Moved: record.Exists(), Follows: follows})
-		seat.DeleteReceipts(tx, old)
-	})
+func (n *node) move(m routing.Move, id string) {
+	m.Record, m.Seen = n.key(id), math.MaxUint32
+	must.Get(n.Move(n.Context(), m, nil))
 }
 
-// moveJob moves a job whose home is the space a.
-func (n *node) moveJob(id, from, to string) {
-	n.moveSeat(lens.Address{Key: n.key(id), Home: a}, from, to, true)
-}
+func (n *node) moveJob(id, from, to string) { n.move(routing.Move{From: from, To: to}, id) }
 
 // withJobs returns a tablet that has created the jobs j and k in a, and downloaded them.
 func withJobs(t *testing.T) (*node, *tablet) {
@@ -98,7 +67,7 @@ func TestAnEditWhoseRecordsHavePartedIsRetriedInParts(t *testing.T) {
 
 func TestAnEditThatIsCutOffFromItsRecordIsKept(t *testing.T) {
 	n, ana := withJobs(t)
-	n.moveSeat(lens.Address{Key: n.key("j"), Home: a}, a, b, false)
+	n.move(routing.Move{From: a, To: b, CutOff: true}, "j")
 	n.expect(ana.push(ana.edit(update("j", `"title": "a contractor's"`))), "forbidden@b")
 	ana.CanWrite = func(space string) bool { return space == b }
 	n.expect(ana.push(ana.edit(update("j", `"count": 1`))), "ok@b")
@@ -124,10 +93,6 @@ func TestAnIDNeverPassesToAnotherRecord(t *testing.T) {
 
 func TestAChildIsCreatedWhereItsParentNowIs(t *testing.T) {
 	n, ana := withJobs(t)
-	n.Fetch = func(_ context.Context, child lens.Address, from, to string) error {
-		n.moveSeat(child, from, to, true)
-		return nil
-	}
 	n.moveJob("j", a, b)
 	photo := `{"op": "%s", "collection": "jobs.photos", "id": "p", "parent": "j", "set": {"url": %q}}`
 	n.expect(ana.push(ana.edit(fmt.Sprintf(photo, "create", "first")), ana.edit(fmt.Sprintf(photo, "update", "second"))), "ok@b ok@b")

@@ -42,17 +42,20 @@ type Restore struct {
 	Imported []int  // those that are wholly in the shards
 	Finished bool
 	Epochs   []uint64 // the lineage of those parts
+	// SetAsideBefore is 0, or else an epoch. Edits that were lost from any before it are handed back to their devices, and not applied.
+	SetAsideBefore uint64
 
 	steps uint64
 }
 
 // A restoreStep has one of: the backup and its number of parts, a part with its lineage, or the end.
 type restoreStep struct {
-	Backup   string   `json:"backup,omitempty"`
-	Parts    int      `json:"parts,omitempty"`
-	Imported []int    `json:"imported,omitempty"`
-	Epochs   []uint64 `json:"epochs,omitempty"`
-	Finished bool     `json:"finished,omitempty"`
+	Backup         string   `json:"backup,omitempty"`
+	Parts          int      `json:"parts,omitempty"`
+	Imported       []int    `json:"imported,omitempty"`
+	Epochs         []uint64 `json:"epochs,omitempty"`
+	Finished       bool     `json:"finished,omitempty"`
+	SetAsideBefore uint64   `json:"setAsideBefore,omitempty"`
 }
 
 func (c *Client) restore(ctx context.Context) (r Restore, err error) {
@@ -70,6 +73,7 @@ func (c *Client) restore(ctx context.Context) (r Restore, err error) {
 			r.Epochs, step.Epochs = step.Epochs, r.Epochs
 		}
 		r.Epochs = machine.Lineage(r.Epochs, step.Epochs)
+		r.SetAsideBefore = max(r.SetAsideBefore, step.SetAsideBefore)
 		r.steps++
 	}
 	return r, err
@@ -89,6 +93,28 @@ func (c *Client) record(ctx context.Context, step restoreStep, done func(Restore
 		err = nil
 	}
 	return err
+}
+
+// Restored returns the restore from which the cluster has begun. It is zero if there was none.
+func (c *Client) Restored(ctx context.Context) (Restore, error) {
+	if known := c.restored.Load(); known != nil {
+		return *known, nil
+	}
+	hasCatalog := c.Revision() > 0 // after which no restore begins
+	r, err := c.restore(ctx)
+	if err == nil && (r.Finished || r.Backup == "" && hasCatalog) {
+		c.restored.Store(&r)
+	}
+	return r, err
+}
+
+// SetAsideBefore is for [decide.Config]. It does not wait for the directory, but has that read.
+func (c *Client) SetAsideBefore() (epoch uint64, isKnown bool) {
+	if r := c.restored.Load(); r != nil {
+		return r.SetAsideBefore, true
+	}
+	c.informing.DoChan(restoreList, func() (any, error) { return c.Restored(context.Background()) })
+	return 0, false
 }
 
 // refuseWhileRestoring keeps migrations out of a catalog whose place is kept for a backup's.
@@ -153,7 +179,7 @@ func (c *Client) RestorePart(ctx context.Context, backup string, part int, from 
 
 // FinishRestore brings in the catalog, once every part is in, and opens the shards. It calls beforeOpening
 // only if the cluster is ready for that.
-func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens.Translator, beforeOpening func() error) error {
+func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens.Translator, setAsideBefore uint64, beforeOpening func() error) error {
 	r, err := c.restore(ctx)
 	switch {
 	case err != nil:
@@ -175,7 +201,7 @@ func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens
 	if err != nil {
 		return err
 	}
-	return c.record(ctx, restoreStep{Finished: true}, func(Restore) bool { return false })
+	return c.record(ctx, restoreStep{Finished: true, SetAsideBefore: setAsideBefore}, func(Restore) bool { return false })
 }
 
 // restoreCatalog puts entries in the directory, and returns the commands that put them in a shard.

@@ -34,11 +34,12 @@ type Seat struct {
 	Bound bool
 	// Moved says that the record has been in another space, so it cannot be created again.
 	Moved bool
-	// Follows says, of a seat that has left, that whoever may write to this space may still edit the record.
+	// Follows says, of a seat that has left, that whoever may write to this space may still edit the record. Of one that is here, it
+	// says the same of the space from which it came.
 	Follows bool
 	Erased  bool
-	// Left is when the seat left, in Unix milliseconds.
-	Left uint64
+	// Left is the position at which the seat left, and Arrived that at which it arrived in the space of its Pointer.
+	Left, Arrived uint64
 }
 
 // IsHere reports whether the space may decide the address's edits, once it is not frozen.
@@ -49,11 +50,11 @@ func (s *Seat) append(b []byte) []byte {
 	for _, flag := range [...]bool{s.Bound, s.Moved, s.Follows, s.Erased} {
 		b = wire.AppendBool(b, flag)
 	}
-	return wire.AppendUint(b, s.Left)
+	return wire.AppendUint(wire.AppendUint(b, s.Left), s.Arrived)
 }
 
 func (s *Seat) read(r *wire.Reader) {
-	*s = Seat{r.Text(), r.Text(), r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Uint()}
+	*s = Seat{r.Text(), r.Text(), r.Uint(), r.Uint(), r.Bool(), r.Bool(), r.Bool(), r.Bool(), r.Uint(), r.Uint()}
 }
 
 // Seats are those of all the addresses with one table and id.
@@ -83,9 +84,12 @@ func Read(v *space.View, key lens.Key) (all Seats) {
 }
 
 // All ranges over every key that has seats.
-func All(v *space.View) iter.Seq2[lens.Key, Seats] {
+func All(v *space.View) iter.Seq2[lens.Key, Seats] { return After(v, lens.Key{}) }
+
+// After is [All] for the keys that it gives after one.
+func After(v *space.View, last lens.Key) iter.Seq2[lens.Key, Seats] {
 	return func(yield func(lens.Key, Seats) bool) {
-		for row, stored := range v.Rows(seatRows, "", "") {
+		for row, stored := range v.Rows(seatRows, "", rowOf(last)+"\x00") {
 			var all Seats
 			r := wire.NewReader(row + stored)
 			key := wire.ReadKey(&r)

@@ -1,0 +1,152 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// maxBackupIDBytes bounds a backup's id, which every command of a restore carries.
+const maxBackupIDBytes = 128
+
+func (s *Server) backupInfo(c *call) error {
+	// A command of 0.1 would label the backup with its own format.
+	if format := cmp.Or(c.query.Get("format"), strconv.Itoa(model.FirstBackupFormat)); format != strconv.Itoa(machine.BackupFormat) {
+		return model.Refused.With("this node writes backups of format %d, and the command reads format %.20s: use the node's release",
+			machine.BackupFormat, format)
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
+	defer cancel()
+	if err := s.Shards.AwaitSplit(ctx); err != nil {
+		return err
+	}
+	if err := s.Shards.Refresh(ctx); err != nil {
+		return err
+	}
+	revoked, err := s.Revocations.Latest(ctx)
+	if err != nil {
+		return err
+	}
+	restored, err := s.Shards.Restored(ctx)
+	if err != nil {
+		return err
+	}
+	entries := append([]schema.Entry{}, s.Shards.Translator().Catalog().Entries()...)
+	return c.reply(model.BackupInfo{
+		Format: machine.BackupFormat, Epoch: s.Cluster.Identity().Epoch, Shards: s.Shards.Count(), Catalog: entries, Revoked: revoked,
+		SetAsideBefore: restored.SetAsideBefore,
+	})
+}
+
+func (s *Server) backupShard(c *call) error {
+	shard, err := strconv.ParseUint(c.r.PathValue("shard"), 10, 32)
+	if err != nil || shard >= uint64(s.Shards.Count()) {
+		return model.BadRequest.With("the shards are numbered from 0 to %d", s.Shards.Count()-1)
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
+	defer cancel()
+	index, err := s.Shards.Barrier(ctx, uint32(shard))
+	if err != nil {
+		return err
+	}
+	s.Logger.Info("an operator is backing up a shard", "shard", shard, "by", c.grant.Subject)
+	return s.Shards.Copy(c.ctx, uint32(shard), index, func(page []byte) error {
+		return c.stream("application/zstd", page)
+	})
+}
+
+func (s *Server) beginRestore(c *call) error {
+	var in model.Restore
+	if err := c.decode(&in); err != nil {
+		return err
+	}
+	if in.Backup == "" || len(in.Backup) > maxBackupIDBytes || in.Parts < 1 {
+		return model.BadRequest.With("give the backup's id, of at most %d bytes, and its number of parts", maxBackupIDBytes)
+	}
+	if format := cmp.Or(in.Format, model.FirstBackupFormat); format != machine.BackupFormat {
+		return model.Refused.With("the backup is of format %d, and this node reads format %d", format, machine.BackupFormat)
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
+	defer cancel()
+	r, err := s.Shards.BeginRestore(ctx, in.Backup, in.Parts)
+	s.Logger.Info("an operator asked to restore a backup", "backup", in.Backup, "by", c.grant.Subject, "error", err)
+	if err != nil {
+		return restoreProblem(err)
+	}
+	return c.reply(model.Restore{Backup: r.Backup, Parts: r.Parts, Imported: r.Imported, Finished: r.Finished})
+}
+
+func (s *Server) restorePart(c *call) error {
+	id := c.query.Get("backup")
+	part, err := strconv.Atoi(c.query.Get("part"))
+	if id == "" || err != nil || part < 0 {
+		return model.BadRequest.With("say which backup, and which part of it")
+	}
+	_ = http.NewResponseController(c.w).SetReadDeadline(time.Time{})
+	err = routing.Unpack(steadyBody{c}, func(r io.Reader) error { return s.Shards.RestorePart(c.ctx, id, part, r) })
+	if err != nil {
+		return cmp.Or(c.stillAllowed(), restoreProblem(err))
+	}
+	return c.reply(struct{}{})
+}
+
+// A steadyBody is a body of any length, which must not stall. It ends when its token does.
+type steadyBody struct{ *call }
+
+func (b steadyBody) Read(p []byte) (int, error) {
+	control := http.NewResponseController(b.w)
+	_ = control.SetReadDeadline(time.Now().Add(bodyTimeout))
+	defer control.SetReadDeadline(time.Time{})
+	n, err := b.r.Body.Read(p)
+	if refusal := b.stillAllowed(); refusal != nil && n > 0 {
+		return 0, refusal
+	}
+	return n, err
+}
+
+func (s *Server) finishRestore(c *call) error {
+	var in model.RestoreEnd
+	if err := c.decode(&in); err != nil {
+		return err
+	}
+	// An entry that a shard could not apply would stop every node.
+	catalog, err := schema.Replay(in.Catalog)
+	var t *lens.Translator
+	if err == nil {
+		t, err = lens.New(catalog)
+	}
+	if err != nil || in.Backup == "" {
+		return model.BadRequest.With("give the backup's id and its catalog, as its manifest has them")
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
+	defer cancel()
+	if in.SetAside {
+		in.SetAsideBefore = s.Cluster.Identity().Epoch
+	}
+	if err := s.Shards.FinishRestore(ctx, in.Backup, t, in.SetAsideBefore, func() error { return s.Revocations.Adopt(ctx, in.Revoked) }); err != nil {
+		return restoreProblem(err)
+	}
+	s.Logger.Info("the backup is restored", "backup", in.Backup, "by", c.grant.Subject)
+	return c.reply(struct{}{})
+}
+
+func restoreProblem(err error) error {
+	switch {
+	case errors.Is(err, routing.ErrOccupied), errors.Is(err, routing.ErrOutOfOrder):
+		return model.Refused.With("%v", err)
+	case errors.Is(err, wire.ErrMalformed):
+		return model.BadRequest.With("the part is damaged: %v", err)
+	}
+	return err
+}

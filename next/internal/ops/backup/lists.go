@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/machine"
+)
+
+// Lists are what a restore must not undo. They only grow, so a restore takes the union of every copy that it can find.
+type Lists struct {
+	Revoked model.Revoked `json:"revoked,omitempty"`
+}
+
+func listsOf(info *model.BackupInfo) Lists { return Lists{Revoked: info.Revoked} }
+
+func (l *Lists) add(more Lists) {
+	if l.Revoked == nil {
+		l.Revoked = model.Revoked{}
+	}
+	for subject, cutoff := range more.Revoked {
+		l.Revoked[subject] = max(l.Revoked[subject], cutoff)
+	}
+}
+
+// clusterOf returns the permanent id of the cluster that has a catalog, or 0 if that is empty.
+func clusterOf(catalog []schema.Entry) uint64 {
+	if len(catalog) == 0 {
+		return 0
+	}
+	return catalog[0].Cluster
+}
+
+// learn adds lists that were current at some time.
+func (b *Backup) learn(more Lists, asOf time.Time) {
+	if b.add(more); asOf.After(b.ListsAsOf) {
+		b.ListsAsOf = asOf
+	}
+}
+
+// LearnFromNeighbours adds the lists of the cluster's other backups that are beside this one.
+func (b *Backup) LearnFromNeighbours() {
+	dir, _ := filepath.Abs(b.dir)
+	entries, _ := os.ReadDir(filepath.Dir(dir)) // they are only a source if they can be read
+	for _, entry := range entries {
+		if other, err := Open(filepath.Join(filepath.Dir(dir), entry.Name())); err == nil && clusterOf(other.Catalog) == clusterOf(b.Catalog) {
+			b.learn(other.Lists, other.Finished)
+		}
+	}
+}
+
+// LearnFromDirectory adds the lists in a later backup, or in the data directory of one of the old cluster's nodes.
+func (b *Backup) LearnFromDirectory(dir string) error {
+	if _, err := os.Stat(filepath.Join(dir, manifestName)); err == nil {
+		other, err := Open(dir)
+		if err != nil {
+			return err
+		} else if clusterOf(other.Catalog) != clusterOf(b.Catalog) {
+			return fmt.Errorf("%s is a backup of another cluster", dir)
+		}
+		b.learn(other.Lists, other.Finished)
+		return nil
+	}
+	state, err := os.Stat(filepath.Join(dir, "state"))
+	if err != nil {
+		return fmt.Errorf("%s is neither a backup nor a node's data directory: %w", dir, err)
+	}
+	revoked, err := revocation.Stored(dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	b.learn(Lists{Revoked: revoked}, state.ModTime())
+	return nil
+}
+
+// LearnFromCluster adds the lists of the old cluster, which is still running.
+func (b *Backup) LearnFromCluster(ctx context.Context, old *admin.Client) error {
+	asked := time.Now()
+	info, err := old.BackupInfo(ctx, machine.BackupFormat)
+	if err != nil {
+		return err
+	} else if clusterOf(info.Catalog) != clusterOf(b.Catalog) {
+		return errors.New("it is not the cluster that the backup was taken from")
+	}
+	b.learn(listsOf(&info), asked)
+	return nil
+}

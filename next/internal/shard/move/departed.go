@@ -1,0 +1,83 @@
+package move
+
+import (
+	"encoding/binary"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// For the retention, a space keeps a copy of each seat as it left. Only a repair reads that, if the destination has lost the seat.
+var departedRows = space.NewKind('O', "departed seats")
+
+// The rows of that kind.
+const (
+	copyRow      = "c" // an address -> a Traveller
+	departureRow = "d" // the position at which it left, an address -> nothing
+)
+
+func rowOf(a lens.Address) string { return wire.Freeze(wire.AppendAddress(&a, nil)) }
+
+func keepCopy(tx *lead.Tx, a lens.Address, left uint64, t *Traveller) {
+	tx.Put(departedRows, copyRow+rowOf(a), wire.Freeze(t.append(nil)))
+	tx.Put(departedRows, departureRow+space.Number(left)+rowOf(a), "")
+}
+
+// Forget drops the copy that a space has kept of a record which has left it. An erasure must call it.
+func Forget(tx *lead.Tx, a lens.Address) {
+	if _, found := tx.Get(departedRows, copyRow+rowOf(a)); found {
+		tx.Delete(departedRows, copyRow+rowOf(a))
+	}
+}
+
+// EraseSlots takes the values of some fields out of all such copies.
+func EraseSlots(tx *lead.Tx, slots []schema.Slot) {
+	for row, stored := range tx.Rows(departedRows, copyRow, "") {
+		var t Traveller
+		r := wire.NewReader(stored)
+		t.read(&r)
+		if tx.Unreadable(r.Done()); t.Record.Exists() && tx.Facts().Resolver.EraseSlots(t.Table, t.Record, slots) {
+			t.ledger = tx.Facts().Resolver.Pack(t.Table, t.Record)
+			tx.Put(departedRows, row, wire.Freeze(t.append(nil)))
+		}
+	}
+}
+
+// CutOff keeps those who may write only to this space from editing the records that left it at a position.
+func CutOff(tx *lead.Tx, left uint64) {
+	for row := range tx.Rows(departedRows, departureRow+space.Number(left), "") {
+		cutOff(tx, row)
+	}
+}
+
+// cutOff is CutOff for one row. It reports false if the seat has come back since.
+func cutOff(tx *lead.Tx, row string) (_ lens.Address, isGone bool) {
+	a := wire.ReadAddress(new(wire.NewReader(row[len(departureRow)+8:])))
+	s := seat.Read(tx.View, a.Key).Of(a.Home)
+	if isGone = !s.IsHere() && s.Left == leftAt(row); isGone && s.Follows {
+		s.Follows = false
+		seat.Put(tx, a.Key, s)
+	}
+	return a, isGone
+}
+
+func leftAt(row string) uint64 { return binary.BigEndian.Uint64([]byte(row[len(departureRow):][:8])) }
+
+// Expire cuts off at most so many of the seats that left at or before a position, and drops their copies. It reports whether none is left.
+func Expire(tx *lead.Tx, through uint64, most int) (isDone bool) {
+	for row := range tx.Rows(departedRows, departureRow, "") {
+		if leftAt(row) > through {
+			break
+		} else if most--; most < 0 {
+			return false
+		} else if a, isGone := cutOff(tx, row); isGone {
+			Forget(tx, a)
+		}
+		tx.Delete(departedRows, row)
+	}
+	return true
+}
