@@ -1,7 +1,7 @@
 // The package for Node: that for browsers, with the WebSocket that Node 20 lacks.
 
 import { open as openAnywhere, type Socket } from "./browser.js";
-import { NodeSocket } from "./sync/node-socket.js";
+import { NodeSocket } from "./node-socket.js";
 
 export * from "./browser.js";
 

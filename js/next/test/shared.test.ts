@@ -7,7 +7,7 @@ import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import type { Storage } from "../src/index.js";
-import { NodeSocket } from "../src/sync/node-socket.js";
+import { NodeSocket } from "../src/node-socket.js";
 import { shapeshift, startCluster } from "./support/cluster.js";
 import { launch, scratchDir } from "./support/device.js";
 import { quota } from "./support/quota.js";

@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { createServer } from "node:tls";
 import { expect, onTestFinished, test, vi } from "vitest";
 import type { Database, SocketClass, Transfer } from "../src/index.js";
-import { NodeSocket } from "../src/sync/node-socket.js";
+import { NodeSocket } from "../src/node-socket.js";
 import { shapeshift, startCluster } from "./support/cluster.js";
 import { launch, scratchDir, SPACE } from "./support/device.js";
 import { through } from "./support/link.js";

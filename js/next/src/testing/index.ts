@@ -2,7 +2,7 @@
 
 import { open, type Database, type Options, type Schema, type SchemaTypes } from "../index.js";
 import type { Socket, SocketClass, Untyped } from "../index.js";
-import { NodeSocket } from "../sync/node-socket.js";
+import { NodeSocket } from "../node-socket.js";
 import { memory } from "../storage/memory.js";
 import { runCommand, startDev } from "./binary.js";
 

@@ -172,6 +172,13 @@ const READERS: Record<number, (r: Reader) => DeviceFrame> = {
   9: (r) => ({ kind: "kept", digests: r.list(() => r.number()) }),
   10: (r) => ({ kind: "cursor", space: r.text(), position: r.number(), time: r.number() }),
   11: (r) => ({ kind: "brief", ticket: r.flag() }),
+  34: (r) => ({
+    kind: "begin",
+    name: r.opaque(),
+    size: r.number(),
+    offset: r.number(),
+    holder: r.number(),
+  }),
 };
 
 function readRun(r: Reader): Run {
