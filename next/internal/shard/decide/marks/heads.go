@@ -58,7 +58,7 @@ func (s *Space) head(name fieldOf) *head {
 		p := s.page(step.Key)
 		record := p.WithoutConflicts(step.Key)
 		places, areOrdinary = s.tail.onField(p.AsOf, s.records[n].lastStep, field)
-		if h.steps += len(places) + record.LedgerBytes()/ledgerBytesPerStep; !areOrdinary {
+		if h.steps += len(places) + s.tail.passed/passesPerStep + record.LedgerBytes()/ledgerBytesPerStep; !areOrdinary {
 			s.install(record, places, &step)
 			places = nil
 		}
@@ -74,8 +74,8 @@ func (s *Space) head(name fieldOf) *head {
 	return h
 }
 
-// ledgerBytesPerStep is how much of a record's ledger takes about as long to read as one step on the field takes to follow.
-const ledgerBytesPerStep = 400
+// To follow one step on a field takes about as long as to read so much of a ledger, or to pass over so many steps on other fields.
+const ledgerBytesPerStep, passesPerStep = 400, 32
 
 // trim drops the heads that the present work has used, unless they would be slow to derive again.
 func (all *heads) trim() {
@@ -104,11 +104,15 @@ func (all *heads) drop(name fieldOf) {
 	delete(all.all, name)
 }
 
-// dropOutdatedHeads drops the heads that lack a step which the tail is about to lose.
-func (s *Space) dropOutdatedHeads(folded uint64) {
+// updateHeads gives the heads the steps that the tail is about to lose. It drops those that would need their pages.
+func (s *Space) updateHeads(folded uint64) {
 	for name, h := range s.heads.all {
-		if places, _ := s.tail.onField(h.through, s.records[name.record].lastStep, name.field); len(places) > 0 && h.through < folded {
+		if places, areOrdinary := s.tail.onField(h.through, s.records[name.record].lastStep, name.field); !areOrdinary {
 			s.heads.drop(name)
+		} else if len(places) > 0 && h.through < folded {
+			s.head(name)
+		} else if len(places) == 0 {
+			h.through = s.last
 		}
 	}
 }

@@ -133,7 +133,7 @@ func Of(tx *lead.Tx, layout *Layout) *Space {
 }
 
 // isOutgrown reports whether the tables are too large to be sure of 32-bit places in them.
-func (s *Space) isOutgrown() bool { return max(len(s.ids), len(s.tail.steps)) >= 3<<30 }
+func (s *Space) isOutgrown() bool { return max(len(s.ids), len(s.tail.chunks)*chunkBytes) >= 3<<30 }
 
 // CatchUp takes in whatever has been appended to the log without being given to [Space.Add].
 func (s *Space) CatchUp() {
@@ -156,6 +156,7 @@ func (s *Space) CatchUp() {
 func (s *Space) Done() {
 	s.decoded.trim()
 	s.heads.trim()
+	s.tail.op, s.tail.step = nil, nil
 	s.tx, s.pages, s.effects, s.hard, s.staged = nil, nil, nil, nil, nil
 }
 
@@ -163,7 +164,7 @@ func (s *Space) Done() {
 func (s *Space) Bytes() int {
 	const perWriter = 128
 	return cap(s.records)*int(unsafe.Sizeof(record{})) + cap(s.marks)*int(unsafe.Sizeof(mark{})) + cap(s.edges)*int(unsafe.Sizeof(edge{})) +
-		4*len(s.buckets) + cap(s.ids) + perWriter*(len(s.writers)+len(s.tail.sources)) + cap(s.tail.steps) + s.decoded.bytes + s.heads.bytes
+		4*len(s.buckets) + cap(s.ids) + perWriter*(len(s.writers)+len(s.tail.sources)) + s.tail.bytes + s.decoded.bytes + s.heads.bytes
 }
 
 func (s *Space) keyOf(n uint32) lens.Key {

@@ -13,14 +13,18 @@ import (
 // A tail has the steps that the pages may lack. Each names the step before it on the same record, so reading a record costs nothing
 // for the edits of others. The bytes never change once they are written.
 type tail struct {
-	steps   []byte
+	// chunks has the bytes, so that they need not be copied as the tail grows. A step's place is 1 more than its chunk's index times
+	// chunkBytes, plus its offset. A step that is longer than a chunk has one to itself.
+	chunks  [][]byte
+	bytes   int
 	sources []source
 	numbers map[source]int
 	last    int // the source of the last step
 
-	scratch []byte
-	edit    wire.Edit
-	found   []uint32
+	op, step []byte // scratch
+	edit     wire.Edit
+	found    []uint32
+	passed   int // how many steps on other fields the search for those has passed over
 }
 
 // A source is what the steps of one writer's run have in common.
@@ -66,19 +70,33 @@ func (l *Layout) fieldOf(step *lens.Step, note string) schema.Slot {
 
 // add appends a step that follows another, and returns its place. body is an edit that has only the step's op, or "".
 func (t *tail) add(previous uint32, step *lens.Step, field schema.Slot, revision uint64, body, note string) uint32 {
-	stamp, place := &step.Stamp, uint32(len(t.steps)+1)
-	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(t.steps, previous), stamp.Position), field)
+	stamp := &step.Stamp
+	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(t.step[:0], previous), stamp.Position), field)
 	b = wire.AppendUint(b, t.sourceOf(stamp, revision))
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, stamp.Op.Seq), stamp.Op.Index), step.Index), stamp.Time)
 	if step.Op != nil && body == "" {
-		t.scratch = wire.AppendOp(step.Op, t.scratch[:0])
-		body = wire.Freeze(t.scratch)
+		t.op = wire.AppendOp(step.Op, t.op[:0])
+		body = wire.Freeze(t.op)
 	}
 	if b = wire.AppendBool(wire.AppendString(wire.AppendString(b, body), note), step.Effect != nil); step.Effect != nil {
 		b = wire.AppendEffect(step.Effect, b)
 	}
-	t.steps = b
+	t.step = b
+	last := len(t.chunks) - 1
+	if last < 0 || len(t.chunks[last])+len(b) > chunkBytes {
+		last, t.chunks = last+1, append(t.chunks, make([]byte, 0, max(len(b), chunkBytes*min(len(t.chunks), 1)))) // most tails are short
+		t.bytes += cap(t.chunks[last])
+	}
+	place, room := uint32(last*chunkBytes+len(t.chunks[last])+1), cap(t.chunks[last])
+	t.chunks[last] = append(t.chunks[last], b...)
+	t.bytes += cap(t.chunks[last]) - room
 	return place
+}
+
+const chunkBytes = 32 << 10
+
+func (t *tail) at(place uint32) wire.Reader {
+	return wire.NewReader(wire.Freeze(t.chunks[(place-1)/chunkBytes][(place-1)%chunkBytes:]))
 }
 
 // after returns the places of the steps after a position, oldest first, in a list that ends at a place. They are valid until the next call.
@@ -90,8 +108,8 @@ func (t *tail) after(position uint64, last uint32) []uint32 {
 // onField is after, but leaves out the latest steps on other fields, back to any that is not ordinary. It reports whether none is.
 func (t *tail) onField(position uint64, last uint32, field schema.Slot) (_ []uint32, areOrdinary bool) {
 	areOrdinary = field != anyField
-	for t.found = t.found[:0]; last != 0; {
-		r := wire.NewReader(wire.Freeze(t.steps[last-1:]))
+	for t.found, t.passed = t.found[:0], 0; last != 0; {
+		r := t.at(last)
 		previous := r.Uint32()
 		if r.Uint() <= position {
 			break
@@ -99,6 +117,8 @@ func (t *tail) onField(position uint64, last uint32, field schema.Slot) (_ []uin
 		filed := schema.Slot(r.Uint())
 		if areOrdinary = areOrdinary && filed != anyField; !areOrdinary || filed == field || filed == severalFields {
 			t.found = append(t.found, last)
+		} else {
+			t.passed++
 		}
 		last = previous
 	}
@@ -108,7 +128,7 @@ func (t *tail) onField(position uint64, last uint32, field schema.Slot) (_ []uin
 
 // read decodes the step at a place. Its op is valid until the next call.
 func (t *tail) read(place uint32, step *lens.Step) (revision uint64, note string) {
-	r := wire.NewReader(wire.Freeze(t.steps[place-1:]))
+	r := t.at(place)
 	_, position, _, from := r.Uint(), r.Uint(), r.Uint(), &t.sources[r.Uint()]
 	key := lens.OpKey{Writer: from.writer, Seq: r.Uint(), Index: r.Uint32()}
 	step.Index, step.Op, step.Effect = int(r.Uint()), nil, nil
@@ -126,7 +146,7 @@ func (t *tail) read(place uint32, step *lens.Step) (revision uint64, note string
 
 // dropFolded drops the steps that every page holds.
 func (s *Space) dropFolded() {
-	s.dropOutdatedHeads(s.tx.Folded())
+	s.updateHeads(s.tx.Folded())
 	old := s.tail
 	s.tail, s.folded = tail{}, s.tx.Folded()
 	var step lens.Step
