@@ -26,7 +26,7 @@ JOBS ?= $(shell expr $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2)
 TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 	$(if $(filter output-sync,$(.FEATURES)),--output-sync=target)
 
-.PHONY: build build-next demo demo-next app sdk sdk-next packages postgres examples clean
+.PHONY: ordinary-next build build-next demo demo-next app sdk sdk-next packages postgres examples clean
 .PHONY: release image test-image site
 .PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-s3
 .PHONY: lint lint-go lint-js lint-examples lint-audit
@@ -158,6 +158,12 @@ SAVES ?= 10000
 NODES ?= 3
 ordinary: build lab-godevice $(SDK)
 	js/node_modules/.bin/tsx lab/checks/ordinary/main.ts --seed $(SEED) --saves $(SAVES) --nodes $(NODES) $(FLAGS)
+
+# The same on the core in next/.
+ordinary-next: build-next $(NEXT_SDK)
+	go build -tags next -o bin/lab-godevice-next ./lab/harness/godevice
+	SHAPESHIFT_BIN=$(abspath $(BIN))-next SHAPESHIFT_SDK=$(abspath js/next/dist) SHAPESHIFT_GO_DEVICE=$(abspath bin/lab-godevice-next) \
+		js/node_modules/.bin/tsx lab/checks/ordinary/main.ts --seed $(SEED) --saves $(SAVES) --nodes $(NODES) $(FLAGS)
 
 # The tests of its judge, and one short run.
 test-checks: build lab-godevice $(SDK)

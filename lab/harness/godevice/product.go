@@ -1,3 +1,5 @@
+//go:build !next
+
 package main
 
 // This is the only file that imports the product. To drive another build of the client, change these imports.
