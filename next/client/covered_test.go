@@ -153,6 +153,6 @@ func TestAnItemThatIsAddedAgainTellsAColleagueWhoHasClearedItsField(t *testing.T
 	must.Get(hers.Update(jobs, "j", seal(3)))
 	w.sync(ana, bo)
 	if w.holds(his, jobs, "j", seal(3)); len(bo.Conflicts()) != 1 {
-		must.KnownBug(t, "a base that lacks the item counts as having shown its cleared field: the conflicts are %+v", bo.Conflicts())
+		t.Errorf("the conflicts are %+v", bo.Conflicts())
 	}
 }

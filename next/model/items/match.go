@@ -95,21 +95,22 @@ func isText(v any) bool {
 	return text != ""
 }
 
-// chooseLabel takes the key, or else the first of the fields with the most different texts among the shown items.
+// chooseLabel takes the key, or else the field with the most different texts among the shown items. Of several, it takes
+// the first of those in which the saved items have kept the most.
 func (m *matcher) chooseLabel(names []string, key string) {
 	if m.label, m.isKey = slices.Index(names, key), slices.Contains(names, key); m.isKey {
 		return
 	}
-	most := 0
+	var most, mostKept int
 	for f := range names {
-		different := map[any]bool{}
-		for _, values := range m.shown.values {
-			if isText(values[f]) {
-				different[values[f]] = true
+		different, kept := map[string]bool{}, 0
+		for j, values := range m.shown.values {
+			if text := m.shown.texts[j][f]; isText(values[f]) && !different[text] {
+				different[text], kept = true, kept+min(m.saved.counts[f][text], 1)
 			}
 		}
-		if len(different) > most {
-			m.label, most = f, len(different)
+		if len(different) > most || len(different) == most && kept > mostKept {
+			m.label, most, mostKept = f, len(different), kept
 		}
 	}
 }

@@ -1,23 +1,28 @@
 package array
 
 import (
+	"fmt"
 	"slices"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/next/model/items"
 )
 
-// An id that a device has given may not be the one that its item has. That happens in three ways: a colleague has added an item
-// with the same key, a whole copy has brought back a removed item, or a convert has computed the item. The book keeps such an id as
-// an alias, since the device's later edits may name it.
+// An id that a device has given may not be the one that its item has. That happens if a colleague has added an item with the same key,
+// a whole copy has brought back a removed item, a convert has computed the item, or a settlement has added it. The book keeps such an id
+// as an alias, since the device's later edits may name it.
 
 // identify returns a base and a value whose items have the ids that the record knows them by.
 func (r *resolution) identify(t schema.Type, base, value any) (_, _ any) {
-	if r.book.hasAliases && !r.isDecided && !r.isUndo {
+	if r.book.hasAliases && !r.isDecided && (!r.isUndo || r.adopts) {
 		base, value = r.resolveAliases(t, nil, "", base, value)
 	}
-	if !items.IsList(t) || r.isUndo {
+	if items.IsList(t) && r.adopts {
+		return r.adopt(t, base, value)
+	} else if !items.IsList(t) || r.isUndo {
 		return base, value
 	}
 	var fresh []any
@@ -41,6 +46,22 @@ func (r *resolution) identify(t schema.Type, base, value any) (_, _ any) {
 		r.noteAlias(path{{key: alias}}, id)
 	}
 	return base, renamed(value, found)
+}
+
+// adopt gives a new id to the item of a stray that is out of reach, and is to be added. The item may still be somewhere else.
+func (r *resolution) adopt(t schema.Type, base, value any) (_, _ any) {
+	if len(list(value)) != 1 || r.hasItem(r.before, r.form, path{{key: items.ID(list(value)[0])}}) {
+		return base, value
+	}
+	given, _ := items.Give(t, nil, []any{items.Item{}}, items.Save{Seed: r.seed()})
+	id, fresh := items.ID(list(value)[0]), items.ID(list(given)[0])
+	r.noteAlias(path{{key: id}}, fresh)
+	return nil, renamed(value, map[string]string{id: fresh})
+}
+
+// seed returns a number from which the op may make ids.
+func (r *resolution) seed() uint64 {
+	return xxh3.HashString(fmt.Sprint("server", r.by.Op.Writer, r.by.Op.Seq, r.by.Op.Index))
 }
 
 func (r *resolution) noteAlias(p path, id string) {
@@ -70,17 +91,17 @@ func (r *resolution) resolveAliases(t schema.Type, parent path, name string, bas
 	for _, item := range slices.Concat(list(base), list(value)) {
 		p := parent.to(name, items.ID(item))
 		e := r.book.get(r.keyOf(p.top()))
-		if e == nil || e.aliases == nil || r.child(base, p.last().key) == nil && !r.returned[p.last().key] {
+		if e == nil || e.aliases == nil || found[p.last().key] != "" || r.hasGhost(p) {
 			continue
 		}
-		id, shown := e.aliases[r.name(r.form, p)], r.child(base, p.last().key)
+		id, shown := e.aliases[r.name(r.form, p)], item
 		isLike := func(p path) bool {
 			other := r.at(r.before[r.form], p)
 			return other != nil && items.Content(*t.Of, object(other)) == items.Content(*t.Of, object(shown))
 		}
 		// An id from content may be both an alias and the id of another item, which once had that content.
 		if id != "" && r.child(base, id) == nil && r.child(value, id) == nil && (r.at(r.before[r.form], p) == nil || !isLike(p) && isLike(parent.to(name, id))) {
-			found[p.last().key], r.guessed[id], r.returned[id] = id, r.guessed[p.last().key], r.returned[p.last().key]
+			found[p.last().key], r.guessed[id], r.returned[id] = id, r.guessed[p.last().key], r.child(base, p.last().key) == nil
 		}
 	}
 	base, value = renamed(base, found), renamed(value, found)

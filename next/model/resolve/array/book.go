@@ -53,7 +53,7 @@ type entry struct {
 	strays []stray
 	// aliases lead from ids that a device may still use to those that the items have, by the name that each would have.
 	aliases map[string]string
-	// hasLeft says that the item has moved to another record. It is kept only if a second create could add the item again.
+	// hasLeft says that the item has moved to another record. Neither a second create nor an undo may add it again.
 	hasLeft bool
 }
 
@@ -96,8 +96,9 @@ const (
 // A claim is a change that still stands. It has no value, since it is dropped when the value changes.
 type claim struct {
 	by    *field.Actor
-	slot  schema.Slot // with field, for a claim of kind wrote
-	field string
+	slot  schema.Slot // the form of field or shown
+	field string      // in a claim of kind wrote
+	shown any         // in one of kind removed: the item as its author had it, or nil
 	kind  claimKind
 	// vague says that the op may only have repeated what was there, or that several creates share the item.
 	vague bool
@@ -307,7 +308,9 @@ func (e *editor) setWhole(family schema.Slot, w whole) {
 
 // add adds a claim, in place of an earlier one that the same device has on the same thing.
 func (n *node) add(c claim) {
-	isLike := func(other claim) bool { return other.kind == c.kind && other.slot == c.slot && other.field == c.field }
+	isLike := func(other claim) bool {
+		return other.kind == c.kind && (c.kind != wrote || other.slot == c.slot && other.field == c.field)
+	}
 	n.claims = slices.DeleteFunc(n.claims, func(other claim) bool {
 		return isLike(other) && !other.by.IsColleague(c.by) && other.by.First <= c.by.First
 	})

@@ -195,6 +195,9 @@ func (e encoder) claim(c claim) {
 	if e.Uint(flags); c.kind == wrote {
 		e.Uint(uint64(c.slot))
 		e.Text(c.field)
+	} else if c.kind == removed {
+		e.Uint(uint64(c.slot))
+		e.value(c.shown)
 	}
 }
 
@@ -203,6 +206,8 @@ func (d decoder) claim() claim {
 	c := claim{by: by, kind: claimKind(flags & kindMask), vague: flags&vagueFlag != 0, atBirth: flags&atBirthFlag != 0}
 	if c.kind == wrote {
 		c.slot, c.field = d.slot(), d.Text()
+	} else if c.kind == removed {
+		c.slot, c.shown = d.slot(), d.value()
 	}
 	return c
 }

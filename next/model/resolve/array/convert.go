@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/next/model/items"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 )
@@ -118,11 +117,8 @@ func (r *resolution) overridesWhole() bool {
 
 // match gives computed items the ids of the shown ones that they are, and notes its guesses.
 func (r *resolution) match(shown, computed any) any {
-	t, op := r.typeOf(r.form), r.by.Op
-	given, notes := items.Give(t, shown, bare(t, computed), items.Save{
-		Keys: r.slots[r.form].Keys(),
-		Seed: hashOf("", []any{float64(op.Writer % value.MaxSafeInt), float64(op.Seq), float64(op.Index)}),
-	})
+	t := r.typeOf(r.form)
+	given, notes := items.Give(t, shown, bare(t, computed), items.Save{Keys: r.slots[r.form].Keys(), Seed: r.seed()})
 	r.note(lens.ItemNotes{Guessed: notes.Guessed})
 	return r.keepDerived(t, nil, "", shown, computed, given)
 }
@@ -202,7 +198,10 @@ func (f *Field) Merge(scene *Scene, w *Write) (_ Result, ok bool) {
 	shown := r.recall(t, base.Value)
 	doubtful := r.guessed
 	r.guessed = map[string]bool{}
-	saved := r.match(shown, value.Value)
+	saved := value.Value // two creates share their equal items
+	if !r.recreates {
+		saved = r.match(shown, saved)
+	}
 	for i, keys := 0, keysOf(shown); i < len(keys); i++ {
 		if id := keys[i]; doubtful[id] && !items.Equal(*t.Of, r.child(shown, id), r.child(saved, id)) {
 			r.guessed[id] = true
@@ -229,11 +228,12 @@ func (r *resolution) recall(t schema.Type, base any) any {
 			return slices.ContainsFunc(claims, misses(added)) && !slices.ContainsFunc(claims, isSeen)
 		})
 		for _, ghost := range r.ghosts(func(n *node) bool { return slices.ContainsFunc(n.claims, misses(removed)) }) {
-			known = list(items.Insert(known, object(ghost), r.peek(r.form, path{{key: items.ID(ghost)}}).among))
+			id := items.ID(ghost)
+			known = list(items.Insert(known, object(ghost), beside(items.IDs(known), id, append(slices.Clip(r.peek(r.form, path{{key: id}}).among), id))))
 		}
 		shown = known
 	}
-	given, notes := items.Give(t, shown, bare(t, base), items.Save{Keys: r.slots[r.form].Keys(), Seed: r.by.Position})
+	given, notes := items.Give(t, shown, bare(t, base), items.Save{Keys: r.slots[r.form].Keys(), Seed: r.seed() + 1})
 	r.note(lens.ItemNotes{Guessed: notes.Guessed})
 	return given
 }

@@ -14,17 +14,14 @@ func (r *resolution) change(st *site, t schema.Type, p path, old, new, item any)
 	if t.Of != nil { // the item is an entry of a map, and itself an array or a map
 		return r.holder(st, t, p, "", old, new, item)
 	}
-	names := items.Differing(t, old, new)
-	if len(names) > 0 {
+	if isWork(t, old, new) {
 		r.crossGuesses(st, p)
 	}
-	for _, name := range names {
+	for _, name := range items.Differing(t, old, new) {
 		was, is, present := object(old)[name], object(new)[name], object(item)[name]
 		switch inner := t.Fields[name]; {
 		case items.IsCut(inner):
-			if r.removal == nil || !r.isChangedSinceRemoval(p) {
-				item = with(item, name, r.holder(st, inner, p, name, was, is, present))
-			}
+			item = with(item, name, r.holder(st, inner, p, name, was, is, present))
 		case r.writeParts(st, p, name, was, is, present):
 		case r.write(st, fieldWrite{r.form, p, name, is, true}):
 			item = with(item, name, is)
@@ -33,13 +30,20 @@ func (r *resolution) change(st *site, t schema.Type, p path, old, new, item any)
 	return item
 }
 
-// write notes the write of one field, unless that would end a claim to which it must give way.
+// isWork reports whether two forms of an item differ in more than an empty array for null, which a form may make of any item.
+func isWork(t schema.Type, old, new any) bool {
+	return slices.ContainsFunc(items.Differing(t, old, new), func(name string) bool {
+		return !items.IsCut(items.TypeAt(t, name)) || len(keysOf(object(old)[name]))+len(keysOf(object(new)[name])) > 0
+	}) || t.Kind == schema.Array && !items.Equal(t, old, new)
+}
+
+// write notes the write of one field, unless that would end a later claim.
 func (r *resolution) write(st *site, w fieldWrite) bool {
 	n, paths := r.node(w.form, w.path), r.paths(w.form, w.path)
 	var trial forms
 	isAllowed := true
 	for _, c := range n.claims {
-		if c.kind != wrote || !r.isLater(&c) && !r.isSinceRemoval(&c, w.path) {
+		if c.kind != wrote || !r.isLater(&c) || c.vague && r.shows(st, w.path.top(), paths, &c, false) {
 			continue
 		}
 		if trial == nil {
@@ -49,7 +53,7 @@ func (r *resolution) write(st *site, w fieldWrite) bool {
 		if !r.ends(&c, paths, st.before, trial) {
 			continue
 		}
-		if isAllowed = false; r.removal == nil && !r.isMeant(&c, w.path.top()) {
+		if isAllowed = false; !r.isMeant(&c, w.path.top()) {
 			present := object(r.at(st.before[w.form], w.path))[w.name]
 			r.lose(r.by, c.by, w.form, w.path, map[string]any{w.name: w.value}, map[string]any{w.name: present})
 		}
@@ -58,27 +62,6 @@ func (r *resolution) write(st *site, w fieldWrite) bool {
 		st.writes = append(st.writes, w)
 	}
 	return isAllowed
-}
-
-// isSinceRemoval reports whether an item that is put back has a colleague's change which its author's copy cannot have.
-func (r *resolution) isSinceRemoval(c *claim, p path) bool {
-	if r.removal == nil || c.atBirth || !c.by.IsColleague(r.by) {
-		return false
-	}
-	view := r.view(r.removal, p.top())
-	return r.removal == r.by || !view.Saw(c.by)
-}
-
-func (r *resolution) isChangedSinceRemoval(p path) bool {
-	for _, n := range r.entry(p.top()).below(r.name(r.form, p)) {
-		if len(n.path) > len(p) && slices.ContainsFunc(n.claims, func(c claim) bool {
-			c.atBirth = c.vague
-			return r.isSinceRemoval(&c, p)
-		}) {
-			return true
-		}
-	}
-	return false
 }
 
 // writeParts writes only the parts of a field that differ, if a lens cuts it into parts from which it can rebuild the base, the
@@ -125,9 +108,6 @@ func (r *resolution) changeGhost(t schema.Type, p path, old, new any) {
 	n := r.node(r.form, p)
 	st := &site{before: r.load(n.ghost), ghost: p}
 	item := r.at(st.before[r.form], p)
-	if old == nil {
-		old = item
-	}
 	item = r.change(st, t, p, old, new, item)
 	value := r.replaceHolder(st.before[r.form], p, func(holder any) any { return r.withChild(holder, p.last().key, item) })
 	n.ghost = r.save(r.commit(st, value))
@@ -139,19 +119,19 @@ func (r *resolution) hasGhost(p path) bool {
 	return n != nil && n.ghost != nil && r.at(r.load(n.ghost)[r.form], p) != nil
 }
 
-// hideWork notes that the author's work is on an item which is removed.
-func (r *resolution) hideWork(p path) {
+// hideWork notes that the author's work is on an item which is removed. Of a return, only the later removals hide the work.
+func (r *resolution) hideWork(p path, isReturn bool) {
 	n := r.node(r.form, p)
 	for _, c := range n.claims {
-		if c.kind == removed && !(r.isLater(&c) && r.isMeant(&c, p.top())) {
+		if isLater := r.isLater(&c); c.kind == removed && (isLater && !r.isMeant(&c, p.top()) || !isLater && !isReturn) {
 			r.losses = append(r.losses, loss{kind: lens.Hidden, lost: r.by, won: c.by, form: r.form, path: p, lostItem: r.at(r.load(n.ghost)[r.form], p)})
 		}
 	}
 }
 
-// remove makes a ghost of an item, unless a later op has put it there. among has the ids around it.
+// remove makes a ghost of an item, unless a later op has put it there. shown is the item in the base, and among has the ids around it.
 // To remove an item that is removed already adds a claim.
-func (r *resolution) remove(st *site, p path, among []string) bool {
+func (r *resolution) remove(st *site, p path, shown any, among []string) bool {
 	n, paths, isLive := r.node(r.form, p), r.paths(r.form, p), r.at(st.before[r.form], p) != nil
 	if !isLive {
 		st = &site{before: r.load(n.ghost), ghost: p}
@@ -188,7 +168,7 @@ func (r *resolution) remove(st *site, p path, among []string) bool {
 		n.drop(removed)
 		n.ghost, n.among = r.save(r.spines(st.before, p)), among
 	}
-	n.add(claim{by: r.by, kind: removed})
+	n.add(claim{by: r.by, kind: removed, slot: r.slots[r.form].ID, shown: shown})
 	return true
 }
 
@@ -199,7 +179,7 @@ func (r *resolution) restore(st *site, p path, isTold bool) any {
 	ghost := r.load(n.ghost)
 	item := r.at(ghost[r.form], p)
 	if slices.ContainsFunc(n.claims, func(c claim) bool { return c.kind == removed && r.isLater(&c) }) {
-		r.hideWork(p)
+		r.hideWork(p, true)
 		return nil
 	}
 	for _, c := range n.claims {
@@ -255,7 +235,7 @@ func (r *resolution) guess(st *site, p path, isRemoval bool) {
 	}
 	for _, inner := range r.within(p) {
 		for _, c := range inner.claims {
-			if paths := r.pathsOf(inner); (c.isWork() || c.kind == removed) && paths != nil && !r.saw(st, paths, &c, false) {
+			if paths := r.pathsOf(inner); (c.isWork() || c.kind == removed) && paths != nil && r.crosses(st, paths, &c) {
 				r.doubt(c.by, p)
 			}
 		}
@@ -297,7 +277,7 @@ func (r *resolution) hiddenFields(st *site, p path) (names []string) {
 // crossGuesses notes the guesses at an item that the author of a change to it had not seen.
 func (r *resolution) crossGuesses(st *site, p path) {
 	for _, c := range r.node(r.form, p).claims {
-		if c.kind == guessed && !r.saw(st, r.paths(r.form, p), &c, false) && !(r.isLater(&c) && r.isMeant(&c, p.top())) {
+		if c.kind == guessed && r.crosses(st, r.paths(r.form, p), &c) {
 			r.doubt(c.by, p)
 		}
 	}

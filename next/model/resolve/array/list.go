@@ -94,15 +94,15 @@ func (l *listing) make(key string, old, new any) {
 	case new == nil:
 		l.isRelisted = true
 		l.crossGuesses(l.site, p)
-		if l.remove(l.site, p, l.around(key)) {
+		if l.remove(l.site, p, old, l.around(key)) {
 			l.changed[key] = nil
 		}
-	case items.Equal(*l.t.Of, old, new):
+	case items.Equal(*l.t.Of, old, new), item == nil && !isWork(*l.t.Of, old, new):
 	case item != nil:
 		l.changed[key] = l.change(l.site, *l.t.Of, p, old, new, item)
 	case isRemoved:
 		l.changeGhost(*l.t.Of, p, old, new)
-		l.hideWork(p)
+		l.hideWork(p, false)
 	case l.adopts:
 		l.enter(p, new, nil, false)
 	default:
@@ -113,7 +113,9 @@ func (l *listing) make(key string, old, new any) {
 // enter handles an item that is not in the base. item is the present one, if the record has it all the same.
 func (l *listing) enter(p path, new, item any, isRemoved bool) {
 	key := p.last().key
-	if e := l.book.get(l.keyOf(p.top())); l.recreates && items.IsList(l.t) && items.IsFromContent(key) && (item != nil || isRemoved || e != nil && e.hasLeft) {
+	e := l.book.get(l.keyOf(p.top()))
+	hasLeft := e != nil && e.hasLeft
+	if l.recreates && items.IsList(l.t) && items.IsFromContent(key) && (item != nil || isRemoved || hasLeft) {
 		return // an earlier create had the same item
 	}
 	l.isRelisted = true
@@ -121,7 +123,9 @@ func (l *listing) enter(p path, new, item any, isRemoved bool) {
 	switch {
 	case item != nil && isReturn:
 		l.reordered = append(l.reordered, key)
-		l.withRemoval(p, func() { l.changed[key] = l.change(l.site, *l.t.Of, p, item, new, item) })
+		if old := l.takenOut(p, new, item); old != nil {
+			l.changed[key] = l.change(l.site, *l.t.Of, p, old, new, item)
+		}
 		l.node(l.form, p).add(claim{by: l.by, kind: added})
 	case item != nil: // a colleague has added the same item
 		var empty any
@@ -131,8 +135,11 @@ func (l *listing) enter(p path, new, item any, isRemoved bool) {
 		l.changed[key] = l.change(l.site, *l.t.Of, p, empty, new, item)
 		l.node(l.form, p).add(claim{by: l.by, kind: added, atBirth: true})
 	case isRemoved && isReturn:
-		l.withRemoval(p, func() { l.changeGhost(*l.t.Of, p, nil, new) })
+		if old := l.takenOut(p, new, l.at(l.load(l.node(l.form, p).ghost)[l.form], p)); old != nil {
+			l.changeGhost(*l.t.Of, p, old, new)
+		}
 		l.bringBack(p, false)
+	case hasLeft && l.isUndo:
 	case l.returned[key] && !l.isUndo:
 		l.stray(p, nil, new, lens.Address{})
 	default:
@@ -141,33 +148,52 @@ func (l *listing) enter(p path, new, item any, isRemoved bool) {
 	}
 }
 
-// withRemoval makes the changes in an item that is put back. An app may have changed it while it was out of the array.
-func (l *listing) withRemoval(p path, change func()) {
+// takenOut returns the base of an item that is put back, or nil if it has none. An app may have changed the item while it was out
+// of the array, and the base is the item as its author removed it. Without one, a value that the item has never held is a conflict.
+func (l *listing) takenOut(p path, new, item any) any {
 	if l.isUndo {
-		return
+		return nil
 	} else if l.revives || l.isDecided { // the value is what its author wants, however old
-		change()
-		return
+		return item
 	}
-	outer, removal := l.removal, l.by
-	for _, c := range l.node(l.form, p).claims {
-		if c.kind == removed && !c.by.IsColleague(l.by) {
-			removal = c.by
+	n := l.node(l.form, p)
+	for _, c := range n.claims {
+		if c.kind == removed && !c.by.IsColleague(l.by) && c.shown != nil && c.slot == l.slots[l.form].ID {
+			return c.shown
 		}
 	}
-	l.removal = removal
-	change()
-	l.removal = outer
+	for _, name := range items.Differing(*l.t.Of, item, new) {
+		if v := object(new)[name]; !items.IsCut(items.TypeAt(*l.t.Of, name)) && !slices.Contains(n.past, hashOf(name, v)) {
+			l.lose(l.by, l.by, l.form, p, map[string]any{name: v}, map[string]any{name: object(item)[name]})
+		}
+	}
+	return nil
 }
 
 func (l *listing) bringBack(p path, isTold bool) {
 	key, among := p.last().key, l.node(l.form, p).among
 	if item := l.restore(l.site, p, isTold); item != nil {
 		l.changed[key], l.entering = item, append(l.entering, key)
-		if l.isUndo && len(l.wanted) == 1 && slices.Contains(among, key) {
-			l.wanted = among
+		if l.isUndo && len(l.wanted) == 1 && slices.Contains(among, key) { // the conflict has only this item
+			l.wanted = beside(l.earlier, key, among)
 		}
 	}
+}
+
+// beside returns an order with one more id, right after the last of its former predecessors, or else before its first successor.
+func beside(order []string, id string, among []string) []string {
+	own, at := slices.Index(among, id), len(order)
+	for _, successor := range slices.Backward(among[own+1:]) {
+		if i := slices.Index(order, successor); i >= 0 {
+			at = i
+		}
+	}
+	for _, predecessor := range among[:own] {
+		if i := slices.Index(order, predecessor); i >= 0 {
+			at = i + 1
+		}
+	}
+	return slices.Insert(slices.Clone(order), at, id)
 }
 
 func (l *listing) around(key string) []string {
@@ -270,7 +296,7 @@ func (l *listing) overrule(order []string) []string {
 	}
 	isWanted := setOf(l.wanted)
 	for _, id := range order {
-		if !isWanted[id] && isOverruled(id, added) && l.remove(l.site, l.path(id), l.around(id)) {
+		if !isWanted[id] && isOverruled(id, added) && l.remove(l.site, l.path(id), nil, l.around(id)) {
 			l.changed[id] = nil
 		}
 	}

@@ -1,6 +1,7 @@
 package array
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -41,6 +42,7 @@ func (r *resolution) report(after forms) {
 		pair
 		id string
 	}
+	r.joinAuthors()
 	var pairs []pair
 	byPair, isTold := map[pair][]loss{}, map[pairAndItem]bool{}
 	for _, l := range r.losses {
@@ -62,6 +64,35 @@ func (r *resolution) report(after forms) {
 		r.reportPair(byPair[p], after)
 	}
 	r.losses = nil
+}
+
+// joinAuthors gives to one op all of a colleague's losses that one settlement undoes: the work in a removed item, the work that a guess
+// crosses, or a list with the items that it had. Otherwise each of the colleague's ops would have a conflict of its own.
+func (r *resolution) joinAuthors() {
+	type subject struct {
+		author, id string
+		kind       lens.ConflictKind
+	}
+	subjectOf := func(l *loss) subject {
+		if l.kind == lens.Relisted {
+			return subject{l.lost.Author, "", l.kind}
+		}
+		return subject{l.lost.Author, l.path.top(), l.kind}
+	}
+	last := map[subject]*field.Actor{}
+	for i := range r.losses {
+		if l := &r.losses[i]; l.won == r.by && l.kind != lens.Overwrite && l.kind != lens.Stray {
+			if other := last[subjectOf(l)]; other == nil || other.First < l.lost.First {
+				last[subjectOf(l)] = l.lost
+			}
+		}
+	}
+	for i := range r.losses {
+		if l := &r.losses[i]; l.won == r.by && l.kind != lens.Overwrite && l.kind != lens.Stray {
+			author, id := l.lost.Author, l.path.top()
+			l.lost = cmp.Or(last[subject{author, "", lens.Relisted}], last[subject{author, id, lens.Hidden}], last[subjectOf(l)])
+		}
+	}
 }
 
 func (r *resolution) reportPair(losses []loss, after forms) {

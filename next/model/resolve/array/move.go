@@ -68,9 +68,7 @@ func (f *Field) Take(scene *Scene, slot *lens.Slot, move *lens.ItemMove) (Result
 		rest, _ := items.Take(r.before[r.form], id)
 		parcel.forms, after = r.save(r.spines(r.before, p)), r.put(r.before, r.form, rest)
 	}
-	if r.book.set(r.keyOf(id), nil); items.IsFromContent(id) || len(e.strays) > 0 {
-		r.book.set(r.keyOf(id), &entry{hasLeft: true, strays: e.strays})
-	}
+	r.book.set(r.keyOf(id), &entry{hasLeft: true, strays: e.strays})
 	return r.finish(r.Family, after, r.form, true, nil), parcel
 }
 
@@ -135,7 +133,7 @@ func Rehome(catalog *schema.Catalog, c lens.Conflict, from, to string) lens.Conf
 // an amendment, so that only the values which somebody wrote are right.
 func (f *Field) Put(scene *Scene, slot *lens.Slot, parcel *Parcel, order []string, isAmended bool) Result {
 	r := f.resolutionIn(scene, slot)
-	for r.hasItem(r.before, r.form, path{{key: parcel.id}}) { // somebody has added the item here again, while it was out of reach
+	for r.hasItem(r.before, r.form, path{{key: parcel.id}}) { // a create has added it again, once its move was forgotten
 		id := parcel.id + "+"
 		parcel = parcel.with(id, func(_ schema.Slot, item items.Item) items.Item { return with(item, items.IDKey, id) })
 	}
@@ -143,9 +141,9 @@ func (f *Field) Put(scene *Scene, slot *lens.Slot, parcel *Parcel, order []strin
 		parcel = r.repair(parcel)
 	}
 	p, e, after := path{{key: parcel.id}}, r.book.entry(r.keyOf(parcel.id)), slices.Clone(r.before)
-	e.born, e.nodes, e.hasLeft = birth{}, maps.Clone(parcel.nodes), false
+	e.born, e.nodes, e.aliases, e.hasLeft = birth{}, maps.Clone(parcel.nodes), nil, false
 	if r.node(r.form, p).add(claim{by: r.by, kind: added}); parcel.forms == nil {
-		r.hideWork(p)
+		r.hideWork(p, false)
 	} else {
 		item := r.load(parcel.forms)
 		if id, ok := object(r.at(item[r.form], p))["id"].(string); ok && r.typeOf(r.form).Keyed && slices.Contains(items.ShownIDs(after[r.form]), id) {

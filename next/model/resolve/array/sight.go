@@ -34,9 +34,18 @@ func (r *resolution) view(by *field.Actor, id string) field.View {
 	})
 }
 
+func topOf(paths []path) string {
+	return slices.MaxFunc(paths, func(a, b path) int { return len(a) - len(b) }).top()
+}
+
+// crosses reports whether neither the author nor that of a claim had seen the other's op.
+func (r *resolution) crosses(st *site, paths []path, c *claim) bool {
+	return !r.saw(st, paths, c, false) && !(r.isLater(c) && r.isMeant(c, topOf(paths)))
+}
+
 // saw reports whether the author had seen a claim on the item that has these paths. hides says that the item is being removed.
 func (r *resolution) saw(st *site, paths []path, c *claim, hides bool) bool {
-	id := slices.MaxFunc(paths, func(a, b path) int { return len(a) - len(b) }).top()
+	id := topOf(paths)
 	if r.sight == byBase {
 		return !c.by.IsColleague(r.by) || r.shows(st, id, paths, c, hides)
 	}
@@ -53,7 +62,7 @@ func (r *resolution) saw(st *site, paths []path, c *claim, hides bool) bool {
 	case c.vague || array.NoCursor || array.IsOwnProgram(c.by):
 		return r.shows(st, id, paths, c, hides)
 	}
-	return record.Saw(c.by) && r.shows(st, id, paths, c, false)
+	return record.Saw(c.by) && (!c.by.IsColleague(r.by) || r.shows(st, id, paths, c, false))
 }
 
 type shownKey struct {
@@ -79,6 +88,9 @@ func (r *resolution) shows(st *site, id string, paths []path, c *claim, isBare b
 		base, present := keysOf(r.finder.holder(r.base, p)), keysOf(r.finder.holder(st.before[r.form], p))
 		return slices.Equal(items.Place(present, []string{p.last().key}, base), items.Place(present, []string{p.last().key}, present)) ||
 			slices.Equal(among(base, present), among(present, base))
+	}
+	if p != nil && r.at(r.base, p) == nil {
+		return false
 	}
 	key, top := shownKey{st, id, isBare}, path{{key: id}}
 	if r.shown[key] == nil {

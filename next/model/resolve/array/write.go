@@ -78,7 +78,7 @@ func (f *Field) Write(scene *Scene, w *Write) Result {
 	base := w.Base
 	r.take(w)
 	if r.overridesWhole() && !r.isUndo {
-		base, r.sight = r.before[r.form], byCursor
+		base, r.sight, r.revives = r.before[r.form], byCursor, true
 	}
 	after, isPlain := r.resolve(base, w.Value)
 	return s.finish(family, after, r.form, isPlain, w)
@@ -101,8 +101,6 @@ type resolution struct {
 	adopts, revives bool
 	// recreates says that an item whose id comes from its content may have been born in another create.
 	recreates bool
-	// removal is set while an item that is put back takes the changes that its author has made to it since this op.
-	removal *field.Actor
 
 	losses  []loss
 	arrived []string // the outermost items in which something has been added
@@ -144,17 +142,17 @@ func (r *resolution) resolve(base, value any) (after forms, isPlain bool) {
 // than its item.
 func (r *resolution) landStrays(state forms) (_ forms, landed bool) {
 	for _, id := range r.arrived {
-		key := r.keyOf(id)
-		for _, waiting := range r.book.get(key).strays {
+		for _, waiting := range r.book.get(r.keyOf(id)).strays {
 			form := r.Family.form(waiting.slot)
 			if waiting.to.ID != "" || form < 0 || !r.hasItem(state, form, waiting.path) {
 				continue
 			}
-			r.closeStray(key, &waiting)
+			r.closeStray(r.keyOf(id), &waiting)
 			by := *waiting.by
 			by.Epoch, by.Position, by.First = r.by.Epoch, r.by.Position, max(by.First, r.by.First)
 			late := r.resolution(r.Family, state, form)
-			late.by, late.guessed[waiting.path.last().key] = &by, waiting.isGuess
+			key := waiting.path.last().key
+			late.by, late.guessed[key], late.returned[key] = &by, waiting.isGuess, true
 			state, _ = late.resolve(waiting.base, waiting.value)
 			landed = true
 		}

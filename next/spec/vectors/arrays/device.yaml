@@ -78,6 +78,11 @@ give:
     shown: &list [{$id: a, text: Valve}, {$id: b, text: Seal}, {$id: c, text: Meter}]
     saved: [{text: Meter}, {text: Valve, done: true, remark: worn}, {text: Seal}]
     is: [{$id: c, text: Meter}, {$id: a, text: Valve, done: true, remark: worn}, {$id: b, text: Seal}]
+  - about: of two fields with as many texts, the label is the one that has kept more
+    type: tasks
+    shown: [{$id: a, text: Valve, remark: worn}]
+    saved: [{text: Valve, remark: replaced}]
+    is: [{$id: a, text: Valve, remark: replaced}]
   - about: additions share a prefix
     type: tasks
     shown: *list
