@@ -190,8 +190,7 @@ test.each([
   },
 );
 
-// This is a known issue. The leader takes the new item for the old one, and overwrites the cleared field silently.
-test.fails.each([1, 3])(
+test.each([1, 3])(
   "he is told if she has removed an item whose field he has cleared, and adds it again (version %d)",
   async (version) => {
     const { ana, bo, edit, hear, release } = await oneWay(version, 3);

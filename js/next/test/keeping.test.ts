@@ -313,19 +313,15 @@ describe("plain items", () => {
     rmSync(dir, { recursive: true });
   });
 
-  // This is a known issue. The second create adds its 5 again.
-  test.fails.each([7, null])(
-    "two creates share their equal values, and keep %j",
-    async (reading) => {
-      const space = `site:${typeof reading}${reading}`;
-      const options = { schema: generate(1, dir), url: cluster.url, spaces: [space] };
-      const hire = async () => new Clerk((await launch(1, options)).db, space, false);
-      const [ana, bo] = await Promise.all([hire(), hire()]);
-      await sync(ana, bo);
-      await ana.space.meters.create({ id: "m", readings: [5, reading] });
-      await bo.space.meters.create({ id: "m", readings: [5] });
-      await sync(ana, bo, ana);
-      expect(bo.space.meters.get("m")!.readings).toEqual([5, reading]);
-    },
-  );
+  test.each([7, null])("two creates share their equal values, and keep %j", async (reading) => {
+    const space = `site:${typeof reading}${reading}`;
+    const options = { schema: generate(1, dir), url: cluster.url, spaces: [space] };
+    const hire = async () => new Clerk((await launch(1, options)).db, space, false);
+    const [ana, bo] = await Promise.all([hire(), hire()]);
+    await sync(ana, bo);
+    await ana.space.meters.create({ id: "m", readings: [5, reading] });
+    await bo.space.meters.create({ id: "m", readings: [5] });
+    await sync(ana, bo, ana);
+    expect(bo.space.meters.get("m")!.readings).toEqual([5, reading]);
+  });
 });

@@ -89,10 +89,13 @@ class Matcher {
     [this.shown, this.saved] = [new Side(type, names, shown), new Side(type, names, saved)];
     [this.pairs, this.taken] = [[...known], new Set(known)];
     [this.label, this.isKey] = [names.indexOf(key), names.includes(key)];
-    // Without a key, the label is the first of the fields with the most different texts.
-    for (let f = 0, most = 0; !this.isKey && f < names.length; f++) {
-      const { size } = new Set(this.shown.values.map((values) => values[f]).filter(isText));
-      if (size > most) [this.label, most] = [f, size];
+    // Without a key, the label is the field with the most different texts. Of several, it is the first that has kept the most.
+    for (let f = 0, most = 0, mostKept = 0; !this.isKey && f < names.length; f++) {
+      const texts = new Set(this.shown.values.map((values) => values[f]).filter(isText));
+      const after = new Set(this.saved.values.map((values) => values[f]));
+      const kept = [...texts].filter((text) => after.has(text)).length;
+      if (texts.size > most || (texts.size === most && kept > mostKept))
+        [this.label, most, mostKept] = [f, texts.size, kept];
     }
   }
 
