@@ -91,12 +91,12 @@ func BenchmarkEditsToOneArray(b *testing.B) {
 				space = work.start()
 				effects = work.decide(space, work.edits)
 			}
-			r, results := space.all[work.key], wire.PackResults(wire.Result{Effects: effects})
+			r, results := space.all[work.key], wire.AppendList(nil, effects, wire.AppendEffect)
 			ledger := work.Resolver().Pack(work.key.Table, r)
 			for unit, total := range map[string]float64{
 				"µs": float64(b.Elapsed().Microseconds()) / float64(b.N), "conflicts": float64(len(r.Conflicts)),
 				"sent-B": float64(len(work.sent)), "sent-zB": packed(work.sent),
-				"result-B": float64(len(results)), "result-zB": packed([]byte(results)),
+				"result-B": float64(len(results)), "result-zB": packed(results),
 				"ledger-B": float64(len(ledger)), "ledger-zB": packed([]byte(ledger)),
 			} {
 				b.ReportMetric(total/float64(c.edits), unit+"/edit")
