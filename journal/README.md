@@ -33,6 +33,9 @@ Each entry describes the system as it was when the entry was written. One that a
 | [One command for everything](leader-transactions.md) | What is left for a replica to do once the leader decides, and what does a transaction cost? |
 | [Folds on the leader](leader-folds.md) | Where do ledgers and conflicts rest, and how does a fold stay cheap while history grows? |
 | [Expiry at the leader](expiry-at-the-leader.md) | Which of the first design's rules for expiry are still needed? |
+| [The leader resolves each write once](resolving-once.md) | Who merges, what is logged, and what happens to a write that meets a delete? |
+| [Claims come from the history](derived-claims.md) | How does a replica keep what it needs to find conflicts, without deciding anything, and what does a racing write cost? |
+| [The stories about values that changed](changed-stories.md) | Which expectations differ from release 0.1, and why? |
 | [Hidden ids](hidden-ids.md) | How does a tick find its checklist item, and why are items not records? |
 | [The stories about items that changed](changed-item-stories.md) | Which expectations about arrays differ from release 0.1, and why? |
 | [How a device knows what its user had seen](device-views.md) | How does a save of plain data say which writes were on show? |

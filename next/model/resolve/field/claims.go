@@ -190,6 +190,11 @@ func (r *resolution) reportUncertainCuts(claims []claim, clashed []int) {
 			r.lose(c.by, slot, c.value)
 		}
 	}
+	for _, c := range slices.Backward(claims) { // once text has slid, only claims on side effects may be left of it
+		if len(r.losses) == 0 && c.kind == side && slices.Contains(clashed, w.Slot) && !r.after.stands(&c) && r.misses(&c) {
+			r.lose(c.by, w.Slot, r.before.raw(w.Slot))
+		}
+	}
 }
 
 // A pieceLoss is the words or members on which one op has lost.

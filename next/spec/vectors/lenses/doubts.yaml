@@ -98,6 +98,11 @@ vectors:
     - ana retries
     - conflicts: []
     - v1 reads: {n: 500}
+  so it does when the history has expired:
+    - ana retries
+    - the retention passes
+    - ana retries
+    - v1 reads: {n: 500}
   two creates whose sums combine conflict:
     - bo v1 creates c/fixed: {n: 5}
     - ana v1 creates c/fixed: {n: 7}
@@ -152,6 +157,7 @@ vectors:
     - ana comes back
     - bo comes back
     - v1 reads: {city: Hull, notes: Pump leaks, n: 13}
+    - open conflicts: []
   so it does in the other order:
     - bo comes back
     - ana comes back
@@ -161,6 +167,57 @@ vectors:
     - ana comes back
     - conflicts: [v1 city over v1 city]
     - v1 reads: {city: Ely}
+  a word that was cut, typed and cut again stays out, though it returns last:
+    - ana comes back
+    - bo comes back
+    - back up
+    - ana v1 writes: {notes: Pump}
+    - bo v1 writes: {notes: Pump leaks}
+    - cy v1 writes: {notes: Pump}
+    - restore
+    - cy comes back
+    - ana comes back
+    - bo comes back
+    - v1 reads: {notes: Pump}
+---
+about: a word that two people add
+migrations:
+  - {version: 1, steps: [{create: c, fields: {notes: {type: string, merge: text}}}]}
+vectors:
+  the first to add it cannot take it back in silence:
+    - v1 creates: {notes: Pump}
+    - ana goes offline
+    - bo goes offline
+    - ana v1 writes: {notes: Pump leaks}
+    - bo v1 writes: {notes: Pump leaks}
+    - ana v1 writes: {notes: Pump}
+    - v1 compares: [{lost: {notes: Pump leaks}, won: {notes: Pump}}]
+---
+about: a change on top of a rejected create
+migrations:
+  - {version: 1, steps: [{create: c, fields: {s: string}}]}
+vectors:
+  it does not land on a colleague's record with that id:
+    - ana goes offline
+    - bo v1 creates: {s: theirs}
+    - ana v1 edits: [{op: create, collection: c, id: r, set: {s: mine}}, {op: delete, collection: c, id: none}]
+    - rejected: record_missing
+    - ana v1 updates: {s: changed}
+    - rejected: record_missing
+    - v1 reads: {s: theirs}
+---
+about: one edit of two parts
+migrations:
+  - {version: 1, steps: [{create: c, fields: {a: {type: string, merge: text}, b: string}}]}
+  - {version: 2, steps: [{merge: c, from: [a, b], into: w, separator: ","}]}
+vectors:
+  a part that has merged keeps its place before one that stands as written:
+    - v1 creates: {a: pump, b: open}
+    - ana goes offline
+    - bo v1 writes: {a: old pump}
+    - ana v1 writes: {a: pump leaks, b: done}
+    - v2 reads: {w: "old pump leaks,done"}
+    - v1 keeps: [v1 a, v1 b]
 ---
 about: an HTTP writer
 migrations:
@@ -232,3 +289,18 @@ vectors:
     - v1 creates: {n: 1.7e+308}
     - v2 writes: {n: -1.7e+308}
     - v2 reads: {n: -1.7e+308}
+---
+about: text that has slid from one part to another
+migrations:
+  - {version: 1, steps: [{create: c, fields: {a: string, b: string}}]}
+  - {version: 2, steps: [{merge: c, from: [a, b], into: w, separator: ","}]}
+  - {version: 3, steps: [{split: c.w, into: [c, d, e], separator: ","}]}
+vectors:
+  to clear the whole is a conflict, though every claim on what was typed has since ended:
+    - v1 creates: {a: p, b: "q,r,t"}
+    - bo goes offline
+    - cy v3 writes: {e: s}
+    - ana v1 writes: {a: "o,p"}
+    - ana v1 writes: {a: null}
+    - bo v2 writes: {w: null}
+    - v2 compares: [{lost: {w: ",q,s"}, won: {w: null}}]
