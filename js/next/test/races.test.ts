@@ -331,18 +331,15 @@ describe("merging", () => {
     expect((await http("conflicts?version=1")).conflicts).toEqual([]);
   });
 
-  // This is a known issue.
-  test.fails(
-    "an HTTP caller that sends no base overwrites a sum, which is a conflict",
-    async () => {
-      const { post, http } = await scene();
-      const add = { op: "update", set: { depth_cm: 150 }, base: { depth_cm: 100 } };
-      for (const writer of ["a", "b"]) await post(writer, 1, add);
-      await post("c", 1, { op: "update", set: { depth_cm: 7 } });
-      expect((await http("records/inspections/i?version=1")).depth_cm).toBe(7);
-      expect((await http("conflicts?version=1")).conflicts).toHaveLength(2);
-    },
-  );
+  test("an HTTP caller that sends no base overwrites a sum, which is a conflict", async () => {
+    const { post, http } = await scene();
+    const add = { op: "update", set: { depth_cm: 150 }, base: { depth_cm: 100 } };
+    for (const writer of ["a", "b"]) await post(writer, 1, add);
+    await post("c", 1, { op: "update", set: { depth_cm: 7 } });
+    expect((await http("records/inspections/i?version=1")).depth_cm).toBe(7);
+    // One is with each addition, and one with the figure that they were added to.
+    expect((await http("conflicts?version=1")).conflicts).toHaveLength(3);
+  });
 
   test.each(["one by one", "together"])(
     "an HTTP caller with bases and no cursor can make any number of edits %s",

@@ -57,7 +57,11 @@ func TestChangesAreTheSameFromEveryCursor(t *testing.T) {
 		}
 		request.Edits = append(request.Edits, edit)
 	}
+	later := request
+	request.Edits, later.Edits = request.Edits[:edits*3/4], request.Edits[edits*3/4:]
 	s.submit("north:crew", request)
+	must.Do(t, s.node.Fold(t.Context(), "north:crew")) // so the past is in both the records' histories and the log's tail
+	s.submit("north:crew", later)
 
 	state, want := lens.NewState(translator), map[uint32]map[uint64]string{1: {}, 2: {}, 5: {}}
 	for e := range s.logged("north:crew") {
@@ -192,4 +196,23 @@ func TestACursorThatCannotBeCheckedIsTrimmed(t *testing.T) {
 	if atHead := s.get(path + rest.header.Get(model.CursorHeader)); atHead.status != 200 {
 		t.Errorf("a reader that is level got %s", atHead.body)
 	}
+}
+
+// The first lens cuts at the wrong separator, so the two edits seem to be about one part.
+func TestARepairNamesItsRecordAsStale(t *testing.T) {
+	t.Parallel()
+	split := func(separator string) model.File {
+		return version(2, fmt.Sprintf("{split: inspections.address, into: [street, city], separator: %q}", separator))
+	}
+	s := startWith(t, version(1, "{create: inspections, fields: {address: string}}"), split("/"))
+	s.write(1, "office", 1, create("j", `{"address": "Elm, Ely"}`))
+	s.write(1, "ana", 1, save(`{"address": "Oak, Ely"}`, `{"address": "Elm, Ely"}`))
+	s.write(1, "bo", 1, save(`{"address": "Elm, York"}`, `{"address": "Elm, Ely"}`))
+	s.post("amend", model.Amend{File: split(", ")}).has(`{}`)
+	f := s.follower("north:crew", 1).begin()
+	s.write(1, "office", 2, update("j", `{}`)).verdicts("applied") // which does not wait for the sweep
+	s.job("north:crew", "j", 1).has(`{"address": "Oak, York"}`)
+	s.get(crew + "/changes?version=2&follow=false&limit=1&after=3").has(`{"author": "", "ops": [], "stale": [{"collection": "inspections", "id": "j"}]}`)
+	s.get(crew + "/log?after=3&limit=1").has(`{"edits": [{"ops": [{"op": "repair", "id": "j"}]}]}`)
+	f.agrees(f.view(), "a follower")
 }

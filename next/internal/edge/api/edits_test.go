@@ -54,6 +54,7 @@ func TestABadEditIsAVerdictAndHoldsUpNothing(t *testing.T) {
 		"an unknown collection":    {op("create", "valves", "v", `{}`), "invalid"},
 		"an unknown op":            {op("upsert", "inspections", "i1", `{}`), "invalid"},
 		"a misspelt key":           {`{"op": "update", "collection": "inspections", "id": "i1", "sett": {}}`, "invalid"},
+		"an increment":             {`{"op": "update", "collection": "inspections", "id": "i1", "increment": {"depth_cm": 1}}`, "invalid"},
 		"an op that is no object":  {`7`, "invalid"},
 		"no ops":                   {``, "invalid"},
 		"null for a required one":  {update("i1", `{"title": null}`), "invalid"},

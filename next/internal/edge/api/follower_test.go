@@ -251,7 +251,9 @@ func TestACopyThatFollowsChangesEqualsTheRecords(t *testing.T) {
 			tr := &trial{server: s, dice: rand.New(rand.NewPCG(*followerSeed, uint64(len(name)))).IntN, space: "north:crew"}
 			values := tr.play(scripts[0].Steps)
 			for range 50 {
-				tr.stir(values)
+				if tr.stir(values); tr.dice(10) == 0 {
+					must.Do(t, s.node.Fold(t.Context(), tr.space))
+				}
 			}
 			tr.check(true)
 		})

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"reflect"
@@ -8,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
@@ -94,7 +96,7 @@ func TestAnAmendmentRepairsEveryRead(t *testing.T) {
 
 	must.Get(client.Rollback(t.Context(), 6, &files[1]))
 	s.get(crew + "/records/inspections/i1?version=1").has(`{"location": "54.25,-1.25"}`)
-	s.get(crew + "/changes?version=1&after=2&follow=false").has(`{"ops": [{"set": {"location": "54.25,-1.25"}}]}`)
+	s.get(crew + "/changes?version=1&after=2&follow=false&limit=1").has(`{"ops": [{"set": {"location": "54.25,-1.25"}}]}`)
 	s.get("/v1/catalog").has(`{"head": 5, "versions": [{}, {}, {}, {}, {"withdrawn": false}, {"withdrawn": true, "amended": true}]}`)
 	s.write(6, "new", 2, update("i1", `{"depth_m": 2}`)).verdicts("applied")
 	s.get(crew + "/records/inspections/i1?version=5").has(`{"depth_cm": 200}`)
@@ -182,7 +184,7 @@ func TestTheConflictsOfALongChainAreListedInPages(t *testing.T) {
 		page := decode[model.Conflicts](s.get(crew + "/conflicts?version=2&limit=1&after=" + after.String()).has(`{}`).body)
 		paged, after = append(paged, page.Conflicts...), page.Next
 	}
-	if !reflect.DeepEqual(paged, whole) || len(whole) == 0 || whole[len(whole)-1].Lost.Value != "a50" {
+	if !reflect.DeepEqual(paged, whole) || len(whole) == 0 || whole[len(whole)-1].Lost.Set["street"] != "a50" {
 		t.Errorf("there are %d conflicts, and %d in pages", len(whole), len(paged))
 	}
 }
@@ -335,4 +337,23 @@ func TestTheHistoryOfAnItemHasItsOwnChange(t *testing.T) {
 	history("q").says(`"previous":{"caption":"Quay"}`)
 	ana.send(1, op("create", "jobs", "k", `{"photos": [{"id": "p"}]}`)).verdicts("applied")
 	history("p@j").says(`"set":{"caption":"Pump"}`)
+}
+
+func TestForbiddenEditsAreListedFirstAndInPages(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	missing := update("missing", `{"notes": "x"}`)
+	s.write(1, "w", 1, missing).verdicts("record_missing")
+	for _, name := range []string{"ana", "bob"} {
+		s.as(auth.Grant{Subject: name, Read: []string{"*"}}).write(2, name, 1, missing, missing).verdicts("forbidden", "forbidden")
+	}
+	after := ""
+	for _, want := range []string{`{"author": "ana", "version": 2, "count": 2, "position": null, "ops": null}`, `{"author": "bob"}`, `{"author": "w", "position": 1}`} {
+		page := decode[model.Rejections](s.get(crew + "/rejections?limit=1&after=" + after).has(`{"rejections": [` + want + `]}`).body)
+		after = *cmp.Or(page.Next, new("the end"))
+	}
+	if after != "the end" {
+		t.Errorf("the last page goes on at %s", after)
+	}
+	s.get(crew + "/rejections?after=soon").fails(model.BadRequest)
 }

@@ -164,6 +164,10 @@ func (w *work) reject(e *edit, problem *lens.Error) Stop {
 	if problem = w.awaitsHeldCreate(e, problem); problem.Code == lens.RuleUndecided && w.request.OnlyNew {
 		problem.Code = lens.RuleRefused
 	}
+	if w.isGuest() && len(w.run.Drafts) > 0 && problem.Code == lens.Invalid { // its ops were made from records that it may not be allowed to read
+		problem = rejection(lens.Invalid, "an op has a wrong field or value, or cannot be made at this version: "+
+			"the details could quote a record that has moved to another space, so send the edit there to get them")
+	}
 	if w.run.Redo != nil || w.isTrespass(problem) {
 		w.flush()
 		e.verdict = w.verdictAt(e, 0)

@@ -33,6 +33,9 @@ func Lower(in *decide.Lowering) (ops []lens.Op, err error) {
 		return nil, err
 	}
 	for i := range ops {
+		if !l.staysWithItsRecords(&ops[i]) {
+			return nil, &lens.Error{Code: lens.Parted, Reason: "the edit has followed a record to another space, and reaches for others there: send it to that space"}
+		}
 		l.locate(&ops[i])
 	}
 	return ops, nil
@@ -114,6 +117,37 @@ func (l *lowering) reaches(op *lens.Op, record lens.Key) bool {
 		}
 	}
 	return op.Key == record && !op.Create || op.Move != nil && op.Move.To.Key == record
+}
+
+// staysWithItsRecords reports whether an op writes only to what its edit may. One that has followed some records out of its space
+// has no business with any other that it finds there, but for the entries of their lists.
+func (l *lowering) staysWithItsRecords(op *lens.Op) bool {
+	if l.View.Name() == l.Origin {
+		return true
+	}
+	keys := []lens.Key{op.Key}
+	if op.Move != nil {
+		keys = append(keys, op.Move.To.Key)
+	} else if op.Settle != nil && op.Settle.In.ID != "" {
+		keys = append(keys, op.Settle.In.Key)
+	}
+	return !slices.ContainsFunc(keys, func(key lens.Key) bool { return !l.isFollowed(key) })
+}
+
+// isFollowed reports whether a record is one that the edit has followed, is in a list of one, or is new.
+func (l *lowering) isFollowed(key lens.Key) bool {
+	if slices.ContainsFunc(l.Named, func(a lens.Address) bool { return a.Key == key }) {
+		return true
+	}
+	record, table := l.Records.Record(key.Table, key.ID), l.version.TableBySlot(key.Table)
+	if table == nil || table.List == nil {
+		return false
+	} else if !record.Exists() {
+		_, isTaken := l.Seats.Read(l.View, key).Owner()
+		return !isTaken
+	}
+	parent := lens.Key{Table: table.Link.Table, ID: record.Text(table.Link.Slot)}
+	return l.Records.Record(parent.Table, parent.ID).Exists() && l.isFollowed(parent)
 }
 
 // locate gives an op the homes of the records that it names.

@@ -69,7 +69,7 @@ func (s *scene) describeKept(kept *decide.Kept, room *pageRoom) model.Rejection 
 	}
 	draft, _ := program.Decode(kept.Text) // a device's edit has none
 	ops, isDecoded := opsOf(kept)
-	if j.Keep = cmp.Or(draft.Keep, keepOf(ops)); isArray(draft.Ops) {
+	if j.Keep = keepOf(ops); isArray(draft.Ops) {
 		j.Ops = json.RawMessage(draft.Ops)
 	} else if isDecoded {
 		named := []lens.NamedOp{}

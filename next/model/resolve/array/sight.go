@@ -59,7 +59,7 @@ func (r *resolution) saw(st *site, paths []path, c *claim, hides bool) bool {
 	switch {
 	case r.sight == byRecord:
 		return record.Saw(c.by)
-	case c.vague || array.NoCursor || array.IsOwnProgram(c.by):
+	case c.vague && !r.by.Program || array.NoCursor || array.IsOwnProgram(c.by):
 		return r.shows(st, id, paths, c, hides)
 	}
 	return record.Saw(c.by) && (!c.by.IsColleague(r.by) || r.shows(st, id, paths, c, false))

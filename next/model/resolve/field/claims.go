@@ -83,7 +83,8 @@ func (r *resolution) updateBook() {
 	r.findUndoing()
 	var clashed []int
 	for _, c := range slices.Concat(r.made, r.undoing) {
-		if r.clashes(c) || c.rule == "" && slices.ContainsFunc(r.undoing, func(u change) bool { return u.slot == c.slot }) {
+		isBlind := r.w.Replaces && c.rule == "" // its base is the present value, which its author need not have seen
+		if isBlind || r.clashes(c) || c.rule == "" && slices.ContainsFunc(r.undoing, func(u change) bool { return u.slot == c.slot }) {
 			clashed = append(clashed, r.slots[c.slot].forms...)
 		}
 	}

@@ -1,0 +1,166 @@
+package api_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// These tests are about edits whose records have left the space to which they are sent.
+
+const jobsWithLists = `{create: inspections, fields: {title: string, used: {type: int, merge: sum}, tags: {type: list, of: string}}}`
+
+func (s *server) transact(name string, work func(*lead.Tx)) {
+	s.t.Helper()
+	must.Do(s.t, s.node.Leader.Do(s.t.Context(), s.node.Shards.Of(name), name, func(tx *lead.Tx) error { work(tx); return nil }))
+}
+
+// carry takes a job that has no children from one space to another, as the steps of a move do.
+func (s *server) carry(id, from, to string) {
+	s.t.Helper()
+	key := lens.Key{Table: s.node.Shards.Translator().Catalog().Version(1).Table("inspections").Slot, ID: id}
+	var old lens.Address
+	var record *resolve.Record
+	var ledger string
+	var left uint64
+	var receipts []*seat.Receipt
+	s.transact(from, func(tx *lead.Tx) {
+		record, left = tx.Whole(key), tx.Head()
+		old, ledger = lens.Address{Key: key, Home: record.Home}, tx.Facts().Resolver.Pack(key.Table, record)
+		receipts = slices.Collect(seat.Receipts(tx.View, old))
+		tx.Append(new(wire.OwnChange(lens.Effect{Kind: lens.Drop, Record: old, Space: to})))
+		seat.Put(tx, key, seat.Seat{Home: old.Home, Pointer: to, Bound: true, Moved: true, Follows: true})
+		seat.DeleteReceipts(tx, old)
+	})
+	s.transact(to, func(tx *lead.Tx) {
+		arrived := seat.Rebase(old, from, to)
+		record.Home, record.Arrived = arrived.Home, max(tx.Head(), left)+1
+		change := wire.OwnChange(lens.Effect{Kind: lens.Put, Record: arrived, Whole: &record.Record, Space: from})
+		change.Position = record.Arrived
+		tx.Append(&change, space.Note{Text: ledger})
+		seat.Put(tx, key, seat.Seat{Home: arrived.Home, Stay: record.Arrived, Bound: true, Moved: true})
+		for _, receipt := range receipts {
+			seat.PutReceipt(tx, arrived, receipt)
+		}
+	})
+}
+
+func TestAnEditThatFollowsItsRecordKeepsItsNumberAndCountsOnce(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithSteps(t, jobsWithLists), crews(t)
+	a, b, c := spaces[0], spaces[1], spaces[2]
+	office := s.desk("office", a)
+	office.send(1, create("j", `{"used": 10}`), create("k", `{}`))
+	s.carry("j", a, b)
+	s.carry("j", b, c)
+	add := save(`{"used": 11}`, `{"used": 10}`)
+	edits := []string{add, update("k", `{"title": "Here"}`), add + "," + update("k", `{"title": "Apart"}`), update("j", `{"usde": 1}`), add}
+	verdicts := []string{"applied", "applied", "parted", "invalid", "applied"}
+	office.send(1, edits...).verdicts(verdicts...)
+	s.job(c, "j", 1).has(`{"used": 12}`)
+	s.job(a, "j", 1).fails(model.NoRecord).holds(fmt.Sprintf(`{"movedTo": %q}`, b))
+	s.get("/v1/spaces/" + c + "/log").says(fmt.Sprintf(`"via":%q`, a)).omits("launch")
+
+	s.carry("j", c, a)
+	office.seq -= len(edits)
+	office.send(1, edits...).verdicts(verdicts...)
+	office.seq--
+	office.send(1, save(`{"used": 12}`, `{"used": 10}`)).fails(model.NumberUsed).holds(`{"next": 8}`)
+	office.send(1, add).verdicts("applied")
+	s.job(a, "j", 1).has(`{"used": 13}`)
+}
+
+// The first attempt stops at the job's new space, which is out of service.
+func TestANumberIsReservedWhileItsEditIsOnItsWay(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithSteps(t, jobsWithLists), crews(t)
+	office := s.desk("office", spaces[0])
+	office.send(1, create("j", `{}`), create("k", `{}`))
+	s.carry("j", spaces[0], spaces[1])
+	quarantine := func(on bool) { must.Do(t, s.node.Shards.Quarantine(t.Context(), spaces[1], on)) }
+	again := func(ops string) answer {
+		office.seq = 2
+		return office.send(1, ops)
+	}
+	quarantine(true)
+	again(update("j", `{"title": "Late"}`)).fails(model.Quarantined)
+	again(update("k", `{"title": "Other"}`)).fails(model.NumberUsed).holds(`{"next": 4}`)
+	quarantine(false)
+	again(update("j", `{"title": "Late"}`)).verdicts("applied")
+	s.job(spaces[1], "j", 1).has(`{"title": "Late"}`)
+}
+
+func TestAnEditThatFollowsOneRecordReachesNoOtherThere(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithSteps(t, jobsWithLists), crews(t)
+	office := s.desk("office", spaces[0])
+	office.send(1, create("j", `{}`))
+	s.desk("cleo", spaces[1]).send(1, create("theirs", `{"title": "Cleo's"}`))
+	s.carry("j", spaces[0], spaces[1])
+	office.send(1, update("j", `{"title": "Mine"}`)+","+update("theirs", `{"title": "Mine"}`), create("j", `{}`)).verdicts("parted", "id_taken")
+	s.job(spaces[1], "theirs", 1).has(`{"title": "Cleo's"}`)
+}
+
+func TestFollowersOfBothSpacesKeepUpWithAMove(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithSteps(t, jobsWithLists), crews(t)
+	a, b := spaces[0], spaces[1]
+	s.desk("ana", a).send(1, create("j", `{"title": "Ana's"}`))
+	s.desk("bo", a).send(1, update("j", `{"title": "Bo's"}`))
+	cleo := s.desk("cleo", b)
+	cleo.send(1, create("1", `{}`), create("2", `{}`), create("3", `{}`))
+	before := cleo.look().seen
+	s.carry("j", a, b)
+	for _, name := range []string{a, b} {
+		must.Do(t, s.node.Fold(t.Context(), name))
+		f := s.follower(name, 1)
+		f.agrees(f.view(), "a follower from the start")
+	}
+	s.get("/v1/spaces/" + a + "/changes?version=1&follow=false&after=1&limit=1").has(`{"ops": [{"op": "update", "set": {"title": "Bo's"}, "inexact": null}]}`)
+	s.get("/v1/spaces/" + a + "/changes?version=1&follow=false&after=2").has(fmt.Sprintf(`{"ops": [{"op": "delete"}], "movedTo": %q}`, b))
+	s.get("/v1/spaces/" + b + "/changes?version=1&follow=false&after=" + before).has(fmt.Sprintf(`{"ops": [{"op": "create"}], "movedFrom": %q}`, a))
+	s.get("/v1/spaces/" + b + "/conflicts?version=1&after=" + before).has(`{"conflicts": [{"lost": {"value": "Ana's"}}]}`)
+	s.get("/v1/spaces/" + b + "/records/inspections/j/history?version=1").has(
+		`{"complete": false, "history": [{"written": {"op": "arrive"}}], "earlier": [{"author": "bo"}], "conflicts": [{}]}`)
+	s.conflictsIn(a).has(`{"conflicts": []}`)
+}
+
+// The op is made from the whole array, as the job's new space has it.
+func TestAVerdictShowsNothingOfTheSpaceToWhichAnEditHasFollowedItsItem(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithSteps(t, `{create: inspections, fields: {parts: {type: array, of: {name: string, note: string}}}}`,
+		`{extract: inspections.parts, into: parts, parent: job, key: name}`), crews(t)
+	office := s.desk("office", spaces[0])
+	office.send(2, create("j", `{}`), op("create", "parts", "seal", `{"job": "j", "name": "seal"}`))
+	s.carry("j", spaces[0], spaces[1])
+	s.desk("cleo", spaces[1]).send(1, update("j", `{"parts": [{"name": "secret"}, {"name": "seal"}]}`))
+	note := func(text string) string {
+		return based("update", "parts", "seal", `{"note": `+text+`}`, `{"job": "j"}`)
+	}
+	office.send(2, note(`7`), note(`"Leak"`)).verdicts("invalid", "applied").omits("secret").says("another space")
+	s.get("/v1/spaces/" + spaces[0] + "/rejections").omits("secret")
+	s.job(spaces[1], "j", 1).has(`{"parts": [{"name": "secret"}, {"name": "seal", "note": "Leak"}]}`)
+}
+
+// The office may write only to the first space. It says that Cleo's part is one of its own job's.
+func TestAnEditThatFollowsOneRecordReachesNoItemOfAnotherThere(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithSteps(t, `{create: inspections, fields: {parts: {type: array, of: {name: string}}}}`,
+		`{extract: inspections.parts, into: parts, parent: job, key: name}`), crews(t)
+	office, cleo := s.desk("office", spaces[0]), s.desk("cleo", spaces[1])
+	office.send(2, create("j", `{}`))
+	cleo.send(2, create("theirs", `{}`), op("create", "parts", "p", `{"job": "theirs", "name": "Cleo's"}`))
+	s.carry("j", spaces[0], spaces[1])
+	office.send(2, based("update", "parts", "p", `{"name": "Mine"}`, `{"job": "j"}`), op("create", "parts", "p", `{"job": "j", "name": "Mine"}`)).
+		verdicts("parted", "parted")
+	s.job(spaces[1], "theirs", 1).has(`{"parts": [{"name": "Cleo's"}]}`)
+}

@@ -1,0 +1,60 @@
+package sink_test
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/importer"
+)
+
+// The importer's other tests are in the command's scripts. This one is here for the database.
+func TestAQueryIsImportedAndComesBackTheSame(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, "")
+	conn := must.Get(pgx.Connect(t.Context(), o.url))
+	defer conn.Close(t.Context())
+	must.Get(conn.Exec(t.Context(), `CREATE TABLE old AS SELECT n AS id, 'north:' || n % 3 AS crew, '00' || n AS code, n * 1.50 AS price,
+		n / 7::float8 AS hours, n % 2 = 0 AS done, date '2027-01-01' + n AS due, timestamptz '2027-01-01 10:00:00.25+01' AS seen,
+		timestamp '2027-01-01 10:00' AS made, '\x00ff'::bytea AS signature, jsonb_build_object('n', n) AS extra, NULL::int AS nothing
+		FROM generate_series(1, 3500) n`))
+	im := importer.Import{Client: o.client, Version: 1, Collection: "jobs", Space: "{crew}"}
+	source := importer.Query(t.Context(), o.url, "SELECT * FROM old; ")
+	must.Get(o.client.Publish(t.Context(), model.File{Name: "001.yaml", Source: must.Get(im.Propose(source))}))
+	for _, want := range []importer.Counts{{Imported: 3500}, {Existing: 3500}} {
+		if got := must.Get(im.Run(t.Context(), source)); got != want {
+			t.Fatalf("got %+v, want %+v", got, want)
+		}
+	}
+	o.follow(o.sink(1))
+	o.agree("", 1)
+	var same int
+	o.check(conn.QueryRow(t.Context(), `SELECT count(*) FROM old o JOIN v1.jobs j ON (j.space, j.id) = (o.crew, o.id::text)
+		WHERE (o.code, o.price, o.hours, o.done, o.due, o.seen, o.made AT TIME ZONE 'UTC', o.signature, o.extra, o.nothing)
+		IS NOT DISTINCT FROM (j.code, j.price, j.hours, j.done, j.due, j.seen, j.made, j.signature, j.extra, j.nothing)`).Scan(&same))
+	if same != 3500 {
+		t.Errorf("%d rows came back the same", same)
+	}
+}
+
+func TestAnImportFillsObjectsAndListsAndReportsWhatTheShardRejects(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, fernhollow+"migrations")
+	var bad []string
+	run := func(version uint32, collection, query string) {
+		im := importer.Import{Client: o.client, Version: version, Collection: collection, Space: "north:a",
+			Bad: func(_ int, reason error) { bad = append(bad, reason.Error()) }}
+		must.Get(im.Run(t.Context(), importer.Query(t.Context(), o.url, query)))
+	}
+	run(1, "inspections", `SELECT 'a' AS id, 'Valve' AS title, '[{"url": "a.jpg"}]'::json AS photos`)
+	run(5, "inspections", `SELECT 'b' AS id, 'Pump' AS title, 'Leeds' AS site_city, '{"street": "High St"}'::json AS site, ARRAY['Ana'] AS inspectors`)
+	run(5, "photos", `SELECT 'p' AS id, 'nobody' AS inspection_id`)
+	all := string(must.Get(json.Marshal(must.Get(o.client.AllRecords(t.Context(), "north:a", "inspections", 1)))))
+	if !strings.Contains(all, "a.jpg") || !strings.Contains(all, "High St, Leeds") || !strings.Contains(all, "Ana") || len(bad) != 1 {
+		t.Errorf("got %s, and the bad rows %q", all, bad)
+	}
+}
