@@ -39,7 +39,7 @@ The tests of `internal/edge/api` are part of the safety net. They run on the sec
 `ASlowReplayIsDoneInSteps`, `AReplayThatTheCacheCannotHoldIsNotGivenUp`, `AReplayOfMoreRecordsThanTheCacheHoldsEnds`, `APageThatWasSlowToPrepareEndsWithinItsAskersWait` and
 `AReadOfAChainOverALargeValueIsCharged`: a read no longer replays or merges.
 
-## Waiting for moves, erasure, files and backups
+## Left to the work on moves, erasure, files and backups
 
 - All of `move_test.go`, `erase_test.go`, `items_test.go`, `items_stories_test.go`, `items_shared_ids_test.go` and `backup_format_test.go`.
 - Those of `named_test.go`, `known_test.go`, `follower_test.go`, `edits_test.go`, `spaces_test.go`, `rules_test.go` and `revoke_test.go` that move or erase a record, restore a backup or fetch a file.

@@ -2,56 +2,20 @@ package api_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
-	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
-	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
-	"github.com/shapeshift-sync/shapeshift/next/model/lens"
-	"github.com/shapeshift-sync/shapeshift/next/model/resolve"
-	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
 
 // These tests are about edits whose records have left the space to which they are sent.
 
 const jobsWithLists = `{create: inspections, fields: {title: string, used: {type: int, merge: sum}, tags: {type: list, of: string}}}`
 
-func (s *server) transact(name string, work func(*lead.Tx)) {
-	s.t.Helper()
-	must.Do(s.t, s.node.Leader.Do(s.t.Context(), s.node.Shards.Of(name), name, func(tx *lead.Tx) error { work(tx); return nil }))
-}
-
-// carry takes a job that has no children from one space to another, as the steps of a move do.
+// carry moves a job from one space to another.
 func (s *server) carry(id, from, to string) {
 	s.t.Helper()
-	key := lens.Key{Table: s.node.Shards.Translator().Catalog().Version(1).Table("inspections").Slot, ID: id}
-	var old lens.Address
-	var record *resolve.Record
-	var ledger string
-	var left uint64
-	var receipts []*seat.Receipt
-	s.transact(from, func(tx *lead.Tx) {
-		record, left = tx.Whole(key), tx.Head()
-		old, ledger = lens.Address{Key: key, Home: record.Home}, tx.Facts().Resolver.Pack(key.Table, record)
-		receipts = slices.Collect(seat.Receipts(tx.View, old))
-		tx.Append(new(wire.OwnChange(lens.Effect{Kind: lens.Drop, Record: old, Space: to})))
-		seat.Put(tx, key, seat.Seat{Home: old.Home, Pointer: to, Bound: true, Moved: true, Follows: true})
-		seat.DeleteReceipts(tx, old)
-	})
-	s.transact(to, func(tx *lead.Tx) {
-		arrived := seat.Rebase(old, from, to)
-		record.Home, record.Arrived = arrived.Home, max(tx.Head(), left)+1
-		change := wire.OwnChange(lens.Effect{Kind: lens.Put, Record: arrived, Whole: &record.Record, Space: from})
-		change.Position = record.Arrived
-		tx.Append(&change, space.Note{Text: ledger})
-		seat.Put(tx, key, seat.Seat{Home: arrived.Home, Stay: record.Arrived, Bound: true, Moved: true})
-		for _, receipt := range receipts {
-			seat.PutReceipt(tx, arrived, receipt)
-		}
-	})
+	s.do("POST", "/v1/spaces/"+from+"/records/inspections/"+id+"/move?version=1", fmt.Sprintf(`{"to": %q}`, to)).has(`{}`)
 }
 
 func TestAnEditThatFollowsItsRecordKeepsItsNumberAndCountsOnce(t *testing.T) {

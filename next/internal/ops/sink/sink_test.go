@@ -19,7 +19,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/importer"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/sink"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/sink/sinktest"
@@ -29,6 +28,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/next/internal/node"
 	"github.com/shapeshift-sync/shapeshift/next/internal/node/nodetest"
+	"github.com/shapeshift-sync/shapeshift/next/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/next/model/story"
 	"github.com/shapeshift-sync/shapeshift/next/model/story/storytest"
@@ -293,14 +293,12 @@ func TestTablesAreRepaired(t *testing.T) {
 	must.Get(o.client.Rollback(ctx, 6, new(file(fernhollow+"incident/006-bad.yaml"))))
 	o.agree("", 1, 6)
 
-	o.needs("POST", "/v1/spaces/north:a/records/inspections/none/move")
 	t.Log("a move, and an edit that follows it")
 	must.Get(o.client.Move(ctx, "north:a", "inspections", "north:a3", 1, "south:a"))
 	o.write("north:a", 1, inspection("update", "north:a3", fields{"notes": "late"}))
 	o.agree("", 1, 6)
 
 	t.Log("a split")
-	o.needs("GET", "/v1/admin/backup")
 	dir := t.TempDir()
 	must.Get(backup.Take(ctx, o.client, dir, func(backup.Progress) {}))
 	o.check(o.client.SplitShard(ctx, 0))
