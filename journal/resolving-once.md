@@ -26,6 +26,7 @@ and decides them again if a lens is amended. An older merge cannot be repaired, 
 
 **A write to a deleted record is applied.** Release 0.1 rejected it, which also lost the rest of its edit, and told only one side. To bring the record back would undo a delete unasked.
 So the work is kept out of sight, both are told, and keeping the lost side undeletes. A caller of the HTTP API is still refused, since it is there to hear.
+The first version treated entities alike, which hid an old app's new order under a deleted customer, with a conflict that the app could not show. So there the order wins, as it did in 0.1.
 
 **A sum's base is checked.** A wrong base silently changes a total for good. To doubt every racing assignment would make sums useless, and to replay the racing writes would cost in proportion to them.
 The ledger keeps each sum's figure before every write, and a running total for each writer, so that two binary searches give what the author should have had on show.

@@ -111,7 +111,7 @@ func (d *decision) checkProgram() *lens.Error {
 			r = new(lens.Record)
 			lens.Install(r, &lens.Step{Op: op})
 		}
-		hiders := d.deletedAbove(op.Key, r)
+		hiders := slices.DeleteFunc(d.deletedAbove(op.Key, r), func(key lens.Key) bool { return slices.Contains(d.entitiesOf(op), key) })
 		if r.Deleted() && op.Kind() != lens.Restore {
 			hiders = slices.Insert(hiders, 0, op.Key)
 		}

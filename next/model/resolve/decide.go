@@ -104,7 +104,7 @@ func (res *Resolver) Decide(space Space, edit *Edit) Outcome {
 }
 
 func (d *decision) decideOp() *lens.Error {
-	if d.isRepeated() || d.placesNothing() {
+	if d.isRepeated() || d.placesNothing() || d.deletesEntityInUse() {
 		d.out.Effects = append(d.out.Effects, lens.Effect{Kind: lens.Skip, Op: d.index})
 		return nil
 	} else if err := d.check(); err != nil {
@@ -126,6 +126,7 @@ func (d *decision) decideOp() *lens.Error {
 	if err != nil {
 		return err
 	}
+	d.reviveEntities(s)
 	d.reportHidden(s)
 	return d.commit()
 }
@@ -168,7 +169,7 @@ func (d *decision) commit() *lens.Error {
 		d.put(s.key, s.record)
 	}
 	for i, s := range d.steps {
-		if d.edit.Judge != nil && (i == 0 || len(s.effect.Cells) > 0) {
+		if d.edit.Judge != nil && (i == 0 || len(s.effect.Cells) > 0 && !s.revives()) {
 			if err := d.edit.Judge(d.index, s.key, befores[i], &s.record.Record, d); err != nil {
 				return err
 			}

@@ -34,7 +34,9 @@ func (d *decision) reportHidden(own *step) {
 			d.reportHiddenBy(s, s.key, work)
 		}
 		for _, key := range d.deletedAbove(s.key, &r) {
-			d.reportHiddenBy(d.step(key), s.key, work)
+			if above := d.step(key); !above.revives() {
+				d.reportHiddenBy(above, s.key, work)
+			}
 		}
 	}
 }
@@ -165,7 +167,7 @@ func (d *decision) unseenWork(key, below lens.Key) (conflicts []lens.Conflict) {
 // closeHidden closes the conflicts over work that an undelete has brought back into sight.
 func (s *step) closeHidden() {
 	for i := range s.record.Conflicts {
-		if c := &s.record.Conflicts[i]; c.Kind == lens.Hidden && c.Item == "" && (s.op.Settle == nil || s.op.Settle.Conflict != c.ID()) {
+		if c := &s.record.Conflicts[i]; c.Kind == lens.Hidden && c.Item == "" && !slices.Contains(s.effect.Closed, c.ID()) {
 			s.effect.Closed = append(s.effect.Closed, c.ID())
 		}
 	}

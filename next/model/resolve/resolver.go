@@ -22,6 +22,7 @@ type Resolver struct {
 	// amendments are in order of revision.
 	amendments []amendment
 	parents    map[schema.Slot][]schema.Link
+	entities   map[schema.Slot]bool // the tables that hold them
 
 	mu     sync.RWMutex
 	fields map[fieldKey]*compiledField
@@ -45,12 +46,15 @@ func New(t *lens.Translator, lineage Lineage) *Resolver {
 	catalog := t.Catalog()
 	res := &Resolver{
 		t: t, lineage: lineage, revision: catalog.Revision(),
-		parents: map[schema.Slot][]schema.Link{}, fields: map[fieldKey]*compiledField{},
+		parents: map[schema.Slot][]schema.Link{}, entities: map[schema.Slot]bool{}, fields: map[fieldKey]*compiledField{},
 	}
 	res.findEras(catalog)
 	for _, v := range catalog.Versions() {
 		for i := range v.Tables {
 			table := v.Tables[i].Slot
+			if v.IsEntity(table) {
+				res.entities[table] = true
+			}
 			for _, link := range v.Tables[i].Parents() {
 				if !slices.Contains(res.parents[table], link) {
 					res.parents[table] = append(res.parents[table], link)

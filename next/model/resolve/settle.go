@@ -76,10 +76,14 @@ func (s *step) firstOf(stamp *lens.Stamp) uint64 {
 	return stamp.Position
 }
 
+func undeletion() []lens.Write {
+	return []lens.Write{{Set: lens.Set{Slot: lens.DeletedSlot, Value: lens.False}, Base: value.MakeDiff(lens.True, lens.False)}}
+}
+
 // undo returns the writes that bring back the lost side of a conflict. Each has the winner's value as its base.
 func (s *step) undo(c *lens.Conflict) (writes []lens.Write) {
 	if c.Kind == lens.Hidden {
-		return []lens.Write{{Set: lens.Set{Slot: lens.DeletedSlot, Value: lens.False}, Base: value.MakeDiff(lens.True, lens.False)}}
+		return undeletion()
 	}
 	won := slices.Clone(s.claims.cells)
 	for _, set := range c.Won.Sets {

@@ -51,6 +51,8 @@ func (res *Resolver) stepOf(key lens.Key, own *claims, e *entry) *step {
 // run takes the step.
 func (s *step) run() {
 	switch {
+	case s.revives():
+		s.writeAll(s.note.writes)
 	case s.op == nil || s.op.Move != nil || s.op.Settle != nil && isAboutItems(s.op.Settle.Conflict):
 		s.replayItems()
 	case s.op.Settle != nil:
@@ -61,6 +63,12 @@ func (s *step) run() {
 		s.writeAll(s.op.Writes)
 	}
 }
+
+// revives reports whether the step undeletes an entity, for an op on a record that refers to it.
+func (s *step) revives() bool { return s.op == nil && len(s.note.writes) > 0 }
+
+// writesFromNote reports whether the step's writes are not in its op, as those of a settlement are not.
+func (s *step) writesFromNote() bool { return s.op == nil || s.op.Settle != nil }
 
 // createAgain makes a create of a record that exists. What its author left out is not written.
 func (s *step) createAgain() {
@@ -143,7 +151,7 @@ func (s *step) writeValue(f *compiledField, own *fieldClaims, w *lens.Write) {
 		side := func(of field.Side) lens.Side {
 			return lens.Side{Stamp: of.By.Stamp, Sets: []lens.Set{{Slot: f.id(of.Slot), Value: of.Value}}}
 		}
-		if f != deletedField || loss.Lost.Value == lens.True { // an undelete that loses is hidden work
+		if f != deletedField || loss.Lost.Value == lens.True && !s.revives() { // an undelete that loses is hidden work
 			s.report(lens.Conflict{Lost: side(loss.Lost), Won: side(loss.Won)})
 		}
 	}
@@ -152,7 +160,7 @@ func (s *step) writeValue(f *compiledField, own *fieldClaims, w *lens.Write) {
 // fieldWrite returns a write as package field takes it.
 func (s *step) fieldWrite(f *compiledField, w *lens.Write, now field.State) field.Write {
 	write := field.Write{
-		Slot: f.index(w.Slot), Value: w.Value.Decode(), Increment: w.Increment, Keeps: s.op.Settle != nil,
+		Slot: f.index(w.Slot), Value: w.Value.Decode(), Increment: w.Increment, Keeps: s.writesFromNote(),
 		By: s.by, View: s.by.View(s.lineage, aboutSlot(w.Slot)),
 		SeenBy: func(later *field.Actor) bool {
 			view := later.View(s.lineage, s.aboutField(lens.Key{}, w.Slot))
@@ -214,7 +222,7 @@ func (s *step) cellsAfter(starts []lens.Cell) []lens.Cell {
 
 // addCell gives a write its cell, which has no stamp, or none if that is nil. w is nil for a cell that no write stands for.
 func (s *step) addCell(f *compiledField, w *lens.Write, c *lens.Cell) {
-	isOwn := w != nil && s.op.Settle == nil // a settlement's writes are not in its op
+	isOwn := w != nil && !s.writesFromNote()
 	// A reader adds the cells of an effect after those of the writes, so a field's cells stay in order only if the later ones are there too.
 	isAsWritten := isOwn && c != nil && c.Wide == nil && c.Set == w.Set && f.count(s.effect.Cells) == 0
 	if isOwn && !isAsWritten {
@@ -238,7 +246,7 @@ func (s *step) addCell(f *compiledField, w *lens.Write, c *lens.Cell) {
 // followCell adds the cell that was logged for a write, if there was one.
 func (s *step) followCell(f *compiledField, w *lens.Write) {
 	c := lens.Cell{Set: w.Set}
-	if s.op.Settle != nil || slices.Contains(s.logged.Omitted, w.Slot) {
+	if s.writesFromNote() || slices.Contains(s.logged.Omitted, w.Slot) {
 		i := slices.IndexFunc(s.unclaimed, func(c lens.Cell) bool { return f.has(c.Slot) })
 		if i < 0 || slices.Contains(s.note.blank, w.Slot) {
 			return

@@ -304,3 +304,42 @@ vectors:
     - ana v1 writes: {a: null}
     - bo v2 writes: {w: null}
     - v2 compares: [{lost: {w: ",q,s"}, won: {w: null}}]
+---
+about: a customer whose orders go with it
+migrations:
+  - {version: 1, steps: [{create: orders, fields: {customer: string, note: string}}]}
+  - {version: 2, steps: [{extract: orders, key: customer, into: customers, reference: customer_id}]}
+  - {version: 3, steps: [{alter: orders.customer_id, on_delete: cascade}]}
+given:
+  - v1 creates orders/a: {customer: Wile}
+vectors:
+  an old app's new order brings it back, with its other orders:
+    - ana goes offline
+    - v3 deletes customers/Wile
+    - v3 lists orders: []
+    - ana v1 creates orders/b: {customer: Wile}
+    - open conflicts: []
+    - v3 lists orders: [a, b]
+    - v3 lists customers: [Wile]
+    - v3 deletes customers/Wile
+    - open conflicts: []
+    - v3 lists orders: []
+  so does an order from the HTTP API:
+    - v3 deletes customers/Wile
+    - api v1 posts: [{op: create, collection: orders, id: b, set: {customer: Wile}}]
+    - v3 lists orders: [a, b]
+  a change to an order that it hides does not, and is a conflict:
+    - ana goes offline
+    - v3 deletes customers/Wile
+    - ana v1 updates orders/a: {note: late}
+    - conflicts: [v3 delete over v1 note]
+    - v3 lists orders: []
+    - ana v1 creates orders/b: {customer: Wile}
+    - open conflicts: []
+    - v1 reads orders/a: {note: late}
+  a delete that had not seen an order is left out:
+    - bo goes offline
+    - v1 creates orders/b: {customer: Wile}
+    - bo v3 deletes customers/Wile
+    - open conflicts: []
+    - v3 lists orders: [a, b]
