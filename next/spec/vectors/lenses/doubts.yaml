@@ -324,7 +324,18 @@ vectors:
     - v3 deletes customers/Wile
     - open conflicts: []
     - v3 lists orders: []
-  so does an order from the HTTP API:
+  it is still back when the log has been installed afresh, and after an older delete:
+    - bo goes offline
+    - v3 deletes customers/Wile
+    - v1 creates orders/b: {customer: Wile}
+    - back up
+    - restore
+    - bo v3 deletes customers/Wile
+    - v3 lists orders: [a, b]
+    - cy v3 deletes customers/Wile
+    - open conflicts: []
+    - v3 lists orders: []
+  an order from the HTTP API brings it back too:
     - v3 deletes customers/Wile
     - api v1 posts: [{op: create, collection: orders, id: b, set: {customer: Wile}}]
     - v3 lists orders: [a, b]
