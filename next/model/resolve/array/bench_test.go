@@ -23,12 +23,12 @@ type backlog struct {
 }
 
 // newBacklog has each of some tablets tick items and write remarks. With one tablet, no edit is contested.
-func newBacklog(versions []string, tablets, edits int) *backlog {
+func newBacklog(tb testing.TB, versions []string, tablets, edits int) *backlog {
 	r, texts := rand.New(rand.NewPCG(1, 1)), make([]string, 150)
 	for i := range texts {
 		texts[i] = fmt.Sprint([]string{"Check the valve", "Test the seal", "Read the meter"}[i%3], " of line ", i)
 	}
-	b := &backlog{world: newWorld(nil, setting{versions, tasks(texts...)}, false)}
+	b := &backlog{world: newWorld(tb, setting{versions, tasks(texts...)}, false)}
 	b.key = lens.Key{Table: b.Translator().Catalog().Version(1).Table("jobs").Slot, ID: "j"}
 	crew, popular := make([]*tablet, tablets), rand.NewZipf(r, 1.1, 10, 149)
 	for i := range crew {
@@ -84,7 +84,7 @@ func BenchmarkEditsToOneArray(b *testing.B) {
 		{"three versions, 2,000 racing", checklist, 10, 2000},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			work := newBacklog(c.versions, c.tablets, c.edits)
+			work := newBacklog(b, c.versions, c.tablets, c.edits)
 			var space records
 			var effects []lens.Effect
 			for b.Loop() {

@@ -51,7 +51,7 @@ func TestNestedArrays(t *testing.T) {
 		w.expect(w.list("j"))("Valve (Shut), Seal (Open, Dry)")
 	})
 	t.Run("arrays in a map merge", func(t *testing.T) {
-		w := &world{T: t, Space: newSpace(`{create: jobs, fields: {floors: {type: map, of: {type: array, of: {text: string, done: bool, remark: string}}}}}`)}
+		w := &world{TB: t, Space: newSpace(`{create: jobs, fields: {floors: {type: map, of: {type: array, of: {text: string, done: bool, remark: string}}}}}`)}
 		w.office = w.tablet(1)
 		w.office.create("j", object{"floors": object{"first": tasks("Valve"), "second": tasks("Seal")}})
 		w.office.sync()
@@ -114,7 +114,7 @@ var converted = []string{
 }
 
 func textWorld(t *testing.T, versions []string) *world {
-	w := &world{T: t, Space: newSpace(versions...)}
+	w := &world{TB: t, Space: newSpace(versions...)}
 	w.office = w.tablet(1)
 	w.office.create("j", object{"items": string(must.Get(json.Marshal(three.items)))})
 	w.office.create("k", nil)
@@ -146,7 +146,7 @@ func TestItemsThatAConvertComputes(t *testing.T) {
 		}
 	})
 	t.Run("two creates of plain values share their equal items", func(t *testing.T) {
-		w := &world{T: t, Space: newSpace(`{create: jobs, fields: {items: {type: array, of: int}}}`, `{extract: jobs.items, into: checks, parent: job}`)}
+		w := &world{TB: t, Space: newSpace(`{create: jobs, fields: {items: {type: array, of: int}}}`, `{extract: jobs.items, into: checks, parent: job}`)}
 		ana, bo := w.tablet(1), w.tablet(1)
 		ana.create("j", object{"items": []any{5, 7}})
 		bo.create("j", object{"items": []any{5, 9}})

@@ -68,7 +68,7 @@ const rows = 3
 
 // A world is a server with the jobs j, k and l, of which j has a checklist.
 type world struct {
-	*testing.T
+	testing.TB
 	*story.Space
 	// byForm says that tablets save deep copies, and not drafts.
 	byForm bool
@@ -98,8 +98,8 @@ var (
 	plain = setting{checklist[:2], three.items}
 )
 
-func newWorld(t *testing.T, with setting, byForm bool) *world {
-	w := &world{T: t, Space: newSpace(with.versions...), byForm: byForm, isStrict: true}
+func newWorld(t testing.TB, with setting, byForm bool) *world {
+	w := &world{TB: t, Space: newSpace(with.versions...), byForm: byForm, isStrict: true}
 	w.office = w.tablet(1)
 	job := object{"items": with.items}
 	if strings.Contains(with.versions[0], "address") {
