@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"errors"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -65,7 +66,17 @@ func (c *Client) Conflicts() (all []Conflict) {
 // Like any edit it works offline. It is rejected as [lens.ConflictClosed] if somebody has kept the other side first.
 func (c *Client) Keep(conflict Conflict, side Side) (*Edit, error) {
 	s := c.Space(conflict.Space)
-	return s.write(func(e *pending.Edit) error { return s.shown().Keep(e, conflict.record, conflict.id, bool(side)) })
+	settle := func(lost bool) (*Edit, error) {
+		return s.write(func(e *pending.Edit) error { return s.shown().Keep(e, conflict.record, conflict.id, lost) })
+	}
+	edit, err := settle(bool(side))
+	if stray, ok := errors.AsType[*pending.Elsewhere](err); ok {
+		there := c.Space(stray.Space)
+		if edit, err = there.write(func(e *pending.Edit) error { return there.shown().Redo(e, stray) }); err == nil {
+			_, err = settle(false)
+		}
+	}
+	return edit, err
 }
 
 // DismissConflict hides a conflict on this device. It stays open for everybody else.

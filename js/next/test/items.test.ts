@@ -202,8 +202,7 @@ test.each([1, 2, 3, 5, 6])(
   keepsAtRandom,
 );
 
-// This is a known issue. To keep a stray adds its item if that is removed elsewhere, and somebody can then bring that back too.
-test.fails("an item that two people bring back is there once", () => keepsAtRandom(4));
+test("an item that two people bring back is there once", () => keepsAtRandom(4));
 
 test.each([
   [1, "bun", { qty: 2 }, "1 tea in a, 3 bun in b", "1 tea in a, 2 bun in b"],

@@ -161,7 +161,7 @@ func (w saving) tellBelow(q queued, v *View) {
 }
 
 // Keep gives a new edit the op that settles a conflict of a record on show, for the side that lost or else for the winner.
-// As with [Space.Save], the caller stores and adds the edit, and the error is a [*lens.Error].
+// As with [Space.Save], the caller stores and adds the edit, and the error is a [*lens.Error], or else an [*Elsewhere].
 func (s *Space) Keep(e *Edit, record lens.Key, id lens.ConflictID, lost bool) error {
 	conflicts := s.Record(record.Table, record.ID).Clone().Conflicts
 	i := slices.IndexFunc(conflicts, func(c lens.Conflict) bool { return c.ID() == id })
@@ -172,6 +172,8 @@ func (s *Space) Keep(e *Edit, record lens.Key, id lens.ConflictID, lost bool) er
 	if id.Kind == lens.Stray && lost {
 		if holder, ok := s.device.t.HolderOf(record, id.Item, s); ok {
 			op.Settle.In, _ = w.address(nil, holder)
+		} else if other := s.elsewhere(record, id.Item); other != nil {
+			return &Elsewhere{other.name, record, conflicts[i]}
 		}
 	}
 	e.Space, e.Ops = s.name, []lens.Op{op}

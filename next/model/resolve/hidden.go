@@ -30,12 +30,14 @@ func (d *decision) reportHidden(own *step) {
 		if !isWork {
 			continue
 		}
-		if r.Deleted() {
-			d.reportHiddenBy(s, s.key, work)
-		}
-		for _, key := range d.deletedAbove(s.key, &r) {
-			if above := d.step(key); !above.revives() {
-				d.reportHiddenBy(above, s.key, work)
+		for _, worker := range append(s.carried, d.by) {
+			if r.Deleted() {
+				d.reportHiddenBy(s, worker, s.key, work)
+			}
+			for _, key := range d.deletedAbove(s.key, &r) {
+				if above := d.step(key); !above.revives() {
+					d.reportHiddenBy(above, worker, s.key, work)
+				}
 			}
 		}
 	}
@@ -65,16 +67,16 @@ func (s *step) work() (sets []lens.Set, isWork bool) {
 	return sets, isWork || s.op.Create || len(sets) > 0
 }
 
-// reportHiddenBy reports that the present op's work on a record is hidden by each standing delete of the record of a step.
-func (d *decision) reportHiddenBy(deleted *step, worked lens.Key, work []lens.Set) {
+// reportHiddenBy reports that an op's work on a record is hidden by each standing delete of the record of a step.
+func (d *decision) reportHiddenBy(deleted *step, worker *field.Actor, worked lens.Key, work []lens.Set) {
 	for _, f := range deleted.claims.fields {
 		for slot, deleter := range f.book.Claims() {
 			if schema.Slot(slot) != lens.DeletedSlot {
 				break
 			}
 			view := deleter.View(d.lineage, func(x *lens.Exception) bool { return x.Record == relative(worked, deleted.key) })
-			if deleter.First <= d.by.First || !view.Saw(d.by) {
-				deleted.report(hidden(d.by, deleter, relative(worked, deleted.key), work))
+			if deleter.First <= worker.First || !view.Saw(worker) || worker != d.by {
+				deleted.report(hidden(worker, deleter, relative(worked, deleted.key), work))
 			}
 		}
 	}

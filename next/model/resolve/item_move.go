@@ -40,39 +40,73 @@ func (d *decision) move(from *step, move *lens.ItemMove) {
 		}
 	}
 	to.actFirst(&itemNote{slot: move.Slot, arrives: parcel.Rehome(catalog, from.key.ID, to.key.ID), order: move.Order})
+	view := d.by.View(d.lineage, d.aboutField(lens.Key{}, move.Slot))
+	for worker := range parcel.Work {
+		if !view.Saw(worker) && !slices.Contains(to.carried, worker) {
+			to.carried = append(to.carried, worker)
+		}
+	}
 }
 
 // holds reports whether a record has an item, even if that is removed.
 func (d *decision) holds(key lens.Key, slot schema.Slot, id string) bool {
+	isHere, _ := d.find(key, slot, id)
+	return isHere
+}
+
+// find is [array.Field.Find] in a record that exists.
+func (d *decision) find(key lens.Key, slot schema.Slot, id string) (isHere bool, leftFor lens.Address) {
 	r := d.record(key)
 	s := d.newStep(key, d.claimsOf(key.Table, r), nil, d.by, d.revision)
 	s.decision, s.record = d, r
 	f := s.fieldOf(slot)
 	own := s.claims.take(f)
-	return f.items.Holds(s.scene(f, &own, s.formulaStarts(f)), d.t.Slot(slot), id)
+	return f.items.Find(s.scene(f, &own, s.formulaStarts(f)), d.t.Slot(slot), id)
 }
 
-// keepElsewhere makes the change of a stray in the record where its item now is. to is where the change moves the item, if it does.
-func (d *decision) keepElsewhere(c *lens.Conflict, to lens.Address) *lens.Error {
-	in, lost, base := d.op.Settle.In, c.Lost.Sets[0], c.Won.Sets[0].Value
-	for _, address := range []lens.Address{in, to} {
-		if address.ID == "" {
-			continue
-		} else if address.Table != d.op.Table {
-			return &lens.Error{Code: lens.Invalid, Reason: "an item can only be in a record of its own table"}
-		} else if err := d.need(address, lens.OpKey{}); err != nil {
+// holderOf returns the record that has the item of a stray, even as a removed one. It starts where the settlement's author saw the item,
+// or else at the op's own record, and follows the item's moves. The key is zero if the item never arrived, or has been forgotten.
+func (d *decision) holderOf(c *lens.Conflict) (lens.Key, *lens.Error) {
+	at, visited := d.op.Key, map[lens.Key]bool{}
+	if in := d.op.Settle.In; in.ID != "" && in.Table != at.Table {
+		return lens.Key{}, &lens.Error{Code: lens.Invalid, Reason: "an item can only be in a record of its own table"}
+	} else if in.ID != "" {
+		if err := d.need(in, lens.OpKey{}); err != nil {
+			return lens.Key{}, err
+		}
+		at = in.Key
+	}
+	for !visited[at] {
+		isHere, next := d.find(at, c.Lost.Sets[0].Slot, items.Rehome(c.Item, d.op.ID, at.ID))
+		if isHere {
+			return at, nil
+		} else if next.ID == "" {
+			break
+		} else if d.Record(next.Table, next.ID) == nil {
+			return lens.Key{}, &lens.Error{Code: lens.Parted, Reason: "the item has moved to " + d.name(next.Key) + ", which is no longer in this space"}
+		}
+		visited[at], at = true, next.Key
+	}
+	return lens.Key{}, nil
+}
+
+// keepElsewhere makes the change of a stray in the record where its item now is, if any. to is where the change moves the item, if it does.
+func (d *decision) keepElsewhere(c *lens.Conflict, in lens.Key, to lens.Address) *lens.Error {
+	lost, base := c.Lost.Sets[0], c.Won.Sets[0].Value
+	if to.ID != "" {
+		if err := d.need(to, lens.OpKey{}); err != nil {
 			return err
 		}
 	}
-	if to.ID != "" && in.ID == "" { // the item is out of reach, so it is added where it was to go
-		in, to, base = to, lens.Address{}, encode([]any{})
+	if to.ID != "" && in.ID == "" { // the item is nowhere, so it is added where it was to go
+		in, to, base = to.Key, lens.Address{}, encode([]any{})
 	}
 	there := array.Rehome(d.t.Catalog(), lens.Conflict{Item: c.Item, Lost: lens.Side{Sets: []lens.Set{lost, {Slot: lost.Slot, Value: base}}}}, d.op.ID, in.ID)
 	lost, base = there.Lost.Sets[0], there.Lost.Sets[1].Value
 	if to.ID == "" {
-		d.step(in.Key).actFirst(&itemNote{slot: lost.Slot, lands: new(undoWrite(lost, base))})
+		d.step(in).actFirst(&itemNote{slot: lost.Slot, lands: new(undoWrite(lost, base))})
 	} else if _, item := items.Take(lost.Value.Decode(), there.Item); item != nil {
-		d.move(d.step(in.Key), &lens.ItemMove{Slot: lost.Slot, Item: there.Item, Value: encode(item), To: to})
+		d.move(d.step(in), &lens.ItemMove{Slot: lost.Slot, Item: there.Item, Value: encode(item), To: to})
 	}
 	return nil
 }

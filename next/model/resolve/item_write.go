@@ -149,8 +149,10 @@ func (d *decision) settleItem(s *step, c *lens.Conflict) *lens.Error {
 	}
 	if c.Kind == lens.Stray && len(writes) > 0 {
 		d.by.First, s.note.first = field.NewActor(d.op, d.by.Stamp).First, 0 // the change is only now made
-		if to.ID != "" || settle.In.ID != "" && settle.In.Key != s.key {
-			return d.keepElsewhere(c, to)
+		if in, err := d.holderOf(c); err != nil {
+			return err
+		} else if to.ID != "" || in.ID != "" && in != s.key {
+			return d.keepElsewhere(c, in, to)
 		}
 	}
 	s.note.writes = writes

@@ -33,6 +33,8 @@ type step struct {
 	claims *claims
 	effect lens.Effect
 	note   note
+	// carried are the ops whose work has arrived inside a moved item, and that the mover had not seen.
+	carried []*field.Actor
 	// blank are the writes so far that gave no cell.
 	blank []schema.Slot
 	// readsConflicts says that its effect depends on the conflicts that its record has open.

@@ -3,9 +3,10 @@
 import { entry, freeze } from "../base/data.js";
 import { invalid } from "../base/errors.js";
 import type { Editor } from "../edit/editor.js";
+import { holderOf, redo } from "../edit/strays.js";
 import { DELETED, HIDDEN, idOfConflict, nameOfConflict, OVERWRITE, STRAY } from "../lens/index.js";
 import type { ConflictId, Settlement, SlotValue, Stamp } from "../lens/index.js";
-import { eachItem, idOf, rehome, same } from "../lens/items/index.js";
+import { same } from "../lens/items/index.js";
 import type { RowWrite } from "../storage/storage.js";
 import { hideConflict, lastingName } from "../store/conflicts.js";
 import {
@@ -15,6 +16,7 @@ import {
   CONFLICTS,
   device,
   HIDDEN_CONFLICTS,
+  SPACES,
 } from "../store/layout.js";
 import { nameOfAddress, QUEUE, READERS, WRITERS, type StoredConflict } from "../store/layout.js";
 import { placeOf } from "../store/places.js";
@@ -113,7 +115,28 @@ export class Conflicts {
   /** The leader has the writes that bring back the lost side, so the op only names the conflict. */
   private async keep(row: StoredConflict, side: unknown): Promise<Edit> {
     if (side !== "lost" && side !== "won") throw invalid('keep "lost" or "won"');
-    const [space, lost] = [placeOf(this.store.rows, row), side === "lost"];
+    const space = placeOf(this.store.rows, row);
+    const there = side === "lost" && row.kind === STRAY && this.findItem(row, space);
+    if (!there || there.view.name === space) return this.settle(row, space, side === "lost");
+    // No settlement reaches another space, so the change is made there by an edit of its own.
+    const { view, holder } = there;
+    const edit = await this.editor.edit(view.name, (write) => write([redo(view, holder, row)]));
+    await this.settle(row, space, false);
+    return edit;
+  }
+
+  /** Returns where the item of a stray is on show. It looks first in the stray's own space. */
+  private findItem(row: StoredConflict, own: string) {
+    for (const space of new Set([own, ...this.store.rows.all(SPACES).keys()])) {
+      const view = this.views.space(space);
+      view.refresh();
+      const holder = holderOf(view, row);
+      if (holder !== undefined) return { view, holder };
+    }
+    return undefined;
+  }
+
+  private settle(row: StoredConflict, space: string, lost: boolean): Promise<Edit> {
     const view = this.views.space(space);
     return this.editor.edit(space, (write) => {
       view.refresh();
@@ -154,25 +177,4 @@ function shownIfKept(
   return (kind === OVERWRITE || kind === HIDDEN) && (item || !won.sets.some(isOvertaken))
     ? lost.sets
     : undefined;
-}
-
-/** Returns the record in which the device now sees the item of a stray. */
-function holderOf(
-  view: SpaceView,
-  { table, id: from, item, lost }: StoredConflict,
-): string | undefined {
-  const { reader } = view.lenses;
-  const slots = lost.sets.flatMap(({ slot }) => (reader.nodes.get(slot)?.hasIds ? slot : []));
-  return [...view.ids(table)].find((id) => {
-    const [{ cells }, wanted] = [view.record(table, id), rehome(item, from, id)];
-    let has = false;
-    for (const slot of slots)
-      eachItem(
-        reader.nodes.get(slot)!.def.type,
-        reader.slotValue(slot, cells),
-        null,
-        (each) => (has ||= idOf(each) === wanted),
-      );
-    return has;
-  });
 }

@@ -39,6 +39,8 @@ export interface Intent {
   /** The cursor of that form. */
   cursor?: Cursor;
   wholeCopy?: boolean;
+  /** Only the bases of the writes say what their author had seen. */
+  sawOnlyBases?: boolean;
   /** The move of an item to the record with the id `to`. */
   move?: Omit<ItemMove, "to" | "toNeeds"> & { to: string; carries: SlotValue[] };
   /** `home` is that of the conflict's record, which the device may no longer show. */
@@ -143,6 +145,7 @@ function sightOf(view: SpaceView, layer: Layer, intent: Intent, basis: Basis): S
   sight.saw(basis, isDelete ? undefined : touched);
   for (const slot of shown?.stale ?? [])
     if (isDelete || touched.some((write) => write.slot === slot)) sight.sawOnlyBase(slot);
+  for (const { slot } of intent.sawOnlyBases ? writes : []) sight.sawOnlyBase(slot);
   if (move)
     sight.saw(view.record(shape.slot, move.to).basis, touched, { table: shape.slot, id: move.to });
   if (isDelete && shown) sawEntries(sight, shape, shown);

@@ -53,8 +53,8 @@ type entry struct {
 	strays []stray
 	// aliases lead from ids that a device may still use to those that the items have, by the name that each would have.
 	aliases map[string]string
-	// hasLeft says that the item has moved to another record. Neither a second create nor an undo may add it again.
-	hasLeft bool
+	// leftFor is the record to which the item has moved, if it has. Nothing may add the item here again, and only a settlement follows it.
+	leftFor lens.Address
 }
 
 type birth struct {
@@ -152,17 +152,24 @@ func (b Book) Join(other Book) Book {
 // Work ranges over the ops whose work stands in items that are not removed. An op may come more than once.
 func (b Book) Work(yield func(*field.Actor) bool) {
 	for _, e := range b.entries() {
-		if e.born.by != nil && !yield(e.born.by) {
+		if !e.work(yield) {
 			return
 		}
-		for _, n := range e.live("") {
-			for _, c := range n.claims {
-				if c.isWork() && !yield(c.by) {
-					return
-				}
+	}
+}
+
+func (e *entry) work(yield func(*field.Actor) bool) bool {
+	if e.born.by != nil {
+		return yield(e.born.by)
+	}
+	for _, n := range e.live("") {
+		for _, c := range n.claims {
+			if c.isWork() && !yield(c.by) {
+				return false
 			}
 		}
 	}
+	return true
 }
 
 // Dismiss returns the book without the changes that wait under a conflict. If one moves an item, it also returns where to.
@@ -181,6 +188,8 @@ func (b Book) Dismiss(id lens.ConflictID) (_ Book, to lens.Address) {
 	}
 	return editor.Book, to
 }
+
+func (e *entry) hasLeft() bool { return e != nil && e.leftFor.ID != "" }
 
 func bucketOf(key entryKey) uint64 { return xxh3.HashString(key.id) % buckets }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 	"github.com/shapeshift-sync/shapeshift/next/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
@@ -105,6 +106,14 @@ func DecodeParcel(from *field.Decoder) *Parcel {
 	return &Parcel{d.Text(), d.Text(), d.forms(), d.nodes()}
 }
 
+func (e encoder) address(a lens.Address) {
+	e.Bytes = wire.AppendString(wire.AppendKey(e.Bytes, a.Key), a.Home)
+}
+
+func (d decoder) address() lens.Address {
+	return lens.Address{Key: wire.ReadKey(&d.Reader), Home: d.Text()}
+}
+
 func (e encoder) birth(b birth) {
 	if e.bool(b.by != nil); b.by != nil {
 		e.Actor(b.by)
@@ -124,7 +133,7 @@ func (e encoder) entry(x *entry) {
 	if e.bool(x.nodes != nil); x.nodes != nil {
 		e.nodes(x.nodes)
 	}
-	e.bool(x.hasLeft)
+	e.address(x.leftFor)
 	writeEach(e, slices.Sorted(maps.Keys(x.aliases)), func(name string) {
 		e.Text(name)
 		e.Text(x.aliases[name])
@@ -136,7 +145,7 @@ func (e encoder) entry(x *entry) {
 		e.value(s.base)
 		e.value(s.value)
 		e.bool(s.isGuess)
-		e.Bytes = wire.AppendString(wire.AppendKey(e.Bytes, s.to.Key), s.to.Home)
+		e.address(s.to)
 	})
 }
 
@@ -145,7 +154,7 @@ func (d decoder) entry() *entry {
 	if d.Bool() {
 		x.nodes = d.nodes()
 	}
-	x.hasLeft = d.Bool()
+	x.leftFor = d.address()
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
 		if x.aliases == nil {
 			x.aliases = map[string]string{}
@@ -154,9 +163,7 @@ func (d decoder) entry() *entry {
 		x.aliases[name] = d.Text()
 	}
 	x.strays = readEach(d, func() stray {
-		s := stray{by: d.Actor(), slot: d.slot(), path: d.path(), base: d.value(), value: d.value(), isGuess: d.Bool()}
-		s.to.Key, s.to.Home = wire.ReadKey(&d.Reader), d.Text()
-		return s
+		return stray{by: d.Actor(), slot: d.slot(), path: d.path(), base: d.value(), value: d.value(), isGuess: d.Bool(), to: d.address()}
 	})
 	return x
 }

@@ -164,7 +164,7 @@ func (r *resolution) keepDerived(t schema.Type, parent path, name string, shown,
 
 func (r *resolution) isFree(p path, shown any) bool {
 	e := r.book.get(r.keyOf(p.top()))
-	isUsed := len(p) == 1 && e != nil && (e.hasLeft || len(e.strays) > 0) || r.peek(r.form, p) != nil
+	isUsed := len(p) == 1 && e != nil && (e.hasLeft() || len(e.strays) > 0) || r.peek(r.form, p) != nil
 	return !isUsed && r.child(shown, p.last().key) == nil && r.at(r.before[r.form], p) == nil
 }
 

@@ -350,6 +350,9 @@ func (e *edit) guess(id string) {
 			e.dues = append(e.dues, due{law: "a guess crosses work in silence", lost: o.author, won: e.by.key, item: id, fact: "guessed", isLens: true})
 		}
 	}
+	for _, o := range x.owners["placed"] {
+		e.allow(e.by, o)
+	}
 	for other, x := range e.truths {
 		if grade, _ := x.facts["grade"].(string); other == id || x.isLive && strings.HasPrefix(other, id+"/") {
 			hides = hides || e.version == 1 && x.facts["photo"] != nil || e.version > 1 && grade != "" && !strings.HasSuffix(grade, "0")
@@ -419,6 +422,7 @@ func (t *trial) move(by *actor, from, id, to string) {
 		}
 		t.count("moves")
 		delete(t.aliases, to+id)
+		t.leftFor[from+id], t.leftFor[to+id] = to, ""
 		t.made[change{by.key, id}], x.owners["added"] = true, append(x.owners["added"], e.owner(id))
 		e.land(id)
 	}
@@ -444,9 +448,11 @@ func (t *trial) settle(by *actor) {
 	if c.Kind != lens.Stray {
 		by.first = max(t.firstIn(job, &c.Lost), t.firstIn(job, &c.Won))
 		t.firsts[by.key] = by.first
-	} else if e.adopts, e.job = true, cmp.Or(settle.In.ID, to, job); to != "" && settle.In.ID != "" {
-		t.move(by, settle.In.ID, id, to)
+	} else if holder := t.holderOf(cmp.Or(settle.In.ID, job), id); to != "" && holder != "" {
+		t.move(by, holder, id, to)
 		return
+	} else {
+		e.adopts, e.job = true, cmp.Or(holder, to, job)
 	}
 	for i, set := range c.Lost.Sets {
 		if s := t.server.Translator().Slot(set.Slot); s == nil || !s.HasItems() {
@@ -464,6 +470,20 @@ func (t *trial) settle(by *actor) {
 		e.version = set.Slot.Version()
 		e.list("", sides[0], sides[1])
 	}
+}
+
+// holderOf returns the job that has an item, if that is this one or the item has moved there from this one.
+func (t *trial) holderOf(job, id string) string {
+	for visited := map[string]bool{"": true}; !visited[job]; visited[job], job = true, t.leftFor[job+id] {
+		e := &edit{trial: t, job: job}
+		if e.truthOf(id) == nil {
+			id = cmp.Or(t.aliases[job+id], id)
+		}
+		if e.truthOf(id) != nil {
+			return job
+		}
+	}
+	return ""
 }
 
 // firstIn returns the first position of a conflict's side, as far as a job knows it.

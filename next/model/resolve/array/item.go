@@ -206,7 +206,7 @@ func (r *resolution) add(st *site, p path, item any) {
 	}
 	if r.arrived = append(r.arrived, p.top()); len(p) == 1 {
 		e := r.book.entry(r.keyOf(p.top()))
-		e.born, e.nodes, e.aliases, e.hasLeft = birth{r.by, r.slots[r.form].ID}, nil, nil, false
+		e.born, e.nodes, e.aliases, e.leftFor = birth{r.by, r.slots[r.form].ID}, nil, nil, lens.Address{}
 		return
 	}
 	e, name := r.entry(p.top()), r.name(r.form, p)
@@ -235,7 +235,7 @@ func (r *resolution) guess(st *site, p path, isRemoval bool) {
 	}
 	for _, inner := range r.within(p) {
 		for _, c := range inner.claims {
-			if paths := r.pathsOf(inner); (c.isWork() || c.kind == removed) && paths != nil && r.crosses(st, paths, &c) {
+			if paths := r.pathsOf(inner); (c.isWork() || c.kind == removed || c.kind == placed && isRemoval) && paths != nil && r.crosses(st, paths, &c) {
 				r.doubt(c.by, p)
 			}
 		}

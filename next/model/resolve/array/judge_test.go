@@ -107,6 +107,7 @@ type judge struct {
 	firsts  map[lens.OpKey]uint64
 	waiting map[string][]*waiting // by job
 	moves   map[lens.OpKey]string // the destinations of those that were strays
+	leftFor map[string]string     // by job and item
 	totals  map[string]float64
 	work    map[string][]owner // the visits of each job
 	now     *snapshot
@@ -129,6 +130,7 @@ func (j *judge) rewind(events []*event) {
 	j.events, j.made, j.truths, j.aliases, j.firsts = slices.Clone(events), changes{}, map[string]*truth{}, map[string]string{}, map[lens.OpKey]uint64{}
 	j.waiting, j.moves, j.totals, j.work, j.now, j.unrepaired = map[string][]*waiting{}, map[lens.OpKey]string{}, map[string]float64{}, map[string][]owner{}, &snapshot{}, nil
 	counts := j.counts
+	j.leftFor = map[string]string{}
 	j.counts = map[string]int{}
 	for _, e := range events {
 		j.try(e)
@@ -145,6 +147,8 @@ func (j *judge) forget() {
 	}
 	clear(j.waiting)
 	clear(j.moves)
+	clear(j.leftFor)
+	clear(j.aliases)
 	clear(j.work)
 }
 

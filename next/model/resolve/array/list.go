@@ -113,8 +113,7 @@ func (l *listing) make(key string, old, new any) {
 // enter handles an item that is not in the base. item is the present one, if the record has it all the same.
 func (l *listing) enter(p path, new, item any, isRemoved bool) {
 	key := p.last().key
-	e := l.book.get(l.keyOf(p.top()))
-	hasLeft := e != nil && e.hasLeft
+	hasLeft := l.book.get(l.keyOf(p.top())).hasLeft()
 	if l.recreates && items.IsList(l.t) && items.IsFromContent(key) && (item != nil || isRemoved || hasLeft) {
 		return // an earlier create had the same item
 	}

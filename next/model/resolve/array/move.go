@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/next/model/items"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/resolve/field"
 )
 
 // A Parcel is an item on its way to another record, in every form and with its claims.
@@ -34,10 +35,15 @@ func (p *Parcel) Sets(yield func(lens.Set) bool) {
 	}
 }
 
-// Holds reports whether a record has an outermost item, even if that is removed.
-func (f *Field) Holds(scene *Scene, slot *lens.Slot, id string) bool {
+// Find reports whether a record has an outermost item, even if that is removed. If not, it returns the record to which the item
+// has moved, as long as the book remembers that.
+func (f *Field) Find(scene *Scene, slot *lens.Slot, id string) (isHere bool, leftFor lens.Address) {
 	r := f.resolutionIn(scene, slot)
-	return r.hasItem(r.before, r.form, path{{key: r.unalias(id)}})
+	id = r.unalias(id)
+	if isHere = r.hasItem(r.before, r.form, path{{key: id}}); !isHere && r.book.get(r.keyOf(id)) != nil {
+		leftFor = r.book.get(r.keyOf(id)).leftFor
+	}
+	return isHere, leftFor
 }
 
 func (f *Field) resolutionIn(scene *Scene, slot *lens.Slot) *resolution {
@@ -68,7 +74,7 @@ func (f *Field) Take(scene *Scene, slot *lens.Slot, move *lens.ItemMove) (Result
 		rest, _ := items.Take(r.before[r.form], id)
 		parcel.forms, after = r.save(r.spines(r.before, p)), r.put(r.before, r.form, rest)
 	}
-	r.book.set(r.keyOf(id), &entry{hasLeft: true, strays: e.strays})
+	r.book.set(r.keyOf(id), &entry{leftFor: move.To, strays: e.strays})
 	return r.finish(r.Family, after, r.form, true, nil), parcel
 }
 
@@ -83,6 +89,9 @@ func (r *resolution) missesArrival(p path) bool {
 		return c.kind == added && !c.vague && !view.Saw(c.by) && !view.IsOwnProgram(c.by)
 	})
 }
+
+// Work ranges over the ops whose work stands in the item, unless that is removed. An op may come more than once.
+func (p *Parcel) Work(yield func(*field.Actor) bool) { (&entry{nodes: p.nodes}).work(yield) }
 
 // Rehome returns a parcel as it is in another record.
 func (p *Parcel) Rehome(catalog *schema.Catalog, from, to string) *Parcel {
@@ -141,7 +150,7 @@ func (f *Field) Put(scene *Scene, slot *lens.Slot, parcel *Parcel, order []strin
 		parcel = r.repair(parcel)
 	}
 	p, e, after := path{{key: parcel.id}}, r.book.entry(r.keyOf(parcel.id)), slices.Clone(r.before)
-	e.born, e.nodes, e.aliases, e.hasLeft = birth{}, maps.Clone(parcel.nodes), nil, false
+	e.born, e.nodes, e.aliases, e.leftFor = birth{}, maps.Clone(parcel.nodes), nil, lens.Address{}
 	if r.node(r.form, p).add(claim{by: r.by, kind: added}); parcel.forms == nil {
 		r.hideWork(p, false)
 	} else {

@@ -124,6 +124,21 @@ func TestStrays(t *testing.T) {
 		cy.keepAll()
 		w.expect(w.list("k"), w.list("l"))("", "Seal")
 	})
+	tell(t, "to keep a change to an item that was removed where it went makes no second item", three, func(w *world) {
+		ana, bo := w.tablet(1).edit(tick(1)), w.tablet(2).send("Seal", "j", "k").send("Seal", "k", "l")
+		bo.row("l", "Seal", "remark", "worn").draft("l", remove(0))
+		w.sync(bo, ana)
+		ana.keepAll()
+		w.expect(w.list("j"), w.list("l"), w.told())("Valve, Meter", "", "hidden")
+		ana.keepAll()
+		w.expect(w.list("j"), w.list("l"), w.told())("Valve, Meter", `Seal+ "worn"`, "")
+	})
+	tell(t, "a move into a deleted job tells whoever has worked on the item unseen", three, func(w *world) {
+		ana, bo := w.tablet(1).edit(tick(1)), w.tablet(2).send("Seal", "j", "k")
+		w.office.apply(1, lens.NamedOp{Op: "delete", Collection: "jobs", ID: "k"})
+		w.sync(w.office, ana, bo)
+		w.expect(ana.lost(), bo.lost())(1, 1)
+	})
 	tell(t, "a move takes the item's conflicts along", three, func(w *world) {
 		ana, bo := w.tablet(1).edit(set(1, "remark", "by Ana")), w.tablet(1).edit(set(1, "remark", "by Bo"))
 		w.sync(ana, bo, w.tablet(2).send("Seal", "j", "k"))
@@ -200,6 +215,12 @@ func TestGuesses(t *testing.T) {
 		w.expect(w.list("j"), w.told())("Spare [a], Spare, Spare+", "")
 		ana.edit(remove(0)).sync()
 		w.expect(w.told())("guess")
+	})
+	t.Run("a guess that an item was removed crosses its reordering", func(t *testing.T) {
+		w := newWorld(t, three, true)
+		ana := w.tablet(1).edit(shift(2, 0))
+		w.sync(ana, w.tablet(1).edit(set(2, "text", "Dial")))
+		w.expect(w.list("j"), ana.lost())("Valve, Seal, Dial", 1)
 	})
 	t.Run("an item that is wrongly taken as removed can be brought back", func(t *testing.T) {
 		w := newWorld(t, three, true)

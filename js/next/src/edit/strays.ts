@@ -1,0 +1,58 @@
+// A stray is a change to an item that its record does not have. To keep one makes the change where the item now is.
+
+import { invalid } from "../base/errors.js";
+import { cellSets, makeDiff, type Cell } from "../lens/index.js";
+import { eachItem, idOf, isList, listOf, moved, rehome, same } from "../lens/items/index.js";
+import type { Item } from "../lens/items/index.js";
+import type { StoredConflict } from "../store/layout.js";
+import type { SpaceView } from "../view/space-view.js";
+import type { Intent } from "./complete.js";
+
+/** Returns the record in which a space shows the item of a stray. */
+export function holderOf(
+  view: SpaceView,
+  { table, id: from, item, lost }: StoredConflict,
+): string | undefined {
+  const { reader } = view.lenses;
+  const slots = lost.sets.flatMap(({ slot }) => (reader.nodes.get(slot)?.hasIds ? slot : []));
+  return [...view.ids(table)].find((id) => {
+    const [{ cells }, wanted] = [view.record(table, id), rehome(item, from, id)];
+    let has = false;
+    for (const slot of slots)
+      eachItem(
+        reader.nodes.get(slot)!.def.type,
+        reader.slotValue(slot, cells),
+        null,
+        (each) => (has ||= idOf(each) === wanted),
+      );
+    return has;
+  });
+}
+
+/**
+ * Returns the change of a stray as a write to the record that has its item. The base has the item as the stray's author saw it,
+ * and there is no cursor, so the write is a conflict if it replaces any other value.
+ */
+export function redo(view: SpaceView, holder: string, stray: StoredConflict): Intent {
+  const [{ reader, shapes }, [lost], [won]] = [view.lenses, stray.lost.sets, stray.won.sets];
+  const [form] = shapes.flatMap((shape) =>
+    shape.fields.flatMap(({ slot, def: { type } }) =>
+      isList(type) && cellSets(reader.nodes, lost, slot) ? { shape, slot, type } : [],
+    ),
+  );
+  // The two sides of a move are the same.
+  if (!form || same(reader.nodes.get(lost.slot)!.def.type, lost.value, won.value))
+    throw invalid(`the item is now in the space ${view.name}, where this change cannot be made`);
+  const { shape, slot, type } = form;
+  const present = listOf(reader.slotValue(slot, view.record(shape.slot, holder).cells));
+  const id = rehome(stray.item, stray.id, holder);
+  const [base, value] = [won, lost].map((set) => {
+    const [item] = listOf(reader.slotValue(slot, [set as Cell]));
+    return present.flatMap((each) =>
+      idOf(each) !== id ? [each] : item ? [moved(type, item as Item, stray.id, holder)] : [],
+    );
+  });
+  // An item that was to be put back is there already.
+  const writes = value.length > base.length ? [] : [{ slot, value, base: makeDiff(base, value) }];
+  return { shape, id: holder, writes, sawOnlyBases: true };
+}
