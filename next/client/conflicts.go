@@ -2,8 +2,8 @@ package client
 
 import (
 	"cmp"
-	"errors"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 
