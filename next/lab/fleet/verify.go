@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/next/lab/fleet/ledger"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
 
 // verify checks what could not be checked while edits were in flight. A check that cannot be made
@@ -115,9 +116,35 @@ func (d *device) compare(ctx context.Context, nextAPI func() *admin.Client) erro
 		if err := d.run.compare(ctx, nextAPI(), fmt.Sprint("device ", d.index), l.space, d.app.version, list); err != nil {
 			return err
 		}
+		if err := d.compareConflicts(ctx, l); err != nil {
+			return err
+		}
 		l.replica = nil
 	}
 	d.run.meter.update(func(p *report.Report) { p.ReplicasCompared++ })
+	return nil
+}
+
+// compareConflicts holds the conflicts that a device has gathered from the log against those that it would be sent afresh.
+func (d *device) compareConflicts(ctx context.Context, l *lane) error {
+	fresh, err := d.run.download(ctx, l.space, d.author)
+	if err != nil {
+		return err
+	}
+	spell := func(r *lens.Record) (conflicts []string) {
+		for _, c := range r.Clone().Conflicts {
+			conflicts = append(conflicts, string(wire.AppendConflict(&c, nil)))
+		}
+		slices.Sort(conflicts)
+		return conflicts
+	}
+	for key, r := range fresh.All {
+		if held, sent := spell(l.replica.Record(key.Table, key.ID)), spell(r); !slices.Equal(held, sent) {
+			d.run.meter.fail("P12", "%s: the %d conflicts of %s on device %d differ from the %d of a download",
+				l.space.name, len(held), key.ID, d.index, len(sent))
+			break
+		}
+	}
 	return nil
 }
 

@@ -8,6 +8,7 @@
 //     from which its value can be brought back. A write that had been seen is in none.
 //   - A sum counts each difference once.
 //   - A merged text has each word that one author added and nobody removed, and none that was removed or never written.
+//     A merge that cannot do that says so in a conflict.
 //   - A delete hides its record, and work that it had not seen is in a conflict.
 //   - A rejected edit has no effect.
 //
@@ -71,6 +72,8 @@ type Tally struct {
 	Values, Replaced, Hidden int
 	// Parts are values whose parts different authors changed without seeing each other.
 	Parts, Sums, Words int
+	// Reported are words that a merge has got wrong, and that a conflict tells of.
+	Reported int
 	// Unjudged are fields that ended in a race, and whose lenses or merge settings no rule covers.
 	Unjudged int
 }
@@ -79,14 +82,14 @@ type Tally struct {
 func (t *Tally) Add(u Tally) {
 	*t = Tally{
 		t.Edits + u.Edits, t.Conflicts + u.Conflicts, t.Values + u.Values, t.Replaced + u.Replaced, t.Hidden + u.Hidden,
-		t.Parts + u.Parts, t.Sums + u.Sums, t.Words + u.Words, t.Unjudged + u.Unjudged,
+		t.Parts + u.Parts, t.Sums + u.Sums, t.Words + u.Words, t.Reported + u.Reported, t.Unjudged + u.Unjudged,
 	}
 }
 
 func (t Tally) String() string {
 	return fmt.Sprintf("%d edits and %d conflicts: %d last values, %d replaced unseen, %d hidden by deletes, "+
-		"%d merges of parts, %d sums, %d merged words; no rule covers %d raced fields",
-		t.Edits, t.Conflicts, t.Values, t.Replaced, t.Hidden, t.Parts, t.Sums, t.Words, t.Unjudged)
+		"%d merges of parts, %d sums, %d merged words (%d left to conflicts); no rule covers %d raced fields",
+		t.Edits, t.Conflicts, t.Values, t.Replaced, t.Hidden, t.Parts, t.Sums, t.Words, t.Reported, t.Unjudged)
 }
 
 // New returns the judge of a space that has no records yet.

@@ -71,30 +71,29 @@ func (r *record) judgeText(writes []change) {
 		if life.added != 1 || life.isRepeated {
 			continue
 		}
-		switch r.tally.Words++; {
-		case !life.removed && final[word] == 0 && !r.offers(s, word):
+		r.tally.Words++
+		isLost, isExtra := !life.removed && final[word] == 0, life.removed && final[word] > 0 || final[word] > 1
+		switch {
+		case !isLost && !isExtra:
+		case r.reportsWord(writes, word, isLost):
+			r.tally.Reported++
+		case isLost:
 			r.fail("P1", "%v added the word %q to %s, and nobody removed it, and it is gone", life.adder, word, s.Def.Name)
-		case (life.removed && final[word] > 0 || final[word] > 1) && !r.isInDoubt(s):
+		default:
 			r.fail("P1", "%s has the word %q %d times, which was added once, and removed is %t", s.Def.Name, word, final[word], life.removed)
 		}
 	}
 }
 
-// offers reports whether the lost side of some conflict has a word in a slot.
-func (r *record) offers(s *lens.Slot, word string) bool {
-	return r.anyLost(s, func(text string) bool {
-		return strings.Contains(text, word) && slices.Contains(strings.Fields(text), word)
-	})
-}
-
-// isInDoubt reports whether authors have been told that a merge of a slot may not be what they meant.
-func (r *record) isInDoubt(s *lens.Slot) bool {
-	return r.anyLost(s, func(string) bool { return true })
-}
-
-func (r *record) anyLost(s *lens.Slot, is func(text string) bool) bool {
+// reportsWord reports whether a conflict tells of a merge that may have gone wrong for a word. One of its authors must have had that
+// word, and its lost side must offer the word if that is gone.
+func (r *record) reportsWord(writes []change, word string, isLost bool) bool {
+	has := func(text value.Raw) bool { return strings.Contains(string(text), word) && countWords(text)[word] > 0 }
 	for _, c := range r.conflicts[r.key] {
-		if c.Kind == lens.Overwrite && slices.ContainsFunc(c.Lost.Sets, func(set lens.Set) bool { return set.Slot == s.ID && is(set.Value.Text()) }) {
+		i := slices.IndexFunc(c.Lost.Sets, func(set lens.Set) bool { return set.Slot == writes[0].slot.ID })
+		if c.Kind == lens.Overwrite && i >= 0 && (!isLost || has(c.Lost.Sets[i].Value)) && slices.ContainsFunc(writes, func(w change) bool {
+			return (w.by.key == c.Lost.Op || w.by.key == c.Won.Op) && (has(w.base) || has(w.value))
+		}) {
 			return true
 		}
 	}
