@@ -7,8 +7,8 @@
 //   - A write that was replaced by somebody who had not seen it is in an open conflict, which both authors are sent, and
 //     from which its value can be brought back. A write that had been seen is in none.
 //   - A sum counts each difference once.
-//   - A merged text has each word that one author added and nobody removed, and none that was removed or never written.
-//     A merge that cannot do that says so in a conflict.
+//   - A merged text has each word that one author added and nobody removed, and none that was never written.
+//     It has no word twice, and none that was removed, unless a conflict says so.
 //   - A delete hides its record, and work that it had not seen is in a conflict.
 //   - A rejected edit has no effect.
 //
@@ -72,7 +72,7 @@ type Tally struct {
 	Values, Replaced, Hidden int
 	// Parts are values whose parts different authors changed without seeing each other.
 	Parts, Sums, Words int
-	// Reported are words that a merge has got wrong, and that a conflict tells of.
+	// Reported are words that a merge has kept too often, and that a conflict tells of.
 	Reported int
 	// Unjudged are fields that ended in a race, and whose lenses or merge settings no rule covers.
 	Unjudged int

@@ -159,6 +159,13 @@ func TestEachPlantedFaultIsFound(t *testing.T) {
 		"a difference is lost":             {"add up to 6", func(r *trial) { r.spoil("pump", r.set("priority", 4)) }},
 		"a difference counts twice":        {"add up to 6", func(r *trial) { r.spoil("pump", r.set("priority", 7)) }},
 		"a word is lost":                   {`"old" to inspections.notes`, func(r *trial) { r.spoil("pump", r.set("notes", "seal leaks again")) }},
+		"the later text wins, with a conflict": {`"old" to inspections.notes`, func(r *trial) {
+			r.spoil("pump", r.set("notes", "seal leaks badly again"))
+			r.invent(lens.Overwrite, "pump", ana, 1, bo, 1)
+			r.eachConflict(func(c *lens.Conflict) {
+				c.Lost.Sets = append(slices.Clip(c.Lost.Sets), r.set("notes", "old seal leaks"))
+			})
+		}},
 		"a removed word comes back":        {`"badly" 1 times`, func(r *trial) { r.spoil("pump", r.set("notes", "old seal leaks badly again")) }},
 		"a word is doubled":                {`"old" 2 times`, func(r *trial) { r.spoil("pump", r.set("notes", "old old seal leaks again")) }},
 		"a word is made up":                {"no applied edit wrote", func(r *trial) { r.spoil("pump", r.set("notes", "old seal leaks again now")) }},

@@ -71,28 +71,26 @@ func (r *record) judgeText(writes []change) {
 		if life.added != 1 || life.isRepeated {
 			continue
 		}
-		r.tally.Words++
-		isLost, isExtra := !life.removed && final[word] == 0, life.removed && final[word] > 0 || final[word] > 1
-		switch {
-		case !isLost && !isExtra:
-		case r.reportsWord(writes, word, isLost):
-			r.tally.Reported++
-		case isLost:
+		switch r.tally.Words++; {
+		case !life.removed && final[word] == 0:
 			r.fail("P1", "%v added the word %q to %s, and nobody removed it, and it is gone", life.adder, word, s.Def.Name)
+		case final[word] == 0 || final[word] == 1 && !life.removed:
+		case r.reportsWord(writes, word):
+			r.tally.Reported++
 		default:
 			r.fail("P1", "%s has the word %q %d times, which was added once, and removed is %t", s.Def.Name, word, final[word], life.removed)
 		}
 	}
 }
 
-// reportsWord reports whether a conflict tells of a merge that may have gone wrong for a word. One of its authors must have had that
-// word, and its lost side must offer the word if that is gone.
-func (r *record) reportsWord(writes []change, word string, isLost bool) bool {
+// reportsWord reports whether a text is in a conflict that was won by an author who had a word. A merge says in that way that it may have
+// kept the word too often.
+func (r *record) reportsWord(writes []change, word string) bool {
 	has := func(text value.Raw) bool { return strings.Contains(string(text), word) && countWords(text)[word] > 0 }
 	for _, c := range r.conflicts[r.key] {
-		i := slices.IndexFunc(c.Lost.Sets, func(set lens.Set) bool { return set.Slot == writes[0].slot.ID })
-		if c.Kind == lens.Overwrite && i >= 0 && (!isLost || has(c.Lost.Sets[i].Value)) && slices.ContainsFunc(writes, func(w change) bool {
-			return (w.by.key == c.Lost.Op || w.by.key == c.Won.Op) && (has(w.base) || has(w.value))
+		isOfText := slices.ContainsFunc(c.Lost.Sets, func(set lens.Set) bool { return set.Slot == writes[0].slot.ID })
+		if c.Kind == lens.Overwrite && isOfText && slices.ContainsFunc(writes, func(w change) bool {
+			return w.by.key == c.Won.Op && (has(w.base) || has(w.value))
 		}) {
 			return true
 		}
