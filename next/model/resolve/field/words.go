@@ -221,6 +221,9 @@ func mergeText(base, theirs, ours any) (merged any, clashed bool) {
 
 // hasLeft reports whether they may have moved a word out of a part of their text. Only a merge of the whole can follow it.
 func hasLeft(word, base, part, whole string) bool {
+	if len(part) == len(whole) {
+		return false
+	}
 	stayed := strings.Count(part, word)
 	return stayed < strings.Count(base, word) && strings.Count(whole, word) > stayed
 }
