@@ -155,7 +155,7 @@ func Start(config Config) (*Node, error) {
 		Options: config.API, Cluster: member, Shards: n.Shards, Hub: hub, Verifier: verifier, Budget: shared, Trail: audit,
 		Revocations: revoked, Repairs: sweeper, Retention: cmp.Or(config.Retention, expiry.DefaultRetention), Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
 	})
-	n.registerMetrics(registry, shared, sweeper)
+	n.registerMetrics(registry, shared, sweeper, decider)
 	registry.MustRegister(config.Collectors...)
 	routing.ServeCopies(member.Peers(), state)
 	scrubber := scrub.New(member, config.Cluster.Logger, registry)
@@ -199,7 +199,7 @@ func (n *Node) run(workers ...func(context.Context)) {
 	}
 }
 
-func (n *Node) registerMetrics(registry *prometheus.Registry, shared *budget.Node, sweeper *repair.Sweeper) {
+func (n *Node) registerMetrics(registry *prometheus.Registry, shared *budget.Node, sweeper *repair.Sweeper, decider *decide.Decider) {
 	gauge := func(name, help string, read func() float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
 	}
@@ -216,6 +216,10 @@ func (n *Node) registerMetrics(registry *prometheus.Registry, shared *budget.Nod
 			func() float64 { return float64(shared.Held()) / float64(shared.Size()) }),
 		gauge("shapeshift_shards_unrepaired", "Shards that this node leads, and has yet to repair after an amendment.",
 			func() float64 { return float64(len(sweeper.Due())) }),
+		gauge("shapeshift_rules_misfit", "Rules that do not fit the newest version. The edits that they concern are held.",
+			func() float64 { return float64(decider.Misfits(n.Shards.Translator())) }),
+		gauge("shapeshift_marks_bytes", "Memory in which the leaders on this node remember their spaces.",
+			func() float64 { return float64(n.Leader.MemoBytes()) }),
 		gauge("shapeshift_catalog_revision", "Catalog entries that this node knows of.",
 			func() float64 { return float64(n.Shards.Revision()) }),
 	)

@@ -133,12 +133,14 @@ func (j *Judge) step(tb *table, step *lens.Step) {
 	}
 	c := change{table: tb, before: j.current(tb, step.Key.ID)}
 	for i := range added.Cells {
-		c.sets = append(c.sets, setsOf(&added.Cells[i])...)
+		if added.Cells[i].Slot != lens.DeletedSlot {
+			c.sets = slices.AppendSeq(c.sets, added.Cells[i].All)
+		}
 	}
 	c.after = tb.after(c.before, &added)
 	j.touched[step.Key] = c.after
 	switch {
-	case step.Op != nil && step.Op.Settle != nil && len(c.sets) == 0:
+	case step.Op != nil && step.Op.Settle != nil && len(added.Cells) == 0:
 		return // whoever may write to the space may accept the winner of a conflict
 	case c.before.exists && !c.before.live && !c.after.live && (step.Op == nil || step.Op.Kind() != lens.Delete):
 		// The record stays hidden, but it may be restored with what was written.
@@ -150,13 +152,6 @@ func (j *Judge) step(tb *table, step *lens.Step) {
 		j.judgeRelink(c)
 	}
 	j.judgeParents(&c)
-}
-
-func setsOf(c *lens.Cell) []lens.Set {
-	if c.Wide == nil {
-		return []lens.Set{c.Set}
-	}
-	return append([]lens.Set{c.Set}, c.Wide.Sets...)
 }
 
 // judgeRelink judges an item as deleted if it leaves a live parent for none, and as created if it does the reverse.

@@ -22,6 +22,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 	"github.com/shapeshift-sync/shapeshift/next/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/next/model/rules"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
@@ -44,8 +45,9 @@ type Config struct {
 type Decider struct {
 	config    Config
 	meter     quota.Meter
-	catalogs  sync.Map // shard -> *compiled
-	unblocked sync.Map // shard -> true, if some of its held edits have lately become due
+	catalogs  sync.Map                   // shard -> *compiled
+	unblocked sync.Map                   // shard -> true, if some of its held edits have lately become due
+	reported  atomic.Pointer[rules.Book] // the last that Misfits was asked about
 	// shortcuts and resolved count the edits that were applied from marks alone, and by the full steps.
 	shortcuts, resolved atomic.Uint64
 
@@ -157,6 +159,18 @@ func stopFor(err error) Stop {
 		return ShardSplit
 	}
 	return NotStopped
+}
+
+// Misfits returns how many of a catalog's rules do not fit its newest version.
+func (d *Decider) Misfits(t *lens.Translator) int {
+	book := d.reported.Load()
+	if book == nil || book.Revision() != t.Catalog().Revision() {
+		if book, _ = rules.New(t); book == nil { // no such catalog is published
+			return 0
+		}
+		d.reported.Store(book)
+	}
+	return len(book.Misfits)
 }
 
 // Applied returns how many edits the node has applied from its marks alone, and how many by reading their records.

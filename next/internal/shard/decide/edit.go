@@ -173,6 +173,8 @@ func (w *work) apply(e *edit) *lens.Error {
 	if problem := w.checkOnlyNew(); problem != nil {
 		return problem
 	}
+	isJudged := w.isJudged()
+	w.repair(isJudged)
 	w.place(e)
 	var out resolve.Outcome
 	isShortcut := !w.noShortcuts && !w.isGuest()
@@ -185,7 +187,7 @@ func (w *work) apply(e *edit) *lens.Error {
 			return out.Rejection
 		}
 	}
-	if problem := cmp.Or(w.obeyRules(out.Effects), w.checkQuotas(&out)); problem != nil {
+	if problem := cmp.Or(w.obeyRules(isJudged, out.Effects), w.checkQuotas(&out)); problem != nil {
 		return problem
 	}
 	index := w.log.count
@@ -219,27 +221,30 @@ func (w *work) verdictAt(e *edit, position uint64) wire.Verdict {
 
 // resolve takes the full steps.
 func (w *work) resolve(e *edit) resolve.Outcome {
-	if w.layout.HasAmendments() {
-		for i := range w.edit.Ops {
-			for key := range writtenBy(&w.edit.Ops[i]) {
-				w.repair(key)
-			}
-		}
-		w.place(e)
-	}
+	w.repair(true)
+	w.place(e)
 	ops, rejected := w.edit.Ops, w.standing.rejected
 	return w.resolver.Decide(w.marks, &resolve.Edit{Stamp: w.stamp, Ops: ops, First: e.first, FollowsRejection: func(op int, _ schema.Slot) bool {
 		return ops[op].Seen.Cursor.Position < rejected
 	}})
 }
 
-// repair decides a record's history again, if a lens that resolved it has been amended, and logs the result.
-func (w *work) repair(key lens.Key) {
-	if record := w.marks.Record(key.Table, key.ID); w.resolver.NeedsRepair(key.Table, record) {
-		w.flush()
-		repair := w.resolver.Repair(key, record)
-		w.tx.Append(new(wire.OwnChange(repair.Effect)), space.Note{Text: repair.Note})
-		w.marks.CatchUp()
+// repair decides the histories of the edit's records again, if a lens that resolved them has been amended, and logs the results.
+// Unless the records are to be read whole, it leaves to the background sweep those whose amended fields the edit does not write.
+func (w *work) repair(areReadWhole bool) {
+	for i := 0; w.layout.HasAmendments() && i < len(w.edit.Ops); i++ {
+		op := &w.edit.Ops[i]
+		for key := range writtenBy(op) {
+			if !areReadWhole && !w.layout.MeetsAmendment(op) || !w.marks.TakeSuspicion(key) {
+				continue
+			}
+			if record := w.marks.Record(key.Table, key.ID); w.resolver.NeedsRepair(key.Table, record) {
+				w.flush()
+				repair := w.resolver.Repair(key, record)
+				w.tx.Append(new(wire.OwnChange(repair.Effect)), space.Note{Text: repair.Note})
+				w.marks.CatchUp()
+			}
+		}
 	}
 }
 
@@ -266,13 +271,19 @@ func (w *work) table(slot schema.Slot) *schema.Table {
 	return w.tx.Translator().Catalog().Version(w.run.Version).TableBySlot(slot)
 }
 
-// obeyRules has the rules judge the resolved edit.
-func (w *work) obeyRules(effects []lens.Effect) *lens.Error {
-	concerned := false
-	for i := 0; !w.book.Empty() && !concerned && i < len(w.edit.Ops); i++ {
-		concerned = w.book.Concerns(&w.edit.Ops[i])
+// isJudged reports whether any rule may apply to the edit.
+func (w *work) isJudged() bool {
+	for i := 0; !w.book.Empty() && i < len(w.edit.Ops); i++ {
+		if w.book.Concerns(&w.edit.Ops[i]) {
+			return true
+		}
 	}
-	if !concerned {
+	return false
+}
+
+// obeyRules has the rules judge the resolved edit.
+func (w *work) obeyRules(isJudged bool, effects []lens.Effect) *lens.Error {
+	if !isJudged {
 		return nil
 	} else if w.judge.Book == nil {
 		w.judge.Book, w.judge.Admin, w.judge.Claims = w.book, w.request.Admin, map[string]any{}

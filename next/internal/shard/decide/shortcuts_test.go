@@ -13,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide/marks"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/shardtest"
@@ -263,6 +264,7 @@ func (f *fullSteps) check(t *testing.T, v *space.View) {
 	if f.next == nil {
 		f.next = map[uint64]uint64{}
 	}
+	layout := marks.NewLayout(v.Facts().Resolver)
 	for change, notes := range v.Log(f.head) {
 		if !change.IsOwn() && change.Seq > f.next[change.Writer]+1 { // the edits in a gap count as rejected
 			f.rejected[change.Subject] = max(f.rejected[change.Subject], f.head+1)
@@ -275,18 +277,18 @@ func (f *fullSteps) check(t *testing.T, v *space.View) {
 			} else if e.Code == lens.Invalid {
 				f.rejected[change.Subject] = f.head
 			} else {
-				f.decide(t, v.Facts().Resolver, e, notes)
+				f.decide(t, v.Facts().Resolver, layout, e, notes)
 			}
 			return nil
 		}))
 	}
 }
 
-func (f *fullSteps) decide(t *testing.T, resolver *resolve.Resolver, e *wire.Entry, notes space.Notes) {
+func (f *fullSteps) decide(t *testing.T, resolver *resolve.Resolver, layout *marks.Layout, e *wire.Entry, notes space.Notes) {
 	var edit wire.Edit
 	must.Get(0, edit.Decode(e.Body))
 	for _, op := range edit.Ops {
-		if resolver.NeedsRepair(op.Table, f.records[op.Key]) {
+		if layout.MeetsAmendment(&op) && e.Code == "" && resolver.NeedsRepair(op.Table, f.records[op.Key]) {
 			t.Fatalf("the edit at %d was decided before its record was repaired", f.head)
 		}
 	}

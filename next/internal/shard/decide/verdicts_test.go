@@ -15,6 +15,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/shardtest"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
@@ -178,7 +179,7 @@ func TestARetryCountsOnce(t *testing.T) {
 	r.expect(r.field("j", "count"), "15")
 }
 
-func TestARecordIsRepairedBeforeItsNextEdit(t *testing.T) {
+func TestARecordIsRepairedBeforeAnEditToItsAmendedField(t *testing.T) {
 	r := newRig(t, quota.Default)
 	second := func(separator string) migration.File {
 		return must.Get(migration.Parse("2.yaml", fmt.Appendf(nil, secondVersion, separator)))
@@ -192,8 +193,9 @@ func TestARecordIsRepairedBeforeItsNextEdit(t *testing.T) {
 	r.expect([]any{r.field("j", "address"), r.conflicts("j")}, []any{"14 Elm, Dover", 1})
 	r.Fold(crew)
 	r.evolve(migration.Amend(r.t.Catalog(), second(", ")))
-	r.expect(ana.push(ana.edit(update("j", `"title": "a"`)), ana.edit(update("j", `"title": "b"`))), "5 6")
-	r.expect([]any{r.field("j", "address"), r.conflicts("j")}, []any{"14 Elm, Hull", 0})
+	cy = r.tablet("cy")
+	r.expect(cy.push(cy.edit(update("j", `"title": "a"`)), cy.edit(update("j", `"address": "15 Elm, Dover"`))), "4 6")
+	r.expect([]any{r.field("j", "address"), r.conflicts("j")}, []any{"15 Elm, Hull", 0})
 }
 
 func TestAnErasedFieldIsNotStoredAgain(t *testing.T) {
@@ -237,4 +239,53 @@ func TestAnImportCreatesOnlyNewRecords(t *testing.T) {
 	ana.push(ana.edit(create("j", `"title": "first"`)))
 	run := r.run(bo.edit(create("j", `"title": "second"`)), bo.edit(create("k", ``)))
 	r.expect(verdicts(r.send(decide.Request{Caller: bo.Caller, OnlyNew: true, Runs: []decide.Run{run}})), "2:id_taken 3")
+}
+
+func TestAVisitWaitsIfItsSeatHasMovedSinceItWasFound(t *testing.T) {
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	run := r.run(ana.edit(create("j", ``)))
+	run.Space = "south:crew"
+	r.Do(crew, func(tx *lead.Tx) { seat.Put(tx, r.key("j"), seat.Seat{Home: run.Space, Stay: 9}) })
+	visit := func(stay uint64) string {
+		return verdicts(r.send(decide.Request{Caller: ana.Caller, Runs: []decide.Run{run}, Visit: &decide.Visit{Space: crew, Stay: stay, Allowed: true}}))
+	}
+	r.expect([]string{visit(5), visit(9)}, []string{stopped(decide.Moving), "1"})
+}
+
+// These three are rare in random histories.
+
+func TestAFigureThatASumNeverHeldIsInDoubt(t *testing.T) {
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	ana.push(ana.edit(create("j", `"count": 10`)))
+	ana.edit(update("j", `"count": 500`)) // the device loses this one, and uses its number again
+	ana.seq--
+	ana.push(ana.edit(update("j", `"count": 12`)))
+	r.expect([]any{r.field("j", "count"), r.conflicts("j")}, []any{"-478", 1})
+}
+
+func TestADeleteThatHidesUnseenWorkOnAChildIsAConflict(t *testing.T) {
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	ana.push(ana.edit(create("j", ``)))
+	bo := r.tablet("bo")
+	ana.push(ana.edit(photo("p", "j", "u")))
+	r.Fold(crew)
+	r.Lead(1)
+	bo.push(bo.edit(remove("j")))
+	r.expect(r.conflicts("j"), 1)
+}
+
+func TestAnOldCopyOfADeviceHasNotSeenItsLaterEdits(t *testing.T) {
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	ana.push(ana.edit(create("j", ``)))
+	ana = r.tablet("ana")
+	first, second := ana.edit(update("j", `"title": "first"`)), ana.edit(update("j", `"title": "second"`))
+	ana.push(first, second)
+	ana.device.Remove(second)
+	ana.writer, ana.seq = 99, 0
+	ana.push(ana.edit(update("j", `"title": "third"`)))
+	r.expect(r.conflicts("j"), 1)
 }

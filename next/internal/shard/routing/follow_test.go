@@ -154,3 +154,17 @@ func TestTwinsDecideEachEditOnceWhileItsRecordMoves(t *testing.T) {
 	}
 	n.expect([]string{n.field(at, "j", "count"), n.field(a, "k", "count")}, []string{"59", "60"})
 }
+
+// Just before a carrier takes an edit to its record, that goes home, where a twin has the edit decided, and then comes back.
+func TestACarrierFindsTheVerdictThatItsTwinGotMeanwhile(t *testing.T) {
+	n, ana := withJobs(t)
+	n.move(routing.Move{From: a, To: b, CutOff: true}, "j")
+	e, twin := ana.edit(update("j", `"count": 1`)), *ana
+	meanwhile := sync.OnceFunc(func() {
+		n.moveJob("j", b, a)
+		twin.push(e)
+		n.moveJob("j", a, b)
+	})
+	ana.CanWrite = func(string) bool { meanwhile(); return true }
+	n.expect([]string{ana.push(e), n.field(b, "j", "count")}, []string{"ok", "1"})
+}

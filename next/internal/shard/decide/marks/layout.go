@@ -26,6 +26,8 @@ type slot struct {
 	// isLink says that records are found by it, and isList that it puts its record in a list.
 	isLink, isList bool
 	isOrder        bool
+	// isAmended says that an amendment may have changed a lens of its field.
+	isAmended bool
 	// mustMatch says that a base is never taken on trust, since a wrong one would change the result, or a lens may have made one.
 	mustMatch bool
 	// initial is the value of a slot that must match while its field has no mark. It is empty if a formula or a lens could give another.
@@ -52,8 +54,8 @@ func NewLayout(resolver *resolve.Resolver) *Layout {
 				continue
 			}
 			own.Class, own.isOrder, own.isLink = resolver.Class(s.ID), s.IsOrder(), t.IsLink(s.ID)
-			own.mustMatch = own.Kind == resolve.Merging ||
-				own.Kind == resolve.Lensed && slices.ContainsFunc(s.Field()[1:], func(form *lens.Slot) bool { return amended[form.ID.Version()] })
+			own.isAmended = slices.ContainsFunc(s.Field()[1:], func(form *lens.Slot) bool { return amended[form.ID.Version()] })
+			own.mustMatch = own.Kind == resolve.Merging || own.Kind == resolve.Lensed && own.isAmended
 			if !s.IsStarted() && len(s.Field()) == 1 {
 				own.initial, _ = value.Encode(s.Initial())
 			}
@@ -87,3 +89,8 @@ func (l *Layout) slot(id schema.Slot) *slot {
 
 // HasAmendments reports whether any record can need repair.
 func (l *Layout) HasAmendments() bool { return l.amended != 0 }
+
+// MeetsAmendment reports whether an op writes a field that a repair could change.
+func (l *Layout) MeetsAmendment(op *lens.Op) bool {
+	return slices.ContainsFunc(op.Writes, func(w lens.Write) bool { return l.slot(w.Slot).isAmended })
+}

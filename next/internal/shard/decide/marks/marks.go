@@ -80,8 +80,15 @@ func (s *Space) Add(e *Edit) {
 		if d := s.decoded.all[n]; d != nil {
 			d.Record, d.through, d.steps = c.Record, s.last, d.steps+1
 		}
-		s.records[n].flags &^= suspect // the resolver is given no record that needs repair
 	}
+}
+
+// TakeSuspicion reports whether a record may need repair. The caller must then see to that, since it is told only once.
+func (s *Space) TakeSuspicion(key lens.Key) bool {
+	r := &s.records[s.find(key)]
+	isSuspect := r.flags&suspect != 0
+	r.flags &^= suspect
+	return isSuspect
 }
 
 // Skip takes in a position whose edit was rejected.

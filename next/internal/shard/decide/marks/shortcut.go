@@ -13,6 +13,7 @@ const maxDepth = 8
 
 // Shortcut returns the effects that the resolver would give a valid edit, if marks and heads can tell them. The edit is then applied, and has
 // no notes. It must be a new one, whose number is later than all of its writer's others. The effects are valid until the next call.
+// A record must have been repaired if the edit [Layout.MeetsAmendment] there.
 //
 // rejected is a position at or after that of the subject's last rejection. An author who had read so far did not write on top of one.
 func (s *Space) Shortcut(ops []lens.Op, stamp *lens.Stamp, rejected uint64) (_ []lens.Effect, ok bool) {
@@ -107,7 +108,7 @@ func (v *view) isInSight(n uint32) bool {
 
 // update adds the effect of an op that is no create, if it has any. It reports whether it could tell.
 func (v *view) update(n uint32, index int) bool {
-	if v.records[n].flags&suspect != 0 || !v.isInSight(n) || !v.isBornOf(n, v.op.Needs) || !v.hasNeededParents() {
+	if !v.isInSight(n) || !v.isBornOf(n, v.op.Needs) || !v.hasNeededParents() {
 		return false
 	}
 	first, hard := len(v.slots), v.hard[:0]
