@@ -480,8 +480,7 @@ test("an amendment repairs a moved item, and spares one that the new app measure
   expect([v1.conflicts, v2.conflicts]).toEqual([[], []]);
 });
 
-// It waits for the server to move records.
-test.skip.each(["a", "b"])(
+test.each(["a", "b"])(
   "an item whose move was parted by job %s leaving stays, and an amendment leaves it as it was",
   async (gone) => {
     const { v2, old, now, sync, amend, seal, cluster } = await mismeasured();

@@ -62,24 +62,20 @@ test("so is a correction in a form that was opened before the refusal", async ()
   await mustKeep(ana, 12);
 });
 
-// It waits for the server to restore backups.
-test.skip.each([12, 10])(
-  "so is a correction to %i that is sent again after a restore",
-  async (used) => {
-    const [before, restored, backup] = [await start(), await startCluster(), scratchDir()];
-    onTestFinished(() => restored.stop());
-    await shapeshift("backup", backup, "--url", before.options.url);
-    await before.jobs.update("j", { used: 500 });
-    await before.jobs.update("j", { used });
-    await sidesAfterSync(before);
-    await before.db.close();
-    await shapeshift("restore", backup, "--url", restored.url);
+test.each([12, 10])("so is a correction to %i that is sent again after a restore", async (used) => {
+  const [before, restored, backup] = [await start(), await startCluster(), scratchDir()];
+  onTestFinished(() => restored.stop());
+  await shapeshift("backup", backup, "--url", before.options.url);
+  await before.jobs.update("j", { used: 500 });
+  await before.jobs.update("j", { used });
+  await sidesAfterSync(before);
+  await before.db.close();
+  await shapeshift("restore", backup, "--url", restored.url);
 
-    const ana = await launch(1, { ...before.options, url: restored.url });
-    await ana.db.synced();
-    await mustKeep(ana, used);
-  },
-);
+  const ana = await launch(1, { ...before.options, url: restored.url });
+  await ana.db.synced();
+  await mustKeep(ana, used);
+});
 
 test.each([11, 4])(
   "an increment of %i counts once on top of a rejected subtraction",

@@ -125,8 +125,7 @@ test("a backlog that arrives after a rollback has broken a rule is applied once 
   expect([db.conflicts, db.pending, db.rejected]).toEqual([[], [], []]);
 });
 
-// It waits for the server to restore backups.
-test.skip("held edits outlive a backup and a restore, and are applied once", async () => {
+test("held edits outlive a backup and a restore, and are applied once", async () => {
   const [former, restored] = await Promise.all([start("--migrations", MIGRATIONS), start()]);
   const [storage, dir] = [memory(), scratchDir()];
   await former.publish(

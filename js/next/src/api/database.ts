@@ -216,8 +216,8 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   /** Returns the collections of a space. One that is not followed can still be written to. */
   space(name: string): Space<C> {
     const make = (place: Place) =>
-      collection(place, this.editor, this.queries, (id, to) =>
-        this.move([name, "records", place.name, id], to),
+      collection(place, this.editor, this.queries, (id, to, options) =>
+        this.move([name, "records", place.name, id], to, options?.cutOff),
       );
     return entry(this.handles, name, () => this.collections(name, make) as Space<C>);
   }
@@ -358,7 +358,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     })());
   }
 
-  private async move(record: string[], to: string): Promise<void> {
+  private async move(record: string[], to: string, cutOff?: boolean): Promise<void> {
     checkSpace(to);
     // As an edit does, a move belongs to whoever asked for it, and waits while somebody else is signed in.
     let { user } = this;
@@ -371,7 +371,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
     // A URL cannot hold the ids "." and ".." as they are. The server ignores the byte in front.
     const parts = record.map((part) => encodeURIComponent(part).replace(/^\.\.?$/, "%FF$&"));
     const path = `/v1/spaces/${parts.join("/")}/move?version=${this.version}`;
-    await askToMove(this.urls, path, to, token);
+    await askToMove(this.urls, path, { to, cutOff }, token);
     await this.synced();
   }
 

@@ -168,8 +168,11 @@ export interface Collection<T extends CollectionTypes = Untyped[string]> extends
   increment(id: string, field: Path<T["record"]>, by: number): Promise<RecordEdit>;
   delete(id: string): Promise<RecordEdit>;
   restore(id: string): Promise<RecordEdit>;
-  /** Moves a record to another space, with its children. It waits for a connection, and is not queued as an edit is. */
-  move(id: string, to: string): Promise<void>;
+  /**
+   * Moves a record to another space, with its children. It waits for a connection, and is not queued as an edit is.
+   * With `cutOff`, later edits are rejected unless their authors may write to the new space.
+   */
+  move(id: string, to: string, options?: { cutOff?: boolean }): Promise<void>;
 }
 
 export type Space<C extends SchemaTypes<C>> = { readonly [N in keyof C]: Collection<C[N]> };

@@ -10,7 +10,7 @@ const PATIENCE_MS = 15_000;
 export async function askToMove(
   urls: string[],
   path: string,
-  to: string,
+  body: { to: string; cutOff?: boolean },
   token: () => Promise<string>,
 ): Promise<void> {
   for (let i = 0; ; i++) {
@@ -18,7 +18,7 @@ export async function askToMove(
     const headers = { Authorization: `Bearer ${await token()}` };
     const late = new AbortController();
     const timer = setTimeout(() => late.abort(), (i + 1) * PATIENCE_MS);
-    const request = { method: "POST", headers, body: JSON.stringify({ to }), signal: late.signal };
+    const request = { method: "POST", headers, body: JSON.stringify(body), signal: late.signal };
     const response = await fetch(url, request).catch(() => {});
     clearTimeout(timer);
     if (response && response.status < 500 && response.status !== 429) {

@@ -89,11 +89,12 @@ class Matcher {
     [this.shown, this.saved] = [new Side(type, names, shown), new Side(type, names, saved)];
     [this.pairs, this.taken] = [[...known], new Set(known)];
     [this.label, this.isKey] = [names.indexOf(key), names.includes(key)];
-    // Without a key, the label is the field with the most different texts. Of several, it is the first that has kept the most.
+    // Without a key, the label is the field with the most different texts, and then the one that has kept the most of them.
     for (let f = 0, most = 0, mostKept = 0; !this.isKey && f < names.length; f++) {
-      const texts = new Set(this.shown.values.map((values) => values[f]).filter(isText));
-      const after = new Set(this.saved.values.map((values) => values[f]));
-      const kept = [...texts].filter((text) => after.has(text)).length;
+      const texts = new Set(
+        this.shown.texts.flatMap((texts, j) => (isText(this.shown.values[j][f]) ? texts[f] : [])),
+      );
+      const kept = [...texts].filter((text) => this.saved.counts[f].has(text)).length;
       if (texts.size > most || (texts.size === most && kept > mostKept))
         [this.label, most, mostKept] = [f, texts.size, kept];
     }
