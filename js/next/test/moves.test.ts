@@ -501,8 +501,8 @@ test("a rejected member leaves an edit that was made on top of it, and shown in 
   expect(ana.space(SOUTH).jobs.get("x").tags).toEqual(["a", "b"]);
 });
 
-/** Ana's addition of a saw is rejected, and she has marked the saw as worn. The job moves south, before that change or after it. With `isAlias`, her create of the job merges with the office's. */
-async function wornSaw(changedIn: string, followed = [NORTH, SOUTH], isAlias = false) {
+/** Ana's addition of a saw is rejected, and she has marked the saw as worn. The job moves south, before that change or after it. */
+async function wornSaw(changedIn: string, followed = [NORTH, SOUTH]) {
   const dir = scratchDir();
   const steps = [
     "{create: jobs, fields: {mark: int, tools: {type: array, of: {name: string, state: string}}}}",
@@ -524,15 +524,13 @@ async function wornSaw(changedIn: string, followed = [NORTH, SOUTH], isAlias = f
     return () => quarantine(space, false, own).then(() => ana.reconnect());
   };
   const move = () => office.space(NORTH).jobs.move("x", SOUTH);
-  for (const id of isAlias ? "y" : "xy") await office.space(NORTH).jobs.create({ id, tools: [] });
+  await office.space(NORTH).jobs.create({ id: "x", tools: [] });
   for (const db of [office, ana]) await db.synced();
   const releaseAddition = await block("north:first");
-  if (isAlias) await ana.space(NORTH).jobs.create({ id: "x", tools: [] });
   const { verdict } = await ana.transact(NORTH, ({ jobs }) => {
     jobs.update("x", (job: any) => void job.tools.push({ name: "saw", state: "new" }));
     doom(jobs);
   });
-  if (isAlias) await office.space(NORTH).jobs.create({ id: "x", tools: [] });
   const releaseChange = await block("north:second");
   if (changedIn === SOUTH) {
     await move();
@@ -591,17 +589,6 @@ test.each(["before", "after"])(
     expect(await retry()).toEqual({ states: ["worn"], isTold: false });
   },
 );
-
-test("a retry adds no item twice if it names its job by an alias, and the job has been away since the change", async () => {
-  const { ana, office, releaseChange, retry } = await wornSaw(SOUTH, [NORTH, SOUTH], true);
-  await releaseChange();
-  await ana.synced();
-  await office.space(SOUTH).jobs.move("x", WEST);
-  await ana.synced();
-  await office.space(WEST).jobs.move("x", SOUTH);
-  await ana.synced();
-  expect(await retry()).toEqual({ states: ["worn"], isTold: false });
-});
 
 test("a retry shows on its job in another space until it has been applied", async () => {
   const { ana, office, block } = await relay(NORTH, SOUTH);

@@ -408,56 +408,52 @@ test("a copy of a device that holds an edit which a restore lost applies nothing
   expect(await restored.log(SPACE)).toHaveLength(3);
 });
 
-// This is a known issue. The old app's order is hidden with the customer, in a conflict that the old app cannot show.
-test.fails(
-  "every version agrees on a customer whose delete races with an old app's order",
-  async () => {
-    const dir = scratchDir();
-    [
-      "{create: orders, fields: {customer: string}}",
-      "{extract: orders, key: customer, into: customers, reference: customer_id}",
-      "{alter: orders.customer_id, on_delete: cascade}",
-    ].forEach((step, i) =>
-      writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${step}]}`),
-    );
-    const { url, stop, log } = await startCluster("--migrations", dir, "--watch=false");
-    onTestFinished(stop);
-    const open = async (version: number) => {
-      const { db } = await launch(version, { schema: generate(version, dir), url });
-      return { db, space: db.space(SPACE) };
-    };
-    const [v1, v2, v3] = [await open(1), await open(2), await open(3)];
-    const settle = async () => {
-      for (const { db } of [v1, v2, v3, v1, v2]) await db.synced();
-    };
-    const expectOrders = (...ids: string[]) => {
-      for (const { db, space } of [v1, v2, v3]) {
-        expect(space.orders.list().map(({ id }: { id: string }) => id)).toEqual(ids);
-        expect([...db.rejected, ...db.conflicts]).toEqual([]);
-      }
-      for (const { space } of [v2, v3]) expect(space.customers.get("Wile")).toBeDefined();
-    };
-    await v1.space.orders.create({ id: "a", customer: "Wile" });
-    await settle();
+test("every version agrees on a customer whose delete races with an old app's order", async () => {
+  const dir = scratchDir();
+  [
+    "{create: orders, fields: {customer: string}}",
+    "{extract: orders, key: customer, into: customers, reference: customer_id}",
+    "{alter: orders.customer_id, on_delete: cascade}",
+  ].forEach((step, i) =>
+    writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${step}]}`),
+  );
+  const { url, stop, log } = await startCluster("--migrations", dir, "--watch=false");
+  onTestFinished(stop);
+  const open = async (version: number) => {
+    const { db } = await launch(version, { schema: generate(version, dir), url });
+    return { db, space: db.space(SPACE) };
+  };
+  const [v1, v2, v3] = [await open(1), await open(2), await open(3)];
+  const settle = async () => {
+    for (const { db } of [v1, v2, v3, v1, v2]) await db.synced();
+  };
+  const expectOrders = (...ids: string[]) => {
+    for (const { db, space } of [v1, v2, v3]) {
+      expect(space.orders.list().map(({ id }: { id: string }) => id)).toEqual(ids);
+      expect([...db.rejected, ...db.conflicts]).toEqual([]);
+    }
+    for (const { space } of [v2, v3]) expect(space.customers.get("Wile")).toBeDefined();
+  };
+  await v1.space.orders.create({ id: "a", customer: "Wile" });
+  await settle();
 
-    // The order comes second, and brings the customer back.
-    await v3.space.customers.delete("Wile");
-    await settle();
-    expect(v3.space.orders.list()).toEqual([]);
-    await v1.space.orders.create({ id: "b", customer: "Wile" });
-    await settle();
-    expectOrders("a", "b");
-    expect((await log(SPACE)).at(-1)).toMatchObject({
-      ops: [{ op: "create" }, { op: "restore", collection: "customers.source", id: "Wile" }],
-    });
+  // The order comes second, and brings the customer back.
+  await v3.space.customers.delete("Wile");
+  await settle();
+  expect(v3.space.orders.list()).toEqual([]);
+  await v1.space.orders.create({ id: "b", customer: "Wile" });
+  await settle();
+  expectOrders("a", "b");
+  expect((await log(SPACE)).at(-1)).toMatchObject({
+    ops: [{ op: "create" }, { op: "restore", collection: "customers.source", id: "Wile" }],
+  });
 
-    // The order comes first, and the delete is left out.
-    v2.db.disconnect();
-    await v2.space.customers.delete("Wile");
-    await v1.space.orders.create({ id: "c", customer: "Wile" });
-    await v1.db.synced();
-    v2.db.connect();
-    await settle();
-    expectOrders("a", "b", "c");
-  },
-);
+  // The order comes first, and the delete is left out.
+  v2.db.disconnect();
+  await v2.space.customers.delete("Wile");
+  await v1.space.orders.create({ id: "c", customer: "Wile" });
+  await v1.db.synced();
+  v2.db.connect();
+  await settle();
+  expectOrders("a", "b", "c");
+});

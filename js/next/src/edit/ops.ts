@@ -3,18 +3,10 @@
 // Ops name only the slots and the entries that changed. That is all it takes for a write to leave
 // alone what its version cannot see: hidden fields, and entries that it has not heard of yet.
 
-import { entry, equal, isPlain, put, valueAt, type Plain } from "../base/data.js";
+import { entry, equal, valueAt } from "../base/data.js";
 import { invalid, ShapeshiftError } from "../base/errors.js";
 import { newId } from "../base/random.js";
-import {
-  bornKey,
-  checkValue,
-  DELETED,
-  entriesOf,
-  isDeleted,
-  listValue,
-  makeDiff,
-} from "../lens/index.js";
+import { bornKey, checkValue, DELETED, entriesOf, isDeleted, makeDiff } from "../lens/index.js";
 import { MAX_OPS, meets, text, visible, zero } from "../lens/index.js";
 import type {
   Fields,
@@ -25,7 +17,7 @@ import type {
   Value,
   View,
 } from "../lens/index.js";
-import { derive, same, strip } from "../lens/items/index.js";
+import { derive, same } from "../lens/items/index.js";
 import { FIRST_PENDING_POSITION } from "../replica/pending.js";
 import { device } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
@@ -34,6 +26,7 @@ import { detach, isSingledOut, wasAssigned } from "./draft.js";
 import { identify, withAdded, type Origins } from "./identity.js";
 import { match } from "./match.js";
 import { place, positionAtEnd, type Standing } from "./positions.js";
+import { after, baseIn, checkNames } from "./saved.js";
 import { asEntries, asShown, type Shown } from "./shown.js";
 
 /** How the values of one call were given. */
@@ -371,73 +364,9 @@ export const deletion = (shape: Shape, id: string, deleted: boolean): Intent => 
   writes: [{ slot: DELETED, value: deleted, base: [!deleted] }],
 });
 
-/** Returns what a slot held, with its hidden ids. */
-const baseIn = ({ fields, standIns, withIds }: View, { slot, keys }: ShapeField) =>
-  standIns?.has(slot) ? null : (withIds?.get(slot) ?? (valueAt(fields, keys) as Value));
-
-/** Returns a record as its author sees it once some writes are made. Its fields lack its lists until `withLists` has run. */
-function after(shape: Shape, shown: Shown, writes: readonly SlotWrite[]): Shown {
-  const saved: Shown = {
-    ...shown,
-    fields: { ...shown.fields },
-    withIds: new Map(shown.withIds),
-    standIns: new Map(shown.standIns),
-  };
-  for (const { slot, value } of writes) {
-    const field = shape.fields.find((each) => each.slot === slot);
-    if (slot === shape.list?.order) saved.placed = value as string;
-    if (!field) continue;
-    putInCopy(saved.fields, field.keys, strip(field.def.type, value));
-    saved.standIns!.delete(slot);
-    if (field.node.hasIds) saved.withIds!.set(slot, value);
-  }
-  return saved;
-}
-
-/** Puts the lists of a saved record in its fields, once every entry has been added. */
-export function withLists(shape: Shape, saved: Shown): Shown {
-  shape.lists.forEach((list, i) => {
-    const entries = saved.lists![i].map((each) =>
-      withLists(list, { ...each, fields: { ...each.fields } }),
-    );
-    putInCopy(saved.fields, list.keys, listValue(list, entries));
-  });
-  return saved;
-}
-
-/** The objects on the way may be shared with the record that was on show. */
-function putInCopy(fields: Fields, keys: readonly string[], value: Value): void {
-  if (keys.length > 1) fields[keys[0]] = detach(fields[keys[0]]) as Value;
-  put(fields, keys, value);
-}
-
 const keyOf = (shape: Shape, id: string) => `${shape.slot} ${id}`;
 
 function standing({ placed, born }: Pick<View, "placed" | "born">): Standing {
   const isPending = born === 0 || born >= FIRST_PENDING_POSITION * MAX_OPS;
   return { position: placed || bornKey(born), provisional: isPending && !placed };
-}
-
-/** Throws if the record has a field that the version lacks, which would otherwise be lost. */
-export function checkNames(shape: Shape, id: string, wanted: unknown): void {
-  if (!isPlain(wanted)) throw invalid(`a record of ${shape.name} must be an object`);
-  if ((wanted.id ?? id) !== id) throw invalid("the id of a record cannot change");
-  const paths = ["id", ...shape.fields.map((f) => f.path), ...shape.lists.map((l) => l.list!.path)];
-  const owner = shape.part?.owner;
-  if (owner && (wanted[owner] ?? id) !== id) throw invalid(`${owner} must be the same as id`);
-  if (owner) paths.push(owner);
-  const check = (object: Plain, prefix: string) => {
-    for (const [key, value] of Object.entries(object)) {
-      const path = prefix + key;
-      if (value === undefined) continue;
-      if (key.includes(".")) throw invalid(`"${path}" must be written as nested objects`);
-      if (paths.includes(path)) continue;
-      if (!paths.some((known) => known.startsWith(`${path}.`))) {
-        throw invalid(`${shape.name} has no field "${path}"`);
-      }
-      if (isPlain(value)) check(value, `${path}.`);
-      else if (value !== null) throw invalid(`${shape.name}.${path} must be an object`);
-    }
-  };
-  check(wanted, "");
 }

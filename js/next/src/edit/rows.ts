@@ -22,7 +22,7 @@ import { mayBeCopyOf } from "../view/recall.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Document } from "../view/table-cache.js";
 import { detach, isWithin, withDraft } from "./draft.js";
-import { checkNames } from "./ops.js";
+import { checkNames } from "./saved.js";
 import type { Shown } from "./shown.js";
 import { RecordWriter, type Write } from "./writer.js";
 

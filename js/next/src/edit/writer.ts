@@ -9,7 +9,8 @@ import type { SpaceView } from "../view/space-view.js";
 import type { Document } from "../view/table-cache.js";
 import type { Intent } from "./complete.js";
 import { isWithin, withDraft } from "./draft.js";
-import { OpBuilder, withLists, type Manner } from "./ops.js";
+import { OpBuilder, type Manner } from "./ops.js";
+import { withLists } from "./saved.js";
 import { findShown, type Shown } from "./shown.js";
 
 /** Adds ops to the edit that is being made, and returns what they do to each record. */

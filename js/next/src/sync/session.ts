@@ -7,36 +7,27 @@
 // carried over only saves bytes. Pushes are sent by the channel, which lies under the session.
 
 import { LEVEL } from "../expr/index.js";
-import type { Entry } from "../lens/index.js";
 import type { Lenses } from "../replica/lenses.js";
 import { changeEpoch, discardPages, keep } from "../store/copies.js";
-import { erase, erasureQuestions, erasuresIn } from "../store/erase.js";
+import { erase, erasuresIn } from "../store/erase.js";
 import { addToHistory, dropHistory, type DecidedEdit } from "../store/history.js";
-import {
-  CATALOG,
-  cursorOf,
-  DAMAGED,
-  device,
-  numbered,
-  QUEUE,
-  SPACES,
-  updateDevice,
-} from "../store/layout.js";
+import { CATALOG, cursorOf, DAMAGED, device, numbered, QUEUE, SPACES } from "../store/layout.js";
 import { askAboutHeld, dropApplied, undecided } from "../store/queue.js";
 import { addReader, removeReader } from "../store/readers.js";
 import type { Rows, Transaction } from "../store/rows.js";
 import { ProtocolError } from "../wire/codec.js";
 import { DECIDED, MAX_FOLLOWS, PROTOCOL, SDK, UNPUBLISHED } from "../wire/frames.js";
-import type { DeviceFrame, Erased, Hello, Outcome, ServerFrame, Welcome } from "../wire/frames.js";
+import type { DeviceFrame, Hello, Outcome, ServerFrame, Welcome } from "../wire/frames.js";
 import { restoredTo } from "./batches.js";
 import { Goals, type Barriers } from "./goals.js";
 import { Inbox } from "./inbox.js";
 import { changesAt, Intake, type Speaker } from "./intake.js";
+import { recordEntry, recordWelcome } from "./news.js";
 import { Download } from "./progress.js";
 import { Pushes } from "./push.js";
+import { Questions } from "./questions.js";
 import { Shortage } from "./shortage.js";
 import { applyOutcome, lastPosition } from "./verdicts.js";
-import { Visits } from "./visits.js";
 
 /** What one tab asks of the connection. */
 export interface Want {
@@ -105,12 +96,7 @@ export class Session {
   private passed?: Barriers;
   /** What the tabs have been told of that. First the device asks what has been erased where it has no feed. */
   private told: Barriers = {};
-  private questions: Erased[] = [];
-  private questioning = false;
-  /** The one that has no answer yet, unless it is a visit's, for which no tab waits. */
-  private question?: Erased;
-  private readonly visits: Visits;
-  private hasAsked = false;
+  private readonly questions: Questions;
   private blocked = false;
   private toldCursors = false;
   /** The storage is too full to keep applied edits in case of a restore. */
@@ -126,7 +112,7 @@ export class Session {
     const { user } = carried.pushes;
     this.speaker = { user, subject: user };
     this.restores = device(rows).restores;
-    this.visits = new Visits(rows, user);
+    this.questions = new Questions(rows, user, carried.goals, (space) => this.feeds.has(space));
     // In a browser, a large commit that is refused leaves garbage. So it does not try those again.
     this.frugal = this.mayDiscard = carried.shortage.reconnect();
   }
@@ -165,7 +151,7 @@ export class Session {
       this.carried.pushes.waiting ||
       behind ||
       this.syncs.size > 0 ||
-      this.questioning
+      this.questions.waiting
     );
   }
 
@@ -186,7 +172,7 @@ export class Session {
     this.wanted = new Set([...wants.values()].flatMap((want) => want.spaces));
     const wanted = new Set([
       ...this.wanted,
-      ...this.visits.next((space) => this.denied.has(space)),
+      ...this.questions.visits.next((space) => this.denied.has(space)),
     ]);
     if (this.starved) return this.planLeaves(new Set());
     const leaves = this.planLeaves(wanted);
@@ -195,7 +181,7 @@ export class Session {
     if (!this.toldCursors) goals.begin(this.rows, barriers());
     const frames = [...leaves, ...this.planFollows(wanted), ...this.planCursors()];
     if (this.welcomed) this.checkGoals();
-    frames.push(...this.planQuestion());
+    frames.push(...this.questions.plan());
     inbox.reached((space) => (wanted.has(space) ? cursorOf(this.rows, space) : Infinity));
     if (!this.waiting) inbox.settled();
     if (this.blocked && undecided(this.rows, pushes.user)[Symbol.iterator]().next().done)
@@ -307,9 +293,7 @@ export class Session {
         if (feed && !frame.moving) this.carried.goals.hear(frame.space, frame.head);
         return;
       case "erased":
-        if (this.question) this.carried.goals.noteAnswer(this.question);
-        [this.questioning, this.question] = [false, undefined];
-        this.visits.hear(frame);
+        this.questions.hear(frame);
         return this.tell();
       case "synced":
         if (!this.starved && this.rows.all(QUEUE).size === 0) this.frugal = this.mayDiscard = false;
@@ -319,50 +303,23 @@ export class Session {
     }
   }
 
-  /** A server takes one question at a time. */
-  private planQuestion(): DeviceFrame[] {
-    if (this.questioning) return [];
-    this.question = this.questions.pop();
-    const question = this.question ?? this.visits.question((space) => this.feeds.has(space));
-    this.questioning = !!question;
-    return question ? [question] : [];
-  }
-
-  private get hasAnswers(): boolean {
-    return this.questions.length === 0 && !this.question;
-  }
-
   private checkGoals(): void {
     const { goals } = this.carried;
     const spaces = [...this.wanted].filter((space) => !this.denied.has(space));
     if (!goals.areMet(this.rows, spaces, !!this.passed)) return;
-    if (!this.hasAsked) this.askOfErasures();
-    if (
-      [...this.questions, ...(this.question ? [this.question] : [])].every((each) =>
-        goals.hasAnswer(each),
-      )
-    )
-      goals.reach();
-  }
-
-  private askOfErasures(): void {
-    this.questions = erasureQuestions(this.rows, (space) => this.feeds.has(space));
-    // They are asked from the end, so those that an earlier connection has answered go last.
-    const { goals } = this.carried;
-    this.questions.sort((a, b) => +goals.hasAnswer(b) - +goals.hasAnswer(a));
-    this.hasAsked = true;
-    this.visits.renew();
+    if (!this.questions.hasAsked) this.questions.ask();
+    if (this.questions.haveHadAnswers) goals.reach();
   }
 
   private notePassed(barriers?: Barriers): void {
     if (!barriers || barriers === this.passed) return;
     this.passed = barriers;
-    this.askOfErasures();
+    this.questions.ask();
     this.tell();
   }
 
   private tell(): void {
-    if (!this.passed || !this.hasAnswers) return;
+    if (!this.passed || !this.questions.areAnswered) return;
     this.told = this.passed;
     this.carried.goals.drop();
   }
@@ -471,19 +428,4 @@ export class Session {
   private checkEpoch(rows: Rows | Transaction): void {
     if (device(rows).restores !== this.restores) throw new ProtocolError("the epoch has changed");
   }
-}
-
-function recordWelcome(tx: Transaction, { cluster, epoch }: Welcome): void {
-  const known = device(tx);
-  if (known.epoch === 0) return updateDevice(tx, { cluster, epoch });
-  // Another tab, with another URL, may have been welcomed since this connection said Hello.
-  if (known.cluster !== cluster) throw new ProtocolError("the device has another cluster now");
-}
-
-function recordEntry(tx: Transaction, entry: Entry): void {
-  if (tx.get(CATALOG, numbered(entry.revision))) return;
-  if (entry.revision !== 1 && !tx.get(CATALOG, numbered(entry.revision - 1))) {
-    throw new ProtocolError(`catalog entry ${entry.revision} has come too soon`);
-  }
-  tx.put(CATALOG, numbered(entry.revision), entry);
 }

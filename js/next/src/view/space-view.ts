@@ -9,17 +9,15 @@
 // the cells are decoded to make the document and then dropped.
 
 import { entry, equal, freeze } from "../base/data.js";
-import { isDeleted, text, visible } from "../lens/index.js";
+import { isDeleted, text } from "../lens/index.js";
 import type { Child, Cursor, Shape, Slot, Source, View } from "../lens/index.js";
 import type { Lenses } from "../replica/lenses.js";
 import type { PendingOp } from "../replica/pending.js";
 import type { Look, Replica } from "../replica/replica.js";
-import type { Chunk } from "../store/chunk.js";
 import type { Rows } from "../store/rows.js";
-import { Columns, SHOWN } from "./columns.js";
+import { Columns } from "./columns.js";
 import { Composed } from "./composed.js";
 import { Links } from "./links.js";
-import type { Row } from "./query.js";
 import { Readers } from "./readers.js";
 import { Recall } from "./recall.js";
 import { ShapeCache, TableCache, type Document, type Observer } from "./table-cache.js";
@@ -28,7 +26,7 @@ import { ShapeCache, TableCache, type Document, type Observer } from "./table-ca
  * When more records than this arrive at once, it is quicker to run every query again, unless they are
  * few beside the documents that would all have to be made again.
  */
-const MAX_TRACKED_CHANGES = 512;
+export const MAX_TRACKED_CHANGES = 512;
 
 /** A result that the app is watching. */
 export interface LiveQuery {
@@ -110,34 +108,6 @@ export class SpaceView implements Source {
     return ids;
   }
 
-  /**
-   * Visits the indexed values of each record that a collection shows, in one array that it reuses.
-   * It leaves out, and returns, the records of which the index may be wrong.
-   */
-  scan(shape: Shape, paths: readonly string[], visit: (row: Row) => unknown): Set<string> {
-    const { stored } = this.table(shape.slot);
-    const doubtful = this.doubtful(shape);
-    const skipped = new Map<Chunk, Uint8Array>();
-    for (const id of doubtful) {
-      const found = stored.find(id);
-      if (found) entry(skipped, found.chunk, () => found.chunk.replaced.slice())[found.row] = 1;
-    }
-    const index = this.columns(shape);
-    for (const path of paths) index.queried.add(path);
-    const row: Row = [];
-    for (const chunk of stored.chunks.keys()) {
-      const skip = skipped.get(chunk) ?? chunk.replaced;
-      const shown = index.get(chunk, SHOWN);
-      const columns = paths.map((path) => index.get(chunk, path));
-      for (let i = 0; i < chunk.count; i++) {
-        if (skip[i] || !shown[i]) continue;
-        for (let j = 0; j < columns.length; j++) row[j] = columns[j][i];
-        visit(row);
-      }
-    }
-    return doubtful;
-  }
-
   /** Returns the records of a composite by id, or those that are deleted. */
   composed(shape: Shape, deleted?: boolean) {
     const composite = entry(this.composites, shape.name, () => new Composed(this));
@@ -187,13 +157,6 @@ export class SpaceView implements Source {
     return cached.deleted;
   }
 
-  /** Returns the ids of all the records that a collection does not show, and perhaps of others. */
-  hiddenIds(shape: Shape): Set<string> {
-    const ids = this.doubtful(shape);
-    for (const id of this.unshown(shape)) ids.add(id);
-    return ids;
-  }
-
   /** Makes, one at each step, the documents that the device has edited, which every query reads. */
   *readEdited(): Iterator<void> {
     for (const { name, slot } of this.shapes.filter(({ list }) => !list)) {
@@ -205,21 +168,9 @@ export class SpaceView implements Source {
     }
   }
 
-  /** Reports whether to make a document of each of a collection's records would hold up the screen. */
-  isLarge({ slot }: Shape): boolean {
-    let count = 0;
-    for (const current of this.replica.stored(this.name, slot).chunks.values()) count += current;
-    return count > MAX_TRACKED_CHANGES;
-  }
-
   /** Reports whether a record's document is at hand. */
   isMade(shape: Shape, id: string): boolean {
     return !!shape.sources || this.cache(shape).documents.get(id)?.stale === false;
-  }
-
-  /** Reports whether none of a collection's records is damaged, so that each which the index lists has a document. */
-  isSound({ slot }: Shape): boolean {
-    return [...this.table(slot).stored.chunks.keys()].every((chunk) => chunk.isSound());
   }
 
   /** Returns the index of every collection and list. */
@@ -304,7 +255,7 @@ export class SpaceView implements Source {
     return this.lenses.shapes;
   }
 
-  private table(table: Slot): TableCache {
+  table(table: Slot): TableCache {
     let cache = this.tables.get(table);
     if (!cache)
       this.tables.set(table, (cache = new TableCache(this.replica.stored(this.name, table))));
@@ -312,7 +263,7 @@ export class SpaceView implements Source {
   }
 
   /** Returns the ids of the records that have pending ops, in any space. */
-  private edited(table: Slot): Iterable<string> {
+  edited(table: Slot): Iterable<string> {
     return this.replica.pending.in(table).keys();
   }
 
@@ -320,7 +271,7 @@ export class SpaceView implements Source {
     return entry(this.caches, name, () => new ShapeCache());
   }
 
-  private columns(shape: Shape): Columns {
+  columns(shape: Shape): Columns {
     return (this.cache(shape).columns ??= new Columns(
       this.name,
       this.rows,
@@ -354,23 +305,6 @@ export class SpaceView implements Source {
     if (!tracked) this.expireAll();
   }
 
-  /** Returns the records that the device has edited, those that have newer copies elsewhere, and those that an ancestor may hide. */
-  private doubtful(shape: Shape): Set<string> {
-    const ids = new Set([
-      ...this.edited(shape.slot),
-      ...this.replica.superseded(this.name, shape.slot),
-    ]);
-    if (!shape.parent) return ids;
-    const parents = this.doubtful(shape.parent);
-    for (const id of this.unshown(shape.parent)) parents.add(id);
-    for (const parent of parents) {
-      const record = this.record(shape.parent.slot, parent);
-      if (visible(shape.parent, parent, record, this)) continue;
-      for (const id of this.childIds(shape, parent)) ids.add(id);
-    }
-    return ids;
-  }
-
   /** Does for a reference what `childIds` does for a link. It reads the whole table once. */
   private referrers(table: Slot, slot: Slot, target: string): Iterable<string> {
     const { referrers } = this.table(table);
@@ -381,21 +315,6 @@ export class SpaceView implements Source {
       referrers.set(slot, byTarget);
     }
     return referrers.get(slot)!.get(target) ?? [];
-  }
-
-  /** Returns the ids of the server's records that the index marks as not shown. */
-  private unshown(shape: Shape): string[] {
-    const { stored } = this.table(shape.slot);
-    const ids: string[] = [];
-    for (const chunk of stored.chunks.keys()) {
-      this.columns(shape)
-        .get(chunk, SHOWN)
-        .forEach((shown, row) => {
-          const id = shown || chunk.replaced[row] ? undefined : stored.id(chunk, row);
-          if (id) ids.push(id);
-        });
-    }
-    return ids;
   }
 
   /** Returns a record without caching it. */

@@ -1,0 +1,93 @@
+// Reading a collection from its index, which knows only the server's records, each by itself.
+
+import { entry } from "../base/data.js";
+import { visible, type Shape } from "../lens/index.js";
+import type { Chunk } from "../store/chunk.js";
+import { SHOWN } from "./columns.js";
+import type { Row } from "./query.js";
+import { MAX_TRACKED_CHANGES, type SpaceView } from "./space-view.js";
+
+/**
+ * Visits the indexed values of each record that a collection shows, in one array that it reuses.
+ * It leaves out, and returns, the records of which the index may be wrong.
+ */
+export function scan(
+  view: SpaceView,
+  shape: Shape,
+  paths: readonly string[],
+  visit: (row: Row) => unknown,
+): Set<string> {
+  const { stored } = view.table(shape.slot);
+  const unsure = doubtful(view, shape);
+  const skipped = new Map<Chunk, Uint8Array>();
+  for (const id of unsure) {
+    const found = stored.find(id);
+    if (found) entry(skipped, found.chunk, () => found.chunk.replaced.slice())[found.row] = 1;
+  }
+  const index = view.columns(shape);
+  for (const path of paths) index.queried.add(path);
+  const row: Row = [];
+  for (const chunk of stored.chunks.keys()) {
+    const skip = skipped.get(chunk) ?? chunk.replaced;
+    const shown = index.get(chunk, SHOWN);
+    const columns = paths.map((path) => index.get(chunk, path));
+    for (let i = 0; i < chunk.count; i++) {
+      if (skip[i] || !shown[i]) continue;
+      for (let j = 0; j < columns.length; j++) row[j] = columns[j][i];
+      visit(row);
+    }
+  }
+  return unsure;
+}
+
+/** Returns the ids of all the records that a collection does not show, and perhaps of others. */
+export function hiddenIds(view: SpaceView, shape: Shape): Set<string> {
+  const ids = doubtful(view, shape);
+  for (const id of unshown(view, shape)) ids.add(id);
+  return ids;
+}
+
+/** Reports whether to make a document of each of a collection's records would hold up the screen. */
+export function isLarge(view: SpaceView, { slot }: Shape): boolean {
+  let count = 0;
+  for (const current of view.replica.stored(view.name, slot).chunks.values()) count += current;
+  return count > MAX_TRACKED_CHANGES;
+}
+
+/** Reports whether none of a collection's records is damaged, so that each which the index lists has a document. */
+export function isSound(view: SpaceView, { slot }: Shape): boolean {
+  return [...view.table(slot).stored.chunks.keys()].every((chunk) => chunk.isSound());
+}
+
+/** Returns the records that the device has edited, those that have newer copies elsewhere, and those that an ancestor may hide. */
+function doubtful(view: SpaceView, shape: Shape): Set<string> {
+  const ids = new Set([
+    ...view.edited(shape.slot),
+    ...view.replica.superseded(view.name, shape.slot),
+  ]);
+  if (!shape.parent) return ids;
+  const parents = doubtful(view, shape.parent);
+  for (const id of unshown(view, shape.parent)) parents.add(id);
+  for (const parent of parents) {
+    const record = view.record(shape.parent.slot, parent);
+    if (visible(shape.parent, parent, record, view)) continue;
+    for (const id of view.childIds(shape, parent)) ids.add(id);
+  }
+  return ids;
+}
+
+/** Returns the ids of the server's records that the index marks as not shown. */
+function unshown(view: SpaceView, shape: Shape): string[] {
+  const { stored } = view.table(shape.slot);
+  const ids: string[] = [];
+  for (const chunk of stored.chunks.keys()) {
+    view
+      .columns(shape)
+      .get(chunk, SHOWN)
+      .forEach((shown, row) => {
+        const id = shown || chunk.replaced[row] ? undefined : stored.id(chunk, row);
+        if (id) ids.push(id);
+      });
+  }
+  return ids;
+}
