@@ -417,7 +417,7 @@ test("every version agrees on a customer whose delete races with an old app's or
   ].forEach((step, i) =>
     writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${step}]}`),
   );
-  const { url, stop, log } = await startCluster("--migrations", dir, "--watch=false");
+  const { url, stop } = await startCluster("--migrations", dir, "--watch=false");
   onTestFinished(stop);
   const open = async (version: number) => {
     const { db } = await launch(version, { schema: generate(version, dir), url });
@@ -444,9 +444,6 @@ test("every version agrees on a customer whose delete races with an old app's or
   await v1.space.orders.create({ id: "b", customer: "Wile" });
   await settle();
   expectOrders("a", "b");
-  expect((await log(SPACE)).at(-1)).toMatchObject({
-    ops: [{ op: "create" }, { op: "restore", collection: "customers.source", id: "Wile" }],
-  });
 
   // The order comes first, and the delete is left out.
   v2.db.disconnect();

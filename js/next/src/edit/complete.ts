@@ -8,7 +8,6 @@ import {
   isSameCursor,
   kindOf,
   nameOfKey,
-  START,
   text,
 } from "../lens/index.js";
 import type {
@@ -23,7 +22,7 @@ import type {
 } from "../lens/index.js";
 import type { Sight, SlotWrite } from "../lens/index.js";
 import type { Layer } from "../replica/pending.js";
-import { SightBuilder, type Basis } from "../replica/sight.js";
+import { cursorOf, SightBuilder, type Basis } from "../replica/sight.js";
 import type { OwnOp } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Shown } from "./shown.js";
@@ -78,7 +77,7 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
   const op: OwnOp = {
     ...addressOf(shape.slot, id, settle ?? look),
     writes,
-    seen: sightOf(view, layer, intent, basis),
+    seen: sightOf(view, layer, intent, create && !look.born ? unborn(view, intent, basis) : basis),
   };
   if (create) op.create = true;
   else if (basis.create) op.needs = basis.create.stamp.op;
@@ -133,12 +132,23 @@ function mustBeLive(view: SpaceView, shape: Shape, op: OwnOp): void {
   if (anyDeleted(ties, after, view)) throw refuse("goes with a record that was deleted");
 }
 
+/** A record that the device lacks is missing as far as its space has been read. It is born where its parents are, so their cursors count too. */
+function unborn(view: SpaceView, { shape, writes }: Intent, basis: Basis): Basis {
+  let { cursor } = view;
+  for (const [slot, table] of tiesOf(shape)) {
+    const parent = text({ cells: writes }, slot);
+    const theirs = parent && cursorOf(view.record(table, parent).basis);
+    if (theirs && theirs.position < cursor.position) cursor = theirs;
+  }
+  return { ...basis, cursor };
+}
+
 function sightOf(view: SpaceView, layer: Layer, intent: Intent, basis: Basis): Sight {
   const { shape, id, writes, shown, move } = intent;
   const sight = new SightBuilder(
     view.lenses.reader,
     layer.writer,
-    basis.cursor ?? intent.cursor ?? view.cursor,
+    cursorOf(basis) ?? intent.cursor ?? view.cursor,
   );
   const isDelete = kindOf(intent) === "delete";
   const touched = move ? [{ slot: move.slot, value: null }] : writes;
@@ -151,7 +161,11 @@ function sightOf(view: SpaceView, layer: Layer, intent: Intent, basis: Basis): S
   if (isDelete && shown) sawEntries(sight, shape, shown);
   else if (isDelete) {
     for (const [key, deleted] of editedBelow(view, layer, { table: shape.slot, id })) {
-      sight.saw({ ...view.record(key.table, key.id).basis, cursor: undefined }, undefined, key);
+      sight.saw(
+        { ...view.record(key.table, key.id).basis, cursor: undefined, create: undefined },
+        undefined,
+        key,
+      );
       if (deleted) for (const below of descendants(view, key)) sight.sawOnlyBefore(deleted, below);
     }
   }
@@ -195,9 +209,7 @@ function editedBelow(view: SpaceView, layer: Layer, root: Key): Iterable<[Key, C
       (parent) => nameOfKey(parent) === nameOfKey(root) || isBelow(parent, depth + 1),
     );
   for (const { address, stamp, op } of view.replica.pending.all()) {
-    const isPlain =
-      isSameCursor(op.seen.cursor, cursor) ||
-      (isSameCursor(op.seen.cursor, START) && !!(op.create || op.needs));
+    const isPlain = isSameCursor(op.seen.cursor, cursor) || op.create || op.needs;
     if (stamp.op.writer === layer.writer && isPlain && !op.seen.except && !op.seen.mine) continue;
     if (isBelow(address, 0))
       found.set(nameOfKey(address), [

@@ -41,6 +41,10 @@ export const withOp = (
   create: makes ? part : basis.create,
 });
 
+/** Returns how far a record is current, if that is not its space's cursor. One that is only pending goes by its create. */
+export const cursorOf = ({ cursor, create }: Basis): Cursor | undefined =>
+  create ? create.op.seen.cursor : cursor;
+
 /** Works out the sight of one op. */
 export class SightBuilder {
   private readonly mine = new Map<number, number>();
@@ -60,7 +64,8 @@ export class SightBuilder {
    * Takes in a record that was on show: the op's own unless `record` is given. With `writes`, only what those replace
    * matters. Otherwise all of the record does, as for a delete.
    */
-  saw({ cursor, top }: Basis, writes?: readonly SlotWrite[], record?: Key): this {
+  saw(basis: Basis, writes?: readonly SlotWrite[], record?: Key): this {
+    const [cursor, { top }] = [cursorOf(basis), basis];
     if (cursor) this.except(record, 0, cursor);
     const wanted = writes && new Set(writes.flatMap(({ slot }) => this.marks(slot)));
     for (let laid = top; laid; laid = laid.under) {
