@@ -126,12 +126,12 @@ describe("connecting", () => {
     const url = ["http://a.example", "https://b.example/"];
     await launch(1, { ...server.options, url, home: SPACE });
     await (await server.accept()).emit("close");
-    await (await server.accept()).say(close("moved", { url: "http://c.example" }));
+    await (await server.accept()).say(close("moved", { url: "https://c.example" }));
     await (await server.accept()).emit("close");
     await server.accept();
     const [first, second, moved] = server.lines.map((line) => line.url.split("?")[0]);
     expect([first, second].sort()).toEqual(["ws://a.example/v1/sync", "wss://b.example/v1/sync"]);
-    expect(moved).toBe("ws://c.example/v1/sync");
+    expect(moved).toBe("wss://c.example/v1/sync");
     expect(server.lines.map((line) => line.hello.home)).toEqual([SPACE, SPACE, "", ""]);
   });
 
