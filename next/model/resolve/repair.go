@@ -44,7 +44,7 @@ func (res *Resolver) NeedsRepair(table schema.Slot, r *Record) bool {
 		return false
 	}
 	for _, raw := range r.entries(0) {
-		if raw.kind() == stepEntry && res.usesAmendedLens(table, raw.decode(), r.sound) {
+		if raw.kind() == stepEntry && res.usesAmendedLens(table, raw, r.sound) {
 			return true
 		}
 	}
@@ -53,7 +53,21 @@ func (res *Resolver) NeedsRepair(table schema.Slot, r *Record) bool {
 }
 
 // usesAmendedLens reports whether an entry writes to a field with a lens that was amended after the entry, and after a revision.
-func (res *Resolver) usesAmendedLens(table schema.Slot, e *entry, after uint64) bool {
+func (res *Resolver) usesAmendedLens(table schema.Slot, raw rawEntry, after uint64) bool {
+	head, _ := raw.head() // most entries are older than the lens, so the rest need not be decoded
+	for _, a := range res.amendments {
+		for _, amended := range a.slots {
+			wasUsed := a.revision > max(after, head.revision) && amended.Version() <= res.era(head.revision).latest && res.t.Slot(amended).Def.Table == table
+			if wasUsed && slices.ContainsFunc(raw.decode().written(), func(slot schema.Slot) bool { return res.sameField(slot, amended) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// written returns the slots that an entry writes.
+func (e *entry) written() []schema.Slot {
 	written := slices.Clone(e.effect.Omitted)
 	for _, c := range e.cellsAfter(nil) {
 		written = append(written, c.Slot)
@@ -61,15 +75,7 @@ func (res *Resolver) usesAmendedLens(table schema.Slot, e *entry, after uint64) 
 	for _, w := range decodeNote(e.note).writes {
 		written = append(written, w.Slot)
 	}
-	for _, a := range res.amendments {
-		for _, amended := range a.slots {
-			wasUsed := a.revision > max(after, e.revision) && amended.Version() <= res.era(e.revision).latest && res.t.Slot(amended).Def.Table == table
-			if wasUsed && slices.ContainsFunc(written, func(slot schema.Slot) bool { return res.sameField(slot, amended) }) {
-				return true
-			}
-		}
-	}
-	return false
+	return written
 }
 
 // A Repair is a record whose history has been decided again.

@@ -70,8 +70,8 @@ export class Judge {
     parts.forEach((part) => {
       const [{ op }, { table, id }, kind] = [part, part.address, kindOf(part.op)];
       const before = this.current(table, id);
-      const created = before.created || (kind === "create" && !before.live);
-      const live = kind !== "delete";
+      const created = before.created || !before.exists;
+      const live = kind === "restore" || (kind !== "delete" && (before.live || !before.exists));
       const after = { ...before, cells: [...before.cells], exists: true, live, created };
       layOp(this.book.lenses, after, part, true);
       this.touched.set(`${table}/${id}`, after);
@@ -79,6 +79,11 @@ export class Judge {
         .map(({ slot }) => slot)
         .filter((slot) => slot !== DELETED);
       const change = { table, before, after, written };
+      if (before.exists && !before.live && !live && kind !== "delete") {
+        // The record stays hidden, but it may be restored with what was written.
+        change.before = { ...before, live: true };
+        change.after = { ...after, live: true };
+      }
       const onlyPlaces = kind === "update" && equal(written, [this.shape(table)?.list?.order]);
       if (!onlyPlaces) {
         this.judge(change);

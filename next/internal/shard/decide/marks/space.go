@@ -238,7 +238,7 @@ func (s *Space) index(p *space.Page) {
 				return
 			}
 			s.reset(n, &plain, whole.LastChange())
-			if cells = plain.Cells; s.layout.amended != 0 && s.layout.resolver.NeedsRepair(stored.Table, whole) {
+			if cells = plain.Cells; s.layout.amended != 0 {
 				s.records[n].flags |= suspect
 			}
 		}
