@@ -12,7 +12,9 @@ import (
 // isRepeated reports whether the present op's record has had it already, and notes where.
 func (d *decision) isRepeated() bool {
 	r := d.record(d.op.Key)
-	if r.Public() == nil || d.op.Again == nil && d.edit.First == 0 {
+	// A record that has moved can outlive the receipts in its old space, if that is put back to an earlier state.
+	mayHaveOutlived := r.Public() != nil && r.Arrived != 0 && !d.op.Program && d.op.Seen.Cursor.Epoch != d.by.Epoch
+	if r.Public() == nil || d.op.Again == nil && d.edit.First == 0 && !mayHaveOutlived {
 		return false
 	}
 	e := r.find(d.by.Subject, d.by.Op, d.by.Position)

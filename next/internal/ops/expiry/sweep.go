@@ -60,6 +60,12 @@ func (s *sweep) run() error {
 			}
 		}
 	}
+	for after, more := "", true; more; more = after != "" {
+		from := after
+		if err := s.do(func(tx *lead.Tx) { after = decide.ExpireReceipts(tx, s.horizon, from, stepRecords) }); err != nil {
+			return err
+		}
+	}
 	// The fold takes what has been dropped out of the pages, and puts the histories of a quiet space in them.
 	if err := s.Upkeep.Fold(s.ctx, s.Leader, s.shard, s.name); err != nil {
 		return err

@@ -175,6 +175,7 @@ func (w *work) apply(e *edit) *lens.Error {
 	}
 	isJudged := w.isJudged()
 	w.repair(isJudged)
+	w.doubtCreates(e)
 	w.place(e)
 	var out resolve.Outcome
 	isShortcut := !w.noShortcuts && !w.isGuest()

@@ -30,3 +30,21 @@ func (w *work) setAside() (isSetAside bool, _ Stop) {
 	}
 	return isSetAside, NotStopped
 }
+
+// doubtCreates notes in each create that meets a record which its author had no copy of, that the author had seen nothing of that.
+// Its cursor may say otherwise: the record may have been born in another space, or have moved away in a history that has been lost.
+// The create would then replace the record's values in silence, where it must merge with them or conflict.
+func (w *work) doubtCreates(e *edit) {
+	for i := range w.edit.Ops {
+		op := &w.edit.Ops[i]
+		if !op.Create || op.Program || op.Seen.Cursor.Position == 0 || !w.marks.Exists(op.Key) ||
+			slices.ContainsFunc(op.Writes, func(write lens.Write) bool { return write.Base != "" }) {
+			continue
+		}
+		// A device also gives no bases for a record that it has and does not show.
+		if w.marks.Record(op.Table, op.ID).Last(lens.DeletedSlot) == nil && !w.tx.Translator().HidesIn(w.run.Version, op.Table) {
+			op.Seen.Except = append(slices.Clip(op.Seen.Except), lens.Exception{})
+			w.rewrite(e)
+		}
+	}
+}

@@ -190,7 +190,8 @@ func (w *work) objection(e *edit, isApart bool) *lens.Error {
 			erased = cmp.Or(erased, rejection(lens.RecordErased, "%s has been erased", w.name(named[at].Key)))
 			*op = lens.Op{Address: op.Address, Parents: op.Parents, Again: op.Again}
 		}
-		if seats := w.seats.Read(w.tx.View, op.Key); op.Create && (seats.Of(op.Home).Moved || seats.BoundToOther(op.Home)) {
+		// If the record is here, the resolver judges a create, once it knows whether the record has had that op.
+		if seats := w.seats.Read(w.tx.View, op.Key); op.Create && (seats.Of(op.Home).Moved || seats.BoundToOther(op.Home)) && !w.openMarks().Exists(op.Key) {
 			taken = cmp.Or(taken, rejection(lens.IDTaken, "%s is the id of a record that has moved to or from another space", w.name(op.Key)))
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
 
-// For the retention, a space keeps a copy of each seat as it left. Only a repair reads that, if the destination has lost the seat.
+// For the retention, a space keeps a copy of each seat as it left. A repair needs that if the destination has lost the seat.
 var departedRows = space.NewKind('O', "departed seats")
 
 // The rows of that kind.
@@ -25,6 +25,13 @@ func rowOf(a lens.Address) string { return wire.Freeze(wire.AppendAddress(&a, ni
 func keepCopy(tx *lead.Tx, a lens.Address, left uint64, t *Traveller) {
 	tx.Put(departedRows, copyRow+rowOf(a), wire.Freeze(t.append(nil)))
 	tx.Put(departedRows, departureRow+space.Number(left)+rowOf(a), "")
+}
+
+// Departed returns a record as it was when it left a space, or nil if the space has no such copy.
+func Departed(v *space.View, a lens.Address) *lens.Record {
+	var t Traveller
+	v.Decode(departedRows, copyRow+rowOf(a), t.read)
+	return t.Record.Public()
 }
 
 // Forget drops the copy that a space has kept of a record which has left it. An erasure must call it.

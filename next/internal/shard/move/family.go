@@ -81,9 +81,12 @@ func (f *family) leave(key lens.Key, record *resolve.Record) {
 	for _, link := range f.binding[key.Table] {
 		parent := lens.Key{Table: link.Table, ID: record.Public().Text(link.Slot)}
 		if _, isKnown := f.stays[parent]; !isKnown && parent.ID != "" && !f.goes[parent] {
-			owner, _ := seat.Read(f.View, parent).Owner()
+			seats := seat.Read(f.View, parent)
+			owner, isTaken := seats.Owner()
+			if f.stayer(parent) == nil && !isTaken && len(seats) > 0 { // an earlier move has left it behind
+				owner = seats[0]
+			}
 			f.staying = append(f.staying, seat.Rebase(lens.Address{Key: parent, Home: owner.Home}, f.Name(), ""))
-			f.stayer(parent)
 		}
 	}
 	if !record.IsLive() {

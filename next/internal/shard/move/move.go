@@ -169,6 +169,9 @@ func (p *Parcel) obstacleIn(v *space.View) Obstacle {
 			obstacle = IDTaken
 		}
 	}
+	if obstacle == None && p.sharesItemIDs(v) {
+		return IDTaken
+	}
 	return obstacle
 }
 
@@ -184,6 +187,11 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 	isFree := make([]bool, len(parcel.Travellers)) // all is read before the log grows, since a read indexes what it has gained
 	for i := range parcel.Travellers {
 		isFree[i] = mayHave(tx.View, seat.Rebase(parcel.Travellers[i].Address, "", tx.Name()))
+	}
+	for _, parent := range parcel.Staying { // a link holds only an id, so the space notes whose that was
+		if a := seat.Rebase(parent, "", tx.Name()); a.Home != "" && seat.Read(tx.View, a.Key) == nil {
+			seat.Put(tx, a.Key, seat.Seat{Home: a.Home, Pointer: a.Home})
+		}
 	}
 	var effects []lens.Effect
 	var notes []space.Note

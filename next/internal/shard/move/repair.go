@@ -83,12 +83,13 @@ func Yield(tx *lead.Tx, addresses []lens.Address, claim Claim) {
 		} else if s.IsHere() {
 			here = append(here, a)
 		} else {
-			s.Pointer, s.Arrived, s.Follows = claim.In, claim.Arrived, s.Follows && claim.Follows
+			// It keeps its own Arrived, so that a later repair does not prefer its copy to a newer one.
+			s.Pointer, s.Follows = claim.In, s.Follows && claim.Follows
 			seat.Put(tx, a.Key, s)
 		}
 	}
 	if len(here) > 0 {
-		depart(tx, Move{To: claim.In, Follows: claim.Follows}, here, claim.Arrived)
+		depart(tx, Move{To: claim.In, Follows: claim.Follows}, here, claim.Arrived-1) // its copy is older than any that was sent there
 	}
 }
 

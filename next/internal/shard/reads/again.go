@@ -3,6 +3,7 @@ package reads
 import (
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 )
@@ -40,7 +41,10 @@ func (s *scene) restoresFor(version uint32, ops []lens.Op) (restores []lens.Addr
 			return
 		}
 		isNew, record := !visited[key], s.View.Record(key.Table, key.ID)
-		visited[key] = true
+		owner, _ := seat.Read(s.View, key).Owner()
+		if visited[key] = true; !owner.IsHere() {
+			record = move.Departed(s.View, lens.Address{Key: key, Home: owner.Home})
+		}
 		for _, link := range s.t.LinksOf(version, key.Table) {
 			id := record.Text(link.Slot)
 			if op != nil && op.Find(link.Slot) != nil {
@@ -51,7 +55,7 @@ func (s *scene) restoresFor(version uint32, ops []lens.Op) (restores []lens.Addr
 			}
 		}
 		// Only its new space can tell whether a record that has moved is deleted. To restore a live one changes nothing.
-		if owner, _ := seat.Read(s.View, key).Owner(); isNew && (record.Deleted() || !owner.IsHere()) {
+		if isNew && (record.Deleted() || !owner.IsHere()) {
 			restores = append(restores, lens.Address{Key: key, Home: owner.Home})
 		}
 	}

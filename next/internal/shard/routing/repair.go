@@ -19,7 +19,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
 
-// After an unsafe recovery no shard takes a transaction until the moves have been repaired, as move/repair.go describes. Even a space that
+// After an unsafe recovery or a restore, no shard takes a transaction until the moves have been repaired, as move/repair.go describes. Even a space that
 // knows of no move must wait, since it may be the one that has lost a freeze. The leader of the first shard does the repair, and then
 // notes the epoch in its shard. Every other leader waits for that note, and copies it.
 
@@ -44,8 +44,10 @@ var readRepaired = query.Read[struct{}, uint64]{
 
 // isRepaired reports whether a shard that this node leads may take transactions in an epoch.
 func (m *Mover) isRepaired(shard uint32, epoch uint64) bool {
-	if known, _ := m.repaired.Load(shard); known == epoch || m.node.Epochs()[0] == epoch {
+	if known, _ := m.repaired.Load(shard); known == epoch {
 		return true
+	} else if facts := m.leader.Replica(shard).Facts(); facts != nil && !m.node.Overridden() && (len(facts.Epochs) == 0 || facts.Epochs[0] == epoch) {
+		return true // it is in the cluster's first epoch
 	}
 	var noted uint64
 	_ = m.leader.Replica(shard).ReadSpace(space.Own, func(r *space.Reader) (err error) { // if it fails, the shard waits
@@ -59,10 +61,12 @@ func (m *Mover) isRepaired(shard uint32, epoch uint64) bool {
 func (m *Mover) runRepairs(ctx context.Context, logger *slog.Logger) {
 	for pause.For(ctx, repairPoll) {
 		epoch := m.node.Identity().Epoch
-		for shard := uint32(0); m.node.Overridden() && shard < uint32(m.Count()); shard++ {
+		for shard := uint32(0); shard < uint32(m.Count()); shard++ {
 			if !m.node.Leads(shard) || m.isRepaired(shard, epoch) {
 				continue
-			} else if err := m.open(ctx, shard, epoch, logger); err != nil && ctx.Err() == nil {
+			} else if err := m.open(ctx, shard, epoch, logger); space.Is(err, space.ErrRestoring) {
+				break
+			} else if err != nil && ctx.Err() == nil {
 				logger.Warn("edits wait until the moves between spaces have been repaired, which needs every shard", "error", err)
 				pause.For(ctx, time.Second)
 				break

@@ -1,0 +1,171 @@
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/next/client"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+)
+
+const northCrew, southCrew, westCrew = "north:crew", "south:crew", "west:crew"
+
+// A relay is a node on which the office moves the records "x" and "y", while Ana's edits wait in her queue.
+type relay struct {
+	*world
+	ana, office *client.Client
+	tablet      client.Config // Ana's
+	marks       int
+}
+
+func newRelay(t *testing.T, followed ...string) *relay {
+	dir := t.TempDir()
+	source := "{version: 1, steps: [{create: inspections, fields: {title: string, mark: string, tags: {type: array, of: string}}}," +
+		"{create: photos, fields: {job: {type: ref, to: inspections, on_delete: cascade}}}]}"
+	must.Do(t, os.WriteFile(filepath.Join(dir, "1.yaml"), []byte(source), 0o600))
+	r := &relay{world: &world{t, t.Context(), startWith(t, dir), northCrew}}
+	configure := func(spaces ...string) client.Config {
+		config := r.config(1, client.NewMemory())
+		config.Bundle, config.Spaces = must.Get(migration.Catalog(dir)).Bundle(1), spaces
+		return config
+	}
+	r.tablet = configure(followed...)
+	r.ana, _ = r.open(r.tablet)
+	r.office, _ = r.open(configure(northCrew))
+	for _, id := range []string{"x", "y"} {
+		must.Get(r.office.Space(northCrew).Create(inspections, id, fields{"title": "Pump", "tags": []any{"a"}}))
+	}
+	r.sync(r.office, r.ana)
+	r.ana.Connect()
+	return r
+}
+
+// block holds up the rest of Ana's queue until the result is called.
+func (r *relay) block(space string) (release func()) {
+	must.Get(r.office.Space(space).Create(inspections, "z", fields{"title": "Other"}))
+	r.sync(r.office)
+	must.Get(admin.New(r.url, "").Quarantine(r.ctx, space, true))
+	must.Get(r.ana.Space(space).Delete(inspections, "z"))
+	return func() { must.Get(admin.New(r.url, "").Quarantine(r.ctx, space, false)) }
+}
+
+func (r *relay) move(id, from, to string) {
+	r.office.Connect()
+	must.Do(r.T, r.office.Space(from).Move(r.ctx, inspections, id, to))
+}
+
+func (r *relay) await(c *client.Client, space, field string, want any) {
+	c.Connect()
+	for changed := c.Changed(); ; changed = c.Changed() {
+		if doc, _ := c.Space(space).Get(inspections, "x"); doc[field] == want {
+			return
+		}
+		<-changed
+	}
+}
+
+// hear returns once Ana shows "x" in a space with all that has been written to it.
+func (r *relay) hear(space string) {
+	r.marks++
+	must.Do(r.T, r.office.Follow(space))
+	r.sync(r.office)
+	must.Get(r.office.Space(space).Update(inspections, "x", fields{"mark": fmt.Sprint(r.marks)}))
+	r.sync(r.office)
+	r.await(r.ana, space, "mark", fmt.Sprint(r.marks))
+}
+
+func (r *relay) expect(space, field string, want any) {
+	r.Helper()
+	if doc, _ := r.ana.Space(space).Get(inspections, "x"); fmt.Sprint(doc[field]) != fmt.Sprint(want) {
+		r.Errorf("%s shows the %s %v, want %v", space, field, doc[field], want)
+	}
+}
+
+func TestTheIDOfARecordThatHasLeftIsNotFree(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew, southCrew)
+	release := r.block("north:blocked")
+	must.Get(r.ana.Space(northCrew).Update(inspections, "x", fields{"title": "Ana's"}))
+	r.move("x", northCrew, southCrew)
+	second := must.Get(r.office.Space(northCrew).Create(inspections, "x", fields{"title": "Second"}))
+	if verdict := must.Get(second.Wait(r.ctx)); verdict.Code != lens.IDTaken {
+		t.Errorf("a second record with the id has the verdict %+v", verdict)
+	}
+	must.Get(r.office.Space(westCrew).Create(inspections, "x", fields{"title": "Third"}))
+	if refusal, _ := errors.AsType[*client.MoveError](r.office.Space(westCrew).Move(r.ctx, inspections, "x", northCrew)); refusal == nil || refusal.Code != "id_taken" {
+		t.Errorf("a move onto the id was refused with %v", refusal)
+	}
+	release()
+	r.sync(r.ana)
+	r.expect(southCrew, "title", "Ana's")
+}
+
+func TestAPendingEditAndItsNewChildFollowTheirRecordAndNotItsNamesake(t *testing.T) {
+	t.Parallel()
+	const east = "east:crew"
+	r := newRelay(t, northCrew, southCrew, east)
+	must.Get(r.office.Space(east).Create(inspections, "x", fields{"title": "Namesake"}))
+	release := r.block("north:blocked")
+	must.Get(r.ana.Space(northCrew).Update(inspections, "x", fields{"title": "Ana's"}))
+	must.Get(r.ana.Space(northCrew).Create("photos", "p", fields{"job": "x"}))
+	r.move("x", northCrew, westCrew)
+	r.move("x", westCrew, southCrew)
+	r.hear(southCrew)
+	r.hear(east)
+	check := func() {
+		r.expect(southCrew, "title", "Ana's")
+		r.expect(east, "title", "Namesake")
+		for space, want := range map[string]int{northCrew: 0, southCrew: 1, east: 0} {
+			if photos := r.ana.Space(space).List("photos"); len(photos) != want {
+				t.Errorf("%s shows the photos %v", space, photos)
+			}
+		}
+	}
+	check()
+	release()
+	r.sync(r.ana)
+	check()
+}
+
+// Ana adds a tag in an edit that is rejected, and others on top of that. Only those reach the record.
+func TestARejectedItemLeavesThePendingEditsThatFollowItsRecord(t *testing.T) {
+	t.Parallel()
+	for name, spaces := range map[string][]string{"made in one space": {northCrew}, "made in two": {southCrew, northCrew}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r, at, tags := newRelay(t, northCrew, southCrew), northCrew, []any{"a", "rejected"}
+			reach := func(space string) {
+				if space != at {
+					r.move("x", at, space)
+				}
+				at = space
+				r.hear(space)
+			}
+			releaseFirst := r.block("north:first")
+			rejected := must.Get(r.ana.Space(northCrew).Edit(
+				lens.NamedOp{Op: "update", Collection: inspections, ID: "x", Set: fields{"tags": tags}},
+				lens.NamedOp{Op: "update", Collection: inspections, ID: "y", Set: fields{"title": "Ana's"}},
+			))
+			releaseRest := r.block("north:rest")
+			for _, space := range spaces {
+				reach(space)
+				tags = append(tags, space)
+				must.Get(r.ana.Space(space).Update(inspections, "x", fields{"tags": tags}))
+			}
+			reach(southCrew)
+			releaseFirst()
+			if verdict := must.Get(rejected.Wait(r.ctx)); verdict.Code != lens.Parted {
+				t.Fatalf("the first edit has the verdict %+v", verdict)
+			}
+			releaseRest()
+			r.sync(r.ana)
+			r.expect(southCrew, "tags", append([]string{"a"}, spaces...))
+		})
+	}
+}
