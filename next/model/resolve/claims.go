@@ -79,7 +79,7 @@ func (r *Record) claimsOn(cells []lens.Cell) *claims {
 		if c.birth != nil && c.birth.Stamp == cell.Stamp {
 			by = c.birth
 		} else if by == nil || by.Stamp != cell.Stamp {
-			by = &field.Actor{Stamp: cell.Stamp, First: cell.Position}
+			by = &field.Actor{Stamp: cell.Stamp, First: field.RankOf(&cell.Stamp)}
 		}
 		var book field.Book
 		for set := range cell.All {

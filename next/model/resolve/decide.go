@@ -111,7 +111,7 @@ func (d *decision) decideOp() *lens.Error {
 		return err
 	}
 	s := d.step(d.op.Key)
-	if first := d.edit.First; first != 0 && first < d.by.First {
+	if first := field.RankOf(&lens.Stamp{Epoch: d.by.Epoch, Position: d.edit.First}); first.Position != 0 && first.Before(d.by.First) {
 		d.by.First, s.note.first = first, first
 	}
 	var err *lens.Error

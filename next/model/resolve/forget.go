@@ -71,7 +71,7 @@ func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) 
 		start = res.t.Prune(table, e.cellsAfter(start))
 		first := decodeNote(e.note).first
 		*e = entry{kind: keyEntry, stamp: e.stamp, op: e.op, note: (&note{first: first}).encode()}
-		return e.op != nil && (e.op.Create || e.op.Again != nil || first != 0)
+		return e.op != nil && (e.op.Create || e.op.Again != nil || first.Position != 0)
 	})
 	for _, slot := range slices.Sorted(maps.Keys(resolved)) {
 		r.append(&entry{kind: outlivedEntry, revision: resolved[slot], effect: lens.Effect{Omitted: []schema.Slot{slot}}})

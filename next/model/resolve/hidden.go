@@ -75,7 +75,7 @@ func (d *decision) reportHiddenBy(deleted *step, worker *field.Actor, worked len
 				break
 			}
 			view := deleter.View(d.lineage, func(x *lens.Exception) bool { return x.Record == relative(worked, deleted.key) })
-			if deleter.First <= worker.First || !view.Saw(worker) || worker != d.by {
+			if !worker.First.Before(deleter.First) || !view.Saw(worker) || worker != d.by {
 				deleted.report(hidden(worker, deleter, relative(worked, deleted.key), work))
 			}
 		}

@@ -152,7 +152,7 @@ func (e *entry) actor() *field.Actor {
 		op = &lens.Op{}
 	}
 	by := field.NewActor(op, e.stamp)
-	if first := decodeNote(e.note).first; first != 0 {
+	if first := decodeNote(e.note).first; first.Position != 0 {
 		by.First = first
 	}
 	return by

@@ -36,7 +36,7 @@ func (s *step) actorOf(own *fieldClaims, stamp *lens.Stamp) *field.Actor {
 			return by
 		}
 	}
-	return &field.Actor{Stamp: *stamp, First: stamp.Position}
+	return &field.Actor{Stamp: *stamp, First: field.RankOf(stamp)}
 }
 
 // writeItems resolves a write to a field that has items, and updates own.
@@ -148,7 +148,7 @@ func (d *decision) settleItem(s *step, c *lens.Conflict) *lens.Error {
 		writes = append(writes, undoWrite(c.Lost.Sets[i], c.Won.Sets[i].Value))
 	}
 	if c.Kind == lens.Stray && len(writes) > 0 {
-		d.by.First, s.note.first = field.NewActor(d.op, d.by.Stamp).First, 0 // the change is only now made
+		d.by.First, s.note.first = field.NewActor(d.op, d.by.Stamp).First, field.Rank{} // the change is only now made
 		if in, err := d.holderOf(c); err != nil {
 			return err
 		} else if to.ID != "" || in.ID != "" && in != s.key {

@@ -4,6 +4,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
 
@@ -11,7 +12,7 @@ import (
 // Nearly every note is empty.
 type note struct {
 	// first is the op's first position, if the op does not say it: it was held, or it settles a conflict.
-	first uint64
+	first field.Rank
 	// writes are those by which a settlement brings back the lost side.
 	writes []lens.Write
 	// starts are the values that formulas gave.
@@ -30,10 +31,10 @@ type slotSide struct {
 }
 
 func (n *note) encode() string {
-	if n.first == 0 && len(n.writes)+len(n.starts)+len(n.sides)+len(n.blank)+len(n.items) == 0 {
+	if n.first.Position == 0 && len(n.writes)+len(n.starts)+len(n.sides)+len(n.blank)+len(n.items) == 0 {
 		return ""
 	}
-	b := wire.AppendList(wire.AppendUint(nil, n.first), n.writes, func(w *lens.Write, b []byte) []byte {
+	b := wire.AppendList(n.first.Append(nil), n.writes, func(w *lens.Write, b []byte) []byte {
 		return wire.AppendString(wire.AppendSet(&w.Set, b), w.Base)
 	})
 	b = wire.AppendList(wire.AppendList(b, n.starts, wire.AppendSet), n.sides, func(s *slotSide, b []byte) []byte {
@@ -47,7 +48,7 @@ func decodeNote(s string) (n note) {
 		return n
 	}
 	in := wire.NewReader(s)
-	n.first = in.Uint()
+	n.first = field.ReadRank(&in)
 	n.writes = wire.ReadList(&in, func(w *lens.Write, in *wire.Reader) {
 		wire.ReadSet(&w.Set, in)
 		w.Base = value.Diff(in.Text())

@@ -5,6 +5,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/resolve/field"
 )
 
 // settle closes the conflict that the present op names, and brings back its lost side if the op asks for that.
@@ -15,7 +16,7 @@ func (d *decision) settle(s *step) *lens.Error {
 		return d.settleAgain()
 	}
 	if s.close(settle.Conflict); settle.Lost {
-		d.by.First = max(s.firstOf(&c.Lost.Stamp), s.firstOf(&c.Won.Stamp))
+		d.by.First = field.Later(s.firstOf(&c.Lost.Stamp), s.firstOf(&c.Won.Stamp))
 		s.note.first = d.by.First
 	}
 	if isAboutItems(settle.Conflict) {
@@ -69,11 +70,11 @@ func (s *step) conflict(id lens.ConflictID) *lens.Conflict {
 }
 
 // firstOf returns the first position of an op on the step's record.
-func (s *step) firstOf(stamp *lens.Stamp) uint64 {
+func (s *step) firstOf(stamp *lens.Stamp) field.Rank {
 	if e := s.record.find(stamp.Subject, stamp.Op, s.by.Position); e != nil {
 		return e.actor().First
 	}
-	return stamp.Position
+	return field.RankOf(stamp)
 }
 
 func undeletion() []lens.Write {

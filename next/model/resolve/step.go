@@ -184,7 +184,7 @@ func (s *step) racesBirth() bool {
 		return false
 	}
 	view := s.by.View(s.lineage, aboutSlot(0))
-	return !view.Saw(s.claims.birth)
+	return view.SawNothing() || !view.Saw(s.claims.birth)
 }
 
 // starts returns cells that stand for the formulas which a write ends. isNarrow says that the field has another, which must go on.

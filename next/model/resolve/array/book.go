@@ -321,7 +321,7 @@ func (n *node) add(c claim) {
 		return other.kind == c.kind && (c.kind != wrote || other.slot == c.slot && other.field == c.field)
 	}
 	n.claims = slices.DeleteFunc(n.claims, func(other claim) bool {
-		return isLike(other) && !other.by.IsColleague(c.by) && other.by.First <= c.by.First
+		return isLike(other) && !other.by.IsColleague(c.by) && !c.by.First.Before(other.by.First)
 	})
 	count := 0
 	for _, other := range n.claims {

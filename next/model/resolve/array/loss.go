@@ -82,7 +82,7 @@ func (r *resolution) joinAuthors() {
 	last := map[subject]*field.Actor{}
 	for i := range r.losses {
 		if l := &r.losses[i]; l.won == r.by && l.kind != lens.Overwrite && l.kind != lens.Stray {
-			if other := last[subjectOf(l)]; other == nil || other.First < l.lost.First {
+			if other := last[subjectOf(l)]; other == nil || other.First.Before(l.lost.First) {
 				last[subjectOf(l)] = l.lost
 			}
 		}

@@ -132,7 +132,7 @@ func (r *resolution) isStale(c *claim) bool {
 
 // isLater reports whether a claim must not be ended, since the author's op is the earlier: it was held, a restore lost it, or it
 // settles an earlier conflict.
-func (r *resolution) isLater(c *claim) bool { return !r.isDecided && c.by.First > r.by.First }
+func (r *resolution) isLater(c *claim) bool { return !r.isDecided && r.by.First.Before(c.by.First) }
 
 // isMeant reports whether the author of a later claim had seen this op, and so meant to replace it.
 func (r *resolution) isMeant(later *claim, id string) bool {

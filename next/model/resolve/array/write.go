@@ -149,7 +149,7 @@ func (r *resolution) landStrays(state forms) (_ forms, landed bool) {
 			}
 			r.closeStray(r.keyOf(id), &waiting)
 			by := *waiting.by
-			by.Epoch, by.Position, by.First = r.by.Epoch, r.by.Position, max(by.First, r.by.First)
+			by.Epoch, by.Position, by.First = r.by.Epoch, r.by.Position, field.Later(by.First, r.by.First)
 			late := r.resolution(r.Family, state, form)
 			key := waiting.path.last().key
 			late.by, late.guessed[key], late.returned[key] = &by, waiting.isGuess, true

@@ -9,8 +9,7 @@ import (
 // An Actor is an applied op, as far as later ops need to know it. It never changes.
 type Actor struct {
 	lens.Stamp
-	// First is the position at which the op was first applied or held. It decides which of two ops is the later.
-	First uint64
+	First Rank
 	// Former are the places at which it was applied in histories that a restore has lost.
 	Former []lens.Cursor
 	Seen   lens.Sight
@@ -22,14 +21,18 @@ type Actor struct {
 
 // NewActor returns the actor of an op that is applied with this stamp.
 func NewActor(op *lens.Op, stamp lens.Stamp) *Actor {
-	a := &Actor{Stamp: stamp, First: stamp.Position, Seen: op.Seen, Create: op.Create, WholeCopy: op.WholeCopy, Program: op.Program}
+	a := &Actor{Stamp: stamp, First: RankOf(&stamp), Seen: op.Seen, Create: op.Create, WholeCopy: op.WholeCopy, Program: op.Program}
 	if a.Repeats = op.Again != nil; a.Repeats {
-		if a.Former = op.Again.Former; op.Again.First.Position != 0 {
-			a.First = min(a.First, op.Again.First.Position)
+		a.Former = op.Again.Former
+		if lost := (Rank{op.Again.First, true}); lost.Position != 0 && lost.Before(a.First) {
+			a.First = lost
 		}
 	}
 	return a
 }
+
+// IsLate reports whether the op ranks before the position at which it is applied.
+func (a *Actor) IsLate() bool { return a.First.IsLost || a.First.Position != a.Position }
 
 // IsColleague reports whether two ops come from different devices or programs.
 func (a *Actor) IsColleague(other *Actor) bool { return a.Author != other.Author }

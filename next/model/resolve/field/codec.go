@@ -43,7 +43,12 @@ func (e *Encoder) Actor(a *Actor) {
 	if a.Repeats {
 		op.Again = &lens.Again{Key: a.Op, Former: a.Former}
 	}
-	e.Uint(0, a.First)
+	var late Rank
+	if a.IsLate() {
+		late = a.First
+	}
+	e.Uint(0)
+	e.Bytes = late.Append(e.Bytes)
 	e.Bytes = wire.AppendOp(&op, wire.AppendStamp(e.Bytes, &a.Stamp))
 }
 
@@ -56,10 +61,12 @@ func (d *Decoder) Actor() *Actor {
 	} else if n > 0 {
 		return d.actors[n-1]
 	}
-	first, stamp, op := d.Uint(), wire.ReadStamp(&d.Reader), lens.Op{}
+	late, stamp, op := ReadRank(&d.Reader), wire.ReadStamp(&d.Reader), lens.Op{}
 	wire.ReadOp(&op, &d.Reader)
 	a := NewActor(&op, stamp)
-	a.First, d.actors = first, append(d.actors, a)
+	if d.actors = append(d.actors, a); late.Position != 0 {
+		a.First = late
+	}
 	return a
 }
 

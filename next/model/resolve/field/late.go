@@ -10,7 +10,7 @@ import (
 
 // giveWay drops the changes that would end a later claim, and reports whether all are left.
 func (r *resolution) giveWay() (isWhole bool) {
-	if r.w.By.First == r.w.By.Position {
+	if !r.w.By.IsLate() {
 		return true
 	}
 	isWhole = true
@@ -30,7 +30,7 @@ func (r *resolution) giveWay() (isWhole bool) {
 	return isWhole
 }
 
-func (r *resolution) isLater(other *Actor) bool { return other.First > r.w.By.First }
+func (r *resolution) isLater(other *Actor) bool { return r.w.By.First.Before(other.First) }
 
 // mayMake reports whether a change leaves every later claim standing.
 func (r *resolution) mayMake(c change) bool {

@@ -34,7 +34,7 @@ func (r *resolution) addClaim(c claim) {
 		other := &r.book.claims[i]
 		if other.kind != c.kind || other.slot != c.slot || other.from != c.from || other.to != c.to || other.value != c.value {
 			continue
-		} else if other.by.Op.Writer == c.by.Op.Writer && other.by.Op.Seq <= c.by.Op.Seq && other.by.First <= c.by.First {
+		} else if other.by.Op.Writer == c.by.Op.Writer && other.by.Op.Seq <= c.by.Op.Seq && !c.by.First.Before(other.by.First) {
 			displaced, count = i, maxClaimants
 			break
 		} else if count++; count == 1 {
@@ -53,7 +53,7 @@ func (r *resolution) claimPieces(c change) {
 	added, removed := difference(c)
 	for _, piece := range removed {
 		gone := removal{hashOf(id, piece), r.w.By}
-		if gone.by.First < gone.by.Position { // a late op does not take the place of a later one
+		if gone.by.IsLate() { // a late op does not take the place of a later one
 			if last, ok := r.book.removed.last(gone.hash); ok && r.isLater(last.by) {
 				continue
 			}

@@ -179,7 +179,7 @@ func (r *resolution) reportClash(c change) {
 func (r *resolution) checkRetry(c change, merged any) {
 	by := r.w.By
 	i := slices.IndexFunc(r.book.claims, func(other claim) bool {
-		return other.kind == share && other.by.Op.Writer == by.Op.Writer && other.by.Op.Seq > by.Op.Seq && other.by.First < by.First
+		return other.kind == share && other.by.Op.Writer == by.Op.Writer && other.by.Op.Seq > by.Op.Seq && other.by.First.Before(by.First)
 	})
 	if i < 0 {
 		return

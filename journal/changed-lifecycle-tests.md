@@ -1,0 +1,33 @@
+# The tests of moves and restores whose expectations changed
+
+The black-box tests of moves, backups and restores run on the second core unchanged, but for these. [Addresses, seats and moves](seats.md) and [Edits that return after a restore](returning-edits.md) have the reasons at length.
+
+## Changed by the design
+
+| Test | Before | Now | Why |
+|---|---|---|---|
+| `Moves/a verdict names the part...`, `ADeviceKeepsThePartOfAnEdit...` | `partly_applied` | `parted`, with nothing applied, and a retry sends the parts | An edit stays atomic |
+| `Moves/late edits after...` | One edit wrote a record that had moved and one that had not | They are two edits | The same |
+| `Moves/a late edit reaches only what has moved` | Every attempt was `forbidden` | The test checks that no other record changes. A child may be given to another record that has left the same space. An id that is free where the parent now is may be used. A child of the new space is not known by its id in the old one | An id means an address, and each record is judged by its own pointer |
+| `Moves/a record takes all with it` | Cy restored a photo with no cursor | He reads first | A program that has seen nothing conflicts with the delete |
+| `Moves/access` | A writer whom the space had not met before the move got `record_missing` | It is applied, unless the move cut writers off | The cut-off replaces meeting |
+| `Moves/refusals...` | 4.5 MB was `too_large` | `AFamilyThatIsTooLarge...` needs 64 MiB | Nothing is renumbered |
+| `EditsAreForwardedOnlyForTheRetention` | `record_missing`, and no `movedTo` | `forbidden`, and `movedTo` stays | A pointer is for ever |
+| `AMoveLeavesTheItemsOfTheNewSpaceTheirIDs` | An item of a deleted record stopped a move | Only one on show does | If it is restored, both show under longer ids, and neither is mistaken for the other |
+| `ALateEditLeavesTheItems...` | `forbidden`, and an item was found by its id alone | `parted`, and the edit names the item's record | The old space no longer searches the records that have left |
+| `APendingEditFollowsItsRecord` | The device withheld the new copy | It shows it at once, with the pending edit | The newest copy shows |
+| `APendingChildLeavesWithItsParent` | The child left the old space with its parent | It leaves with its verdict, if the device does not follow the new space | A device keeps no note of departures. This is a small loss |
+| `APendingEditShowsInItsNewSpaceAsItWillBeApplied`, now `AFigureWhoseBaseWasAmended...` | The typed figure replaced the sum | It adds its difference, and a conflict offers the figure | A doubt about a sum is a conflict |
+| `ARejectedEditIsLeftOut...`, `ARejectedItemLeaves...` | The first edit met a delete | It is `parted`. A plain array shows as written until its verdict | A delete rejects no device's edit, and a device merges nothing |
+| `DevicesThatAreAheadOfTheBackup` | An edit to a lost record was rejected | The create returns, and the edit is applied | Lost edits return unasked |
+| `ADeviceGoesBackToACopyThatHoldsALostEdit` | The copy's edit was `overtaken` | It has its receipt | The same |
+| `ACreateChangesNoRecordThatAnUnsafeRecoveryHasBroughtBack`, now `ACreateDoesNotSilentlyReplace...` | The create was rejected | The two are one record, with a conflict | Nothing compares positions to tell which record was meant |
+| `AClusterThatHasLostHalfOfAMoveCanBeBackedUp`, `AMoveBelowALostPositionIsNotMissed`, now `AJobIsInOneSpace...` | The record stayed doubled or lost | It is in one space | [The repair](half-lost-moves.md) |
+
+## Removed with what they tested
+
+- **A second record with the id of one that has left.** That is now `id_taken`, which `TheIDOfARecordThatHasLeftIsNotFree` checks. This covers the client's `namesake_test.go`, `AWriteWhoseCursorIsOlderThanTheLog...`, `AnHTTPWriteWithALostCursor...` and the known bug `AWriteWithABarePosition...`.
+  `APendingEditAndItsNewChildFollowTheirRecord...` keeps the case of two spaces with one id.
+- **Edits in parts, withheld copies, and edits that wait in a space for their record:** `ThePartOfAnEditThatStaysAtHome...`, `AnEditThatHasBeenShownStays...`, `ARecordThatOvertakesAnEdit...` and `ANewChildStaysOnAnOldCopy...`.
+- **The client's `restore_test.go` and `purge_test.go`.** They feed the first protocol's frames to the client, and assert identities, successors and restore points. `returning_test.go` and the random game assert what a user sees instead.
+- **The client's `moved_item_test.go`.** A late change no longer follows an item to another record: see [the stories about items](changed-item-stories.md).

@@ -1,0 +1,50 @@
+# Edits that return after a restore
+
+## The problem
+
+In the first core a restore lost every edit after the backup. The TypeScript SDK set its own aside for the app to send again, which few apps would do, and in any order. Devices also kept conflicts from the lost history, and keeping one wrote a bad script's damage back.
+
+Now a device sends every edit that it still has, under its own number and with its former positions. Receipts and the keys of ops make each count once, and an op that was first applied later stands. `restore --set-aside` is for the restore that is meant to undo those edits.
+
+## Which op is the later
+
+The plan was that positions rise across a restore too, so that one number orders all ops. The resolver's tests did that, and nothing in the real shards did. The first test on real nodes showed it: if Bo's later write returned first, it took position 2, and Ana's earlier one then won.
+
+| Option | Why it lost |
+|---|---|
+| Each log jumps by 2^32 for each restore, as the model has it | A position times 4,096 must fit in 53 bits, which allows 512 restores, and `dev` restores for every draft. Two restores of one backup get the same range. Every cursor grows by two or three bytes for good |
+| Jump by the time of the epoch | It overflows in some year, and assumes a bound on the rate of edits |
+| Jump only past the position of an op that returns | A new edit that comes before it then ranks as the older |
+
+So a rank has an epoch, which counts only if one of the two ops was first applied in a lost history. Otherwise positions alone decide, which keeps a held edit in its place. The first epoch of a cluster from release 0.1 is a random number. It is told from a date by its size, which misjudges about one such cluster in 3,000; the two writes are then still a conflict.
+
+A returning edit is also never `overtaken`. A backup can have a writer's later edit without an earlier one that followed its record to another shard, and the rank already protects the later work.
+
+## Setting edits aside
+
+The leader must know that the restore asked for it. A row in each space misses the spaces that the backup lacks, and a row in the shard is lost in a split. So it is an epoch in the directory's record of the restore, which a node reads when the first such edit arrives.
+The next backup carries it, since a device may sleep through two restores.
+
+## Revocations
+
+A new cluster cannot know what was revoked after its backup unless something of the old one is left.
+
+| Option | Why it lost |
+|---|---|
+| A restore revokes every token that was issued before it | It needs no source, and is the only one that is always right. But it stops every script, and every device whose provider caches tokens, in the middle of a recovery |
+| Refuse to restore without a source | It breaks every script that restores, and the worst disasters leave no source |
+| Ask the URLs from which the backup was taken | It sends the operator's token to addresses from a file |
+
+A restore takes the union of what it finds: the backups beside this one without being asked, and the old cluster or any of its data directories with `--since`. That is short of a guarantee, and the command says up to what time it knows.
+
+## What the random game found
+
+Four devices add random amounts to sums on three nodes, with moves, retries, held edits, reapplies, kills, backups, and whole and torn restores. Ids come from a pool of 24, so every space uses each. In its first form 5 of 7 games failed.
+
+| Bug | Cause |
+|---|---|
+| A create replaced a sum, and lost up to a dozen additions with no conflict | Its cursor was past the record's birth, so it counted as having seen the record. But the record had been born in another space, or had moved away in a history that was lost. A device's create with no bases now says that it saw nothing of a record that was never deleted |
+| The same, after the first fix | The device had made both creates, and a writer has always seen its own ops. The first had been rejected when it made the second |
+| A returning create was rejected as `id_taken`, although its record had it | Seats objected before the record was asked for the key |
+
+My first guess for the first was the repair, since whole records seemed to vanish after a torn restore. Subtracting the amounts showed that exactly the ops before a second create were gone. My first fix covered only records that were born away from home, and failed again in 3 of 8 games.
