@@ -41,6 +41,10 @@ Each entry describes the system as it was when the entry was written. One that a
 | [How a device knows what its user had seen](device-views.md) | How does a save of plain data say which writes were on show? |
 | [The HTTP API on the second core](http-on-the-leader.md) | How does the leader act as the device of a writer that has none, and how does a read find the past? |
 | [The HTTP tests whose expectations changed](changed-http-tests.md) | Which answers over HTTP differ from release 0.1, and why? |
+| [Addresses, seats and moves](seats.md) | How does a late edit reach the record that its author meant, and who may still make one? |
+| [Mending a move of which half was lost](half-lost-moves.md) | Where is a record after each shard has been put back to a different moment? |
+| [Edits that return after a restore](returning-edits.md) | Which of two lost writes is the later, and what must a restore not undo? |
+| [The tests of moves and restores that changed](changed-lifecycle-tests.md) | Which expectations about moves, restores and reused ids differ from release 0.1, and why? |
 
 ## Lenses and migrations
 
