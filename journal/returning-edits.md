@@ -12,7 +12,7 @@ The plan was that positions rise across a restore too, so that one number orders
 
 | Option | Why it lost |
 |---|---|
-| Each log jumps by 2^32 for each restore, as the model has it | A position times 4,096 must fit in 53 bits, which allows 512 restores, and `dev` restores for every draft. Two restores of one backup get the same range. Every cursor grows by two or three bytes for good |
+| Each log jumps by 2^32 for each restore, as the model has it | A position times 4,096 must fit in 53 bits, which allows 512 restores, and `dev` restores when it rewrites a draft. Two restores of one backup get the same range. Every cursor grows by two or three bytes for good |
 | Jump by the time of the epoch | It overflows in some year, and assumes a bound on the rate of edits |
 | Jump only past the position of an op that returns | A new edit that comes before it then ranks as the older |
 
@@ -39,11 +39,11 @@ A restore takes the union of what it finds: the backups beside this one without 
 
 ## What the random game found
 
-Four devices add random amounts to sums on three nodes, with moves, retries, held edits, reapplies, kills, backups, and whole and torn restores. Ids come from a pool of 24, so every space uses each. In its first form 5 of 7 games failed.
+Four devices add random amounts to sums on three nodes, with moves, retries, held edits, reapplies, kills, backups, and whole and torn restores. Ids come from a pool of 24, so every space uses each. In its first form 5 of 8 games failed.
 
 | Bug | Cause |
 |---|---|
-| A create replaced a sum, and lost up to a dozen additions with no conflict | Its cursor was past the record's birth, so it counted as having seen the record. But the record had been born in another space, or had moved away in a history that was lost. A device's create with no bases now says that it saw nothing of a record that was never deleted |
+| A create replaced a sum, and lost the additions so far with no conflict | Its cursor was past the record's birth, so it counted as having seen the record. But the record had been born in another space, or had moved away in a history that was lost. A device's create with no bases now says that it saw nothing of a record that was never deleted |
 | The same, after the first fix | The device had made both creates, and a writer has always seen its own ops. The first had been rejected when it made the second |
 | A returning create was rejected as `id_taken`, although its record had it | Seats objected before the record was asked for the key |
 
