@@ -57,7 +57,9 @@ func showsItemIDs(t *lens.Translator, extracted *schema.Table) bool {
 		return true
 	}
 	forms := array.Field()
-	isKeyedForm := func(f schema.Field) bool { return slices.Contains(forms, t.Slot(f.Slot)) && t.Slot(f.Slot).Def.Type.Keyed }
+	isKeyedForm := func(f schema.Field) bool {
+		return slices.Contains(forms, t.Slot(f.Slot)) && t.Slot(f.Slot).Def.Type.Keyed
+	}
 	return slices.ContainsFunc(t.Catalog().Versions(), func(v *schema.Version) bool {
 		return !t.Catalog().Withdrawn(v.Number) && slices.ContainsFunc(v.Tables, func(table schema.Table) bool {
 			return (table.Source == nil || table.Source.Kind != schema.Items) && slices.ContainsFunc(table.Fields, isKeyedForm)
