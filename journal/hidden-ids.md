@@ -35,19 +35,24 @@ A `convert` can also compute an array, and its items need ids inside a value. So
 ## Matching a deep copy
 
 A form that passes through JSON loses the ids, so the device matches its items once with those that were on show. These are percentages of saves that are matched wrongly, and in brackets
-taken as sure, in lists of 3 to 12 differently worded items. The first three rows come from the design's model, and the last two from `TestWrongMatchesAreRareAndAreMarkedAsGuesses`, with 2,000 saves each.
+taken as sure, in lists of 3 to 12 differently worded items. The first three rows come from the design's model, and the last three from `TestWrongMatchesAreRareAndAreMarkedAsGuesses`, with 2,000 saves each.
 
 | Matcher | Tick and remark | Reword | Remove and add | Reorder | Three changes | Remove and reword |
 |---|---|---|---|---|---|---|
 | Half the values, as in 0.1 | 78 (0) | 0 | 68 (68) | 0 | 81 (46) | |
 | Position | 0 | 0 | 16 (16) | 0 | 50 (27) | |
 | Any rare text | 0 | 0 | 100 (0) | 0 | 49 (0.6) | |
-| **A label, then guesses** | 0 | 5.6 (0) | 4.7 (0) | 0 | 11.1 (0) | 10.0 (0) |
+| A label, then guesses | 0 | 5.6 (0) | 4.7 (0) | 0 | 11.1 (0) | 10.0 (0) |
 | The same, trusting a place only between equally many items | 0 | 5.6 (0) | 4.7 (0) | 0 | 11.7 (0) | 15.1 (0) |
+| **A label, then guesses, and a last item can be reworded** | 0 | 0 | 12.2 (0) | 0 | 12.5 (0) | 5.8 (0) |
 
 With repeated wordings, one save in 12,000 was wrongly sure.
 
-The last row was my wrong guess. When one new item replaces two, it seemed arbitrary to pair it with the first. But that is right half the time, and never to pair is always wrong
+The fifth row was my wrong guess. When one new item replaces two, it seemed arbitrary to pair it with the first. But that is right half the time, and never to pair is always wrong
 for a rewording. It is in the commit "Measure the matcher, with a variant that trusts a place less".
+
+The last row is what was built. A last item that differs only in its label is either reworded, or removed and replaced by a new one, and nothing in the save tells which.
+The design chose the second, and so took each rewording of a last item for a removal, which drops the fields that the app cannot see. Taking it for a rewording is wrong
+more often when a save both removes and adds, but that is the rarer save: wrong guesses in [the ordinary-use check](resolving-items.md#the-ordinary-use-check) fell from 39 to 11. Both readings are marked as guesses.
 
 The model also paired items whose declared keys differ, which put a signature on a part with another serial number. The stories of 0.1 caught that: see [the stories that changed](changed-item-stories.md).

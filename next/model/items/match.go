@@ -254,7 +254,7 @@ func (m *matcher) byGuess() {
 			if label := m.labelOf(&m.saved, i); label != "" && label == m.labelOf(&m.shown, j) {
 				score++
 			}
-			if savedGap[i] == shownGap[j] && j == len(m.taken)-1 {
+			if savedGap[i] == shownGap[j] && j == len(m.taken)-1 && !m.differsOnlyInLabel(i, j) {
 				score += 0.5 // new items usually come last, so that place says less
 			} else if savedGap[i] == shownGap[j] {
 				score++

@@ -113,9 +113,9 @@ func TestWrongMatchesAreRareAndAreMarkedAsGuesses(t *testing.T) {
 		change func(*form)
 		most   int // percent, with different wordings
 	}{
-		{"tick and remark", (*form).tick, 0}, {"reorder", (*form).reorder, 0}, {"reword", (*form).reword, 8},
-		{"remove and add", (*form).replace, 8}, {"three changes", (*form).threeChanges, 15},
-		{"remove and reword", func(f *form) { f.remove(); f.reword() }, 12},
+		{"tick and remark", (*form).tick, 0}, {"reorder", (*form).reorder, 0}, {"reword", (*form).reword, 0},
+		{"remove and add", (*form).replace, 14}, {"three changes", (*form).threeChanges, 15},
+		{"remove and reword", func(f *form) { f.remove(); f.reword() }, 8},
 	} {
 		for _, repeats := range []bool{false, true} {
 			r, wrong, sure := rand.New(rand.NewPCG(1, 1)), 0, 0

@@ -209,6 +209,16 @@ func (b *builder) recall(s *Slot, shown, said any) (base any, doubtful []string)
 	}
 	t := s.Def.Type
 	base, notes := items.Give(t, shown, said, items.Save{Keys: s.Keys(), Seed: b.nextSeed()})
+	if b.Program && items.IsList(t) && len(notes.Guessed) > 0 { // the leader knows what each item has held, and need not guess
+		array, _ := base.([]any)
+		for i, item := range array {
+			if _, guess := items.Take(shown, items.ID(item)); slices.Contains(notes.Guessed, items.ID(item)) && !items.Equal(*t.Of, item, guess) {
+				array[i] = items.Strip(*t.Of, item)
+				delete(array[i].(items.Item), items.IDKey)
+			}
+		}
+		base, _ = items.Give(t, shown, array, items.Save{Seed: b.nextSeed(), Exact: true})
+	}
 	if items.IsList(t) && !t.Keyed && s.Keys().At(t, nil) == "" {
 		for _, c := range items.Cut(t, shown, base) {
 			if c.Old != nil && c.New != nil && !items.Equal(*t.Of, c.Old, c.New) {

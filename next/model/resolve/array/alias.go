@@ -25,6 +25,10 @@ func (r *resolution) identify(t schema.Type, base, value any) (_, _ any) {
 	} else if !items.IsList(t) || r.isUndo {
 		return base, value
 	}
+	if r.by.Program && !r.isDecided {
+		found := r.recognise(t, base)
+		base, value = renamed(base, found), renamed(value, found)
+	}
 	var fresh []any
 	for _, item := range list(value) {
 		p := path{{key: items.ID(item)}}
@@ -46,6 +50,34 @@ func (r *resolution) identify(t schema.Type, base, value any) (_, _ any) {
 		r.noteAlias(path{{key: alias}}, id)
 	}
 	return base, renamed(value, found)
+}
+
+// recognise finds the items in a program's base that could not be matched with the present ones. Each is the only item, present or
+// removed, that has held all of its values. A change to any other is a stray.
+func (r *resolution) recognise(t schema.Type, base any) map[string]string {
+	unknown := slices.DeleteFunc(slices.Clone(list(base)), func(item any) bool {
+		return r.hasItem(r.before, r.form, path{{key: items.ID(item)}}) || r.book.get(r.keyOf(items.ID(item))).hasLeft()
+	})
+	if len(unknown) == 0 {
+		return nil
+	}
+	others := slices.DeleteFunc(slices.Concat(list(r.before[r.form]), r.ghosts(func(*node) bool { return true })), func(item any) bool {
+		return r.child(base, items.ID(item)) != nil || r.peek(r.form, path{{key: items.ID(item)}}) == nil
+	})
+	found := map[string]string{}
+	for _, item := range unknown {
+		differs := func(other any) bool {
+			past := r.peek(r.form, path{{key: items.ID(other)}}).past
+			return slices.ContainsFunc(items.Differing(*t.Of, item, other), func(name string) bool {
+				return name != items.IDKey && !items.IsCut(t.Of.Fields[name]) && !slices.Contains(past, hashOf(name, object(item)[name]))
+			})
+		}
+		if like := slices.DeleteFunc(slices.Clone(others), differs); len(like) == 1 {
+			found[items.ID(item)] = items.ID(like[0])
+			others = slices.DeleteFunc(others, func(other any) bool { return items.ID(other) == items.ID(like[0]) })
+		}
+	}
+	return found
 }
 
 // adopt gives a new id to the item of a stray that is out of reach, and is to be added. The item may still be somewhere else.

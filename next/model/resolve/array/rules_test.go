@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 )
 
@@ -219,16 +220,16 @@ func TestGuesses(t *testing.T) {
 	t.Run("a guess that an item was removed crosses its reordering", func(t *testing.T) {
 		w := newWorld(t, three, true)
 		ana := w.tablet(1).edit(shift(2, 0))
-		w.sync(ana, w.tablet(1).edit(set(2, "text", "Dial")))
-		w.expect(w.list("j"), ana.lost())("Valve, Seal, Dial", 1)
+		w.sync(ana, w.tablet(1).edit(all(set(2, "text", "Dial"), tick(2))))
+		w.expect(w.list("j"), ana.lost())("Valve, Seal, Dial+", 1)
 	})
 	t.Run("an item that is wrongly taken as removed can be brought back", func(t *testing.T) {
 		w := newWorld(t, three, true)
 		bo := w.tablet(2).row("j", "Meter", "photo", "a").sync()
-		w.tablet(1).edit(set(2, "text", "Dial")).sync()
-		w.expect(w.list("j"), bo.lost())("Valve, Seal, Dial", 1)
+		w.tablet(1).edit(all(set(2, "text", "Dial"), tick(2))).sync()
+		w.expect(w.list("j"), bo.lost())("Valve, Seal, Dial+", 1)
 		bo.keepAll()
-		w.expect(w.list("j"))("Valve, Seal, Meter [a], Dial")
+		w.expect(w.list("j"))("Valve, Seal, Meter [a], Dial+")
 	})
 }
 
@@ -263,6 +264,27 @@ func TestWholeCopies(t *testing.T) {
 		ana.sync()
 		w.expect(w.list("j"), w.told())(`Valve, Seal "replaced"`, "")
 	})
+}
+
+func TestAProgramsStaleBase(t *testing.T) {
+	for name, c := range map[string]struct {
+		change     func(object)
+		list, told string
+	}{
+		"finds an item that has been reworded":        {set(0, "text", "Tap"), "Tap+, Seal, Meter", ""},
+		"does not take a newcomer for a removed item": {all(remove(0), add(task("Tap")), shift(2, 0)), "Tap, Seal, Meter", "hidden"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, three, false)
+			program := w.tablet(1)
+			base := program.get("j")
+			w.tablet(1).edit(c.change).sync()
+			values := deepCopy(base)
+			tick(0)(values)
+			must.Get(program.Post(1, []lens.NamedOp{{Op: "update", Collection: "jobs", ID: "j", Set: values, Base: base}}))
+			w.expect(w.list("j"), w.told())(c.list, c.told)
+		})
+	}
 }
 
 func polygon(from, corners int) (points []any) {

@@ -99,11 +99,17 @@ give:
     saved: [{text: seal ring}, {text: Valve}, {text: Meter}]
     is: [{$id: b, text: seal ring}, {$id: a, text: Valve}, {$id: c, text: Meter}]
     guessed: [b]
-  - about: another last item is new, and the removal is a guess
+  - about: so is one of the last item, if nothing else of it changes
     type: tasks
     shown: *list
     saved: [{text: Valve}, {text: Seal}, {text: Pump}]
-    is: [{$id: a, text: Valve}, {$id: b, text: Seal}, {$id: ~00000001z0, text: Pump}]
+    is: [{$id: a, text: Valve}, {$id: b, text: Seal}, {$id: c, text: Pump}]
+    guessed: [c]
+  - about: any other last item is new, and the removal is a guess
+    type: tasks
+    shown: *list
+    saved: [{text: Valve}, {text: Seal}, {text: Pump, done: true}]
+    is: [{$id: a, text: Valve}, {$id: b, text: Seal}, {$id: ~00000001z0, text: Pump, done: true}]
     guessed: [c]
   - about: a tick on one of three twins is sure
     type: tasks

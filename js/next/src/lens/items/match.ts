@@ -204,18 +204,18 @@ class Matcher {
         let score = saved.texts[i].filter(
           (text, f) => !COMMON.includes(text) && this.isRare(f, i, j),
         ).length;
+        const isAlike = saved.texts[i].every(
+          (text, f) => f === this.label || text === shown.texts[j][f],
+        );
         if (this.hasOtherKey(i, j)) {
           // It is another item, unless somebody has corrected the key.
-          const isAlike = saved.texts[i].every(
-            (text, f) => f === this.label || text === shown.texts[j][f],
-          );
           if (score > 0 || isAlike) this.unsure.add(j);
           return { score: 0, i, j };
         }
         this.unsure.add(j);
         if (this.labelOf(saved, i) && this.labelOf(saved, i) === this.labelOf(shown, j)) score++;
         // New items usually come last, so that place says less.
-        if (savedGaps[i] === shownGaps[j]) score += j === count - 1 ? 0.5 : 1;
+        if (savedGaps[i] === shownGaps[j]) score += j === count - 1 && !isAlike ? 0.5 : 1;
         return { score: j === likest ? score + 2 * lead : score, i, j };
       });
     });
