@@ -226,7 +226,7 @@ test("a device writes an edit", () => {
 test("a device writes the rare parts of an edit", () => {
   const nothing = { cursor: { epoch: 0, position: 0 } };
   const except = [
-    { record: i0, slot: 4099, item: "i1~a", field: "done", cursor: { epoch: 98, position: 7 } },
+    { record: i0, slot: 4099, cursor: { epoch: 98, position: 7 } },
     { slot: 4098 },
   ];
   const item = { $id: "i1~a" };

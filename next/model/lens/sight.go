@@ -26,12 +26,8 @@ type Numbered struct {
 type Exception struct {
 	// Record is zero for the op's own record. A delete also names descendants, and an item's move its destination.
 	Record Key
-	// Slot is 0 for every slot. With an Item, it is an array that has that item.
-	Slot schema.Slot
-	// Item is a hidden id, or empty for the slot with all its items.
-	Item string
-	// Field is a field of the item as Slot has it, or empty for all of the item, with its presence and its place.
-	Field  string
+	// Slot is 0 for every slot.
+	Slot   schema.Slot
 	Cursor Cursor
 	// NoCursor says that only the write's base shows what the author had seen. It overrides every cursor.
 	NoCursor bool

@@ -50,7 +50,7 @@ var (
 				{Set: set(4099, []any{map[string]any{"$id": "i1~a"}}), Items: &lens.ItemNotes{Guessed: []string{"i1~a"}, Returned: []string{"i1~b"}}},
 			},
 			Seen: lens.Sight{Cursor: seen, Except: []lens.Exception{
-				{Record: i0, Slot: 4099, Item: "i1~a", Field: "done", Cursor: lens.Cursor{Epoch: 98, Position: 7}},
+				{Record: i0, Slot: 4099, Cursor: lens.Cursor{Epoch: 98, Position: 7}},
 				{Slot: 4098, NoCursor: true},
 			}},
 			Needs:   earlier,

@@ -113,12 +113,12 @@ func appendNumbered(n *lens.Numbered, b []byte) []byte {
 }
 
 func appendException(x *lens.Exception, b []byte) []byte {
-	b = AppendString(AppendString(AppendUint(AppendKey(b, x.Record), x.Slot), x.Item), x.Field)
+	b = AppendUint(AppendKey(b, x.Record), x.Slot)
 	return AppendBool(AppendCursor(&x.Cursor, b), x.NoCursor)
 }
 
 func readException(r *Reader) lens.Exception {
-	return lens.Exception{Record: ReadKey(r), Slot: readSlot(r), Item: r.Text(), Field: r.Text(), Cursor: ReadCursor(r), NoCursor: r.Bool()}
+	return lens.Exception{Record: ReadKey(r), Slot: readSlot(r), Cursor: ReadCursor(r), NoCursor: r.Bool()}
 }
 
 func appendParent(p *lens.Parent, b []byte) []byte {

@@ -60,9 +60,6 @@ export interface Exception {
   record?: Key;
   /** It is 0 for every slot. */
   slot: Slot;
-  /** The hidden id of one item in that slot, and one field of that item. */
-  item?: string;
-  field?: string;
   /** It is unset if only the write's base shows what the author had seen. */
   cursor?: Cursor;
 }

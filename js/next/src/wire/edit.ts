@@ -73,8 +73,8 @@ function writeNotes(w: Writer, { increment, fill, guessed, returned }: SlotWrite
     );
 }
 
-function writeException(w: Writer, { record, slot, item = "", field = "", cursor }: Exception) {
-  writeCursor(writeKey(w, record).number(slot).text(item).text(field), cursor).flag(!cursor);
+function writeException(w: Writer, { record, slot, cursor }: Exception) {
+  writeCursor(writeKey(w, record).number(slot), cursor).flag(!cursor);
 }
 
 function writeBase(w: Writer, base: Diff | undefined): void {

@@ -76,7 +76,7 @@ func (s *session) follow(f *Field, own *Family, written *lens.Slot, how sight) {
 func (r *resolution) replaceAll(computed any) {
 	told := map[lens.OpKey]bool{}
 	tell := func(c claim, id string) {
-		if view := r.view(r.by, id); c.by != nil && !c.vague && c.kind != guessed && !told[c.by.Op] && !view.Saw(c.by) && !(view.NoCursor && r.sight != byCursor) {
+		if view := r.view(r.by); c.by != nil && !c.vague && c.kind != guessed && !told[c.by.Op] && !view.Saw(c.by) && !(view.NoCursor && r.sight != byCursor) {
 			told[c.by.Op] = true
 			r.open(lens.Conflict{
 				Lost: lens.Side{Stamp: c.by.Stamp, Sets: []lens.Set{r.set(r.form, r.before[r.form])}},
@@ -107,7 +107,7 @@ func (r *resolution) overridesWhole() bool {
 		return false
 	}
 	r.book.setWhole(r.slots[0].ID, whole{w.by, w.slot, false})
-	view, i := r.view(r.by, ""), slices.IndexFunc(r.field.slots, func(s *lens.Slot) bool { return s.ID == w.slot })
+	view, i := r.view(r.by), slices.IndexFunc(r.field.slots, func(s *lens.Slot) bool { return s.ID == w.slot })
 	if view.Saw(w.by) || i < 0 {
 		return false
 	}
@@ -218,7 +218,7 @@ func (f *Field) Merge(scene *Scene, w *Write) (_ Result, ok bool) {
 func (r *resolution) recall(t schema.Type, base any) any {
 	shown := r.before[r.form]
 	if items.IsList(t) {
-		view := r.view(r.by, "")
+		view := r.view(r.by)
 		misses := func(kind claimKind) func(claim) bool {
 			return func(c claim) bool { return c.kind == kind && !view.Saw(c.by) }
 		}

@@ -53,7 +53,7 @@ func (r *resolution) write(st *site, w fieldWrite) bool {
 		if !r.ends(&c, paths, st.before, trial) {
 			continue
 		}
-		if isAllowed = false; !r.isMeant(&c, w.path.top()) {
+		if isAllowed = false; !r.isMeant(&c) {
 			present := object(r.at(st.before[w.form], w.path))[w.name]
 			r.lose(r.by, c.by, w.form, w.path, map[string]any{w.name: w.value}, map[string]any{w.name: present})
 		}
@@ -123,7 +123,7 @@ func (r *resolution) hasGhost(p path) bool {
 func (r *resolution) hideWork(p path, isReturn bool) {
 	n := r.node(r.form, p)
 	for _, c := range n.claims {
-		if isLater := r.isLater(&c); c.kind == removed && (isLater && !r.isMeant(&c, p.top()) || !isLater && !isReturn) {
+		if isLater := r.isLater(&c); c.kind == removed && (isLater && !r.isMeant(&c) || !isLater && !isReturn) {
 			r.losses = append(r.losses, loss{kind: lens.Hidden, lost: r.by, won: c.by, form: r.form, path: p, lostItem: r.at(r.load(n.ghost)[r.form], p)})
 		}
 	}
@@ -139,7 +139,7 @@ func (r *resolution) remove(st *site, p path, shown any, among []string) bool {
 	isAllowed := true
 	for _, c := range n.claims {
 		if isLive && c.kind == added && !c.atBirth && r.isLater(&c) {
-			if isAllowed = false; !r.isMeant(&c, p.top()) {
+			if isAllowed = false; !r.isMeant(&c) {
 				r.lose(r.by, c.by, r.form, p, nil, r.at(st.before[r.form], p))
 			}
 		}

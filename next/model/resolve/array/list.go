@@ -225,7 +225,7 @@ func (l *listing) place(id string) bool {
 	n, paths, isAllowed := l.node(l.form, p), l.paths(l.form, p), true
 	for _, c := range n.claims {
 		if c.kind == placed && l.isLater(&c) {
-			if isAllowed = false; !l.isMeant(&c, p.top()) {
+			if isAllowed = false; !l.isMeant(&c) {
 				l.losePlace(l.by, c.by, id, l.wanted)
 			}
 		}
@@ -285,7 +285,7 @@ func (l *listing) overrule(order []string) []string {
 			case c.kind != kind || !c.by.IsColleague(l.by) || l.saw(l.site, l.paths(l.form, p), &c, false):
 			case !l.isLater(&c):
 				found, rivals = true, append(rivals, c.by)
-			case l.isMeant(&c, p.top()):
+			case l.isMeant(&c):
 				isBlocked = true
 			default:
 				isBlocked, later = true, append(later, c.by)

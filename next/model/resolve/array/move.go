@@ -81,7 +81,7 @@ func (f *Field) Take(scene *Scene, slot *lens.Slot, move *lens.ItemMove) (Result
 // missesArrival reports whether a program says that it has not seen an item in this record. The leader has aimed its move at
 // the record that has the item now, where a device would have named the one in which it saw that.
 func (r *resolution) missesArrival(p path) bool {
-	view := r.view(r.by, p.top())
+	view := r.view(r.by)
 	if !r.by.Program || r.by.Seen.Cursor == (lens.Cursor{}) && !view.SawNothing() {
 		return false
 	}

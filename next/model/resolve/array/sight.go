@@ -26,11 +26,11 @@ const (
 	byBase
 )
 
-// view returns what an op's author had seen of an outermost item.
-func (r *resolution) view(by *field.Actor, id string) field.View {
+// view returns what an op's author had seen of the field.
+func (r *resolution) view(by *field.Actor) field.View {
 	return by.View(r.Lineage, func(x *lens.Exception) bool {
 		isOfField := x.Slot == 0 || slices.ContainsFunc(r.field.slots, func(s *lens.Slot) bool { return s.ID == x.Slot })
-		return x.Record == lens.Key{} && isOfField && (x.Item == "" || x.Item == id)
+		return x.Record == lens.Key{} && isOfField
 	})
 }
 
@@ -40,7 +40,7 @@ func topOf(paths []path) string {
 
 // crosses reports whether neither the author nor that of a claim had seen the other's op.
 func (r *resolution) crosses(st *site, paths []path, c *claim) bool {
-	return !r.saw(st, paths, c, false) && !(r.isLater(c) && r.isMeant(c, topOf(paths)))
+	return !r.saw(st, paths, c, false) && !(r.isLater(c) && r.isMeant(c))
 }
 
 // saw reports whether the author had seen a claim on the item that has these paths. hides says that the item is being removed.
@@ -49,7 +49,7 @@ func (r *resolution) saw(st *site, paths []path, c *claim, hides bool) bool {
 	if r.sight == byBase {
 		return !c.by.IsColleague(r.by) || r.shows(st, id, paths, c, hides)
 	}
-	array := r.view(r.by, id)
+	array := r.view(r.by)
 	if array.Saw(c.by) {
 		return true
 	} else if r.sight == byCursor {
@@ -135,7 +135,7 @@ func (r *resolution) isStale(c *claim) bool {
 func (r *resolution) isLater(c *claim) bool { return !r.isDecided && r.by.First.Before(c.by.First) }
 
 // isMeant reports whether the author of a later claim had seen this op, and so meant to replace it.
-func (r *resolution) isMeant(later *claim, id string) bool {
-	view := r.view(later.by, id)
+func (r *resolution) isMeant(later *claim) bool {
+	view := r.view(later.by)
 	return !later.by.WholeCopy && view.Saw(r.by)
 }
