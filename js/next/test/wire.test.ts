@@ -225,10 +225,7 @@ test("a device writes an edit", () => {
 
 test("a device writes the rare parts of an edit", () => {
   const nothing = { cursor: { epoch: 0, position: 0 } };
-  const except = [
-    { record: i0, slot: 4099, cursor: { epoch: 98, position: 7 } },
-    { slot: 4098 },
-  ];
+  const except = [{ record: i0, slot: 4099, cursor: { epoch: 98, position: 7 } }, { slot: 4098 }];
   const item = { $id: "i1~a" };
   const away = { ...i0, home: "n:e" };
   const conflict = {
