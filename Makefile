@@ -132,9 +132,9 @@ test-native: build $(SDK) $(SQLITE) $(EXPO_MODULES)
 	cd js && ENGINES=hermes npm test -w client -- engines
 
 # Files in a real S3 server, which takes two minutes of CPU to build. Its module is apart from the product's.
-test-s3: build
+test-s3:
 	go build -C lab/s3 -o ../../bin/versitygw github.com/versity/versitygw/cmd/versitygw
-	SHAPESHIFT_BIN=$(abspath $(BIN)) go test -tags s3 -count 1 -v ./internal/edge/files
+	go test -tags s3 -count 1 -v ./next/internal/edge/files
 
 # The promises, checked from outside by a driver that shares no code with the system.
 PROBES = probes/checker.test.js probes/frames.test.js probes/stories.test.js probes/recovery.test.js

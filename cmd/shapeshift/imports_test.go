@@ -15,7 +15,7 @@ const module = "github.com/shapeshift-sync/shapeshift/"
 // is not listed belongs with the folder that it is in, and the two may import each other.
 var layers = [][]string{
 	{"model/value", "js/console", "internal/contain", "internal/must", "internal/pause", "internal/prefetch"},
-	{"model/expr", "internal/budget", "internal/edge/socket"},
+	{"model/expr", "internal/budget", "internal/edge/socket", "internal/edge/filestore"},
 	{"model/schema"},
 	{"model/threeway"},
 	{"model/lens"},
@@ -45,7 +45,9 @@ var layers = [][]string{
 	{"next/internal/shard/space"},
 	{"next/internal/shard/lead"},
 	{"next/internal/shard/seat"},
-	{"next/internal/shard/move", "next/internal/shard/erase", "next/internal/shard/quota", "next/internal/shard/files"},
+	{"next/internal/shard/erase", "next/internal/shard/quota"},
+	{"next/internal/shard/files"},
+	{"next/internal/shard/move"},
 	{"next/internal/shard/decide", "next/internal/shard/census"},
 	{"next/internal/shard/query", "next/internal/shard/program"},
 	{"next/internal/shard/upkeep"},
@@ -54,7 +56,7 @@ var layers = [][]string{
 	{"next/internal/shard/feed", "next/internal/shard/reads", "next/internal/shard/routing", "next/internal/ops/expiry", "next/internal/ops/repair", "next/internal/ops/scrub"},
 	{"next/internal/edge/presence", "next/internal/ops/check"},
 	{"next/internal/edge/files"},
-	{"next/internal/ops/backup"},
+	{"next/internal/ops/backup", "next/internal/ops/erasure"},
 	{"next/internal/edge/api", "next/internal/edge/gateway", "next/internal/ops/drafts"},
 	{"next/internal/node"},
 	{"next/lab"},
@@ -75,7 +77,7 @@ var confined = map[string][]string{
 	"go.etcd.io/raft":            {"internal/replication"},
 	"cel.dev":                    {"model/expr/cel"},
 	"github.com/go-jose/go-jose": {"internal/edge/auth"},
-	"github.com/minio/minio-go":  {"internal/edge/files", "next/internal/edge/files"},
+	"github.com/minio/minio-go":  {"internal/edge/filestore"},
 	"github.com/spf13/cobra":     {"internal/ops/cli", "next/internal/ops/cli"},
 }
 

@@ -34,6 +34,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -197,7 +198,7 @@ func (s *Service) OpenStored(ctx context.Context, row *space.File) (r io.ReadSee
 		return nil, 0, err
 	}
 	if err = fs.ErrNotExist; row.Generation != 0 {
-		r, size, err = openWatched(ctx, s.Store, folderOf(row)+"/"+wholeName)
+		r, size, err = filestore.OpenWatched(ctx, s.Store, folderOf(row)+"/"+wholeName)
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, 0, model.NotArrived.With("the space does not have that file; its upload may not have finished")
@@ -211,7 +212,7 @@ func (s *Service) PutStored(ctx context.Context, row *space.File, r io.Reader, s
 		return err
 	}
 	checked := NewChecker(r, row.Hash, size)
-	err := checked.checkIfEmpty()
+	err := checked.CheckIfEmpty()
 	if err == nil {
 		err = s.Store.Put(ctx, folderOf(row)+"/"+wholeName, checked, size, row.Hash)
 	}

@@ -76,7 +76,7 @@ func start(t *testing.T, nodes int, options files.Options) *site {
 	t.Parallel()
 	key := filepath.Join(t.TempDir(), "key")
 	must.Get(0, auth.GenerateKey(key))
-	s := &site{t: t, store: &watchedStore{Store: must.Get(files.OpenStore(newLocation(t)))}, signer: must.Get(auth.NewSigner(key))}
+	s := &site{t: t, store: &watchedStore{Store: must.Get(files.OpenStore(t.TempDir()))}, signer: must.Get(auth.NewSigner(key))}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	s.ctx, options.Store = ctx, s.store

@@ -154,7 +154,7 @@ func (r *Replica) erase(erased lens.Address, news *News) {
 	news.Erased = append(news.Erased, erased)
 	if erased.ID != "" {
 		if record := r.Record(erased.Table, erased.ID); record != nil && record.Home == erased.Home {
-			r.install(&lens.Step{Key: erased.Key, Effect: &lens.Effect{Kind: lens.Erase}}, news)
+			r.install(&lens.Step{Key: erased.Key, Effect: &lens.Effect{Kind: lens.Erase, Record: erased}}, news)
 		}
 		return
 	}

@@ -11,6 +11,7 @@ import (
 	released "github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/cli"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api"
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/gateway"
 	"github.com/shapeshift-sync/shapeshift/next/internal/node"
 	commands "github.com/shapeshift-sync/shapeshift/next/internal/ops/cli"
@@ -27,6 +28,9 @@ func start(flags released.Config) (cli.Node, error) {
 		Cluster: flags.Cluster, Verifier: flags.Verifier, API: api.Options(flags.API), Collectors: flags.Collectors,
 		Migrations: flags.Migrations, MemoryBytes: flags.MemoryBytes, Quotas: quota.Quotas(flags.Quotas),
 		LogBytes: flags.LogBytes, HistoryBytes: flags.HistoryBytes, CacheBytes: flags.CacheBytes, MemoBytes: int(flags.IndexedIDs * bytesPerIndexedID),
+		Files: files.Options{
+			Store: flags.Files.Store, InDataDirectory: flags.Files.InDataDirectory, FileBytes: flags.Files.FileBytes, Quotas: files.Quotas(flags.Files.Quotas),
+		},
 		Retention: flags.Retention, EraseWithin: flags.EraseWithin,
 		MaxConnections: flags.MaxConnections, FanOut: flags.FanOut, Steer: gateway.Steer(flags.Steer),
 	})

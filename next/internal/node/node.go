@@ -28,8 +28,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api"
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/gateway"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/presence"
+	"github.com/shapeshift-sync/shapeshift/next/internal/ops/erasure"
 	"github.com/shapeshift-sync/shapeshift/next/internal/ops/expiry"
 	"github.com/shapeshift-sync/shapeshift/next/internal/ops/repair"
 	"github.com/shapeshift-sync/shapeshift/next/internal/ops/scrub"
@@ -43,6 +45,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/store"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/upkeep"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
 
@@ -51,6 +54,7 @@ type Config struct {
 	Cluster  cluster.Config
 	Verifier auth.Verifier
 	API      api.Options
+	Files    files.Options
 	// Collectors are served with the node's own metrics.
 	Collectors []prometheus.Collector
 	// Migrations are published, if they are not yet, before the node is ready.
@@ -79,8 +83,10 @@ type Node struct {
 	http.Handler
 	Cluster *cluster.Node
 	Leader  *lead.Leader
+	Upkeep  *upkeep.Upkeep
 	Shards  *routing.Client
 	Gateway *gateway.Gateway
+	Files   *files.Service
 
 	disk    *patientDisk
 	store   *machine.Store
@@ -106,8 +112,9 @@ func Start(config Config) (*Node, error) {
 	registry := prometheus.NewRegistry()
 	config.Cluster.Metrics, config.Cluster.Format, config.Cluster.MayWait = registry, cluster.DatedFormat, command.MayWait
 	config.Cluster.Steered = config.Steer.Any()
+	config.EraseWithin = cmp.Or(config.EraseWithin, store.DefaultEraseWithin)
 	// A quarter leaves time for a file of the log to be ended, to grow old and to be trimmed.
-	config.Cluster.LogAge = cmp.Or(config.EraseWithin, store.DefaultEraseWithin) / 4
+	config.Cluster.LogAge = config.EraseWithin / 4
 	if err := cluster.Check(config.Cluster); err != nil {
 		return nil, err
 	}
@@ -136,9 +143,9 @@ func Start(config Config) (*Node, error) {
 	leader := lead.New(lead.Config{Cluster: member, Replicas: state, MemoBytes: config.MemoBytes})
 	shards := routing.New(member, catalog, leader)
 	decider := decide.New(decide.Config{Leader: leader, Quotas: config.Quotas, Lower: program.Lower, SetAsideBefore: shards.SetAsideBefore})
-	mover := routing.NewMover(shards, decider)
+	mover := routing.NewMover(shards, decider, config.Files.Quotas.Space)
 	census.Serve(leader)
-	n := &Node{Cluster: member, Leader: leader, Shards: shards, disk: disk, store: state, failed: make(chan error, 1)}
+	n := &Node{Cluster: member, Leader: leader, Upkeep: state.Upkeep, Shards: shards, disk: disk, store: state, failed: make(chan error, 1)}
 	hub := feed.NewHub(member, n.Shards)
 	sightings := presence.New(member, func(ctx context.Context, home uint32, all []census.Sighting) error {
 		return census.Record(ctx, leader, home, all)
@@ -151,9 +158,17 @@ func Start(config Config) (*Node, error) {
 		Logger: config.Cluster.Logger, Metrics: registry,
 	})
 	sweeper := repair.New(leader, n.Shards.Count, config.Cluster.Logger)
+	n.Files = files.New(files.Config{
+		Options: config.Files, Shards: shards, Leader: leader, Budget: shared, EraseWithin: config.EraseWithin, Logger: config.Cluster.Logger, Metrics: registry,
+	})
+	n.Files.GuardStore(member)
+	n.Files.Yield = n.Gateway.Yield
+	eraser := erasure.New(erasure.Config{
+		Shards: shards, Leader: leader, Upkeep: state.Upkeep, Files: n.Files, Within: config.EraseWithin, Logger: config.Cluster.Logger,
+	})
 	n.api = api.New(api.Config{
 		Options: config.API, Cluster: member, Shards: n.Shards, Hub: hub, Verifier: verifier, Budget: shared, Trail: audit,
-		Revocations: revoked, Repairs: sweeper, Retention: cmp.Or(config.Retention, expiry.DefaultRetention), Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
+		Files: n.Files, Eraser: eraser, Revocations: revoked, Repairs: sweeper, Retention: cmp.Or(config.Retention, expiry.DefaultRetention), Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
 	})
 	n.registerMetrics(registry, shared, sweeper, decider)
 	registry.MustRegister(config.Collectors...)
@@ -162,11 +177,14 @@ func Start(config Config) (*Node, error) {
 	pulse.Serve(member, registry)
 	mux := http.NewServeMux()
 	mux.Handle("GET "+wire.Path, n.api.GuardSocket(n.Gateway))
+	mux.Handle("GET "+wire.FilesPath, n.api.FileSocket())
 	mux.Handle("/", n.api)
 	n.Handler = api.LimitUnreadBodies(mux)
 
 	n.run(
-		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, revoked.Run, sweeper.Run,
+		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, revoked.Run, sweeper.Run, eraser.Run, eraser.Compact, n.Files.RunChores,
+		func(ctx context.Context) { n.Files.Collect(ctx, cmp.Or(config.Retention, expiry.DefaultRetention)) },
+		func(ctx context.Context) { n.Files.Owner.Run(ctx, config.Cluster.Logger) },
 		func(ctx context.Context) { state.Run(ctx, leader) },
 		func(ctx context.Context) { n.Shards.RetryHeld(ctx, decider, config.Cluster.Logger) },
 		func(ctx context.Context) { mover.Run(ctx, config.Cluster.Logger) },

@@ -10,8 +10,10 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/presence"
 	"github.com/shapeshift-sync/shapeshift/next/internal/ops/check"
+	"github.com/shapeshift-sync/shapeshift/next/internal/ops/erasure"
 	"github.com/shapeshift-sync/shapeshift/next/internal/ops/scrub"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/feed"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/machine"
@@ -28,7 +30,7 @@ func openStore(config Config, events *observer, shared *budget.Node) (*machine.S
 		Dir: fs.PathJoin(config.Cluster.Dir, "state"), FS: fs,
 		LogBytes: config.LogBytes, HistoryBytes: config.HistoryBytes,
 		CacheBytes: config.CacheBytes, EraseWithin: config.EraseWithin,
-		Reads:  slices.Concat(routing.Reads, check.Reads, presence.Reads, scrub.Reads, reads.All()),
+		Reads:  slices.Concat(routing.Reads, files.Reads, erasure.Reads, check.Reads, presence.Reads, scrub.Reads, reads.All()),
 		Budget: shared, Observer: events, Logger: logger,
 	}
 	store, err := machine.Open(settings)

@@ -109,7 +109,9 @@ func Install(r *Record, s *Step) {
 	case Put:
 		*r = *e.Whole.Clone()
 	case Drop, Erase:
-		*r = Record{}
+		if e.Kind == Drop || e.Record.Home == r.Home { // another record may have the id of an erased one
+			*r = Record{}
+		}
 	case Freeze:
 		r.Frozen = s.Stamp.Position
 	case Thaw:

@@ -6,6 +6,14 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
+// Bare returns what is left of an op once its record is erased: its address, its parents and its key.
+func (op *Op) Bare() Op { return Op{Address: op.Address, Parents: op.Parents, Again: op.Again} }
+
+// IsBare reports whether an op would do nothing.
+func (op *Op) IsBare() bool {
+	return !op.Create && len(op.Writes) == 0 && op.Move == nil && op.Settle == nil && op.Extra == ""
+}
+
 // EraseSlot takes every value of a slot out of r. It returns the conflicts that it has closed because they had one,
 // and reports whether any cell has changed.
 func (r *Record) EraseSlot(slot schema.Slot) (closed []ConflictID, isChanged bool) {

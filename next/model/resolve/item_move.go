@@ -213,6 +213,23 @@ func decodeItemNote(s string) *itemNote {
 	return n
 }
 
+// MovedItems returns the items that have entered or left a record within its history, by their row ids. One is true if it has last entered.
+func (r *Record) MovedItems(key lens.Key) map[string]bool {
+	moved := map[string]bool{}
+	for _, raw := range r.entries(0) {
+		if raw.kind() != stepEntry {
+			continue
+		} else if note := decodeNote(raw.decode().note).items; note == "" {
+			continue
+		} else if n := decodeItemNote(note); n.leaves != nil {
+			moved[items.RowID(key.ID, n.leaves.Item)] = false
+		} else if n.arrives != nil {
+			moved[items.RowID(key.ID, n.arrives.ID())] = true
+		}
+	}
+	return moved
+}
+
 // eraseItemNote returns the items of a note, or nothing if they are of an erased slot.
 func eraseItemNote(note string, isErased func(schema.Slot) bool) string {
 	if note != "" && isErased(decodeItemNote(note).slot) {

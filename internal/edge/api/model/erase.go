@@ -8,6 +8,8 @@ type Erase struct {
 	// It also erases what has been written to an entity that other records go on implying, and a record whose items
 	// are also in the history of another. The answer to that is still an error, which says what is left.
 	Reserve bool `json:"reserve,omitempty"`
+	// Home is that of an [Erasure]. With it, the erasure spares any other record that has the id in the space.
+	Home string `json:"home,omitempty"`
 	// Childless refuses the erasure while the record has a child, so that it takes no record but this one.
 	Childless bool `json:"childless,omitempty"`
 	// Spared is that of an [Erasure]. Those items count as children.
@@ -31,6 +33,7 @@ type Erasure struct {
 	Version    uint32    `json:"version"`
 	Field      string    `json:"field,omitempty"`
 	Space      string    `json:"space,omitempty"`
+	Home       string    `json:"home,omitempty"` // the space to which the record's create was sent
 	Collection string    `json:"collection,omitempty"`
 	ID         string    `json:"id,omitempty"`
 	Subject    string    `json:"subject,omitempty"` // who asked for it

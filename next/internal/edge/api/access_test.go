@@ -2,10 +2,11 @@ package api_test
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"fmt"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -14,16 +15,16 @@ import (
 	"github.com/coder/websocket"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/next/internal/node"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
-
-// awaited matches the endpoints that this core may not serve yet.
-var awaited = regexp.MustCompile(`/(files|erase|erasures)\b`)
 
 func TestTheOpenAPIFileHasExactlyTheRoutes(t *testing.T) {
 	if err := description().Validate(t.Context()); err != nil {
@@ -35,9 +36,6 @@ func TestTheOpenAPIFileHasExactlyTheRoutes(t *testing.T) {
 			documented = append(documented, method+" "+path)
 		}
 	}
-	documented = slices.DeleteFunc(documented, func(endpoint string) bool {
-		return awaited.MatchString(endpoint) && !slices.Contains(api.Endpoints(), endpoint)
-	})
 	slices.Sort(documented)
 	if served := slices.Sorted(slices.Values(api.Endpoints())); !slices.Equal(served, documented) {
 		t.Errorf("served:\n%s\n\ndocumented:\n%s", strings.Join(served, "\n"), strings.Join(documented, "\n"))
@@ -87,8 +85,14 @@ func badTokens(s *server) map[string]string {
 func TestEveryEndpointAgainstEveryToken(t *testing.T) {
 	t.Parallel()
 	const secret = "the gate code"
-	s := start(t)
+	s := start(t, func(config *node.Config) { config.Files.Store = filestore.Dir{Path: t.TempDir()} })
 	s.write(1, "w", 1, create("i1", `{"title": "`+secret+`"}`)).verdicts("applied")
+	row := files.File{Hash: fmt.Sprintf("%x", sha256.Sum256([]byte(secret)))}
+	s.do("POST", crew+"/files/"+row.Hash+"/upload", secret).has(`{"stored": true}`)
+	must.Do(t, s.node.Leader.Do(t.Context(), s.node.Shards.Of("north:crew"), "north:crew", func(tx *lead.Tx) error {
+		row = files.Read(tx.View, row.Hash)
+		return nil
+	}))
 	callers := map[string]*server{
 		"admin":     s,
 		"reader":    s.as(auth.Grant{Subject: "a", Read: []string{"north:*"}}),
@@ -99,11 +103,11 @@ func TestEveryEndpointAgainstEveryToken(t *testing.T) {
 	}
 	bad := badTokens(s)
 	fill := strings.NewReplacer("{space}", "north:crew", "{collection}", "inspections",
-		"{id}", "i1", "{profile}", "heap", "{shard}", "0", "{position}", "1")
+		"{id}", "i1", "{profile}", "heap", "{shard}", "0", "{position}", "1", "{hash}", row.Hash)
 
 	for _, endpoint := range api.Endpoints() {
 		method, path, _ := strings.Cut(endpoint, " ")
-		target := fill.Replace(path) + "?format=20&version=1&follow=false"
+		target := fill.Replace(path) + "?format=20&version=1&follow=false&size=none&generation=" + fmt.Sprint(row.Generation)
 		erases := strings.HasSuffix(path, "{id}/erase")
 		if erases { // it needs no body, so it is stopped by an id that does not exist
 			target = strings.Replace(target, "/i1/", "/none/", 1)

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/machine"
@@ -79,6 +80,9 @@ func (s *Server) beginRestore(c *call) error {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()
+	if err := s.Files.Owner.Check(ctx); err != nil {
+		return restoreProblem(err)
+	}
 	r, err := s.Shards.BeginRestore(ctx, in.Backup, in.Parts)
 	s.Logger.Info("an operator asked to restore a backup", "backup", in.Backup, "by", c.grant.Subject, "error", err)
 	if err != nil {
@@ -142,8 +146,8 @@ func (s *Server) finishRestore(c *call) error {
 }
 
 func restoreProblem(err error) error {
-	switch {
-	case errors.Is(err, routing.ErrOccupied), errors.Is(err, routing.ErrOutOfOrder):
+	switch _, isForeign := errors.AsType[ownership.Refusal](err); {
+	case isForeign, errors.Is(err, routing.ErrOccupied), errors.Is(err, routing.ErrOutOfOrder):
 		return model.Refused.With("%v", err)
 	case errors.Is(err, wire.ErrMalformed):
 		return model.BadRequest.With("the part is damaged: %v", err)

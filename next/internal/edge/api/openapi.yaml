@@ -202,6 +202,7 @@ paths:
               type: object
               properties:
                 reserve: { type: boolean, description: Erase the id even if the space has no trace of it. }
+                home: { type: string, description: From the list of erasures. The erasure then spares any other record that has the id in the space. }
                 childless: { type: boolean, description: Refuse if the record has a child that would go with it. }
                 spared: { type: array, items: { type: string }, description: From the list of erasures. With childless these items count as children. }
       responses:
@@ -516,7 +517,8 @@ paths:
                         id: { type: string }
                         subject: { type: string }
                         time: { type: string, format: date-time }
-                        spared: { type: array, items: { type: string }, description: Hashes of the ids of the items that the record had given away. That of a derived id begins with a tilde. A minus sign before that says that the item has been erased. }
+                        home: { type: string, description: The space to which the record's create was sent. }
+                        spared: { type: array, items: { type: string }, description: Hashes of the ids of the items that the record had given away. }
         default: *problem
 
   /v1/admin/rules:

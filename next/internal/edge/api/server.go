@@ -35,6 +35,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/trail"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/next/internal/edge/files"
+	"github.com/shapeshift-sync/shapeshift/next/internal/ops/erasure"
 	"github.com/shapeshift-sync/shapeshift/next/internal/ops/repair"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/feed"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/routing"
@@ -66,6 +68,8 @@ type Config struct {
 	Cluster     *cluster.Node
 	Shards      *routing.Client
 	Hub         *feed.Hub
+	Files       *files.Service
+	Eraser      *erasure.Eraser
 	Verifier    auth.Verifier
 	Budget      *budget.Node
 	Trail       *trail.Trail
@@ -161,18 +165,23 @@ func (s *Server) routes() []route {
 		{get, "/v1/spaces/{space}/records/{collection}/{id}", reader, s.formed(s.record)},
 		{get, "/v1/spaces/{space}/records/{collection}/{id}/history", reader, s.formed(s.history)},
 		{post, "/v1/spaces/{space}/records/{collection}/{id}/move", reader, s.formed(s.move)},
+		{post, "/v1/spaces/{space}/records/{collection}/{id}/erase", operator, s.formed(s.erase)},
 		{post, "/v1/spaces/{space}/known/{collection}", reader, s.formed(s.known)},
 		{get, "/v1/spaces/{space}/changes", reader, s.formed(s.changes)},
 		{get, "/v1/spaces/{space}/conflicts", reader, s.formed(s.conflicts)},
 		{get, "/v1/spaces/{space}/rejections", reader, s.formed(s.rejections)},
 		{get, "/v1/spaces/{space}/untranslated", reader, s.formed(s.untranslated)},
 		{get, "/v1/spaces/{space}/log", reader, s.formed(s.log)},
+		{get, "/v1/spaces/{space}/files/{hash}", reader, s.formed(s.file)},
+		{post, "/v1/spaces/{space}/files/{hash}/upload", reader, s.formed(s.uploadFile)},
 
 		{post, "/v1/admin/catalog/check", checker, s.formed(s.check)},
 		{post, "/v1/admin/catalog/publish", operator, s.formed(s.publish)},
 		{post, "/v1/admin/catalog/amend", operator, s.formed(s.amend)},
 		{post, "/v1/admin/catalog/rollback", operator, s.formed(s.rollback)},
 		{post, "/v1/admin/catalog/retire", operator, s.formed(s.retire)},
+		{post, "/v1/admin/catalog/erase", operator, s.formed(s.eraseField)},
+		{get, "/v1/admin/erasures", operator, s.formed(s.erasures)},
 		{get, "/v1/admin/catalog/impact", operator, s.formed(s.impact)},
 		{get, "/v1/admin/catalog/review", operator, s.formed(s.review)},
 		{get, "/v1/admin/catalog/devices", operator, s.formed(s.devices)},
@@ -192,6 +201,9 @@ func (s *Server) routes() []route {
 		{post, "/v1/admin/restore/begin", operator, s.formed(s.beginRestore)},
 		{post, "/v1/admin/restore/part", operator, s.formed(s.restorePart)},
 		{post, "/v1/admin/restore/finish", operator, s.formed(s.finishRestore)},
+		{get, "/v1/admin/backup/files/{hash}", operator, s.backupFile},
+		{post, "/v1/admin/restore/files/{hash}", operator, s.restoreFile},
+		{post, "/v1/admin/files/adopt", operator, s.formed(s.adoptFiles)},
 		{post, "/v1/admin/tokens/revoke", operator, s.formed(s.revoke)},
 		{get, "/v1/admin/cluster", operator, s.formed(s.clusterStatus)},
 		{post, "/v1/admin/cluster/add", operator, s.formed(s.addNodes)},

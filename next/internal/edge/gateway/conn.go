@@ -56,6 +56,7 @@ type conn struct {
 	heard     time.Time   // when a message last arrived
 	sighted   time.Time   // when presence was last told of the device
 	receiving bool        // part of a message has arrived
+	asking    bool        // a question about erasures has no answer yet
 	cursorChecks
 	pushQueue
 	steering

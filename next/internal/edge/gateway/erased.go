@@ -1,13 +1,56 @@
 package gateway
 
-import "github.com/shapeshift-sync/shapeshift/next/model/wire"
+import (
+	"context"
+	"strings"
+	"time"
 
-// erased answers a device that asks which of some records have been erased. A node has no way to erase a record, so none has been.
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/reads"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// erasedTimeout is how long a space that a device does not follow can hold up its sync. It asks again at the next.
+const erasedTimeout = 5 * time.Second
+
+// erased answers a device that asks which of some records have been erased. It may ask one question at a time.
 func (c *conn) erased(frame *wire.Erased) error {
-	if len(frame.Records) > wire.MaxErasedRecords {
+	if err := wire.CheckSpace(frame.Space); err != nil {
+		return malformed("%v", err)
+	}
+	grant, err := c.currentGrant()
+	if err != nil {
+		return err
+	}
+	q := reads.ErasedQuestion{Space: strings.Clone(frame.Space), Subject: grant.Subject, Frame: wire.AppendFrame(nil, frame), MayRead: grant.CanRead(frame.Space)}
+	q.Payer = c.subject.payer
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.asking || len(frame.Records) > wire.MaxErasedRecords {
 		return malformed("a device may ask about %d records at a time", wire.MaxErasedRecords)
 	}
-	answer := encode(&wire.Erased{ID: frame.ID, Space: frame.Space})
-	c.locked(func() { c.enqueue(answer) })
+	c.asking = true
+	id := frame.ID
+	go c.guard(func() { c.answerErased(id, q) })
 	return nil
+}
+
+func (c *conn) answerErased(id uint64, q reads.ErasedQuestion) {
+	ctx, cancel := context.WithTimeout(c.ctx, erasedTimeout)
+	defer cancel()
+	var answer []byte
+	done, err := c.subject.account.Turn(ctx, budget.Pulls(c.gateway.Shards.Of(q.Space)), budget.Query)
+	if err == nil {
+		answer, err = routing.AskAbout(ctx, c.gateway.Shards, q.Space, reads.Erased, q)
+		done()
+	}
+	if err != nil {
+		c.gateway.Logger.Debug("a question about erasures failed", "space", q.Space, "error", err)
+		answer = wire.AppendFrame(nil, &wire.Erased{ID: id, Space: q.Space})
+	}
+	c.locked(func() {
+		c.asking = false
+		c.enqueue(wire.Freeze(answer))
+	})
 }

@@ -3,12 +3,14 @@
 //
 // A backup has one part for each shard, and a manifest. A part has each group at one moment, with
 // every edit that it had acknowledged when the backup began: records, logs, conflicts, and each
-// writer's numbers and rejections. The manifest has the parts' checksums, the catalog and the revocations. It is
+// writer's numbers and rejections. The manifest has the parts' checksums, the catalog, the revocations and the erasures. It is
 // written last, so a directory that has one is whole, and the catalog is read after the parts, so it
 // has every version that they use.
 //
+// The bytes of every file that the parts name are copied after them, and named by their hashes (files.go).
+//
 // A backup is not one instant across shards, but no part has a step of a move without another having the step before it (cut.go).
-// A restore does not undo revocations, as far as it can learn of them (lists.go).
+// A restore does not undo revocations or erasures, as far as it can learn of them (lists.go).
 //
 // This package is the operator's end, which speaks only HTTP. What a cluster does with a part is in package routing.
 package backup
@@ -23,6 +25,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -55,6 +58,7 @@ type Manifest struct {
 	Finished time.Time      `json:"finished"`
 	Parts    []Part         `json:"parts"`
 	Catalog  []schema.Entry `json:"catalog"`
+	Files    Files          `json:"files"`
 	Lists
 	// SetAsideBefore is that of [model.BackupInfo].
 	SetAsideBefore uint64 `json:"setAsideBefore,omitempty"`
@@ -66,12 +70,12 @@ type Part struct {
 	SHA256 string `json:"sha256"`
 }
 
-// Bytes returns the size of all the parts.
+// Bytes returns the size of all the parts and files.
 func (m *Manifest) Bytes() (total int64) {
 	for _, part := range m.Parts {
 		total += part.Bytes
 	}
-	return total
+	return total + m.Files.Bytes
 }
 
 // sealed is a manifest as it is stored. Its checksum is also the backup's id.
@@ -96,7 +100,7 @@ type Progress struct {
 }
 
 // Take backs a cluster up to dir, which must not hold a finished backup. What an interrupted one
-// left there is replaced.
+// left there is replaced. The backup may lack files that the store has lost: see [Files.Lacking].
 func Take(ctx context.Context, client *admin.Client, dir string, report func(Progress)) (*Manifest, error) {
 	before, err := client.BackupInfo(ctx, machine.BackupFormat)
 	if err != nil {
@@ -110,11 +114,14 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 	m := &Manifest{
 		Format: before.Format, Epoch: before.Epoch, Began: time.Now().UTC(), Parts: make([]Part, before.Shards),
 	}
-	cuts := make([]cut, before.Shards)
+	cuts, rows := make([]cut, before.Shards), make([][]spaceFile, before.Shards)
 	copyPart := func(ctx context.Context, part int) error {
 		return persevere(ctx, func() (err error) {
-			cuts[part] = cut{}
-			m.Parts[part], err = download(ctx, client, part, partPath(dir, part), cuts[part].add)
+			cuts[part], rows[part] = cut{}, nil
+			m.Parts[part], err = download(ctx, client, part, partPath(dir, part), func(item command.Item) {
+				cuts[part].add(item)
+				rows[part] = noteFile(rows[part], item)
+			})
 			return err
 		})
 	}
@@ -122,6 +129,9 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 		return nil, err
 	}
 	if err := catchUp(ctx, client, m, cuts, copyPart); err != nil {
+		return nil, err
+	}
+	if m.Files, err = takeFiles(ctx, client, dir, slices.Concat(rows...)); err != nil {
 		return nil, err
 	}
 	after, err := client.BackupInfo(ctx, machine.BackupFormat)
@@ -133,7 +143,10 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 	} else if after.Shards != before.Shards {
 		return nil, errors.New("a shard was split meanwhile: take the backup again")
 	}
-	m.Catalog, m.Lists, m.SetAsideBefore, m.Finished = after.Catalog, listsOf(&after), after.SetAsideBefore, time.Now().UTC()
+	m.Catalog, m.SetAsideBefore, m.Finished = after.Catalog, after.SetAsideBefore, time.Now().UTC()
+	if m.Lists, err = listsOf(ctx, client, &after); err != nil {
+		return nil, err
+	}
 	return m, writeManifest(dir, m)
 }
 

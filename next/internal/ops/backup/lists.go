@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
@@ -18,13 +19,46 @@ import (
 
 // Lists are what a restore must not undo. They only grow, so a restore takes the union of every copy that it can find.
 type Lists struct {
-	Revoked model.Revoked `json:"revoked,omitempty"`
+	Revoked model.Revoked   `json:"revoked,omitempty"`
+	Erased  []model.Erasure `json:"erased,omitempty"`
 }
 
-func listsOf(info *model.BackupInfo) Lists { return Lists{Revoked: info.Revoked} }
+func listsOf(ctx context.Context, client *admin.Client, info *model.BackupInfo) (Lists, error) {
+	erased, err := erasuresOf(ctx, client)
+	return Lists{info.Revoked, erased}, err
+}
+
+func erasuresOf(ctx context.Context, client *admin.Client) (all []model.Erasure, _ error) {
+	for after := new(string); after != nil; {
+		page, err := client.Erasures(ctx, *after)
+		if err != nil {
+			return nil, err
+		}
+		all, after = append(all, page.Erasures...), page.Next
+	}
+	return all, nil
+}
+
+// without returns those of some erasures that others lack.
+func without(erasures, others []model.Erasure) []model.Erasure {
+	nameOf := func(e model.Erasure) string {
+		return fmt.Sprintf("%d %q", e.Version, []string{e.Field, e.Home, e.Collection, e.ID})
+	}
+	isKnown := map[string]bool{}
+	for _, e := range others {
+		isKnown[nameOf(e)] = true
+	}
+	return slices.DeleteFunc(slices.Clone(erasures), func(e model.Erasure) bool { return isKnown[nameOf(e)] })
+}
+
+// Unerased returns the erasures in the lists that a restored cluster lacks.
+func (b *Backup) Unerased(ctx context.Context, client *admin.Client) ([]model.Erasure, error) {
+	done, err := erasuresOf(ctx, client)
+	return without(b.Erased, done), err
+}
 
 func (l *Lists) add(more Lists) {
-	if l.Revoked == nil {
+	if l.Erased = append(l.Erased, without(more.Erased, l.Erased)...); l.Revoked == nil {
 		l.Revoked = model.Revoked{}
 	}
 	for subject, cutoff := range more.Revoked {
@@ -44,6 +78,9 @@ func clusterOf(catalog []schema.Entry) uint64 {
 func (b *Backup) learn(more Lists, asOf time.Time) {
 	if b.add(more); asOf.After(b.ListsAsOf) {
 		b.ListsAsOf = asOf
+	}
+	if asOf.After(b.ErasedAsOf) {
+		b.ErasedAsOf = asOf
 	}
 }
 
@@ -78,7 +115,9 @@ func (b *Backup) LearnFromDirectory(dir string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	erasedAsOf := b.ErasedAsOf // a node has only some of those
 	b.learn(Lists{Revoked: revoked}, state.ModTime())
+	b.ErasedAsOf = erasedAsOf
 	return nil
 }
 
@@ -91,6 +130,7 @@ func (b *Backup) LearnFromCluster(ctx context.Context, old *admin.Client) error 
 	} else if clusterOf(info.Catalog) != clusterOf(b.Catalog) {
 		return errors.New("it is not the cluster that the backup was taken from")
 	}
-	b.learn(listsOf(&info), asked)
-	return nil
+	lists, err := listsOf(ctx, old, &info)
+	b.learn(lists, asked)
+	return err
 }

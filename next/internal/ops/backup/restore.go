@@ -29,7 +29,8 @@ type Backup struct {
 	Manifest
 	ID string
 	// ListsAsOf is when the newest of the copies of its [Lists] was made.
-	ListsAsOf time.Time
+	// ErasedAsOf is the same for those copies that have the erasures.
+	ListsAsOf, ErasedAsOf time.Time
 	// SetAside has a restore hand the edits that the backup lacks back to their devices, instead of applying them again.
 	SetAside bool
 	dir      string
@@ -58,7 +59,7 @@ func (b *Backup) decode(data []byte) error {
 	}
 	b.ID = s.SHA256
 	err := json.Unmarshal(s.Manifest, &b.Manifest)
-	if b.ListsAsOf = b.Finished; b.Format != machine.BackupFormat {
+	if b.ListsAsOf, b.ErasedAsOf = b.Finished, b.Finished; b.Format != machine.BackupFormat {
 		return fmt.Errorf("it is of format %d, and this release reads format %d", b.Format, machine.BackupFormat)
 	}
 	var catalog *schema.Catalog
@@ -71,8 +72,11 @@ func (b *Backup) decode(data []byte) error {
 	return err
 }
 
-// Verify decodes every part and compares it with the manifest. It needs no cluster.
+// Verify decodes every part and file, and compares it with the manifest. It needs no cluster.
 func (b *Backup) Verify(ctx context.Context, report func(Progress)) error {
+	if err := b.verifyFiles(ctx); err != nil {
+		return err
+	}
 	return eachPart(ctx, &b.Manifest, report, func(_ context.Context, part int) error {
 		file, err := os.Open(partPath(b.dir, part))
 		if err != nil {
@@ -111,6 +115,9 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(
 		return persevere(ctx, func() error { return client.RestorePart(ctx, b.ID, part, partPath(b.dir, part)) })
 	})
 	if err != nil {
+		return err
+	}
+	if err := b.restoreFiles(ctx, client); err != nil {
 		return err
 	}
 	end := model.RestoreEnd{Backup: b.ID, Catalog: b.Catalog, Revoked: b.Revoked, SetAside: b.SetAside, SetAsideBefore: b.SetAsideBefore}

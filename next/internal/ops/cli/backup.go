@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,6 +26,9 @@ type backupResult struct {
 	Shards   int       `json:"shards"`
 	Bytes    int64     `json:"bytes"`
 	Revision int       `json:"revision"`
+	Files    int       `json:"files"`
+	// Lacking are the hashes of the files that the store had lost or damaged.
+	Lacking []string `json:"lacking,omitempty"`
 }
 
 // Backup returns the command that takes a backup.
@@ -33,7 +38,8 @@ func Backup() *cobra.Command {
 		Use:   "backup DIR",
 		Short: "Copy a running cluster to a new directory",
 		Long: `Copy a running cluster to a new directory. The backup holds every edit that was acknowledged
-before it began. Each shard is copied at a moment of its own. If it is interrupted, run it again.`,
+before it began. Each shard is copied at a moment of its own. If it is interrupted, run it again.
+If the file store has lost or damaged a file, the backup is written without it, names it, and fails.`,
 		Args: cobra.ExactArgs(1),
 		RunE: r.Run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 			if _, err := backup.Take(cmd.Context(), client, args[0], showProgress(cmd.ErrOrStderr(), "copied")); err != nil {
@@ -43,7 +49,10 @@ before it began. Each shard is copied at a moment of its own. If it is interrupt
 			if err != nil {
 				return err
 			}
-			return printBackup(&r, cmd.OutOrStdout(), "Wrote", b)
+			if err := printBackup(&r, cmd.OutOrStdout(), "Wrote", b); err != nil || b.Files.Lacking() == 0 {
+				return err
+			}
+			return fmt.Errorf("the backup lacks %d of the files that the file store should have; all the rest can be restored", b.Files.Lacking())
 		}),
 	}
 	r.Bind(cmd)
@@ -66,8 +75,8 @@ data, even from this backup, is left as it is, and the command fails.
 Devices then send again, by themselves, the edits that the backup lacks. If you restore in order to
 undo those edits, give --set-aside.
 
-Tokens stay revoked if the backup knows of that, or any other backup of the cluster beside it, or
-whatever --since names.`,
+Tokens stay revoked, and records and fields stay erased, if the backup knows of that, or any other
+backup of the cluster beside it, or whatever --since names.`,
 		Args: cobra.ExactArgs(1),
 		RunE: r.Run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 			b, err := backup.Open(args[0])
@@ -84,7 +93,11 @@ whatever --since names.`,
 				return err
 			}
 			b.SetAside = setAside
-			if err := b.Restore(cmd.Context(), client, showProgress(cmd.ErrOrStderr(), "restored")); err != nil {
+			err = b.Restore(cmd.Context(), client, showProgress(cmd.ErrOrStderr(), "restored"))
+			if err == nil || errors.Is(err, backup.ErrRestored) { // the command may have been interrupted just after that
+				err = errors.Join(err, eraseAgain(cmd, client, b))
+			}
+			if err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.ErrOrStderr(), "Tokens that were revoked until %s stay revoked. Repeat any later `shapeshift token revoke`.\n",
@@ -95,9 +108,22 @@ whatever --since names.`,
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only check the backup's files; this needs no cluster")
 	cmd.Flags().BoolVar(&setAside, "set-aside", false, "hand the edits that the backup lacks back to their apps, instead of applying them again")
 	cmd.Flags().StringArrayVar(&since, "since", nil,
-		"the old cluster's URL, one of its data directories or a later backup, as a `source` of what was revoked since; may be repeated")
+		"the old cluster's URL, one of its data directories or a later backup, as a `source` of what was revoked or erased since; may be repeated")
 	r.Bind(cmd)
 	return cmd
+}
+
+// eraseAgain applies the erasures that the backup is known to lack.
+func eraseAgain(cmd *cobra.Command, client *admin.Client, b *backup.Backup) error {
+	due, err := b.Unerased(cmd.Context(), client)
+	if err != nil {
+		return err
+	} else if failures := shared.EraseAgain(cmd.Context(), client, due); len(failures) > 0 {
+		return fmt.Errorf("the backup is restored, but these erasures are not in force; see to them, and run the command again:\n%w", errors.Join(failures...))
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "What was erased until %s stays erased. Whatever was erased later is back. Before you let devices in, run\n"+
+		"`shapeshift erase again FILE` with the latest list from `shapeshift erase list`.\n", b.ErasedAsOf.UTC().Format(time.RFC3339))
+	return nil
 }
 
 func learnLists(ctx context.Context, b *backup.Backup, client *admin.Client, sources []string) (err error) {
@@ -126,8 +152,20 @@ func showProgress(out io.Writer, verb string) func(backup.Progress) {
 }
 
 func printBackup(r *shared.Remote, out io.Writer, verb string, b *backup.Backup) error {
-	return r.Print(out, backupResult{b.ID, b.Began, len(b.Parts), b.Bytes(), len(b.Catalog)}, func() {
+	return r.Print(out, backupResult{b.ID, b.Began, len(b.Parts), b.Bytes(), len(b.Catalog), b.Files.Count, slices.Concat(b.Files.Damaged, b.Files.Lost)}, func() {
 		fmt.Fprintf(out, "%s backup %.12s, with every edit acknowledged before %s and %d catalog entries.\n",
 			verb, b.ID, b.Began.Format(time.RFC3339), len(b.Catalog))
+		if f := b.Files; f.Count+f.Absent+f.Lacking() > 0 {
+			fmt.Fprintf(out, "It has %d files, of %.1f MB. Another %d had not finished uploading.\n", f.Count, float64(f.Bytes)/1e6, f.Absent)
+		}
+		for _, hash := range b.Files.Damaged {
+			fmt.Fprintf(out, "WARNING: it lacks the file %s, which is damaged in the file store.\n", hash)
+		}
+		for _, hash := range b.Files.Lost {
+			fmt.Fprintf(out, "WARNING: it lacks the file %s, which is missing from the file store.\n", hash)
+		}
+		for _, hash := range b.Files.Rescued {
+			fmt.Fprintf(out, "WARNING: the file %s is damaged or missing in the file store. The backup has a sound copy.\n", hash)
+		}
 	})
 }

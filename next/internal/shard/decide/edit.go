@@ -28,6 +28,8 @@ type edit struct {
 	isRewritten bool
 	// isOvertaken says that a later number of its writer has a verdict.
 	isOvertaken bool
+	// hasForeign says that it names a record whose home is another space.
+	hasForeign bool
 	// first is the position at which it was held, or 0.
 	first uint64
 	// missing is the record for want of which it was rejected, if one was.
@@ -120,7 +122,9 @@ func (w *work) dropErasedFields(e *edit) {
 	for i := 0; len(erased) > 0 && i < len(w.edit.Ops); i++ {
 		op := &w.edit.Ops[i]
 		kept := slices.DeleteFunc(op.Writes, func(write lens.Write) bool { return slices.Contains(erased, write.Slot) })
-		op.Writes, dropped = kept, dropped || len(kept) < len(op.Writes)
+		if op.Writes, dropped = kept, dropped || len(kept) < len(op.Writes); op.Move != nil && slices.Contains(erased, op.Move.Slot) {
+			op.Move, dropped = nil, true
+		}
 	}
 	if dropped {
 		w.rewrite(e)

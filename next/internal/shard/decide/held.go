@@ -46,6 +46,12 @@ func (k *Kept) created() (records []lens.Key) {
 	return records
 }
 
+// hasValues reports whether any op of a kept edit would do something.
+func (k *Kept) hasValues() bool {
+	var edit wire.Edit
+	return edit.Decode(k.Body) == nil && slices.ContainsFunc(edit.Ops, func(op lens.Op) bool { return !op.IsBare() })
+}
+
 // hold notes that an edit has been tried at a revision, and what it awaits, which may be zero.
 func hold(tx *lead.Tx, kept *Kept, tried uint64, awaited lens.Key) {
 	at := space.Number(kept.Position)
@@ -160,6 +166,9 @@ func (k *Kept) Again(space string, t *lens.Translator, release bool, first ...le
 		for i := range first {
 			first[i].Again = &lens.Again{Key: lens.OpKey{Writer: k.Writer, Seq: k.Seq, Index: uint32(len(edit.Ops) + i)}}
 		}
+		if !release && k.hasValues() { // what an erasure has left of the edit
+			edit.Ops = slices.DeleteFunc(edit.Ops, func(op lens.Op) bool { return op.IsBare() })
+		}
 		edit.Ops = slices.Concat(first, edit.Ops)
 		run.Edits = wire.MakeEdits(wire.Freeze(edit.Append(nil)))
 	}
@@ -177,7 +186,7 @@ func (w *work) redo(bodies wire.Edits) (outcome wire.Outcome) {
 		if kept = KeptAt(w.tx.View, redo.Position); kept == nil || kept.Reapplied != 0 || redo.Held && !kept.IsHeld() {
 			w.reply.Stop = NotKept
 			return outcome
-		} else if kept.Code == lens.RecordErased && redo.Decided == nil { // it has lost some of its values
+		} else if kept.Code == lens.RecordErased && redo.Decided == nil && !kept.hasValues() {
 			return wire.Outcome{Verdicts: []wire.Verdict{{Seq: e.seq, Count: 1, Code: kept.Code, Reason: kept.Reason}}}
 		}
 	}

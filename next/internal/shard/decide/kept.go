@@ -5,6 +5,7 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
@@ -126,6 +127,9 @@ func KeptAfter(v *space.View, position uint64) iter.Seq[*Kept] {
 	}
 }
 
+// ErasedReason replaces the reason for which an edit was rejected, since that may have quoted an erased value.
+const ErasedReason = "erased"
+
 // Blank replaces the content of a kept edit, as an erasure must.
 func Blank(tx *lead.Tx, kept *Kept, body, text string) {
 	s := readStanding(tx, kept.Subject)
@@ -137,7 +141,22 @@ func Blank(tx *lead.Tx, kept *Kept, body, text string) {
 	}
 	s.kept += kept.size()
 	s.save(tx, kept.Subject)
+	if kept.Code == lens.Invalid || kept.Code == lens.RuleUndecided { // no other reason quotes a value
+		kept.Reason = ErasedReason
+		blankReceipt(tx, kept)
+	}
 	kept.save(tx)
+}
+
+// blankReceipt replaces the reason in the receipt of a kept edit.
+func blankReceipt(tx *lead.Tx, kept *Kept) {
+	rs := readReceipts(tx.View, kept.Subject, kept.Writer)
+	for _, v := range rs.rows(isVerdict, kept.Seq, kept.Seq+1) {
+		if v = v.Of(kept.Seq); v.Reason != "" {
+			v.Count, v.Reason = 1, ErasedReason
+			rs.replace(tx, &v)
+		}
+	}
 }
 
 // ExpireKept drops at most so many of the edits that were rejected at or before a position, and reports whether none is left.
@@ -200,7 +219,9 @@ func (w *work) reject(e *edit, problem *lens.Error) Stop {
 		w.holding = holding{}
 		hold(w.tx, &kept, w.tx.Facts().Revision(), e.missing)
 	}
-	kept.save(w.tx)
+	if kept.save(w.tx); e.hasForeign || !w.seats.IsEmpty() { // it may have values of an erased record that no seat could tell of
+		erase.Search(w.tx, kept.Position-1)
+	}
 	w.addToLog(e, kept.Code, nil, nil)
 	w.standing, w.written = standing{w.standing.kept + kept.size(), kept.Position}, w.written+kept.size()
 	e.verdict = w.verdictAt(e, kept.Position)

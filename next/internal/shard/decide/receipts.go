@@ -180,3 +180,12 @@ func Repeated(v *space.View, subject string, writer, seq, count uint64) (_ wire.
 func Next(v *space.View, subject string, writer uint64) uint64 {
 	return readReceipts(v, subject, writer).next
 }
+
+// HasWritten reports whether a subject has sent any edit to a space, or has had one rejected there.
+func HasWritten(v *space.View, subject string) bool {
+	for range v.Rows(writerRows, wire.Freeze(wire.AppendString(nil, subject)), "") {
+		return true
+	}
+	_, found := v.Get(standingRows, subject)
+	return found
+}

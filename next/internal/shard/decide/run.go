@@ -2,6 +2,7 @@ package decide
 
 import (
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide/marks"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
@@ -148,6 +149,12 @@ func (w *work) position() uint64 { return w.tx.Head() + uint64(w.log.count) + 1 
 
 // addToLog gives an edit the next position. If it was rejected it has a code, and otherwise it may have effects and a note for each op.
 func (w *work) addToLog(e *edit, code lens.Code, effects []lens.Effect, notes []string) {
+	if mover := w.request.Subject; w.isGuest() {
+		if w.request.Unmetered {
+			mover = ""
+		}
+		files.Expect(w.tx, w.run.Space, mover, files.Mentions{}.Add(e.body))
+	}
 	s := &w.log
 	if s.count == 0 {
 		s.first, s.isAsCame = e.index, e.index == 0

@@ -5,6 +5,8 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
@@ -110,7 +112,7 @@ func (w *work) anchor() (_ lens.Address, ok bool) {
 func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
 	hasForeign, problem := w.localize(e)
 	visit := w.request.Visit
-	if problem != nil || !hasForeign && visit == nil && w.seats.IsEmpty() {
+	if e.hasForeign = hasForeign; problem != nil || !hasForeign && visit == nil && w.seats.IsEmpty() {
 		return problem, NotStopped
 	}
 	first, _ := w.anchor()
@@ -135,7 +137,9 @@ func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
 	}
 	switch {
 	case isApart && visit == nil:
-		w.reply.Search = w.search()
+		if w.reply.Search = w.search(); !anchor.IsHere() && !anchor.Erased && !w.run.Forbidden {
+			files.Lend(w.tx, e.body)
+		}
 		return nil, Elsewhere
 	case isApart && !visit.Apart:
 		return nil, Moving
@@ -158,7 +162,11 @@ func (w *work) findGuestReceipt(e *edit, anchor lens.Address) {
 // keepGuestReceipt puts the verdict on a guest on the seat of its first op's record.
 func (w *work) keepGuestReceipt(e *edit) {
 	if anchor, ok := w.anchor(); ok && w.isGuest() {
-		seat.PutReceipt(w.tx, anchor, &seat.Receipt{Subject: w.request.Subject, Writer: w.run.Writer, Verdict: e.verdict})
+		receipt := &seat.Receipt{Subject: w.request.Subject, Writer: w.run.Writer, Verdict: e.verdict}
+		if receipt.Code == lens.Invalid { // the reason may quote a value, and no erasure could follow it
+			receipt.Reason = "the edit does not fit its version; its kept copy says how"
+		}
+		seat.PutReceipt(w.tx, anchor, receipt)
 	}
 }
 
@@ -188,15 +196,19 @@ func (w *work) objection(e *edit, isApart bool) *lens.Error {
 		named := w.named(op)
 		if at := slices.IndexFunc(named, func(a lens.Address) bool { return w.seatOf(a).Erased }); at >= 0 {
 			erased = cmp.Or(erased, rejection(lens.RecordErased, "%s has been erased", w.name(named[at].Key)))
-			*op = lens.Op{Address: op.Address, Parents: op.Parents, Again: op.Again}
+			if parent, isSpelled := w.parentOf(op); parent.ID != "" && !isSpelled { // by which a new record is erased too
+				op.Parents = append(slices.Clip(op.Parents), parent)
+			}
+			*op = op.Bare()
 		}
 		// If the record is here, the resolver judges a create, once it knows whether the record has had that op.
 		if seats := w.seats.Read(w.tx.View, op.Key); op.Create && (seats.Of(op.Home).Moved || seats.BoundToOther(op.Home)) && !w.openMarks().Exists(op.Key) {
 			taken = cmp.Or(taken, rejection(lens.IDTaken, "%s is the id of a record that has moved to or from another space", w.name(op.Key)))
 		}
 	}
-	if erased != nil {
+	if before := e.body; erased != nil {
 		w.rewrite(e)
+		w.condemnFiles(before, e.body)
 	}
 	switch {
 	case w.request.Visit != nil && !w.request.Visit.Allowed:
@@ -205,4 +217,16 @@ func (w *work) objection(e *edit, isApart bool) *lens.Error {
 		return rejection(lens.Parted, "the edit's records are in different spaces, so its ops must be retried one by one")
 	}
 	return cmp.Or(erased, taken)
+}
+
+// condemnFiles has the files erased that only the erased part of a late edit named.
+func (w *work) condemnFiles(before, after string) {
+	lost, via := files.Mentions{}, ""
+	if w.isGuest() {
+		via = w.run.Space
+	}
+	if lost.AddLost(before, after); !w.run.Forbidden {
+		files.Condemn(w.tx, lost, cmp.Or(w.request.Subject, files.Nobody), via)
+		w.written += uint64(len(lost) * quota.OpBytes)
+	}
 }

@@ -11,6 +11,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -88,6 +89,18 @@ func (l *Leader) Leads(shard uint32) bool { return l.config.Cluster.Leads(shard)
 
 // Replica returns this node's replica of a shard, or nil. It can lack the latest writes, as after an election.
 func (l *Leader) Replica(shard uint32) *space.Replica { return l.config.Replicas.Replica(shard) }
+
+// SpacesWith returns the spaces of a shard that have a kind of row, or none unless this node leads it.
+func (l *Leader) SpacesWith(shard uint32, kind space.Kind) (names []string, _ error) {
+	if !l.Leads(shard) {
+		return nil, nil
+	}
+	err := l.Replica(shard).Read(func(r *space.Reader) error {
+		names = slices.Collect(r.SpacesWith(kind))
+		return nil
+	})
+	return names, err
+}
 
 // A Handler answers a call at a shard's leader. It may block, and must not change the request. It should return the errors of
 // [Leader.Do], wrapped or not, since some of those have the call repeated at the next leader. A panic fails only the call.

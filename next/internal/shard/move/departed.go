@@ -2,12 +2,14 @@ package move
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
 
@@ -38,6 +40,38 @@ func Departed(v *space.View, a lens.Address) *lens.Record {
 func Forget(tx *lead.Tx, a lens.Address) {
 	if _, found := tx.Get(departedRows, copyRow+rowOf(a)); found {
 		tx.Delete(departedRows, copyRow+rowOf(a))
+	}
+}
+
+// Copy returns that copy, which may be missing.
+func Copy(v *space.View, a lens.Address) *resolve.Record {
+	t := Traveller{Record: new(resolve.Record)}
+	v.Decode(departedRows, copyRow+rowOf(a), t.read)
+	return t.Record
+}
+
+// Departed ranges over the bytes of all such copies.
+func Departed(v *space.View) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, stored := range v.Rows(departedRows, copyRow, "") {
+			if !yield(stored) {
+				return
+			}
+		}
+	}
+}
+
+// DepartedRecords ranges over the records in all such copies.
+func DepartedRecords(v *space.View) iter.Seq2[lens.Key, *resolve.Record] {
+	return func(yield func(lens.Key, *resolve.Record) bool) {
+		for stored := range Departed(v) {
+			var t Traveller
+			r := wire.NewReader(stored)
+			t.read(&r)
+			if v.Unreadable(r.Done()); v.Err() != nil || !yield(t.Key, t.Record) {
+				return
+			}
+		}
 	}
 }
 

@@ -16,6 +16,11 @@ const maxAncestors = 64
 
 // Below returns an address with those of all the records that go with it, parents first. It stops once there are more than [MaxRecords].
 func Below(v *space.View, root lens.Address) []lens.Address {
+	return AllBelow(v, []lens.Address{root}, MaxRecords)
+}
+
+// AllBelow is [Below] for several addresses, and another limit.
+func AllBelow(v *space.View, roots []lens.Address, most int) []lens.Address {
 	binding, below := v.Translator().Catalog().BindingLinks(), map[schema.Slot][]schema.Link{}
 	for _, table := range slices.Sorted(maps.Keys(binding)) {
 		for _, link := range binding[table] {
@@ -38,8 +43,11 @@ func Below(v *space.View, root lens.Address) []lens.Address {
 		}
 		return children[link][parent]
 	}
-	all, isListed := []lens.Address{root}, map[lens.Key]bool{root.Key: true}
-	for i := 0; i < len(all) && len(all) <= MaxRecords; i++ {
+	all, isListed := slices.Clone(roots), map[lens.Key]bool{}
+	for _, root := range roots {
+		isListed[root.Key] = true
+	}
+	for i := 0; i < len(all) && len(all) <= most; i++ {
 		for _, link := range below[all[i].Table] {
 			for _, child := range childrenOf(link, all[i].ID) {
 				if !isListed[child.Key] {

@@ -16,6 +16,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
@@ -107,7 +108,7 @@ func Freeze(tx *lead.Tx, m Move, addresses []lens.Address) (*Parcel, Obstacle) {
 	m.Number = tx.Head()
 	for _, a := range addresses {
 		s := seat.Read(tx.View, a.Key).Of(a.Home)
-		s.Frozen, s.Bound = m.Number, s.Bound || mayHave(tx.View, a)
+		s.Frozen, s.Bound = m.Number, s.Bound || MayHave(tx.View, a)
 		seat.Put(tx, a.Key, s)
 	}
 	tx.Put(LeavingRows, moveRow, wire.Freeze(m.append(nil)))
@@ -160,7 +161,7 @@ func (p *Parcel) obstacleIn(v *space.View) Obstacle {
 		a := seat.Rebase(t.Address, "", v.Name())
 		if s := seat.Read(v, a.Key).Of(a.Home); s.IsHere() {
 			return StillLeaving
-		} else if hasRecords && !mayHave(v, a) {
+		} else if hasRecords && !MayHave(v, a) {
 			obstacle = IDTaken
 		}
 	}
@@ -175,8 +176,8 @@ func (p *Parcel) obstacleIn(v *space.View) Obstacle {
 	return obstacle
 }
 
-// mayHave reports whether a space's id is free for an address, or is that address's already.
-func mayHave(v *space.View, a lens.Address) bool {
+// MayHave reports whether a space's id is free for an address, or is that address's already.
+func MayHave(v *space.View, a lens.Address) bool {
 	r := v.Record(a.Table, a.ID)
 	return (!r.Exists() || r.Home == a.Home) && !seat.Read(v, a.Key).BoundToOther(a.Home)
 }
@@ -186,7 +187,14 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 	first = max(tx.Head(), parcel.Number) + 1
 	isFree := make([]bool, len(parcel.Travellers)) // all is read before the log grows, since a read indexes what it has gained
 	for i := range parcel.Travellers {
-		isFree[i] = mayHave(tx.View, seat.Rebase(parcel.Travellers[i].Address, "", tx.Name()))
+		isFree[i] = MayHave(tx.View, seat.Rebase(parcel.Travellers[i].Address, "", tx.Name()))
+	}
+	if mover := ""; parcel.HasRecords() {
+		if parcel.Metered {
+			mover = parcel.Subject
+		}
+		files.Expect(tx, parcel.From, mover, parcel.Files())
+		files.Expect(tx, parcel.From, mover, files.InCatalog(tx.Translator().Catalog()))
 	}
 	for _, parent := range parcel.Staying { // a link holds only an id, so the space notes whose that was
 		if a := seat.Rebase(parent, "", tx.Name()); a.Home != "" && seat.Read(tx.View, a.Key) == nil {
@@ -279,7 +287,7 @@ func depart(tx *lead.Tx, m Move, addresses []lens.Address, arrived uint64) (left
 	parcel.fill(tx.View, addresses, math.MaxInt)
 	isOwn := make([]bool, len(addresses))
 	for i, a := range addresses {
-		isOwn[i] = mayHave(tx.View, a)
+		isOwn[i] = MayHave(tx.View, a)
 	}
 	announce(tx, m.Subject, 0, effectsOn(tx.View, addresses, lens.Effect{Kind: lens.Drop, Space: m.To}))
 	if left = tx.Head(); m.Joins != 0 {

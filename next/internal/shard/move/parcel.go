@@ -3,6 +3,7 @@ package move
 import (
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
@@ -43,6 +44,17 @@ func newParcel(v *space.View, m Move) *Parcel {
 // HasRecords reports whether any of the seats has a record.
 func (p *Parcel) HasRecords() bool {
 	return slices.ContainsFunc(p.Travellers, func(t Traveller) bool { return t.Record.Exists() })
+}
+
+// Files returns the files that the records mention, with their histories and conflicts.
+func (p *Parcel) Files() files.Mentions {
+	mentions := files.Mentions{}
+	var scratch []byte
+	for i := range p.Travellers {
+		scratch = p.Travellers[i].append(scratch[:0])
+		mentions.Add(wire.Freeze(scratch))
+	}
+	return mentions
 }
 
 // fill adds a traveller for each address, and reports whether they fit in so many bytes.

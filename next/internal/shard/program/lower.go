@@ -11,6 +11,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
@@ -52,6 +53,9 @@ type lowering struct {
 func (l *lowering) lower() ([]lens.Op, error) {
 	var named []lens.NamedOp
 	if err := json.Unmarshal([]byte(l.draft.Ops), &named); err != nil {
+		return nil, err
+	}
+	if err := l.checkNamesakes(named); err != nil {
 		return nil, err
 	}
 	ops, from, err := l.t.Lower(&lens.Author{
@@ -98,6 +102,31 @@ func (l *lowering) checkTaken(named []lens.NamedOp, ops []lens.Op, from []int) e
 		}
 	}
 	return nil
+}
+
+// checkNamesakes refuses an edit to a row of a union if a record with its id has gone since the writer looked, and another has the id now.
+func (l *lowering) checkNamesakes(named []lens.NamedOp) error {
+	for i := 0; i < len(named) && l.draft.Seen.Position != 0 && !l.Seats.IsEmpty(); i++ {
+		n := &named[i]
+		for _, table := range l.version.Sources(n.Collection) {
+			if table.Source.Kind == schema.Union && l.hasGoneUnseen(lens.Key{Table: table.Slot, ID: n.ID}) && l.knows(n.Collection, n.ID) {
+				return &lens.Error{Code: lens.RecordMissing, Reason: fmt.Sprintf("one of the %s with the id %.80q has moved or been erased, and the edit may have meant that one", n.Collection, n.ID)}
+			}
+		}
+	}
+	return nil
+}
+
+func (l *lowering) hasGoneUnseen(key lens.Key) bool {
+	owner, _ := l.Seats.Read(l.View, key).Owner()
+	if owner.Erased && owner.IsHere() {
+		for e := range erase.After(l.View, l.draft.Seen.Position) {
+			if e.Key == key {
+				return true
+			}
+		}
+	}
+	return !owner.IsHere() && owner.Left > l.draft.Seen.Position
 }
 
 // knows reports whether a record is one that the writer can mean by its id in a collection.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
@@ -33,6 +34,7 @@ const (
 //     that concern it.
 //  2. Every range of its new copy is then right at some position from exact on. It is sent the log
 //     after exact, and applies each step to the ranges that lack it, until it has reached the goal.
+//  3. It is told of every erasure since its cursor. The log may no longer have those, and the device may have the values outside its copy.
 //
 // The goal is fixed once the pages have been sent, so the download ends however busy the space is.
 // If the log is being trimmed, it is sent between the pages too, for the ranges that have gone so far. So
@@ -46,6 +48,7 @@ type download struct {
 	goal   uint64   // no page is as of a later position
 	sent   uint64   // bytes of pages and of the log
 	logged uint64   // how far the log has been sent between the pages. No later page may be from before that
+	told   uint64   // the position through which it has been told of erasures
 
 	// Of the page that follows after, the device has offset bytes, if that and its conflicts still have this checksum.
 	// Past the page's end, offset counts the further parts of the conflicts.
@@ -54,7 +57,7 @@ type download struct {
 
 // numbers lists what a token holds, between its scope and its key.
 func (d *download) numbers() []*uint64 {
-	return []*uint64{&d.cursor, &d.since, &d.exact, &d.goal, &d.sent, &d.logged, &d.offset, &d.checksum}
+	return []*uint64{&d.cursor, &d.since, &d.exact, &d.goal, &d.sent, &d.logged, &d.told, &d.offset, &d.checksum}
 }
 
 func (d *download) token(scope string) string {
@@ -113,7 +116,7 @@ func (server *Server) sendDownload(v *space.View, pull *Pull, whole bool, answer
 		} else if s.exact < s.goal {
 			s.sendLog()
 		}
-		if s.after == wire.LastKey && s.exact >= max(s.goal, s.Floor) {
+		if s.after == wire.LastKey && s.exact >= max(s.goal, s.Floor) && !s.sendErasures() {
 			s.finish()
 			answer.Cursor = s.exact
 			return s.frames
@@ -139,7 +142,7 @@ func (s *sender) add(step *wire.Snapshot) {
 
 func (s *sender) begin(whole bool) {
 	if s.download = (download{cursor: s.pull.Cursor, exact: s.Folded, goal: s.view.Head()}); !whole {
-		s.since = s.cursor
+		s.since, s.told = s.cursor, s.cursor
 	}
 	s.send(&wire.Snapshot{First: true, Keep: !whole, Total: s.Records})
 }
@@ -198,6 +201,24 @@ func (s *sender) isOwn(frame string) bool {
 	var change wire.Change
 	_, err := wire.DecodeChange(frame, &change)
 	return err == nil && change.Author == s.pull.Author
+}
+
+// sendErasures sends the next few that the device may have missed, and reports whether there were any.
+func (s *sender) sendErasures() bool {
+	var some []erase.Erasure
+	for e := range erase.After(s.view, s.told) {
+		if e.Position > s.exact || len(some) >= erase.EntryEffects && e.Position != s.told {
+			break
+		}
+		some, s.told = append(some, *e), e.Position
+	}
+	if len(some) > 0 {
+		change := erase.Change(some)
+		change.Space, change.Position, change.Time = s.view.Name(), s.told, some[len(some)-1].Time
+		change.Epoch, change.Revision = s.view.Epoch(), s.view.Facts().Revision()
+		s.send(&wire.Snapshot{Log: wire.Freeze(wire.AppendFrame(nil, &change)), Cursor: s.told - 1})
+	}
+	return len(some) > 0
 }
 
 // finish sends the last step.

@@ -2,6 +2,7 @@ package reads
 
 import (
 	"github.com/shapeshift-sync/shapeshift/next/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 )
 
@@ -54,6 +55,9 @@ func (p *pasts) change(at entry, dependencies *lens.Dependencies) *model.Change 
 		case !writes(step):
 			continue
 		case step != logged:
+			if owner, _ := seat.Read(p.View, step.Key).Owner(); owner.Home != step.Effect.Record.Home {
+				continue // the id is another record's here
+			}
 			// The record's edits have been blanked, so nothing says what it was, or where it showed.
 			seen.changes, change.Erased = p.omit(step), true
 			delete(p.records, step.Key)

@@ -30,7 +30,7 @@ import (
 func All() []query.Runner {
 	return []query.Runner{
 		Record, Records, Known, Untranslated, History, Changes, Log, Conflicts, Rejections, Reapplication,
-		Movable, CursorAt, Spaces, LostCursors, Trial, CountHeld, Stirred, Feed,
+		Movable, Erasable, Erased, CursorAt, Spaces, LostCursors, Trial, CountHeld, Stirred, Feed,
 	}
 }
 
@@ -42,7 +42,9 @@ type Question struct {
 	// Fingerprint, unless it is empty, is that of the version as the reader knows it.
 	Fingerprint string
 	// EvenIfRetired lets an operator read at a version that apps may no longer use.
-	EvenIfRetired  bool
+	EvenIfRetired bool
+	// Reserve is that of a [model.Erase].
+	Reserve        bool `json:",omitempty"`
 	Collection, ID string
 	// IDs are those that [Known] is asked about.
 	IDs []string `json:",omitempty"`

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/query"
@@ -65,6 +66,8 @@ type acceptance struct {
 type Mover struct {
 	*Client
 	decider *decide.Decider
+	// fileQuota is the most bytes of files that a space may have, or 0.
+	fileQuota uint64
 
 	turns      sync.Map // a space -> a channel that is closed when the node has stopped working on its move
 	unfinished sync.Map // a space -> nothing, if it may have a move that is
@@ -73,8 +76,8 @@ type Mover struct {
 }
 
 // NewMover returns a mover that answers calls at once. It needs [Mover.Run].
-func NewMover(c *Client, decider *decide.Decider) *Mover {
-	m := &Mover{Client: c, decider: decider}
+func NewMover(c *Client, decider *decide.Decider, fileQuota uint64) *Mover {
+	m := &Mover{Client: c, decider: decider, fileQuota: fileQuota}
 	moveMethod.Handle(c.leader, m.move)
 	acceptMethod.Handle(c.leader, m.accept)
 	mendMethod.Handle(c.leader, m.mend)
@@ -242,7 +245,7 @@ func (m *Mover) accept(ctx context.Context, shard uint32, d delivery) (answer ac
 		objection, isNew := move.None, false
 		if tx.Quarantined() {
 			objection = move.Quarantined
-		} else if parcel.HasRecords() && m.decider.IsFull(shard, tx, parcel.Subject, parcel.Metered) {
+		} else if parcel.HasRecords() && m.decider.IsFull(shard, tx, parcel.Subject, parcel.Metered) || !files.HasRoom(tx.View, parcel.Files(), m.fileQuota) {
 			objection = move.OverQuota
 		}
 		if answer.Reply, isNew = move.Accept(tx, parcel, objection); isNew {

@@ -53,7 +53,7 @@ func startNode(t *testing.T) *node {
 	<-n.member.Formed()
 	n.decider = decide.New(decide.Config{Leader: n.leader, Quotas: quota.Default})
 	n.Client = routing.New(n.member, must.Get(routing.NewCatalog()), n.leader)
-	routing.NewMover(n.Client, n.decider)
+	routing.NewMover(n.Client, n.decider, 0)
 	n.evolve(func(c *schema.Catalog) (schema.Entry, bool, error) {
 		return migration.Publish(c, must.Get(migration.Parse("1.yaml", []byte(jobs))))
 	})

@@ -38,6 +38,14 @@ func Next(v *space.View, a lens.Address, subject string, writer, seq uint64) (ve
 	return verdict, false
 }
 
+// HasGuest reports whether a seat has any receipt of a subject's.
+func HasGuest(v *space.View, a lens.Address, subject string) bool {
+	for range v.Rows(guestRows, wire.Freeze(wire.AppendString(receiptsOn(a), subject)), "") {
+		return true
+	}
+	return false
+}
+
 // PutReceipt stores a receipt on a seat.
 func PutReceipt(tx *lead.Tx, a lens.Address, receipt *Receipt) {
 	tx.Put(guestRows, receiptsOf(a, receipt.Subject, receipt.Writer)+space.Number(receipt.Seq), wire.Freeze(receipt.Verdict.Append(nil)))

@@ -68,6 +68,11 @@ func (all Seats) Of(home string) Seat {
 	return Seat{Home: home, Pointer: home}
 }
 
+// Has reports whether there is a row for the address with a home.
+func (all Seats) Has(home string) bool {
+	return slices.ContainsFunc(all, func(s Seat) bool { return s.Home == home })
+}
+
 // BoundToOther reports whether the id belongs to an address with another home.
 func (all Seats) BoundToOther(home string) bool {
 	return slices.ContainsFunc(all, func(s Seat) bool { return s.Bound && s.Home != home })
@@ -100,6 +105,9 @@ func After(v *space.View, last lens.Key) iter.Seq2[lens.Key, Seats] {
 		}
 	}
 }
+
+// Spaces ranges over the spaces of a shard that have any seats, in no useful order.
+func Spaces(r *space.Reader) iter.Seq[string] { return r.SpacesWith(seatRows) }
 
 // Put stores a seat, in place of any with its home.
 func Put(tx *lead.Tx, key lens.Key, s Seat) {

@@ -1,4 +1,4 @@
-package files
+package filestore
 
 import (
 	"context"
@@ -19,8 +19,8 @@ type watchedReader struct {
 	cancel context.CancelCauseFunc
 }
 
-// openWatched is [Store.Open] for a caller that has no deadline of its own.
-func openWatched(ctx context.Context, store Store, name string) (_ io.ReadSeekCloser, size int64, _ error) {
+// OpenWatched is [Store.Open] for a caller that has no deadline of its own.
+func OpenWatched(ctx context.Context, store Store, name string) (_ io.ReadSeekCloser, size int64, _ error) {
 	r := new(watchedReader)
 	r.ctx, r.cancel = context.WithCancelCause(ctx)
 	if err := r.watch(func() (err error) {

@@ -22,7 +22,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
@@ -38,7 +38,7 @@ func TestMain(m *testing.M) {
 	listener := must.Get(net.Listen("tcp", "127.0.0.1:0"))
 	address := listener.Addr().String()
 	listener.Close()
-	server := exec.Command("../../../bin/versitygw", "--quiet", "--port", address, "--access", "test", "--secret", "test-secret", "posix", dir)
+	server := exec.Command("../../../../bin/versitygw", "--quiet", "--port", address, "--access", "test", "--secret", "test-secret", "posix", dir)
 	must.Get(0, server.Start())
 	defer server.Wait()
 	defer server.Process.Kill()
@@ -56,7 +56,7 @@ func TestMain(m *testing.M) {
 
 func TestAWrongKeyIsRefused(t *testing.T) {
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
-	if must.Get(files.OpenStore(newLocation(t))).Put(t.Context(), "a/b", strings.NewReader("x"), 1, hashOf("x")) == nil {
+	if must.Get(filestore.OpenStore(newLocation(t))).Put(t.Context(), "a/b", strings.NewReader("x"), 1, hashOf("x")) == nil {
 		t.Error("the server does not check signatures")
 	}
 }
@@ -71,7 +71,7 @@ func TestAFileOf500MBPassesThroughBoundedMemory(t *testing.T) {
 	}
 	hash := digest(content())
 	for kind, location := range map[string]string{"bucket": newLocation(t), "directory": t.TempDir()} {
-		n := localtest.Start(t, local.Config{Args: []string{"--files", location}}).Nodes[0]
+		n := localtest.Start(t, local.Config{Binary: localtest.NextBinary(t), Args: []string{"--files", location}}).Nodes[0]
 		url, began := n.URL+"/v1/spaces/a:b/files/"+hash, time.Now()
 		sent := must.Get(http.Post(fmt.Sprint(url, "/upload?size=", size), "video/mp4", content()))
 		defer sent.Body.Close()

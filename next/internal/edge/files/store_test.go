@@ -12,7 +12,7 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
@@ -22,7 +22,7 @@ var newLocation = func(t *testing.T) string { return filepath.Join(t.TempDir(), 
 func hashOf(content string) string { return fmt.Sprintf("%x", sha256.Sum256([]byte(content))) }
 
 func TestTheContractOfAStore(t *testing.T) {
-	ctx, store := t.Context(), must.Get(files.OpenStore(newLocation(t)))
+	ctx, store := t.Context(), must.Get(filestore.OpenStore(newLocation(t)))
 	lists := func(want ...string) {
 		t.Helper()
 		if got := slices.Sorted(slices.Values(must.Get(store.List(ctx, "a/b")))); !slices.Equal(got, want) {
@@ -69,7 +69,7 @@ func TestTheContractOfAStore(t *testing.T) {
 }
 
 func TestADirectoryLeavesRoomOnItsDisk(t *testing.T) {
-	if err := (files.Dir{Path: t.TempDir()}).Put(t.Context(), "a/b", strings.NewReader(""), 1<<60, ""); !errors.Is(err, files.ErrFull) {
+	if err := (filestore.Dir{Path: t.TempDir()}).Put(t.Context(), "a/b", strings.NewReader(""), 1<<60, ""); !errors.Is(err, filestore.ErrFull) {
 		t.Error(err)
 	}
 }

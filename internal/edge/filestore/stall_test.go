@@ -1,21 +1,19 @@
-package files_test
+package filestore_test
 
 import (
 	"context"
 	"io"
-	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
 // A silentStore gives the first bytes of any file, and then nothing, like a connection that is stuck.
-type silentStore struct{ files.Store }
+type silentStore struct{ filestore.Store }
 
 type silentReader struct {
 	io.ReadSeekCloser
@@ -41,8 +39,7 @@ func TestADownloadFailsOnceTheStoreIsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 24*time.Hour)
 		defer cancel()
-		service := files.New(files.Options{Store: silentStore{}}, nil, slog.Default(), nil)
-		r, _, err := service.OpenStored(ctx, &space.File{Hash: newFile(1).Hash, Generation: 1})
+		r, _, err := filestore.OpenWatched(ctx, silentStore{}, "a")
 		must.Do(t, err)
 		for range 2 {
 			time.Sleep(time.Hour) // a slow reader is no fault of the store's

@@ -1,4 +1,4 @@
-package files
+package filestore
 
 import (
 	"crypto/sha256"
@@ -29,7 +29,7 @@ func NewChecker(r io.Reader, hash string, size int64) *Checker {
 
 func (c *Checker) Read(p []byte) (int, error) {
 	if c.left == 0 {
-		if err := c.checkIfEmpty(); err != nil {
+		if err := c.CheckIfEmpty(); err != nil {
 			return 0, err
 		}
 		return 0, io.EOF
@@ -38,14 +38,14 @@ func (c *Checker) Read(p []byte) (int, error) {
 	c.sum.Write(p[:n])
 	if c.left -= int64(n); c.left > 0 && err == io.EOF {
 		return n, io.ErrUnexpectedEOF
-	} else if wrong := c.checkIfEmpty(); wrong != nil {
+	} else if wrong := c.CheckIfEmpty(); wrong != nil {
 		return 0, wrong
 	}
 	return n, err
 }
 
-// checkIfEmpty checks the hash if there is nothing left to read.
-func (c *Checker) checkIfEmpty() error {
+// CheckIfEmpty checks the hash if there is nothing left to read.
+func (c *Checker) CheckIfEmpty() error {
 	if c.left == 0 && hex.EncodeToString(c.sum.Sum(nil)) != c.want {
 		c.wrong.Store(true)
 		return ErrWrongHash

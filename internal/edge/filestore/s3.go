@@ -1,4 +1,4 @@
-package files
+package filestore
 
 import (
 	"context"

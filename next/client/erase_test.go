@@ -1,0 +1,130 @@
+package client_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/next/client"
+	"github.com/shapeshift-sync/shapeshift/next/internal/node"
+	"github.com/shapeshift-sync/shapeshift/next/internal/node/nodetest"
+)
+
+func TestAnErasedRecordLeavesTheDevicesFile(t *testing.T) {
+	t.Parallel()
+	w, dir := &world{t, t.Context(), startNode(t), "north:crew"}, t.TempDir()
+	holds := func(want ...string) {
+		t.Helper()
+		if got := must.Get(nodetest.Marks(dir)); !slices.Equal(got, want) {
+			t.Fatalf("the file holds %v, and should hold %v", got, want)
+		}
+	}
+	file := must.Get(client.OpenFile(filepath.Join(dir, "device.db")))
+	t.Cleanup(func() { file.Close() })
+	ana, hers := w.open(w.config(1, file))
+	bo, his := w.open(w.config(5, client.NewMemory()))
+	must.Get(hers.Create(inspections, "x", fields{"title": "gone-title."}))
+	must.Get(hers.Create(inspections, "y", fields{"title": "kept-title."}))
+	w.sync(ana, bo)
+	must.Get(hers.Update(inspections, "x", fields{"notes": "gone-lost."}))
+	must.Get(his.Update(inspections, "x", fields{"notes": "gone-won."}))
+	w.sync(ana, bo, ana)
+	late := must.Get(hers.Update(inspections, "x", fields{"notes": "gone-late."}))
+	holds("gone-late.", "gone-lost.", "gone-title.", "gone-won.", "kept-title.")
+
+	must.Get(admin.New(w.url, "").EraseRecord(w.ctx, w.space, inspections, "x", 5, model.Erase{}))
+	w.sync(ana)
+	if verdict := must.Get(late.Wait(w.ctx)); verdict.Code != "record_erased" || len(ana.Conflicts()) > 0 {
+		t.Errorf("the verdict is %v, with conflicts %v", verdict, ana.Conflicts())
+	}
+	holds("kept-title.")
+	must.Get(hers.Update(inspections, "y", fields{"notes": "kept-notes."}))
+	holds("kept-notes.", "kept-title.")
+}
+
+func TestADeviceSyncsAfterEveryKindOfCatalogEntry(t *testing.T) {
+	t.Parallel()
+	w := worldOf(t, `{create: jobs, fields: {name: string, secret: string, size: int}}`, `{remove: jobs.secret}`,
+		`{convert: jobs.size, to: {tenths: int}, up: size * 100, down: tenths / 100}`)
+	operator, storage := admin.New(w.url, ""), client.NewMemory()
+	ana, hers := w.open(w.config(1, storage))
+	bo, his := w.open(w.config(2, client.NewMemory()))
+	must.Get(hers.Create("jobs", "j", fields{"secret": "Early"}))
+	w.sync(ana, bo)
+	must.Get(hers.Update("jobs", "j", fields{"name": "Pump", "secret": "Late"}))
+	must.Do(t, ana.Close())
+
+	must.Get(operator.Amend(w.ctx, model.File{Name: "3.yaml", Source: `{version: 3, steps: [{convert: jobs.size, to: {tenths: int}, up: size * 10, down: tenths / 10}]}`}))
+	must.Get(operator.Rollback(w.ctx, 3, nil))
+	must.Get(operator.Retire(w.ctx, 1))
+	must.Get(operator.PublishRules(w.ctx, model.File{Name: "rules.yaml", Source: `{version: 2, rules: []}`}))
+	must.Get(operator.EraseField(w.ctx, model.EraseField{Field: "jobs.secret", Version: 1}))
+	for range 2 { // the second launch reads the entries from storage
+		ana, _ = w.open(w.config(2, storage))
+		if w.sync(ana); len(ana.Rejected()) > 0 || len(ana.Catalog().Erased()) != 1 {
+			t.Errorf("she has the rejections %v, and knows of the erased slots %v", ana.Rejected(), ana.Catalog().Erased())
+		}
+		must.Do(t, ana.Close())
+	}
+	w.sync(bo)
+	w.holds(his, "jobs", "j", fields{"name": "Pump"})
+}
+
+func TestADeviceThatHasLeftASpaceForgetsWhatIsErasedThere(t *testing.T) {
+	t.Parallel()
+	w := &world{t, t.Context(), startNode(t), "north:crew"}
+	ana, hers := w.open(w.config(1, client.NewMemory()))
+	must.Get(hers.Create(inspections, "x", fields{"title": "Valve"}))
+	w.sync(ana)
+	must.Get(admin.New(w.url, "").PublishRules(w.ctx, model.File{Name: "rules.yaml", Source: `{version: 5, rules: [{name: none, collection: inspections, valid: "false"}]}`}))
+	must.Get(hers.Update(inspections, "x", fields{"notes": "secret"}))
+	w.sync(ana)
+	must.Do(t, ana.Leave(w.space))
+	must.Get(admin.New(w.url, "").EraseRecord(w.ctx, w.space, inspections, "x", 1, model.Erase{}))
+	if w.sync(ana); len(ana.Rejected()[0].Ops()[0].Set) > 0 {
+		t.Errorf("the rejected edit is still %v", ana.Rejected()[0].Ops())
+	}
+}
+
+func TestADownloadThatTellsOfErasuresInSeveralStepsForgetsTheFirstToo(t *testing.T) {
+	t.Parallel()
+	n := nodetest.Start(t, 1, func(config *node.Config) {
+		config.LogBytes, config.Migrations = 1, must.Get(migration.Load(migrations))
+	})[0]
+	w := &world{t, t.Context(), n.URL, "north:crew"}
+	ana, hers := w.open(w.config(1, client.NewMemory()))
+	bo, his := w.open(w.config(1, client.NewMemory()))
+	operator := admin.New(w.url, "")
+	must.Get(hers.Create(inspections, "x", fields{"title": "Boiler"}))
+	w.sync(ana, bo)
+	must.Get(hers.Update(inspections, "x", fields{"notes": "Lost"}))
+	must.Get(his.Update(inspections, "x", fields{"notes": "Won"}))
+	if w.sync(ana, bo, ana); len(ana.Conflicts()) != 1 {
+		t.Fatalf("the conflicts are %v", ana.Conflicts())
+	}
+	edits := model.Edits{Version: 1, Writer: "office", Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{{Op: "create", Collection: inspections, ID: "y"}}}}}
+	for seq := uint64(2); seq <= 4; seq++ {
+		edit := model.Edit{Seq: seq}
+		for i := range lens.MaxOps {
+			edit.Ops = append(edit.Ops, lens.NamedOp{Op: "create", Collection: inspections + ".photos", ID: fmt.Sprint(seq, ".", i), Parent: "y"})
+		}
+		edits.Edits = append(edits.Edits, edit)
+	}
+	must.Get(operator.Submit(w.ctx, w.space, edits))
+	for _, id := range []string{"x", "y"} {
+		must.Get(operator.EraseRecord(w.ctx, w.space, inspections, id, 1, model.Erase{}))
+	}
+	for must.Get(operator.Log(w.ctx, w.space, 0)).Floor <= hers.Cursor() { // so that she needs a download
+		time.Sleep(10 * time.Millisecond)
+	}
+	if w.sync(ana); len(ana.Conflicts()) > 0 || len(hers.List(inspections)) > 0 {
+		t.Errorf("she has %v, with the conflicts %v", hers.List(inspections), ana.Conflicts())
+	}
+}

@@ -1,0 +1,131 @@
+package erasure
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
+	"github.com/shapeshift-sync/shapeshift/next/model/wire"
+)
+
+// A mention is an op in the log or in a kept edit, as far as it says whose values it has.
+type mention struct {
+	lens.Address
+	// parents are the records that the op puts its own below.
+	parents    []lens.Address
+	isRejected bool
+}
+
+// mentionsAfter ranges over the mentions after a position: those of the kept edits, and then those of the log. A mention may keep a large
+// part of the log in memory.
+func mentionsAfter(v *space.View, position uint64) iter.Seq[mention] {
+	return func(yield func(mention) bool) {
+		binding, more := v.Translator().Catalog().BindingLinks(), true
+		var edit wire.Edit
+		visit := func(ops []lens.Op, isRejected bool) {
+			for i := 0; i < len(ops) && more; i++ {
+				op := &ops[i]
+				m := mention{Address: op.Address, isRejected: isRejected}
+				for _, link := range binding[op.Table] {
+					if at := slices.IndexFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot }); at >= 0 {
+						m.parents = append(m.parents, op.Parents[at].Address)
+					} else if op.Find(link.Slot) != nil {
+						m.parents = append(m.parents, lens.Address{Key: lens.Key{Table: link.Table, ID: op.Text(link.Slot)}})
+					}
+				}
+				more = !isSound(v, m.Address) || yield(m)
+			}
+		}
+		for kept := range decide.KeptAfter(v, position) {
+			if kept.Body != "" && edit.Decode(kept.Body) == nil {
+				visit(edit.Ops, true)
+			} else {
+				for _, m := range mentionsInDraft(v, kept) {
+					more = more && (!isSound(v, m.Address) || yield(m))
+				}
+			}
+		}
+		var entry wire.Entry
+		for change := range v.Log(position) {
+			v.Unreadable(change.Each(nil, &entry, func(e *wire.Entry) error {
+				if visit(e.Ops, false); e.Code != "" && edit.Decode(e.Body) == nil {
+					visit(edit.Ops, true)
+				}
+				return nil
+			}))
+			if !more {
+				return
+			}
+		}
+	}
+}
+
+// isSound reports whether a record could have an address. That of an invalid edit may be anything.
+func isSound(v *space.View, a lens.Address) bool {
+	version := v.Translator().Catalog().Version(a.Table.Version())
+	return version != nil && version.TableBySlot(a.Table) != nil && a.ID != "" && len(a.ID) <= lens.MaxIDBytes && (a.Home == "" || wire.CheckSpace(a.Home) == nil)
+}
+
+func clone(a lens.Address) lens.Address {
+	return lens.Address{Key: lens.Key{Table: a.Table, ID: strings.Clone(a.ID)}, Home: strings.Clone(a.Home)}
+}
+
+// ownerOf returns the address to which an id belongs.
+func ownerOf(v *space.View, key lens.Key) lens.Address {
+	owner, _ := seat.Read(v, key).Owner()
+	return lens.Address{Key: key, Home: owner.Home}
+}
+
+// isOrphanable reports whether an address has its seat here, and no record that would say who its parents are.
+func isOrphanable(v *space.View, a lens.Address) bool {
+	record, s := v.Record(a.Table, a.ID), seatOf(v, a)
+	return s.IsHere() && !s.Erased && (record == nil || record.Home != a.Home)
+}
+
+// survey finds two kinds of address after a position. An orphan has no record, since its create was rejected or it has expired, and was
+// last put below an erased parent. A stranger has values in a rejected edit, and its seat in another space.
+func survey(v *space.View, position uint64, gone *targets) (orphans, strangers []lens.Address) {
+	parents, isRejected := map[lens.Address][]lens.Address{}, map[lens.Address]bool{}
+	for m := range mentionsAfter(v, position) {
+		if gone.records[m.Address] {
+			continue
+		} else if m.isRejected && !isRejected[m.Address] {
+			isRejected[clone(m.Address)] = true
+		}
+		if len(m.parents) > 0 && len(gone.records) > 0 {
+			for i := range m.parents {
+				m.parents[i] = clone(m.parents[i])
+			}
+			parents[clone(m.Address)] = m.parents
+		}
+	}
+	children := map[lens.Address][]lens.Address{}
+	for child, its := range parents {
+		for _, parent := range its {
+			children[parent] = append(children[parent], child)
+		}
+	}
+	var due []lens.Address
+	for parent := range children {
+		if gone.records[parent] {
+			due = append(due, parent)
+		}
+	}
+	for ; len(due) > 0; due = due[1:] {
+		for _, child := range children[due[0]] {
+			if parents[child] != nil && isOrphanable(v, child) {
+				orphans, due, parents[child] = append(orphans, child), append(due, child), nil
+			}
+		}
+	}
+	for a := range isRejected {
+		if s := seatOf(v, a); !s.IsHere() {
+			strangers = append(strangers, a)
+		}
+	}
+	return orphans, strangers
+}
