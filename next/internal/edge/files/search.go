@@ -52,7 +52,7 @@ func (s *Service) search(shard uint32, name, payer string, hashes []string, logg
 		for page := range v.Pages(lens.Key{}) {
 			f.lookInPage(page)
 		}
-		for encoded := range move.Departed(v) {
+		for encoded := range move.DepartedBytes(v) {
 			f.look(encoded)
 		}
 		for change, notes := range v.Log(0) {

@@ -31,9 +31,7 @@ func keepCopy(tx *lead.Tx, a lens.Address, left uint64, t *Traveller) {
 
 // Departed returns a record as it was when it left a space, or nil if the space has no such copy.
 func Departed(v *space.View, a lens.Address) *lens.Record {
-	var t Traveller
-	v.Decode(departedRows, copyRow+rowOf(a), t.read)
-	return t.Record.Public()
+	return Copy(v, a).Public()
 }
 
 // Forget drops the copy that a space has kept of a record which has left it. An erasure must call it.
@@ -43,15 +41,15 @@ func Forget(tx *lead.Tx, a lens.Address) {
 	}
 }
 
-// Copy returns that copy, which may be missing.
+// Copy returns that copy with its ledger, and it may be missing.
 func Copy(v *space.View, a lens.Address) *resolve.Record {
 	t := Traveller{Record: new(resolve.Record)}
 	v.Decode(departedRows, copyRow+rowOf(a), t.read)
 	return t.Record
 }
 
-// Departed ranges over the bytes of all such copies.
-func Departed(v *space.View) iter.Seq[string] {
+// DepartedBytes ranges over the bytes of all such copies.
+func DepartedBytes(v *space.View) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for _, stored := range v.Rows(departedRows, copyRow, "") {
 			if !yield(stored) {
@@ -64,7 +62,7 @@ func Departed(v *space.View) iter.Seq[string] {
 // DepartedRecords ranges over the records in all such copies.
 func DepartedRecords(v *space.View) iter.Seq2[lens.Key, *resolve.Record] {
 	return func(yield func(lens.Key, *resolve.Record) bool) {
-		for stored := range Departed(v) {
+		for stored := range DepartedBytes(v) {
 			var t Traveller
 			r := wire.NewReader(stored)
 			t.read(&r)
