@@ -10,6 +10,7 @@ import { Editor } from "../edit/editor.js";
 import { mustNotBeAsync, type Write } from "../edit/writer.js";
 import { invalid, ShapeshiftError } from "../base/errors.js";
 import type { FileKeeper, Files, KeepFiles } from "../files/types.js";
+import { QueryPacer } from "./pacer.js";
 import { Ledger } from "./ledger.js";
 import type { Bundle } from "../lens/index.js";
 import { Listeners } from "../base/listeners.js";
@@ -34,9 +35,6 @@ import type { SpaceView } from "../view/space-view.js";
 import { Views } from "../view/views.js";
 import { isSpaceName } from "../wire/frames.js";
 
-/** While the device catches up, live queries rest for this many times as long as they last took. */
-const QUERY_REST = 9;
-
 /** One device's data, seen through one version. `open` makes one. */
 export class Database<C extends SchemaTypes<C> = Untyped> {
   private readonly views: Views;
@@ -55,7 +53,10 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
   private followed: readonly string[];
   /** The user as of the last call to the listeners. Another's records must leave the screen at once. */
   private shownTo?: string;
-  private queriesRestUntil = 0;
+  private readonly pacer = new QueryPacer(
+    () => this.queries.notify(),
+    () => this.notify(),
+  );
   private lastDetails?: Details;
   private closing?: Promise<void>;
 
@@ -349,6 +350,7 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
       this.listeners.clear();
       this.queries.clear();
       this.indexer.stop();
+      this.pacer.stop();
       globalThis.removeEventListener?.("online", this.link.hurry);
       this.link.stop();
       await this.editor.close();
@@ -431,14 +433,11 @@ export class Database<C extends SchemaTypes<C> = Untyped> {
 
   /** While many new records are being indexed, live queries wait rather than do it all at once. */
   private notify(): void {
-    const [{ state, receiving }, start] = [this.link.report, performance.now()];
-    // More is on its way, and brings another call with it.
-    const catchingUp = state === "online" && receiving;
-    const resting = catchingUp && start < this.queriesRestUntil && !isCaughtUp(this.situation);
-    if (!(resting || this.indexer.behind) || this.shownTo !== this.user) {
-      this.queries.notify();
-      this.queriesRestUntil = start + (QUERY_REST + 1) * (performance.now() - start);
-    }
+    const { state, receiving, sending } = this.link.report;
+    const isBusy =
+      state === "online" && (!!sending || (!!receiving && !isCaughtUp(this.situation)));
+    if (this.shownTo !== this.user) this.pacer.run();
+    else if (!this.indexer.behind) this.pacer.run(isBusy);
     this.shownTo = this.user;
     this.listeners.notify();
     this.fileKeeper?.update();

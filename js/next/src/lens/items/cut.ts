@@ -127,7 +127,11 @@ function layList(type: Type, base: Value, value: Value, present: Value): Value {
   }
   const result = items.filter((item) => item !== undefined);
   if (result.length === 0 && (value === null || (present === null && base !== null))) return null;
-  return moving.length > 0 ? arranged(result, moving, idsOf(value)) : result;
+  // Items that are appended stand where they should already.
+  const isLast = (array: Value, i: number) =>
+    idOf(listOf(array).at(i - moving.length)) === moving[i];
+  const arePlaced = moving.every((_, i) => isLast(value, i) && isLast(result, i));
+  return arePlaced ? result : arranged(result, moving, idsOf(value));
 }
 
 function arranged(items: Item[], moving: string[], wanted: readonly string[]): Item[] {
