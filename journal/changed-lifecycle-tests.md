@@ -14,7 +14,10 @@ The black-box tests of moves, backups and restores run on the second core unchan
 | `Moves/refusals...` | 4.5 MB was `too_large` | `AFamilyThatIsTooLarge...` needs 64 MiB | Nothing is renumbered |
 | `EditsAreForwardedOnlyForTheRetention` | `record_missing`, and no `movedTo` | `forbidden`, and `movedTo` stays | A pointer is for ever |
 | `AMoveLeavesTheItemsOfTheNewSpaceTheirIDs` | An item of a deleted record stopped a move | Only one on show does | If it is restored, both show under longer ids, and neither is mistaken for the other |
-| `ALateEditLeavesTheItems...` | `forbidden`, and an item was found by its id alone | `parted`, and the edit names the item's record | The old space no longer searches the records that have left |
+| `ALateEditLeavesTheItems...` | `forbidden` | `parted` | The edit would write to a record of each space |
+| `ALateEditToAnItemShowsNothing...` and `ARejectedLateEditToAnItemLeavesNothing...`, now `ALateEditFindsAnItemByItsID...` | `record_missing` or `partly_applied` for an edit to two spaces | `parted` | An edit stays atomic |
+| `AnEditToAnItemOfADeletedRecordIsAConflict`, now `ALateEditToAnItemOfADeletedRecordIsKept` | A conflict showed the rejected edit | The rejections do | A rejected op has no effect |
+| The known bugs `AValueThatIsSentBackToAMovedRecord...` and `AJobMovesThoughItsPhoto...` | They failed | They pass | An edit is lowered where its record is, and an item takes a new id with its new holder |
 | `APendingEditFollowsItsRecord` | The device withheld the new copy | It shows it at once, with the pending edit | The newest copy shows |
 | `APendingChildLeavesWithItsParent` | The child left the old space with its parent | It leaves with its verdict, if the device does not follow the new space | A device keeps no note of departures. This is a small loss |
 | `APendingEditShowsInItsNewSpaceAsItWillBeApplied`, now `AFigureWhoseBaseWasAmended...` | The typed figure replaced the sum | It adds its difference, and a conflict offers the figure | A doubt about a sum is a conflict |
@@ -31,3 +34,5 @@ The black-box tests of moves, backups and restores run on the second core unchan
 - **Edits in parts, withheld copies, and edits that wait in a space for their record:** `ThePartOfAnEditThatStaysAtHome...`, `AnEditThatHasBeenShownStays...`, `ARecordThatOvertakesAnEdit...` and `ANewChildStaysOnAnOldCopy...`.
 - **The client's `restore_test.go` and `purge_test.go`.** They feed the first protocol's frames to the client, and assert identities, successors and restore points. `returning_test.go` and the random game assert what a user sees instead.
 - **The client's `moved_item_test.go`.** A late change no longer follows an item to another record: see [the stories about items](changed-item-stories.md).
+
+`AnItemThatHasANamesakeKeepsItsIDAgainstAnotherSpace` has not been ported. It needs an import to give two items one id, which the second core does not do in the same way.

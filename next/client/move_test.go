@@ -186,6 +186,7 @@ func TestAFigureWhoseBaseWasAmendedIsAConflictInItsNewSpace(t *testing.T) {
 			}
 			<-changed
 		}
+		ana.Disconnect() // so as not to wait for her next attempt
 		must.Get(operator.Quarantine(w.ctx, blocked, false))
 		w.sync(ana)
 		if conflicts := ana.Conflicts(); len(conflicts) != 1 {

@@ -52,7 +52,11 @@ func (r *relay) block(space string) (release func()) {
 	r.sync(r.office)
 	must.Get(admin.New(r.url, "").Quarantine(r.ctx, space, true))
 	must.Get(r.ana.Space(space).Delete(inspections, "z"))
-	return func() { must.Get(admin.New(r.url, "").Quarantine(r.ctx, space, false)) }
+	return func() {
+		r.ana.Disconnect() // so as not to wait for her next attempt
+		must.Get(admin.New(r.url, "").Quarantine(r.ctx, space, false))
+		r.ana.Connect()
+	}
 }
 
 func (r *relay) move(id, from, to string) {

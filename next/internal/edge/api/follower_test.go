@@ -205,6 +205,14 @@ func (tr *trial) stir(values map[schema.Slot][]any) {
 	id := func() string { return []string{"r", "s", "t"}[tr.dice(3)] }
 	table := &version.Tables[tr.dice(len(version.Tables))]
 	n := tr.dice(8)
+	if move := tr.dice(12); move < 2 {
+		way := []string{tr.space, "south:away", tr.space}[move:]
+		if _, err := tr.client().Move(tr.t.Context(), way[0], table.Collection(), id(), version.Number, way[1]); err != nil && !admin.IsFinal(err) {
+			tr.t.Fatal(err) // there may be nothing to move
+		}
+		tr.check(false)
+		return
+	}
 	op := lens.NamedOp{Op: []string{"create", "create", "create", "update", "update", "update", "delete", "restore"}[n], Collection: table.Name, ID: id()}
 	if op.Set = (model.Document{}); table.List != nil && (op.Op == "create" || op.Op == "update" && tr.dice(3) == 0) {
 		op.Parent = id()

@@ -575,7 +575,7 @@ func TestALateEditLeavesTheItemsOfTheNewSpaceTheirIDs(t *testing.T) {
 	s.tour("x", a, b)
 	s.tour("y", a, c, b)
 	ana.send(2, add("1", "x"), add("1", "y")).verdicts("parted", "parted")
-	ana.send(2, add("2", "x"), op("update", "photos", "own", `{"url": "new.jpg"}, "base": {"job": "x"}`)).verdicts("applied", "applied")
+	ana.send(2, add("2", "x"), op("update", "photos", "own", `{"url": "new.jpg"}`)).verdicts("applied", "applied")
 	s.get("/v1/spaces/" + b + "/records/photos/1?version=2").has(`{"job": "theirs"}`)
 	s.get("/v1/spaces/" + b + "/records/photos/2?version=2").has(`{"job": "x"}`)
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -297,8 +298,10 @@ func (g *game) check() {
 		}
 	}
 	totals := g.totals()
-	for _, op := range g.ops {
-		totals[op.address] += 0
+	for tag, op := range g.ops {
+		if totals[op.address] += 0; strings.Contains(fmt.Sprint(g.verdictsOn(tag)), string(lens.RuleUndecided)) {
+			g.counts["held ops"]++
+		}
 	}
 	for a, total := range totals {
 		possible, story := []int64{0}, ""

@@ -34,6 +34,20 @@ func Departed(v *space.View, a lens.Address) *lens.Record {
 	return Copy(v, a).Public()
 }
 
+// AllDeparted returns the records that have left a space, as they were then, up to about so many bytes.
+func AllDeparted(v *space.View, most int) *lens.State {
+	records := lens.NewState(v.Translator())
+	for key, record := range DepartedRecords(v) {
+		if record.Exists() {
+			records.Put(key, record.Public())
+		}
+		if most -= record.Weight() + record.LedgerBytes() + len(key.ID); most < 0 {
+			break
+		}
+	}
+	return records
+}
+
 // Forget drops the copy that a space has kept of a record which has left it. An erasure must call it.
 func Forget(tx *lead.Tx, a lens.Address) {
 	if _, found := tx.Get(departedRows, copyRow+rowOf(a)); found {

@@ -3,6 +3,7 @@ package program
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/next/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
@@ -58,14 +60,32 @@ func (l *lowering) lower() ([]lens.Op, error) {
 	if err := l.checkNamesakes(named); err != nil {
 		return nil, err
 	}
-	ops, from, err := l.t.Lower(&lens.Author{
+	author := lens.Author{
 		Version: l.version.Number, Space: l.Records, Cursor: l.cursor(), Seed: l.seed(), Writer: l.Stamp.Op.Writer,
 		Program: true, AfterRejection: l.AfterRejection || l.draft.AfterRejection, OnlyNew: l.OnlyNew,
-	}, named)
+	}
+	ops, from, err := l.t.Lower(&author, named)
+	if l.mayMeanDepartedItem(named, err) { // the ops then only say where the edit must go, and are made again there
+		author.Space = lens.Overlay{Under: l.Records, Top: move.AllDeparted(l.View, maxDepartedBytes)}
+		ops, from, err = l.t.Lower(&author, named)
+	}
 	if taken := l.checkTaken(named, ops, from); taken != nil {
 		return nil, taken
 	}
 	return ops, err
+}
+
+// maxDepartedBytes bounds the search for an item among the records that have left a space.
+const maxDepartedBytes = 16 << 20
+
+// mayMeanDepartedItem reports whether an edit may have failed because it names, by its id alone, an item whose record has moved away.
+func (l *lowering) mayMeanDepartedItem(named []lens.NamedOp, err error) bool {
+	problem, _ := errors.AsType[*lens.Error](err)
+	return problem != nil && problem.Code == lens.RecordMissing && l.View.Name() == l.Origin && !l.Seats.IsEmpty() &&
+		slices.ContainsFunc(named, func(n lens.NamedOp) bool {
+			sources := l.version.Sources(n.Collection)
+			return len(sources) > 0 && sources[0].Source.Kind == schema.Items
+		})
 }
 
 // cursor returns what the writer had seen. A bare position is taken to be from the first epoch.
