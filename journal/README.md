@@ -35,6 +35,8 @@ Each entry describes the system as it was when the entry was written. One that a
 | [Expiry at the leader](expiry-at-the-leader.md) | Which of the first design's rules for expiry are still needed? |
 | [The leader resolves each write once](resolving-once.md) | Who merges, what is logged, and what happens to a write that meets a delete? |
 | [Claims come from the history](derived-claims.md) | How does a replica keep what it needs to find conflicts, without deciding anything, and what does a racing write cost? |
+| [Deciding without reading the record](marks.md) | How does a leader give the resolver's result without the record, and what does an edit cost it? |
+| [Receipts, held edits and quotas](verdicts.md) | What is left of them once the leader can read what it needs? |
 | [The stories about values that changed](changed-stories.md) | Which expectations differ from release 0.1, and why? |
 | [Hidden ids](hidden-ids.md) | How does a tick find its checklist item, and why are items not records? |
 | [The stories about items that changed](changed-item-stories.md) | Which expectations about arrays differ from release 0.1, and why? |

@@ -68,10 +68,6 @@ func (r *rig) evolve(entry schema.Entry, _ bool, err error) {
 	r.Publish(r.t.Catalog())
 }
 
-func (r *rig) rules(list string) {
-	r.evolve(migration.Rules(r.t.Catalog(), "rules.yaml", []byte("{version: 1, rules: ["+list+"]}")))
-}
-
 func (r *rig) send(q decide.Request) decide.Reply {
 	r.Helper()
 	q.AppVersion = max(q.AppVersion, 1)
