@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -82,22 +83,26 @@ func announceFields(tx *lead.Tx, fields []schema.Slot) {
 	erase.Announce(tx, "", erased)
 }
 
-// addRelatives marks the addresses that only the log and the kept edits can show to be erased. It reports whether there were any.
+// addRelatives marks the [relatives] after a position that are erased. It reports whether there were any.
 func (s *site) addRelatives(after uint64) (isNew bool, _ error) {
-	var orphans, strangers []lens.Address
+	var found relatives
 	var subject string
 	err := s.read(func(v *space.View) {
 		gone := readTargets(v)
-		orphans, strangers = survey(v, after, gone)
-		subject = gone.subject
+		found, subject = survey(v, after, gone), gone.subject
 	})
+	for _, a := range found.farOrphans {
+		if err == nil {
+			_, err = s.send(s.ctx, &Order{Space: s.name, Record: a.Key, Home: cmp.Or(a.Home, s.name), Subject: subject, Reserve: true, OnlyUnborn: true})
+		}
+	}
 	if err != nil {
 		return false, err
-	} else if len(orphans) == 0 {
-		return s.watch(strangers)
+	} else if len(found.orphans) == 0 {
+		return s.watch(found.strangers)
 	}
 	_, err = s.mark(subject, nil, func(v *space.View) []lens.Address {
-		return slices.DeleteFunc(slices.Clone(orphans), func(a lens.Address) bool { return !isOrphanable(v, a) })
+		return slices.DeleteFunc(slices.Clone(found.orphans), func(a lens.Address) bool { return !isOrphanable(v, a) })
 	})
 	return true, err
 }

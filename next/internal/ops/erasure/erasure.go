@@ -85,6 +85,8 @@ type Order struct {
 	// Childless refuses a record that has a child, or one of the items that an [erase.Erasure] has Spared.
 	Childless bool
 	Spared    []string
+	// OnlyUnborn spares an address that has a record.
+	OnlyUnborn bool
 	// CheckedGifts is how many items that the records have had from others have been looked into.
 	CheckedGifts int
 }

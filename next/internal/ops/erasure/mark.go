@@ -39,6 +39,8 @@ func (e *Eraser) takeOrder(ctx context.Context, shard uint32, order Order) (answ
 		answer = orderAnswer{Home: cmp.Or(a.Home, s.name), Pointer: own.Pointer}
 		if needsTrace = own.IsHere() && !isKnown && !order.Reserve && !hasTrace; needsTrace || !own.IsHere() || own.Erased {
 			return
+		} else if order.OnlyUnborn && !isOrphanable(tx.View, a) {
+			return
 		}
 		family := familyOf(tx.View, []lens.Address{a})
 		if answer.Refusal = objection(tx.View, &order, family); answer.Refusal != nil {

@@ -18,6 +18,8 @@ type mention struct {
 	// parents are the records that the op puts its own below.
 	parents    []lens.Address
 	isRejected bool
+	// isBirth says that the op is a create, and was sent to its record's home.
+	isBirth bool
 }
 
 // mentionsAfter ranges over the mentions after a position: those of the kept edits, and then those of the log. A mention may keep a large
@@ -26,10 +28,10 @@ func mentionsAfter(v *space.View, position uint64) iter.Seq[mention] {
 	return func(yield func(mention) bool) {
 		binding, more := v.Translator().Catalog().BindingLinks(), true
 		var edit wire.Edit
-		visit := func(ops []lens.Op, isRejected bool) {
+		visit := func(ops []lens.Op, via string, isRejected bool) {
 			for i := 0; i < len(ops) && more; i++ {
 				op := &ops[i]
-				m := mention{Address: op.Address, isRejected: isRejected}
+				m := mention{Address: op.Address, isRejected: isRejected, isBirth: op.Create && op.Home == via}
 				for _, link := range binding[op.Table] {
 					if at := slices.IndexFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot }); at >= 0 {
 						m.parents = append(m.parents, op.Parents[at].Address)
@@ -42,7 +44,7 @@ func mentionsAfter(v *space.View, position uint64) iter.Seq[mention] {
 		}
 		for kept := range decide.KeptAfter(v, position) {
 			if kept.Body != "" && edit.Decode(kept.Body) == nil {
-				visit(edit.Ops, true)
+				visit(edit.Ops, kept.Via, true)
 			} else {
 				for _, m := range mentionsInDraft(v, kept) {
 					more = more && (!isSound(v, m.Address) || yield(m))
@@ -52,8 +54,8 @@ func mentionsAfter(v *space.View, position uint64) iter.Seq[mention] {
 		var entry wire.Entry
 		for change := range v.Log(position) {
 			v.Unreadable(change.Each(nil, &entry, func(e *wire.Entry) error {
-				if visit(e.Ops, false); e.Code != "" && edit.Decode(e.Body) == nil {
-					visit(edit.Ops, true)
+				if visit(e.Ops, change.Via, false); e.Code != "" && edit.Decode(e.Body) == nil {
+					visit(edit.Ops, change.Via, true)
 				}
 				return nil
 			}))
@@ -86,46 +88,57 @@ func isOrphanable(v *space.View, a lens.Address) bool {
 	return s.IsHere() && !s.Erased && (record == nil || record.Home != a.Home)
 }
 
-// survey finds two kinds of address after a position. An orphan has no record, since its create was rejected or it has expired, and was
-// last put below an erased parent. A stranger has values in a rejected edit, and its seat in another space.
-func survey(v *space.View, position uint64, gone *targets) (orphans, strangers []lens.Address) {
-	parents, isRejected := map[lens.Address][]lens.Address{}, map[lens.Address]bool{}
+// relatives are the addresses that only the log and the kept edits can show to be erased.
+type relatives struct {
+	// An orphan has no record, since its create was rejected or it has expired, and was last put below an erased parent.
+	orphans []lens.Address
+	// A stranger is named by a rejected edit, and has its seat in another space.
+	strangers []lens.Address
+	// farOrphans are the strangers that such an edit would have created below an erased parent. They may have records by now.
+	farOrphans []lens.Address
+}
+
+// survey finds those after a position.
+func survey(v *space.View, position uint64, gone *targets) (found relatives) {
+	parents, isNamed, isUnborn := map[lens.Address][]lens.Address{}, map[lens.Address]bool{}, map[lens.Address]bool{}
 	for m := range mentionsAfter(v, position) {
-		if gone.records[m.Address] {
+		if gone.records[m.Address] || !m.isRejected && (len(m.parents) == 0 || len(gone.records) == 0) {
 			continue
-		} else if m.isRejected && !isRejected[m.Address] {
-			isRejected[clone(m.Address)] = true
 		}
-		if len(m.parents) > 0 && len(gone.records) > 0 {
-			for i := range m.parents {
-				m.parents[i] = clone(m.parents[i])
+		a := clone(m.Address)
+		for i := range m.parents {
+			m.parents[i] = clone(m.parents[i])
+		}
+		if len(m.parents) > 0 {
+			parents[a], isUnborn[a] = m.parents, m.isRejected && (m.isBirth || isUnborn[a])
+		}
+		for _, named := range append(m.parents, a) {
+			if m.isRejected && isSound(v, named) {
+				isNamed[named] = true
 			}
-			parents[clone(m.Address)] = m.parents
 		}
 	}
-	children := map[lens.Address][]lens.Address{}
+	children, due := map[lens.Address][]lens.Address{}, []lens.Address(nil)
 	for child, its := range parents {
 		for _, parent := range its {
-			children[parent] = append(children[parent], child)
-		}
-	}
-	var due []lens.Address
-	for parent := range children {
-		if gone.records[parent] {
-			due = append(due, parent)
+			if children[parent] = append(children[parent], child); gone.records[parent] && len(children[parent]) == 1 {
+				due = append(due, parent)
+			}
 		}
 	}
 	for ; len(due) > 0; due = due[1:] {
 		for _, child := range children[due[0]] {
-			if parents[child] != nil && isOrphanable(v, child) {
-				orphans, due, parents[child] = append(orphans, child), append(due, child), nil
+			if s := seatOf(v, child); !s.IsHere() && isUnborn[child] {
+				found.farOrphans, isUnborn[child] = append(found.farOrphans, child), false
+			} else if parents[child] != nil && isOrphanable(v, child) {
+				found.orphans, due, parents[child] = append(found.orphans, child), append(due, child), nil
 			}
 		}
 	}
-	for a := range isRejected {
-		if s := seatOf(v, a); !s.IsHere() {
-			strangers = append(strangers, a)
+	for a := range isNamed {
+		if s := seatOf(v, a); !s.IsHere() && !s.Erased {
+			found.strangers = append(found.strangers, a)
 		}
 	}
-	return orphans, strangers
+	return found
 }
