@@ -1,6 +1,7 @@
 package erasure
 
 import (
+	"unicode/utf8"
 	"iter"
 	"slices"
 	"strings"
@@ -69,7 +70,8 @@ func mentionsAfter(v *space.View, position uint64) iter.Seq[mention] {
 // isSound reports whether a record could have an address. That of an invalid edit may be anything.
 func isSound(v *space.View, a lens.Address) bool {
 	version := v.Translator().Catalog().Version(a.Table.Version())
-	return version != nil && version.TableBySlot(a.Table) != nil && a.ID != "" && len(a.ID) <= lens.MaxIDBytes && (a.Home == "" || wire.CheckSpace(a.Home) == nil)
+	return version != nil && version.TableBySlot(a.Table) != nil && a.ID != "" && len(a.ID) <= lens.MaxIDBytes &&
+		utf8.ValidString(a.ID) && (a.Home == "" || wire.CheckSpace(a.Home) == nil)
 }
 
 func clone(a lens.Address) lens.Address {
