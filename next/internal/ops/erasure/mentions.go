@@ -1,10 +1,10 @@
 package erasure
 
 import (
-	"unicode/utf8"
 	"iter"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/seat"
