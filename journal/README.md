@@ -40,6 +40,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [The stories about values that changed](changed-stories.md) | Which expectations differ from release 0.1, and why? |
 | [Hidden ids](hidden-ids.md) | How does a tick find its checklist item, and why are items not records? |
 | [The stories about items that changed](changed-item-stories.md) | Which expectations about arrays differ from release 0.1, and why? |
+| [The fleet's judge](fleet-judge.md) | How is a storm checked by what its authors meant, and how did the second core fare in its first? |
 | [How a device knows what its user had seen](device-views.md) | How does a save of plain data say which writes were on show? |
 | [The SDK on the second core](sdk-on-plain-cells.md) | What is left of a device once it merges nothing, and what does a long absence cost it? |
 | [The SDK's tests whose expectations changed](changed-sdk-tests.md) | What does an app see that differs from release 0.1, and why? |

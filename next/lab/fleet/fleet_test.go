@@ -60,11 +60,14 @@ func TestARollbackUnderLoad(t *testing.T) {
 	sdk := must.Get(filepath.Abs("../../../js/next"))
 	incident := must.Get(filepath.Abs("../../../examples/fernhollow/incident"))
 	s := must.Get(scenario.Load(scenarios+"rollback.yaml", 0.0005, "fleet.depots=4000", "warmup=0s", "duration=0s",
-		"data={crew_records: 200, depot_records: 50}", "timeout=1m",
+		"data={crew_records: 200, depot_records: 50}", "photos={every: 50, bytes: 20000}", "timeout=1m",
 		"checks={history_records: 5000, replicas: 0.1, riders: 1, sdk: "+sdk+", applied: 0.8}",
 		"waves=[{devices: 20000, edits: 50, versions: [6], over: 1s}, {devices: 10000, edits: 50, versions: [6], upgrade: 7, at: 2s}]",
 		"events=[{at: 500ms, rollback: 6, amend: "+incident+"/006-amended.yaml}, {at: 1s, publish: "+incident+"/007-second-try.yaml}]"))
 	r := pass(t, s, options)
+	if r.Photos == 0 {
+		t.Error("no photo was taken")
+	}
 	for _, e := range r.Events {
 		if !e.Changed || e.Nodes == 0 {
 			t.Errorf("%+v", e)

@@ -214,6 +214,31 @@ func TestAListThatIsCutShortAndThenChangedByAnOlderApp(t *testing.T) {
 	}
 }
 
+func TestAWordStaysRemovedThoughAColleagueHasWrittenMuchAroundIt(t *testing.T) {
+	for _, count := range []int{100, 150} {
+		r, spread := newTrial(), ""
+		for gap, word := range []string{"seal", "leaks", "badly", "today"} {
+			for i := range count {
+				spread += fmt.Sprintf("w%d-%d ", gap, i)
+			}
+			spread += word + " "
+		}
+		office := r.device("office")
+		edit(office, 1, "create", "pump", set{"title": "Pump", "notes": "seal leaks badly"})
+		office.Sync()
+		ana, bo := r.device("ana"), r.device("bo")
+		edit(ana, 1, "update", "pump", set{"notes": spread})
+		ana.Sync()
+		edit(bo, 1, "update", "pump", set{"notes": "all fine"})
+		bo.Sync()
+		if found, tally := r.judge(); len(found) > 0 || count == 100 && tally.Reported > 0 {
+			t.Errorf("with %d words in each gap: %q, in %v", count, found, tally)
+		} else if tally.Reported > 0 {
+			must.KnownBug(t, "with %d words in each gap, a removed word stays, and a conflict says so", count)
+		}
+	}
+}
+
 func TestTheJudgeSharesNoCodeWithTheResolver(t *testing.T) {
 	for _, path := range must.Get(build.ImportDir(".", 0)).Imports {
 		if strings.Contains(path, "/resolve") || strings.Contains(path, "/threeway") || strings.Contains(path, "/pending") {
