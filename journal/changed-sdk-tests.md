@@ -46,25 +46,27 @@ They now call `doom`, which deletes a record that never existed. Where a test re
 | forms | A list that two people add to | Two fields that were saved alike got one order | Each has its own order | Entries are placed among those that were shown |
 | expiry | A write to an expired record | `record_deleted` | `record_missing` | An expired id leaves no trace |
 | expiry | An old copy of a device repeats its edits | `writer_forgotten` | They are acknowledged again, and change nothing | Writers' receipts do not expire yet |
-| corrections, operations | Edits that a restore has lost | They waited for `resend()`, and old conflicts stayed | They return unasked, and old conflicts go. One test restores with `--set-aside` | So says the design |
+| corrections, operations, files | Edits that a restore has lost | They waited for `resend()`, and old conflicts stayed | They return unasked, and old conflicts go. One test restores with `--set-aside` | So says the design |
 | operations | A pending sum across a restore | It showed as a difference | Removed, since it shows as typed until the verdict | The device cannot be sure that the copy lacks it |
 | operations | An order that brings its customer back | The log had a `restore` op | It has the edit as written | The return is an effect |
 | moves | An edit whose records have parted | `partly_applied` | `parted`, and a retry sends each op | An edit is atomic |
 | moves | A job that arrives before it has left | The old copy showed | The new one does | A device shows the newest copy |
 | moves | A conflict whose record has gone to a space that is not followed | It could be kept | It goes with the record. Two cases are removed | A record carries everything about itself |
-| moves, covered | About 25 tests of namesakes, and about the parts of one edit | | Removed. One new test finds `id_taken` | An id belongs to one address for ever |
+| moves, covered, erasure | About 30 tests of namesakes, and about the parts of one edit | | Removed. One new test finds `id_taken` | An id belongs to one address for ever |
 
 ## Gains
 
 Six tests that were marked as expected to fail now pass: two in `forms` about a form that is saved twice, two in `covered` about what lies below a delete, and two in `moves` about retries.
 
-## Open bugs
+## Bugs that they found in the server
 
-Each has a test that is marked as expected to fail.
+All of these are fixed.
 
-- `covered`: a new item that the leader takes for a twin overwrites, with no conflict, a field that a colleague had cleared.
-- `items`: keeping a stray adds its item if that is removed in another record. If somebody then brings that one back, the item is there twice.
-- `keeping`: two creates of one id do not share the equal values of a plain array that a later version extracts.
+- A write with no base overwrote a sum with no conflict.
+- A new item that the leader took for a twin overwrote, with no conflict, a field that a colleague had cleared.
+- Keeping a stray added its item although that was only removed in another record, so it could be there twice.
+- Two creates of one id did not share the equal values of a plain array that a later version extracts.
+- An old app's new order was hidden if its customer, an entity that cascades, had been deleted.
 
 ## Tests of mechanisms
 

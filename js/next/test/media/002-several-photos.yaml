@@ -1,0 +1,4 @@
+version: 2
+steps:
+  - wrap: jobs.photo
+    into: photos
