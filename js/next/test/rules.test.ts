@@ -21,7 +21,7 @@ const WORDS = { rule_refused: "refused", rule_undecided: "held" };
 
 test("every story and random history gets the verdicts that Go gives", () => {
   const histories = process.env.RULES_HISTORIES ?? "10";
-  const tool = ["run", "./next/model/rules/internal/cases", `-histories=${histories}`];
+  const tool = ["run", "./next/model/story/storytest/rulecases", `-histories=${histories}`];
   const cwd = join(import.meta.dirname, "../../..");
   const printed = execFileSync("go", tool, { cwd, encoding: "utf8", maxBuffer: 1 << 29 });
   for (const { name, steps } of JSON.parse(printed)) {

@@ -1,4 +1,4 @@
-// Cases prints, as JSON, the scripts that every implementation of the rules must play alike: the stories of
+// Rulecases prints, as JSON, the scripts that every implementation of the rules must play alike: the stories of
 // spec/vectors/rules.yaml, and random histories with the verdicts that Go gives. Run it from the repository's root.
 package main
 
@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -15,7 +16,6 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -32,7 +32,7 @@ func main() {
 	for seed := range uint64(*histories) {
 		scripts = append(scripts, history(seed))
 	}
-	must.Get(0, json.NewEncoder(os.Stdout).Encode(scripts))
+	check(json.NewEncoder(os.Stdout).Encode(scripts))
 }
 
 // A step adds an entry to the catalog, or puts some rules after its entries, or makes an edit.
@@ -72,20 +72,20 @@ type script struct {
 }
 
 func newScript(name string) *script {
-	return &script{Name: name, server: story.NewSpace(must.Get(lens.New(schema.NewCatalog())))}
+	return &script{Name: name, server: story.NewSpace(must(lens.New(schema.NewCatalog())))}
 }
 
 func (s *script) catalog() *schema.Catalog { return s.server.Translator().Catalog() }
 
 func (s *script) migrate(entry schema.Entry) {
-	must.Get(0, s.server.Migrate(entry))
+	check(s.server.Migrate(entry))
 	s.Steps, s.book = append(s.Steps, step{Entry: &entry}), nil
 }
 
 func (s *script) publish(source string) error {
 	entry, _, err := migration.Rules(s.catalog(), s.Name, []byte(source))
 	if err == nil {
-		s.book, s.Steps = must.Get(rules.After(s.catalog(), entry)), append(s.Steps, step{Rules: &entry})
+		s.book, s.Steps = must(rules.After(s.catalog(), entry)), append(s.Steps, step{Rules: &entry})
 	}
 	return err
 }
@@ -141,27 +141,27 @@ func stories(root string) (scripts []*script) {
 		Further      []string
 		Edits        [][4]yaml.Node
 	}
-	must.Get(0, yaml.Unmarshal(must.Get(os.ReadFile(filepath.Join(root, "next/spec/vectors/rules.yaml"))), &all))
+	check(yaml.Unmarshal(must(os.ReadFile(filepath.Join(root, "next/spec/vectors/rules.yaml"))), &all))
 	for _, told := range all {
-		s, files := newScript(told.About), must.Get(migration.Load(filepath.Join(root, "examples/fernhollow/migrations")))
+		s, files := newScript(told.About), must(migration.Load(filepath.Join(root, "examples/fernhollow/migrations")))
 		for _, further := range told.Further {
 			if strings.HasPrefix(further, "{") {
-				files = append(files, must.Get(migration.Parse(told.About, []byte(further))))
+				files = append(files, must(migration.Parse(told.About, []byte(further))))
 			} else {
-				files = append(files, must.Get(migration.Load(filepath.Join(root, further)))...)
+				files = append(files, must(migration.Load(filepath.Join(root, further)))...)
 			}
 		}
 		_, catalog, err := migration.Plan(schema.NewCatalog(), files)
-		for _, entry := range must.Get(catalog, err).Entries() {
+		for _, entry := range must(catalog, err).Entries() {
 			s.migrate(entry)
 		}
-		must.Get(0, s.publish(told.Rules))
+		check(s.publish(told.Rules))
 		for _, edit := range told.Edits {
 			var version uint32
 			var written any
 			var named []lens.NamedOp
-			must.Get(0, cmp.Or(edit[1].Decode(&version), edit[2].Decode(&written)))
-			must.Get(0, json.Unmarshal(must.Get(json.Marshal(written)), &named))
+			check(cmp.Or(edit[1].Decode(&version), edit[2].Decode(&written)))
+			check(json.Unmarshal(must(json.Marshal(written)), &named))
 			for i := range named {
 				named[i].Collection, named[i].ID = cmp.Or(named[i].Collection, "inspections"), cmp.Or(named[i].ID, "i")
 			}
@@ -215,4 +215,15 @@ func randomRules(catalog *schema.Catalog, dice func(int) int) string {
 		file += fmt.Sprintf("{name: r%d, collection: %s, %s},", i, t.Name, test)
 	}
 	return file + "]"
+}
+
+func check(err error) {
+	if err != nil {
+		log.Panic(err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	check(err)
+	return v
 }
