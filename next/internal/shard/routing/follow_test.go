@@ -155,7 +155,7 @@ func TestTwinsDecideEachEditOnceWhileItsRecordMoves(t *testing.T) {
 	n.expect([]string{n.field(at, "j", "count"), n.field(a, "k", "count")}, []string{"59", "60"})
 }
 
-// Just before a carrier takes an edit to its record, that goes home, where a twin has the edit decided, and then comes back.
+// Just after a carrier has found an edit's record, that goes home, where a twin has the edit decided, and then comes back.
 func TestACarrierFindsTheVerdictThatItsTwinGotMeanwhile(t *testing.T) {
 	n, ana := withJobs(t)
 	n.move(routing.Move{From: a, To: b, CutOff: true}, "j")
