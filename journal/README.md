@@ -49,6 +49,9 @@ Each entry describes the system as it was when the entry was written. One that a
 | [Addresses, seats and moves](seats.md) | How does a late edit reach the record that its author meant, and who may still make one? |
 | [Mending a move of which half was lost](half-lost-moves.md) | Where is a record after each shard has been put back to a different moment? |
 | [Edits that return after a restore](returning-edits.md) | Which of two lost writes is the later, and what must a restore not undo? |
+| [Erasing by address](erasing-by-address.md) | How does an erasure find every copy of a value, without following its record's past? |
+| [Pulling files](pulling-files.md) | How does a photo follow its record, when it may still be on a tablet? |
+| [The tests of files and erasure that changed](changed-erasure-tests.md) | Which expectations about files and erasure differ from release 0.1, and why? |
 | [The tests of moves and restores that changed](changed-lifecycle-tests.md) | Which expectations about moves, restores and reused ids differ from release 0.1, and why? |
 
 ## Lenses and migrations

@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -126,5 +128,43 @@ func TestADownloadThatTellsOfErasuresInSeveralStepsForgetsTheFirstToo(t *testing
 	}
 	if w.sync(ana); len(ana.Conflicts()) > 0 || len(hers.List(inspections)) > 0 {
 		t.Errorf("she has %v, with the conflicts %v", hers.List(inspections), ana.Conflicts())
+	}
+}
+
+func TestADownloadOfOnlyTheChangedPagesTellsOfAnErasedField(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	for i, steps := range []string{`{create: jobs, fields: {name: string, secret: string}}, {create: notes, fields: {text: string}}`, `{remove: jobs.secret}`} {
+		must.Do(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(i+1, ".yaml")), fmt.Appendf(nil, "{version: %d, steps: [%s]}", i+1, steps), 0o600))
+	}
+	n := nodetest.Start(t, 1, func(config *node.Config) {
+		config.LogBytes, config.EraseWithin, config.Migrations = 1, 10*time.Second, must.Get(migration.Load(dir))
+	})[0]
+	w, operator, device := ownWorld{&world{t, t.Context(), n.URL, "north:crew"}, must.Get(migration.Catalog(dir))}, admin.New(n.URL, ""), t.TempDir()
+	file := must.Get(client.OpenFile(filepath.Join(device, "device.db")))
+	t.Cleanup(func() { file.Close() })
+	old, its := w.open(w.config(1, client.NewMemory()))
+	must.Get(its.Create("jobs", "j", fields{"name": "kept-name.", "secret": "gone-secret."}))
+	for i := range 8 { // so that the job's page is not the last
+		must.Get(its.Create("notes", fmt.Sprint(i), fields{"text": strings.Repeat("Pump ", 20_000)}))
+	}
+	w.sync(old)
+	must.Do(t, n.Upkeep.Fold(w.ctx, n.Leader, n.Shards.Of(w.space), w.space))
+	ana, _ := w.open(w.config(2, file))
+	w.sync(ana)
+
+	must.Get(operator.Retire(w.ctx, 1))
+	must.Get(operator.EraseField(w.ctx, model.EraseField{Field: "jobs.secret", Version: 1}))
+	bo, his := w.open(w.config(2, client.NewMemory()))
+	erased := must.Get(operator.Log(w.ctx, w.space, 0)).Head
+	for ; erased < 10; erased = must.Get(operator.Log(w.ctx, w.space, 0)).Head { // the tenth entry announces it
+		time.Sleep(10 * time.Millisecond)
+	}
+	for i := 0; must.Get(operator.Log(w.ctx, w.space, 0)).Floor < erased; i++ {
+		must.Get(his.Create("notes", fmt.Sprint("z", i), fields{"text": "Valve"}))
+		w.sync(bo)
+	}
+	if w.sync(ana); !slices.Equal(must.Get(nodetest.Marks(device)), []string{"kept-name."}) {
+		t.Errorf("the device has %v", must.Get(nodetest.Marks(device)))
 	}
 }

@@ -7,7 +7,16 @@ import { cover, decodePage, spanOf, spansOver, unpackPage } from "../wire/pages.
 import type { KeyedRecord, Page, Range } from "../wire/pages.js";
 import type { Chunk } from "./chunk.js";
 import { discardPages, rewind } from "./copies.js";
-import { DAMAGED, device, FORMER, numbered, pieces, SPACES, type Download } from "./layout.js";
+import {
+  DAMAGED,
+  device,
+  FORMER,
+  noteErasure,
+  numbered,
+  pieces,
+  SPACES,
+  type Download,
+} from "./layout.js";
 import type { Transaction } from "./rows.js";
 
 const downloadOf = (tx: Transaction, space: string) => tx.get(SPACES, space)!.download!;
@@ -97,7 +106,10 @@ export function install(tx: Transaction, { space, cursor, time }: Snapshot): boo
     return false;
   }
   tx.records.install(space);
-  if (erased) tx.records.rewrite(space, false);
+  if (erased) {
+    tx.records.rewrite(space, false);
+    noteErasure(tx);
+  }
   tx.delete(DAMAGED, space);
   tx.delete(FORMER, space);
   tx.put(SPACES, space, { cursor, epoch: device(tx).epoch, time, downloaded: cursor });

@@ -141,6 +141,8 @@ export interface Download {
   logged?: boolean;
   /** That has told of an erasure, whose values older copies of records may still hold. */
   erased?: boolean;
+  /** The fields that it has told of as erased, which its records lose once it is whole. */
+  erasedFields?: Slot[];
   /** Something in it is damaged. */
   spoiled?: boolean;
 }

@@ -124,12 +124,18 @@ export class Intake {
       put: (table, id, body) => tx.records.stage(space, table, id, body),
     });
     if (step.log.length > 0) updateDownload(tx, space, { logged: true });
-    if (this.erasures.length > erasures) updateDownload(tx, space, { erased: true });
+    const erasedFields = [
+      ...(tx.get(SPACES, space)!.download!.erasedFields ?? []),
+      ...this.erasures.slice(erasures).flatMap(({ table, id }) => (id ? [] : table)),
+    ];
+    if (this.erasures.length > erasures) updateDownload(tx, space, { erased: true, erasedFields });
     if (tx.records.isSpoiled(space)) updateDownload(tx, space, { spoiled: true });
     if (step.resume) return updateDownload(tx, space, { resume: step.resume });
     // A view never goes back, even if another process has got further meanwhile.
     if (step.cursor < known) return discardPages(tx, space);
-    if (installDownload(tx, step)) askAboutHeld(tx, this.by.user);
+    if (!installDownload(tx, step)) return;
+    askAboutHeld(tx, this.by.user);
+    this.erasures.push(...erasedFields.map((table) => ({ table, id: "", space })));
   }
 
   private page(step: Snapshot): void {

@@ -290,9 +290,9 @@ func TestAnErasureKeepsARejectedEditToAnItemThatWasGivenAway(t *testing.T) {
 }
 
 // givenOnInALaterSpace has the job "between" take a photo from "first", go to the second space, and give it to "last".
-func givenOnInALaterSpace(t *testing.T, s *server, spaces [3]string) {
+func givenOnInALaterSpace(t *testing.T, s *server, spaces [3]string, first ...string) {
 	office, _ := photographed(t, s, spaces[0], "first", "between")
-	office.send(2, give("of-first", "between")).verdicts("applied")
+	office.send(2, append(first, give("of-first", "between"))...)
 	s.moveJob("between", spaces[0], spaces[1])
 	s.desk("bo", spaces[1]).send(2, op("create", "jobs", "last", `{}`), give("of-first", "last")).verdicts("applied", "applied")
 }
@@ -367,8 +367,7 @@ func TestAnErasureIsNotRefusedForAnItemThatWasGivenOnBetweenTwoMoves(t *testing.
 func TestAnErasureKeepsARejectedEditToAnItemThatWasGivenOnInALaterSpace(t *testing.T) {
 	t.Parallel()
 	s, spaces := startWithPhotos(t), crews(t)
-	givenOnInALaterSpace(t, s, spaces)
-	s.desk("cleo", spaces[0]).send(2, op("update", "photos", "of-first", `{"url": 5, "caption": "Work"}`))
+	givenOnInALaterSpace(t, s, spaces, op("update", "photos", "of-first", `{"url": 5, "caption": "Work"}`))
 	s.get("/v1/spaces/" + spaces[0] + "/rejections").says("Work")
 	s.eraseJob(spaces[1], "between", "").has(`{}`)
 	s.eraseJob(spaces[0], "first", "").has(`{}`)

@@ -22,15 +22,17 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/model/wire"
 )
 
-// A site is three nodes whose files can be searched.
+// A site is some nodes whose files can be searched.
 type site struct {
 	*server
 	dirs []string // of the nodes, and of the store of files
 }
 
-func startSite(t *testing.T) *site {
+func startSite(t *testing.T) *site { return startSiteOf(t, 3) }
+
+func startSiteOf(t *testing.T, nodes int) *site {
 	key, s := newKey(t), &site{dirs: []string{t.TempDir()}}
-	n := nodetest.Start(t, 3, func(config *node.Config) {
+	n := nodetest.Start(t, nodes, func(config *node.Config) {
 		config.Cluster.Shards, config.API, config.EraseWithin = 2, api.Options{Wait: patience}, 4*time.Second
 		config.Verifier = must.Get(auth.NewVerifier(auth.Config{KeyFile: key + ".pub", Audience: "sync"}))
 		config.Migrations, config.Files.Store = must.Get(migration.Load(fernhollow+"migrations")), filestore.Dir{Path: s.dirs[0]}

@@ -134,8 +134,9 @@ func (s *Service) takeSentence(ctx context.Context, shard uint32, q sentence) (n
 // from which any of those files came, which then have the same to do. The node must lead the shard.
 func (s *Service) Erase(ctx context.Context, shard uint32, name string) (sources []string, _ error) {
 	before := map[string]rows.File{}
+	var rewrites uint64
 	dooms, err := listed(s, shard, name, func(v *space.View) (dooms []rows.Doom) {
-		if due := erase.Searches(v); due.After > 0 || due.IsEmpty() { // or else the erased values may still name them
+		if rewrites = erase.ReadState(v).Rewrites; isClean(v, rewrites) {
 			dooms = slices.Collect(rows.Dooms(v))
 		}
 		for _, d := range dooms {
@@ -144,12 +145,21 @@ func (s *Service) Erase(ctx context.Context, shard uint32, name string) (sources
 		return dooms
 	})
 	if err == nil && len(dooms) > 0 {
-		sources, err = s.carryOut(ctx, shard, name, dooms, before)
+		sources, err = s.carryOut(ctx, shard, name, dooms, before, rewrites)
 	}
 	return sources, cmp.Or(err, s.emptyTrash(ctx, shard, name))
 }
 
-func (s *Service) carryOut(ctx context.Context, shard uint32, name string, dooms []rows.Doom, before map[string]rows.File) ([]string, error) {
+// isClean reports whether a space's records have lost their erased values, which would otherwise keep the files that they name, and
+// whether it has had just so many rewrites.
+func isClean(v *space.View, rewrites uint64) bool {
+	due := erase.Searches(v)
+	return (due.After > 0 || due.IsEmpty()) && erase.ReadState(v).Rewrites == rewrites
+}
+
+func (s *Service) carryOut(
+	ctx context.Context, shard uint32, name string, dooms []rows.Doom, before map[string]rows.File, rewrites uint64,
+) ([]string, error) {
 	found, err := s.search(shard, name, "", slices.Collect(maps.Keys(before)), 0)
 	if err != nil {
 		return nil, err
@@ -175,10 +185,11 @@ func (s *Service) carryOut(ctx context.Context, shard uint32, name string, dooms
 				return err
 			}
 			var gone []erase.Erasure
+			isSure := isClean(tx.View, rewrites)
 			for _, d := range some {
 				f := rows.Read(tx.View, d.Hash)
-				if f.IsLent != before[d.Hash].IsLent {
-					continue // another doom may have come meanwhile
+				if f.IsLent != before[d.Hash].IsLent || found.named[d.Hash] && !isSure {
+					continue // it must be looked at again
 				} else if rows.ForgetDoom(tx, d); f.Erased || !goes(d, f) {
 					continue
 				} else if rows.Put(tx, rows.File{Hash: d.Hash, Erased: true}); d.Sender == "" { // devices may have it in their caches
@@ -202,8 +213,11 @@ func (s *Service) emptyTrash(ctx context.Context, shard uint32, name string) err
 			return now.Sub(time.UnixMilli(int64(t.Deleted))).Abs() < s.EraseWithin/deleteAgainShare
 		})
 	})
+	if s.Store == nil { // a leader that has one may come
+		return err
+	}
 	for some := range slices.Chunk(due, rowsAtOnce) {
-		for i := 0; i < len(some) && err == nil && s.Store != nil; i++ {
+		for i := 0; i < len(some) && err == nil; i++ {
 			if err = s.deleteBytes(ctx, &some[i].File); err == nil && some[i].Deleted == 0 {
 				s.events.WithLabelValues("collected").Inc()
 			}

@@ -182,12 +182,15 @@ func (s *site) blankEdits(after uint64, dropsNotes bool) error {
 	if err != nil || len(kept)+len(logged) == 0 {
 		return err
 	}
-	err = s.do(func(tx *lead.Tx) {
+	// The dooms are stored first, in case the node dies, and again last, in case a search has found the files still named.
+	condemn := func(tx *lead.Tx) {
 		for subject, lost := range gone.files {
 			files.Condemn(tx, lost, subject, "")
 		}
+		erase.NoteRewrite(tx)
 		tx.Seal()
-	})
+	}
+	err = s.do(condemn)
 	for some := range slices.Chunk(kept, keptAtOnce) {
 		if err != nil {
 			break
@@ -210,5 +213,8 @@ func (s *site) blankEdits(after uint64, dropsNotes bool) error {
 		})
 		logged = slices.DeleteFunc(logged, func(position uint64) bool { return position <= through })
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return s.do(condemn)
 }

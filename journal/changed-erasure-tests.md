@@ -1,0 +1,36 @@
+# The tests of files and erasure that changed
+
+The black-box tests of release 0.1 were ported to the second core. These expectations differ. [Erasing by address](erasing-by-address.md) and [Pulling files](pulling-files.md) have the designs.
+
+## Erasure
+
+| Test | Before | Now | Why |
+|---|---|---|---|
+| `AnErasedRecordLeavesNoValueInAnyFileOfAnyNode` | An edit to an erased record that had moved, and to one that had stayed, was `partly_applied` | It is `record_erased`, and the rest is kept | An edit is atomic |
+| The same | A late photo was uploaded by the admin | By the edit's writer | A rejected edit erases only its sender's uploads |
+| The same | An edit to a child whose create had just been rejected was at once `record_erased` | It is once the search has marked the child | One search serves all that is late |
+| The same | The list had a record once for each space | Once, with its `home` | It is a list of addresses |
+| `ARejectedEditOfAnySizeIsKept…`, `ALargeRejectedEditIsKept…` | `record_erased`, with no values | `invalid` or `too_large`, and the values go within seconds | The same |
+| `AnEditToAnItemOfAnErasedRecord…`, `AnItemIsErasedFromASpace…`, `MoreItemsAreErased…` | A late HTTP edit to an item was `record_erased` | It is `record_missing`, and the values go within seconds | No index leads from an item to its record |
+| `AnErasureSaysThatAnItemIsInAnotherRecordsHistory` | To ask again, after `reserve`, gave 422 again | It succeeds | The ledger that told of the gift has been erased |
+| `TheListOfErasuresSparesAnItem…`, `AnErasedItemDoesNotPass…` | A second cluster stood for the restored one | It is restored from a backup | Hidden ids are random |
+| The same | An item was followed through a change of its key | That case is gone | An item with another key is another item |
+| `AnErasureKeepsARejectedEditToAnItemThatWasGivenOnInALaterSpace` | The edit was sent after the move | Before it | It would now follow the item |
+| `ARequestForAGoneRecordOfAUnionSparesItsNamesake` | A late edit reached the email that had moved or been erased | It is `record_missing` | Nothing says which of the two had the plain id, so the server does not guess |
+| `ADeviceThatHasLeftASpaceForgets…` | An edit to a deleted record gave the rejection | A rule gives it | Such an edit is now applied |
+
+Not ported:
+
+- Those that give the id of a record that has moved to another record. That is now `id_taken`. `ErasureReachesAnEditThatWasPartedInAnotherSpace` has the one kind of namesake that is left.
+- Those of `items_shared_ids_test.go` and `items_stories_test.go`, and of `client/purge_test.go`, which builds ops that no longer exist.
+- `APendingEditOutlivesTheErasureOfAnItemThatItOnlyPlaces`, in the Go client.
+- `AnInvalidEditThatNamesAnErasedRecordIsNotAppliedAgain` and `APendingCreateOfAnErasedRecordIsNotShown`, which use the old protocol.
+
+## Files
+
+| Test | Before | Now | Why |
+|---|---|---|---|
+| `OnlyWhatNothingNamesIsCollected` | A replaced photo went after the retention | Only once its record's history has expired too | A replay may need it |
+| `TheCopiesThatMovesMakeCountTowardsTheMoversQuota`, `AMoveTakesItsFiles…` | A file could not be read until it was copied | It can, and only the copy waits | The new space reads the old one's bytes |
+| `AnErasureLetsAFileFollowAnotherRecordThatHasMoved` | The old space stopped serving the shared photo | It serves it until the other record is erased too | Its copy of that record names the photo |
+| `ARemovalLosesToAnEdit…`, `ASpaceThatOnceErasedAFile…`, `ABackupAsksAgainForAFile…` | | Gone | They tested commands and debts that no longer exist |
