@@ -15,7 +15,7 @@ The black-box tests of release 0.1 were ported to the second core. These expecta
 | `AnErasureSaysThatAnItemIsInAnotherRecordsHistory` | To ask again, after `reserve`, gave 422 again | It succeeds | The ledger that told of the gift has been erased |
 | `TheListOfErasuresSparesAnItem…`, `AnErasedItemDoesNotPass…` | A second cluster stood for the restored one | It is restored from a backup | Hidden ids are random |
 | The same | An item was followed through a change of its key | That case is gone | An item with another key is another item |
-| `AnErasureKeepsARejectedEditToAnItemThatWasGivenOnInALaterSpace` | The edit was sent after the move | Before it | It would now follow the item |
+| `AnErasureKeepsARejectedEditToAnItemThatWasGivenOnInALaterSpace` | The edit had a wrong type, and was sent after the move | It has an unknown field, and is sent before | It would now follow the item. One with a wrong type is an edit to the array of the record that had the item, and goes with that |
 | `ARequestForAGoneRecordOfAUnionSparesItsNamesake` | A late edit reached the email that had moved or been erased | It is `record_missing` | Nothing says which of the two had the plain id, so the server does not guess |
 | `ADeviceThatHasLeftASpaceForgets…` | An edit to a deleted record gave the rejection | A rule gives it | Such an edit is now applied |
 

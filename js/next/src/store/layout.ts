@@ -142,7 +142,7 @@ export interface Download {
   /** That has told of an erasure, whose values older copies of records may still hold. */
   erased?: boolean;
   /** The fields that it has told of as erased, which its records lose once it is whole. */
-  erasedFields?: Slot[];
+  erasedFields?: number[];
   /** Something in it is damaged. */
   spoiled?: boolean;
 }

@@ -367,7 +367,7 @@ func TestAnErasureIsNotRefusedForAnItemThatWasGivenOnBetweenTwoMoves(t *testing.
 func TestAnErasureKeepsARejectedEditToAnItemThatWasGivenOnInALaterSpace(t *testing.T) {
 	t.Parallel()
 	s, spaces := startWithPhotos(t), crews(t)
-	givenOnInALaterSpace(t, s, spaces, op("update", "photos", "of-first", `{"url": 5, "caption": "Work"}`))
+	givenOnInALaterSpace(t, s, spaces, op("update", "photos", "of-first", `{"nonsense": "Work"}`))
 	s.get("/v1/spaces/" + spaces[0] + "/rejections").says("Work")
 	s.eraseJob(spaces[1], "between", "").has(`{}`)
 	s.eraseJob(spaces[0], "first", "").has(`{}`)
