@@ -40,7 +40,7 @@ const (
 )
 
 // What the rules make of an op with a risk.
-var ruleBooks = map[string]string{"open": "true", "strict": "after.risk != 1", "broken": "after.risk != 1 || 1 / (after.risk - 1) > 0"}
+var ruleBooks = map[string]string{"open": "risk >= 0", "strict": "risk != 1", "broken": "1 / (risk - 1) < 0"}
 
 var (
 	lawSpaces      = []string{"a:crew", "b:crew", "c:crew", "d:crew"}
@@ -54,7 +54,9 @@ type countedOp struct {
 	amount int64
 	// isOptional says that an admin has applied it, which its device may not know, and which a restore may have undone.
 	isOptional bool
-	story      string
+	// hasSibling says that its edit has another op, and isTorn that a torn restore may have kept only one of the two.
+	hasSibling, isTorn bool
+	story              string
 }
 
 // A game is devices, a dispatcher and an operator, who act at random while nodes are killed.
@@ -86,7 +88,7 @@ func TestEachOpCountsOnceOnTheRecordThatItsAuthorMeant(t *testing.T) {
 					}
 				}
 				if era < 2 {
-					g.restore(seed%2 == uint64(era))
+					g.restore(seed%3 == uint64(era)) // every third game has no torn one
 				}
 			}
 			g.settle()
@@ -178,7 +180,7 @@ func (g *game) play(withKill bool) {
 }
 
 func (g *game) setRules(book string) error {
-	source := fmt.Sprintf("{version: 1, rules: [{name: risk, collection: jobs, allow: %[1]q}, {name: noted, collection: notes, allow: %[1]q}]}", ruleBooks[book])
+	source := fmt.Sprintf("{version: 1, rules: [{name: risk, collection: jobs, valid: %[1]q}, {name: noted, collection: notes, valid: %[1]q}]}", ruleBooks[book])
 	_, err := admin.Post[any](g.ctx, g.Client, "/v1/admin/rules/publish", fields{"file": model.File{Name: "rules.yaml", Source: source}})
 	return err
 }
@@ -207,7 +209,9 @@ func (g *game) edit(c *client.Client) {
 		ops, made[tag] = append(ops, op), &countedOp{address: address{collection, fmt.Sprint(doc["home"]), id}, amount: amount, story: fmt.Sprint(op.Op, " ", len(ops), " in ", name)}
 	}
 	if _, err := space.Edit(ops...); err == nil { // a sync may have taken a record away meanwhile
-		maps.Copy(g.ops, made)
+		for tag, op := range made {
+			g.ops[tag], op.hasSibling = op, len(made) > 1
+		}
 	}
 }
 
@@ -254,6 +258,9 @@ func (g *game) restore(isTorn bool) {
 	must.Do(g.t, g.cluster.Kill())
 	g.site = start(g.t, local.Config{Nodes: 3, Shards: 4})
 	if isTorn {
+		for _, op := range g.ops {
+			op.isTorn = op.hasSibling
+		}
 		g.restoreTorn(pick(g, g.backups), pick(g, g.backups), g.backups[0], g.backups[1])
 	} else {
 		must.Do(g.t, must.Get(backup.Open(pick(g, g.backups))).Restore(g.ctx, g.Client, quiet))
@@ -311,10 +318,10 @@ func (g *game) check() {
 			}
 			story += fmt.Sprintf("\n%s (%s) adds %d; applied by an admin %v%s", tag, op.story, op.amount, op.isOptional, g.verdictsOn(tag))
 			for i := range len(possible) {
-				if !isRejected[tag] {
-					possible[i] += op.amount
-				} else if op.isOptional {
+				if op.isTorn || op.isOptional && isRejected[tag] {
 					possible = append(possible, possible[i]+op.amount)
+				} else if !isRejected[tag] {
+					possible[i] += op.amount
 				}
 			}
 		}
