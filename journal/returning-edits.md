@@ -48,6 +48,8 @@ Four devices add random amounts to sums on three nodes, with moves, retries, hel
 | A returning create was rejected as `id_taken`, although its record had it | Seats objected before the record was asked for the key |
 
 One game in 48 then failed on the case that [the repair](half-lost-moves.md#what-the-tests-found) leaves: a torn restore had kept one op of an edit and lost the other. The checker now lets the ops of such edits count once or not at all, if they were made before a torn restore. Every third game has none, and stays exact.
-The game had also held no edit at all, since its rules were of the kind from which a cluster with no auth exempts everybody. It now counts them.
+The game had also held no edit at all, since its rules were of the kind from which a cluster with no auth exempts everybody. It now counts them, and at once found one more.
+A held edit is released where its record is, and its own space then notes the verdict. A backup can have the note without the edit, with no move torn, so the returning edit was told that it was applied, and was lost.
+Ordering those two steps in a backup would have added a second rule like that for moves. Instead, such a note counts only in its own epoch, and after that the seat is asked.
 
 My first guess for the first bug was the repair, since whole records seemed to vanish after a torn restore. Subtracting the amounts showed that exactly the ops before a second create were gone. My first fix covered only records that were born away from home, and failed again in 3 of 8 games.

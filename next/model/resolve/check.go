@@ -13,7 +13,7 @@ import (
 func (d *decision) isRepeated() bool {
 	r := d.record(d.op.Key)
 	// A record that has moved can outlive the receipts in its old space, if that is put back to an earlier state.
-	mayHaveOutlived := r.Public() != nil && r.Arrived != 0 && !d.op.Program && d.op.Seen.Cursor.Epoch != d.by.Epoch
+	mayHaveOutlived := r.Public() != nil && (r.Arrived != 0 || r.Home != "") && !d.op.Program && d.op.Seen.Cursor.Epoch != d.by.Epoch
 	if r.Public() == nil || d.op.Again == nil && d.edit.First == 0 && !mayHaveOutlived {
 		return false
 	}

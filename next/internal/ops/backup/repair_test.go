@@ -119,3 +119,33 @@ func TestAnEditThatItsRecordHasTakenAlongCountsOnce(t *testing.T) {
 		t.Errorf("the new space has %v", jobs)
 	}
 }
+
+// The job's new space is copied before it applies a held edit, and the old space after it has heard of that. No move is torn,
+// so an ordinary backup can be like this.
+func TestAnEditReturnsThoughItsOldSpaceHasHeardThatItWasApplied(t *testing.T) {
+	t.Parallel()
+	g := newGame(t, 0)
+	spaces := oneOnEachShard(4, "crew")
+	ana := g.tablets[0]
+	must.Do(t, ana.Follow(spaces[0]))
+	must.Get(ana.Space(spaces[0]).Create("jobs", "x", nil))
+	g.sync(ana)
+	must.Do(t, g.setRules("broken"))
+	must.Get(ana.Space(spaces[0]).Update("jobs", "x", fields{"tag": "held", "risk": 1, "total": 5}))
+	g.sync(ana)
+	must.Get(g.Move(g.ctx, spaces[0], "jobs", "x", 1, spaces[1]))
+	before := g.backUpTo()
+	must.Do(t, g.setRules("open"))
+	for len(ana.Rejected()) > 0 {
+		g.sync(ana)
+	}
+	after := g.backUpTo()
+
+	g.site = start(t, local.Config{Shards: 1})
+	g.restoreTorn(after, before, after, after)
+	g.launch(0)
+	g.sync(g.tablets[0])
+	if jobs := must.Get(g.AllRecords(g.ctx, spaces[1], "jobs", 1)); jobs[0]["total"] != 5.0 {
+		t.Errorf("the new space has %v", jobs)
+	}
+}

@@ -144,7 +144,9 @@ func (rs *receipts) between(from, to uint64) (found []wire.Verdict) {
 	verdicts, gaps := rs.rows(isVerdict, from, to), rs.rows(isGap, from, to)
 	recent := rs.recent
 	for seq := from; seq < to; seq++ {
-		if v := seek(&verdicts, seq); v != nil {
+		if v := seek(&verdicts, seq); v != nil && v.Space != "" && v.Code == "" && v.At.Epoch != rs.view.Epoch() {
+			continue // the space that applied it may have been put back to before that, so only its own receipt counts
+		} else if v != nil {
 			found = wire.AddVerdict(found, v.Of(seq))
 		} else if v := seek(&recent, seq); v != nil {
 			found = wire.AddVerdict(found, v.Of(seq))
@@ -171,7 +173,9 @@ func Repeated(v *space.View, subject string, writer, seq, count uint64) (_ wire.
 	rs := readReceipts(v, subject, writer)
 	found := rs.between(seq, seq+count)
 	for v := range slices.Values(found) {
-		count -= v.Count
+		if v.Space == "" { // a replica may not know yet that a new epoch has put any other in doubt
+			count -= v.Count
+		}
 	}
 	return wire.Outcome{Next: rs.next, Verdicts: found}, count == 0
 }
