@@ -18,8 +18,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/quota"
 )
 
-// bytesPerIndexedID turns --indexed-ids into the memory that it stands for.
-const bytesPerIndexedID = 30
+// bytesPerIndexedID turns --indexed-ids into memory for marks. By default that is a quarter of the machine's, which 1,500 spaces need of 16 GB.
+const bytesPerIndexedID = 60
 
 func main() { os.Exit(cli.MainWith(start, commands.Fleet(), commands.Backup(), commands.Restore())) }
 
