@@ -1188,3 +1188,21 @@ Only the lens of revision 9 reads it as 51381. The author's cursor was also past
 A reviewer found that each hid a write in silence. So the tests of [a delete above a deleted child](bugs/delete-above-a-deleted-child-conflicts.md) and of
 [a create below a returned parent](bugs/create-below-a-returned-parent-conflicts-with-its-author.md) are expected failures again, and the stories that broke the fixes are ordinary tests.
 The second test has lost a case that gave a parent's identity, as no client does. The reviewer's story takes its place.
+
+## The judge of ordinary use follows what happens out of sight
+
+In release 0.1 a deleted job took no writes. In the second core it takes writes and keeps, and the judge could not see those. It was wrong in 13 of the 15 errors of seed 202, and in all 10 of seed 303.
+Each rule below has a test in [`hidden.test.ts`](../lab/checks/ordinary/hidden.test.ts), with a right history and the same one with an error planted. No limit, workload or seed changed.
+
+| The judge was wrong when | The rule now | What it still catches |
+|---|---|---|
+| Ana kept her side while the job or item was deleted, so the screens before and after could not show what she meant | The keep is judged at the first screen that has the job or item again. It may undo only an action of the conflict's other side, in the conflict's field, and only for the kept side's own value, an item on which that side had worked unawares, or its plain list | A keep that also loses a note, that gives a third value, or that was of the delete alone. An undelete that brings back a removed item on which nobody had worked |
+| A delete hid Ana's value and was undone before she synced, and somebody who knew of the value had replaced it or removed its item | That loss ends when the job or item is back, as it already did if the value itself came back | A replacement by somebody who had not seen the value, and a delete that stands |
+| Ana's value lost while it was out of sight. She was shown the conflict and dismissed it, and the judge missed the value only later | She has been told if, since the value was last on show, she was shown an overwrite that she lost and that held this very value | A conflict that holds another value, or none |
+| One conflict was an `overwrite` at the version with the array, and a `delete` after an upgrade. Its ground was then too old | A conflict with the same job, field, sides and times is held against the same ground. It is still counted again if it has none | A conflict between another pair of edits |
+
+We suspected that the judge did not allow for a conflict which somebody else had settled before its loser synced. It did, but for the undone delete above.
+
+On one recorded run of release 0.1 (seed 12, 2,512 saves), the judge gives the same counts before and after: 69 silent losses, 1 change on the wrong item, 8 doubles, 15 untold losers, 4 failed keeps, 39 needless conflicts and 3 needless rejections.
+
+One gap is older than this change. If a delete comes between a loss and its `keep`, the judge does not demand that the keep bring the work back. It only checks that the keep does no harm.

@@ -1,10 +1,9 @@
 // The reasons for which a user would accept a conflict or a rejection. Any other is needless.
 
 import { fact, type ShownConflict, type Sync } from "../history.ts";
-import { changesList, isInPlainList, knew, mayBeApplied } from "./ledger.ts";
+import { areUnaware, changesList, isInPlainList, knew, mayBeApplied } from "./ledger.ts";
 import type { Delivery, Entry, Ledger } from "./ledger.ts";
 
-const areUnaware = (a: Entry, b: Entry) => a.user !== b.user && !knew(a, b) && !knew(b, a);
 const takesItemAway = ({ verb, value }: Entry) => verb === "move-item" || value === null;
 
 const jobsChangedBy = ({ verb, job, value }: Entry) =>

@@ -4,6 +4,7 @@ import { DISPATCHER } from "../history.ts";
 import type { Action, Event, Keep, Save, ShownConflict, Sync } from "../history.ts";
 import { ERRORS, noActivity, type Activity, type Finding, type Kind } from "./findings.ts";
 import { followsGuess, hasGrounds, isRightlyRejected, type Rejection } from "./grounds.ts";
+import { HiddenKeep } from "./hidden-keeps.ts";
 import { meantByKeep } from "./keeps.ts";
 import { Ledger, mayBeApplied, type Delivery } from "./ledger.ts";
 import { Losses, type Notice } from "./losses.ts";
@@ -42,7 +43,11 @@ class Judge {
   private readonly spoiled = new Set<string>();
   /** The conflicts that have been counted, by what stays the same if their job moves. */
   private readonly counted = new Set<string>();
+  /** For the two sides of each conflict, the step after which its ground must have been delivered. */
+  private readonly firstSince = new Map<string, number>();
   private readonly movedJobs = new Set<string>();
+  /** Each `keep` so far, with the save that stands for it. */
+  private readonly keeps: { hidden: HiddenKeep; delivery: Delivery }[] = [];
   private step = 0;
   private backupStep = 0;
   /** The last step of the recovery from a restore. */
@@ -125,6 +130,12 @@ class Judge {
     if (person.keep) this.settle(person.keep, person, screen);
     const open = sync.conflicts.map((conflict) => this.notice(conflict, user));
     if (!sync.recovering) {
+      for (const { hidden, delivery } of this.keeps) {
+        const actions = hidden.meant(screen);
+        if (actions.length === 0) continue;
+        const { state, step } = delivery;
+        Object.assign(this.ledger.add({ ...delivery.save, actions }), { state, step });
+      }
       this.checkShown(screen);
       this.losses.look(screen, step);
       this.losses.tell(user, open, screen, step);
@@ -185,7 +196,9 @@ class Judge {
       plain,
       unrepeatable: true,
     };
-    Object.assign(this.ledger.add(save), { state: "applied", step: this.step });
+    const hidden = new HiddenKeep(keep, before!, this.ledger);
+    const delivery = Object.assign(this.ledger.add(save), { state: "applied", step: this.step });
+    this.keeps.push({ hidden, delivery });
   }
 
   private notice(conflict: ShownConflict, user: string): Notice {
@@ -201,8 +214,12 @@ class Judge {
     if (this.counted.has(name)) return notice;
     this.counted.add(name);
     this.activity.conflicts++;
+    // The removal of an item is an overwrite to a version that has the array, and a delete to one that has rows.
+    const twin = [job, topic, lost, won, times].join();
+    const since = this.firstSince.get(twin) ?? lastSync;
+    this.firstSince.set(twin, since);
     const isReplayed = this.step === this.recoveryStep || lastSync <= this.recoveryStep;
-    if (isReplayed || hasGrounds(conflict, lastSync, this.ledger)) return notice;
+    if (isReplayed || hasGrounds(conflict, since, this.ledger)) return notice;
     this.findings.push({
       kind: followsGuess(conflict, this.ledger) ? "guess-conflict" : "needless-conflict",
       step: this.step,

@@ -33,8 +33,7 @@ export function meantByKeep(keep: Keep, before: Screen, after: Screen, ledger: L
   return actions;
 
   function isAskedFor(change: Shown, conflict: ShownConflict): boolean {
-    const [kept, other] =
-      keep.side === "lost" ? [conflict.lost, conflict.won] : [conflict.won, conflict.lost];
+    const { kept, other } = sidesOf(keep, conflict);
     const entries = ledger.on(change.fact).filter(({ delivery }) => delivery.state !== "unsent");
     const writers = entries.filter((entry) => entry.value === change.value);
     const isOwnWork = writers.some((entry) => entry.user === kept);
@@ -57,8 +56,13 @@ export function meantByKeep(keep: Keep, before: Screen, after: Screen, ledger: L
   }
 }
 
+/** Returns the user whose side of a conflict was kept, and the user whose side was given up. */
+export function sidesOf({ side }: Keep, { lost, won }: ShownConflict) {
+  return side === "lost" ? { kept: lost, other: won } : { kept: won, other: lost };
+}
+
 /** Reports whether a screen has the item or the job to which a fact belongs. */
-function hasHolder({ job, item, fact: name }: Shown, screen: Screen): boolean {
+export function hasHolder({ job, item, fact: name }: Shown, screen: Screen): boolean {
   if (name === fact.exists(job)) return true;
   return item && name !== fact.holder(item) ? screen.holderOf(item) !== null : screen.hasJob(job);
 }

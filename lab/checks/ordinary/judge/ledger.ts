@@ -37,6 +37,8 @@ export function knew(later: Entry, earlier: Entry): boolean {
   return mayBeApplied(earlier) && earlier.delivery.step <= later.delivery.save.seen;
 }
 
+export const areUnaware = (a: Entry, b: Entry) => a.user !== b.user && !knew(a, b) && !knew(b, a);
+
 export class Ledger {
   readonly entries: Entry[] = [];
   readonly deliveries: Delivery[] = [];

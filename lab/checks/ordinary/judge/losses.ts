@@ -3,6 +3,7 @@
 
 import { DISPATCHER, fact, type Keep, type ShownConflict } from "../history.ts";
 import type { Kind } from "./findings.ts";
+import { hasHolder } from "./keeps.ts";
 import { changesList, isApplied, isInPlainList, knew, mayBeApplied } from "./ledger.ts";
 import type { Entry, Ledger } from "./ledger.ts";
 import type { Screen } from "./screen.ts";
@@ -25,6 +26,8 @@ interface Loss {
   /** The conflicts that may stand for it on its author's device. */
   keys: string[];
   keeps: number;
+  /** What it went out of sight with, until that is back. */
+  hiddenWith?: "job" | "item";
   /** A restore has replayed the edits in another order, so any conflict since the action may be the one. */
   isReplayed: boolean;
 }
@@ -58,6 +61,7 @@ export class Losses {
   /** Finds the losses that a screen shows, and those that are over. */
   look(screen: Screen, step: number): void {
     for (const entry of this.ledger.entries) {
+      this.noteReturn(entry, screen);
       if (!this.isWanted(entry)) continue;
       const isShown = entry.order ? this.showsOrder(entry, screen) : screen.shows(entry);
       if (isShown === undefined) continue;
@@ -77,6 +81,7 @@ export class Losses {
           state: "untold",
           keys: [],
           keeps: 0,
+          hiddenWith: hiddenWith(entry, screen),
           isReplayed,
         });
       }
@@ -122,6 +127,17 @@ export class Losses {
     }
   }
 
+  /** To undo a delete ends the loss of what it hid, even if somebody has since replaced or removed that on purpose. */
+  private noteReturn(entry: Entry, screen: Screen): void {
+    const loss = this.losses.get(entry);
+    if (!loss?.hiddenWith) return;
+    const now = hiddenWith(entry, screen);
+    if (now === loss.hiddenWith || now === "job") return;
+    loss.hiddenWith = now;
+    if (this.ledger.isReplaced(entry) || this.wentWithItsHolder(entry, screen))
+      this.losses.delete(entry);
+  }
+
   /** Reports whether an action should be on show. Its author no longer wants it once she has removed its item. */
   private isWanted(entry: Entry): boolean {
     const isOwnRemoval = (other: Entry) =>
@@ -156,6 +172,14 @@ export class Losses {
     const since = loss.isReplayed ? entry.delivery.step - 1 : loss.since;
     const heard = this.notices.filter((n) => n.step > since && this.ledger.concerns(n, entry));
     if (loss.isReplayed && heard.some((notice) => notice.lost === entry.user)) return;
+    // A value that lost while it was out of sight is missed only later. She may have dismissed its conflict by then.
+    const hadIt = ({ user, lost, kind, markers, step }: Notice) =>
+      user === entry.user &&
+      lost === user &&
+      kind === "overwrite" &&
+      step < loss.step &&
+      markers.includes(entry.value ?? "");
+    if (heard.some(hadIt)) return;
     // The conflict that a loss brings is shown to the device whose sync caused it.
     const isKnown = heard.some((notice) => notice.step <= loss.step);
     this.fail(isKnown ? "untold" : "loss", loss, `or else a conflict for ${entry.user}`);
@@ -252,6 +276,11 @@ export class Losses {
     if (pairs.length === 0 || this.ledger.inTopic(entry).some(isRival)) return undefined;
     return pairs.every(([first, second]) => screen.isBefore(first, second));
   }
+}
+
+function hiddenWith(entry: Entry, screen: Screen): Loss["hiddenWith"] {
+  if (hasHolder(entry, screen)) return undefined;
+  return screen.hasJob(entry.job) ? "item" : "job";
 }
 
 function meaning({ fact, value, order }: Entry): string {
