@@ -111,12 +111,19 @@ func TestAPendingChildLeavesWithItsParent(t *testing.T) {
 	for changed := ana.Changed(); len(here.List(inspections)) > 0; changed = ana.Changed() {
 		<-changed
 	}
+	waiting := here.List("photos")
+	ana.Disconnect() // so as not to wait for her next attempt
 	must.Get(admin.New(w.url, "").Quarantine(w.ctx, blocked, false))
 	must.Do(t, office.Follow("south:crew"))
 	w.sync(ana, office)
 	if photos, moved := here.List("photos"), office.Space("south:crew").List("photos"); len(photos) > 0 || len(moved) != 1 {
 		t.Errorf("the old space shows %v, and the new one %v", photos, moved)
 	}
+	t.Run("before its verdict", func(t *testing.T) {
+		if len(waiting) > 0 {
+			must.KnownBug(t, "the old space still shows %v", waiting)
+		}
+	})
 }
 
 func TestARecordThatMovesUnchangedShowsWithoutABarrier(t *testing.T) {

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"net/http"
 	"path/filepath"
 	"testing"
 
@@ -13,7 +14,7 @@ import (
 
 func TestARevocationOutlivesARestore(t *testing.T) {
 	t.Parallel()
-	for _, knownTo := range []string{"the backup", "a later backup beside it", "the old cluster", "an old data directory"} {
+	for _, knownTo := range []string{"the backup", "a later backup beside it", "the old cluster", "an old data directory", "nothing that is left"} {
 		t.Run(knownTo, func(t *testing.T) {
 			t.Parallel()
 			key, backups, data, quiet := newKey(t), t.TempDir(), "", func(backup.Progress) {}
@@ -38,10 +39,13 @@ func TestARevocationOutlivesARestore(t *testing.T) {
 				b.LearnFromNeighbours()
 			case "the old cluster":
 				must.Do(t, b.LearnFromCluster(t.Context(), old.client()))
-			default:
+			case "an old data directory":
 				must.Do(t, b.LearnFromDirectory(data))
 			}
 			must.Do(t, b.Restore(t.Context(), restored.client(), quiet))
+			if knownTo == "nothing that is left" && stolen.get(crew+"/log").status == http.StatusOK {
+				must.KnownBug(t, "the token works again")
+			}
 			stolen.get(crew + "/log").fails(model.NeedsAuth)
 			restored.as(ana).get(crew + "/log").has(`{}`)
 		})

@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 )
 
 func (s *site) backUpTo() string {
@@ -147,5 +148,35 @@ func TestAnEditReturnsThoughItsOldSpaceHasHeardThatItWasApplied(t *testing.T) {
 	g.sync(g.tablets[0])
 	if jobs := must.Get(g.AllRecords(g.ctx, spaces[1], "jobs", 1)); jobs[0]["total"] != 5.0 {
 		t.Errorf("the new space has %v", jobs)
+	}
+}
+
+// One edit adds to two jobs in their new space. The first then moves on, and only the shard between loses all that.
+func TestAnEditToTwoRecordsIsWholeOrKeptAfterATornRecovery(t *testing.T) {
+	t.Parallel()
+	g := newGame(t, 0)
+	spaces := oneOnEachShard(4, "crew")
+	ana, both := g.tablets[0], []lens.NamedOp(nil)
+	must.Do(t, ana.Follow(spaces[0]))
+	for _, id := range []string{"x", "y"} {
+		must.Get(ana.Space(spaces[0]).Create("jobs", id, nil))
+		both = append(both, lens.NamedOp{Op: "update", Collection: "jobs", ID: id, Set: fields{"tag": id, "total": 5}})
+	}
+	g.sync(ana)
+	must.Get(ana.Space(spaces[0]).Edit(both...))
+	for _, id := range []string{"x", "y"} {
+		must.Get(g.Move(g.ctx, spaces[0], "jobs", id, 1, spaces[1]))
+	}
+	before := g.backUpTo()
+	g.sync(ana)
+	must.Get(g.Move(g.ctx, spaces[1], "jobs", "x", 1, spaces[2]))
+	after := g.backUpTo()
+
+	g.site = start(t, local.Config{Shards: 1})
+	g.restoreTorn(after, before, after, after)
+	g.launch(0)
+	g.sync(g.tablets[0])
+	if y := must.Get(g.AllRecords(g.ctx, spaces[1], "jobs", 1))[0]; y["total"] != 5.0 && len(g.tablets[0].Rejected()) == 0 {
+		must.KnownBug(t, "the edit counts as applied, and its second record is %v", y)
 	}
 }
