@@ -328,8 +328,8 @@ lint-audit: $(NODE_MODULES)
 	cd lab/promises && ../../js/node_modules/.bin/oxlint --deny-warnings -c ../../js/.oxlintrc.json
 
 lint-checks: $(NODE_MODULES)
-	js/node_modules/.bin/prettier --check lab/harness lab/checks
-	js/node_modules/.bin/oxlint --deny-warnings -c js/.oxlintrc.json lab/harness lab/checks
+	js/node_modules/.bin/prettier --check lab/harness lab/checks "next/lab/released/*.mjs"
+	js/node_modules/.bin/oxlint --deny-warnings -c js/.oxlintrc.json lab/harness lab/checks next/lab/released
 	js/node_modules/.bin/tsc -p lab/checks
 
 $(NODE_MODULES) $(EXAMPLE_MODULES) $(EXPO_MODULES) $(SITE_MODULES): %/node_modules/.package-lock.json: %/package-lock.json

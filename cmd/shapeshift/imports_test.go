@@ -28,7 +28,7 @@ var layers = [][]string{
 	{"internal/edge/presence", "internal/edge/revocation", "internal/ops/check", "internal/ops/importer", "internal/ops/sink"},
 	{"internal/edge/files"},
 	{"internal/ops/backup"},
-	{"internal/edge/api", "internal/edge/gateway", "internal/ops/drafts"},
+	{"internal/edge/api", "internal/edge/gateway", "internal/ops/drafts", "internal/release01"},
 	{"internal/node", "lab/history"},
 	{"lab/faults", "lab/fleet"},
 	{"internal/ops/cli"},
@@ -57,7 +57,7 @@ var layers = [][]string{
 	{"next/internal/edge/presence", "next/internal/ops/check"},
 	{"next/internal/edge/files"},
 	{"next/internal/ops/backup", "next/internal/ops/erasure"},
-	{"next/internal/edge/api", "next/internal/edge/gateway", "next/internal/ops/drafts"},
+	{"next/internal/edge/api", "next/internal/edge/gateway", "next/internal/ops/drafts", "next/internal/ops/upgrade"},
 	{"next/internal/node"},
 	{"next/lab"},
 	{"lab/sim"},
@@ -106,6 +106,8 @@ func fault(from, imported string) string {
 		switch folder, importedLayer := place(ours); {
 		case folder != home && importedLayer >= layer:
 			return "it is not in a lower layer"
+		case ours == "internal/release01" && from != "next/internal/ops/upgrade":
+			return "only the upgrade reads what release 0.1 stored"
 		case ours == "internal/must" && !strings.HasSuffix(from, "test"):
 			return "that is only for tests"
 		case within(from, "client", "next/client") && within(ours, "internal", "next/internal", "next/model/resolve", "model/expr/cel", "model/schema/migration"):

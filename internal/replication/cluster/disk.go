@@ -58,7 +58,10 @@ type label struct {
 	Address string `json:"address"`
 	// Replicas is the cluster's. The flags say only how many it would be founded with.
 	Replicas int `json:"replicas,omitempty"`
-	// used is set if there is a label at all, even a damaged one.
+	// Inherits and Former are set from an upgrade until the node has a cluster. They are the old cluster's epoch, and the old label.
+	Inherits uint64 `json:"inherits,omitempty"`
+	Former   *label `json:"former,omitempty"`
+	// used is set if there is a label at all, even a damaged one, unless it is that of an upgrade.
 	used bool
 }
 
@@ -66,8 +69,8 @@ func sealed(line []byte) []byte {
 	return fmt.Appendf(nil, "%s\n%08x\n", line, crc32.ChecksumIEEE(line))
 }
 
-// readLabel reads the label, and refuses a directory that this node must not use.
-func readLabel(c Config) (label, error) {
+// loadLabel reads the label. A damaged one has no format.
+func loadLabel(c Config) (label, error) {
 	file, err := c.FS.Open(c.path(labelFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return label{}, nil
@@ -79,11 +82,23 @@ func readLabel(c Config) (label, error) {
 	if err != nil {
 		return label{}, err
 	}
-	l := label{used: true}
+	var l label
 	line, _, _ := bytes.Cut(content, []byte("\n"))
-	switch {
-	case !bytes.Equal(content, sealed(line)) || json.Unmarshal(line, &l) != nil:
+	if !bytes.Equal(content, sealed(line)) || json.Unmarshal(line, &l) != nil {
 		return label{used: true}, nil // it is written again from the map
+	}
+	l.used = l.Inherits == 0
+	return l, nil
+}
+
+// readLabel reads the label, and refuses a directory that this node must not use.
+func readLabel(c Config) (label, error) {
+	l, err := loadLabel(c)
+	switch {
+	case err != nil || l == label{used: l.used}:
+		return l, err
+	case l.Format == DiskFormat && c.Format == DatedFormat:
+		return l, fmt.Errorf("%s holds data of release 0.1. Stop every node of its cluster, and run `shapeshift upgrade %[1]s` on each", c.Dir)
 	case l.Format != c.Format:
 		return l, fmt.Errorf("%s has format %d, and this version reads only format %d", c.Dir, l.Format, c.Format)
 	case l.Address == c.Advertise:

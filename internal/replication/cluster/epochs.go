@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -8,9 +9,12 @@ import (
 
 // Epochs returns the epochs that a cluster of [DatedFormat] has had, oldest first: the time of its founding, and then about that
 // of each unsafe recovery, in Unix milliseconds. They rise, and the last is that of [Node.Identity]. It is nil until the node is formed.
+// A cluster that has been upgraded begins in the old cluster's epoch instead, which may be any number.
 func (n *Node) Epochs() []uint64 {
 	if m := n.layout.Load(); m != nil {
-		return n.recovered().epochs(m.Founded)
+		epochs := n.recovered().epochs(m.Founded)
+		epochs[0] = cmp.Or(m.Inherited, m.Founded)
+		return epochs
 	}
 	return nil
 }

@@ -64,7 +64,8 @@ type greeting struct {
 	// Listening says that it is too soon to say so, or that the node has been called by a member of some cluster.
 	Listening  bool
 	NeverFound bool
-	Permitted  bool // to found
+	Permitted  bool   // to found
+	Inherits   uint64 `json:",omitempty"` // see inherit.go
 	Name       string
 	Seeds      []string
 	Node       placement.NodeView
@@ -88,7 +89,7 @@ func (n *Node) answerHello(_ context.Context, h hello) (greeting, error) {
 		g.Listening = true
 	} else if !f.label.used {
 		g.Empty, g.NeverFound, g.Seeds, g.Node = true, n.config.NeverFound, n.config.Seeds, n.founderView()
-		if g.Permitted = n.config.hasPermit(); h.Founder != 0 {
+		if g.Permitted, g.Inherits = n.config.hasPermit() || f.label.Inherits != 0, f.label.Inherits; h.Founder != 0 {
 			f.pledge = h.Founder
 		}
 	}
@@ -151,7 +152,7 @@ func (n *Node) form() error {
 		return fmt.Errorf("%s has lost its log, and there is no other copy: restore a backup", n.config.Dir)
 	}
 	alone := n.config.Advertise == peer.LocalAddress // so nobody can call
-	if alone && n.config.NeverFound && !n.config.hasPermit() {
+	if alone && n.config.NeverFound && !n.config.hasPermit() && n.founding.get().Inherits == 0 {
 		return fmt.Errorf("%s is empty: check the mount or, for a first start, run `shapeshift cluster found --data %[1]s`", n.config.Dir)
 	}
 	n.founding.mu.Lock()
@@ -196,7 +197,7 @@ func (n *Node) tryToForm(single *placement.Map, listened bool) error {
 	var stranger string
 	isNew := h.Epoch == 0 // otherwise its disk says which cluster is its own
 	if isNew {
-		stranger = n.config.dropStrangers(greetings)
+		stranger = cmp.Or(n.config.dropStrangers(greetings), dropOtherHeirs(greetings, f.get().Inherits))
 	}
 	var members []string
 	if !slices.ContainsFunc(slices.Collect(maps.Values(greetings)), func(g greeting) bool { return g.Map != nil }) {
@@ -204,7 +205,7 @@ func (n *Node) tryToForm(single *placement.Map, listened bool) error {
 		others, members = n.askCallers(hello{Epoch: h.Epoch, WantsMap: true})
 		maps.DeleteFunc(others, func(_ string, g greeting) bool { return g.Map == nil })
 		if maps.Copy(greetings, others); isNew {
-			stranger = cmp.Or(stranger, n.config.dropStrangers(greetings))
+			stranger = cmp.Or(stranger, n.config.dropStrangers(greetings), dropOtherHeirs(greetings, f.get().Inherits))
 		}
 	}
 
@@ -301,7 +302,7 @@ func (n *Node) chooseMap(greetings map[string]greeting, founds bool, single *pla
 	}
 	m := placement.Found(randomID(), n.config.Shards, n.config.Replicas, founders)
 	if n.config.Format >= DatedFormat {
-		m.Founded = uint64(max(time.Now().UnixMilli(), 1))
+		m.Founded, m.Inherited = uint64(max(time.Now().UnixMilli(), 1)), n.founding.label.Inherits
 	}
 	return m, true, ""
 }

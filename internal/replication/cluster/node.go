@@ -253,7 +253,9 @@ func (n *Node) Identity() Identity {
 	}
 	epoch := m.Epoch ^ n.peers.Era()
 	if m.Founded != 0 {
-		epoch = n.recovered().lastEpoch(m.Founded)
+		if epoch = n.recovered().lastEpoch(m.Founded); epoch == m.Founded && m.Inherited != 0 {
+			epoch = m.Inherited
+		}
 	}
 	return Identity{Epoch: epoch, Shards: m.Shards(), Replicas: m.Replicas, FirstShards: m.FirstShards}
 }

@@ -31,6 +31,8 @@ type Map struct {
 	Replicas int    `json:"replicas"`
 	// Founded is when that was, in Unix milliseconds. It is 0 in a cluster whose epochs are random.
 	Founded uint64 `json:"founded,omitempty"`
+	// Inherited is 0, or the epoch of the cluster from which this one was upgraded. It then stands in place of Founded as the first.
+	Inherited uint64 `json:"inherited,omitempty"`
 	// FirstShards is how many shards it was founded with.
 	FirstShards int `json:"first_shards"`
 	// Protocol is the newest version that every node has been seen to speak. It only rises.

@@ -21,7 +21,9 @@ import (
 // bytesPerIndexedID turns --indexed-ids into memory for marks. By default that is a quarter of the machine's, which 1,500 spaces need of 16 GB.
 const bytesPerIndexedID = 60
 
-func main() { os.Exit(cli.MainWith(start, commands.Fleet(), commands.Backup(), commands.Restore())) }
+func main() {
+	os.Exit(cli.MainWith(start, commands.Fleet(), commands.Backup(), commands.Restore(), commands.Upgrade()))
+}
 
 func start(flags released.Config) (cli.Node, error) {
 	return node.Start(node.Config{

@@ -35,6 +35,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/internal/ops/expiry"
 	"github.com/shapeshift-sync/shapeshift/next/internal/ops/repair"
 	"github.com/shapeshift-sync/shapeshift/next/internal/ops/scrub"
+	"github.com/shapeshift-sync/shapeshift/next/internal/ops/upgrade"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/census"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/next/internal/shard/decide"
@@ -88,11 +89,12 @@ type Node struct {
 	Gateway *gateway.Gateway
 	Files   *files.Service
 
-	disk    *patientDisk
-	store   *machine.Store
-	api     *api.Server
-	stop    context.CancelFunc
-	workers sync.WaitGroup
+	disk      *patientDisk
+	store     *machine.Store
+	api       *api.Server
+	upgrading *upgrade.Pending // nil unless the node began with data of release 0.1
+	stop      context.CancelFunc
+	workers   sync.WaitGroup
 
 	published, draining atomic.Bool
 	failed              chan error
@@ -116,6 +118,10 @@ func Start(config Config) (*Node, error) {
 	// A quarter leaves time for a file of the log to be ended, to grow old and to be trimmed.
 	config.Cluster.LogAge = config.EraseWithin / 4
 	if err := cluster.Check(config.Cluster); err != nil {
+		return nil, err
+	}
+	upgrading, err := upgrade.Find(config.Cluster.Dir)
+	if err != nil {
 		return nil, err
 	}
 	catalog, err := routing.NewCatalog()
@@ -145,7 +151,7 @@ func Start(config Config) (*Node, error) {
 	decider := decide.New(decide.Config{Leader: leader, Quotas: config.Quotas, Lower: program.Lower, SetAsideBefore: shards.SetAsideBefore})
 	mover := routing.NewMover(shards, decider, config.Files.Quotas.Space)
 	census.Serve(leader)
-	n := &Node{Cluster: member, Leader: leader, Upkeep: state.Upkeep, Shards: shards, disk: disk, store: state, failed: make(chan error, 1)}
+	n := &Node{Cluster: member, Leader: leader, Upkeep: state.Upkeep, Shards: shards, disk: disk, store: state, upgrading: upgrading, failed: make(chan error, 1)}
 	hub := feed.NewHub(member, n.Shards)
 	sightings := presence.New(member, func(ctx context.Context, home uint32, all []census.Sighting) error {
 		return census.Record(ctx, leader, home, all)
@@ -179,7 +185,7 @@ func Start(config Config) (*Node, error) {
 	mux.Handle("GET "+wire.Path, n.api.GuardSocket(n.Gateway))
 	mux.Handle("GET "+wire.FilesPath, n.api.FileSocket())
 	mux.Handle("/", n.api)
-	n.Handler = api.LimitUnreadBodies(mux)
+	n.Handler = api.LimitUnreadBodies(n.closedWhileUpgrading(mux))
 
 	n.run(
 		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, revoked.Run, sweeper.Run, eraser.Run, eraser.Compact, n.Files.RunChores,
@@ -201,15 +207,17 @@ func Start(config Config) (*Node, error) {
 	return n, nil
 }
 
-// run starts the node's background work, once the cluster has formed.
+// run starts the node's background work, once the cluster has formed and any upgrade is done.
 func (n *Node) run(workers ...func(context.Context)) {
 	var ctx context.Context
 	ctx, n.stop = context.WithCancel(context.Background())
 	n.workers.Go(func() { n.watchCluster(ctx) })
+	begun := make(chan struct{})
+	n.workers.Go(func() { n.finishUpgrade(ctx, begun) })
 	for _, work := range workers {
 		n.workers.Go(func() {
 			select {
-			case <-n.Cluster.Formed():
+			case <-begun:
 				work(ctx)
 			case <-ctx.Done():
 			}

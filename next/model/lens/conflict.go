@@ -33,6 +33,8 @@ type Conflict struct {
 	Lost, Won Side
 	// Below is the descendant on which the lost op was, if a delete hides work below the record. Otherwise it is zero.
 	Below Key
+	// Unapplied says that the work which a delete hides was rejected, as release 0.1 did. Keeping it then writes its Sets too.
+	Unapplied bool
 	// Extra is for later releases. Readers keep it and ignore it.
 	Extra string
 }

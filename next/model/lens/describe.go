@@ -105,7 +105,7 @@ type NamedConflict struct {
 	// Work is what the edit that lost to a delete wrote, in the words of its own version. Of work on a record below
 	// the deleted one, it names only that record.
 	Work []NamedOp `json:"work,omitempty"`
-	// Rejected says that the lost change has not been made, since the record did not have its item.
+	// Rejected says that the lost change has not been made, since the record did not have its item, or release 0.1 rejected it.
 	Rejected bool `json:"rejected,omitempty"`
 }
 
@@ -129,7 +129,7 @@ func (t *Translator) TranslateConflict(key Key, now *Record, c *Conflict, to uin
 	if sh == nil {
 		return NamedConflict{}, false
 	}
-	named := NamedConflict{Kind: "overwrite", Collection: sh.Name, ID: key.ID, Fields: []string{}, Rejected: c.Kind == Stray}
+	named := NamedConflict{Kind: "overwrite", Collection: sh.Name, ID: key.ID, Fields: []string{}, Rejected: c.Kind == Stray || c.Unapplied}
 	fields := sh.filter(touches)
 	for _, f := range fields {
 		named.Fields = append(named.Fields, f.path)

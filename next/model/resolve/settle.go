@@ -84,7 +84,9 @@ func undeletion() []lens.Write {
 // undo returns the writes that bring back the lost side of a conflict. Each has the winner's value as its base.
 func (s *step) undo(c *lens.Conflict) (writes []lens.Write) {
 	if c.Kind == lens.Hidden {
-		return undeletion()
+		if writes = undeletion(); !c.Unapplied {
+			return writes
+		}
 	}
 	won := slices.Clone(s.claims.cells)
 	for _, set := range c.Won.Sets {

@@ -10,6 +10,7 @@ import (
 const (
 	conflictItem tag = iota + 1
 	conflictBelow
+	conflictUnapplied
 )
 
 // AppendConflict appends c.
@@ -17,6 +18,9 @@ func AppendConflict(c *lens.Conflict, b []byte) []byte {
 	b, start := begin(appendSide(&c.Won, appendSide(&c.Lost, AppendUint(b, c.Kind))))
 	if b = appendTextField(b, conflictItem, c.Item); c.Below != (lens.Key{}) {
 		b = appendField(b, conflictBelow, &c.Below, func(k *lens.Key, b []byte) []byte { return AppendKey(b, *k) })
+	}
+	if c.Unapplied {
+		b = append(b, byte(conflictUnapplied), 0)
 	}
 	return end(append(b, c.Extra...), start)
 }
@@ -30,6 +34,8 @@ func ReadConflict(c *lens.Conflict, r *Reader) {
 			c.Item = r.Rest()
 		case conflictBelow:
 			c.Below = ReadKey(r)
+		case conflictUnapplied:
+			c.Unapplied = true
 		default:
 			return false
 		}

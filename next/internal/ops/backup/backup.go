@@ -89,7 +89,8 @@ func checksum(data []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-func partPath(dir string, part int) string {
+// PartPath returns the file of a part in a directory.
+func PartPath(dir string, part int) string {
 	return filepath.Join(dir, fmt.Sprintf("shard-%04d.zst", part))
 }
 
@@ -118,7 +119,7 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 	copyPart := func(ctx context.Context, part int) error {
 		return persevere(ctx, func() (err error) {
 			cuts[part], rows[part] = cut{}, nil
-			m.Parts[part], err = download(ctx, client, part, partPath(dir, part), func(item command.Item) {
+			m.Parts[part], err = download(ctx, client, part, PartPath(dir, part), func(item command.Item) {
 				cuts[part].add(item)
 				rows[part] = noteFile(rows[part], item)
 			})
@@ -175,7 +176,7 @@ func download(ctx context.Context, client *admin.Client, shard int, path string,
 		return part, err
 	}
 	defer body.Close()
-	err = writeDurably(path, func(file io.Writer) (err error) {
+	err = WriteDurably(path, func(file io.Writer) (err error) {
 		part, err = inspect(io.TeeReader(body, file), each)
 		return err
 	})
@@ -212,13 +213,13 @@ func writeManifest(dir string, m *Manifest) error {
 	if err != nil {
 		return err
 	}
-	return writeDurably(filepath.Join(dir, manifestName), func(file io.Writer) error {
+	return WriteDurably(filepath.Join(dir, manifestName), func(file io.Writer) error {
 		return json.NewEncoder(file).Encode(sealed{checksum(encoded), encoded})
 	})
 }
 
-// writeDurably makes a file appear at path only once it is whole and on the disk.
-func writeDurably(path string, write func(io.Writer) error) error {
+// WriteDurably makes a file appear at path only once it is whole and on the disk.
+func WriteDurably(path string, write func(io.Writer) error) error {
 	file, err := os.OpenFile(path+partialSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err

@@ -108,7 +108,7 @@ func takeFiles(ctx context.Context, client *admin.Client, dir string, rows []spa
 		return c.taken, err
 	}
 	c.taken.SHA256 = checksum(c.list.Bytes())
-	return c.taken, writeDurably(filepath.Join(dir, listName), func(w io.Writer) error {
+	return c.taken, WriteDurably(filepath.Join(dir, listName), func(w io.Writer) error {
 		_, err := c.list.WriteTo(w)
 		return err
 	})
@@ -138,7 +138,7 @@ func (c *fileCopy) fetch(ctx context.Context, row spaceFile) error {
 	} else if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return writeDurably(path, func(w io.Writer) error {
+	return WriteDurably(path, func(w io.Writer) error {
 		sum := sha256.New()
 		_, err := io.Copy(io.MultiWriter(w, sum), body)
 		if err == nil && hex.EncodeToString(sum.Sum(nil)) != row.Hash {

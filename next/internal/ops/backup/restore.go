@@ -33,7 +33,8 @@ type Backup struct {
 	ListsAsOf, ErasedAsOf time.Time
 	// SetAside has a restore hand the edits that the backup lacks back to their devices, instead of applying them again.
 	SetAside bool
-	dir      string
+	// dir is the backup's directory. parts is the same, unless they have been converted from an earlier format.
+	dir, parts string
 }
 
 // Open reads the manifest in dir.
@@ -45,11 +46,28 @@ func Open(dir string) (*Backup, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	b := &Backup{dir: dir}
+	b := &Backup{dir: dir, parts: dir}
 	if err := b.decode(data); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return b, nil
+}
+
+// Converted returns the backup in dir, which is of an earlier format, once its parts have been converted into another directory.
+// It decodes those, and measures them for the manifest.
+func Converted(id, dir, parts string, m Manifest) (*Backup, error) {
+	m.Format = machine.BackupFormat
+	for part := range m.Parts {
+		file, err := os.Open(PartPath(parts, part))
+		if err != nil {
+			return nil, err
+		}
+		m.Parts[part], err = inspect(file, func(command.Item) {})
+		if err := errors.Join(err, file.Close()); err != nil {
+			return nil, fmt.Errorf("%s: %w", file.Name(), err)
+		}
+	}
+	return &Backup{Manifest: m, ID: id, ListsAsOf: m.Finished, ErasedAsOf: m.Finished, dir: dir, parts: parts}, nil
 }
 
 func (b *Backup) decode(data []byte) error {
@@ -78,7 +96,7 @@ func (b *Backup) Verify(ctx context.Context, report func(Progress)) error {
 		return err
 	}
 	return eachPart(ctx, &b.Manifest, report, func(_ context.Context, part int) error {
-		file, err := os.Open(partPath(b.dir, part))
+		file, err := os.Open(PartPath(b.parts, part))
 		if err != nil {
 			return err
 		}
@@ -112,7 +130,7 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(
 		if slices.Contains(state.Imported, part) {
 			return nil
 		}
-		return persevere(ctx, func() error { return client.RestorePart(ctx, b.ID, part, partPath(b.dir, part)) })
+		return persevere(ctx, func() error { return client.RestorePart(ctx, b.ID, part, PartPath(b.parts, part)) })
 	})
 	if err != nil {
 		return err

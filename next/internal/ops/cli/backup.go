@@ -72,6 +72,8 @@ has the catalog. Devices and HTTP callers are told to wait until all is in. If t
 interrupted, run it again, and it goes on from the shards that are missing. A cluster that has
 data, even from this backup, is left as it is, and the command fails.
 
+A backup of release 0.1 is converted first, in $TMPDIR. With --check, that rehearses an upgrade.
+
 Devices then send again, by themselves, the edits that the backup lacks. If you restore in order to
 undo those edits, give --set-aside.
 
@@ -79,10 +81,11 @@ Tokens stay revoked, and records and fields stay erased, if the backup knows of 
 backup of the cluster beside it, or whatever --since names.`,
 		Args: cobra.ExactArgs(1),
 		RunE: r.Run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-			b, err := backup.Open(args[0])
+			b, discard, err := openBackup(cmd, args[0])
 			if err != nil {
 				return err
 			}
+			defer discard()
 			if err := b.Verify(cmd.Context(), showProgress(cmd.ErrOrStderr(), "checked")); err != nil {
 				return err
 			}

@@ -157,3 +157,6 @@ func In(item command.Item) (*Sighting, error) {
 	s, err := decode(item.Value)
 	return &s, err
 }
+
+// Adopt stores a sighting that an upgrade brings, in a transaction on a shard's own rows.
+func Adopt(tx *lead.Tx, s Sighting) { tx.Put(sightingRows, s.key(), wire.Freeze(s.append(nil))) }

@@ -60,6 +60,9 @@ func readReceipts(v *space.View, subject string, writer uint64) (rs receipts) {
 
 func (rs *receipts) save(tx *lead.Tx, now uint64) {
 	recent := rs.recent[max(len(rs.recent)-recentSpans, 0):]
+	for len(recent) > 0 && recent[0].At.Epoch > recent[len(recent)-1].At.Epoch { // an upgraded cluster's first may be any number
+		recent = recent[1:]
+	}
 	b := wire.AppendUint(wire.AppendUint(make([]byte, 0, 96), rs.next), now)
 	b = wire.AppendUint(wire.AppendBool(b, rs.hasRows), len(recent))
 	var last wire.Verdict

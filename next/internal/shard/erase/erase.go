@@ -74,20 +74,26 @@ func (e *Erasure) IsRecord() bool { return e.Table != 0 && e.ID != "" }
 // Announce logs that some records, fields or files have been erased, and adds them to the list. It fills in when, and who asked.
 func Announce(tx *lead.Tx, subject string, erased []Erasure) {
 	for some := range slices.Chunk(erased, EntryEffects) {
-		change, state := Change(some), ReadState(tx.View)
+		change := Change(some)
 		change.Subject, change.Time = subject, uint64(max(time.Now().UnixMilli(), 1))
 		tx.SetUrgent()
 		tx.Append(&change)
-		for _, e := range some {
-			b := wire.AppendUint(wire.AppendString(nil, subject), change.Time)
-			b = wire.AppendList(wire.AppendList(b, e.Items, appendText), e.Spared, appendText)
-			if tx.Put(listRows, space.Number(tx.Head())+rowOf(e.Address), wire.Freeze(b)); e.ID == "" {
-				state.Fields++
-			}
-		}
-		state.Last = tx.Head()
-		state.put(tx)
+		List(tx, subject, tx.Head(), change.Time, some)
 	}
+}
+
+// List adds to the list some erasures that the log has announced at a position and a time.
+func List(tx *lead.Tx, subject string, position, time uint64, erased []Erasure) {
+	state := ReadState(tx.View)
+	for _, e := range erased {
+		b := wire.AppendUint(wire.AppendString(nil, subject), time)
+		b = wire.AppendList(wire.AppendList(b, e.Items, appendText), e.Spared, appendText)
+		if tx.Put(listRows, space.Number(position)+rowOf(e.Address), wire.Freeze(b)); e.ID == "" {
+			state.Fields++
+		}
+	}
+	state.Last = position
+	state.put(tx)
 }
 
 // Change returns the change that announces some erasures.

@@ -23,6 +23,9 @@ type Layout struct {
 	LogBytes uint64
 	Sizes
 	Quarantined bool
+	// Converted is the position through which an upgrade wrote the log, or 0. Those entries give the values that the pages have, but
+	// not their cells or their conflicts. So they serve histories and feeds, and no device is sent them.
+	Converted uint64
 
 	// version is random, and new whenever pages are written. past is new whenever what was true at some position is
 	// rewritten, as it is when histories expire.
@@ -52,7 +55,10 @@ func (l *Layout) encode() string {
 	for _, n := range l.Sizes.numbers() {
 		b = wire.AppendUint(b, *n)
 	}
-	return wire.Freeze(wire.AppendBool(b, l.Quarantined))
+	if b = wire.AppendBool(b, l.Quarantined); l.Converted != 0 {
+		b = wire.AppendUint(b, l.Converted)
+	}
+	return wire.Freeze(b)
 }
 
 // DecodeLayout decodes [store.Header.Layout].
@@ -67,7 +73,10 @@ func DecodeLayout(encoded string) (l Layout, _ error) {
 	for _, n := range l.Sizes.numbers() {
 		*n = r.Uint()
 	}
-	if l.Quarantined = r.Bool(); l.Floor > l.Folded || l.Folded > l.Newest || l.FloorEnd > l.FoldedEnd {
+	if l.Quarantined = r.Bool(); r.More() {
+		l.Converted = r.Uint()
+	}
+	if l.Floor > l.Folded || l.Folded > l.Newest || l.FloorEnd > l.FoldedEnd {
 		r.Fail()
 	}
 	return l, store.Unreadable(r.Done())

@@ -81,7 +81,13 @@ func (tx *Tx) Seal() { tx.sealing = true }
 // It fills in the change's Space, Epoch, Revision and Skipped, and its Time and Position unless those are set. A position past the
 // next makes the log jump.
 func (tx *Tx) Append(change *wire.Change, notes ...Note) {
-	change.Space, change.Epoch, change.Revision = tx.name, tx.Epoch(), tx.facts.Revision()
+	change.Revision = tx.facts.Revision()
+	tx.AppendAsOf(change, notes...)
+}
+
+// AppendAsOf is [Tx.Append] for a change that was decided under the revision of the catalog that it gives.
+func (tx *Tx) AppendAsOf(change *wire.Change, notes ...Note) {
+	change.Space, change.Epoch = tx.name, tx.Epoch()
 	if change.Position = cmp.Or(change.Position, tx.head+1); change.Position <= tx.head || change.Edits.Count == 0 || tx.name == Own {
 		tx.Fail(fmt.Errorf("%w: %d edits cannot be appended at %d, after %d", ErrFault, change.Edits.Count, change.Position, tx.head))
 		return
