@@ -66,6 +66,7 @@ All of these are fixed.
 - A new item that the leader took for a twin overwrote, with no conflict, a field that a colleague had cleared.
 - Keeping a stray added its item although that was only removed in another record, so it could be there twice.
 - Two creates of one id did not share the equal values of a plain array that a later version extracts.
+- An edit was rejected because it gave a position to an entry that had been erased.
 - An old app's new order was hidden if its customer, an entity that cascades, had been deleted.
 
 ## Tests of mechanisms

@@ -25,7 +25,7 @@ A device keeps those in which its own id made a side. To go by the user would lo
 `Replica.look`, one at a time, so they can later stay on disk.
 
 **What was seen is a linked list.** Each record on show points to its last pending op, and that to the one below. A form keeps the pointer, which costs nothing and never changes.
-A save walks it to find the slots that a pending write had covered.
+A save walks it to find the slots that a pending write had covered. At first 6,000 edits to two records took 12 s that way, so an op now takes the place of an earlier one that says nothing more. They take 1 s.
 
 **A difference never shows twice, at the price of sometimes not showing.** A pending change to a sum shows as a difference only if the device has read every entry since it was made, or has its verdict.
 After a download, a move or a restore it shows as typed. The alternative was a mark in each copy for each writer, which release 0.1 had, with many bugs.

@@ -30,10 +30,11 @@ func (d *decision) isRepeated() bool {
 // placesNothing reports whether the present op only gives a position to an entry of a list that is missing. A device writes such
 // ops to make room beside entries that its user never touched, so one is no reason to reject an edit.
 func (d *decision) placesNothing() bool {
-	return d.onlyPlaces(d.op) && d.Record(d.op.Table, d.op.ID) == nil
+	return d.OnlyPlaces(d.op) && d.Record(d.op.Table, d.op.ID) == nil
 }
 
-func (res *Resolver) onlyPlaces(op *lens.Op) bool {
+// OnlyPlaces reports whether an op does nothing but give a position to an entry of a list.
+func (res *Resolver) OnlyPlaces(op *lens.Op) bool {
 	return !op.Create && len(op.Writes) == 1 && res.isOrder(op.Writes[0].Slot)
 }
 
@@ -120,7 +121,7 @@ func (d *decision) checkProgram() *lens.Error {
 		switch {
 		case len(hiders) == 0:
 			return nil
-		case err != nil, table != nil && table.List != nil && (d.onlyPlaces(op) || op.Kind() == lens.Delete && r.Deleted()):
+		case err != nil, table != nil && table.List != nil && (d.OnlyPlaces(op) || op.Kind() == lens.Delete && r.Deleted()):
 		case hiders[0] == op.Key:
 			err = &lens.Error{Code: lens.RecordDeleted, Reason: d.name(op.Key) + " was deleted"}
 		default:

@@ -1,9 +1,10 @@
 // What the author of an op had seen. That is the log up to a cursor, and the device's own edits that were on show.
 // But a pending write hides whatever arrives under it, so the slots that it reaches keep the cursor of that write.
 
-import { entry } from "../base/data.js";
+import { entry, equal } from "../base/data.js";
 import { isSameCursor, kindOf, nameOfKey, START } from "../lens/index.js";
 import type { Cursor, Exception, Key, Sight, Slot, SlotWrite, Translator } from "../lens/index.js";
+import { idOf } from "../lens/items/index.js";
 import { UNKNOWN_EPOCH } from "../store/layout.js";
 import { baseOf, isDifference, surplusOf } from "./lay.js";
 import type { PendingOp } from "./pending.js";
@@ -20,7 +21,7 @@ export interface Basis {
   readonly create?: PendingOp;
 }
 
-/** A pending op on show, with those under it. */
+/** A pending op on show, with those under it that still matter. */
 export interface Laid {
   readonly part: PendingOp;
   /** Its changes to sums and sets show as differences, and so hide nothing. */
@@ -37,9 +38,44 @@ export const withOp = (
 ): Basis => ({
   home: basis.home,
   cursor: basis.cursor,
-  top: { part, differences, under: basis.top },
+  top: { part, differences, under: without(basis.top, part, differences) },
   create: makes ? part : basis.create,
 });
+
+/** How far down `without` looks. */
+const MAX_LOOKBACK = 16;
+
+/** Leaves out an op that says nothing which a later one does not. So a save does not walk all of a long backlog. */
+function without(
+  laid: Laid | undefined,
+  later: PendingOp,
+  differences: boolean,
+  depth = 0,
+): Laid | undefined {
+  if (!laid || depth === MAX_LOOKBACK) return laid;
+  if (laid.differences === differences && isRepeated(laid.part, later)) return laid.under;
+  const under = without(laid.under, later, differences, depth + 1);
+  return under === laid.under ? laid : { ...laid, under };
+}
+
+function isRepeated({ op, stamp }: PendingOp, later: PendingOp): boolean {
+  // What a write to plain members hides depends on which they are.
+  const isAlike = ({ slot, value, base, returned }: SlotWrite) =>
+    !returned &&
+    (!Array.isArray(value) || !!idOf(value[0])) &&
+    later.op.writes.some(
+      (w) => w.slot === slot && !w.base === !base && (w.value === null) === (value === null),
+    );
+  return (
+    stamp.op.writer === later.stamp.op.writer &&
+    stamp.op.seq <= later.stamp.op.seq &&
+    !op.move &&
+    !op.shows &&
+    kindOf(op) === kindOf(later.op) &&
+    op.writes.every(isAlike) &&
+    equal(op.seen, later.op.seen)
+  );
+}
 
 /** Returns how far a record is current, if that is not its space's cursor. One that is only pending goes by its create. */
 export const cursorOf = ({ cursor, create }: Basis): Cursor | undefined =>

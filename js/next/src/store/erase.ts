@@ -83,7 +83,7 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
         [op, ...above, ...(op.move ? [op.move.to] : [])].some(isErased) ||
         (op.move && !stays(op.move));
       if (goes && op.create) names.add(nameOfAddress({ home: edit.space, ...op }));
-      if (goes) return { ...withoutValues(op), erased: true };
+      if (goes && !op.places) return { ...withoutValues(op), erased: true };
       return fields.size > 0
         ? { ...op, writes: op.writes.filter(stays), shows: op.shows?.filter(stays) }
         : op;

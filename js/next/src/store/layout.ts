@@ -40,6 +40,8 @@ export interface OwnOp extends Op {
   shows?: SlotValue[];
   /** In the move of an item, that item as each form of its array had it. */
   carries?: SlotValue[];
+  /** It only gives an entry a position, so it has nothing to erase, and the server skips it if the entry is gone. */
+  places?: boolean;
   /** Its record has been erased. It is still sent, with no values, but is shown nowhere. */
   erased?: boolean;
 }

@@ -194,7 +194,7 @@ func (w *work) objection(e *edit, isApart bool) *lens.Error {
 	for i := range w.edit.Ops {
 		op := &w.edit.Ops[i]
 		named := w.named(op)
-		if at := slices.IndexFunc(named, func(a lens.Address) bool { return w.seatOf(a).Erased }); at >= 0 {
+		if at := slices.IndexFunc(named, func(a lens.Address) bool { return w.seatOf(a).Erased }); at >= 0 && !w.resolver.OnlyPlaces(op) {
 			erased = cmp.Or(erased, rejection(lens.RecordErased, "%s has been erased", w.name(named[at].Key)))
 			if parent, isSpelled := w.parentOf(op); parent.ID != "" && !isSpelled { // by which a new record is erased too
 				op.Parents = append(slices.Clip(op.Parents), parent)

@@ -1,0 +1,211 @@
+// What a device's own files hold once a record or a field has been erased.
+
+import { randomBytes } from "node:crypto";
+import { readdirSync, readFileSync } from "node:fs";
+import { join } from "node:path";
+import { expect, onTestFinished, test, vi } from "vitest";
+import { sqlite } from "../src/storage/sqlite.js";
+import { shapeshift, startCluster } from "./support/cluster.js";
+import { doom, launch, scratchDir, SPACE } from "./support/device.js";
+import { generate, MIGRATIONS } from "./support/schemas.js";
+
+async function start(migrations: string) {
+  const cluster = await startCluster("--migrations", migrations);
+  onTestFinished(() => cluster.stop());
+  const erase = (...args: string[]) => shapeshift("erase", ...args, "--url", cluster.url);
+  async function device(version: number, dir = scratchDir()) {
+    const [schema, storage] = [generate(version, migrations), sqlite(join(dir, "device.db"))];
+    /** Each value has a mark. This finds them in the database's raw bytes and in its journal, while it is open. */
+    const marks = () => {
+      const bytes = readdirSync(dir).map((name) => readFileSync(join(dir, name), "latin1"));
+      return [...new Set(bytes.join().match(/(gone|kept)-[a-z]{4}/g))].sort();
+    };
+    return { ...(await launch(version, { url: cluster.url, schema, storage })), dir, marks };
+  }
+  return { cluster, erase, device };
+}
+
+test("an erased record leaves devices that are online, a little behind or far behind", async () => {
+  const { cluster, erase, device } = await start(MIGRATIONS);
+  const [ana, bo, cleo] = [await device(1), await device(5), await device(1)];
+  await ana.inspections.create({ id: "x", title: "gone-name", photos: [{ url: "gone-item" }] });
+  await ana.inspections.create({ id: "y", title: "kept-name" });
+  for (const { db } of [ana, bo, cleo]) await db.synced();
+  for (const { db } of [bo, cleo]) db.disconnect();
+  await ana.inspections.update("x", { notes: "gone-lost" });
+  await ana.db.synced();
+  await cleo.inspections.update("x", { notes: "gone-wins" });
+  cleo.db.connect();
+  await cleo.db.synced();
+  await ana.db.synced();
+  cleo.db.disconnect();
+  await bo.inspections.update("x", { notes: "gone-late" });
+  await bo.photos.create({ inspection_id: "x", url: "gone-anew" });
+  await bo.inspections.update("y", { notes: "kept-late" });
+  expect([ana.db.conflicts.length, cleo.db.conflicts.length]).toEqual([1, 1]);
+  expect(ana.marks()).toEqual(["gone-item", "gone-lost", "gone-name", "gone-wins", "kept-name"]);
+
+  await erase("record", SPACE, "inspections", "x", "--version", "5");
+  bo.db.connect();
+  await bo.db.synced();
+  expect(bo.db.rejected.map(({ code }) => code)).toEqual(["record_erased", "record_erased"]);
+  await ana.db.synced();
+  for (const { marks } of [ana, bo]) expect(marks()).toEqual(["kept-late", "kept-name"]);
+
+  // Cleo has missed so much that she is sent pages, and not the log that announced the erasure.
+  for (let i = 0; i < 30; i++)
+    await bo.inspections.update("y", { title: randomBytes(30_000).toString("base64") });
+  await bo.inspections.update("y", { title: "kept-name" });
+  await bo.db.synced();
+  cleo.db.connect();
+  await cleo.db.synced();
+  expect([cleo.marks(), cleo.db.conflicts]).toEqual([["kept-late", "kept-name"], []]);
+  expect(cleo.inspections.list()).toEqual(await cluster.records(SPACE, 1));
+});
+
+test("a device that is sent pages hears of erasures that take several steps to tell", async () => {
+  const { cluster, erase, device } = await start(MIGRATIONS);
+  const [ana, cleo] = [await device(1), await device(1)];
+  const hashes = Array.from({ length: 10_000 }, (_, i) => `sha256:${`${i}`.padStart(64, "0")}:`);
+  await ana.inspections.create({ id: "x", title: "gone-name", notes: hashes.join("") });
+  await ana.inspections.create({ id: "y", title: "kept-name" });
+  for (const { db } of [ana, cleo]) await db.synced();
+  cleo.db.disconnect();
+  await cleo.inspections.update("x", { title: "gone-late" });
+  await erase("record", SPACE, "inspections", "x", "--version", "5");
+  const fresh = await device(1);
+  cleo.db.connect();
+  for (const { db, inspections, marks } of [fresh, cleo]) {
+    await db.synced();
+    expect([marks(), inspections.list()]).toEqual([["kept-name"], await cluster.records(SPACE, 1)]);
+  }
+});
+
+test("a pending edit outlives the erasure of an item to which it only gives a position", async () => {
+  const { cluster, erase, device } = await start(MIGRATIONS);
+  const [ana, bo] = [await device(1), await device(1)];
+  await bo.inspections.create({ id: "x", title: "Boiler", photos: [{ url: "1" }, { url: "2" }] });
+  for (const { db } of [bo, ana]) await db.synced();
+  await shapeshift("space", "quarantine", "north:blocked", "--url", cluster.url);
+  await ana.db.space("north:blocked").inspections.create({ title: "Other" });
+  const [first, second] = ana.inspections.get("x")!.photos;
+  await ana.inspections.update("x", { notes: "Leaks", photos: [second, first] });
+  const [{ id }] = ana.db.pending[1].ops.filter((op) => op.id !== "x");
+  await erase("record", SPACE, "inspections.photos", id, "--version", "1");
+  await bo.inspections.create({ id: "later", title: "After the erasure" });
+  await vi.waitUntil(() => ana.inspections.get("later"), { timeout: 60_000 });
+  await shapeshift("space", "release", "north:blocked", "--url", cluster.url);
+  await ana.db.synced();
+  expect(ana.db.rejected).toEqual([]);
+  expect(ana.inspections.get("x")).toMatchObject({ notes: "Leaks" });
+});
+
+test("an erased field leaves a device, and the rest of its old edits is applied", async () => {
+  const { cluster, erase, device } = await start(MIGRATIONS);
+  const [old, bo] = [await device(1), await device(5)];
+  await old.inspections.create({ id: "x", title: "kept-name", fax: "gone-sent" });
+  await old.db.synced();
+  await bo.db.synced();
+  old.db.disconnect();
+  await old.inspections.update("x", { fax: "gone-late", notes: "kept-late" });
+  await old.db.close();
+  expect(bo.marks()).toEqual(["gone-sent", "kept-name"]);
+
+  for (const version of ["1", "2"]) await cluster.migrate("retire", version);
+  await erase("field", "inspections.fax", "--version", "1");
+  const ana = await device(5, old.dir);
+  await vi.waitFor(
+    async () => {
+      for (const { db, marks } of [ana, bo]) {
+        await db.synced();
+        expect(marks()).toEqual(["kept-late", "kept-name"]);
+      }
+    },
+    { timeout: 60_000 },
+  );
+  expect(ana.db.rejected).toEqual([]);
+  expect(bo.inspections.list()).toEqual(await cluster.records(SPACE, 5));
+  expect(JSON.parse(await erase("list"))).toMatchObject({ field: "inspections.fax", version: 1 });
+});
+
+test("the photos of an erased record leave the devices that took them and cached them", async () => {
+  const { erase, device } = await start(join(import.meta.dirname, "media"));
+  const [ana, bo] = [await device(1), await device(1)];
+  for (const id of ["gone", "kept"]) {
+    const photo = await ana.db.files.add(new Blob([`${id}-file`]));
+    await ana.jobs.create({ id, title: "Pump", photo });
+    await ana.db.files.uploaded();
+    await bo.db.files.bytes(photo);
+  }
+  await ana.db.synced();
+  expect(bo.marks()).toEqual(["gone-file", "kept-file"]);
+  await erase("record", SPACE, "jobs", "gone", "--version", "1");
+  for (const { db, marks } of [ana, bo]) {
+    await db.synced();
+    await vi.waitFor(() => expect(marks()).toEqual(["kept-file"]), { timeout: 60_000 });
+  }
+});
+
+test("no erased value stays in the gaps of SQLite's pages", async () => {
+  const { erase, device } = await start(MIGRATIONS);
+  const ana = await device(1);
+  for (const id of ["gone", "kept"]) await ana.inspections.create({ id, title: "" });
+  await ana.db.synced();
+  ana.db.disconnect();
+  // Rows of many sizes, which change size again, make SQLite rearrange its pages.
+  let seed = 1;
+  const random = (n: number) => (seed = (seed * 48271) % 2147483647) % n;
+  const edit = (id: string) =>
+    ana.inspections.update(id, { notes: `${id}-note ${seed} ${"x".repeat(random(400))}` });
+  await Promise.all(Array.from({ length: 9000 }, () => edit(random(3) ? "gone" : "kept")));
+  ana.db.connect();
+  await ana.db.synced();
+  await erase("record", SPACE, "inspections", "gone", "--version", "1");
+  await ana.db.synced();
+  expect(ana.marks()).toEqual(["kept-note"]);
+});
+
+test("a space that is removed leaves the journal too", async () => {
+  const { device } = await start(MIGRATIONS);
+  const { db, inspections, marks } = await device(1);
+  await inspections.create({ title: "gone-name" });
+  await db.synced();
+  await db.signOut({ remove: true });
+  expect(marks()).toEqual([]);
+});
+
+test("a device that has left a space forgets what is erased there", async () => {
+  const { erase, device } = await start(MIGRATIONS);
+  const ana = await device(1);
+  const ids = Array.from({ length: 40 }, (_, i) => `${i}`); // more than one question holds
+  for (const id of ids) await ana.inspections.create({ id, title: "" });
+  await ana.db.synced();
+  ana.db.disconnect();
+  for (const id of ids) {
+    await ana.db.transact(SPACE, ({ inspections }) => {
+      inspections.update(id, { notes: id === "0" ? "gone-note" : "kept-note" });
+      doom(inspections, `missing ${id}`);
+    });
+  }
+  ana.db.connect();
+  await ana.db.synced();
+  await ana.db.leave(SPACE);
+  await erase("record", SPACE, "inspections", "0", "--version", "1");
+  await ana.db.synced();
+  expect([ana.db.rejected.length, ana.marks()]).toEqual([40, ["kept-note"]]);
+});
+
+test("a device forgets what is erased in a space that it keeps and does not follow", async () => {
+  const { cluster, erase, device } = await start(MIGRATIONS);
+  const before = await device(1);
+  for (const id of ["gone", "kept"]) await before.inspections.create({ id, title: `${id}-name` });
+  await before.db.synced();
+  await before.db.close();
+  await erase("record", SPACE, "inspections", "gone", "--version", "1");
+  const storage = sqlite(join(before.dir, "device.db"));
+  const { db } = await launch(1, { url: cluster.url, storage, spaces: ["north:other"] });
+  const { inspections } = db.space(SPACE);
+  await new Promise((resolve) => inspections.watchOne("gone", (job) => job ?? resolve(job)));
+  await db.synced();
+  expect([inspections.count(), before.marks()]).toEqual([1, ["kept-name"]]);
+});
