@@ -16,6 +16,7 @@ import (
 	"iter"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -28,6 +29,9 @@ const (
 	// The pause between tries starts at the first of these, and doubles up to the second.
 	firstPause, longestPause = 20 * time.Millisecond, time.Second
 	maxProblemBytes          = 16 << 20
+
+	// BodyBytes is how much to send in one request. nginx, and the ingresses that are made of it, refuse over 1 MiB by default.
+	BodyBytes = 960 << 10
 )
 
 // A Client talks to one cluster. It is safe for concurrent use, and must not be copied once in use.
@@ -91,8 +95,20 @@ func (c *Client) persist(
 // mayPass reports whether err is one that waiting, or another node, may cure.
 func mayPass(err error) bool {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
-	return errors.Is(err, errNoAnswer) && !untrusted && !errors.Is(err, http.ErrSchemeMismatch) ||
+	return isFromProxy(err, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout, http.StatusTooManyRequests) ||
+		errors.Is(err, errNoAnswer) && !untrusted && !errors.Is(err, http.ErrSchemeMismatch) ||
 		Is(err, model.Unavailable) || Is(err, model.RateLimited)
+}
+
+// isFromProxy reports whether err is an answer with one of these statuses that no node gave. A node's problems have codes.
+func isFromProxy(err error, statuses ...int) bool {
+	problem, ok := errors.AsType[*model.Problem](err)
+	return ok && problem.Code == "" && slices.Contains(statuses, problem.Status)
+}
+
+// IsTooLarge reports whether a node or a proxy has refused a request for its size.
+func IsTooLarge(err error) bool {
+	return Is(err, model.TooLarge) || isFromProxy(err, http.StatusRequestEntityTooLarge)
 }
 
 // errNoAnswer is any failure of the connection. They have too many forms to list.
@@ -119,8 +135,13 @@ func (c *Client) try(ctx context.Context, base, method, path, contentType string
 	}
 	defer response.Body.Close()
 	problem := &model.Problem{Status: response.StatusCode, Detail: base + " answered " + response.Status}
+	if problem.Status == http.StatusRequestEntityTooLarge {
+		problem.Detail += ": raise the proxy's limit on bodies, such as nginx's client_max_body_size"
+	}
 	// What is not a problem document, such as a proxy's page, leaves the words above.
-	_ = json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(problem)
+	if strings.HasPrefix(response.Header.Get("Content-Type"), "application/problem+json") {
+		_ = json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(problem)
+	}
 	return response, problem
 }
 

@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
+	_ "time/tzdata" // for --time-zone, since the container image has no zones
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
 
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/importer"
@@ -19,7 +22,10 @@ import (
 const importPatience = time.Minute
 
 // importFlags say where the rows come from.
-type importFlags struct{ format, from, query string }
+type importFlags struct {
+	format, encoding, from, query string
+	table                         importer.Table
+}
 
 func newImportCommand() *cobra.Command {
 	var (
@@ -27,12 +33,13 @@ func newImportCommand() *cobra.Command {
 		im          importer.Import
 		in          importFlags
 		spaceColumn string
+		zone        string
 		ignored     []string
 		propose     bool
 	)
 	cmd := &cobra.Command{
 		Use:   "import [FILE] --version N --collection NAME --space SPACE",
-		Short: "Create records from a CSV or NDJSON file, or a PostgreSQL query; safe to run again",
+		Short: "Create or update records from a CSV or NDJSON file, or a PostgreSQL query; safe to run again",
 		Args:  cobra.MaximumNArgs(1),
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 			source, done, err := in.open(cmd, append(args, "")[0])
@@ -46,7 +53,14 @@ func newImportCommand() *cobra.Command {
 			if spaceColumn != "" {
 				im.Space = "{" + spaceColumn + "}"
 			}
-			switch {
+			im.Notice = func(text string) { fmt.Fprintln(cmd.ErrOrStderr(), text) }
+			switch im.Zone, err = time.LoadLocation(zone); {
+			case err != nil:
+				return fmt.Errorf("--time-zone: %w", err)
+			case !slices.Contains([]string{"", "point", "comma"}, im.Decimal):
+				return errors.New("--decimal is point or comma")
+			case !slices.Contains([]string{"", "dmy", "mdy"}, im.DateOrder):
+				return errors.New("--date-order is dmy or mdy")
 			case im.Collection == "":
 				return errors.New("give --collection")
 			case propose:
@@ -69,6 +83,15 @@ func newImportCommand() *cobra.Command {
 	flags.StringToStringVar(&im.Rename, "map", map[string]string{}, "the field that a column fills, as `COLUMN=FIELD`")
 	flags.StringSliceVar(&ignored, "ignore", nil, "`columns` to leave out")
 	flags.StringVar(&in.format, "format", "", "csv, tsv, quoted-tsv or ndjson (default by the file's name)")
+	flags.StringVar(&in.encoding, "encoding", "", "that of a file with no byte-order mark, such as windows-1252 (default utf-8)")
+	flags.StringVar(&in.table.Separator, "separator", "", "the `character` between cells, or tab (default by the header)")
+	flags.IntVar(&in.table.HeaderLine, "header-line", 0, "the `line` that names the columns (default the first below any titles)")
+	flags.StringVar(&im.Decimal, "decimal", "", "point or comma (default by each column's values)")
+	flags.StringVar(&im.DateOrder, "date-order", "", "dmy or mdy, for a date such as 01/02/2027 (default by each column's values)")
+	flags.StringVar(&zone, "time-zone", "UTC", "the `zone` of times that name none, such as Europe/London")
+	flags.StringArrayVar(&im.Nulls, "null", nil, "a `cell` that stands for no value even in a column of text; '' if there is none")
+	flags.BoolVar(&im.KeepTotals, "keep-totals", false, "import a last row that looks like the totals of the others")
+	flags.BoolVar(&im.Upsert, "upsert", false, "also change each record that differs from its row")
 	flags.StringVar(&in.from, "from", "", "the `URL` of a PostgreSQL database, instead of a file")
 	flags.StringVar(&in.query, "query", "", "the `SELECT` to run there")
 	flags.BoolVar(&im.DryRun, "dry-run", false, "check the rows and count them, but write nothing")
@@ -79,27 +102,34 @@ func newImportCommand() *cobra.Command {
 	return cmd
 }
 
-func (in *importFlags) open(cmd *cobra.Command, path string) (_ importer.Source, done func() error, _ error) {
+func (in *importFlags) open(cmd *cobra.Command, path string) (source importer.Source, done func() error, _ error) {
 	if (path == "") == (in.from == "") {
-		return nil, nil, errors.New("give either a file, or --from and --query")
+		return source, nil, errors.New("give either a file, or --from and --query")
 	} else if path == "" {
 		return importer.Query(cmd.Context(), in.from, in.query), func() error { return nil }, nil
 	}
-	file, err := os.Open(path)
+	file, err := importer.Open(path)
 	if err != nil {
-		return nil, nil, err
+		return source, nil, err
 	}
-	switch cmp.Or(in.format, strings.ToLower(strings.TrimPrefix(filepath.Ext(path), "."))) {
-	case "csv":
-		return importer.CSV(file, ','), file.Close, nil
-	case "tsv":
-		return importer.TSV(file), file.Close, nil
-	case "quoted-tsv":
-		return importer.CSV(file, '\t'), file.Close, nil
+	if in.encoding != "" {
+		if file.Encoding, err = htmlindex.Get(in.encoding); err != nil {
+			return source, nil, errors.Join(fmt.Errorf("--encoding: %q is not one such as windows-1252 or utf-16le", in.encoding), file.Close())
+		} else if file.Encoding == unicode.UTF8 {
+			file.Encoding = nil // its decoder would replace what is not UTF-8
+		}
+	}
+	if in.table.Separator == "tab" || in.table.Separator == `\t` {
+		in.table.Separator = "\t"
+	}
+	switch format := cmp.Or(in.format, strings.ToLower(strings.TrimPrefix(filepath.Ext(path), "."))); format {
+	case "csv", "tsv", "quoted-tsv":
+		in.table.BareTabs = format == "tsv"
+		return in.table.Rows(file), file.Close, nil
 	case "ndjson", "jsonl", "json":
 		return importer.NDJSON(file), file.Close, nil
 	}
-	return nil, nil, errors.Join(errors.New("give --format csv, tsv, quoted-tsv or ndjson"), file.Close())
+	return source, nil, errors.Join(errors.New("give --format csv, tsv, quoted-tsv or ndjson"), file.Close())
 }
 
 // runImport calls a place in the source a line or a row.
@@ -109,18 +139,26 @@ func runImport(cmd *cobra.Command, r *remote, im *importer.Import, source import
 	}
 	im.Client.Patience = importPatience
 	out, bar := cmd.OutOrStdout(), progressBar{out: cmd.ErrOrStderr()}
-	im.Progress = func(part float64, so importer.Counts) { bar.show(part, so.Imported+so.Existing+so.Bad) }
+	im.Progress = func(part float64, so importer.Counts) { bar.show(part, so.Imported+so.Updated+so.Existing+so.Bad) }
+	im.Notice = func(text string) {
+		bar.end()
+		fmt.Fprintln(cmd.ErrOrStderr(), text)
+	}
 	im.Bad = func(line int, reason error) {
 		bar.end()
 		_ = r.print(out, map[string]any{"line": line, "reason": reason.Error()}, func() { fmt.Fprintf(out, "%s %d: %v\n", place, line, reason) })
 	}
 	counts, err := im.Run(cmd.Context(), source)
 	if bar.end(); err != nil {
-		return fmt.Errorf("%w%s", err, when(counts.Imported > 0 && !im.DryRun, "; some rows are in, and it is safe to run this again"))
+		return fmt.Errorf("%w%s", err, when(counts.Imported+counts.Updated > 0 && !im.DryRun, "; some rows are in, and it is safe to run this again"))
 	}
 	err = r.print(out, counts, func() {
-		fmt.Fprintf(out, "%s %simported, %d already there, %d bad\n", plural(counts.Imported, "record"), when(im.DryRun, "would be "), counts.Existing, counts.Bad)
+		fmt.Fprintf(out, "%s %simported, %s%d already there, %d bad\n", plural(counts.Imported, "record"), when(im.DryRun, "would be "),
+			when(im.Upsert, fmt.Sprint(counts.Updated, " updated, ")), counts.Existing, counts.Bad)
 	})
+	if counts.Differing > 0 {
+		im.Notice(plural(counts.Differing, "row") + " not written, although the records differ: give --upsert to write the rows over them")
+	}
 	if err == nil && counts.Bad > 0 {
 		return fmt.Errorf("%s could not be imported", plural(counts.Bad, "row"))
 	}

@@ -4,46 +4,13 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
-	"maps"
-	"math"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 )
-
-var notInName = regexp.MustCompile(`[^\pL\pN_-]+`)
-
-// fieldName makes a name of a column's heading: "Due date" becomes due_date.
-func fieldName(column string) string {
-	if schema.CheckName(column) == nil {
-		return column
-	}
-	name := strings.ToLower(strings.Trim(notInName.ReplaceAllString(column, "_"), "_"))
-	if schema.CheckName(name) != nil {
-		return "_" + name
-	}
-	return name
-}
-
-// fieldFor returns the field that a column fills, or else one of kind Object if the column holds several.
-func fieldFor(fields []schema.Column, column string) (schema.Column, bool) {
-	for _, matches := range []func(schema.Column) bool{
-		func(f schema.Column) bool { return f.Path == column },
-		func(f schema.Column) bool { return strings.EqualFold(f.FlatName(), fieldName(column)) },
-	} {
-		if i := slices.IndexFunc(fields, matches); i >= 0 {
-			return fields[i], true
-		}
-	}
-	holds := func(f schema.Column) bool { return strings.HasPrefix(f.Path, column+".") }
-	return schema.Column{Path: column, Kind: schema.Object}, slices.ContainsFunc(fields, holds)
-}
 
 // textOf returns a value that can be read as text.
 func textOf(v any) (string, bool) {
@@ -58,17 +25,68 @@ func textOf(v any) (string, bool) {
 	return "", false
 }
 
-var fraction = regexp.MustCompile(`[.,]\d+`)
-
 var booleans = map[string]bool{"true": true, "t": true, "yes": true, "y": true, "1": true, "false": false, "f": false, "no": false, "n": false, "0": false}
 
-// convert returns a value as a field of this kind holds it. What it has no rule for is left for validation to refuse.
-func convert(v any, kind schema.Kind) (any, error) {
+var (
+	// usualNulls are what databases, spreadsheets and data frames write for no value, in lower case.
+	usualNulls = []string{"", "null", `\n`, "na", "n/a", "#n/a", "<na>", "nan", "nat", "none", "nil", "-"}
+	// databaseNulls are seldom meant as text.
+	databaseNulls = []string{"NULL", "null", `\N`}
+	// rounded matches a long number that a spreadsheet has cut to a few digits.
+	rounded = regexp.MustCompile(`^\d[.,]\d{1,5}E\+[1-9]\d$`)
+)
+
+// A target is what a column fills, and how its values are spelled.
+type target struct {
+	// Column has no path if nothing is filled.
+	schema.Column
+	isID, ignored bool
+	// slot is nil for a list, or an object.
+	slot *schema.SlotDef
+	// way is that of the field's convention, if it is known.
+	way string
+}
+
+// holdsText reports whether any text could be a value of the field.
+func (t *target) holdsText() bool {
+	return t.Path == "" || slices.Contains([]schema.Kind{schema.String, schema.Bytes, schema.JSON}, t.Kind)
+}
+
+// choice returns the value of an enum that a text names, in any case.
+func (t *target) choice(text string) (string, bool) {
+	if t.slot == nil || slices.Contains(t.slot.Type.Values, text) {
+		return text, t.slot != nil
+	}
+	same := slices.DeleteFunc(slices.Clone(t.slot.Type.Values), func(v string) bool { return !strings.EqualFold(v, strings.TrimSpace(text)) })
+	if len(same) != 1 {
+		return text, false
+	}
+	return same[0], true
+}
+
+func isUsualNull(text string) bool {
+	return slices.Contains(usualNulls, strings.ToLower(strings.TrimSpace(text)))
+}
+
+// isNull reports whether v stands for no value. The usual words do, wherever they could not be a value.
+func (im *Import) isNull(t *target, v any) bool {
+	text, isText := textOf(v)
+	if _, isCell := v.(cell); !isText || isCell && slices.Contains(im.Nulls, strings.TrimSpace(text)) && strings.TrimSpace(text) != "" {
+		return v == nil || isText
+	} else if t.holdsText() || !isUsualNull(text) {
+		return false
+	}
+	_, chosen := t.choice(text)
+	return !chosen
+}
+
+// convert returns a value as its field holds it. What it has no rule for is left for validation to refuse.
+func (im *Import) convert(t *target, v any) (any, error) {
 	text, isText := textOf(v)
 	_, isCell := v.(cell)
 	switch trimmed := strings.TrimSpace(text); {
-	case slices.Contains([]schema.Kind{schema.JSON, schema.Array, schema.Map, schema.Object}, kind) || !isText:
-		if isCell && kind == schema.JSON && !json.Valid([]byte(text)) {
+	case slices.Contains([]schema.Kind{schema.JSON, schema.Array, schema.Map, schema.Object}, t.Kind) || !isText:
+		if isCell && t.Kind == schema.JSON && !json.Valid([]byte(text)) {
 			return text, nil
 		} else if isCell {
 			var err error
@@ -77,100 +95,50 @@ func convert(v any, kind schema.Kind) (any, error) {
 			}
 		}
 		return parseNumbers(v)
-	case kind == schema.Int || kind == schema.Number:
-		return parseNumber(trimmed)
-	case kind == schema.Bool:
+	case conventionOf(t.Kind) != nil:
+		return im.convertSpelled(t, v, trimmed)
+	case t.Kind == schema.Bool:
 		b, ok := booleans[strings.ToLower(trimmed)]
 		if !ok {
 			return nil, fmt.Errorf("%.60q is neither true nor false", text)
 		}
 		return b, nil
-	case kind == schema.Timestamp && !expr.ValidTimestamp(text):
-		for _, zone := range []string{"Z07:00", "Z07", ""} { // as databases write them; with no zone, UTC
-			if t, err := time.Parse("2006-01-02T15:04:05"+zone, strings.Replace(trimmed, " ", "T", 1)); err == nil {
-				digits := strings.TrimRight("."+strings.TrimLeft(fraction.FindString(trimmed), ".,"), ".0") // t holds only nine
-				return t.Format("2006-01-02T15:04:05") + digits + t.Format("Z07:00"), nil
-			}
-		}
+	case t.Kind == schema.Enum:
+		text, _ = t.choice(text)
 	}
 	return text, nil
 }
 
-// guesses are the kinds that a proposal tries, the narrowest first.
-var guesses = []schema.Kind{schema.Bool, schema.Int, schema.Number, schema.Decimal, schema.Date, schema.Timestamp, schema.String, schema.JSON}
-
-// suits reports whether a field of this kind would keep all of a value. So a postcode of 01234 is not a number.
-func suits(kind schema.Kind, v any) bool {
-	text, isText := textOf(v)
-	_, isString := v.(string)
+// convertSpelled converts a number or a date.
+func (im *Import) convertSpelled(t *target, v any, text string) (any, error) {
+	c, plain := conventionOf(t.Kind), ""
 	_, isNumber := v.(json.Number)
-	n, err := parseNumber(text)
-	exact := err == nil && !isString && expr.ValidDecimal(text) && strconv.FormatFloat(n, 'f', -1, 64) == text
-	switch kind {
-	case schema.Bool:
-		return v == true || v == false || !isString && (strings.EqualFold(text, "true") || strings.EqualFold(text, "false"))
-	case schema.Int:
-		return exact && n == math.Trunc(n) && math.Abs(n) <= value.MaxSafeInt
-	case schema.Number:
-		return exact || isNumber && err == nil && math.Abs(n) <= value.MaxSafeInt
-	case schema.Decimal:
-		return !isString && expr.ValidDecimal(text)
-	case schema.Date:
-		return expr.ValidDate(text)
-	case schema.Timestamp:
-		converted, _ := convert(text, kind)
-		return expr.ValidTimestamp(converted.(string))
-	case schema.String, schema.Bytes:
-		return isText
+	if isNumber && c == decimalMarks {
+		plain = text
+	} else if t.way != "" {
+		plain = c.read(text, t.way)
+	} else if both := c.readings(text); both[0] != both[1] && both[0] != "" && both[1] != "" {
+		return nil, c.doubt(text)
+	} else {
+		plain = cmp.Or(both[0], both[1])
 	}
-	return true
+	switch {
+	case plain == "" && c == decimalMarks:
+		return nil, fmt.Errorf("%.60q is not a number", text)
+	case plain == "":
+		return nil, fmt.Errorf("%.60q is not a date that exists, with a year of four digits, such as 2027-02-28 or 2027-02-28 09:30", text)
+	case t.Kind == schema.Timestamp:
+		return withZone(plain, cmp.Or(im.Zone, time.UTC))
+	case t.Kind == schema.Date:
+		return strings.TrimSuffix(strings.TrimSuffix(plain, "T00:00:00"), "T00:00:00Z"), nil
+	case t.Kind == schema.Decimal:
+		return plain, nil
+	case t.Kind == schema.Int && !isNumber && rounded.MatchString(text):
+		return nil, errRounded(text)
+	}
+	return parseNumber(plain)
 }
 
-// Propose returns a first migration, whose one collection can hold every row of a source.
-func (im *Import) Propose(source Source) (string, error) {
-	var names []string
-	possible, filled := map[string][]schema.Kind{}, map[string]bool{}
-	meet := func(c Column) {
-		if possible[c.Name] == nil {
-			if names, possible[c.Name] = append(names, c.Name), slices.Clone(guesses); c.Kind != "" {
-				possible[c.Name], filled[c.Name] = []schema.Kind{c.Kind, schema.Decimal, schema.String, schema.JSON}, true
-			}
-		}
-	}
-	for row, err := range source {
-		if err != nil {
-			return "", err
-		}
-		for _, c := range row.Columns {
-			meet(c)
-		}
-		for _, name := range slices.Sorted(maps.Keys(row.Values)) {
-			if meet(Column{Name: name}); row.Values[name] != nil {
-				filled[name] = true
-				possible[name] = slices.DeleteFunc(possible[name], func(kind schema.Kind) bool { return !suits(kind, row.Values[name]) })
-			}
-		}
-	}
-	var fields strings.Builder
-	for _, name := range names {
-		if kind := possible[name][0]; !im.isKey(name) && im.Rename[name] != Ignore {
-			if !filled[name] {
-				kind = schema.String
-			}
-			fmt.Fprintf(&fields, "      %s: %s\n", plainYAML(fieldName(cmp.Or(im.Rename[name], name))), kind)
-		}
-	}
-	if fields.Len() == 0 {
-		return "", fmt.Errorf("the source has no rows, or no columns to make fields of")
-	}
-	return fmt.Sprintf("# Proposed from the rows to import. Check each type before you publish it.\n"+
-		"version: 1\nsteps:\n  - create: %s\n    fields:\n%s", plainYAML(im.Collection), &fields), nil
-}
-
-// plainYAML quotes a name that YAML would read as something else.
-func plainYAML(name string) string {
-	if slices.Contains([]string{"null", "true", "false"}, strings.ToLower(name)) {
-		return strconv.Quote(name)
-	}
-	return name
+func errRounded(text string) error {
+	return fmt.Errorf("%s has been rounded by a spreadsheet: format its column as text, and take the digits from the original", text)
 }

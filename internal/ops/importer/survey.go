@@ -1,0 +1,142 @@
+package importer
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// An example is a value that a file has, and where.
+type example struct {
+	line         int
+	column, text string
+}
+
+func (e example) String() string { return fmt.Sprintf("line %d: %s", e.line, e.column) }
+
+// evidence is what the values of a column of numbers or dates show of how they are written.
+type evidence struct {
+	// only has, for each way, the first value that can be read in no other. either is the first that means two things.
+	only   [2]example
+	either example
+}
+
+// A survey is what a first reading of a file has found.
+type survey struct {
+	*run
+	evidence map[string]*evidence // by column
+	// maybeNull has the first of each cell in a column of text that may stand for no value, and nulls those that do so in other columns.
+	maybeNull map[string]example
+	nulls     map[string]bool
+}
+
+// survey reads a whole source before anything is written. It settles how each column is spelled, or says why it cannot.
+func (r *run) survey(source Source) error {
+	s := survey{r, map[string]*evidence{}, map[string]example{}, map[string]bool{}}
+	var failure error
+	var last Row
+	err := source.read(r.isColumn, func(row Row) bool {
+		if failure, last = r.begin(row), row; failure == nil && row.Err == nil {
+			failure = s.add(row)
+		}
+		return failure == nil
+	})
+	return cmp.Or(failure, err, r.checkFlags(), s.settleSpellings(), s.settleNulls(), s.checkLast(last))
+}
+
+func (s survey) add(row Row) error {
+	for column, v := range row.Values {
+		t, err := s.targetOf(column)
+		if err != nil && row.Columns != nil {
+			return err
+		}
+		text, isText := textOf(v)
+		_, isCell := v.(cell)
+		if _, isNumber := v.(json.Number); err != nil || !isText || isNumber || t.ignored && !t.isID {
+			continue
+		}
+		found := example{row.Line, column, strings.TrimSpace(text)}
+		if s.isNull(t, v) {
+			s.nulls[found.text] = true
+		} else if c := conventionOf(t.Kind); c != nil && t.way == "" {
+			s.weigh(t, found, row.commaIsCommon)
+		} else if isCell && t.holdsText() && t.Kind != schema.JSON && found.text != "" && isUsualNull(text) {
+			s.maybeNull[found.text] = cmp.Or(s.maybeNull[found.text], found)
+		}
+	}
+	return nil
+}
+
+func (s survey) weigh(t *target, found example, commaIsCommon bool) {
+	e := cmp.Or(s.evidence[found.column], new(evidence))
+	s.evidence[found.column] = e
+	both := conventionOf(t.Kind).readings(found.text)
+	switch isWhole := !strings.Contains(withoutZeros(cmp.Or(both[0], both[1])), "."); {
+	case both[0] == both[1]:
+	case both[0] != "" && both[1] != "":
+		// JSON, and files with commas between their cells, come from programs that write a decimal point.
+		if hasPoint := strings.Contains(both[0], "."); hasPoint && !commaIsCommon && (t.Kind == schema.Number || t.Kind == schema.Decimal) {
+			e.only[0] = cmp.Or(e.only[0], found)
+		} else {
+			e.either = cmp.Or(e.either, found)
+		}
+	case t.Kind == schema.Int && !isWhole: // a mistake shows nothing
+	case both[0] != "":
+		e.only[0] = cmp.Or(e.only[0], found)
+	default:
+		e.only[1] = cmp.Or(e.only[1], found)
+	}
+}
+
+func (s survey) settleSpellings() error {
+	for _, column := range slices.Sorted(maps.Keys(s.evidence)) {
+		e, t := s.evidence[column], s.targets[column]
+		switch c := conventionOf(t.Kind); {
+		case e.only[0].line > 0 && e.only[1].line > 0:
+			return fmt.Errorf("%v: %.60q is written in another way than %.60q on line %d: correct one, or %s",
+				e.only[1], e.only[1].text, e.only[0].text, e.only[0].line, c.advice())
+		case e.only[0].line > 0:
+			t.way = c.ways[0]
+		case e.only[1].line > 0:
+			t.way = c.ways[1]
+		case e.either.line > 0:
+			return fmt.Errorf("%v: %w", e.either, c.doubt(e.either.text))
+		}
+	}
+	return nil
+}
+
+func (s survey) settleNulls() error {
+	for _, text := range slices.Sorted(maps.Keys(s.maybeNull)) {
+		if s.Nulls == nil && (s.nulls[text] || slices.Contains(databaseNulls, text)) {
+			return fmt.Errorf("%v: %s may be text, or stand for no value: give --null '%[2]s', or --null '' to keep it as text", s.maybeNull[text], text)
+		}
+	}
+	return nil
+}
+
+var totalLabel = regexp.MustCompile(`(?i)^\s*((grand )?totals?|sum):?\s*$`)
+
+// checkLast refuses a file that ends with the sums of its columns, which would become a record.
+func (s survey) checkLast(row Row) error {
+	labels := 0
+	for _, v := range row.Values {
+		if text, isCell := v.(cell); !isCell {
+			return nil
+		} else if both := decimalMarks.readings(strings.TrimSpace(string(text))); totalLabel.MatchString(string(text)) {
+			labels++
+		} else if both == [2]string{} {
+			return nil
+		}
+	}
+	if labels == 1 && len(row.Values) > 1 && !s.KeepTotals {
+		return fmt.Errorf("line %d looks like a row of totals: delete it, or give --keep-totals if it is a record", row.Line)
+	}
+	return nil
+}

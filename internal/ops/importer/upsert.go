@@ -1,0 +1,160 @@
+package importer
+
+import (
+	"context"
+	"encoding/json"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/model/expr"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A storedRecord is kept as JSON, which is several times smaller than its maps.
+type storedRecord struct {
+	data []byte
+	seen *model.Cursor
+}
+
+// load reads a space's collection, once.
+func (r *run) load(ctx context.Context, space *spaceState) error {
+	if space.records != nil {
+		return nil
+	}
+	space.records = map[string]storedRecord{}
+	for after := new(string); after != nil; {
+		page, at, err := r.Client.Records(ctx, space.name, r.Collection, r.Version, *after)
+		if err != nil {
+			return err
+		}
+		for _, record := range page.Records {
+			id, _ := record["id"].(string)
+			data, _ := json.Marshal(record) // it has come from JSON
+			space.records[id] = storedRecord{data, &at.Cursor}
+		}
+		after = page.Next
+	}
+	return nil
+}
+
+// compare finds how a record differs from its row, and for an upsert gives the item the op that changes just that.
+// A record that has been deleted, moved or erased does not differ.
+func (r *run) compare(ctx context.Context, space *spaceState, it *item) error {
+	if err := r.load(ctx, space); err != nil {
+		return err
+	}
+	stored, live := space.records[it.op.ID]
+	var record map[string]any
+	if delete(space.records, it.op.ID); !live {
+		return nil
+	} else if err := json.Unmarshal(stored.data, &record); err != nil {
+		return err
+	}
+	changed, hasList := map[string]any{}, false
+	for _, field := range r.fields {
+		isList := r.slots[field.Path] == nil && field.Kind == schema.JSON
+		want, given := valueAt(it.op.Set, field.Path)
+		if !given && !slices.ContainsFunc(it.emptied, func(path string) bool { return strings.HasPrefix(field.Path+".", path+".") }) {
+			continue
+		} else if slot := r.slots[field.Path]; want == nil && slot != nil {
+			want = slot.Default
+		} else if want == nil && isList {
+			want = []any{}
+		}
+		have, _ := valueAt(record, field.Path)
+		if isList || field.Kind == schema.Array {
+			have = onlyLike(have, want)
+		}
+		if !reflect.DeepEqual(canonical(field.Kind, want), canonical(field.Kind, have)) {
+			it.differs, changed[field.Path], hasList = append(it.differs, field.Path), want, hasList || isList
+		}
+	}
+	if !r.Upsert {
+		return nil
+	}
+	if it.seen = *stored.seen; it.unfit != nil { // a row that only lacks some required field is good enough
+		r.fillFrom(record, it.op.Set)
+		if it.err = r.check(it); it.err != nil {
+			return nil
+		}
+	}
+	if it.op.Set = changed; hasList { // only a create may hold a whole list, and it writes no field that equals its base
+		it.op.Base = record
+		r.fillFrom(record, changed)
+	} else {
+		it.op.Op = lens.Update.String()
+	}
+	return nil
+}
+
+// fillFrom gives a set a record's values for the required fields that it does not mention.
+func (r *run) fillFrom(record, set map[string]any) {
+	for path, slot := range r.slots {
+		if _, given := valueAt(set, path); !given && !slot.Nullable() {
+			set[path], _ = valueAt(record, path)
+		}
+	}
+}
+
+// valueAt returns the value at a path, in an object that may nest, and whose keys may hold dots.
+func valueAt(object map[string]any, path string) (any, bool) {
+	if v, ok := object[path]; ok {
+		return v, true
+	}
+	for key, v := range object {
+		if rest, ok := strings.CutPrefix(path, key+"."); ok {
+			if inner, isObject := v.(map[string]any); v == nil {
+				return nil, true
+			} else if v, ok := valueAt(inner, rest); isObject && ok {
+				return v, true
+			}
+		}
+	}
+	return nil, false
+}
+
+// onlyLike returns stored items without the members that a row's items leave out, such as their ids and defaults.
+func onlyLike(have, want any) any {
+	switch want := want.(type) {
+	case []any:
+		if items, ok := have.([]any); ok && len(items) == len(want) {
+			like := make([]any, len(items))
+			for i := range items {
+				like[i] = onlyLike(items[i], want[i])
+			}
+			return like
+		}
+	case map[string]any:
+		if members, ok := have.(map[string]any); ok {
+			like := map[string]any{}
+			for key := range want {
+				like[key] = onlyLike(members[key], want[key])
+			}
+			return like
+		}
+	}
+	return have
+}
+
+// canonical returns one spelling for all the values of a field that mean the same.
+func canonical(kind schema.Kind, v any) any {
+	text, isText := v.(string)
+	if isText && kind == schema.Decimal {
+		return withoutZeros(text)
+	} else if t, err := time.Parse(time.RFC3339, text); kind == schema.Timestamp && err == nil {
+		return t.UTC().Format(time.RFC3339Nano)
+	}
+	return v
+}
+
+// withoutZeros drops the zeros at the end of a plain number's fraction. It leaves any other text as it is.
+func withoutZeros(text string) string {
+	if strings.Contains(text, ".") && expr.ValidDecimal(text) {
+		return strings.TrimSuffix(strings.TrimRight(text, "0"), ".")
+	}
+	return text
+}
