@@ -28,7 +28,7 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 
 .PHONY: ordinary-next build build-next demo demo-next app sdk sdk-next packages postgres examples clean
 .PHONY: release image test-image site
-.PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-s3
+.PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-s3 test-surroundings
 .PHONY: lint lint-go lint-js lint-examples lint-audit
 .PHONY: ordinary test-checks lint-checks lab-godevice
 .PHONY: promises promises-stories promises-3 promises-5 promises-hardware promises-clashes-3 promises-clashes-5
@@ -135,6 +135,12 @@ test-native: build $(SDK) $(SQLITE) $(EXPO_MODULES)
 test-s3:
 	go build -C lab/s3 -o ../../bin/versitygw github.com/versity/versitygw/cmd/versitygw
 	go test -tags s3 -count 1 -v ./next/internal/edge/files
+
+# The commands behind nginx, and the sink behind PgBouncer. On Debian it installs them if they are missing.
+test-surroundings: export PATH := $(PATH):/usr/sbin
+test-surroundings: build build-next $(POSTGRES)
+	{ which nginx && which pgbouncer; } || { apt-get update -qq && apt-get install -y -qq nginx pgbouncer; }
+	SHAPESHIFT_BIN=$(abspath $(BIN)) SHAPESHIFT_NEXT_BIN=$(abspath $(BIN))-next go test -tags surroundings -count 1 -v ./lab/surroundings
 
 # The promises, checked from outside by a driver that shares no code with the system.
 PROBES = probes/checker.test.js probes/frames.test.js probes/stories.test.js probes/recovery.test.js

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -72,5 +73,21 @@ func TestEverySettingThatIsNamedExists(t *testing.T) {
 				t.Errorf("%s sets %s, which serve does not have", path, name)
 			}
 		}
+	}
+}
+
+func TestAPodTakesItsZoneFromItsLabel(t *testing.T) {
+	variable := named(t, "kubernetes/shapeshift.yaml", `name: (\w+)\s+valueFrom:\s+fieldRef: .*labels\['topology.kubernetes.io/zone'\]`)[0]
+	if variable != "SHAPESHIFT_ZONE" {
+		t.Errorf("the label goes to %s", variable)
+	}
+}
+
+func TestAStoppingPodServesOnWithinItsGracePeriod(t *testing.T) {
+	const path, nodeSeconds = "kubernetes/shapeshift.yaml", 21
+	hook, _ := strconv.Atoi(named(t, path, `preStop:\s+sleep: \{ seconds: (\d+)`)[0])
+	grace, _ := strconv.Atoi(named(t, path, `terminationGracePeriodSeconds: (\d+)`)[0])
+	if hook == 0 || hook+nodeSeconds > grace {
+		t.Errorf("the hook takes %d s of %d", hook, grace)
 	}
 }

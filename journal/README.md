@@ -83,6 +83,8 @@ Each entry describes the system as it was when the entry was written. One that a
 | [One copy](one-copy.md) | What does a device show when a record is in two of its spaces at once? |
 | [Erasure](erasure.md) | How does a value leave every place where it rests, in a system that never rewrites data? |
 | [Files](files.md) | How does a photo resume on any node, stay out of the way of edits, and get collected safely? |
+| [Imports](imports.md) | How can a file as people save it give the right records, with no guess? |
+| [Proxies and poolers](surroundings.md) | What must change for nginx's defaults, PgBouncer and Kubernetes? |
 | [The sink](sink.md) | How can SQL tables equal a version's view of 18,000 spaces, through amendments, splits and restores? |
 | [When to fold](when-to-fold.md) | When should the work that apply puts off be done? *Replaced by [pages](pages.md).* |
 | [Overload](overload.md) | What gives way, when more arrives than a node can take? *Partly replaced by [pressure](pressure.md).* |

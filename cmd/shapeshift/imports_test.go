@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"model/flow", "lab/link", "lab/mutants", "lab/postgres"},
 	{"client", "internal/edge/api/model", "internal/edge/auth", "internal/edge/trail", "internal/edge/console"},
 	{"internal/replication", "internal/ops/local"},
-	{"internal/edge/ownership", "internal/ops/admin", "internal/shard/space"},
+	{"internal/edge/ownership", "internal/edge/pieces", "internal/ops/admin", "internal/shard/space"},
 	{"internal/shard/feed", "internal/shard/reads", "internal/shard/routing", "internal/ops/expiry", "internal/ops/pulse", "internal/ops/scrub"},
 	{"internal/edge/presence", "internal/edge/revocation", "internal/ops/check", "internal/ops/importer", "internal/ops/sink"},
 	{"internal/edge/files"},
@@ -32,7 +32,7 @@ var layers = [][]string{
 	{"internal/node", "lab/history"},
 	{"lab/faults", "lab/fleet"},
 	{"internal/ops/cli"},
-	{"cmd", "examples", "lab/bench", "lab/faults/faultnode", "lab/harness", "lab/promises"},
+	{"cmd", "examples", "lab/bench", "lab/faults/faultnode", "lab/harness", "lab/promises", "lab/surroundings"},
 
 	// The core that will replace the one above, with each package at its future path.
 	{"next/model/items"},

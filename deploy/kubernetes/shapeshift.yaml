@@ -67,7 +67,8 @@ spec:
       # Otherwise the Service above would add SHAPESHIFT_ variables of its own.
       enableServiceLinks: false
       automountServiceAccountToken: false
-      terminationGracePeriodSeconds: 30
+      # The preStop hook takes 10 s of this, and the node at most 21 s.
+      terminationGracePeriodSeconds: 45
       securityContext:
         runAsNonRoot: true
         runAsUser: 65532
@@ -103,12 +104,20 @@ spec:
             - name: POD
               valueFrom:
                 fieldRef: { fieldPath: metadata.name }
+            # Kubernetes copies this label from the pod's machine. deploy/README.md says from which release.
+            - name: SHAPESHIFT_ZONE
+              valueFrom:
+                fieldRef: { fieldPath: "metadata.labels['topology.kubernetes.io/zone']" }
             - { name: GOMEMLIMIT, value: 6GiB }
             # For photos and other files, name a bucket, and give the pods its keys or a role: see docs/files.md.
             # - { name: SHAPESHIFT_FILES, value: "https://s3.eu-west-2.amazonaws.com/example-files" }
           ports:
             - { name: http, containerPort: 7400 }
             - { name: peer, containerPort: 7500 }
+          # Kubernetes stops a pod while it is still taking it out of the Service, so the node serves on meanwhile.
+          lifecycle:
+            preStop:
+              sleep: { seconds: 10 }
           # A restart does not cure a node that is not ready, so liveness asks less.
           startupProbe:
             httpGet: { path: /healthz, port: http }

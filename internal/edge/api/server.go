@@ -33,6 +33,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/console"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/pieces"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/trail"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
@@ -82,6 +83,7 @@ type Server struct {
 	Config
 	handler  http.Handler
 	limits   *limits
+	pieces   *pieces.Receiver
 	verdicts *prometheus.CounterVec
 
 	draining chan struct{}
@@ -94,6 +96,7 @@ func New(config Config) *Server {
 		config.Wait = DefaultWait
 	}
 	s := &Server{Config: config, limits: newLimits(config.RequestsPerSecond), draining: make(chan struct{})}
+	s.pieces = pieces.New(config.Cluster, config.Logger)
 	s.verdicts = promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "shapeshift_http_edits_total", Help: "Verdicts sent to HTTP writers, repeats included.",
 	}, []string{"status"})
@@ -215,6 +218,7 @@ func (s *Server) serve(route route) http.HandlerFunc {
 		c := &call{w: w, r: r, ctx: r.Context(), query: r.URL.Query()}
 		err := s.run(route, c)
 		if err == nil {
+			c.markEnd()
 			return
 		}
 		problem, ok := errors.AsType[*model.Problem](err)

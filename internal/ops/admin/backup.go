@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -49,10 +50,9 @@ func (c *Client) BeginRestore(ctx context.Context, backup string, format, parts 
 	return Post[model.Restore](ctx, c, "/v1/admin/restore/begin", model.Restore{Backup: backup, Format: format, Parts: parts})
 }
 
-// RestorePart sends the file that BackupShard gave. It tries once, and after a failure moves on to
-// the next node.
+// RestorePart sends the file that BackupShard gave. After a failure, it must be called again from the start.
 func (c *Client) RestorePart(ctx context.Context, backup string, part int, path string) error {
-	return c.postFile(ctx, fmt.Sprintf("/v1/admin/restore/part?backup=%s&part=%d", url.QueryEscape(backup), part), "application/zstd", path)
+	return c.postInPieces(ctx, fmt.Sprintf("/v1/admin/restore/part?backup=%s&part=%d", url.QueryEscape(backup), part), "application/zstd", path)
 }
 
 // BackupFile returns the bytes of a file that a shard's backup names, and their number, or -1 if a proxy has hidden it.
@@ -66,12 +66,44 @@ func (c *Client) BackupFile(ctx context.Context, hash string, generation uint64,
 	return response.Body, response.ContentLength, nil
 }
 
-// RestoreFile sends what BackupFile gave. It tries once, as RestorePart does.
+// RestoreFile sends what BackupFile gave, as RestorePart does.
 func (c *Client) RestoreFile(ctx context.Context, hash string, generation uint64, size int64, path string) error {
 	target := fmt.Sprintf("/v1/admin/restore/files/%s?generation=%d&size=%d", hash, generation, size)
-	return c.postFile(ctx, target, "application/octet-stream", path)
+	return c.postInPieces(ctx, target, "application/octet-stream", path)
 }
 
+// postInPieces sends a file in requests that a proxy will pass.
+func (c *Client) postInPieces(ctx context.Context, target, contentType, path string) error {
+	info, err := os.Stat(path)
+	if err != nil {
+		return err
+	} else if info.Size() <= BodyBytes {
+		return c.postFile(ctx, target, contentType, path)
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var answer struct{ Body string }
+	read := func(response *http.Response) error {
+		defer response.Body.Close()
+		if err := json.NewDecoder(response.Body).Decode(&answer); err != nil {
+			return fmt.Errorf("%w in full: %w", errNoAnswer, err)
+		}
+		return nil
+	}
+	for offset := int64(0); offset < info.Size() && err == nil; offset += BodyBytes {
+		piece := make([]byte, min(BodyBytes, info.Size()-offset))
+		if _, err = file.ReadAt(piece, offset); err == nil {
+			at := fmt.Sprintf("%s&length=%d&offset=%d&body=%s", target, info.Size(), offset, url.QueryEscape(answer.Body))
+			_, err = c.persistWith(ctx, http.MethodPost, at, contentType, piece, read)
+		}
+	}
+	return err
+}
+
+// postFile tries once, and after a failure moves on to the next node.
 func (c *Client) postFile(ctx context.Context, target, contentType, path string) error {
 	file, err := os.Open(path)
 	if err != nil {

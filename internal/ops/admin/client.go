@@ -5,6 +5,7 @@
 package admin
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -75,10 +76,16 @@ func (c *Client) persist(
 			return nil, err
 		}
 	}
+	return c.persistWith(ctx, method, path, "application/json", data, read)
+}
+
+func (c *Client) persistWith(
+	ctx context.Context, method, path, contentType string, data []byte, read func(*http.Response) error,
+) (*http.Response, error) {
 	deadline := time.Now().Add(c.Patience)
 	for delay := firstPause; ; delay = min(2*delay, longestPause) {
 		node := c.node.Load()
-		response, err := c.try(ctx, c.URLs[int(node)%len(c.URLs)], method, path, "application/json", bytes.NewReader(data))
+		response, err := c.try(ctx, c.URLs[int(node)%len(c.URLs)], method, path, contentType, bytes.NewReader(data))
 		if err == nil {
 			err = read(response)
 		}
@@ -123,6 +130,7 @@ func (c *Client) try(ctx context.Context, base, method, path, contentType string
 	if method == http.MethodPost {
 		request.Header.Set("Content-Type", contentType)
 	}
+	request.Header.Set(endHeader, "empty-line")
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
@@ -139,9 +147,7 @@ func (c *Client) try(ctx context.Context, base, method, path, contentType string
 		problem.Detail += ": raise the proxy's limit on bodies, such as nginx's client_max_body_size"
 	}
 	// What is not a problem document, such as a proxy's page, leaves the words above.
-	if strings.HasPrefix(response.Header.Get("Content-Type"), "application/problem+json") {
-		_ = json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(problem)
-	}
+	_ = json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(problem)
 	return response, problem
 }
 
@@ -185,11 +191,39 @@ func lines[T any](ctx context.Context, c *Client, path string) iter.Seq2[T, erro
 			return
 		}
 		defer response.Body.Close()
-		for decoder := json.NewDecoder(response.Body); ; {
+		for in := newLineReader(response); ; {
 			var line T
-			if err := decoder.Decode(&line); err == io.EOF || !yield(line, err) || err != nil {
+			data, err := in.next()
+			if err == nil {
+				err = json.Unmarshal(data, &line)
+			}
+			if err == io.EOF || !yield(line, err) || err != nil {
 				return
 			}
 		}
 	}
+}
+
+// endHeader asks a node to end a stream of lines with an empty one, and in the answer says that it will.
+const endHeader = "Shapeshift-End"
+
+// A lineReader can tell the end of a stream from a break that a proxy has hidden.
+type lineReader struct {
+	*bufio.Reader
+	endIsMarked bool
+}
+
+func newLineReader(response *http.Response) lineReader {
+	return lineReader{bufio.NewReaderSize(response.Body, 256<<10), response.Header.Get(endHeader) != ""}
+}
+
+// next returns [io.EOF] only if the stream is complete.
+func (r lineReader) next() ([]byte, error) {
+	data, err := r.ReadBytes('\n')
+	if err == io.EOF && (r.endIsMarked || len(data) > 0) {
+		return nil, io.ErrUnexpectedEOF
+	} else if err == nil && len(data) == 1 {
+		return nil, io.EOF
+	}
+	return data, err
 }

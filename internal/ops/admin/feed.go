@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -32,12 +31,12 @@ func (c *Client) Feed(ctx context.Context, request model.Feed) iter.Seq2[SizedLi
 			return
 		}
 		defer response.Body.Close()
-		for in := bufio.NewReaderSize(response.Body, 256<<10); ; {
+		for in := newLineReader(response); ; {
 			silence.Reset(feedSilence)
-			data, err := in.ReadBytes('\n')
+			data, err := in.next()
 			silence.Stop()
 			line := SizedLine{Bytes: len(data)}
-			if err == io.EOF && len(data) == 0 && request.Once {
+			if err == io.EOF && request.Once {
 				return
 			} else if err == nil {
 				_, err = json.Parse(data, &line.FeedLine, json.DontCopyRawMessage)

@@ -119,6 +119,7 @@ func TestAFileAsPeopleSaveItGivesTheRightRecords(t *testing.T) {
 			{"id;litres\n1;25.000\n", "--decimal comma", "{litres:25000}"},
 			{"id,hours,price\n1,1.125,\"1,234.50\"\n", "", "{hours:1.125,price:1234.50}"},
 			{"id;hours;price\n1;\u22121\u00a0234,5;1'234.50\n", "", "{hours:-1234.5,price:1234.50}"},
+			{"id,hours,litres\n1,(2.5),１２-\n", "", "{hours:-2.5,litres:-12}"},
 			{"id,dueDate\n1,01/02/2027\n2,28/02/2027\n", "", "{due_date:2027-02-01} {due_date:2027-02-28}"},
 			{"id,Due date\n1,1/2/2027\n", "--date-order mdy", "{due_date:2027-01-02}"},
 			{"id,due_date\n1,4-Mar-2027\n2,2027-03-05 00:00:00\n", "", "{due_date:2027-03-04} {due_date:2027-03-05}"},
@@ -154,6 +155,7 @@ func TestAnAmbiguousFileStopsTheImportBeforeItWrites(t *testing.T) {
 			{"a.csv", "id,title,Title\n1,Pump,\n", "", "both fill title"},
 			{"a.csv", "1,Pump\nid,title\n2,Valve\n", "", "--header-line"},
 			{"a.csv", "title,hours\nPump,2\nTotal,2\n", "", "--keep-totals"},
+			{"a.csv", "id,title\n1.0,Pump\n2.0,Valve\n", "", "--id-column"},
 			{"a.csv", "title\nPump\n", "--upsert", "--id-column"},
 			{"a.json", "[\n{\"title\": \"Pump\"},\n{\"title\": \"Valve\"}\n]", "", "one whole JSON object on each line"},
 		} {
@@ -216,9 +218,12 @@ func TestAnUpsertChangesWhatDiffersAndNothingElse(t *testing.T) {
 		d.space = "north:lists"
 		d.succeed("a.ndjson", `{"id":"k","title":"K","notes":"kept","stock":7,"steps":[{"id":"1","label":"cut"},{"id":"2","label":"weld"}]}`, "1 record imported")
 		for _, want := range []string{"1 updated", "0 updated"} {
-			d.succeed("a.ndjson", `{"id":"k","steps":[{"id":"2","label":"glue"}]}`, want, "--upsert")
+			d.succeed("a.ndjson", `{"id":"k","steps":[{"id":"3"},{"id":"2"},{"id":"1"}]}`, want, "--upsert")
 		}
-		if want := "{notes:kept,site:{city:null,street:null},steps:[{done:false,id:2,label:glue}],stock:7,title:K}"; d.records() != want {
+		for _, steps := range []string{`{"label":"weld"},{"label":"new"}`, ``, `{"id":"4","label":"glue"}`} {
+			d.succeed("a.ndjson", `{"id":"k","steps":[`+steps+`]}`, "1 updated, 0 already there, 0 bad", "--upsert")
+		}
+		if want := "{notes:kept,site:{city:null,street:null},steps:[{done:false,id:4,label:glue}],stock:7,title:K}"; d.records() != want {
 			d.Errorf("got  %s\nwant %s", d.records(), want)
 		}
 	})

@@ -55,7 +55,7 @@ func TestANodeLeavesNoMoreRoomForGarbageThanGoDoes(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		ended := make(chan error)
 		go func() {
-			ended <- runNode(ctx, n, new(http.Server), make(unusedListener), slog.New(slog.DiscardHandler))
+			ended <- runNode(ctx, n, new(http.Server), make(unusedListener), 0, slog.New(slog.DiscardHandler))
 		}()
 		time.Sleep(time.Minute)
 		if room := roomForGarbage(); room > usual+usual/2 {

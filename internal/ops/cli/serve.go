@@ -104,10 +104,9 @@ func serve(ctx context.Context, s *settings, logs io.Writer, start StartNode) er
 	if err != nil {
 		return err
 	}
-	server.Handler = n
 	logger.Info("listening", "url", config.Cluster.URL, "data", config.Cluster.Dir, "release", release, "commit", commit())
 	accepting := socket.Listen(listener.(*net.TCPListener), socket.MaxAccepted())
-	return errors.Join(runNode(ctx, n, server, accepting, logger), closeWithin(n, closeTimeout))
+	return errors.Join(runNode(ctx, n, server, accepting, s.stopDelay, logger), closeWithin(n, closeTimeout))
 }
 
 // closeWithin gives up on a close that hangs, as it does while the store keeps retrying a flush to a
@@ -123,9 +122,17 @@ func closeWithin(c io.Closer, limit time.Duration) error {
 	}
 }
 
-// runNode serves until ctx ends, and then drains; or until the node fails.
-func runNode(ctx context.Context, n Node, server *http.Server, listener net.Listener, logger *slog.Logger) error {
+// runNode serves until stopDelay after ctx ends, and then drains; or until the node fails.
+// During that delay it says that it is not ready, so that a load balancer drops it while it still answers.
+func runNode(ctx context.Context, n Node, server *http.Server, listener net.Listener, stopDelay time.Duration, logger *slog.Logger) error {
 	defer server.Close()
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/readyz" && ctx.Err() != nil {
+			http.Error(w, "the node is stopping", http.StatusServiceUnavailable)
+		} else {
+			n.ServeHTTP(w, r)
+		}
+	})
 	failed := make(chan error, 1)
 	go func() {
 		if server.TLSConfig != nil {
@@ -145,6 +152,8 @@ func runNode(ctx context.Context, n Node, server *http.Server, listener net.List
 	}
 
 	logger.Info("stopping")
+	server.SetKeepAlivesEnabled(false)
+	pause.For(context.Background(), stopDelay)
 	handOver, cancel := context.WithTimeout(context.Background(), handOverTimeout)
 	defer cancel()
 	if err := n.Drain(handOver); err != nil {

@@ -41,7 +41,7 @@ type settings struct {
 	auth auth.Config
 
 	listen, publicBase, seeds, migrations, pidFile string
-	maxLifetime                                    time.Duration
+	maxLifetime, stopDelay                         time.Duration
 	found                                          string
 	noAuth, peerInsecure                           bool
 	tlsCert, tlsKey                                string

@@ -112,6 +112,7 @@ type item struct {
 	exists  bool
 	differs []string // the fields in which the record is not as the row has it
 	seen    model.Cursor
+	itemOps []lens.NamedOp // follow op in an upsert
 	err     error
 }
 

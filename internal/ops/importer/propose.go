@@ -22,7 +22,7 @@ import (
 var guesses = []schema.Kind{schema.Bool, schema.Int, schema.Number, schema.Decimal, schema.Date, schema.Timestamp, schema.String, schema.JSON}
 
 // codeLike matches digits that are more than a number: a postcode of 01234, or a telephone number.
-var codeLike = regexp.MustCompile(`^[-+]?0\d|^\+|^\d+( \d+)+$|[.,]$|^\d+(\.\d+){2,}$`)
+var codeLike = regexp.MustCompile(`^[-+]?0\d|^[+(]|-$|^\d+( \d+)+$|[.,]$|^\d+(\.\d+){2,}$`)
 
 // suits reports whether a field of this kind would keep all of a value.
 func suits(kind schema.Kind, v any) bool {
@@ -32,7 +32,7 @@ func suits(kind schema.Kind, v any) bool {
 	trimmed, plain := strings.TrimSpace(text), text
 	if !isString && !isNumber && isText && isUsualNull(text) {
 		return true
-	} else if c := conventionOf(kind); c == dateOrders && strings.Trim(trimmed, "0123456789") != "" {
+	} else if c := conventionOf(kind); c == dateOrders && !isDigits(trimmed) {
 		both := c.readings(trimmed)
 		plain = cmp.Or(both[0], both[1])
 	} else if c == decimalMarks && !isNumber && !codeLike.MatchString(trimmed) {

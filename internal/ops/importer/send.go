@@ -135,7 +135,7 @@ func (r *run) submit(ctx context.Context, space *spaceState, items []*item) erro
 	for len(items) > 0 {
 		request, bytes := model.Edits{Version: r.Version, Fingerprint: r.version.Fingerprint, Writer: r.writer, OnlyNew: !items[0].exists}, 0
 		for i, it := range items {
-			edit := model.Edit{Seq: space.edits + uint64(i) + 1, Seen: it.seen, Ops: []lens.NamedOp{it.op}}
+			edit := model.Edit{Seq: space.edits + uint64(i) + 1, Seen: it.seen, Ops: append([]lens.NamedOp{it.op}, it.itemOps...)}
 			encoded, _ := json.Marshal(edit) // it holds only JSON values
 			if bytes += len(encoded); i > 0 && (bytes > admin.BodyBytes || it.exists != items[0].exists) {
 				break
@@ -151,6 +151,10 @@ func (r *run) submit(ctx context.Context, space *spaceState, items []*item) erro
 		for i, verdict := range verdicts {
 			if verdict.Status != model.Applied {
 				items[i].err = errors.New(verdict.Reason)
+			} else if items[i].op.Base != nil {
+				if err := r.confirm(ctx, items[i]); err != nil {
+					return err
+				}
 			}
 		}
 		space.edits, items = space.edits+uint64(len(verdicts)), items[len(request.Edits):]

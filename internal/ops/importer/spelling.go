@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/width"
+
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -57,14 +59,25 @@ var (
 		"point": regexp.MustCompile(`^([-+]?)(\d*|[1-9]\d{0,2}(?:[, ]\d{3})+|[1-9]\d?(?:,\d\d)+,\d{3})(?:\.(\d*))?([eE][-+]?\d+)?$`),
 		"comma": regexp.MustCompile(`^([-+]?)(\d*|[1-9]\d{0,2}(?:[. ]\d{3})+)(?:,(\d+))?([eE][-+]?\d+)?$`),
 	}
-	groupMarks = strings.NewReplacer(",", "", ".", "", " ", "")
+	// Accounts write -12 as (12) or 12-.
+	accountsNegative = regexp.MustCompile(`^\(([\d., ]+)\)$|^([\d., ]+)-$`)
+	groupMarks       = strings.NewReplacer(",", "", ".", "", " ", "")
 )
 
+func isDigits(text string) bool {
+	return text != "" && !strings.ContainsFunc(text, func(r rune) bool { return r < '0' || r > '9' })
+}
+
 func readNumber(text, mark string) string {
-	if text != "" && strings.Trim(text, "0123456789") == "" && text[0] != '0' { // most are, and a pattern is slow
-		return text
+	// Most numbers are plain, and the patterns are slow.
+	if whole, fraction, hasPoint := strings.Cut(text, "."); isDigits(whole) && (whole[0] != '0' || whole == "0") {
+		if !hasPoint || isDigits(fraction) && mark == "point" {
+			return text
+		} else if isDigits(fraction) && len(fraction) != 3 {
+			return ""
+		}
 	}
-	parts := numerals[mark].FindStringSubmatch(numeralSigns.Replace(text))
+	parts := numerals[mark].FindStringSubmatch(accountsNegative.ReplaceAllString(numeralSigns.Replace(width.Fold.String(text)), "-$1$2"))
 	if parts == nil || parts[2]+parts[3] == "" {
 		return ""
 	}
@@ -87,6 +100,8 @@ var (
 func readDate(text, order string) string {
 	if expr.ValidDate(text) || expr.ValidTimestamp(text) {
 		return text
+	} else if plain := strings.Replace(text, " ", "T", 1); len(text) == len(time.DateTime) && expr.ValidTimestamp(plain+"Z") {
+		return plain // as databases write it
 	}
 	parts := moment.FindStringSubmatch(text)
 	if parts == nil {

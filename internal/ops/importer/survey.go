@@ -34,11 +34,14 @@ type survey struct {
 	// maybeNull has the first of each cell in a column of text that may stand for no value, and nulls those that do so in other columns.
 	maybeNull map[string]example
 	nulls     map[string]bool
+	// otherIDs says that not every id is a floatID.
+	firstID  example
+	otherIDs bool
 }
 
 // survey reads a whole source before anything is written. It settles how each column is spelled, or says why it cannot.
 func (r *run) survey(source Source) error {
-	s := survey{r, map[string]*evidence{}, map[string]example{}, map[string]bool{}}
+	s := &survey{run: r, evidence: map[string]*evidence{}, maybeNull: map[string]example{}, nulls: map[string]bool{}}
 	var failure error
 	var last Row
 	err := source.read(r.isColumn, func(row Row) bool {
@@ -47,10 +50,10 @@ func (r *run) survey(source Source) error {
 		}
 		return failure == nil
 	})
-	return cmp.Or(failure, err, r.checkFlags(), s.settleSpellings(), s.settleNulls(), s.checkLast(last))
+	return cmp.Or(failure, err, r.checkFlags(), s.settleSpellings(), s.settleNulls(), s.checkIDs(), s.checkLast(last))
 }
 
-func (s survey) add(row Row) error {
+func (s *survey) add(row Row) error {
 	for column, v := range row.Values {
 		t, err := s.targetOf(column)
 		if err != nil && row.Columns != nil {
@@ -62,6 +65,10 @@ func (s survey) add(row Row) error {
 			continue
 		}
 		found := example{row.Line, column, strings.TrimSpace(text)}
+		if t.isID && isCell && s.IDColumn == "" && !s.isNull(t, v) {
+			s.otherIDs = s.otherIDs || !floatID.MatchString(text)
+			s.firstID = cmp.Or(s.firstID, found)
+		}
 		if s.isNull(t, v) {
 			s.nulls[found.text] = true
 		} else if c := conventionOf(t.Kind); c != nil && t.way == "" {
@@ -73,11 +80,11 @@ func (s survey) add(row Row) error {
 	return nil
 }
 
-func (s survey) weigh(t *target, found example, commaIsCommon bool) {
+func (s *survey) weigh(t *target, found example, commaIsCommon bool) {
 	e := cmp.Or(s.evidence[found.column], new(evidence))
 	s.evidence[found.column] = e
 	both := conventionOf(t.Kind).readings(found.text)
-	switch isWhole := !strings.Contains(withoutZeros(cmp.Or(both[0], both[1])), "."); {
+	switch {
 	case both[0] == both[1]:
 	case both[0] != "" && both[1] != "":
 		// JSON, and files with commas between their cells, come from programs that write a decimal point.
@@ -86,7 +93,7 @@ func (s survey) weigh(t *target, found example, commaIsCommon bool) {
 		} else {
 			e.either = cmp.Or(e.either, found)
 		}
-	case t.Kind == schema.Int && !isWhole: // a mistake shows nothing
+	case t.Kind == schema.Int && strings.Contains(withoutZeros(both[0]+both[1]), "."): // a mistake shows nothing
 	case both[0] != "":
 		e.only[0] = cmp.Or(e.only[0], found)
 	default:
@@ -94,7 +101,7 @@ func (s survey) weigh(t *target, found example, commaIsCommon bool) {
 	}
 }
 
-func (s survey) settleSpellings() error {
+func (s *survey) settleSpellings() error {
 	for _, column := range slices.Sorted(maps.Keys(s.evidence)) {
 		e, t := s.evidence[column], s.targets[column]
 		switch c := conventionOf(t.Kind); {
@@ -112,7 +119,7 @@ func (s survey) settleSpellings() error {
 	return nil
 }
 
-func (s survey) settleNulls() error {
+func (s *survey) settleNulls() error {
 	for _, text := range slices.Sorted(maps.Keys(s.maybeNull)) {
 		if s.Nulls == nil && (s.nulls[text] || slices.Contains(databaseNulls, text)) {
 			return fmt.Errorf("%v: %s may be text, or stand for no value: give --null '%[2]s', or --null '' to keep it as text", s.maybeNull[text], text)
@@ -121,10 +128,21 @@ func (s survey) settleNulls() error {
 	return nil
 }
 
+// floatID matches a whole number that a data frame has written as a fraction. As an id, it would double the record.
+var floatID = regexp.MustCompile(`^\d+[.,]0$`)
+
+func (s *survey) checkIDs() error {
+	if s.firstID.line > 0 && !s.otherIDs {
+		return fmt.Errorf("%v: every id ends as %s does, and may be a whole number that a program has rewritten: correct them, or give --id-column '%s' to keep them",
+			s.firstID, s.firstID.text, s.firstID.column)
+	}
+	return nil
+}
+
 var totalLabel = regexp.MustCompile(`(?i)^\s*((grand )?totals?|sum):?\s*$`)
 
 // checkLast refuses a file that ends with the sums of its columns, which would become a record.
-func (s survey) checkLast(row Row) error {
+func (s *survey) checkLast(row Row) error {
 	labels := 0
 	for _, v := range row.Values {
 		if text, isCell := v.(cell); !isCell {

@@ -3,6 +3,8 @@ package importer
 import (
 	"context"
 	"encoding/json"
+	"fmt"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -54,26 +56,8 @@ func (r *run) compare(ctx context.Context, space *spaceState, it *item) error {
 	} else if err := json.Unmarshal(stored.data, &record); err != nil {
 		return err
 	}
-	changed, hasList := map[string]any{}, false
-	for _, field := range r.fields {
-		isList := r.slots[field.Path] == nil && field.Kind == schema.JSON
-		want, given := valueAt(it.op.Set, field.Path)
-		if !given && !slices.ContainsFunc(it.emptied, func(path string) bool { return strings.HasPrefix(field.Path+".", path+".") }) {
-			continue
-		} else if slot := r.slots[field.Path]; want == nil && slot != nil {
-			want = slot.Default
-		} else if want == nil && isList {
-			want = []any{}
-		}
-		have, _ := valueAt(record, field.Path)
-		if isList || field.Kind == schema.Array {
-			have = onlyLike(have, want)
-		}
-		if !reflect.DeepEqual(canonical(field.Kind, want), canonical(field.Kind, have)) {
-			it.differs, changed[field.Path], hasList = append(it.differs, field.Path), want, hasList || isList
-		}
-	}
-	if !r.Upsert {
+	changed := r.changes(it, record)
+	if it.differs = slices.Sorted(maps.Keys(changed)); !r.Upsert {
 		return nil
 	}
 	if it.seen = *stored.seen; it.unfit != nil { // a row that only lacks some required field is good enough
@@ -82,13 +66,91 @@ func (r *run) compare(ctx context.Context, space *spaceState, it *item) error {
 			return nil
 		}
 	}
-	if it.op.Set = changed; hasList { // only a create may hold a whole list, and it writes no field that equals its base
-		it.op.Base = record
-		r.fillFrom(record, changed)
-	} else {
+	if it.op.Set = changed; !slices.ContainsFunc(it.differs, r.isList) {
 		it.op.Op = lens.Update.String()
+		return nil
 	}
+	for _, path := range it.differs {
+		have, _ := valueAt(record, path)
+		it.itemOps = append(it.itemOps, r.itemOps(path, have, changed[path])...)
+	}
+	it.op.Base = record // only a create may hold a whole list, and it writes no field that equals its base
+	r.fillFrom(record, changed)
 	return nil
+}
+
+func (r *run) isList(path string) bool {
+	table := r.version.Table(r.Collection + "." + path)
+	return table != nil && table.List != nil && table.List.Form != schema.AsFirst
+}
+
+// changes returns, by path, the values of a row that a record lacks.
+func (r *run) changes(it *item, record map[string]any) map[string]any {
+	changed := map[string]any{}
+	for _, field := range r.fields {
+		want, given := valueAt(it.op.Set, field.Path)
+		if !given && !slices.ContainsFunc(it.emptied, func(path string) bool { return strings.HasPrefix(field.Path+".", path+".") }) {
+			continue
+		}
+		have, _ := valueAt(record, field.Path)
+		isList := field.Kind == schema.JSON && r.isList(field.Path)
+		if slot := r.slots[field.Path]; want == nil && slot != nil {
+			want = slot.Default
+		} else if want == nil && isList {
+			want = []any{}
+		}
+		if isList || field.Kind == schema.Array {
+			have = onlyLike(have, want)
+		}
+		if !reflect.DeepEqual(canonical(field.Kind, want), canonical(field.Kind, have)) {
+			changed[field.Path] = want
+		}
+	}
+	return changed
+}
+
+// itemOps removes and orders the items of a list. A create does that itself only if some item has no id.
+func (r *run) itemOps(path string, have, want any) (ops []lens.NamedOp) {
+	wanted, list := idsOf(want), r.Collection+"."+path
+	if !r.isList(path) || slices.Contains(wanted, "") {
+		return nil
+	}
+	var order []string
+	for _, id := range idsOf(have) {
+		if slices.Contains(wanted, id) {
+			order = append(order, id)
+		} else if id != "" {
+			ops = append(ops, lens.NamedOp{Op: lens.Delete.String(), Collection: list, ID: id})
+		}
+	}
+	for i, id := range wanted {
+		if !slices.Equal(order, wanted[:len(order)]) { // in a fractional index, 'd' announces four digits
+			ops = append(ops, lens.NamedOp{Op: lens.Update.String(), Collection: list, ID: id, Position: fmt.Sprintf("d%04d", i)})
+		}
+	}
+	return ops
+}
+
+// idsOf returns the id of each item of a list, or "" for one that has none.
+func idsOf(list any) (ids []string) {
+	items, _ := list.([]any)
+	for _, item := range items {
+		members, _ := item.(map[string]any)
+		id, _ := members["id"].(string)
+		ids = append(ids, id)
+	}
+	return ids
+}
+
+// confirm reads a record whose lists have been written, since a create leaves some items that it does not name.
+func (r *run) confirm(ctx context.Context, it *item) error {
+	record, _, err := r.Client.Record(ctx, it.space, r.Collection, it.op.ID, r.Version)
+	for path := range r.changes(it, record) {
+		if record != nil && r.isList(path) {
+			it.err = fmt.Errorf("the record has been updated, but its list %s still differs: delete the items that it should not have", path)
+		}
+	}
+	return err
 }
 
 // fillFrom gives a set a record's values for the required fields that it does not mention.

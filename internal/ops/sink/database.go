@@ -29,16 +29,12 @@ const (
 // layout numbers the way in which collections are stored. In the first, each was one table with a primary key.
 const layout = 2
 
-// sessionSettings keep to the primary keys, however small the tables were when a statement was planned. They
-// also let the server notice within a minute that a sink's machine has gone, and so release its locks.
-const sessionSettings = `SET enable_seqscan = off; SET jit = off; SET client_encoding = 'UTF8'; SET lock_timeout = 0; SET statement_timeout = 0;
-	SET default_transaction_isolation = 'read committed';
-	SET tcp_keepalives_idle = 30; SET tcp_keepalives_interval = 10; SET tcp_keepalives_count = 3`
-
-// A database is the tables of one sink, and the connections that hold their locks.
+// A database is the tables of one sink, and its connections.
 type database struct {
 	schema string
 	conns  []*pgx.Conn
+	guard  *pgx.Conn // see lock.go
+	runKey int64
 	tables map[string]*table // by collection
 
 	incomplete bool // the feed has had to pass over a space
@@ -50,12 +46,16 @@ func (db *database) name(table string) string { return pgx.Identifier{db.schema,
 func (db *database) close() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
+	if db.guard != nil {
+		_, _ = db.guard.Exec(ctx, "ROLLBACK") // so that a pooler can keep the connection
+		_ = db.guard.Close(ctx)
+	}
 	for _, conn := range db.conns {
 		_ = conn.Close(ctx) // the server drops a session whose socket closes
 	}
 }
 
-// open connects, makes the tables unless they are there, and takes their locks.
+// open connects, makes the tables unless they are there, and takes their lock.
 func (s *Sink) open(ctx context.Context, config *pgx.ConnConfig, catalog *schema.Catalog, version *schema.Version) (_ *database, err error) {
 	db := &database{}
 	defer func() {
@@ -65,18 +65,18 @@ func (s *Sink) open(ctx context.Context, config *pgx.ConnConfig, catalog *schema
 	}()
 	config.ConnectTimeout = cmp.Or(config.ConnectTimeout, 10*time.Second)
 	config.RuntimeParams["application_name"] = cmp.Or(config.RuntimeParams["application_name"], "shapeshift sink")
+	// A pooler may run each transaction on another connection, so none is left with a named statement or a setting.
+	config.RuntimeParams["client_encoding"], config.DefaultQueryExecMode = "UTF8", pgx.QueryExecModeCacheDescribe
+	config.DescriptionCacheCapacity = cmp.Or(config.DescriptionCacheCapacity, 512)
 	for range writers {
 		conn, err := pgx.ConnectConfig(ctx, config)
 		if err != nil {
 			return nil, err
 		}
 		db.conns = append(db.conns, conn)
-		if _, err := conn.Exec(ctx, sessionSettings); err != nil {
-			return nil, err
-		}
 	}
 	want := owner{fmt.Sprintf("%x", catalog.Cluster()), s.Version, version.Fingerprint, strings.Join(slices.Sorted(slices.Values(s.Spaces)), ","), layout}
-	err = pgx.BeginFunc(ctx, db.conns[0], func(tx pgx.Tx) (err error) {
+	err = pgx.BeginTxFunc(ctx, db.conns[0], pgx.TxOptions{BeginQuery: begin}, func(tx pgx.Tx) (err error) {
 		if _, err := tx.Exec(ctx, "SELECT pg_advisory_xact_lock($1)", lockKey("", 0)); err != nil { // sinks that start together choose in turn
 			return err
 		}
@@ -89,17 +89,10 @@ func (s *Sink) open(ctx context.Context, config *pgx.ConnConfig, catalog *schema
 		}
 		return db.create(ctx, tx, want)
 	})
-	for i := 0; i < writers && err == nil; i++ {
-		var free bool
-		if err = db.conns[i].QueryRow(ctx, "SELECT pg_try_advisory_lock($1)", lockKey(db.schema, i)).Scan(&free); err == nil && !free {
-			err = fmt.Errorf("another sink is writing to the schema %s", db.schema)
-		}
+	if err == nil {
+		err = db.lock(ctx, config)
 	}
 	return db, err
-}
-
-func lockKey(schema string, writer int) int64 {
-	return int64(xxh3.HashString(fmt.Sprint("shapeshift sink ", writer, " ", schema)))
 }
 
 // An owner says what the tables in a schema are a copy of.
@@ -202,21 +195,25 @@ func (db *database) create(ctx context.Context, tx pgx.Tx, o owner) error {
 func (db *database) cursors(ctx context.Context) (map[string]string, error) {
 	cursors := map[string]string{}
 	var space, cursor string
-	rows, _ := db.conns[0].Query(ctx, "SELECT space, cursor FROM "+db.name(cursorTable)) // the rows carry any error
-	_, err := pgx.ForEachRow(rows, []any{&space, &cursor}, func() error {
-		cursors[space] = cursor
-		return nil
+	return cursors, pgx.BeginTxFunc(ctx, db.conns[0], db.fenced(), func(tx pgx.Tx) error {
+		rows, _ := tx.Query(ctx, "SELECT space, cursor FROM "+db.name(cursorTable)) // the rows carry any error
+		_, err := pgx.ForEachRow(rows, []any{&space, &cursor}, func() error {
+			cursors[space] = cursor
+			return nil
+		})
+		return err
 	})
-	return cursors, err
 }
 
 // reach notes that the tables hold every edit that was acknowledged before a time. It also finds a dead connection when no edits come.
 func (db *database) reach(ctx context.Context, asOf time.Time) error {
-	if asOf.IsZero() {
-		return db.conns[0].Ping(ctx)
+	if err := db.guard.Ping(ctx); err != nil || asOf.IsZero() {
+		return err
 	}
-	_, err := db.conns[0].Exec(ctx, "UPDATE "+db.name(stateTable)+" SET as_of = $1", asOf)
-	return err
+	return pgx.BeginTxFunc(ctx, db.conns[0], db.fenced(), func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, "UPDATE "+db.name(stateTable)+" SET as_of = $1", asOf)
+		return err
+	})
 }
 
 // write commits lines, in one transaction for each writer.
@@ -261,5 +258,5 @@ func (db *database) transact(ctx context.Context, conn *pgx.Conn, lines []model.
 	}
 	batch.Queue("INSERT INTO "+db.name(cursorTable)+" SELECT * FROM unnest($1::text[], $2::text[]) "+
 		"ON CONFLICT (space) DO UPDATE SET cursor = excluded.cursor", spaces, texts)
-	return conn.SendBatch(ctx, batch).Close() // a batch is one transaction
+	return pgx.BeginTxFunc(ctx, conn, db.fenced(), func(tx pgx.Tx) error { return tx.SendBatch(ctx, batch).Close() })
 }

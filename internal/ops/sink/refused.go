@@ -119,7 +119,7 @@ func (db *database) sift(
 		return nil, err
 	}
 	trial.flush(batch)
-	tx, err := conn.Begin(ctx)
+	tx, err := conn.BeginTx(ctx, db.fenced())
 	if err != nil {
 		return nil, err
 	}

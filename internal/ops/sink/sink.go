@@ -4,7 +4,7 @@
 // internal/shard/reads/feed.go. The sink keeps nothing but what is in the database. Two rules make it safe:
 //
 //   - A space's cursor commits in the same transaction as the rows of its line.
-//   - Each connection holds an advisory lock, and all are taken before the cursors are read. So a commit that
+//   - A sink locks the tables before it reads the cursors, and commits only while it has that lock. So a commit that
 //     a killed sink left in flight has ended by then, and a second sink on the same tables waits its turn.
 //
 // After any failure it therefore drops all that it holds, and starts again from the cursors.

@@ -97,12 +97,9 @@ func (s *Server) restorePart(c *call) error {
 	if id == "" || err != nil || part < 0 {
 		return model.BadRequest.With("say which backup, and which part of it")
 	}
-	_ = http.NewResponseController(c.w).SetReadDeadline(time.Time{})
-	err = routing.Unpack(steadyBody{c}, func(r io.Reader) error { return s.Shards.RestorePart(c.ctx, id, part, r) })
-	if err != nil {
-		return cmp.Or(c.stillAllowed(), restoreProblem(err))
-	}
-	return c.reply(struct{}{})
+	return s.readLongBody(c, func(ctx context.Context, body io.Reader) error {
+		return restoreProblem(routing.Unpack(body, func(r io.Reader) error { return s.Shards.RestorePart(ctx, id, part, r) }))
+	})
 }
 
 // A steadyBody is a body of any length, which must not stall. It ends when its token does.

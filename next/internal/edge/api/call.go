@@ -157,6 +157,9 @@ func (c *call) stream(contentType string, data []byte) error {
 		c.streaming = true
 		c.w.Header().Set("Content-Type", contentType)
 		c.w.Header().Set("X-Accel-Buffering", "no") // or a proxy may sit on it
+		if contentType == ndjson && c.r.Header.Get(endHeader) == emptyLine {
+			c.w.Header().Set(endHeader, emptyLine)
+		}
 	}
 	control := http.NewResponseController(c.w)
 	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
@@ -165,6 +168,17 @@ func (c *call) stream(contentType string, data []byte) error {
 		return err
 	}
 	return control.Flush()
+}
+
+// A caller can ask that a stream of lines end with an empty one. A proxy that speaks HTTP/1.0 to the node, as
+// nginx does by default, makes a stream that has broken off look complete.
+const endHeader, emptyLine = "Shapeshift-End", "empty-line"
+
+// markEnd ends a stream that is complete.
+func (c *call) markEnd() {
+	if c.w.Header().Get(endHeader) == emptyLine {
+		_ = c.stream(ndjson, []byte("\n")) // if it fails, the caller does not take the stream for complete
+	}
 }
 
 func writeProblem(w http.ResponseWriter, problem *model.Problem) {

@@ -166,10 +166,8 @@ func (s *Server) restoreFile(c *call) error {
 		return err
 	} else if badSize != nil {
 		return model.BadRequest.With("give the file's size")
-	} else if err := s.Files.PutStored(c.ctx, row, steadyBody{c}, int64(size)); err != nil {
-		return cmp.Or(c.stillAllowed(), err)
 	}
-	return c.reply(struct{}{})
+	return s.readLongBody(c, func(ctx context.Context, body io.Reader) error { return s.Files.PutStored(ctx, row, body, int64(size)) })
 }
 
 // adoptFiles makes this node's file store the cluster's.

@@ -886,6 +886,13 @@ paths:
       parameters:
         - { name: backup, in: query, required: true, schema: *backup }
         - { name: part, in: query, required: true, schema: { type: integer, minimum: 0 } }
+        - &wholeLength
+          name: length
+          in: query
+          description: To send the body in pieces of at most 4 MiB, the length of the whole. Send them in order, to any node. A piece may be sent again.
+          schema: { type: integer, minimum: 0 }
+        - &pieceOffset { name: offset, in: query, description: Where this piece starts., schema: { type: integer, minimum: 0 } }
+        - &bodyName { name: body, in: query, description: The `body` in the answer to the first piece., schema: { type: string } }
       requestBody: { required: true, content: { application/zstd: {} } }
       responses: &restored
         "200": { description: It is done., content: { application/json: { schema: { type: object } } } }
@@ -912,6 +919,9 @@ paths:
         - *hash
         - *generation
         - { name: size, in: query, required: true, schema: { type: integer, minimum: 0 } }
+        - *wholeLength
+        - *pieceOffset
+        - *bodyName
       requestBody: { required: true, content: { application/octet-stream: {} } }
       responses: *restored
 
