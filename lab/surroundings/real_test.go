@@ -103,7 +103,9 @@ func TestAnIdleDeviceAndAnIdleFeedOutlastTheProxysTimeout(t *testing.T) {
 	}))
 	defer device.Close()
 	must.Do(t, device.Sync(t.Context()))
-	feed := must.Get(http.Get(s.url + "/v1/spaces/north:a/changes?version=1"))
+	request := must.Get(http.NewRequest(http.MethodGet, s.url+"/v1/spaces/north:a/changes?version=1", nil))
+	request.Header.Set("Accept", "text/event-stream")
+	feed := must.Get(http.DefaultClient.Do(request))
 	defer feed.Body.Close()
 	arrived := make(chan bool, 1)
 	go func() {

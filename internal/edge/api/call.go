@@ -157,7 +157,7 @@ func (c *call) stream(contentType string, data []byte) error {
 		c.streaming = true
 		c.w.Header().Set("Content-Type", contentType)
 		c.w.Header().Set("X-Accel-Buffering", "no") // or a proxy may sit on it
-		if contentType == ndjson && c.r.Header.Get(endHeader) == emptyLine {
+		if contentType == ndjson && c.query.Get("end") == emptyLine {
 			c.w.Header().Set(endHeader, emptyLine)
 		}
 	}
@@ -170,8 +170,8 @@ func (c *call) stream(contentType string, data []byte) error {
 	return control.Flush()
 }
 
-// A caller can ask that a stream of lines end with an empty one. A proxy that speaks HTTP/1.0 to the node, as
-// nginx does by default, makes a stream that has broken off look complete.
+// A caller can ask that a stream of lines end with an empty one, and this header then says that it will. A proxy
+// that speaks HTTP/1.0 to the node, as nginx does by default, makes a stream that has broken off look complete.
 const endHeader, emptyLine = "Shapeshift-End", "empty-line"
 
 // markEnd ends a stream that is complete.

@@ -130,7 +130,6 @@ func (c *Client) try(ctx context.Context, base, method, path, contentType string
 	if method == http.MethodPost {
 		request.Header.Set("Content-Type", contentType)
 	}
-	request.Header.Set(endHeader, "empty-line")
 	if c.Token != "" {
 		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
@@ -204,8 +203,8 @@ func lines[T any](ctx context.Context, c *Client, path string) iter.Seq2[T, erro
 	}
 }
 
-// endHeader asks a node to end a stream of lines with an empty one, and in the answer says that it will.
-const endHeader = "Shapeshift-End"
+// endQuery asks a node to end a stream of lines with an empty one, and endHeader says that it will.
+const endQuery, endHeader = "end=empty-line", "Shapeshift-End"
 
 // A lineReader can tell the end of a stream from a break that a proxy has hidden.
 type lineReader struct {

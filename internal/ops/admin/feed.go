@@ -25,7 +25,7 @@ func (c *Client) Feed(ctx context.Context, request model.Feed) iter.Seq2[SizedLi
 		defer cancel(nil)
 		silence := time.AfterFunc(feedSilence, func() { cancel(errors.New("the node has gone silent")) })
 		defer silence.Stop()
-		response, err := c.Do(ctx, http.MethodPost, "/v1/admin/feed", request)
+		response, err := c.Do(ctx, http.MethodPost, "/v1/admin/feed?"+endQuery, request)
 		if err != nil {
 			yield(SizedLine{}, err)
 			return

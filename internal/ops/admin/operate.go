@@ -76,7 +76,7 @@ func (c *Client) Spaces(ctx context.Context) iter.Seq2[model.Space, error] {
 
 // Export ranges over the records of a space, or of all if space is "". An error ends it.
 func (c *Client) Export(ctx context.Context, space string, version uint32) iter.Seq2[model.Exported, error] {
-	path := fmt.Sprintf("/v1/admin/export?version=%d&space=%s", version, url.QueryEscape(space))
+	path := fmt.Sprintf("/v1/admin/export?version=%d&space=%s&%s", version, url.QueryEscape(space), endQuery)
 	return lines[model.Exported](ctx, c, path)
 }
 

@@ -27,6 +27,7 @@ func (s *settings) bind(f *pflag.FlagSet) {
 	s.bindLimits(f)
 	f.StringVar(&s.logLevel, "log-level", "info", "debug, info, warn or error")
 	f.StringVar(&s.logFormat, "log-format", "text", "text or json")
+	// It is off by default, since it only slows a stop unless a load balancer polls /readyz. See journal/surroundings.md.
 	f.DurationVar(&s.stopDelay, "stop-delay", 0, "how long to go on serving after SIGTERM, while /readyz fails, so that a load balancer can drop the node")
 	f.StringVar(&s.pidFile, "pid-file", "", "write the process's id to this `file`")
 	f.VisitAll(func(flag *pflag.Flag) { bindEnvironment(f, flag.Name) })
