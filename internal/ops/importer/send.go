@@ -61,12 +61,14 @@ func (r *run) send(ctx context.Context, window []*item, part float64) error {
 			}
 		case len(it.differs) > 0 && r.Upsert:
 			r.counts.Updated++
-		case it.exists:
-			if r.counts.Existing++; len(it.differs) == 0 {
-				break
-			} else if r.counts.Differing++; r.counts.Differing <= differencesShown {
+		case len(it.differs) > 0:
+			r.counts.Existing++
+			r.counts.Differing++
+			if r.counts.Differing <= differencesShown {
 				r.notice("the record %.60q is left as it is, although its row has another %s", it.op.ID, strings.Join(it.differs, " and "))
 			}
+		case it.exists:
+			r.counts.Existing++
 		default:
 			r.counts.Imported++
 		}
