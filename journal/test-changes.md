@@ -1191,7 +1191,7 @@ The second test has lost a case that gave a parent's identity, as no client does
 
 ## The judge of ordinary use follows what happens out of sight
 
-In release 0.1 a deleted job took no writes. In the second core it takes writes and keeps, and the judge could not see those. It was wrong in 13 of the 15 errors of seed 202, and in all 10 of seed 303.
+In release 0.1 a deleted job took no writes. In the second core it takes writes and keeps, and the judge could not see those. It was wrong in 13 of the 15 errors of seed 202, in all 10 of seed 303, and in 8 of the 28 that seed 404 had after the first four rules.
 Each rule below has a test in [`hidden.test.ts`](../lab/checks/ordinary/hidden.test.ts), with a right history and the same one with an error planted. No limit, workload or seed changed.
 
 | The judge was wrong when | The rule now | What it still catches |
@@ -1200,9 +1200,12 @@ Each rule below has a test in [`hidden.test.ts`](../lab/checks/ordinary/hidden.t
 | A delete hid Ana's value and was undone before she synced, and somebody who knew of the value had replaced it or removed its item | That loss ends when the job or item is back, as it already did if the value itself came back | A replacement by somebody who had not seen the value, and a delete that stands |
 | Ana's value lost while it was out of sight. She was shown the conflict and dismissed it, and the judge missed the value only later | She has been told if, since the value was last on show, she was shown an overwrite that she lost and that held this very value | A conflict that holds another value, or none |
 | One conflict was an `overwrite` at the version with the array, and a `delete` after an upgrade. Its ground was then too old | A conflict with the same job, field, sides and times is held against the same ground. It is still counted again if it has none | A conflict between another pair of edits |
+| Ana's removal had lost, and she was told. The job's delete made it look done, and its return made it a new loss | A removal is out of sight while its job is deleted. A keep in that job is then judged as in the first row, also if the kept side is a retry of the remover's own | The same history in which she was never told |
+| Ana's keep put her value back, and Cy replaced it from a screen that had shown that value all along | Cy knew of it if the last write that he had been sent has the kept value | Cy's write from a screen that showed the other side's value |
+| A restore lost Ana's action and she was told, but a delete hid the job until later | The allowance for a restore lasts until a screen can judge the action | The same history in which she was never told |
 
 We suspected that the judge did not allow for a conflict which somebody else had settled before its loser synced. It did, but for the undone delete above.
 
-On one recorded run of release 0.1 (seed 12, 2,512 saves), the judge gives the same counts before and after: 69 silent losses, 1 change on the wrong item, 8 doubles, 15 untold losers, 4 failed keeps, 39 needless conflicts and 3 needless rejections.
+On one recorded run of release 0.1 (seed 12, 2,512 saves), the judge finds 68 silent losses where it found 69. The one is a status that a keep had put back, and that its replacer had on show. The other counts are the same: 1 change on the wrong item, 8 doubles, 15 untold losers, 4 failed keeps, 39 needless conflicts and 3 needless rejections.
 
 One gap is older than this change. If a delete comes between a loss and its `keep`, the judge does not demand that the keep bring the work back. It only checks that the keep does no harm.

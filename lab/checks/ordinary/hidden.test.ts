@@ -137,3 +137,67 @@ test("a conflict that a newer version shows as a delete has the ground that it h
   story("").finds();
   story("another pair of edits").finds("needless-conflict");
 });
+
+test("a removal that has lost is not lost again when its job is deleted and comes back", () => {
+  const plain = { plain: ["checks" as const] };
+  const [relisted, hidden] = [conflict("ana", "bo", "checks"), hid("bo", "cy", "notes")];
+  const story = (...anas: ShownConflict[]) =>
+    new Story()
+      .save("ana", [remove("k2")], plain)
+      .save("bo", add("k4"), plain)
+      .sync("ana", { checks: [item("k3")] })
+      .sync("bo", { checks: [item("k2"), item("k3"), item("k4")] }, told(relisted))
+      .sync("ana", {}, told(...anas))
+      .sync("cy")
+      .save("cy", [deleteJob])
+      .save("bo", [note("k5")])
+      .sync("cy", GONE)
+      .sync("bo", {}, told(hidden))
+      .add(keeps("bo", hidden))
+      .sync("bo", { ...BACK, notes: ["k5"] })
+      .sync("ana");
+  story(relisted).finds();
+  story().finds("untold");
+});
+
+test("a value that a keep has put back may be replaced by somebody who still had it on show", () => {
+  const overwritten = conflict("ana", "bo", "status");
+  const story = (hasCySeenBos: boolean) => {
+    const start = new Story()
+      .save("ana", [status("k4")])
+      .save("bo", [status("k5")])
+      .sync("ana", { status: "k4" })
+      .sync("cy")
+      .sync("bo", { status: "k5" }, told(overwritten));
+    return (hasCySeenBos ? start.sync("cy") : start)
+      .save("cy", [status("k6")])
+      .sync("ana", {}, told(overwritten))
+      .add(keeps("ana", overwritten))
+      .sync("ana", { status: "k4" })
+      .sync("cy", { status: "k6" })
+      .sync("ana");
+  };
+  story(false).finds();
+  story(true).finds("loss");
+});
+
+test("a loss in a restore may have been told before a deleted job lets it be seen", () => {
+  const hidden = hid("bo", "cy", "notes");
+  const story = (...anas: ShownConflict[]) =>
+    new Story()
+      .add({ type: "backup" })
+      .save("ana", [tick("k2")])
+      .sync("ana", { checks: [ticked("k2"), item("k3")] })
+      .sync("cy")
+      .save("cy", [deleteJob])
+      .save("bo", [note("k4")])
+      .add({ type: "restore" })
+      .sync("ana", {}, { ...told(...anas), recovering: true })
+      .sync("cy", GONE)
+      .sync("bo", {}, told(hidden))
+      .add(keeps("bo", hidden))
+      .sync("bo", { ...BACK, notes: ["k4"], checks: [item("k2"), item("k3")] })
+      .sync("ana");
+  story(conflict("ana", "bo", "checks")).finds();
+  story().finds("untold");
+});

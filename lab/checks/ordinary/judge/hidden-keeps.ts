@@ -1,7 +1,7 @@
 // A `keep` that is made while its job or item is deleted shows no change at once. What it meant is decided when that is back.
 
 import { fact, type Action, type Keep, type ShownConflict } from "../history.ts";
-import { hasHolder, sidesOf } from "./keeps.ts";
+import { isInSight, sidesOf } from "./keeps.ts";
 import { areUnaware, changesList, isInPlainList, mayBeApplied } from "./ledger.ts";
 import type { Entry, Ledger } from "./ledger.ts";
 import type { Screen } from "./screen.ts";
@@ -17,13 +17,17 @@ export class HiddenKeep {
   ) {
     this.waiting = ledger.entries.filter(
       (entry) =>
-        mayBeApplied(entry) && !hasHolder(entry, before) && this.conflictsOver(entry).length > 0,
+        mayBeApplied(entry) &&
+        !isInSight(entry, before, ledger) &&
+        this.conflictsOver(entry).length > 0,
     );
   }
 
   /** Returns the changes that the `keep` asked for, among those that this screen is the first to show. */
   meant(screen: Screen): Action[] {
-    const back = this.waiting.filter((e) => hasHolder(e, screen) && screen.shows(e) !== undefined);
+    const back = this.waiting.filter(
+      (e) => isInSight(e, screen, this.ledger) && screen.shows(e) !== undefined,
+    );
     this.waiting = this.waiting.filter((entry) => !back.includes(entry));
     return back.flatMap((entry): Action[] => {
       if (entry.order || screen.shows(entry) || this.ledger.isReplaced(entry)) return [];
@@ -48,7 +52,9 @@ export class HiddenKeep {
   private undoes(conflict: ShownConflict, entry: Entry, value: string | null): boolean {
     const { kept } = sidesOf(this.keep, conflict);
     const isKept = (own: Entry) => own.user === kept && own.delivery.state !== "unsent";
-    const isRival = (own: Entry) => isKept(own) && areUnaware(own, entry);
+    // A retry can collide with its own author's later work.
+    const isRival = (own: Entry) =>
+      isKept(own) && (areUnaware(own, entry) || own.delivery.hasFailed);
     const isRemoval = entry.fact === fact.holder(entry.item ?? "") && entry.value === null;
     if (isRemoval && this.ledger.on(entry.item).some(isRival)) return true;
     // To undo a delete does nothing else.

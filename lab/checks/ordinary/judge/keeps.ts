@@ -61,6 +61,14 @@ export function sidesOf({ side }: Keep, { lost, won }: ShownConflict) {
   return side === "lost" ? { kept: lost, other: won } : { kept: won, other: lost };
 }
 
+/** Reports whether a screen can tell what became of an action. A deleted job hides what is gone from it, too. */
+export function isInSight(action: Action, screen: Screen, ledger: Ledger): boolean {
+  const isRemoval = action.value === null && action.topic !== "job";
+  return isRemoval && screen.shows(action)
+    ? ledger.jobsOf(action).every((job) => screen.hasJob(job))
+    : hasHolder(action, screen);
+}
+
 /** Reports whether a screen has the item or the job to which a fact belongs. */
 export function hasHolder({ job, item, fact: name }: Shown, screen: Screen): boolean {
   if (name === fact.exists(job)) return true;

@@ -99,7 +99,15 @@ export class Ledger {
 
   /** Reports whether somebody has changed the fact on purpose, knowing of this action. */
   isReplaced(entry: Entry): boolean {
-    return this.on(entry.fact).some((other) => mayBeApplied(other) && knew(other, entry));
+    const writes = this.on(entry.fact).filter(mayBeApplied);
+    // A `keep` puts a value back. Somebody who still had that value on show knew of it all along.
+    const hadOnShow = (other: Entry) => {
+      if (entry.verb !== "keep" || !entry.value || other.delivery.step <= entry.delivery.step)
+        return false;
+      const known = writes.filter((write) => knew(other, write));
+      return known.sort((a, b) => a.delivery.step - b.delivery.step).at(-1)?.value === entry.value;
+    };
+    return writes.some((other) => knew(other, entry) || hadOnShow(other));
   }
 
   /** Reports whether a conflict names the job and the field of an action. */

@@ -3,7 +3,7 @@
 
 import { DISPATCHER, fact, type Keep, type ShownConflict } from "../history.ts";
 import type { Kind } from "./findings.ts";
-import { hasHolder } from "./keeps.ts";
+import { hasHolder, isInSight } from "./keeps.ts";
 import { changesList, isApplied, isInPlainList, knew, mayBeApplied } from "./ledger.ts";
 import type { Entry, Ledger } from "./ledger.ts";
 import type { Screen } from "./screen.ts";
@@ -65,12 +65,15 @@ export class Losses {
       if (!this.isWanted(entry)) continue;
       const isShown = entry.order ? this.showsOrder(entry, screen) : screen.shows(entry);
       if (isShown === undefined) continue;
-      const isReplayed = this.replayed.delete(entry);
+      const isReplayed = this.replayed.has(entry);
+      const isOver = !isShown && this.wentWithItsHolder(entry, screen);
+      if (!isOver) this.replayed.delete(entry);
       if (isShown) {
+        if (this.losses.has(entry) && !isInSight(entry, screen, this.ledger)) continue;
         if (this.losses.get(entry)?.state === "asked") this.recovered++;
         this.losses.delete(entry);
         this.lastShown.set(entry, step);
-      } else if (!this.losses.has(entry) && !this.wentWithItsHolder(entry, screen)) {
+      } else if (!this.losses.has(entry) && !isOver) {
         const since = this.lastShown.get(entry) ?? entry.delivery.step - 1;
         const read = screen.describe(entry);
         this.losses.set(entry, {
