@@ -45,3 +45,14 @@ The tests of `internal/edge/api` are part of the safety net. They run on the sec
 - Those of `named_test.go`, `known_test.go`, `follower_test.go`, `edits_test.go`, `spaces_test.go`, `rules_test.go` and `revoke_test.go` that move or erase a record, restore a backup or fetch a file.
 - The last three cases of `WritesOfWholeLists`, the moves and erasures in the followers' `stir`, and the file in `EveryEndpointAgainstEveryToken`.
 - In the sink's tests, whatever follows a call of `needs`, which skips until the endpoint is served.
+
+## A second reading
+
+A model that wrote neither the core nor these changes read each row against the design's list of what users see change. It played the doubtful ones on real nodes.
+
+Most rows follow from the design, and keep the work. Two do not, and each is a known issue:
+
+- **`AWholeSaveMeets...` now expects a silent loss in 5 of its cases.** The office's 3 hours are held, it saves the form with 2, and the record ends with 3 and no conflict. The same figure, sent alone, stands. The test is in [`held_known_test.go`](../next/internal/edge/api/held_known_test.go).
+- **Two additions with one key are two items, with no conflict,** even with a cursor which shows that the writer had not seen the first. The design allows two items, but says "never a silent double". The test is in [`untold.test.ts`](../js/next/test/untold.test.ts).
+
+An import that ignores `known` now doubles an item that has moved, where it was refused. That follows from the design, since no record notes where an item went.

@@ -28,3 +28,13 @@ The other 43 changed, for these reasons.
 | "so it is if a third has written the list since" | The third writer was told too | Only the one whose value was lost is told | The third had not changed that item |
 | "the third takes it back" | | The same two conflicts, in the other order | They come in the order of the claims |
 | Four that list stored cells | Old apps' writes were kept as a trail, and an empty array dropped earlier cells | A write replaces the same version's earlier one. An empty array is an ordinary cell | No trail is needed, and a field never has more than seven cells |
+
+## A second reading
+
+A model that wrote neither the core nor these changes read each row against the design's list of what users see change. It did not play the old stories again.
+
+The rows follow from the design. Where a removal now stands against a late change, the change is told and can be kept. Three rows give a user less than before:
+
+- **"Another item does not inherit it" now expects that it does,** with a conflict. On real nodes `keep("lost")` leaves the hidden value on the wrong item. It is a known issue, with a test in [`untold.test.ts`](../js/next/test/untold.test.ts).
+- **An item that keeps its label is sure,** so a copy that replaces an item with one of the same label passes on its hidden values unreported. The design lists this among what cannot be told from a deliberate edit. The stories now change the label, so they no longer pin this case.
+- **"One that leaves no trace of the other"** tells nobody that two additions became one item. No value is lost, so that is sound.

@@ -36,3 +36,14 @@ The black-box tests of moves, backups and restores run on the second core unchan
 - **The client's `moved_item_test.go`.** A late change no longer follows an item to another record: see [the stories about items](changed-item-stories.md).
 
 `AnItemThatHasANamesakeKeepsItsIDAgainstAnotherSpace` has not been ported. It needs an import to give two items one id, which the second core does not do in the same way.
+
+## A second reading
+
+A model that wrote neither the core nor these changes read each row against the design's list of what users see change. It did not run these tests again.
+
+No row loses work in silence: each edit that no longer applies is a kept rejection, and each doubt is a conflict. Two rows need an operator's attention:
+
+- **`Moves/access` is more open than before.** A writer of the old space can reach a moved record unless the move cut writers off, even if she had never written there.
+- **`APendingChildLeavesWithItsParent`** shows a child in its old space until its verdict, which is a known issue.
+
+A conflict now leaves with its record, so a loser who does not follow the new space is not told. [The SDK's list](changed-sdk-tests.md) has that.

@@ -78,3 +78,16 @@ These used a scripted server, or the inside of release 0.1.
 - `sync` has lost its tests of gaps and marks, and `consistency` those of withheld copies. The tests of a full storage are now in `full`.
 - `recipes` no longer has its last round, in which every version writes offline during a rollback.
 - The conformance program for browsers and Hermes, in `engines`, has not been ported.
+
+## A second reading
+
+A model that wrote neither the core nor these changes read each row against the design's list of what users see change. It played the doubtful ones on real nodes.
+
+Most rows follow from the design, and keep the work. By three, a user is not told or cannot have her work back. Each is a known issue, with a test in [`untold.test.ts`](../js/next/test/untold.test.ts).
+
+- **A conflict goes with its record to a space that is not followed.** A loser who is offline until after the move never sees it. Two cases were removed here, and the design's list does not name this change.
+- **`keep` settles for everybody.** So a winner who keeps his own side before the loser syncs hides the loss from her. The design chose that, but it also says that a winner cannot hide a conflict from the loser.
+- **The sides of a guess are `omitted`,** so keeping the lost side no longer brings the earlier item back.
+
+Three rows add conflicts of an author with herself, over retries and typed figures. They lose nothing, and are a third of [the needless conflicts in ordinary use](ordinary-use.md).
+Two removals are lost coverage, and no change of design: the last round of `recipes`, and the conformance program for browsers and Hermes.

@@ -43,3 +43,12 @@ These deserve the closest look.
 | 16 with a `keeps` line: 10 in contests, 3 in recut, 2 in merging and 1 in pruning | Other cells survive | A merge logs its result, which may be of another slot or of the whole field. A delete is a cell too. What these stories read is unchanged, unless it is listed above |
 
 The design's model had broken five further stories of release 0.1. Those pass unchanged.
+
+## A second reading
+
+A model that wrote neither the core nor these changes read each row against the design's list of what users see change. It did not play the old stories again.
+
+Every row follows from the design, or gives a user more than before. In the two that the design did not foresee, the work is kept as a conflict's lost side or as a rejection.
+"It cannot merge, puts the old value back" now writes nothing, which is right, since its author changed nothing.
+
+One change is missing from the tables. `doubts.yaml` expects that **a delete of an entity is skipped, and nobody is told,** if it had not seen a cascading reference. The design says that a doubt is never silent. It is a known issue, with a test in [`untold.test.ts`](../js/next/test/untold.test.ts).

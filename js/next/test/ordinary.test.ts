@@ -1,59 +1,8 @@
 // What the check of ordinary use (lab/checks/ordinary) has found, each as a short story on real nodes.
 
-import { writeFileSync } from "node:fs";
-import { join } from "node:path";
-import { expect, onTestFinished, test } from "vitest";
-import { memory } from "../src/storage/memory.js";
-import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
-import { doom, launch, scratchDir, SPACE } from "./support/device.js";
-import { generate } from "./support/schemas.js";
-
-const JOBS = `{create: jobs, fields: {
-  notes: {type: string, merge: text},
-  hours: {type: int, merge: sum},
-  parts: {type: array, of: {text: string, done: bool}},
-  steps: {type: array, of: {text: string, done: bool}}}}`;
-const EXTRACT = "{extract: jobs.parts, into: parts, parent: job_id, position: rank}";
-
-const items = (...texts: string[]) => texts.map((text) => ({ text, done: false }));
-const texts = (list: { text: string }[]) => list.map(({ text }) => text);
-
-async function start(...flags: string[]) {
-  const cluster = await startCluster(...flags);
-  onTestFinished(() => cluster.stop());
-  return cluster;
-}
-
-/** Ana and Bo have both seen the job "j". `parts` is extracted, and `steps` is a plain array. */
-async function crew(job: object) {
-  const dir = scratchDir();
-  for (const [i, step] of [JOBS, EXTRACT].entries())
-    writeFileSync(join(dir, `00${i + 1}.yaml`), `{version: ${i + 1}, steps: [${step}]}`);
-  const cluster = await start("--migrations", dir);
-  const storages = { ana: memory(), bo: memory() };
-  const open = (name: "ana" | "bo", { url }: Cluster) =>
-    launch(1, { url, schema: generate(1, dir), storage: storages[name] });
-  const [ana, bo] = [await open("ana", cluster), await open("bo", cluster)];
-  await ana.jobs.create({ id: "j", ...job });
-  for (const { db } of [ana, bo]) await db.synced();
-
-  /** Takes a backup. The result restores it, and returns a way to open each device on the new cluster. */
-  async function backUp() {
-    const backup = scratchDir();
-    await shapeshift("backup", backup, "--url", cluster.url);
-    return async () => {
-      await Promise.all([ana.db.close(), bo.db.close()]);
-      const restored = await start();
-      await shapeshift("restore", backup, "--url", restored.url);
-      return async (name: "ana" | "bo") => {
-        const device = await open(name, restored);
-        await device.db.synced();
-        return device;
-      };
-    };
-  }
-  return { cluster, ana, bo, backUp };
-}
+import { expect, test } from "vitest";
+import { crew, items, texts } from "./support/crew.js";
+import { doom, SPACE } from "./support/device.js";
 
 test.fails.each([
   ["an addition", ["a", "x", "b"], ["a", "x", "y", "b"]],
@@ -133,3 +82,26 @@ test.fails("a figure that was typed before a restore adds to a sum with no confl
   const { db, jobs } = await reopen("ana");
   expect([jobs.get("j").hours, db.conflicts]).toEqual([15, []]);
 });
+
+test.fails(
+  "a keep that returns from a restore does not silently undo a newer reordering",
+  async () => {
+    const { ana, bo, cy, backUp } = await crew({ steps: items("a", "b") });
+    const restore = await backUp();
+    for (const { db } of [bo, cy]) db.disconnect();
+    await cy.jobs.update("j", { steps: items("b", "a") });
+    await ana.jobs.update("j", { steps: items("a", "b", "x") });
+    await bo.jobs.update("j", { steps: items("a", "b", "y") });
+    await ana.db.synced();
+    bo.db.connect();
+    for (const { db } of [bo, ana]) await db.synced();
+    await ana.db.conflicts[0].keep("lost");
+    await ana.db.synced();
+    const reopen = await restore();
+    const { db, jobs } = await reopen("cy");
+    for (const name of ["bo", "ana"] as const) await reopen(name);
+    await db.synced();
+    const isTold = db.conflicts.some(({ outcome }) => outcome === "lost");
+    expect([jobs.get("j").steps[0].text, isTold]).not.toEqual(["a", false]);
+  },
+);

@@ -1,0 +1,104 @@
+// Cases in which a user is not told of what became of her work, or cannot have it back.
+
+import { expect, test } from "vitest";
+import { crew, items, texts } from "./support/crew.js";
+import { SPACE } from "./support/device.js";
+
+type Device = Awaited<ReturnType<typeof crew>>["ana"];
+
+/** Ana's status is applied, and she goes offline. Bo's then overwrites it, unaware. */
+async function overwrite(ana: Device, bo: Device) {
+  bo.db.disconnect();
+  await bo.jobs.update("j", { status: "done" });
+  await ana.jobs.update("j", { status: "unsafe" });
+  await ana.db.synced();
+  ana.db.disconnect();
+  await reconnect(bo);
+}
+
+async function reconnect({ db }: Device) {
+  db.connect();
+  await db.synced();
+}
+
+test.fails(
+  "a loser is told even if the winner has kept his own side before she syncs",
+  async () => {
+    const { ana, bo } = await crew({ status: "open" });
+    await overwrite(ana, bo);
+    await bo.db.conflicts[0].keep("won");
+    await bo.db.synced();
+    await reconnect(ana);
+    expect([ana.jobs.get("j").status, ana.db.conflicts.length]).toEqual(["done", 1]);
+  },
+);
+
+test.fails(
+  "a loser is told even if the job has since moved to a space that she does not follow",
+  async () => {
+    const { ana, bo } = await crew({ status: "open" });
+    await overwrite(ana, bo);
+    await bo.jobs.move("j", "south:crew-1");
+    await reconnect(ana);
+    expect([ana.jobs.get("j"), ana.db.conflicts.length]).toEqual([undefined, 1]);
+  },
+);
+
+test.fails(
+  "a program's addition of an item whose key a colleague has added unseen is no silent double",
+  async () => {
+    const { cluster, ana } = await crew(
+      { parts: [] },
+      "{extract: jobs.parts, into: parts, parent: job, key: text}",
+    );
+    const at = `${cluster.url}/v1/spaces/${SPACE}`;
+    const { cursor } = await (await fetch(`${at}/records/jobs?version=2`)).json();
+    await ana.jobs.update("j", { parts: items("seal") });
+    await ana.db.synced();
+    const ops = [{ op: "create", collection: "parts", id: "p", set: { job: "j", text: "seal" } }];
+    const body = JSON.stringify({
+      version: 2,
+      writer: "office",
+      edits: [{ seq: 1, seen: cursor, ops }],
+    });
+    await fetch(`${at}/edits`, { method: "POST", body });
+    await ana.db.synced();
+    expect([ana.jobs.get("j").parts.length, ana.db.conflicts.length]).not.toEqual([2, 0]);
+  },
+);
+
+test.fails(
+  "to keep the lost side of a wrong guess takes a hidden value off the wrong item",
+  async () => {
+    const { ana, newApp } = await crew(
+      { steps: items("valve", "seal") },
+      "{add: jobs.steps.signature, type: string}",
+    );
+    const cy = await newApp();
+    await cy.db.synced();
+    await cy.jobs.update("j", (job) => void (job.steps[1].signature = "Cy"));
+    for (const { db } of [cy, ana]) await db.synced();
+    await ana.jobs.update("j", { steps: items("valve", "meter") });
+    for (const { db } of [ana, cy]) await db.synced();
+    await cy.db.conflicts[0].keep("lost");
+    await cy.db.synced();
+    expect(texts(cy.jobs.get("j").steps.filter(({ signature }) => signature))).toEqual(["seal"]);
+  },
+);
+
+test.fails("a user is told if her delete of an entity is skipped", async () => {
+  const { ana, newApp } = await crew(
+    { status: "open" },
+    `{extract: jobs, key: status, into: statuses, reference: status_id}, {alter: jobs.status_id, on_delete: cascade}`,
+  );
+  const cy = await newApp();
+  await cy.db.synced();
+  cy.db.disconnect();
+  const { statuses } = cy.db.space(SPACE);
+  await statuses.delete("open");
+  await ana.jobs.create({ id: "k", status: "open" });
+  await ana.db.synced();
+  await reconnect(cy);
+  const news = cy.db.conflicts.length + cy.db.rejected.length;
+  expect([statuses.get("open") !== undefined, news]).not.toEqual([true, 0]);
+});
