@@ -67,6 +67,7 @@ All of these are fixed.
 - Keeping a stray added its item although that was only removed in another record, so it could be there twice.
 - Two creates of one id did not share the equal values of a plain array that a later version extracts.
 - An edit was rejected because it gave a position to an entry that had been erased.
+- A device that followed an empty space could miss its first changes, so `synced()` never resolved. It hung about one test in a thousand, under load. The gateway took a bare head for the change after position 0.
 - An old app's new order was hidden if its customer, an entity that cascades, had been deleted.
 
 ## Tests of mechanisms

@@ -25,6 +25,9 @@ type Update struct {
 	Revision uint64
 }
 
+// Continues reports whether the update has the change that comes next after a cursor.
+func (u Update) Continues(cursor uint64) bool { return u.Frame != "" && u.Previous == cursor }
+
 // A Subscriber hears of a space's changes.
 type Subscriber interface {
 	// Changed must not block, and must not call the hub.
