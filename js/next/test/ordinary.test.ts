@@ -105,3 +105,23 @@ test.fails(
     expect([jobs.get("j").steps[0].text, isTold]).not.toEqual(["a", false]);
   },
 );
+
+test.fails(
+  "a retried addition to a plain list leaves its author's later item in its place",
+  async () => {
+    const { ana, bo } = await crew({ steps: items("a", "b", "c") });
+    await ana.db.transact(SPACE, ({ jobs }) => {
+      doom(jobs);
+      jobs.update("j", { steps: items("a", "x", "b", "c") });
+    });
+    await ana.db.synced();
+    await bo.jobs.update("j", { steps: items("b", "c") });
+    for (const { db } of [bo, ana]) await db.synced();
+    await ana.jobs.create({ id: "missing" });
+    await ana.jobs.update("j", { steps: items("b", "c", "y") });
+    await ana.db.synced();
+    await ana.db.rejected[0].retry();
+    await ana.db.synced();
+    expect(texts(ana.jobs.get("j").steps).join(" ")).toMatch(/x b c y$/);
+  },
+);

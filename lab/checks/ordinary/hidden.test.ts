@@ -63,7 +63,7 @@ test("to undo a job's delete brings back a removed item only for somebody who ha
   story("k3")
     .sync("ana", { ...BACK, checks: [item("k2"), ticked("k3")] })
     .sync("bo")
-    .finds("loss");
+    .finds("untold");
 });
 
 test("a delete that is undone before its loser syncs need not be told, if it has cost her nothing", () => {
@@ -179,6 +179,27 @@ test("a value that a keep has put back may be replaced by somebody who still had
   };
   story(false).finds();
   story(true).finds("loss");
+});
+
+test("a removal that a restore has undone out of sight is a loss unless she was told", () => {
+  const hidden = hid("bo", "cy", "notes");
+  const story = (...anas: ShownConflict[]) =>
+    new Story()
+      .add({ type: "backup" })
+      .save("ana", [remove("k2")])
+      .sync("ana", { checks: [item("k3")] })
+      .sync("cy")
+      .save("cy", [deleteJob])
+      .save("bo", [note("k4")])
+      .add({ type: "restore" })
+      .sync("ana", {}, { ...told(...anas), recovering: true })
+      .sync("cy", GONE)
+      .sync("bo", {}, told(hidden))
+      .add(keeps("bo", hidden))
+      .sync("bo", { ...BACK, notes: ["k4"], checks: [item("k2"), item("k3")] })
+      .sync("ana");
+  story(conflict("ana", "bo", "checks")).finds();
+  story().finds("untold");
 });
 
 test("a loss in a restore may have been told before a deleted job lets it be seen", () => {

@@ -66,10 +66,10 @@ export class Losses {
       const isShown = entry.order ? this.showsOrder(entry, screen) : screen.shows(entry);
       if (isShown === undefined) continue;
       const isReplayed = this.replayed.has(entry);
+      if (isShown && !isInSight(entry, screen, this.ledger)) continue;
       const isOver = !isShown && this.wentWithItsHolder(entry, screen);
       if (!isOver) this.replayed.delete(entry);
       if (isShown) {
-        if (this.losses.has(entry) && !isInSight(entry, screen, this.ledger)) continue;
         if (this.losses.get(entry)?.state === "asked") this.recovered++;
         this.losses.delete(entry);
         this.lastShown.set(entry, step);
