@@ -39,6 +39,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [Receipts, held edits and quotas](verdicts.md) | What is left of them once the leader can read what it needs? |
 | [The stories about values that changed](changed-stories.md) | Which expectations differ from release 0.1, and why? |
 | [Hidden ids](hidden-ids.md) | How does a tick find its checklist item, and why are items not records? |
+| [The server resolves an array item by item](resolving-items.md) | How do two changes to one checklist merge across versions, and what does a tick cost? |
 | [The stories about items that changed](changed-item-stories.md) | Which expectations about arrays differ from release 0.1, and why? |
 | [The fleet's judge](fleet-judge.md) | How is a storm checked by what its authors meant, and how did the second core fare in its first? |
 | [How a device knows what its user had seen](device-views.md) | How does a save of plain data say which writes were on show? |

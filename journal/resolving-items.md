@@ -1,0 +1,82 @@
+# The server resolves an array item by item
+
+## The problem
+
+[Hidden ids](hidden-ids.md) say which item a change is meant for. The server must still merge two changes to one array that were made in different versions,
+tell whoever loses something, and keep the fields that an old app cannot see. [The specification](../spec/arrays.md#5-resolving-a-write) has the rules. This entry has the choices behind them.
+
+## The options
+
+| Question | The design | Built |
+|---|---|---|
+| How does a change reach the other versions? | Each item is a small record, with a graph of the lenses over its fields | The change is made in its author's form of the array, and the reader's own lenses give the others. A graph would be a second implementation of every lens over items, which has to agree with the first |
+| What had an author seen? | A cursor for each field of each item that a pending write hides | One cursor for the array, and the write's base. A device needs no bookkeeping for items, and an exception no longer names any |
+| Two unseen additions with one key | One item or a conflict | One item, and a conflict if their fields differ. The later id becomes an alias, since its device has more edits queued under it |
+| Does a record note where an item went? | No | Yes, and only a settlement follows it. Otherwise to keep a stray added the item a second time |
+| When are claims cut by item? | Once they are contested | An item that nobody has touched has no entry, and a new one has only its author. The first change to it cuts its claims. Like [all claims](derived-claims.md), they are not logged |
+
+The first choice has a price. Every write decodes the whole array and runs the lenses over all of it, and none takes the shortcut for uncontested writes.
+
+## What it costs
+
+`go test ./model/resolve/array -bench EditsToOneArray` ticks items and writes remarks in a list of 150. These are for one edit, on one core of a busy machine, from two runs.
+
+| Edits | Time to decide | Conflicts |
+|---|---|---|
+| Uncontested, in one version | 431 µs | 0 |
+| Uncontested, in three versions | 679 µs | 0 |
+| 200 from ten tablets, none having seen another | 716 µs | |
+| 2,000 likewise | 814 µs, or 1.6 s in all | 0.65 |
+
+So the cost grows with the array, and hardly with the race. The bytes do too. In brackets is their share once all the edits are compressed together by zstd:
+
+| Bytes for one edit | Uncontested | 2,000 racing |
+|---|---|---|
+| Sent by the device | 10,131 (44) | 10,131 (44) |
+| The result in the log | 0 | 7,668 (44) |
+| In the ledger | 10,367 (68) | 17,772 (84) |
+
+**A tick costs 10 KB before compression,** because a write is the whole array. To send only the difference by id would end that, and was not built.
+An uncontested array is not quite free: once its claims have been worked out and packed, they add about 240 bytes for each edit.
+
+## The laws
+
+`TestLaws` plays random histories with `model/pending` as each device: forms, drafts, whole copies, moves, sums, child records, holds, restores, expiry and an amendment.
+Its judge knows what each person saw and meant, and a replica that only installs the log must reach the same state. CI plays 60 seeds, and SEEDS
+They leave out moves between spaces, erasure, keys and converts. Only stories and smaller random tests cover those.
+
+To see that the tests can fail, I planted 24 bugs by hand, one at a time. Each broke one rule, such as "a stray never lands" or "plain lists merge".
+
+| Caught by | Bugs |
+|---|---|
+| The laws, in 60 seeds | 18 |
+| The laws, in 600 | 20 |
+| The stories in the package | 23 |
+| Either | 24 |
+
+The laws miss twins and fields that are cut into parts, which their schema lacks. They also miss a placement that is lost in silence, and a conflict that a move leaves behind.
+The stories miss an item that comes back without its hidden values.
+
+## The ordinary-use check
+
+[That check](ordinary-use.md) drives real SDKs against real nodes, and found what the laws could not, since it has two spaces and programs that use HTTP.
+
+- To keep a stray added its item, although that lived on in another space. The device now writes the change there.
+- A move into a deleted job hid a colleague's work on the item, and told nobody.
+- A program's stale base was matched with the present items by guessing, so a tick could land on the wrong one. The server now finds the item by the values that it has held.
+
+These are runs of 20,000 saves without restores, with all the findings and not only those about items:
+
+| | Seed 101, after the first two fixes | Seed 101, after all | Seed 202, not used for any fix |
+|---|---|---|---|
+| Changes on the wrong item | 1 | 0 | 0 |
+| Doubles | 0 | 0 | 0 |
+| Silent losses | 12 | 5 | 10 |
+| Losers who were not told | 11 | 10 | 7 |
+| Keeps that did not bring the work back | | | 4 |
+| Needless conflicts | 21 | 22 | 21 |
+| Wrong guesses, which were conflicts | 39 | 11 | 5 |
+
+So the check still fails. I read the trace of each silent loss about items that the last two runs printed, and of most of the untold losers. In each, somebody had kept the lost side of a conflict on purpose,
+mostly while the item or its job was out of sight. The judge credits a keep only if it sees the effect on a screen, so it blames the step at which the item reappears.
+Those traces do show that a keep tells the former winner nothing. Most of the needless conflicts have not been examined.
