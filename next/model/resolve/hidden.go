@@ -150,15 +150,15 @@ func (d *decision) unseenWork(key, below lens.Key) (conflicts []lens.Conflict) {
 	if whole.Saw(&field.Actor{Stamp: lens.Stamp{Epoch: d.by.Epoch, Position: r.last}}) {
 		return nil
 	}
-	places := map[*field.Actor]int{}
+	places := map[lens.OpKey]int{} // an op may have several actors
 	for slot, by := range d.claimsOf(key.Table, r).all {
 		view := d.by.View(d.lineage, d.aboutField(below, slot))
 		if d.isOrder(slot) || slot == lens.DeletedSlot && r.Deleted() || view.Saw(by) || by.Program && by.Op.Writer == d.by.Op.Writer {
 			continue
-		} else if _, known := places[by]; !known {
-			places[by], conflicts = len(conflicts), append(conflicts, hidden(by, d.by, below, nil))
+		} else if _, known := places[by.Op]; !known {
+			places[by.Op], conflicts = len(conflicts), append(conflicts, hidden(by, d.by, below, nil))
 		}
-		lost := &conflicts[places[by]].Lost
+		lost := &conflicts[places[by.Op]].Lost
 		if s := d.t.Slot(slot); s != nil && !lost.Omitted && !slices.ContainsFunc(lost.Sets, func(set lens.Set) bool { return set.Slot == slot }) {
 			lost.Sets = append(lost.Sets, lens.Set{Slot: slot, Value: encode(d.t.FoldField(s, r.Cells)[s.Index].Value)})
 		}

@@ -44,7 +44,7 @@ func (r *resolution) identify(t schema.Type, base, value any) (_, _ any) {
 		r.findTwins(t, base, value, fresh, found)
 	}
 	if r.revives {
-		r.findRemoved(t, slices.DeleteFunc(fresh, func(item any) bool { return found[items.ID(item)] != "" }), found)
+		r.findRemoved(t, value, slices.DeleteFunc(fresh, func(item any) bool { return found[items.ID(item)] != "" }), found)
 	}
 	for alias, id := range found {
 		r.noteAlias(path{{key: alias}}, id)
@@ -127,6 +127,15 @@ func (r *resolution) resolveAliases(t schema.Type, parent path, name string, bas
 			continue
 		}
 		id, shown := e.aliases[r.name(r.form, p)], item
+		// The device has shown the item twice, since its addition was pending. To remove one of the two removes nothing.
+		if alias := p.last().key; id != "" && r.at(r.before[r.form], p) == nil && r.child(base, alias) != nil && r.child(base, id) != nil {
+			if r.child(value, alias) == nil {
+				base = without(base, alias)
+				continue
+			} else if r.child(value, id) == nil {
+				base = without(base, id)
+			}
+		}
 		isLike := func(p path) bool {
 			other := r.at(r.before[r.form], p)
 			return other != nil && items.Content(*t.Of, object(other)) == items.Content(*t.Of, object(shown))
@@ -191,9 +200,9 @@ func (r *resolution) findTwins(t schema.Type, base, value any, fresh []any, foun
 	}
 }
 
-// findRemoved finds the new items that are surely removed ones.
-func (r *resolution) findRemoved(t schema.Type, fresh []any, found map[string]string) {
-	ghosts := r.ghosts(func(*node) bool { return true })
+// findRemoved finds the new items that are surely removed ones, which the value does not have under their own ids.
+func (r *resolution) findRemoved(t schema.Type, value any, fresh []any, found map[string]string) {
+	ghosts := r.ghosts(func(n *node) bool { return r.child(value, n.path.top()) == nil })
 	if len(ghosts) == 0 {
 		return
 	}

@@ -67,6 +67,27 @@ func TestLaws(t *testing.T) {
 	}
 }
 
+// These seeds once made a delete's conflicts depend on whether a record had been packed.
+func TestLawsOnSeedsThatHaveFailed(t *testing.T) {
+	for _, seed := range []uint64{4219, 6321} {
+		if broken := play(t, seed, map[string]int{}); broken != nil {
+			t.Errorf("seed %d: %v", seed, broken)
+		}
+	}
+}
+
+// Each of these seeds stands for a kind of failure that is open. It may be the judge's.
+func TestLawsOnSeedsThatStillFail(t *testing.T) {
+	for _, seed := range []uint64{2052, 2301, 2470, 2641, 4894, 5521, 5847, 7360} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if broken := play(t, seed, map[string]int{}); broken != nil {
+				must.KnownBug(t, "%v", broken)
+			}
+			t.Error("the seed passes, so take it off the list")
+		})
+	}
+}
+
 // A run is one history.
 type run struct {
 	*story.Space

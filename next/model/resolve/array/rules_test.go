@@ -255,6 +255,16 @@ func TestWholeCopies(t *testing.T) {
 			w.expect(w.list("j"))(c.kept)
 		})
 	}
+	t.Run("a new item that is like a removed one which the copy also has", func(t *testing.T) {
+		w := newWorld(t, three, false)
+		ana := w.tablet(1)
+		w.tablet(1).edit(remove(1)).sync()
+		values := deepCopy(ana.get("j"))
+		all(add(task("Seal")), shift(0, 2))(values)
+		ana.copy(values)
+		ana.sync()
+		w.expect(w.list("j"))("Meter, Valve, Seal")
+	})
 	tell(t, "a fresh copy is none", three, func(w *world) {
 		w.tablet(1).edit(set(1, "remark", "worn")).sync()
 		ana := w.tablet(1)
@@ -352,6 +362,17 @@ func TestTwoAdditionsOfOneItem(t *testing.T) {
 		w.sync(ana, bo.send("Vent", "j", "k"))
 		w.expect(w.list("j"), w.list("k"), w.told())("Valve, Seal, Meter", "Vent+ [a]", "overwrite") // Ana's item was not ticked
 	})
+	for _, twin := range []int{3, 4} {
+		t.Run("whoever sees both for a while, and removes one, keeps the other", func(t *testing.T) {
+			w := newWorld(t, keyed, false)
+			ana := w.tablet(1).edit(add(task("Vent")))
+			w.tablet(1).edit(add(task("Vent"))).sync()
+			ana.Pull()
+			w.expect(ana.list("j"))("Valve, Seal, Meter, Vent, Vent")
+			ana.edit(remove(twin)).sync()
+			w.expect(w.list("j"), w.told())("Valve, Seal, Meter, Vent", "")
+		})
+	}
 	tell(t, "whoever adds a key that is on show has made a second item", keyed, func(w *world) {
 		w.tablet(1).edit(add(task("Seal"))).sync()
 		w.expect(w.list("j"))("Valve, Seal, Meter, Seal")
