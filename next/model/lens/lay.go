@@ -157,7 +157,15 @@ func (t *Translator) laySettlement(r *Record, settle *Settlement, stamp Stamp) {
 	}
 	isOvertaken := func(set Set) bool {
 		s := t.Slot(set.Slot)
-		return s != nil && c.Item == "" && encoded(t.FoldField(s, r.Cells)[s.Index].Value) != set.Value
+		if s == nil {
+			return false
+		}
+		present := t.FoldField(s, r.Cells)[s.Index].Value
+		if c.Item == "" {
+			return encoded(present) != set.Value
+		}
+		has := func(v any) bool { array, _ := v.([]any); return items.Index(array, c.Item) >= 0 }
+		return has(set.Value.Decode()) && !has(present) // the lost side is only a part of an item that has gone
 	}
 	if !slices.ContainsFunc(c.Won.Sets, isOvertaken) {
 		r.Cells = t.withSide(r.Cells, &c, &c.Lost, stamp)

@@ -6,7 +6,7 @@ import type { Editor } from "../edit/editor.js";
 import { holderOf, redo } from "../edit/strays.js";
 import { DELETED, HIDDEN, idOfConflict, nameOfConflict, OVERWRITE, STRAY } from "../lens/index.js";
 import type { ConflictId, Settlement, SlotValue, Stamp } from "../lens/index.js";
-import { same } from "../lens/items/index.js";
+import { idsOf, same } from "../lens/items/index.js";
 import type { RowWrite } from "../storage/storage.js";
 import { hideConflict, lastingName } from "../store/conflicts.js";
 import {
@@ -171,10 +171,14 @@ function shownIfKept(
 ): SlotValue[] | undefined {
   if (isOfDelete({ kind, item })) return [{ slot: DELETED, value: false }];
   const [{ reader }, { cells }] = [view.lenses, view.record(table, id)];
-  const isOvertaken = ({ slot, value }: SlotValue) =>
-    reader.nodes.has(slot) &&
-    !same(reader.nodes.get(slot)!.def.type, reader.slotValue(slot, cells), value);
-  return (kind === OVERWRITE || kind === HIDDEN) && (item || !won.sets.some(isOvertaken))
+  const isOvertaken = ({ slot, value }: SlotValue) => {
+    if (!reader.nodes.has(slot)) return false;
+    const present = reader.slotValue(slot, cells);
+    // The lost side may be only a part of an item that has gone.
+    if (item) return idsOf(value).includes(item) && !idsOf(present).includes(item);
+    return !same(reader.nodes.get(slot)!.def.type, present, value);
+  };
+  return (kind === OVERWRITE || kind === HIDDEN) && !won.sets.some(isOvertaken)
     ? lost.sets
     : undefined;
 }

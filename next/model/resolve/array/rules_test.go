@@ -233,6 +233,15 @@ func TestGuesses(t *testing.T) {
 	})
 }
 
+func TestAPendingKeepDoesNotShowAPartOfARemovedItem(t *testing.T) {
+	w := newWorld(t, three, false)
+	ana, bo := w.tablet(1).edit(set(1, "remark", "worn")), w.tablet(1).edit(set(1, "remark", "dry"))
+	w.sync(ana, bo)
+	bo.edit(remove(1)).sync()
+	ana.sync().keep(ana.conflicts()[0], true)
+	w.expect(ana.list("j"))("Valve, Meter")
+}
+
 func TestWholeCopies(t *testing.T) {
 	for name, c := range map[string]struct {
 		change     func(object)
