@@ -3,7 +3,7 @@
 ## The problem
 
 [Hidden ids](hidden-ids.md) say which item a change is meant for. The server must still merge two changes to one array that were made in different versions,
-tell whoever loses something, and keep the fields that an old app cannot see. [The specification](../spec/arrays.md#5-resolving-a-write) has the rules. This entry has the choices behind them.
+tell whoever loses something, and keep the fields that an old app cannot see. [The specification](../next/spec/arrays.md#5-resolving-a-write) has the rules. This entry has the choices behind them.
 
 ## The options
 
@@ -42,8 +42,26 @@ An uncontested array is not quite free: once its claims have been worked out and
 ## The laws
 
 `TestLaws` plays random histories with `model/pending` as each device: forms, drafts, whole copies, moves, sums, child records, holds, restores, expiry and an amendment.
-Its judge knows what each person saw and meant, and a replica that only installs the log must reach the same state. CI plays 60 seeds, and SEEDS
-They leave out moves between spaces, erasure, keys and converts. Only stories and smaller random tests cover those.
+Its judge knows what each person saw and meant, and a replica that only installs the log must reach the same state. The histories leave out
+moves between spaces, erasure, keys and converts. Only stories and smaller random tests cover those.
+
+CI plays 60 seeds. I made the first 1,500 pass, and took that for done. **Of the next 6,000 that I tried, 44 failed.** They showed four faults, which are fixed:
+
+- A whole copy could give two of its items one id, and the leader panicked.
+- A delete's conflicts differed between a leader and a replica, since it told ops apart by their actors' addresses in memory.
+- A device that showed a twin under both its ids lost the item if it removed one.
+- A pending keep showed a fragment of an item that had since been removed, and a form then saved that.
+
+Of those 6,000, 35 still fail. So did 19 of 4,000 more, before the last fix. `TestLawsOnSeedsThatStillFail` has one of most kinds.
+
+| Still failing | Of 6,000 | What I saw |
+|---|---|---|
+| A change to a removed item is silent | 13 | In the four that I read, which all follow a restore, the author is told, but of another remover than the judge expects |
+| A needless conflict | 9 | Not read |
+| A doubled item | 5 | A create adds an item that has moved out of the record, once that move has expired |
+| A wrong value | 3 | Two are late ops that the judge orders otherwise, and the loser is told. The third is not explained |
+| A kept stray does nothing | 2 | Not explained |
+| An item's order, record or presence changes unasked | 3 | Not explained |
 
 To see that the tests can fail, I planted 24 bugs by hand, one at a time. Each broke one rule, such as "a stray never lands" or "plain lists merge".
 

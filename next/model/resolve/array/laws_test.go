@@ -78,7 +78,7 @@ func TestLawsOnSeedsThatHaveFailed(t *testing.T) {
 
 // Each of these seeds stands for a kind of failure that is open. It may be the judge's.
 func TestLawsOnSeedsThatStillFail(t *testing.T) {
-	for _, seed := range []uint64{2052, 2301, 2470, 2641, 5521, 5847, 7360} {
+	for _, seed := range []uint64{2052, 2301, 2470, 2641, 3121, 5521, 5847, 7360, 10121, 11158} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			if broken := play(t, seed, map[string]int{}); broken != nil {
 				must.KnownBug(t, "%v", broken)
