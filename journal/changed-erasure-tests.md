@@ -16,14 +16,17 @@ The black-box tests of release 0.1 were ported to the second core. These expecta
 | `TheListOfErasuresSparesAnItem…`, `AnErasedItemDoesNotPass…` | A second cluster stood for the restored one | It is restored from a backup | Hidden ids are random |
 | The same | An item was followed through a change of its key | That case is gone | An item with another key is another item |
 | `AnErasureKeepsARejectedEditToAnItemThatWasGivenOnInALaterSpace` | The edit had a wrong type, and was sent after the move | It has an unknown field, and is sent before | It would now follow the item. One with a wrong type is an edit to the array of the record that had the item, and goes with that |
+| `AnItemIsErasedWithItsLastHolderAndNoOther` | Its rejected edits had wrong types, and the two jobs of a late gift could part | They have unknown fields, and the jobs move together | As above, and such a gift is now `parted` |
+| `ALateEditIsKeptThoughANamesake…` | The old space kept the edit | The new one does | It follows its item |
+| `AnErasureKeepsARejectedEditToAnotherRecordsItemWithTheSameID` | Both cases passed | The second is a known issue | No index says whose item an id once was |
 | `ARequestForAGoneRecordOfAUnionSparesItsNamesake` | A late edit reached the email that had moved or been erased | It is `record_missing` | Nothing says which of the two had the plain id, so the server does not guess |
 | `ADeviceThatHasLeftASpaceForgets…` | An edit to a deleted record gave the rejection | A rule gives it | Such an edit is now applied |
 
 Not ported:
 
 - Those that give the id of a record that has moved to another record. That is now `id_taken`. `ErasureReachesAnEditThatWasPartedInAnotherSpace` has the one kind of namesake that is left.
-- Those of `items_shared_ids_test.go` and `items_stories_test.go`, and of `client/purge_test.go`, which builds ops that no longer exist.
-- `APendingEditOutlivesTheErasureOfAnItemThatItOnlyPlaces`, in the Go client.
+- `AnErasureTellsItemsWithOneIDApart`, for the known issue above.
+- Those of `client/purge_test.go`, which builds ops that no longer exist.
 - `AnInvalidEditThatNamesAnErasedRecordIsNotAppliedAgain` and `APendingCreateOfAnErasedRecordIsNotShown`, which use the old protocol.
 
 ## Files

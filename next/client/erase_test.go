@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/client"
 	"github.com/shapeshift-sync/shapeshift/next/internal/node"
 	"github.com/shapeshift-sync/shapeshift/next/internal/node/nodetest"
+	named "github.com/shapeshift-sync/shapeshift/next/model/lens"
 )
 
 func TestAnErasedRecordLeavesTheDevicesFile(t *testing.T) {
@@ -166,5 +167,35 @@ func TestADownloadOfOnlyTheChangedPagesTellsOfAnErasedField(t *testing.T) {
 	}
 	if w.sync(ana); !slices.Equal(must.Get(nodetest.Marks(device)), []string{"kept-name."}) {
 		t.Errorf("the device has %v", must.Get(nodetest.Marks(device)))
+	}
+}
+
+// Ana has made room in a list by giving a position to an item, which is erased before she sends that.
+func TestAPendingEditOutlivesTheErasureOfAnItemThatItOnlyPlaces(t *testing.T) {
+	t.Parallel()
+	const photos, blocked = "inspections.photos", "north:blocked"
+	w := &world{t, t.Context(), startNode(t), "north:crew"}
+	ana, hers := w.open(w.config(1, client.NewMemory()))
+	operator := admin.New(w.url, "")
+	must.Get(hers.Create(inspections, "x", fields{"title": "Boiler"}))
+	must.Get(hers.Edit(named.NamedOp{Op: "create", Collection: photos, ID: "p", Parent: "x"}))
+	w.sync(ana)
+	must.Get(operator.Quarantine(w.ctx, blocked, true))
+	must.Get(ana.Space(blocked).Create(inspections, "z", fields{"title": "Other"}))
+	edit := must.Get(hers.Edit(
+		named.NamedOp{Op: "update", Collection: photos, ID: "p", Position: "a1"},
+		named.NamedOp{Op: "create", Collection: photos, ID: "q", Parent: "x", Position: "a0"}))
+	must.Get(operator.EraseRecord(w.ctx, w.space, photos, "p", 1, model.Erase{}))
+	head := must.Get(operator.Log(w.ctx, w.space, 0)).Head
+	ana.Connect()
+	for changed := ana.Changed(); hers.Cursor() < head; changed = ana.Changed() {
+		<-changed
+	}
+	if ops := edit.Ops(); ops[0].Position != "a1" {
+		t.Errorf("the pending edit has %v", ops)
+	}
+	must.Get(operator.Quarantine(w.ctx, blocked, false))
+	if verdict := must.Get(edit.Wait(w.ctx)); verdict.Code != "" {
+		t.Errorf("the verdict is %v", verdict)
 	}
 }

@@ -116,3 +116,76 @@ func TestAnErasureKeepsARejectedEditToAnEarlierItemOfItsRecordWithTheSameID(t *t
 		must.KnownBug(t, "the edit is no longer kept")
 	}
 }
+
+func invalidWorkOn(photo string) string {
+	return op("update", "photos", photo, `{"url": 5, "caption": "Work on `+photo+`"}`)
+}
+
+// An old app has given the photos of two jobs the same id. One job has left with its photo, and the other is erased (P16).
+func TestAnErasureKeepsARejectedEditToAnotherRecordsItemWithTheSameID(t *testing.T) {
+	t.Parallel()
+	for name, ops := range map[string]string{
+		"alone": invalidWorkOn("p"), "after another wrong op": op("update", "jobs", "leaves", `{"nonsense": 1}`) + "," + invalidWorkOn("p"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, spaces := startWithChosenIDs(t), crews(t)
+			s.createJob(spaces[0], "leaves", "p")
+			s.syncedDesk("ana", spaces[0]).send(2, ops).verdicts("invalid")
+			s.moveJob("leaves", spaces[0], spaces[1])
+			s.createJob(spaces[0], "erased", "p")
+			s.eraseJob(spaces[0], "erased", "").has(`{}`)
+			if kept := s.get("/v1/spaces/" + spaces[0] + "/rejections"); name == "alone" {
+				kept.says("Work on p")
+			} else if !strings.Contains(string(kept.body), "Work on p") {
+				must.KnownBug(t, "an edit that could not be turned into ops is no longer kept")
+			}
+			s.eraseJob(spaces[1], "leaves", "").has(`{}`)
+			s.get("/v1/spaces/" + spaces[0] + "/rejections").omits("Work on p")
+		})
+	}
+}
+
+func TestAnErasureTakesARejectedEditToAnItemWhoseIDAnotherNowHas(t *testing.T) {
+	t.Parallel()
+	s, space := startWithChosenIDs(t), crews(t)[0]
+	s.createJob(space, "erased", "p")
+	s.syncedDesk("ana", space).send(2, invalidWorkOn("p")).verdicts("invalid")
+	s.createJob(space, "stays", "p")
+	s.eraseJob(space, "erased", "").has(`{}`)
+	s.get("/v1/spaces/" + space + "/rejections").omits("Work on p")
+}
+
+// The photo has left with its job, and its id has been erased here with another job.
+func TestALateEditIsKeptThoughANamesakeOfItsItemHasBeenErased(t *testing.T) {
+	t.Parallel()
+	s, spaces := startWithChosenIDs(t), crews(t)
+	s.createJob(spaces[0], "leaves", "p", "q")
+	ana := s.syncedDesk("ana", spaces[0])
+	ana.send(2, op("update", "photos", "q", `{"caption": "Known"}`)).verdicts("applied")
+	s.moveJob("leaves", spaces[0], spaces[1])
+	s.createJob(spaces[0], "erased", "p")
+	s.eraseJob(spaces[0], "erased", "").has(`{}`)
+	ana.send(2, invalidWorkOn("p")).verdicts("invalid")
+	s.get("/v1/spaces/" + spaces[1] + "/rejections").says("Work on p")
+}
+
+func TestAnErasureTakesARejectedEditThatCreatesItsItem(t *testing.T) {
+	t.Parallel()
+	for name, ops := range map[string]string{
+		"again, and names no job": op("create", "photos", "p", `{"url": 5, "caption": "Work on p"}`),
+		"and then changes it":     op("create", "photos", "new", `{"job": "erased"}`) + "," + invalidWorkOn("new"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, space := startWithChosenIDs(t), crews(t)[0]
+			s.createJob(space, "erased", "p")
+			s.createJob(space, "other", "q")
+			s.syncedDesk("ana", space).send(2, ops).verdicts("invalid")
+			s.eraseJob(space, "other", "").has(`{}`)
+			s.get("/v1/spaces/" + space + "/rejections").says("Work on")
+			s.eraseJob(space, "erased", "").has(`{}`)
+			s.get("/v1/spaces/" + space + "/rejections").omits("Work on")
+		})
+	}
+}

@@ -79,7 +79,10 @@ func start(t *testing.T, nodes int, options files.Options) *site {
 	t.Parallel()
 	key := filepath.Join(t.TempDir(), "key")
 	must.Get(0, auth.GenerateKey(key))
-	s := &site{t: t, days: new(time.Duration), store: &watchedStore{Store: must.Get(filestore.OpenStore(newLocation(t)))}, signer: must.Get(auth.NewSigner(key))}
+	if options.Store == nil {
+		options.Store = must.Get(filestore.OpenStore(newLocation(t)))
+	}
+	s := &site{t: t, days: new(time.Duration), store: &watchedStore{Store: options.Store}, signer: must.Get(auth.NewSigner(key))}
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
 	s.ctx, options.Store = ctx, s.store

@@ -59,11 +59,7 @@ func (op draftOp) tables(version *schema.Version) []*schema.Table {
 func (op draftOp) keys(table *schema.Table) (own lens.Key, parents []lens.Key) {
 	own = lens.Key{Table: table.Slot, ID: op.text("id")}
 	if source := table.Source; source != nil && source.Kind == schema.Items {
-		holder, _, _ := strings.Cut(own.ID, "~") // an id that the holder has made
-		if id := op.field(source.Parent); id != "" {
-			holder = id
-		}
-		return lens.Key{Table: table.Slot, ID: holder}, nil
+		return lens.Key{Table: table.Slot, ID: op.field(source.Parent)}, nil
 	}
 	for _, link := range table.Parents() {
 		id := op.text("parent")
@@ -95,9 +91,9 @@ func mentionsInDraft(v *space.View, kept *decide.Kept) (all []mention) {
 // blankDraft returns the text of a kept edit without its erased values.
 func (g *targets) blankDraft(v *space.View, kept *decide.Kept) string {
 	draft, ops := opsOfDraft(kept)
-	version, isAltered := v.Translator().Catalog().Version(kept.Version), false
+	isAltered := false
 	for _, op := range ops {
-		isAltered = g.blankDraftOp(v, version, op) || isAltered
+		isAltered = g.blankDraftOp(v, kept, op) || isAltered
 	}
 	if isAltered {
 		encoded, _ := json.Marshal(ops) // they were JSON
@@ -125,14 +121,16 @@ func (g *targets) hasErasedID(matches func(id string) bool) bool {
 	return false
 }
 
-func (g *targets) blankDraftOp(v *space.View, version *schema.Version, op draftOp) (isAltered bool) {
+func (g *targets) blankDraftOp(v *space.View, kept *decide.Kept, op draftOp) (isAltered bool) {
+	version := v.Translator().Catalog().Version(kept.Version)
 	tables := op.tables(version)
 	isGone := len(tables) == 0 && g.hasErasedID(func(id string) bool { return id == op.text("id") })
 	var paths []string
 	for _, table := range tables {
 		own, _ := op.keys(table)
 		isItem := table.Source != nil && table.Source.Kind == schema.Items
-		if isGone = isGone || g.keys[own]; isItem && !isGone && g.items[hashOf(op.text("id"))] { // another record may have an item with its id
+		// A body says whose item it was. Without one, it is the erased record's unless another has an item with its id.
+		if isGone = isGone || g.keys[own]; isItem && !isGone && kept.Body == "" && g.items[hashOf(op.text("id"))] {
 			shown, _ := v.Translator().Get(version.Number, op.text("collection"), op.text("id"), v)
 			isGone = shown == nil
 		}

@@ -119,68 +119,61 @@ func giftsTo(v *space.View, family []lens.Address) *gifts {
 	return g
 }
 
-// A giver is a record outside the family that has given any of the items away, and that the space has or has had.
-type giver struct {
-	Name string // "" if there is none
-	// Erased are the erased records that have given any away, with their homes. They may have had it from a record of another space.
-	Erased []lens.Address
+// givers are the records that have given any of the items away, and that a space has or has had.
+type givers struct {
+	// Living names one that is neither erased nor in the family. It is "" if there is none.
+	Living string
+	// All name their homes. Each may have had its item from a record of another space.
+	All []lens.Address
 }
 
-var readGiver = query.Read[gifts, giver]{Name: "giver", Run: func(r *space.Reader, g gifts) (found giver, _ error) {
+var readGivers = query.Read[gifts, givers]{Name: "givers", Run: func(r *space.Reader, g gifts) (found givers, _ error) {
 	v := r.Space(g.Space)
-	hasGiven := func(key lens.Key, record *resolve.Record) bool {
+	look := func(key lens.Key, record *resolve.Record, note string) {
 		for row, hasEntered := range record.MovedItems(key) {
-			if !hasEntered && slices.Contains(g.Items, lens.Key{Table: key.Table, ID: row}) {
-				return !slices.Contains(g.Family, key)
+			if hasEntered || !slices.Contains(g.Items, lens.Key{Table: key.Table, ID: row}) {
+				continue
+			} else if found.All = append(found.All, lens.Address{Key: key, Home: cmp.Or(record.Home, g.Space)}); !slices.Contains(g.Family, key) {
+				found.Living = cmp.Or(found.Living, describe(v, key)+" in "+g.Space+note)
 			}
 		}
-		return false
 	}
 	for key := range v.Keys(lens.Key{}) {
-		if hasGiven(key, v.Whole(key)) {
-			return giver{Name: describe(v, key) + " in " + g.Space}, nil
-		}
+		look(key, v.Whole(key), "")
 	}
 	for key, record := range move.DepartedRecords(v) {
-		if hasGiven(key, record) {
-			return giver{Name: describe(v, key) + " in " + g.Space + ", from which it has moved"}, nil
-		}
+		look(key, record, ", from which it has moved")
 	}
 	for e := range erase.After(v, 0) {
 		if slices.ContainsFunc(g.Items, func(item lens.Key) bool { return item.Table == e.Table && slices.Contains(e.Spared, hashOf(item.ID)) }) {
-			found.Erased = append(found.Erased, lens.Address{Key: e.Key, Home: cmp.Or(e.Home, g.Space)})
+			found.All = append(found.All, lens.Address{Key: e.Key, Home: cmp.Or(e.Home, g.Space)})
 		}
 	}
 	return found, nil
 }}
 
-// findGiver looks for one in a space, and in every other where a record has been that has had any of the items. Kept edits
-// there may name the items, so each such space is also made to hear when the takers are erased.
-func (e *Eraser) findGiver(ctx context.Context, name string, g gifts) (string, error) {
-	takers, watch := g.Takers, notice{Addresses: encodeAddresses(g.Takers), OnlyWatch: true}
-	for spaces := []string{name}; len(takers) > 0; {
-		holders, err := e.holdersOf(ctx, takers)
+// findGiver names a living giver, or returns "". It looks in a space, and in every other where a record has been that has had any of
+// the items. Kept edits there may name the items, so each such space is also made to hear when the takers are erased.
+func (e *Eraser) findGiver(ctx context.Context, name string, g gifts) (living string, _ error) {
+	watch, spaces, next := notice{Addresses: encodeAddresses(g.Takers), OnlyWatch: true}, []string{name}, 0
+	for records, known := g.Takers, 0; known < len(records); {
+		holders, err := e.holdersOf(ctx, records[known:])
+		for _, n := range holders {
+			if !slices.Contains(spaces, n.Space) {
+				spaces = append(spaces, n.Space)
+			}
+		}
+		for known = len(records); next < len(spaces) && err == nil; next++ {
+			var found givers
+			g.Space, watch.Space = spaces[next], spaces[next]
+			if found, err = routing.AskAbout(ctx, e.Shards, g.Space, readGivers, g); err == nil {
+				_, err = routing.Call(ctx, e.Shards, g.Space, markMethod, watch)
+			}
+			living, records = cmp.Or(living, found.Living), append(slices.Clip(records), found.All...)
+		}
 		if err != nil {
 			return "", err
 		}
-		for _, n := range holders {
-			spaces = append(spaces, n.Space)
-		}
-		for takers = nil; len(spaces) > 0; spaces = spaces[1:] {
-			g.Space, watch.Space = spaces[0], spaces[0]
-			found, err := routing.AskAbout(ctx, e.Shards, g.Space, readGiver, g)
-			if err == nil {
-				_, err = routing.Call(ctx, e.Shards, g.Space, markMethod, watch)
-			}
-			if err != nil || found.Name != "" {
-				return found.Name, err
-			}
-			for _, a := range found.Erased {
-				if !slices.Contains(g.Takers, a) {
-					takers, g.Takers = append(takers, a), append(g.Takers, a)
-				}
-			}
-		}
 	}
-	return "", nil
+	return living, nil
 }

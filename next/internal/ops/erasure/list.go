@@ -15,7 +15,7 @@ import (
 )
 
 // Reads are the reads that the package needs every store to have.
-var Reads = []query.Runner{readHolders, readGiver, readList}
+var Reads = []query.Runner{readHolders, readGivers, readList}
 
 // listedAtOnce is about how many records a page of the list has.
 const listedAtOnce = 4096
