@@ -20,7 +20,7 @@ These options were weighed on paper. Only the last was built.
 | Ask every shard which spaces have a row for the seat | Chosen |
 
 A move leaves such a row anyway. A space that keeps a rejected edit to a stranger writes one, and then asks the seat whether it is erased. The erasure marks the seat first, and then looks for rows. So one of the two sees the other.
-An erasure costs one lookup in each space that has ever had a move, and cannot finish while a shard is down. Neither has been measured on a large cluster.
+An erasure costs one lookup in each space that has ever had a move, and cannot finish while a shard is down. That has not been measured on a large cluster.
 
 The list is therefore spread over the spaces. It outlives a restore as revocations do: each backup carries a copy, and a restore applies the union of those that it can find.
 It does that just after the cluster opens, since a shard that is being restored takes no transaction. A device that connects in between is sent the values, and then the erasure.
@@ -38,6 +38,13 @@ An erasure never races a move: it waits while any of its seats is frozen, and an
 The catalog is a field's mark. A space announces the erasure in its log only after it has rewritten its pages and its log. The first plan announced it first, as for a record. But a repair in between would have copied the values
 into a later entry, and no device would have been told again.
 
+## What it costs
+
+One space had 20,000 records and 200,000 edits, on one node with two cores of a shared machine. Three erasures of one record each took 331, 225 and 224 ms over HTTP.
+A writer in the same space waited at most 33, 8 and 13 ms meanwhile, and 51 ms in the two seconds before. Release 0.1 was not timed beside it.
+
+The code is about 1,900 lines, which is less of a saving than was hoped. About a fifth of it is for HTTP edits that could not be turned into ops, and for items that change records.
+
 ## What the tests found
 
 | Found by | What was wrong |
@@ -45,6 +52,7 @@ into a later entry, and no device would have been told again.
 | The random test, on two of its first four seeds | An edit created a child under one job and changed another job, which had moved. It was kept as `parted` in a third space, and the child's own space never heard of it. A search now watches the parents that a rejected edit names too, and has the child's seat erase it if it is still unborn |
 | A ported test of files | The entry that announces an erased file has its hash, so the search for hashes took it for a use, and let the file be uploaded again |
 | A ported test of unions | After an email `a` was erased, a late HTTP edit to it reached the call `a`. It is now rejected |
+| The ported stories of gifts, on 5 seeds of 40 | The search for an item's givers stopped at the first that was alive, so spaces further back never heard of the erasure |
 | Reading | `lens.Install` dropped whichever record had the key of an erased address. A space can now announce a stranger's erasure, so that would have lost a namesake |
 | Reading, and then a test | The SDK forgot a field's erasure if a download told of it in one transaction and ended in the next |
 

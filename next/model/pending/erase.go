@@ -51,6 +51,10 @@ func (d *Device) Erase(edits []*Edit, addresses []lens.Address) (changed []*Edit
 // blank takes the erased values out of a copy of an op, and reports whether there were any.
 func (d *Device) blank(op *lens.Op, q queued, erased map[lens.Address]bool) bool {
 	isGone, had := erased[q.address()], len(op.Writes)
+	if had == 1 && !op.Create { // an op that only makes room in a list has no value, and must not sink its edit
+		slot := d.t.Slot(op.Writes[0].Slot)
+		isGone = isGone && (slot == nil || !slot.IsOrder())
+	}
 	op.Writes = slices.DeleteFunc(slices.Clone(op.Writes), func(w lens.Write) bool {
 		return isGone && w.Slot != lens.DeletedSlot || erased[lens.Address{Key: lens.Key{Table: w.Slot}}]
 	})

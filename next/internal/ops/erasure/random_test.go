@@ -294,24 +294,58 @@ func (w *world) hasScans() {
 	}
 }
 
+// settle waits until nothing is wrong.
+func (w *world) settle() {
+	for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
+		if problem := w.check(); problem == "" {
+			break
+		} else if time.Now().After(deadline) {
+			w.Fatal(problem)
+		}
+	}
+}
+
+// newWorld starts an empty cluster, and backs it up.
+func newWorld(t *testing.T, seed uint64) *world {
+	w := &world{T: t, random: rand.New(rand.NewPCG(seed, 0)), migrations: t.TempDir(), version: 1, logBytes: int64(seed % 2)}
+	for i, steps := range versions {
+		must.Do(t, os.WriteFile(filepath.Join(w.migrations, fmt.Sprint(i+1, ".yaml")), fmt.Appendf(nil, "{version: %d, steps: [%s]}", i+1, steps), 0o600))
+	}
+	w.catalog = must.Get(migration.Catalog(w.migrations))
+	w.startCluster(must.Get(migration.Load(w.migrations)))
+	for _, followed := range [][]string{spaces[:1], spaces[:2], spaces[1:], spaces[2:]} {
+		each := &tablet{dir: t.TempDir(), spaces: followed}
+		each.storage = must.Get(client.OpenFile(filepath.Join(each.dir, "device.db")))
+		t.Cleanup(func() { each.Close(); each.storage.Close() })
+		w.tablets = append(w.tablets, each)
+	}
+	w.launch()
+	w.backUp()
+	return w
+}
+
+func TestAnErasureTakesAnEditThatWasRejectedBeforeItsRecordWasMadeAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0)
+	ana, bo := w.tablets[0], w.tablets[1]
+	must.Get(bo.Space(spaces[0]).Create("jobs", "j", fields{"title": w.mark(true)}))
+	w.sync(bo)
+	w.sync(ana)
+	must.Get(ana.Space(spaces[0]).Update("jobs", "j", fields{"notes": w.mark(true)}))
+	w.restore()
+	if w.sync(ana); len(ana.Rejected()) != 1 {
+		t.Fatalf("her rejected edits are %v", ana.Rejected())
+	}
+	w.sync(bo)
+	w.erase(&job{id: "j", home: spaces[0], isDoomed: true})
+	w.settle()
+}
+
 func TestErasuresAmongLateEditsMovesAndRestoresLeaveExactlyTheOtherValues(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			w := &world{T: t, random: rand.New(rand.NewPCG(seed, 0)), migrations: t.TempDir(), version: 1, logBytes: int64(seed % 2)}
-			for i, steps := range versions {
-				must.Do(t, os.WriteFile(filepath.Join(w.migrations, fmt.Sprint(i+1, ".yaml")), fmt.Appendf(nil, "{version: %d, steps: [%s]}", i+1, steps), 0o600))
-			}
-			w.catalog = must.Get(migration.Catalog(w.migrations))
-			w.startCluster(must.Get(migration.Load(w.migrations)))
-			for _, followed := range [][]string{spaces[:1], spaces[:2], spaces[1:], spaces[2:]} {
-				each := &tablet{dir: t.TempDir(), spaces: followed}
-				each.storage = must.Get(client.OpenFile(filepath.Join(each.dir, "device.db")))
-				defer func() { each.Close(); each.storage.Close() }()
-				w.tablets = append(w.tablets, each)
-			}
-			w.launch()
-			w.backUp()
+			w := newWorld(t, seed)
 			for range 200 {
 				w.step()
 			}
@@ -319,13 +353,7 @@ func TestErasuresAmongLateEditsMovesAndRestoresLeaveExactlyTheOtherValues(t *tes
 				w.erase(j)
 			}
 			w.eraseField()
-			for deadline := time.Now().Add(patience); ; time.Sleep(100 * time.Millisecond) {
-				if problem := w.check(); problem == "" {
-					break
-				} else if time.Now().After(deadline) {
-					t.Fatal(problem)
-				}
-			}
+			w.settle()
 			w.hasScans()
 		})
 	}
