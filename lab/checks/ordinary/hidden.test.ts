@@ -222,3 +222,23 @@ test("a loss in a restore may have been told before a deleted job lets it be see
   story(conflict("ana", "bo", "checks")).finds();
   story().finds("untold");
 });
+
+test("a remover has been told if she was shown her list in a conflict while the job was deleted", () => {
+  const plain = { plain: ["checks" as const] };
+  const hidden = hid("bo", "cy", "checks");
+  const story = (markers: string[]) =>
+    new Story()
+      .save("ana", [remove("k2")], plain)
+      .save("bo", add("k4"), plain)
+      .sync("ana", { checks: [item("k3")] })
+      .sync("cy")
+      .save("cy", [deleteJob], plain)
+      .sync("cy", GONE)
+      .sync("bo", {}, told(hidden))
+      .sync("ana", {}, told(conflict("ana", "bo", "checks", { markers })))
+      .add(keeps("bo", hidden))
+      .sync("bo", { ...BACK, checks: [item("k2"), item("k3"), item("k4")] })
+      .sync("ana");
+  story(["k3"]).finds();
+  story(["k2", "k3"]).finds("untold");
+});

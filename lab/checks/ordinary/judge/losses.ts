@@ -176,12 +176,11 @@ export class Losses {
     const heard = this.notices.filter((n) => n.step > since && this.ledger.concerns(n, entry));
     if (loss.isReplayed && heard.some((notice) => notice.lost === entry.user)) return;
     // A value that lost while it was out of sight is missed only later. She may have dismissed its conflict by then.
-    const hadIt = ({ user, lost, kind, markers, step }: Notice) =>
-      user === entry.user &&
-      lost === user &&
-      kind === "overwrite" &&
-      step < loss.step &&
-      markers.includes(entry.value ?? "");
+    const hadIt = (notice: Notice) =>
+      notice.user === entry.user &&
+      notice.lost === entry.user &&
+      notice.step < loss.step &&
+      holds(notice, entry);
     if (heard.some(hadIt)) return;
     // The conflict that a loss brings is shown to the device whose sync caused it.
     const isKnown = heard.some((notice) => notice.step <= loss.step);
@@ -279,6 +278,14 @@ export class Losses {
     if (pairs.length === 0 || this.ledger.inTopic(entry).some(isRival)) return undefined;
     return pairs.every(([first, second]) => screen.isBefore(first, second));
   }
+}
+
+/** Reports whether the lost side of an overwrite has an action's value, has the item that it added, or lacks the one that it removed. */
+function holds({ kind, topic, markers }: ShownConflict, entry: Entry): boolean {
+  if (kind !== "overwrite") return false;
+  if (entry.fact !== fact.holder(entry.item ?? "")) return markers.includes(entry.value ?? "");
+  const isOfList = topic === entry.topic && isInPlainList(entry);
+  return isOfList && markers.includes(entry.item!) === (entry.value !== null);
 }
 
 function hiddenWith(entry: Entry, screen: Screen): Loss["hiddenWith"] {
