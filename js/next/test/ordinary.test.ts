@@ -125,3 +125,42 @@ test.fails(
     expect(texts(ana.jobs.get("j").steps).join(" ")).toMatch(/x b c y$/);
   },
 );
+
+test.fails(
+  "a change to an item can be kept although the item's new job has left the space",
+  async () => {
+    const { ana, newApp } = await crew({ parts: items("a", "b") });
+    const { db, jobs } = await newApp();
+    await jobs.create({ id: "k" });
+    await db.synced();
+    ana.db.disconnect();
+    await ana.jobs.update("j", (job) => void (job.parts[0].done = true));
+    const { parts } = db.space(SPACE);
+    await parts.update(parts.list({ where: { text: "a" } })[0].id, { job_id: "k" });
+    await db.synced();
+    await jobs.move("k", "south:crew-1");
+    ana.db.connect();
+    await ana.db.synced();
+    await ana.db.conflicts[0].keep("lost");
+    await ana.db.synced();
+    expect(ana.db.rejected.map(({ code }) => code)).toEqual([]);
+  },
+);
+
+test.fails(
+  "keeping a tick on an item whose rewording was refused does not double the item",
+  async () => {
+    const { ana } = await crew({ steps: items("a", "b", "c") });
+    ana.db.disconnect();
+    await ana.db.transact(SPACE, ({ jobs }) => {
+      doom(jobs);
+      jobs.update("j", { steps: items("c", "a", "reworded") });
+    });
+    await ana.jobs.update("j", (job) => void (job.steps[2].done = true));
+    ana.db.connect();
+    await ana.db.synced();
+    await ana.db.conflicts[0]?.keep("lost");
+    await ana.db.synced();
+    expect(texts(ana.jobs.get("j").steps)).toHaveLength(3);
+  },
+);
