@@ -67,11 +67,12 @@ test("rejections and conflicts are shown, and a bad migration is rolled back", a
   await ana.setOnline(true);
   await ana.holds("rejected", '"valve-9" was deleted');
   await ana.holds("conflict", "You overwrote", "What you worked on was deleted");
-  await ben.holds("conflict", "62 replaced 61");
+  await ben.holds("conflict", "62 psi replaced 61 psi");
   await cleo.holds("conflict", 'You deleted work you had not seennotes = "Seized"');
 
   await page.reload();
   await ana.holds("rejected", "Seized");
+  await ana.press("Foss Bank pump 7");
   await cleo.press("Upgrade to v6");
   await cleo.is("Held");
   await page.getByRole("button", { name: "Ship the bad v6" }).click();

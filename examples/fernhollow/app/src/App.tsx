@@ -1,5 +1,6 @@
-import { useEffect, useState } from "react";
+import { useEffect, useState, type MouseEvent } from "react";
 import type { Cluster } from "./cluster";
+import { useSetting } from "./device";
 import { Nodes, Releases } from "./Releases";
 import { Tablet } from "./Tablet";
 import { BUILDS, type Version } from "./builds";
@@ -21,9 +22,14 @@ function chosenTablets() {
   return SCENES[scene()].map((each) => ({ name: each, version: TABLETS[each] }));
 }
 
+/** A double click presses once. Its second half would act again, or on the card that has slid under it. */
+function ignoreSecondClick(event: MouseEvent) {
+  if (event.detail > 1 && (event.target as Element).closest("button")) event.stopPropagation();
+}
+
 /** Three separate devices on one page. They share nothing but which inspection is open. */
 export function App({ cluster }: { cluster: Cluster }) {
-  const [selected, select] = useState("pump-7");
+  const [selected, select] = useSetting(`${cluster.name} selected`, "pump-7");
   return (
     <>
       <header className="masthead">
@@ -38,7 +44,7 @@ export function App({ cluster }: { cluster: Cluster }) {
         <Nodes cluster={cluster} />
       </header>
       <Releases cluster={cluster} />
-      <main>
+      <main onClickCapture={ignoreSecondClick}>
         {chosenTablets().map((tablet) => (
           <Tablet key={tablet.name} {...tablet} {...{ cluster, selected, select }} />
         ))}

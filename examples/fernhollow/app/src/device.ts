@@ -8,7 +8,7 @@ import type { Cluster } from "./cluster";
 import { Session, type Person } from "./session";
 
 /** Like useState, but it outlasts a reload of the tab. */
-function useSetting<T>(key: string, initial: T): [T, (value: T) => void] {
+export function useSetting<T>(key: string, initial: T): [T, (value: T) => void] {
   const [value, setValue] = useState<T>(() => JSON.parse(sessionStorage[key] ?? "null") ?? initial);
   useEffect(() => sessionStorage.setItem(key, JSON.stringify(value)), [key, value]);
   return [value, setValue];

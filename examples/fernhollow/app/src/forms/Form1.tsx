@@ -21,6 +21,9 @@ export function Form1({ id }: { id: string }) {
       <Photos
         photos={record.photos}
         add={(photo) => inspections.update(id, (draft) => draft.photos.push(photo))}
+        remove={(photo) =>
+          inspections.update(record, { photos: record.photos.filter((each) => each.id !== photo) })
+        }
       />
     </>
   );

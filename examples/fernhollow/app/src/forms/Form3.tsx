@@ -25,6 +25,9 @@ export function Form3({ id }: { id: string }) {
       <Photos
         photos={record.photos}
         add={(photo) => inspections.update(id, (draft) => draft.photos.push(photo))}
+        remove={(photo) =>
+          inspections.update(record, { photos: record.photos.filter((each) => each.id !== photo) })
+        }
       />
     </>
   );

@@ -40,8 +40,10 @@ function Since5({ id, children }: { id: string; children: ReactNode }) {
     value: record.site[part],
     save: (value: string | null) => inspections.update(record, { site: { [part]: value } }),
   });
-  const saveInspectors = (names: string | null) =>
-    inspections.update(record, { inspectors: names?.split(/\s*,\s*/) ?? null });
+  const saveInspectors = (text: string | null) => {
+    const names = new Set(text?.split(",").flatMap((name) => name.trim() || []));
+    return inspections.update(record, { inspectors: names.size > 0 ? [...names] : null });
+  };
   return (
     <>
       <Text label="Site street" {...site("street")} />
@@ -62,6 +64,7 @@ function Since5({ id, children }: { id: string; children: ReactNode }) {
         add={(photo) =>
           photos.create({ ...photo, inspection_id: id, taken_at: new Date().toISOString() })
         }
+        remove={(photo) => photos.delete(photo)}
       />
     </>
   );

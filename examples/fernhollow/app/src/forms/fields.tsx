@@ -1,6 +1,7 @@
 // Inputs that show a record's value, and save one edit when the user has finished with them.
 
 import { useState } from "react";
+import { rounded } from "../words";
 
 interface Props<T> {
   label: string;
@@ -10,13 +11,23 @@ interface Props<T> {
   span?: number;
 }
 
-export function Text(props: Props<string> & { unit?: string; type?: "number" }) {
-  const { label, value, save, span = 2, unit, type } = props;
+interface TextProps extends Props<string> {
+  unit?: string;
+  /** Returns why some text cannot be saved, if it cannot. */
+  objection?(text: string): string | undefined;
+}
+
+export function Text(props: TextProps) {
+  const { label, value, save, span = 2, unit, objection } = props;
   // What is being typed stays put, even if a change arrives meanwhile. So does `save`, which holds
   // the record as it was shown when the typing began: overwriting that change is then a conflict.
   const [typing, setTyping] = useState<{ text: string; save: typeof save }>();
+  const [error, setError] = useState<string>();
   const finish = () => {
-    if (typing && typing.text !== (value ?? "")) typing.save(typing.text || null);
+    if (!typing) return;
+    const refusal = objection?.(typing.text);
+    if (!refusal && typing.text !== (value ?? "")) typing.save(typing.text || null);
+    setError(refusal);
     setTyping(undefined);
   };
   return (
@@ -24,23 +35,30 @@ export function Text(props: Props<string> & { unit?: string; type?: "number" }) 
       <span>{label}</span>
       <input
         aria-label={label}
-        type={type}
-        step={type && "any"}
+        aria-invalid={!!error}
         value={typing?.text ?? value ?? ""}
         onChange={(event) => setTyping({ save, ...typing, text: event.target.value })}
         onBlur={finish}
         onKeyDown={(event) => event.key === "Enter" && event.currentTarget.blur()}
       />
       {unit && <small>{unit}</small>}
+      {error && <em role="alert">{error}</em>}
       <i key={value} className="flash" />
     </label>
   );
 }
 
+/** A blank is no mistake: it clears the field. */
+function unlessNumber(text: string) {
+  const isNumber = /^\s*([-+]?(\d+\.?\d*|\.\d+))?\s*$/.test(text) && Number.isFinite(Number(text));
+  return isNumber ? undefined : `“${text}” is not a number like 12.5, so it was not saved.`;
+}
+
+/** It takes text, because an input of type number reports "53-" as empty and "1,5" as 15. */
 export function Amount({ value, save, ...props }: Props<number> & { unit?: string }) {
-  const rounded = value === null ? null : String(Number(value.toFixed(2)));
-  const saveText = (text: string | null) => save(text === null ? null : Number(text));
-  return <Text {...props} type="number" value={rounded} save={saveText} />;
+  const saveText = (text: string | null) => save(text?.trim() ? Number(text) : null);
+  const text = value === null ? null : rounded(value);
+  return <Text {...props} value={text} save={saveText} objection={unlessNumber} />;
 }
 
 export function Choice<T extends string>(props: Props<T> & { options: readonly NoInfer<T>[] }) {
