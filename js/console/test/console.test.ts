@@ -252,6 +252,77 @@ test("one press keeps either side of a conflict, or brings back a deleted record
   expect(records.map(({ notes }) => notes)).toEqual(["Weep at the flange", "Seized", "Flooded"]);
 });
 
+test("a conflict offers only what is left to do, and no press claims what it did not do", async () => {
+  const rowWith = (text: string) => page.getByRole("row").filter({ hasText: text });
+  const conflicts = `spaces/space?space=${SPACE}&version=5&tab=Conflicts`;
+  await stage.write("cleo", 5, { op: "delete", id: "standedge-2" });
+  await visit(conflicts);
+  await shows(rowWith("Weep at the flange"), "Settled for this side");
+  expect(await rowWith("Weep at the flange").getByRole("button").count()).toBe(0);
+  await shows(rowWith("Flooded"), /Already applied at #\d+ Restore v5/);
+  await rowWith("Flooded").getByRole("button").click();
+  await shows(rowWith("Flooded"), "Restored");
+  await stage.api(`spaces/${SPACE}/records/inspections/standedge-2?version=5`);
+
+  // Another operator applies the edit, and the record is deleted again, while this page is open.
+  await stage.write("cleo", 5, { op: "create", id: "weir-1", set: { title: "Weir" } });
+  await stage.write("cleo", 5, { op: "delete", id: "weir-1" });
+  await stage.write("ben", 3, { op: "update", id: "weir-1", set: { notes: "Silted" } });
+  await visit(`spaces/space?space=${SPACE}&version=5&tab=Rejections`);
+  await shows(rowWith("Silted"), "Restore and apply");
+  const { position } = (await stage.api(`spaces/${SPACE}/rejections`)).rejections.at(-1);
+  const apply = `admin/spaces/${SPACE}/rejections/${position}/apply`;
+  await expect(stage.api(apply, { restore: false })).rejects.toThrow("rejected again");
+  await stage.api(apply, { restore: true });
+  await stage.write("cleo", 5, { op: "delete", id: "weir-1" });
+  await rowWith("Silted").getByRole("button").click();
+  await shows(rowWith("Silted"), /Already applied at #\d+ Nothing was changed now/);
+
+  // The try that failed is not listed as a second rejection, and a phone shows all of the first.
+  await page.setViewportSize({ width: 360, height: 740 });
+  await visit(`spaces/space?space=${SPACE}&version=5&tab=Rejections`);
+  await shows(rowWith("Silted"), "Already applied");
+  expect(await rowWith("Silted").count()).toBe(1);
+  const fits = (all: Element[]) => all.every((each) => each.scrollWidth <= each.clientWidth);
+  expect(await page.locator("html, .scroll").evaluateAll(fits)).toBe(true);
+  await page.setViewportSize({ width: 1440, height: 900 });
+});
+
+test("a search finds deleted records, and says when it is cut short", async () => {
+  await visit("spaces/find?text=weir-1%20");
+  await shows(region("Records"), /1 found in .*weir-1 .*deleted Restore/);
+  await button("Restore").click();
+  await shows(region("Records"), "Restored");
+
+  const ops = Array.from({ length: 150 }, (_, i) => {
+    return { op: "create", collection: "inspections", id: `s${i}`, set: { title: "Standpipe" } };
+  });
+  await stage.api("spaces/south:crew-1/edits", {
+    version: 5,
+    writer: "office",
+    edits: [{ seq: 1, ops }],
+  });
+  await visit("spaces/find?text=standpipe");
+  await shows(region("Records"), "More than 100 match");
+  expect(await page.locator("tbody tr").count()).toBe(100);
+});
+
+test("a record that has moved links to its new space", async () => {
+  await stage.api(`spaces/${SPACE}/records/inspections/weir-1/move?version=5`, {
+    to: "south:crew-1",
+  });
+  await visitRecord("weir-1");
+  await page.getByRole("link", { name: "Open it in south:crew-1" }).click();
+  await shows(region("In every version"), "title Weir");
+});
+
+test("a device on a retired version is not called accepted", async () => {
+  await visit("versions?version=1");
+  await tab("Devices");
+  await shows(page.getByRole("tabpanel"), /refused.*refused/);
+  expect(await textOf(page.getByRole("tabpanel"))).not.toContain("accepted");
+});
+
 test("the plots show edits as they happen", async () => {
   await visit("overview");
   const device = await stage.device("hal", 5, "Meter 8");
@@ -350,6 +421,13 @@ test("rules are tried on recent edits, and then published", async () => {
   await visit("rules");
   await page
     .getByLabel("Rules file")
+    .fill(
+      `version: 5\nrules: [{name: chiefs, collection: inspections, allow: 'auth.role == "chief"'}]`,
+    );
+  await button("Try on recent edits").click();
+  await shows(region("chiefs"), /^chiefs [1-9]\d* depending on a claim/);
+  await page
+    .getByLabel("Rules file")
     .fill("version: 5\nrules: [{name: shallow, collection: inspections, valid: depth_cm < 200.0}]");
   await button("Try on recent edits").click();
   await shows(region("shallow"), /refused.* ben .*standedge-2/);
@@ -366,6 +444,15 @@ test("the cluster page notices a node die", async () => {
   await shows(page.locator(".stats"), "Nodes up 2 of 3 Shards with a leader 2 of 2");
   await shows(region("Nodes"), "down");
   await stage.picture("node-down");
+});
+
+test("the cluster page claims no health while its own node is silent", async () => {
+  await page.route("**/v1/admin/cluster", (route) => route.abort());
+  await shows(page.locator(".stats"), /^State Unknown/);
+  const link = region("Ask another node").getByRole("link", { name: stage.cluster.urls[0] });
+  expect(await link.getAttribute("href")).toBe(`${stage.cluster.urls[0]}/console/#/cluster`);
+  await page.unrouteAll();
+  await shows(page.locator(".stats"), "Nodes up 2 of 3");
 });
 
 test("the cluster page does not wait for the catalog", async () => {

@@ -102,8 +102,8 @@ test.each([
   });
   const url = `${cluster.url}/v1/spaces/${SPACE}`;
   const base = { address: "5 High St, Leeds, LS1" };
-  const post = (writer: string, version: number, op: object) => {
-    const edits = [{ seq: 1, seen: "1", ops: [{ collection: "sites", id: "x", ...op }] }];
+  const post = (writer: string, version: number, op: object, seen = "1") => {
+    const edits = [{ seq: 1, seen, ops: [{ collection: "sites", id: "x", ...op }] }];
     return fetch(`${url}/edits`, {
       method: "POST",
       body: JSON.stringify({ version, writer, edits }),
@@ -113,6 +113,8 @@ test.each([
   await post("ana", 1, { op: "update", set: { address: "5 High St, York, LS1" }, base });
   await post("cy", 2, { op: "update", set: { postcode: "LS2" }, base: { postcode: "LS1" } });
   await post("bo", 1, { op: "update", set: { address: "5 High St, Hull, LS1" }, base });
+  // The winner can be kept only once the record no longer shows it.
+  if (side === 1) await post("di", 2, { op: "update", set: { city: "Bath" } }, "4");
 
   const page = await browser.newPage();
   await page.goto(

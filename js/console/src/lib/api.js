@@ -20,10 +20,12 @@ export class Problem extends Error {
   /**
    * @param {string} code
    * @param {string} detail
+   * @param {string} [movedTo] the space to which a missing record has gone
    */
-  constructor(code, detail) {
+  constructor(code, detail, movedTo) {
     super(detail);
     this.code = code;
+    this.movedTo = movedTo;
   }
 }
 
@@ -71,8 +73,8 @@ export async function call(path, query = {}, body) {
   if (response.ok) return response;
 
   // A proxy's own errors are not problem documents.
-  const { code, detail } = await response.json().catch(() => ({}));
-  const problem = new Problem(code, detail ?? `The answer was HTTP ${response.status}.`);
+  const { code, detail, movedTo } = await response.json().catch(() => ({}));
+  const problem = new Problem(code, detail ?? `The answer was HTTP ${response.status}.`, movedTo);
   if ((code === "needs_auth" || code === "forbidden") && bearer === token()) refused(problem);
   throw problem;
 }

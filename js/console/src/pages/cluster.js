@@ -19,18 +19,41 @@ const ROLES = { leader: "Leader", follower: "Follower", behind: "Joining or behi
 export function clusterPage({ signal }) {
   const content = h("div.slot");
   let shown = "";
-  const status = poll(signal, REFRESH_MS, async () => {
-    /** @type {Api.Cluster} */
-    const cluster = await get("admin/cluster");
-    // Drawing again would take a tooltip or a selection from under the reader.
-    const state = JSON.stringify(cluster, (name, value) =>
-      name === "applied" ? undefined : value,
-    );
-    if (state !== shown)
-      fill(content, summary(cluster), shardMap(cluster), troubles(cluster), nodesCard(cluster));
-    shown = state;
-  });
+  /** @type {Api.Member[]} */
+  let known = [];
+  const status = poll(
+    signal,
+    REFRESH_MS,
+    async () => {
+      /** @type {Api.Cluster} */
+      const cluster = await get("admin/cluster");
+      // Drawing again would take a tooltip or a selection from under the reader.
+      const state = JSON.stringify(cluster, (name, value) =>
+        name === "applied" ? undefined : value,
+      );
+      if (state !== shown)
+        fill(content, summary(cluster), shardMap(cluster), troubles(cluster), nodesCard(cluster));
+      [shown, known] = [state, cluster.nodes];
+    },
+    () => {
+      if (shown) fill(content, unknown(known));
+      shown = "";
+    },
+  );
   return [heading("Cluster", "Nodes, shards and their leaders."), status, content];
+}
+
+/** @param {Api.Member[]} nodes as they were last known */
+function unknown(nodes) {
+  const links = nodes.flatMap(({ url }) => {
+    const base = url.replace(/^ws/, "http").replace(/\/$/, "");
+    const isOther = base.startsWith("http") && base !== location.origin;
+    return isOther ? h("a", { href: `${base}/console/#/cluster` }, base) : [];
+  });
+  return [
+    h("div.stats", stat("State", h("span.warn", "Unknown"), "This node cannot say")),
+    links.length > 0 && card("Ask another node", null, h("div.list", links)),
+  ];
 }
 
 /** @param {Api.Cluster} cluster */

@@ -5,12 +5,14 @@ import { chosen, tablesOf } from "../lib/catalog.js";
 import { fill, h } from "../lib/dom.js";
 import { count, plural } from "../lib/format.js";
 import { go, here } from "../lib/route.js";
-import { card, empty, failure, heading, row, table } from "../ui/parts.js";
+import { restoring } from "../ui/conflicts.js";
+import { badge, card, empty, failure, heading, row, table } from "../ui/parts.js";
 import { recordLink, spaceLink, value, versionMenu } from "../ui/values.js";
 import { readSpaces } from "./spaces.js";
 
 /** @import { Visit } from "../lib/route.js" */
 
+const COLUMNS = ["Record", "Space", "Where it matches", ""];
 const MAX_FOUND = 100;
 const SPACES_AT_ONCE = 4;
 
@@ -19,7 +21,7 @@ export async function findPage({ params, signal }) {
   const catalog = await readCatalog();
   const version = chosen(catalog, params.get("version"))?.version;
   if (!version) return empty("Nothing is published yet");
-  const [text, within] = ["text", "within"].map((name) => params.get(name) ?? "");
+  const [text, within] = ["text", "within"].map((name) => params.get(name)?.trim() ?? "");
   const inputs = [
     [text, "An id, or text in any field"],
     [within, "In spaces whose names have"],
@@ -28,7 +30,7 @@ export async function findPage({ params, signal }) {
   );
   for (const input of inputs)
     input.onkeydown = ({ key }) => {
-      if (key === "Enter") go(here({ text: inputs[0].value, within: inputs[1].value.trim() }));
+      if (key === "Enter") go(here({ text: inputs[0].value, within: inputs[1].value }));
     };
   const top = [
     heading("Find a record", null, versionMenu(catalog, version)),
@@ -37,29 +39,45 @@ export async function findPage({ params, signal }) {
   if (!text) return top;
 
   const collections = new Set(tablesOf(catalog, version).flatMap((t) => (t.list ? [] : [t.name])));
-  const grid = table(["Record", "Space", "Where it matches"], []);
+  const grid = table(COLUMNS, []);
   const body = /** @type {Element} */ (grid.querySelector("tbody"));
   const [progress, failures] = [h("span"), h("div")];
-  const isOver = () => signal.aborted || body.childElementCount >= MAX_FOUND;
+  let hasMore = false;
+  const isOver = () => signal.aborted || hasMore;
+  const place = { catalog, version };
 
-  /** @param {string} space */
-  async function searchIn(space) {
-    for (const collection of collections) {
-      /** @type {string | null} */
-      let after = null;
-      do {
-        const query = { ...at(Number(version)), search: text, after, limit: MAX_FOUND };
-        /** @type {Api.Page & { records: (Api.Fields & { id: string })[] }} */
-        const page = await get(inSpace(space, "records", collection), query);
-        for (const record of page.records) {
-          const link = recordLink(space, { collection, id: record.id }, Number(version));
-          body.append(
-            row([[link, h("small", collection)], spaceLink(space), matches(record, text)]),
-          );
-        }
-        after = page.next;
-      } while (after && !isOver());
-    }
+  /**
+   * @param {string} space
+   * @param {string} collection
+   * @param {boolean} deleted
+   */
+  async function searchIn(space, collection, deleted) {
+    /** @type {string | null} */
+    let after = null;
+    do {
+      const query = {
+        ...at(place.version),
+        ...(deleted && { deleted }),
+        search: text,
+        after,
+        limit: MAX_FOUND,
+      };
+      /** @type {Api.Page & { records: (Api.Fields & { id: string })[] }} */
+      const page = await get(inSpace(space, "records", collection), query);
+      for (const record of page.records) {
+        if ((hasMore = body.childElementCount === MAX_FOUND)) return;
+        const key = { collection, id: record.id };
+        body.append(
+          row(COLUMNS, [
+            [recordLink(space, key, place.version), h("small", collection)],
+            spaceLink(space),
+            matches(record, text),
+            deleted && h("div.row", badge("bad", "deleted"), restoring({ ...place, space }, key)),
+          ]),
+        );
+      }
+      after = page.next;
+    } while (after && !isOver());
   }
 
   const { spaces, complete } = await readSpaces();
@@ -67,10 +85,23 @@ export async function findPage({ params, signal }) {
   const total = `${plural(left.length, "space")}${complete ? "" : ", which are not all"}`;
   let searched = 0;
   const report = () =>
-    fill(progress, `${count(body.childElementCount)} found in ${count(searched)} of ${total}`);
+    fill(
+      progress,
+      hasMore
+        ? `More than ${count(MAX_FOUND)} match, and only ${count(MAX_FOUND)} are shown. Narrow the search.`
+        : `${count(body.childElementCount)} found in ${count(searched)} of ${total}`,
+    );
   async function work() {
-    for (let space; !isOver() && (space = left.shift()); searched++, report())
-      await searchIn(space).catch((error) => failures.append(failure(error)));
+    for (let space; !isOver() && (space = left.shift()); report()) {
+      try {
+        for (const deleted of [false, true])
+          for (const collection of collections)
+            if (!isOver()) await searchIn(space, collection, deleted);
+        searched++;
+      } catch (error) {
+        failures.append(failure(error));
+      }
+    }
   }
   report();
   for (let i = 0; i < SPACES_AT_ONCE; i++) void work();

@@ -32,24 +32,34 @@ export function overviewPage({ signal }) {
   const plots = h("div.plots");
   const nodes = h("div.slot");
   // A node measures for a second before it answers, which sets the pace.
-  const status = poll(signal, 0, async () => {
-    /** @type {Api.Live} */
-    const live = await get("admin/live");
-    const seconds = Date.now() / 1000;
-    samples = samples.filter((sample) => seconds - sample.seconds < MAX_SPAN_SECONDS);
-    samples.push({ seconds, pulse: live.total });
-    fill(plots, draw(seconds));
-    fill(nodes, nodesCard(live));
-  });
+  const status = poll(
+    signal,
+    0,
+    async () => {
+      /** @type {Api.Live} */
+      const live = await get("admin/live");
+      const seconds = Date.now() / 1000;
+      samples = samples.filter((sample) => seconds - sample.seconds < MAX_SPAN_SECONDS);
+      samples.push({ seconds, pulse: live.total });
+      fill(plots, draw(seconds));
+      fill(nodes, nodesCard(live));
+    },
+    () => (fill(plots), fill(nodes)),
+  );
   const versions = h("div.halves");
-  const versionsStatus = poll(signal, CENSUS_MS, async () => {
-    const [catalog, cohorts] = await Promise.all([readCatalog(), census()]);
-    fill(
-      versions,
-      card("Devices by version", null, devices(catalog, cohorts)),
-      changesCard(catalog),
-    );
-  });
+  const versionsStatus = poll(
+    signal,
+    CENSUS_MS,
+    async () => {
+      const [catalog, cohorts] = await Promise.all([readCatalog(), census()]);
+      fill(
+        versions,
+        card("Devices by version", null, devices(catalog, cohorts)),
+        changesCard(catalog),
+      );
+    },
+    () => fill(versions),
+  );
   return [
     heading("Overview", "The whole cluster, measured every second."),
     status,

@@ -50,21 +50,27 @@ export async function recordPage({ params }) {
   const named = tablesOf(catalog, reader).filter(({ name }) => name === collection);
   const key = { space, tables: named.map(({ slot }) => slot), id };
   const lineage = lineages(catalog);
-  const columns = await Promise.all(
-    catalog.versions.map((version) => read(catalog, version, key, lineage)),
-  );
+  const top = heading(id, [spaceLink(space), ` / ${collection}`]);
+  let columns;
+  try {
+    columns = await Promise.all(
+      catalog.versions.map((version) => read(catalog, version, key, lineage)),
+    );
+  } catch (error) {
+    if (!(error instanceof Problem && error.movedTo)) throw error;
+    const there = href("spaces/record", { space: error.movedTo, collection, id, version: reader });
+    const link = h("a", { href: there }, `Open it in ${error.movedTo}`);
+    return [top, h("div.card", empty("This record has moved", link))];
+  }
   const exists = columns.some(({ cells }) => cells.size > 0);
   return [
-    heading(id, [spaceLink(space), ` / ${collection}`]),
+    top,
     card(
       "In every version",
       exists && "Tinted where a version differs from its parent",
       exists
         ? comparison(catalog, space, columns)
-        : empty(
-            "No version shows this record",
-            "It is deleted or erased, has moved, or never existed.",
-          ),
+        : empty("No version shows this record", "It is deleted or erased, or never existed."),
     ),
     historyCard(catalog, key, columns, reader),
   ];
@@ -112,7 +118,7 @@ async function read(catalog, version, key, lineage) {
 
 /** @param {unknown} error */
 function unlessMissing(error) {
-  if (error instanceof Problem && error.code === "no_record") return undefined;
+  if (error instanceof Problem && error.code === "no_record" && !error.movedTo) return undefined;
   throw error;
 }
 

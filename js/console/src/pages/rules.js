@@ -70,7 +70,7 @@ async function trial(file) {
   const verdict = () =>
     notice(
       stopped + unknown > 0 || !complete ? "warn" : "good",
-      `Of ${plural(edits, "recent edit")}, these rules would have stopped ${count(stopped)}. `,
+      `Of ${plural(edits, "recent edit")}, these rules would have stopped ${count(stopped)}${unknown > 0 ? ` to ${count(stopped + unknown)}` : ""}. `,
       unknown > 0 && `For ${count(unknown)} it depends on a claim, which the log does not record. `,
       !complete && "Some shards did not answer.",
     );
@@ -82,10 +82,12 @@ async function trial(file) {
   }
   return [
     card("Dry run", h("button.button.primary", { onclick: ask }, "Publish…"), verdict()),
-    rules.map(({ name, refused, held: undecided, examples }) =>
+    rules.map(({ name, refused, held: undecided, unknown: depending, examples }) =>
       card(
         name || "Any rule",
-        `${count(refused)} refused, ${count(undecided)} held`,
+        Object.entries({ refused, held: undecided, "depending on a claim": depending })
+          .flatMap(([verdict, edits]) => (edits > 0 ? `${count(edits)} ${verdict}` : []))
+          .join(", "),
         table(
           ["Edit", "By", "Why"],
           examples.map((e) => [

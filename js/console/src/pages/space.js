@@ -13,6 +13,9 @@ import { field, recordLink, value, versionMenu, writer } from "../ui/values.js";
 
 /** @import { Visit } from "../lib/route.js" */
 
+/** The author of an edit that applies a rejected one again. */
+const REAPPLIER = "reapplied";
+
 /** @param {Visit} visit */
 export async function spacePage({ params }) {
   const catalog = await readCatalog();
@@ -43,7 +46,7 @@ export async function spacePage({ params }) {
  * @param {boolean} deleted lists those that are deleted, instead of the live ones
  */
 function records(space, version, catalog, params, deleted) {
-  const [wanted, search] = [params.get("collection"), params.get("search")];
+  const [wanted, search] = [params.get("collection"), params.get("search")?.trim()];
   const collections = tablesOf(catalog, version).filter((table) => !table.list);
   const table = collections.find(({ name }) => name === wanted) ?? collections[0];
   if (!table) return empty("This version has no collections");
@@ -97,11 +100,17 @@ function records(space, version, catalog, params, deleted) {
 
 /** @param {string} space */
 function rejections(space) {
+  const listed = new Set();
+  /** @param {Api.Rejection} rejection is a repeat if it is a failed try at applying one that is listed */
+  function isNew({ author, version, ops }) {
+    const content = JSON.stringify([version, ops]);
+    return !(author === REAPPLIER && ops && listed.has(content)) && listed.add(content);
+  }
   return paged({
     path: inSpace(space, "rejections"),
     columns: ["Writer", "Edit", "Verdict", "Reason", "What it held", "When", ""],
     rows: (/** @type {Api.Page & { rejections: Api.Rejection[] }} */ page) =>
-      page.rejections.map((rejection) => {
+      page.rejections.filter(isNew).map((rejection) => {
         const { seq, count, code, reason, time } = rejection;
         return [
           writer(rejection),

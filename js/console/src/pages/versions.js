@@ -152,7 +152,7 @@ function details(catalog, version) {
       notice("warn", "Withdrawn. Its devices keep syncing until it is retired."),
     tabs({
       "Migration file": () => files(filesOf(catalog, number)),
-      Devices: () => devices(number),
+      Devices: () => devices(version),
       ...((amended || withdrawn) && { "Edits to review": () => review(number) }),
     }),
   );
@@ -180,8 +180,10 @@ function files(entries) {
     .toReversed();
 }
 
-/** @param {number} version */
-function devices(version) {
+/** @param {Api.Version} version */
+function devices({ version, retired }) {
+  // A device that has not connected since the retirement has not been told yet.
+  const unrefused = () => (retired ? badge("bad", "will be refused") : badge("good", "accepted"));
   return paged({
     path: "admin/catalog/devices",
     query: { version },
@@ -191,7 +193,7 @@ function devices(version) {
         h("code", author),
         subject,
         when(lastSeen),
-        refused ? [badge("bad", "refused"), h("small", refused)] : badge("good", "accepted"),
+        refused ? [badge("bad", "refused"), h("small", refused)] : unrefused(),
       ]),
     none: empty("No device is on this version"),
   });

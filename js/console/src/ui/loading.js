@@ -63,7 +63,7 @@ export function paged({ path, query, columns, rows, none }) {
     for (let pages = 0; pages < MAX_PAGES && body.childElementCount < enough; pages++) {
       /** @type {Page} */
       const page = await get(path, { ...query, after, limit: PAGE_ITEMS });
-      body.append(...rows(page).map(row));
+      body.append(...rows(page).map((cells) => row(columns, cells)));
       grid.hidden = !body.hasChildNodes();
       after = page.next;
       if (!after || !foot.isConnected) return;
@@ -91,8 +91,9 @@ export function paged({ path, query, columns, rows, none }) {
  * @param {AbortSignal} signal
  * @param {number} restMs between steps
  * @param {() => Promise<void>} step
+ * @param {() => void} forget takes down what earlier steps showed, once one has failed
  */
-export function poll(signal, restMs, step) {
+export function poll(signal, restMs, step, forget) {
   const status = h("div.slot", spinner());
   async function next() {
     if (signal.aborted) return;
@@ -102,6 +103,7 @@ export function poll(signal, restMs, step) {
       fill(status);
       setTimeout(next, restMs);
     } catch (error) {
+      forget();
       const reason = error instanceof Error && error.message;
       fill(status, notice("bad", h("strong", "Not up to date; trying again. "), reason));
       setTimeout(next, RETRY_MS);

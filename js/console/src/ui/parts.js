@@ -53,11 +53,14 @@ export const failure = (error) =>
  * @param {Child} [note] stands before the button until it is pressed
  */
 export function action(label, work, note) {
-  const onclick = () =>
-    work().then(
+  async function onclick() {
+    button.disabled = true;
+    await work().then(
       (result) => fill(slot, result),
       (error) => fill(slot, failure(error), button),
     );
+    button.disabled = false;
+  }
   const button = h("button.button", { onclick }, label);
   const slot = h("div.slot", note, button);
   return slot;
@@ -83,11 +86,15 @@ export function when(time) {
   return h("time", { datetime: date.toISOString(), title: date.toLocaleString() }, ago(date));
 }
 
-/** @param {Child[]} cells */
-export const row = (cells) =>
+/**
+ * Each cell knows its column's name, for a screen that is too narrow to show them side by side.
+ * @param {string[]} columns
+ * @param {Child[]} cells
+ */
+export const row = (columns, cells) =>
   h(
     "tr",
-    cells.map((cell) => h("td", cell)),
+    cells.map((cell, i) => h("td", { "data-column": columns[i] }, cell)),
   );
 
 /**
@@ -102,7 +109,17 @@ export function table(columns, rows) {
       columns.map((column) => h("th", column)),
     ),
   );
-  return h("div.scroll", h("table", head, h("tbody", rows.map(row))));
+  return h(
+    "div.scroll",
+    h(
+      "table.rows",
+      head,
+      h(
+        "tbody",
+        rows.map((cells) => row(columns, cells)),
+      ),
+    ),
+  );
 }
 
 /**

@@ -1,6 +1,6 @@
 // A rejected edit: what it held, and the way to apply it again.
 
-import { post } from "../lib/api.js";
+import { get, inSpace, post } from "../lib/api.js";
 import { h } from "../lib/dom.js";
 import { action, badge } from "./parts.js";
 import { fields, value } from "./values.js";
@@ -24,20 +24,28 @@ export function rejectedOps({ ops }) {
   });
 }
 
+/** @param {number} position */
+const appliedEarlier = (position) => badge("plain", `Already applied at #${position}`);
+
 /**
  * Offers to apply a rejected edit again, or says that this has been done.
  * @param {string} space
  * @param {Pick<Api.Rejection, "ops" | "code" | "position" | "reapplied">} rejection
  */
 export function reapplication(space, { ops, code, position, reapplied }) {
-  /** @param {number} at */
-  const done = (at) => badge("good", `Applied again at #${at}`);
-  if (reapplied) return done(reapplied);
+  if (reapplied) return appliedEarlier(reapplied);
   if (!ops || FINAL.includes(code)) return null;
 
   const restore = code === "record_deleted";
   const path = `admin/spaces/${encodeURIComponent(space)}/rejections/${position}/apply`;
-  const apply = async () => done((await post(path, { restore })).position);
+  async function apply() {
+    // A node applies an edit only once, and answers any repeat with the position of that time.
+    const { head } = await get(inSpace(space, "log"));
+    const { position: at } = await post(path, { restore });
+    return at > head
+      ? badge("good", `Applied again at #${at}`)
+      : [appliedEarlier(at), h("small", "Nothing was changed now.")];
+  }
   const held = code === "rule_undecided" && badge("warn", "Held until the rule is mended");
   return action(restore ? "Restore and apply" : "Apply again", apply, held);
 }
