@@ -95,6 +95,8 @@ These are runs of 20,000 saves without restores, with all the findings and not o
 | Needless conflicts | 21 | 22 | 21 |
 | Wrong guesses, which were conflicts | 39 | 11 | 5 |
 
-So the check still fails. I read the trace of each silent loss about items that the last two runs printed, and of most of the untold losers. In each, somebody had kept the lost side of a conflict on purpose,
-mostly while the item or its job was out of sight. The judge credits a keep only if it sees the effect on a screen, so it blames the step at which the item reappears.
+So the check still failed. I read the trace of each silent loss about items that the last two runs printed, and of most of the untold losers. In each, somebody had kept the lost side of a conflict on purpose,
+mostly while the item or its job was out of sight. The judge credited a keep only if it saw the effect on a screen, so it blamed the step at which the item reappears.
 Those traces do show that a keep tells the former winner nothing. Most of the needless conflicts have not been examined.
+
+The judge has since learnt to follow what happens out of sight. With that, and the later fixes, seed 202 passes: it has 19 needless conflicts, 2 wrong guesses and none of the other findings in the table.
