@@ -92,13 +92,8 @@ func (r *Reader) kindsBySpace() map[string][]byte {
 
 // Unexported names something in a space, which has rows of these kinds, that no export gives. It returns "" if there is nothing.
 func (v *View) Unexported(kinds []byte) string {
-	for _, kind := range kinds {
-		switch kind {
-		case kindDelivery:
-			return "a move, or an edit that follows one, is under way"
-		case kindForgotten:
-			return "it has forgotten writers that were idle for the retention"
-		}
+	if slices.Contains(kinds, kindDelivery) {
+		return "a move, or an edit that follows one, is under way"
 	}
 	for range v.reader.scan(v.erasureKey(erasureOpen), nil) {
 		return "an erasure is under way"
@@ -166,6 +161,28 @@ func (v *View) Writers() (all []Progress) {
 	}
 	return all
 }
+
+// A Forgotten is what is left of a device's launches that have expired. Each of their edits had seen less of the log than Through,
+// and was made no later than Made.
+type Forgotten struct {
+	Author, Subject string
+	Through, Made   uint64
+}
+
+// Forgotten returns that of each device which has any.
+func (v *View) Forgotten() (all []Forgotten) {
+	prefix := v.key(kindForgotten)
+	for k, stored := range v.reader.scan(prefix, nil) {
+		var f forgotten
+		r := wire.NewReader(string(k[len(prefix):]))
+		v.reader.fail(decode(string(stored), f.read))
+		all = append(all, Forgotten{r.Text(), r.Text(), f.through, f.made})
+	}
+	return all
+}
+
+// ErasedItems returns the hashes of the ids of the items that were erased with a record.
+func (v *View) ErasedItems(root wire.Key) []string { return v.itemsErasedWith(root) }
 
 // Retried reports whether any part of an op of a kept edit has been applied by a retry, and whether all of it has.
 func (v *View) Retried(kept *Kept, op *lens.Op) (some, all bool) {

@@ -330,3 +330,51 @@ test("a busy cluster that is killed, one node before the others, keeps every ack
     [],
   );
 });
+
+test("an edit that release 0.1 has applied again is not applied a third time, and a shard that it has split converts", async (t) => {
+  const w = Object.assign(unpack(t), { bin: OLD });
+  await w.start(["single"]);
+  const kept = (await w.pages(`spaces/${A}/rejections`, "rejections")).find(
+    (r) => r.ops?.[0].id === "refused",
+  );
+  w.command("space", "reapply", A, kept.position);
+  w.command("cluster", "split", 3); // it has the first crew
+  const records = async () =>
+    Promise.all(
+      story.spaces.map((space) =>
+        w.pages(`spaces/${space}/records/inspections?version=7`, "records"),
+      ),
+    );
+  const expected = canonical(await records());
+  await w.stop();
+  Object.assign(w, { bin: BIN }).offline("upgrade", w.at("single"));
+  await w.start(["single"]);
+  w.command("space", "reapply", A, kept.position);
+  assert.equal((await read(w, "refused")).bolts, 12);
+  assert.deepEqual(canonical(await records()), expected);
+});
+
+test("a node waits for those that have not been upgraded, tells callers so, and can still go back", async (t) => {
+  const w = unpack(t),
+    dir = w.at(NODES[0]),
+    original = files(dir);
+  w.offline("upgrade", dir);
+  const starting = w.start([NODES[0], "empty-1", "empty-2"], "--found").then(
+    () => "ready",
+    () => "stopped",
+  );
+  const ask = (path) =>
+    fetch(`http://127.0.0.1:${story.port + 1}/${path}`).catch(
+      () => new Response(),
+    );
+  await until("the reason", async () =>
+    /have not both been upgraded/.test(await (await ask("readyz")).text()),
+  );
+  assert.equal((await ask("v1/catalog")).status, 503);
+  await Promise.all(
+    w.nodes.map(({ child, ended }) => child.kill("SIGKILL") && ended),
+  );
+  assert.equal(await starting, "stopped");
+  w.offline("upgrade", "--undo", dir);
+  assert.deepEqual(files(dir), original);
+});

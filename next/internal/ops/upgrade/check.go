@@ -1,9 +1,11 @@
 package upgrade
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -25,19 +27,29 @@ func (c *converter) check(stored *space.View) error {
 	return c.compare(now)
 }
 
+// compare takes the versions at once, since it is most of an upgrade's work. It reports the first of them that differs.
 func (c *converter) compare(now *lens.State) error {
-	for _, v := range c.t.Catalog().Versions() {
-		for _, key := range c.keys {
-			if !c.readsAlike(v, key, now) {
-				return fmt.Errorf("%w: the record %q of %s, at version %d", ErrDiffers, key.ID, c.t.Catalog().Slot(key.Table).Name, v.Number)
-			}
+	versions := c.t.Catalog().Versions()
+	differences := make([]error, len(versions))
+	var all sync.WaitGroup
+	for i, v := range versions {
+		all.Go(func() { differences[i] = c.compareAt(v, now) })
+	}
+	all.Wait()
+	return cmp.Or(differences...)
+}
+
+func (c *converter) compareAt(v *schema.Version, now *lens.State) error {
+	for _, key := range c.keys {
+		if !c.readsAlike(v, key, now) {
+			return fmt.Errorf("%w: the record %q of %s, at version %d", ErrDiffers, key.ID, c.t.Catalog().Slot(key.Table).Name, v.Number)
 		}
-		for _, collection := range v.Collections() {
-			was, is := c.old.Rows(v.Number, collection, c.was), c.t.Rows(v.Number, collection, now)
-			for i := range max(len(was), len(is)) {
-				if i >= len(was) || i >= len(is) || !reflect.DeepEqual(was[i].Document, is[i].Document) {
-					return fmt.Errorf("%w: row %d of %s, at version %d", ErrDiffers, i+1, collection, v.Number)
-				}
+	}
+	for _, collection := range v.Collections() {
+		was, is := c.old.Rows(v.Number, collection, c.was), c.t.Rows(v.Number, collection, now)
+		for i := range max(len(was), len(is)) {
+			if i >= len(was) || i >= len(is) || !reflect.DeepEqual(was[i].Document, is[i].Document) {
+				return fmt.Errorf("%w: row %d of %s, at version %d", ErrDiffers, i+1, collection, v.Number)
 			}
 		}
 	}

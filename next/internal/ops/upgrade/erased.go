@@ -9,6 +9,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/next/model/lens"
 )
 
+// Both releases name an erased item by the start of the same hash of its id.
+const oldHashDigits, hashDigits = 32, 16
+
 // erasures converts the space's part of the list of erasures. The old code has already taken their values out of all that it gives.
 func (c *converter) erasures(tx *lead.Tx) {
 	for _, old := range c.view.Announced() {
@@ -20,6 +23,11 @@ func (c *converter) erasures(tx *lead.Tx) {
 				home = c.homeAt(key, min(record.Through, old.Position-1))
 			}
 			erased = append(erased, erase.Erasure{Address: lens.Address{Key: key, Home: home}})
+		}
+		for _, hash := range c.view.ErasedItems(old.Root) {
+			if len(erased) > 0 && len(hash) == oldHashDigits {
+				erased[0].Items = append(erased[0].Items, hash[:hashDigits])
+			}
 		}
 		for _, slot := range old.Slots {
 			erased = append(erased, erase.Erasure{Address: lens.Address{Key: lens.Key{Table: slot}}})

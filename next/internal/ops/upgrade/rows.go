@@ -158,6 +158,9 @@ func (c *converter) writers(tx *lead.Tx, reapplied map[uint64]bool) {
 			}
 		}
 	}
+	for _, f := range c.view.Forgotten() {
+		decide.AdoptForgotten(tx, f.Subject, f.Author, f.Through, f.Made)
+	}
 	for _, w := range c.view.Writers() {
 		writer := writerOf(w.Subject, w.Author, w.Launch, c.name)
 		decide.AdoptWriter(tx, w.Subject, writer, w.Decided+1, rejections[w.Writer], c.now)

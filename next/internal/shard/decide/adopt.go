@@ -41,3 +41,30 @@ func AdoptKept(tx *lead.Tx, kept *Kept) {
 	}
 	kept.save(tx)
 }
+
+// Release 0.1 dropped the receipts of launches that had been idle for the retention. It kept two bounds for all of a device's.
+var forgottenRows = space.NewKind('I', "forgotten launches") // a subject, an author -> a position and a time
+
+func forgottenRow(subject, author string) string {
+	return wire.Freeze(wire.AppendString(wire.AppendString(nil, subject), author))
+}
+
+// AdoptForgotten records that each edit of a device's forgotten launches had seen less than a position, and was made by some time.
+func AdoptForgotten(tx *lead.Tx, subject, author string, through, made uint64) {
+	tx.Put(forgottenRows, forgottenRow(subject, author), wire.Freeze(wire.AppendUint(wire.AppendUint(nil, through), made)))
+}
+
+// mayBeForgotten reports whether the edit just decoded is within both bounds, so that it may have been applied before the upgrade.
+func (w *work) mayBeForgotten() (isWithin bool) {
+	var seen uint64
+	for i := range w.edit.Ops {
+		seen = max(seen, w.edit.Ops[i].Seen.Cursor.Position)
+	}
+	if seen < w.tx.Layout().Converted && w.run.Redo == nil && len(w.run.Drafts) == 0 {
+		w.tx.Decode(forgottenRows, forgottenRow(w.request.Subject, w.request.Author), func(r *wire.Reader) {
+			through, made := r.Uint(), r.Uint()
+			isWithin = seen < through && w.edit.Time <= made
+		})
+	}
+	return isWithin
+}

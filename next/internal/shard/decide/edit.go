@@ -65,6 +65,8 @@ func (w *work) decideEdit(e *edit) Stop {
 		problem = w.forbidden(w.run.Space)
 	case e.isOvertaken && !w.hasReturned():
 		problem = rejection(lens.Overtaken, "a later edit of the same device has been decided, and to apply this one now would undo it")
+	case problem == nil && w.mayBeForgotten():
+		problem = rejection(lens.Forgotten, "the edit is so old that the server cannot tell whether it has had it before")
 	case problem == nil:
 		if problem = w.validate(); problem == nil {
 			problem = w.apply(e)
