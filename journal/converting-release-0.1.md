@@ -20,6 +20,7 @@ step, and the rows are written by the packages that own them.
 | May devices be sent that log? | No: `Layout.Converted` makes them download | It gives the right values, but other cells and no conflicts, so a later repair would miss such a device |
 | What is a moved record's home? | A name for its old identity | The space of its create. No one shard knows that, and a namesake may have the address |
 | What is the upgraded cluster's first epoch? | The old one, in `Map.Inherited` | Putting it in `Founded`. It is random, so every later epoch would have stopped being a time |
+| What becomes of launches that 0.1 had forgotten? | Its two bounds for each device, which only an edit with a cursor from before the upgrade reads | Dropping them, after which an old copy of a tablet could add to a sum twice |
 | How is work that 0.1 rejected for a delete kept? | `Conflict.Unapplied`: keeping it also writes it | A plain hidden conflict, for which `keep` would only have undeleted the record |
 
 ## What was measured
@@ -32,7 +33,12 @@ step, and the rows are written by the packages that own them.
   converted after every edit and was cut short, stopped on 4 seeds of that kind with items, 1 more over a derived `id` that a version shows in an array, and 1 over a mark in a plain history.
   A cell of a whole field says that both sides of a lens were written, so the reader no longer knows which side a failed item came from.
 - **A busy cluster of 0.1, killed** one node before the others, kept every acknowledged edit.
-- **100,000 records** of ten fields and seven versions took 245 µs each to convert and check, on two cores of a busy machine.
+- **The small storm,** run on one node of 0.1 that was then killed: 122,055 records, 119,725 conflicts and a log of 578,000 edits converted in 41 s.
+  The storm then ran again on the upgraded node, with no violation.
+- **101,527 records** of about ten fields and seven versions took 24.5 s on two cores, of which the check was three quarters. Comparing the versions at once gave
+  20.1 s on four, with 42 s of CPU. Each is one run on a busy machine. At that rate ten million records on a node take over half an hour, which **has not been run,**
+  and is several times the design's 62 µs a record. Shards are converted one after another, and that is the first thing to change.
+- Choosing the worst copy of each shard, and leaving out the fix to receipts below, each fail a test.
 
 ## Wrong guesses
 
@@ -47,10 +53,10 @@ step, and the rows are written by the packages that own them.
 Each of these stops the upgrade with a message, and changes nothing:
 
 - A move, a forwarded edit, an erasure, a split or a restore that is under way, and a file that is still owed to another space.
-- Forgotten writers. **Any cluster that has run for longer than its retention has some,** so this comes first. The new core has no `writer_forgotten`.
 - A create that followed a moved record, where the old space has an address for it and no tenure.
 - A kept edit that was partly applied, or whose body cannot be decoded.
 - A retry that applied part of an op, and a ticket whose edit the space does not keep, as when that has expired or the record has moved.
+  A held edit that has expired leaves such a ticket too. **A cluster that has outlived its retention is likely to stop here,** so this comes first.
 - A damaged replica, even if the others are sound. There is no way yet to leave a node out: the new cluster waits for all.
 - A record that the check finds to differ.
 
@@ -61,9 +67,9 @@ These are left behind on purpose, or are approximate:
 - Cells do not say which op of an edit wrote them, so their keys have the index 0. The numbers in a moved record's cells stay as 0.1 retagged them.
 - Rejected work below a deleted record is named in its conflict, and stays in the kept edit. Keeping that side only undeletes.
 - Departures of items, and notes on removed pieces, which the new rules for arrays and claims replace.
-- **The hashes of an erased record's items,** by which a late write of such an item to another record was blanked. The new list has room for them, in another hash. Nothing stops the upgrade for these yet.
+- Which items an erased record had given to others, and the marks of items that had left a space with a record. The hashes of its own items are converted, with no test.
 - Tombstones of expired ids, the rules' excerpts, the day's quotas, the clocks of expiry, and the traces by which expired edits kept files.
 - The copies of departed records that a repair after `cluster abandon` would use. Release 0.1 had none.
 
-Nothing here converts a device's store, or tells a device its records' addresses. A `dev` directory, split shards, an S3 store and the sink's tables have not been tried.
+Nothing here converts a device's store, or tells a device its records' addresses. A `dev` directory, an S3 store and the sink's tables have not been tried.
 The old packages are not yet moved under `internal/release01` and frozen. That package also reads the Raft log with the live `internal/replication`.
