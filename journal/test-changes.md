@@ -1191,7 +1191,7 @@ The second test has lost a case that gave a parent's identity, as no client does
 
 ## The judge of ordinary use follows what happens out of sight
 
-In release 0.1 a deleted job took no writes. In the second core it takes writes and keeps, and the judge could not see those. It was wrong in 13 of the 15 errors of seed 202, in all 10 of seed 303, in 8 of the 28 that seed 404 had after the first four rules, in 1 of the 17 that seed 505 had after the next three, and in 3 of the 4 of seed 606.
+In release 0.1 a deleted job took no writes. In the second core it takes writes and keeps, and the judge could not see those. It was wrong in 13 of the 15 errors of seed 202, in all 10 of seed 303, in 8 of the 28 that seed 404 had after the first four rules, in 1 of the 17 that seed 505 had after the next three, in 3 of the 4 of seed 606, and in 1 of the 16 of seed 707.
 Each rule below has a test in [`hidden.test.ts`](../lab/checks/ordinary/hidden.test.ts), with a right history and the same one with an error planted. No limit, workload or seed changed.
 
 | The judge was wrong when | The rule now | What it still catches |
@@ -1200,7 +1200,7 @@ Each rule below has a test in [`hidden.test.ts`](../lab/checks/ordinary/hidden.t
 | A delete hid Ana's value and was undone before she synced, and somebody who knew of the value had replaced it or removed its item | That loss ends when the job or item is back, as it already did if the value itself came back | A replacement by somebody who had not seen the value, and a delete that stands |
 | Ana's value lost while it was out of sight. She was shown the conflict and dismissed it, and the judge missed the value only later | She has been told if, since the value was last on show, she was shown an overwrite that she lost and that held this very value, or a plain list with her addition or without what she removed | A conflict that holds another value or list, or none |
 | One conflict was an `overwrite` at the version with the array, and a `delete` after an upgrade. Its ground was then too old | A conflict with the same job, field, sides and times is held against the same ground. It is still counted again if it has none | A conflict between another pair of edits |
-| Ana's removal had lost, and she was told. The job's delete made it look done, and its return made it a new loss | A removal is out of sight while its job is deleted. A keep in that job is then judged as in the first row, also if the kept side is a retry of the remover's own | The same history in which she was never told |
+| Ana's removal had lost, and she was told. The job's delete made it look done, and its return made it a new loss | A removal is out of sight while its job is deleted. A keep in that job is then judged as in the first row, also if the kept side is a retry, or the removal was a whole copy | The same history in which she was never told |
 | Ana's keep put her value back, and Cy replaced it from a screen that had shown that value all along | Cy knew of it if the last write that he had been sent has the kept value | Cy's write from a screen that showed the other side's value |
 | A restore lost Ana's action and she was told, but a delete hid the job until later | The allowance for a restore lasts until a screen can judge the action, also if that is a removal | The same history in which she was never told |
 

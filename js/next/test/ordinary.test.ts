@@ -164,3 +164,25 @@ test.fails(
     expect(texts(ana.jobs.get("j").steps)).toHaveLength(3);
   },
 );
+
+test.fails("a keep does not silently undo a colleague's keep of another conflict", async () => {
+  const { ana, bo, cy } = await crew({ status: "open" });
+  const devices = Object.entries({ ana, bo, cy });
+  for (const [status, { db, jobs }] of devices) {
+    db.disconnect();
+    await jobs.update("j", { status });
+  }
+  for (const [, { db }] of devices) {
+    db.connect();
+    await db.synced();
+  }
+  // Ana's first keep meets Cy's later status, and gives her a conflict with him.
+  for (const { db } of [ana, bo, ana]) {
+    await db.synced();
+    await db.conflicts.find(({ outcome }) => outcome === "lost")!.keep("lost");
+    await db.synced();
+  }
+  await bo.db.synced();
+  const isTold = bo.db.conflicts.some(({ outcome }) => outcome === "lost");
+  expect([bo.jobs.get("j").status, isTold]).not.toEqual(["ana", false]);
+});

@@ -242,3 +242,22 @@ test("a remover has been told if she was shown her list in a conflict while the 
   story(["k3"]).finds();
   story(["k2", "k3"]).finds("untold");
 });
+
+test("a keep in a deleted job may undo a knowing removal only if that was a whole copy", () => {
+  const hidden = hid("ana", "bo", "checks");
+  const story = (whole: boolean) =>
+    new Story()
+      .save("ana", [tick("k2")])
+      .sync("ana", { checks: [ticked("k2"), item("k3")] })
+      .sync("bo")
+      .save("bo", [remove("k2")], { whole })
+      .save("bo", [deleteJob])
+      .save("ana", [note("k4")])
+      .sync("bo", GONE)
+      .sync("ana", {}, told(hidden))
+      .add(keeps("ana", hidden))
+      .sync("ana", { ...BACK, notes: ["k4"] })
+      .sync("bo");
+  story(true).finds();
+  story(false).finds("untold");
+});

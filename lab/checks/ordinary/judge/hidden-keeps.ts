@@ -52,9 +52,10 @@ export class HiddenKeep {
   private undoes(conflict: ShownConflict, entry: Entry, value: string | null): boolean {
     const { kept } = sidesOf(this.keep, conflict);
     const isKept = (own: Entry) => own.user === kept && own.delivery.state !== "unsent";
-    // A retry can collide with its own author's later work.
+    // A retry can collide with its own author's later work, and a whole copy with work that its author had seen.
     const isRival = (own: Entry) =>
-      isKept(own) && (areUnaware(own, entry) || own.delivery.hasFailed);
+      isKept(own) &&
+      (areUnaware(own, entry) || own.delivery.hasFailed || entry.delivery.save.whole === true);
     const isRemoval = entry.fact === fact.holder(entry.item ?? "") && entry.value === null;
     if (isRemoval && this.ledger.on(entry.item).some(isRival)) return true;
     // To undo a delete does nothing else.
