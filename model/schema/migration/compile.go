@@ -158,7 +158,9 @@ func (c *compiler) existing(n *node, p place) place {
 	if p.path == "" {
 		n.fail(fmt.Sprintf("name one of its fields, as in %s.title", p), "%s is a whole collection", p)
 	}
-	if in, _, ok := c.itemField(n.at(p.String())); ok {
+	if in, _, ok := c.itemField(n.at(p.String())); ok && p.table.is(schema.Items) {
+		n.fail("use add, remove, rename or convert there", "%s was extracted from an array, and is still stored in one, so this step cannot apply to %s", p.table.fullName(), p)
+	} else if ok {
 		n.fail("use add, remove, rename or convert there", "%s is in the items of %s, which is one value", p, in.field)
 	}
 	if !c.has(p) {
