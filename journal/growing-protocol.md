@@ -44,3 +44,11 @@ That may hide a colleague's addition until the verdict, and never counts one twi
 
 **A device gets the conflicts of its own id, and not of its user.** Our first draft went by user, so that a second tablet would show them too. But the users of a shared tablet share one copy, and
 Bo's download would have dropped Ana's conflicts without a word.
+
+## What went wrong
+
+**Gaps in the log cost a bug at once.** The gateway passed a live change straight to a device if the change's first position was the device's cursor plus 1. With gaps that became "if the position before the change is the cursor".
+But the feed also sends bare heads, whose previous position is left at 0, and that is the cursor of a device that follows an empty space. The gateway moved such a device past changes that it never sent.
+It showed as tests of the SDK that hung now and then. A zero value had been harmless only because positions count from 1.
+
+**We thought that the catalog's digest had a clause only for old devices,** which leaves out the measured units of lenses, and deleted it. A test showed that devices hold that digest. Units are measured anew by each release, so the clause stays.
