@@ -69,6 +69,48 @@ Four that looked doubtful were played again as short stories on a real node, wit
 | Ana ticks an item, Bo sees that and ticks another, and Cy's late addition replaces the array | Both ticks are gone, and Ana is not told |
 | Ana's save is refused. She corrects the street, and then retries the save | The misspelt street is back, with no conflict |
 
+## What it finds on the second core
+
+**The second core does not pass yet.** It has 0 to 4 errors in 10,000 saves, where release 0.1 had 230 to 520, and nearly all of them are an item's place in its list after a restore.
+A second model, which wrote neither the core nor the judge, made these runs. The table gives whole counts. Each seed was new when it was run.
+
+| Seed | 202 | 303 | 404 | 505 | 606 | 707 | 808 |
+|---|---|---|---|---|---|---|---|
+| Commit | Before `8ef614f9` | `8ef614f9` | `036bf402` | `f6de242f` | `7e1777bf` | `5ae066fa` | `4d5c3f7b` |
+| Nodes | 3 | 5 | 3 | 5 | 3, no restores | 5 | 3 |
+| Saves | 20,096 | 20,096 | 60,288 | 90,432 | 80,384 | 60,288 | 80,384 |
+| Silent losses | 2 | 0 | 12 | 12 | 0 | 14 | 20 |
+| Changes on the wrong item | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Doubles | 0 | 0 | 0 | 1 | 0 | 0 | 0 |
+| Effects of rejected edits | 0 | 0 | 0 | 0 | 0 | 0 | 0 |
+| Losers who were not told | 0 | 0 | 8 | 3 | 1 | 1 | 11 |
+| A `keep` that does not bring the work back | 0 | 0 | 0 | 0 | 0 | 0 | 1 |
+| Needless conflicts | 15 | 13 | 60 | 90 | 66 | 56 | 85 |
+| Needless rejections | 0 | 0 | 0 | 1 | 6 | 7 | 14 |
+| *Apart:* wrong guesses that were conflicts | 5 | 9 | 10 | 15 | 15 | 15 | 6 |
+| *Apart:* conflicts that only a guess explains | 47 | 48 | 133 | 211 | 213 | 135 | 164 |
+
+[The judge was corrected](test-changes.md#the-judge-of-ordinary-use-follows-what-happens-out-of-sight) after each of the first six seeds, and their columns are from judging the same histories again. **Only seed 808 was played after the last correction,** so it is the fair one.
+Two of seed 505's 20 seasons did not start, because a port that the kernel had offered was taken. `--first-port` avoids that. The disk filled up near the end of that run.
+
+The 86 errors are these. [`ordinary.test.ts`](../js/next/test/ordinary.test.ts) has a story on real nodes for each of the first four rows, marked as expected to fail.
+
+| Errors | What happens |
+|---|---|
+| 76 | After a restore, an item is in another place. Mostly its addition has returned before an addition or reordering that its author had seen, and was placed without that. In at least three, a returning `keep` undid a newer reordering. We read nine of these, and sorted the rest by their symptom |
+| 1 | A retried addition to a plain list moved its author's later item to the front |
+| 1 | A `keep` undid a colleague's `keep` of another conflict over the status. This is the only silent loss of a value, and it needs no restore |
+| 1 | A `keep` added an item beside its old wording, after a wrong guess in a save that was refused |
+| 6 | An item of a plain list went, with its addition or its tick, and only those who had written the list were told. In four, the loser had already been told of an earlier loss of the same item, so the judge may be too strict. The other two follow a `keep` in a deleted job. None is reduced to a story |
+| 1 | A `keep` did not bring back a remark on an item that had been moved between jobs. We have not found the cause |
+
+Needless conflicts are at the limit of 10 in 10,000, and seed 808 is over it. Of seed 404's 60, 11 are a retried note against its author's later one, 10 are a typed figure against itself, and 9 have the look of a program that ticks what a colleague has ticked. Each of those has a story.
+Another 9 are deletes that conflict with the dispatcher, probably over a permit, which the history does not record. We left them in the count.
+Of the 28 needless rejections, 24 are eight keeps, each tried three times, of a change to an item whose new job has left the space.
+
+**What we got wrong here.** After seed 202 it looked as if the product lost removals and failed keeps. In 13 of its 15 errors the user had asked for exactly what happened, in a job that was deleted at the time.
+Then seeds 202 and 303 together suggested that order after a restore was rare. It took 60,000 saves to see that it is the main fault, and 330,000 to meet the loss of a value.
+
 ## What we got wrong
 
 - **A conflict over a job's delete need not name the job's collection.** The judge took one for a conflict over a list, and blamed the `keep` that restored the job.
@@ -85,7 +127,8 @@ resolve contested arrays on every read. There are two syncs for three saves, eac
 
 ## What it leaves out
 
-- **The judge has not yet met a product that is right under concurrency.** Its tests have small right histories, but a correct product may show it a case in which it is too strict. Read the trace before believing a finding.
+- **The judge can still be too strict,** since most new seeds have shown it a rare case. Read the trace before believing a finding.
+- It does not blame a conflict that the winner settles before the loser syncs, and every device follows both spaces, so a conflict never leaves with its job. [`untold.test.ts`](../js/next/test/untold.test.ts) has both cases.
 - Two devices of one crew never sync at once, and a `keep` is never made offline. Only the SDK keeps a side. The other two clients dismiss.
 - An order is not judged once two reorderings have met unawares. Nobody unticks, removes words or corrects a sum, and a conflict over a sum is only dismissed.
 - Nobody saves a stale whole copy by id, which 0.1 documents as undoing colleagues' work.
