@@ -71,7 +71,7 @@ Four that looked doubtful were played again as short stories on a real node, wit
 
 ## What it finds on the second core
 
-**The second core does not pass yet.** It has 0 to 4 errors in 10,000 saves, where release 0.1 had 230 to 520, and nearly all of them are an item's place in its list after a restore.
+**The second core does not pass yet.** It has 0 to 4 errors in 10,000 saves, where release 0.1 had 220 to 520, and nearly all of them are an item's place in its list after a restore.
 A second model, which wrote neither the core nor the judge, made these runs. The table gives whole counts. Each seed was new when it was run.
 
 | Seed | 202 | 303 | 404 | 505 | 606 | 707 | 808 |
@@ -97,7 +97,7 @@ The 86 errors are these. [`ordinary.test.ts`](../js/next/test/ordinary.test.ts) 
 
 | Errors | What happens |
 |---|---|
-| 76 | After a restore, an item is in another place. Mostly its addition has returned before an addition or reordering that its author had seen, and was placed without that. In at least three, a returning `keep` undid a newer reordering. We read nine of these, and sorted the rest by their symptom |
+| 76 | After a restore, an item is in another place. Mostly its addition has returned before an addition or reordering that its author had seen, and was placed without that. In at least three, a returning `keep` undid a newer reordering. We read seven of these, and sorted the rest by their symptom |
 | 1 | A retried addition to a plain list moved its author's later item to the front |
 | 1 | A `keep` undid a colleague's `keep` of another conflict over the status. This is the only silent loss of a value, and it needs no restore |
 | 1 | A `keep` added an item beside its old wording, after a wrong guess in a save that was refused |
