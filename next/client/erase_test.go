@@ -150,7 +150,7 @@ func TestADownloadOfOnlyTheChangedPagesTellsOfAnErasedField(t *testing.T) {
 		must.Get(its.Create("notes", fmt.Sprint(i), fields{"text": strings.Repeat("Pump ", 20_000)}))
 	}
 	w.sync(old)
-	must.Do(t, n.Upkeep.Fold(w.ctx, n.Leader, n.Shards.Of(w.space), w.space))
+	must.Do(t, n.Fold(w.ctx, w.space))
 	ana, _ := w.open(w.config(2, file))
 	w.sync(ana)
 

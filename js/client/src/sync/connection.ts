@@ -43,8 +43,7 @@ const RECORD_MS = 16;
 const MAX_INBOX_BYTES = 128 << 20;
 /** How long a connection that is stuck for lack of room stays, before the next tries again. */
 const STUCK_MS = 5000;
-const NOT_OPENED =
-  ": a WebSocket could not be opened. If that URL answers over HTTP, a proxy is refusing the upgrade";
+const NOT_OPENED = ": a WebSocket could not be opened, perhaps because of a proxy";
 
 /** Why a connection ended: a server's Close, or one of two causes of the device's own. */
 export type Ending = Pick<Close, "cause" | "reason"> &

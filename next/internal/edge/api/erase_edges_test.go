@@ -95,7 +95,7 @@ func TestAnErasureTakesAnItemsEarlierValuesOnceItsHistoryHasExpired(t *testing.T
 	office, _ := photographed(t, s, space, "first", "last")
 	office.send(2, op("update", "photos", "of-first", `{"caption": "secret"}`), give("of-first", "last")).verdicts("applied", "applied")
 	n, shard := s.node, s.node.Shards.Of(space)
-	must.Do(t, n.Upkeep.Fold(t.Context(), n.Leader, shard, space))
+	must.Do(t, n.Fold(t.Context(), space))
 	must.Do(t, n.Upkeep.ExpireHistories(t.Context(), n.Leader, shard, space, 1<<40))
 	if s.eraseJob(space, "last", "").status == http.StatusOK && strings.Contains(string(s.get("/v1/spaces/"+space+"/log").body), "secret") {
 		must.KnownBug(t, "the erasure has succeeded, and the log has the caption")

@@ -29,7 +29,7 @@ func TestOnlyWhatNothingNamesIsCollected(t *testing.T) {
 	s.forgetHistories()
 	s.write(1, 0, "create", "changed", fields{"photo": keep("it is in a record's history")})
 	s.write(1, 6, "update", "changed", fields{"photo": nil})
-	must.Do(t, s.nodes[0].Upkeep.Fold(s.ctx, s.nodes[0].Leader, 0, crew))
+	must.Do(t, s.nodes[0].Fold(s.ctx, crew))
 	s.write(2, 0, "create", "new", fields{"signatures": []any{keep("it is in an array")}, "extra": fields{"a": keep("it is in JSON")}})
 	s.write(1, 0, "create", "deleted", fields{"photo": keep("its record can be restored")})
 	s.write(1, 0, "delete", "deleted", nil)

@@ -201,7 +201,7 @@ func (s *site) chores() {
 // forgetHistories lets the retention pass for the records of the first space.
 func (s *site) forgetHistories() {
 	n := s.nodes[0]
-	must.Do(s.t, n.Upkeep.Fold(s.ctx, n.Leader, 0, crew))
+	must.Do(s.t, n.Fold(s.ctx, crew))
 	must.Do(s.t, n.Upkeep.ExpireHistories(s.ctx, n.Leader, 0, crew, 1<<40))
 }
 

@@ -182,15 +182,19 @@ func TestVerdictsAndLiveChangesPassADownload(t *testing.T) {
 	}
 }
 
-// The nodes keep logs of different lengths, so they fold at different positions and hold different pages.
 func TestHalfOfAPageIsContinuedAtEveryNode(t *testing.T) {
 	t.Parallel()
-	logBytes := int64(17 << 10)
-	servers := startNodes(t, 3, func(c *node.Config) { c.LogBytes, logBytes = logBytes, logBytes+(10<<10) })
+	servers := startNodes(t, 3, func(c *node.Config) { c.LogBytes = 17 << 10 })
 	writer := servers[0].dial(t, hello("bo:north", 1))
 	for seq := uint64(1); seq < 5000; seq += 100 {
 		writer.push(backlogRun(crew, seq, 100))
 	}
+	// The device answers no Ping, so a download that began with the log would fill its window before any page.
+	awaitText(t, "true", func() string {
+		return fmt.Sprint(slices.ContainsFunc(servers, func(s server) bool {
+			return s.Cluster.Leads(s.Shards.Of(crew)) && s.Fold(t.Context(), crew) == nil
+		}))
+	})
 	firstPage := func(s server, holding *wire.Holding) *wire.Begin {
 		d := s.dial(t, hello("ana:north", 1), holding, &wire.Follow{Space: crew})
 		defer d.socket.CloseNow()
