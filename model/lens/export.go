@@ -42,7 +42,7 @@ func (c *crossing) offer() (sets []Set) {
 // IsContested reports whether the cell is merged with earlier ones whenever it is read.
 func (c *Cell) IsContested() bool { return c.contested() }
 
-// Keeping returns the write that would keep one side of an overwrite now. It returns nil if the record has that side already.
-func (t *Translator) Keeping(now *Record, c *Conflict, side *Cell) []Set {
+// WriteToKeep returns the write that would keep one side of an overwrite now. It returns nil if the record has that side already.
+func (t *Translator) WriteToKeep(now *Record, c *Conflict, side *Cell) []Set {
 	return t.keeping(now.Clone().Cells, c, side)
 }

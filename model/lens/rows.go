@@ -21,6 +21,9 @@ type Sweeper interface {
 	Keeping(bytes int)
 }
 
+// A draft gets these methods from its overlay, and would silently lose one if its translator had a method of the same name.
+var _ Sweeper = (*draft)(nil)
+
 func sweep(src Space, table schema.Slot) iter.Seq2[string, *Record] {
 	if sweeper, ok := src.(Sweeper); ok {
 		return sweeper.Sweep(table)

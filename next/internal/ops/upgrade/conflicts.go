@@ -37,7 +37,7 @@ func (c *converter) open(old *release01.Conflict) {
 			return lens.Side{Stamp: c.stamp(cell.Stamp), Omitted: true}
 		}
 		set := release01.Set{Slot: cell.Slot, Value: cell.Value}
-		if kept := c.old.Keeping(was, old, cell); len(kept) > 0 {
+		if kept := c.old.WriteToKeep(was, old, cell); len(kept) > 0 {
 			set = kept[0]
 		}
 		return lens.Side{Stamp: c.stamp(cell.Stamp), Sets: []lens.Set{c.write(set, was.Cells, r.Cells).Set}}
