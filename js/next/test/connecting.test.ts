@@ -23,6 +23,15 @@ describe("connecting", () => {
     expect(next.runs).toEqual([run]);
   });
 
+  test("a socket that never opens is told from one that is lost", async () => {
+    const { db, line, server } = await editing();
+    await line.emit("close");
+    expect(db.details.reason).not.toMatch(/WebSocket/);
+    while (server.lines.length < 2) await vi.advanceTimersToNextTimerAsync();
+    await server.lines[1].emit("close");
+    expect(db.details.reason).toMatch(/WebSocket could not be opened.*proxy/);
+  });
+
   test("upgrade_required is the end of trying", async () => {
     const { db, line, server } = await editing();
     await line.say(close("upgrade_required"));

@@ -34,6 +34,7 @@ const RECORD_MS = 16;
 const MAX_INBOX_BYTES = 128 << 20;
 /** How long a connection that is stuck for lack of room stays, before the next tries again. */
 const STUCK_MS = 5000;
+const NOT_OPENED = ": a WebSocket could not be opened, perhaps because of a proxy";
 
 export interface ConnectionOptions {
   WebSocket: SocketClass;
@@ -164,7 +165,9 @@ export class Connection {
     if (this.sockets.length > 1) return void this.sockets.splice(this.sockets.indexOf(socket), 1);
     clearInterval(this.ticker); // or a slow disk would look like a silent server
     await this.draining;
-    this.end({ cause: LOST, reason: `there is no connection to ${this.url}` });
+    // A WebSocket does not say why it could not be opened.
+    const hint = this.state === "opening" ? NOT_OPENED : "";
+    this.end({ cause: LOST, reason: `there is no connection to ${this.url}${hint}` });
   }
 
   private opened(): void {
