@@ -268,10 +268,7 @@ test("a photo crosses a link that keeps dropping, both ways, through every node"
 }, 300_000);
 
 test("photos outlive a rollback, and a restore from a backup that lacks one", async () => {
-  const [former, restored] = await Promise.all([
-    startCluster("--migrations", MEDIA),
-    startCluster(),
-  ]);
+  const [former, restored] = [await startCluster("--migrations", MEDIA), await startCluster()];
   onTestFinished(async () => void (await Promise.all([former.stop(), restored.stop()])));
   const [spaces, storage, backup] = [[newSpace()], memory(), scratchDir()];
   const [early, late, removal] = [photo(5000), photo(6000), join(scratchDir(), "003.yaml")];

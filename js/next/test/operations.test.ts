@@ -222,7 +222,7 @@ test("a lone node on an older disk takes no edit before it has checked the devic
 });
 
 test("pending edits reach a cluster that the app adopts, whose records replace the old", async () => {
-  const [former, restored] = await Promise.all([start(), start()]);
+  const [former, restored] = [await start(), await start()];
   const storage = memory();
   const before = await launch(1, { url: former.url, storage });
   await before.inspections.create({ id: "a", title: "Not in the backup" });
@@ -241,7 +241,7 @@ test("pending edits reach a cluster that the app adopts, whose records replace t
 });
 
 test("a pending create of a record that the device had stays on show in a cluster that the app adopts", async () => {
-  const [former, next] = await Promise.all([start(), start()]);
+  const [former, next] = [await start(), await start()];
   const [storage, held] = [memory(), "held:crew"];
   const [before, office] = [
     await launch(1, { url: former.url, storage }),
@@ -271,7 +271,7 @@ test("a pending create of a record that the device had stays on show in a cluste
 });
 
 test("a device ahead of a backup is told, converges and keeps its pending edits", async () => {
-  const [former, restored] = await Promise.all([start(), startCluster("--shards", "3")]);
+  const [former, restored] = [await start(), await startCluster("--shards", "3")];
   onTestFinished(() => restored.stop());
   const [storage, dir] = [memory(), scratchDir()];
   const before = await launch(1, { url: former.url, storage });
@@ -315,7 +315,7 @@ test("an addition counts once if a restore loses the only write that it was made
   const file = join(scratchDir(), "006-counts.yaml");
   const counter = (name: string) => `{add: inspections.${name}, type: int, default: 0, merge: sum}`;
   writeFileSync(file, `{version: 6, steps: [${counter("bolts")}, ${counter("nuts")}]}`);
-  const [former, restored] = await Promise.all([start(), startCluster()]);
+  const [former, restored] = [await start(), await startCluster()];
   onTestFinished(() => restored.stop());
   await former.migrate("publish", file);
   const [schema, dir] = [generate(6, MIGRATIONS, file), scratchDir()];
@@ -347,7 +347,7 @@ test("an addition counts once if a restore loses the only write that it was made
 });
 
 test("with --set-aside, each user's acknowledged edits that a backup lacks wait, and one call sends them", async () => {
-  const [former, restored] = await Promise.all([start(), startCluster()]);
+  const [former, restored] = [await start(), await startCluster()];
   onTestFinished(() => restored.stop());
   const [storage, dir] = [memory(), scratchDir()];
   const before = await launch(1, { url: former.url, storage, user: "ana" });
@@ -379,7 +379,7 @@ test("with --set-aside, each user's acknowledged edits that a backup lacks wait,
 });
 
 test("a copy of a device that holds an edit which a restore lost applies nothing twice", async () => {
-  const [former, restored] = await Promise.all([start(), startCluster()]);
+  const [former, restored] = [await start(), await startCluster()];
   onTestFinished(() => restored.stop());
   const [storage, dir] = [memory(), scratchDir()];
   await shapeshift("backup", dir, "--url", former.url);

@@ -126,7 +126,7 @@ test("a backlog that arrives after a rollback has broken a rule is applied once 
 });
 
 test("held edits outlive a backup and a restore, and are applied once", async () => {
-  const [former, restored] = await Promise.all([start("--migrations", MIGRATIONS), start()]);
+  const [former, restored] = [await start("--migrations", MIGRATIONS), await start()];
   const [storage, dir] = [memory(), scratchDir()];
   await former.publish(
     "version: 5\nrules: [{name: r, collection: inspections, valid: 6 / priority > 0}]",

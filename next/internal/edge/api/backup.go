@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -132,8 +133,18 @@ func (s *Server) finishRestore(c *call) error {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()
+	restored, err := s.Shards.Restored(ctx)
+	if err != nil {
+		return err
+	}
+	// Only a new epoch tells devices of a restore. Two clusters have the same one if they were founded in the same millisecond.
+	epoch := s.Cluster.Identity().Epoch
+	if !restored.Finished && slices.Contains(restored.Epochs, epoch) {
+		return model.Refused.With("this cluster has the same epoch as the one that was backed up, so devices could not tell them apart: " +
+			"start its nodes on new data directories, and restore again")
+	}
 	if in.SetAside {
-		in.SetAsideBefore = s.Cluster.Identity().Epoch
+		in.SetAsideBefore = epoch
 	}
 	if err := s.Shards.FinishRestore(ctx, in.Backup, t, in.SetAsideBefore, func() error { return s.Revocations.Adopt(ctx, in.Revoked) }); err != nil {
 		return restoreProblem(err)
