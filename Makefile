@@ -11,7 +11,6 @@ PEER_MODULES := $(foreach peer,pouchdb jazz,lab/bench/peers/$(peer)/node_modules
 POSTGRES := lab/postgres/node_modules/.package-lock.json
 SQLITE := js/node_modules/better-sqlite3/build/Release/better_sqlite3.node
 SDK := js/react/dist/index.js
-NEXT_SDK := js/next/dist/index.js
 
 # Every Go command has the same settings, so that each package is compiled once. They leave out what only a
 # debugger needs, which is slow to make. Stack traces and profiles do not use it. The compiler and the linker
@@ -26,7 +25,7 @@ JOBS ?= $(shell expr $$(nproc 2>/dev/null || getconf _NPROCESSORS_ONLN) + 2)
 TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 	$(if $(filter output-sync,$(.FEATURES)),--output-sync=target)
 
-.PHONY: ordinary-next build build-next demo demo-next app sdk sdk-next packages postgres examples clean
+.PHONY: build demo app sdk packages postgres examples clean
 .PHONY: release image test-image site
 .PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-s3 test-surroundings
 .PHONY: lint lint-go lint-js lint-examples lint-audit
@@ -39,25 +38,15 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 build:
 	go build -o $(BIN) ./cmd/shapeshift
 
-# The same binary with the core that is being built in next/.
-build-next:
-	go build -o $(BIN)-next ./next/cmd/shapeshift
-
 # The Fernhollow story, on three nodes that last as long as it does.
 demo: build
 	@go run ./examples/fernhollow/demo -binary $(BIN)
-
-demo-next: build-next
-	@go run ./next/examples/fernhollow/demo -binary $(BIN)-next
 
 # The Fernhollow tablet app in a browser, until Ctrl-C.
 app: examples
 	@cd examples/fernhollow/app && exec node --import tsx server/main.ts
 
 sdk: $(SDK)
-
-# The SDK of the second core.
-sdk-next: $(NEXT_SDK)
 
 # The SDK as a registry would serve it, in bin/.
 packages: $(SDK)
@@ -98,8 +87,6 @@ test:
 
 # Tests that start real nodes use the binary that SHAPESHIFT_BIN names.
 test-go test-js: export SHAPESHIFT_BIN := $(abspath $(BIN))
-test-go test-js: export SHAPESHIFT_NEXT_BIN := $(abspath $(BIN))-next
-test-go test-js: build-next
 
 # lint-go runs all of vet.
 test-go: build $(SDK) $(POSTGRES)
@@ -134,13 +121,13 @@ test-native: build $(SDK) $(SQLITE) $(EXPO_MODULES)
 # Files in a real S3 server, which takes two minutes of CPU to build. Its module is apart from the product's.
 test-s3:
 	go build -C lab/s3 -o ../../bin/versitygw github.com/versity/versitygw/cmd/versitygw
-	go test -tags s3 -count 1 -v ./next/internal/edge/files
+	go test -tags s3 -count 1 -v ./internal/edge/files
 
 # The commands behind nginx, and the sink behind PgBouncer. On Debian it installs them if they are missing.
 test-surroundings: export PATH := $(PATH):/usr/sbin
-test-surroundings: build build-next $(POSTGRES)
+test-surroundings: build $(POSTGRES)
 	{ which nginx && which pgbouncer; } || { apt-get update -qq && apt-get install -y -qq nginx pgbouncer; }
-	SHAPESHIFT_BIN=$(abspath $(BIN)) SHAPESHIFT_NEXT_BIN=$(abspath $(BIN))-next go test -tags surroundings -count 1 -v ./lab/surroundings
+	SHAPESHIFT_BIN=$(abspath $(BIN)) go test -tags surroundings -count 1 -v ./lab/surroundings
 
 # The promises, checked from outside by a driver that shares no code with the system.
 PROBES = probes/checker.test.js probes/frames.test.js probes/stories.test.js probes/recovery.test.js
@@ -164,12 +151,6 @@ SAVES ?= 10000
 NODES ?= 3
 ordinary: build lab-godevice $(SDK)
 	js/node_modules/.bin/tsx lab/checks/ordinary/main.ts --seed $(SEED) --saves $(SAVES) --nodes $(NODES) $(FLAGS)
-
-# The same on the core in next/.
-ordinary-next: build-next $(NEXT_SDK)
-	go build -tags next -o bin/lab-godevice-next ./lab/harness/godevice
-	SHAPESHIFT_BIN=$(abspath $(BIN))-next SHAPESHIFT_SDK=$(abspath js/next/dist) SHAPESHIFT_GO_DEVICE=$(abspath bin/lab-godevice-next) \
-		js/node_modules/.bin/tsx lab/checks/ordinary/main.ts --seed $(SEED) --saves $(SAVES) --nodes $(NODES) $(FLAGS)
 
 # The tests of its judge, and one short run.
 test-checks: build lab-godevice $(SDK)
@@ -334,8 +315,8 @@ lint-audit: $(NODE_MODULES)
 	cd lab/promises && ../../js/node_modules/.bin/oxlint --deny-warnings -c ../../js/.oxlintrc.json
 
 lint-checks: $(NODE_MODULES)
-	js/node_modules/.bin/prettier --check lab/harness lab/checks "next/lab/released/*.mjs"
-	js/node_modules/.bin/oxlint --deny-warnings -c js/.oxlintrc.json lab/harness lab/checks next/lab/released
+	js/node_modules/.bin/prettier --check lab/harness lab/checks "lab/released/*.mjs"
+	js/node_modules/.bin/oxlint --deny-warnings -c js/.oxlintrc.json lab/harness lab/checks lab/released
 	js/node_modules/.bin/tsc -p lab/checks
 
 $(NODE_MODULES) $(EXAMPLE_MODULES) $(EXPO_MODULES) $(SITE_MODULES): %/node_modules/.package-lock.json: %/package-lock.json
@@ -349,8 +330,5 @@ $(SQLITE): $(NODE_MODULES)
 $(SDK): $(NODE_MODULES) $(shell find js/client/src js/react/src -type f)
 	cd js && npm run build -w client -w react
 
-$(NEXT_SDK): $(NODE_MODULES) $(shell find js/next/src -type f)
-	cd js && npm run build -w next
-
 clean:
-	rm -rf bin js/client/dist js/next/dist js/react/dist
+	rm -rf bin js/client/dist js/react/dist

@@ -56,55 +56,19 @@ func (c *Client) readable(catalog *schema.Catalog) *schema.Catalog {
 	return catalog
 }
 
-// merger returns the translator that lays pending edits over a space's records. Until the catalog has come again after
-// a restore, they must merge with the old records under the versions that wrote those.
-func (c *Client) merger(s *Space) *lens.Translator {
-	wrote := slices.DeleteFunc(slices.Clone(c.translator.Catalog().Versions()), func(v *schema.Version) bool {
-		return s.former[v.Number] != v.Fingerprint
-	})
-	if slices.ContainsFunc(wrote, func(v *schema.Version) bool { return c.catalog.Version(v.Number) == nil }) {
-		return c.translator.AsPublished(wrote)
-	}
-	return c.translator
-}
-
 // canRead reports whether an edit's slots mean to the app what they meant to its writer.
 func (c *Client) canRead(e *Edit) bool {
 	known := c.translator.Catalog().Version(e.Version)
-	return known != nil && known.Fingerprint == e.entry.Fingerprint
+	return known != nil && known.Fingerprint == e.notes.Fingerprint
 }
 
 // writer returns a translator that knows the names that an edit's writer used, if any can.
 func (c *Client) writer(e *Edit) *lens.Translator {
 	if !c.canRead(e) {
-		bundle := c.bundles[bundleKey(e.Version, e.entry.Fingerprint)]
+		bundle := c.bundles[bundleKey(e.Version, e.notes.Fingerprint)]
 		if translator, err := lens.New(schema.NewCatalog().WithBundle(bundle)); err == nil {
 			return translator
 		}
 	}
 	return c.translator
-}
-
-// serverCells returns the server's cells of a space, without those of a version that has the number
-// of one that the app reads through but another fingerprint, or of any later one. Their slots mean other things.
-func (c *Client) serverCells(s *Space) *lens.State {
-	for _, read := range c.translator.Catalog().Versions() {
-		written, known := s.former[read.Number]
-		if v := c.catalog.Version(read.Number); v != nil && s.former == nil {
-			written, known = v.Fingerprint, true
-		}
-		if !known || written == read.Fingerprint {
-			continue
-		}
-		foreign, state := schema.Slot(read.Number*schema.MaxSlots), lens.NewState(c.translator)
-		for key, record := range s.replica.All {
-			if key.Table < foreign {
-				record = record.Clone()
-				record.Cells = slices.DeleteFunc(record.Cells, func(cell lens.Cell) bool { return cell.Slot >= foreign })
-				state.Put(key.Table, key.ID, record)
-			}
-		}
-		return state
-	}
-	return s.replica.State
 }

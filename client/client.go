@@ -1,32 +1,33 @@
 // Package client is the Go client: a device that reads and edits offline, in its own version.
 //
-// A client holds the server's cells for each space that it follows, and one queue of its own edits. The app sees the
-// server's cells with the queued edits replayed on top, translated to the app's version. So an app upgrades simply by
-// opening the same [Storage] with a newer bundle.
+// A client holds the server's cells for each space that it follows, and one queue of its own edits. The app sees those cells
+// with the queued edits on top, translated to the app's version. So an app upgrades simply by opening the same [Storage]
+// with a newer bundle.
 //
-// An edit merges with the writes that its author had not seen. By default the author has seen what the device shows. A form
-// may be older than that, so it passes the record that it showed as the Base of its ops: see [Space.Edit]. A rejected edit is
-// made again with [Client.Retry].
+// The server merges an edit with the writes that its author had not seen. By default the author has seen what the device shows.
+// A form may be older than that, so it passes the record that it showed as the Base of its ops: see [Space.Edit]. What cannot
+// be merged is a [Conflict], which [Client.Keep] settles. A rejected edit is kept, and made again with [Client.Retry].
 //
 // Storage always holds some state that the client was in, including every edit whose call has returned. Each event
-// changes memory, and then commits all its changes at once. If a commit fails, its writes are added to the next, and
-// nothing is pushed until one succeeds. But a frame of a feed, or an outcome, is undone in memory if its commit
-// fails. Otherwise the app could show something that would be gone after a crash.
+// changes memory, and then commits all its changes at once. If that fails, memory goes back to what storage holds, so
+// the app is never shown something that would be gone after a crash.
 // From its first edit on, a device keeps 1 MiB of its storage in reserve, so that one which is full can still sync.
 //
-// Package session speaks the protocol, and package replica applies what it brings.
+// Package session speaks the protocol, package replica installs what it brings, and package pending lays the queue on top.
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // ErrClosed is returned by a client that has been closed.
@@ -62,35 +63,39 @@ type Client struct {
 	control sync.Mutex // orders Connect and Disconnect, which wait and so cannot hold mu
 	stop    func()     // ends the session's run; nil while offline
 
-	mu          sync.Mutex
-	identity    identity
-	catalog     *schema.Catalog          // the server's entries
-	translator  *lens.Translator         // those, and the bundles
-	bundles     map[string]schema.Bundle // of every app that has made an edit here, by bundleKey
-	spaces      map[string]*Space
-	launch      uint64
-	queue       []*Edit // in the order made
-	rejected    []*Edit
+	// wantsSync asks for a Sync that the client itself needs.
+	wantsSync chan struct{}
+
+	mu         sync.Mutex
+	identity   identity
+	catalog    *schema.Catalog          // the server's entries
+	translator *lens.Translator         // those, and the bundles
+	bundles    map[string]schema.Bundle // of every app that has made an edit here, by bundleKey
+	spaces     map[string]*Space
+	shown      *pending.Device // what the user sees
+	dismissed  map[string]bool // by conflictName
+
+	edits       map[stamp]*Edit // all that the device keeps, of every user
+	queue       []*Edit         // those that have no verdict, in the order made
+	held        []*Edit         // those that a rule has held, and about which this connection has yet to ask
 	lastID      uint64
-	decidedID   uint64              // no queued edit with a higher id has a verdict
-	restores    uint64              // how many this launch has been told of
-	installs    uint64              // how many times this launch has replaced or rewound the copy of a space
-	arrivals    map[string]*arrival // by their keys in storage
-	conflicts   map[string]conflict
-	settled     []string // the lasting names of the last conflicts to be dismissed
-	lastSettled uint64   // the number of the last of those
-	status      session.Status
+	hasUnplaced bool
+	restores    uint64 // how many this launch has been told of
+
+	status session.Status
 	// subjectIsSure is set once this connection can only be for the subject that identity has for the user.
 	subjectIsSure bool
 	pushed        bool // this launch has given the session edits, which it may send again
 
 	unsaved map[string][]byte // writes that no commit has taken yet
+	// repairs are those of them that undo the commit of a new edit, which may have been made although it failed.
+	repairs map[string][]byte
 	// unsavedEntries are the entries of the catalog that have found no room.
 	unsavedEntries map[string][]byte
 	reserved       bool    // the storage is known to hold the reserve
 	erasing        bool    // the storage has yet to be rid of old copies of erased values
 	decided        []*Edit // verdicts that the app has not been told
-	ahead          []*Edit // those whose verdicts the app is not told yet: see [Client.isAhead]
+	forgotten      []*Edit // edits that the present event has forgotten, which come back if it cannot be saved
 	changed        chan struct{}
 }
 
@@ -101,18 +106,22 @@ func Open(config Config) (*Client, error) {
 	}
 	c := &Client{
 		config:         config,
-		bundles:        map[string]schema.Bundle{},
 		spaces:         map[string]*Space{},
-		launch:         session.NewLaunch(),
-		arrivals:       map[string]*arrival{},
-		conflicts:      map[string]conflict{},
+		wantsSync:      make(chan struct{}, 1),
 		status:         session.Status{State: session.Offline},
 		unsaved:        map[string][]byte{},
 		unsavedEntries: map[string][]byte{},
 		changed:        make(chan struct{}),
 	}
 	c.closed, c.close = context.WithCancelCause(context.Background())
-	if err := c.load(); err != nil {
+	stored, err := config.Storage.Load()
+	if err == nil {
+		err = c.load(stored, nil)
+	}
+	if err == nil {
+		err = c.commit()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("open the device's storage: %w", err)
 	}
 	if c.version = c.translator.Catalog().Version(config.Bundle.Version); c.version == nil {
@@ -142,8 +151,7 @@ func (c *Client) Connect() {
 	if c.stop == nil {
 		ctx, cancel := context.WithCancel(c.closed)
 		var barriers sync.WaitGroup
-		barriers.Go(func() { c.passBarriers(ctx) })
-		barriers.Go(func() { c.passEarlyBarriers(ctx) })
+		barriers.Go(func() { c.syncWhenWanted(ctx) })
 		stop := c.session.Start(c.closed)
 		c.stop = func() {
 			stop()
@@ -163,20 +171,6 @@ func (c *Client) Disconnect() {
 	}
 }
 
-// AdoptCluster makes the device sync with the cluster that it has found at its URL, while its state is
-// [session.DifferentCluster]. Its records are replaced by that cluster's, and its pending edits are sent there.
-func (c *Client) AdoptCluster() error {
-	if c.Status().State != session.DifferentCluster {
-		return errors.New("the device has not met a different cluster")
-	}
-	c.Disconnect()
-	defer c.Connect()
-	return c.update(func() error {
-		c.identity.Cluster = 0
-		return c.startOver(0, true)
-	})
-}
-
 // Close disconnects for good. Pending edits stay in storage for the next launch.
 func (c *Client) Close() error {
 	c.close(ErrClosed)
@@ -184,30 +178,6 @@ func (c *Client) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.commit()
-}
-
-// Follow keeps a copy of a space on the device, in this launch and later ones.
-func (c *Client) Follow(name string) error {
-	if err := wire.CheckSpace(name); err != nil {
-		return err
-	}
-	defer c.session.Follow(name)
-	return c.update(func() error {
-		if s := c.space(name); !s.followed { // so that a device with no room can be opened
-			s.followed = true
-			c.saveSpace(s)
-		}
-		return nil
-	})
-}
-
-// Leave drops the device's copy of a space. Edits to it are still sent.
-func (c *Client) Leave(name string) error {
-	c.session.Leave(name)
-	return c.update(func() error {
-		c.dropSpace(c.space(name))
-		return nil
-	})
 }
 
 // Sync waits until every edit made so far has its verdict, and the device holds everything that
@@ -223,16 +193,43 @@ func (c *Client) Sync(ctx context.Context) error {
 				return err
 			}
 		}
-		// A restore meanwhile may have taken verdicts back.
-		if err := c.session.Sync(ctx); err != nil {
+		unplaced := c.unplaced()
+		err := c.session.Sync(ctx)
+		if err = cmp.Or(c.place(unplaced, err == nil), err); err != nil {
 			return err
-		} else if locked(c, &c.restores) == restores {
-			if err := c.askAboutErasures(ctx); err != nil {
-				return err
-			}
-			return c.awaitArrivals(ctx)
+		} else if locked(c, &c.restores) == restores { // a restore meanwhile has taken verdicts back
+			return c.askAboutErasures(ctx)
 		}
 	}
+}
+
+// syncWhenWanted passes the barriers that the client itself needs.
+func (c *Client) syncWhenWanted(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.wantsSync:
+			_ = c.Sync(ctx) // if it fails, the edits that it was for ask again
+		}
+	}
+}
+
+// place absorbs some edits that were unplaced before a barrier, if that has been passed.
+func (c *Client) place(edits []*Edit, passed bool) error {
+	if len(edits) == 0 {
+		return nil
+	}
+	return c.update(func() error {
+		for _, e := range edits {
+			if !passed {
+				c.placeSoon()
+			} else if e.isShown && e.isApplied() {
+				c.absorb(e)
+			}
+		}
+		return nil
+	})
 }
 
 // Changed returns a channel that is closed when anything that the client shows may have changed.
@@ -272,22 +269,14 @@ func (c *Client) update(change func() error) error {
 		err = change()
 	}
 	if err == nil {
-		err = c.commit()
+		err = c.settle()
 	}
-	var decided []*Edit
-	all := append(c.ahead, c.decided...)
-	c.ahead, c.decided = nil, nil
-	for _, edit := range all {
-		if c.isAhead(edit) {
-			c.ahead = append(c.ahead, edit)
-		} else {
-			decided = append(decided, edit)
-		}
-	}
+	decided := slices.DeleteFunc(c.decided, func(e *Edit) bool { return e.edit.Verdict == nil })
 	verdicts, promises := make([]Verdict, len(decided)), make([]*promise, len(decided))
 	for i, edit := range decided {
-		verdicts[i], promises[i] = *edit.entry.Verdict, edit.promise
+		verdicts[i], promises[i] = *edit.verdict(), edit.promise
 	}
+	c.decided, c.forgotten = nil, nil
 	c.notify()
 	c.mu.Unlock()
 	for i, edit := range decided {
@@ -297,6 +286,23 @@ func (c *Client) update(change func() error) error {
 		promises[i].keep(verdicts[i])
 	}
 	return err
+}
+
+// settle commits an event, or takes it back.
+func (c *Client) settle() error {
+	for _, absorbed := range c.shown.Absorbed() {
+		if e := c.edits[stamp{absorbed.Writer, absorbed.Seq}]; e != nil && e.isApplied() && !e.isAbsorbed {
+			c.absorb(e)
+		}
+	}
+	err := c.commit()
+	if err == nil {
+		return nil
+	}
+	if c.dropHistory() && c.commit() == nil {
+		return nil
+	}
+	return errors.Join(err, c.rewind())
 }
 
 func (c *Client) notify() {
@@ -312,7 +318,10 @@ func (c *Client) setCatalog(catalog *schema.Catalog) error {
 	c.catalog, c.translator = catalog, translator
 	for _, s := range c.spaces {
 		s.replica.SetTranslator(translator)
-		s.overlay = nil
+		s.showCopy()
+	}
+	if c.shown.SetTranslator(translator); len(c.editsWhere(func(e *Edit) bool { return e.isShown != c.belongsOnShow(e) })) > 0 {
+		c.showEdits()
 	}
 	return nil
 }

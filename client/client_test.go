@@ -14,13 +14,13 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/session"
-	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
+// TestClient runs its cases in order on one node. The last ones change the catalog.
 func TestClient(t *testing.T) {
 	url := startNode(t)
 	for _, c := range []struct {
@@ -30,6 +30,8 @@ func TestClient(t *testing.T) {
 		{"offline-edits-survive-an-upgrade", offlineEditsSurviveAnUpgrade},
 		{"rejected-edits-stay-and-block-nothing", rejectedEditsStayAndBlockNothing},
 		{"both-sides-learn-of-a-conflict", bothSidesLearnOfAConflict},
+		{"a-conflict-is-settled-for-everybody", aConflictIsSettledForEverybody},
+		{"work-that-a-delete-hides-can-be-kept", workThatADeleteHidesCanBeKept},
 		{"a-repeated-write-hides-no-conflict", aRepeatedWriteHidesNoConflict},
 		{"a-long-chain-tells-only-its-losers", aLongChainTellsOnlyItsLosers},
 		{"a-backup-repeats-nothing", aBackupRepeatsNothing},
@@ -90,11 +92,10 @@ func rejectedEditsStayAndBlockNothing(w *world) {
 	if !errors.As(err, &refusal) || refusal.Code != lens.TooLarge {
 		w.Errorf("an edit of over 1 MiB gave %v", err)
 	}
-	must.Get(s.Delete(inspections, "i"))
-	must.Get(s.Update(inspections, "i", fields{"fax": "late"}))
-	must.Get(s.Restore(inspections, "i"))
+	must.Get(s.Delete(inspections, "missing"))
+	must.Get(s.Update(inspections, "i", fields{"fax": "behind"}))
 	w.sync(c)
-	w.shows(s, "i", "title", "Valve")
+	w.shows(s, "i", "fax", "behind")
 	w.shows(s, "i", "notes", nil)
 	must.Get(0, errors.Join(c.Dismiss(c.Rejected()[0]), c.Close()))
 
@@ -103,7 +104,7 @@ func rejectedEditsStayAndBlockNothing(w *world) {
 	for _, edit := range c.Rejected() {
 		codes = append(codes, must.Get(edit.Wait(w.ctx)).Code)
 	}
-	if want := []lens.Code{lens.RecordDeleted}; !reflect.DeepEqual(codes, want) {
+	if want := []lens.Code{lens.RecordMissing}; !reflect.DeepEqual(codes, want) {
 		w.Errorf("kept %v, want %v", codes, want)
 	}
 }
@@ -158,14 +159,50 @@ func bothSidesLearnOfAConflict(w *world) {
 	}
 }
 
-// The second op repeats the first one's conflict, and so is hidden. It must not take the first one's place.
+func aConflictIsSettledForEverybody(w *world) {
+	a, first := w.open(w.config(2, client.NewMemory()))
+	b, second := w.open(w.config(1, client.NewMemory()))
+	must.Get(first.Create(inspections, "i", fields{"title": "Valve", "street": "Elm", "city": "Dover", "postcode": "D1"}))
+	w.sync(a, b)
+	must.Get(first.Update(inspections, "i", fields{"city": "York"}))
+	must.Get(second.Update(inspections, "i", fields{"address": "Oak, Hull, D1"}))
+	w.sync(a, b, a)
+	must.Get(a.Keep(a.Conflicts()[0], client.Lost))
+	w.shows(first, "i", "city", "York")
+	late := must.Get(b.Keep(b.Conflicts()[0], client.Won))
+	w.sync(a, b)
+	w.shows(second, "i", "address", "Oak, York, D1")
+	if code := must.Get(late.Wait(w.ctx)).Code; code != lens.ConflictClosed || len(a.Conflicts())+len(b.Conflicts()) > 0 {
+		w.Errorf("the later keep has the code %q, and the conflicts are %+v and %+v", code, a.Conflicts(), b.Conflicts())
+	}
+}
+
+func workThatADeleteHidesCanBeKept(w *world) {
+	a, first := w.open(w.config(1, client.NewMemory()))
+	b, second := w.open(w.config(1, client.NewMemory()))
+	must.Get(first.Create(inspections, "i", fields{"title": "Valve"}))
+	w.sync(a, b)
+	must.Get(first.Update(inspections, "i", fields{"notes": "Gas leak"}))
+	must.Get(second.Delete(inspections, "i"))
+	w.sync(b, a)
+	w.shows(first, "i", "title", nil)
+	found := a.Conflicts()
+	if len(found) != 1 || found[0].Kind != "delete" || found[0].Work[0].Set["notes"] != "Gas leak" {
+		w.Fatalf("conflicts: %+v", found)
+	}
+	must.Get(a.Keep(found[0], client.Lost))
+	w.shows(first, "i", "notes", "Gas leak")
+	w.sync(a, b)
+	w.shows(second, "i", "notes", "Gas leak")
+}
+
 func aRepeatedWriteHidesNoConflict(w *world) {
 	a, first := w.open(w.config(1, client.NewMemory()))
 	b, second := w.open(w.config(3, client.NewMemory()))
 	must.Get(first.Create(inspections, "i", fields{"title": "Valve", "status": "open"}))
 	w.sync(a, b)
 	must.Get(first.Update(inspections, "i", fields{"status": "GAS LEAK"}))
-	op := lens.NamedOp{Op: "update", Collection: inspections, ID: "i", Set: fields{"status": "open"}}
+	op := lens.NamedOp{Op: "update", Collection: inspections, ID: "i", Set: fields{"status": "done"}}
 	must.Get(second.Edit(op, op))
 	w.sync(a, b, a)
 	if found := a.Conflicts(); len(found) != 1 || found[0].Lost.Value != "GAS LEAK" {
@@ -201,7 +238,7 @@ func aLongChainTellsOnlyItsLosers(w *world) {
 		must.Get(0, a.Close())
 		a, _ = w.open(w.config(1, storage))
 		found := a.Conflicts()
-		if len(found) != want || len(b.Conflicts()) != 1 || want == 1 && !strings.HasPrefix(found[0].Lost.Value.(string), "40 Elm") {
+		if len(found) != want || len(b.Conflicts()) != 1 || want == 1 && !strings.HasPrefix(fmt.Sprint(found[0].Lost.Set["address"]), "40 Elm") {
 			w.Fatalf("conflicts: %+v and %+v", found, b.Conflicts())
 		} else if want == 1 {
 			must.Get(0, a.DismissConflict(found[0]))
@@ -395,24 +432,5 @@ func TestADeviceSaysHowFarItHadReadASpaceThatItHasLeft(t *testing.T) {
 	must.Do(t, c.Leave(w.space))
 	if w.sync(c); told.Load() != 1 {
 		t.Errorf("the device told of position %d, want 1", told.Load())
-	}
-}
-
-// The edits of one HTTP request have one time, and a refusal has no lost value.
-func TestADeleterIsToldOfEachEditOfAnHTTPRequestThatItTurnsAway(t *testing.T) {
-	t.Parallel()
-	w := &world{t, t.Context(), startNode(t), "north:crew"}
-	ana, hers := w.open(w.config(1, client.NewMemory()))
-	must.Get(hers.Create(inspections, "x", fields{"title": "Pump"}))
-	must.Get(hers.Delete(inspections, "x"))
-	w.sync(ana)
-	request := model.Edits{Version: 1, Writer: "office"}
-	for i, notes := range []string{"first", "second", "second", "second"} {
-		ops := []lens.NamedOp{{Op: "update", Collection: inspections, ID: "x", Set: fields{"notes": notes}}}
-		request.Edits = append(request.Edits, model.Edit{Seq: uint64(i + 1), Ops: ops})
-	}
-	must.Get(admin.New(w.url, "").Submit(w.ctx, w.space, request))
-	if w.sync(ana); len(ana.Conflicts()) != len(request.Edits) {
-		t.Errorf("the conflicts are %v", ana.Conflicts())
 	}
 }

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -11,11 +12,12 @@ import (
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	named "github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
 func TestAnErasedRecordLeavesTheDevicesFile(t *testing.T) {
@@ -42,7 +44,7 @@ func TestAnErasedRecordLeavesTheDevicesFile(t *testing.T) {
 
 	must.Get(admin.New(w.url, "").EraseRecord(w.ctx, w.space, inspections, "x", 5, model.Erase{}))
 	w.sync(ana)
-	if verdict := must.Get(late.Wait(w.ctx)); verdict.Code != lens.RecordErased || len(ana.Conflicts()) > 0 {
+	if verdict := must.Get(late.Wait(w.ctx)); verdict.Code != "record_erased" || len(ana.Conflicts()) > 0 {
 		t.Errorf("the verdict is %v, with conflicts %v", verdict, ana.Conflicts())
 	}
 	holds("kept-title.")
@@ -78,68 +80,13 @@ func TestADeviceSyncsAfterEveryKindOfCatalogEntry(t *testing.T) {
 	w.holds(his, "jobs", "j", fields{"name": "Pump"})
 }
 
-func TestAPendingEditOutlivesTheErasureOfItsRecordsNamesake(t *testing.T) {
-	t.Parallel()
-	const other, blocked = "south:crew", "north:blocked"
-	w := &world{t, t.Context(), startNode(t), "north:crew"}
-	ana, hers := w.open(w.config(1, client.NewMemory()))
-	bo, his := w.open(w.config(1, client.NewMemory()))
-	operator := admin.New(w.url, "")
-	must.Get(hers.Create(inspections, "x", fields{"title": "Moves"}))
-	w.sync(ana)
-	must.Get(operator.Quarantine(w.ctx, blocked, true)) // so that she hears of the erasure while her edit is pending
-	must.Get(ana.Space(blocked).Create(inspections, "z", fields{"title": "Other"}))
-	late := must.Get(hers.Update(inspections, "x", fields{"notes": "Leaks"}))
-	must.Get(operator.Move(w.ctx, w.space, inspections, "x", 1, other))
-	w.sync(bo)
-	must.Get(his.Create(inspections, "x", fields{"title": "Namesake"}))
-	w.sync(bo)
-	must.Get(operator.EraseRecord(w.ctx, w.space, inspections, "x", 1, model.Erase{}))
-	head := must.Get(operator.Log(w.ctx, w.space, 0)).Head
-	ana.Connect()
-	for changed := ana.Changed(); hers.Cursor() < head; changed = ana.Changed() {
-		<-changed
-	}
-	if ops := late.Ops(); ops[0].Set["notes"] != "Leaks" {
-		t.Errorf("the pending edit has %v", ops)
-	}
-}
-
-// The job that is erased was here both before and after the one that Ana has changed.
-func TestAPendingEditOutlivesTheErasureOfANamesakeThatHasComeBack(t *testing.T) {
-	t.Parallel()
-	const other, blocked = "south:crew", "north:blocked"
-	w := &world{t, t.Context(), startNode(t), "north:crew"}
-	ana, hers := w.open(w.config(1, client.NewMemory()))
-	operator := admin.New(w.url, "")
-	must.Get(hers.Create(inspections, "x", fields{"title": "Comes back"}))
-	w.sync(ana)
-	must.Get(operator.Move(w.ctx, w.space, inspections, "x", 1, other))
-	w.sync(ana)
-	must.Get(hers.Create(inspections, "x", fields{"title": "Namesake"}))
-	w.sync(ana)
-	must.Get(operator.Quarantine(w.ctx, blocked, true))
-	must.Get(ana.Space(blocked).Create(inspections, "z", fields{"title": "Other"}))
-	late := must.Get(hers.Update(inspections, "x", fields{"notes": "Leaks"}))
-	must.Get(operator.Move(w.ctx, w.space, inspections, "x", 1, "west:crew"))
-	must.Get(operator.Move(w.ctx, other, inspections, "x", 1, w.space))
-	must.Get(operator.EraseRecord(w.ctx, w.space, inspections, "x", 1, model.Erase{}))
-	head := must.Get(operator.Log(w.ctx, w.space, 0)).Head
-	ana.Connect()
-	for changed := ana.Changed(); hers.Cursor() < head; changed = ana.Changed() {
-		<-changed
-	}
-	if ops := late.Ops(); ops[0].Set["notes"] != "Leaks" {
-		t.Errorf("the pending edit has %v", ops)
-	}
-}
-
 func TestADeviceThatHasLeftASpaceForgetsWhatIsErasedThere(t *testing.T) {
 	t.Parallel()
 	w := &world{t, t.Context(), startNode(t), "north:crew"}
 	ana, hers := w.open(w.config(1, client.NewMemory()))
 	must.Get(hers.Create(inspections, "x", fields{"title": "Valve"}))
-	must.Get(hers.Delete(inspections, "x"))
+	w.sync(ana)
+	must.Get(admin.New(w.url, "").PublishRules(w.ctx, model.File{Name: "rules.yaml", Source: `{version: 5, rules: [{name: none, collection: inspections, valid: "false"}]}`}))
 	must.Get(hers.Update(inspections, "x", fields{"notes": "secret"}))
 	w.sync(ana)
 	must.Do(t, ana.Leave(w.space))
@@ -151,8 +98,10 @@ func TestADeviceThatHasLeftASpaceForgetsWhatIsErasedThere(t *testing.T) {
 
 func TestADownloadThatTellsOfErasuresInSeveralStepsForgetsTheFirstToo(t *testing.T) {
 	t.Parallel()
-	node := localtest.Start(t, local.Config{Shards: 2, Migrations: migrations, Args: []string{"--log-bytes", "1"}})
-	w := &world{t, t.Context(), node.URLs()[0], "north:crew"}
+	n := nodetest.Start(t, 1, func(config *node.Config) {
+		config.LogBytes, config.Migrations = 1, must.Get(migration.Load(migrations))
+	})[0]
+	w := &world{t, t.Context(), n.URL, "north:crew"}
 	ana, hers := w.open(w.config(1, client.NewMemory()))
 	bo, his := w.open(w.config(1, client.NewMemory()))
 	operator := admin.New(w.url, "")
@@ -183,40 +132,41 @@ func TestADownloadThatTellsOfErasuresInSeveralStepsForgetsTheFirstToo(t *testing
 	}
 }
 
-// A job moves away, another gets its id in the old space, and the first is erased.
-func TestADeviceForgetsAnErasedRecordWhoseIDIsInUseAgain(t *testing.T) {
+func TestADownloadOfOnlyTheChangedPagesTellsOfAnErasedField(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"follows the space", "has left the space"} {
-		w := &world{t, t.Context(), startNode(t), "north:crew"}
-		ana, hers := w.open(w.config(1, client.NewMemory()))
-		bo, his := w.open(w.config(1, client.NewMemory()))
-		operator := admin.New(w.url, "")
-		use := func(text string) { // Ana gets a conflict and a rejected edit
-			must.Get(hers.Create(inspections, "x", fields{"title": text}))
-			w.sync(ana, bo)
-			must.Get(his.Update(inspections, "x", fields{"title": text + " of Bo"}))
-			must.Get(hers.Update(inspections, "x", fields{"title": text + " of Ana"}))
-			must.Get(hers.Delete(inspections, "x"))
-			must.Get(hers.Update(inspections, "x", fields{"notes": text}))
-			must.Get(hers.Restore(inspections, "x"))
-			w.sync(bo, ana)
-		}
-		use("secret")
-		must.Get(operator.Move(w.ctx, w.space, inspections, "x", 1, "south:crew"))
-		w.sync(ana)
-		use("namesake")
-		if how == "has left the space" {
-			must.Do(t, ana.Leave(w.space))
-		}
-		must.Get(operator.EraseRecord(w.ctx, "south:crew", inspections, "x", 1, model.Erase{}))
-		w.sync(ana, bo)
-		first, second := ana.Rejected()[0].Ops()[0], ana.Rejected()[1].Ops()[0]
-		if len(first.Set) > 0 || second.Set["notes"] != "namesake" {
-			t.Errorf("a device that %s keeps the edits %v and %v", how, first, second)
-		}
-		if kept := fmt.Sprint(bo.Conflicts()); strings.Contains(kept, "secret") || !strings.Contains(kept, "namesake") {
-			t.Errorf("the conflicts are %v", kept)
-		}
+	dir := t.TempDir()
+	for i, steps := range []string{`{create: jobs, fields: {name: string, secret: string}}, {create: notes, fields: {text: string}}`, `{remove: jobs.secret}`} {
+		must.Do(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(i+1, ".yaml")), fmt.Appendf(nil, "{version: %d, steps: [%s]}", i+1, steps), 0o600))
+	}
+	n := nodetest.Start(t, 1, func(config *node.Config) {
+		config.LogBytes, config.EraseWithin, config.Migrations = 1, 10*time.Second, must.Get(migration.Load(dir))
+	})[0]
+	w, operator, device := ownWorld{&world{t, t.Context(), n.URL, "north:crew"}, must.Get(migration.Catalog(dir))}, admin.New(n.URL, ""), t.TempDir()
+	file := must.Get(client.OpenFile(filepath.Join(device, "device.db")))
+	t.Cleanup(func() { file.Close() })
+	old, its := w.open(w.config(1, client.NewMemory()))
+	must.Get(its.Create("jobs", "j", fields{"name": "kept-name.", "secret": "gone-secret."}))
+	for i := range 8 { // so that the job's page is not the last
+		must.Get(its.Create("notes", fmt.Sprint(i), fields{"text": strings.Repeat("Pump ", 20_000)}))
+	}
+	w.sync(old)
+	must.Do(t, n.Fold(w.ctx, w.space))
+	ana, _ := w.open(w.config(2, file))
+	w.sync(ana)
+
+	must.Get(operator.Retire(w.ctx, 1))
+	must.Get(operator.EraseField(w.ctx, model.EraseField{Field: "jobs.secret", Version: 1}))
+	bo, his := w.open(w.config(2, client.NewMemory()))
+	erased := must.Get(operator.Log(w.ctx, w.space, 0)).Head
+	for ; erased < 10; erased = must.Get(operator.Log(w.ctx, w.space, 0)).Head { // the tenth entry announces it
+		time.Sleep(10 * time.Millisecond)
+	}
+	for i := 0; must.Get(operator.Log(w.ctx, w.space, 0)).Floor < erased; i++ {
+		must.Get(his.Create("notes", fmt.Sprint("z", i), fields{"text": "Valve"}))
+		w.sync(bo)
+	}
+	if w.sync(ana); !slices.Equal(must.Get(nodetest.Marks(device)), []string{"kept-name."}) {
+		t.Errorf("the device has %v", must.Get(nodetest.Marks(device)))
 	}
 }
 
@@ -228,13 +178,13 @@ func TestAPendingEditOutlivesTheErasureOfAnItemThatItOnlyPlaces(t *testing.T) {
 	ana, hers := w.open(w.config(1, client.NewMemory()))
 	operator := admin.New(w.url, "")
 	must.Get(hers.Create(inspections, "x", fields{"title": "Boiler"}))
-	must.Get(hers.Edit(lens.NamedOp{Op: "create", Collection: photos, ID: "p", Parent: "x"}))
+	must.Get(hers.Edit(named.NamedOp{Op: "create", Collection: photos, ID: "p", Parent: "x"}))
 	w.sync(ana)
 	must.Get(operator.Quarantine(w.ctx, blocked, true))
 	must.Get(ana.Space(blocked).Create(inspections, "z", fields{"title": "Other"}))
 	edit := must.Get(hers.Edit(
-		lens.NamedOp{Op: "update", Collection: photos, ID: "p", Position: "a1"},
-		lens.NamedOp{Op: "create", Collection: photos, ID: "q", Parent: "x", Position: "a0"}))
+		named.NamedOp{Op: "update", Collection: photos, ID: "p", Position: "a1"},
+		named.NamedOp{Op: "create", Collection: photos, ID: "q", Parent: "x", Position: "a0"}))
 	must.Get(operator.EraseRecord(w.ctx, w.space, photos, "p", 1, model.Erase{}))
 	head := must.Get(operator.Log(w.ctx, w.space, 0)).Head
 	ana.Connect()

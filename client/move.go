@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 )
@@ -23,10 +24,17 @@ type MoveError struct{ Code, Detail string }
 
 func (e *MoveError) Error() string { return e.Detail }
 
+// A MoveOption qualifies a move.
+type MoveOption int
+
+// CutOff has the server reject, and keep, the later edits of those who may write to the record's old space and not to its new one.
+const CutOff MoveOption = 1
+
 // Move moves a record to another space, with its children, once the edits made so far have their verdicts. It
 // returns when the device shows the result. A move is not queued as an edit is: if ctx ends first, it may or
 // may not happen, and to ask again is safe.
-func (s *Space) Move(ctx context.Context, collection, id, to string) error {
+func (s *Space) Move(ctx context.Context, collection, id, to string, options ...MoveOption) error {
+	body, _ := json.Marshal(map[string]any{"to": to, "cutOff": slices.Contains(options, CutOff)}) // it holds only text and a flag
 	c, network := s.client, &s.client.config.Network
 	if err := c.Sync(ctx); err != nil {
 		return err
@@ -40,7 +48,7 @@ func (s *Space) Move(ctx context.Context, collection, id, to string) error {
 		if rest, ok := strings.CutPrefix(node, "ws"); ok {
 			node = "http" + rest
 		}
-		refusal, err := c.askToMove(ctx, &http.Client{Transport: transport, Timeout: moveTimeout}, node+path, to)
+		refusal, err := c.askToMove(ctx, &http.Client{Transport: transport, Timeout: moveTimeout}, node+path, body)
 		if refusal != nil {
 			return refusal
 		} else if err == nil {
@@ -55,8 +63,7 @@ func (s *Space) Move(ctx context.Context, collection, id, to string) error {
 }
 
 // askToMove asks one node. Its error is a delay.
-func (c *Client) askToMove(ctx context.Context, client *http.Client, target, to string) (*MoveError, error) {
-	body, _ := json.Marshal(map[string]string{"to": to}) // it holds only text
+func (c *Client) askToMove(ctx context.Context, client *http.Client, target string, body []byte) (*MoveError, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

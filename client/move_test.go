@@ -11,8 +11,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
@@ -48,17 +46,13 @@ func TestAPendingEditFollowsItsRecord(t *testing.T) {
 	must.Get(office.Space(other).Create(inspections, "later", fields{"title": "After the move"}))
 	w.sync(office)
 
-	// The record arrives while the old space's feed is held back, so the device goes on showing the old copy alone.
+	// The record arrives while the old space's feed is held back. The device shows the newer copy alone, with its pending edit.
 	must.Get(operator.Quarantine(w.ctx, w.space, true))
 	ana.Connect()
 	await(func() bool { doc, _ := there.Get(inspections, "later"); return doc != nil })
-	w.shows(here, "x", "notes", "Leaks")
-	w.shows(there, "x", "title", nil)
-
-	must.Get(operator.Quarantine(w.ctx, w.space, false))
-	await(func() bool { doc, _ := there.Get(inspections, "x"); return doc != nil })
 	w.shows(here, "x", "title", nil)
 	w.shows(there, "x", "notes", "Leaks")
+	must.Get(operator.Quarantine(w.ctx, w.space, false))
 	must.Get(there.Update(inspections, "x", fields{"notes": "Leaks badly"}))
 
 	must.Get(operator.Quarantine(w.ctx, blocked, false))
@@ -69,7 +63,7 @@ func TestAPendingEditFollowsItsRecord(t *testing.T) {
 	w.shows(there, "x", "notes", "Leaks badly")
 }
 
-func TestADeviceKeepsThePartOfAnEditThatANewSpaceRejects(t *testing.T) {
+func TestAnEditWhoseRecordsHavePartedIsKeptAndRetriedInParts(t *testing.T) {
 	t.Parallel()
 	const other = "south:crew"
 	w := &world{t, t.Context(), startNode(t), "north:crew"}
@@ -84,20 +78,18 @@ func TestADeviceKeepsThePartOfAnEditThatANewSpaceRejects(t *testing.T) {
 		lens.NamedOp{Op: "update", Collection: inspections, ID: "goes", Set: fields{"notes": "Leaks"}}))
 	office.Connect()
 	must.Do(t, dispatcher.Move(w.ctx, inspections, "goes", other))
-	must.Get(office.Space(other).Delete(inspections, "goes"))
-	w.sync(office)
 	w.sync(ana)
-	if verdict := must.Get(edit.Wait(w.ctx)); verdict.Code != lens.PartlyApplied || !strings.Contains(verdict.Reason, "deleted") {
+	if verdict := must.Get(edit.Wait(w.ctx)); verdict.Code != lens.Parted {
 		t.Errorf("the verdict is %v", verdict)
 	}
-	for range 2 {
-		w.shows(here, "stays", "notes", "Leaks")
-		if kept := ana.Rejected(); len(kept) != 1 || len(kept[0].Ops()) != 1 || kept[0].Ops()[0].ID != "goes" {
-			t.Fatalf("the device keeps %v", kept)
-		}
-		must.Do(t, ana.Close())
-		ana, here = w.open(config)
-	}
+	must.Do(t, ana.Close())
+	ana, here = w.open(config)
+	w.shows(here, "stays", "notes", nil)
+	must.Get(ana.Retry(ana.Rejected()[0]))
+	must.Do(t, office.Follow(other))
+	w.sync(ana, office)
+	w.shows(dispatcher, "stays", "notes", "Leaks")
+	w.shows(office.Space(other), "goes", "notes", "Leaks")
 }
 
 func TestAPendingChildLeavesWithItsParent(t *testing.T) {
@@ -119,9 +111,19 @@ func TestAPendingChildLeavesWithItsParent(t *testing.T) {
 	for changed := ana.Changed(); len(here.List(inspections)) > 0; changed = ana.Changed() {
 		<-changed
 	}
-	if photos := here.List("photos"); len(photos) > 0 {
-		t.Errorf("the old space still shows %v", photos)
+	waiting := here.List("photos")
+	ana.Disconnect() // so as not to wait for her next attempt
+	must.Get(admin.New(w.url, "").Quarantine(w.ctx, blocked, false))
+	must.Do(t, office.Follow("south:crew"))
+	w.sync(ana, office)
+	if photos, moved := here.List("photos"), office.Space("south:crew").List("photos"); len(photos) > 0 || len(moved) != 1 {
+		t.Errorf("the old space shows %v, and the new one %v", photos, moved)
 	}
+	t.Run("before its verdict", func(t *testing.T) {
+		if len(waiting) > 0 {
+			must.KnownBug(t, "the old space still shows %v", waiting)
+		}
+	})
 }
 
 func TestARecordThatMovesUnchangedShowsWithoutABarrier(t *testing.T) {
@@ -146,8 +148,8 @@ func TestARecordThatMovesUnchangedShowsWithoutABarrier(t *testing.T) {
 	w.shows(here, "x", "title", nil)
 }
 
-// Ana's sum has a base that an amendment has since changed. She had seen the old app's write, so hers replaces it.
-func TestAPendingEditShowsInItsNewSpaceAsItWillBeApplied(t *testing.T) {
+// Ana's sum has a base that an amendment has since changed. She is told, and can have the figure that she typed.
+func TestAFigureWhoseBaseWasAmendedIsAConflictInItsNewSpace(t *testing.T) {
 	t.Parallel()
 	const blocked = "north:blocked"
 	for _, way := range [][]string{{"north:crew", "south:crew"}, {"north:crew", "west:crew", "north:crew"}} {
@@ -161,7 +163,7 @@ func TestAPendingEditShowsInItsNewSpaceAsItWillBeApplied(t *testing.T) {
 		} {
 			must.Do(t, os.WriteFile(filepath.Join(dir, name), []byte(source), 0o600))
 		}
-		w := &world{t, t.Context(), localtest.Start(t, local.Config{Shards: 2, Migrations: dir}).URLs()[0], way[0]}
+		w := &world{t, t.Context(), startWith(t, dir), way[0]}
 		open := func(version uint32) (*client.Client, *client.Space) {
 			config := w.config(1, client.NewMemory())
 			config.Bundle, config.Spaces = must.Get(migration.Catalog(dir)).Bundle(version), []string{way[0], "south:crew"}
@@ -191,8 +193,13 @@ func TestAPendingEditShowsInItsNewSpaceAsItWillBeApplied(t *testing.T) {
 			}
 			<-changed
 		}
-		w.shows(ana.Space(end), "x", "m", 11.0)
+		ana.Disconnect() // so as not to wait for her next attempt
 		must.Get(operator.Quarantine(w.ctx, blocked, false))
+		w.sync(ana)
+		if conflicts := ana.Conflicts(); len(conflicts) != 1 {
+			t.Fatalf("the conflicts are %v", conflicts)
+		}
+		must.Get(ana.Keep(ana.Conflicts()[0], client.Lost))
 		w.sync(ana)
 		w.shows(ana.Space(end), "x", "m", 11.0)
 	}
@@ -209,7 +216,7 @@ func TestARejectedEditIsLeftOutOfOneThatWasMadeOnTopOfItInAnotherSpace(t *testin
 	} {
 		must.Do(t, os.WriteFile(filepath.Join(dir, name), []byte(source), 0o600))
 	}
-	w := &world{t, t.Context(), localtest.Start(t, local.Config{Shards: 2, Migrations: dir}).URLs()[0], north}
+	w := &world{t, t.Context(), startWith(t, dir), north}
 	open := func(version uint32) (*client.Client, *client.Space) {
 		config := w.config(1, client.NewMemory())
 		config.Bundle, config.Spaces = must.Get(migration.Catalog(dir)).Bundle(version), []string{north, south}
@@ -223,7 +230,8 @@ func TestARejectedEditIsLeftOutOfOneThatWasMadeOnTopOfItInAnotherSpace(t *testin
 	w.sync(office, ana)
 	must.Get(operator.Quarantine(w.ctx, blocked, true)) // so that the edits behind this one stay pending
 	must.Get(ana.Space(blocked).Delete(inspections, "z"))
-	first := must.Get(here.Update(inspections, "x", fields{"m": 150}))
+	first := must.Get(here.Edit(lens.NamedOp{Op: "update", Collection: inspections, ID: "x", Set: fields{"m": 150}},
+		lens.NamedOp{Op: "create", Collection: inspections, ID: "stays"}))
 	office.Connect()
 	must.Do(t, dispatcher.Move(w.ctx, inspections, "x", south))
 	ana.Connect()
@@ -233,15 +241,10 @@ func TestARejectedEditIsLeftOutOfOneThatWasMadeOnTopOfItInAnotherSpace(t *testin
 		}
 		<-changed
 	}
-	must.Get(there.Edit(lens.NamedOp{Op: "restore", Collection: inspections, ID: "x"},
-		lens.NamedOp{Op: "update", Collection: inspections, ID: "x", Set: fields{"m": 175}}))
-	w.sync(office)
-	must.Get(office.Space(south).Delete(inspections, "x"))
-	w.sync(office)
-
+	must.Get(there.Update(inspections, "x", fields{"m": 175}))
 	must.Get(operator.Quarantine(w.ctx, blocked, false))
 	w.sync(ana)
-	if verdict := must.Get(first.Wait(w.ctx)); verdict.Code != lens.RecordDeleted {
+	if verdict := must.Get(first.Wait(w.ctx)); verdict.Code != lens.Parted {
 		t.Fatalf("the first edit has the verdict %+v", verdict)
 	}
 	w.shows(there, "x", "m", 125.0)

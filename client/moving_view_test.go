@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,8 +10,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
@@ -30,7 +29,7 @@ func newRelay(t *testing.T, followed ...string) *relay {
 	source := "{version: 1, steps: [{create: inspections, fields: {title: string, mark: string, tags: {type: array, of: string}}}," +
 		"{create: photos, fields: {job: {type: ref, to: inspections, on_delete: cascade}}}]}"
 	must.Do(t, os.WriteFile(filepath.Join(dir, "1.yaml"), []byte(source), 0o600))
-	r := &relay{world: &world{t, t.Context(), localtest.Start(t, local.Config{Shards: 2, Migrations: dir}).URLs()[0], northCrew}}
+	r := &relay{world: &world{t, t.Context(), startWith(t, dir), northCrew}}
 	configure := func(spaces ...string) client.Config {
 		config := r.config(1, client.NewMemory())
 		config.Bundle, config.Spaces = must.Get(migration.Catalog(dir)).Bundle(1), spaces
@@ -53,7 +52,11 @@ func (r *relay) block(space string) (release func()) {
 	r.sync(r.office)
 	must.Get(admin.New(r.url, "").Quarantine(r.ctx, space, true))
 	must.Get(r.ana.Space(space).Delete(inspections, "z"))
-	return func() { must.Get(admin.New(r.url, "").Quarantine(r.ctx, space, false)) }
+	return func() {
+		r.ana.Disconnect() // so as not to wait for her next attempt
+		must.Get(admin.New(r.url, "").Quarantine(r.ctx, space, false))
+		r.ana.Connect()
+	}
 }
 
 func (r *relay) move(id, from, to string) {
@@ -74,6 +77,8 @@ func (r *relay) await(c *client.Client, space, field string, want any) {
 // hear returns once Ana shows "x" in a space with all that has been written to it.
 func (r *relay) hear(space string) {
 	r.marks++
+	must.Do(r.T, r.office.Follow(space))
+	r.sync(r.office)
 	must.Get(r.office.Space(space).Update(inspections, "x", fields{"mark": fmt.Sprint(r.marks)}))
 	r.sync(r.office)
 	r.await(r.ana, space, "mark", fmt.Sprint(r.marks))
@@ -86,117 +91,54 @@ func (r *relay) expect(space, field string, want any) {
 	}
 }
 
-func TestThePartOfAnEditThatStaysAtHomeDoesNotCoverLaterWrites(t *testing.T) {
+func TestTheIDOfARecordThatHasLeftIsNotFree(t *testing.T) {
 	t.Parallel()
-	r := newRelay(t, northCrew)
-	r.move("x", northCrew, westCrew)
-	r.await(r.ana, northCrew, "title", nil)
+	r := newRelay(t, northCrew, southCrew)
 	release := r.block("north:blocked")
-	must.Get(r.ana.Space(northCrew).Edit(
-		lens.NamedOp{Op: "update", Collection: inspections, ID: "x", Set: fields{"title": "Ana's"}},
-		lens.NamedOp{Op: "update", Collection: inspections, ID: "y", Set: fields{"title": "Ana's"}},
-	))
-	r.move("x", westCrew, northCrew)
-	r.move("y", northCrew, southCrew)
-	r.hear(northCrew)
-	must.Get(admin.New(r.url, "").Quarantine(r.ctx, southCrew, true)) // so the edit gets no verdict
+	must.Get(r.ana.Space(northCrew).Update(inspections, "x", fields{"title": "Ana's"}))
+	r.move("x", northCrew, southCrew)
+	second := must.Get(r.office.Space(northCrew).Create(inspections, "x", fields{"title": "Second"}))
+	if verdict := must.Get(second.Wait(r.ctx)); verdict.Code != lens.IDTaken {
+		t.Errorf("a second record with the id has the verdict %+v", verdict)
+	}
+	must.Get(r.office.Space(westCrew).Create(inspections, "x", fields{"title": "Third"}))
+	if refusal, _ := errors.AsType[*client.MoveError](r.office.Space(westCrew).Move(r.ctx, inspections, "x", northCrew)); refusal == nil || refusal.Code != "id_taken" {
+		t.Errorf("a move onto the id was refused with %v", refusal)
+	}
 	release()
-	r.await(r.office, northCrew, "title", "Ana's")
-	must.Get(r.office.Space(northCrew).Update(inspections, "x", fields{"title": "Later"}))
-	r.hear(northCrew)
-	r.expect(northCrew, "title", "Later")
+	r.sync(r.ana)
+	r.expect(southCrew, "title", "Ana's")
 }
 
-// Ana sends an edit to a space that the record has yet to reach. It shows once the record is there, and goes on showing.
-func TestAnEditThatHasBeenShownStaysOnARecordThatMovesOn(t *testing.T) {
+func TestAPendingEditAndItsNewChildFollowTheirRecordAndNotItsNamesake(t *testing.T) {
 	t.Parallel()
-	r := newRelay(t, northCrew, southCrew)
-	must.Get(r.office.Space(northCrew).Update(inspections, "x", fields{"mark": "Here"}))
-	r.block("north:blocked")
-	r.await(r.ana, northCrew, "mark", "Here")
-	must.Get(r.ana.Space(southCrew).Update(inspections, "x", fields{"title": "Ana's"}))
-	for _, way := range [][2]string{{northCrew, southCrew}, {southCrew, northCrew}} {
-		r.move("x", way[0], way[1])
-		r.await(r.ana, way[1], "mark", "Here")
-		r.expect(way[1], "title", "Ana's")
-	}
-}
-
-// Ana sends an edit to a space that the record has left. It is held up on its way after the record, which comes back first.
-func TestARecordThatOvertakesAnEditIsNotShownWithoutIt(t *testing.T) {
-	t.Parallel()
-	r := newRelay(t, northCrew, southCrew)
-	north, south := r.ana.Space(northCrew), r.ana.Space(southCrew)
-	hearOf := func(s *client.Space, after uint64) {
-		for changed := r.ana.Changed(); s.Cursor() <= after; changed = r.ana.Changed() {
-			<-changed
-		}
-	}
+	const east = "east:crew"
+	r := newRelay(t, northCrew, southCrew, east)
+	must.Get(r.office.Space(east).Create(inspections, "x", fields{"title": "Namesake"}))
+	release := r.block("north:blocked")
+	must.Get(r.ana.Space(northCrew).Update(inspections, "x", fields{"title": "Ana's"}))
+	must.Get(r.ana.Space(northCrew).Create("photos", "p", fields{"job": "x"}))
 	r.move("x", northCrew, westCrew)
 	r.move("x", westCrew, southCrew)
-	must.Do(t, r.ana.Sync(r.ctx))
-	must.Get(admin.New(r.url, "").Quarantine(r.ctx, westCrew, true))
-	before := north.Cursor()
-	must.Get(north.Update(inspections, "x", fields{"title": "Ana's"}))
-	hearOf(north, before)
-	r.move("x", southCrew, northCrew)
-	hearOf(north, r.office.Space(northCrew).Cursor()-1)
-	for changed := r.ana.Changed(); len(south.List(inspections)) > 0; changed = r.ana.Changed() {
-		<-changed
-	}
-	if doc, _ := north.Get(inspections, "x"); doc != nil && doc["title"] != "Ana's" {
-		t.Errorf("the record shows as %v", doc)
-	}
-	must.Get(admin.New(r.url, "").Quarantine(r.ctx, westCrew, false))
-	r.await(r.ana, northCrew, "title", "Ana's")
-}
-
-// Ana's photo follows its job to a space whose feed is behind. Both then come back to her own space, and leave it again.
-func TestANewChildStaysOnAnOldCopyOfItsParent(t *testing.T) {
-	t.Parallel()
-	r := newRelay(t, northCrew, southCrew)
-	quarantine := func(on bool) { must.Get(admin.New(r.url, "").Quarantine(r.ctx, southCrew, on)) }
-	await := func(c *client.Client, space, collection, id, field, want string) {
-		c.Connect()
-		for changed := c.Changed(); ; changed = c.Changed() {
-			if doc, _ := c.Space(space).Get(collection, id); doc[field] == want {
-				return
+	r.hear(southCrew)
+	r.hear(east)
+	check := func() {
+		r.expect(southCrew, "title", "Ana's")
+		r.expect(east, "title", "Namesake")
+		for space, want := range map[string]int{northCrew: 0, southCrew: 1, east: 0} {
+			if photos := r.ana.Space(space).List("photos"); len(photos) != want {
+				t.Errorf("%s shows the photos %v", space, photos)
 			}
-			<-changed
 		}
 	}
-	release := r.block("north:blocked")
-	must.Get(r.ana.Space(northCrew).Edit(
-		lens.NamedOp{Op: "create", Collection: "photos", ID: "p", Set: fields{"job": "x"}},
-		lens.NamedOp{Op: "update", Collection: inspections, ID: "y", Set: fields{"mark": "Sent"}},
-	))
-	r.move("x", northCrew, southCrew)
-	r.hear(southCrew)
-
-	r.ana.Disconnect()
-	quarantine(true) // which holds its feed back
+	check()
 	release()
-	r.ana.Connect()
-	await(r.office, northCrew, inspections, "y", "mark", "Sent")
-	r.ana.Disconnect()
-	quarantine(false)
-	must.Do(t, r.office.Follow(southCrew))
-	await(r.office, southCrew, "photos", "p", "job", "x")
-	r.move("x", southCrew, northCrew)
-	r.move("x", northCrew, westCrew)
-	must.Get(r.office.Space(northCrew).Update(inspections, "y", fields{"mark": "Later"}))
-	quarantine(true)
-	await(r.ana, northCrew, inspections, "y", "mark", "Later")
-	must.Do(t, r.ana.Close())
-	r.ana, _ = r.open(r.tablet) // so that the view is made again
-	r.expect(southCrew, "title", "Pump")
-	if doc, _ := r.ana.Space(southCrew).Get("photos", "p"); doc["job"] != "x" {
-		t.Errorf("the old copy of the job has the photo %v", doc)
-	}
+	r.sync(r.ana)
+	check()
 }
 
-// Ana adds a tag in an edit that is rejected, and others on top of that. Her tablet shows what the server will make of them.
-func TestARejectedItemLeavesThePendingEditsThatAreShownInAnotherSpace(t *testing.T) {
+// Ana adds a tag in an edit that is rejected, and others on top of that. Only those reach the record.
+func TestARejectedItemLeavesThePendingEditsThatFollowItsRecord(t *testing.T) {
 	t.Parallel()
 	for name, spaces := range map[string][]string{"made in one space": {northCrew}, "made in two": {southCrew, northCrew}} {
 		t.Run(name, func(t *testing.T) {
@@ -214,7 +156,6 @@ func TestARejectedItemLeavesThePendingEditsThatAreShownInAnotherSpace(t *testing
 				lens.NamedOp{Op: "update", Collection: inspections, ID: "x", Set: fields{"tags": tags}},
 				lens.NamedOp{Op: "update", Collection: inspections, ID: "y", Set: fields{"title": "Ana's"}},
 			))
-			must.Get(r.office.Space(northCrew).Delete(inspections, "y"))
 			releaseRest := r.block("north:rest")
 			for _, space := range spaces {
 				reach(space)
@@ -223,10 +164,9 @@ func TestARejectedItemLeavesThePendingEditsThatAreShownInAnotherSpace(t *testing
 			}
 			reach(southCrew)
 			releaseFirst()
-			if verdict := must.Get(rejected.Wait(r.ctx)); verdict.Code != lens.RecordDeleted {
+			if verdict := must.Get(rejected.Wait(r.ctx)); verdict.Code != lens.Parted {
 				t.Fatalf("the first edit has the verdict %+v", verdict)
 			}
-			r.expect(southCrew, "tags", append([]string{"a"}, spaces...))
 			releaseRest()
 			r.sync(r.ana)
 			r.expect(southCrew, "tags", append([]string{"a"}, spaces...))

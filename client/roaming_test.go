@@ -2,30 +2,24 @@ package client_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"net"
-	"net/http"
-	neturl "net/url"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -84,29 +78,18 @@ func (r *roamer) find(t *testing.T, spaces []string, id string) (fields, *client
 	return nil, nil
 }
 
-func allConflicts(url, space string, version uint32) (all []lens.NamedConflict) {
-	for after := new(string); after != nil; {
-		var page struct {
-			Conflicts []lens.NamedConflict
-			Next      *string
-		}
-		answer := must.Get(http.Get(fmt.Sprintf("%s/v1/spaces/%s/conflicts?version=%d&after=%s", url, space, version, neturl.QueryEscape(*after))))
-		must.Get(0, errors.Join(json.NewDecoder(answer.Body).Decode(&page), answer.Body.Close()))
-		all, after = append(all, page.Conflicts...), page.Next
-	}
-	return all
-}
-
-// Devices on two versions edit records that move, while feeds are held back and the log is trimmed. At the end each
-// has drained on the same bad link, and lists just the conflicts that the server lists for it.
+// Devices on two versions edit records while the log is trimmed, and none ever shows an addition of its own twice. At the end
+// each has drained on the same bad link, and has the sums and the conflicts that a fresh download gives it.
 func TestDevicesOnBadLinksAgreeWithTheServer(t *testing.T) {
 	t.Parallel()
 	dir, ctx, random := t.TempDir(), t.Context(), rand.New(rand.NewPCG(*roamingSeed, 0))
 	for i, steps := range roamingMigrations {
 		must.Do(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(i+1, ".yaml")), fmt.Appendf(nil, "{version: %d, steps: [%s]}", i+1, steps), 0o600))
 	}
-	url := localtest.Start(t, local.Config{Shards: 2, Migrations: dir, Args: []string{"--log-bytes", "32768"}}).URLs()[0]
-	operator, catalog := admin.New(url, ""), must.Get(migration.Catalog(dir))
+	url := nodetest.Start(t, 1, func(config *node.Config) {
+		config.Cluster.Shards, config.Migrations, config.LogBytes = 2, must.Get(migration.Load(dir)), 32<<10
+	})[0].URL
+	catalog := must.Get(migration.Catalog(dir))
 	ids, spaces := []string{"a", "b", "c"}, []string{"north:crew", "south:crew", "east:crew"}
 	var mu sync.Mutex
 	lives := rand.New(rand.NewPCG(*roamingSeed, 1))
@@ -136,10 +119,8 @@ func TestDevicesOnBadLinksAgreeWithTheServer(t *testing.T) {
 	}
 	office := must.Get(client.Open(client.Config{Network: session.Network{URLs: []string{url}}, Bundle: catalog.Bundle(1), Storage: client.NewMemory()}))
 	defer office.Close()
-	homes, heldBack := map[string]string{}, ""
-	for _, id := range ids {
-		homes[id] = spaces[0]
-		must.Get(office.Space(spaces[0]).Create("jobs", id, fields{"address": "1 Elm, York", "hours": 0}))
+	for i, id := range ids {
+		must.Get(office.Space(spaces[i]).Create("jobs", id, fields{"address": "1 Elm, York", "hours": 0}))
 	}
 	must.Do(t, office.Sync(ctx))
 	syncAll()
@@ -150,7 +131,7 @@ func TestDevicesOnBadLinksAgreeWithTheServer(t *testing.T) {
 			each.find(t, spaces, id)
 		}
 		job, s := r.find(t, spaces, id)
-		part, space := fmt.Sprint("Part ", step), spaces[n%3]
+		part := fmt.Sprint("Part ", step)
 		switch {
 		case action == 0:
 			r.Disconnect()
@@ -159,18 +140,11 @@ func TestDevicesOnBadLinksAgreeWithTheServer(t *testing.T) {
 		case action == 4 && n%4 == 0:
 			must.Do(t, r.Close())
 			launch(r)
-		case action == 5 && heldBack == "":
-			heldBack = space
-			must.Get(operator.Quarantine(ctx, heldBack, true))
-		case action == 5:
-			must.Get(operator.Quarantine(ctx, heldBack, false))
-			heldBack = ""
-		case action == 6 && space != homes[id] && heldBack != space && heldBack != homes[id]:
-			must.Do(t, office.Space(homes[id]).Move(ctx, "jobs", id, space))
-			homes[id] = space
 		case job == nil:
 		case action < 11:
-			r.add(t, spaces, id)
+			field, by := map[uint32]string{1: "hours", 2: "minutes"}[r.version], map[uint32]float64{1: r.unit, 2: 60 * r.unit}[r.version]
+			must.Get(s.Increment("jobs", id, field, by))
+			r.added[id]++
 		case action < 15 && r.version == 1:
 			must.Get(s.Update("jobs", id, fields{"address": part + ", " + []string{"York", part}[n%2]}))
 		case action < 15:
@@ -182,46 +156,38 @@ func TestDevicesOnBadLinksAgreeWithTheServer(t *testing.T) {
 			}
 			must.Get(s.Update("jobs", id, fields{"notes": notes.String()}))
 		}
-		time.Sleep(time.Duration(n%8) * time.Millisecond)
+		if n%16 == 0 && r.Status().State != session.Offline { // so that the devices get on, however busy the machine is
+			must.Do(t, r.Sync(ctx))
+		}
 	}
 
-	if heldBack != "" {
-		must.Get(operator.Quarantine(ctx, heldBack, false))
-	}
 	syncAll()
 	for _, r := range devices {
-		var shown, listed []string
-		add := func(to *[]string, c lens.NamedConflict) {
-			if c.Lost.Author == r.Author() || c.Won.Author == r.Author() {
-				*to = append(*to, fmt.Sprintf("%s: %.20v lost to %.20v\n", c.ID, c.Lost.Value, c.Won.Value))
-			}
-		}
-		for _, c := range r.Conflicts() {
-			add(&shown, c.NamedConflict)
-		}
-		for _, space := range spaces {
-			for _, c := range allConflicts(url, space, r.version) {
-				if homes[c.ID] == space {
-					add(&listed, c)
+		state := func() (lines []string) {
+			for _, id := range ids {
+				job, _ := r.find(t, spaces, id)
+				lines = append(lines, fmt.Sprintln(job))
+				for _, other := range devices {
+					if got := int(hoursOf(job)/other.unit) % 1000; got != other.added[id] {
+						t.Errorf("%s has %d of a device's %d additions", id, got, other.added[id])
+					}
 				}
 			}
+			for _, c := range r.Conflicts() {
+				lines = append(lines, fmt.Sprintf("%s: %.20v lost to %.20v\n", c.ID, c.Lost.Value, c.Won.Value))
+			}
+			slices.Sort(lines)
+			return lines
 		}
-		slices.Sort(shown)
-		if slices.Sort(listed); !slices.Equal(shown, listed) || len(r.Rejected()) > 0 {
-			t.Errorf("a device has %d rejected edits, and shows\n%v\nwhere the server lists\n%v", len(r.Rejected()), shown, listed)
-		}
-	}
-}
-
-// add works offline, so that nothing changes the sum between reading it and writing it.
-func (r *roamer) add(t *testing.T, spaces []string, id string) {
-	if r.Status().State != session.Offline {
+		followed := state()
 		r.Disconnect()
-		defer r.Connect()
-	}
-	if job, s := r.find(t, spaces, id); job != nil {
-		hours := hoursOf(job) + r.unit
-		must.Get(s.Update("jobs", id, map[uint32]fields{1: {"hours": hours}, 2: {"minutes": 60 * hours}}[r.version]))
-		r.added[id]++
+		for _, space := range spaces {
+			must.Do(t, errors.Join(r.Leave(space), r.Follow(space)))
+		}
+		r.Connect()
+		must.Do(t, r.Sync(ctx))
+		if downloaded := state(); !slices.Equal(followed, downloaded) || len(r.Rejected()) > 0 {
+			t.Errorf("a device has %d rejected edits, and showed\n%v\nwhere a download has\n%v", len(r.Rejected()), followed, downloaded)
+		}
 	}
 }

@@ -1,12 +1,13 @@
 package client
 
 import (
-	"fmt"
-	"math"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
+	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -16,21 +17,22 @@ type Space struct {
 	name   string
 
 	// The rest is guarded by client.mu.
+	writer, seq uint64 // of this launch, and its last edit
+	denied      string // why the feed was refused
+	held
+}
+
+// held is what storage has of a space.
+type held struct {
 	followed bool
-	denied   string // why the feed was refused
 	replica  *replica.Replica
-	overlay  *overlay // nil until a read needs it
-	seq      uint64   // of this launch's last edit
-	// former has the fingerprints of the versions that wrote the replica, while that is from before a restore.
-	former       map[uint32]string
-	formerCursor uint64 // how far the device had read then
-	formerEpoch  uint64 // and in which epoch
-	// restored says where its log had ended in each backup from which it was restored, as of its last download.
-	restored []uint64
-	// downloaded is the position of that download. The device has read every change since.
-	downloaded uint64
-	// dismissed has the last writes of the rejected edits that this launch has dismissed, since an open form may show one.
-	dismissed []rejectedWrite
+	// former is nil unless the replica is from before a restore.
+	former *former
+	// left is how far the device had read the space when it left that with edits still to send, or nil.
+	left *wire.Cursor
+	// history has the applied edits that the replica has reached, oldest first: see restore.go.
+	history      []*Edit
+	historyBytes int
 }
 
 // Space returns a space. One that is not followed can be edited, but shows only pending edits.
@@ -42,36 +44,44 @@ func (c *Client) Space(name string) *Space {
 
 func (c *Client) space(name string) *Space {
 	if c.spaces[name] == nil {
-		c.spaces[name] = &Space{client: c, name: name, replica: replica.New(c.translator)}
+		c.spaces[name] = &Space{client: c, name: name, writer: session.NewWriter(), held: held{replica: replica.New(c.translator, c.identity.Author)}}
 	}
 	return c.spaces[name]
 }
+
+func (s *Space) shown() *pending.Space { return s.client.shown.Space(s.name) }
 
 // Edit makes an atomic edit, and returns once it is safe on the device. An edit that is invalid
 // for the app's version, or too large, or that creates or deletes a record which its collection hides, is an error, a *lens.Error.
 // All else is for the server to decide.
 //
-// To save a form, give each op the record that the form showed as its Base. Only the values that differ from that are written,
-// and they merge or conflict with any write that has arrived since. With no Base, the user is taken to have seen what the
-// device shows now. An unchanged value is then left out if it comes among other fields, or stands for more than this version shows.
-func (s *Space) Edit(named ...lens.NamedOp) (edit *Edit, err error) {
+// Only the values that differ from what the user saw are written. To save a form, give each op the record that the form
+// showed as its Base. Its changes then merge or conflict with any write that has arrived since. With no Base, the user is
+// taken to have seen what the device shows now. If such an op also repeats a value that is on show, it may be an old copy of
+// the record, so to undo a colleague's change is then a conflict.
+func (s *Space) Edit(named ...lens.NamedOp) (*Edit, error) {
+	return s.write(func(e *pending.Edit) error {
+		_, err := s.shown().Save(e, named)
+		return err
+	})
+}
+
+// write queues an edit whose ops a function makes.
+func (s *Space) write(build func(*pending.Edit) error) (edit *Edit, err error) {
 	if err := wire.CheckSpace(s.name); err != nil {
 		return nil, err
 	}
 	c := s.client
 	defer c.session.Wake()
 	err = c.update(func() error {
-		hasCopy := s.followed && (s.replica.Cursor > 0 || s.former != nil)
-		ops, stale, err := c.translator.ResolveOn(c.version.Number, named, &lens.Device{
-			Space: s.view(), HasCopy: hasCopy, PendingFrom: pendingBase, Salt: fmt.Sprint(c.launch, " ", s.seq, " ", s.name),
-		})
-		if err == nil {
-			err = c.translator.Validate(c.version.Number, ops)
+		e := s.newEdit(0, c.version.Number, c.version.Fingerprint)
+		if err := build(&e.edit); err != nil {
+			return err
+		} else if err := c.enqueue([]*Edit{e}, nil); err != nil {
+			return err
 		}
-		if err == nil {
-			edit, err = c.enqueue(s, ops, stale)
-		}
-		return err
+		edit = e
+		return nil
 	})
 	return edit, err
 }
@@ -84,6 +94,11 @@ func (s *Space) Create(collection, id string, set map[string]any) (*Edit, error)
 // Update changes the fields that set names, and no others. To save a form, use [Space.Edit] with a Base.
 func (s *Space) Update(collection, id string, set map[string]any) (*Edit, error) {
 	return s.Edit(lens.NamedOp{Op: lens.Update.String(), Collection: collection, ID: id, Set: set})
+}
+
+// Increment adds a number to a field that has `merge: sum`, whatever its figure is by then. It is never a conflict.
+func (s *Space) Increment(collection, id, field string, by float64) (*Edit, error) {
+	return s.Edit(lens.NamedOp{Op: lens.Update.String(), Collection: collection, ID: id, Increment: map[string]float64{field: by}})
 }
 
 // Delete hides a record and its children.
@@ -101,14 +116,15 @@ func (s *Space) Restore(collection, id string) (*Edit, error) {
 func (s *Space) Get(collection, id string) (map[string]any, []lens.Untranslated) {
 	s.client.mu.Lock()
 	defer s.client.mu.Unlock()
-	return s.client.translator.Get(s.client.version.Number, collection, id, s.view())
+	doc, untranslated, _ := s.shown().Get(s.client.version.Number, collection, id)
+	return doc, untranslated
 }
 
 // List returns the records of a collection, in order of id.
 func (s *Space) List(collection string) []map[string]any {
 	s.client.mu.Lock()
 	defer s.client.mu.Unlock()
-	return s.client.translator.List(s.client.version.Number, collection, s.view())
+	return s.shown().List(s.client.version.Number, collection)
 }
 
 // Cursor returns the last position of the space's log that the device holds.
@@ -121,96 +137,104 @@ func (s *Space) Cursor() uint64 {
 // Denied returns why the server refuses to send the space, or "" if it does not.
 func (s *Space) Denied() string { return locked(s.client, &s.denied) }
 
-func (s *Space) view() *overlay {
-	if c := s.client; s.overlay == nil {
-		s.overlay = &overlay{Overlay: lens.Overlay{Under: c.serverCells(s), Top: lens.NewState(c.merger(s))},
-			space: s.name, position: pendingBase, elsewhere: map[replica.Key]bool{}, subject: c.identity.Subjects[c.config.User]}
-		for key := range s.withheld {
-			s.overlay.Top.Put(key.Table, key.ID, new(lens.Record))
+// Follow keeps a copy of a space on the device, in this launch and later ones.
+func (c *Client) Follow(name string) error {
+	if err := wire.CheckSpace(name); err != nil {
+		return err
+	}
+	defer c.session.Follow(name)
+	return c.update(func() error {
+		if s := c.space(name); !s.followed { // so that a device with no room can be opened
+			s.followed, s.left = true, nil
+			c.saveSpace(s)
+			s.showCopy()
 		}
-		for _, e := range c.queue {
-			switch {
-			case !c.own(e) || e.entry.Aside || !c.canRead(e):
-			case e.Space == s.name && !e.entry.Logged && (!e.entry.InFormer || s.former == nil):
-				s.overlay.apply(e.shown())
-			case e.entry.Over[s.name] != nil:
-				s.overlay.apply(e.over(s.name).shown())
+		return nil
+	})
+}
+
+// Leave drops the device's copy of a space. Edits to it are still sent.
+func (c *Client) Leave(name string) error {
+	c.session.Leave(name)
+	return c.update(func() error {
+		s := c.space(name)
+		if !s.followed {
+			return nil
+		}
+		c.erasing = true // it will hear of no erasure there, so no old copy may stay in the file
+		c.dropStaged(s)
+		c.saveState(name, s.replica.State, false)
+		s.trimHistory(0)
+		left := &wire.Cursor{Space: name, Position: s.replica.Cursor, Time: s.replica.Time}
+		if s.held = (held{replica: replica.New(c.translator, c.identity.Author)}); left.Position > 0 && c.hasEditsTo(name) {
+			s.left = left
+		}
+		c.saveSpace(s)
+		s.showCopy()
+		return nil
+	})
+}
+
+func (c *Client) hasEditsTo(space string) bool {
+	return slices.ContainsFunc(c.queue, func(e *Edit) bool { return e.Space == space })
+}
+
+// cursor returns how far the replica is current.
+func (s *Space) cursor() lens.Cursor {
+	if s.former != nil {
+		return s.former.Cursor
+	} else if s.replica.Cursor == 0 {
+		return lens.Cursor{}
+	}
+	return lens.Cursor{Epoch: s.client.identity.Epoch, Position: s.replica.Cursor}
+}
+
+// showCopy puts the replica on show, after more than a change of its log has altered it.
+func (s *Space) showCopy() {
+	var shown pending.Copy
+	if s.followed {
+		shown = pending.Copy{Records: s.readableCells(), Cursor: s.cursor(), Downloaded: s.replica.Downloaded}
+	}
+	s.shown().SetCopy(shown)
+}
+
+// readableCells returns the replica's records, without the cells of a version that has the number
+// of one that the app reads through but another fingerprint, or of any later one. Their slots mean other things.
+func (s *Space) readableCells() *lens.State {
+	c := s.client
+	for _, read := range c.translator.Catalog().Versions() {
+		var written string
+		if s.former != nil {
+			written = s.former.Fingerprints[read.Number]
+		} else if v := c.catalog.Version(read.Number); v != nil {
+			written = v.Fingerprint
+		}
+		if written == "" || written == read.Fingerprint {
+			continue
+		}
+		foreign, state := schema.MakeSlot(read.Number, 0), lens.NewState(c.translator)
+		for key, record := range s.replica.All {
+			if key.Table < foreign {
+				record = record.Clone()
+				record.Conflicts = nil
+				for _, slot := range slotsFrom(record, foreign) {
+					record.EraseSlot(slot)
+				}
+				state.Put(key, record)
+			}
+		}
+		return state
+	}
+	return s.replica.State
+}
+
+func slotsFrom(r *lens.Record, least schema.Slot) (slots []schema.Slot) {
+	for i := range r.Cells {
+		for set := range r.Cells[i].All {
+			if set.Slot >= least {
+				slots = append(slots, set.Slot)
 			}
 		}
 	}
-	return s.overlay
-}
-
-// shown returns an edit without its ops that have been rejected, or whose records have been erased.
-func (e *Edit) shown() *Edit {
-	if e.entry.Erased == nil && e.entry.Parts == nil {
-		return e
-	}
-	rest, rejected := *e, e.rejectedParts()
-	rest.ops = slices.DeleteFunc(slices.Clone(e.ops), func(op lens.Op) bool {
-		return slices.Contains(e.entry.Erased, keyOf(&op)) || rejected[wire.Key(keyOf(&op))] != ""
-	})
-	return &rest
-}
-
-// An overlay is the server's cells followed by the queue's.
-type overlay struct {
-	lens.Overlay // its top has copies of the records that queued edits touch
-	space        string
-	position     uint64 // of the last edit applied
-	subject      string // as the server names the user
-	pending      pendingWrites
-	elsewhere    map[replica.Key]bool // the records that queued edits create, and that have gone with their parents
-}
-
-// pendingBase puts queued edits after any position that the server's cells can have, even those
-// left from before a restore, when the cursor is 0.
-const pendingBase = 1 << 40
-
-// apply shows an edit, which may be on its way here from the space that it was sent to.
-func (o *overlay) apply(e *Edit) {
-	o.pending.add(e)
-	for _, op := range e.ops {
-		if o.Top.Record(op.Table, op.ID) == nil {
-			o.Top.Put(op.Table, op.ID, o.Under.Record(op.Table, op.ID).Clone())
-		}
-	}
-	o.position++
-	from := lens.Origin{Revision: math.MaxUint64, Stamp: lens.Stamp{
-		Position: o.position, Version: e.Version, Subject: o.subject, Author: e.client.identity.Author,
-		Launch: e.entry.Launch, Seq: e.entry.Seq, Time: e.time,
-	}}
-	for i := range e.ops {
-		op := &e.ops[i]
-		if isTombstone(o.Record(op.Table, op.ID)) {
-			continue
-		} else if !e.isFor(op, o) || e.isElsewhere(op, o) {
-			o.elsewhere[keyOf(op)] = o.elsewhere[keyOf(op)] || op.Kind == lens.Create
-			continue
-		}
-		if from.Seen = e.seen; e.entry.Saw != nil {
-			from.Seen = e.seenOf(o.Under.Record(op.Table, op.ID))
-		}
-		op = o.Top.Translator().FollowItems(op, &from, o.Under, o, func(moved *lens.Op) {
-			informed := from
-			informed.Seen = from.Position
-			o.Top.Put(moved.Table, moved.ID, o.Record(moved.Table, moved.ID).Clone())
-			o.Top.ApplyOp(moved, i, &informed, nil)
-		})
-		if ground := o.Top.Translator().Ground(op, &from, o); len(ground.Sets) > 0 {
-			o.Top.ApplyOp(&ground, i, &from, nil)
-		}
-		o.Top.ApplyOp(op, i, &from, nil)
-	}
-	// A record that it creates under one which has left the space will be created where that is.
-	for i := 0; i < len(e.ops) && (e.entry.Away || e.entry.Left || len(o.elsewhere) > 0); i++ {
-		op := &e.ops[i]
-		parents := slices.DeleteFunc(e.client.parentsIn(e, op), func(parent replica.Key) bool { return parent.ID == "" })
-		if len(parents) == 0 || o.Record(op.Table, op.ID).Born <= pendingBase*lens.MaxOps || o.Record(parents[0].Table, parents[0].ID).Status() != lens.Missing {
-			continue
-		} else if e.entry.Away || e.entry.Left || o.elsewhere[parents[0]] {
-			o.Top.Put(op.Table, op.ID, new(lens.Record))
-			o.elsewhere[keyOf(op)] = true
-		}
-	}
+	return slots
 }

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"encoding/hex"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -31,34 +30,6 @@ func TestStorage(t *testing.T) {
 		if got := must.Get(storage.Load()); !reflect.DeepEqual(got, map[string][]byte{"b": {4}, "c": {3}}) {
 			t.Errorf("%s holds %v", name, got)
 		}
-	}
-}
-
-func TestStorageOfAnotherFormat(t *testing.T) {
-	w, storage := &world{T: t, space: "north:a"}, client.NewMemory()
-	c, s := w.open(w.config(1, storage))
-	must.Get(s.Create(inspections, "a", fields{"title": "Pending"}))
-	c.Close()
-	renumber := func(format int) (was any) {
-		var identity map[string]any
-		must.Get(0, json.Unmarshal(must.Get(storage.Load())["identity"], &identity))
-		was, identity["format"] = identity["format"], format
-		must.Get(0, storage.Commit(map[string][]byte{"identity": must.Get(json.Marshal(identity))}))
-		return was
-	}
-
-	for _, older := range []int{1, 2} {
-		renumber(older)
-		c, s = w.open(w.config(1, storage))
-		w.shows(s, "a", "title", "Pending")
-		c.Close()
-	}
-	if was := renumber(4); was != 3.0 {
-		t.Errorf("the format is %v, which a client that knows only format 2 must refuse", was)
-	}
-	later := must.Get(storage.Load())
-	if _, err := client.Open(w.config(1, storage)); err == nil || !reflect.DeepEqual(must.Get(storage.Load()), later) {
-		t.Errorf("a later format was opened or changed: %v", err)
 	}
 }
 

@@ -13,11 +13,11 @@ import (
 
 func TestADowngradeShowsEditsOfAVersionThatTheServerHasNotSent(t *testing.T) {
 	storage := NewMemory()
-	site := map[string]any{"street": "1 High St", "city": "York", "postcode": "YO1"}
-	create(t, offline(t, storage, bundle(t, 5)).Space("a:b"), map[string]any{"title": "Valve", "site": site})
+	site := fields{"street": "1 High St", "city": "York", "postcode": "YO1"}
+	create(t, offline(t, storage, bundle(t, 5)).Space(here), fields{"title": "Valve", "site": site})
 
 	older := offline(t, storage, bundle(t, 1))
-	if record, _ := older.Space("a:b").Get("inspections", "i1"); record["address"] != "1 High St, York, YO1" {
+	if record, _ := older.Space(here).Get("inspections", "i1"); record["address"] != "1 High St, York, YO1" {
 		t.Errorf("version 1 shows %v", record)
 	}
 	if ops := older.Pending()[0].Ops(); ops[0].Set["title"] != "Valve" {
@@ -37,10 +37,10 @@ func draft(t *testing.T, field string) schema.Bundle {
 
 func TestAnEditOfAnotherDraftIsNeitherShownNorMisnamed(t *testing.T) {
 	storage := NewMemory()
-	create(t, offline(t, storage, draft(t, "colour")).Space("a:b"), map[string]any{"title": "Valve", "colour": "red"})
+	create(t, offline(t, storage, draft(t, "colour")).Space(here), fields{"title": "Valve", "colour": "red"})
 
 	other := offline(t, storage, draft(t, "owner"))
-	if record, _ := other.Space("a:b").Get("inspections", "i1"); record != nil {
+	if record, _ := other.Space(here).Get("inspections", "i1"); record != nil {
 		t.Errorf("the other draft shows %v", record)
 	}
 	if ops := other.Pending()[0].Ops(); ops[0].Set["colour"] != "red" {
@@ -51,12 +51,12 @@ func TestAnEditOfAnotherDraftIsNeitherShownNorMisnamed(t *testing.T) {
 func TestTheServersCellsOfAnotherDraftAreNotShown(t *testing.T) {
 	storage := NewMemory()
 	published := draft(t, "colour")
-	c := offline(t, storage, published, "a:b")
+	c := offline(t, storage, published, here)
 	publish(t, c, published)
-	create(t, c.Space("a:b"), map[string]any{"title": "Valve", "colour": "red"})
+	create(t, c.Space(here), fields{"title": "Valve", "colour": "red"})
 	echo(t, c, c.Pending()[0])
 
-	record, _ := offline(t, storage, draft(t, "owner")).Space("a:b").Get("inspections", "i1")
+	record, _ := offline(t, storage, draft(t, "owner")).Space(here).Get("inspections", "i1")
 	if record["title"] != "Valve" || record["owner"] != nil {
 		t.Errorf("the other draft shows %v", record)
 	}
@@ -74,21 +74,21 @@ func publish(t *testing.T, c *Client, published schema.Bundle) {
 
 func TestAfterARestoreOldRecordsAreReadThroughTheFormerCatalog(t *testing.T) {
 	// The record is another app's, so only the catalog knows its version.
-	newer := offline(t, NewMemory(), draft(t, "colour"), "a:b")
-	site := map[string]any{"street": "1 High St", "city": "York", "postcode": "YO1"}
-	create(t, newer.Space("a:b"), map[string]any{"title": "Valve", "site": site, "colour": "red"})
+	newer := offline(t, NewMemory(), draft(t, "colour"), here)
+	site := fields{"street": "1 High St", "city": "York", "postcode": "YO1"}
+	create(t, newer.Space(here), fields{"title": "Valve", "site": site, "colour": "red"})
 	storage := NewMemory()
-	c := offline(t, storage, bundle(t, 1), "a:b")
+	c := offline(t, storage, bundle(t, 1), here)
 	publish(t, c, draft(t, "colour"))
-	edits := wire.MakeEdits(string(newer.Pending()[0].entry.Body))
-	change := wire.Change{Space: "a:b", Position: 1, Revision: 6, Author: "office", Launch: 1, Seq: 1, Version: 6, Edits: edits}
-	if err := errors.Join((*device)(c).Change(&change), (*device)(c).Restored(2)); err != nil {
+	edits := wire.MakeEdits(string(newer.Pending()[0].body))
+	change := wire.Change{Space: here, Position: 1, Revision: 6, Author: "office", Writer: 1, Seq: 1, Version: 6, Edits: edits}
+	if err := errors.Join((*device)(c).Change(&change), (*device)(c).Restored(firstEpoch+1)); err != nil {
 		t.Fatal(err)
 	}
-	if record, _ := offline(t, storage, bundle(t, 1)).Space("a:b").Get("inspections", "i1"); record["address"] != "1 High St, York, YO1" {
+	if record, _ := offline(t, storage, bundle(t, 1)).Space(here).Get("inspections", "i1"); record["address"] != "1 High St, York, YO1" {
 		t.Errorf("version 1 shows %v", record)
 	}
-	record, _ := offline(t, storage, draft(t, "owner")).Space("a:b").Get("inspections", "i1")
+	record, _ := offline(t, storage, draft(t, "owner")).Space(here).Get("inspections", "i1")
 	if record["title"] != "Valve" || record["owner"] != nil {
 		t.Errorf("the version that took the lost one's number shows %v", record)
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
@@ -34,7 +34,13 @@ type world struct {
 }
 
 func startNode(t *testing.T) string {
-	return localtest.Start(t, local.Config{Shards: 2, Migrations: migrations}).URLs()[0]
+	return startWith(t, migrations)
+}
+
+func startWith(t *testing.T, migrations string) string {
+	return nodetest.Start(t, 1, func(config *node.Config) {
+		config.Cluster.Shards, config.Migrations = 2, must.Get(migration.Load(migrations))
+	})[0].URL
 }
 
 func (w *world) config(version uint32, storage client.Storage) client.Config {
@@ -57,7 +63,7 @@ func worldOf(t *testing.T, versions ...string) ownWorld {
 	for i, steps := range versions {
 		must.Do(t, os.WriteFile(filepath.Join(dir, fmt.Sprint(i+1, ".yaml")), fmt.Appendf(nil, "{version: %d, steps: [%s]}", i+1, steps), 0o600))
 	}
-	url := localtest.Start(t, local.Config{Shards: 2, Migrations: dir}).URLs()[0]
+	url := startWith(t, dir)
 	return ownWorld{&world{t, t.Context(), url, "north:crew"}, must.Get(migration.Catalog(dir))}
 }
 
@@ -113,5 +119,3 @@ func (w *world) shows(s *client.Space, id, field string, want any) {
 		w.Errorf("%s of %s is %v, want %v", field, id, doc[field], want)
 	}
 }
-
-// TestClient runs its cases in order on one node. The last ones change the catalog.

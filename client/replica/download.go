@@ -10,28 +10,35 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A Download is the steps of a snapshot that a device has set aside, still packed.
+// A Download is the steps of a download that a device has set aside, still packed.
 type Download struct {
 	Resume string // continues it
 	Steps  int    // how many it has taken
 
 	keep   bool
 	ranges []span // of the pages, in order of key
+	last   *page
 	log    []stretch
 	piece  string // the front of a page that is coming in pieces
 }
 
 // A span is the part of a page's range that no later page covers.
 type span struct {
-	after, through Key
-	page           *wire.Page
+	after, through lens.Key
+	page           *page
+}
+
+// A page is a [wire.Page] with the conflicts that came with it.
+type page struct {
+	wire.Page
+	conflicts []wire.Packed
 }
 
 // A stretch is frames of the log, of which the edits after a position are wanted.
 type stretch struct {
 	frames  string
 	after   uint64
-	through Key // unless it is zero, only their ops on records up to this one
+	through lens.Key // unless it is zero, only their ops on records up to this one
 }
 
 // Add takes the next step, and keeps its memory. A page that is damaged is an error, after which
@@ -41,25 +48,29 @@ func (d *Download) Add(step *wire.Snapshot) error {
 		*d = Download{keep: step.Keep}
 	}
 	if !step.First && d.Resume == "" || step.Offset != 0 && step.Offset != uint64(len(d.piece)) {
-		return errors.New("a step of a snapshot does not follow those that the device holds")
-	}
-	if encoded := d.piece[:step.Offset] + step.Page; uint64(len(encoded)) < step.PageBytes {
-		d.piece = encoded
-	} else if encoded != "" {
-		page, err := wire.DecodePage(encoded)
-		if err != nil {
-			if step.Offset > 0 {
-				d.Resume = "" // the damage may be in an earlier piece
-			}
-			return fmt.Errorf("a page: %w", err)
-		}
-		d.cover(&page)
+		return errors.New("a step of a download does not follow those that the device holds")
 	}
 	for rest := step.Log; rest != ""; {
 		var err error
 		if _, rest, err = wire.NextFrame(rest); err != nil { // which checks a segment's checksum
 			return err
 		}
+	}
+	if encoded := d.piece[:step.Offset] + step.Page; uint64(len(encoded)) < step.PageBytes {
+		d.piece = encoded
+	} else if encoded != "" {
+		decoded, err := wire.DecodePage(encoded)
+		if err != nil {
+			if step.Offset > 0 {
+				d.Resume = "" // the damage may be in an earlier piece
+			}
+			return fmt.Errorf("a page: %w", err)
+		}
+		d.last = &page{Page: decoded}
+		d.cover(d.last)
+	}
+	if step.Conflicts.Data != "" && d.last != nil {
+		d.last.conflicts = append(d.last.conflicts, step.Conflicts)
 	}
 	if step.Log != "" {
 		d.log = append(d.log, stretch{step.Log, step.Cursor, step.Through})
@@ -69,7 +80,7 @@ func (d *Download) Add(step *wire.Snapshot) error {
 }
 
 // cover lays a page over the ranges of earlier ones.
-func (d *Download) cover(page *wire.Page) {
+func (d *Download) cover(page *page) {
 	first := sort.Search(len(d.ranges), func(i int) bool { return d.ranges[i].through.Compare(page.After) > 0 })
 	end := sort.Search(len(d.ranges), func(i int) bool { return d.ranges[i].after.Compare(page.Through) >= 0 })
 	spans := []span{{page.After, page.Through, page}}
@@ -83,7 +94,7 @@ func (d *Download) cover(page *wire.Page) {
 }
 
 // pageOf returns the last page that covered a key, or nil.
-func (d *Download) pageOf(key Key) *wire.Page {
+func (d *Download) pageOf(key lens.Key) *page {
 	i := sort.Search(len(d.ranges), func(i int) bool { return d.ranges[i].through.Compare(key) >= 0 })
 	if i == len(d.ranges) || d.ranges[i].after.Compare(key) >= 0 {
 		return nil
@@ -91,59 +102,65 @@ func (d *Download) pageOf(key Key) *wire.Page {
 	return d.ranges[i].page
 }
 
-// Install replaces the records with those of a download that has taken its last step, and returns the
-// conflicts that it found in the log. After an error only the download is gone.
-func (r *Replica) Install(last *wire.Snapshot) (conflicts []lens.Conflict, err error) {
-	d, state := r.Download, lens.NewState(r.Translator())
-	r.Download, state.Chains = Download{}, lens.Chains{}
-	defer func() { state.Chains = nil }()
+// Install replaces the records with those of a download that has taken its last step. Its news has only what is erased and
+// the device's own edits, since any record may have changed. After an error only the download is gone.
+func (r *Replica) Install(last *wire.Snapshot) (news News, err error) {
+	d, fresh := r.Download, New(r.Translator(), r.Author)
+	r.Download = Download{}
 	for key, record := range r.All {
 		if d.keep && d.pageOf(key) == nil {
-			state.Put(key.Table, key.ID, record.Clone())
+			fresh.Put(key, record.Clone())
 		}
 	}
 	for _, s := range d.ranges {
-		if err := s.unpackInto(state); err != nil {
-			return nil, err
+		if err := s.unpackInto(fresh.State); err != nil {
+			return News{}, err
 		}
 	}
 	for _, s := range d.log {
-		err := wire.EachChange(s.frames, func(change *wire.Change) error {
-			edits, err := decodeEdits(change)
-			for i := range edits {
-				from := change.Origin(i, &edits[i])
-				for index := range edits[i].Ops {
-					op := &edits[i].Ops[index]
-					key := Key{Table: op.Table, ID: op.ID}
-					if s.through != (Key{}) && key.Compare(s.through) > 0 {
-						continue
-					}
-					page := d.pageOf(key)
-					if from.Position > s.after && (page == nil || from.Position > page.AsOf) {
-						conflicts = state.ApplyOp(op, index, from, conflicts)
-					}
-				}
+		isWanted := func(step *lens.Step) bool {
+			after := s.after
+			if page := d.pageOf(step.Key); page != nil {
+				after = max(after, page.AsOf)
+			} else if d.keep {
+				after = max(after, r.Cursor)
 			}
-			return err
-		})
-		if err != nil {
-			return nil, err
+			return step.Stamp.Position > after && (s.through == lens.Key{} || step.Key.Compare(s.through) <= 0)
+		}
+		if err := wire.EachChange(s.frames, func(change *wire.Change) error { return fresh.read(change, &news, isWanted) }); err != nil {
+			return News{}, err
 		}
 	}
-	r.State, r.Cursor, r.Time = state, last.Cursor, last.Time
-	return conflicts, nil
+	r.State, r.Cursor, r.Time, r.Downloaded = fresh.State, last.Cursor, last.Time, last.Cursor
+	return News{Applied: news.Applied, Erased: news.Erased}, nil
 }
+
+func (s span) has(key lens.Key) bool { return s.after.Compare(key) < 0 && key.Compare(s.through) <= 0 }
 
 func (s span) unpackInto(state *lens.State) error {
 	records, err := s.page.Unpack()
+	if err != nil {
+		return err
+	}
 	for _, keyed := range records {
-		if s.after.Compare(keyed.Key) < 0 && keyed.Compare(s.through) <= 0 {
+		if s.has(keyed.Key) {
 			record := new(lens.Record)
 			if err := wire.DecodeRecord(keyed.Body, record); err != nil {
 				return fmt.Errorf("record %q: %w", keyed.ID, err)
 			}
-			state.Put(keyed.Table, keyed.ID, record)
+			state.Put(keyed.Key, record)
 		}
 	}
-	return err
+	for _, packed := range s.page.conflicts {
+		conflicts, err := wire.UnpackConflicts(packed)
+		if err != nil {
+			return fmt.Errorf("the conflicts of a page: %w", err)
+		}
+		for _, c := range conflicts {
+			if record := state.Record(c.Record.Table, c.Record.ID); record != nil && s.has(c.Record) {
+				record.Conflicts = append(record.Conflicts, c.Conflict)
+			}
+		}
+	}
+	return nil
 }

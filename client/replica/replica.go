@@ -1,78 +1,170 @@
-// Package replica holds a device's copy of one space: the server's cells as of a cursor.
+// Package replica holds a device's copy of one space: the server's cells as of a cursor, and the open conflicts that concern the device.
 //
-// It applies changes just as a server does, and so finds the same conflicts. It sets a snapshot's
-// steps aside until the last has come, so a reader never sees half of one. It knows nothing of
-// pending edits or of storage, and is not locked.
+// It installs what the leader decided, and merges nothing. It sets a download's steps aside until the last has come, so a
+// reader never sees half of one. It knows nothing of pending edits or of storage, and is not locked.
 package replica
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A Key names a record within its space.
-type Key = wire.Key
-
 // A Replica is one space.
 type Replica struct {
 	*lens.State
+	// Author is the device's id. The replica keeps only the conflicts in which that made a side, or all if it is empty.
+	Author string
 	Cursor uint64
 	Time   uint64 // of the change at the cursor: see [wire.Follow]
-	// Download is the snapshot that is on its way, if its Resume is not empty.
+	// Downloaded is the position of the last download. Every entry since has been read.
+	Downloaded uint64
+	// Download is the one that is on its way, if its Resume is not empty.
 	Download Download
 }
 
-// New returns an empty replica.
-func New(t *lens.Translator) *Replica { return &Replica{State: lens.NewState(t)} }
+// News is what a stretch of the log has brought.
+type News struct {
+	// Touched are the records that have changed, perhaps with repeats.
+	Touched []lens.Key
+	// Conflicts are those that have been opened, changed or closed, in order.
+	Conflicts []ConflictNews
+	// Applied are the device's own edits.
+	Applied []Applied
+	// Erased are records, fields and files, as an effect of kind [lens.Erase] names them.
+	Erased []lens.Address
+}
 
-// Advance applies a change that directly follows the cursor, and keeps none of its memory. It
-// returns the records that it touched. After an error nothing has changed.
-func (r *Replica) Advance(change *wire.Change) (touched []Key, conflicts []lens.Conflict, err error) {
-	if change.Position != r.Cursor+1 {
-		return nil, nil, fmt.Errorf("a change at %d does not follow %d", change.Position, r.Cursor)
+// ConflictNews is about one conflict of a record.
+type ConflictNews struct {
+	Record lens.Key
+	ID     lens.ConflictID
+	// Open is nil if the replica no longer has the conflict.
+	Open *lens.Conflict
+}
+
+// Applied says that the log has applied an edit of the device.
+type Applied struct {
+	lens.Stamp
+	// First is the key of the edit's first op. If that was retried, it is not the key in the stamp.
+	First lens.OpKey
+	Stray bool // as in a [wire.Verdict]
+}
+
+// New returns an empty replica for a device.
+func New(t *lens.Translator, author string) *Replica {
+	return &Replica{State: lens.NewState(t), Author: author}
+}
+
+// Advance installs a change that directly follows the cursor, and keeps none of its memory. After an error nothing has changed.
+func (r *Replica) Advance(change *wire.Change) (news News, err error) {
+	if change.Position <= r.Cursor || change.Previous() > r.Cursor {
+		return news, fmt.Errorf("a change at %d does not follow %d", change.Position, r.Cursor)
 	}
-	edits, err := decodeEdits(change)
-	if err != nil {
-		return nil, nil, err
-	}
-	r.Time, r.Chains = change.Time, lens.Chains{}
-	defer func() { r.Chains = nil }()
 	own := *change
-	own.Subject, own.Author = strings.Clone(change.Subject), strings.Clone(change.Author)
-	for i, edit := range edits {
-		r.Cursor++
-		conflicts = append(conflicts, r.Apply(edit.Ops, own.Origin(i, &edit))...)
-		for _, op := range edit.Ops {
-			touched = append(touched, Key{Table: op.Table, ID: op.ID})
-		}
+	own.Subject, own.Author, own.Results.Data = strings.Clone(own.Subject), strings.Clone(own.Author), strings.Clone(own.Results.Data)
+	if own.Edits, err = own.Edits.Unpack(); err == nil {
+		err = own.Each(nil, new(wire.Entry), func(*wire.Entry) error { return nil })
 	}
-	return touched, conflicts, nil
+	if err != nil {
+		return news, fmt.Errorf("the change at %d: %w", change.Position, err)
+	}
+	r.Cursor, r.Time = change.Last(), change.Time
+	err = r.read(&own, &news, func(*lens.Step) bool { return true })
+	return news, err
 }
 
-// decodeEdits returns the edits of a change, in memory of their own.
-func decodeEdits(change *wire.Change) ([]wire.Edit, error) {
-	edits := make([]wire.Edit, change.Edits.Count)
-	for i, body := range change.Edits.All {
-		if body == "" {
-			continue
-		}
-		if err := edits[i].Decode(strings.Clone(body)); err != nil {
-			return nil, fmt.Errorf("the edit at %d: %w", change.Position+uint64(i), err)
-		}
-	}
-	return edits, nil
-}
-
-// All ranges over the records, deleted ones included, in no order.
-func (r *Replica) All(yield func(Key, *lens.Record) bool) {
-	for table := range r.Tables() {
-		for id, record := range r.Records(table) {
-			if !yield(Key{Table: table, ID: id}, record) {
-				return
+// read installs the steps of a change that are wanted.
+func (r *Replica) read(change *wire.Change, news *News, isWanted func(*lens.Step) bool) error {
+	return change.Each(nil, new(wire.Entry), func(e *wire.Entry) error {
+		if len(e.Ops) > 0 { // so that no cell keeps a whole run in memory
+			if err := e.Decode(strings.Clone(e.Body)); err != nil {
+				return err
 			}
+		}
+		if len(e.Ops) > 0 && change.Author == r.Author {
+			news.Applied = append(news.Applied, Applied{e.Stamp, e.Stamp.Of(&e.Ops[0], 0).Op, slices.ContainsFunc(e.Effects, opensStray)})
+		}
+		for step := range e.Steps() {
+			if step.Effect != nil && step.Effect.Kind == lens.Erase {
+				r.erase(step.Effect.Record, news)
+			} else if isWanted(step) {
+				r.install(step, news)
+			}
+		}
+		return nil
+	})
+}
+
+func opensStray(e lens.Effect) bool {
+	return slices.ContainsFunc(e.Opened, func(c lens.Conflict) bool { return c.Kind == lens.Stray })
+}
+
+func (r *Replica) install(step *lens.Step, news *News) {
+	key, e := step.Key, step.Effect
+	news.Touched = append(news.Touched, key)
+	if e == nil {
+		r.State.Install(step)
+		return
+	}
+	kept := 0
+	if before := r.Record(key.Table, key.ID); before != nil {
+		kept = len(before.Conflicts)
+		for i := 0; i < len(before.Conflicts) && (len(e.Closed) > 0 || replaces(e)); i++ {
+			if id := before.Conflicts[i].ID(); replaces(e) || slices.Contains(e.Closed, id) {
+				kept, news.Conflicts = kept-1, append(news.Conflicts, ConflictNews{Record: key, ID: id})
+			}
+		}
+	}
+	record := r.State.Install(step)
+	if record == nil {
+		return
+	}
+	for kept > 0 && record.Conflicts[kept-1].Position() == step.Stamp.Position { // a later op of an edit may add to its conflicts
+		kept--
+	}
+	opened := slices.DeleteFunc(record.Conflicts[kept:], func(c lens.Conflict) bool { return r.Author != "" && !c.Concerns(r.Author) })
+	record.Conflicts = record.Conflicts[:kept+len(opened)]
+	for _, c := range opened {
+		news.Conflicts = append(news.Conflicts, ConflictNews{key, c.ID(), &c})
+	}
+}
+
+// replaces reports whether an effect takes away all that its record had.
+func replaces(e *lens.Effect) bool {
+	return e.Kind == lens.Put || e.Kind == lens.Drop || e.Kind == lens.Erase
+}
+
+// Forget drops the copies of some erased records, and the values of some erased fields. space is the replica's own,
+// and the addresses have their homes spelled out.
+func (r *Replica) Forget(space string, erased []lens.Address) (news News) {
+	for _, a := range erased {
+		if a.Home == space {
+			a.Home = ""
+		}
+		r.erase(a, &news)
+	}
+	return news
+}
+
+func (r *Replica) erase(erased lens.Address, news *News) {
+	news.Erased = append(news.Erased, erased)
+	if erased.ID != "" {
+		if record := r.Record(erased.Table, erased.ID); record != nil && record.Home == erased.Home {
+			r.install(&lens.Step{Key: erased.Key, Effect: &lens.Effect{Kind: lens.Erase, Record: erased}}, news)
+		}
+		return
+	}
+	for key, record := range r.All {
+		closed, isChanged := record.EraseSlot(erased.Table)
+		for _, id := range closed {
+			news.Conflicts = append(news.Conflicts, ConflictNews{Record: key, ID: id})
+		}
+		if isChanged {
+			news.Touched = append(news.Touched, key)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -19,17 +20,17 @@ func create(id string) string {
 }
 
 func advance(r *replica.Replica, position uint64, bodies ...string) error {
-	_, _, err := r.Advance(&wire.Change{Position: position, Version: 1, Edits: wire.MakeEdits(bodies...)})
+	_, err := r.Advance(&wire.Change{Position: position, Version: 1, Edits: wire.MakeEdits(bodies...)})
 	return err
 }
 
 var inspections = apps.Catalog().Version(1).Table("inspections").Slot
 
-func key(id string) wire.Key { return wire.Key{Table: inspections, ID: id} }
+func key(id string) lens.Key { return lens.Key{Table: inspections, ID: id} }
 
 // page returns a step with a page that holds these records, and covers the ids after one and through another.
 func page(t *testing.T, after, through string, asOf uint64, ids ...string) *wire.Snapshot {
-	server := replica.New(apps)
+	server := replica.New(apps, "ana")
 	var records []wire.KeyedRecord
 	for _, id := range ids {
 		must.Do(t, advance(server, server.Cursor+1, create(id)))
@@ -52,7 +53,7 @@ func expect(t *testing.T, r *replica.Replica, want string) {
 }
 
 func TestAChangeIsTakenWholeOrNotAtAll(t *testing.T) {
-	r := replica.New(apps)
+	r := replica.New(apps, "ana")
 	must.Do(t, advance(r, 1, create("a"), "", create("b")))
 	for what, err := range map[string]error{
 		"a repeat":         advance(r, 3, create("c")),
@@ -68,7 +69,7 @@ func TestAChangeIsTakenWholeOrNotAtAll(t *testing.T) {
 
 func TestADownloadShowsOnlyOnceItIsWhole(t *testing.T) {
 	for keep, want := range map[bool]string{false: "9: a d k l", true: "9: a d k l y"} {
-		r := replica.New(apps)
+		r := replica.New(apps, "ana")
 		must.Do(t, advance(r, 1, create("c"), create("y")))
 		if r.Download.Add(page(t, "", "z", 5, "stray")) == nil {
 			t.Error("a step was taken without its first")
@@ -89,7 +90,7 @@ func TestADownloadShowsOnlyOnceItIsWhole(t *testing.T) {
 }
 
 func TestADamagedPageIsRefusedAndCanBeSentAgain(t *testing.T) {
-	r, sound := replica.New(apps), page(t, "", "z", 5, "a")
+	r, sound := replica.New(apps, "ana"), page(t, "", "z", 5, "a")
 	must.Do(t, r.Download.Add(&wire.Snapshot{First: true, Resume: "first"}))
 	for bit := range 8 * len(sound.Page) {
 		damaged, flipped := *sound, []byte(sound.Page)
@@ -101,4 +102,28 @@ func TestADamagedPageIsRefusedAndCanBeSentAgain(t *testing.T) {
 	must.Do(t, r.Download.Add(sound))
 	must.Get(r.Install(&wire.Snapshot{Cursor: 5}))
 	expect(t, r, "5: a")
+}
+
+func TestAReplicaKeepsItsOwnConflictsAndForgetsWhatIsErased(t *testing.T) {
+	r, title := replica.New(apps, "ana"), apps.Catalog().Version(1).Table("inspections").Field("title").Slot
+	log := func(author string, change wire.Change) replica.News {
+		change.Position, change.Author, change.Writer, change.Seq, change.Version = r.Cursor+1, author, 1, r.Cursor+1, 1
+		return must.Get(r.Advance(&change))
+	}
+	retitle := wire.Change{Edits: wire.MakeEdits(create("a")), Results: wire.PackResults(wire.Result{Effects: []lens.Effect{{Overwrote: []schema.Slot{title}}}})}
+	own, lost, others := log("ana", wire.Change{Edits: wire.MakeEdits(create("a"), create("b"))}), log("bo", retitle), log("cy", retitle)
+	if len(own.Applied) != 2 || len(lost.Applied) != 0 || len(lost.Conflicts) != 1 || len(others.Conflicts) != 0 || len(r.Record(inspections, "a").Conflicts) != 1 {
+		t.Errorf("the news was %+v, %+v and %+v", own, lost, others)
+	}
+	erase := func(key lens.Key, home string) replica.News {
+		return log("", wire.OwnChange(lens.Effect{Kind: lens.Erase, Record: lens.Address{Key: key, Home: home}}))
+	}
+	erase(key("b"), "elsewhere")
+	expect(t, r, "5: a b")
+	erase(key("b"), "")
+	expect(t, r, "6: a")
+	news := erase(lens.Key{Table: title}, "")
+	if a := r.Record(inspections, "a"); a.Last(title) != nil || len(a.Conflicts) != 0 || len(news.Touched) != 1 || news.Conflicts[0].Open != nil {
+		t.Errorf("after the field's erasure the record is %+v, and the news %+v", a, news)
+	}
 }

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -18,18 +17,6 @@ type Batch struct {
 	start int    // of the last run in rows
 	edits int
 	full  bool
-
-	refused *lens.Translator // see [pushes]
-	trimFor *lens.Translator
-	trimmed bool // some base has been left out
-	decoded wire.Edit
-}
-
-// TrimFor has the batch leave out the bases that the device's catalog has no use for. It comes before any Add.
-func (b *Batch) TrimFor(t *lens.Translator) {
-	if t != b.refused {
-		b.trimFor = t
-	}
 }
 
 // Pushed reports whether the edit that has number head.Seq is on its way already. Add passes over such an
@@ -55,7 +42,6 @@ func (b *Batch) Add(head *wire.Run, body string) bool {
 	if len(body) > wire.MaxEditBytes {
 		body = "" // the server rejects this under the edit's number, so the queue moves on
 	}
-	body, trimmed := b.decoded.Trimmed(body, b.trimFor)
 	continues := b.continues(head) && len(b.rows)-b.start+len(body) <= runBytes
 	b.full = b.edits == wire.MaxPushEdits || b.edits > 0 && len(b.rows)+len(body) > b.limit ||
 		!continues && len(b.runs) == wire.MaxPushRuns
@@ -68,7 +54,7 @@ func (b *Batch) Add(head *wire.Run, body string) bool {
 		b.runs = append(b.runs, run)
 	}
 	b.rows = wire.AppendString(b.rows, body)
-	b.edits, b.trimmed = b.edits+1, b.trimmed || trimmed
+	b.edits++
 	run := &b.runs[len(b.runs)-1]
 	run.Edits = wire.EditsOf(run.Edits.Count+1, wire.Freeze(b.rows[b.start:]))
 	return true
@@ -84,8 +70,8 @@ func (b *Batch) continues(head *wire.Run) bool {
 
 // A writer numbers its edits from 1.
 type writer struct {
-	space  string
-	launch uint64
+	space string
+	id    uint64
 }
 
-func writerOf(run *wire.Run) writer { return writer{run.Space, run.Launch} }
+func writerOf(run *wire.Run) writer { return writer{run.Space, run.Writer} }

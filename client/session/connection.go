@@ -47,6 +47,7 @@ type connection struct {
 	window       flow.Window
 	pongs        []wire.Frame // still to be sent
 	node         uint64
+	epoch        uint64
 	welcomed     time.Time
 	renewAt      time.Time // zero if the token never expires
 	pushAt       time.Time // no push before then
@@ -70,7 +71,7 @@ func (c *connection) run(ctx context.Context) error {
 	}
 	defer c.socket.CloseNow()
 	c.opened = time.Now()
-	hello := &wire.Hello{Protocol: wire.Protocol, Token: token, Level: expr.Level, Home: c.route.home()}
+	hello := &wire.Hello{Protocol: wire.Protocol, Token: token, Level: expr.Level, Home: c.route.home(), SDK: sdk}
 	c.device.Hello(hello)
 	c.author = hello.Author
 	c.queue(c.route.brevity.greeting(hello)...)
@@ -113,3 +114,6 @@ func (s *Session) token(ctx context.Context) (string, error) {
 	defer cancel()
 	return s.route.Token(ctx)
 }
+
+// sdk names this library to operators.
+const sdk = "go/0.2.0"

@@ -294,7 +294,7 @@ func (j job) sync(t *testing.T, shape link.Link, seed uint64) (took time.Duratio
 		}
 		made, largest := map[string]uint64{}, dice.IntN(j.edits+1)
 		for i := range j.edits + 1 {
-			edit := queued{wire.Run{Space: fmt.Sprint("s:", i/97%3), Launch: 1}, noise(editBytes)}
+			edit := queued{wire.Run{Space: fmt.Sprint("s:", i/97%3), Writer: 1}, noise(editBytes)}
 			if i == largest {
 				edit.body = noise(j.largestEdit)
 			}

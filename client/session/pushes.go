@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/flow"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -24,12 +23,8 @@ type pushes struct {
 	// losses rises when a server has lost the start of a push, and falls with each push that is decided.
 	// Pushes shrink with it until one fits in a connection, so progress never depends on a server's memory.
 	losses int
-	skip   bool // the front of the queue has met a gap
 
 	decided Amount // of the present backlog
-	// refused is the catalog for which a server has turned down a trimmed push. Until the device has another, the rest
-	// of the backlog goes with all its bases.
-	refused *lens.Translator
 
 	// These are of the present connection.
 	rewind  bool         // the next push must be announced as the front of the queue
@@ -40,10 +35,9 @@ type pushes struct {
 
 // A flight is one push.
 type flight struct {
-	runs       []wire.Run
-	edits      int
-	last       map[writer]uint64 // the highest number of each writer; nil unless more of the queue may follow at once
-	trimmedFor *lens.Translator
+	runs  []wire.Run
+	edits int
+	last  map[writer]uint64 // the highest number of each writer; nil unless more of the queue may follow at once
 	flow.Transfer
 	inParts bool
 	begun   bool // on this connection
@@ -65,7 +59,7 @@ func (p *pushes) restart() {
 }
 
 func (p *pushes) reconnect() {
-	p.rewind, p.drops, p.pongs = p.skip, nil, 0
+	p.rewind, p.drops, p.pongs = false, nil, 0
 	p.restart()
 }
 
@@ -76,11 +70,11 @@ func (p *pushes) build(window *flow.Window, fill func(*Batch)) *flight {
 	if n == wire.MaxPushes || n > 0 && p.flights[n-1].last == nil {
 		return nil
 	}
-	batch := Batch{limit: min(windowsPerPush*window.Size(), maxPushBytes>>p.losses), ahead: p.flights, refused: p.refused}
+	batch := Batch{limit: min(windowsPerPush*window.Size(), maxPushBytes>>p.losses), ahead: p.flights}
 	if fill(&batch); batch.edits == 0 {
 		return nil
 	}
-	f := &flight{runs: batch.runs, edits: batch.edits, trimmedFor: batch.trimFor}
+	f := &flight{runs: batch.runs, edits: batch.edits}
 	if batch.full {
 		f.last = map[writer]uint64{}
 	}
@@ -90,7 +84,7 @@ func (p *pushes) build(window *flow.Window, fill func(*Batch)) *flight {
 			f.last[writerOf(run)] = run.Seq + uint64(run.Edits.Count) - 1
 		}
 	}
-	f.Frame = wire.Freeze(wire.AppendFrame(nil, &wire.Push{Runs: f.runs, Trimmed: batch.trimmed}))
+	f.Frame = wire.Freeze(wire.AppendFrame(nil, &wire.Push{Runs: f.runs}))
 	p.flights = append(p.flights, f)
 	return f
 }
@@ -106,7 +100,7 @@ func (p *pushes) unsent() *flight {
 // append adds a push, or as much of it as the message has room for.
 func (p *pushes) append(message []byte, f *flight, window *flow.Window) []byte {
 	if p.rewind {
-		message, p.rewind = wire.AppendFrame(message, &wire.Rewind{Skip: p.skip}), false
+		message, p.rewind = wire.AppendFrame(message, &wire.Rewind{}), false
 	}
 	if f.begun = true; !f.inParts && len(f.Frame) <= window.Cut() {
 		f.Sent = len(f.Frame)
@@ -157,13 +151,8 @@ func (p *pushes) answered(outcomes []wire.Outcome) {
 	status := outcomes[len(outcomes)-1].Status
 	if status == wire.Incomplete {
 		p.losses = min(p.losses+2, maxLosses)
-	} else {
-		p.skip = status == wire.Gap
 	}
 	first := p.flights[0]
-	if status == wire.NeedsBases {
-		p.refused = first.trimmedFor
-	}
 	if status != wire.Decided || len(outcomes) < len(first.runs) {
 		p.flights, p.current, p.rewind = nil, nil, true
 		return
@@ -173,7 +162,7 @@ func (p *pushes) answered(outcomes []wire.Outcome) {
 	}
 	p.flights, p.losses = slices.Delete(p.flights, 0, 1), max(p.losses-1, 0)
 	if p.decided = p.decided.plus(Amount{first.edits, len(first.Frame)}); first.last == nil {
-		p.decided, p.refused = Amount{}, nil
+		p.decided = Amount{}
 	}
 	if p.current == first {
 		p.current = nil

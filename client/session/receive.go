@@ -138,6 +138,8 @@ func (c *connection) handle(f wire.Frame) error {
 		return nil
 	case *wire.Close:
 		return f
+	case *wire.Unknown:
+		return nil
 	}
 	return fmt.Errorf("%w: it sent a %T", ErrProtocol, f)
 }
@@ -216,7 +218,7 @@ func (c *connection) echo(f *wire.Echo) error {
 	} else if !kept {
 		return nil
 	}
-	change.Subject, change.Author = c.subject, c.author
+	change.Epoch, change.Subject, change.Author = c.epoch, c.subject, c.author
 	return c.handle(&change)
 }
 
@@ -267,20 +269,16 @@ func onFeed[F any](c *connection, space string, frame F, take func(*feed, F) (bo
 // takeChange cuts off the edits that the device has already.
 func (f *feed) takeChange(change *wire.Change) (bool, error) {
 	if f.tail {
-		f.tail, f.cursor = false, change.Position-1
+		f.tail, f.cursor = false, change.Previous()
 	}
-	if change.Position > f.cursor+1 {
+	if change.Previous() > f.cursor {
 		return false, fmt.Errorf("a gap from %d to %d", f.cursor, change.Position)
 	}
 	if change.Edits.Count == 0 || change.Last() <= f.cursor {
 		return false, nil
 	}
-	held := f.cursor + 1 - change.Position
-	if f.cursor = change.Last(); held == 0 {
-		return true, nil
-	}
-	edits, err := change.Edits.After(int(held))
-	change.Position, change.Seq, change.Edits = change.Position+held, change.Seq+held, edits
+	err := change.CutThrough(f.cursor)
+	f.cursor = change.Last()
 	return true, err
 }
 
@@ -325,7 +323,7 @@ func (c *connection) welcome(f *wire.Welcome) error {
 		return err
 	}
 	c.mu.Lock()
-	c.subject, c.node = f.Subject, f.Node
+	c.subject, c.node, c.epoch = f.Subject, f.Node, f.Epoch
 	first := c.welcomed.IsZero()
 	if first {
 		c.welcomed = time.Now()
@@ -375,7 +373,7 @@ func (c *connection) verdicts(f *wire.Verdicts) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for i := range runs[:decided] {
-		c.inbox.Decided(&runs[i], f.Outcomes[i].Through)
+		c.inbox.Decided(&runs[i], f.Outcomes[i].Through())
 		reached := uint64(math.MaxUint64)
 		if feed := c.feed(runs[i].Space); feed != nil && feed.open {
 			reached = feed.cursor

@@ -1,4 +1,4 @@
-// Package session keeps one device connected, as docs/protocol.md describes.
+// Package session keeps one device connected, as spec/protocol.md describes.
 //
 // A session holds no records and no queue. It finds a node, says hello, keeps the token fresh,
 // checks each feed for gaps, and cuts the queue into pushes that suit the link. What to send and what to do with
@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/flow"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -242,10 +243,10 @@ type question struct {
 }
 
 // Erased asks which of some records of a space have been erased. It waits through any time offline.
-func (s *Session) Erased(ctx context.Context, space string, records []wire.Key) (*wire.Erased, error) {
+func (s *Session) Erased(ctx context.Context, space string, records []lens.Address) (*wire.Erased, error) {
 	s.asking.Lock()
 	defer s.asking.Unlock()
-	q := &question{&wire.Erased{ID: NewLaunch(), Space: space, Keys: records}, make(chan *wire.Erased, 1)}
+	q := &question{&wire.Erased{ID: rand.Uint64N(value.MaxSafeInt), Space: space, Records: records}, make(chan *wire.Erased, 1)}
 	set := func(q *question) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -316,15 +317,5 @@ func (s *Session) forgetPushes() {
 	s.pushes.flights = nil
 }
 
-// NewLaunch returns a random launch number.
-func NewLaunch() uint64 { return 1 + rand.Uint64N(value.MaxSafeInt-1) }
-
-// RejectionOf returns the rejection that covers an edit of a decided run, or nil if it was applied.
-func RejectionOf(seq uint64, outcome *wire.Outcome) *wire.Rejection {
-	for i := range outcome.Rejections {
-		if r := &outcome.Rejections[i]; seq-r.Seq < r.Count {
-			return r
-		}
-	}
-	return nil
-}
+// NewWriter returns a random number for a writer.
+func NewWriter() uint64 { return 1 + rand.Uint64N(value.MaxSafeInt) }

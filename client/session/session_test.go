@@ -205,7 +205,7 @@ func (h *holed) Fill(batch *Batch) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, seq := range h.seqs {
-		batch.Add(&wire.Run{Space: space, Launch: 1, Seq: seq}, "edit")
+		batch.Add(&wire.Run{Space: space, Writer: 1, Seq: seq}, "edit")
 	}
 }
 
@@ -218,26 +218,27 @@ func (h *holed) Outcome(_ *wire.Run, outcome *wire.Outcome) error {
 	return nil
 }
 
-// A node that limits a subject's rate may never take two pushes in a row.
-func TestEachGapIsSkippedEvenIfTheDeviceIsToldToWait(t *testing.T) {
+func TestAPushThatIsDecidedInPartGoesOnFromItsFirstUndecidedRun(t *testing.T) {
 	url, accept := listen(t)
 	t.Cleanup(New(Network{URLs: []string{url}}, &holed{probe: new(probe), seqs: []uint64{2, 4, 6}}, space).Start(t.Context()))
-	s, gap, decided := accept(), wire.Outcome{Status: wire.Gap}, wire.Outcome{}
+	s, later, decided := accept(), wire.Outcome{Status: 77}, wire.Outcome{}
 	welcome(s)
+	s.send(&wire.Unknown{Kind: 120})
 	for i, step := range []struct {
 		first  uint64
-		skip   bool
 		answer []wire.Outcome
 	}{
-		{2, false, []wire.Outcome{gap}},
-		{2, true, nil},
-		{2, true, []wire.Outcome{decided, gap}},
-		{4, true, []wire.Outcome{decided}},
-		{6, false, nil},
+		{2, []wire.Outcome{later}},
+		{2, nil},
+		{2, []wire.Outcome{decided, later}},
+		{4, []wire.Outcome{decided}},
+		{6, nil},
 	} {
-		skip := i > 0 && expect[*wire.Rewind](s).Skip
-		if push := expect[*wire.Push](s); push.Runs[0].Seq != step.first || skip != step.skip {
-			t.Fatalf("push %d is %+v, with skip %t", i, push, skip)
+		if i > 0 {
+			expect[*wire.Rewind](s)
+		}
+		if push := expect[*wire.Push](s); push.Runs[0].Seq != step.first {
+			t.Fatalf("push %d is %+v", i, push)
 		}
 		s.send(&wire.Verdicts{Outcomes: step.answer})
 	}

@@ -17,58 +17,41 @@ var layers = [][]string{
 	{"model/value", "js/console", "internal/contain", "internal/must", "internal/pause", "internal/prefetch"},
 	{"model/expr", "internal/budget", "internal/edge/socket", "internal/edge/filestore"},
 	{"model/schema"},
-	{"model/threeway"},
+	{"model/threeway", "model/items"},
 	{"model/lens"},
 	{"model/wire", "model/rules"},
-	{"model/flow", "lab/link", "lab/mutants", "lab/postgres"},
-	{"client", "internal/edge/api/model", "internal/edge/auth", "internal/edge/trail", "internal/edge/console"},
+	{"model/flow", "model/pending", "model/resolve", "lab/link", "lab/mutants", "lab/postgres"},
+	{"client", "model/story", "internal/edge/api/model", "internal/edge/auth", "internal/edge/trail", "internal/edge/console"},
 	{"internal/replication", "internal/ops/local"},
-	{"internal/edge/ownership", "internal/edge/pieces", "internal/ops/admin", "internal/shard/space"},
-	{"internal/shard/feed", "internal/shard/reads", "internal/shard/routing", "internal/ops/expiry", "internal/ops/pulse", "internal/ops/scrub"},
+	{"internal/edge/ownership", "internal/edge/pieces", "internal/ops/admin", "internal/shard/command"},
+	{"internal/shard/store"},
+	{"internal/shard/space"},
+	{"internal/shard/lead"},
+	{"internal/shard/seat"},
+	{"internal/shard/erase", "internal/shard/quota"},
+	{"internal/shard/files"},
+	{"internal/shard/move"},
+	{"internal/shard/decide", "internal/shard/census"},
+	{"internal/shard/query", "internal/shard/program"},
+	{"internal/shard/upkeep"},
+	{"internal/shard/machine"},
+	{"internal/shard/shardtest"},
+	{"internal/shard/feed", "internal/shard/reads", "internal/shard/routing", "internal/ops/expiry", "internal/ops/pulse", "internal/ops/repair", "internal/ops/scrub"},
 	{"internal/edge/presence", "internal/edge/revocation", "internal/ops/check", "internal/ops/importer", "internal/ops/sink"},
 	{"internal/edge/files"},
-	{"internal/ops/backup"},
-	{"internal/edge/api", "internal/edge/gateway", "internal/ops/drafts", "internal/release01"},
+	{"internal/ops/backup", "internal/ops/erasure"},
+	{"internal/release01"},
+	{"internal/edge/api", "internal/edge/gateway", "internal/ops/drafts", "internal/ops/upgrade"},
 	{"internal/node", "lab/history"},
-	{"lab/faults", "lab/fleet"},
-	{"internal/ops/cli"},
+	{"lab/faults", "lab/fleet", "lab/released", "lab/simshard"},
+	{"internal/ops/cli", "lab/sim"},
 	{"cmd", "examples", "lab/bench", "lab/faults/faultnode", "lab/harness", "lab/promises", "lab/surroundings"},
-
-	// The core that will replace the one above, with each package at its future path.
-	{"next/model/items"},
-	{"next/model/lens"},
-	{"next/model/wire", "next/model/rules"},
-	{"next/model/flow", "next/model/pending", "next/model/resolve"},
-	{"next/client", "next/model/story", "next/internal/edge/api/model"},
-	{"next/internal/shard/command", "next/internal/ops/admin"},
-	{"next/internal/shard/store"},
-	{"next/internal/shard/space"},
-	{"next/internal/shard/lead"},
-	{"next/internal/shard/seat"},
-	{"next/internal/shard/erase", "next/internal/shard/quota"},
-	{"next/internal/shard/files"},
-	{"next/internal/shard/move"},
-	{"next/internal/shard/decide", "next/internal/shard/census"},
-	{"next/internal/shard/query", "next/internal/shard/program"},
-	{"next/internal/shard/upkeep"},
-	{"next/internal/shard/machine"},
-	{"next/internal/shard/shardtest"},
-	{"next/internal/shard/feed", "next/internal/shard/reads", "next/internal/shard/routing", "next/internal/ops/expiry", "next/internal/ops/repair", "next/internal/ops/scrub"},
-	{"next/internal/edge/presence", "next/internal/ops/check"},
-	{"next/internal/edge/files"},
-	{"next/internal/ops/backup", "next/internal/ops/erasure"},
-	{"next/internal/edge/api", "next/internal/edge/gateway", "next/internal/ops/drafts", "next/internal/ops/upgrade"},
-	{"next/internal/node"},
-	{"next/lab"},
-	{"lab/sim"},
-	{"next/internal/ops/cli"},
-	{"next/cmd", "next/examples"},
 }
 
 // pure are the packages that compute and do nothing else, which is what lets one set of vectors
 // test them against the TypeScript ones.
 var pure = []string{"model/value", "model/expr", "model/schema", "model/schema/itemwise", "model/threeway", "model/lens", "model/rules", "model/wire", "model/flow",
-	"next/model/items", "next/model/lens", "next/model/wire", "next/model/rules", "next/model/flow", "next/model/pending", "next/model/resolve", "next/model/resolve/field"}
+	"model/items", "model/pending", "model/resolve", "model/resolve/field"}
 
 var effects = []string{"os", "net", "syscall", "log", "math/rand", "crypto/rand"}
 
@@ -78,7 +61,7 @@ var confined = map[string][]string{
 	"cel.dev":                    {"model/expr/cel"},
 	"github.com/go-jose/go-jose": {"internal/edge/auth"},
 	"github.com/minio/minio-go":  {"internal/edge/filestore"},
-	"github.com/spf13/cobra":     {"internal/ops/cli", "next/internal/ops/cli"},
+	"github.com/spf13/cobra":     {"internal/ops/cli"},
 }
 
 func within(path string, folders ...string) bool {
@@ -106,11 +89,11 @@ func fault(from, imported string) string {
 		switch folder, importedLayer := place(ours); {
 		case folder != home && importedLayer >= layer:
 			return "it is not in a lower layer"
-		case ours == "internal/release01" && from != "next/internal/ops/upgrade":
+		case ours == "internal/release01" && from != "internal/ops/upgrade":
 			return "only the upgrade reads what release 0.1 stored"
 		case ours == "internal/must" && !strings.HasSuffix(from, "test"):
 			return "that is only for tests"
-		case within(from, "client", "next/client") && within(ours, "internal", "next/internal", "next/model/resolve", "model/expr/cel", "model/schema/migration"):
+		case within(from, "client") && within(ours, "internal", "model/resolve", "model/expr/cel", "model/schema/migration"):
 			return "a device carries neither the server nor the compiler"
 		}
 		return ""

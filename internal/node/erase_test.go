@@ -187,6 +187,26 @@ func TestErasuresAreAppliedAgainAfterARestore(t *testing.T) {
 	run(second, "restore", "--check", filepath.Join(dir, "later"))
 }
 
+func TestARestoreErasesWhatALaterBackupBesideItHasErased(t *testing.T) {
+	t.Parallel()
+	first, dir := start(t, local.Config{Shards: 2, Migrations: migrations}), t.TempDir()
+	run := func(s *site, args ...string) {
+		t.Helper()
+		if out, err := exec.CommandContext(s.ctx, localtest.Binary(t), append(args, "--url", s.URLs[0])...).CombinedOutput(); err != nil {
+			t.Fatalf("%v: %v: %s", args, err, out)
+		}
+	}
+	first.check(first.edit(crew, "ana", "", titled("create", "old", "gone-old."), titled("create", "other", "kept-other.")))
+	run(first, "backup", filepath.Join(dir, "monday"))
+	must.Get(first.Move(first.ctx, crew, "inspections", "old", 1, "south:crew"))
+	run(first, "erase", "record", crew, "inspections", "old", "--version", "5")
+	run(first, "backup", filepath.Join(dir, "tuesday"))
+
+	second := start(t, local.Config{Shards: 1, Args: []string{"--erase-within", "4s"}})
+	run(second, "restore", filepath.Join(dir, "monday"))
+	second.holdOnly([]string{"kept-other."})
+}
+
 func TestErasingAgainTakesNoChildThatTheListLacks(t *testing.T) {
 	t.Parallel()
 	first, dir := start(t, local.Config{Shards: 1, Migrations: migrations}), t.TempDir()

@@ -28,15 +28,24 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/trail"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/erasure"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/expiry"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/pulse"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/repair"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/scrub"
-	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/upgrade"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/census"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/feed"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/program"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -55,10 +64,12 @@ type Config struct {
 	// MemoryBytes is the size of the budget. See [budget.New].
 	MemoryBytes int
 	// Quotas limit what is stored. The zero value is no limits.
-	Quotas space.Quotas
-	// See [space.Config].
-	LogBytes, HistoryBytes, CacheBytes, IndexedIDs int64
-	// Retention is how long deleted records and idle writers are kept. See [expiry.Run].
+	Quotas quota.Quotas
+	// See [machine.Config].
+	LogBytes, HistoryBytes, CacheBytes int64
+	// MemoBytes bounds what the leaders on this node remember of their spaces. See [lead.Config].
+	MemoBytes int
+	// Retention is how long deleted records, histories and rejected edits are kept. See [expiry.Config].
 	Retention time.Duration
 	// EraseWithin is how soon after an erasure the node's files must be rid of the values. The default is an hour.
 	EraseWithin time.Duration
@@ -72,15 +83,18 @@ type Config struct {
 type Node struct {
 	http.Handler
 	Cluster *cluster.Node
+	Leader  *lead.Leader
+	Upkeep  *upkeep.Upkeep
 	Shards  *routing.Client
-	Files   *files.Service
 	Gateway *gateway.Gateway
+	Files   *files.Service
 
-	disk    *patientDisk
-	store   *space.Store
-	api     *api.Server
-	stop    context.CancelFunc
-	workers sync.WaitGroup
+	disk      *patientDisk
+	store     *machine.Store
+	api       *api.Server
+	upgrading *upgrade.Pending // nil unless the node began with data of release 0.1
+	stop      context.CancelFunc
+	workers   sync.WaitGroup
 
 	published, draining atomic.Bool
 	failed              chan error
@@ -98,12 +112,16 @@ func Start(config Config) (*Node, error) {
 	disk := newPatientDisk(watched, config.Cluster.Logger)
 	config.Cluster.FS = disk
 	registry := prometheus.NewRegistry()
-	config.Cluster.Metrics, config.Cluster.IsHeavy, config.Cluster.Stalls = registry, space.IsHeavy, space.Stalls
-	config.Cluster.MayWait, config.Cluster.Recovered = space.MayWait, space.RecoveredCommand
+	config.Cluster.Metrics, config.Cluster.Format, config.Cluster.MayWait = registry, cluster.DatedFormat, command.MayWait
 	config.Cluster.Steered = config.Steer.Any()
+	config.EraseWithin = cmp.Or(config.EraseWithin, store.DefaultEraseWithin)
 	// A quarter leaves time for a file of the log to be ended, to grow old and to be trimmed.
-	config.Cluster.LogAge = cmp.Or(config.EraseWithin, space.DefaultEraseWithin) / 4
+	config.Cluster.LogAge = config.EraseWithin / 4
 	if err := cluster.Check(config.Cluster); err != nil {
+		return nil, err
+	}
+	upgrading, err := upgrade.Find(config.Cluster.Dir)
+	if err != nil {
 		return nil, err
 	}
 	catalog, err := routing.NewCatalog()
@@ -112,91 +130,94 @@ func Start(config Config) (*Node, error) {
 	}
 	events := &observer{Source: feed.NewSource(), catalog: catalog, corrupt: make(chan uint32, maxCorruptReports)}
 	shared := budget.New(config.MemoryBytes)
-	store, err := openStore(config, events, shared)
+	state, err := openStore(config, events, shared)
 	if err != nil {
 		return nil, err
 	}
 	config.Cluster.Pressure = func() float64 {
-		if load := store.Load(); !load.Storm {
+		if load := state.Load(); !load.Storm {
 			return load.Pressure
 		}
 		return 1 // a storm needs whatever CPU is left
 	}
-	member, err := cluster.Start(config.Cluster, store)
+	member, err := cluster.Start(config.Cluster, state)
 	if err != nil {
-		return nil, errors.Join(err, store.Close())
+		return nil, errors.Join(err, state.Close())
 	}
-	events.member.Store(member)
 	go watched.watch(member.Done(), member.Fail)
 
-	n := &Node{Cluster: member, Shards: routing.New(member, catalog, store.Vetted()), disk: disk, store: store, failed: make(chan error, 1)}
-	n.Shards.Quotas = config.Quotas
-	n.Files = files.New(config.Files, n.Shards, config.Cluster.Logger, registry)
-	n.Files.GuardStore(member)
-	n.Shards.Files = n.Files
+	leader := lead.New(lead.Config{Cluster: member, Replicas: state, MemoBytes: config.MemoBytes})
+	shards := routing.New(member, catalog, leader)
+	decider := decide.New(decide.Config{Leader: leader, Quotas: config.Quotas, Lower: program.Lower, SetAsideBefore: shards.SetAsideBefore})
+	mover := routing.NewMover(shards, decider, config.Files.Quotas.Space)
+	census.Serve(leader)
+	n := &Node{Cluster: member, Leader: leader, Upkeep: state.Upkeep, Shards: shards, disk: disk, store: state, upgrading: upgrading, failed: make(chan error, 1)}
 	hub := feed.NewHub(member, n.Shards)
-	sightings := presence.New(member)
+	sightings := presence.New(member, func(ctx context.Context, home uint32, all []census.Sighting) error {
+		return census.Record(ctx, leader, home, all)
+	})
 	revoked := revocation.Open(member, config.Cluster.Dir, config.Cluster.Logger)
 	verifier, audit := revoked.Guard(config.Verifier), trail.New(config.Cluster.Logger)
 	n.Gateway = gateway.New(gateway.Config{
 		Cluster: member, Shards: n.Shards, Hub: hub, Presence: sightings, Verifier: verifier, Budget: shared, Trail: audit,
-		Load: store.Load, MaxConnections: config.MaxConnections, FanOut: config.FanOut, Steer: config.Steer,
+		Load: state.Load, MaxConnections: config.MaxConnections, FanOut: config.FanOut, Steer: config.Steer,
 		Logger: config.Cluster.Logger, Metrics: registry,
 	})
+	sweeper := repair.New(leader, n.Shards.Count, config.Cluster.Logger)
+	n.Files = files.New(files.Config{
+		Options: config.Files, Shards: shards, Leader: leader, Budget: shared, EraseWithin: config.EraseWithin, Logger: config.Cluster.Logger, Metrics: registry,
+	})
+	n.Files.GuardStore(member)
 	n.Files.Yield = n.Gateway.Yield
+	eraser := erasure.New(erasure.Config{
+		Shards: shards, Leader: leader, Upkeep: state.Upkeep, Files: n.Files, Within: config.EraseWithin, Logger: config.Cluster.Logger,
+	})
 	n.api = api.New(api.Config{
 		Options: config.API, Cluster: member, Shards: n.Shards, Hub: hub, Verifier: verifier, Budget: shared, Trail: audit,
-		Files: n.Files, Revocations: revoked, Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
+		Files: n.Files, Eraser: eraser, Revocations: revoked, Repairs: sweeper, Retention: cmp.Or(config.Retention, expiry.DefaultRetention), Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
 	})
-	n.registerMetrics(registry, shared)
+	n.registerMetrics(registry, shared, sweeper, decider)
 	registry.MustRegister(config.Collectors...)
-	backup.Serve(member.Peers(), store)
+	routing.ServeCopies(member.Peers(), state)
+	scrubber := scrub.New(member, config.Cluster.Logger, registry)
 	pulse.Serve(member, registry)
 	mux := http.NewServeMux()
 	mux.Handle("GET "+wire.Path, n.api.GuardSocket(n.Gateway))
 	mux.Handle("GET "+wire.FilesPath, n.api.FileSocket())
 	mux.Handle("/", n.api)
-	n.Handler = api.LimitUnreadBodies(mux)
+	n.Handler = api.LimitUnreadBodies(n.closedWhileUpgrading(mux))
 
-	scrubber := scrub.New(member, config.Cluster.Logger, registry)
 	n.run(
-		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, revoked.Run,
-		func(ctx context.Context) { n.Shards.RetryHeld(ctx, store, config.Cluster.Logger) },
-		func(ctx context.Context) { n.Shards.PrepareRules(ctx, store.Load, config.Cluster.Logger) },
-		func(ctx context.Context) { auth.Maintain(ctx, config.Verifier, config.Cluster.Logger) },
-		func(ctx context.Context) { n.publish(ctx, config.Migrations) },
-		func(ctx context.Context) { n.Shards.RunSplits(ctx, backup.Copier(member), config.Cluster.Logger) },
-		func(ctx context.Context) { n.Shards.RunDeliveries(ctx, store, shared, config.Cluster.Logger) },
-		func(ctx context.Context) { n.Shards.RunErasures(ctx, store, config.Cluster.Logger) },
+		n.Gateway.Run, hub.Run, sightings.Run, n.Shards.Maintain, revoked.Run, sweeper.Run, eraser.Run, eraser.Compact, n.Files.RunChores,
+		func(ctx context.Context) { n.Files.Collect(ctx, cmp.Or(config.Retention, expiry.DefaultRetention)) },
+		func(ctx context.Context) { n.Files.Owner.Run(ctx, config.Cluster.Logger) },
+		func(ctx context.Context) { state.Run(ctx, leader) },
+		func(ctx context.Context) { n.Shards.RetryHeld(ctx, decider, config.Cluster.Logger) },
+		func(ctx context.Context) { mover.Run(ctx, config.Cluster.Logger) },
+		func(ctx context.Context) { n.Shards.RunSplits(ctx, config.Cluster.Logger) },
 		func(ctx context.Context) { scrubber.Run(ctx, n.Shards.Count) },
 		func(ctx context.Context) {
-			expiry.Run(ctx, member, n.Shards.Count, config.Retention, config.Cluster.Logger)
+			expiry.Run(ctx, expiry.Config{Leader: leader, Upkeep: state.Upkeep, Retention: config.Retention, Logger: config.Cluster.Logger}, n.Shards.Count)
 		},
-		func(ctx context.Context) {
-			n.Files.Collect(ctx, member.Leads, cmp.Or(config.Retention, space.DefaultRetention))
-		},
-		func(ctx context.Context) {
-			for pause.For(ctx, space.LeadingEvery) {
-				store.SetLeading(member.Leads)
-			}
-		},
-		func(ctx context.Context) { n.Files.Owner.Run(ctx, config.Cluster.Logger) },
-		func(ctx context.Context) { n.Files.PayDebts(ctx, member.Leads) },
-		func(ctx context.Context) { events.Serve(ctx, member.Peers(), replicas{member, store}, hub) },
+		func(ctx context.Context) { auth.Maintain(ctx, config.Verifier, config.Cluster.Logger) },
+		func(ctx context.Context) { n.publish(ctx, config.Migrations) },
+		func(ctx context.Context) { events.Serve(ctx, member.Peers(), replicas{member, state}, hub) },
 		func(ctx context.Context) { events.rebuildCorrupt(ctx, member, config.Cluster.Logger) },
 	)
 	return n, nil
 }
 
-// run starts the node's background work, once the cluster has formed.
+// run starts the node's background work, once the cluster has formed and any upgrade is done.
 func (n *Node) run(workers ...func(context.Context)) {
 	var ctx context.Context
 	ctx, n.stop = context.WithCancel(context.Background())
 	n.workers.Go(func() { n.watchCluster(ctx) })
+	begun := make(chan struct{})
+	n.workers.Go(func() { n.finishUpgrade(ctx, begun) })
 	for _, work := range workers {
 		n.workers.Go(func() {
 			select {
-			case <-n.Cluster.Formed():
+			case <-begun:
 				work(ctx)
 			case <-ctx.Done():
 			}
@@ -204,7 +225,7 @@ func (n *Node) run(workers ...func(context.Context)) {
 	}
 }
 
-func (n *Node) registerMetrics(registry *prometheus.Registry, shared *budget.Node) {
+func (n *Node) registerMetrics(registry *prometheus.Registry, shared *budget.Node, sweeper *repair.Sweeper, decider *decide.Decider) {
 	gauge := func(name, help string, read func() float64) prometheus.Collector {
 		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
 	}
@@ -219,8 +240,12 @@ func (n *Node) registerMetrics(registry *prometheus.Registry, shared *budget.Nod
 			func() float64 { return float64(n.store.HistoryBytes()) }),
 		gauge("shapeshift_budget_used_ratio", "The part of the node's memory budget that requests hold.",
 			func() float64 { return float64(shared.Held()) / float64(shared.Size()) }),
+		gauge("shapeshift_shards_unrepaired", "Shards that this node leads, and has yet to repair after an amendment.",
+			func() float64 { return float64(len(sweeper.Due())) }),
 		gauge("shapeshift_rules_misfit", "Rules that do not fit the newest version. The edits that they concern are held.",
-			func() float64 { return float64(n.store.Misfits()) }),
+			func() float64 { return float64(decider.Misfits(n.Shards.Translator())) }),
+		gauge("shapeshift_marks_bytes", "Memory in which the leaders on this node remember their spaces.",
+			func() float64 { return float64(n.Leader.MemoBytes()) }),
 		gauge("shapeshift_catalog_revision", "Catalog entries that this node knows of.",
 			func() float64 { return float64(n.Shards.Revision()) }),
 	)
@@ -241,5 +266,6 @@ func (n *Node) Close() error {
 	n.Gateway.Drain()
 	n.stop()
 	n.workers.Wait()
+	n.Leader.Close()
 	return errors.Join(n.Cluster.Close(), n.store.Close())
 }

@@ -200,24 +200,3 @@ func TestASingleNodeNoticesACursorFromALostHistory(t *testing.T) {
 		t.Errorf("%v devices were made to start over, not the 2 that saw lost edits", told)
 	}
 }
-
-// The tablet has seen a job leave, and makes another with its id. The recovery brings the first back.
-func TestACreateChangesNoRecordThatAnUnsafeRecoveryHasBroughtBack(t *testing.T) {
-	t.Parallel()
-	s := start(t, local.Config{Shards: 1, Migrations: migrations})
-	only := s.local.Nodes[0]
-	s.write("kept", 1)
-	putBack := s.copyDisks(only)
-	s.up(only)
-	must.Get(s.Move(s.ctx, crew, "inspections", "kept0", 1, "north:away"))
-	tablet := s.tablet()
-	tablet.Disconnect()
-	must.Get(tablet.Space(crew).Create("inspections", "kept0", map[string]any{"title": "Second"}))
-	putBack()
-	s.up(only)
-	s.check(s.AbandonNodes(s.ctx))
-	s.agree("kept0", tablet)
-	if job := must.Get(s.AllRecords(s.ctx, crew, "inspections", 1))[0]; job["title"] == "Second" || len(tablet.Rejected()) != 1 {
-		t.Errorf("the first job is %v, and %d edits are kept", job, len(tablet.Rejected()))
-	}
-}

@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 )
 
 const (
@@ -110,7 +110,7 @@ func (patientFile) Preallocate(_, _ int64) error { return nil }
 func (f patientFile) finish(write func(done int) (int, error)) (done int, err error) {
 	for {
 		n, err := write(done)
-		if done += n; !f.disk.waits(err) || f.category == space.CompactionFile || f.category == space.IncomingFile {
+		if done += n; !f.disk.waits(err) || f.category == store.CompactionFile || f.category == store.IncomingFile {
 			return done, err
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 )
 
 // A tightFile takes two bytes at a time, says that the disk is full if there are more, and cannot sync.
@@ -30,7 +30,7 @@ func TestOnlyWritesThatCannotFailSafelyWaitForSpace(t *testing.T) {
 		category vfs.DiskWriteCategory
 		running  bool
 		want     string
-	}{{"pebble-wal", true, "abcde"}, {"pebble-wal", false, "ab"}, {space.CompactionFile, true, "ab"}, {space.IncomingFile, true, "ab"}} {
+	}{{"pebble-wal", true, "abcde"}, {"pebble-wal", false, "ab"}, {store.CompactionFile, true, "ab"}, {store.IncomingFile, true, "ab"}} {
 		disk := newPatientDisk(vfs.NewMem(), slog.New(slog.DiscardHandler))
 		disk.closing.Store(!c.running)
 		inner, _ := disk.FS.Create("f", c.category)

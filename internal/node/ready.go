@@ -22,6 +22,9 @@ func (n *Node) Ready() error {
 	if err := n.Cluster.Ready(); err != nil {
 		return err
 	}
+	if err := n.upgrading.Ready(); err != nil {
+		return err
+	}
 	if !n.published.Load() {
 		return errors.New("the node is publishing its migrations")
 	}

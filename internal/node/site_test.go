@@ -34,7 +34,10 @@ type site struct {
 	local *local.Cluster
 }
 
-func start(t testing.TB, config local.Config) *site { return operate(t, localtest.Start(t, config)) }
+func start(t testing.TB, config local.Config) *site {
+	config.Binary = localtest.Binary(t)
+	return operate(t, localtest.Start(t, config))
+}
 
 func operate(t testing.TB, c *local.Cluster) *site {
 	return &site{&admin.Client{URLs: c.URLs(), Patience: patience}, t, t.Context(), c}

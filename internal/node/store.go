@@ -6,34 +6,34 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync/atomic"
 	"syscall"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/check"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/expiry"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/erasure"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/scrub"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/feed"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // openStore opens the state store. One that is damaged is set aside, if there are other nodes to
 // fill it again. It is not deleted, since their copies may be bad too.
-func openStore(config Config, events *observer, shared *budget.Node) (*space.Store, error) {
+func openStore(config Config, events *observer, shared *budget.Node) (*machine.Store, error) {
 	fs, logger := config.Cluster.FS, config.Cluster.Logger
-	settings := space.Config{
+	settings := machine.Config{
 		Dir: fs.PathJoin(config.Cluster.Dir, "state"), FS: fs,
 		LogBytes: config.LogBytes, HistoryBytes: config.HistoryBytes,
-		CacheBytes: config.CacheBytes, IndexedIDs: config.IndexedIDs, EraseWithin: config.EraseWithin,
-		Reads:  slices.Concat(routing.Reads, space.FileReads, scrub.Reads, expiry.Reads, check.Reads, presence.Reads, reads.All()),
-		Budget: shared, Observer: events, Siblings: events.askSiblings, MayHaveApplied: events.mayHaveApplied, Logger: logger,
+		CacheBytes: config.CacheBytes, EraseWithin: config.EraseWithin,
+		Reads:  slices.Concat(routing.Reads, files.Reads, erasure.Reads, check.Reads, presence.Reads, scrub.Reads, reads.All()),
+		Budget: shared, Observer: events, Logger: logger,
 	}
-	store, err := space.Open(settings)
+	store, err := machine.Open(settings)
 	if errors.Is(err, syscall.EAGAIN) { // from the store's lock
 		return nil, fmt.Errorf("%s is in use by another process: %w", settings.Dir, err)
 	} else if !errors.Is(err, cluster.ErrCorrupt) {
@@ -49,25 +49,24 @@ func openStore(config Config, events *observer, shared *budget.Node) (*space.Sto
 	if err := errors.Join(fs.RemoveAll(kept), fs.Rename(settings.Dir, kept)); err != nil {
 		return nil, err
 	}
-	return space.Open(settings)
+	return machine.Open(settings)
 }
 
 // replicas implements [feed.Replicas].
 type replicas struct {
 	*cluster.Node
-	*space.Store
+	*machine.Store
 }
 
 // maxCorruptReports bounds the reports of damage that wait to be acted on. One that is dropped
 // comes again the next time that the block is read.
 const maxCorruptReports = 1024
 
-// An observer passes on what happens in the store. It implements [space.Observer].
+// An observer passes on what happens in the store. It implements [machine.Observer].
 type observer struct {
 	*feed.Source
 	catalog *routing.Catalog
 	corrupt chan uint32
-	member  atomic.Pointer[cluster.Node] // nil until it has started
 }
 
 func (o *observer) Evolved(t *lens.Translator) { o.catalog.Offer(t) }
@@ -90,17 +89,4 @@ func (o *observer) rebuildCorrupt(ctx context.Context, member *cluster.Node, log
 			}
 		}
 	}
-}
-
-// askSiblings implements [space.Siblings].
-func (o *observer) askSiblings(ctx context.Context, shard uint32, entry uint64, query []byte) (answers [][]byte, all bool, err error) {
-	if member := o.member.Load(); member != nil {
-		return member.AskDeciders(ctx, shard, entry, query)
-	}
-	return nil, false, nil
-}
-
-func (o *observer) mayHaveApplied(shard uint32, entry uint64) bool {
-	member := o.member.Load()
-	return member == nil || member.MayHaveApplied(shard, entry)
 }

@@ -13,12 +13,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/shapeshift-sync/shapeshift/internal/release01/space"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/directory"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/replica"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/wal"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
 // NodeFolders are the folders of a data directory that hold a node's replicas, or may.

@@ -10,10 +10,10 @@ import (
 	"os"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/wire"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/backup"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/space"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 )
 
 // The formats of its backups and of its data directories.

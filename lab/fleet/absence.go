@@ -121,20 +121,20 @@ func (d *device) leave(ctx, step context.Context) error {
 		d.launch(d.writes)
 	}
 	d.skipAhead()
-	for _, l := range d.lanes {
-		l.hand.Memory = l.space.memory.Fork()
-	}
 	d.write(d.backlog, d.returnsAt, streamBacklog+uint64(d.index))
 	if err := d.stow(); err != nil {
 		return err
 	}
 	d.backlogLeft = d.backlog
 	for _, l := range d.lanes {
-		if l.hand.Memory = l.space.memory; d.empty {
+		if !d.wave.KeepEditing {
+			l.hand.Forget()
+		}
+		if l.look(d.run.epoch); d.empty {
 			l.cursor = 0
 		}
 		if d.empty && l.replica != nil {
-			l.replica = replica.New(d.run.translator)
+			l.replica = replica.New(d.run.translator, d.author)
 		}
 	}
 	if d.returnsWith != d.writes {

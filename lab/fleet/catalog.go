@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,7 +14,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/report"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
-	"github.com/shapeshift-sync/shapeshift/lab/history"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -21,11 +22,11 @@ import (
 // catalogs is the catalog as the run finds it, and as its events will leave it. Every worker works
 // out the second for itself, and so can build apps for versions that are not published yet.
 type catalogs struct {
-	first, last *schema.Catalog
-	translator  *lens.Translator            // of last
-	translators map[uint64]*lens.Translator // of each revision from first to last
-	events      []event
-	entries     sync.Map // the revision of each entry that a device has been sent, by its text
+	first, last     *schema.Catalog
+	translator      *lens.Translator // of last
+	firstTranslator *lens.Translator
+	events          []event
+	entries         sync.Map // the revision of each entry that a device has been sent, by its text
 }
 
 type event struct {
@@ -64,12 +65,8 @@ func (r *run) publish(ctx context.Context) (*catalogs, error) {
 		r.report.Events = append(r.report.Events,
 			report.Event{Name: planned.name, At: e.At.Seconds(), Changed: planned.revision != 0})
 	}
-	c.translators = map[uint64]*lens.Translator{}
-	for catalog := c.first; err == nil; catalog, err = catalog.Apply(c.last.Entries()[catalog.Revision()]) {
-		c.translator, err = lens.New(catalog)
-		if c.translators[catalog.Revision()] = c.translator; err != nil || catalog.Revision() == c.last.Revision() {
-			break
-		}
+	if c.firstTranslator, err = lens.New(c.first); err == nil {
+		c.translator, err = lens.New(c.last)
 	}
 	return c, err
 }
@@ -108,19 +105,26 @@ func (c *catalogs) plan(e scenario.Event) (planned event, err error) {
 	return planned, err
 }
 
+// reader returns a version that is supported throughout the run.
+func (c *catalogs) reader() *schema.Version {
+	return c.first.Version(slices.Max(slices.Collect(maps.Keys(c.supported()))))
+}
+
+// amends reports whether the catalog has amended a lens by the end, so that the servers may log repairs of their own.
+func (c *catalogs) amends() bool {
+	return slices.ContainsFunc(c.events, func(e event) bool { return e.Amend != "" })
+}
+
 // changeCatalog makes each event at its time. That falls to the first worker.
-func (r *run) changeCatalog(ctx context.Context, recorder *history.Recorder) {
+func (r *run) changeCatalog(ctx context.Context) {
 	for i, e := range r.events {
 		if r.Worker != 0 || e.revision == 0 || !r.sleepUntil(ctx, e.At) {
 			continue
 		}
-		start := recorder.Now()
 		if err := e.send(ctx, r.api); err != nil {
 			r.meter.fail("P10", "%s: %v", e.name, err)
 			return
 		}
-		entry := r.last.Entries()[e.revision-1]
-		recorder.Record(history.Event{Catalog: &history.Catalog{Entry: entry, Start: start, End: recorder.Now()}})
 		_ = each(ctx, r.servers.nodes, len(r.URLs), func(ctx context.Context, n *node) error {
 			// A node that is down has no answer to be wrong.
 			if shown, err := n.api.Catalog(ctx); err == nil && shown.Revision < e.revision {

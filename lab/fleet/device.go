@@ -12,7 +12,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/ledger"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/workload"
 	"github.com/shapeshift-sync/shapeshift/lab/link"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -52,19 +51,18 @@ type device struct {
 
 // A launch is one run of a device's app.
 type launch struct {
-	number  uint64
+	writers []uint64 // by lane
 	version *schema.Version
 }
 
 // A lane is a device's dealings with one space.
 type lane struct {
+	index   int // among the device's
 	space   *space
 	hand    workload.Hand
 	writer  *ledger.Writer
 	replica *replica.Replica // nil unless the device keeps one
 	cursor  uint64
-	// made has the last edit of each launch. A later launch names them, or would conflict with its own writes.
-	made []lens.Followed
 	// owed was acknowledged before the last Follow was sent, so CaughtUp must have reached it.
 	owed     uint64
 	caughtUp bool
@@ -81,7 +79,7 @@ func (d *device) addLane(s *space) *lane {
 	if s == nil {
 		return nil
 	}
-	d.lanes = append(d.lanes, &lane{space: s})
+	d.lanes = append(d.lanes, &lane{index: len(d.lanes), space: s})
 	return d.lanes[len(d.lanes)-1]
 }
 
@@ -98,8 +96,10 @@ func (d *device) lane(space string) *lane {
 func (d *device) install() {
 	d.revision = d.run.first.Revision()
 	for _, l := range d.lanes {
-		if l.writer = l.space.ledger.Writer(d.author); d.keepsReplica {
-			l.replica = replica.New(d.run.translator)
+		l.hand = workload.Hand{Model: l.space.model, Memory: l.space.memory}
+		l.writer = l.space.ledger.Writer(d.author)
+		if l.hand.Gone = l.writer.Gone; d.keepsReplica {
+			l.replica = replica.New(d.run.translator, d.author)
 		}
 	}
 	d.launch(d.writes)
@@ -108,7 +108,7 @@ func (d *device) install() {
 // launch starts a version of the app, offline. Of the last launch it keeps what a real device has
 // in storage: the queue, the cursors and the records.
 func (d *device) launch(version *schema.Version) {
-	r, app := d.run, &launch{session.NewLaunch(), version}
+	r, app := d.run, &launch{version: version}
 	var spaces []*space
 	var names []string
 	for _, l := range d.lanes {
@@ -125,8 +125,9 @@ func (d *device) launch(version *schema.Version) {
 	defer d.mu.Unlock()
 	d.app, d.session, d.network = app, fresh, network
 	for _, l := range d.lanes {
-		l.writer.Launched(app.number, version.Number)
-		l.hand = workload.Hand{Model: l.space.model, Version: version.Number, Gone: l.writer.Gone, Memory: l.space.memory}
+		app.writers = append(app.writers, session.NewWriter())
+		l.writer.Launched(app.writers[l.index], version.Number)
+		l.hand.Launch(version.Number, app.writers[l.index])
 	}
 }
 

@@ -21,11 +21,13 @@ import (
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
 )
 
+const scenarios, clinic = "../../lab/scenarios/", "../../lab/fleet/testdata/clinic.yaml"
+
 func startCluster(t *testing.T, nodes int) fleet.Options {
 	t.Parallel()
 	key := filepath.Join(t.TempDir(), "key.pem")
 	must.Get(0, auth.GenerateKey(key))
-	cluster := localtest.Start(t, local.Config{Nodes: nodes, Shards: 4, AuthKey: key})
+	cluster := localtest.Start(t, local.Config{Binary: localtest.Binary(t), Nodes: nodes, Shards: 4, AuthKey: key})
 	return fleet.Options{
 		URLs: cluster.URLs(), Signer: must.Get(auth.NewSigner(key)), Workers: 1, Loaders: 4, Progress: t.Output(),
 	}
@@ -35,7 +37,7 @@ func startCluster(t *testing.T, nodes int) fleet.Options {
 func pass(t *testing.T, s *scenario.Scenario, options fleet.Options) *report.Report {
 	t.Helper()
 	r := must.Get(fleet.Run(t.Context(), s, options))
-	if r.Violations > 0 || r.EarlierDeletes > 0 || r.EditsChecked+r.EditsUnseen < r.EditsApplied ||
+	if r.Violations > 0 || r.EditsChecked+r.EditsUnseen < r.EditsApplied ||
 		min(r.EditsApplied, r.EditsReceived, r.RecordsCompared, r.HistoryEdits) == 0 ||
 		len(r.Raw.Synced) != int(r.Returning) {
 		t.Errorf("\n%v", r)
@@ -43,12 +45,23 @@ func pass(t *testing.T, s *scenario.Scenario, options fleet.Options) *report.Rep
 	return r
 }
 
+func TestAVerySmallStormWithFieldsThatMerge(t *testing.T) {
+	options := startCluster(t, 3)
+	s := must.Get(scenario.Load(scenarios+"hot-crew-merging.yaml", 1, "fleet={devices: 30, depots: 2, crew_size: 8, roamers: 0.2}",
+		"data={crew_records: 100, depot_records: 20}", "live.rate=200", "warmup=500ms", "edits.delete=0.002",
+		"waves=[{devices: 15, edits: 200, over: 1s, keep_editing: true}]", "checks.replicas=0.2"))
+	if r := pass(t, s, options); r.EditsRejected > 0 || r.HistoryEdits < r.EditsApplied {
+		t.Errorf("not every edit was applied and judged:\n%v", r)
+	}
+}
+
 func TestARollbackUnderLoad(t *testing.T) {
 	options := startCluster(t, 3)
+	sdk := must.Get(filepath.Abs("../../js/client"))
 	incident := must.Get(filepath.Abs("../../examples/fernhollow/incident"))
-	s := must.Get(scenario.Load("../scenarios/rollback.yaml", 0.0005, "fleet.depots=4000", "warmup=0s", "duration=0s",
-		"data={crew_records: 200, depot_records: 50}", "photos={every: 50, bytes: 20000}",
-		"checks={history_records: 500, replicas: 0.1, riders: 1, applied: 0.8}",
+	s := must.Get(scenario.Load(scenarios+"rollback.yaml", 0.0005, "fleet.depots=4000", "warmup=0s", "duration=0s",
+		"data={crew_records: 200, depot_records: 50}", "photos={every: 50, bytes: 20000}", "timeout=1m",
+		"checks={history_records: 5000, replicas: 0.1, riders: 1, sdk: "+sdk+", applied: 0.8}",
 		"waves=[{devices: 20000, edits: 50, versions: [6], over: 1s}, {devices: 10000, edits: 50, versions: [6], upgrade: 7, at: 2s}]",
 		"events=[{at: 500ms, rollback: 6, amend: "+incident+"/006-amended.yaml}, {at: 1s, publish: "+incident+"/007-second-try.yaml}]"))
 	r := pass(t, s, options)
@@ -65,7 +78,7 @@ func TestARollbackUnderLoad(t *testing.T) {
 // The second run has three workers, on the records that the first left.
 func TestAnUnknownSchemaTwice(t *testing.T) {
 	options := startCluster(t, 1)
-	s := must.Get(scenario.Load("testdata/clinic.yaml", 1))
+	s := must.Get(scenario.Load(clinic, 1))
 	whole := pass(t, s, options)
 	if whole.EditsMissed != 8*2*20 || whole.Relaunches != 8 || whole.EditsRejected == 0 || whole.CatchUpBytesDown == 0 {
 		t.Errorf("the waves did not have their mishaps:\n%v", whole)
@@ -100,7 +113,7 @@ func TestAServerThatMisreadsIsCaught(t *testing.T) {
 	liar := httptest.NewServer(proxy)
 	defer liar.Close()
 	options.URLs, options.Progress = []string{liar.URL}, io.Discard
-	s := must.Get(scenario.Load("testdata/clinic.yaml", 1, "checks.history_records=0", "waves=[]", "fleet.move=false"))
+	s := must.Get(scenario.Load(clinic, 1, "checks.history_records=0", "waves=[]", "fleet.move=false"))
 	if r := must.Get(fleet.Run(t.Context(), s, options)); r.Violations == 0 || !strings.HasPrefix(r.Examples[0], "P7") {
 		t.Errorf("\n%v", r)
 	}

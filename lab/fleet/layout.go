@@ -10,10 +10,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shapeshift-sync/shapeshift/lab/fleet/judge"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/ledger"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/workload"
-	"github.com/shapeshift-sync/shapeshift/lab/history"
 )
 
 // The streams of random numbers. Each depends on the seed and on what it is for, so the fleet is
@@ -41,14 +41,13 @@ type group struct {
 }
 
 type space struct {
-	name     string
-	group    *group
-	model    *workload.Model
-	memory   *workload.Memory
-	ledger   *ledger.Ledger
-	recorder *history.Recorder // nil unless its history is recorded
-	fresh    bool              // this run loaded it
-	head     uint64            // where its devices stood after the last sync
+	name   string
+	group  *group
+	model  *workload.Model
+	memory *workload.Memory
+	ledger *ledger.Ledger
+	judge  *judge.Judge // nil unless the space is judged
+	head   uint64       // where its devices stood after the last sync
 }
 
 // A seat is a device's place in the fleet. Every worker works out all of them.

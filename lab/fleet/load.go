@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,7 +22,7 @@ import (
 // attempt left in flight is recognised as a repeat.
 const (
 	loaderAuthor = "loader"
-	loaderLaunch = 1
+	loaderWriter = 1
 )
 
 // load brings every space up to its first records, and starts its ledger at the end of its log.
@@ -55,6 +53,19 @@ func (r *run) load(ctx context.Context) error {
 	if r.epoch = epoch.Load(); err == nil {
 		r.say("%d spaces are loaded; %d records were written in %v", len(r.spaces), records.Load(),
 			time.Since(start).Round(time.Millisecond))
+	}
+	return err
+}
+
+// remember gives a space its memory. If an earlier run has edited the space, that starts from a download.
+func (r *run) remember(ctx context.Context, s *space) error {
+	if s.ledger.Base == s.model.SeedEdits() {
+		s.memory = workload.NewMemory(s.model, s.name, s.ledger.Base, nil)
+		return nil
+	}
+	copied, err := r.download(ctx, s, loaderAuthor)
+	if err == nil {
+		s.memory = workload.NewMemory(s.model, s.name, copied.Cursor, copied.State)
 	}
 	return err
 }
@@ -113,11 +124,7 @@ func (l *loader) load(ctx context.Context, urls []string) error {
 	if stop(); context.Cause(ctx) != errLoaded {
 		return context.Cause(ctx)
 	}
-	s.memory = workload.NewMemory(s.name)
-	s.ledger = ledger.New(ledger.Config{
-		Space: s.name, Base: l.head, Catalogs: slices.Collect(maps.Values(l.run.translators)),
-		Lineage: s.model.Lineage, Fail: l.run.meter.fail,
-	})
+	s.ledger = ledger.New(ledger.Config{Space: s.name, Base: l.head, Repairs: l.run.amends(), Fail: l.run.meter.fail})
 	return nil
 }
 
@@ -137,7 +144,7 @@ func (l *loader) CaughtUp(at *wire.CaughtUp) error {
 	l.session.Leave(l.space.name)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.space.fresh, l.known = at.Cursor == 0, true
+	l.known = true
 	l.advance(at.Cursor)
 	return nil
 }
@@ -153,12 +160,9 @@ func (l *loader) Fill(batch *session.Batch) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	m := l.space.model
-	head := wire.Run{Space: l.space.name, Launch: loaderLaunch, Version: m.Seeder.Number, Fingerprint: m.Seeder.Fingerprint}
+	head := wire.Run{Space: l.space.name, Writer: loaderWriter, Version: m.Seeder.Number, Fingerprint: m.Seeder.Fingerprint}
 	for head.Seq = l.head + 1; l.known && head.Seq <= m.SeedEdits(); head.Seq++ {
 		if batch.Pushed(&head) {
-			if l.space.recorder != nil {
-				return // the witness must copy one push before the next can trim the log
-			}
 			continue
 		}
 		if l.bodySeq != head.Seq {
@@ -171,24 +175,22 @@ func (l *loader) Fill(batch *session.Batch) {
 }
 
 func (l *loader) Outcome(run *wire.Run, outcome *wire.Outcome) error {
-	// A server that keeps little of the log would trim these edits before the witness next looked.
-	if l.space.recorder != nil {
-		if err := l.run.witness.Copy(l.ctx, l.space.name); err != nil {
-			l.end(err)
-		}
-	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	switch m := l.space.model; {
-	case outcome.Status != wire.Decided:
-		l.end(errors.New("somebody else has written to it; choose another data.name"))
-	case len(outcome.Rejections) > 0:
-		l.end(fmt.Errorf("rejected as %s: %s", outcome.Rejections[0].Code, outcome.Rejections[0].Reason))
-	default:
-		head := l.head + uint64(run.Edits.Count)
-		l.written.Add(int64(m.SeededBy(head) - m.SeededBy(l.head)))
-		l.advance(head)
+	if outcome.Status != wire.Decided {
+		l.end(fmt.Errorf("version %d is not published", run.Version))
+		return nil
 	}
+	for _, v := range outcome.Verdicts {
+		if v.Code != "" {
+			l.end(fmt.Errorf("rejected as %s: %s", v.Code, v.Reason))
+		} else if v.At.Position != 0 && v.At.Position != v.Seq {
+			l.end(errors.New("somebody else has written to it; choose another data.name"))
+		}
+	}
+	m, head := l.space.model, l.head+uint64(run.Edits.Count)
+	l.written.Add(int64(m.SeededBy(head) - m.SeededBy(l.head)))
+	l.advance(head)
 	return nil
 }
 

@@ -11,7 +11,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/report"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -74,7 +73,8 @@ func (m *meter) started(due time.Duration) {
 
 // decided counts the verdicts on a run, whose first few edits may be of a backlog. An edit belongs to
 // the timed phase if it was due in it.
-func (m *meter) decided(g *group, edits []queued, backlog int, run *wire.Run, outcome *wire.Outcome) {
+func (m *meter) decided(g *group, edits []queued, backlog int, outcome *wire.Outcome) {
+	defer m.undecided.Add(-int64(len(edits)))
 	waiting := g.waitingSince.Swap(0)
 	m.update(func(p *report.Report) {
 		if edits[0].due == beforehand {
@@ -86,9 +86,14 @@ func (m *meter) decided(g *group, edits []queued, backlog int, run *wire.Run, ou
 			p.LongestStall = report.Stall{Group: g.name, At: since.Sub(m.origin).Seconds(), Millis: stall}
 		}
 		m.timeAcks(edits, backlog)
-		for i, q := range edits {
+		for v := range outcome.Each {
+			if len(edits) == 0 {
+				break
+			}
+			q := edits[0]
+			edits = edits[1:]
 			second, total := &m.second.Applied, &p.EditsApplied
-			if session.RejectionOf(run.Seq+uint64(i), outcome) != nil {
+			if v.Code != "" {
 				second, total = &m.second.Rejected, &p.EditsRejected
 			}
 			if *second++; q.due >= 0 {
@@ -97,7 +102,6 @@ func (m *meter) decided(g *group, edits []queued, backlog int, run *wire.Run, ou
 			}
 		}
 	})
-	m.undecided.Add(-int64(len(edits)))
 }
 
 // waited counts edits that never got a verdict as if they had got it now.

@@ -105,7 +105,7 @@ func (d *device) takePhoto(editor *workload.Editor, l *lane, due time.Duration) 
 	}
 	steps := int(float64(a.Bytes)*scenario.LogNormal(editor.Rand, a.Spread)/photoStep + 0.5)
 	p := photo{l.space, min(steps, len(a.hashes)-1), rand.Uint64()} // not seeded: each run's are new
-	edit := editor.Attach(&l.hand, l.cursor, a.ref(p).String())
+	edit := editor.Attach(&l.hand, a.ref(p).String())
 	if edit != nil {
 		d.roll.photos, d.roll.edits = append(d.roll.photos, p), append(d.roll.edits, d.roll.made)
 		a.unsent.Add(1)

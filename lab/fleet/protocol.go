@@ -41,10 +41,9 @@ func (d *device) Fill(batch *session.Batch) {
 	}
 	d.queue[0].lane.space.group.waitingSince.CompareAndSwap(0, time.Now().UnixNano())
 	bodies := wire.Freeze(d.bodies)
-	batch.TrimFor(d.run.translators[d.revision])
 	for _, q := range d.queue {
 		head := wire.Run{
-			Space: q.lane.space.name, Launch: q.launch.number, Seq: uint64(q.seq),
+			Space: q.lane.space.name, Writer: q.launch.writers[q.lane.index], Seq: uint64(q.seq),
 			Version: q.launch.version.Number, Fingerprint: q.launch.version.Fingerprint,
 		}
 		if !batch.Add(&head, bodies[:q.size]) {
@@ -69,8 +68,7 @@ func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
 	l, done, size := d.lane(run.Space), d.queue[:run.Edits.Count], 0
 	backlog := min(len(done), d.backlogLeft)
 	l.writer.Decided(run, outcome)
-	d.recordVerdicts(l.space, run, outcome)
-	d.run.meter.decided(l.space.group, done, backlog, run, outcome)
+	d.run.meter.decided(l.space.group, done, backlog, outcome)
 	for _, q := range done {
 		size += int(q.size)
 	}
@@ -90,7 +88,7 @@ func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
 
 func (d *device) Change(change *wire.Change) (err error) {
 	l := d.lane(change.Space)
-	if err := l.space.ledger.Saw(change); err != nil {
+	if err := cmp.Or(l.space.ledger.Saw(change), l.space.memory.Advance(change)); err != nil {
 		return broken(err)
 	}
 	d.run.meter.received.Add(int64(change.Edits.Count))
@@ -103,7 +101,7 @@ func (d *device) Change(change *wire.Change) (err error) {
 		return fmt.Errorf("%w: a change came before catalog entry %d", session.ErrProtocol, change.Revision)
 	}
 	if l.replica != nil {
-		_, _, err = l.replica.Advance(change)
+		_, err = l.replica.Advance(change)
 	}
 	l.cursor = change.Last()
 	return broken(err)

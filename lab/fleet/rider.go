@@ -14,7 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/report"
@@ -133,11 +132,15 @@ func (all riders) edit(ctx context.Context) {
 func (rd *rider) edit(ctx context.Context, index int) {
 	r, editor := rd.run, workload.NewEditor()
 	editor.Reseed(r.scenario.Seed, streamRider+uint64(index))
-	hand := workload.Hand{Model: rd.space.model, Version: rd.version.Number, Gone: func(replica.Key) bool { return false }}
+	hand := workload.Hand{Model: rd.space.model, Gone: func(lens.Key) bool { return false }}
+	hand.Launch(rd.version.Number, 1)
 	for due := -r.scenario.Warmup; rd.err == nil && r.sleepUntil(ctx, due); due += riderPause {
-		op := &editor.Next(&hand, 0).Ops[0]
-		if op.Kind != lens.Update || rd.version.TableBySlot(op.Table).List != nil {
+		op := &editor.Next(&hand).Ops[0]
+		if op.Kind() != lens.Update || rd.version.TableBySlot(op.Table).List != nil {
 			continue
+		}
+		if j := rd.space.judge; j != nil {
+			j.Exclude(op.Key)
 		}
 		step, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
 		_ = rd.ask(step, "update", map[string]any{
@@ -154,7 +157,7 @@ func (rd *rider) settle(ctx context.Context) error {
 		return err
 	}
 	for _, v := range verdicts {
-		if v.Status != model.Applied && v.Code != lens.RecordDeleted {
+		if v.Status != model.Applied {
 			rd.run.meter.fail("P3", "%s: a valid edit of the SDK was rejected as %s: %s", rd.space.name, v.Code, v.Reason)
 		}
 	}

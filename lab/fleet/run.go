@@ -15,11 +15,13 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -27,9 +29,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/lab/fleet/judge"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/report"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
-	"github.com/shapeshift-sync/shapeshift/lab/history"
 )
 
 const (
@@ -63,10 +65,9 @@ type Options struct {
 	Meeting string
 	// Loaders is how many spaces are loaded at once.
 	Loaders int
-	// History is the file in which to keep the recorded history. The default is not to keep it.
+	// History is the file in which to keep what the judge was told. The default is not to keep it.
 	History string
-	// CheckLater leaves that file unchecked, so that workers which share a machine need not all hold
-	// their histories in memory at once.
+	// CheckLater is refused, since only the run itself can judge.
 	CheckLater bool
 	// Progress gets a line every few seconds.
 	Progress io.Writer
@@ -78,7 +79,7 @@ type Options struct {
 type run struct {
 	Options
 	scenario *scenario.Scenario
-	id       string // sets this run's writers and recorded spaces apart from earlier ones
+	id       string // sets this run's writers and judged spaces apart from earlier ones
 	tls      *tls.Config
 	http     *http.Client
 	api      *admin.Client
@@ -88,14 +89,16 @@ type run struct {
 	devices []*device // those that stay connected come first
 	staying int
 	epoch   uint64
+	// downloads counts those that the checks have made, to spread them over the nodes.
+	downloads atomic.Int64
 
 	origin  time.Time // the start of the timed phase
 	meter   *meter
 	album   *album
 	locker  *locker
 	servers *monitor
-	witness *history.Witness // of the spaces that are recorded, if any are
-	report  *report.Report   // guarded by meter.mu while devices run
+	report  *report.Report // guarded by meter.mu while devices run
+	judged  judge.Tally    // likewise
 }
 
 func newRun(ctx context.Context, s *scenario.Scenario, options Options) (*run, error) {
@@ -148,6 +151,9 @@ func Load(ctx context.Context, s *scenario.Scenario, options Options) error {
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Report, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if options.CheckLater {
+		return nil, errors.New("--check-later is not supported: a run judges its spaces against the cluster, before it ends")
+	}
 	r, err := newRun(ctx, s, options)
 	if err != nil {
 		return nil, err
@@ -160,12 +166,11 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Re
 		return nil, err
 	}
 	defer r.locker.file.Close()
-	recording, err := r.record(ctx)
-	if err != nil {
+	r.appointJudges()
+	if err := r.load(ctx); err != nil {
 		return nil, err
 	}
-	defer recording.discard()
-	if err := r.load(ctx); err != nil {
+	if err := each(ctx, r.spaces, checkingSpaces, r.remember); err != nil {
 		return nil, err
 	}
 	riders, err := r.board(ctx)
@@ -177,10 +182,10 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Re
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
-	if err := r.play(ctx, riders, recording); err != nil {
+	if err := r.play(ctx, riders); err != nil {
 		return nil, err
 	}
-	r.verify(ctx, riders, recording)
+	r.verify(ctx, riders)
 	r.report.Summarize()
 	return r.report, ctx.Err()
 }
@@ -230,7 +235,7 @@ func (r *run) prepare(ctx context.Context) error {
 }
 
 // play runs the warm-up and the timed phase, and waits for folding to be paid.
-func (r *run) play(ctx context.Context, riders riders, recording *recording) error {
+func (r *run) play(ctx context.Context, riders riders) error {
 	s := r.scenario
 	runtime.GC() // so that preparing's garbage is not collected on the clock
 	if r.Meeting != "" {
@@ -257,7 +262,7 @@ func (r *run) play(ctx context.Context, riders riders, recording *recording) err
 		watchers.Go(func() { r.servers.watch(watching) })
 	}
 	r.editLive(editing, &editors)
-	editors.Go(func() { r.changeCatalog(ctx, recording.recorder) })
+	editors.Go(func() { r.changeCatalog(ctx) })
 	editors.Go(func() { riders.edit(editing) })
 
 	r.sleepUntil(ctx, -lead/2)

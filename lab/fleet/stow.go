@@ -3,7 +3,6 @@ package fleet
 import (
 	"fmt"
 	"os"
-	"slices"
 	"sync/atomic"
 
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -34,7 +33,7 @@ func newLocker() (*locker, error) {
 func (d *device) stow() error {
 	var b []byte
 	for _, q := range d.queue {
-		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, slices.Index(d.lanes, q.lane)), q.seq), q.size)
+		b = wire.AppendUint(wire.AppendUint(wire.AppendUint(b, q.lane.index), q.seq), q.size)
 	}
 	b = append(b, d.bodies...)
 	size := int64(len(b))

@@ -37,24 +37,27 @@ func (v *visit) edit(editor *workload.Editor, due time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.unstow()
+	l.look(d.run.epoch)
 	edit, start, valid := d.takePhoto(editor, l, due), len(d.bodies), true
 	if edit == nil {
-		edit = editor.Invalid(&l.hand, l.cursor)
+		edit = editor.Invalid(&l.hand)
 		valid = edit == nil
 	}
 	if edit == nil {
-		edit = editor.Next(&l.hand, l.cursor)
+		edit = editor.Next(&l.hand)
 	}
-	if len(l.made) == 0 || l.made[len(l.made)-1].Launch != d.app.number {
-		l.made = append(l.made, lens.Followed{Launch: d.app.number})
-	}
-	last := len(l.made) - 1
-	edit.Ops[0].Follows = lens.MakeFollows(l.made[:last]...)
 	d.bodies = edit.Append(d.bodies)
-	seq := l.writer.Made(edit, wire.Freeze(d.bodies[start:]), valid)
-	l.made[last].Seq = seq
-	d.recordEdit(l.space, seq, edit)
+	body := wire.Freeze(d.bodies[start:])
+	seq := l.writer.Made(edit, body, valid)
+	if j := l.space.judge; j != nil {
+		j.Made(d.author, lens.Numbered{Writer: d.app.writers[l.index], Seq: seq}, d.app.version.Number, body)
+	}
 	d.queue = append(d.queue, queued{lane: l, launch: d.app, due: due, seq: uint32(seq), size: uint32(len(d.bodies) - start)})
+}
+
+// look has the lane's next edit made from what the device has read by now.
+func (l *lane) look(epoch uint64) {
+	l.hand.See(lens.Cursor{Epoch: epoch, Position: l.cursor}, l.writer.Absorbed)
 }
 
 // editLive makes this worker's share of the live edits, in the group, until ctx ends.

@@ -11,18 +11,18 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/ledger"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/report"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // verify checks what could not be checked while edits were in flight. A check that cannot be made
 // counts as a violation, so that a run never passes for want of looking.
-func (r *run) verify(ctx context.Context, riders riders, recording *recording) {
+func (r *run) verify(ctx context.Context, riders riders) {
 	r.say("checking")
 	var calls atomic.Int64
 	nextAPI := func() *admin.Client { // spreads the reading over the nodes
@@ -52,7 +52,7 @@ func (r *run) verify(ctx context.Context, riders riders, recording *recording) {
 	})
 	checks.Go(func() { note(riders.each(ctx, (*rider).compare)) })
 	checks.Go(func() { note(r.checkPhotos(ctx, nextAPI)) })
-	checks.Go(func() { note(r.checkHistory(ctx, recording)) })
+	checks.Go(func() { note(r.judge(ctx, nextAPI)) })
 	checks.Wait()
 
 	r.disconnect()
@@ -84,9 +84,6 @@ func (r *run) converge(ctx context.Context) error {
 		if d.revision != r.last.Revision() {
 			r.meter.fail("P10", "device %d synced at catalog revision %d, not %d", d.index, d.revision, r.last.Revision())
 		}
-		if len(d.queue) == 0 {
-			d.recordSettled()
-		}
 		d.mu.Unlock()
 	}
 	return nil
@@ -105,32 +102,7 @@ func (r *run) audit(ctx context.Context, api *admin.Client, s *space, audit *led
 	r.meter.update(func(p *report.Report) {
 		p.EditsChecked, p.EditsUnseen = p.EditsChecked+int64(audit.Checked), p.EditsUnseen+int64(audit.Unseen)
 	})
-	for _, lineage := range audit.Unexplained {
-		hidden, err := r.hidden(ctx, api, s, lineage)
-		if err != nil {
-			return err
-		}
-		if !hidden || s.fresh {
-			r.meter.fail("P3", "%s: an edit was rejected because %s is deleted, which nobody did", s.name, lineage[0].ID)
-			continue
-		}
-		audit.Deleted = append(audit.Deleted, lineage...)
-		r.meter.update(func(p *report.Report) { p.EarlierDeletes++ })
-	}
 	return nil
-}
-
-// hidden reports whether the server hides any of some records.
-func (r *run) hidden(ctx context.Context, api *admin.Client, s *space, keys []replica.Key) (bool, error) {
-	version := r.last.Version(r.last.Head())
-	for _, key := range keys {
-		if table := version.TableBySlot(key.Table); table != nil {
-			if doc, _, err := api.Record(ctx, s.name, table.Name, key.ID, version.Number); err != nil || doc == nil {
-				return err == nil, err
-			}
-		}
-	}
-	return false, nil
 }
 
 // compare holds a device's replicas against what the HTTP interface reads at the same version.
@@ -144,9 +116,35 @@ func (d *device) compare(ctx context.Context, nextAPI func() *admin.Client) erro
 		if err := d.run.compare(ctx, nextAPI(), fmt.Sprint("device ", d.index), l.space, d.app.version, list); err != nil {
 			return err
 		}
+		if err := d.compareConflicts(ctx, l); err != nil {
+			return err
+		}
 		l.replica = nil
 	}
 	d.run.meter.update(func(p *report.Report) { p.ReplicasCompared++ })
+	return nil
+}
+
+// compareConflicts holds the conflicts that a device has gathered from the log against those that it would be sent afresh.
+func (d *device) compareConflicts(ctx context.Context, l *lane) error {
+	fresh, err := d.run.download(ctx, l.space, d.author)
+	if err != nil {
+		return err
+	}
+	spell := func(r *lens.Record) (conflicts []string) {
+		for _, c := range r.Clone().Conflicts {
+			conflicts = append(conflicts, string(wire.AppendConflict(&c, nil)))
+		}
+		slices.Sort(conflicts)
+		return conflicts
+	}
+	for key, r := range fresh.All {
+		if held, sent := spell(l.replica.Record(key.Table, key.ID)), spell(r); !slices.Equal(held, sent) {
+			d.run.meter.fail("P12", "%s: the %d conflicts of %s on device %d differ from the %d of a download",
+				l.space.name, len(held), key.ID, d.index, len(sent))
+			break
+		}
+	}
 	return nil
 }
 
@@ -194,17 +192,16 @@ func difference(held, served []model.Document) error {
 	return nil
 }
 
-// tidy restores what was deleted, so that the next run on these records meets the same workload
-// and can account for every rejection.
+// tidy restores what was deleted, so that the next run on these records meets the same workload.
 func (r *run) tidy(ctx context.Context, api *admin.Client, s *space, audit *ledger.Audit) error {
-	if len(audit.Deleted) == 0 || s.recorder != nil {
+	if len(audit.Deleted) == 0 || s.judge != nil {
 		return nil
 	}
 	seeder := s.model.Seeder
-	depth := func(key replica.Key) int {
+	depth := func(key lens.Key) int {
 		return slices.IndexFunc(seeder.Tables, func(t schema.Table) bool { return t.Slot == key.Table })
 	}
-	slices.SortFunc(audit.Deleted, func(a, b replica.Key) int { return cmp.Or(depth(a)-depth(b), cmp.Compare(a.ID, b.ID)) })
+	slices.SortFunc(audit.Deleted, func(a, b lens.Key) int { return cmp.Or(depth(a)-depth(b), cmp.Compare(a.ID, b.ID)) })
 	edits := model.Edits{Version: r.last.Head(), Writer: "tidy-" + r.id}
 	for keys := range slices.Chunk(slices.Compact(audit.Deleted), lens.MaxOps) {
 		edit := model.Edit{Seq: uint64(len(edits.Edits) + 1), Version: seeder.Number}
@@ -214,7 +211,7 @@ func (r *run) tidy(ctx context.Context, api *admin.Client, s *space, audit *ledg
 		}
 		edits.Edits = append(edits.Edits, edit)
 	}
-	verdicts, err := api.Submit(ctx, s.name, edits)
+	verdicts, err := submit(ctx, api, s.name, edits)
 	for _, v := range verdicts {
 		if v.Status != model.Applied {
 			err = errors.New(v.Reason)

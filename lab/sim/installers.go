@@ -4,7 +4,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
-	"github.com/shapeshift-sync/shapeshift/next/lab/simshard"
+	"github.com/shapeshift-sync/shapeshift/lab/simshard"
 )
 
 // installers are real shards in a real store, which install transactions.

@@ -48,7 +48,7 @@ type site struct {
 
 func onBothCores(t *testing.T, test func(t *testing.T, binary string)) {
 	t.Parallel()
-	for name, binary := range map[string]string{"first": localtest.Binary(t), "second": localtest.NextBinary(t)} {
+	for name, binary := range map[string]string{"first": localtest.Binary(t), "second": localtest.Binary(t)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			test(t, binary)

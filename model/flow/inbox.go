@@ -18,7 +18,7 @@ type Inbox struct {
 
 	// These are of the present connection.
 	current *partial
-	writers []writer
+	headers []header
 	count   int // of the writers that have ever been remembered
 }
 
@@ -45,7 +45,7 @@ const briefHoldings = 2
 
 // Reconnect forgets the last connection, and returns the frames that tell the next what the device has.
 func (in *Inbox) Reconnect(brief bool) (frames []wire.Frame) {
-	in.current, in.writers, in.count = nil, nil, 0
+	in.current, in.headers, in.count = nil, nil, 0
 	for i, p := range in.partial {
 		if p.old = true; !brief || i >= len(in.partial)-briefHoldings {
 			frames = append(frames, &wire.Holding{Name: p.name, Bytes: uint64(len(p.data))})
@@ -105,24 +105,24 @@ func (in *Inbox) Part(f *wire.Part) (string, error) {
 
 // Remember takes note of a change that came whole, and not in parts.
 func (in *Inbox) Remember(c *wire.Change) {
-	if len(in.writers) < wire.RememberedChanges {
-		in.writers = append(in.writers, writer{})
+	if len(in.headers) < wire.RememberedChanges {
+		in.headers = append(in.headers, header{})
 	}
-	w := writerOf(c)
+	w := headerOf(c)
 	w.space, w.subject, w.author = strings.Clone(w.space), strings.Clone(w.subject), strings.Clone(w.author)
-	in.writers[in.count%wire.RememberedChanges] = w
+	in.headers[in.count%wire.RememberedChanges] = w
 	in.count++
 }
 
 // Lengthen returns the change that a short one stands for.
 func (in *Inbox) Lengthen(f *wire.ShortChange) (wire.Change, error) {
-	if f.Index >= uint64(len(in.writers)) {
-		return wire.Change{}, fmt.Errorf("a short change refers to change %d, of %d", f.Index, len(in.writers))
+	if f.Index >= uint64(len(in.headers)) {
+		return wire.Change{}, fmt.Errorf("a short change refers to change %d, of %d", f.Index, len(in.headers))
 	}
-	w := in.writers[f.Index]
+	w := in.headers[f.Index]
 	return wire.Change{
-		Space: w.space, Position: f.Position, Revision: w.revision, Time: f.Time,
-		Subject: w.subject, Author: w.author, Launch: w.launch, Seq: f.Seq, Version: w.version, Edits: f.Edits,
+		Space: w.space, Position: f.Position, Epoch: w.epoch, Revision: w.revision, Time: f.Time,
+		Subject: w.subject, Author: w.author, Writer: w.writer, Seq: f.Seq, Version: w.version, Edits: f.Edits, Results: f.Results,
 	}, nil
 }
 
@@ -138,7 +138,7 @@ func (in *Inbox) Keep(run *wire.Run) {
 // any other run with the same edits, which the device cut differently before it had to rewind.
 func (in *Inbox) Decided(run *wire.Run, through uint64) {
 	for i := range in.kept {
-		if k := &in.kept[i]; k.Space == run.Space && k.Launch == run.Launch &&
+		if k := &in.kept[i]; k.Space == run.Space && k.Writer == run.Writer &&
 			k.Seq+uint64(k.Edits.Count) <= run.Seq+uint64(run.Edits.Count) {
 			k.through = min(k.through, through)
 		}
@@ -155,7 +155,7 @@ func (in *Inbox) Reached(space string, position uint64) {
 	}
 }
 
-// Echoed returns the change that an echo stands for, all but its subject and author, if the run is kept.
+// Echoed returns the change that an echo stands for, all but its epoch, subject and author, if the run is kept.
 func (in *Inbox) Echoed(f *wire.Echo) (wire.Change, bool) {
 	i := slices.IndexFunc(in.kept, func(k keptRun) bool { return k.digest == f.Digest && k.Space == f.Space })
 	if i < 0 {
@@ -165,6 +165,6 @@ func (in *Inbox) Echoed(f *wire.Echo) (wire.Change, bool) {
 	in.kept = slices.Delete(in.kept, i, i+1)
 	return wire.Change{
 		Space: run.Space, Position: f.Position, Revision: f.Revision, Time: f.Time,
-		Launch: run.Launch, Seq: run.Seq, Version: run.Version, Edits: run.Edits.Patched(f.Patches),
+		Writer: run.Writer, Seq: run.Seq, Version: run.Version, Edits: run.Edits, Results: f.Results,
 	}, true
 }

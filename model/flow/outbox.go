@@ -22,8 +22,9 @@ type Outbox struct {
 	listed   int // how many the device has had, with those that have been continued
 	// Subject and Author are the device's. Its runs in kept are not sent back to it.
 	Subject, Author string
+	Epoch           uint64 // of the connection
 	kept            []uint64
-	writers         writers
+	headers         headers
 }
 
 // A Mark is a place in the bulk frames of an [Outbox]. It counts their bytes since the connection began.
@@ -204,10 +205,10 @@ func (o *Outbox) appendPart(message []byte, l *lane, bytes int) []byte {
 // echo returns the frame that stands for a change, if the device has its bytes. It compares the content, so
 // a clone of the device, or a run that the shard has encoded again, gets the whole change.
 func (o *Outbox) echo(c *wire.Change) string {
-	if len(o.kept) == 0 || c.Author != o.Author || c.Subject != o.Subject || c.Via != "" {
+	if len(o.kept) == 0 || c.Author != o.Author || c.Subject != o.Subject || c.Epoch != o.Epoch || !isOrdinary(c) {
 		return ""
 	}
-	run := wire.Run{Space: c.Space, Launch: c.Launch, Seq: c.Seq, Version: c.Version, Edits: c.Edits}
+	run := wire.Run{Space: c.Space, Writer: c.Writer, Seq: c.Seq, Version: c.Version, Edits: c.Edits}
 	digest := run.Digest()
 	i := slices.Index(o.kept, digest)
 	if i < 0 {
@@ -215,38 +216,41 @@ func (o *Outbox) echo(c *wire.Change) string {
 	}
 	o.kept = slices.Delete(o.kept, i, i+1)
 	return wire.Freeze(wire.AppendFrame(nil, &wire.Echo{
-		Space: c.Space, Position: c.Position, Revision: c.Revision, Time: c.Time, Digest: digest, Patches: c.Edits.Patches(),
+		Space: c.Space, Position: c.Position, Revision: c.Revision, Time: c.Time, Digest: digest, Results: c.Results,
 	}))
 }
 
-// A writer is the part of a change's header that its next change is likely to repeat.
-type writer struct {
-	space, subject, author string
-	launch, revision       uint64
-	version                uint32
+// isOrdinary reports whether a change has none of the fields that its short forms lack.
+func isOrdinary(c *wire.Change) bool { return c.Via == "" && c.Skipped == 0 }
+
+// A header is the part of a change that its writer's next change is likely to repeat.
+type header struct {
+	space, subject, author  string
+	writer, epoch, revision uint64
+	version                 uint32
 }
 
-func writerOf(c *wire.Change) writer {
-	return writer{c.Space, c.Subject, c.Author, c.Launch, c.Revision, c.Version}
+func headerOf(c *wire.Change) header {
+	return header{c.Space, c.Subject, c.Author, c.Writer, c.Epoch, c.Revision, c.Version}
 }
 
-// writers is the server's copy of the ring that a [wire.ShortChange] refers to. It holds hashes, which take a
+// headers is the server's copy of the ring that a [wire.ShortChange] refers to. It holds hashes, which take a
 // tenth of the memory. Their seed is secret, so nobody can choose a name that collides with another.
-type writers struct {
+type headers struct {
 	hashes [wire.RememberedChanges]uint64
 	count  int
 }
 
-var writerSeed = maphash.MakeSeed()
+var headerSeed = maphash.MakeSeed()
 
 func (o *Outbox) appendChange(message []byte, frame string, c *wire.Change) []byte {
-	w, hash := &o.writers, maphash.Comparable(writerSeed, writerOf(c))
+	w, hash := &o.headers, maphash.Comparable(headerSeed, headerOf(c))
 	i := slices.Index(w.hashes[:min(w.count, len(w.hashes))], hash)
-	if i < 0 || c.Via != "" {
+	if i < 0 || !isOrdinary(c) {
 		w.hashes[w.count%len(w.hashes)] = hash
 		w.count++
 		return append(message, frame...)
 	}
-	short := wire.ShortChange{Index: uint64(i), Position: c.Position, Time: c.Time, Seq: c.Seq, Edits: c.Edits}
+	short := wire.ShortChange{Index: uint64(i), Position: c.Position, Time: c.Time, Seq: c.Seq, Edits: c.Edits, Results: c.Results}
 	return short.AppendFrame(message)
 }

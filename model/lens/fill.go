@@ -12,23 +12,12 @@ import (
 // alter can be amended, so the default of a field that it produces is written even if the lens gives that value today.
 //
 // To write the default of one part of an empty field would give older versions a value, such as " m" for a depth that nobody
-// has measured. So that fill keeps its base, and the fold passes over it for as long as the lens gives the same default.
-
-// IsFill reports whether a set of a create is only for a record that the create makes. Its base says so, by being
-// its value: the author changed nothing.
-func (set *Set) IsFill() bool {
-	return set.Base != "" && same(set.Base.Apply(set.Value).Decode(), set.Value.Decode())
-}
-
-// WithoutFills returns the sets that a create writes to a record which exists.
-func WithoutFills(sets []Set) []Set {
-	return slices.DeleteFunc(slices.Clone(sets), func(set Set) bool { return set.IsFill() })
-}
+// has measured. So the fold passes over that fill for as long as the lens gives the same default.
 
 // fills reports whether a create that leaves s out has to write its default, or null.
-func (s *slot) fills() bool {
+func (s *Slot) fills() bool {
 	switch {
-	case s.def.Required && s.def.Default == nil:
+	case s.Def.Required && s.Def.Default == nil:
 		return false // the create is invalid
 	case s.fallback != s.initial:
 		return s.fallback != value.Null || s.altered
@@ -36,44 +25,30 @@ func (s *slot) fills() bool {
 	if s.fallback == value.Null {
 		return s.nullShows()
 	}
-	return s.amendable && !s.isStarted()
+	return s.amendable && !s.IsStarted()
 }
 
-// findPart notes whether s has a default and is only a part of an older field, and whether its fill is then idle.
-func (s *slot) findPart() {
-	isEmpty := false
-	for _, older := range s.graph.slots {
-		if s.fallback != value.Null && older.id.Version() < s.id.Version() && s.sets(older) && older.origin != s.origin {
-			s.part, isEmpty = true, isEmpty || older.initial == value.Null
-		}
-	}
-	s.idle = isEmpty && s.initial == s.fallback
-}
-
-// keepsFill reports whether a set fills in the default of a part, and so keeps its base.
-func (w *write) keepsFill(cells []Cell, set *Set) bool {
-	return w.slot.part && w.op.Kind == Create && set.Value == w.slot.fallback && set.IsFill() && w.lastOverwritten(cells, w.slot) < 0
+// findIdle notes whether s starts with its default, and is one part of an older field that starts empty.
+func (s *Slot) findIdle() {
+	s.idle = s.fallback != value.Null && s.initial == s.fallback && slices.ContainsFunc(s.graph.slots, func(older *Slot) bool {
+		return older.ID.Version() < s.ID.Version() && s.Sets(older) && older.origin != s.origin && older.initial == value.Null
+	})
 }
 
 // isIdle reports whether the fold passes over a cell of s.
-func (s *slot) isIdle(c *Cell) bool { return s.idle && c.Merge == nil && c.IsFill() }
+func (s *Slot) isIdle(c *Cell) bool { return s.idle && c.Fill && c.Value == s.fallback }
 
 // nullShows reports whether writing null to s changes any slot of a record with no cells.
-func (s *slot) nullShows() bool {
-	f := newFold(s.graph)
-	defer f.release()
-	for _, h := range s.route {
-		for _, input := range h.from {
-			f.states[input.index] = state{value: input.initial.Decode()}
-		}
+func (s *Slot) nullShows() bool {
+	if len(s.route) == 0 {
+		return false
 	}
-	return slices.ContainsFunc(s.route, func(h *hop) bool {
-		f.run(h)
-		return slices.ContainsFunc(h.to, func(output *slot) bool {
-			now, _ := value.Encode(f.states[output.index].value) // run lets only values through
-			return now != output.initial
-		})
-	})
+	values := make(Values, len(s.graph.slots))
+	for _, other := range s.field {
+		values[other.Index].Value = other.Initial()
+	}
+	values.Put(s, nil)
+	return slices.ContainsFunc(s.field, func(other *Slot) bool { return encoded(values[other.Index].Value) != other.initial })
 }
 
 // FillRequired gives a zero to each field that a create must set and does not.
@@ -84,19 +59,18 @@ func (t *Translator) FillRequired(version uint32, n *NamedOp) {
 	}
 	for _, f := range sh.fields {
 		_, given := lookUp(n.Set, f.path)
-		filled := slices.ContainsFunc(sh.fills, func(set Set) bool { return set.Slot == f.id })
-		if !given && !filled && f.def.Required && f.def.Default == nil {
-			n.Set = set(n.Set, f.path, f.def.Type.Zero())
+		if !given && find(sh.fills, f.ID) == nil && f.Def.Required && f.Def.Default == nil {
+			n.Set = with(n.Set, f.path, f.Def.Type.Zero())
 		}
 	}
 }
 
 // fill adds to a create what it has to write for the fields that it leaves out.
 func (sh *shape) fill(op *Op) {
-	given := op.Sets
-	for _, set := range sh.fills {
-		if _, found := op.find(set.Slot); !found && !sh.unpins(set.Slot, given) {
-			op.Sets = append(op.Sets, set)
+	given := op.Writes
+	for _, w := range sh.fills {
+		if op.Find(w.Slot) == nil && !sh.unpins(w.Slot, given) {
+			op.Writes = append(op.Writes, w)
 		}
 	}
 }

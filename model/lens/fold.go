@@ -1,241 +1,140 @@
 package lens
 
 import (
-	"math"
 	"slices"
 	"sync"
-	"unicode/utf8"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
-// A state is what the fold holds for one slot.
-type state struct {
-	value any
-	// untranslated is set if a lens failed on the way to this value.
-	untranslated bool
-	// crossing is, if it is untranslated, the run of a hop that left it so. It plays no part in comparing states.
-	crossing *crossing
-	// loose is the remainder that a sum has left in the slot, if one has. That plays no part in comparing states either.
-	loose *remainder
-}
-
-// A remainder is what a slot holds besides the result of a hop, or would hold if that result were a figure.
-type remainder struct {
-	hop  *hop
-	rest float64
-}
-
-// A crossing is a hop and the states of its inputs. The way back can then return what a lens could not carry across.
-type crossing struct {
-	hop    *hop
-	inputs []state
-}
-
-// equal reports whether two states have the same value and flag.
-func (s state) equal(other state) bool {
-	return s.untranslated == other.untranslated && same(s.value, other.value)
-}
-
-// isCleared reports whether s is a null that hides nothing.
-func (s state) isCleared() bool { return s.value == nil && !s.untranslated && s.loose == nil }
-
-// returnsBy reports whether s was left untranslated by the hop that h undoes.
-func (s state) returnsBy(h *hop) bool { return s.crossing != nil && s.crossing.hop == h.back }
-
-// A step is one thing that the fold must do: run a hop, or else set a slot to a cell's value.
-type step struct {
-	hop   *hop
-	slot  *slot
+// A foldStep is one thing that the fold must do: run a hop, set a slot to a cell's value, or set the slots of a wide cell.
+type foldStep struct {
+	hop   *Hop
+	slot  *Slot
 	value value.Raw
-	base  value.Diff // of a contested cell
+	wide  *Cell
 }
 
 // A fold is the working memory for reading one record. It is pooled, and a read initialises only
-// the states that it goes on to use, so slots that the reader does not need cost nothing.
+// the values that it goes on to use, so slots that the reader does not need cost nothing.
 type fold struct {
-	states  []state // by slot index
-	wanted  slotSet
-	steps   []step // last first
-	in, out []any
-	blank   schema.Slot // the lens over items that computes nothing, if any, or [everyLens]: see restate.go
+	values Values
+	wanted slotSet
+	steps  []foldStep // last first
+	runner
 }
 
 var folds = sync.Pool{New: func() any { return new(fold) }}
-
-func newFold(g *graph) *fold {
-	f := folds.Get().(*fold)
-	f.states, f.blank = resize(f.states, len(g.slots)), 0
-	f.wanted = resize(f.wanted, g.words())
-	return f
-}
 
 func (f *fold) release() { folds.Put(f) }
 
 func resize[S ~[]E, E any](s S, n int) S { return slices.Grow(s[:0], n)[:n] }
 
-// fold computes the states of the slots that sh shows. It first walks the cells backwards to find
-// the hops on which those slots depend, and then runs only these.
-func (t *Translator) fold(sh *shape, cells []Cell) *fold {
-	f := t.planFold(sh, cells)
-	for i := range slices.Backward(f.steps) {
-		f.take(&f.steps[i])
+// Fold returns what each slot of a stored table holds after some cells. It evaluates no formula, and keeps hidden ids.
+func (t *Translator) Fold(table schema.Slot, cells []Cell) Values {
+	if g := t.graphs[table]; g != nil {
+		return t.foldSlots(g, g.slots, cells)
 	}
-	return f
+	return nil
 }
 
-// planFold returns a fold that has yet to take its steps.
-func (t *Translator) planFold(sh *shape, cells []Cell) *fold {
-	f := newFold(sh.graph)
-	f.steps = f.steps[:0]
-	copy(f.wanted, sh.shown)
-	var start []state
-	for i := len(cells) - 1; i >= 0 && start == nil; i-- {
-		if s := t.slotIn(sh.graph, cells[i].Slot); s != nil && cells[i].contested() {
-			k := t.contest(s, cells[i].Merge)
-			if f.planHops(k.later); f.wanted.rewind(&k.hop) {
-				f.steps = append(f.steps, step{hop: &k.hop, value: cells[i].Value, base: cells[i].Base})
-			}
-		} else if s != nil && !s.isIdle(&cells[i]) {
-			f.plan(s, cells[i].Value)
-		} else if cells[i].Merge != nil {
-			start = cells[i].Merge.states
+// FoldField is [Translator.Fold] for the slots of [Slot.Field] alone. It leaves the others null.
+func (t *Translator) FoldField(s *Slot, cells []Cell) Values {
+	return t.foldSlots(s.graph, s.field, cells)
+}
+
+func (t *Translator) foldSlots(g *graph, slots []*Slot, cells []Cell) Values {
+	var stack [stackWords]uint64
+	wanted := resize(slotSet(stack[:]), g.words())
+	wanted.add(slots...)
+	f := t.fold(g, wanted, cells)
+	defer f.release()
+	values := make(Values, len(g.slots))
+	for _, s := range slots {
+		values[s.Index] = f.values[s.Index]
+	}
+	return values
+}
+
+// fold computes the values of some slots. It first walks the cells backwards to find the hops on which
+// those slots depend, and then runs only these.
+func (t *Translator) fold(g *graph, wanted slotSet, cells []Cell) *fold {
+	f := folds.Get().(*fold)
+	f.values, f.wanted, f.steps = resize(f.values, len(g.slots)), append(f.wanted[:0], wanted...), f.steps[:0]
+	for i := len(cells) - 1; i >= 0; i-- {
+		c := &cells[i]
+		if c.Wide != nil {
+			f.plan(foldStep{wide: c}, t.slotsOf(g, c)...)
+		} else if s := t.slotIn(g, c.Slot); s != nil && !s.isIdle(c) {
+			f.plan(foldStep{slot: s, value: c.Value}, s)
 		}
 	}
 	for i := range f.wanted.indexes {
-		if start != nil {
-			f.states[i] = start[i]
-		} else {
-			f.states[i] = state{value: sh.graph.slots[i].initial.Decode()}
+		f.values[i] = Value{Value: g.slots[i].initial.Decode()}
+	}
+	for _, step := range slices.Backward(f.steps) {
+		switch {
+		case step.hop != nil:
+			f.run(step.hop, f.values)
+		case step.slot != nil:
+			f.values[step.slot.Index] = Value{Value: step.slot.identified(step.value.Decode())}
+		default:
+			t.setWide(g, f.values, step.wide)
 		}
 	}
 	return f
 }
 
-func (f *fold) take(step *step) {
-	switch {
-	case step.hop == nil:
-		f.states[step.slot.index] = state{value: step.value.Decode()}
-	case step.hop.contest != nil:
-		step.hop.contest.resolve(f, &Set{Value: step.value, Base: step.base})
-	default:
-		f.run(step.hop)
+// plan adds the steps of one cell that the wanted slots depend on. write is the step that sets the cell's slots.
+func (f *fold) plan(write foldStep, slots ...*Slot) {
+	if len(slots) == 0 {
+		return
+	}
+	for _, h := range slices.Backward(RouteOf(slots...)) {
+		if f.wanted.rewind(h) {
+			f.steps = append(f.steps, foldStep{hop: h})
+		}
+	}
+	if f.wanted.remove(slots...) {
+		f.steps = append(f.steps, write)
 	}
 }
 
-// foldSlots is fold for some slots of one table, whether or not any version shows them.
-func (t *Translator) foldSlots(slots []*slot, cells []Cell) *fold {
-	return t.fold(slots[0].graph.newReading(slots...).shape, cells)
-}
-
 // slotIn returns a slot of g, or nil if the catalog does not know it as one.
-func (t *Translator) slotIn(g *graph, id schema.Slot) *slot {
-	if s := t.slot(id); s != nil && s.graph == g {
+func (t *Translator) slotIn(g *graph, id schema.Slot) *Slot {
+	if s := t.Slot(id); s != nil && s.graph == g {
 		return s
 	}
 	return nil
 }
 
-// plan adds the steps of one cell that the wanted slots depend on.
-func (f *fold) plan(s *slot, v value.Raw) {
-	f.planHops(s.route)
-	if f.wanted.remove(s) {
-		f.steps = append(f.steps, step{slot: s, value: v})
+// slotsOf returns those slots of a cell that the catalog knows as slots of g.
+func (t *Translator) slotsOf(g *graph, c *Cell) (slots []*Slot) {
+	for set := range c.All {
+		if s := t.slotIn(g, set.Slot); s != nil {
+			slots = append(slots, s)
+		}
 	}
+	return slots
 }
 
-func (f *fold) planHops(route []*hop) {
-	for _, h := range slices.Backward(route) {
-		if f.wanted.rewind(h) {
-			f.steps = append(f.steps, step{hop: h})
+// cellSets reports whether a cell sets s, directly or through lenses.
+func (t *Translator) cellSets(c *Cell, s *Slot) bool {
+	for set := range c.All {
+		if from := t.Slot(set.Slot); from != nil && from.Sets(s) {
+			return true
 		}
 	}
+	return false
 }
 
-// run carries values across one lens. It holds all the rules for defaults and failures.
-func (f *fold) run(h *hop) {
-	if h.items != nil && (f.blank == everyLens || f.blank == h.lens) {
-		f.runBy(h, h.items.RunBlank)
-	} else {
-		f.runBy(h, h.run)
-	}
-}
-
-// runBy is run with another function in place of the hop's own.
-func (f *fold) runBy(h *hop, compute function) {
-	f.in, f.out = resize(f.in, len(h.from)), resize(f.out, len(h.to))
-	clear(f.out)
-	untranslated := false
-	for i, s := range h.from {
-		from := f.states[s.index]
-		f.in[i] = from.value
-		untranslated = untranslated || from.untranslated
-	}
-	compute(f.in, f.out)
-	var crossed *crossing
-	for i, s := range h.to {
-		to := state{value: f.out[i]}
-		if untranslated {
-			if earlier := f.returned(h, i); earlier != nil {
-				f.states[s.index] = earlier.inputs[i]
-				continue
-			}
-			to.untranslated = f.taints(h, i)
-		}
-		if standIn, ok := to.value.(fellBack); ok {
-			to = state{value: standIn.value, untranslated: true}
-		} else if to.value != nil && !fits(&s.def.Type, to.value) {
-			to = state{untranslated: true}
-		}
-		if to.value == nil {
-			to.value = s.fallback.Decode()
-		}
-		if to.untranslated {
-			if crossed == nil {
-				crossed = &crossing{hop: h}
-				for _, input := range h.from {
-					crossed.inputs = append(crossed.inputs, f.states[input.index])
-				}
-			}
-			to.crossing = crossed
-		}
-		f.states[s.index] = to
-	}
-}
-
-// returned returns the crossing from which an output of h takes its state, if all that it reads was left untranslated on
-// the way here. So a write to a height does not replace a width that the same convert could not translate.
-func (f *fold) returned(h *hop, output int) *crossing {
-	reads := h.reads[output]
-	if len(reads) == 0 || slices.ContainsFunc(reads, func(s *slot) bool { return !f.states[s.index].returnsBy(h) }) {
-		return nil
-	}
-	return f.states[reads[0].index].crossing
-}
-
-// taints reports whether the inputs of h make one of its outputs untranslated.
-func (f *fold) taints(h *hop, output int) bool {
-	return slices.ContainsFunc(h.from, func(s *slot) bool {
-		input := f.states[s.index]
-		return input.untranslated && (!input.returnsBy(h) || slices.Contains(h.reads[output], s))
-	})
-}
-
-// fits reports whether v, which is not null, is a value of type t.
-func fits(t *schema.Type, v any) bool {
-	switch v := v.(type) { // the commonest cases, without encoding
-	case string:
-		if t.Kind == schema.String {
-			return utf8.ValidString(v)
-		} else if t.Kind == schema.Enum {
-			return slices.Contains(t.Values, v)
-		}
-	case float64:
-		if t.Kind == schema.Number {
-			return !math.IsNaN(v) && !math.IsInf(v, 0)
+// IsWritten reports whether any of some cells sets s, directly or through lenses.
+func (t *Translator) IsWritten(s *Slot, cells []Cell) bool {
+	for i := range cells {
+		if t.cellSets(&cells[i], s) {
+			return true
 		}
 	}
-	raw, err := value.Encode(v)
-	return err == nil && t.Holds(raw)
+	return false
 }

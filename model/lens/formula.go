@@ -17,7 +17,7 @@ import (
 // a real write replaces it, later lenses carry it, and no verdict, conflict or pruning involves it.
 type formula struct {
 	*schema.Formula
-	slot    *slot
+	slot    *Slot
 	program *expr.Program
 	own     *reading   // of the inputs that are in the record itself, if there are any
 	others  []*reading // for each input that is in another record
@@ -25,8 +25,9 @@ type formula struct {
 
 // A reading is some slots of one table, and all that a fold needs in order to give their values.
 type reading struct {
-	slots    []*slot
-	shape    *shape     // it has only a graph and the slots to show
+	slots    []*Slot
+	graph    *graph
+	wanted   slotSet    // the same slots
 	formulas []*formula // those on which the slots may depend, oldest first
 }
 
@@ -68,10 +69,10 @@ func recalling(src Source, r *reading, id string, find func(Source) any) any {
 
 // newReading returns a reading of some slots, which are all of g. It takes in the formulas that g
 // has so far, which for an input of a formula are only the older ones: so there are no cycles.
-func (g *graph) newReading(slots ...*slot) *reading {
-	r := &reading{slots: slots, shape: &shape{graph: g, shown: g.newSet()}}
-	r.shape.shown.add(slots...)
-	linked := g.withLensed(slices.Clone(r.shape.shown))
+func (g *graph) newReading(slots ...*Slot) *reading {
+	r := &reading{slots: slots, graph: g, wanted: g.newSet()}
+	r.wanted.add(slots...)
+	linked := g.withLensed(slices.Clone(r.wanted))
 	for _, f := range slices.Backward(g.formulas) {
 		if linked.has(f.slot) {
 			r.formulas = append(r.formulas, f)
@@ -87,10 +88,10 @@ func (g *graph) newReading(slots ...*slot) *reading {
 func (g *graph) withLensed(set slotSet) slotSet {
 	for grew := len(g.formulas) > 0; grew; {
 		before := slices.Clone(set)
-		for _, l := range g.lenses {
-			if set.hasAny(l.up.from) || set.hasAny(l.up.to) {
-				set.add(l.up.from...)
-				set.add(l.up.to...)
+		for _, up := range g.lenses {
+			if set.hasAny(up.From) || set.hasAny(up.To) {
+				set.add(up.From...)
+				set.add(up.To...)
 			}
 		}
 		grew = !slices.Equal(before, set)
@@ -99,25 +100,25 @@ func (g *graph) withLensed(set slotSet) slotSet {
 }
 
 func (t *Translator) addFormula(from *schema.Formula) (err error) {
-	f := &formula{Formula: from, slot: t.slot(from.Slot), others: make([]*reading, len(from.Inputs))}
+	f := &formula{Formula: from, slot: t.Slot(from.Slot), others: make([]*reading, len(from.Inputs))}
 	if f.program, err = expr.Compile(from.Value); err != nil {
-		return fmt.Errorf("the formula of %s: %w", f.slot.def.Name, err)
+		return fmt.Errorf("the formula of %s: %w", f.slot.Def.Name, err)
 	}
-	var own []*slot
+	var own []*Slot
 	for i, in := range from.Inputs {
 		switch in.From {
 		case schema.FromRecord:
-			own = append(own, t.slot(in.Slot))
+			own = append(own, t.Slot(in.Slot))
 		case schema.FromReferenced:
-			own = append(own, t.slot(in.Via))
+			own = append(own, t.Slot(in.Via))
 		case schema.FromChildren:
-			t.slot(in.Via).link = true
+			t.Slot(in.Via).link = true
 			if in.Key != 0 {
-				own = append(own, t.slot(in.Key))
+				own = append(own, t.Slot(in.Key))
 			}
 		}
 		if in.Via != 0 {
-			f.others[i] = t.slot(in.Slot).graph.newReading(t.slot(in.Slot))
+			f.others[i] = t.Slot(in.Slot).graph.newReading(t.Slot(in.Slot))
 		}
 	}
 	f.own = f.slot.graph.newReading(own...)
@@ -135,9 +136,6 @@ func (t *Translator) Computes(version uint32, stored schema.Slot) bool {
 // started returns the cells of a record, after one for each of these formulas that has a value.
 func (t *Translator) started(formulas []*formula, of subject) []Cell {
 	cells, count := of.Cells, 0
-	if len(formulas) > 0 && slices.ContainsFunc(cells, Cell.isSummary) { // it would hide the formulas' cells
-		cells = slices.DeleteFunc(slices.Clone(cells), Cell.isSummary)
-	}
 	var informed []*formula
 	for _, f := range formulas {
 		inputs := t.inputs(f, of, t.withAmendedConstants(f, cells, of.Cells))
@@ -148,17 +146,22 @@ func (t *Translator) started(formulas []*formula, of subject) []Cell {
 			cells = t.withoutLapsedPin(f, cells, informed)
 		}
 		if v, _ := f.run(inputs); v != value.Null {
-			cells = slices.Insert(slices.Clip(cells), count, Cell{Set: Set{Slot: f.Slot, Value: v}})
+			cells = slices.Insert(slices.Clip(cells), count, Cell{Set: Set{f.Slot, v}})
 			count++
 		}
 	}
 	return cells
 }
 
+// Started returns the cells of a record, after one with no stamp for each formula that gives s a value. src may be nil.
+func (t *Translator) Started(s *Slot, id string, r *Record, src Source) []Cell {
+	return t.started(s.graph.newReading(s).formulas, subject{id, r, src})
+}
+
 // run returns the formula's value, which is null if it fails.
 func (f *formula) run(inputs []any) (_ value.Raw, failed bool) {
 	v, err := f.program.Eval(inputs)
-	if err != nil || v != nil && !fits(&f.slot.def.Type, v) {
+	if err != nil || v != nil && !f.slot.Holds(v) && !f.slot.holdsBare(v) {
 		return value.Null, true
 	}
 	raw, _ := value.Encode(v)
@@ -192,7 +195,7 @@ func (t *Translator) referenced(r *reading, id string, src Source) any {
 	if src == nil || id == "" {
 		return nil
 	}
-	if record := src.Record(r.slots[0].def.Table, id); record.Status() == Live {
+	if record := src.Record(r.slots[0].Def.Table, id); record.IsLive() {
 		return t.values(r, subject{id, record, src})[0]
 	}
 	return nil
@@ -201,8 +204,8 @@ func (t *Translator) referenced(r *reading, id string, src Source) any {
 func (t *Translator) ofChildren(r *reading, link schema.Slot, parent subject) []any {
 	var children []subject
 	if parent.src != nil && parent.id != "" {
-		for id, child := range parent.src.Children(r.slots[0].def.Table, link, parent.id) {
-			if child.Status() == Live && child.Text(link) == parent.id {
+		for id, child := range parent.src.Children(r.slots[0].Def.Table, link, parent.id) {
+			if child.IsLive() && child.Text(link) == parent.id {
 				children = append(children, subject{id, child, parent.src})
 			}
 		}
@@ -223,11 +226,11 @@ func (t *Translator) values(r *reading, of subject) []any {
 }
 
 func (t *Translator) valuesIn(r *reading, cells []Cell) []any {
-	f := t.fold(r.shape, cells)
+	f := t.fold(r.graph, r.wanted, cells)
 	defer f.release()
 	values := make([]any, len(r.slots))
 	for i, s := range r.slots {
-		values[i] = f.states[s.index].value
+		values[i] = s.Bare(f.values[s.Index].Value)
 	}
 	return values
 }

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
+	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/schema/itemwise"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -28,20 +28,13 @@ var errNoValue = errors.New("no translation")
 const spaces = " \t\n\v\f\r"
 
 // compileHops gives both directions of a lens their functions.
-func compileHops(l *schema.Lens, up, down *hop) (err error) {
-	up.lens, down.lens = slices.Min(l.Introduces), slices.Min(l.Introduces)
-	switch l.Kind {
-	case schema.Split:
-		up.cutter = &cutter{newSplitter(l.Text), l.Text}
-	case schema.Merge:
-		down.cutter = &cutter{newSplitter(l.Text), l.Text}
-	}
+func compileHops(l *schema.Lens, up, down *Hop) (err error) {
 	if l.Kind != schema.Itemwise {
 		up.run, down.run, err = compileFunctions(l)
 		return err
 	}
-	up.items, down.items, err = itemwise.Compile(l, up.from[0].def.Type, up.to[0].def.Type)
-	up.run, down.run = up.items.Run, down.items.Run
+	up.Items, down.Items, err = items.Compile(l, up.From[0].Def.Type, up.To[0].Def.Type)
+	up.run, down.run = up.Items.Run, down.Items.Run
 	return err
 }
 

@@ -29,40 +29,41 @@ func (t *Translator) Places(version uint32, table schema.Slot, id string) (place
 	return places
 }
 
-// Unsaid returns the places of an op's own record that a copy may have wrong once it has applied the op's changes,
-// which are those of [Translator.Translate]. [Tracer.TraceBeyond] finds those of other records. makes says that the op
+// Unsaid returns the places of a step's own record that a copy may have wrong once it has applied the step's changes,
+// which are those of [Translator.Translate]. [Tracer.TraceBeyond] finds those of other records. makes says that the step
 // made its record, and exact that the changes were found from the record as it truly was. src is the space as it is now.
-func (t *Translator) Unsaid(version uint32, op *Op, changes []Change, makes, exact bool, src Source) (places []Place) {
-	if op.Kind == Forward || op.Kind == Erase {
+func (t *Translator) Unsaid(version uint32, step *Step, changes []Change, makes, exact bool, src Source) (places []Place) {
+	if !step.changesValues() {
 		return nil
 	}
-	for _, sh := range t.shapesOf(version, op.Table) {
-		if sh.List != nil { // an item is read with its parent
+	k, drops, deleted := step.Key, step.kind() == Drop, step.last(DeletedSlot)
+	for _, sh := range t.shapesOf(version, k.Table) {
+		if sh.List != nil { // an entry is read with its parent
 			continue
 		}
-		doubt := !exact || op.Kind == Restore || op.Kind != Delete && op.Kind != Purge && sh.mayBeHidden(op, makes, src)
+		doubt := !exact || deleted == False || deleted != True && !drops && sh.mayBeHidden(step, makes, src)
 		// A child that expires may have been hidden by a delete, which could not name it once it was gone.
-		doubt = doubt || op.Kind == Purge && len(changes) == 0 && len(sh.allTies()) > 0
+		doubt = doubt || drops && len(changes) == 0 && len(sh.allTies()) > 0
 		own := func(c Change) bool { return c.Collection == sh.Collection() }
 		// A record may have items before it meets a condition, or even before it is made. A create does not show them.
 		creates := slices.ContainsFunc(changes, func(c Change) bool { return own(c) && c.Op == Create.String() })
-		doubt = doubt || creates && len(sh.lists) > 0 && (!makes || sh.hasOlderItems(op.ID, src))
+		doubt = doubt || creates && len(sh.lists) > 0 && (!makes || sh.hasOlderItems(k.ID, src))
 		switch {
 		case sh.Source == nil:
 			if doubt {
-				places = append(places, Place{sh.Name, op.ID})
+				places = append(places, Place{sh.Name, k.ID})
 			}
 		case sh.Source.Kind == schema.Items:
 			// An id that was not made from its record's may be in use in another array.
-			shared := func(c Change) bool { return own(c) && !(&Row{ID: c.ID, Table: sh.Table, Record: op.ID}).derived() }
-			if doubt || op.Kind == Purge || slices.ContainsFunc(changes, shared) {
+			shared := func(c Change) bool { return own(c) && !(&Row{ID: c.ID, Table: sh.Table, Record: k.ID}).derived() }
+			if doubt || drops || slices.ContainsFunc(changes, shared) {
 				places = append(places, Place{Collection: sh.Collection()})
 			}
-		case doubt || op.Kind == Purge || sh.Source.Kind == schema.Entity || sh.sharesID(op.ID, src):
-			places = append(places, Place{sh.Collection(), op.ID})
+		case doubt || drops || sh.Source.Kind == schema.Entity || sh.sharesID(k.ID, src):
+			places = append(places, Place{sh.Collection(), k.ID})
 			for _, source := range sh.composite.sources {
 				if sh.Source.Kind == schema.Union { // the oldest record keeps the id, whichever source has it
-					places = append(places, Place{sh.Collection(), op.ID + source.placeMark()})
+					places = append(places, Place{sh.Collection(), k.ID + source.placeMark()})
 				}
 			}
 		}
@@ -77,16 +78,16 @@ func (sh *shape) allTies() []tie {
 	return sh.ties
 }
 
-// mayBeHidden reports whether a record is hidden with a parent, or whether an op may have shown it by giving it another.
-func (sh *shape) mayBeHidden(op *Op, makes bool, src Source) bool {
+// mayBeHidden reports whether a record is hidden with a parent, or whether a step may have shown it by giving it another.
+func (sh *shape) mayBeHidden(step *Step, makes bool, src Source) bool {
 	ties := sh.allTies()
 	if len(ties) == 0 {
 		return false
-	} else if !makes && slices.ContainsFunc(ties, func(tie tie) bool { _, sets := op.find(tie.slot); return sets }) {
+	} else if !makes && slices.ContainsFunc(ties, func(tie tie) bool { return step.writes(tie.slot) }) {
 		return true
 	}
-	now := src.Record(op.Table, op.ID)
-	return now.Status() == Live && anyDeleted(ties, now, src)
+	now := src.Record(step.Key.Table, step.Key.ID)
+	return now.IsLive() && anyDeleted(ties, now, src)
 }
 
 // hasOlderItems reports whether one of a record's lists has an item that was made before it was.
@@ -94,7 +95,7 @@ func (sh *shape) hasOlderItems(id string, src Source) bool {
 	now := src.Record(sh.Slot, id)
 	for _, list := range sh.lists {
 		for _, item := range src.Children(list.Slot, list.Link.Slot, id) {
-			if now.Status() == Missing || item != nil && item.Born < now.Born {
+			if !now.Exists() || item != nil && item.Born < now.Born {
 				return true
 			}
 		}
@@ -105,6 +106,6 @@ func (sh *shape) hasOlderItems(id string, src Source) bool {
 // sharesID reports whether another source of a union has a record with an id.
 func (sh *shape) sharesID(id string, src Source) bool {
 	return slices.ContainsFunc(sh.composite.sources, func(other *shape) bool {
-		return other != sh && src.Record(other.Slot, id).Status() != Missing
+		return other != sh && src.Record(other.Slot, id).Exists()
 	})
 }

@@ -7,36 +7,35 @@ import (
 )
 
 // A Crossing is one direction of one lens, for tools that try a lens on its own.
-type Crossing struct{ hop *hop }
+type Crossing struct{ hop *Hop }
 
 // Crossings returns both directions of l, which must be a lens of t's catalog.
 func (t *Translator) Crossings(l *schema.Lens) (up, down Crossing) {
-	first := t.slot(l.Introduces[0])
+	first := t.Slot(l.Introduces[0])
 	lenses := first.graph.lenses
-	found := lenses[slices.IndexFunc(lenses, func(e edge) bool { return slices.Contains(e.up.to, first) })]
-	return Crossing{found.up}, Crossing{found.down}
+	found := lenses[slices.IndexFunc(lenses, func(up *Hop) bool { return slices.Contains(up.To, first) })]
+	return Crossing{found}, Crossing{found.Back}
 }
 
 // Run carries values across as the fold would, and reports whether any output failed. Each value
 // must be null, or of its slot's type. A conversion of items runs without its memories, which would hide its mistakes.
 func (c Crossing) Run(in []any) (out []any, failed bool) {
-	f := newFold(c.hop.from[0].graph)
-	defer f.release()
-	for i, s := range c.hop.from {
-		f.states[s.index] = state{value: in[i]}
+	values := make(Values, len(c.hop.From[0].graph.slots))
+	for i, s := range c.hop.From {
+		values[s.Index] = Value{Value: s.identified(in[i])}
 	}
-	converts := c.hop.items != nil && c.hop.items.Computes()
+	converts := c.hop.Items != nil && c.hop.Items.Computes()
 	if converts && len(in) > 1 {
-		f.states[c.hop.from[1].index] = state{}
+		values[c.hop.From[1].Index] = Value{}
 	}
-	f.run(c.hop)
-	out = make([]any, len(c.hop.to))
-	for i, s := range c.hop.to {
-		out[i], failed = f.states[s.index].value, failed || f.states[s.index].untranslated
+	c.hop.Run(values)
+	out = make([]any, len(c.hop.To))
+	for i, s := range c.hop.To {
+		out[i], failed = s.Bare(values[s.Index].Value), failed || values[s.Index].Untranslated
 	}
 	if converts {
 		clear(out[1:])
-		failed = failed || len(c.hop.items.Gaps(in[0], out[0])) > 0
+		failed = failed || len(c.hop.Items.Gaps(in[0], out[0])) > 0
 	}
 	return out, failed
 }
@@ -60,22 +59,22 @@ func (t *Translator) Compute(slot schema.Slot, inputs []any) (_ any, failed bool
 }
 
 func (t *Translator) formulaOf(slot schema.Slot) *formula {
-	formulas := t.slot(slot).graph.formulas
+	formulas := t.Slot(slot).graph.formulas
 	return formulas[slices.IndexFunc(formulas, func(f *formula) bool { return f.Slot == slot })]
 }
 
 // Moves reports whether a write to one slot sets another, directly or through lenses.
 func (t *Translator) Moves(written, other schema.Slot) bool {
-	s := t.slot(written)
-	return s != nil && s.sets(t.slot(other))
+	s := t.Slot(written)
+	return s != nil && s.Sets(t.Slot(other))
 }
 
 // Reaches reports whether a version sees anything of a write to a field's slot.
 func (t *Translator) Reaches(written schema.Slot, version uint32) bool {
-	s := t.slot(written)
-	for _, sh := range t.shapesOf(version, s.def.Table) {
+	s := t.Slot(written)
+	for _, sh := range t.shapesOf(version, s.Def.Table) {
 		for _, f := range sh.bySlot {
-			if !f.hidden && s.sets(f.slot) {
+			if !f.hidden && s.Sets(f.Slot) {
 				return true
 			}
 		}

@@ -8,12 +8,6 @@ type Reading struct {
 	*reading
 }
 
-// A Value is what a slot holds in a record.
-type Value struct {
-	Value        any
-	Untranslated bool // a lens failed on the way to the slot, or an enum used its fallback
-}
-
 // Reading prepares to read some slots of one table, whether or not any version shows them.
 func (t *Translator) Reading(slots []schema.Slot) Reading {
 	wanted := t.lookUp(slots)
@@ -22,15 +16,15 @@ func (t *Translator) Reading(slots []schema.Slot) Reading {
 
 // Of returns the values as a view would show them. A formula finds no other record.
 func (r Reading) Of(id string, record *Record) []Value {
-	f := r.t.fold(r.shape, r.t.started(r.formulas, subject{id, record, nil}))
+	f := r.t.fold(r.graph, r.wanted, r.t.started(r.formulas, subject{id, record, nil}))
 	defer f.release()
 	values := make([]Value, len(r.slots))
 	for i, s := range r.slots {
-		got := f.states[s.index]
-		if got.value == nil && s.def.Required && !got.untranslated {
-			got.value = s.def.Type.Zero()
+		got := f.values[s.Index]
+		if got.Value == nil && s.Def.Required && !got.Untranslated {
+			got.Value = s.Def.Type.Zero()
 		}
-		values[i] = Value{got.value, got.untranslated}
+		values[i] = Value{Value: s.Bare(got.Value), Untranslated: got.Untranslated}
 	}
 	return values
 }

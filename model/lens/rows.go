@@ -21,9 +21,6 @@ type Sweeper interface {
 	Keeping(bytes int)
 }
 
-// A draft gets these methods from its overlay, and would silently lose one if its translator had a method of the same name.
-var _ Sweeper = (*draft)(nil)
-
 func sweep(src Space, table schema.Slot) iter.Seq2[string, *Record] {
 	if sweeper, ok := src.(Sweeper); ok {
 		return sweeper.Sweep(table)
@@ -55,18 +52,6 @@ func (t *Translator) RowsAmong(version uint32, collection string, ids []string, 
 		return !found
 	})
 	return rows, slices.DeleteFunc(ids, func(id string) bool { return s.uses[id] < 2 })
-}
-
-// CreatesOverItem reports whether an op creates an item of an extracted array that its record has already, and so updates that.
-func (t *Translator) CreatesOverItem(version uint32, n *NamedOp, src Space) bool {
-	c := t.composite(version, n.Collection)
-	if c == nil || c.kind != schema.Items || n.Op != Create.String() {
-		return false
-	}
-	sh := c.sources[0]
-	parent := cmp.Or(text(n.Set[sh.Source.Parent]), n.Parent)
-	rows := t.rowsOf(sh, subject{parent, src.Record(sh.Slot, parent), src})
-	return slices.ContainsFunc(rows, func(row Row) bool { return row.ID == n.ID || row.ID+"@"+parent == n.ID })
 }
 
 // RowsAfter returns the first records of a composite whose ids follow one, in order of id. If it stops short of the

@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // A shape is a table as one version sees it.
@@ -19,7 +18,7 @@ type shape struct {
 	shown    slotSet    // the slots of fields, and those that a read needs beside them
 	formulas []*formula // those on which the fields may depend
 	needed   []*field   // what a create must set
-	fills    []Set      // what a create writes to the slots that it leaves out
+	fills    []Write    // what a create writes to the slots that it leaves out
 
 	conditions []schema.Condition
 	tests      *reading // of their slots
@@ -36,7 +35,7 @@ type shape struct {
 
 // A field is a slot under the name that one version gives it.
 type field struct {
-	*slot
+	*Slot
 	path   string
 	keys   []string // path, split at its dots
 	hidden bool     // the table does not show it
@@ -48,10 +47,10 @@ const (
 	positionName = "position"
 )
 
-func (t *Translator) compileShapes(v *schema.Version, graphs graphs) map[schema.Slot]*shape {
+func (t *Translator) compileShapes(v *schema.Version) map[schema.Slot]*shape {
 	shapes, siblings := make(map[schema.Slot]*shape, len(v.Tables)), map[schema.Slot][]*shape{}
 	for i := range v.Tables {
-		sh := t.compileShape(v, &v.Tables[i], graphs.of(v.Tables[i].Slot))
+		sh := t.compileShape(v, &v.Tables[i], t.graph(v.Tables[i].Slot))
 		shapes[sh.Identity()], siblings[sh.Slot] = sh, append(siblings[sh.Slot], sh)
 	}
 	for stored, all := range siblings {
@@ -63,7 +62,7 @@ func (t *Translator) compileShapes(v *schema.Version, graphs graphs) map[schema.
 		sh.siblings, sh.whole = siblings[sh.Slot], shapes[sh.Slot]
 		for _, parent := range sh.Parents() {
 			sh.ties = append(sh.ties, tie{parent.Slot, shapes[parent.Table]})
-			t.addLink(sh.Slot, parent, v.Number)
+			t.addLink(sh.Slot, parent)
 		}
 		if sh.Link != nil {
 			sh.parent = shapes[v.ParentOf(sh.Table).Identity()]
@@ -75,36 +74,43 @@ func (t *Translator) compileShapes(v *schema.Version, graphs graphs) map[schema.
 	return shapes
 }
 
+// addLink notes that a version puts the records of a table below others.
+func (t *Translator) addLink(table schema.Slot, parent schema.Link) {
+	s := t.Slot(parent.Slot)
+	s.link, s.ties = true, true
+	relate(t.below, parent.Table, schema.Link{Table: table, Slot: parent.Slot})
+}
+
 func (t *Translator) compileShape(v *schema.Version, table *schema.Table, g *graph) *shape {
 	sh := &shape{Table: table, graph: g, bySlot: map[schema.Slot]*field{}, conditions: t.catalog.Conditions(v, table)}
-	var tested, shown []*slot
+	var tested, shown []*Slot
 	for _, condition := range sh.conditions {
-		tested = append(tested, t.slot(condition.Slot))
+		tested = append(tested, t.Slot(condition.Slot))
 	}
 	for _, condition := range slices.Backward(table.Where) {
 		sh.meet(t.catalog.Formula(condition.Slot), condition.Is)
 	}
 	for _, f := range table.Fields {
-		s := t.slot(f.Slot)
+		s := t.Slot(f.Slot)
 		sh.fields, shown = append(sh.fields, sh.allow(s, f.Path)), append(shown, s)
-		s.shown, s.origin.ruled = true, s.origin.ruled || f.Merge != ""
-		rules := t.versions[v.Number].rules
-		rules[s.origin] = append(rules[s.origin], ruling{s, ruleNamed(f.Merge)})
+		s.origin.ruled = s.origin.ruled || f.Merge != ""
+		settings := t.versions[v.Number].settings
+		settings[s.origin] = append(settings[s.origin], setting{s, f.Merge})
 	}
 	if table.List != nil {
-		sh.allow(t.slot(table.Link.Slot), parentName)
-		sh.allow(t.slot(table.List.Order), positionName).order = true
+		sh.allow(t.Slot(table.Link.Slot), parentName)
+		sh.allow(t.Slot(table.List.Order), positionName).order = true
 	}
-	if len(table.Where) > 0 || slices.ContainsFunc(shown, (*slot).convertsStartedNumber) {
+	if len(table.Where) > 0 {
 		sh.allowHidden(v, t.catalog.Slot(table.Slot).Name)
 	}
 	for _, f := range sh.fields {
 		for _, a := range f.approaches { // a read looks for gaps there
-			shown = append(shown, a[0].from[0], a[0].to[0])
+			shown = append(shown, a[0].From[0], a[0].To[0])
 		}
 	}
 	all := g.newReading(shown...)
-	sh.shown, sh.formulas, sh.tests = all.shape.shown, all.formulas, g.newReading(tested...)
+	sh.shown, sh.formulas, sh.tests = all.wanted, all.formulas, g.newReading(tested...)
 	t.pin(sh)
 	return sh
 }
@@ -116,40 +122,32 @@ func (sh *shape) meet(f *schema.Formula, is bool) {
 		constants = f.Then
 	}
 	for _, constant := range constants {
-		raw, _ := value.Encode(constant.Value) // the catalog has checked it
-		sh.fills = append(sh.fills, Set{Slot: constant.Slot, Value: raw})
+		sh.fills = append(sh.fills, Write{Set: Set{constant.Slot, encoded(constant.Value)}})
 	}
 }
 
 // allow lets the version write s, under this path.
-func (sh *shape) allow(s *slot, path string) *field {
-	f := &field{slot: s, path: path, keys: strings.Split(path, ".")}
-	sh.bySlot[s.id] = f
-	if s.def.Required && s.def.Default == nil || sh.isListLink(s.id) {
+func (sh *shape) allow(s *Slot, path string) *field {
+	f := &field{Slot: s, path: path, keys: strings.Split(path, ".")}
+	sh.bySlot[s.ID] = f
+	if s.Def.Required && s.Def.Default == nil || sh.isListLink(s.ID) {
 		sh.needed = append(sh.needed, f)
 	} else if sh.Part == nil && s.fills() {
-		sh.fills = append(sh.fills, Set{Slot: s.id, Value: s.fallback, Base: value.MakeDiff(s.fallback, s.fallback)})
+		sh.fills = append(sh.fills, Write{Set: Set{s.ID, s.fallback}, Fill: true})
 	}
 	return f
 }
 
 // allowHidden lets the version write every other slot that the table had by then. A create needs
 // only those that meet the conditions, but an amendment can change which those are, and must not
-// make an edit invalid that a device has already made. A server may also have to write a sum in its older units: see aim.go.
+// make an edit invalid that a device has already made.
 func (sh *shape) allowHidden(v *schema.Version, table string) {
 	for _, s := range sh.graph.slots {
-		if s.id.Version() <= v.Number && sh.bySlot[s.id] == nil {
-			path := strings.TrimPrefix(s.def.Name, table+".")
-			sh.bySlot[s.id] = &field{slot: s, path: path, keys: strings.Split(path, "."), hidden: true}
+		if s.ID.Version() <= v.Number && sh.bySlot[s.ID] == nil {
+			path := strings.TrimPrefix(s.Def.Name, table+".")
+			sh.bySlot[s.ID] = &field{Slot: s, path: path, keys: strings.Split(path, "."), hidden: true}
 		}
 	}
-}
-
-// excludes reports whether two tables are on different sides of a partition.
-func (sh *shape) excludes(other *shape) bool {
-	return slices.ContainsFunc(sh.Where, func(c schema.Condition) bool {
-		return slices.Contains(other.Where, schema.Condition{Slot: c.Slot, Is: !c.Is})
-	})
 }
 
 func (sh *shape) isListLink(id schema.Slot) bool  { return sh.List != nil && id == sh.Link.Slot }

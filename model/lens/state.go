@@ -3,20 +3,15 @@ package lens
 import (
 	"iter"
 	"maps"
-	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// State is one space, in memory. It is an [Index] and a [Source]. Any number of readers may share
-// it while nobody changes it.
+// State is one space, in memory. It is a [Space]. Any number of readers may share it while nobody changes it.
 type State struct {
 	translator *Translator
 	tables     map[schema.Slot]map[string]*Record
 	children   map[family]map[string]*Record // for every link of every version
-
-	// Chains, if set, makes the conflicts of ops a sequence: see [Translator.ApplyInSequence].
-	Chains Chains
 }
 
 // A family is the records that hold one parent's id in one link slot.
@@ -46,14 +41,14 @@ func (s *State) SetTranslator(t *Translator) {
 }
 
 // Put stores a record, which s then owns. Nil removes it.
-func (s *State) Put(table schema.Slot, id string, r *Record) {
-	s.unlink(id, s.Record(table, id))
+func (s *State) Put(key Key, r *Record) {
+	s.unlink(key.ID, s.Record(key.Table, key.ID))
 	if r == nil {
-		delete(s.tables[table], id)
+		delete(s.tables[key.Table], key.ID)
 		return
 	}
-	insert(s.tables, table, id, r)
-	s.link(id, r)
+	insert(s.tables, key.Table, key.ID, r)
+	s.link(key.ID, r)
 }
 
 func insert[K comparable](groups map[K]map[string]*Record, group K, id string, r *Record) {
@@ -88,60 +83,20 @@ func (s *State) families(r *Record) iter.Seq[family] {
 	}
 }
 
-// Apply applies an edit that has been decided as applied, and returns its conflicts.
-func (s *State) Apply(ops []Op, from *Origin) (conflicts []Conflict) {
-	for i := range ops {
-		conflicts = s.ApplyOp(&ops[i], i, from, conflicts)
-	}
-	return conflicts
-}
-
-// ApplyOp applies the op with this index in its edit, and appends its conflicts.
-func (s *State) ApplyOp(op *Op, index int, from *Origin, conflicts []Conflict) []Conflict {
-	switch op.Kind {
-	case Purge:
-		s.Put(op.Table, op.ID, nil)
-		return conflicts
-	case Arrive:
-		r := new(Record)
-		s.translator.Apply(r, op, index, from, nil)
-		s.Put(op.Table, op.ID, r)
-		// A device has kept any other conflict where it came about, but this one is read from the record.
-		for _, c := range op.Carried.Conflicts {
-			if c.Kind == Deletion && r.Deleted && c.Won.Position == r.Deletion.Position {
-				conflicts = append(conflicts, c)
-			}
-		}
-		return conflicts
-	case Forward, Erase:
-		return conflicts
-	}
-	r := s.Record(op.Table, op.ID)
-	if r == nil {
+// Install makes one step of a log entry, and prunes its record. It returns the record, or nil if there is none afterwards.
+func (s *State) Install(step *Step) *Record {
+	r := s.Record(step.Key.Table, step.Key.ID)
+	if s.unlink(step.Key.ID, r); r == nil {
 		r = &Record{}
-		insert(s.tables, op.Table, op.ID, r)
+		insert(s.tables, step.Key.Table, step.Key.ID, r)
 	}
-	moves := slices.ContainsFunc(op.Sets, func(set Set) bool { return s.translator.IsLink(set.Slot) })
-	if moves {
-		s.unlink(op.ID, r)
+	if Install(r, step); !r.Exists() {
+		delete(s.tables[step.Key.Table], step.Key.ID)
+		return nil
 	}
-	conflicts = s.translator.ApplyInSequence(r, op, index, from, s.Chains, conflicts)
-	if moves {
-		s.link(op.ID, r)
-	}
-	return conflicts
-}
-
-// Edit validates, decides and applies an edit, as a server would. Its error is an [*Error].
-func (s *State) Edit(ops []Op, from *Origin) ([]Conflict, error) {
-	if err := s.translator.Validate(from.Version, ops); err != nil {
-		return nil, err
-	}
-	kept, code, reason := Decide(s.translator.catalog.Version(from.Version), ops, s)
-	if code != "" {
-		return nil, &Error{code, reason}
-	}
-	return s.Apply(kept, from), nil
+	r.Cells = s.translator.Prune(step.Key.Table, r.Cells)
+	s.link(step.Key.ID, r)
+	return r
 }
 
 // Get is [Translator.Get], in s.
@@ -159,8 +114,16 @@ func (s *State) Scan(table schema.Slot, after string) iter.Seq2[string, *Record]
 	return inOrder(s.tables[table], after)
 }
 
-// Tables ranges over the tables that have held a record, in no order.
-func (s *State) Tables() iter.Seq[schema.Slot] { return maps.Keys(s.tables) }
+// All ranges over the records, deleted ones included, in no order.
+func (s *State) All(yield func(Key, *Record) bool) {
+	for table, records := range s.tables {
+		for id, r := range records {
+			if !yield(Key{table, id}, r) {
+				return
+			}
+		}
+	}
+}
 
 // Records ranges over the records of a table, deleted ones included, in no order.
 func (s *State) Records(table schema.Slot) iter.Seq2[string, *Record] {
@@ -173,12 +136,4 @@ func (s *State) Record(table schema.Slot, id string) *Record { return s.tables[t
 // Children implements [Source].
 func (s *State) Children(_, link schema.Slot, parent string) iter.Seq2[string, *Record] {
 	return maps.All(s.children[family{link, parent}])
-}
-
-// Status implements [Index].
-func (s *State) Status(table schema.Slot, id string) Status { return s.Record(table, id).Status() }
-
-// Parent implements [Index].
-func (s *State) Parent(table schema.Slot, id string, link schema.Slot) string {
-	return s.Record(table, id).Text(link)
 }

@@ -53,10 +53,10 @@ func (d *Dependencies) addFormulas(formulas []*formula, met map[*formula]bool) {
 			if other == nil {
 				continue
 			}
-			if read := other.slots[0].def.Table; f.Inputs[i].From == schema.FromChildren && f.Inputs[i].Key == 0 {
-				relate(d.parents, read, schema.Link{Table: f.slot.def.Table, Slot: f.Inputs[i].Via})
+			if read := other.slots[0].Def.Table; f.Inputs[i].From == schema.FromChildren && f.Inputs[i].Key == 0 {
+				relate(d.parents, read, schema.Link{Table: f.slot.Def.Table, Slot: f.Inputs[i].Via})
 			} else {
-				relate(d.referrers, read, f.slot.def.Table)
+				relate(d.referrers, read, f.slot.Def.Table)
 			}
 			d.addFormulas(other.formulas, met)
 		}
@@ -78,95 +78,90 @@ type Tracer struct {
 	record     func(table *schema.Table, id string)
 	collection func(name string)
 
-	changed, spread, hidden map[key]bool
+	changed, spread, hidden map[Key]bool
 	tables                  map[schema.Slot]bool
 }
 
 // Tracer returns a tracer that reports to these functions. A composite is always reported whole.
 func (d *Dependencies) Tracer(src Source, record func(*schema.Table, string), collection func(string)) *Tracer {
-	return &Tracer{d, src, record, collection, map[key]bool{}, map[key]bool{}, map[key]bool{}, map[schema.Slot]bool{}}
+	return &Tracer{d, src, record, collection, map[Key]bool{}, map[Key]bool{}, map[Key]bool{}, map[schema.Slot]bool{}}
 }
 
-// Trace follows the op with this index in the edit at a position.
-func (tr *Tracer) Trace(op *Op, index int, position uint64) {
-	if op.Kind != Forward && op.Kind != Erase {
-		tr.TraceBeyond(op, index, position)
-		tr.change(key{op.Table, op.ID})
+// Trace follows one step of a log.
+func (tr *Tracer) Trace(step *Step) {
+	if step.changesValues() {
+		tr.TraceBeyond(step)
+		tr.change(step.Key)
 	}
 }
 
-// TraceBeyond is [Tracer.Trace], but reports the op's own record only if that depends on another which the op changes.
-func (tr *Tracer) TraceBeyond(op *Op, index int, position uint64) {
-	if op.Kind == Forward || op.Kind == Erase {
+// TraceBeyond is [Tracer.Trace], but reports the step's own record only if that depends on another which the step changes.
+func (tr *Tracer) TraceBeyond(step *Step) {
+	if !step.changesValues() {
 		return
 	}
-	k := key{op.Table, op.ID}
-	sets := func(slot schema.Slot) bool {
-		return slices.ContainsFunc(op.Sets, func(set Set) bool { return set.Slot == slot })
-	}
+	k, sets, replaces := step.Key, step.writes, step.kind() != Resolve
 	isBirth := func() bool {
-		r := tr.src.Record(op.Table, op.ID)
-		return r != nil && r.Born == position*MaxOps+uint64(index)
+		r := tr.src.Record(k.Table, k.ID)
+		return r != nil && step.Op != nil && r.Born == step.Stamp.Position*MaxOps+uint64(step.Index)
 	}
-	edits := op.Kind == Create || op.Kind == Update
-	replaces := !edits && op.Kind != Delete && op.Kind != Restore
-	for _, link := range tr.parents[op.Table] {
+	for _, link := range tr.parents[k.Table] {
 		if (replaces || sets(link.Slot)) && !isBirth() {
 			tr.changeTable(link.Table) // nothing says which parent it had before
 		}
 	}
-	if tied := tr.tied[op.Table]; !edits || slices.ContainsFunc(tied, sets) {
+	if tied := tr.tied[k.Table]; replaces || sets(DeletedSlot) || slices.ContainsFunc(tied, sets) {
 		tr.hide(k)
 	}
 	tr.spreadFrom(k)
 }
 
 // hide notes that all below a record may have been hidden or shown.
-func (tr *Tracer) hide(top key) {
-	for queue := []key{top}; len(queue) > 0; queue = queue[1:] {
+func (tr *Tracer) hide(top Key) {
+	for queue := []Key{top}; len(queue) > 0; queue = queue[1:] {
 		k := queue[0]
 		if tr.hidden[k] {
 			continue
 		}
 		tr.hidden[k] = true
-		for _, link := range tr.children[k.table] {
-			for id, child := range tr.src.Children(link.Table, link.Slot, k.id) {
-				if child != nil && child.Text(link.Slot) == k.id {
-					tr.change(key{link.Table, id})
-					queue = append(queue, key{link.Table, id})
+		for _, link := range tr.children[k.Table] {
+			for id, child := range tr.src.Children(link.Table, link.Slot, k.ID) {
+				if child != nil && child.Text(link.Slot) == k.ID {
+					tr.change(Key{link.Table, id})
+					queue = append(queue, Key{link.Table, id})
 				}
 			}
 		}
 	}
 }
 
-func (tr *Tracer) change(k key) {
-	if tr.changed[k] || tr.tables[k.table] {
+func (tr *Tracer) change(k Key) {
+	if tr.changed[k] || tr.tables[k.Table] {
 		return
 	}
 	tr.changed[k] = true
-	for _, sh := range tr.shown[k.table] {
+	for _, sh := range tr.shown[k.Table] {
 		if sh.Source != nil {
 			tr.collection(sh.Collection())
 		} else {
-			tr.record(sh.Table, k.id)
+			tr.record(sh.Table, k.ID)
 		}
 	}
 	tr.spreadFrom(k)
 }
 
 // spreadFrom notes the records that list a record, or compute from it.
-func (tr *Tracer) spreadFrom(k key) {
-	if tr.spread[k] || tr.tables[k.table] {
+func (tr *Tracer) spreadFrom(k Key) {
+	if tr.spread[k] || tr.tables[k.Table] {
 		return
 	}
 	tr.spread[k] = true
-	for _, table := range tr.referrers[k.table] {
+	for _, table := range tr.referrers[k.Table] {
 		tr.changeTable(table)
 	}
-	for _, link := range tr.parents[k.table] {
-		if r := tr.src.Record(k.table, k.id); r != nil && r.Text(link.Slot) != "" {
-			tr.change(key{link.Table, r.Text(link.Slot)})
+	for _, link := range tr.parents[k.Table] {
+		if r := tr.src.Record(k.Table, k.ID); r != nil && r.Text(link.Slot) != "" {
+			tr.change(Key{link.Table, r.Text(link.Slot)})
 		}
 	}
 }

@@ -2,8 +2,6 @@ package lens
 
 import (
 	"fmt"
-	"maps"
-	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -13,34 +11,34 @@ import (
 type Translator struct {
 	catalog *schema.Catalog
 	// versions is indexed by number. With maps instead, finding a slot got slower as the catalog grew.
-	versions  []*version
-	extracted []*slot                     // see [Translator.itemSources]
-	eras      []era                       // by revision
-	below     map[schema.Slot][]childLink // by the parent's table
+	versions []*version
+	graphs   map[schema.Slot]*graph        // by stored table
+	below    map[schema.Slot][]schema.Link // see [Translator.Below]
+	head     uint32
 }
 
 // A version is a [schema.Version], compiled.
 type version struct {
-	slots []*slot // those that it introduces, by ordinal; nil for a table's
+	slots []*Slot // those that it introduces, by ordinal; nil for a table's
 	// shapes has each table under its identity, and the first of a stored table's under that too.
 	shapes     map[schema.Slot]*shape
 	composites map[string]*composite
-	chained    map[schema.Slot]bool // see [Translator.MayChain]
-	hides      bool                 // see [Translator.Hides]
 	parent     uint32
-	rules      map[*slot][]ruling // by origin, for every field that it shows
+	settings   map[*Slot][]setting // by origin, for every field that it shows
 }
 
 // New compiles the routes and shapes of a catalog.
 func New(c *schema.Catalog) (*Translator, error) {
-	t := &Translator{catalog: c, versions: make([]*version, c.Latest()+1), eras: erasOf(c, c.Entries()), below: map[schema.Slot][]childLink{}}
-	graphs := graphs{}
+	t := &Translator{
+		catalog: c, versions: make([]*version, c.Latest()+1), head: c.Head(),
+		graphs: map[schema.Slot]*graph{}, below: map[schema.Slot][]schema.Link{},
+	}
 	for _, v := range c.Versions() {
-		if err := t.addSlots(v, graphs); err != nil {
+		if err := t.addSlots(v); err != nil {
 			return nil, fmt.Errorf("version %d: %w", v.Number, err)
 		}
 	}
-	for _, g := range graphs {
+	for _, g := range t.graphs {
 		g.compile()
 	}
 	for _, v := range c.Versions() {
@@ -51,12 +49,9 @@ func New(c *schema.Catalog) (*Translator, error) {
 		}
 	}
 	for _, v := range c.Versions() {
-		t.versions[v.Number].shapes = t.compileShapes(v, graphs)
+		t.versions[v.Number].shapes = t.compileShapes(v)
 		t.versions[v.Number].composites = compileComposites(v, t.versions[v.Number].shapes)
-		t.versions[v.Number].chained = chainedTables(v)
-		t.versions[v.Number].hides = slices.ContainsFunc(slices.Collect(maps.Values(t.versions[v.Number].shapes)), (*shape).hides)
 	}
-	t.extracted = t.itemSources()
 	return t, nil
 }
 
@@ -65,15 +60,19 @@ func (t *Translator) Catalog() *schema.Catalog { return t.catalog }
 
 // IsLink reports whether some version ties records to their parents by this slot.
 func (t *Translator) IsLink(id schema.Slot) bool {
-	s := t.slot(id)
+	s := t.Slot(id)
 	return s != nil && s.link
 }
 
 // IsStructure reports whether a slot only says where its record stands: in which parent, or in what order.
 func (t *Translator) IsStructure(id schema.Slot) bool {
-	s := t.slot(id)
+	s := t.Slot(id)
 	return s != nil && (s.ties || s.order)
 }
+
+// Below returns the ways in which any version puts records below those of a stored table. Each has the
+// children's table, and the slot that holds their parent's id.
+func (t *Translator) Below(table schema.Slot) []schema.Link { return t.below[table] }
 
 // version returns a version, or nil if it is not published.
 func (t *Translator) version(number uint32) *version {
@@ -83,10 +82,18 @@ func (t *Translator) version(number uint32) *version {
 	return t.versions[number]
 }
 
-// slot returns a slot, or nil if the catalog has no such field.
-func (t *Translator) slot(id schema.Slot) *slot {
+// Slot returns a slot, or nil if the catalog has no such field.
+func (t *Translator) Slot(id schema.Slot) *Slot {
 	if v := t.version(id.Version()); v != nil && id.Ordinal() < len(v.slots) {
 		return v.slots[id.Ordinal()]
+	}
+	return nil
+}
+
+// Slots returns every slot that the records of a stored table have had, by [Slot.Index]. The caller must not change the result.
+func (t *Translator) Slots(table schema.Slot) []*Slot {
+	if g := t.graphs[table]; g != nil {
+		return g.slots
 	}
 	return nil
 }
@@ -118,15 +125,16 @@ func (t *Translator) shapeNamed(version uint32, name string) *shape {
 }
 
 // addSlots adds the slots and the lenses that v introduces to the graphs of their tables.
-func (t *Translator) addSlots(v *schema.Version, graphs graphs) error {
-	slots := make([]*slot, len(v.Slots))
-	t.versions[v.Number] = &version{slots: slots, parent: v.Parent, rules: map[*slot][]ruling{}}
+func (t *Translator) addSlots(v *schema.Version) error {
+	slots := make([]*Slot, len(v.Slots))
+	t.versions[v.Number] = &version{slots: slots, parent: v.Parent, settings: map[*Slot][]setting{}}
 	for i := range v.Slots {
 		def := &v.Slots[i]
 		if def.Type.Kind == schema.TableKind {
+			t.graph(schema.MakeSlot(v.Number, i))
 			continue
 		}
-		s, err := graphs.of(def.Table).addSlot(schema.MakeSlot(v.Number, i), def)
+		s, err := t.graph(def.Table).addSlot(t.catalog, schema.MakeSlot(v.Number, i), def)
 		if err != nil {
 			return fmt.Errorf("the default of %s: %w", def.Name, err)
 		}
@@ -135,14 +143,12 @@ func (t *Translator) addSlots(v *schema.Version, graphs graphs) error {
 	for i := range v.Lenses {
 		l := &v.Lenses[i]
 		consumed, introduced := t.lookUp(l.Consumes), t.lookUp(l.Introduces)
-		up, down := &hop{from: consumed, to: introduced}, &hop{from: introduced, to: consumed}
+		up, down := &Hop{Lens: l, Up: true, From: consumed, To: introduced}, &Hop{Lens: l, From: introduced, To: consumed}
 		if err := compileHops(l, up, down); err != nil {
 			return fmt.Errorf("lens %d: %w", i+1, err)
-		} else if err := t.compileFormer(v.Number, l, up, down); err != nil {
-			return fmt.Errorf("lens %d, before an amendment: %w", i+1, err)
 		}
-		up.findSources(l.Up)
-		down.findSources(l.Down)
+		up.findReads(l.Up)
+		down.findReads(l.Down)
 		consumed[0].graph.addLens(up, down)
 		introduced[0].altered = l.Kind == schema.Alter
 		for _, s := range introduced {
@@ -152,10 +158,18 @@ func (t *Translator) addSlots(v *schema.Version, graphs graphs) error {
 	return nil
 }
 
-func (t *Translator) lookUp(ids []schema.Slot) []*slot {
-	slots := make([]*slot, len(ids))
+// graph returns the graph of a stored table, which it adds if t has none yet.
+func (t *Translator) graph(table schema.Slot) *graph {
+	if t.graphs[table] == nil {
+		t.graphs[table] = &graph{}
+	}
+	return t.graphs[table]
+}
+
+func (t *Translator) lookUp(ids []schema.Slot) []*Slot {
+	slots := make([]*Slot, len(ids))
 	for i, id := range ids {
-		slots[i] = t.slot(id)
+		slots[i] = t.Slot(id)
 	}
 	return slots
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
@@ -15,7 +16,7 @@ import (
 const maxQuotedRunes = 60
 
 // Validate checks an edit against the version that wrote it, and against nothing else: neither the
-// data nor any lens. Its error is an [*Error]. It allocates nothing when the edit is valid.
+// data nor any lens. Its error is an [*Error].
 func (t *Translator) Validate(version uint32, ops []Op) error {
 	v := t.version(version)
 	switch {
@@ -33,7 +34,7 @@ func (t *Translator) Validate(version uint32, ops []Op) error {
 			return invalid("op %d: version %d has no collection with slot %d", i+1, version, op.Table)
 		}
 		if sh, problem := sh.checkAny(op, t.catalog.Erased()); problem != "" {
-			return invalid("%s %s %s at version %d: %s", op.Kind, sh.Name, quote(op.ID), version, problem)
+			return invalid("%s %s %s at version %d: %s", op.Kind(), sh.Name, quote(op.ID), version, problem)
 		}
 	}
 	return nil
@@ -46,7 +47,7 @@ func (sh *shape) checkAny(op *Op, erased []schema.Slot) (blamed *shape, problem 
 		found := sibling.checkOp(op, erased)
 		if found == "" {
 			return nil, ""
-		} else if blamed == nil || len(op.Sets) > 0 && blamed.bySlot[op.Sets[0].Slot] == nil {
+		} else if blamed == nil || len(op.Writes) > 0 && blamed.bySlot[op.Writes[0].Slot] == nil {
 			blamed, problem = sibling, found
 		}
 	}
@@ -55,36 +56,92 @@ func (sh *shape) checkAny(op *Op, erased []schema.Slot) (blamed *shape, problem 
 
 // checkOp returns what is wrong with op, or "". An erased field is not required, since a device drops it from pending edits.
 func (sh *shape) checkOp(op *Op, erased []schema.Slot) string {
-	switch {
-	case op.Kind < Create || op.Kind > Restore:
-		return "there is no such op"
-	case sh.Part != nil && op.Kind != Update:
+	switch kind := op.Kind(); {
+	case sh.Part != nil && kind != Update:
 		return "it is part of the records of " + sh.whole.Name + ", so it can only be updated"
 	case !IsID(op.ID):
 		return fmt.Sprintf("an id must be text of 1 to %d bytes", MaxIDBytes)
-	case op.Kind >= Delete && len(op.Sets) > 0:
-		return "only create and update can set fields"
+	case op.Move != nil || op.Settle != nil:
+		return sh.checkAction(op)
+	case kind >= Delete:
+		return checkDeletion(op)
 	}
-	for i, set := range op.Sets {
-		f := sh.bySlot[set.Slot]
+	for i := range op.Writes {
+		w := &op.Writes[i]
+		f := sh.bySlot[w.Slot]
 		if f == nil {
-			return fmt.Sprintf("there is no field with slot %d", set.Slot)
+			return fmt.Sprintf("there is no field with slot %d", w.Slot)
 		}
-		if i > 0 && set.Slot <= op.Sets[i-1].Slot {
+		if i > 0 && w.Slot <= op.Writes[i-1].Slot {
 			return f.path + " is set twice, or out of order"
 		}
-		if problem := sh.checkValue(f, set.Value); problem != "" {
+		if problem := sh.checkValue(f, w.Value); problem != "" {
 			return f.path + " " + problem
 		}
-		if err := set.Base.Check(set.Value); err != nil {
-			return "the base of " + f.path + " is not a value: " + err.Error()
+		if problem := f.checkBase(w); problem != "" {
+			return "the base of " + f.path + " " + problem
+		}
+		if w.Fill && !op.Create {
+			return f.path + " is a default, which only a create fills in"
 		}
 	}
-	if op.Kind == Create {
+	if op.Create {
 		for _, f := range sh.needed {
-			if _, ok := op.find(f.id); !ok && !slices.Contains(erased, f.id) {
+			if op.Find(f.ID) == nil && !slices.Contains(erased, f.ID) {
 				return f.path + " is required"
 			}
+		}
+	}
+	return ""
+}
+
+func checkDeletion(op *Op) string {
+	switch w := &op.Writes[0]; {
+	case len(op.Writes) > 1:
+		return "only create and update can set fields"
+	case w.Value != True && w.Value != False || w.Base.Check(w.Value) != nil || w.Increment || w.Fill:
+		return "a record is either deleted or not"
+	}
+	return ""
+}
+
+// checkAction returns what is wrong with the move of an item or with a settlement, or "".
+func (sh *shape) checkAction(op *Op) string {
+	if op.Create || len(op.Writes) > 0 || op.Move != nil && op.Settle != nil {
+		return "an op that moves an item or settles a conflict can do nothing else"
+	}
+	if op.Settle != nil {
+		if in := op.Settle.In; in.ID != "" && (in.Table != op.Table || !IsID(in.ID)) {
+			return "an item can only be in a record of the same collection"
+		}
+		return ""
+	}
+	m := op.Move
+	switch f := sh.bySlot[m.Slot]; {
+	case f == nil || !items.IsList(f.Def.Type):
+		return fmt.Sprintf("there is no array of objects with slot %d", m.Slot)
+	case m.To.Table != op.Table || !IsID(m.To.ID) || m.To.ID == op.ID:
+		return "an item can only move to another record of the same collection"
+	case m.Value.Check() != nil || !f.Holds([]any{m.Value.Decode()}):
+		return "the item that moves must be " + describeType(f.Def.Type.Of)
+	case m.Item != items.ID(m.Value.Decode()) || !slices.Contains(m.Order, items.Rehome(m.Item, op.ID, m.To.ID)):
+		return "the item that moves has no place in its new array"
+	}
+	return ""
+}
+
+// checkBase returns what is wrong with the base of a write whose value is valid, or "".
+func (f *field) checkBase(w *Write) string {
+	if err := w.Base.Check(w.Value); err != nil {
+		return "is not a value: " + err.Error()
+	}
+	if w.Increment && (w.Base == "" || w.Value == value.Null || !schema.MergeSum.Suits(&f.Def.Type)) {
+		return "must be a number in an increment, and so must its value"
+	}
+	// A splice of one text is a text, and so the commonest base is not put together.
+	if w.Base != "" && f.Def.Type.Kind != schema.String || w.Base.IsWhole() {
+		if base := w.Base.Apply(w.Value); base != value.Null && !f.holdsRaw(base) {
+			return fmt.Sprintf("must be %s, not %s", describeType(&f.Def.Type), quote(f.Bare(base.Decode())))
 		}
 	}
 	return ""
@@ -96,28 +153,22 @@ func (sh *shape) checkValue(f *field, v value.Raw) string {
 		return "is not a value: " + err.Error()
 	}
 	switch {
-	case v == value.Null && (f.def.Required || f.def.Default != nil || sh.isListLink(f.id)):
+	case v == value.Null && (f.Def.Required || f.Def.Default != nil || sh.isListLink(f.ID)):
 		return "cannot be null"
 	case v == value.Null:
 		return ""
-	case !f.def.Type.Holds(v):
-		return fmt.Sprintf("must be %s, not %s", describeType(&f.def.Type), quote(v.Decode()))
-	case sh.Link != nil && f.id == sh.Link.Slot && !IsID(v.Text()):
+	case !f.holdsRaw(v):
+		return fmt.Sprintf("must be %s, not %s", describeType(&f.Def.Type), quote(f.Bare(v.Decode())))
+	case sh.Link != nil && f.ID == sh.Link.Slot && !IsID(v.Text()):
 		return "must be the id of a record of " + sh.parent.Name
-	case (sh.isListOrder(f.id) || f.id == sh.Position) && !isPosition(v.Text()):
+	case (sh.isListOrder(f.ID) || f.ID == sh.Position) && !isPosition(v.Text()):
 		return "must be printable ASCII, and not empty"
 	}
 	return ""
 }
 
-// find returns the value that op gives a slot.
-func (op *Op) find(slot schema.Slot) (value.Raw, bool) {
-	for i := range op.Sets {
-		if op.Sets[i].Slot == slot {
-			return op.Sets[i].Value, true
-		}
-	}
-	return value.Null, false
+func invalid(format string, args ...any) *Error {
+	return &Error{Invalid, fmt.Sprintf(format, args...)}
 }
 
 // IsID reports whether a record may have an id.

@@ -6,26 +6,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // Untranslated names a field that a version cannot show because a lens failed, and gives what was written.
 type Untranslated struct {
-	Field   string  `json:"field"`   // its path; in a list, "photos.0.url"
-	Written []Write `json:"written"` // the cells that the field depends on, in log order
-}
-
-// A Write is a cell as its writer's version names it.
-type Write struct {
-	Position   uint64    `json:"position,omitempty"`
-	Version    uint32    `json:"version"`
-	Subject    string    `json:"subject,omitempty"`
-	Author     string    `json:"author,omitempty"`
-	DeviceTime time.Time `json:"deviceTime,omitzero"` // by the writer's clock, which may be wrong
-	Field      string    `json:"field"`
-	Value      any       `json:"value"`
+	Field   string       `json:"field"`   // its path; in a list, "photos.0.url"
+	Written []NamedWrite `json:"written"` // the cells that the field depends on, in log order
 }
 
 // A Source holds the records of one space.
@@ -36,6 +24,12 @@ type Source interface {
 	// yield others of the table too.
 	Children(table, link schema.Slot, parent string) iter.Seq2[string, *Record]
 }
+
+// withIDs is a space whose views keep the hidden ids of their items.
+type withIDs struct{ Space }
+
+// WithIDs returns a space whose documents keep the hidden ids of their items, as a draft needs them. Rows never do.
+func WithIDs(src Space) Space { return withIDs{src} }
 
 // View returns the fields of one record as a version sees them, with its id but without its lists.
 // It returns nil if the version has no such table. Here and below, a table is given by its
@@ -62,52 +56,60 @@ func (t *Translator) view(sh *shape, of subject) (map[string]any, []Untranslated
 // read folds a record, and puts some of the fields of sh into an object.
 func (t *Translator) read(sh *shape, of subject, fields []*field, into map[string]any) (untranslated []Untranslated) {
 	cells := t.started(sh.formulas, of)
-	f := t.fold(sh, cells)
+	f := t.fold(sh.graph, sh.shown, cells)
 	defer f.release()
 	for _, field := range fields {
-		got := f.states[field.index]
-		if got.value == nil && field.def.Required {
-			got.value = field.def.Type.Zero()
-		} else if got.value == nil && field.id == sh.Position && of.Born != 0 {
-			got.value = BornKey(of.Born)
+		got := f.values[field.Index]
+		got.Value = sh.display(field, got.Value, of.Born)
+		if _, keeps := of.src.(withIDs); !keeps || sh.holdsRows() {
+			got.Value = field.Bare(got.Value)
 		}
-		put(into, field.keys, got.value)
-		if !got.untranslated {
+		put(into, field.keys, got.Value)
+		if !got.Untranslated {
 			untranslated = append(untranslated, t.gaps(field, f, cells)...)
 			continue
 		}
-		if written := t.blame(field.slot, of.Cells); written != nil { // else nobody wrote what failed
+		if written := t.blame(field.Slot, of.Cells); written != nil { // else nobody wrote what failed
 			untranslated = append(untranslated, Untranslated{field.path, written})
 		}
 	}
 	return untranslated
 }
 
+// display returns what a field shows when its slot holds v. A stand-in for null is only shown, and no lens receives it.
+func (sh *shape) display(f *field, v any, born uint64) any {
+	if v == nil && f.Def.Required {
+		return f.Def.Type.Zero()
+	} else if v == nil && f.ID == sh.Position && born != 0 {
+		return BornKey(born)
+	}
+	return v
+}
+
 // blame returns the writes on which a slot depends.
-func (t *Translator) blame(target *slot, cells []Cell) (written []Write) {
-	for _, c := range t.dependencies([]*slot{target}, cells) {
-		written = append(written, t.Write(c))
+func (t *Translator) blame(target *Slot, cells []Cell) (written []NamedWrite) {
+	for _, c := range t.dependencies(target, cells) {
+		written = append(written, t.NameWrite(&c.Stamp, c.Set))
 	}
 	return written
 }
 
-// Write names a cell as its writer did.
-func (t *Translator) Write(c Cell) Write {
-	w := Write{Position: c.Position, Version: c.Version, Subject: c.Subject, Author: c.Author, DeviceTime: c.When()}
-	if c.Value != "" {
-		w.Value = c.Value.Decode()
-	}
-	if s := t.slot(c.Slot); s != nil {
-		// The lost side of a conflict over a share is in the winner's slot, which its own version may not have.
-		w.Field = cmp.Or(t.pathIn(c.Version, s), t.pathIn(s.id.Version(), s))
+// NameWrite names a write as its writer did. Its value may be empty.
+func (t *Translator) NameWrite(by *Stamp, set Set) NamedWrite {
+	w := NamedWrite{Position: by.Position, Version: by.Version, Subject: by.Subject, Author: by.Author, DeviceTime: by.When()}
+	if s := t.Slot(set.Slot); s != nil {
+		// A merged value may be in a slot that its writer's version does not have.
+		if w.Field = cmp.Or(t.pathIn(by.Version, s), t.pathIn(s.ID.Version(), s)); set.Value != "" {
+			w.Value = s.Bare(set.Value.Decode())
+		}
 	}
 	return w
 }
 
 // pathIn returns the path that a version gives a slot, or "".
-func (t *Translator) pathIn(version uint32, s *slot) (path string) {
-	for _, sh := range t.shapesOf(version, s.def.Table) {
-		if f := sh.bySlot[s.id]; f != nil && !f.hidden {
+func (t *Translator) pathIn(version uint32, s *Slot) (path string) {
+	for _, sh := range t.shapesOf(version, s.Def.Table) {
+		if f := sh.bySlot[s.ID]; f != nil && !f.hidden {
 			return f.path
 		} else if f != nil {
 			path = f.path
@@ -154,27 +156,27 @@ func (t *Translator) DeletedDocument(
 // isDeleted reports whether a record would be in a collection, but for its own delete or a parent's.
 func (t *Translator) isDeleted(sh *shape, of subject) bool {
 	r := of.Record
-	return r.Status() != Missing && t.meets(sh, of) &&
-		(r.Deleted || sh.hiddenByParents(r, of.src) || sh.Part != nil && sh.whole.hiddenByParents(r, of.src))
+	return r.Exists() && t.meets(sh, of) &&
+		(r.Deleted() || sh.hiddenByParents(r, of.src) || sh.Part != nil && sh.whole.hiddenByParents(r, of.src))
 }
 
 func (t *Translator) document(sh *shape, of subject) (map[string]any, []Untranslated) {
 	doc, untranslated := t.view(sh, of)
 	for _, list := range sh.lists {
 		values := []any{}
-		items := t.items(list, of.id, of.src)
+		entries := t.entries(list, of.id, of.src)
 		if list.List.Form == schema.AsFirst {
-			items = items[:min(len(items), 1)]
+			entries = entries[:min(len(entries), 1)]
 		}
-		for i, item := range items {
-			fields, inner := t.document(list, item.subject)
+		for i, e := range entries {
+			fields, inner := t.document(list, e.subject)
 			if list.List.Scalar {
 				values = append(values, fields[list.fields[0].path])
 			} else {
 				values = append(values, fields)
 			}
 			for _, u := range inner {
-				untranslated = append(untranslated, Untranslated{itemPath(list.List, i, u.Field), u.Written})
+				untranslated = append(untranslated, Untranslated{entryPath(list.List, i, u.Field), u.Written})
 			}
 		}
 		var shown any = values
@@ -186,7 +188,7 @@ func (t *Translator) document(sh *shape, of subject) (map[string]any, []Untransl
 	return doc, untranslated
 }
 
-func itemPath(list *schema.List, index int, field string) string {
+func entryPath(list *schema.List, index int, field string) string {
 	path := list.Path
 	if list.Form != schema.AsFirst {
 		path += "." + strconv.Itoa(index)
@@ -197,21 +199,22 @@ func itemPath(list *schema.List, index int, field string) string {
 	return path + "." + field
 }
 
-type item struct {
+// An entry is one record of a list.
+type entry struct {
 	subject
 	position string
 }
 
-// items returns the items that one parent's list shows, in order.
-func (t *Translator) items(list *shape, parent string, src Source) []item {
-	var found []item
+// entries returns the entries that one parent's list shows, in order.
+func (t *Translator) entries(list *shape, parent string, src Source) []entry {
+	var found []entry
 	for id, r := range src.Children(list.Slot, list.Link.Slot, parent) {
 		of := subject{id, r, src}
-		if r.Status() == Live && r.Text(list.Link.Slot) == parent && t.meets(list, of) && !list.hiddenByRefs(r, src) {
-			found = append(found, item{of, r.Position(list.List.Order)})
+		if r.IsLive() && r.Text(list.Link.Slot) == parent && t.meets(list, of) && !list.hiddenByRefs(r, src) {
+			found = append(found, entry{of, r.Position(list.List.Order)})
 		}
 	}
-	slices.SortFunc(found, func(a, b item) int {
+	slices.SortFunc(found, func(a, b entry) int {
 		return cmp.Or(cmp.Compare(a.position, b.position), cmp.Compare(a.id, b.id))
 	})
 	return found

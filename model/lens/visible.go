@@ -11,7 +11,7 @@ func (t *Translator) Visible(version uint32, table schema.Slot, id string, r *Re
 }
 
 func (t *Translator) visible(sh *shape, of subject) bool {
-	if of.Status() != Live || !t.meets(sh, of) {
+	if !of.IsLive() || !t.meets(sh, of) {
 		return false
 	}
 	if sh.List == nil {
@@ -53,19 +53,19 @@ func anyDeleted(ties []tie, r *Record, src Source) bool {
 		ties []tie
 		from *Record
 	}
-	var visited map[key]bool
+	var visited map[Key]bool
 	for queue := []step{{ties, r}}; len(queue) > 0; queue = queue[1:] {
 		for _, tie := range queue[0].ties {
-			k := key{tie.to.Slot, queue[0].from.Text(tie.slot)}
-			if k.id == "" || visited[k] {
+			k := Key{tie.to.Slot, queue[0].from.Text(tie.slot)}
+			if k.ID == "" || visited[k] {
 				continue
 			}
-			parent := src.Record(k.table, k.id)
-			if parent.Status() == Deleted {
+			parent := src.Record(k.Table, k.ID)
+			if parent.Deleted() {
 				return true
-			} else if parent.Status() == Live && len(tie.to.ties) > 0 {
+			} else if parent.IsLive() && len(tie.to.ties) > 0 {
 				if visited == nil {
-					visited = map[key]bool{}
+					visited = map[Key]bool{}
 				}
 				visited[k], queue = true, append(queue, step{tie.to.ties, parent})
 			}

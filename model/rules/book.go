@@ -1,15 +1,10 @@
-// Package rules decides whether an edit obeys the catalog's rules. spec/rules.md is the normative text, and
-// js/client/src/rules is the same thing in TypeScript.
+// Package rules decides whether an edit obeys the catalog's rules. spec/rules.md is the normative text.
 //
 // A rule names the fields of one version, but it is compiled to slots. To judge an op of any version, a [Judge]
-// applies it to a copy of the record, and folds the copy through the lenses. So the rule sees what an app of its own
-// version would see, and no lens is a way round it.
+// installs its resolved result on a copy of the record, and reads the copy through the lenses. So the rule sees what
+// an app of its own version would see, and no lens is a way round it.
 //
-// The rules need only a few of a record's cells, which are its [Excerpt]. An op that writes none of the slots in an
-// excerpt leaves it as it is, and a table that no rule concerns has none.
-//
-// A verdict depends only on the catalog, the edit, the token's claims and the excerpts, so every replica gives the
-// same one. The package does no I/O. It leaves out where excerpts are kept, and what becomes of a held edit.
+// The package does no I/O. What becomes of an edit that the rules cannot judge is up to the caller.
 package rules
 
 import (
@@ -53,9 +48,8 @@ type table struct {
 	link   schema.Slot
 	list   *schema.List
 
-	// slots are those in an excerpt, in order: all on which the fields that the rules read can depend.
+	// slots are all on which the fields that the rules read can depend, in order.
 	slots   []schema.Slot
-	since   uint64 // the revision since which they have been the same
 	reading lens.Reading
 	shown   []int // the indexes of those slots that the rules' version shows
 	// enumsOnly marks those that no lens but an enum's leads to. Where such a lens gives a value, as it does by its
@@ -78,52 +72,8 @@ func (r *rule) readsValues() bool {
 	return slices.ContainsFunc(r.Inputs, func(in schema.RuleInput) bool { return in.Slot != 0 })
 }
 
-// New compiles the rules of t's catalog. The book is empty if it has none. last, which may be nil, is an earlier book
-// of the same catalog, and only saves time.
-func New(t *lens.Translator, last *Book) (*Book, error) {
-	b, err := compile(t)
-	if err != nil || b.Empty() {
-		return b, err
-	}
-	if last == nil || last.Revision() != b.Revision()-1 {
-		if last, err = replay(b.catalog.Entries()[:b.Revision()-1]); err != nil {
-			return nil, err
-		}
-	}
-	// A migration may tie new slots to those of an excerpt, but no record has a cell of those yet.
-	isNew := func(slot schema.Slot) bool { return last.catalog.Slot(slot) == nil }
-	for slot, tb := range b.tables {
-		if old := last.tables[slot]; old != nil && slices.Equal(old.slots, slices.DeleteFunc(slices.Clone(tb.slots), isNew)) {
-			tb.since = old.since
-		}
-	}
-	return b, nil
-}
-
-// replay returns the book after some entries.
-func replay(entries []schema.Entry) (b *Book, err error) {
-	catalog := schema.NewCatalog()
-	b = &Book{catalog: catalog}
-	for _, entry := range entries {
-		if catalog, err = catalog.Apply(entry); err != nil {
-			return nil, err
-		} else if catalog.Rules() == nil {
-			b = &Book{catalog: catalog}
-			continue
-		}
-		t, err := lens.New(catalog)
-		if err == nil {
-			b, err = New(t, b)
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return b, nil
-}
-
-// compile returns a book that trusts no earlier excerpt.
-func compile(t *lens.Translator) (*Book, error) {
+// New compiles the rules of t's catalog. The book is empty if it has none.
+func New(t *lens.Translator) (*Book, error) {
 	b := &Book{t: t, catalog: t.Catalog(), tables: map[schema.Slot]*table{}}
 	published := b.catalog.Rules()
 	if published == nil {
@@ -151,7 +101,7 @@ func compile(t *lens.Translator) (*Book, error) {
 	return b, nil
 }
 
-// After returns the book of a catalog after some more entries, which may be none. It trusts no earlier excerpt.
+// After returns the book of a catalog after some more entries, which may be none.
 func After(catalog *schema.Catalog, entries ...schema.Entry) (_ *Book, err error) {
 	for _, entry := range entries {
 		if catalog, err = catalog.Apply(entry); err != nil {
@@ -162,7 +112,7 @@ func After(catalog *schema.Catalog, entries ...schema.Entry) (_ *Book, err error
 	if err != nil {
 		return nil, err
 	}
-	return compile(t)
+	return New(t)
 }
 
 // Empty reports whether there are no rules.
@@ -171,29 +121,22 @@ func (b *Book) Empty() bool { return len(b.tables) == 0 }
 // Revision returns that of the catalog.
 func (b *Book) Revision() uint64 { return b.catalog.Revision() }
 
-// Trusts reports whether a table's excerpts have had the same slots ever since a revision. One that was last written
-// at an earlier revision may lack a slot, or have missed a write.
-func (b *Book) Trusts(stored schema.Slot, revision uint64) bool {
-	return b.tables[stored] != nil && b.tables[stored].since <= revision && revision <= b.Revision()
-}
-
-// Concerns reports whether an op on a stored table must be judged. None need be if the rules ask only which of its records are live.
-func (b *Book) Concerns(stored schema.Slot) bool {
-	tb := b.tables[stored]
-	return tb != nil && (len(tb.rules) > 0 || len(tb.slots) > 0 || tb.list != nil)
-}
-
-// Limit returns [MaxExcerptBytes] if the excerpts of a stored table have the cells of a slot, and otherwise 0.
-func (b *Book) Limit(stored, slot schema.Slot) int {
-	if tb := b.tables[stored]; tb != nil && tb.index(slot) >= 0 {
-		return MaxExcerptBytes
+// Concerns reports whether any rule may apply to an op. If none does, the op need not be judged.
+func (b *Book) Concerns(op *lens.Op) bool {
+	tb := b.tables[op.Table]
+	switch {
+	case op.Move != nil || op.Settle != nil: // these may change other records than tsuccessor own
+		return !b.Empty()
+	case tb == nil:
+		return false
+	case tb.list != nil:
+		return true
 	}
-	return 0
-}
-
-// Excerpted returns the stored tables whose records have excerpts, in order.
-func (b *Book) Excerpted() []schema.Slot {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.tables)), func(slot schema.Slot) bool { return len(b.tables[slot].slots) == 0 })
+	isRead := func(w lens.Write) bool { return tb.index(w.Slot) >= 0 }
+	return slices.ContainsFunc(tb.rules, func(r *rule) bool {
+		return op.Kind() != lens.Update || r.misfit != "" ||
+			len(r.fields) == 0 && slices.Contains(r.On, schema.OnUpdate) || slices.ContainsFunc(op.Writes, isRead)
+	})
 }
 
 func (b *Book) add(from *schema.Rule) (err error) {
@@ -213,8 +156,8 @@ func (b *Book) add(from *schema.Rule) (err error) {
 	if r.misfit = b.misfit(r); r.misfit != "" {
 		b.Misfits = append(b.Misfits, Misfit{r.Name, r.misfit})
 		// Another collection may have taken the name of the rule's own.
-		if heir := b.head().Table(collection.Name); heir != nil && heir.Slot != collection.Slot {
-			b.table(heir).rules = append(b.table(heir).rules, r)
+		if successor := b.head().Table(collection.Name); successor != nil && successor.Slot != collection.Slot {
+			b.table(successor).rules = append(b.table(successor).rules, r)
 		}
 		return nil
 	}
@@ -242,7 +185,7 @@ func (b *Book) head() *schema.Version { return b.catalog.Version(b.catalog.Head(
 
 func (b *Book) table(of *schema.Table) *table {
 	if b.tables[of.Slot] == nil {
-		b.tables[of.Slot] = &table{slot: of.Slot, name: of.Name, since: b.Revision()}
+		b.tables[of.Slot] = &table{slot: of.Slot, name: of.Name}
 	}
 	return b.tables[of.Slot]
 }
@@ -259,7 +202,7 @@ func (b *Book) cover(collection *schema.Table) *table {
 	return b.table(collection)
 }
 
-// tie lets the records of a collection be followed to their parents, whose table it returns.
+// tie lets the records of a collection be followed to tsuccessor parents, whose table it returns.
 func (b *Book) tie(child *schema.Table) *table {
 	tb := b.table(child)
 	tb.parent, tb.link = b.table(b.version.ParentOf(child)), child.Link.Slot
@@ -307,8 +250,8 @@ func (b *Book) nameOf(slot schema.Slot) string {
 	return b.catalog.Slot(slot).Name
 }
 
-// related returns, in order, some slots and all that lenses or their formulas tie them to. No cell of any other slot
-// has a say in their values, or in how their cells are merged and pruned.
+// related returns, in order, some slots and all that lenses or tsuccessor formulas tie them to. No cell of any other slot
+// has a say in tsuccessor values.
 func (b *Book) related(slots []schema.Slot) []schema.Slot {
 	set := map[schema.Slot]bool{}
 	add := func(slots ...schema.Slot) {
@@ -345,7 +288,7 @@ func (b *Book) onlyEnumsTouch(slots []schema.Slot) bool {
 	})
 }
 
-// index returns the place of a slot among those of an excerpt, or -1.
+// index returns the place of a slot among those that the rules depend on, or -1.
 func (tb *table) index(slot schema.Slot) int {
 	if i, found := slices.BinarySearch(tb.slots, slot); found {
 		return i

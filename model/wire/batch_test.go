@@ -21,11 +21,13 @@ func bodiesOf(e wire.Edits) (bodies []string) {
 	return bodies
 }
 
-func TestEditsComeBackFromPackingAndPatching(t *testing.T) {
+func TestEditsComeBackFromPacking(t *testing.T) {
 	number := rapid.Uint64Range(0, value.MaxSafeInt)
 	sound := rapid.Custom(func(t *rapid.T) string {
-		e := rapid.SampledFrom([]wire.Edit{edit, refusal, {}}).Draw(t, "edit")
-		e.Seen, e.Time = number.Draw(t, "seen"), number.Draw(t, "time")
+		e := rapid.SampledFrom([]wire.Edit{edit, rareEdit, {}}).Draw(t, "edit")
+		if e.Time, e.Ops = number.Draw(t, "time"), slices.Clone(e.Ops); len(e.Ops) > 0 {
+			e.Ops[0].Seen.Cursor = lens.Cursor{Epoch: number.Draw(t, "epoch"), Position: number.Draw(t, "seen")}
+		}
 		return string(e.Append(nil))
 	})
 	rapid.Check(t, func(t *rapid.T) {
@@ -34,12 +36,6 @@ func TestEditsComeBackFromPackingAndPatching(t *testing.T) {
 			bodies = append(bodies, "\xff"+rapid.String().Draw(t, "junk"))
 		}
 		sent := wire.MakeEdits(bodies...).Pack()
-		var patches []byte
-		for i := rapid.IntRange(0, 99).Draw(t, "first"); i < len(bodies); i += 7 {
-			bodies[i] = sound.Draw(t, "patch")
-			patches = wire.AppendPatch(patches, i, bodies[i])
-		}
-		sent = sent.Patched(wire.Patches(patches))
 		var got wire.Edits
 		r := wire.NewReader(string(sent.Append(nil)))
 		got.Read(&r)
@@ -65,9 +61,9 @@ func TestABacklogIsSmallerInColumns(t *testing.T) {
 	}
 }
 
-func TestDamagedEditsAreNeverTakenForRejected(t *testing.T) {
-	damaged := edits.Patched(wire.Patches(wire.AppendPatch(nil, 9, "")))
-	if damaged.Check() == nil || slices.Contains(bodiesOf(damaged), "") {
+func TestDamagedEditsAreNeverTakenForEmpty(t *testing.T) {
+	damaged := wire.EditsOf(3, edits.Joined())
+	if damaged.Check() == nil || bodiesOf(damaged)[2] == "" {
 		t.Errorf("got %q", bodiesOf(damaged))
 	}
 }
@@ -95,7 +91,7 @@ func TestEditsInNeedlesslyManyBlocksAreRefused(t *testing.T) {
 func TestEditsOfAnySizeCanBeUnpackedOnceTheyArePacked(t *testing.T) {
 	for short := range 64 {
 		text, _ := value.Encode(strings.Repeat("x", wire.MaxDeviceMessageBytes-short))
-		e := wire.Edit{Ops: []lens.Op{{Kind: lens.Update, Table: 1, ID: "a", Sets: []lens.Set{{Slot: 2, Value: text}}}}}
+		e := wire.Edit{Ops: []lens.Op{{Address: lens.Address{Key: i0}, Writes: []lens.Write{{Set: lens.Set{Slot: 2, Value: text}}}}}}
 		if err := wire.MakeEdits(string(e.Append(nil))).Pack().Check(); err != nil {
 			t.Fatalf("with a value of %d bytes: %v", len(text), err)
 		}

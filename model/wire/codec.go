@@ -1,8 +1,8 @@
 // Package wire is the device protocol, and the encoding of edits and records that it shares with
-// the disk. docs/protocol.md is the normative text.
+// the disk. spec/protocol.md is the normative text.
 //
 // Everything is built from three things: numbers (base-128 varints of at most 2^53-1), strings (a
-// length and bytes) and values (package value). A change is encoded once, by the shard that applies
+// length and bytes) and values (package value). A change is encoded once, by the leader that decides
 // it, and those same bytes are stored, forwarded and sent to every subscriber on every version.
 //
 // Decoding works on strings and returns substrings, so it copies nothing. A caller that keeps a
@@ -167,9 +167,14 @@ func setLength(b []byte, start, reserved int) []byte {
 // ReadList reads a count and then that many items.
 func ReadList[T any](r *Reader, readItem func(*T, *Reader)) (items []T) {
 	for n := r.Count(); n > 0 && !r.failed; n-- {
-		var zero T
-		items = append(items, zero)
-		readItem(&items[len(items)-1], r)
+		items = appendRead(items, r, readItem)
 	}
+	return items
+}
+
+func appendRead[T any](items []T, r *Reader, readItem func(*T, *Reader)) []T {
+	var zero T
+	items = append(items, zero)
+	readItem(&items[len(items)-1], r)
 	return items
 }

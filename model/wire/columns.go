@@ -7,11 +7,11 @@ import (
 )
 
 // A backlog compresses a quarter better when like is next to like, so its bodies are taken apart into
-// columns: one for the times, one for the ids and identities, one for the values of each slot, and one for all the rest,
+// columns: one for the times, one for the ids, one for the values of each slot, and one for all the rest,
 // which repeats almost exactly. The data is the length of each column, and then the columns.
 // Taking them apart loses nothing, and what comes back is validated like any other body.
 const (
-	columnTimes  = iota // each edit's seen and time, as differences from those of the edit before
+	columnTimes  = iota // each edit's cursor and time, as differences from those of the edit before
 	columnShapes        // its number of ops plus 1, or 0 for an empty body; and all of each op that has no other column
 	columnIDs
 	columnValues // the first of these holds the values and bases of the slots that divide by valueColumns
@@ -19,13 +19,13 @@ const (
 	columns      = columnValues + valueColumns
 )
 
-// rowOverhead bounds how much longer a body is as a row: by its length, and by two numbers that are whole again.
-const rowOverhead = 3 + 2*7
+// rowOverhead bounds how much longer a body is as a row: by its length, and by three numbers that are whole again.
+const rowOverhead = 3 + 3*7
 
 // toColumns returns the data and where each column ends, or false if some body cannot be taken apart.
 func toColumns(e Edits) (data string, ends []int, ok bool) {
 	var to [columns][]byte
-	var last [2]uint64
+	var last [3]uint64
 	for _, body := range e.All {
 		if body == "" {
 			to[columnShapes] = append(to[columnShapes], 0)
@@ -61,7 +61,7 @@ const numbers = 1 << 53
 
 // fromColumns returns the bodies, each as a string.
 //
-// Every replica runs this on every backlog, so it copies the bytes of each field and does not encode it again.
+// The leader runs this on every backlog, so it copies the bytes of each field and does not encode it again.
 func fromColumns(count int, data string, arena *Arena) (string, error) {
 	var from [columns]string
 	var lengths [columns]int
@@ -78,16 +78,18 @@ func fromColumns(count int, data string, arena *Arena) (string, error) {
 	rows := arena.Room(len(data) + count*rowOverhead)
 	times, shapes, ids := NewReader(from[columnTimes]), NewReader(from[columnShapes]), NewReader(from[columnIDs])
 	values := (*[valueColumns]string)(from[columnValues:])
-	var seen, time uint64
+	var last [3]uint64
 	for ; count > 0 && !shapes.failed; count-- {
 		rows = append(rows, 0) // the length of the body, if that is short
 		start, ops := len(rows), shapes.Uint()
 		if ops == 0 {
 			continue
 		}
-		seen = (seen + times.Uint()) % numbers
-		time = (time + times.Uint()) % numbers
-		for rows = AppendUint(AppendUint(AppendUint(rows, seen), time), ops-1); ops > 1 && !shapes.failed; ops-- {
+		for i := range last {
+			last[i] = (last[i] + times.Uint()) % numbers
+			rows = AppendUint(rows, last[i])
+		}
+		for rows = AppendUint(rows, ops-1); ops > 1 && !shapes.failed; ops-- {
 			rows = appendOpFromColumns(rows, &shapes, &ids, values)
 		}
 		rows = setLength(rows, start, 1)
@@ -101,19 +103,17 @@ func fromColumns(count int, data string, arena *Arena) (string, error) {
 // appendOpFromColumns undoes [opToColumns]. If any column is wrong, shapes or ids has failed.
 func appendOpFromColumns(row []byte, shapes, ids *Reader, values *[valueColumns]string) []byte {
 	shape, id := shapes.rest, ids.rest
-	kind := shapes.Uint()
+	shapes.Uint() // flags
 	shapes.Uint() // table
-	if ids.Text(); kind > hasMeant {
-		ids.Text()
-	}
+	ids.Text()
 	row = append(append(row, shapes.since(shape)...), ids.since(id)...)
 	shape = shapes.rest
-	shapes.Text() // follows
-	sets := shapes.Count()
-	for row = append(row, shapes.since(shape)...); sets > 0 && !shapes.failed; sets-- {
+	shapes.Text() // details
+	writes := shapes.Count()
+	for row = append(row, shapes.since(shape)...); writes > 0 && !shapes.failed; writes-- {
 		slot := shapes.Uint()
 		column := &values[slot%valueColumns]
-		size := setSize(*column)
+		size := writeSize(*column)
 		if size == 0 {
 			shapes.Fail()
 		}
@@ -124,14 +124,11 @@ func appendOpFromColumns(row []byte, shapes, ids *Reader, values *[valueColumns]
 
 // opToColumns moves one op from a row.
 func opToColumns(row *Reader, to *[columns][]byte) {
-	kind := row.Uint()
-	shapes := AppendUint(AppendUint(to[columnShapes], kind), row.Uint()) // and table
-	if to[columnIDs] = AppendString(to[columnIDs], row.Text()); kind > hasMeant {
-		to[columnIDs] = AppendString(to[columnIDs], row.Text())
-	}
-	shapes = AppendString(shapes, row.Text()) // follows
-	sets := row.Count()
-	for shapes = AppendUint(shapes, sets); sets > 0 && !row.failed; sets-- {
+	shapes := AppendUint(AppendUint(to[columnShapes], row.Uint()), row.Uint()) // flags and table
+	to[columnIDs] = AppendString(to[columnIDs], row.Text())
+	shapes = AppendString(shapes, row.Text()) // details
+	writes := row.Count()
+	for shapes = AppendUint(shapes, writes); writes > 0 && !row.failed; writes-- {
 		slot := row.Uint()
 		values := &to[columnValues+slot%valueColumns]
 		shapes, *values = AppendUint(shapes, slot), append(*values, row.Value()...)
@@ -140,8 +137,8 @@ func opToColumns(row *Reader, to *[columns][]byte) {
 	to[columnShapes] = shapes
 }
 
-// setSize returns the length of the value and the base at the front of s, or 0 if it does not start with them.
-func setSize(s string) int {
+// writeSize returns the length of the value and the base at the front of s, or 0 if it does not start with them.
+func writeSize(s string) int {
 	size := value.Size(s)
 	if size == 0 || size == len(s) {
 		return 0

@@ -23,10 +23,13 @@ type Hello struct {
 	// read its token push before Welcome, with no risk of sending one user's edits as another's.
 	Pinned  bool
 	Subject string
+	// SDK names the device's library and its release, such as "js/0.2.0", for operators.
+	SDK string
+	Can Capabilities
 }
 
-// Understood reports whether this release speaks the device's protocol.
-func (f *Hello) Understood() bool { return PushOnlyProtocol <= f.Protocol && f.Protocol <= Protocol }
+// oldestKnownHello is the first protocol whose Hello starts as today's does.
+const oldestKnownHello = 3
 
 func (*Hello) kind() byte { return kindHello }
 
@@ -35,23 +38,20 @@ func (f *Hello) append(b []byte) []byte {
 	b = AppendUint(AppendString(AppendUint(b, f.Version), f.Fingerprint), f.Level)
 	b = AppendUint(AppendUint(b, f.Cluster), f.Epoch)
 	b = AppendUint(AppendString(AppendUint(b, f.Revision), f.Home), f.Digest)
-	if f.Pinned {
-		b = AppendString(b, f.Subject)
-	}
-	return b
+	return AppendUint(AppendString(AppendString(AppendBool(b, f.Pinned), f.Subject), f.SDK), uint64(f.Can))
 }
 
+// read takes from the Hello of another protocol what it can, so that the device is told to upgrade and the operator sees it.
 func (f *Hello) read(r *Reader) {
-	if f.Protocol = r.Uint32(); !f.Understood() {
-		r.Rest() // whatever follows, the device deserves to be told what is wrong
+	if f.Protocol = r.Uint32(); f.Protocol < oldestKnownHello || f.Protocol > Protocol {
 		return
 	}
 	f.Token, f.Author = r.Text(), r.Text()
 	f.Version, f.Fingerprint, f.Level = r.Uint32(), r.Text(), r.Uint32()
 	f.Cluster, f.Epoch = r.Uint(), r.Uint()
 	f.Revision, f.Home, f.Digest = r.Uint(), r.Text(), r.Uint()
-	if f.Pinned = r.More(); f.Pinned {
-		f.Subject = r.Text()
+	if f.Protocol == Protocol {
+		f.Pinned, f.Subject, f.SDK, f.Can = r.Bool(), r.Text(), r.Text(), Capabilities(r.Uint())
 	}
 }
 
@@ -95,11 +95,11 @@ func (*Follow) kind() byte { return kindFollow }
 
 func (f *Follow) append(b []byte) []byte {
 	b = AppendBool(AppendString(AppendUint(AppendString(b, f.Space), f.Cursor), f.Resume), f.Tail)
-	return appendOptional(b, f.Time)
+	return AppendUint(b, f.Time)
 }
 
 func (f *Follow) read(r *Reader) {
-	f.Space, f.Cursor, f.Resume, f.Tail, f.Time = r.Text(), r.Uint(), r.Text(), r.Bool(), readOptional(r)
+	f.Space, f.Cursor, f.Resume, f.Tail, f.Time = r.Text(), r.Uint(), r.Text(), r.Bool(), r.Uint()
 }
 
 // Cursor says how far a device has read a space that it holds and is not following, as [Follow] would. A cluster
@@ -127,40 +127,26 @@ func (f *Leave) read(r *Reader)         { f.Space = r.Text() }
 // Push carries the next edits of a device's queue, in order. The server decides a connection's pushes
 // one after another, and answers each with [Verdicts]. If it leaves any run undecided, it ignores every
 // later push until the device sends [Rewind], so no edit is ever decided before an earlier one.
-type Push struct {
-	Runs []Run
-	// Trimmed says that the device has left out bases that its catalog had no use for. See [NeedsBases].
-	Trimmed bool
-}
+type Push struct{ Runs []Run }
 
 func (*Push) kind() byte { return kindPush }
 
-func (f *Push) append(b []byte) []byte {
-	if b = AppendList(b, f.Runs, (*Run).append); f.Trimmed {
-		b = AppendBool(b, true)
-	}
-	return b
-}
+func (f *Push) append(b []byte) []byte { return AppendList(b, f.Runs, (*Run).Append) }
 
 // read looks at the count first, since a run takes far more memory than bytes.
 func (f *Push) read(r *Reader) {
 	if ahead := *r; ahead.Count() > MaxPushRuns {
 		r.Fail()
 	}
-	f.Runs = ReadList(r, (*Run).read)
-	f.Trimmed = readOptional(r) != 0
+	f.Runs = ReadList(r, (*Run).Read)
 }
 
 // Rewind says that the next [Push] starts at the front of the device's queue.
-type Rewind struct {
-	// Skip answers a [Gap]: the device has no edit with the numbers that the shard lacks before the
-	// first run of that push, and gives them up.
-	Skip bool
-}
+type Rewind struct{}
 
-func (*Rewind) kind() byte               { return kindRewind }
-func (f *Rewind) append(b []byte) []byte { return AppendBool(b, f.Skip) }
-func (f *Rewind) read(r *Reader)         { f.Skip = r.Bool() }
+func (*Rewind) kind() byte             { return kindRewind }
+func (*Rewind) append(b []byte) []byte { return b }
+func (*Rewind) read(*Reader)           {}
 
 // Kept lists runs that the device pushed on earlier connections and still has, by [Run.Digest]. If its
 // feeds reach one of them, it needs only an [Echo].
@@ -172,47 +158,48 @@ const MaxKept = 256
 func (*Kept) kind() byte { return kindKept }
 
 func (f *Kept) append(b []byte) []byte {
-	return AppendList(b, f.Digests, func(digest *uint64, b []byte) []byte { return AppendUint(b, *digest) })
+	return AppendList(b, f.Digests, appendNumber)
 }
 
 func (f *Kept) read(r *Reader) {
 	if ahead := *r; ahead.Count() > MaxKept {
 		r.Fail()
 	}
-	f.Digests = ReadList(r, func(digest *uint64, r *Reader) { *digest = r.Uint() })
+	f.Digests = ReadList(r, readNumber)
 }
 
-// A Run is consecutive edits that one launch made to one space under one version.
+// A Run is consecutive edits of one writer, made under one version.
 type Run struct {
 	Space       string
-	Launch      uint64 // random and not 0; with the author, it is the writer
-	Seq         uint64 // the number of the first edit; a writer's edits to a space count from 1
+	Writer      uint64 // random and not 0; a device picks one for each launch and space
+	Seq         uint64 // the number of the first edit; a writer's edits count from 1
 	Version     uint32
 	Fingerprint string
 	Edits       Edits
 }
 
 // Digest tells a run from the device's others, and from one with the same numbers but other bytes. It is the CRC-32
-// of the run's fields, followed by the last 16 bits of the sum of its launch and its number. So the runs of one launch
-// differ for certain, and those of two launches, which are random, in 48 bits. It leaves out the fingerprint and any
-// patches, so a [Change] that was made from the run has the same.
+// of the run's fields, followed by the last 16 bits of the sum of its writer and its number. So the runs of one writer
+// differ for certain, and those of two writers, which are random, in 48 bits. It leaves out the fingerprint,
+// so a [Change] that was made from the run has the same.
 func (run *Run) Digest() uint64 {
 	buffer := scratch.Get().(*[]byte)
 	defer scratch.Put(buffer)
 	b := AppendString((*buffer)[:0], run.Space)
-	b = AppendUint(AppendUint(AppendUint(b, run.Launch), run.Seq), run.Version)
-	unpatched := run.Edits.Patched("")
-	*buffer = unpatched.Append(b)
-	return uint64(crc32.ChecksumIEEE(*buffer))<<16 | uint64(uint16(run.Launch+run.Seq))
+	b = AppendUint(AppendUint(AppendUint(b, run.Writer), run.Seq), run.Version)
+	*buffer = run.Edits.Append(b)
+	return uint64(crc32.ChecksumIEEE(*buffer))<<16 | uint64(uint16(run.Writer+run.Seq))
 }
 
-func (run *Run) append(b []byte) []byte {
-	b = AppendUint(AppendUint(AppendString(b, run.Space), run.Launch), run.Seq)
+// Append appends the run.
+func (run *Run) Append(b []byte) []byte {
+	b = AppendUint(AppendUint(AppendString(b, run.Space), run.Writer), run.Seq)
 	return run.Edits.Append(AppendString(AppendUint(b, run.Version), run.Fingerprint))
 }
 
-func (run *Run) read(r *Reader) {
-	run.Space, run.Launch, run.Seq = r.Text(), r.Uint(), r.Uint()
+// Read reads what Append wrote.
+func (run *Run) Read(r *Reader) {
+	run.Space, run.Writer, run.Seq = r.Text(), r.Uint(), r.Uint()
 	run.Version, run.Fingerprint = r.Uint32(), r.Text()
 	run.Edits.Read(r)
 }
@@ -234,15 +221,5 @@ type Sync struct {
 
 func (*Sync) kind() byte { return kindSync }
 
-func (f *Sync) append(b []byte) []byte {
-	if b = AppendUint(b, f.ID); len(f.Spaces) == 0 {
-		return b
-	}
-	return AppendList(b, f.Spaces, func(space *string, b []byte) []byte { return AppendString(b, *space) })
-}
-
-func (f *Sync) read(r *Reader) {
-	if f.ID = r.Uint(); r.More() {
-		f.Spaces = ReadList(r, func(space *string, r *Reader) { *space = r.Text() })
-	}
-}
+func (f *Sync) append(b []byte) []byte { return AppendList(AppendUint(b, f.ID), f.Spaces, appendText) }
+func (f *Sync) read(r *Reader)         { f.ID, f.Spaces = r.Uint(), ReadList(r, readText) }

@@ -2,18 +2,15 @@ package wire
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-	"strings"
 )
 
-// Protocol is the number of this protocol. Any change to the bytes needs a new one. Earlier ones
-// were never released. Only those from [PushOnlyProtocol] on are served at all.
-const Protocol = 7
+// Protocol is the number of this protocol. It grows by new frames, new last fields and [Capabilities], so this number stays.
+// Lower ones are those of release 0.1 and before, which are told to upgrade.
+const Protocol = 8
 
-// PushOnlyProtocol is the first of those of SDKs whose edits mean the same as today's, but which merge them otherwise. Such a
-// device may deliver its edits. It may follow no space, since it would show other values than everybody else.
-const PushOnlyProtocol = 3
+// Capabilities are bits, each for a feature that one end may use only if the other has it. There are none yet.
+type Capabilities uint64
 
 // Path is where a node accepts devices.
 const Path = "/v1/sync"
@@ -140,7 +137,14 @@ func (f *ShortChange) AppendFrame(b []byte) []byte {
 	return setLength(f.append(append(b, kindShortChange, 0)), len(b)+2, 1)
 }
 
-// NextFrame decodes the frame at the front of message, and returns what follows it.
+// Unknown stands for a frame of a later release, which its receiver ignores.
+type Unknown struct{ Kind uint64 }
+
+func (f *Unknown) kind() byte           { return byte(f.Kind) }
+func (*Unknown) append(b []byte) []byte { return b }
+func (*Unknown) read(*Reader)           {}
+
+// NextFrame decodes the frame at the front of message, and returns what follows it. It ignores any fields after those that it knows.
 func NextFrame(message string) (f Frame, rest string, err error) {
 	outer := NewReader(message)
 	kind, body := outer.Uint(), NewReader(outer.Text())
@@ -149,11 +153,11 @@ func NextFrame(message string) (f Frame, rest string, err error) {
 	}
 	newFrame, ok := frames[kind]
 	if !ok {
-		return nil, "", fmt.Errorf("%w: no frame has kind %d", ErrMalformed, kind)
+		return &Unknown{Kind: kind}, outer.rest, nil
 	}
 	f = newFrame()
 	f.read(&body)
-	if err := body.Done(); err != nil {
+	if err := body.Err(); err != nil {
 		return nil, "", fmt.Errorf("%w in a frame of kind %d", err, kind)
 	}
 	return f, outer.rest, nil
@@ -187,44 +191,5 @@ func DecodeChange(message string, c *Change) (rest string, err error) {
 	if kind != kindChange {
 		body.Fail()
 	}
-	return outer.rest, body.Done()
-}
-
-// appendOptional appends the last field of a frame, unless it is 0.
-func appendOptional(b []byte, n uint64) []byte {
-	if n == 0 {
-		return b
-	}
-	return AppendUint(b, n)
-}
-
-func readOptional(r *Reader) uint64 {
-	if !r.More() {
-		return 0
-	}
-	return r.Uint()
-}
-
-// CheckSpace returns an error unless name can name a space.
-func CheckSpace(name string) error {
-	group, rest, _ := strings.Cut(name, ":")
-	if group == "" || rest == "" {
-		return errors.New(`a space is named "group:name", such as "north:crew-12"`)
-	}
-	if len(name) > MaxSpaceBytes {
-		return fmt.Errorf("the name of a space has at most %d bytes", MaxSpaceBytes)
-	}
-	for _, c := range []byte(name) {
-		alphanumeric := 'a' <= c && c <= 'z' || 'A' <= c && c <= 'Z' || '0' <= c && c <= '9'
-		if !alphanumeric && strings.IndexByte("-_.:@+=~", c) < 0 {
-			return errors.New("the name of a space has only ASCII letters, digits and -_.:@+=~")
-		}
-	}
-	return nil
-}
-
-// Group returns the group of a space. The spaces of one group share a shard.
-func Group(space string) string {
-	group, _, _ := strings.Cut(space, ":")
-	return group
+	return outer.rest, body.Err()
 }

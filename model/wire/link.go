@@ -62,12 +62,12 @@ type Begin struct {
 func (*Begin) kind() byte { return kindBegin }
 
 func (f *Begin) append(b []byte) []byte {
-	return appendOptional(AppendUint(AppendUint(f.Name.append(b), f.Size), f.Offset), f.Holder)
+	return AppendUint(AppendUint(AppendUint(f.Name.append(b), f.Size), f.Offset), f.Holder)
 }
 
 func (f *Begin) read(r *Reader) {
 	f.Name.read(r)
-	if f.Size, f.Offset, f.Holder = r.Uint(), r.Uint(), readOptional(r); f.Size == 0 || f.Offset > f.Size {
+	if f.Size, f.Offset, f.Holder = r.Uint(), r.Uint(), r.Uint(); f.Size == 0 || f.Offset > f.Size {
 		r.Fail()
 	}
 }

@@ -1,15 +1,13 @@
 package wire
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"math"
-	"strings"
 	"unsafe"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // MaxUnpackedBytes is the most that a page or a segment may hold. Only a page with one enormous
@@ -19,32 +17,12 @@ const MaxUnpackedBytes = 1 << 30
 // ErrDamaged is returned for a page or a segment whose bytes do not match their checksum.
 var ErrDamaged = errors.New("a checksum is wrong")
 
-// A Key names a record within its space.
-type Key struct {
-	Table schema.Slot
-	ID    string
-}
-
-// LastKey is after the key of every record, as the zero Key is before them.
-var LastKey = Key{Table: math.MaxUint32}
-
-// Compare orders keys by table, and then by the bytes of the id.
-func (k Key) Compare(other Key) int {
-	if k.Table != other.Table {
-		return cmp.Compare(k.Table, other.Table)
-	}
-	return strings.Compare(k.ID, other.ID)
-}
-
-// Append appends k.
-func (k Key) Append(b []byte) []byte { return AppendString(AppendUint(b, k.Table), k.ID) }
-
-// ReadKey reads what [Key.Append] wrote.
-func ReadKey(r *Reader) Key { return Key{readSlot(r), r.Text()} }
+// LastKey is after the key of every record, as the zero key is before them.
+var LastKey = lens.Key{Table: math.MaxUint32}
 
 // A KeyedRecord is a record's body with its key.
 type KeyedRecord struct {
-	Key
+	lens.Key
 	Body string // for DecodeRecord
 }
 
@@ -55,7 +33,7 @@ type KeyedRecord struct {
 // the jobs with ids in that range were exactly these. Whoever holds it can bring it up to date by
 // applying the edits after 900, and needs nothing else from the node that made it.
 type Page struct {
-	After, Through Key
+	After, Through lens.Key
 	AsOf           uint64
 	Count          int
 	// Records holds each record's key and the length of its body, in order of key, and then the bodies.
@@ -63,12 +41,12 @@ type Page struct {
 }
 
 // PackPage makes a page of records, which are in order of key.
-func PackPage(after, through Key, asOf uint64, records []KeyedRecord) Page {
+func PackPage(after, through lens.Key, asOf uint64, records []KeyedRecord) Page {
 	buffer := scratch.Get().(*[]byte)
 	defer scratch.Put(buffer)
 	b := (*buffer)[:0]
 	for i := range records {
-		b = AppendUint(records[i].Key.Append(b), len(records[i].Body))
+		b = AppendUint(AppendKey(b, records[i].Key), len(records[i].Body))
 	}
 	for i := range records {
 		b = append(b, records[i].Body...)
@@ -81,12 +59,12 @@ func PackPage(after, through Key, asOf uint64, records []KeyedRecord) Page {
 }
 
 // Covers reports whether a key is in the page's range, whether or not it has such a record.
-func (p *Page) Covers(k Key) bool { return p.After.Compare(k) < 0 && k.Compare(p.Through) <= 0 }
+func (p *Page) Covers(k lens.Key) bool { return p.After.Compare(k) < 0 && k.Compare(p.Through) <= 0 }
 
 // Append appends the page, and then its checksum.
 func (p *Page) Append(b []byte) []byte {
 	start := len(b)
-	b = AppendUint(AppendUint(p.Through.Append(p.After.Append(b)), p.AsOf), p.Count)
+	b = AppendUint(AppendUint(AppendKey(AppendKey(b, p.After), p.Through), p.AsOf), p.Count)
 	return appendChecksum(p.Records.Append(b), start)
 }
 
@@ -131,80 +109,6 @@ func (p *Page) UnpackIn(arena *Arena) ([]KeyedRecord, error) {
 		r.Fail()
 	}
 	return records, r.Done()
-}
-
-// A Segment is consecutive [Change] frames of one space, by any writers, packed together. A shard
-// seals its logs into segments, and sends them as it stores them. Whoever receives one handles the
-// frames inside as if they had come alone.
-type Segment struct {
-	Size   int // the sum of the frames' [UnpackedSize]
-	Frames Packed
-}
-
-func (*Segment) kind() byte { return kindSegment }
-
-func (f *Segment) append(b []byte) []byte {
-	return appendChecksum(f.Frames.Append(AppendUint(b, f.Size)), len(b))
-}
-
-func (f *Segment) read(r *Reader) {
-	checked, err := cutChecksum(r.Rest())
-	inner := NewReader(checked)
-	f.Size = int(inner.Uint32())
-	if f.Frames.Read(&inner); err != nil || inner.Done() != nil {
-		r.Fail()
-	}
-}
-
-// UnpackedSize returns about how large a [Change] or a [Segment] would be with nothing in it packed.
-// It unpacks nothing.
-func UnpackedSize(frame string) (int, error) {
-	var change Change
-	if _, err := DecodeChange(frame, &change); err == nil {
-		return len(frame) - change.Edits.PackedSize() + change.Edits.Size(), nil
-	}
-	f, _, err := NextFrame(frame)
-	if segment, ok := f.(*Segment); ok {
-		return segment.Size, nil
-	}
-	return 0, cmp.Or(err, ErrMalformed)
-}
-
-// EachChange calls f with every change in frames, each of which is a [Change] or a [Segment]. It
-// stops at the first error.
-func EachChange(frames string, f func(*Change) error) error { return EachChangeIn(nil, frames, f) }
-
-// EachChangeIn is EachChange for a caller who needs the changes only until it releases an arena.
-func EachChangeIn(arena *Arena, frames string, f func(*Change) error) error {
-	for frames != "" {
-		frame, rest, err := NextFrame(frames)
-		if segment, ok := frame.(*Segment); ok {
-			err = segment.eachChange(arena, f)
-		} else if change, ok := frame.(*Change); ok {
-			err = f(change)
-		} else if err == nil {
-			err = ErrMalformed
-		}
-		if err != nil {
-			return err
-		}
-		frames = rest
-	}
-	return nil
-}
-
-// EachChange unpacks the segment, and calls f with each of its changes. It stops at the first error.
-func (f *Segment) EachChange(each func(*Change) error) error { return f.eachChange(nil, each) }
-
-func (f *Segment) eachChange(arena *Arena, each func(*Change) error) error {
-	frames, err := f.Frames.UnpackIn(arena, MaxUnpackedBytes)
-	for frames != "" && err == nil {
-		change := new(Change)
-		if frames, err = DecodeChange(frames, change); err == nil {
-			err = each(change)
-		}
-	}
-	return err
 }
 
 // appendChecksum appends the CRC-32 (IEEE) of b[start:], low byte first.

@@ -1,246 +1,148 @@
 package wire
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// noOrigin holds the place of the origin of a record that has only aliases. After that place, it comes before [lens.Record.Remade].
-const noOrigin = 2
+// The fields of a record's details.
+const (
+	recordHome tag = iota + 1
+	recordArrived
+	recordFrozen
+)
 
-// AppendRecord appends the body of a record.
+// AppendRecord appends the body of a record. That leaves out its conflicts, which rest and travel apart.
 func AppendRecord(b []byte, record *lens.Record) []byte {
-	state := 2 * record.Arrived
-	if record.Deleted {
-		state++
-	}
-	if record.Origin != 0 || len(record.Aliases) > 0 || record.Remade != 0 { // no record that exists has a Born of 0, and no other has a state above 1
-		b = AppendUint(append(b, 0), cmp.Or(record.Origin, noOrigin))
-	}
-	for _, alias := range record.Aliases {
-		b = AppendUint(append(b, 0), alias)
-	}
-	if record.Remade != 0 {
-		b = AppendUint(append(b, 0, noOrigin, 0), record.Remade+1)
-	}
-	if b = AppendUint(AppendUint(b, record.Born), state); record.Deleted {
-		b = appendStamp(b, &record.Deletion)
-	}
-	return appendCells(b, record.Cells)
+	b, start := begin(AppendUint(b, record.Born))
+	b = appendTextField(b, recordHome, record.Home)
+	b = appendNumberField(appendNumberField(b, recordArrived, record.Arrived), recordFrozen, record.Frozen)
+	return AppendCells(end(b, start), record.Cells)
 }
 
 // DecodeRecord replaces record with the one in body, reusing the memory of its cells.
 func DecodeRecord(body string, record *lens.Record) error {
 	r := NewReader(body)
-	born, state := r.Uint(), r.Uint()
-	var origin uint64
-	if born == 0 && state > 1 {
-		if origin, born, state = state, r.Uint(), r.Uint(); origin == noOrigin {
-			origin = 0
-		}
+	*record = lens.Record{Born: r.Uint(), Cells: record.Cells[:0]}
+	if details := r.Text(); details != "" && !readRecordDetails(record, details) {
+		return ErrMalformed
 	}
-	var aliases []uint64
-	for born == 0 && state > 1 {
-		aliases, born, state = append(aliases, state), r.Uint(), r.Uint()
-	}
-	var remade uint64
-	if i := slices.Index(aliases, noOrigin); i >= 0 {
-		if remade, aliases = aliases[len(aliases)-1]-1, aliases[:i]; i == 0 {
-			aliases = nil
-		}
-	}
-	*record = lens.Record{Born: born, Origin: origin, Aliases: aliases, Remade: remade, Arrived: state / 2, Deleted: state%2 == 1, Cells: record.Cells[:0]}
-	if record.Deleted {
-		record.Deletion = readStamp(&r)
-	}
-	record.Cells = readCells(&r, record.Cells)
+	record.Cells = ReadCells(&r, record.Cells)
 	return r.Err()
 }
 
-// appendCells appends cells in groups. Those that one edit wrote share their stamp.
-func appendCells(b []byte, cells []lens.Cell) []byte {
+func readRecordDetails(record *lens.Record, details string) bool {
+	r := new(Reader)
+	readDetails(r, details, func(t tag, r *Reader) bool {
+		switch t {
+		case recordHome:
+			record.Home = r.Rest()
+		case recordArrived:
+			record.Arrived = r.Uint()
+		case recordFrozen:
+			record.Frozen = r.Uint()
+		}
+		return true
+	})
+	return !r.failed
+}
+
+// AppendCells appends cells in groups. Consecutive cells of one op share their stamp.
+func AppendCells(b []byte, cells []lens.Cell) []byte {
 	for len(cells) > 0 {
 		n := 1
-		for n < len(cells) && cells[n].Position == cells[0].Position {
+		for n < len(cells) && cells[n].Position == cells[0].Position && cells[n].Op == cells[0].Op {
 			n++
 		}
-		b = AppendList(appendStamp(b, &cells[0].Stamp), cells[:n], appendCell)
+		b = AppendList(AppendStamp(b, &cells[0].Stamp), cells[:n], appendCell)
 		cells = cells[n:]
 	}
 	return b
 }
 
-// readCells appends to cells all that are left in r.
-func readCells(r *Reader, cells []lens.Cell) []lens.Cell {
+// ReadCells appends to cells all that are left in r.
+func ReadCells(r *Reader, cells []lens.Cell) []lens.Cell {
 	for r.More() {
-		stamp := readStamp(r)
+		stamp := ReadStamp(r)
 		for n := r.Count(); n > 0 && !r.failed; n-- {
-			cells = append(cells, lens.Cell{Stamp: stamp})
-			readCell(&cells[len(cells)-1], r)
+			cells = append(cells, lens.Cell{Stamp: stamp, Set: lens.Set{Slot: readSlot(r), Value: r.Value()}})
+			if details := r.Text(); details != "" && !readCellDetails(&cells[len(cells)-1], details) {
+				r.Fail()
+			}
 		}
 	}
 	return cells
 }
 
-// The flags of a cell. Most cells have none.
+// The fields of a cell's details.
 const (
-	cellReported = 1 << iota
-	cellOmitted  // it has no value, which happens only in a conflict
-	cellBase     // a base follows the value
-	cellContests // then its contested slots
-	cellWith     // then the stamp of a write that its value includes
-	cellOthers   // then those of the earlier ones, and its shares
-	cellCurrent  // see [lens.Merge]
-	cellApart    // only in a conflict
-	cellInformed // see [lens.Merge]
-	cellFlags
+	cellFill tag = iota + 1
+	cellSet
+	cellFailure
 )
 
-// appendCell appends all of a cell but its stamp.
 func appendCell(c *lens.Cell, b []byte) []byte {
-	b = append(AppendUint(b, c.Slot), 0)
-	flags := len(b) - 1
-	var high uint64
-	if c.Apart {
-		high |= cellApart
+	b, start := begin(AppendSet(&c.Set, b))
+	if c.Fill {
+		b = append(b, byte(cellFill), 0)
 	}
-	if c.Merge != nil && c.Merge.Informed {
-		high |= cellInformed
+	if c.Wide != nil {
+		b = appendFields(appendFields(b, cellSet, c.Wide.Sets, AppendSet), cellFailure, c.Wide.Untranslated, appendFailure)
 	}
-	if high != 0 {
-		b = AppendUint(b[:flags], high) // the other flags are in its first byte
-	}
-	b = append(append(b, c.Value...), c.Base...)
-	if c.Reported {
-		b[flags] |= cellReported
-	}
-	if c.Value == "" {
-		b[flags] |= cellOmitted
-	}
-	if c.Base != "" {
-		b[flags] |= cellBase
-	}
-	if c.Merge != nil && len(c.Merge.Contested) > 0 {
-		if b[flags] |= cellContests; c.Merge.Current {
-			b[flags] |= cellCurrent
+	return end(b, start)
+}
+
+func readCellDetails(c *lens.Cell, details string) bool {
+	r := new(Reader)
+	readDetails(r, details, func(t tag, r *Reader) bool {
+		if c.Wide == nil && (t == cellSet || t == cellFailure) {
+			c.Wide = new(lens.Wide)
 		}
-		b = AppendList(AppendUint(b, c.Merge.Horizon), c.Merge.Contested, func(k *lens.Contest, b []byte) []byte {
-			return AppendUint(AppendUint(b, k.Slot), k.Rule)
-		})
-	}
-	if c.Merge != nil && c.Merge.With.Position != 0 {
-		b[flags] |= cellWith
-		b = appendStamp(b, &c.Merge.With)
-	}
-	var earlier []lens.Stamp
-	if c.Merge != nil {
-		earlier = c.Merge.Earlier
-	}
-	if earlier != nil || c.Shares != nil {
-		b[flags] |= cellOthers
-		b = AppendList(b, earlier, func(s *lens.Stamp, b []byte) []byte { return appendStamp(b, s) })
-		b = AppendList(b, c.Shares.All(), func(s *lens.Share, b []byte) []byte {
-			return append(AppendUint(appendStamp(b, &s.Stamp), s.Slot), s.Pieces...)
-		})
-	}
-	return b
-}
-
-func readCell(c *lens.Cell, r *Reader) {
-	c.Slot = readSlot(r)
-	flags := r.Uint()
-	if flags&cellOmitted == 0 {
-		c.Value = r.Value()
-	}
-	if flags == 0 {
-		return
-	}
-	if c.Reported = flags&cellReported != 0; flags >= cellFlags {
-		r.Fail()
-	}
-	if c.Apart = flags&cellApart != 0; flags&cellBase != 0 {
-		c.Base = readBase(r)
-	}
-	if flags&(cellContests|cellWith) != 0 {
-		c.Merge = new(lens.Merge)
-	}
-	if flags&cellContests != 0 {
-		c.Merge.Horizon, c.Merge.Current, c.Merge.Informed = r.Uint32(), flags&cellCurrent != 0, flags&cellInformed != 0
-		c.Merge.Contested = ReadList(r, func(k *lens.Contest, r *Reader) { k.Slot, k.Rule = readSlot(r), lens.Rule(r.Uint()) })
-	}
-	if flags&cellWith != 0 {
-		c.Merge.With = readStamp(r)
-	}
-	if flags&cellOthers != 0 {
-		readOthers(c, r)
-	}
-}
-
-func readOthers(c *lens.Cell, r *Reader) {
-	if earlier := ReadList(r, func(s *lens.Stamp, r *Reader) { *s = readStamp(r) }); len(earlier) > 0 && c.Merge != nil {
-		c.Merge.Earlier = earlier
-	}
-	shares := ReadList(r, func(s *lens.Share, r *Reader) { s.Stamp, s.Slot, s.Pieces = readStamp(r), readSlot(r), r.Value() })
-	if len(shares) > 0 {
-		c.Shares = new(lens.Shares(shares))
-	}
-}
-
-// AppendConflict appends c.
-func AppendConflict(c *lens.Conflict, b []byte) []byte {
-	b = AppendString(AppendUint(AppendUint(b, c.Kind), c.Table), c.ID)
-	b = appendCell(&c.Lost, appendStamp(b, &c.Lost.Stamp))
-	b = appendCell(&c.Won, appendStamp(b, &c.Won.Stamp))
-	switch c.Kind {
-	case lens.Overwrite:
-		return AppendString(b, Freeze(appendCells(nil, c.Before)))
-	case lens.Deletion:
-		return AppendString(AppendUint(b, c.Seen), c.Follows)
-	case lens.Chained:
-		b = AppendUint(AppendUint(AppendString(AppendUint(b, c.Seen), c.Follows), c.Since), c.Kept)
-		return AppendString(b, Freeze(appendCells(nil, c.Before)))
-	}
-	return AppendList(AppendUint(b, c.Seen), c.Work, appendOp)
-}
-
-// ReadConflict reads what AppendConflict wrote.
-func ReadConflict(c *lens.Conflict, r *Reader) {
-	*c = lens.Conflict{Kind: lens.ConflictKind(r.Uint()), Table: readSlot(r), ID: r.Text()}
-	for _, side := range []*lens.Cell{&c.Lost, &c.Won} {
-		side.Stamp = readStamp(r)
-		readCell(side, r)
-	}
-	switch c.Kind {
-	case lens.Chained:
-		c.Seen, c.Follows, c.Since, c.Kept = r.Uint(), readFollows(r), r.Uint(), int(r.Uint32())
-		fallthrough
-	case lens.Overwrite:
-		cells := NewReader(r.Text())
-		if c.Before = readCells(&cells, nil); cells.failed {
-			r.Fail()
+		switch t {
+		case cellFill:
+			c.Fill = true
+		case cellSet:
+			c.Wide.Sets = append(c.Wide.Sets, lens.Set{Slot: readSlot(r), Value: r.Value()})
+		case cellFailure:
+			c.Wide.Untranslated = append(c.Wide.Untranslated, lens.Failure{Slot: readSlot(r), Offer: ReadList(r, ReadSet)})
 		}
-	case lens.Deletion:
-		c.Seen, c.Follows = r.Uint(), readFollows(r)
-	case lens.Burial, lens.Refusal:
-		var work Edit
-		c.Seen = r.Uint()
-		work.readOps(r, lens.Restore)
-		c.Work = work.Ops
-	default:
-		r.Fail()
+		return true
+	})
+	return !r.failed
+}
+
+// AppendSet appends a slot and its value.
+func AppendSet(s *lens.Set, b []byte) []byte { return append(AppendUint(b, s.Slot), s.Value...) }
+
+// ReadSet reads what [AppendSet] wrote.
+func ReadSet(s *lens.Set, r *Reader) { s.Slot, s.Value = readSlot(r), r.Value() }
+
+func appendFailure(f *lens.Failure, b []byte) []byte {
+	return AppendList(AppendUint(b, f.Slot), f.Offer, AppendSet)
+}
+
+func appendSlots(slots *[]schema.Slot, b []byte) []byte { return AppendList(b, *slots, appendSlot) }
+
+func readSlots(r *Reader) []schema.Slot {
+	return ReadList(r, func(s *schema.Slot, r *Reader) { *s = readSlot(r) })
+}
+
+// AppendStamp appends s, or a single 0 if it has no position. What one writer's stamps share comes in one stretch, which packs well.
+func AppendStamp(b []byte, s *lens.Stamp) []byte {
+	if b = AppendUint(b, s.Position); s.Position == 0 {
+		return b
 	}
+	b = AppendString(AppendString(AppendUint(AppendUint(b, s.Epoch), s.Version), s.Subject), s.Author)
+	return AppendUint(AppendOpKey(&s.Op, b), s.Time)
 }
 
-func appendStamp(b []byte, s *lens.Stamp) []byte {
-	b = AppendString(AppendString(AppendUint(AppendUint(b, s.Position), s.Version), s.Subject), s.Author)
-	return AppendUint(AppendUint(AppendUint(b, s.Launch), s.Seq), s.Time)
-}
-
-func readStamp(r *Reader) lens.Stamp {
+// ReadStamp reads what [AppendStamp] wrote.
+func ReadStamp(r *Reader) lens.Stamp {
+	position := r.Uint()
+	if position == 0 {
+		return lens.Stamp{}
+	}
 	return lens.Stamp{
-		Position: r.Uint(), Version: r.Uint32(), Subject: r.Text(), Author: r.Text(),
-		Launch: r.Uint(), Seq: r.Uint(), Time: r.Uint(),
+		Position: position, Epoch: r.Uint(), Version: r.Uint32(), Subject: r.Text(), Author: r.Text(), Op: ReadOpKey(r), Time: r.Uint(),
 	}
 }

@@ -12,147 +12,26 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 var update = flag.Bool("update", false, "rewrite spec/protocol.json")
 
-func raw(v any) value.Raw {
-	encoded, err := value.Encode(v)
-	if err != nil {
-		panic(err)
-	}
-	return encoded
-}
-
-var (
-	edit = wire.Edit{Seen: 300, Time: 1798761500000, Ops: []lens.Op{
-		{Kind: lens.Create, Table: 4096, ID: "i1", Sets: []lens.Set{
-			{Slot: 4097, Value: raw("Valve 4 🔧"), Base: value.MakeDiff(raw("Valve 12 🔧"), raw("Valve 4 🔧"))},
-			{Slot: 4098, Value: raw(-1.25), Base: value.MakeDiff(raw(2), raw(-1.25))},
-			{Slot: 8192, Value: raw([]any{nil, true, false, 300, -7, value.MaxSafeInt, map[string]any{"a": "b"}})},
-		}},
-		{Kind: lens.Delete, Table: 4096, ID: "i0", Sets: []lens.Set{}, Follows: lens.MakeFollows(lens.Followed{Seq: 3, Shown: true}, lens.Followed{Launch: 11, Seq: 200})},
-	}}
-	edits = wire.MakeEdits(string(edit.Append(nil)), "")
-	// refusal holds the place of edit in a log, if it is rejected because its record was deleted.
-	refusal = wire.Edit{Seen: 300, Ops: []lens.Op{{Kind: lens.Refuse, Table: 4096, ID: "i1", Refused: edit.Ops}}}
-
-	ana    = lens.Stamp{Position: 7, Version: 1, Subject: "tech-1", Author: "ana", Launch: 12, Seq: 4, Time: 1798761500000}
-	bo     = lens.Stamp{Position: 9, Version: 2, Subject: "office", Author: "bo", Seq: 1, Time: 1798761600000}
-	record = lens.Record{Born: 7 * lens.MaxOps, Deleted: true, Deletion: bo, Cells: []lens.Cell{
-		{Stamp: ana, Set: lens.Set{Slot: 4097, Value: raw("a")}},
-		{Stamp: ana, Set: lens.Set{Slot: 4098, Value: raw(2)}, Reported: true},
-		{
-			Stamp: bo, Set: lens.Set{Slot: 8192, Value: raw(nil), Base: value.MakeDiff(raw(2), raw(nil))},
-			Merge: &lens.Merge{Contested: []lens.Contest{{Slot: 4098, Rule: lens.Sum}}, Horizon: 3, With: ana},
-		},
-	}}
-	conflicts = []lens.Conflict{
-		{Table: 4096, ID: "i1", Lost: record.Cells[0], Won: record.Cells[2], Before: record.Cells[:2]},
-		{Kind: lens.Refusal, Table: 4096, ID: "i1", Lost: lens.Cell{Stamp: bo}, Won: lens.Cell{Stamp: ana}, Work: edit.Ops, Seen: 5},
-		{Kind: lens.Deletion, Table: 4096, ID: "i1", Won: lens.Cell{Stamp: bo}, Seen: 6, Follows: edit.Ops[1].Follows},
-	}
-)
-
-// A page and a segment repeat themselves, so that they are worth packing.
-var (
-	page = wire.PackPage(wire.Key{Table: 4096, ID: "h"}, wire.LastKey, 9, []wire.KeyedRecord{
-		{Key: wire.Key{Table: 4096, ID: "i1"}, Body: string(wire.AppendRecord(nil, &record))},
-		{Key: wire.Key{Table: 4096, ID: "i2"}, Body: string(wire.AppendRecord(nil, &record))},
-	})
-	sealed  = strings.Repeat(string(wire.AppendFrame(nil, change)), 2)
-	segment = &wire.Segment{Size: len(sealed), Frames: wire.PackToKeep(sealed)}
-	change  = &wire.Change{
-		Space: "n:c", Position: 301, Revision: 5, Time: 1798761600000, Subject: "tech-1",
-		Author: "ana", Launch: 12, Seq: 4, Version: 2, Edits: edits,
-	}
-)
-
-const fingerprint = "0123456789abcdef"
-
-var (
-	pushed = wire.Run{Space: "n:c", Launch: value.MaxSafeInt, Seq: 4, Version: 2, Fingerprint: fingerprint, Edits: edits}
-	name   = wire.NameOf("abc")
-	patch  = wire.Patches(wire.AppendPatch(nil, 0, ""))
-)
-
-var frames = []wire.Frame{
-	&wire.Hello{
-		Protocol: 3, Token: "t", Author: "ana", Version: 2, Fingerprint: fingerprint,
-		Level: 1, Cluster: 77, Epoch: 99, Revision: 5, Home: "n:c",
-	},
-	&wire.Follow{Space: "n:c", Cursor: 300, Resume: "\x01\xff", Tail: true},
-	&wire.Leave{Space: "n:c"},
-	&wire.Push{Runs: []wire.Run{pushed}},
-	&wire.Token{Token: "t2"},
-	&wire.Sync{ID: 1},
-	&wire.Rewind{Skip: true},
-	&wire.Brief{Ticket: true},
-	&wire.Drop{Name: name},
-	&wire.Kept{Digests: []uint64{pushed.Digest()}},
-	&wire.Cursor{Space: "n:c", Position: 300, Time: 7},
-	&wire.Ping{},
-	&wire.Begin{Name: name, Size: 3000, Offset: 1000, Holder: 5},
-	&wire.Part{Data: "abc"},
-	&wire.Holding{Name: name, Bytes: 1000},
-	&wire.Welcome{Cluster: 77, Epoch: 99, Subject: "tech-1", ExpiresIn: 60_000, Node: 5},
-	&wire.Catalog{Entry: `{"revision":6,"kind":"retire","number":1}`},
-	change,
-	segment,
-	&wire.Snapshot{
-		Space: "n:c", First: true, Total: 1, Cursor: 9, Marks: []wire.Mark{{Launch: 12, Next: 6}},
-		Keep: true, Page: "page", Offset: 3, PageBytes: 7, Log: "log",
-		Conflicts: conflicts,
-	},
-	&wire.CaughtUp{Space: "n:c", Cursor: 302},
-	&wire.Verdicts{Wait: 250, Outcomes: []wire.Outcome{
-		{Next: 6, Through: 302, Rejections: []wire.Rejection{{Seq: 5, Count: 1, Code: lens.TooLarge, Reason: "why"}}},
-		{Status: wire.Gap, Next: 1},
-	}},
-	&wire.Denied{Space: "n:c", Reason: "why"},
-	&wire.Synced{ID: 1},
-	&wire.Pong{At: 1500},
-	&wire.Behind{Space: "n:c", Head: 900},
-	&wire.Echo{Space: "n:c", Position: 301, Revision: 5, Time: 1798761600000, Digest: pushed.Digest(), Patches: patch},
-	&wire.ShortChange{Index: 3, Position: 303, Time: 1798761600000, Seq: 6, Edits: edits.Patched(patch)},
-	&wire.Close{Cause: wire.Moved, Reason: "why", Wait: 10, URL: "https://b.example", Epoch: 99},
-}
-
-// since2 are the frames that gained a last field in protocol 2. Where it is zero it is left out.
-var since2 = []wire.Frame{
-	&wire.Hello{
-		Protocol: 3, Token: "t", Author: "ana", Version: 2, Fingerprint: fingerprint,
-		Level: 1, Cluster: 77, Epoch: 99, Revision: 5, Home: "n:c", Digest: value.MaxSafeInt, Pinned: true, Subject: "tech-1",
-	},
-	&wire.Follow{Space: "n:c", Cursor: 300, Time: 1798761600000},
-	&wire.Snapshot{Space: "n:c", Cursor: 9, Time: 1798761600000},
-}
-
-// TestBytesHaveNotChanged fails when the encoding changes. Devices in tunnels cannot be told, so a
-// change that is meant needs a new [wire.Protocol], with the old one still served.
+// TestBytesHaveNotChanged fails when the encoding changes. Devices in tunnels cannot be told, so it may only grow.
 func TestBytesHaveNotChanged(t *testing.T) {
-	backlog := wire.MakeEdits(slices.Repeat([]string{string(edit.Append(nil)), "", string(refusal.Append(nil))}, 10)...).Pack()
+	backlog := wire.MakeEdits(slices.Repeat([]string{string(edit.Append(nil)), "", string(rareEdit.Append(nil))}, 10)...).Pack()
 	golden := map[string]string{
 		"edit body":        hex.EncodeToString(edit.Append(nil)),
-		"refusal body":     hex.EncodeToString(refusal.Append(nil)),
+		"rare edit body":   hex.EncodeToString(rareEdit.Append(nil)),
 		"page":             hex.EncodeToString(page.Append(nil)),
 		"edits in columns": hex.EncodeToString(backlog.Append(nil)),
 		"record body":      hex.EncodeToString(wire.AppendRecord(nil, &record)),
+		"server's change":  hex.EncodeToString(ownChange().AppendFrame(nil)),
 	}
-	named := wire.Edit{Ops: []lens.Op{{Kind: lens.Update, Table: 4096, ID: "i1",
-		Meant: lens.Meant("").WithRecord(lens.Named{Identity: 77, New: true}).WithParent(4097, lens.Named{Identity: 1 << 40}).WithBefore(300)}}}
-	golden["named edit body"] = hex.EncodeToString(named.Append(nil))
-	golden["record body with aliases"] = hex.EncodeToString(wire.AppendRecord(nil, &lens.Record{Born: 7 * lens.MaxOps, Aliases: []uint64{77, 78}}))
-	golden["remade record body"] = hex.EncodeToString(wire.AppendRecord(nil, &lens.Record{Born: 7 * lens.MaxOps, Aliases: []uint64{77}, Remade: 1}))
 	for _, frame := range frames {
 		golden[reflect.TypeOf(frame).Elem().Name()] = hex.EncodeToString(wire.AppendFrame(nil, frame))
 	}
-	for _, frame := range since2 {
-		golden[reflect.TypeOf(frame).Elem().Name()+" 2"] = hex.EncodeToString(wire.AppendFrame(nil, frame))
-	}
-	got, _ := json.MarshalIndent(map[string]any{"protocol": wire.Protocol, "source": "model/wire/wire_test.go", "hex": golden},
+	got, _ := json.MarshalIndent(map[string]any{"protocol": wire.Protocol, "source": "model/wire/examples_test.go", "hex": golden},
 		"", "  ")
 	const path = "../../spec/protocol.json"
 	if *update {
@@ -167,7 +46,6 @@ func TestBytesHaveNotChanged(t *testing.T) {
 
 func TestFramesComeBackFromOneMessage(t *testing.T) {
 	var message []byte
-	frames := slices.Concat(frames, since2)
 	for _, frame := range frames {
 		message = wire.AppendFrame(message, frame)
 	}
@@ -191,12 +69,54 @@ func TestAFrameCutShortIsMalformed(t *testing.T) {
 	}
 }
 
+func TestFramesAndFieldsOfLaterReleasesAreIgnored(t *testing.T) {
+	for _, want := range frames {
+		switch want.(type) {
+		case *wire.Part, *wire.Segment: // their last fields run to their ends
+			continue
+		}
+		r := wire.NewReader(string(wire.AppendFrame(nil, want)))
+		longer := wire.AppendString(wire.AppendUint(nil, r.Uint()), r.Text()+"\x07new")
+		unknown, rest, err := wire.NextFrame("\x3c\x02ab" + string(longer))
+		if _, ok := unknown.(*wire.Unknown); !ok || err != nil {
+			t.Fatalf("got %+v, %v", unknown, err)
+		}
+		if got, _, err := wire.NextFrame(rest); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v, %v; want %+v", got, err, want)
+		}
+	}
+}
+
+func TestDetailsOfLaterReleasesAreKept(t *testing.T) {
+	const extra = "\x63\x03new"
+	op := rareEdit.Ops[0]
+	op.Extra = extra
+	if got := wire.CloneOp(&op); !reflect.DeepEqual(got, op) {
+		t.Errorf("got %+v", got)
+	}
+	later := lens.Effect{Kind: 200, Extra: extra, Opened: []lens.Conflict{{Kind: 100, Extra: extra}}}
+	if got := entriesOf(t, new(wire.OwnChange(later))); !reflect.DeepEqual(got[0].Effects, []lens.Effect{later}) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestTheHelloOfRelease01SaysWhoMustUpgrade(t *testing.T) {
+	hello, _ := hex.DecodeString("0127070174" + "03616e61" + "02" + "1030313233343536373839616263646566" + "014d6305036e3a6300" + "0374656d")
+	hello[1] = byte(len(hello) - 2)
+	got, _, err := wire.NextDeviceFrame(string(hello))
+	if h, ok := got.(*wire.Hello); err != nil || !ok || h.Protocol != 7 || h.Author != "ana" || h.Version != 2 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
 func TestEditsAndRecordsComeBack(t *testing.T) {
 	var e wire.Edit
-	body := string(edit.Append(nil))
-	if err := e.Decode(body); err != nil || e.Seen != edit.Seen || !reflect.DeepEqual(e.Ops, edit.Ops) {
-		t.Errorf("got %+v, %v", e, err)
+	for _, want := range []wire.Edit{rareEdit, edit} {
+		if err := e.Decode(string(want.Append(nil))); err != nil || e.Time != want.Time || !reflect.DeepEqual(e.Ops, want.Ops) {
+			t.Errorf("got %+v, %v", e, err)
+		}
 	}
+	body := string(edit.Append(nil))
 	if n := testing.AllocsPerRun(10, func() { _ = e.Decode(body) }); n != 0 {
 		t.Errorf("decoding into a used Edit allocates %v times", n)
 	}
@@ -204,16 +124,83 @@ func TestEditsAndRecordsComeBack(t *testing.T) {
 	if err := wire.DecodeRecord(string(wire.AppendRecord(nil, &record)), &r); err != nil || !reflect.DeepEqual(r, record) {
 		t.Errorf("got %+v, %v", r, err)
 	}
+	got, err := wire.UnpackConflicts(packedConflicts())
+	if err != nil || len(got) != 2 || got[1].Record != i1 || !reflect.DeepEqual(got[1].Conflict, conflicts[1]) {
+		t.Errorf("got %+v, %v", got, err)
+	}
 }
 
-func TestACellKeepsItsEarlierWritersAndItsShares(t *testing.T) {
-	want := lens.Conflict{Table: 4096, ID: "i1", Won: record.Cells[0]}
-	want.Won.Apart, want.Won.Reported = true, true
-	want.Lost = lens.Cell{Stamp: bo, Set: record.Cells[0].Set, Merge: &lens.Merge{With: ana, Earlier: []lens.Stamp{bo, ana}},
-		Shares: &lens.Shares{{Stamp: ana, Slot: 4097, Pieces: raw([]any{"a"})}, {Stamp: bo, Slot: 4097, Pieces: value.Null}}}
-	var got lens.Conflict
-	if wire.ReadConflict(&got, new(wire.NewReader(string(wire.AppendConflict(&want, nil))))); !reflect.DeepEqual(got, want) {
+func entriesOf(t *testing.T, c *wire.Change) (entries []wire.Entry) {
+	t.Helper()
+	err := c.Each(nil, new(wire.Entry), func(e *wire.Entry) error {
+		kept := wire.Entry{Stamp: e.Stamp, Result: e.Result}
+		kept.Effects = append([]lens.Effect(nil), e.Effects...)
+		for i := range e.Ops {
+			kept.Ops = append(kept.Ops, wire.CloneOp(&e.Ops[i]))
+		}
+		entries = append(entries, kept)
+		return nil
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return entries
+}
+
+func TestAChangeGivesEachEditWithItsResult(t *testing.T) {
+	got := entriesOf(t, change)
+	if len(got) != 2 || !reflect.DeepEqual(got[0].Ops, edit.Ops) || !reflect.DeepEqual([]wire.Result{got[0].Result, got[1].Result}, results) {
+		t.Fatalf("got %+v", got)
+	}
+	if s := got[1].Stamp; s.Position != 302 || s.Op != (lens.OpKey{Writer: 12, Seq: 5}) || s.Time != change.Time || got[0].Stamp.Time != edit.Time {
+		t.Errorf("got the stamp %+v", s)
+	}
+	if got := entriesOf(t, ownChange()); !reflect.DeepEqual(got[0].Effects, ownEffects) {
 		t.Errorf("got %+v", got)
+	}
+}
+
+func TestAChangeThatIsCutKeepsEachResultWithItsEdit(t *testing.T) {
+	for position, cut := range map[uint64]int{297: 0, 299: 0, 300: 0, 301: 1} {
+		c := *change
+		if err := c.CutThrough(position); err != nil || c.Previous() != position {
+			t.Fatalf("cut through %d, it follows %d: %v", position, c.Previous(), err)
+		}
+		want := entriesOf(t, change)[cut:]
+		for i := range want {
+			want[i].Index = i
+		}
+		if got := entriesOf(t, &c); !reflect.DeepEqual(got, want) {
+			t.Errorf("cut through %d, it has %+v", position, got)
+		}
+	}
+}
+
+func TestARejectedEditNeedNotBeSound(t *testing.T) {
+	c := wire.Change{Edits: wire.MakeEdits(string(edit.Append(nil)), "\xff"), Results: wire.PackResults(wire.Result{Index: 1, Code: lens.Invalid})}
+	if got := entriesOf(t, &c); len(got[0].Ops) != 2 || got[0].Code != "" || got[1].Ops != nil {
+		t.Errorf("got %+v", got)
+	}
+	for _, index := range []int{0, 2} {
+		c.Results = wire.PackResults(wire.Result{Index: index, Code: lens.Invalid})
+		if c.Each(nil, new(wire.Entry), func(*wire.Entry) error { return nil }) == nil {
+			t.Errorf("with a result for edit %d there is no error", index)
+		}
+	}
+}
+
+func TestVerdictsOnConsecutiveEditsAreJoined(t *testing.T) {
+	at := func(position uint64) lens.Cursor { return lens.Cursor{Epoch: 1, Position: position} }
+	each := []wire.Verdict{
+		{Seq: 1, Count: 1, At: at(10)}, {Seq: 2, Count: 1, At: at(11)}, {Seq: 3, Count: 1, At: at(13)},
+		{Seq: 4, Count: 1, At: at(14), Stray: true}, {Seq: 5, Count: 1, Code: lens.Forbidden}, {Seq: 6, Count: 1, Code: lens.Forbidden},
+	}
+	var o wire.Outcome
+	for _, v := range each {
+		o.Verdicts = wire.AddVerdict(o.Verdicts, v)
+	}
+	if got := slices.Collect(o.Each); len(o.Verdicts) != 4 || o.Through() != 14 || !reflect.DeepEqual(got, each) {
+		t.Errorf("got %+v", o)
 	}
 }
 
@@ -235,11 +222,13 @@ func FuzzDecode(f *testing.F) {
 		f.Add(wire.AppendFrame(nil, frame))
 	}
 	f.Add(edit.Append(nil))
+	f.Add(rareEdit.Append(nil))
+	f.Add([]byte(change.Results.Data))
 	f.Add(wire.AppendRecord(nil, &record))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if frame, _, err := wire.NextFrame(string(data)); err == nil {
 			again, _, err := wire.NextFrame(string(wire.AppendFrame(nil, frame)))
-			if err != nil || !reflect.DeepEqual(again, frame) {
+			if _, isUnknown := frame.(*wire.Unknown); !isUnknown && (err != nil || !reflect.DeepEqual(again, frame)) {
 				t.Fatalf("%+v came back as %+v, %v", frame, again, err)
 			}
 		}
@@ -252,12 +241,22 @@ func FuzzDecode(f *testing.F) {
 		_ = wire.DecodeRecord(string(data), new(lens.Record))
 		unchecked := wire.Page{Through: wire.LastKey, Count: len(data) / 16, Records: wire.Packed{Size: len(data), Data: string(data)}}
 		_, _ = unchecked.Unpack()
+		decided := wire.Change{Edits: edits, Results: unchecked.Records}
+		_ = decided.Each(nil, new(wire.Entry), func(e *wire.Entry) error {
+			for step := range e.Steps() {
+				lens.Install(record.Clone(), step)
+			}
+			return nil
+		})
 		var e wire.Edit
 		if e.Decode(string(data)) != nil {
 			return
 		}
 		for _, op := range e.Ops {
-			for _, set := range op.Sets {
+			if clone := wire.CloneOp(&op); !reflect.DeepEqual(clone, op) {
+				t.Fatalf("%+v came back as %+v", op, clone)
+			}
+			for _, set := range op.Writes {
 				if set.Value.Check() != nil {
 					continue
 				}
@@ -267,36 +266,4 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 	})
-}
-
-func TestSeekFindsTheRejectionOfEachEdit(t *testing.T) {
-	rejections := wire.Rejections{
-		{Seq: 1, Count: 1, Reason: "passed over"}, {Seq: 3, Count: 2, Reason: "a"},
-		{Seq: 5, Count: 1, Reason: "b"}, {Seq: 7, Count: 1, Reason: "c"},
-	}
-	got := ""
-	for seq := uint64(2); seq <= 8; seq++ {
-		if j := rejections.Seek(seq); j != nil {
-			got += j.Reason
-		} else {
-			got += "."
-		}
-	}
-	if want := ".aab.c."; got != want {
-		t.Errorf("got %q, want %q", got, want)
-	}
-}
-
-func TestOnlyADeviceOfThisProtocolIsToldWhichIDsWereTaken(t *testing.T) {
-	for protocol, want := range map[uint32]int{wire.Protocol: 1, wire.PushOnlyProtocol: 0} {
-		sent := &wire.Verdicts{Outcomes: []wire.Outcome{{Rejections: []wire.Rejection{
-			{Code: lens.IDTaken},
-			{Code: lens.PartlyApplied, Parts: []wire.RejectedPart{{Key: wire.Key{Table: 1, ID: "a"}, Code: lens.Forbidden}}},
-			{Code: lens.IDTaken, Taken: []wire.Key{{Table: 1, ID: "b"}}},
-		}}}}
-		got, _, err := wire.NextFrame(string(wire.AppendFrame(nil, sent.For(protocol))))
-		if err != nil || len(got.(*wire.Verdicts).Outcomes[0].Rejections[2].Taken) != want {
-			t.Errorf("protocol %d got %+v, %v", protocol, got, err)
-		}
-	}
 }

@@ -247,3 +247,30 @@
     - [bob, 6, [{op: update, collection: marks, id: loose, set: {of: q}}], refused list]
     - [sue, 6, [{op: update, collection: readings, id: r, set: {of: nowhere}}], refused own]
     - [tom, 6, [{op: update, collection: readings, id: r, set: {of: nowhere}}], allowed]
+
+- about: a write to a deleted record is judged as an update, since the record may be restored with it
+  rules: |
+    version: 3
+    rules:
+      - {name: approve, collection: inspections, on: update, fields: status, allow: auth.role == "supervisor"}
+      - {name: keep, collection: inspections, on: delete, allow: has(auth.role)}
+  edits:
+    - [tom, 3, [{op: create, set: {title: t}}], allowed]
+    - [tom, 3, [{op: delete}], allowed]
+    - [tom, 3, [{op: update, set: {status: done}}], refused approve]
+    - [bob, 3, [{op: update, set: {notes: n}}], allowed]
+    - [bob, 3, [{op: delete}], allowed] # it changes nothing
+
+- about: a rule sees the items of an array without their hidden ids, and judges each array that an item moves between
+  further:
+    - "{version: 6, steps: [{add: inspections.checks, type: array, of: {label: string}}]}"
+    - "{version: 7, steps: [{extract: inspections.checks, into: checks, parent: of}]}"
+  rules: |
+    version: 6
+    rules:
+      - {name: few, collection: inspections, valid: size(checks) <= 1}
+      - {name: plain, collection: inspections, valid: "checks.all(c, size(c) == 1)"}
+  edits:
+    - [tom, 6, [{op: create, set: {title: t, checks: [{label: a}]}}], allowed]
+    - [tom, 7, [{op: create, collection: checks, id: x, set: {of: i, label: b}}], refused few]
+    - [tom, 6, [{op: create, id: k, set: {title: t, checks: []}}], allowed]

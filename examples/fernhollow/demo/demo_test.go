@@ -12,10 +12,10 @@ func TestTheStoryPlaysAndClearsUp(t *testing.T) {
 	binary, scratch := localtest.Binary(t), t.TempDir()
 	t.Setenv("TMPDIR", scratch)
 	var out strings.Builder
-	if err := run(t.Context(), binary, "..", &narrator{out: &out}); err != nil {
+	if err := run(t.Context(), binary, "../../../examples/fernhollow", &narrator{out: &out}); err != nil {
 		t.Fatalf("%v, after:\n%s", err, &out)
 	}
-	for _, want := range []string{"kill -9", "record_deleted", "depth_cm 150", "shapeshift dev"} {
+	for _, want := range []string{"kill -9", "conflict", "depth_cm 150", "dev --nodes 3"} {
 		if !strings.Contains(out.String(), want) {
 			t.Errorf("the story does not mention %q:\n%s", want, &out)
 		}

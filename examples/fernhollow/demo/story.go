@@ -62,7 +62,11 @@ func (c *cast) moveOn(s *stage) {
 
 func (c *cast) comeBack(s *stage) {
 	s.chapter("Ana comes back, still on version 1, and each edit gets a verdict")
-	s.deliver(c.ana, applied, "record_deleted", applied)
+	s.deliver(c.ana, 3)
+	s.pause("The office had deleted the valve. Ana's note is kept out of sight, and both are told.")
+	s.conflict(c.ana, "delete", valve)
+	s.conflict(c.office, "delete", valve)
+	s.keepLost(c.ana, valve, "notes", `"Seized"`, c.office)
 	s.pause("One record, read by three versions. The priority, which Ana cannot see, is intact.")
 	s.sees(c.ana, `address "4 Mill Lane, York, YO1 7HH"`, `status "WIP"`,
 		`pressure_psi 60`, `inspector "Ana"`)
@@ -95,7 +99,7 @@ func (c *cast) retire(s *stage) {
 	c.ben.Disconnect()
 	c.ben.install(5)
 	s.say("Ben installs version 5. Nothing on the tablet is wiped.")
-	s.deliver(c.ben, applied)
+	s.deliver(c.ben, 1)
 	s.sees(c.ben, `notes "Seal replaced"`, `site.city "York"`, `depth_cm 150`)
 	s.sees(c.cleo, `notes "Seal replaced"`, `city "York"`, `depth_cm 150`)
 	s.agrees(0, c.ben)

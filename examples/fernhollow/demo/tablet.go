@@ -10,11 +10,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/session"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
-
-// applied is the code of a verdict that is not a rejection.
-const applied lens.Code = ""
 
 // A tablet is a device: one file, and whichever version of the app has it open.
 type tablet struct {
@@ -113,25 +109,40 @@ func (s *stage) pending(t *tablet, want int) {
 }
 
 // deliver connects a tablet, and prints the verdict on each edit that it was holding.
-func (s *stage) deliver(t *tablet, want ...lens.Code) {
+func (s *stage) deliver(t *tablet, count int) {
 	edits := t.Pending()
-	s.check(t.name+"'s pending edits", len(edits), len(want))
+	s.check(t.name+"'s pending edits", len(edits), count)
 	t.Connect()
-	for i, edit := range edits {
+	for _, edit := range edits {
 		verdict, err := edit.Wait(s.ctx)
 		must(err)
-		s.check(t.name+"'s verdict", verdict.Code, want[i])
+		s.check(t.name+"'s verdict", verdict.Applied(), true)
 		op := edit.Ops()[0]
 		names := strings.Join(slices.Sorted(maps.Keys(op.Set)), ", ")
-		what := fmt.Sprintf("v%d edit of %s: %s", edit.Version, op.ID, names)
-		if verdict.Applied() {
-			s.event(green, "applied", "%s", what)
-			continue
-		}
-		s.check(t.name+" keeps the rejected edit", slices.Contains(t.Rejected(), edit), true)
-		s.event(red, "rejected", "%s. It stays on the tablet, with the reason:", what)
-		s.event(red, "", "%s: %s", verdict.Code, verdict.Reason)
+		s.event(green, "applied", "v%d edit of %s: %s", edit.Version, op.ID, names)
 	}
+}
+
+// conflict prints the only conflict that a tablet has.
+func (s *stage) conflict(t *tablet, kind, id string) {
+	s.sync(t)
+	s.check(t.name+"'s conflicts", len(t.Conflicts()), 1)
+	c := t.Conflicts()[0]
+	s.check(t.name+"'s conflict", c.Kind+" "+c.ID, kind+" "+id)
+	s.event(yellow, t.String(), "has a %s conflict over %s", c.Kind, c.ID)
+}
+
+// keepLost settles a tablet's conflict for the side that lost, and checks that a colleague then reads a field as that side had it.
+func (s *stage) keepLost(t *tablet, id, name, want string, colleague *tablet) {
+	edit, err := t.Keep(t.Conflicts()[0], client.Lost)
+	must(err)
+	_, err = edit.Wait(s.ctx)
+	must(err)
+	s.event(bold, t.String(), "keeps the lost side, which brings %s back for everybody", id)
+	s.sync(colleague)
+	s.check(colleague.name+"'s conflicts", len(colleague.Conflicts()), 0)
+	s.check(colleague.name+"'s "+name, show(colleague.read(id)[name]), want)
+	s.fields(bold, colleague.String(), []field{{name, want}})
 }
 
 // refused connects a tablet, and waits for it to be told to upgrade.

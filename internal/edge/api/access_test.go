@@ -17,12 +17,12 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
-	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -85,11 +85,14 @@ func badTokens(s *server) map[string]string {
 func TestEveryEndpointAgainstEveryToken(t *testing.T) {
 	t.Parallel()
 	const secret = "the gate code"
-	s := start(t, func(config *node.Config) { config.Files.Store = files.Dir{Path: t.TempDir()} })
+	s := start(t, func(config *node.Config) { config.Files.Store = filestore.Dir{Path: t.TempDir()} })
 	s.write(1, "w", 1, create("i1", `{"title": "`+secret+`"}`)).verdicts("applied")
-	hash := fmt.Sprintf("%x", sha256.Sum256([]byte(secret)))
-	s.do("POST", crew+"/files/"+hash+"/upload", secret).has(`{"stored": true}`)
-	row := must.Get(routing.AskAbout(t.Context(), s.node.Shards, "north:crew", space.FindFile, space.FileQuestion{Space: "north:crew", Hash: hash}))
+	row := files.File{Hash: fmt.Sprintf("%x", sha256.Sum256([]byte(secret)))}
+	s.do("POST", crew+"/files/"+row.Hash+"/upload", secret).has(`{"stored": true}`)
+	must.Do(t, s.node.Leader.Do(t.Context(), s.node.Shards.Of("north:crew"), "north:crew", func(tx *lead.Tx) error {
+		row = files.Read(tx.View, row.Hash)
+		return nil
+	}))
 	callers := map[string]*server{
 		"admin":     s,
 		"reader":    s.as(auth.Grant{Subject: "a", Read: []string{"north:*"}}),
@@ -100,11 +103,11 @@ func TestEveryEndpointAgainstEveryToken(t *testing.T) {
 	}
 	bad := badTokens(s)
 	fill := strings.NewReplacer("{space}", "north:crew", "{collection}", "inspections",
-		"{id}", "i1", "{profile}", "heap", "{shard}", "0", "{position}", "1", "{hash}", hash)
+		"{id}", "i1", "{profile}", "heap", "{shard}", "0", "{position}", "1", "{hash}", row.Hash)
 
 	for _, endpoint := range api.Endpoints() {
 		method, path, _ := strings.Cut(endpoint, " ")
-		target := fill.Replace(path) + fmt.Sprint("?version=1&follow=false&size=none&generation=", row.Generation)
+		target := fill.Replace(path) + "?format=20&version=1&follow=false&size=none&generation=" + fmt.Sprint(row.Generation)
 		erases := strings.HasSuffix(path, "{id}/erase")
 		if erases { // it needs no body, so it is stopped by an id that does not exist
 			target = strings.Replace(target, "/i1/", "/none/", 1)

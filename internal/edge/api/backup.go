@@ -6,14 +6,14 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
-	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -24,9 +24,9 @@ const maxBackupIDBytes = 128
 
 func (s *Server) backupInfo(c *call) error {
 	// A command of 0.1 would label the backup with its own format.
-	if format := cmp.Or(c.query.Get("format"), strconv.Itoa(model.FirstBackupFormat)); format != strconv.Itoa(space.BackupFormat) {
+	if format := cmp.Or(c.query.Get("format"), strconv.Itoa(model.FirstBackupFormat)); format != strconv.Itoa(machine.BackupFormat) {
 		return model.Refused.With("this node writes backups of format %d, and the command reads format %.20s: use the node's release",
-			space.BackupFormat, format)
+			machine.BackupFormat, format)
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
 	defer cancel()
@@ -40,9 +40,14 @@ func (s *Server) backupInfo(c *call) error {
 	if err != nil {
 		return err
 	}
+	restored, err := s.Shards.Restored(ctx)
+	if err != nil {
+		return err
+	}
 	entries := append([]schema.Entry{}, s.Shards.Translator().Catalog().Entries()...)
 	return c.reply(model.BackupInfo{
-		Format: space.BackupFormat, Epoch: s.Cluster.Identity().Epoch, Shards: s.Shards.Count(), Catalog: entries, Revoked: revoked,
+		Format: machine.BackupFormat, Epoch: s.Cluster.Identity().Epoch, Shards: s.Shards.Count(), Catalog: entries, Revoked: revoked,
+		SetAsideBefore: restored.SetAsideBefore,
 	})
 }
 
@@ -53,12 +58,12 @@ func (s *Server) backupShard(c *call) error {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
 	defer cancel()
-	index, err := backup.Barrier(ctx, s.Shards, uint32(shard))
+	index, err := s.Shards.Barrier(ctx, uint32(shard))
 	if err != nil {
 		return err
 	}
 	s.Logger.Info("an operator is backing up a shard", "shard", shard, "by", c.grant.Subject)
-	return backup.Copy(c.ctx, s.Cluster, uint32(shard), index, func(page []byte) error {
+	return s.Shards.Copy(c.ctx, uint32(shard), index, func(page []byte) error {
 		return c.stream("application/zstd", page)
 	})
 }
@@ -71,8 +76,8 @@ func (s *Server) beginRestore(c *call) error {
 	if in.Backup == "" || len(in.Backup) > maxBackupIDBytes || in.Parts < 1 {
 		return model.BadRequest.With("give the backup's id, of at most %d bytes, and its number of parts", maxBackupIDBytes)
 	}
-	if format := cmp.Or(in.Format, model.FirstBackupFormat); format != space.BackupFormat {
-		return model.Refused.With("the backup is of format %d, and this node reads format %d", format, space.BackupFormat)
+	if format := cmp.Or(in.Format, model.FirstBackupFormat); format != machine.BackupFormat {
+		return model.Refused.With("the backup is of format %d, and this node reads format %d", format, machine.BackupFormat)
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()
@@ -94,7 +99,7 @@ func (s *Server) restorePart(c *call) error {
 		return model.BadRequest.With("say which backup, and which part of it")
 	}
 	return s.readLongBody(c, func(ctx context.Context, body io.Reader) error {
-		return restoreProblem(backup.Unpack(body, func(r io.Reader) error { return s.Shards.RestorePart(ctx, id, part, r) }))
+		return restoreProblem(routing.Unpack(body, func(r io.Reader) error { return s.Shards.RestorePart(ctx, id, part, r) }))
 	})
 }
 
@@ -128,7 +133,20 @@ func (s *Server) finishRestore(c *call) error {
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, operatorWaits*s.Wait)
 	defer cancel()
-	if err := s.Shards.FinishRestore(ctx, in.Backup, t, func() error { return s.Revocations.Adopt(ctx, in.Revoked) }); err != nil {
+	restored, err := s.Shards.Restored(ctx)
+	if err != nil {
+		return err
+	}
+	// Only a new epoch tells devices of a restore. Two clusters have the same one if they were founded in the same millisecond.
+	epoch := s.Cluster.Identity().Epoch
+	if !restored.Finished && slices.Contains(restored.Epochs, epoch) {
+		return model.Refused.With("this cluster has the same epoch as the one that was backed up, so devices could not tell them apart: " +
+			"start its nodes on new data directories, and restore again")
+	}
+	if in.SetAside {
+		in.SetAsideBefore = epoch
+	}
+	if err := s.Shards.FinishRestore(ctx, in.Backup, t, in.SetAsideBefore, func() error { return s.Revocations.Adopt(ctx, in.Revoked) }); err != nil {
 		return restoreProblem(err)
 	}
 	s.Logger.Info("the backup is restored", "backup", in.Backup, "by", c.grant.Subject)
@@ -136,8 +154,8 @@ func (s *Server) finishRestore(c *call) error {
 }
 
 func restoreProblem(err error) error {
-	switch {
-	case errors.Is(err, routing.ErrOccupied), errors.Is(err, routing.ErrOutOfOrder), errors.As(err, new(ownership.Refusal)):
+	switch _, isForeign := errors.AsType[ownership.Refusal](err); {
+	case isForeign, errors.Is(err, routing.ErrOccupied), errors.Is(err, routing.ErrOutOfOrder):
 		return model.Refused.With("%v", err)
 	case errors.Is(err, wire.ErrMalformed):
 		return model.BadRequest.With("the part is damaged: %v", err)

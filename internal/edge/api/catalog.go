@@ -81,8 +81,20 @@ func (s *Server) evolveOne(c *call, version uint32, done string, command command
 	if !changed {
 		result.Note = "already " + done
 	}
-	result.MayMissItems = strings.HasPrefix(done, "amended") && check.MayMissItems(s.Shards.Translator(), version)
+	if strings.HasPrefix(done, "amended") {
+		result.MayMissItems = check.MayHaveOutlived(s.Shards.Translator(), version, s.Retention)
+		if !s.awaitRepairs(c.ctx) {
+			result.Note += "; merged values are still being repaired, and the same command says when they have been"
+		}
+	}
 	return s.replyEvolved(c, result)
+}
+
+// awaitRepairs lets an amendment that is answered be one that every read shows, unless that takes too long.
+func (s *Server) awaitRepairs(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, s.Wait/2)
+	defer cancel()
+	return s.Repairs.Await(ctx, s.Shards.Revision())
 }
 
 func parse(file model.File) (migration.File, error) {

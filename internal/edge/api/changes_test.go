@@ -49,34 +49,34 @@ func TestChangesAreTheSameFromEveryCursor(t *testing.T) {
 	const edits = 200
 	s, random := start(t), rand.New(rand.NewPCG(1, 2))
 	translator, readers := s.node.Shards.Translator(), []uint32{1, 2, 5}
-	state := lens.NewState(translator)
 	request := model.Edits{Version: 5, Writer: "w"}
-	want := map[uint32]map[uint64]string{1: {}, 2: {}, 5: {}}
-	for position := uint64(1); position <= edits; position++ {
-		edit := model.Edit{Seq: position, Version: []uint32{1, 5}[random.IntN(2)]}
+	for seq := uint64(1); seq <= edits; seq++ {
+		edit := model.Edit{Seq: seq, Version: []uint32{1, 5}[random.IntN(2)]}
 		for range 1 + random.IntN(3) {
 			edit.Ops = append(edit.Ops, randomOp(random, edit.Version))
 		}
 		request.Edits = append(request.Edits, edit)
-		ops, at := must.Get(translator.Resolve(edit.Version, edit.Ops)),
-			lens.Stamp{Position: position, Version: edit.Version, Subject: "ops", Author: "w"}
-		ops, code, _ := lens.Decide(translator.Catalog().Version(edit.Version), ops, state)
-		if code != "" {
-			continue
-		}
+	}
+	later := request
+	request.Edits, later.Edits = request.Edits[:edits*3/4], request.Edits[edits*3/4:]
+	s.submit("north:crew", request)
+	must.Do(t, s.node.Fold(t.Context(), "north:crew")) // so the past is in both the records' histories and the log's tail
+	s.submit("north:crew", later)
+
+	state, want := lens.NewState(translator), map[uint32]map[uint64]string{1: {}, 2: {}, 5: {}}
+	for e := range s.logged("north:crew") {
 		seen := map[uint32][]lens.Change{1: {}, 2: {}, 5: {}}
-		for i, op := range ops {
-			before := state.Record(op.Table, op.ID).Clone()
-			state.Apply(ops[i:i+1], &lens.Origin{Stamp: at})
+		for step := range e.Steps() {
+			before := state.Record(step.Key.Table, step.Key.ID).Clone()
+			after := state.Install(step)
 			for _, reader := range readers {
-				seen[reader] = append(seen[reader], translator.Translate(before, state.Record(op.Table, op.ID), &op, reader, state)...)
+				seen[reader] = append(seen[reader], translator.Translate(before, after, step, reader, state)...)
 			}
 		}
-		for _, reader := range readers {
-			want[reader][position] = string(must.Get(json.Marshal(seen[reader])))
+		for i := 0; e.Code == "" && i < len(readers); i++ {
+			want[readers[i]][e.Stamp.Position] = deviceTime.ReplaceAllString(string(must.Get(json.Marshal(seen[readers[i]]))), "")
 		}
 	}
-	must.Get(s.client().Submit(t.Context(), "north:crew", request))
 	if len(want[1]) < edits/3 {
 		t.Fatalf("only %d edits apply", len(want[1]))
 	}
@@ -196,4 +196,23 @@ func TestACursorThatCannotBeCheckedIsTrimmed(t *testing.T) {
 	if atHead := s.get(path + rest.header.Get(model.CursorHeader)); atHead.status != 200 {
 		t.Errorf("a reader that is level got %s", atHead.body)
 	}
+}
+
+// The first lens cuts at the wrong separator, so the two edits seem to be about one part.
+func TestARepairNamesItsRecordAsStale(t *testing.T) {
+	t.Parallel()
+	split := func(separator string) model.File {
+		return version(2, fmt.Sprintf("{split: inspections.address, into: [street, city], separator: %q}", separator))
+	}
+	s := startWith(t, version(1, "{create: inspections, fields: {address: string}}"), split("/"))
+	s.write(1, "office", 1, create("j", `{"address": "Elm, Ely"}`))
+	s.write(1, "ana", 1, save(`{"address": "Oak, Ely"}`, `{"address": "Elm, Ely"}`))
+	s.write(1, "bo", 1, save(`{"address": "Elm, York"}`, `{"address": "Elm, Ely"}`))
+	s.post("amend", model.Amend{File: split(", ")}).has(`{}`)
+	f := s.follower("north:crew", 1).begin()
+	s.write(1, "office", 2, update("j", `{}`)).verdicts("applied") // which does not wait for the sweep
+	s.job("north:crew", "j", 1).has(`{"address": "Oak, York"}`)
+	s.get(crew + "/changes?version=2&follow=false&limit=1&after=3").has(`{"author": "", "ops": [], "stale": [{"collection": "inspections", "id": "j"}]}`)
+	s.get(crew + "/log?after=3&limit=1").has(`{"edits": [{"ops": [{"op": "repair", "id": "j"}]}]}`)
+	f.agrees(f.view(), "a follower")
 }

@@ -1,18 +1,18 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/program"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -21,7 +21,7 @@ import (
 const (
 	proposalEdits = 2048
 	proposalRuns  = 128
-	proposalBytes = wire.MaxEditBytes // of JSON; the last edit may take it over
+	proposalBytes = 512 << 10 // of JSON; the last edit may take it over
 )
 
 // verdictBytes is about how much memory a verdict takes on its way to the caller, besides its reason.
@@ -52,26 +52,15 @@ func (s *Server) edits(c *call) error {
 		return err
 	}
 	verdicts := make([]model.Verdict, 0, len(in.Edits))
-	in.created, in.earlier.writer = map[string]bool{}, fmt.Sprintf("%q %q %q", space, c.grant.Subject, in.Writer)
+	drafter := drafter{writer: program.Writer(c.grant.Subject, in.Writer, space), space: space, forbidden: !c.grant.CanWrite(space)}
 	for len(verdicts) < len(in.Edits) {
 		proposal := routing.Submission{
 			Subject: c.grant.Subject, Author: in.Writer, Caller: in.Version, Account: c.tab.Account,
-			Claims: c.grant.Claims, Admin: c.grant.Exempt(), OnlyNew: in.OnlyNew,
+			Claims: c.grant.Claims, Admin: c.grant.Exempt(), OnlyNew: in.OnlyNew, CanWrite: c.grant.CanWrite,
 		}
 		edits, weight := nextEdits(in.Edits[len(verdicts):])
-		if c.grant.CanWrite(space) {
-			if edits, err = s.lowerFirst(c, space, &in, edits, weight); err == nil {
-				err = s.sight(c, space, &in, edits, weight)
-			}
-			if problem, ok := errors.AsType[*model.Problem](err); ok && problem.Next != 0 {
-				problem.Verdicts = verdicts
-			}
-			if err != nil {
-				return err
-			}
-		}
 		err := c.compute(weight, func() error {
-			proposal.Runs = s.runsOf(space, !c.grant.CanWrite(space), edits, &in.earlier)
+			proposal.Runs = drafter.runs(edits)
 			return nil
 		})
 		decided := len(verdicts)
@@ -81,7 +70,7 @@ func (s *Server) edits(c *call) error {
 		if err != nil {
 			return err
 		}
-		in.earlier.rejected = in.earlier.rejected || slices.ContainsFunc(verdicts[decided:], func(v model.Verdict) bool { return v.Status != model.Applied })
+		drafter.afterRejection = drafter.afterRejection || slices.ContainsFunc(verdicts[decided:], func(v model.Verdict) bool { return v.Status != model.Applied })
 	}
 	for _, verdict := range verdicts {
 		s.verdicts.WithLabelValues(verdict.Status).Inc()
@@ -122,19 +111,19 @@ func (s *Server) checkVersions(ctx context.Context, space string, in *submission
 	return check()
 }
 
-// forgetLostCursors makes an edit say that its author had seen nothing, if what it had seen was a history
-// that the cluster has since lost. The same positions now hold other edits, which it must not overwrite quietly.
-// Its bases may show that history too, and after a restore so may those of an edit with no cursor.
+// forgetLostCursors makes an edit say that its author had seen nothing, if the cluster has since been put back to an older copy
+// of its disks. The same positions now hold other edits, which it must not overwrite quietly. A cursor of another epoch is
+// left alone, since it covers no edit of this one.
 func (s *Server) forgetLostCursors(c *call, space string, edits []unreadEdit) error {
-	identity := s.Cluster.Identity()
-	trusted, shared := map[model.Cursor]bool{}, map[model.Cursor]*uint64{}
+	identity, isLost := s.Cluster.Identity(), map[model.Cursor]bool{}
+	firstEpoch := s.Shards.Translator().Catalog().FirstEpoch()
 	for i := range edits {
-		if seen := edits[i].Seen; seen.Position > 0 {
-			trusted[seen] = true
+		if seen := edits[i].Seen; seen.Position > 0 && cmp.Or(seen.Epoch, firstEpoch) == identity.Epoch {
+			isLost[seen] = false
 		}
 	}
-	for some := range slices.Chunk(slices.Collect(maps.Keys(trusted)), proposalEdits) {
-		question := reads.CursorQuestion{Space: space, Cursors: some, Epoch: identity.Epoch, OnlyCopy: identity.Replicas == 1}
+	for some := range slices.Chunk(slices.Collect(maps.Keys(isLost)), proposalEdits) {
+		question := reads.CursorQuestion{Space: space, Cursors: some, OnlyCopy: identity.Replicas == 1}
 		done, err := c.tab.Account.Turn(c.ctx, budget.Reads(s.Shards.Of(space)), time.Duration(len(some))*budget.Query)
 		if err != nil {
 			return err
@@ -146,16 +135,13 @@ func (s *Server) forgetLostCursors(c *call, space string, edits []unreadEdit) er
 		if err != nil {
 			return err
 		}
-		for _, each := range lost {
-			delete(trusted, each.Cursor)
-			shared[each.Cursor] = each.Shared
+		for _, cursor := range lost {
+			isLost[cursor] = true
 		}
 	}
-	restored := identity.Epoch != s.Shards.Translator().Catalog().FirstEpoch()
 	for i := range edits {
-		if !trusted[edits[i].Seen] {
-			edits[i].shared, edits[i].before = shared[edits[i].Seen], edits[i].Seen.Position
-			edits[i].Seen, edits[i].adrift = model.Cursor{}, restored || edits[i].Seen.Position > 0
+		if isLost[edits[i].Seen] {
+			edits[i].Seen = model.Cursor{}
 		}
 	}
 	return nil
@@ -181,34 +167,6 @@ func nextEdits(edits []unreadEdit) (_ []unreadEdit, weight int) {
 	return edits[:n], weight
 }
 
-// runsOf encodes edits for a shard.
-func (s *Server) runsOf(space string, forbidden bool, edits []unreadEdit, earlier *earlierEdits) (runs []routing.Run) {
-	t := s.Shards.Translator()
-	var bodies [][]string
-	for i := range edits {
-		edit := &edits[i]
-		if startsRun(edits, i) {
-			runs = append(runs, routing.Run{
-				Run: wire.Run{Space: space, Seq: edit.Seq, Version: edit.Version}, Forbidden: forbidden,
-			})
-			bodies = append(bodies, nil)
-		}
-		e, last := edit.encode(t, earlier), len(runs)-1
-		bodies[last], runs[last].Digests = append(bodies[last], e.body), append(runs[last].Digests, e.digest)
-		if e.refused != nil {
-			runs[last].Refused = append(runs[last].Refused,
-				wire.Rejection{Seq: edit.Seq, Count: 1, Code: e.refused.Code, Reason: e.refused.Reason})
-		}
-		if e.refused != nil || edit.private {
-			runs[last].Drafts = append(runs[last].Drafts, edit.draft())
-		}
-	}
-	for i := range runs {
-		runs[i].Edits = wire.MakeEdits(bodies[i]...)
-	}
-	return runs
-}
-
 // propose appends the verdicts on all of a proposal's edits, or returns an error.
 func (s *Server) propose(c *call, proposal routing.Submission, verdicts []model.Verdict) ([]model.Verdict, error) {
 	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
@@ -232,14 +190,16 @@ func (s *Server) propose(c *call, proposal routing.Submission, verdicts []model.
 			return nil, outOfSequence(model.Gap.With(
 				"edit %d leaves a gap: this writer's next number is %d", run.Seq, outcome.Next), outcome.Next)
 		}
-		size := run.Edits.Count * verdictBytes
-		for _, j := range outcome.Rejections {
-			size += 2 * int(j.Count) * len(j.Reason)
+		size := run.Count() * verdictBytes
+		for _, v := range outcome.Verdicts {
+			size += 2 * int(v.Count) * len(v.Reason)
 		}
 		if err := c.tab.Add(size); err != nil {
 			return nil, err
 		}
-		verdicts = s.appendVerdicts(verdicts, &run.Run, outcome.Rejections)
+		for v := range outcome.Each {
+			verdicts = append(verdicts, verdictOf(v))
+		}
 	}
 	if mismatch, ok := errors.AsType[*routing.MismatchError](err); ok {
 		return nil, outOfSequence(model.NumberUsed.With("%v", mismatch), mismatch.Next)
@@ -254,19 +214,9 @@ func (s *Server) propose(c *call, proposal routing.Submission, verdicts []model.
 	return verdicts, err
 }
 
-func (s *Server) appendVerdicts(verdicts []model.Verdict, run *wire.Run, rejections wire.Rejections) []model.Verdict {
-	verdicts = slices.Grow(verdicts, run.Edits.Count)
-	for seq := run.Seq; seq < run.Seq+uint64(run.Edits.Count); seq++ {
-		verdict := model.Verdict{Seq: seq, Status: model.Applied}
-		if j := rejections.Seek(seq); j != nil {
-			verdict.Status, verdict.Code, verdict.Reason = model.Rejected, j.Code, j.Reason
-			verdict.Rule = rules.Named(j.Code, j.Reason)
-			for _, part := range j.Parts {
-				named := s.Shards.Translator().Describe(run.Version, &lens.Op{Kind: lens.Update, Table: part.Table, ID: part.ID})
-				verdict.Rejected = append(verdict.Rejected, model.RejectedPart{Collection: named.Collection, ID: part.ID, Code: part.Code})
-			}
-		}
-		verdicts = append(verdicts, verdict)
+func verdictOf(v wire.Verdict) model.Verdict {
+	if v.Code == "" {
+		return model.Verdict{Seq: v.Seq, Status: model.Applied}
 	}
-	return verdicts
+	return model.Verdict{Seq: v.Seq, Status: model.Rejected, Code: model.Code(v.Code), Reason: v.Reason, Rule: rules.Named(v.Code, v.Reason)}
 }

@@ -54,6 +54,7 @@ func TestABadEditIsAVerdictAndHoldsUpNothing(t *testing.T) {
 		"an unknown collection":    {op("create", "valves", "v", `{}`), "invalid"},
 		"an unknown op":            {op("upsert", "inspections", "i1", `{}`), "invalid"},
 		"a misspelt key":           {`{"op": "update", "collection": "inspections", "id": "i1", "sett": {}}`, "invalid"},
+		"an increment":             {`{"op": "update", "collection": "inspections", "id": "i1", "increment": {"depth_cm": 1}}`, "invalid"},
 		"an op that is no object":  {`7`, "invalid"},
 		"no ops":                   {``, "invalid"},
 		"null for a required one":  {update("i1", `{"title": null}`), "invalid"},
@@ -207,14 +208,14 @@ func FuzzEdits(f *testing.F) {
 	})
 }
 
-func TestAnEditWhoseOpsAreAllDroppedIsApplied(t *testing.T) {
+func TestAnEditThatOnlyPlacesAMissingItemIsApplied(t *testing.T) {
 	t.Parallel()
 	s := start(t)
 	const placing = `{"op": "update", "collection": "inspections.photos", "id": "p", "position": "a0"}`
 	s.write(1, "w", 1, placing, placing+","+create("i1", `{"title": "x", "photos": [{"id": "p"}]}`)).
 		verdicts("applied", "applied")
-	s.get(crew + "/log").has(`{"edits": [{"status": "applied", "ops": []},
-		{"status": "applied", "ops": [{"op": "create", "id": "i1"}, {"op": "create", "id": "p"}]}]}`)
+	s.get(crew + "/log").has(`{"edits": [{"status": "applied", "ops": [{"id": "p"}]},
+		{"status": "applied", "ops": [{"id": "p"}, {"op": "create", "id": "i1"}, {"op": "create", "id": "p"}]}]}`)
 	s.get(crew + "/changes?version=5&follow=false&limit=1").has(`{"position": 1, "ops": []}`)
 
 	t.Log("a repeat is known by what was sent, and is not decided again now that the item exists")
@@ -231,16 +232,6 @@ func TestAnEditThatMayOnlyCreateLeavesATakenIDAlone(t *testing.T) {
 		create("i1", `{"title": "imported"}`), create("i2", `{"title": "imported"}`))
 	s.do("POST", crew+"/edits", body).verdicts("id_taken", "applied")
 	s.get(crew + "/records/inspections/i1?version=1").has(`{"title": "mine"}`)
-}
-
-func TestAnEditThatMayOnlyCreateLeavesARecordThatHasMovedAlone(t *testing.T) {
-	t.Parallel()
-	s := start(t)
-	s.write(1, "tablet", 1, create("i1", `{"title": "mine"}`)).verdicts("applied")
-	must.Get(s.client().Move(t.Context(), "north:crew", "inspections", "i1", 1, "south:crew"))
-	body := fmt.Sprintf(`{"version": 1, "writer": "import", "onlyNew": true, "edits": [{"seq": 1, "seen": 1, "ops": [%s]}]}`, create("i1", `{"title": "imported"}`))
-	s.do("POST", crew+"/edits", body).verdicts("id_taken")
-	s.get("/v1/spaces/south:crew/records/inspections/i1?version=1").has(`{"title": "mine"}`)
 }
 
 func TestAnImportLeavesAloneAnItemOfAnArrayThatSharesItsID(t *testing.T) {
@@ -267,9 +258,12 @@ func TestAnImportLeavesAloneAnItemThatHasMovedToAnotherRecord(t *testing.T) {
 	s.write(1, "office", 1, op("create", "jobs", "a", `{"lines": [{"id": "1"}, {"id": "2"}]}`), op("create", "jobs", "b", `{}`)).verdicts("applied", "applied")
 	s.write(2, "tablet", 1, op("update", "lines", "1", `{"job": "b", "text": "mine"}`), op("update", "lines", "2", `{"job": "b"}`)).verdicts("applied", "applied")
 	s.write(1, "office", 3, op("update", "jobs", "b", `{"lines": [{"id": "1", "text": "mine"}]}`)).verdicts("applied")
+	if known := must.Get(s.client().Known(t.Context(), "north:crew", "lines", 2, []string{"1", "2"})); !slices.Equal(known, []string{"1"}) {
+		t.Errorf("the ids that an import is told to leave out are %v", known)
+	}
 	const imported = `{"job": "a", "text": "imported"}`
 	body := fmt.Sprintf(`{"version": 2, "writer": "import", "onlyNew": true, "edits": [{"seq": 1, "ops": [%s]}, {"seq": 2, "ops": [%s]}]}`,
 		op("create", "lines", "1", imported), op("create", "lines", "2", imported))
-	s.do("POST", crew+"/edits", body).verdicts("id_taken", "applied")
-	s.get(crew + "/records/lines/1?version=2").has(`{"job": "b", "text": "mine"}`)
+	s.do("POST", crew+"/edits", body).verdicts("applied", "applied")
+	s.get(crew + "/records/jobs/b?version=1").has(`{"lines": [{"id": "1", "text": "mine"}]}`)
 }

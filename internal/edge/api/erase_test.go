@@ -12,25 +12,30 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
-	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A site is three nodes whose files can be searched.
+// A site is some nodes whose files can be searched.
 type site struct {
 	*server
 	dirs []string // of the nodes, and of the store of files
 }
 
-func startSite(t *testing.T) *site {
+func startSite(t *testing.T) *site { return startSiteOf(t, 3) }
+
+func startSiteOf(t *testing.T, nodes int) *site {
 	key, s := newKey(t), &site{dirs: []string{t.TempDir()}}
-	n := nodetest.Start(t, 3, func(config *node.Config) {
+	n := nodetest.Start(t, nodes, func(config *node.Config) {
 		config.Cluster.Shards, config.API, config.EraseWithin = 2, api.Options{Wait: patience}, 4*time.Second
 		config.Verifier = must.Get(auth.NewVerifier(auth.Config{KeyFile: key + ".pub", Audience: "sync"}))
-		config.Migrations, config.Files.Store = must.Get(migration.Load(fernhollow+"migrations")), files.Dir{Path: s.dirs[0]}
+		config.Migrations, config.Files.Store = must.Get(migration.Load(fernhollow+"migrations")), filestore.Dir{Path: s.dirs[0]}
 		s.dirs = append(s.dirs, config.Cluster.Dir)
 	})[0]
 	s.server = (&server{t: t, node: n.Node, url: n.URL, signer: must.Get(auth.NewSigner(key))}).as(auth.Grant{Subject: "ops", Admin: true})
@@ -86,14 +91,6 @@ func (s *server) erase(space, id string) answer {
 	return s.do("POST", "/v1/spaces/"+space+"/records/inspections/"+id+"/erase?version=5", "")
 }
 
-func (a answer) says(text string) answer {
-	a.t.Helper()
-	if !strings.Contains(string(a.body), text) {
-		a.t.Fatalf("%.2000s does not say %s", a.body, text)
-	}
-	return a
-}
-
 func photoOf(id, parent, url string) string {
 	return op("create", "photos", id, fmt.Sprintf(`{"inspection_id": %q, "url": %q}`, parent, url))
 }
@@ -119,7 +116,7 @@ rules:
 		photoOf("p5", "x", "gone-unborn.")+","+update("missing", `{"notes": "kept-rejected."}`),
 	).verdicts("applied", "applied", "applied", "applied", "applied", "record_missing")
 	ana.fill()
-	s.move("x", north, south).has(`{}`)
+	s.carry("x", north, south)
 	bo.send(1, update("x", `{"notes": "gone-forwarded."}`), padding("first")).verdicts("applied", "applied")
 	cleo.send(1, update("x", `{"title": "gone-excerpt."}`), create("z", `{"title": "kept-south."}`)).verdicts("applied", "applied")
 	kept := []string{"kept-neighbour.", "kept-rejected.", "kept-shared.", "kept-south."}
@@ -138,11 +135,16 @@ rules:
 	s.get("/v1/spaces/" + south + "/changes?version=5&follow=false&after=" + before).says(`"erased":true`)
 	s.holds(kept...)
 
-	// Work that was done offline brings nothing back, and the part that concerns a record which has stayed is applied.
+	// Work that was done offline brings nothing back, and the part that concerns a record which has stayed is kept.
 	bo.send(5, update("x", `{"notes": "gone-late."}`)+","+update("y", `{"notes": "kept-late."}`), create("x", `{"title": "gone-again."}`),
-		photoOf("p6", "x", s.upload(north, "gone-latephoto.")), op("update", "photos", "p6", `{"url": "gone-orphan."}`),
+		photoOf("p6", "x", bo.upload(north, "gone-latephoto.")),
 		update("y", `{"notes": "kept-after."}`),
-	).verdicts("partly_applied", "record_erased", "record_erased", "record_erased", "applied")
+	).verdicts("record_erased", "record_erased", "record_erased", "applied")
+	s.holds(append(kept, "kept-late.", "kept-after.")...)
+	eventually(t, "the unborn photo to be erased", func() bool {
+		return strings.Contains(string(s.get("/v1/spaces/"+south+"/records/photos/p6?version=5").body), "has been erased")
+	})
+	bo.send(5, op("update", "photos", "p6", `{"url": "gone-orphan."}`)).verdicts("record_erased")
 	s.holds(append(kept, "kept-late.", "kept-after.")...)
 	bo.send(5, update("x", `{"notes": "gone-patched."}`), padding("second")).verdicts("record_erased", "applied")
 	s.holdsIn("log", "kept-shared.") // by when the store has written its tables
@@ -153,8 +155,21 @@ rules:
 			t.Errorf("%s answers %.2000s", path, got.body)
 		}
 	}
-	s.get("/v1/admin/erasures").has(fmt.Sprintf(`{"erasures": [{"space": %q, "collection": "inspections", "id": "x", "subject": "ops"},
-		{"collection": "inspections.photos", "id": "p1"}, {"id": "p2"}, {"id": "p3"}, {"id": "p5"}]}`, north))
+	var listed []string
+	for after := new(string); after != nil; {
+		page := must.Get(s.client().Erasures(t.Context(), *after))
+		for _, e := range page.Erasures {
+			listed = append(listed, strings.Join([]string{e.Home, e.Collection, e.ID, e.Subject}, " "))
+		}
+		after = page.Next
+	}
+	want := []string{north + " inspections x ops"}
+	for _, id := range []string{"p1", "p2", "p3", "p5", "p6"} {
+		want = append(want, north+" inspections.photos "+id+" ops")
+	}
+	if slices.Sort(listed); !slices.Equal(listed, want) {
+		t.Errorf("the list is %q", listed)
+	}
 }
 
 func TestAnErasedFieldLeavesNoValueInAnyFileOfAnyNode(t *testing.T) {
@@ -188,7 +203,7 @@ func TestErasureReachesEverySpaceOfARecordThatWentRoundInCircles(t *testing.T) {
 	s.desk("ana", spaces[0]).send(1, create("x", `{"title": "gone-first."}`))
 	route := []int{0, 1, 2, 0, 2, 1}
 	for i := range route[1:] {
-		s.move("x", spaces[route[i]], spaces[route[i+1]]).has(`{}`)
+		s.carry("x", spaces[route[i]], spaces[route[i+1]])
 	}
 	s.erase(spaces[0], "x").has(`{}`)
 	for _, space := range spaces {
@@ -199,37 +214,76 @@ func TestErasureReachesEverySpaceOfARecordThatWentRoundInCircles(t *testing.T) {
 	}
 }
 
-func TestErasureSparesAnotherRecordThatHasTakenTheIdInAnEarlierSpace(t *testing.T) {
+// The edit is kept where its first record is, and that space has never had the second.
+func TestErasureReachesAnEditThatWasPartedInAnotherSpace(t *testing.T) {
 	t.Parallel()
-	s, spaces := start(t), crews(t)
+	s, spaces := startSite(t), crews(t)
 	ana := s.desk("ana", spaces[0])
-	ana.send(1, create("x", `{"title": "gone-first."}`))
-	s.move("x", spaces[0], spaces[1]).has(`{}`)
-	ana.look().send(1, create("x", `{"title": "kept-second."}`)).verdicts("applied")
-	s.erase(spaces[1], "x").has(`{}`)
-	if log := s.get("/v1/spaces/" + spaces[0] + "/log").says("kept-second."); strings.Contains(string(log.body), "gone-") {
-		t.Errorf("the log is %s", log.body)
+	ana.send(1, create("goes", `{"title": "Pump"}`), create("x", `{"title": "Pump"}`), create("y", `{"title": "Pump"}`))
+	s.carry("goes", spaces[0], spaces[1])
+	s.desk("bo", spaces[1]).send(1, create("x", `{"title": "kept-namesake."}`)).verdicts("applied")
+	cleo, follower := s.device(spaces[0]), s.follower(spaces[1], 5).begin()
+	s.erase(spaces[0], "y").has(`{}`)
+	for _, id := range []string{"x", "y"} {
+		cleo(update("goes", `{"notes": "kept-`+id+`."}`), update(id, `{"notes": "gone-`+id+`."}`))
 	}
-	ana.look().send(1, update("x", `{"notes": "Fine"}`)).verdicts("applied")
-	s.job(spaces[0], "x", 5).has(`{"title": "kept-second.", "notes": "Fine"}`)
+	s.erase(spaces[0], "x").has(`{}`)
+	s.holds("kept-namesake.", "kept-x.", "kept-y.")
+	s.job(spaces[1], "x", 5).has(`{"title": "kept-namesake."}`)
+	follower.trusting = true
+	follower.agrees(follower.view(), "a follower of the namesake")
+}
+
+// device returns a way to send edits as a device does, each of some ops.
+func (s *server) device(space string) func(ops ...string) {
+	t, seq := s.node.Shards.Translator(), uint64(0)
+	return func(ops ...string) {
+		seq++
+		edit := wire.Edit{Ops: must.Get(t.Resolve(1, decode[[]lens.NamedOp]([]byte("["+strings.Join(ops, ",")+"]"))))}
+		run := wire.Run{Space: space, Writer: 1, Seq: seq, Version: 1, Fingerprint: t.Catalog().Version(1).Fingerprint, Edits: wire.MakeEdits(string(edit.Append(nil)))}
+		must.Get(s.node.Shards.Submit(s.t.Context(), routing.Submission{Subject: "cleo", Author: "tablet", Caller: 1, Runs: []routing.Run{{Run: run}}}))
+	}
+}
+
+func TestAnAdminCanApplyWhatAnErasureHasLeftOfAnEdit(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	s.write(1, "w", 1, create("x", `{"title": "Pump"}`), create("y", `{"title": "Pump"}`))
+	s.erase("north:crew", "x").has(`{}`)
+	s.write(1, "w", 3, update("x", `{"notes": "gone-a."}`)+","+update("y", `{"notes": "Work"}`), update("x", `{"notes": "gone-b."}`)).verdicts("record_erased", "record_erased")
+	kept := decode[model.Rejections](s.get(crew + "/rejections").omits("gone-").body).Rejections
+	s.do("POST", fmt.Sprintf("%s/rejections/%d/apply", adminCrew, kept[0].Position), `{}`).has(`{}`)
+	s.do("POST", fmt.Sprintf("%s/rejections/%d/apply", adminCrew, kept[1].Position), `{}`).fails(model.Refused)
+	s.job("north:crew", "y", 1).has(`{"notes": "Work"}`)
+}
+
+// quickErasure has a node look for unfinished erasures many times a second.
+func quickErasure(config *node.Config) { config.EraseWithin = 20 * time.Second }
+
+// keepsNo waits until the rejected edits of a space lack some text, and returns them.
+func (s *server) keepsNo(space, text string) (kept answer) {
+	s.t.Helper()
+	eventually(s.t, "the rejected edits to lose "+text, func() bool {
+		kept = s.get("/v1/spaces/" + space + "/rejections")
+		return !strings.Contains(string(kept.body), text)
+	})
+	return kept
 }
 
 func TestARejectedEditOfAnySizeIsKeptInASpaceWithAnErasedRecord(t *testing.T) {
 	t.Parallel()
-	s, spaces := start(t), crews(t)
+	s, spaces := start(t, quickErasure), crews(t)
 	for i, count := range []int{4000, 20_000} { // the first has no more ops than an edit may
 		ana := s.desk("ana", spaces[i])
-		ana.send(1, create("x", `{}`))
+		ana.send(1, create("x", `{"title": "Pump"}`))
 		s.erase(ana.space, "x").has(`{}`)
 		ops := []string{update("x", `{"notes": "gone-large."}`), update("y", fmt.Sprintf(`{"nonsense": "kept-%d."}`, count))}
 		for i := range count {
 			ops = append(ops, update(fmt.Sprint(i), `{}`))
 		}
-		ana.send(1, strings.Join(ops, ",")).verdicts("record_erased")
-		kept := s.get("/v1/spaces/" + ana.space + "/rejections").says(fmt.Sprintf("kept-%d.", count))
-		if strings.Contains(string(kept.body), "gone-") {
-			t.Error("an erased value is kept")
-		}
+		ana.do("POST", "/v1/spaces/"+ana.space+"/edits", `{"version": 1, "writer": "large", "edits": [{"seq": 1, "ops": [`+strings.Join(ops, ",")+`]}]}`).
+			verdicts([]string{"invalid", "too_large"}[i])
+		s.keepsNo(ana.space, "gone-").says(fmt.Sprintf("kept-%d.", count))
 	}
 }
 

@@ -1,8 +1,6 @@
 package api
 
-import (
-	"github.com/prometheus/client_golang/prometheus"
-)
+import "github.com/prometheus/client_golang/prometheus"
 
 // Endpoints returns every route as "METHOD /path".
 func Endpoints() (endpoints []string) {

@@ -11,7 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -135,10 +135,10 @@ func (w fileWriter) Write(data []byte) (int, error) {
 }
 
 // storedFile returns the row that a backup's request names.
-func (c *call) storedFile() (*space.File, error) {
+func (c *call) storedFile() (*rows.File, error) {
 	generation, err := strconv.ParseUint(c.query.Get("generation"), 10, 64)
 	if hash := c.r.PathValue("hash"); err == nil && schema.IsHash(hash) {
-		return &space.File{Hash: hash, Generation: generation}, nil
+		return &rows.File{Hash: hash, Generation: generation}, nil
 	}
 	return nil, model.BadRequest.With("give the file's hash and its generation, as the backup of its shard has them")
 }

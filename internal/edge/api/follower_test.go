@@ -19,9 +19,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/lens/lenstest"
-	"github.com/shapeshift-sync/shapeshift/model/lens/story"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/story"
+	"github.com/shapeshift-sync/shapeshift/model/story/storytest"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -133,9 +133,8 @@ func (f *follower) agrees(view map[lens.Place]flatRecord, who string) {
 // A trial plays edits on one space. At each version one follower keeps up, and another lags.
 type trial struct {
 	*server
-	dice          lenstest.Dice
+	dice          storytest.Dice
 	space         string
-	edits         uint64
 	keen, lagging []*follower
 }
 
@@ -164,59 +163,76 @@ func (tr *trial) check(last bool) {
 	}
 }
 
-func (tr *trial) play(steps []story.Step) {
-	for _, step := range steps {
+// play sends a story's edits as its devices did, and returns the values that they write, by slot.
+func (tr *trial) play(steps []story.Step) map[schema.Slot][]any {
+	values := map[schema.Slot][]any{}
+	for _, step := range must.Get(storytest.Answered("", steps)).Steps {
 		if step.Do == story.Migrate {
 			must.Do(tr.t, tr.node.Shards.Evolve(tr.t.Context(), func(*schema.Catalog) (schema.Entry, bool, error) { return *step.Entry, true, nil }))
 			tr.restart()
-		} else if step.Do == story.Edit {
-			tr.edits++
-			body := (&wire.Edit{Ops: step.Ops, Seen: min(step.Seen, tr.edits-1)}).Append(nil)
-			run := wire.Run{Space: tr.space, Seq: tr.edits, Version: step.Version, Edits: wire.MakeEdits(string(body))}
-			must.Get(tr.node.Shards.Submit(tr.t.Context(), routing.Submission{Author: "story", Caller: step.Version, Runs: []routing.Run{{Run: run}}}))
-			tr.check(false)
+		}
+		for i := 0; step.Do.IsEdit() && i < len(step.Log); i++ {
+			must.Do(tr.t, wire.EachChange(string(step.Log[i]), func(c *wire.Change) error { return tr.resend(c, values) }))
 		}
 	}
+	return values
 }
 
-// stir makes a random edit, move or erasure. values has, by slot, some that mean something to the migrations.
+func (tr *trial) resend(c *wire.Change, values map[schema.Slot][]any) error {
+	if c.IsOwn() {
+		return nil
+	}
+	t := tr.node.Shards.Translator()
+	run := wire.Run{Space: tr.space, Writer: c.Writer, Seq: c.Seq, Version: c.Version, Fingerprint: t.Catalog().Version(c.Version).Fingerprint, Edits: c.Edits}
+	must.Get(tr.node.Shards.Submit(tr.t.Context(), routing.Submission{Subject: c.Subject, Author: c.Author, Caller: t.Catalog().Head(), Runs: []routing.Run{{Run: run}}}))
+	tr.check(false)
+	return c.Each(nil, new(wire.Entry), func(e *wire.Entry) error {
+		for _, op := range e.Ops {
+			for _, w := range op.Writes {
+				if slot := t.Slot(w.Slot); slot != nil {
+					values[w.Slot] = append(values[w.Slot], slot.Bare(w.Value.Decode()))
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// stir makes a random edit. values has, by slot, some that mean something to the migrations.
 func (tr *trial) stir(values map[schema.Slot][]any) {
 	catalog := tr.node.Shards.Translator().Catalog()
 	version := catalog.Version(tr.keen[tr.dice(len(tr.keen))].version)
 	id := func() string { return []string{"r", "s", "t"}[tr.dice(3)] }
-	table, ctx := &version.Tables[tr.dice(len(version.Tables))], tr.t.Context()
-	var err error
-	switch n := tr.dice(40); {
-	case n == 0:
-		_, err = tr.client().EraseRecord(ctx, tr.space, table.Collection(), "t", version.Number, model.Erase{})
-	case n <= 2:
-		way := []string{tr.space, "south:away", tr.space}[n-1:]
-		_, err = tr.client().Move(ctx, way[0], table.Collection(), id(), version.Number, way[1])
-	default:
-		op := lens.NamedOp{Op: []string{"create", "create", "create", "update", "update", "update", "delete", "restore"}[n%8], Collection: table.Name, ID: id()}
-		if op.Set = (model.Document{}); table.List != nil && (op.Op == "create" || op.Op == "update" && tr.dice(3) == 0) {
-			op.Parent = id()
+	table := &version.Tables[tr.dice(len(version.Tables))]
+	n := tr.dice(8)
+	if move := tr.dice(12); move < 2 {
+		way := []string{tr.space, "south:away", tr.space}[move:]
+		if _, err := tr.client().Move(tr.t.Context(), way[0], table.Collection(), id(), version.Number, way[1]); err != nil && !admin.IsFinal(err) {
+			tr.t.Fatal(err) // there may be nothing to move
 		}
-		for _, f := range table.Fields {
-			def, known := catalog.Slot(f.Slot), values[f.Slot]
-			switch {
-			case n%8 >= 6 || tr.dice(2) == 0 && !(op.Op == "create" && def.Required):
-			case !def.Required && tr.dice(6) == 0:
-				op.Set[f.Path] = nil
-			case table.Link != nil && table.Link.Slot == f.Slot, slices.ContainsFunc(table.Refs, func(r schema.Ref) bool { return r.Slot == f.Slot }):
-				op.Set[f.Path] = id()
-			case len(known) > 0 && tr.dice(4) > 0:
-				op.Set[f.Path] = known[tr.dice(len(known))]
-			default:
-				op.Set[f.Path] = tr.dice.Value(def.Type)
-			}
+		tr.check(false)
+		return
+	}
+	op := lens.NamedOp{Op: []string{"create", "create", "create", "update", "update", "update", "delete", "restore"}[n], Collection: table.Name, ID: id()}
+	if op.Set = (model.Document{}); table.List != nil && (op.Op == "create" || op.Op == "update" && tr.dice(3) == 0) {
+		op.Parent = id()
+	}
+	for _, f := range table.Fields {
+		def, known := catalog.Slot(f.Slot), values[f.Slot]
+		switch {
+		case n >= 6 || tr.dice(2) == 0 && !(op.Op == "create" && def.Required):
+		case !def.Required && tr.dice(6) == 0:
+			op.Set[f.Path] = nil
+		case table.Link != nil && table.Link.Slot == f.Slot, slices.ContainsFunc(table.Refs, func(r schema.Ref) bool { return r.Slot == f.Slot }):
+			op.Set[f.Path] = id()
+		case len(known) > 0 && tr.dice(4) > 0:
+			op.Set[f.Path] = known[tr.dice(len(known))]
+		default:
+			op.Set[f.Path] = tr.dice.Value(def.Type)
 		}
-		edits := model.Edits{Version: version.Number, Writer: fmt.Sprint("w", tr.dice(1<<30)), Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{op}}}}
-		_, err = tr.client().Submit(ctx, tr.space, edits)
 	}
-	if err != nil && !admin.IsFinal(err) { // there may be nothing to move or to erase
-		tr.t.Fatal(err)
-	}
+	edits := model.Edits{Version: version.Number, Writer: fmt.Sprint("w", tr.dice(1<<30)), Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{op}}}}
+	tr.submit(tr.space, edits)
 	tr.check(false)
 }
 
@@ -224,7 +240,7 @@ func (tr *trial) stir(values map[schema.Slot][]any) {
 func TestACopyThatFollowsChangesEqualsTheRecords(t *testing.T) {
 	t.Parallel()
 	recipes := map[string][]story.Script{}
-	for _, script := range must.Get(lenstest.Vectors("../../..")) {
+	for _, script := range must.Get(storytest.Vectors("../../../..")) {
 		if words := strings.SplitN(script.Name, ": ", 3); words[0] == "cookbook" {
 			recipes[words[1]] = append(recipes[words[1]], script)
 		}
@@ -232,28 +248,20 @@ func TestACopyThatFollowsChangesEqualsTheRecords(t *testing.T) {
 	if len(recipes) < 20 {
 		t.Fatalf("found only %d recipes", len(recipes))
 	}
-	for i, most := range lenstest.WideStepKinds {
-		steps := lenstest.WideHistory(rand.New(rand.NewPCG(*followerSeed, uint64(i))).IntN, 25, most)
+	for i, most := range storytest.WideStepKinds {
+		steps := storytest.WideHistory(rand.New(rand.NewPCG(*followerSeed, uint64(i))).IntN, 25, most)
 		recipes["random "+most] = []story.Script{{Steps: steps}}
 	}
 	for name, scripts := range recipes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			values := map[schema.Slot][]any{}
-			for _, script := range scripts {
-				for _, step := range script.Steps {
-					for _, op := range step.Ops {
-						for _, set := range op.Sets {
-							values[set.Slot] = append(values[set.Slot], set.Value.Decode())
-						}
-					}
-				}
-			}
 			s := start(t, func(c *node.Config) { c.Migrations, c.Cluster.Shards = nil, 1 })
 			tr := &trial{server: s, dice: rand.New(rand.NewPCG(*followerSeed, uint64(len(name)))).IntN, space: "north:crew"}
-			tr.play(scripts[0].Steps)
+			values := tr.play(scripts[0].Steps)
 			for range 50 {
-				tr.stir(values)
+				if tr.stir(values); tr.dice(10) == 0 {
+					must.Do(t, s.node.Fold(t.Context(), tr.space))
+				}
 			}
 			tr.check(true)
 		})
@@ -312,35 +320,6 @@ func TestARecordIsStaleIfWhatAnEditOverwroteHasBeenTrimmed(t *testing.T) {
 	}
 }
 
-func TestAnErasureIsADeleteInEveryCollectionThatShowedTheRecord(t *testing.T) {
-	t.Parallel()
-	for _, step := range []string{
-		`{partition: people, into: patients, where: 'kind == "patient"'}`,
-		`{extract: people, fields: [card], into: bills, parent: person}`,
-		`{union: [staff, people], into: everyone, by: source}`,
-	} {
-		s := startTwoVersions(t, `{create: people, fields: {kind: string, card: string}}, {create: staff, fields: {kind: string, card: string}}`, step)
-		s.write(1, "w", 1, op("create", "people", "p", `{"kind": "patient", "card": "4929"}`)).verdicts("applied")
-		f := s.follower("north:crew", 2).begin()
-		must.Get(s.client().EraseRecord(t.Context(), "north:crew", "people", "p", 1, model.Erase{}))
-		f.trusting = true
-		f.agrees(nil, step)
-	}
-}
-
-// The older record keeps the id, whichever source has it, and the other shows as "p@staff" or "p@people".
-func TestAFollowerKeepsUpWithTheNamesakesInAUnion(t *testing.T) {
-	t.Parallel()
-	for _, c := range [][3]string{{"staff", "people", "staff"}, {"staff", "people", "people"}, {"people", "staff", "staff"}, {"people", "staff", "people"}} {
-		older, newer, erased := c[0], c[1], c[2]
-		s := startTwoVersions(t, `{create: people, fields: {card: string}}, {create: staff, fields: {card: string}}`, `{union: [staff, people], into: everyone, by: source}`)
-		s.write(1, "w", 1, op("create", older, "p", `{"card": "4929"}`), op("create", newer, "p", `{"card": "5100"}`))
-		f := s.follower("north:crew", 2).begin()
-		must.Get(s.client().EraseRecord(t.Context(), "north:crew", erased, "p", 1, model.Erase{}))
-		f.agrees(f.view(), "a follower of the erasure in "+erased)
-	}
-}
-
 func TestANewRecordIsStaleIfItsItemsCameFirst(t *testing.T) {
 	t.Parallel()
 	s := startTwoVersions(t, `{create: jobs, fields: {title: string}}, {create: visits, fields: {job: string, note: string}}`, `{embed: visits, into: jobs.visits, parent: job}`)
@@ -391,13 +370,13 @@ func TestEveryPageOfACollectionWithLongIDsCanBeAskedFor(t *testing.T) {
 	}
 }
 
-// A follower reads what is stale by its id, and so does an erasure.
-func TestARecordWhoseIDIsASlashCanBeReadAndErased(t *testing.T) {
+// A follower reads what is stale by its id.
+func TestARecordWhoseIDIsASlashCanBeRead(t *testing.T) {
 	t.Parallel()
 	s := start(t)
 	s.write(1, "w", 1, create("/", `{"title": "Root"}`)).verdicts("applied")
 	s.get(crew + "/records/inspections/%2f?version=1").has(`{"id": "/", "title": "Root"}`)
-	must.Get(s.client().EraseRecord(t.Context(), "north:crew", "inspections", "/", 1, model.Erase{}))
+	s.write(1, "w", 2, op("delete", "inspections", "/", "")).verdicts("applied")
 	s.get(crew + "/records/inspections/%2F?version=1").fails(model.NoRecord)
 }
 

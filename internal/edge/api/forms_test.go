@@ -175,25 +175,6 @@ func TestValuesThatAreSentBackAreNotWritten(t *testing.T) {
 	})
 }
 
-// The record still shows the old note while the first edit is held, so the second sets what it shows.
-func TestAnItemsValueThatIsSetByItselfUndoesAHeldEdit(t *testing.T) {
-	t.Parallel()
-	admin := start(t)
-	const steps = `{version: 6, steps: [{create: jobs, fields: {risk: int, parts: {type: array, of: {sku: string, note: string}}}},
-		{extract: jobs.parts, into: parts, parent: job, key: sku}]}`
-	admin.do("POST", "/v1/admin/catalog/publish", `{"files": [`+fileJSON(steps)+`]}`).has(`{}`)
-	office := admin.member("office", nil).desk("office", "north:crew")
-	office.send(6, op("create", "jobs", "j", `{}`), op("create", "parts", "p", `{"job": "j", "sku": "seal", "note": "Worn"}`))
-	admin.publishRules(6, `{name: risk, collection: jobs, on: create, allow: 100 / after.risk > 0}`).has(`{}`)
-	office.look().send(6, op("update", "parts", "p", `{"note": "Bent"}`)+","+op("create", "jobs", "k", `{"risk": 0}`),
-		op("update", "parts", "p", `{"note": "Worn"}`)).verdicts("rule_undecided", "applied")
-	admin.awaitHeld(1)
-	admin.publishRules(6).has(`{}`)
-	admin.awaitHeld(0)
-	admin.get(crew + "/records/jobs/k?version=6").has(`{"risk": 0}`)
-	admin.get(crew + "/records/parts/p?version=6").has(`{"note": "Worn"}`)
-}
-
 const (
 	wornSeal = `{"job": "j", "sku": "seal", "note": "Worn", "length": 2}`
 	asItWas  = `{"address": "1 St, Leeds", "hours": "2.0", "parts": [{"sku": "seal", "note": "Worn", "length": "2.0"}]}`
@@ -228,8 +209,9 @@ func saveAfterHeld(t *testing.T, holder string, version int, held, save string) 
 	return admin.get(crew + "/records/jobs/j?version=6")
 }
 
-// A save of several fields has no base, and puts back what the writer's held edit would change.
-func TestAWholeSaveUndoesItsWritersHeldEdit(t *testing.T) {
+// A save of several fields has no base, and has the values that are on show, while an earlier edit is held. Where it is written,
+// the held edit gives way to it. What is only sent back is not written, so the held edit changes that.
+func TestAWholeSaveMeetsItsWritersHeldEdit(t *testing.T) {
 	t.Parallel()
 	job, part := func(set string) string { return op("update", "jobs", "j", set) }, func(set string) string { return op("update", "parts", "p", set) }
 	for _, c := range []struct {
@@ -239,12 +221,12 @@ func TestAWholeSaveUndoesItsWritersHeldEdit(t *testing.T) {
 	}{
 		{"a field", "office", 7, job(`{"city": "York"}`), job(`{"city": "Leeds", "hours": 2}`), asItWas},
 		{"a field at another version", "office", 6, based("update", "jobs", "j", `{"address": "1 St, York"}`, asItWas), job(`{"street": "1 St", "city": "Leeds", "hours": 2}`), asItWas},
-		{"a field that a create sets", "office", 7, job(`{"hours": 3}`), op("create", "jobs", "j", `{"city": "Leeds", "hours": 2}`), `{"hours": "2"}`},
-		{"a converted field", "office", 7, job(`{"hours": 3}`), job(`{"city": "Leeds", "hours": 2}`), `{"hours": "2"}`},
-		{"an item", "office", 7, part(`{"note": "Bent"}`), part(wornSeal), asItWas},
-		{"a cleared field", "office", 7, job(`{"hours": null}`), job(`{"city": "Leeds", "hours": 2}`), `{"hours": "2"}`},
+		{"a field that a create sets", "office", 7, job(`{"hours": 3}`), op("create", "jobs", "j", `{"city": "Leeds", "hours": 2}`), `{"hours": "3"}`},
+		{"a converted field", "office", 7, job(`{"hours": 3}`), job(`{"city": "Leeds", "hours": 2}`), `{"hours": "3"}`},
+		{"an item", "office", 7, part(`{"note": "Bent"}`), part(wornSeal), `{"parts": [{"note": "Bent", "length": "2.0"}]}`},
+		{"a cleared field", "office", 7, job(`{"hours": null}`), job(`{"city": "Leeds", "hours": 2}`), `{"hours": null}`},
 		{"one field of two", "office", 7, job(`{"hours": 3, "city": "York"}`), job(`{"street": "1 St", "city": "Leeds"}`), `{"address": "1 St, Leeds", "hours": "3"}`},
-		{"two ops on an item", "office", 7, part(`{"note": "Bent"}`) + "," + part(`{"length": 3}`), part(wornSeal), asItWas},
+		{"two ops on an item", "office", 7, part(`{"note": "Bent"}`) + "," + part(`{"length": 3}`), part(wornSeal), `{"parts": [{"note": "Bent", "length": "3"}]}`},
 		{"other fields keep what is not shown", "office", 7, job(`{"risk": 5}`), job(`{"city": "Leeds", "hours": 2}`) + "," + part(wornSeal), asItWas},
 		{"a colleague's is not undone", "ana", 7, job(`{"hours": 3}`), job(`{"city": "Leeds", "hours": 2}`), `{"hours": "3"}`},
 	} {
@@ -266,18 +248,19 @@ func TestAnEditToAnItemMeetsWhatItsWriterHadMissed(t *testing.T) {
 	)
 	for _, c := range []struct {
 		name, missed, kind, set, want string
-		conflicts                     int
+		// kept is the row once the lost side has been kept. It is empty if there is no conflict.
+		kept string
 	}{
-		{"a save leaves a move alone", move, "update", `{"job": "j", "sku": "seal", "note": "Bent"}`, `{"job": "k", "note": "Bent"}`, 0},
-		{"so does a create", move, "create", `{"job": "j", "sku": "seal"}`, `{"id": "p", "job": "k", "note": "Worn"}`, 0},
-		{"a second move is a conflict", move, "update", `{"job": "l"}`, `{"job": "l", "note": "Worn"}`, 1},
-		{"the same move is not", move, "update", `{"job": "k"}`, `{"job": "k", "note": "Worn"}`, 0},
-		{"a change brings it back", remove, "update", `{"note": "Bent"}`, `{"id": "p", "job": "j", "sku": "seal", "note": "Bent"}`, 1},
-		{"so does a move", remove, "update", `{"job": "l"}`, `{"id": "p", "job": "l", "sku": "seal", "note": "Worn"}`, 1},
-		{"an unchanged save does not", remove, "update", read, "", 0},
-		{"a delete that misses a move is a conflict", move, "delete", `{}`, "", 1},
-		{"a second delete is dropped", remove, "delete", `{}`, "", 0},
-		{"a create with another parent moves it", nothing, "create", `{"job": "k", "sku": "seal"}`, `{"id": "p", "job": "k", "note": "Worn"}`, 0},
+		{"a save leaves a move alone", move, "update", `{"job": "j", "sku": "seal", "note": "Bent"}`, `{"job": "k", "note": "Bent"}`, ""},
+		{"so does a create", move, "create", `{"job": "j", "sku": "seal"}`, `{"id": "p", "job": "k", "note": "Worn"}`, ""},
+		{"a second move is a conflict", move, "update", `{"job": "l"}`, `{"job": "k", "note": "Worn"}`, `{"id": "p", "job": "l", "note": "Worn"}`},
+		{"the same move is not", move, "update", `{"job": "k"}`, `{"job": "k", "note": "Worn"}`, ""},
+		{"a change to a removed item is a conflict", remove, "update", `{"note": "Bent"}`, "", `{"id": "p", "job": "j", "sku": "seal", "note": "Bent"}`},
+		{"so is its move", remove, "update", `{"job": "l"}`, "", `{"id": "p", "job": "l", "sku": "seal", "note": "Worn"}`},
+		{"an unchanged save is not", remove, "update", read, "", ""},
+		{"a delete that misses a move is a conflict", move, "delete", `{}`, "", `{"id": "p", "job": "k", "note": "Worn"}`},
+		{"a second delete is dropped", remove, "delete", `{}`, "", ""},
+		{"a create with another parent moves it", nothing, "create", `{"job": "k", "sku": "seal"}`, `{"id": "p", "job": "k", "note": "Worn"}`, ""},
 	} {
 		for _, says := range []string{"base", "seen", "base and seen"} {
 			t.Run(c.name+" with "+says, func(t *testing.T) {
@@ -287,33 +270,38 @@ func TestAnEditToAnItemMeetsWhatItsWriterHadMissed(t *testing.T) {
 				if strings.Contains(says, "seen") {
 					office.look()
 				}
-				want, conflicts := c.want, c.conflicts
+				verdict, kept := "applied", c.kept
 				if strings.Contains(says, "base") {
 					base = read
-				} else if c.missed == move && strings.Contains(c.set, `"j"`) { // only a base can show that the parent was not meant
-					want, conflicts = strings.Replace(want, `"k"`, `"j"`, 1), 1
+				} else if c.missed == remove { // only a base can say what the item was, and which record had it
+					verdict, kept = "record_missing", ""
+				} else if c.missed == move && strings.Contains(c.set, `"j"`) { // or show that the parent was not meant
+					kept = strings.Replace(c.want, `"k"`, `"j"`, 1)
 				}
 				if c.missed != nothing {
 					ana.look().send(2, c.missed)
 				}
-				office.send(2, update("k", `{}`), based(c.kind, "parts", "p", c.set, base)).verdicts("applied", "applied")
-				s.get("/v1/spaces/" + space + "/records/parts?version=2").has(`{"records": [` + want + `]}`)
-				if got := decode[model.Conflicts](s.conflictsIn(space).body).Conflicts; min(len(got), 1) != conflicts {
-					t.Errorf("the conflicts are %+v", got)
+				office.send(2, update("k", `{}`), based(c.kind, "parts", "p", c.set, base)).verdicts("applied", verdict)
+				rows := "/v1/spaces/" + space + "/records/parts?version=2"
+				if s.get(rows).has(`{"records": [` + c.want + `]}`); kept != "" {
+					for _, key := range s.conflictKeys(space) {
+						office.keep(2, key, model.Lost).verdicts("applied")
+					}
+					s.get(rows).has(`{"records": [` + kept + `]}`)
 				}
+				s.conflictsIn(space).has(`{"conflicts": []}`)
 			})
 		}
 	}
 
-	t.Run("two who add one key make one item", func(t *testing.T) {
+	t.Run("two who add one key make two items", func(t *testing.T) {
 		s, space := node.in(t), ownSpace(t)
 		ana := s.desk("ana", space)
 		ana.send(1, create("j", `{}`))
 		office := s.desk("office", space).look()
 		ana.send(1, update("j", `{"parts": [{"sku": "seal", "note": "Bent"}]}`))
 		office.send(2, op("create", "parts", "p", read))
-		s.job(space, "j", 1).has(`{"parts": [{"sku": "seal", "note": "Worn"}]}`)
-		s.conflictsIn(space).has(`{"conflicts": [{}]}`)
+		s.job(space, "j", 1).has(`{"parts": [{"sku": "seal", "note": "Bent"}, {"sku": "seal", "note": "Worn"}]}`)
 	})
 	for version, removal := range []string{
 		save(`{"parts": []}`, `{"parts": [{"sku": "seal", "note": "Worn"}]}`), based("delete", "parts", "p", `{}`, read),
@@ -324,8 +312,9 @@ func TestAnEditToAnItemMeetsWhatItsWriterHadMissed(t *testing.T) {
 			office := s.desk("office", space).look()
 			office.send(2, move)
 			office.send(version+1, removal).verdicts("applied")
-			s.get("/v1/spaces/" + space + "/records/parts?version=2").has(`{"records": []}`)
 			s.conflictsIn(space).has(`{"conflicts": [{"lost": {"author": "office"}}]}`)
+			left := []string{`{"job": "k"}`, ""}[version] // a change to a whole array does not follow an item out of it
+			s.get("/v1/spaces/" + space + "/records/parts?version=2").has(`{"records": [` + left + `]}`)
 		})
 	}
 	t.Run("a writer knows its own moves", func(t *testing.T) {

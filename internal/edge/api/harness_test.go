@@ -134,6 +134,11 @@ func (s *server) write(version int, writer string, seq int, ops ...string) answe
 	return s.do("POST", crew+"/edits", body)
 }
 
+func (s *server) submit(space string, edits model.Edits) answer {
+	s.t.Helper()
+	return s.do("POST", "/v1/spaces/"+space+"/edits", string(must.Get(json.Marshal(edits)))).has(`{}`)
+}
+
 func op(kind, collection, id, set string) string {
 	if set != "" {
 		set = `, "set": ` + set
@@ -165,7 +170,7 @@ func (a answer) fails(kind model.Kind) answer {
 func (a answer) holds(want string) answer {
 	a.t.Helper()
 	if !covers(decode[any](a.body), decode[any]([]byte(want))) {
-		a.t.Fatalf("got  %.3000s\nwant %s", a.body, want)
+		a.t.Fatalf("got  %.6000s\nwant %s", a.body, want)
 	}
 	return a
 }

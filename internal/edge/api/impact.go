@@ -62,7 +62,7 @@ func (s *Server) impact(c *call) error {
 		}
 		impact.Records, impact.Sampled = impact.Records+counts.Records, impact.Sampled || counts.Next != nil
 	})
-	if answered && check.MayMissItems(t, version) {
+	if answered && check.MayHaveOutlived(t, version, s.Retention) {
 		answered = survey(c.ctx, s, check.Unrepaired, version, func(records []model.Unrepaired) {
 			impact.Unrepaired = append(impact.Unrepaired, records...)
 		})

@@ -82,7 +82,7 @@ func TestASampleIsBoundedAndPagesCoverEveryRecord(t *testing.T) {
 				Op: "create", Collection: "inspections", ID: fmt.Sprint(i), Set: model.Document{"title": "x", "depth_cm": 1},
 			})
 		}
-		must.Get(s.client().Submit(t.Context(), fmt.Sprintf("g%d:crew", space), request))
+		s.submit(fmt.Sprintf("g%d:crew", space), request)
 	}
 	request, progress := model.Check{Files: []model.File{badSix}}, []float64{}
 	note := func(sum model.Checked) { progress = append(progress, sum.Progress) }
@@ -250,7 +250,9 @@ func TestEveryReadAgreesAtEveryVersion(t *testing.T) {
 
 		var streamed, told []model.Document
 		for line := range strings.Lines(string(s.get(crew + "/changes" + at + "&follow=false").body)) {
-			streamed = append(streamed, decode[model.Change]([]byte(line)).Ops[0].Set)
+			if change := decode[model.Change]([]byte(line)); change.Author != "" { // the other is the repair, which changes no value here
+				streamed = append(streamed, change.Ops[0].Set)
+			}
 		}
 		history := s.get(crew + "/records/inspections/a/history" + at).
 			has(`{"complete": true, "history": [{"version": 1}, {"written": {"set": {"depth_m": 2}}}, {"previous": ` +
@@ -284,20 +286,19 @@ func overlay(sets ...model.Document) model.Document {
 	return sum
 }
 
-// Job b has too many parts for another to be restated.
+// The lens cuts the address at the wrong place, and has been in use for longer than histories are kept.
 func TestAnAmendmentListsTheRecordsThatItCouldNotRepair(t *testing.T) {
 	t.Parallel()
-	convert := func(by int) model.File {
-		return version(2, fmt.Sprintf("{convert: inspections.parts, from: [mm], to: {cm: number}, up: double(mm) / %d.0, down: int(cm * %[1]d.0)}", by),
-			"{extract: inspections.parts, into: parts, parent: job}")
+	split := func(separator string) model.File {
+		return version(2, fmt.Sprintf("{split: inspections.address, into: [street, city], separator: %q}", separator))
 	}
-	s := startWith(t, version(1, "{create: inspections, fields: {parts: {type: array, of: {id: string, mm: int}}}}"), convert(1))
-	var many []string
-	for n := range 4000 {
-		many = append(many, fmt.Sprintf(`{"id": "%d", "mm": 1}`, n))
-	}
-	s.write(1, "old", 1, create("a", `{"parts": [{"id": "p", "mm": 200}, {"id": "q", "mm": 200}]}`), create("b", `{"parts": [`+strings.Join(many, ",")+`]}`), create("c", `{}`))
-	s.write(2, "new", 1, op("update", "parts", "q", `{"job": "c"}`), op("update", "parts", "p", `{"job": "b"}`))
-	s.post("amend", model.Amend{File: convert(10)}).has(`{"results": [{"mayMissItems": true}]}`)
-	s.get("/v1/admin/catalog/impact?version=2").has(`{"complete": true, "unrepaired": [{"space": "north:crew", "collection": "inspections", "id": "b"}]}`)
+	s := start(t, func(c *node.Config) { c.Migrations, c.Retention = nil, 300*time.Millisecond })
+	must.Get(s.client().Publish(t.Context(), version(1, "{create: inspections, fields: {address: string}}"), split(" ")))
+	s.write(1, "old", 1, create("plain", `{"address": "Elm, Ely"}`), create("merged", `{"address": "Elm, Ely"}`))
+	s.write(2, "new", 1, update("merged", `{"city": "York"}`))
+	s.write(1, "old", 3, based("update", "inspections", "merged", `{"address": "Oak, Ely"}`, `{"address": "Elm, Ely"}`))
+	const impact = "/v1/admin/catalog/impact?version=2"
+	eventually(t, "the histories to expire", func() bool { return len(decode[model.Impact](s.get(impact).body).Unrepaired) > 0 })
+	s.post("amend", model.Amend{File: split(", ")}).has(`{"results": [{"mayMissItems": true}]}`)
+	s.get(impact).has(`{"complete": true, "unrepaired": [{"space": "north:crew", "collection": "inspections", "id": "merged"}]}`)
 }

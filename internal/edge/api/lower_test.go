@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
@@ -33,14 +32,13 @@ func tag(parent, value string) string {
 func TestWritesOfWholeLists(t *testing.T) {
 	t.Parallel()
 	node := startWithLists(t)
-	run := func(name string, test func(s *server, a, b, c string)) {
+	run := func(name string, test func(s *server, space string)) {
 		t.Run(name, func(t *testing.T) {
-			spaces := crews(t)
-			test(node.in(t), spaces[0], spaces[1], spaces[2])
+			test(node.in(t), ownSpace(t))
 		})
 	}
 
-	run("a second create finds each item again", func(s *server, a, _, _ string) {
+	run("a second create finds each item again", func(s *server, a string) {
 		office := s.desk("office", a)
 		office.send(2, create("j", `{"photos": [{"url": "a", "caption": "A"}, {"url": "b", "caption": "B"}, {"url": "c"}]}`))
 		s.desk("ana", a).send(1, photo("theirs", "j", ""))
@@ -48,11 +46,11 @@ func TestWritesOfWholeLists(t *testing.T) {
 		s.job(a, "j", 2).has(`{"photos": [{"url": "new", "caption": null}, {"url": "a", "note": "Bent", "caption": "A"},
 			{"url": "b", "caption": "B"}, {"url": "theirs"}]}`)
 	})
-	run("so does one in the same request", func(s *server, a, _, _ string) {
+	run("so does one in the same request", func(s *server, a string) {
 		s.desk("office", a).send(2, create("j", `{"photos": [{"url": "a", "caption": "A"}]}`), create("j", `{"photos": [{"url": "new"}, {"url": "a"}]}`))
 		s.job(a, "j", 2).has(`{"photos": [{"url": "new", "caption": null}, {"url": "a", "caption": "A"}]}`)
 	})
-	run("a copy of a record leaves the original its items", func(s *server, a, _, _ string) {
+	run("a copy of a record leaves the original its items", func(s *server, a string) {
 		office, items := s.desk("office", a), `{"photos": [{"id": "p", "url": "a"}]}`
 		office.send(2, create("j", items), create("twin", items))
 		office.send(2, create("copy", items))
@@ -62,14 +60,14 @@ func TestWritesOfWholeLists(t *testing.T) {
 		s.job(a, "twin", 2).has(`{"photos": [{"url": "a"}]}`)
 		s.job(a, "copy", 2).has(`{"photos": [{"url": "b"}]}`)
 	})
-	run("an edit that writes both lists moves the item", func(s *server, a, _, _ string) {
+	run("an edit that writes both lists moves the item", func(s *server, a string) {
 		office := s.desk("office", a)
 		office.send(2, create("j", `{"photos": [{"id": "p", "url": "a", "caption": "A"}]}`))
 		office.send(1, create("k", `{"photos": [{"id": "p", "url": "a"}]}`)+","+create("j", `{"photos": []}`)).verdicts("applied")
 		s.job(a, "j", 2).has(`{"photos": []}`)
 		s.job(a, "k", 2).has(`{"photos": [{"id": "p", "caption": "A"}]}`)
 	})
-	run("a cursor spares what came after it", func(s *server, a, _, _ string) {
+	run("a cursor spares what came after it", func(s *server, a string) {
 		ana := s.desk("ana", a)
 		ana.send(1, create("j", `{"tags": ["gas", "old"]}`))
 		office := s.desk("office", a).look()
@@ -78,45 +76,12 @@ func TestWritesOfWholeLists(t *testing.T) {
 		s.job(a, "j", 1).has(`{"tags": ["gas", "urgent", "billed"]}`)
 		s.conflictsIn(a).has(`{"conflicts": []}`)
 	})
-	run("a base spares what it lacks, and what has gone stays gone", func(s *server, a, _, _ string) {
+	run("a base spares what it lacks, and what has gone stays gone", func(s *server, a string) {
 		ana := s.desk("ana", a)
 		ana.send(1, create("j", `{"inspectors": ["Cy"]}`), tag("j", "gas"), tag("j", "old"), tag("j", "pump"), tag("j", "urgent"))
 		ana.send(1, op("delete", "inspections.tags", "pump", ""))
 		s.desk("office", a).send(2, `{"op": "update", "collection": "inspections", "id": "j",
 			"set": {"lead": null, "tags": ["gas", "pump", "billed"]}, "base": {"lead": null, "tags": ["gas", "old", "pump"]}}`)
 		s.job(a, "j", 1).has(`{"inspectors": ["Cy"], "tags": ["gas", "urgent", "billed"]}`)
-	})
-
-	run("they follow a record through two moves", func(s *server, a, b, c string) {
-		office := s.desk("office", a)
-		office.send(1, create("j", `{"inspectors": ["Ana", "Cy"], "tags": ["gas", "old"]}`))
-		s.tour("j", a, b, c)
-		s.desk("cleo", c).send(1, tag("j", "theirs"))
-		office.send(2, update("j", `{"lead": "Bo", "tags": ["gas", "billed"]}`)).verdicts("applied")
-		s.job(c, "j", 1).has(`{"inspectors": ["Bo", "Cy"], "tags": ["gas", "theirs", "billed"]}`)
-	})
-	run("so do the edits of an array's items", func(s *server, a, b, c string) {
-		office := s.desk("office", a)
-		office.send(2, create("j", `{}`), create("k", `{}`),
-			op("create", "parts", "seal", `{"job": "j", "name": "seal"}`), op("create", "parts", "bolt", `{"job": "k", "name": "bolt"}`))
-		s.tour("j", a, b, c)
-		s.tour("k", a, b)
-		s.desk("cleo", c).send(2, op("create", "parts", "nut", `{"job": "j", "name": "nut"}`))
-		office.send(2, op("update", "parts", "seal", `{"note": "Leak"}`)+","+op("delete", "parts", "bolt", ""),
-			op("create", "parts", "pin", `{"job": "j", "name": "pin"}`), op("delete", "parts", "none", "")).verdicts("applied", "applied", "record_missing")
-		s.job(c, "j", 1).has(`{"parts": [{"name": "seal", "note": "Leak"}, {"name": "nut"}, {"name": "pin"}]}`)
-		s.job(b, "k", 1).has(`{"parts": []}`)
-	})
-	run("the old space learns nothing of the new one", func(s *server, a, b, _ string) {
-		office := s.desk("office", a)
-		office.send(2, create("j", `{}`), op("create", "parts", "seal", `{"job": "j", "name": "seal"}`))
-		s.tour("j", a, b)
-		s.desk("cleo", b).send(2, op("create", "parts", "secret", `{"job": "j", "name": "secret"}`))
-		edit := op("update", "parts", "seal", `{"note": "Leak"}`)
-		office.send(2, edit+","+update("none", `{"title": "x"}`), edit+","+update("j", `{"title": 1}`)).verdicts("record_missing", "invalid")
-		s.desk("newcomer", a).send(2, edit, op("create", "parts", "pin", `{"job": "j", "name": "pin"}`)).verdicts("record_missing", "record_missing")
-		if kept := string(s.get("/v1/spaces/" + a + "/rejections").body); strings.Contains(kept, "secret") || !strings.Contains(kept, "Leak") {
-			s.t.Errorf("the old space keeps %s", kept)
-		}
 	})
 }

@@ -5,9 +5,10 @@ import (
 	"errors"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -33,7 +34,6 @@ func (s *Server) move(c *call) error {
 			return problem
 		}
 	}
-	q.Claims, q.Admin = []byte(c.grant.Claims), c.grant.Exempt()
 	found, err := askSpace(s, c, reads.Movable, q)
 	if err != nil {
 		return err
@@ -41,8 +41,15 @@ func (s *Server) move(c *call) error {
 	c.w.Header().Del(model.CursorHeader) // it is from before the move
 	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
 	defer cancel()
-	mv := space.Move{From: q.Space, To: in.To, Record: found.Body.Record, Subject: c.grant.Subject}
-	done, err := s.Shards.Move(ctx, mv, found.Body.At, c.tab.Account)
+	done, err := s.Shards.Move(ctx, routing.Move{
+		From: q.Space, To: in.To, Record: found.Body, Seen: found.Head.Position, CutOff: in.CutOff,
+		Caller: decide.Caller{Subject: c.grant.Subject, Claims: c.grant.Claims, Admin: c.grant.Exempt()},
+	}, c.tab.Account)
+	if refusal, ok := errors.AsType[*lens.Error](err); ok && refusal.Code == lens.RuleRefused {
+		return model.RuleRefused.With("%s", refusal.Reason)
+	} else if ok {
+		return model.RuleUndecided.With("%s", refusal.Reason)
+	}
 	for cause, kind := range moveProblems {
 		if errors.Is(err, cause) {
 			return kind.With("%s %.80q cannot move to %s: %v", q.Collection, q.ID, in.To, err)
@@ -58,12 +65,12 @@ func (s *Server) move(c *call) error {
 		}
 		return *answer.Body
 	}
-	return c.reply(model.Moved{From: q.Space, To: in.To, Left: cursor(q.Space, done.Left), Arrived: cursor(in.To, done.Arrived)})
+	return c.reply(model.Moved{From: q.Space, To: in.To, Left: cursor(q.Space, done.Left), Arrived: cursor(in.To, done.Arrived), CutOff: in.CutOff})
 }
 
 var moveProblems = map[error]model.Kind{
 	routing.ErrNoRecord: model.NoRecord, routing.ErrHasParent: model.Refused, routing.ErrIDTaken: model.IDTaken,
-	routing.ErrTooLarge: model.TooLarge, routing.ErrTooManyItems: model.TooLarge, routing.ErrOverQuota: model.Refused,
+	routing.ErrTooLarge: model.TooLarge, routing.ErrOverQuota: model.Refused,
 }
 
 // holdMoves holds moves back for a few seconds, so that a backup can catch up with them.

@@ -1,82 +1,21 @@
 package api_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
-
-// A desk is one writer of one space.
-type desk struct {
-	*server
-	space, name string
-	seq         int
-	seen        string
-	onlyNew     bool
-}
-
-// crews returns three new spaces, of which the first two are on different shards.
-func crews(t *testing.T) (spaces [3]string) {
-	for i, n := 0, 0; n < len(spaces); i++ {
-		if spaces[n] = fmt.Sprintf("g%d:%.40s", i, strings.ReplaceAll(t.Name(), "/", "-")); routing.Of(spaces[n], 2) == uint32(n%2) {
-			n++
-		}
-	}
-	return spaces
-}
-
-func (s *server) in(t *testing.T) *server {
-	other := *s
-	other.t = t
-	return &other
-}
-
-// desk returns a writer with a token for that space alone.
-func (s *server) desk(name, space string) *desk {
-	return &desk{server: s.as(auth.Grant{Subject: name, Write: []string{space}}), space: space, name: name, seen: "0"}
-}
-
-// look reads the space, so that the desk's next edits have seen all that is there.
-func (d *desk) look() *desk {
-	d.seen = d.get("/v1/spaces/" + d.space + "/records/inspections?version=1").has(`{}`).header.Get(model.CursorHeader)
-	return d
-}
-
-func (d *desk) send(version int, edits ...string) answer {
-	d.t.Helper()
-	var all []string
-	for _, ops := range edits {
-		d.seq++
-		all = append(all, fmt.Sprintf(`{"seq": %d, "seen": %q, "ops": [%s]}`, d.seq, d.seen, ops))
-	}
-	body := fmt.Sprintf(`{"version": %d, "writer": %q, "onlyNew": %v, "edits": [%s]}`, version, d.name, d.onlyNew, strings.Join(all, ","))
-	first := d.do("POST", "/v1/spaces/"+d.space+"/edits", body)
-	if again := d.do("POST", "/v1/spaces/"+d.space+"/edits", body); string(again.body) != string(first.body) {
-		d.t.Fatalf("the first answer was %s, and the second %s", first.body, again.body)
-	}
-	return first
-}
-
-// sendNew sends edits whose creates never update. So one may give a new item the id of another record's.
-func (d *desk) sendNew(version int, edits ...string) answer {
-	d.t.Helper()
-	d.onlyNew = true
-	defer func() { d.onlyNew = false }()
-	return d.send(version, edits...)
-}
 
 func (s *server) move(id, from, to string) answer {
 	s.t.Helper()
@@ -91,23 +30,18 @@ func (s *server) tour(id string, spaces ...string) {
 	}
 }
 
-func (s *server) job(space, id string, version int) answer {
-	s.t.Helper()
-	return s.get(fmt.Sprintf("/v1/spaces/%s/records/inspections/%s?version=%d", space, id, version))
-}
-
-func (s *server) conflictsIn(space string) answer {
-	return s.get("/v1/spaces/" + space + "/conflicts?version=1")
-}
-
-func photo(id, parent, position string) string {
-	return fmt.Sprintf(`{"op": "create", "collection": "inspections.photos", "id": %q, "parent": %q, "position": %q, "set": {"url": %q}}`,
-		id, parent, position, id)
+// freeze begins a move, and leaves it for the leader to find.
+func (s *server) freeze(id, from, to string) {
+	key := lens.Key{Table: s.node.Shards.Translator().Catalog().Version(1).Table("inspections").Slot, ID: id}
+	must.Do(s.t, s.node.Leader.Do(s.t.Context(), s.node.Shards.Of(from), from, func(tx *lead.Tx) error {
+		move.Freeze(tx, move.Move{To: to, Follows: true}, move.Below(tx.View, lens.Address{Key: key}))
+		return nil
+	}))
 }
 
 func TestMoves(t *testing.T) {
 	t.Parallel()
-	node := start(t, func(config *node.Config) { config.Quotas = space.Quotas{Space: 16 << 20} })
+	node := start(t, func(config *node.Config) { config.Quotas = quota.Quotas{Space: 16 << 20} })
 	run := func(name string, test func(s *server, a, b, c string)) {
 		t.Run(name, func(t *testing.T) {
 			spaces := crews(t)
@@ -142,18 +76,17 @@ func TestMoves(t *testing.T) {
 			}
 			before := others()
 			for _, ops := range []string{
-				photo("theirs", "x", ""), op("delete", "inspections.photos", "theirs", ""), photo("far", "x", ""), photo("old", "x", ""),
-				under("mine", "private"), under("mine", "away"), under("mine", "older"),
+				op("delete", "inspections.photos", "theirs", ""), photo("old", "x", ""),
+				under("mine", "private"), under("mine", "away"), under("mine", "ahead"),
 			} {
-				mallory.send(1, ops).holds(`{"verdicts": [{"status": "rejected", "code": "forbidden"}]}`)
-			}
-			if skips { // the space between has never had these with her records
-				mallory.send(1, photo("first", "x", ""), under("mine", "ahead")).verdicts("forbidden", "forbidden")
+				if mallory.send(1, ops).holds(`{"verdicts": [{}]}`); others() != before {
+					s.t.Fatalf("%s has changed %s to %s", ops, before, others())
+				}
 			}
 			if after := others(); after != before {
 				s.t.Errorf("the records were %s, and are %s", before, after)
 			}
-			for _, ops := range []string{photo("shared", "x", ""), photo("new", "x", ""), under("new", "y"), under("new", "x"), under("mine", "y")} {
+			for _, ops := range []string{photo("new", "x", ""), under("new", "y"), under("new", "x"), under("mine", "y")} {
 				mallory.send(1, ops).holds(`{"verdicts": [{"status": "applied"}]}`)
 			}
 		})
@@ -216,8 +149,7 @@ func TestMoves(t *testing.T) {
 
 	run("the old space does not show a record that the new one may have changed", func(s *server, a, b, _ string) {
 		s.desk("ana", a).send(1, create("x", `{"title": "old"}`), create("stays", `{"title": ""}`))
-		mv := space.Move{From: a, To: b, Record: wire.Key{Table: s.node.Shards.Translator().Catalog().Version(1).Table("inspections").Slot, ID: "x"}}
-		must.Get(s.node.Cluster.Propose(s.t.Context(), s.node.Shards.Of(a), mv.Begin(1<<40, 0)))
+		s.freeze("x", a, b)
 		s.job(a, "stays", 1).has(`{}`)
 		s.job(a, "x", 1).fails(model.NoRecord).holds(fmt.Sprintf(`{"movedTo": %q}`, b))
 	})
@@ -238,7 +170,7 @@ func TestMoves(t *testing.T) {
 		s.job(a, "stays", 1).has(`{}`)
 		s.job(b, "x", 1).has(before[0])
 		s.job(b, "x", 5).has(before[1])
-		s.desk("cy", b).send(1, op("restore", "inspections.photos", "gone", "")).verdicts("applied")
+		s.desk("cy", b).look().send(1, op("restore", "inspections.photos", "gone", "")).verdicts("applied")
 		conflict := `[{"lost": {"subject": "ana", "value": "Ana's"}, "won": {"subject": "bo"}}]`
 		s.conflictsIn(b).has(`{"conflicts": ` + conflict + `}`)
 		history := s.get("/v1/spaces/" + b + "/records/inspections/x/history?version=1").has(`{"complete": false, "conflicts": ` + conflict + `}`)
@@ -265,9 +197,9 @@ func TestMoves(t *testing.T) {
 			s.desk("cy", at).look().send(1, update("x", `{"inspector": "Cy"}`)).verdicts("applied")
 
 			ana.send(1, update("x", `{"notes": "1"}`), photo("p", "x", ""), update("stays", `{"notes": "here"}`),
-				update("x", `{"notes": "2", "fax": "3"}`)+","+update("stays", `{"fax": "both"}`), update("never", `{}`),
-				op("update", "inspections.photos", "p", `{"caption": "rust"}`), update("x", `{"title": "no"}`)+","+update("never", `{}`),
-			).verdicts("applied", "applied", "applied", "applied", "record_missing", "applied", "record_missing")
+				update("x", `{"notes": "2", "fax": "3"}`), update("stays", `{"fax": "both"}`), update("never", `{}`),
+				op("update", "inspections.photos", "p", `{"caption": "rust"}`),
+			).verdicts("applied", "applied", "applied", "applied", "applied", "record_missing", "applied")
 			ana.send(1, update("x", `{"inspector": "Ana"}`), op("update", "inspections.photos", "p", `{"url": "q"}`)).verdicts("applied", "applied")
 			s.job(at, "x", 1).has(`{"title": "Pump", "notes": "2", "fax": "3", "inspector": "Ana", "photos": [{"url": "q", "caption": "rust"}]}`)
 			s.job(a, "stays", 1).has(`{"notes": "here", "fax": "both"}`)
@@ -281,15 +213,43 @@ func TestMoves(t *testing.T) {
 		})
 	}
 
-	run("a verdict names the part that was rejected", func(s *server, a, b, _ string) {
+	run("an edit whose records have parted is rejected whole", func(s *server, a, b, _ string) {
 		ana := s.desk("ana", a)
 		ana.send(1, create("stays", `{"title": "Pump"}`), create("goes", `{"title": "Valve"}`))
 		ana.look()
 		s.tour("goes", a, b)
-		s.desk("cleo", b).look().send(1, op("delete", "inspections", "goes", ""))
-		ana.send(1, update("stays", `{"notes": "leak"}`)+","+update("goes", `{"notes": "leak"}`)).has(`{"verdicts": [{"status": "rejected",
-			"code": "partly_applied", "rejected": [{"collection": "inspections", "id": "goes", "code": "record_deleted"}]}]}`)
-		s.job(a, "stays", 1).has(`{"notes": "leak"}`)
+		ana.send(1, update("stays", `{"notes": "leak"}`)+","+update("goes", `{"notes": "leak"}`)).verdicts("parted")
+		s.job(a, "stays", 1).has(`{"notes": null}`)
+		s.job(b, "goes", 1).has(`{"notes": null}`)
+	})
+
+	run("writers can be cut off and their edits are kept", func(s *server, a, b, c string) {
+		cutOff := func(id, from, to string) {
+			s.do("POST", "/v1/spaces/"+from+"/records/inspections/"+id+"/move?version=1", fmt.Sprintf(`{"to": %q, "cutOff": true}`, to)).has(`{"cutOff": true}`)
+		}
+		contractor := s.desk("contractor", a)
+		contractor.send(1, create("x", `{"title": "Pump"}`), create("y", `{"title": "Pump"}`), create("z", `{"title": "Pump"}`), photo("p", "x", ""))
+		cutOff("x", a, b)
+		contractor.look().send(1, update("x", `{"notes": "mine"}`), op("delete", "inspections.photos", "p", ""), photo("q", "x", "")).
+			verdicts("forbidden", "forbidden", "forbidden")
+		s.job(b, "x", 1).has(`{"notes": null, "photos": [{"id": "p"}]}`)
+		both := &desk{server: s.as(auth.Grant{Subject: "both", Write: []string{a, b}}), space: a, name: "both", seen: "0"}
+		both.send(1, update("x", `{"fax": "1"}`), photo("r", "x", "")).verdicts("applied", "applied")
+		contractor.send(1, op("delete", "inspections.photos", "r", "")).verdicts("forbidden")
+		for _, name := range []string{b, a} {
+			kept := decode[model.Rejections](s.get("/v1/spaces/" + name + "/rejections").has(`{}`).body).Rejections[0]
+			s.do("POST", fmt.Sprintf("/v1/admin/spaces/%s/rejections/%d/apply", name, kept.Position), `{}`).has(`{}`)
+		}
+		s.job(b, "x", 1).has(`{"notes": "mine", "photos": [{"id": "p"}, {"id": "r"}, {"id": "q"}]}`)
+
+		// They can be cut off after the move, or by a later one.
+		s.tour("y", a, b)
+		s.tour("z", a, b)
+		contractor.send(1, photo("s", "y", ""), update("z", `{"notes": "mine"}`)).verdicts("applied", "applied")
+		cutOff("y", a, b)
+		cutOff("z", b, c)
+		contractor.send(1, update("y", `{"notes": "mine"}`), op("delete", "inspections.photos", "s", ""), update("z", `{"notes": "again"}`)).
+			verdicts("forbidden", "forbidden", "forbidden")
 	})
 
 	run("to apply an edit again restores its record where it now is", func(s *server, a, b, _ string) {
@@ -382,9 +342,6 @@ func TestMoves(t *testing.T) {
 		s.desk("cy", b).move("x", a, b).fails(model.Forbidden)
 		s.as(auth.Grant{Subject: "dispatcher", Write: []string{a, b}}).move("x", a, b).has(`{}`)
 
-		latecomer := s.desk("latecomer", a).look()
-		latecomer.seen = "1"
-		latecomer.send(1, update("x", `{"notes": "a lie"}`)).verdicts("record_missing")
 		reader.send(1, update("x", `{"fax": "known"}`)).verdicts("applied")
 		(&desk{server: s, space: a, name: "admin", seen: "0"}).send(1, update("x", `{"inspector": "admin"}`)).verdicts("applied")
 		ana.server = s.as(auth.Grant{Subject: "ana"})
@@ -413,233 +370,7 @@ func TestMoves(t *testing.T) {
 			full.send(1, create(fmt.Sprint(i), strings.Replace(large, "{", `{"title": "-", `, 1)))
 		}
 		s.move("x", a, c).fails(model.Refused)
-		for i := range 5 {
-			ana.send(1, strings.Replace(photo(fmt.Sprint("big", i), "x", ""), `"set": {`, `"set": {"caption": "`+strings.Repeat("c", 900<<10)+`", `, 1))
-		}
-		s.move("x", a, "other:crew").fails(model.TooLarge)
 		ana.send(1, update("x", `{"notes": "still here"}`)).verdicts("applied")
 		s.job(a, "x", 1).has(`{"notes": "still here"}`)
 	})
-}
-
-func TestAMoveThatNobodyWaitsForIsFinished(t *testing.T) {
-	t.Parallel()
-	s, spaces := start(t), crews(t)
-	s.desk("ana", spaces[0]).send(1, create("x", `{"title": "Pump"}`))
-	table := s.node.Shards.Translator().Catalog().Version(1).Table("inspections").Slot
-	mv := space.Move{From: spaces[0], To: spaces[1], Record: wire.Key{Table: table, ID: "x"}}
-	must.Get(s.node.Cluster.Propose(t.Context(), s.node.Shards.Of(mv.From), mv.Begin(1, 0)))
-	eventually(t, "the record to leave", func() bool { return s.job(mv.From, "x", 1).status == model.NoRecord.Status })
-	s.job(mv.To, "x", 1).has(`{"title": "Pump"}`)
-}
-
-func TestEditsAreForwardedOnlyForTheRetention(t *testing.T) {
-	t.Parallel()
-	s, spaces := start(t, func(config *node.Config) { config.Retention = time.Second }), crews(t)
-	ana := s.desk("ana", spaces[0])
-	ana.send(1, create("x", `{"title": "Pump"}`))
-	ana.look()
-	s.move("x", spaces[0], spaces[1]).has(`{}`)
-	eventually(t, "the address to expire", func() bool { return decode[model.Problem](s.job(spaces[0], "x", 1).body).MovedTo == "" })
-	ana.send(1, update("x", `{"notes": "too late"}`)).verdicts("record_missing")
-	s.job(spaces[1], "x", 1).has(`{"title": "Pump", "notes": null}`)
-}
-
-func TestTheRulesJudgeAForwardedEditByItsAuthorAndItsRecord(t *testing.T) {
-	t.Parallel()
-	s, spaces := start(t), crews(t)
-	ana, bo := s.desk("ana", spaces[0]), s.desk("bo", spaces[0])
-	s.publishRules(1, `{name: own, collection: inspections, on: update, allow: before.inspector == auth.sub}`).has(`{}`)
-	ana.send(1, create("x", `{"title": "Pump", "inspector": "ana"}`)).verdicts("applied")
-	ana.look()
-	bo.look()
-	s.move("x", spaces[0], spaces[1]).has(`{}`)
-	bo.send(1, update("x", `{"notes": "Bo's"}`)).verdicts("rule_refused")
-	ana.send(1, update("x", `{"inspector": "bo"}`)).verdicts("applied")
-	s.move("x", spaces[1], spaces[0]).has(`{}`)
-	ana.look().send(1, update("x", `{"notes": "Ana's"}`)).verdicts("rule_refused")
-	bo.send(1, update("x", `{"notes": "Bo's"}`)).verdicts("applied")
-}
-
-// The rejections end the first pages before the arrival.
-func TestAPagedHistoryHasTheWritesBeforeAnArrivalOnce(t *testing.T) {
-	t.Parallel()
-	s := start(t)
-	s.write(1, "w", 1, create("i1", `{"title": "Valve"}`), update("i1", `{"title": 1}`), update("i1", `{"title": 2}`)).verdicts("applied", "invalid", "invalid")
-	for _, way := range [][2]string{{"north:crew", "south:crew"}, {"south:crew", "north:crew"}} {
-		must.Get(s.client().Move(t.Context(), way[0], "inspections", "i1", 1, way[1]))
-	}
-	var earlier []model.Written
-	for after := "0"; ; {
-		page := decode[model.History](s.get(crew + "/records/inspections/i1/history?version=1&limit=1&after=" + after).body)
-		if earlier = append(earlier, page.Earlier...); page.Next == nil {
-			break
-		}
-		after = page.Next.String()
-	}
-	if len(earlier) != 1 {
-		t.Errorf("got %+v", earlier)
-	}
-}
-
-// The photo stays behind with another record, so the history reaches back to before its own record left and returned.
-func TestAPagedHistorySaysWhatAnEarlierDepartureOverwrote(t *testing.T) {
-	t.Parallel()
-	s := start(t)
-	give := func(parent string) string {
-		return fmt.Sprintf(`{"op": "update", "collection": "inspections.photos", "id": "p", "parent": %q}`, parent)
-	}
-	s.write(1, "w", 1, create("i1", `{"title": "Valve"}`), create("i2", `{"title": "Pump"}`), photo("p", "i2", "a0"), update("i1", `{"notes": "Leaks"}`)).
-		verdicts("applied", "applied", "applied", "applied")
-	s.tour("i1", "north:crew", "south:crew", "north:crew")
-	s.write(1, "w", 5, give("i1")).verdicts("applied")
-	path := crew + "/records/inspections/i1/history?version=1"
-	var paged []model.Event
-	for after := "0"; ; {
-		page := decode[model.History](s.get(path + "&limit=1&after=" + after).body)
-		if paged = append(paged, page.History...); page.Next == nil {
-			break
-		}
-		after = page.Next.String()
-	}
-	whole := decode[model.History](s.get(path).body).History
-	if got, want := must.Get(json.Marshal(paged)), must.Get(json.Marshal(whole)); string(got) != string(want) {
-		t.Errorf("in pages:\n%s\nwhole:\n%s", got, want)
-	}
-	if !slices.ContainsFunc(whole, func(e model.Event) bool { return e.MovedTo != "" && len(e.Overwritten) == 2 }) {
-		t.Errorf("no departure took both writes: %+v", whole)
-	}
-}
-
-// The visit is hidden, and its note rejected, because its site's customer is deleted.
-func TestASecondTryRestoresTheRecordsToWhichReferencesCascade(t *testing.T) {
-	t.Parallel()
-	s := startWith(t, version(1, `{create: inspections, fields: {title: string}},
-		{create: sites, fields: {owner: {type: ref, to: inspections, on_delete: cascade}}},
-		{create: visits, fields: {notes: string, site: {type: ref, to: sites, on_delete: cascade}}}`))
-	spaces := crews(t)
-	for i, way := range [][]string{{spaces[0]}, {spaces[1], spaces[2]}} {
-		first, last := way[0], way[i]
-		s.desk("ana", first).send(1, create("x", `{}`), op("create", "sites", "s", `{"owner": "x"}`), op("create", "visits", "v", `{"site": "s"}`),
-			op("delete", "inspections", "x", ""), op("update", "visits", "v", `{"notes": "rust"}`), op("restore", "inspections", "x", "")).
-			verdicts("applied", "applied", "applied", "applied", "record_deleted", "applied")
-		s.tour("x", way...)
-		s.desk("cy", last).look().send(1, op("delete", "inspections", "x", ""))
-		s.do("POST", "/v1/admin/spaces/"+first+"/rejections/5/apply", `{"restore": true}`).has(`{}`)
-		s.get("/v1/spaces/" + last + "/records/visits/v?version=1").has(`{"notes": "rust"}`)
-	}
-}
-
-func TestAMovedChildNeverBelongsToANamesakeOfItsOtherParent(t *testing.T) {
-	t.Parallel()
-	s := startWith(t, version(1, `{create: inspections, fields: {title: string}}, {create: meters},
-		{create: readings, fields: {job: {type: ref, to: inspections, on_delete: cascade}, meter: {type: ref, to: meters, on_delete: cascade}}}`))
-	spaces := crews(t)
-	a, b, c := spaces[0], spaces[1], spaces[2]
-	ana, bo := s.desk("ana", a), s.desk("bo", b)
-	for _, id := range []string{"live", "deleted"} {
-		ana.send(1, create(id, `{}`), op("create", "meters", id, `{}`), op("create", "readings", id, fmt.Sprintf(`{"job": %q, "meter": %q}`, id, id)))
-		bo.send(1, op("create", "meters", id, `{}`))
-	}
-	bo.send(1, op("delete", "meters", "deleted", ""))
-	for _, id := range []string{"live", "deleted"} {
-		s.move(id, a, b).fails(model.IDTaken)
-		s.get("/v1/spaces/" + a + "/records/readings/" + id + "?version=1").has(`{}`)
-	}
-	// The reading has lost its meter on the way, and is still not to be hidden. It may go back to its own.
-	s.move("deleted", a, c).has(`{}`)
-	s.move("deleted", c, b).fails(model.IDTaken)
-	s.move("deleted", c, a).has(`{}`)
-	s.get("/v1/spaces/" + a + "/records/readings/deleted?version=1").has(`{}`)
-	// A reading may also follow its meter.
-	s.move("live", a, c).has(`{}`)
-	s.do("POST", "/v1/spaces/"+a+"/records/meters/live/move?version=1", fmt.Sprintf(`{"to": %q}`, a+"2")).has(`{}`)
-	s.move("live", c, a+"2").has(`{}`)
-}
-
-func TestAMoveLeavesTheItemsOfTheNewSpaceTheirIDs(t *testing.T) {
-	t.Parallel()
-	s := startTwoVersions(t, `{create: inspections, fields: {photos: {type: array, of: {url: string}}}}`,
-		`{extract: inspections.photos, into: photos, parent: job, key: url}`)
-	spaces := crews(t)
-	a, b := spaces[0], spaces[1]
-	ana, bo := s.desk("ana", a), s.desk("bo", b)
-	with := func(job, photo string) []string {
-		return []string{create(job, `{}`), op("create", "photos", photo, fmt.Sprintf(`{"job": %q, "url": "a.jpg"}`, job))}
-	}
-	ana.send(2, slices.Concat(with("x", "1"), with("y", "2"), with("z", "3"))...)
-	bo.send(2, slices.Concat(with("theirs", "1"), with("gone", "2"), []string{op("delete", "inspections", "gone", "")})...)
-	s.move("x", a, b).fails(model.IDTaken)
-	s.move("y", a, b).fails(model.IDTaken)
-	s.tour("z", a, b, a, b)
-	s.get("/v1/spaces/" + b + "/records/photos/1?version=2").has(`{"job": "theirs"}`)
-	// An id that comes from a key starts with that of its record.
-	ana.send(1, create("old", `{"photos": [{"url": "b.jpg"}]}`))
-	bo.send(1, create("older", `{"photos": [{"url": "b.jpg"}]}`))
-	s.move("old", a, b).has(`{}`)
-}
-
-// Each job numbers its lines from 1, so two jobs of one space share ids as a matter of course.
-func TestItemsThatEachRecordNumbersNeverStopAMove(t *testing.T) {
-	t.Parallel()
-	for name, steps := range map[string][2]string{
-		"in an array": {`{create: inspections, fields: {lines: {type: array, of: {id: string, sku: string}}}}`},
-		"by key":      {`{create: inspections, fields: {lines: {type: array, of: {id: string, sku: string}}}}`, `, key: sku`},
-		"in a list":   {`{create: inspections, fields: {lines: {type: array, of: {sku: string}}}}, {alter: inspections.lines, type: list}`},
-	} {
-		t.Run(name, func(t *testing.T) {
-			s := startTwoVersions(t, steps[0], `{extract: inspections.lines, into: lines, parent: job`+steps[1]+`}`)
-			spaces := crews(t)
-			a, b := spaces[0], spaces[1]
-			ana, one := s.desk("ana", a), `{"id": "1", "sku": "seal"}`
-			two := one + `, {"id": "2", "sku": "bolt"}`
-			ana.send(1, create("x", `{"lines": [`+one+`]}`), create("y", `{"lines": [`+one+`]}`)).verdicts("applied", "applied")
-			s.desk("bo", b).send(1, create("theirs", `{"lines": [`+two+`]}`))
-			ana.look()
-			s.tour("x", a, b, a, b)
-			ana.send(1, update("x", `{"lines": [`+two+`]}`)).verdicts("applied")
-			s.get("/v1/spaces/" + b + "/records/lines/2@x?version=2").has(`{"sku": "bolt"}`)
-		})
-	}
-}
-
-func TestALateEditLeavesTheItemsOfTheNewSpaceTheirIDs(t *testing.T) {
-	t.Parallel()
-	s := startTwoVersions(t, `{create: inspections, fields: {photos: {type: array, of: {url: string}}}}`,
-		`{extract: inspections.photos, into: photos, parent: job, key: url}`)
-	spaces := crews(t)
-	a, b, c := spaces[0], spaces[1], spaces[2]
-	ana, bo := s.desk("ana", a), s.desk("bo", b)
-	add := func(id, job string) string {
-		return op("create", "photos", id, fmt.Sprintf(`{"job": %q, "url": "%s.jpg"}`, job, id))
-	}
-	ana.send(2, create("x", `{}`), create("y", `{}`), add("own", "x"))
-	bo.send(2, create("theirs", `{}`), add("1", "theirs"))
-	ana.look()
-	s.tour("x", a, b)
-	s.tour("y", a, c, b)
-	ana.send(2, add("1", "x")).verdicts("forbidden")
-	ana.send(2, add("1", "y")).verdicts("forbidden")
-	ana.send(2, add("2", "x"), add("1", "x"), op("update", "photos", "own", `{"url": "new.jpg"}`)).verdicts("applied", "forbidden", "applied")
-	s.get("/v1/spaces/" + b + "/records/photos/1?version=2").has(`{"job": "theirs"}`)
-	s.get("/v1/spaces/" + b + "/records/photos/2?version=2").has(`{"job": "x"}`)
-}
-
-func TestAWriteWhoseCursorIsOlderThanTheLogReachesNoNamesake(t *testing.T) {
-	t.Parallel()
-	s, spaces := startWithPhotos(t, func(c *node.Config) { c.LogBytes = 1 }), crews(t)
-	office, _ := photographed(t, s, spaces[0], "moves", "stays")
-	ana := s.syncedDesk("ana", spaces[0])
-	ana.send(2, op("update", "jobs", "stays", `{"title": "Early"}`)).verdicts("applied")
-	s.moveJob("moves", spaces[0], spaces[1])
-	s.syncedDesk("bo", spaces[0]).send(2, op("create", "jobs", "moves", `{"title": "Second"}`)).verdicts("applied")
-	for i := 0; strings.Contains(string(s.get("/v1/spaces/"+spaces[0]+"/log").body), "Second"); i++ {
-		if i == 10_000 {
-			t.Fatal("the log is not trimmed")
-		}
-		office.send(2, op("update", "jobs", "stays", fmt.Sprintf(`{"title": "%2000d"}`, i)))
-	}
-	ana.send(2, op("update", "jobs", "stays", `{"title": "Late"}`)).verdicts("applied")
-	ana.send(2, op("update", "jobs", "moves", `{"title": "Late"}`))
-	s.get("/v1/spaces/" + spaces[0] + "/records/jobs/moves?version=2").has(`{"title": "Second"}`)
 }

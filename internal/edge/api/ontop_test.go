@@ -50,13 +50,17 @@ func TestAnEditHoldsNothingOfARejectedOneInItsRequest(t *testing.T) {
 						office.look()
 					}
 					office.send(c.version, write(c.start, c.first)+","+fault, write(c.first, c.second)).verdicts(code, "applied")
-					if c.field == "codes" && code == "invalid" && !hasCursor {
+					if c.field == "codes" && !hasCursor {
 						// Nothing shows that the program had seen Ana's array, so it replaces that, as a conflict.
 						s.conflictsIn(space).has(`{"conflicts": [{}]}`)
 						return
 					}
 					s.job(space, "j", c.version).has(fmt.Sprintf(`{%q: %s}`, c.field, c.want))
-					s.conflictsIn(space).has(`{"conflicts": []}`)
+					if c.field == "used" { // nothing says whether 111 was meant as a figure, or as one more
+						s.conflictsIn(space).has(`{"conflicts": [{"lost": {"value": 111}}]}`)
+					} else {
+						s.conflictsIn(space).has(`{"conflicts": []}`)
+					}
 				})
 			}
 		}

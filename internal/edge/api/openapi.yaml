@@ -135,7 +135,16 @@ paths:
         required: true
         content:
           application/json:
-            schema: { type: object, required: [to], properties: { to: { type: string, example: "north:crew-9" } } }
+            schema:
+              type: object
+              required: [to]
+              properties:
+                to: { type: string, example: "north:crew-9" }
+                cutOff:
+                  type: boolean
+                  description: >
+                    Reject as forbidden, and keep, the later edits of those who may write to the old space and not to the
+                    record's. It also works on a record that has already gone there.
       responses:
         "200":
           description: The record has left the one space, and is in the other.
@@ -149,6 +158,7 @@ paths:
                   to: { type: string }
                   left: { $ref: "#/components/schemas/Cursor" }
                   arrived: { $ref: "#/components/schemas/Cursor" }
+                  cutOff: { type: boolean }
         default: *problem
 
   /v1/spaces/{space}/known/{collection}:
@@ -192,6 +202,7 @@ paths:
               type: object
               properties:
                 reserve: { type: boolean, description: Erase the id even if the space has no trace of it. }
+                home: { type: string, description: From the list of erasures. The erasure then spares any other record that has the id in the space. }
                 childless: { type: boolean, description: Refuse if the record has a child that would go with it. }
                 spared: { type: array, items: { type: string }, description: From the list of erasures. With childless these items count as children. }
       responses:
@@ -506,7 +517,8 @@ paths:
                         id: { type: string }
                         subject: { type: string }
                         time: { type: string, format: date-time }
-                        spared: { type: array, items: { type: string }, description: Hashes of the ids of the items that the record had given away. That of a derived id begins with a tilde. A minus sign before that says that the item has been erased. }
+                        home: { type: string, description: The space to which the record's create was sent. }
+                        spared: { type: array, items: { type: string }, description: Hashes of the ids of the items that the record had given away. }
         default: *problem
 
   /v1/admin/rules:
@@ -701,8 +713,6 @@ paths:
       description: >
         Apply each line and store its cursor together. The stream may break at any time; resume it with the
         last cursor of each space. The feed repairs the copy by itself after an amendment, a restore or a trimmed log.
-      parameters:
-        - $ref: "#/components/parameters/end"
       requestBody:
         required: true
         content:
@@ -767,7 +777,6 @@ paths:
       parameters:
         - $ref: "#/components/parameters/version"
         - { name: space, in: query, description: The default is every space., schema: { type: string } }
-        - $ref: "#/components/parameters/end"
       responses:
         "200":
           description: One record to a line.
@@ -806,6 +815,9 @@ paths:
                     type: object
                     description: By subject, the last Unix second in which a token that is now revoked was issued.
                     additionalProperties: { type: integer }
+                  setAsideBefore: &setAsideBefore
+                    type: integer
+                    description: The epoch that began with the last restore which set lost edits aside, if there was one.
         default: *problem
 
   /v1/admin/backup/{shard}:
@@ -822,7 +834,7 @@ paths:
   /v1/admin/moves/hold:
     post:
       operationId: holdMoves
-      summary: Hold moves and forwarded edits back for 5 s, so that a backup can catch up with them, or let them go on
+      summary: Keep moves from beginning for 5 s, so that a backup can catch up with them, or let them go on
       requestBody:
         content: &hold
           application/json:
@@ -921,7 +933,15 @@ paths:
         required: true
         content:
           application/json:
-            schema: { type: object, required: [backup], properties: { backup: *backup, catalog: *entries, revoked: *revoked } }
+            schema:
+              type: object
+              required: [backup]
+              properties:
+                backup: *backup
+                catalog: *entries
+                revoked: *revoked
+                setAside: { type: boolean, description: Hand the edits that the backup lacks back to their devices. }
+                setAsideBefore: *setAsideBefore
       responses: *restored
 
   /v1/admin/cluster:
@@ -1078,11 +1098,6 @@ components:
       in: query
       description: The `next` of the page before, or the last cursor received.
       schema: { type: string }
-    end:
-      name: end
-      in: query
-      description: Asks that a complete stream of lines end with an empty one. The header `Shapeshift-End` then says that it will.
-      schema: { type: string, enum: [empty-line] }
     cursor: { name: cursor, in: query, description: Another name for `after`., schema: { type: string } }
     limit:
       name: limit
@@ -1112,7 +1127,7 @@ components:
     Cursor: { type: string, description: A place in a space's log., example: 17.e1jtvqemy8fr.tmyc8g2kw }
     Next: { type: string, nullable: true, description: Pass it as `after`. Null on the last page. }
     Fields: { type: object, additionalProperties: true }
-    Code: { type: string, enum: [invalid, record_missing, record_deleted, record_erased, forbidden, too_large, overtaken, quota_exceeded, writer_forgotten, id_taken, rule_refused, rule_undecided, partly_applied] }
+    Code: { type: string, enum: [invalid, record_missing, record_deleted, record_erased, forbidden, too_large, overtaken, quota_exceeded, writer_forgotten, id_taken, rule_refused, rule_undecided, parted, conflict_closed, restored] }
 
     Problem:
       type: object
@@ -1150,17 +1165,26 @@ components:
           maxItems: 100000
           items:
             type: object
-            required: [seq, ops]
+            description: An edit has either ops or keep.
+            required: [seq]
             properties:
               seq: { type: integer, minimum: 1 }
               version: *version
               seen: { $ref: "#/components/schemas/Cursor" }
               ops: { type: array, maxItems: 4096, items: { $ref: "#/components/schemas/Op" } }
+              keep: { $ref: "#/components/schemas/Keep" }
+    Keep:
+      type: object
+      description: Settles a conflict for everybody.
+      required: [conflict, side]
+      properties:
+        conflict: { type: string, description: As the conflict is listed. }
+        side: { type: string, enum: [lost, won] }
     Op:
       type: object
       required: [op, collection, id]
       properties:
-        op: { type: string, enum: [create, update, delete, restore, purge, arrive, forward, erase], description: Only the server writes the last four. }
+        op: { type: string, enum: [create, update, delete, restore, purge, arrive, repair, erase], description: Only the server writes the last four. }
         collection: { type: string }
         id: { type: string }
         parent: { type: string, description: The record whose list holds this item. }
@@ -1178,16 +1202,6 @@ components:
         code: { $ref: "#/components/schemas/Code" }
         reason: { type: string }
         rule: { type: string, description: "The rule that stopped the edit, if one did." }
-        rejected:
-          type: array
-          description: If the code is partly_applied, the records whose ops were rejected. The edit's other ops are applied.
-          items:
-            type: object
-            required: [collection, id, code]
-            properties:
-              collection: { type: string }
-              id: { type: string }
-              code: { $ref: "#/components/schemas/Code" }
     Rejection:
       type: object
       required: [time, version, author, seq, count, code, reason]
@@ -1203,11 +1217,12 @@ components:
         code: { $ref: "#/components/schemas/Code" }
         reason: { type: string }
         rule: { type: string, description: "The rule that stopped the edit, if one did." }
-        position: { type: integer, description: Its place in the log. Forbidden and overtaken edits have none. }
+        position: { type: integer, description: Its place in the log. Forbidden edits have none. }
         ops:
           description: In its writer's words, and not necessarily valid. Absent if the edit is not kept.
           type: array
           items: { nullable: true }
+        keep: { $ref: "#/components/schemas/Keep" }
         raw: { type: string, format: byte, description: "The edit as it arrived, if `ops` may not show all of it." }
         reapplied: { type: integer, description: The position at which an admin has applied it since. }
 
@@ -1237,8 +1252,9 @@ components:
           written: { type: array, items: { $ref: "#/components/schemas/Write" } }
     Conflict:
       type: object
-      required: [kind, collection, id, fields, lost, won]
+      required: [conflict, kind, collection, id, fields, lost, won]
       properties:
+        conflict: { type: string, description: Names the conflict in an edit that settles it. }
         kind: { type: string, enum: [overwrite, delete] }
         collection: { type: string }
         id: { type: string }
@@ -1249,13 +1265,13 @@ components:
             - $ref: "#/components/schemas/Write"
             - properties:
                 set: { $ref: "#/components/schemas/Fields" }
-                omitted: { type: boolean, description: "The value is large, and a much smaller write left a doubt about its items." }
+                omitted: { type: boolean, description: "The side has values that are not given, as when the conflict is a guess at an item." }
         won: *side
         work:
           description: What the edit that lost to a delete wrote, in the words of its own version.
           type: array
           items: { $ref: "#/components/schemas/Op" }
-        rejected: { type: boolean, description: "The delete came first, so the work was rejected." }
+        rejected: { type: boolean, description: "The lost change has not been made, since the record did not have its item." }
 
     Origin:
       type: object
@@ -1276,6 +1292,7 @@ components:
             status: *verdict
             seen: { type: integer }
             ops: { type: array, items: { $ref: "#/components/schemas/Op" } }
+            keep: { $ref: "#/components/schemas/Keep" }
             rejection: { $ref: "#/components/schemas/Rejection" }
     Translated:
       nullable: true
@@ -1284,7 +1301,7 @@ components:
         - properties:
             untranslated: { $ref: "#/components/schemas/Untranslated" }
             inexact:
-              description: A lens may have needed a value that is both overwritten and trimmed.
+              description: The server no longer knows all that the record held before the op.
               type: boolean
             omitted:
               description: The edit is too costly to translate whole, so this op comes without its values. Read the record.

@@ -16,9 +16,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -86,7 +86,7 @@ func pastEpoch() error {
 }
 
 // ask runs a read on a shard, for no longer than a request may wait.
-func ask[Q, A any](ctx context.Context, s *Server, shard uint32, read space.Read[Q, A], question Q) (A, error) {
+func ask[Q, A any](ctx context.Context, s *Server, shard uint32, read query.Read[Q, A], question Q) (A, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.Wait)
 	defer cancel()
 	return routing.Ask(ctx, s.Shards, shard, read, question)
@@ -107,13 +107,10 @@ const firstMoveWait = 10 * time.Millisecond
 
 // askSpace runs a read of one space. The headers say when it was true, whatever it found.
 func askSpace[T any](
-	s *Server, c *call, read space.Read[reads.Question, reads.Answer[T]], q reads.Question,
+	s *Server, c *call, read query.Read[reads.Question, reads.Answer[T]], q reads.Question,
 ) (answer reads.Answer[T], _ error) {
 	c.tab.Settle() // the page before has been sent
-	if q.Payer = c.grant.Payer(); c.grant.CanWrite(q.Space) && !c.grant.Admin {
-		q.Writer = c.grant.Subject
-	}
-	q.Wait = s.Wait
+	q.Payer, q.Wait = c.grant.Payer(), s.Wait
 	ctx, cancel := context.WithTimeout(c.ctx, s.waitFor(&q))
 	defer cancel()
 	ask := func() error {
@@ -139,9 +136,6 @@ func askSpace[T any](
 		q.Patient = true
 		return askSpace(s, c, read, q)
 	}
-	if answer.Stranger {
-		s.Shards.Meet(ctx, q.Space, q.Writer)
-	}
 	if err := c.tab.Add(2 * answer.Size); err != nil { // the answer, and the body made from it
 		return reads.Answer[T]{}, err
 	}
@@ -162,7 +156,7 @@ func askSpace[T any](
 }
 
 // relay serves a read whose answer is the body.
-func relay[T any](s *Server, c *call, read space.Read[reads.Question, reads.Answer[T]], form form) error {
+func relay[T any](s *Server, c *call, read query.Read[reads.Question, reads.Answer[T]], form form) error {
 	q, err := s.question(c, form)
 	if err != nil {
 		return err

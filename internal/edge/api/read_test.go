@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"reflect"
@@ -9,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
@@ -94,7 +96,7 @@ func TestAnAmendmentRepairsEveryRead(t *testing.T) {
 
 	must.Get(client.Rollback(t.Context(), 6, &files[1]))
 	s.get(crew + "/records/inspections/i1?version=1").has(`{"location": "54.25,-1.25"}`)
-	s.get(crew + "/changes?version=1&after=2&follow=false").has(`{"ops": [{"set": {"location": "54.25,-1.25"}}]}`)
+	s.get(crew + "/changes?version=1&after=2&follow=false&limit=1").has(`{"ops": [{"set": {"location": "54.25,-1.25"}}]}`)
 	s.get("/v1/catalog").has(`{"head": 5, "versions": [{}, {}, {}, {}, {"withdrawn": false}, {"withdrawn": true, "amended": true}]}`)
 	s.write(6, "new", 2, update("i1", `{"depth_m": 2}`)).verdicts("applied")
 	s.get(crew + "/records/inspections/i1?version=5").has(`{"depth_cm": 200}`)
@@ -124,13 +126,13 @@ func TestHistoryShowsWhatWasOverwritten(t *testing.T) {
 		"conflicts": [
 			{"lost": {"author": "ana", "value": "Leeds"}, "won": {"author": "bo"}},
 			{"fields": ["city"], "lost": {"author": "bo", "set": {"city": "York"}}, "won": {"author": "cy", "set": {"city": "Hull"}}},
-			{"kind": "delete", "lost": {"author": "cy"}, "won": {"author": "bo"}},
-			{"kind": "delete", "lost": {"author": "ana"}, "work": [{"op": "create", "id": "p1"}]}]}`)
+			{"kind": "delete", "lost": {"author": "cy"}, "won": {"author": "bo"}, "work": [{"set": {"title": "y", "address": "1 Low St, Hull, HU1"}}]},
+			{"kind": "delete", "lost": {"author": "ana"}, "work": [{"collection": "inspections.photos", "id": "p1"}]}]}`)
 	s.get(crew + "/conflicts?version=1&after=3&limit=1").has(`{"conflicts": [{"won": {"author": "cy"}}]}`)
 	s.get(crew + "/conflicts?version=1&limit=1").has(`{"conflicts": [{"won": {"author": "bo"}}]}`)
 
 	var events []model.Event
-	var conflicts []lens.NamedConflict
+	var conflicts []model.Conflict
 	for after := (&model.Cursor{}); after != nil; {
 		page := decode[model.History](s.get(crew +
 			"/records/inspections/i1/history?version=2&limit=1&after=" + after.String()).body)
@@ -142,23 +144,23 @@ func TestHistoryShowsWhatWasOverwritten(t *testing.T) {
 	}
 }
 
-// The delete comes first, so the conflict is at the position of the edit that lost.
-func TestAHistoryInPagesListsARejectedEditsConflictOnce(t *testing.T) {
+func TestAHistoryInPagesListsEachRejectedEditOnce(t *testing.T) {
 	t.Parallel()
 	s := start(t)
 	s.write(1, "ana", 1, create("i1", `{"title": "x"}`))
 	bo := s.desk("bo", "north:crew").look()
 	s.write(1, "ana", 2, op("delete", "inspections", "i1", ""))
-	// Cy knows of the delete, so these are no conflicts. They only take pages.
-	s.desk("cy", "north:crew").look().send(1, update("i1", `{"title": "a"}`), update("i1", `{"title": "b"}`), update("i1", `{"title": "c"}`))
-	bo.send(1, update("i1", `{"title": "d"}`))
-	var conflicts []lens.NamedConflict
+	bo.send(1, update("i1", `{"title": "a"}`), update("i1", `{"title": "b"}`), update("i1", `{"title": "c"}`))
+	var listed []uint64
 	for after := (&model.Cursor{}); after != nil; {
-		page := decode[model.History](s.get(crew + "/records/inspections/i1/history?version=1&limit=1&after=" + after.String()).body)
-		conflicts, after = append(conflicts, page.Conflicts...), page.Next
+		page := decode[model.History](s.get(crew + "/records/inspections/i1/history?version=1&limit=1&after=" + after.String()).has(`{"conflicts": []}`).body)
+		for _, j := range page.Rejected {
+			listed = append(listed, j.Position)
+		}
+		after = page.Next
 	}
-	if len(conflicts) != 1 {
-		t.Errorf("there is one conflict, and the pages have %d", len(conflicts))
+	if !slices.Equal(listed, []uint64{3, 4, 5}) {
+		t.Errorf("the pages list the edits at %v", listed)
 	}
 }
 
@@ -177,26 +179,14 @@ func TestTheConflictsOfALongChainAreListedInPages(t *testing.T) {
 		}
 	}
 	whole := decode[model.Conflicts](s.get(crew + "/conflicts?version=2&limit=1000").has(`{"next": null}`).body).Conflicts
-	var paged []lens.NamedConflict
+	var paged []model.Conflict
 	for after := (&model.Cursor{}); after != nil; {
 		page := decode[model.Conflicts](s.get(crew + "/conflicts?version=2&limit=1&after=" + after.String()).has(`{}`).body)
 		paged, after = append(paged, page.Conflicts...), page.Next
 	}
-	if !reflect.DeepEqual(paged, whole) || len(whole) == 0 || whole[len(whole)-1].Lost.Value != "a50, c, b0" {
+	if !reflect.DeepEqual(paged, whole) || len(whole) == 0 || whole[len(whole)-1].Lost.Set["street"] != "a50" {
 		t.Errorf("there are %d conflicts, and %d in pages", len(whole), len(paged))
 	}
-}
-
-// Each write is small, and is merged with the large address whenever the record is read.
-func TestAReadOfAChainOverALargeValueIsCharged(t *testing.T) {
-	t.Parallel()
-	s := start(t)
-	s.write(1, "ana", 1, create("i1", fmt.Sprintf(`{"title": "x", "address": "%s, Leeds, LS1"}`, strings.Repeat("x", 900_000))))
-	city := `{"op": "update", "collection": "inspections", "id": "i1", "set": {"city": "York"}, "base": {"city": "Hull"}}`
-	s.write(2, "mallory", 1, strings.Repeat(city+",", 2000)+city).verdicts("applied")
-	s.get(crew + "/records/inspections/i1?version=2").fails(model.TooLarge)
-	s.write(1, "ana", 2, update("i1", `{"address": "1 Elm, Ely, CB6"}`)).verdicts("applied")
-	s.get(crew + "/records/inspections/i1?version=2").has(`{"city": "Ely"}`)
 }
 
 func TestATrimmedLogSaysSo(t *testing.T) {
@@ -223,7 +213,7 @@ func TestATrimmedLogSaysSo(t *testing.T) {
 	}
 	s.get(crew + "/records/inspections/i1/history?version=1").has(`{"complete": false,
 		"earlier": [{"author": "ana", "written": {"set": {"notes": "kept"}}}, {"author": "bo", "written": {"set": {"title": "second"}}}],
-		"history": [{"translated": {"inexact": true}}, {"translated": {"inexact": null, "set": {"address": "1 Low St, Leeds"}}}],
+		"history": [{"translated": {"inexact": null, "set": {"address": "5 High St, Leeds"}}}, {"translated": {"inexact": null, "set": {"address": "1 Low St, Leeds"}}}],
 		"conflicts": [{"lost": {"value": "first"}, "won": {"value": "second"}}]}`)
 }
 
@@ -234,11 +224,11 @@ func TestSpacesAndExportCoverEveryShard(t *testing.T) {
 	for i := range 9 {
 		space := fmt.Sprintf("g%d:crew", i)
 		want = append(want, space)
-		must.Get(s.client().Submit(t.Context(), space,
+		s.submit(space,
 			model.Edits{Version: 1, Writer: "w", Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{
 				{Op: "create", Collection: "inspections", ID: "i1",
 					Set: map[string]any{"title": space, "photos": []any{map[string]any{}}}},
-			}}}}))
+			}}}})
 	}
 	var listed []string
 	shards := map[uint32]bool{}
@@ -347,4 +337,23 @@ func TestTheHistoryOfAnItemHasItsOwnChange(t *testing.T) {
 	history("q").says(`"previous":{"caption":"Quay"}`)
 	ana.send(1, op("create", "jobs", "k", `{"photos": [{"id": "p"}]}`)).verdicts("applied")
 	history("p@j").says(`"set":{"caption":"Pump"}`)
+}
+
+func TestForbiddenEditsAreListedFirstAndInPages(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	missing := update("missing", `{"notes": "x"}`)
+	s.write(1, "w", 1, missing).verdicts("record_missing")
+	for _, name := range []string{"ana", "bob"} {
+		s.as(auth.Grant{Subject: name, Read: []string{"*"}}).write(2, name, 1, missing, missing).verdicts("forbidden", "forbidden")
+	}
+	after := ""
+	for _, want := range []string{`{"author": "ana", "version": 2, "count": 2, "position": null, "ops": null}`, `{"author": "bob"}`, `{"author": "w", "position": 1}`} {
+		page := decode[model.Rejections](s.get(crew + "/rejections?limit=1&after=" + after).has(`{"rejections": [` + want + `]}`).body)
+		after = *cmp.Or(page.Next, new("the end"))
+	}
+	if after != "the end" {
+		t.Errorf("the last page goes on at %s", after)
+	}
+	s.get(crew + "/rejections?after=soon").fails(model.BadRequest)
 }

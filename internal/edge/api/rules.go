@@ -8,7 +8,6 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/rules"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -51,7 +50,7 @@ func (s *Server) rules(c *call) error {
 		}
 		out.Rules = append(out.Rules, rule)
 	}
-	answered := survey(c.ctx, s, space.CountHeld, countedHeld, func(held map[string]int) {
+	answered := survey(c.ctx, s, reads.CountHeld, countedHeld, func(held map[string]int) {
 		total := 0
 		for _, count := range held {
 			total += count

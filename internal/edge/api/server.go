@@ -2,7 +2,7 @@
 // openapi.yaml describes it, and docs/http.md explains it.
 //
 // Any node answers. The package holds no data: it turns a request into a submission or a read,
-// which package shards takes to a replica. So it has three kinds of answer, and never confuses them:
+// which package routing takes to a replica. So it has three kinds of answer, and never confuses them:
 //
 //   - a verdict, on an edit. Whatever is wrong inside one edit is that edit's verdict, under its
 //     number, so that the edits behind it go on;
@@ -36,6 +36,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/pieces"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/trail"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/erasure"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/repair"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/feed"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
@@ -68,10 +70,14 @@ type Config struct {
 	Shards      *routing.Client
 	Hub         *feed.Hub
 	Files       *files.Service
+	Eraser      *erasure.Eraser
 	Verifier    auth.Verifier
 	Budget      *budget.Node
 	Trail       *trail.Trail
 	Revocations *revocation.List
+	Repairs     *repair.Sweeper
+	// Retention is how long the histories of records are kept.
+	Retention time.Duration
 	// Ready returns nil once the node should be sent traffic.
 	Ready   func() error
 	Logger  *slog.Logger
@@ -162,8 +168,8 @@ func (s *Server) routes() []route {
 		{get, "/v1/spaces/{space}/records/{collection}/{id}", reader, s.formed(s.record)},
 		{get, "/v1/spaces/{space}/records/{collection}/{id}/history", reader, s.formed(s.history)},
 		{post, "/v1/spaces/{space}/records/{collection}/{id}/move", reader, s.formed(s.move)},
-		{post, "/v1/spaces/{space}/known/{collection}", reader, s.formed(s.known)},
 		{post, "/v1/spaces/{space}/records/{collection}/{id}/erase", operator, s.formed(s.erase)},
+		{post, "/v1/spaces/{space}/known/{collection}", reader, s.formed(s.known)},
 		{get, "/v1/spaces/{space}/changes", reader, s.formed(s.changes)},
 		{get, "/v1/spaces/{space}/conflicts", reader, s.formed(s.conflicts)},
 		{get, "/v1/spaces/{space}/rejections", reader, s.formed(s.rejections)},
@@ -195,12 +201,12 @@ func (s *Server) routes() []route {
 		{get, "/v1/admin/backup", operator, s.formed(s.backupInfo)},
 		{get, "/v1/admin/backup/{shard}", operator, s.formed(s.backupShard)},
 		{post, "/v1/admin/moves/hold", operator, s.formed(s.holdMoves)},
-		{get, "/v1/admin/backup/files/{hash}", operator, s.backupFile},
-		{post, "/v1/admin/restore/files/{hash}", operator, s.restoreFile},
-		{post, "/v1/admin/files/adopt", operator, s.formed(s.adoptFiles)},
 		{post, "/v1/admin/restore/begin", operator, s.formed(s.beginRestore)},
 		{post, "/v1/admin/restore/part", operator, s.formed(s.restorePart)},
 		{post, "/v1/admin/restore/finish", operator, s.formed(s.finishRestore)},
+		{get, "/v1/admin/backup/files/{hash}", operator, s.backupFile},
+		{post, "/v1/admin/restore/files/{hash}", operator, s.restoreFile},
+		{post, "/v1/admin/files/adopt", operator, s.formed(s.adoptFiles)},
 		{post, "/v1/admin/tokens/revoke", operator, s.formed(s.revoke)},
 		{get, "/v1/admin/cluster", operator, s.formed(s.clusterStatus)},
 		{post, "/v1/admin/cluster/add", operator, s.formed(s.addNodes)},
@@ -247,9 +253,6 @@ func (s *Server) run(route route, c *call) (err error) {
 		return err
 	}
 	defer leave()
-	if err := c.checkQuery(route.path); err != nil {
-		return err
-	}
 	return route.handle(c)
 }
 

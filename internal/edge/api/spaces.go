@@ -3,15 +3,13 @@ package api
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"strconv"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
-	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // quarantine sets a space aside, or releases it.
@@ -33,8 +31,7 @@ func (s *Server) quarantine(c *call) error {
 	return c.reply(in)
 }
 
-// reapply makes a new edit, under the admin's subject, with the content of a rejected one. The shard
-// applies each only once, so the request is safe to send again.
+// reapply has a rejected edit decided again. Each of its ops counts only once, so the request is safe to send again.
 func (s *Server) reapply(c *call) error {
 	q, err := s.question(c, 0)
 	if err != nil {
@@ -51,42 +48,33 @@ func (s *Server) reapply(c *call) error {
 		answer, err := askSpace(s, c, reads.Reapplication, q)
 		if err != nil {
 			return err
-		}
-		if answer.Body.Reapplied != 0 {
+		} else if answer.Body.Reapplied != 0 {
 			return c.reply(model.Reapplied{Position: answer.Body.Reapplied})
 		}
-		if err := s.submitAgain(c, q.Space, &answer.Body, in.Restore); err != nil && !errors.Is(err, routing.ErrNotKept) {
+		if err := s.submitAgain(c, &q, &answer, in.Restore); err != nil && !errors.Is(err, routing.ErrNotKept) {
 			return err
 		}
 	}
 }
 
-// submitAgain keeps the cursor that the edit's author had seen, so that whatever it overwrites is a conflict.
-func (s *Server) submitAgain(c *call, name string, again *reads.Again, restore bool) error {
-	var edit wire.Edit
-	if len(again.Body) == 0 || edit.Decode(wire.Freeze(again.Body)) != nil {
+func (s *Server) submitAgain(c *call, q *reads.Question, answer *reads.Answer[reads.Again], restore bool) error {
+	again := &answer.Body
+	if !again.IsPossible {
 		return model.Refused.With("the edit can never be applied as it is: %s; write a corrected one", again.Reason)
+	}
+	var restores []lens.Op
+	for i := 0; restore && i < len(again.Restores); i++ {
+		restores = append(restores, lens.Op{
+			Address: again.Restores[i], Seen: lens.Sight{Cursor: lens.Cursor{Epoch: q.Epoch, Position: answer.Head.Position}},
+			Writes: []lens.Write{{Set: lens.Set{Slot: lens.DeletedSlot, Value: lens.False}, Base: value.MakeDiff(lens.True, lens.False)}},
+		})
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, s.Wait)
 	defer cancel()
-	if err := s.Shards.Learn(ctx, s.Shards.Of(name)); err != nil {
-		return err
-	}
-	t := s.Shards.Translator()
-	if edit.Ops = t.Again(edit.Ops, again.Version, again.Ticket); restore {
-		edit.Ops = append(again.Restores, edit.Ops...)
-	}
-	catalog := t.Catalog()
-	run := wire.Run{
-		Space: name, Launch: 1 + rand.Uint64N(value.MaxSafeInt-1), Seq: 1, Version: again.Version,
-		Fingerprint: catalog.Version(again.Version).Fingerprint, Edits: wire.MakeEdits(string(edit.Append(nil))),
-	}
-	outcomes, err := s.Shards.Submit(ctx, routing.Submission{
-		Subject: c.grant.Subject, Author: space.Reapplier, Caller: catalog.Head(), Admin: true,
-		Runs: []routing.Run{{Run: run, Again: again.Position}},
-	})
-	if err == nil && len(outcomes[0].Rejections) > 0 {
-		return model.Refused.With("the edit was rejected again: %s", outcomes[0].Rejections[0].Reason)
+	verdict, err := s.Shards.Reapply(ctx, q.Space, q.After, c.grant.Claims, restores...)
+	s.Logger.Info("an operator asked to apply a rejected edit", "space", q.Space, "position", q.After, "by", c.grant.Subject, "error", err)
+	if err == nil && verdict.Code != "" {
+		return model.Refused.With("the edit was rejected again: %s", verdict.Reason)
 	}
 	return err
 }

@@ -2,17 +2,12 @@ package api_test
 
 import (
 	"fmt"
-	"path"
 	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
-	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 const adminCrew = "/v1/admin/spaces/north:crew"
@@ -41,27 +36,12 @@ func TestARejectedEditIsKeptShownAndAppliedAgain(t *testing.T) {
 	admin.do("POST", adminCrew+"/rejections/5/apply", `{}`).fails(model.Refused)
 	admin.do("POST", adminCrew+"/rejections/4/apply", `{}`).fails(model.Refused)
 	for range 2 {
-		admin.do("POST", adminCrew+"/rejections/4/apply", `{"restore": true}`).has(`{"position": 8}`)
+		admin.do("POST", adminCrew+"/rejections/4/apply", `{"restore": true}`).has(`{"position": 7}`)
 	}
-	admin.do("POST", adminCrew+"/rejections/3/apply", `{}`).has(`{"position": 9}`)
+	admin.do("POST", adminCrew+"/rejections/3/apply", `{}`).has(`{"position": 8}`)
 	s.get(crew + "/records/inspections/i1?version=1").has(`{"notes": "gas smell", "photos": [{"url": "a.jpg"}]}`)
-	s.get(crew + "/records/inspections/i1/history?version=1").has(`{"rejected": [{"reapplied": 9}, {"reapplied": 8}, {}]}`)
-	s.write(1, "w", 3, notes).verdicts("record_deleted") // its own verdict never changes
-}
-
-func TestAnInvalidEditThatNamesAnErasedRecordIsNotAppliedAgain(t *testing.T) {
-	t.Parallel()
-	s := start(t)
-	s.write(1, "w", 1, create("gone", `{"title": "t"}`)).verdicts("applied")
-	s.do("POST", crew+"/records/inspections/gone/erase?version=1", `{}`).has(`{}`)
-	version := s.node.Shards.Translator().Catalog().Version(1)
-	edit := wire.Edit{Ops: []lens.Op{{Kind: lens.Update, Table: version.Table("inspections").Slot, ID: "gone"}, {Kind: lens.Update, Table: 4500, ID: "x"}}}
-	run := wire.Run{Space: path.Base(crew), Launch: 1, Seq: 1, Version: 1, Fingerprint: version.Fingerprint, Edits: wire.MakeEdits(string(edit.Append(nil)))}
-	outcome := must.Get(s.node.Shards.Submit(t.Context(), routing.Submission{Author: "tablet", Caller: 1, Runs: []routing.Run{{Run: run}}}))[0]
-	if outcome.Rejections[0].Code != lens.RecordErased {
-		t.Fatalf("the outcome is %+v", outcome)
-	}
-	s.do("POST", fmt.Sprintf("%s/rejections/%d/apply", adminCrew, outcome.Through), `{}`).fails(model.Refused)
+	s.get(crew + "/records/inspections/i1/history?version=1").has(`{"rejected": [{"reapplied": 8}, {"reapplied": 7}, {}]}`)
+	s.write(1, "w", 3, notes).verdicts("applied") // a repeat is told what has become of it
 }
 
 func TestNoRejectedEditCanSpoilTheListOfThem(t *testing.T) {

@@ -4,18 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"slices"
-	"strings"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -27,8 +19,11 @@ const maxOpsBytes = 8 * wire.MaxEditBytes
 // maxOpsWeight likewise bounds the memory that it may take to decode that JSON.
 const maxOpsWeight = 128 << 20
 
-// maxDraftBytes bounds the JSON of a rejected edit that is kept, which must fit in one proposal.
+// maxDraftBytes bounds the JSON of a rejected edit that is kept, if it cannot be read.
 const maxDraftBytes = 4 * wire.MaxEditBytes
+
+// maxKeepBytes is far more than the key of any conflict takes.
+const maxKeepBytes = 64 << 10
 
 // A submission is [model.Edits] with each edit's ops still unread, since what is wrong with those
 // is the verdict on one edit, and not a fault of the request.
@@ -38,121 +33,6 @@ type submission struct {
 	Writer      string      `json:"writer"`
 	OnlyNew     bool        `json:"onlyNew"`
 	Edits       unreadEdits `json:"edits"`
-
-	created map[string]bool // the ids that the edits examined so far create
-	earlier earlierEdits
-}
-
-// earlierEdits are those of a request that have been encoded. A later edit's base may show what one of them wrote, although
-// that is then rejected. So its op says that it is on top of that edit, as a device's does, and makes only its own change.
-type earlierEdits struct {
-	first      map[string]uint64 // by the id of a record, the number of the first that names it
-	unreadable uint64            // the number of the first whose records are not known
-	// written has a hash of each value that they write. Of the records in unsure, it may lack some.
-	written map[uint64]bool
-	unsure  map[string]bool
-	version uint32 // of the last
-	mixed   bool   // they have several versions, so that only a lens could compare their values
-	// rejected says that one of those which have their verdicts was not applied.
-	rejected bool
-	// taken has the records that were not created since others have their ids, with the number of the edit that tried.
-	taken map[lens.Name]uint64
-
-	writer string // names the space, the subject and the writer
-	// identities has those of the records that they create, if the cursor of any edit so far has been lost.
-	identities map[wire.Key]lens.Named
-}
-
-// identify gives each record that an edit creates an identity, which is the same if the edit is sent again. If the edit's cursor
-// has been lost, its ops say so, and name the records that the request has created.
-func (all *earlierEdits) identify(version *schema.Version, e *unreadEdit, ops []lens.Op) {
-	if e.shared != nil && all.identities == nil {
-		all.identities = map[wire.Key]lens.Named{}
-	}
-	for i := range ops {
-		op := &ops[i]
-		record := wire.Key{Table: op.Table, ID: op.ID}
-		if op.Kind == lens.Create && !version.IsEntity(op.Table) {
-			op.Meant = op.Meant.WithRecord(lens.Named{Identity: lens.NewIdentity(xxh3.HashStringSeed(all.writer, e.Seq)), New: true})
-			if all.identities != nil && all.identities[record].Identity == 0 {
-				all.identities[wire.Key{Table: op.Table, ID: strings.Clone(op.ID)}] = op.Meant.Record()
-			}
-		}
-		if table := version.TableBySlot(op.Table); e.shared != nil && table != nil {
-			op.Meant = op.Meant.WithShared(*e.shared).WithBefore(e.before).WithRecord(all.identities[record])
-			for link, parent := range op.Parents(table.Parents()) {
-				op.Meant = op.Meant.WithParent(link.Slot, all.identities[wire.Key{Table: link.Table, ID: parent}])
-			}
-		}
-	}
-}
-
-// checkTaken notes the records that an edit could not create. It refuses one that goes on to change such a record, or its
-// lists or its parts, or to give it a child, since that would reach the other record.
-func (all *earlierEdits) checkTaken(t *lens.Translator, e *unreadEdit, named []lens.NamedOp, ops []lens.Op) error {
-	for i := 0; e.lowered != nil && i < len(e.lowered.Taken); i++ {
-		if all.taken == nil {
-			all.taken = map[lens.Name]uint64{}
-		}
-		name := e.lowered.Taken[i]
-		all.taken[name] = cmp.Or(all.taken[name], e.Seq)
-	}
-	isTaken := func(name lens.Name) bool { return all.taken[name] != 0 && all.taken[name] < e.Seq }
-	neverCreated := func(name lens.Name) error {
-		return &lens.Error{Code: lens.RecordMissing, Reason: fmt.Sprintf("%.80q was never created, since another record has its id", name.ID)}
-	}
-	for _, op := range named { // which may not have been resolved
-		if name := (lens.Name{Collection: op.Collection, ID: op.ID}); op.Op != lens.Create.String() && isTaken(name) {
-			return neverCreated(name)
-		}
-	}
-	if len(all.taken) > 0 {
-		if name, found := t.ReachesTaken(e.Version, named, ops, isTaken); found {
-			return neverCreated(name)
-		}
-	}
-	return nil
-}
-
-// note notes that an edit names a record. sure says that all which it writes there is known.
-func (all *earlierEdits) note(id string, seq uint64, sure bool) {
-	if all.first == nil {
-		all.first, all.unsure, all.written = map[string]uint64{}, map[string]bool{}, map[uint64]bool{}
-	}
-	if all.first[id] == 0 && lens.IsID(id) {
-		all.first[strings.Clone(id)] = seq
-	}
-	if !sure && !all.unsure[id] && lens.IsID(id) {
-		all.unsure[strings.Clone(id)] = true
-	}
-}
-
-// follow notes the ops of an edit, and marks those that are on top of an earlier one, or perhaps of a write that has been lost.
-// An op is not on top if no earlier edit can have written any of its bases. It may come from another form.
-func (all *earlierEdits) follow(t *lens.Translator, e *unreadEdit, ops []lens.Op) {
-	all.mixed, all.version = all.mixed || all.version != 0 && all.version != e.Version, e.Version
-	hash := func(op *lens.Op, slot schema.Slot, v value.Raw) uint64 {
-		return xxh3.HashStringSeed(string(v), xxh3.HashStringSeed(op.ID, uint64(slot)))
-	}
-	for i := range ops {
-		op := &ops[i]
-		all.note(op.ID, e.Seq, e.lowered == nil && op.Kind != lens.Create)
-		earlier := min(all.first[op.ID], cmp.Or(all.unreadable, e.Seq))
-		mayShow := func(set lens.Set) bool {
-			return set.Base != "" && (all.unreadable != 0 || all.mixed || all.unsure[op.ID] || t.Catalog().Slot(set.Slot).Type.Keyed ||
-				all.written[hash(op, set.Slot, set.Base.Apply(set.Value))])
-		}
-		hasBase := op.Kind == lens.Update && slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return set.Base != "" })
-		isSettled := e.lowered != nil && !all.rejected // such an edit starts a proposal, so the earlier ones have all been applied
-		if hasBase && !isSettled && earlier != 0 && earlier < e.Seq && slices.ContainsFunc(op.Sets, mayShow) {
-			op.Follows += lens.MakeFollows(lens.Followed{Seq: earlier, Shown: true})
-		} else if hasBase && e.adrift {
-			*op = lens.AfterRestore(ops[i : i+1])[0]
-		}
-		for _, set := range op.Sets {
-			all.written[hash(op, set.Slot, set.Value)] = true
-		}
-	}
 }
 
 type unreadEdit struct {
@@ -160,35 +40,12 @@ type unreadEdit struct {
 	Version uint32          `json:"version"`
 	Seen    model.Cursor    `json:"seen"`
 	Ops     json.RawMessage `json:"ops"`
+	Keep    *model.Keep     `json:"keep"`
 
-	weight  int            // of Ops, once it has been weighed
-	lowered *reads.Lowered // if a replica had to resolve it
-	// sentBack has, by the index of an op, the slots that it leaves as they are: see [lens.Translator.SentBack].
-	sentBack map[int][]schema.Slot
-	// Once it has been examined, needsRecords says whether a replica has to.
-	examined, needsRecords bool
-	// private says that it was resolved against records in another space, which the readers of this one must not see.
-	private bool
-	// adrift says that its bases may show writes which the cluster has lost.
-	adrift bool
-	// shared is set if its cursor is from such a history: see [reads.LostCursor].
-	shared *uint64
-	before uint64 // the position of that cursor
+	weight int // of Ops, by weighJSON
 }
 
 func (e *unreadEdit) tooLarge() bool { return len(e.Ops) > maxOpsBytes || e.weight > maxOpsWeight }
-
-// draft returns what is kept of an edit that cannot be encoded.
-func (e *unreadEdit) draft() space.Draft {
-	if len(e.Ops) > maxDraftBytes {
-		return space.Draft{}
-	}
-	draft := space.Draft{JSON: wire.Freeze(e.Ops)}
-	if e.lowered != nil {
-		draft.Items = wire.Freeze(e.lowered.Items)
-	}
-	return draft
-}
 
 type unreadEdits []unreadEdit
 
@@ -226,52 +83,12 @@ func (s *submission) check() error {
 		if edit.Seq == 0 || edit.Seq >= value.MaxSafeInt {
 			return model.BadRequest.With("edits[%d] needs a seq: a writer numbers its edits to a space from 1", i)
 		}
+		if k := edit.Keep; k != nil && len(k.Conflict)+len(k.Side) > maxKeepBytes {
+			return model.BadRequest.With("edits[%d].keep is too long to name a conflict", i)
+		}
 		edit.Version = cmp.Or(edit.Version, s.Version)
 	}
 	return nil
-}
-
-// An encoded edit is ready for a shard: it has a body, or else is refused.
-type encoded struct {
-	body    string
-	refused *lens.Error
-	// digest tells a repeat from another edit under the same number. It covers the version and the
-	// ops, however they were spaced, ordered or escaped, but not what the writer had seen.
-	digest uint64
-}
-
-// encode needs t to have the edit's version.
-func (e *unreadEdit) encode(t *lens.Translator, earlier *earlierEdits) encoded {
-	named, refused := e.readOps()
-	content := []byte(e.Ops)
-	if refused == nil {
-		content, _ = json.Marshal(named) // it has just come from JSON
-	} else if !e.tooLarge() {
-		content = canonical(content)
-	}
-	out := encoded{refused: refused, digest: xxh3.HashSeed(content, uint64(e.Version))}
-	if refused != nil {
-		earlier.unreadable = cmp.Or(earlier.unreadable, e.Seq)
-		return out
-	}
-	edit, err := e.resolve(t, named)
-	err = cmp.Or(earlier.checkTaken(t, e, named, edit.Ops), err)
-	if earlier.follow(t, e, edit.Ops); err != nil {
-		for _, op := range named {
-			earlier.note(op.ID, e.Seq, false)
-		}
-		if out.refused, _ = errors.AsType[*lens.Error](err); out.refused == nil {
-			out.refused = invalid(err.Error())
-		}
-		return out
-	}
-	earlier.identify(t.Catalog().Version(e.Version), e, edit.Ops)
-	if body := edit.Fitted(t); len(body) <= wire.MaxEditBytes && len(edit.Ops) <= lens.MaxOps {
-		out.body = wire.Freeze(body)
-	} else {
-		out.refused = errTooLarge
-	}
-	return out
 }
 
 var errTooLarge = &lens.Error{
@@ -283,6 +100,10 @@ func invalid(reason string) *lens.Error { return &lens.Error{Code: lens.Invalid,
 
 func (e *unreadEdit) readOps() (ops []lens.NamedOp, refused *lens.Error) {
 	switch {
+	case e.Keep != nil && e.Ops != nil:
+		return nil, invalid("an edit has either ops or keep")
+	case e.Keep != nil:
+		return nil, nil
 	case e.tooLarge():
 		return nil, errTooLarge
 	case !value.IsUnicodeJSON(e.Ops):
@@ -303,6 +124,8 @@ func (e *unreadEdit) readOps() (ops []lens.NamedOp, refused *lens.Error) {
 		var op lens.NamedOp
 		if err := decoder.Decode(&op); err != nil {
 			return nil, invalid(fmt.Sprintf("op %d: %s", len(ops)+1, explainJSON(err)))
+		} else if op.Increment != nil {
+			return nil, invalid(fmt.Sprintf(`op %d: unknown field "increment": to add to a sum, give a base`, len(ops)+1))
 		}
 		ops = append(ops, op)
 	}

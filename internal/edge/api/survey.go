@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-sync/shapeshift/internal/contain"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
 const (
@@ -21,14 +21,14 @@ const (
 
 // survey asks every shard one question, in random order, and reports whether all answered in time.
 // It gives take one answer at a time.
-func survey[Q, A any](ctx context.Context, s *Server, read space.Read[Q, A], question Q, take func(A)) (complete bool) {
+func survey[Q, A any](ctx context.Context, s *Server, read query.Read[Q, A], question Q, take func(A)) (complete bool) {
 	ctx, cancel := s.surveyContext(ctx)
 	defer cancel()
 	return len(askEach(ctx, s, rand.Perm(s.Shards.Count()), read, question, take)) == 0
 }
 
 // askEach asks some shards one question, and returns those that did not answer.
-func askEach[Q, A any](ctx context.Context, s *Server, shards []int, read space.Read[Q, A], question Q, take func(A)) (silent []int) {
+func askEach[Q, A any](ctx context.Context, s *Server, shards []int, read query.Read[Q, A], question Q, take func(A)) (silent []int) {
 	var mu sync.Mutex
 	var asking errgroup.Group
 	asking.SetLimit(surveyAtOnce)

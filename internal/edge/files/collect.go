@@ -4,14 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
@@ -23,174 +23,122 @@ import (
 // A tablet that is lost for good therefore keeps the files of its day for good, and no later ones.
 
 const (
+	sweepsPerRetention = 30
 	// maxSweepEvery bounds the wait for a sweep, or nodes that are restarted daily would never make one.
 	maxSweepEvery = 12 * time.Hour
 	// sweepRest is the pause between two spaces, which leaves the shard to its writers.
 	sweepRest = 10 * time.Millisecond
-	// removalTries is how often a removal races the space's writers before it waits for the next sweep.
-	removalTries = 8
+	// rowsAtOnce is how many rows one transaction changes. The space's writers wait for it.
+	rowsAtOnce = 512
 )
 
-var errOutrun = errors.New("the space keeps changing")
+var errOutrun = errors.New("the space's log was trimmed during a search for its files")
+
+// A Sweep is one search for unused files.
+//
+// An unused file ages by the time since its space was last swept, but by no more than Elapsed, which is from a monotonic clock. So
+// neither a wall clock that jumps nor several leaders in turn can make it age too fast.
+type Sweep struct {
+	Now                time.Time
+	Elapsed, Retention time.Duration
+}
 
 // Collect removes unused files from the shards that this node leads, until ctx ends.
-func (s *Service) Collect(ctx context.Context, leads func(shard uint32) bool, retention time.Duration) {
-	for s.Store != nil && pause.For(ctx, min(retention/space.Milestones, maxSweepEvery)) {
-		if err := s.Sweep(ctx, leads, retention); err != nil && ctx.Err() == nil {
-			s.logger.Warn("some unused files are left until the next sweep", "error", err)
+func (s *Service) Collect(ctx context.Context, retention time.Duration) {
+	for every := min(retention/sweepsPerRetention, maxSweepEvery); s.Store != nil && pause.For(ctx, every); {
+		if err := s.Sweep(ctx, Sweep{time.Now(), every, retention}); err != nil && ctx.Err() == nil {
+			s.Logger.Warn("some unused files are left until the next sweep", "error", err)
 		}
 	}
 }
 
-// Sweep goes once through the files of some shards.
-func (s *Service) Sweep(ctx context.Context, leads func(shard uint32) bool, retention time.Duration) error {
+// Sweep goes once through the files of the shards that this node leads.
+func (s *Service) Sweep(ctx context.Context, sweep Sweep) error {
 	absent := sync.OnceValues(func() (presence.Absences, error) {
 		ctx, cancel := context.WithTimeout(ctx, shardTimeout)
 		defer cancel()
-		return presence.AbsentSince(ctx, s.shards, time.Now().Add(-retention/2))
+		return presence.AbsentSince(ctx, s.Shards, sweep.Now.Add(-sweep.Retention/2))
 	})
-	return s.eachSpace(ctx, leads, false, func(name string) error {
+	return s.eachSpace(ctx, rows.Rows, func(shard uint32, name string) error {
 		absences, err := absent()
 		if err != nil {
 			return err
 		}
-		return s.sweepSpace(ctx, name, retention, absences.Latest(name))
+		// A device may have seen the files that were offered, or named by an edit, up to this time. Either can come first.
+		heldThrough := absences.Latest(name).Add(sweep.Retention / 2).UnixMilli()
+		return s.sweepSpace(ctx, shard, name, sweep, uint64(max(heldThrough, 0)))
 	})
 }
 
-// eachSpace does work for the spaces of some shards that have files, or that owe some. One that fails holds up no other.
-func (s *Service) eachSpace(ctx context.Context, leads func(shard uint32) bool, owing bool, work func(name string) error) (failure error) {
-	for shard := range uint32(s.shards.Count()) {
-		for question := (space.SpacesQuestion{Owing: owing}); leads(shard); {
-			asking, cancel := context.WithTimeout(ctx, shardTimeout)
-			names, err := routing.Ask(asking, s.shards, shard, space.SpacesWithFiles, question)
-			if cancel(); len(names) == 0 {
-				failure = cmp.Or(err, failure)
-				break
-			}
-			for _, question.After = range names {
-				if failure = cmp.Or(work(question.After), failure); !pause.For(ctx, sweepRest) {
-					return ctx.Err()
-				}
+// eachSpace does work for the spaces that this node leads, and that have a kind of row. One that fails holds up no other.
+func (s *Service) eachSpace(ctx context.Context, kind space.Kind, work func(shard uint32, name string) error) (failure error) {
+	for shard := range uint32(s.Shards.Count()) {
+		names, err := s.Leader.SpacesWith(shard, kind)
+		for failure = cmp.Or(failure, err); len(names) > 0 && s.Leader.Leads(shard); names = names[1:] {
+			if failure = cmp.Or(failure, work(shard, names[0])); !pause.For(ctx, sweepRest) {
+				return ctx.Err()
 			}
 		}
 	}
 	return failure
 }
 
-// sweepSpace is given the last time that a follower of the space was heard, of those that are absent.
-func (s *Service) sweepSpace(ctx context.Context, name string, retention time.Duration, lastAbsent time.Time) error {
-	// A device may have seen the files that were offered, or named by an edit, up to this time. Either can come first.
-	heldThrough := lastAbsent.Add(retention / 2).UnixMilli()
-	swept := uint64(math.MaxUint64)
-	for after := ""; ; {
-		list, err := ask(ctx, s, name, space.ListFiles, space.FileQuestion{Space: name, Hash: after})
-		if err != nil {
-			return err
-		}
-		// The trash is emptied a sweep late, so this also catches bytes that a dying node wrote after the drop.
-		if after == "" {
-			if err := s.emptyTrash(ctx, name, list.Trash); err != nil {
-				return err
-			}
-		}
-		if len(list.Files) == 0 {
-			break
-		}
-		head, err := s.sweepPage(ctx, name, &list, uint64(retention.Milliseconds()), heldThrough)
-		if err != nil {
-			return err
-		}
-		if after = list.Files[len(list.Files)-1].Hash; head > list.Swept {
-			swept = min(swept, head)
-		} else {
-			swept = 0
-		}
-	}
-	if swept == 0 || swept == math.MaxUint64 {
+func (s *Service) sweepSpace(ctx context.Context, shard uint32, name string, sweep Sweep, heldThrough uint64) error {
+	now := uint64(max(sweep.Now.UnixMilli(), 0))
+	var aged uint64
+	var hashes []string
+	wasIdle := map[string]bool{}
+	err := s.Leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
+		totals := rows.ReadTotals(tx.View)
+		aged, totals.Swept = min(now-min(totals.Swept, now), uint64(sweep.Elapsed.Milliseconds())), now
+		totals.Put(tx)
 		return nil
-	}
-	_, err := s.change(ctx, space.FileCommand{Step: space.MarkSwept, Space: name, Head: swept})
-	return err
-}
-
-// sweepPage marks some files as used or idle, and drops those that are due. It returns the head that it went by.
-func (s *Service) sweepPage(ctx context.Context, name string, list *space.FileList, retention uint64, heldThrough int64) (uint64, error) {
-	question := space.NamingQuestion{Space: name, Hashes: hashesOf(list.Files), LogAfter: list.Swept, LoggedBy: uint64(max(heldThrough, 0))}
-	naming, err := ask(ctx, s, name, space.NamedFiles, question)
-	if err != nil {
-		return 0, err
-	}
-	var used, idle, due []space.File
-	for _, f := range list.Files {
-		switch {
-		case f.Erased:
-		case naming.Named[f.Hash] || int64(f.Offered) <= heldThrough || len(f.Owed) > 0:
-			if f.IdleSince != 0 {
-				used = append(used, f)
+	})
+	if err == nil {
+		err = s.Leader.Replica(shard).ReadSpace(name, func(r *space.Reader) error {
+			for f := range rows.After(r.Space(name), "") {
+				if f.Generation != 0 {
+					hashes, wasIdle[f.Hash] = append(hashes, f.Hash), f.Idle != 0
+				}
 			}
-		case list.Due(&f, retention):
-			due = append(due, f)
-		case f.IdleSince == 0 || f.IdleSince > list.Running+1:
-			idle = append(idle, f)
-		}
+			return nil
+		})
 	}
-	for step, files := range map[space.FileStep][]space.File{space.MarkUsed: used, space.MarkIdle: idle} {
-		if _, err := s.change(ctx, space.FileCommand{Step: step, Space: name, Files: files}); err != nil {
-			return 0, err
-		}
-	}
-	drop := space.FileCommand{Step: space.DropFile, Space: name, Files: due, Head: naming.Head, Retention: retention}
-	return naming.Head, s.remove(ctx, drop)
-}
-
-// remove proposes a removal, which the shard takes only if no edit has come since its files were found unnamed.
-// If one has, it leaves out the files that the new edits name, and tries again.
-func (s *Service) remove(ctx context.Context, command space.FileCommand) error {
-	for range removalTries {
-		if refusal, err := s.change(ctx, command); err != nil || refusal != space.Outrun {
-			return err
-		}
-		question := space.NamingQuestion{Space: command.Space, Hashes: hashesOf(command.Files), LogAfter: command.Head, OnlyLog: true}
-		naming, err := ask(ctx, s, command.Space, space.NamedFiles, question)
-		if err != nil {
-			return err
-		}
-		command.Head, command.Files = naming.Head, unnamed(command.Files, naming)
-	}
-	return errOutrun
-}
-
-func (s *Service) emptyTrash(ctx context.Context, name string, trash []space.File) error {
-	if err := s.deleteBytes(ctx, trash); err != nil {
+	if err != nil || len(hashes) == 0 {
 		return err
 	}
-	s.events.WithLabelValues("collected").Add(float64(len(trash)))
-	_, err := s.change(ctx, space.FileCommand{Step: space.ForgetTrash, Space: name, Files: trash})
+	found, err := s.search(shard, name, "", hashes, heldThrough)
+	changing := slices.DeleteFunc(hashes, func(hash string) bool { return found.named[hash] && !wasIdle[hash] })
+	for some := range slices.Chunk(changing, rowsAtOnce) {
+		if err != nil {
+			break
+		}
+		err = s.Leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
+			if err := found.catchUp(tx.View); err != nil {
+				return err
+			}
+			for _, hash := range some {
+				if f := rows.Read(tx.View, hash); f.Generation != 0 {
+					rows.Put(tx, age(f, found.named[hash] || f.Offered <= heldThrough, aged, sweep.Retention))
+				}
+			}
+			return nil
+		})
+	}
 	return err
 }
 
-func (s *Service) deleteBytes(ctx context.Context, trash []space.File) error {
-	for _, f := range trash {
-		if err := s.CheckOwner(ctx); err != nil {
-			return err
-		}
-		ctx, cancel := withStoreTimeout(ctx, 0)
-		err := s.Store.Remove(ctx, folderOf(&f))
-		if cancel(); err != nil {
-			return s.failed(err)
-		}
+// age returns a row as it is after a sweep.
+func age(f rows.File, isUsed bool, by uint64, retention time.Duration) rows.File {
+	switch {
+	case isUsed:
+		f.Idle = 0
+	case f.Idle == 0:
+		f.Idle = 1
+	case f.Idle+by > uint64(retention.Milliseconds()):
+		return rows.File{Hash: f.Hash}
+	default:
+		f.Idle += by
 	}
-	return nil
-}
-
-func hashesOf(files []space.File) (hashes []string) {
-	for _, f := range files {
-		hashes = append(hashes, f.Hash)
-	}
-	return hashes
-}
-
-func unnamed(files []space.File, naming space.Naming) []space.File {
-	return slices.DeleteFunc(files, func(f space.File) bool { return naming.Named[f.Hash] })
+	return f
 }

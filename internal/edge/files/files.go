@@ -2,16 +2,16 @@
 //
 // Suppose that Ana attaches a photo to a job. Her edit holds only a reference, which names the photo by its
 // hash, and syncs like any other. The bytes follow on a connection of their own (socket.go). The node first
-// claims a row for the file in the job's space, which is where quotas are judged. It saves the parts that arrive
-// in the [Store], so that any node can continue the upload. Once it has them all, it joins them, and stores the
+// claims a row for the file in the job's space, which is where quotas are judged (claim.go). It saves the parts that arrive
+// in the store, so that any node can continue the upload. Once it has them all, it joins them, and stores the
 // whole only if the hash is right (upload.go).
 //
 // These hold throughout:
 //
-//   - Bytes are reached only through a space's row, and each space has its own copy. So access follows the
+//   - Bytes are reached only through a space's row, and the sources that it names. So access follows the
 //     space, and knowing a hash proves nothing.
 //   - An uploader is told that a file is stored only once it is whole, checked and durable.
-//   - Bytes are deleted only after the space's log has put their generation in the trash (collect.go).
+//   - Bytes are deleted only after a transaction has put their generation in the trash (collect.go, chores.go).
 //   - Bytes are stored and deleted only in a store that is marked as this cluster's (owner.go).
 //
 // Errors that a caller can act on are a [*model.Problem]. Any other is a delay.
@@ -25,8 +25,6 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
-	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -36,10 +34,13 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
+	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -57,55 +58,65 @@ const (
 // Options are the settings that an operator chooses.
 type Options struct {
 	// Store is nil on a node that has none. Uploads and downloads then fail, and say why.
-	Store Store
+	Store filestore.Store
 	// InDataDirectory says that the store is part of a single node's data, and so needs no mark of its owner.
 	InDataDirectory bool
-	// FileBytes is the size of the largest file. Zero is [MaxFileBytes].
+	// FileBytes is the size of the largest file. Zero is [filestore.MaxFileBytes].
 	FileBytes int64
-	Quotas    space.FileQuotas
+	Quotas    Quotas
 }
 
-// DefaultOptions have the default limits. A crew of ten that takes 500 photos of 3 MB a day fills its space in two years.
-var DefaultOptions = Options{FileBytes: 1 << 30, Quotas: space.FileQuotas{Space: 1 << 40, Subject: 16 << 30}}
+// Config is what a service is made from.
+type Config struct {
+	Options
+	Shards *routing.Client
+	Leader *lead.Leader
+	Budget *budget.Node
+	// EraseWithin is how soon after an erasure the store must be rid of its files.
+	EraseWithin time.Duration
+	Logger      *slog.Logger
+	Metrics     prometheus.Registerer
+}
+
+// DefaultOptions have no store.
+var DefaultOptions = Options{FileBytes: 1 << 30, Quotas: Quotas{Space: 1 << 40, Subject: 16 << 30}}
 
 // A Service is one node's way to the files. It is safe for concurrent use.
 type Service struct {
-	Options
+	Config
 	// Yield is called before each piece of an upload, and returns once the node has time to spare from edits.
 	Yield func(context.Context)
 	// Owner is set by [Service.GuardStore].
 	Owner *ownership.Guard
 
-	shards *routing.Client
-	logger *slog.Logger
-	// deleted has the folders of the erased files that this node has lately deleted.
-	deleted sync.Map
-
+	uploaded      quota.Meter
 	events, bytes *prometheus.CounterVec
 }
 
-// New returns a service. To collect unused files it needs [Service.Collect].
-func New(options Options, shards *routing.Client, logger *slog.Logger, metrics prometheus.Registerer) *Service {
-	options.FileBytes = cmp.Or(options.FileBytes, MaxFileBytes)
+// New returns a service that answers other nodes at once. It needs [Service.RunChores] and [Service.Collect], and every store needs [Reads].
+func New(config Config) *Service {
+	config.FileBytes = cmp.Or(config.FileBytes, filestore.MaxFileBytes)
 	counter := func(name, help, label string, values ...string) *prometheus.CounterVec {
-		c := promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
+		c := promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{Name: name, Help: help}, []string{label})
 		for _, v := range values {
 			c.WithLabelValues(v)
 		}
 		return c
 	}
-	return &Service{
-		Options: options, Yield: func(context.Context) {}, shards: shards, logger: logger,
+	s := &Service{
+		Config: config, Yield: func(context.Context) {},
 		events: counter("shapeshift_files_total", "Files that this node has stored or collected, and its failures to use the file store.",
 			"event", "stored", "collected", "wrong_hash", "store_full", "store_failed"),
 		bytes: counter("shapeshift_file_bytes_total", "Bytes of files that this node has received and sent.", "direction", "in", "out"),
 	}
+	claimMethod.Handle(s.Leader, s.decideClaim)
+	storedMethod.Handle(s.Leader, s.decideStored)
+	doomMethod.Handle(s.Leader, s.takeSentence)
+	return s
 }
 
 // folderOf returns where the bytes of one generation of a file are stored.
-func folderOf(f *space.File) string { return fmt.Sprintf("%s/%s-%x", f.Hash[:2], f.Hash, f.Generation) }
-
-func newGeneration() uint64 { return 1 + rand.Uint64N(value.MaxSafeInt) }
+func folderOf(f *rows.File) string { return fmt.Sprintf("%s/%s-%x", f.Hash[:2], f.Hash, f.Generation) }
 
 // check returns an error unless this node could have such a file.
 func (s *Service) check(name, hash string) error {
@@ -129,12 +140,12 @@ func (s *Service) failed(err error) error {
 	switch _, isProblem := errors.AsType[*model.Problem](err); {
 	case err == nil || isProblem || errors.Is(err, context.Canceled):
 		return err
-	case errors.Is(err, ErrFull):
+	case errors.Is(err, filestore.ErrFull):
 		s.events.WithLabelValues("store_full").Inc()
 		return model.StoreFull.With("the file store is full: keep the file, and send it again later")
 	}
 	s.events.WithLabelValues("store_failed").Inc()
-	s.logger.Warn("the file store failed", "error", err)
+	s.Logger.Warn("the file store failed", "error", err)
 	return errors.New("the file store failed")
 }
 
@@ -142,24 +153,37 @@ func withStoreTimeout(ctx context.Context, bytes int64) (context.Context, contex
 	return context.WithTimeout(ctx, storeTimeout+time.Duration(bytes/slowestStore)*time.Second)
 }
 
-func ask[Q, A any](ctx context.Context, s *Service, name string, read space.Read[Q, A], question Q) (A, error) {
-	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
-	defer cancel()
-	return routing.AskAbout(ctx, s.shards, name, read, question)
+// Reads are the reads that the package needs every store to have.
+var Reads = []query.Runner{findFile, hasFiles}
+
+type question struct{ Space, Hash string }
+
+var findFile = query.Read[question, rows.File]{
+	Name: "file",
+	Only: func(q question) string { return q.Space },
+	Run: func(r *space.Reader, q question) (rows.File, error) {
+		if r.Space(q.Space).Quarantined() {
+			return rows.File{}, space.ErrQuarantined
+		}
+		return rows.Read(r.Space(q.Space), q.Hash), nil
+	},
 }
 
-func (s *Service) find(ctx context.Context, name, hash string) (space.File, error) {
-	return ask(ctx, s, name, space.FindFile, space.FileQuestion{Space: name, Hash: hash})
-}
-
-func (s *Service) change(ctx context.Context, command space.FileCommand) (space.Refusal, error) {
-	if len(command.Files) == 0 && command.Step != space.MarkSwept {
-		return space.NotRefused, nil
-	}
+func (s *Service) find(ctx context.Context, name, hash string) (rows.File, error) {
 	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
 	defer cancel()
-	command.Time = uint64(max(time.Now().UnixMilli(), 0))
-	return s.shards.ChangeFiles(ctx, &command)
+	return routing.AskAbout(ctx, s.Shards, name, findFile, question{name, hash})
+}
+
+func call[Q, A any](ctx context.Context, s *Service, name string, method lead.Method[Q, A], request Q) (A, error) {
+	ctx, cancel := context.WithTimeout(ctx, shardTimeout)
+	defer cancel()
+	return routing.Call(ctx, s.Shards, name, method, request)
+}
+
+func is(err error, kind model.Kind) bool {
+	problem, ok := errors.AsType[*model.Problem](err)
+	return ok && problem.Code == kind.Code
 }
 
 // Open reads a file of a space. The caller has checked that the account's subject may read the space.
@@ -167,22 +191,25 @@ func (s *Service) Open(ctx context.Context, account *budget.Account, name, hash 
 	if err := s.check(name, hash); err != nil {
 		return nil, 0, err
 	}
-	done, err := account.Turn(ctx, budget.Reads(s.shards.Of(name)), 2*budget.Query)
+	done, err := account.Turn(ctx, budget.Reads(s.Shards.Of(name)), 2*budget.Query)
 	if err != nil {
 		return nil, 0, err
 	}
 	row, err := s.find(ctx, name, hash)
+	if err == nil && row.IsWanted() {
+		row, _, err = s.holder(ctx, name, row)
+	}
 	if done(); err != nil {
 		return nil, 0, err
 	} else if row.Erased {
-		return nil, 0, model.Erased.With("the file has been erased")
+		return nil, 0, erased()
 	}
 	return s.OpenStored(ctx, &row)
 }
 
 // OpenToBackUp reads the bytes of a row from the backup of a space. It tells bytes that the store has lost from those
 // that never came, or that have been erased or collected since the row was copied.
-func (s *Service) OpenToBackUp(ctx context.Context, name string, row *space.File) (io.ReadSeekCloser, error) {
+func (s *Service) OpenToBackUp(ctx context.Context, name string, row *rows.File) (io.ReadSeekCloser, error) {
 	r, _, err := s.OpenStored(ctx, row)
 	if !row.Stored || !is(err, model.NotArrived) {
 		return r, err
@@ -193,7 +220,7 @@ func (s *Service) OpenToBackUp(ctx context.Context, name string, row *space.File
 }
 
 // OpenStored reads the bytes of a row.
-func (s *Service) OpenStored(ctx context.Context, row *space.File) (r io.ReadSeekCloser, size int64, err error) {
+func (s *Service) OpenStored(ctx context.Context, row *rows.File) (r io.ReadSeekCloser, size int64, err error) {
 	if err := s.needStore(); err != nil {
 		return nil, 0, err
 	}
@@ -207,11 +234,11 @@ func (s *Service) OpenStored(ctx context.Context, row *space.File) (r io.ReadSee
 }
 
 // PutStored stores the bytes of a row, if their hash is right.
-func (s *Service) PutStored(ctx context.Context, row *space.File, r io.Reader, size int64) error {
+func (s *Service) PutStored(ctx context.Context, row *rows.File, r io.Reader, size int64) error {
 	if err := cmp.Or(s.needStore(), s.CheckOwner(ctx)); err != nil {
 		return err
 	}
-	checked := NewChecker(r, row.Hash, size)
+	checked := filestore.NewChecker(r, row.Hash, size)
 	err := checked.CheckIfEmpty()
 	if err == nil {
 		err = s.Store.Put(ctx, folderOf(row)+"/"+wholeName, checked, size, row.Hash)

@@ -6,6 +6,8 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
+	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
@@ -17,9 +19,16 @@ func (s *Service) GuardStore(member ownership.Cluster) {
 	}
 }
 
+var hasFiles = query.Read[struct{}, bool]{Name: "has files", Run: func(r *space.Reader, _ struct{}) (bool, error) {
+	for range r.SpacesWith(rows.Rows) {
+		return true, nil
+	}
+	return false, nil
+}}
+
 func (s *Service) knowsFiles(ctx context.Context) (bool, error) {
-	for shard := range uint32(s.shards.Count()) {
-		if names, err := routing.Ask(ctx, s.shards, shard, space.SpacesWithFiles, space.SpacesQuestion{}); err != nil || len(names) > 0 {
+	for shard := range uint32(s.Shards.Count()) {
+		if has, err := routing.Ask(ctx, s.Shards, shard, hasFiles, struct{}{}); err != nil || has {
 			return err == nil, err
 		}
 	}

@@ -72,7 +72,7 @@ func (s *Service) ServeSocket(ctx context.Context, w http.ResponseWriter, r *htt
 			return model.NeedsAuth.With("the first request must have a token")
 		}
 		// A device that was told "stored" by the wrong cluster would give up its copy.
-		if request.Cluster != 0 && request.Cluster != s.shards.Translator().Catalog().Cluster() {
+		if request.Cluster != 0 && request.Cluster != s.Shards.Translator().Catalog().Cluster() {
 			return model.Unavailable.With("this node is not, or not yet, of the cluster that the device's data is from")
 		}
 		grant, account, leave, err := door(*request.Token)

@@ -16,7 +16,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	rows "github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -36,7 +36,7 @@ type Upload struct {
 	ctx     context.Context // outlives the connection, so that what has arrived is saved
 	space   string
 	file    schema.FileRef
-	row     space.File
+	row     rows.File
 	// owner begins the names of all the subject's parts of the file, so nobody else can spoil the upload. prefix begins
 	// those that it has sent for this size.
 	owner, prefix string
@@ -68,11 +68,11 @@ func (s *Service) Begin(ctx context.Context, grant *auth.Grant, account *budget.
 	} else if err := s.CheckOwner(ctx); err != nil {
 		return nil, err
 	}
-	done, err := account.Turn(ctx, budget.Writes(s.shards.Of(name)), budget.Edits(1, 1, 0)+4*budget.Query)
+	done, err := account.Turn(ctx, budget.Writes(s.Shards.Of(name)), budget.Edits(1, 1, 0)+4*budget.Query)
 	if err != nil {
 		return nil, err
 	}
-	row, isNew, err := s.claim(ctx, name, file, grant.Payer(), s.Quotas)
+	row, isNew, err := s.claim(ctx, claim{name, file.Hash, uint64(file.Size), cmp.Or(grant.Subject, rows.Nobody), grant.Payer()})
 	if done(); err != nil {
 		return nil, err
 	}
@@ -86,9 +86,7 @@ func (s *Service) Begin(ctx context.Context, grant *auth.Grant, account *budget.
 		err = u.resume(ctx)
 	}
 	if err == nil && u.stored {
-		if err = s.markStored(ctx, name, &row); err == nil {
-			err = s.deliver(ctx, name, &row, nil)
-		}
+		err = s.markStored(ctx, name, &row)
 	} else if err == nil && u.saved == file.Size {
 		err = u.finish()
 	}
@@ -98,49 +96,10 @@ func (s *Service) Begin(ctx context.Context, grant *auth.Grant, account *budget.
 	return u, nil
 }
 
-// claim makes sure that a space has a row for a file, with room for it, and returns the row.
-func (s *Service) claim(
-	ctx context.Context, name string, file schema.FileRef, payer string, quotas space.FileQuotas,
-) (row space.File, isNew bool, _ error) {
-	wanted := space.File{Hash: file.Hash, Generation: newGeneration(), Size: uint64(file.Size)}
-	command := space.FileCommand{Step: space.ClaimFile, Space: name, Files: []space.File{wanted}, Payer: payer, Quotas: quotas}
-	refusal, err := s.change(ctx, command)
-	if refusal == space.FileErased {
-		// The same bytes may belong to a record that is not erased, here or in a space to which it has moved.
-		var naming space.Naming
-		var needed bool
-		if naming, needed, err = s.needs(ctx, name, file.Hash, payer, map[string]bool{}); needed {
-			if command.Revive = naming.Named[file.Hash]; !command.Revive {
-				command.Step = space.ExpectFile
-			}
-			refusal, err = s.change(ctx, command)
-		}
-	}
-	switch {
-	case err != nil:
-		return row, false, err
-	case refusal == space.FileErased:
-		return row, false, model.Erased.With("the file has been erased")
-	case refusal == space.SpaceFilesFull:
-		return row, false, model.QuotaExceeded.With("the files of %s would pass --quota-space-files, %d bytes", name, quotas.Space)
-	case refusal == space.SubjectFilesFull:
-		return row, false, model.QuotaExceeded.With("today's uploads would pass --quota-subject-files, %d bytes", quotas.Subject)
-	}
-	if row, err = s.find(ctx, name, file.Hash); err == nil && row.Generation == 0 {
-		err = errDropped
-	}
-	return row, row.Generation == wanted.Generation, err
+// dropped deletes what an upload has stored for a row that has gone meanwhile, and returns the upload's error.
+func (s *Service) dropped(ctx context.Context, row *rows.File) error {
+	return cmp.Or(s.deleteBytes(ctx, row), errors.New("the file was removed during its upload"))
 }
-
-// markStored notes in a file's row that the store has its bytes, so that a backup can tell their loss from an unfinished upload.
-func (s *Service) markStored(ctx context.Context, name string, row *space.File) (err error) {
-	if !row.Stored {
-		_, err = s.change(ctx, space.FileCommand{Step: space.MarkStored, Space: name, Files: []space.File{*row}})
-	}
-	return err
-}
-
-var errDropped = errors.New("the file was removed during its upload")
 
 // resume finds how far the upload has got.
 func (u *Upload) resume(ctx context.Context) error {
@@ -292,7 +251,9 @@ func (u *Upload) save() error {
 		return u.service.failed(err)
 	}
 	u.parts, u.saved, u.held = append(u.parts, p), p.end, u.held[:0]
-	if u.isFirst {
+	if row, err := u.service.find(ctx, u.space, u.row.Hash); err == nil && row.Generation != u.row.Generation {
+		return u.service.dropped(ctx, &u.row)
+	} else if u.isFirst {
 		return nil
 	}
 	names, err := u.service.Store.List(ctx, folderOf(&u.row)) // the subject's other connections may be saving too
@@ -328,15 +289,6 @@ func (u *Upload) finish() error {
 		return err
 	}
 	if err := s.markStored(ctx, u.space, &u.row); err != nil {
-		return err
-	}
-	// The row may have changed while the bytes were on their way.
-	row, err := s.find(ctx, u.space, u.file.Hash)
-	if err != nil {
-		return err
-	} else if row.Generation != u.row.Generation {
-		return cmp.Or(s.failed(s.Store.Remove(ctx, folder)), errDropped)
-	} else if err := s.deliver(ctx, u.space, &row, nil); err != nil {
 		return err
 	}
 	u.stored = true

@@ -13,11 +13,11 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
 )
 
 func newAdmission(foldLag float64) *admission {
-	return &admission{window: newWindow(func() space.Load { return space.Load{FoldLag: foldLag} })}
+	return &admission{window: newWindow(func() upkeep.Load { return upkeep.Load{FoldLag: foldLag} })}
 }
 
 // queueBacklogs sends many backlogs at once to a shard that takes so long over each. It returns how

@@ -71,6 +71,8 @@ func (c *conn) checkCatalog(hello *wire.Hello) error {
 func (c *conn) refusal(catalog *schema.Catalog) *wire.Close {
 	number := c.hello.Version
 	switch version := catalog.Version(number); {
+	case c.hello.Protocol != wire.Protocol:
+		return otherProtocol(c.hello.Protocol)
 	case version == nil:
 		return held("version %d is not published", number)
 	case version.Fingerprint != c.hello.Fingerprint:

@@ -56,6 +56,7 @@ type conn struct {
 	heard     time.Time   // when a message last arrived
 	sighted   time.Time   // when presence was last told of the device
 	receiving bool        // part of a message has arrived
+	asking    bool        // a question about erasures has no answer yet
 	cursorChecks
 	pushQueue
 	steering
@@ -227,9 +228,6 @@ func (c *conn) handle(frame wire.Frame) error {
 	case *wire.Push:
 		return c.push(frame)
 	case *wire.Follow:
-		if c.hello.Protocol < wire.Protocol {
-			return upgradeRequired("this server speaks protocol %d, not %d", wire.Protocol, c.hello.Protocol)
-		}
 		return c.follow(frame)
 	case *wire.Cursor:
 		return c.cursor(frame)
@@ -242,7 +240,7 @@ func (c *conn) handle(frame wire.Frame) error {
 	case *wire.Token:
 		return c.renew(frame.Token)
 	case *wire.Rewind:
-		c.rewind(frame.Skip)
+		c.rewind()
 	case *wire.Begin:
 		return c.begin(frame)
 	case *wire.Part:
@@ -251,6 +249,7 @@ func (c *conn) handle(frame wire.Frame) error {
 		c.gateway.uploads.drop(c.uploadKey(frame.Name))
 	case *wire.Ping, *wire.Pong, *wire.Holding, *wire.Kept:
 		return c.steerLink(frame)
+	case *wire.Unknown:
 	default:
 		return malformed("a device may not send a %T here", frame)
 	}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -17,7 +18,7 @@ import (
 // and be gone when the real disk returns. So none is decided until every cursor that the device has sent has been
 // compared with the log, whichever spaces the push is for.
 type cursorChecks struct {
-	unchecked   []*space.Pull
+	unchecked   []*query.Pull
 	lostHistory bool
 }
 
@@ -40,7 +41,7 @@ func (c *conn) doubt(name string, cursor, time uint64) error {
 		return nil
 	}
 	c.mu.Lock()
-	c.unchecked = append(c.unchecked, &space.Pull{Space: strings.Clone(name), Cursor: cursor, Time: time, Tail: true, Lone: true, Payer: c.subject.payer})
+	c.unchecked = append(c.unchecked, &query.Pull{Space: strings.Clone(name), Cursor: cursor, Time: time, Tail: true, Lone: true, Payer: c.subject.payer})
 	count := len(c.unchecked)
 	c.mu.Unlock()
 	if count > wire.MaxFollows && c.checkCursors() != nil {
@@ -56,7 +57,7 @@ func (c *conn) checkCursors() error {
 	defer c.mu.Unlock()
 	for len(c.unchecked) > 0 && !c.lostHistory {
 		pull := c.unchecked[0]
-		page, err := space.Pulled{}, error(nil)
+		page, err := query.Pulled{}, error(nil)
 		c.unlocked(func() {
 			ctx, cancel := context.WithTimeout(context.Background(), shardTimeout)
 			defer cancel()
@@ -79,7 +80,7 @@ func (c *conn) checkCursors() error {
 
 // compare deals with a device that has seen what a log does not hold. With one replica the device must start
 // over. It is no ground for a new epoch, since a device may lie. The caller holds c.mu.
-func (c *conn) compare(pull *space.Pull, page *space.Pulled) {
+func (c *conn) compare(pull *query.Pull, page *query.Pulled) {
 	c.checked(pull)
 	if page.Head >= pull.Cursor && !page.Forked || c.lostHistory {
 		return
@@ -92,8 +93,8 @@ func (c *conn) compare(pull *space.Pull, page *space.Pulled) {
 	}
 }
 
-func (c *conn) checked(pull *space.Pull) {
-	c.unchecked = slices.DeleteFunc(c.unchecked, func(p *space.Pull) bool {
+func (c *conn) checked(pull *query.Pull) {
+	c.unchecked = slices.DeleteFunc(c.unchecked, func(p *query.Pull) bool {
 		return p.Space == pull.Space && p.Cursor == pull.Cursor && p.Time == pull.Time
 	})
 }

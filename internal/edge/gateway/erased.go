@@ -6,9 +6,8 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -24,40 +23,34 @@ func (c *conn) erased(frame *wire.Erased) error {
 	if err != nil {
 		return err
 	}
-	q := space.ErasedQuestion{PaidFor: space.PaidFor{Payer: c.subject.payer}, Space: strings.Clone(frame.Space),
-		Subject: grant.Subject, Author: c.hello.Author, Reads: grant.CanRead(frame.Space)}
+	q := reads.ErasedQuestion{Space: strings.Clone(frame.Space), Subject: grant.Subject, Frame: wire.AppendFrame(nil, frame), MayRead: grant.CanRead(frame.Space)}
+	q.Payer = c.subject.payer
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.asking || len(frame.Keys) > wire.MaxErasedKeys {
-		return malformed("a device may ask about %d records at a time", wire.MaxErasedKeys)
-	}
-	for _, key := range frame.Keys {
-		if len(key.ID) <= lens.MaxIDBytes {
-			q.Records = append(q.Records, wire.Key{Table: key.Table, ID: strings.Clone(key.ID)})
-		}
+	if c.asking || len(frame.Records) > wire.MaxErasedRecords {
+		return malformed("a device may ask about %d records at a time", wire.MaxErasedRecords)
 	}
 	c.asking = true
-	go c.guard(func() { c.answerErased(frame.ID, q) })
+	id := frame.ID
+	go c.guard(func() { c.answerErased(id, q) })
 	return nil
 }
 
-func (c *conn) answerErased(id uint64, q space.ErasedQuestion) {
+func (c *conn) answerErased(id uint64, q reads.ErasedQuestion) {
 	ctx, cancel := context.WithTimeout(c.ctx, erasedTimeout)
 	defer cancel()
-	answer, shards := wire.Erased{}, c.gateway.Shards
-	done, err := c.subject.account.Turn(ctx, budget.Pulls(shards.Of(q.Space)), budget.Query)
+	var answer []byte
+	done, err := c.subject.account.Turn(ctx, budget.Pulls(c.gateway.Shards.Of(q.Space)), budget.Query)
 	if err == nil {
-		answer, err = routing.AskAbout(ctx, shards, q.Space, space.ReadErased, q)
+		answer, err = routing.AskAbout(ctx, c.gateway.Shards, q.Space, reads.Erased, q)
 		done()
 	}
 	if err != nil {
 		c.gateway.Logger.Debug("a question about erasures failed", "space", q.Space, "error", err)
+		answer = wire.AppendFrame(nil, &wire.Erased{ID: id, Space: q.Space})
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.asking = false
-	if answer.ID, answer.Space = id, q.Space; c.hello.Protocol < wire.Protocol {
-		answer.Stays = nil
-	}
-	c.enqueue(encode(&answer))
+	c.locked(func() {
+		c.asking = false
+		c.enqueue(wire.Freeze(answer))
+	})
 }

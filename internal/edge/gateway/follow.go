@@ -10,7 +10,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/feed"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/model/flow"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -40,7 +40,6 @@ type feeds struct {
 	made  int
 	// The ids of the last Sync that arrived, and of the last that was answered.
 	syncAsked, syncAnswered uint64
-	asking                  bool // a [wire.Erased] has no answer yet
 	early                   []earlySync
 }
 
@@ -57,7 +56,7 @@ type follow struct {
 	conn   *conn
 	cancel func()
 
-	next     space.Pull // its Cursor is the last position queued for the device
+	next     query.Pull // its Cursor is the last position queued for the device
 	head     uint64     // the highest position heard of
 	end      flow.Mark  // of its last frames in the outbox
 	pulling  bool
@@ -87,18 +86,18 @@ func (c *conn) follow(frame *wire.Follow) error {
 	}
 	c.leave(frame.Space)
 	f := c.newFollow()
-	*f = follow{conn: c, pulling: true, next: space.Pull{
+	*f = follow{conn: c, pulling: true, next: query.Pull{
 		Space: strings.Clone(frame.Space), Subject: grant.Subject, Author: c.hello.Author, Payer: c.subject.payer,
 		Cursor: frame.Cursor, Resume: strings.Clone(frame.Resume), Tail: frame.Tail,
 		Snapshot: frame.Cursor == 0 && frame.Time != wire.BeforeFirstChange,
-		Lone:     c.gateway.Cluster.Identity().Replicas == 1, Time: frame.Time, Writes: grant.CanWrite(frame.Space) && !grant.Admin,
+		Lone:     c.gateway.Cluster.Identity().Replicas == 1, Time: frame.Time,
 	}}
 	f.cancel = c.gateway.Hub.Subscribe(f.next.Space, f)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.guessHome(f.next.Space)
-	f.next.AtLeader, f.next.Sliced = c.out.Resuming(), c.out.Restarting()
+	f.next.Sliced = c.out.Restarting()
 	if c.follows == nil {
 		c.follows = map[string]*follow{}
 	}
@@ -219,7 +218,7 @@ func (f *follow) change(u feed.Update) {
 	f.head = max(f.head, u.Head)
 	switch {
 	case f.left || f.pulling || u.Head <= f.next.Cursor:
-	case u.First == f.next.Cursor+1 && u.Revision <= c.revision && c.queued < roomyBytes && c.afford(len(u.Frame)):
+	case u.Continues(f.next.Cursor) && u.Revision <= c.revision && c.queued < roomyBytes && c.afford(len(u.Frame)):
 		f.offer(u.Frame)
 		f.next.Cursor = u.Head
 	default:
@@ -264,7 +263,7 @@ func (f *follow) catchUp() {
 		if !ok {
 			return
 		}
-		f.synced, f.next.AtLeader = sync, false
+		f.synced = sync
 		c.answerSync()
 	}
 	f.pulling = false
@@ -327,10 +326,10 @@ func (f *follow) pull() (head, move uint64, ok bool) {
 
 // fetchAfforded fetches a page that the subject can afford. Nobody knows its size beforehand, so one
 // that is too much is let go, and fetched again once there is room. The caller holds conn.mu.
-func (f *follow) fetchAfforded() (space.Pulled, error) {
+func (f *follow) fetchAfforded() (query.Pulled, error) {
 	c := f.conn
 	for wanted := 0; ; {
-		var page space.Pulled
+		var page query.Pulled
 		reserved, err := 0, error(nil)
 		func() {
 			defer func() { c.paid += reserved }()
@@ -361,7 +360,7 @@ func (f *follow) awaitTurn(bytes int) {
 }
 
 // fetch asks a shard for one page. It reads pull without the lock: nothing else writes a follow's while it is pulling.
-func (c *conn) fetch(ctx context.Context, pull *space.Pull) (page space.Pulled, err error) {
+func (c *conn) fetch(ctx context.Context, pull *query.Pull) (page query.Pulled, err error) {
 	g := c.gateway
 	shard := g.Shards.Of(pull.Space)
 	account := c.subject.account

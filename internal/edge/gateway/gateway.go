@@ -37,7 +37,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/feed"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -67,7 +67,7 @@ type Config struct {
 	Trail    *trail.Trail
 	Budget   *budget.Node
 	// Load says how hard this node's own replicas are pressed. It slows backlogs and changes down.
-	Load func() space.Load
+	Load func() upkeep.Load
 
 	// MaxConnections is lowered to what the process's limit on open files allows.
 	MaxConnections int

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -17,8 +17,10 @@ import (
 
 func codes(outcomes []wire.Outcome) (all []string) {
 	for _, outcome := range outcomes {
-		for _, j := range outcome.Rejections {
-			all = append(all, fmt.Sprint(j.Seq, " ", j.Code))
+		for v := range outcome.Each {
+			if v.Code != "" {
+				all = append(all, fmt.Sprint(v.Seq, " ", v.Code))
+			}
 		}
 	}
 	return all
@@ -38,7 +40,7 @@ func TestABadEditHoldsUpNothing(t *testing.T) {
 	}
 	want := []string{"1 invalid", "2 too_large", "3 too_large", "4 invalid", "1 forbidden", "6 invalid"}
 	for range 2 {
-		if outcomes := d.push(runs...); !slices.Equal(codes(outcomes), want) || outcomes[3].Through != 7 {
+		if outcomes := d.push(runs...); !slices.Equal(codes(outcomes), want) || outcomes[3].Through() != 7 {
 			t.Fatalf("got %v in %+v", codes(outcomes), outcomes)
 		}
 	}
@@ -92,19 +94,16 @@ func TestAMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 		return frame(&wire.Push{Runs: []wire.Run{r}})
 	}
 	for name, message := range map[string][]byte{
-		"an unknown kind":           {0x3f, 0},
 		"cut short":                 frame(&wire.Token{Token: "abc"})[:3],
 		"a server's frame":          frame(&wire.Synced{}),
 		"a Pong for no Ping":        frame(&wire.Pong{}),
-		"a patched run":             push(func(r *wire.Run) { r.Edits = r.Edits.Patched("\x00\x00") }),
 		"too large an upload":       frame(&wire.Begin{Size: wire.MaxDeviceMessageBytes + 1}),
 		"parts with the wrong hash": wire.AppendFrame(frame(&wire.Begin{Size: 2}), &wire.Part{Data: "ab"}),
 		"a second Hello":            frame(hello("ana:north", 5)),
 		"a bad space":               frame(&wire.Follow{Space: "north"}),
 		"a Sync of 0":               frame(&wire.Sync{}),
 		"an empty push":             frame(&wire.Push{}),
-		"the launch of held edits":  push(func(r *wire.Run) { r.Launch = 1<<53 - 1 }),
-		"launch 0":                  push(func(r *wire.Run) { r.Launch = 0 }),
+		"writer 0":                  push(func(r *wire.Run) { r.Writer = 0 }),
 		"number 0":                  push(func(r *wire.Run) { r.Seq = 0 }),
 		"a wrong count":             push(func(r *wire.Run) { r.Edits.Count++ }),
 		"too many edits":            push(func(r *wire.Run) { r.Edits = wire.MakeEdits(make([]string, wire.MaxPushEdits+1)...) }),
@@ -117,7 +116,8 @@ func TestAMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 		})
 	}
 	s.dial(t, &wire.Ping{}).awaitClose(wire.Malformed)
-	if outcomes := bystander.push(run(crew, 1, 5, create("a", "a"))); outcomes[0].Through != 1 {
+	bystander.send(&wire.Unknown{Kind: 0x3f})
+	if outcomes := bystander.push(run(crew, 1, 5, create("a", "a"))); outcomes[0].Through() != 1 {
 		t.Errorf("got %+v", outcomes)
 	}
 }
@@ -159,7 +159,7 @@ func TestTokensOnALiveConnection(t *testing.T) {
 	s.dial(t, hello("bo:north", 5)).push(run(crew, 1, 5, create("a", "secret")))
 	outcomes := d.push(run(crew, 1, 5, create("b", "b")))
 	d.send(&wire.Sync{ID: 1})
-	if await[*wire.Synced](d); d.cursors[crew] != 0 || outcomes[0].Rejections[0].Code != lens.Forbidden {
+	if await[*wire.Synced](d); d.cursors[crew] != 0 || outcomes[0].Verdicts[0].Code != lens.Forbidden {
 		t.Errorf("with no access, got to %d and %+v", d.cursors[crew], outcomes)
 	}
 
@@ -219,28 +219,19 @@ func TestAFullNodeSendsADeviceOnWithoutMakingItWait(t *testing.T) {
 	}
 }
 
-// The other space may have acknowledged an edit to the record by now, so a device that has synced must not show it here (P2).
-func TestASyncWaitsForAMoveThatIsUnderWay(t *testing.T) {
-	s := startNodes(t, 1, nil)[0]
-	d := s.dial(t, hello("ana:north", 5))
-	d.push(run(crew, 1, 1, create("a", "moving")))
-	record := wire.Key{Table: apps.Catalog().Version(1).Table("inspections").Slot, ID: "a"}
-	move := space.Move{From: crew, To: "south:crew-1", Record: record}
-	must.Get(s.Cluster.Propose(t.Context(), s.Shards.Of(crew), move.Begin(1, 0))) // and the leader finishes it in its own time
-	d.send(&wire.Follow{Space: crew}, &wire.Sync{ID: 1})
-	if await[*wire.Synced](d); d.cursors[crew] != 3 {
-		t.Errorf("the device has synced at position %d, before the record has left", d.cursors[crew])
-	}
-}
-
-func TestAnSDKThatMergesOtherwiseMayPushButNotFollow(t *testing.T) {
+func TestADeviceOfRelease01IsToldToUpgradeAndTheOperatorSeesIt(t *testing.T) {
 	t.Parallel()
-	greeting := hello("ana:north", 5)
-	greeting.Protocol = wire.PushOnlyProtocol
-	d := startNodes(t, 1, nil)[0].dial(t, greeting, &wire.Push{Runs: []wire.Run{run(crew, 1, 5, create("a", "made offline"))}})
-	if verdicts := await[*wire.Verdicts](d); len(verdicts.Outcomes) != 1 || verdicts.Outcomes[0].Status != wire.Decided {
-		t.Errorf("got %+v", verdicts)
+	s, greeting := startNodes(t, 1, nil)[0], hello("ana:north", 5)
+	greeting.Protocol, greeting.Epoch = 7, 12345
+	s.dial(t, greeting, pushOf(run(crew, 1, 5, create("a", "made offline")))).awaitClose(wire.UpgradeRequired)
+	awaitText(t, "[this server speaks protocol 8, not 7]", func() string {
+		var refusals []string
+		for _, d := range must.Get(presence.Devices(t.Context(), s.Shards, 5, "", 10)).Devices {
+			refusals = append(refusals, d.Refused)
+		}
+		return fmt.Sprint(refusals)
+	})
+	if head := s.head(t, crew); head != 0 {
+		t.Errorf("its push has taken the log to %d", head)
 	}
-	d.send(&wire.Follow{Space: crew})
-	d.awaitClose(wire.UpgradeRequired)
 }

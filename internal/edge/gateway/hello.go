@@ -28,8 +28,8 @@ func lapse(grant *auth.Grant, now time.Time) *wire.Close {
 // greet welcomes a device, or returns the Close that turns it away. The cheap checks come first.
 func (c *conn) greet(hello *wire.Hello) error {
 	g := c.gateway
-	if !hello.Understood() {
-		return upgradeRequired("this server speaks protocol %d, not %d", wire.Protocol, hello.Protocol)
+	if hello.Protocol != wire.Protocol && hello.Author == "" { // its Hello could not be read
+		return otherProtocol(hello.Protocol)
 	}
 	if hello.Author == "" || len(hello.Author) > wire.MaxAuthorBytes || !utf8.ValidString(hello.Author) {
 		return malformed("an author is from 1 to %d bytes of UTF-8", wire.MaxAuthorBytes)
@@ -41,12 +41,6 @@ func (c *conn) greet(hello *wire.Hello) error {
 	if hello.Pinned && hello.Subject != grant.Subject {
 		reason := fmt.Sprintf("the token is for %q, and the device's edits are by %q", grant.Subject, hello.Subject)
 		return &wire.Close{Cause: wire.NeedsAuth, Reason: reason}
-	}
-	if err := c.checkCluster(hello.Cluster); err != nil {
-		return err
-	}
-	if hello.Epoch != 0 && hello.Epoch != c.epoch {
-		return restored(c.epoch)
 	}
 	if c.subject = g.subjects.acquire(grant, g.Budget); c.subject == nil {
 		return busy("this subject has too many connections")
@@ -60,7 +54,7 @@ func (c *conn) greet(hello *wire.Hello) error {
 		Protocol: hello.Protocol, Author: strings.Clone(hello.Author), Version: hello.Version,
 		Fingerprint: strings.Clone(hello.Fingerprint), Level: hello.Level,
 	}
-	if err := c.checkCatalog(hello); err != nil {
+	if err := c.checkHistory(hello); err != nil {
 		return err
 	}
 	if g.Shards.Translator().Catalog().Version(hello.Version) == nil {
@@ -79,11 +73,30 @@ func (c *conn) greet(hello *wire.Hello) error {
 	if refusal := c.refusal(g.Shards.Translator().Catalog()); refusal != nil {
 		return refusal
 	}
-	c.revision, c.out.Subject, c.out.Author = hello.Revision, grant.Subject, c.hello.Author
+	c.revision, c.out.Epoch, c.out.Subject, c.out.Author = hello.Revision, c.epoch, grant.Subject, c.hello.Author
 	c.noteHome(hello.Home)
 	c.welcome(grant)
 	c.evolveLocked()
 	return nil
+}
+
+// checkHistory returns the Close for a device whose data is from another cluster, or from a history that this one has lost.
+// A device of another protocol is left as it is. It will be told to upgrade, once the operator's list has it.
+func (c *conn) checkHistory(hello *wire.Hello) error {
+	if hello.Protocol != wire.Protocol {
+		return nil
+	}
+	if err := c.checkCluster(hello.Cluster); err != nil {
+		return err
+	}
+	if hello.Epoch != 0 && hello.Epoch != c.epoch {
+		return restored(c.epoch)
+	}
+	return c.checkCatalog(hello)
+}
+
+func otherProtocol(protocol uint32) *wire.Close {
+	return upgradeRequired("this server speaks protocol %d, not %d", wire.Protocol, protocol)
 }
 
 func (c *conn) verify(token string) (*auth.Grant, error) {

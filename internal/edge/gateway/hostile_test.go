@@ -13,8 +13,8 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/flow"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -86,7 +86,7 @@ func TestHugeListsAreNotDecoded(t *testing.T) {
 	const connections, items = 16, wire.MaxDeviceMessageBytes/7 - 10
 	s := startNodes(t, 1, nil)[0]
 	for _, frame := range []wire.Frame{&wire.Push{Runs: make([]wire.Run, items)},
-		&wire.Snapshot{Marks: make([]wire.Mark, 3*items)}} {
+		&wire.Verdicts{Outcomes: make([]wire.Outcome, 2*items)}} {
 		message, before := wire.AppendFrame(nil, frame), memory().TotalAlloc
 		for range connections {
 			d := s.dial(t, hello("eve:north", 1))
@@ -205,7 +205,7 @@ func TestStrangersCannotFillANode(t *testing.T) {
 const anyScope = "scope"
 
 // lastPhase follows the scope in a forged token that claims to have all the pages of a snapshot.
-var lastPhase = string(wire.Key{}.Append(wire.LastKey.Append(make([]byte, 10))))
+var lastPhase = string(wire.AppendKey(make([]byte, 9), wire.LastKey))
 
 // scope reads the node's in a token, as any device can, and checks that the forged token is then taken.
 func (s server) scope(t testing.TB, target string) string {
@@ -214,9 +214,9 @@ func (s server) scope(t testing.TB, target string) string {
 		Subject: "eve", Author: "eve", Caller: 1,
 		Runs: []routing.Run{{Run: run(own, 1, 1, create("a", large), create("b", large))}},
 	}))
-	given := wire.NewReader(must.Get(s.Shards.Pull(t.Context(), &space.Pull{Space: own, Snapshot: true, Lone: true})).Resume)
+	given := wire.NewReader(must.Get(s.Shards.Pull(t.Context(), &query.Pull{Space: own, Snapshot: true, Lone: true})).Resume)
 	scope := string(wire.AppendUint(nil, given.Uint()))
-	page := must.Get(s.Shards.Pull(t.Context(), &space.Pull{Space: target, Resume: scope + lastPhase, Lone: true}))
+	page := must.Get(s.Shards.Pull(t.Context(), &query.Pull{Space: target, Resume: scope + lastPhase, Lone: true}))
 	if frame, _, _ := wire.NextFrame(page.Frames); frame.(*wire.Snapshot).First {
 		t.Fatal("the forged token is out of date")
 	}
@@ -264,7 +264,7 @@ func FuzzConnection(f *testing.F) {
 		}
 		f.Add(false, append(wire.AppendFrame(nil, old), message...))
 		f.Add(true, wire.AppendFrame(nil, &wire.Follow{Space: name, Cursor: 1, Time: 1}))
-		f.Add(true, wire.AppendFrame(wire.AppendFrame(nil, &wire.Rewind{Skip: true}),
+		f.Add(true, wire.AppendFrame(wire.AppendFrame(nil, &wire.Rewind{}),
 			&wire.Push{Runs: []wire.Run{run(name, value.MaxSafeInt-1, 1, "")}}))
 		upload := flow.NewTransfer(string(wire.AppendFrame(nil, &wire.Push{Runs: []wire.Run{backlogRun(name, 1, 40)}})))
 		f.Add(true, upload.AppendPart(upload.AppendPart(upload.AppendBegin(nil, 1), 100), len(upload.Frame)))
@@ -295,7 +295,7 @@ func FuzzConnection(f *testing.F) {
 			_, closed := frame.(*wire.Close)
 			ended = closed || synced != nil && synced.ID == value.MaxSafeInt
 		}
-		if page := must.Get(s.Shards.Pull(t.Context(), &space.Pull{Space: vault, Tail: true})); page.Head != 1 {
+		if page := must.Get(s.Shards.Pull(t.Context(), &query.Pull{Space: vault, Tail: true})); page.Head != 1 {
 			t.Fatal("the device wrote to the vault")
 		}
 	})

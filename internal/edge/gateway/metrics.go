@@ -66,8 +66,10 @@ func (m *metrics) answered(p *push, verdicts *wire.Verdicts, took time.Duration)
 			continue // the device sends the run again, and it is counted then
 		}
 		decided += uint64(p.Runs[i].Edits.Count)
-		for _, j := range outcome.Rejections {
-			rejected += j.Count
+		for _, v := range outcome.Verdicts {
+			if v.Code != "" {
+				rejected += v.Count
+			}
 		}
 	}
 	m.applied.Add(float64(decided - rejected))

@@ -10,12 +10,12 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A run that lacks a base may have rejections among the edits that were decided before that one.
+// A run that was left undecided may have rejections among the edits that were decided before it stopped.
 func TestTheCountOfAppliedEditsNeverUnderflows(t *testing.T) {
-	for _, outcome := range []wire.Outcome{{Status: wire.Decided, Next: 4}, {Status: wire.NeedsBases, Next: 3}} {
+	for _, outcome := range []wire.Outcome{{Status: wire.Decided, Next: 4}, {Status: wire.Unpublished, Next: 3}} {
 		registry := prometheus.NewRegistry()
 		p := &push{Submission: routing.Submission{Runs: []routing.Run{{Run: wire.Run{Seq: 1, Edits: wire.MakeEdits("a", "b", "c")}}}}}
-		outcome.Rejections = []wire.Rejection{{Seq: 1, Count: 1, Code: lens.Invalid}}
+		outcome.Verdicts = []wire.Verdict{{Seq: 1, Count: 1, Code: lens.Invalid}}
 		newMetrics(registry).answered(p, &wire.Verdicts{Outcomes: []wire.Outcome{outcome}}, 0)
 		families, _ := registry.Gather()
 		for _, family := range families {

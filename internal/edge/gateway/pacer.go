@@ -10,7 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
 	"github.com/shapeshift-sync/shapeshift/model/flow"
 )
 
@@ -30,7 +30,7 @@ const (
 )
 
 // linger returns how long a change waits for others. A little pressure is usual, and costs little freshness.
-func linger(load space.Load) time.Duration {
+func linger(load upkeep.Load) time.Duration {
 	wait := time.Duration(load.Pressure * load.Pressure * float64(pressedLinger))
 	if load.Storm {
 		return max(wait, stormLinger)
@@ -47,7 +47,7 @@ func linger(load space.Load) time.Duration {
 // goes at once, and takes the waiting changes with it.
 type pacer struct {
 	writes *rate.Limiter
-	load   func() space.Load
+	load   func() upkeep.Load
 	wake   chan struct{}
 
 	mu      sync.Mutex
@@ -60,7 +60,7 @@ type turn struct {
 }
 
 // newPacers shares a node's rate among its pacers.
-func newPacers(writesPerSecond int, load func() space.Load) []*pacer {
+func newPacers(writesPerSecond int, load func() upkeep.Load) []*pacer {
 	pacers := make([]*pacer, max(1, runtime.GOMAXPROCS(0)/coresPerPacer))
 	for i := range pacers {
 		pacers[i] = newPacer(max(1, writesPerSecond/len(pacers)), load)
@@ -68,7 +68,7 @@ func newPacers(writesPerSecond int, load func() space.Load) []*pacer {
 	return pacers
 }
 
-func newPacer(writesPerSecond int, load func() space.Load) *pacer {
+func newPacer(writesPerSecond int, load func() upkeep.Load) *pacer {
 	return &pacer{
 		writes: rate.NewLimiter(rate.Limit(writesPerSecond), max(writesPerSecond/10, 1)),
 		load:   load, wake: make(chan struct{}, 1),

@@ -6,10 +6,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
 )
 
-func calm() space.Load { return space.Load{} }
+func calm() upkeep.Load { return upkeep.Load{} }
 
 // crowd has some new connections join a pacer, and returns those that its next round leaves waiting.
 func crowd(p *pacer, count int) (joined []*conn) {
@@ -93,11 +93,11 @@ func TestAnIdlePacerWakesForTheFirstThatWaits(t *testing.T) {
 }
 
 func TestInAStormOrUnderPressureChangesGatherBeforeTheyAreWritten(t *testing.T) {
-	for load, wait := range map[space.Load]time.Duration{
+	for load, wait := range map[upkeep.Load]time.Duration{
 		{Storm: true}: stormLinger, {Pressure: 0.5}: pressedLinger / 4, {Storm: true, Pressure: 1}: pressedLinger,
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			p := newPacer(100, func() space.Load { return load })
+			p := newPacer(100, func() upkeep.Load { return load })
 			waiting := crowd(p, 3)
 			time.Sleep(wait - time.Nanosecond)
 			early := turns(p)

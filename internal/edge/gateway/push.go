@@ -19,7 +19,6 @@ import (
 type pushQueue struct {
 	pushes   []*push // the first is being decided
 	halted   bool    // pushes are ignored until the device rewinds
-	skip     bool    // for the next push: see [wire.Rewind]
 	arriving *arrival
 }
 
@@ -52,7 +51,7 @@ func (c *conn) push(frame *wire.Push) error {
 	}
 	p := &push{Submission: routing.Submission{Subject: grant.Subject, Author: c.hello.Author, Caller: c.hello.Version}}
 	p.Account, p.grant, p.Claims, p.Admin = c.subject.account, grant, grant.Claims, grant.Exempt()
-	p.Trimmed = frame.Trimmed
+	p.CanWrite = grant.CanWrite
 	packed, allowed := 0, true
 	for _, run := range frame.Runs {
 		if err := checkRun(&run); err != nil {
@@ -88,7 +87,7 @@ func (c *conn) queuePush(p *push) error {
 			c.out.Keeps(run.Digest())
 		}
 	}
-	p.Skip, c.skip, p.arrived = c.skip, false, time.Now()
+	p.arrived = time.Now()
 	c.gateway.metrics.undecided.Inc()
 	if c.pushes = append(c.pushes, p); len(c.pushes) == 1 {
 		c.gateway.deciders.run(c)
@@ -96,22 +95,20 @@ func (c *conn) queuePush(p *push) error {
 	return nil
 }
 
-func (c *conn) rewind(skip bool) {
+func (c *conn) rewind() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.halted, c.skip = false, skip
+	c.halted = false
 }
 
 func checkRun(run *wire.Run) error {
 	switch {
-	case run.Launch == 0 || run.Launch == space.RetryLaunch:
-		return errors.New("a launch is from 1 to 2^53 - 2")
+	case run.Writer == 0:
+		return errors.New("a writer is not 0")
 	case run.Edits.Count == 0:
 		return errors.New("a run has at least one edit")
 	case run.Edits.PackedSize() > run.Edits.Size():
 		return errors.New("a run is larger packed than unpacked")
-	case run.Edits.Patches() != "":
-		return errors.New("only a shard may patch a run")
 	case run.Seq == 0 || run.Seq > value.MaxSafeInt-uint64(run.Edits.Count):
 		return errors.New("edits are numbered from 1")
 	}
@@ -184,7 +181,7 @@ func (c *conn) answerGuarded(p *push) (decided bool) {
 
 // answer queues the verdicts on a push, or says how long to wait, and reports whether all of it is decided.
 func (c *conn) answer(p *push) bool {
-	verdicts := c.decide(p).For(c.hello.Protocol)
+	verdicts := c.decide(p)
 	answer := encode(verdicts)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -240,7 +237,7 @@ func (p *push) wait(d time.Duration) uint64 {
 		return jitter(d)
 	}
 	ms, first := uint64(d.Milliseconds()), &p.Runs[0]
-	return ms/2 + (first.Launch+first.Seq)%ms // a launch is a random number
+	return ms/2 + (first.Writer+first.Seq)%ms // a writer is a random number
 }
 
 // awaitPushes keeps an ended connection in its subject's count until its pushes are decided.
@@ -297,7 +294,7 @@ func (c *conn) repeated(p *push) []wire.Outcome {
 // place in one shard's lane while it waits for another.
 func (c *conn) submitInTurns(ctx context.Context, rest routing.Submission) (outcomes []wire.Outcome, err error) {
 	g := c.gateway
-	for rest.Backlog = true; len(rest.Runs) > 0; {
+	for len(rest.Runs) > 0 {
 		shard, part := g.Shards.Of(rest.Runs[0].Space), rest
 		if n := slices.IndexFunc(rest.Runs, func(run routing.Run) bool { return g.Shards.Of(run.Space) != shard }); n > 0 {
 			part.Runs = rest.Runs[:n]
@@ -311,7 +308,7 @@ func (c *conn) submitInTurns(ctx context.Context, rest routing.Submission) (outc
 		if err != nil || outcomes[len(outcomes)-1].Status != wire.Decided {
 			break
 		}
-		rest.Runs, rest.Skip = rest.Runs[len(part.Runs):], false
+		rest.Runs = rest.Runs[len(part.Runs):]
 	}
 	return outcomes, err
 }

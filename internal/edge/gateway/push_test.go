@@ -10,7 +10,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/model/flow"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -29,7 +29,7 @@ func backlogRun(space string, seq uint64, count int, first ...string) wire.Run {
 func pushOf(runs ...wire.Run) *wire.Push { return &wire.Push{Runs: runs} }
 
 func (s server) head(t *testing.T, name string) uint64 {
-	return must.Get(s.Shards.Pull(t.Context(), &space.Pull{Space: name, Tail: true})).Head
+	return must.Get(s.Shards.Pull(t.Context(), &query.Pull{Space: name, Tail: true})).Head
 }
 
 // The later pushes are for other spaces, and would be decided if they were only looked at.
@@ -37,13 +37,13 @@ func TestPushesBehindAnUndecidedOneAreIgnoredUntilTheDeviceRewinds(t *testing.T)
 	t.Parallel()
 	s := startNodes(t, 1, nil)[0]
 	d, later := s.dial(t, hello("ana:north", 1)), pushOf(backlogRun("north:later", 1, 1))
-	d.send(pushOf(backlogRun(crew, 1, 50)), pushOf(backlogRun(crew, 99, 1)), later)
-	for _, want := range []wire.Status{wire.Decided, wire.Gap} {
+	d.send(pushOf(backlogRun(crew, 1, 50)), pushOf(run(crew, 51, 6, create("a", "unpublished"))), later)
+	for _, want := range []wire.Status{wire.Decided, wire.Unpublished} {
 		if got := await[*wire.Verdicts](d).Outcomes[0].Status; got != want {
 			t.Fatalf("got status %d, want %d", got, want)
 		}
 	}
-	d.send(later, &wire.Rewind{Skip: true}, pushOf(backlogRun(crew, 99, 1)))
+	d.send(later, &wire.Rewind{}, pushOf(backlogRun(crew, 99, 1)))
 	if got := await[*wire.Verdicts](d).Outcomes[0]; got.Next != 100 || s.head(t, "north:later") != 0 {
 		t.Fatalf("got %+v, and the later push is at %d", got, s.head(t, "north:later"))
 	}
@@ -80,7 +80,7 @@ func TestAnUploadContinuesAtAnotherNodeWhileTheOldConnectionLingers(t *testing.T
 	third := servers[1].dial(t, hello("ana:north", 1))
 	third.write(upload.AppendBegin(nil, 0))
 	for _, d := range []*device{old, third} {
-		if again := await[*wire.Verdicts](d).Outcomes; again[0].Through != 500 || first[0].Through != 500 {
+		if again := await[*wire.Verdicts](d).Outcomes; again[0].Through() != 500 || first[0].Through() != 500 {
 			t.Errorf("got %+v, and then %+v", first, again)
 		}
 	}
@@ -126,10 +126,10 @@ func TestFollowersGetTheBytesThatWerePushedAndTheWriterGetsAnEcho(t *testing.T) 
 	returning := follow("ana:north", &wire.Kept{Digests: []uint64{sent.Digest()}})
 	writer.send(pushOf(sent))
 
-	patched := sent.Edits.Patched(wire.Patches(wire.AppendPatch(nil, 0, "")))
+	results := wire.PackResults(wire.Result{Code: lens.RecordMissing})
 	for _, d := range []*device{colleague, clone} {
-		if got, ok := d.nextWhole().(*wire.Change); !ok || got.Edits != patched {
-			t.Errorf("a follower did not get the pushed bytes with one patch")
+		if got, ok := d.nextWhole().(*wire.Change); !ok || got.Edits != sent.Edits || got.Results != results {
+			t.Errorf("a follower did not get the pushed bytes with one result")
 		}
 	}
 	for _, d := range []*device{writer, returning} {
@@ -137,7 +137,7 @@ func TestFollowersGetTheBytesThatWerePushedAndTheWriterGetsAnEcho(t *testing.T) 
 		if _, ok := got.(*wire.Verdicts); ok {
 			got = d.nextWhole()
 		}
-		if echo, ok := got.(*wire.Echo); !ok || echo.Position != 1 || echo.Patches != patched.Patches() {
+		if echo, ok := got.(*wire.Echo); !ok || echo.Position != 1 || echo.Results != results {
 			t.Errorf("the writer got a %T", got)
 		}
 	}
@@ -182,15 +182,19 @@ func TestVerdictsAndLiveChangesPassADownload(t *testing.T) {
 	}
 }
 
-// The nodes keep logs of different lengths, so they fold at different positions and hold different pages.
 func TestHalfOfAPageIsContinuedAtEveryNode(t *testing.T) {
 	t.Parallel()
-	logBytes := int64(17 << 10)
-	servers := startNodes(t, 3, func(c *node.Config) { c.LogBytes, logBytes = logBytes, logBytes+(10<<10) })
+	servers := startNodes(t, 3, func(c *node.Config) { c.LogBytes = 17 << 10 })
 	writer := servers[0].dial(t, hello("bo:north", 1))
 	for seq := uint64(1); seq < 5000; seq += 100 {
 		writer.push(backlogRun(crew, seq, 100))
 	}
+	// The device answers no Ping, so a download that began with the log would fill its window before any page.
+	awaitText(t, "true", func() string {
+		return fmt.Sprint(slices.ContainsFunc(servers, func(s server) bool {
+			return s.Cluster.Leads(s.Shards.Of(crew)) && s.Fold(t.Context(), crew) == nil
+		}))
+	})
 	firstPage := func(s server, holding *wire.Holding) *wire.Begin {
 		d := s.dial(t, hello("ana:north", 1), holding, &wire.Follow{Space: crew})
 		defer d.socket.CloseNow()
@@ -274,7 +278,12 @@ func TestAPushOfManyRunsIsNotProposedAgain(t *testing.T) {
 	// The device learns at once what is known, and sends the rest in a push of its own.
 	again := push(append(runs, backlogRun(spaces[2], 1, 1))...)
 	same := func(a, b wire.Outcome) bool {
-		return a.Status == b.Status && a.Through <= b.Through && reflect.DeepEqual(a.Rejections, b.Rejections)
+		return a.Status == b.Status && slices.EqualFunc(slices.Collect(a.Each), slices.Collect(b.Each), func(a, b wire.Verdict) bool {
+			if b.At == (lens.Cursor{}) { // only a writer's last positions are remembered
+				b.At = a.At
+			}
+			return reflect.DeepEqual(a, b)
+		})
 	}
 	if len(first) != len(runs) || !slices.EqualFunc(first, again.Outcomes, same) || s.head(t, spaces[2]) != 0 {
 		t.Fatalf("the outcomes were %+v, and then %+v", first, again)

@@ -183,7 +183,7 @@ func (d *device) next() wire.Frame {
 			d.cursors[frame.Space] = frame.Cursor
 		}
 	case *wire.Change:
-		if frame.Position != d.cursors[frame.Space]+1 {
+		if frame.Previous() != d.cursors[frame.Space] {
 			d.t.Fatalf("position %d follows %d", frame.Position, d.cursors[frame.Space])
 		}
 		d.cursors[frame.Space] = frame.Last()
@@ -228,7 +228,7 @@ func (d *device) push(runs ...wire.Run) []wire.Outcome {
 
 func run(space string, seq uint64, version uint32, bodies ...string) wire.Run {
 	return wire.Run{
-		Space: space, Launch: 1, Seq: seq, Version: version,
+		Space: space, Writer: 1, Seq: seq, Version: version,
 		Fingerprint: apps.Catalog().Version(version).Fingerprint, Edits: wire.MakeEdits(bodies...),
 	}
 }

@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/census"
 )
 
 // sightEvery is how often a device that stays connected is said to be there still.
@@ -17,12 +17,12 @@ const readOnlyDevices = "(read-only)"
 // the time that the device was last heard, since one that has fallen silent here may be back
 // elsewhere, on another version. It does not wait. The caller holds c.mu.
 func (c *conn) sight() {
-	s := space.Sighting{Author: c.hello.Author, Subject: c.subject.name, Version: c.hello.Version, Time: c.heard}
+	s := census.Sighting{Author: c.hello.Author, Subject: c.subject.name, Version: c.hello.Version, Time: c.heard}
 	if c.readOnly {
 		s.Author = readOnlyDevices
 	} else {
 		for name := range c.follows {
-			s.Spaces = append(s.Spaces, space.Tag(name))
+			s.Spaces = append(s.Spaces, census.Tag(name))
 		}
 	}
 	if refusal := c.refusal(c.gateway.Shards.Translator().Catalog()); refusal != nil {

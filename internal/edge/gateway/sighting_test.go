@@ -110,9 +110,12 @@ func TestALateBacklogIsListedForReview(t *testing.T) {
 	d.push(run(crew, 1, 6, create("a", "x")))
 	must.Get(operator.Rollback(t.Context(), 6, &must.Get(admin.LoadFiles(incident + "006-amended.yaml"))[0]))
 
+	epoch := nodes[0].Cluster.Identity().Epoch
 	depth := func(seen uint64) string {
 		op := lens.NamedOp{Op: "update", Collection: "inspections", ID: "a", Set: map[string]any{"depth_m": 2.0}}
-		return string((&wire.Edit{Seen: seen, Ops: must.Get(apps.Resolve(6, []lens.NamedOp{op}))}).Append(nil))
+		ops := must.Get(apps.Resolve(6, []lens.NamedOp{op}))
+		ops[0].Seen.Cursor = lens.Cursor{Epoch: epoch, Position: seen}
+		return string((&wire.Edit{Ops: ops}).Append(nil))
 	}
 	d.push(run(crew, 2, 6, depth(1), depth(2)))
 	if edits := must.Get(operator.Review(t.Context(), 6, "")).Edits; len(edits) != 1 || edits[0].Seq != 2 || !edits[0].Late {

@@ -131,7 +131,7 @@ func TestVerdictsThatThereIsNoRoomForComeLater(t *testing.T) {
 		return fmt.Sprintf("%d outcomes, wait %t", len(verdicts.Outcomes), verdicts.Wait > 0)
 	})
 	together(devices, func(d *device) { _ = d.socket.CloseNow() })
-	if outcome := d.push(backlog)[0]; len(outcome.Rejections) != edits/2 || outcome.Through != edits {
-		t.Errorf("got %d rejections through %d", len(outcome.Rejections), outcome.Through)
+	if outcome := d.push(backlog); len(codes(outcome)) != edits/2 || outcome[0].Through() != edits {
+		t.Errorf("got %d rejections through %d", len(codes(outcome)), outcome[0].Through())
 	}
 }

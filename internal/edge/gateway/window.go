@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
 )
 
 const (
@@ -33,10 +33,10 @@ const (
 type window struct {
 	size  int64
 	edits *semaphore.Weighted
-	load  func() space.Load
+	load  func() upkeep.Load
 }
 
-func newWindow(load func() space.Load) *window {
+func newWindow(load func() upkeep.Load) *window {
 	size := int64(windowEditsPerCore * runtime.GOMAXPROCS(0))
 	return &window{size, semaphore.NewWeighted(size), load}
 }

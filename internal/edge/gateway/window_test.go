@@ -5,12 +5,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
 )
 
 func TestFilesWaitWhileBacklogsDoButNotForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		w := newWindow(func() space.Load { return space.Load{} })
+		w := newWindow(func() upkeep.Load { return upkeep.Load{} })
 		for _, test := range []struct {
 			backlogs int
 			want     time.Duration

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
@@ -56,7 +56,7 @@ type member struct {
 
 func (m member) Self() cluster.NodeInfo { return cluster.NodeInfo{Address: m.address} }
 
-func (s *site) node(store files.Dir) *ownership.Guard {
+func (s *site) node(store filestore.Dir) *ownership.Guard {
 	return &ownership.Guard{Store: store, Cluster: member{s, rand.Text()}, KnowsFiles: func(context.Context) (bool, error) { return s.knowsFiles, nil }}
 }
 
@@ -68,13 +68,13 @@ func check(t *testing.T, g *ownership.Guard, want error) {
 }
 
 func TestNodesThatStartTogetherProveThatTheyShareAStore(t *testing.T) {
-	s, store := &site{id: 1, others: 9}, files.Dir{Path: t.TempDir()}
+	s, store := &site{id: 1, others: 9}, filestore.Dir{Path: t.TempDir()}
 	var nodes sync.WaitGroup
 	for range 8 {
 		nodes.Go(func() { check(t, s.node(store), nil) })
 	}
 	nodes.Wait()
-	check(t, s.node(files.Dir{Path: t.TempDir()}), ownership.ErrNotShared)
+	check(t, s.node(filestore.Dir{Path: t.TempDir()}), ownership.ErrNotShared)
 
 	node := s.node(store)
 	check(t, node, nil)
@@ -83,7 +83,7 @@ func TestNodesThatStartTogetherProveThatTheyShareAStore(t *testing.T) {
 }
 
 func TestAStoreHasOneOwner(t *testing.T) {
-	store := files.Dir{Path: t.TempDir()}
+	store := filestore.Dir{Path: t.TempDir()}
 	live, restored := (&site{id: 1}).node(store), (&site{id: 12, knowsFiles: true}).node(store)
 	check(t, live, nil)
 	check(t, restored, ownership.ErrForeign)
@@ -94,14 +94,14 @@ func TestAStoreHasOneOwner(t *testing.T) {
 
 // Release 0.1 left no mark.
 func TestAStoreWithFilesAndNoMarkGoesOnlyToAClusterThatHasFiles(t *testing.T) {
-	store := files.Dir{Path: t.TempDir()}
+	store := filestore.Dir{Path: t.TempDir()}
 	must.Do(t, store.Put(t.Context(), "9f/9f86-1/data", strings.NewReader("x"), 1, ""))
 	check(t, (&site{id: 2}).node(store), ownership.ErrForeign)
 	check(t, (&site{id: 1, knowsFiles: true}).node(store), nil)
 }
 
 func TestNoNodePassesIfEachHasAStoreOfItsOwn(t *testing.T) {
-	first, second := files.Dir{Path: t.TempDir()}, files.Dir{Path: t.TempDir()}
+	first, second := filestore.Dir{Path: t.TempDir()}, filestore.Dir{Path: t.TempDir()}
 	synctest.Test(t, func(t *testing.T) {
 		s := &site{id: 1, others: 2}
 		claimer := s.node(first)

@@ -4,16 +4,18 @@ import (
 	"context"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/census"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
 // Absences says, for each space that absent devices follow, when the last of them was heard. Spaces are keyed
-// by [space.Tag], so two may share an entry, which then has the later time.
+// by [census.Tag], so two may share an entry, which then has the later time.
 type Absences map[uint32]time.Time
 
 // Latest returns the zero time if none of the space's followers is absent.
-func (a Absences) Latest(name string) time.Time { return a[space.Tag(name)] }
+func (a Absences) Latest(name string) time.Time { return a[census.Tag(name)] }
 
 func (a Absences) note(tag uint32, heard time.Time) {
 	if heard.After(a[tag]) {
@@ -21,9 +23,9 @@ func (a Absences) note(tag uint32, heard time.Time) {
 	}
 }
 
-var absent = space.Read[time.Time, Absences]{Name: "absences", Run: func(r *space.Reader, since time.Time) (Absences, error) {
+var absent = query.Read[time.Time, Absences]{Name: "absences", Run: func(r *space.Reader, since time.Time) (Absences, error) {
 	all := Absences{}
-	for s := range r.Sightings(space.Sighting{}) {
+	for s := range census.Sightings(r, census.Sighting{}) {
 		if s.Time.Before(since) || s.Refused != "" {
 			for _, tag := range s.Spaces {
 				all.note(tag, s.Time)
@@ -37,7 +39,7 @@ var absent = space.Read[time.Time, Absences]{Name: "absences", Run: func(r *spac
 // heard since a time, and those that were last turned away.
 func AbsentSince(ctx context.Context, c *routing.Client, since time.Time) (Absences, error) {
 	all := Absences{}
-	for home := range space.Homes(c.FirstCount()) {
+	for home := range census.Homes(c.FirstCount()) {
 		part, err := routing.Ask(ctx, c, home, absent, since)
 		if err != nil {
 			return nil, err

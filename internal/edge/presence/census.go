@@ -4,39 +4,19 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
-	"iter"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/census"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
 // Reads are the reads that a census needs every store to have.
-var Reads = []space.Runner{count, list, absent}
-
-// latest ranges over the last sighting of each device after a place. A device has one for each of its users.
-func latest(r *space.Reader, after place) iter.Seq[space.Sighting] {
-	return func(yield func(space.Sighting) bool) {
-		var last space.Sighting
-		for s := range r.Sightings(space.Sighting{Author: after.Author, Subject: after.Subject}) {
-			if s.Author == after.Author {
-				continue
-			}
-			if s.Author != last.Author && last.Author != "" && !yield(last) {
-				return
-			}
-			if s.Author != last.Author || s.Time.After(last.Time) {
-				last = s
-			}
-		}
-		if last.Author != "" {
-			yield(last)
-		}
-	}
-}
+var Reads = []query.Runner{count, list, absent}
 
 type cohorts map[uint32]model.Cohort
 
@@ -50,7 +30,7 @@ func (all cohorts) add(c model.Cohort) {
 	all[c.Version] = c
 }
 
-var count = space.Read[time.Time, cohorts]{Name: "census", Run: func(r *space.Reader, now time.Time) (cohorts, error) {
+var count = query.Read[time.Time, cohorts]{Name: "census", Run: func(r *space.Reader, now time.Time) (cohorts, error) {
 	const day = 24 * time.Hour
 	one := func(counts bool) uint64 {
 		if counts {
@@ -59,7 +39,7 @@ var count = space.Read[time.Time, cohorts]{Name: "census", Run: func(r *space.Re
 		return 0
 	}
 	all := cohorts{}
-	for s := range latest(r, place{}) {
+	for s := range census.Sightings(r, census.Sighting{}) {
 		age := now.Sub(s.Time)
 		all.add(model.Cohort{
 			Version: s.Version, Devices: 1, Refused: one(s.Refused != ""), LastSeen: s.Time,
@@ -72,7 +52,7 @@ var count = space.Read[time.Time, cohorts]{Name: "census", Run: func(r *space.Re
 // Census counts the devices on each version.
 func Census(ctx context.Context, c *routing.Client) (model.Census, error) {
 	all := cohorts{}
-	for home := range space.Homes(c.FirstCount()) {
+	for home := range census.Homes(c.FirstCount()) {
 		part, err := routing.Ask(ctx, c, home, count, time.Now())
 		if err != nil {
 			return model.Census{}, err
@@ -81,11 +61,11 @@ func Census(ctx context.Context, c *routing.Client) (model.Census, error) {
 			all.add(cohort)
 		}
 	}
-	census := model.Census{Versions: []model.Cohort{}}
+	counted := model.Census{Versions: []model.Cohort{}}
 	for _, version := range slices.Sorted(maps.Keys(all)) {
-		census.Versions = append(census.Versions, all[version])
+		counted.Versions = append(counted.Versions, all[version])
 	}
-	return census, nil
+	return counted, nil
 }
 
 // A place is the last device of a page.
@@ -100,10 +80,10 @@ type question struct {
 	Limit   int
 }
 
-var list = space.Read[question, []model.Device]{Name: "devices", Run: listDevices}
+var list = query.Read[question, []model.Device]{Name: "devices", Run: listDevices}
 
 func listDevices(r *space.Reader, q question) (page []model.Device, _ error) {
-	for s := range latest(r, q.After) {
+	for s := range census.Sightings(r, census.Sighting{Author: q.After.Author, Subject: q.After.Subject}) {
 		if len(page) == q.Limit {
 			break
 		}
@@ -124,7 +104,7 @@ func Devices(ctx context.Context, c *routing.Client, version uint32, after strin
 	if after != "" && (err != nil || json.Unmarshal(data, &at) != nil) {
 		return page, model.BadRequest.With("after must be the next of an earlier page")
 	}
-	for ; at.Home < space.Homes(c.FirstCount()); at = (place{Home: at.Home + 1}) {
+	for ; at.Home < census.Homes(c.FirstCount()); at = (place{Home: at.Home + 1}) {
 		part, err := routing.Ask(ctx, c, at.Home, list, question{version, at, limit - len(page.Devices)})
 		if err != nil {
 			return page, err

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/census"
 )
 
 const (
@@ -24,32 +24,33 @@ const (
 )
 
 // Cluster is what a recorder needs of its node.
-type Cluster interface {
-	Identity() cluster.Identity
-	Propose(ctx context.Context, shard uint32, command []byte) ([]byte, error)
-}
+type Cluster interface{ Identity() cluster.Identity }
+
+// Store stores some sightings in their home, as [census.Record] does.
+type Store func(ctx context.Context, home uint32, sightings []census.Sighting) error
 
 // A Recorder takes one node's sightings to the shards.
 type Recorder struct {
 	cluster Cluster
+	store   Store
 
 	mu      sync.Mutex
-	waiting [space.MaxHomes]map[device]space.Sighting
+	waiting [census.MaxHomes]map[device]census.Sighting
 }
 
 type device struct{ author, subject string }
 
 // New returns a recorder. It needs [Recorder.Run].
-func New(cluster Cluster) *Recorder {
-	r := &Recorder{cluster: cluster}
+func New(cluster Cluster, store Store) *Recorder {
+	r := &Recorder{cluster: cluster, store: store}
 	for home := range r.waiting {
-		r.waiting[home] = map[device]space.Sighting{}
+		r.waiting[home] = map[device]census.Sighting{}
 	}
 	return r
 }
 
 // Saw queues a sighting. It does not wait. The cluster must have formed.
-func (r *Recorder) Saw(s space.Sighting) {
+func (r *Recorder) Saw(s census.Sighting) {
 	home := s.Home(r.cluster.Identity().FirstShards)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -57,7 +58,7 @@ func (r *Recorder) Saw(s space.Sighting) {
 }
 
 // keep queues a sighting, unless a later one of its device is waiting. The caller holds r.mu.
-func (r *Recorder) keep(home uint32, s space.Sighting) {
+func (r *Recorder) keep(home uint32, s census.Sighting) {
 	waiting, d := r.waiting[home], device{s.Author, s.Subject}
 	if other, ok := waiting[d]; ok && !other.Time.After(s.Time) || !ok && len(waiting) < maxWaiting {
 		s.Inherit(&other)
@@ -68,7 +69,7 @@ func (r *Recorder) keep(home uint32, s space.Sighting) {
 // Run proposes sightings until ctx ends, and then those that are left. A home that is down holds up no other.
 func (r *Recorder) Run(ctx context.Context) {
 	var flushers sync.WaitGroup
-	for home := range space.Homes(r.cluster.Identity().FirstShards) {
+	for home := range census.Homes(r.cluster.Identity().FirstShards) {
 		flushers.Go(func() {
 			for tick := time.Tick(flushEvery); ctx.Err() == nil; {
 				select {
@@ -95,7 +96,7 @@ func (r *Recorder) flush(ctx context.Context, home uint32) (again bool) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
-	if _, err := r.cluster.Propose(ctx, home, space.SightingsCommand(batch)); err == nil {
+	if err := r.store(ctx, home, batch); err == nil {
 		return len(batch) == batchSightings
 	}
 	r.mu.Lock()
@@ -106,7 +107,7 @@ func (r *Recorder) flush(ctx context.Context, home uint32) (again bool) {
 	return false
 }
 
-func (r *Recorder) take(home uint32) (batch []space.Sighting) {
+func (r *Recorder) take(home uint32) (batch []census.Sighting) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for d, s := range r.waiting[home] {

@@ -11,32 +11,32 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
-	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/census"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 )
 
 // flaky fails its first proposals: every other one after it has been applied.
 type flaky struct {
-	*cluster.Node
+	leader   *lead.Leader
 	failures atomic.Int64
 }
 
-func (f *flaky) Propose(ctx context.Context, shard uint32, command []byte) ([]byte, error) {
+func (f *flaky) store(ctx context.Context, home uint32, sightings []census.Sighting) error {
 	left := f.failures.Add(-1)
 	if left < 0 {
-		return f.Node.Propose(ctx, shard, command)
+		return census.Record(ctx, f.leader, home, sightings)
 	}
 	if left%2 == 0 {
-		_, _ = f.Node.Propose(ctx, shard, command)
+		_ = census.Record(ctx, f.leader, home, sightings)
 	}
-	return nil, errors.New("no answer")
+	return errors.New("no answer")
 }
 
 func start(t testing.TB, failures int64) (*node.Node, *presence.Recorder) {
 	n := nodetest.Start(t, 1, func(config *node.Config) { config.Cluster.Shards = 6 })[0].Node
-	member := &flaky{Node: n.Cluster}
+	member := &flaky{leader: n.Leader}
 	member.failures.Store(failures)
-	recorder, done := presence.New(member), make(chan struct{})
+	recorder, done := presence.New(n.Cluster, member.store), make(chan struct{})
 	go func() {
 		defer close(done)
 		recorder.Run(t.Context())
@@ -47,7 +47,7 @@ func start(t testing.TB, failures int64) (*node.Node, *presence.Recorder) {
 
 func see(recorder *presence.Recorder, devices int, version uint32, at time.Time) {
 	for i := range devices {
-		recorder.Saw(space.Sighting{Author: fmt.Sprint("device-", i), Version: version, Time: at})
+		recorder.Saw(census.Sighting{Author: fmt.Sprint("device-", i), Version: version, Time: at})
 	}
 }
 
@@ -55,9 +55,9 @@ func see(recorder *presence.Recorder, devices int, version uint32, at time.Time)
 func awaitCensus(t testing.TB, n *node.Node, want string) {
 	t.Helper()
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(20 * time.Millisecond) {
-		census, err := presence.Census(t.Context(), n.Shards)
+		counted, err := presence.Census(t.Context(), n.Shards)
 		var got []string
-		for _, c := range census.Versions {
+		for _, c := range counted.Versions {
 			got = append(got, fmt.Sprintf("%d:%d/%d", c.Version, c.Devices, c.Day))
 		}
 		if fmt.Sprint(got) == want {
@@ -75,22 +75,9 @@ func TestEachDeviceCountsOnceThroughFailedProposals(t *testing.T) {
 	awaitCensus(t, n, "[1:6000/0 2:4000/4000]")
 }
 
-func TestADeviceWithTwoUsersCountsOnceOnItsLastVersion(t *testing.T) {
-	n, recorder := start(t, 0)
-	for i, users := range [][]string{{"ana", "eve"}, {"eve", "ana"}} {
-		author := fmt.Sprint("tablet-", i)
-		recorder.Saw(space.Sighting{Author: author, Subject: users[0], Version: 1, Time: time.Now().Add(-time.Minute)})
-		recorder.Saw(space.Sighting{Author: author, Subject: users[1], Version: 3, Time: time.Now()})
-	}
-	awaitCensus(t, n, "[3:2/2]")
-	if page, err := presence.Devices(t.Context(), n.Shards, 1, "", 10); err != nil || len(page.Devices) != 0 {
-		t.Errorf("version 1 lists %v, %v", page.Devices, err)
-	}
-}
-
 func TestARecorderThatStopsProposesWhatItHolds(t *testing.T) {
 	n, _ := start(t, 0)
-	recorder := presence.New(n.Cluster)
+	recorder := presence.New(n.Cluster, (&flaky{leader: n.Leader}).store)
 	see(recorder, 10, 1, time.Now())
 	stopped, stop := context.WithCancel(t.Context())
 	stop()

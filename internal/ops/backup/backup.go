@@ -3,17 +3,16 @@
 //
 // A backup has one part for each shard, and a manifest. A part has each group at one moment, with
 // every edit that it had acknowledged when the backup began: records, logs, conflicts, and each
-// writer's numbers and rejections. The manifest has the parts' checksums, the catalog and the revocations. It is
+// writer's numbers and rejections. The manifest has the parts' checksums, the catalog, the revocations and the erasures. It is
 // written last, so a directory that has one is whole, and the catalog is read after the parts, so it
 // has every version that they use.
 //
 // The bytes of every file that the parts name are copied after them, and named by their hashes (files.go).
 //
-// A backup is not one instant across shards, but no part has heard of a move or a forwarded edit that another
-// lacks: see catchUp.
+// A backup is not one instant across shards, but no part has a step of a move without another having the step before it (cut.go).
+// A restore does not undo revocations or erasures, as far as it can learn of them (lists.go).
 //
-// This file and restore.go are the operator's end, which speaks only HTTP. source.go runs in nodes.
-// What a cluster does with a part is in packages shards and space.
+// This package is the operator's end, which speaks only HTTP. What a cluster does with a part is in package routing.
 package backup
 
 import (
@@ -26,16 +25,18 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -56,9 +57,11 @@ type Manifest struct {
 	Began    time.Time      `json:"began"`
 	Finished time.Time      `json:"finished"`
 	Parts    []Part         `json:"parts"`
-	Files    Files          `json:"files"`
 	Catalog  []schema.Entry `json:"catalog"`
-	Revoked  model.Revoked  `json:"revoked,omitempty"`
+	Files    Files          `json:"files"`
+	Lists
+	// SetAsideBefore is that of [model.BackupInfo].
+	SetAsideBefore uint64 `json:"setAsideBefore,omitempty"`
 }
 
 // A Part is the file of one shard.
@@ -86,7 +89,8 @@ func checksum(data []byte) string {
 	return hex.EncodeToString(sum[:])
 }
 
-func partPath(dir string, part int) string {
+// PartPath returns the file of a part in a directory.
+func PartPath(dir string, part int) string {
 	return filepath.Join(dir, fmt.Sprintf("shard-%04d.zst", part))
 }
 
@@ -99,7 +103,7 @@ type Progress struct {
 // Take backs a cluster up to dir, which must not hold a finished backup. What an interrupted one
 // left there is replaced. The backup may lack files that the store has lost: see [Files.Lacking].
 func Take(ctx context.Context, client *admin.Client, dir string, report func(Progress)) (*Manifest, error) {
-	before, err := client.BackupInfo(ctx, space.BackupFormat)
+	before, err := client.BackupInfo(ctx, machine.BackupFormat)
 	if err != nil {
 		return nil, err
 	}
@@ -111,11 +115,14 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 	m := &Manifest{
 		Format: before.Format, Epoch: before.Epoch, Began: time.Now().UTC(), Parts: make([]Part, before.Shards),
 	}
-	cuts := make([]cut, before.Shards)
+	cuts, rows := make([]cut, before.Shards), make([][]spaceFile, before.Shards)
 	copyPart := func(ctx context.Context, part int) error {
 		return persevere(ctx, func() (err error) {
-			cuts[part].Cut = space.NewCut()
-			m.Parts[part], err = download(ctx, client, part, partPath(dir, part), cuts[part].Add)
+			cuts[part], rows[part] = cut{}, nil
+			m.Parts[part], err = download(ctx, client, part, PartPath(dir, part), func(item command.Item) {
+				cuts[part].add(item)
+				rows[part] = noteFile(rows[part], item)
+			})
 			return err
 		})
 	}
@@ -125,19 +132,22 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 	if err := catchUp(ctx, client, m, cuts, copyPart); err != nil {
 		return nil, err
 	}
-	if m.Files, err = takeFiles(ctx, client, dir, len(m.Parts)); err != nil {
+	if m.Files, err = takeFiles(ctx, client, dir, slices.Concat(rows...)); err != nil {
 		return nil, err
 	}
-	after, err := client.BackupInfo(ctx, space.BackupFormat)
+	after, err := client.BackupInfo(ctx, machine.BackupFormat)
 	if err != nil {
 		return nil, err
 	}
 	if after.Epoch != before.Epoch {
-		return nil, errors.New("two different clusters answered: check --url")
+		return nil, errors.New("two different clusters answered, or the cluster began a new epoch meanwhile: check --url, and take the backup again")
 	} else if after.Shards != before.Shards {
 		return nil, errors.New("a shard was split meanwhile: take the backup again")
 	}
-	m.Catalog, m.Revoked, m.Finished = after.Catalog, after.Revoked, time.Now().UTC()
+	m.Catalog, m.SetAsideBefore, m.Finished = after.Catalog, after.SetAsideBefore, time.Now().UTC()
+	if m.Lists, err = listsOf(ctx, client, &after); err != nil {
+		return nil, err
+	}
 	return m, writeManifest(dir, m)
 }
 
@@ -159,95 +169,14 @@ func claim(dir string) (io.Closer, error) {
 	return file, nil
 }
 
-// A cut is that of a part, with the round of [catchUp] in which the part was last copied. The first copies are round 0.
-type cut struct {
-	space.Cut
-	round int
-	// heardIn is the round since which the part has heard nothing new.
-	heardIn int
-}
-
-// catchUp copies parts again until none is from before something that another has heard of it. Otherwise a record
-// that moved meanwhile could be restored to both its spaces, or to neither. Moves wait while it does so.
-func catchUp(ctx context.Context, client *admin.Client, m *Manifest, cuts []cut, copyPart func(context.Context, int) error) error {
-	stale := staleParts(cuts)
-	if len(stale) == 0 {
-		return nil
-	}
-	holding, release := context.WithCancel(ctx)
-	var holder sync.WaitGroup
-	defer func() {
-		release()
-		holder.Wait()
-		_ = client.HoldMoves(ctx, false) // the hold runs out anyway
-	}()
-	if err := persevere(ctx, func() error { return client.HoldMoves(ctx, true) }); err != nil {
-		return err
-	}
-	holder.Go(func() {
-		for pause.For(holding, space.HoldTime/4) {
-			_ = client.HoldMoves(holding, true) // if it runs out, there is only more to copy
-		}
-	})
-	for round := 1; len(stale) > 0; round, stale = round+1, staleParts(cuts) {
-		if round > len(cuts)+partTries {
-			return errors.New("the backup could not catch up with the records that move between spaces: take it again")
-		}
-		err := eachPart(ctx, m, func(Progress) {}, func(ctx context.Context, part int) error {
-			if !stale[part] {
-				return nil
-			}
-			c, last := &cuts[part], cuts[part]
-			err := copyPart(ctx, part)
-			if c.round = round; c.News != last.News {
-				c.heardIn = round
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// staleParts returns the parts that are behind what another has heard. A space that is in none may belong in any.
-// A part that is still behind when it was copied after the other is not stale: the cluster itself has lost those
-// positions, as it may by `cluster abandon`.
-func staleParts(cuts []cut) map[int]bool {
-	stale, homes := map[int]bool{}, map[string]int{}
-	for part, c := range cuts {
-		for name := range c.Heads {
-			homes[name] = part
-		}
-	}
-	for _, hearer := range cuts {
-		behind := func(part int) {
-			if cuts[part].round <= hearer.heardIn {
-				stale[part] = true
-			}
-		}
-		for name, position := range hearer.Heard {
-			if part, found := homes[name]; !found {
-				for part := range cuts {
-					behind(part)
-				}
-			} else if cuts[part].Heads[name] < position {
-				behind(part)
-			}
-		}
-	}
-	return stale
-}
-
 // download reads a part through as it stores it, so that one that could not be restored fails now.
-func download(ctx context.Context, client *admin.Client, shard int, path string, each func(space.Item)) (part Part, err error) {
+func download(ctx context.Context, client *admin.Client, shard int, path string, each func(command.Item)) (part Part, err error) {
 	body, err := client.BackupShard(ctx, shard)
 	if err != nil {
 		return part, err
 	}
 	defer body.Close()
-	err = writeDurably(path, func(file io.Writer) (err error) {
+	err = WriteDurably(path, func(file io.Writer) (err error) {
 		part, err = inspect(io.TeeReader(body, file), each)
 		return err
 	})
@@ -255,15 +184,16 @@ func download(ctx context.Context, client *admin.Client, shard int, path string,
 }
 
 // inspect decodes every item of a part, and measures it.
-func inspect(r io.Reader, each func(space.Item)) (Part, error) {
+func inspect(r io.Reader, each func(command.Item)) (Part, error) {
 	var size counter
 	hash := sha256.New()
 	r = io.TeeReader(r, io.MultiWriter(hash, &size))
-	err := Unpack(r, func(r io.Reader) error {
-		return space.ReadBackup(r, func(item space.Item) error {
+	err := routing.Unpack(r, func(r io.Reader) error {
+		_, err := machine.ReadBackup(r, func(item command.Item) error {
 			each(item)
 			return nil
 		})
+		return err
 	})
 	if err == nil {
 		_, err = io.Copy(io.Discard, r)
@@ -283,13 +213,13 @@ func writeManifest(dir string, m *Manifest) error {
 	if err != nil {
 		return err
 	}
-	return writeDurably(filepath.Join(dir, manifestName), func(file io.Writer) error {
+	return WriteDurably(filepath.Join(dir, manifestName), func(file io.Writer) error {
 		return json.NewEncoder(file).Encode(sealed{checksum(encoded), encoded})
 	})
 }
 
-// writeDurably makes a file appear at path only once it is whole and on the disk.
-func writeDurably(path string, write func(io.Writer) error) error {
+// WriteDurably makes a file appear at path only once it is whole and on the disk.
+func WriteDurably(path string, write func(io.Writer) error) error {
 	file, err := os.OpenFile(path+partialSuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err

@@ -2,12 +2,10 @@ package backup_test
 
 import (
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -24,7 +22,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -47,6 +45,7 @@ type site struct {
 }
 
 func start(t *testing.T, config local.Config) *site {
+	config.Binary = localtest.Binary(t)
 	cluster := localtest.Start(t, config)
 	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	t.Cleanup(cancel)
@@ -69,19 +68,10 @@ func (s *site) write(space, writer string, edits ...model.Edit) []model.Verdict 
 	return must.Get(s.Submit(s.ctx, space, model.Edits{Version: 1, Writer: writer, Edits: edits}))
 }
 
-// photo is a file that reads as JSON, as all else in a site's contents does.
-const photo = `"a photo"`
-
-func photoPath(space string) string {
-	return fmt.Sprintf("/v1/spaces/%s/files/%x", space, sha256.Sum256([]byte(photo)))
-}
-
-// story gives a space a file, a list, a delete, a rejection and a conflict, and returns the verdicts.
+// story gives a space a list, a delete, a rejection and a conflict, and returns the verdicts.
 func (s *site) story(space string) []model.Verdict {
 	overwrite := edit(1, "update", "a", fields{"title": "theirs"})
 	overwrite.Seen.Position = 1
-	response := must.Get(http.Post(s.URLs[0]+photoPath(space)+"/upload", "image/jpeg", strings.NewReader(photo)))
-	must.Do(s.t, response.Body.Close())
 	return slices.Concat(s.write(space, "ana",
 		edit(1, "create", "a", fields{"title": space, "photos": []any{fields{"url": "u"}}}),
 		edit(2, "update", "a", fields{"title": "mine"}),
@@ -94,16 +84,13 @@ func (s *site) story(space string) []model.Verdict {
 
 // contents returns all that can be read of a cluster, with its epoch taken out.
 func (s *site) contents() map[string]string {
-	epoch := strings.TrimPrefix(model.Cursor{Epoch: must.Get(s.BackupInfo(s.ctx, space.BackupFormat)).Epoch}.String(), "0")
+	epoch := strings.TrimPrefix(model.Cursor{Epoch: must.Get(s.BackupInfo(s.ctx, machine.BackupFormat)).Epoch}.String(), "0")
 	paths := []string{"/v1/catalog"}
 	for space, err := range s.Spaces(s.ctx) {
 		must.Do(s.t, err)
 		for _, read := range []string{"records/inspections?version=1",
 			"records/inspections?version=5", "conflicts?version=5", "rejections", "log"} {
 			paths = append(paths, "/v1/spaces/"+space.Name+"/"+read)
-		}
-		if _, err := admin.Get[string](s.ctx, s.Client, photoPath(space.Name)); !admin.Is(err, model.NotArrived) {
-			paths = append(paths, photoPath(space.Name))
 		}
 	}
 	all := map[string]string{}
@@ -142,8 +129,6 @@ func TestANodeBecomesAClusterAndBack(t *testing.T) {
 	want := single.contents()
 	if !strings.Contains(want["/v1/spaces/g0:crew/conflicts?version=5"], "mine") {
 		t.Fatal("the story made no conflict")
-	} else if want[photoPath("g0:crew")] != photo {
-		t.Fatal("the story stored no file")
 	}
 
 	three := start(t, local.Config{Nodes: 3, Shards: 5})
@@ -252,7 +237,7 @@ func TestAnUnfinishedRestoreOnlyDelaysAndIsResumed(t *testing.T) {
 	if err := old.backUp().Restore(fresh.ctx, fresh.Client, quiet); !admin.Is(err, model.Refused) {
 		t.Errorf("another backup got %v", err)
 	}
-	if state := must.Get(fresh.BeginRestore(fresh.ctx, b.ID, model.FirstBackupFormat, len(b.Parts))); len(state.Imported) == 0 || state.Finished {
+	if state := must.Get(fresh.BeginRestore(fresh.ctx, b.ID, machine.BackupFormat, len(b.Parts))); len(state.Imported) == 0 || state.Finished {
 		t.Errorf("the cluster has got to %+v", state)
 	}
 
@@ -279,10 +264,7 @@ func TestDamageIsFoundBeforeAnythingIsSent(t *testing.T) {
 	if _, err := backup.Take(s.ctx, s.Client, dir, quiet); err == nil {
 		t.Error("a finished backup was overwritten")
 	}
-	for _, path := range slices.Concat(must.Get(filepath.Glob(dir+"/*")), must.Get(filepath.Glob(dir+"/files/*/*"))) {
-		if must.Get(os.Stat(path)).IsDir() {
-			continue
-		}
+	for _, path := range must.Get(filepath.Glob(dir + "/*")) {
 		whole := must.Get(os.ReadFile(path))
 		flipped := slices.Clone(whole)
 		flipped[len(whole)/2] ^= 1
@@ -310,7 +292,7 @@ func TestAnHTTPWriteOnTopOfALostOneMakesOnlyItsOwnChange(t *testing.T) {
 		e.Ops[0].Base, e.Seen = fields{"used": from}, seen
 		return e
 	}
-	lost := model.Cursor{Position: 3, Epoch: must.Get(old.BackupInfo(old.ctx, space.BackupFormat)).Epoch}
+	lost := model.Cursor{Position: 3, Epoch: must.Get(old.BackupInfo(old.ctx, machine.BackupFormat)).Epoch}
 	for i, seen := range []model.Cursor{lost, {}} {
 		id := []string{"a", "b"}[i]
 		restored.write(crew, "bo", add(i+1, id, 5, 6, seen))

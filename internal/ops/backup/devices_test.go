@@ -8,9 +8,9 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/client/session"
-	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -92,7 +92,7 @@ func TestDevicesThatAreAheadOfTheBackup(t *testing.T) {
 	tablet = fresh.tablet(storage)
 	tablet.Connect()
 	fresh.awaitState(tablet, session.Held)
-	must.Get(fresh.BeginRestore(fresh.ctx, b.ID, model.FirstBackupFormat, len(b.Parts)))
+	must.Get(fresh.BeginRestore(fresh.ctx, b.ID, machine.BackupFormat, len(b.Parts)))
 	tablet.Disconnect()
 	tablet.Connect()
 	if len(tablet.Pending()) != 3 || len(titles(tablet)) != 3 {
@@ -110,19 +110,19 @@ func TestDevicesThatAreAheadOfTheBackup(t *testing.T) {
 	// A copy of the tablet from before the restore repeats its edits, and undoes nothing.
 	twin, newcomer := fresh.tablet(deviceBackup), fresh.tablet(client.NewMemory())
 	for _, c := range []*client.Client{twin, tablet, newcomer} {
-		if fresh.sync(c); !reflect.DeepEqual(titles(c), []any{"changed offline", "finished", "new"}) {
+		if fresh.sync(c); !reflect.DeepEqual(titles(c), []any{"changed offline", "of a lost record", "finished", "new"}) {
 			t.Errorf("a device shows %v", titles(c))
 		}
 	}
-	if len(tablet.Rejected()) != 1 || len(twin.Rejected()) != 1 {
-		t.Errorf("%d and %d edits are rejected, want that of the lost record", len(tablet.Rejected()), len(twin.Rejected()))
+	if len(tablet.Rejected()) != 0 || len(twin.Rejected()) != 0 {
+		t.Errorf("%d and %d edits are rejected", len(tablet.Rejected()), len(twin.Rejected()))
 	}
-	if head := must.Get(fresh.Log(fresh.ctx, crew, 0)).Head; head != 6 {
-		t.Errorf("the log ends at %v, want 6", head)
+	if head := must.Get(fresh.Log(fresh.ctx, crew, 0)).Head; head != 7 {
+		t.Errorf("the log ends at %v, want 7", head)
 	}
 }
 
-// The copy's queue starts with an edit that the tablet has dropped, and that the backup lacks.
+// The copy's queue starts with an edit that the backup lacks, and that the tablet has sent again.
 func TestADeviceGoesBackToACopyThatHoldsALostEdit(t *testing.T) {
 	t.Parallel()
 	old, storage := start(t, local.Config{Shards: 1, Migrations: migrations}), client.NewMemory()
@@ -149,11 +149,11 @@ func TestADeviceGoesBackToACopyThatHoldsALostEdit(t *testing.T) {
 	twin := fresh.tablet(deviceBackup)
 	fresh.sync(twin)
 	head := must.Get(fresh.Log(fresh.ctx, crew, 0)).Head
-	if head != 2 || !reflect.DeepEqual(titles(twin), []any{"finished"}) {
+	if head != 3 || !reflect.DeepEqual(titles(twin), []any{"finished"}) {
 		t.Fatalf("the log ends at %v, and the copy shows %v", head, titles(twin))
 	}
-	if late := twin.Rejected(); len(late) != 1 || must.Get(late[0].Wait(fresh.ctx)).Code != "overtaken" {
-		t.Errorf("%d edits are rejected, want the lost one as overtaken", len(late))
+	if late := twin.Rejected(); len(late) != 0 {
+		t.Errorf("%d edits are rejected", len(late))
 	}
 }
 

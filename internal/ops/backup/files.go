@@ -21,9 +21,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -59,7 +60,7 @@ func filePath(dir, hash string) string { return filepath.Join(dir, filesName, ha
 
 // A spaceFile is the row of a file, and the space that has it.
 type spaceFile struct {
-	space.File
+	files.File
 	space string
 }
 
@@ -76,9 +77,9 @@ type fileCopy struct {
 	held  map[string]bool // the hashes in the list
 }
 
-// takeFiles copies the files that the parts in dir have rows for. It keeps any sound copy that is there already, and
+// takeFiles copies the files of some rows to dir. It keeps any sound copy that is there already, and
 // removes the copies of all other files.
-func takeFiles(ctx context.Context, client *admin.Client, dir string, parts int) (Files, error) {
+func takeFiles(ctx context.Context, client *admin.Client, dir string, rows []spaceFile) (Files, error) {
 	c := &fileCopy{client: client, dir: dir, held: map[string]bool{}}
 	var absent, damaged, lost []spaceFile
 	take := func(ctx context.Context, row spaceFile) error {
@@ -90,7 +91,7 @@ func takeFiles(ctx context.Context, client *admin.Client, dir string, parts int)
 			absent = append(absent, row)
 		case admin.Is(err, model.FileLost):
 			lost = append(lost, row)
-		case errors.Is(err, files.ErrWrongHash):
+		case errors.Is(err, filestore.ErrWrongHash):
 			damaged = append(damaged, row)
 		case err != nil:
 			return err
@@ -99,13 +100,7 @@ func takeFiles(ctx context.Context, client *admin.Client, dir string, parts int)
 		}
 		return nil
 	}
-	if err := eachFile(ctx, rowsIn(dir, parts), take); err != nil {
-		return Files{}, err
-	}
-	// A file on its way between two spaces may have reached one after that was asked, and left the other before it was.
-	again := rowsOf(absent)
-	absent = nil
-	if err := eachFile(ctx, again, take); err != nil {
+	if err := eachFile(ctx, rowsOf(rows), take); err != nil {
 		return Files{}, err
 	}
 	c.taken.Absent, c.taken.Damaged, c.taken.Lost = len(absent), c.rescue(damaged), c.rescue(lost)
@@ -113,7 +108,7 @@ func takeFiles(ctx context.Context, client *admin.Client, dir string, parts int)
 		return c.taken, err
 	}
 	c.taken.SHA256 = checksum(c.list.Bytes())
-	return c.taken, writeDurably(filepath.Join(dir, listName), func(w io.Writer) error {
+	return c.taken, WriteDurably(filepath.Join(dir, listName), func(w io.Writer) error {
 		_, err := c.list.WriteTo(w)
 		return err
 	})
@@ -137,17 +132,17 @@ func (c *fileCopy) fetch(ctx context.Context, row spaceFile) error {
 	if hasCopy {
 		info, err := os.Stat(path)
 		if err == nil && size >= 0 && size != info.Size() {
-			err = files.ErrWrongHash
+			err = filestore.ErrWrongHash
 		}
 		return err
 	} else if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
-	return writeDurably(path, func(w io.Writer) error {
+	return WriteDurably(path, func(w io.Writer) error {
 		sum := sha256.New()
 		_, err := io.Copy(io.MultiWriter(w, sum), body)
 		if err == nil && hex.EncodeToString(sum.Sum(nil)) != row.Hash {
-			err = files.ErrWrongHash
+			err = filestore.ErrWrongHash
 		}
 		return err
 	})
@@ -203,8 +198,6 @@ func checkFile(path, hash string) error {
 	return nil
 }
 
-var errStopped = errors.New("stopped")
-
 func rowsOf(rows []spaceFile) iter.Seq2[spaceFile, error] {
 	return func(yield func(spaceFile, error) bool) {
 		for i := 0; i < len(rows) && yield(rows[i], nil); i++ {
@@ -212,27 +205,12 @@ func rowsOf(rows []spaceFile) iter.Seq2[spaceFile, error] {
 	}
 }
 
-// rowsIn ranges over the rows of files in the parts of a backup. An error ends it.
-func rowsIn(dir string, parts int) iter.Seq2[spaceFile, error] {
-	return func(yield func(spaceFile, error) bool) {
-		for part := range parts {
-			file, err := os.Open(partPath(dir, part))
-			if err == nil {
-				err = errors.Join(Unpack(file, func(r io.Reader) error {
-					return space.ReadBackup(r, func(item space.Item) error {
-						if row, ok := item.File(); ok && row.Generation != 0 && !yield(spaceFile{row, item.Space()}, nil) {
-							return errStopped
-						}
-						return nil
-					})
-				}), file.Close())
-			}
-			if err != nil {
-				_ = errors.Is(err, errStopped) || yield(spaceFile{}, err)
-				return
-			}
-		}
+// noteFile adds to some rows the one that an item of a part holds, if it is a file's.
+func noteFile(rows []spaceFile, item command.Item) []spaceFile {
+	if row, ok := files.In(item); ok && row.Generation != 0 && !row.IsGuess {
+		return append(rows, spaceFile{files.File{Hash: strings.Clone(row.Hash), Generation: row.Generation, Stored: row.Stored}, strings.Clone(item.Space)})
 	}
+	return rows
 }
 
 // listed ranges over the backup's list of files. An error ends it.

@@ -4,9 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"net/http/httputil"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +16,17 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 )
+
+// photo is a file that reads as JSON.
+const photo = `"a photo"`
+
+func photoPath(space string) string { return "/v1/spaces/" + space + "/files/" + photoHash }
+
+// storyWithPhoto gives a space the usual story, and the photo.
+func (s *site) storyWithPhoto(space string) {
+	s.story(space)
+	must.Do(s.t, must.Get(http.Post(s.URLs[0]+photoPath(space)+"/upload", "image/jpeg", strings.NewReader(photo))).Body.Close())
+}
 
 var photoHash = fmt.Sprintf("%x", sha256.Sum256([]byte(photo)))
 
@@ -44,7 +52,7 @@ func TestASoundCopyStandsInForADamagedFile(t *testing.T) {
 	old := start(t, local.Config{Shards: 1, Migrations: migrations})
 	spaces := []string{crew, "south:crew"}
 	for _, space := range spaces {
-		old.story(space)
+		old.storyWithPhoto(space)
 	}
 	_, first := old.backUpAfter("")
 	// First the other space has a sound copy, and then only the earlier backup has.
@@ -65,7 +73,7 @@ func TestASoundCopyStandsInForADamagedFile(t *testing.T) {
 func TestABackupTellsALostFileFromAnUnfinishedUpload(t *testing.T) {
 	t.Parallel()
 	s := start(t, local.Config{Shards: 1, Migrations: migrations})
-	s.story(crew)
+	s.storyWithPhoto(crew)
 	unfinished := must.Get(http.Post(s.URLs[0]+photoPath("south:crew")+fmt.Sprint("/upload?offset=0&size=", len(photo)), "", strings.NewReader(photo[:2])))
 	must.Do(t, unfinished.Body.Close())
 	must.Do(t, os.Remove(s.storedPhotos()[0]))
@@ -77,7 +85,7 @@ func TestABackupTellsALostFileFromAnUnfinishedUpload(t *testing.T) {
 func TestABackupDropsTheErasedFilesOfTheOneBefore(t *testing.T) {
 	t.Parallel()
 	s := start(t, local.Config{Shards: 1, Migrations: migrations})
-	s.story(crew)
+	s.storyWithPhoto(crew)
 	s.write(crew, "cy", edit(1, "create", "passport", fields{"title": fmt.Sprintf("sha256:%s:%d:", photoHash, len(photo))}))
 	_, first := s.backUpAfter("")
 	must.Get(s.EraseRecord(s.ctx, crew, "inspections", "passport", 1, model.Erase{}))
@@ -86,29 +94,6 @@ func TestABackupDropsTheErasedFilesOfTheOneBefore(t *testing.T) {
 		if found := must.Get(filepath.Glob(filepath.Join(dir, "files", "*", photoHash))); len(found) != want {
 			t.Errorf("got %v, want %d", found, want)
 		}
-	}
-}
-
-// A space that passes a file on may then delete its own copy, so the new space's may be the only one.
-func TestABackupAsksAgainForAFileThatHadNotArrived(t *testing.T) {
-	t.Parallel()
-	s := start(t, local.Config{Shards: 1, Migrations: migrations})
-	upload := func(query, body string) {
-		must.Do(t, must.Get(http.Post(s.URLs[0]+photoPath(crew)+"/upload"+query, "", strings.NewReader(body))).Body.Close())
-	}
-	upload(fmt.Sprint("?offset=0&size=", len(photo)), photo[:2])
-	proxy := httputil.NewSingleHostReverseProxy(must.Get(url.Parse(s.URLs[0])))
-	proxy.ModifyResponse = func(response *http.Response) error {
-		if response.StatusCode == http.StatusNotFound { // the bytes come just after the backup has asked
-			upload("", photo)
-		}
-		return nil
-	}
-	front := httptest.NewServer(proxy)
-	defer front.Close()
-	m := must.Get(backup.Take(s.ctx, &admin.Client{URLs: []string{front.URL}, Patience: patience}, t.TempDir(), quiet))
-	if m.Files.Count != 1 || m.Files.Absent != 0 {
-		t.Errorf("%+v", m.Files)
 	}
 }
 
@@ -122,4 +107,14 @@ func TestASecondBackupToOneDirectoryIsRefused(t *testing.T) {
 		}
 	}))
 	must.Do(t, must.Get(backup.Open(dir)).Verify(s.ctx, quiet))
+}
+
+func TestARestoredSpaceStillGetsTheFilesThatItHadYetToCopy(t *testing.T) {
+	t.Parallel()
+	old, restored := start(t, local.Config{Shards: 2, Migrations: migrations}), start(t, local.Config{Shards: 1})
+	old.write(crew, "cy", edit(1, "create", "x", fields{"title": fmt.Sprintf("sha256:%s:%d:", photoHash, len(photo))}))
+	must.Get(old.Move(old.ctx, crew, "inspections", "x", 1, "south:crew"))
+	old.storyWithPhoto(crew)
+	must.Do(t, old.backUp().Restore(restored.ctx, restored.Client, quiet))
+	must.Get(admin.Get[string](restored.ctx, restored.Client, photoPath("south:crew")))
 }

@@ -9,7 +9,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -20,18 +21,18 @@ func FuzzFiles(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	manifest, _ := json.Marshal(Manifest{Format: space.BackupFormat, Parts: []Part{{1, "00"}}, Catalog: catalog.Entries()})
-	stream := append(wire.AppendString(wire.AppendString(nil, "\x00\x00\x00\x00na:b\x00"), "\x01"), 0)
+	manifest, _ := json.Marshal(Manifest{Format: machine.BackupFormat, Parts: []Part{{1, "00"}}, Catalog: catalog.Entries()})
+	stream := append(wire.AppendString(wire.AppendString(nil, "\x00\x00\x00\x00A\x00\x00\x00\x00\x00row"), "\x01"), 0)
 	stream = binary.BigEndian.AppendUint32(stream, crc32.Checksum(stream, crc32.MakeTable(crc32.Castagnoli)))
 	packer, _ := zstd.NewWriter(nil)
 	part := packer.EncodeAll(stream, nil)
-	if _, err := inspect(bytes.NewReader(part), func(space.Item) {}); err != nil {
+	if _, err := inspect(bytes.NewReader(part), func(command.Item) {}); err != nil {
 		f.Fatalf("a sound part cannot be read: %v", err)
 	}
 	f.Add(manifest)
 	f.Add(part)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if part, err := inspect(bytes.NewReader(data), func(space.Item) {}); err == nil && part.SHA256 != checksum(data) {
+		if part, err := inspect(bytes.NewReader(data), func(command.Item) {}); err == nil && part.SHA256 != checksum(data) {
 			t.Fatal("a part's checksum does not cover all of it")
 		}
 		_ = new(Backup).decode([]byte(`{"sha256":"` + checksum(data) + `","manifest":` + string(data) + `}`))

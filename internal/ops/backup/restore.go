@@ -9,10 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -25,8 +27,14 @@ var ErrRestored = errors.New("nothing was changed: this cluster was restored fro
 // A Backup is a directory whose manifest is sound.
 type Backup struct {
 	Manifest
-	ID  string
-	dir string
+	ID string
+	// ListsAsOf is when the newest of the copies of its [Lists] was made.
+	// ErasedAsOf is the same for those copies that have the erasures.
+	ListsAsOf, ErasedAsOf time.Time
+	// SetAside has a restore hand the edits that the backup lacks back to their devices, instead of applying them again.
+	SetAside bool
+	// dir is the backup's directory. parts is the same, unless they have been converted from an earlier format.
+	dir, parts string
 }
 
 // Open reads the manifest in dir.
@@ -38,11 +46,28 @@ func Open(dir string) (*Backup, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	b := &Backup{dir: dir}
+	b := &Backup{dir: dir, parts: dir}
 	if err := b.decode(data); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return b, nil
+}
+
+// Converted returns the backup in dir, which is of an earlier format, once its parts have been converted into another directory.
+// It decodes those, and measures them for the manifest.
+func Converted(id, dir, parts string, m Manifest) (*Backup, error) {
+	m.Format = machine.BackupFormat
+	for part := range m.Parts {
+		file, err := os.Open(PartPath(parts, part))
+		if err != nil {
+			return nil, err
+		}
+		m.Parts[part], err = inspect(file, func(command.Item) {})
+		if err := errors.Join(err, file.Close()); err != nil {
+			return nil, fmt.Errorf("%s: %w", file.Name(), err)
+		}
+	}
+	return &Backup{Manifest: m, ID: id, ListsAsOf: m.Finished, ErasedAsOf: m.Finished, dir: dir, parts: parts}, nil
 }
 
 func (b *Backup) decode(data []byte) error {
@@ -52,8 +77,8 @@ func (b *Backup) decode(data []byte) error {
 	}
 	b.ID = s.SHA256
 	err := json.Unmarshal(s.Manifest, &b.Manifest)
-	if b.Format != space.BackupFormat {
-		return fmt.Errorf("it is of format %d, and this release reads format %d", b.Format, space.BackupFormat)
+	if b.ListsAsOf, b.ErasedAsOf = b.Finished, b.Finished; b.Format != machine.BackupFormat {
+		return fmt.Errorf("it is of format %d, and this release reads format %d", b.Format, machine.BackupFormat)
 	}
 	var catalog *schema.Catalog
 	if err == nil {
@@ -65,18 +90,18 @@ func (b *Backup) decode(data []byte) error {
 	return err
 }
 
-// Verify decodes every part and reads every file, and compares them with the manifest. It needs no cluster.
+// Verify decodes every part and file, and compares it with the manifest. It needs no cluster.
 func (b *Backup) Verify(ctx context.Context, report func(Progress)) error {
 	if err := b.verifyFiles(ctx); err != nil {
 		return err
 	}
 	return eachPart(ctx, &b.Manifest, report, func(_ context.Context, part int) error {
-		file, err := os.Open(partPath(b.dir, part))
+		file, err := os.Open(PartPath(b.parts, part))
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		found, err := inspect(file, func(space.Item) {})
+		found, err := inspect(file, func(command.Item) {})
 		if err == nil && found != b.Parts[part] {
 			err = errors.New("its checksum is not the manifest's")
 		}
@@ -105,7 +130,7 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(
 		if slices.Contains(state.Imported, part) {
 			return nil
 		}
-		return persevere(ctx, func() error { return client.RestorePart(ctx, b.ID, part, partPath(b.dir, part)) })
+		return persevere(ctx, func() error { return client.RestorePart(ctx, b.ID, part, PartPath(b.parts, part)) })
 	})
 	if err != nil {
 		return err
@@ -113,6 +138,6 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(
 	if err := b.restoreFiles(ctx, client); err != nil {
 		return err
 	}
-	end := model.RestoreEnd{Backup: b.ID, Catalog: b.Catalog, Revoked: b.Revoked}
+	end := model.RestoreEnd{Backup: b.ID, Catalog: b.Catalog, Revoked: b.Revoked, SetAside: b.SetAside, SetAsideBefore: b.SetAsideBefore}
 	return persevere(ctx, func() error { return client.FinishRestore(ctx, end) })
 }

@@ -19,15 +19,15 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/lens/story"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/story"
 )
 
 // Reads are the reads of this package, which every store must have.
-var Reads = []space.Runner{Real, Impact, Unrepaired, Review}
+var Reads = []query.Runner{Real, Impact, Unrepaired, Review}
 
 // A Proposal is a catalog, and entries that might be added to it. It travels to the replicas.
 type Proposal struct {

@@ -3,6 +3,7 @@ package check
 import (
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -80,7 +81,7 @@ type Counts struct {
 
 // Impact counts every applied edit by version, from the spaces' headers, and in a sample of the
 // records the values written to some slots. Its cost grows with spaces, but not with edits or records.
-var Impact = space.Read[[]schema.Slot, Counts]{Name: "impact", Run: countImpact}
+var Impact = query.Read[[]schema.Slot, Counts]{Name: "impact", Run: countImpact}
 
 func countImpact(r *space.Reader, slots []schema.Slot) (Counts, error) {
 	counts := Counts{Edits: map[uint32]uint64{}, Values: make([]uint64, len(slots))}
@@ -97,7 +98,8 @@ func countImpact(r *space.Reader, slots []schema.Slot) (Counts, error) {
 	}
 	counts.Swept = Sweep{Sample: true}.run(r, tables, func(record found) {
 		for i, slot := range slots {
-			if slices.ContainsFunc(record.Cells, func(c lens.Cell) bool { return c.Slot == slot && c.Value != value.Null }) {
+			fills := func(set lens.Set) bool { return set.Slot == slot && set.Value != value.Null }
+			if slices.ContainsFunc(record.Cells, func(c lens.Cell) bool { return setsAny(&c, fills) }) {
 				counts.Values[i]++
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -25,7 +26,7 @@ type Tried struct {
 }
 
 // Real tries a proposal on real records. It changes nothing.
-var Real = space.Read[DryRun, Tried]{Name: "dry run", Run: func(r *space.Reader, q DryRun) (tried Tried, _ error) {
+var Real = query.Read[DryRun, Tried]{Name: "dry run", Run: func(r *space.Reader, q DryRun) (tried Tried, _ error) {
 	began := time.Now()
 	t, err := NewTrial(q.Proposal)
 	if err != nil {
@@ -93,7 +94,9 @@ func (t *Trial) try(v *schema.Version, lenses []*subject, record found, into *mo
 func (t *Trial) send(v *schema.Version, l *subject, record found) (done trip, ok bool) {
 	sides := []*side{l.older}
 	if slices.ContainsFunc(record.Cells, func(c lens.Cell) bool {
-		return t.proposed.Catalog().IsAncestor(v.Number, c.Slot.Version()) && movesAny(t.proposed, c.Slot, l.Introduces)
+		return setsAny(&c, func(set lens.Set) bool {
+			return t.proposed.Catalog().IsAncestor(v.Number, set.Slot.Version()) && movesAny(t.proposed, set.Slot, l.Introduces)
+		})
 	}) {
 		sides = append(sides, l.newer)
 	}
@@ -107,6 +110,16 @@ func (t *Trial) send(v *schema.Version, l *subject, record found) (done trip, ok
 		}
 	}
 	return done, ok
+}
+
+// setsAny reports whether any of a cell's slots and values passes a test.
+func setsAny(c *lens.Cell, test func(lens.Set) bool) bool {
+	for set := range c.All {
+		if test(set) {
+			return true
+		}
+	}
+	return false
 }
 
 // movesAny reports whether a write to one slot sets any of some others.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -37,7 +38,7 @@ type Reviewed struct {
 //
 // The wrong ones are those that an amendment has replaced or, until there is one, all of the
 // version's. The list errs towards too many, since the log does not say what anybody looked at.
-var Review = space.Read[Inquiry, Reviewed]{Name: "review", Run: func(r *space.Reader, q Inquiry) (Reviewed, error) {
+var Review = query.Read[Inquiry, Reviewed]{Name: "review", Run: func(r *space.Reader, q Inquiry) (Reviewed, error) {
 	p := &reviewer{incident: incidentOf(r.Translator(), q.Version), edits: reviewEdits, bytes: reviewPageBytes}
 	for name := range r.Spaces("") {
 		at := Place{Shard: q.After.Shard, Space: name}
@@ -117,13 +118,14 @@ func (in *incident) suspicion(version uint32, ops []lens.Op) (why model.Suspicio
 			if in.t.Catalog().Slot(f.slots[0]).Table != op.Table {
 				continue
 			}
-			crosses := slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return movesAny(in.t, set.Slot, f.slots) })
+			crosses := slices.ContainsFunc(op.Writes, func(w lens.Write) bool { return movesAny(in.t, w.Slot, f.slots) }) ||
+				op.Move != nil && movesAny(in.t, op.Move.Slot, f.slots)
 			switch {
-			case hasFunction && (crosses || f.condition && op.Kind == lens.Create): // a create writes what meets the condition
+			case hasFunction && (crosses || f.condition && op.Create): // a create writes what meets the condition
 				return model.Wrote
 			case !hasFunction && f.narrows: // somebody may have made a record again because it was hidden
 				why = model.Older
-			case op.Kind == lens.Create: // there was nothing yet to see
+			case op.Create: // there was nothing yet to see
 			case hasFunction:
 				why = model.Saw
 			case crosses:
@@ -179,22 +181,16 @@ func (p *reviewer) review(v *space.View, at Place) error {
 
 func (p *reviewer) take(change *wire.Change, amendedAt uint64) error {
 	late := change.Revision >= p.amended
-	if late && change.Launch == 0 || change.IsMove() {
-		return nil // an HTTP writer has no lenses of its own, and a move writes nothing
-	}
-	var edit wire.Edit
-	for i, body := range change.Edits.All {
-		if wire.Rejected(body) {
-			continue
+	return change.Each(nil, new(wire.Entry), func(e *wire.Entry) error {
+		why := p.suspicion(change.Version, e.Ops)
+		if why == "" {
+			return nil
 		}
-		if err := edit.Decode(body); err != nil {
-			return err
-		}
-		if why := p.suspicion(change.Version, edit.Ops); why != "" && (!late || edit.Seen <= amendedAt) {
-			logged := reads.Logged(p.t, change, i, &edit)
+		// An HTTP writer has no lenses of its own.
+		if logged := reads.Logged(p.t, change, e); !late || !e.Ops[0].Program && logged.Seen <= amendedAt {
 			p.Edits = append(p.Edits, model.Suspect{Space: change.Space, Logged: logged, Why: why, Late: late})
-			p.bytes -= len(body)
+			p.bytes -= len(e.Body)
 		}
-	}
-	return nil
+		return nil
+	})
 }

@@ -117,7 +117,7 @@ func (s Sweep) run(r *space.Reader, tables []schema.Slot, visit func(found)) (sw
 					break
 				}
 				at.ID, share, room = id, share-1, room-1
-				if record.Status() == lens.Live {
+				if record.IsLive() {
 					swept.Records++
 					visit(found{record, name, table, id, view})
 				}

@@ -1,13 +1,18 @@
 package cli
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 )
@@ -47,7 +52,7 @@ If the file store has lost or damaged a file, the backup is written without it, 
 			if err := printBackup(&r, cmd.OutOrStdout(), "Wrote", b); err != nil || b.Files.Lacking() == 0 {
 				return err
 			}
-			return fmt.Errorf("the backup lacks %s that the file store should have; all the rest can be restored", plural(uint64(b.Files.Lacking()), "file"))
+			return fmt.Errorf("the backup lacks %d of the files that the file store should have; all the rest can be restored", b.Files.Lacking())
 		}),
 	}
 	r.bind(cmd)
@@ -56,37 +61,98 @@ If the file store has lost or damaged a file, the backup is written without it, 
 
 func newRestoreCommand() *cobra.Command {
 	var r remote
-	var checkOnly bool
+	var checkOnly, setAside bool
+	var since []string
 	cmd := &cobra.Command{
 		Use:   "restore DIR",
 		Short: "Fill an empty cluster, of any size, from a backup",
 		Long: `Check a backup, and fill an empty cluster from it. Start its nodes without --migrations: the backup
 has the catalog. Devices and HTTP callers are told to wait until all is in. If the restore is
 interrupted, run it again, and it goes on from the shards that are missing. A cluster that has
-data, even from this backup, is left as it is, and the command fails.`,
+data, even from this backup, is left as it is, and the command fails.
+
+A backup of release 0.1 is converted first, in $TMPDIR. With --check, that rehearses an upgrade.
+
+Devices then send again, by themselves, the edits that the backup lacks. If you restore in order to
+undo those edits, give --set-aside.
+
+Tokens stay revoked, and records and fields stay erased, if the backup knows of that, or any other
+backup of the cluster beside it, or whatever --since names.`,
 		Args: cobra.ExactArgs(1),
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
-			b, err := backup.Open(args[0])
+			b, discard, err := openBackup(cmd, args[0])
 			if err != nil {
 				return err
 			}
+			defer discard()
 			if err := b.Verify(cmd.Context(), showProgress(cmd.ErrOrStderr(), "checked")); err != nil {
 				return err
 			}
 			if checkOnly {
 				return printBackup(&r, cmd.OutOrStdout(), "Checked", b)
 			}
-			if err := b.Restore(cmd.Context(), client, showProgress(cmd.ErrOrStderr(), "restored")); err != nil {
+			if err := learnLists(cmd.Context(), b, client, since); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.ErrOrStderr(), "Whatever was erased after %s is back. Before you let devices in, run `shapeshift erase again FILE`\n"+
-				"with the latest output of `shapeshift erase list`. Repeat any `shapeshift token revoke` since then too.\n", b.Began.Format(time.RFC3339))
+			b.SetAside = setAside
+			err = b.Restore(cmd.Context(), client, showProgress(cmd.ErrOrStderr(), "restored"))
+			if err == nil || errors.Is(err, backup.ErrRestored) { // the command may have been interrupted just after that
+				err = errors.Join(err, eraseSinceBackup(cmd, client, b))
+			}
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "Tokens that were revoked until %s stay revoked. Repeat any later `shapeshift token revoke`.\n",
+				b.ListsAsOf.UTC().Format(time.RFC3339))
 			return printBackup(&r, cmd.OutOrStdout(), "Restored", b)
 		}),
 	}
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only check the backup's files; this needs no cluster")
+	cmd.Flags().BoolVar(&setAside, "set-aside", false, "hand the edits that the backup lacks back to their apps, instead of applying them again")
+	cmd.Flags().StringArrayVar(&since, "since", nil,
+		"the old cluster's URL, one of its data directories or a later backup, as a `source` of what was revoked or erased since; may be repeated")
 	r.bind(cmd)
 	return cmd
+}
+
+// eraseSinceBackup applies the erasures that the backup is known to lack.
+func eraseSinceBackup(cmd *cobra.Command, client *admin.Client, b *backup.Backup) error {
+	due, err := b.Unerased(cmd.Context(), client)
+	if err != nil {
+		return err
+	} else if failures := EraseAgain(cmd.Context(), client, due); len(failures) > 0 {
+		return fmt.Errorf("the backup is restored, but these erasures are not in force; see to them, and run the command again:\n%w", errors.Join(failures...))
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "What was erased until %s stays erased. Whatever was erased later is back. Before you let devices in, run\n"+
+		"`shapeshift erase again FILE` with the latest list from `shapeshift erase list`.\n", b.ErasedAsOf.UTC().Format(time.RFC3339))
+	return nil
+}
+
+// EraseAgain applies some erasures as "shapeshift erase again" does, and returns an error for each that has failed.
+func EraseAgain(ctx context.Context, client *admin.Client, erasures []model.Erasure) (failures []error) {
+	var all []listedErasure
+	for i, e := range erasures {
+		all = append(all, listedErasure{Erasure: e, line: i + 1})
+	}
+	for _, e := range eraseAgain(ctx, client, all) {
+		failures = append(failures, fmt.Errorf("%s: %w", cmp.Or(e.Field, e.Space), e.err))
+	}
+	return failures
+}
+
+func learnLists(ctx context.Context, b *backup.Backup, client *admin.Client, sources []string) (err error) {
+	b.LearnFromNeighbours()
+	for _, source := range sources {
+		if strings.HasPrefix(source, "http://") || strings.HasPrefix(source, "https://") {
+			err = b.LearnFromCluster(ctx, &admin.Client{URLs: strings.Split(source, ","), Token: client.Token, Patience: client.Patience, HTTP: client.HTTP})
+		} else {
+			err = b.LearnFromDirectory(source)
+		}
+		if err != nil {
+			return fmt.Errorf("--since %s: %w", source, err)
+		}
+	}
+	return nil
 }
 
 func showProgress(out io.Writer, verb string) func(backup.Progress) {
@@ -100,8 +166,7 @@ func showProgress(out io.Writer, verb string) func(backup.Progress) {
 }
 
 func printBackup(r *remote, out io.Writer, verb string, b *backup.Backup) error {
-	lacking := slices.Concat(b.Files.Damaged, b.Files.Lost)
-	return r.print(out, backupResult{b.ID, b.Began, len(b.Parts), b.Bytes(), len(b.Catalog), b.Files.Count, lacking}, func() {
+	return r.print(out, backupResult{b.ID, b.Began, len(b.Parts), b.Bytes(), len(b.Catalog), b.Files.Count, slices.Concat(b.Files.Damaged, b.Files.Lost)}, func() {
 		fmt.Fprintf(out, "%s backup %.12s, with every edit acknowledged before %s and %d catalog entries.\n",
 			verb, b.ID, b.Began.Format(time.RFC3339), len(b.Catalog))
 		if f := b.Files; f.Count+f.Absent+f.Lacking() > 0 {

@@ -37,7 +37,6 @@ func newClusterCommand() *cobra.Command {
 		newClusterSplitCommand(r),
 		newClusterDestroyedCommand(r),
 		newClusterAbandonCommand(r),
-		newClusterSalvageCommand(r),
 		newClusterCertsCommand(),
 		newClusterFoundCommand(),
 		newClusterAdoptFilesCommand(r),

@@ -20,23 +20,12 @@ import (
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
 )
 
-// A Generator is what plays scenarios, with devices that speak one protocol.
-type Generator struct {
-	Run  func(context.Context, *scenario.Scenario, FleetOptions) (*report.Report, error)
-	Load func(context.Context, *scenario.Scenario, FleetOptions) error
-}
-
-// FleetOptions are what the flags tell a [Generator].
-type FleetOptions = fleet.Options
-
-// NewFleetCommand returns the command that runs scenarios with a generator, and has some more commands beside those.
-func NewFleetCommand(generator Generator, more ...*cobra.Command) *cobra.Command {
-	return newGroup("fleet", "Simulate a fleet of devices, and check what they see",
-		append(more, newFleetRunCommand(generator), newFleetLoadCommand(generator), newFleetMergeCommand(), newFleetLinkCommand())...)
-}
-
 func newFleetCommand() *cobra.Command {
-	return NewFleetCommand(Generator{fleet.Run, fleet.Load}, newFleetCheckCommand(), newFleetFaultsCommand())
+	return newGroup("fleet", "Simulate a fleet of devices, and check what they see",
+		newFleetRunCommand(),
+		newFleetLoadCommand(),
+		newFleetMergeCommand(), newFleetLinkCommand(),
+	)
 }
 
 // fleetFlags are the flags that say which fleet, and against which cluster.
@@ -81,7 +70,7 @@ func (f *fleetFlags) read(cmd *cobra.Command, path string) (_ *scenario.Scenario
 	return scenario.Load(path, f.scale, f.settings...)
 }
 
-func newFleetRunCommand(generator Generator) *cobra.Command {
+func newFleetRunCommand() *cobra.Command {
 	var f fleetFlags
 	var out fleetOutput
 	var startAt, profile string
@@ -118,7 +107,7 @@ func newFleetRunCommand(generator Generator) *cobra.Command {
 			}
 			defer stop()
 			limitMemory()
-			result, err := generator.Run(cmd.Context(), s, f.Options)
+			result, err := fleet.Run(cmd.Context(), s, f.Options)
 			if err != nil {
 				return err
 			}
@@ -189,7 +178,7 @@ func startProfile(path string) (stop func(), err error) {
 	}, pprof.StartCPUProfile(file)
 }
 
-func newFleetLoadCommand(generator Generator) *cobra.Command {
+func newFleetLoadCommand() *cobra.Command {
 	var f fleetFlags
 	cmd := &cobra.Command{
 		Use:   "load SCENARIO.yaml",
@@ -202,7 +191,7 @@ func newFleetLoadCommand(generator Generator) *cobra.Command {
 			} else if len(f.URLs) == 0 {
 				return errors.New("loading needs --url")
 			}
-			return generator.Load(cmd.Context(), s, f.Options)
+			return fleet.Load(cmd.Context(), s, f.Options)
 		},
 	}
 	f.bind(cmd)

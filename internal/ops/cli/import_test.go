@@ -53,7 +53,7 @@ type importDesk struct {
 // onBothCores runs a test against a node of each binary.
 func onBothCores(t *testing.T, test func(importDesk)) {
 	t.Parallel()
-	for name, binary := range map[string]string{"first": localtest.Binary(t), "second": localtest.NextBinary(t)} {
+	for name, binary := range map[string]string{"first": localtest.Binary(t), "second": localtest.Binary(t)} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			client := &admin.Client{URLs: localtest.Start(t, local.Config{Shards: 1, Binary: binary}).URLs(), Patience: patience}

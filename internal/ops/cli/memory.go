@@ -9,21 +9,23 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 )
 
 var machineMemory = memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)
 
-// defaultIndexedIDs returns how many ids fit in an eighth of the memory of this container or machine. In
-// a storm every space is being edited, and those that do not fit
-// have their ids read from the disk again and again.
+// bytesPerIndexedID turns --indexed-ids into memory for what leaders remember of their spaces.
+const bytesPerIndexedID = 60
+
+// defaultIndexedIDs gives leaders a quarter of the memory of this container or machine. In a storm every space
+// is being edited, and those that do not fit are read from the disk again and again.
 func defaultIndexedIDs() int64 {
-	const share, bytesPerID = 8, 30
+	const share = 4
 	bytes, err := machineMemory()
 	if err != nil {
-		return space.DefaultIndexedIDs
+		return lead.DefaultMemoBytes / bytesPerIndexedID
 	}
-	return int64(bytes / share / bytesPerID)
+	return int64(bytes / share / bytesPerIndexedID)
 }
 
 // limitMemory has Go collect garbage more often, rather than outgrow this container or machine. GOMEMLIMIT overrides it.

@@ -23,23 +23,12 @@ import (
 // Main runs the command line, and returns the exit code. The shapeshift binary passes nothing; the
 // fault suite's binary adjusts the node that `serve` runs, to give it a faulty disk and network.
 func Main(adjust ...func(*node.Config)) int {
-	return MainWith(func(config node.Config) (Node, error) {
+	root := newRootCommand(func(config node.Config) (Node, error) {
 		for _, change := range adjust {
 			change(&config)
 		}
 		return node.Start(config)
 	})
-}
-
-// MainWith is [Main] with another way to start a node, and with some commands in place of those that have their names.
-func MainWith(start StartNode, replacements ...*cobra.Command) int {
-	root := newRootCommand(start)
-	for _, command := range replacements {
-		if replaced, _, err := root.Find([]string{command.Name()}); err == nil {
-			root.RemoveCommand(replaced)
-		}
-		root.AddCommand(command)
-	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := root.ExecuteContext(ctx); err != nil {
@@ -78,6 +67,7 @@ func newRootCommand(start StartNode) *cobra.Command {
 		newSinkCommand(),
 		newBackupCommand(),
 		newRestoreCommand(),
+		newUpgradeCommand(),
 		newTokenCommand(),
 		newFleetCommand(),
 		newClusterCommand(),

@@ -10,7 +10,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/gateway"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/expiry"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
 )
 
 // bind declares the flags of serve, in the order in which its help lists them.
@@ -82,7 +85,7 @@ func (s *settings) bindLimits(f *pflag.FlagSet) {
 		"how long an HTTP request waits for a shard before it gets 503")
 	f.IntVar(&s.node.MemoryBytes, "memory-bytes", budget.DefaultBytes,
 		"the memory that all requests in progress may hold; one subject gets a quarter at most")
-	quotas, defaults := &s.node.Quotas, space.DefaultQuotas
+	quotas, defaults := &s.node.Quotas, quota.Default
 	f.Uint64Var(&quotas.Record, "quota-record", defaults.Record, "the `bytes` of one record with its lists; 0 is no limit, for any quota")
 	f.Uint64Var(&quotas.Space, "quota-space", defaults.Space, "the `bytes` of one space")
 	f.Uint64Var(&quotas.Subject, "quota-subject", defaults.Subject, "the `bytes` that one subject may write to one shard in a day")
@@ -92,14 +95,14 @@ func (s *settings) bindLimits(f *pflag.FlagSet) {
 	f.Uint64Var(&uploads.Quotas.Space, "quota-space-files", usual.Quotas.Space, "the `bytes` of one space's files")
 	f.Uint64Var(&uploads.Quotas.Subject, "quota-subject-files", usual.Quotas.Subject,
 		"the `bytes` of files that one subject may upload to one shard in a day")
-	f.Int64Var(&s.node.LogBytes, "log-bytes", space.DefaultLogBytes, "how much of each space's log is kept")
-	f.Int64Var(&s.node.HistoryBytes, "history-bytes", space.DefaultHistoryBytes,
+	f.Int64Var(&s.node.LogBytes, "log-bytes", upkeep.DefaultLogBytes, "how much of each space's log is kept")
+	f.Int64Var(&s.node.HistoryBytes, "history-bytes", upkeep.DefaultHistoryBytes,
 		"how much of the disk all those logs may take; past that, the longest are cut")
-	f.DurationVar(&s.node.EraseWithin, "erase-within", space.DefaultEraseWithin,
+	f.DurationVar(&s.node.EraseWithin, "erase-within", store.DefaultEraseWithin,
 		"how soon erased values leave the disk; a node that is away for over a quarter of this may be refilled by a copy")
-	f.DurationVar(&s.node.Retention, "retention", space.DefaultRetention,
+	f.DurationVar(&s.node.Retention, "retention", expiry.DefaultRetention,
 		"how long a deleted record can be restored, an idle writer is remembered, and an unused file is kept")
-	f.Int64Var(&s.node.CacheBytes, "cache-bytes", space.DefaultCacheBytes, "the size of the cache of disk blocks")
-	f.Int64Var(&s.node.IndexedIDs, "indexed-ids", defaultIndexedIDs(),
-		"how many record ids are kept in memory, at about 30 bytes each; the default would fill an eighth of this machine's memory")
+	f.Int64Var(&s.node.CacheBytes, "cache-bytes", store.DefaultCacheBytes, "the size of the cache of disk blocks")
+	f.Int64Var(&s.indexedIDs, "indexed-ids", defaultIndexedIDs(),
+		"bounds what leaders remember of their spaces, in units of 60 bytes; the default would fill a quarter of this machine's memory")
 }

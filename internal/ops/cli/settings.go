@@ -21,7 +21,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
-	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/gateway"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
@@ -37,8 +37,9 @@ const (
 
 // settings are the flags of serve. Each error that they cause names the flag, and the fix.
 type settings struct {
-	node node.Config
-	auth auth.Config
+	indexedIDs int64
+	node       node.Config
+	auth       auth.Config
 
 	listen, publicBase, seeds, migrations, pidFile string
 	maxLifetime, stopDelay                         time.Duration
@@ -82,14 +83,14 @@ func (s *settings) nodeConfig(logs io.Writer) (_ node.Config, err error) {
 }
 
 // files returns nil for a cluster that has been given no store. A directory of each node's own would not do.
-func (s *settings) files() (files.Store, error) {
-	if size := s.node.Files.FileBytes; size < 0 || size > files.MaxFileBytes {
-		return nil, fmt.Errorf("--quota-file must be from 0 to %d", int64(files.MaxFileBytes))
+func (s *settings) files() (filestore.Store, error) {
+	if size := s.node.Files.FileBytes; size < 0 || size > filestore.MaxFileBytes {
+		return nil, fmt.Errorf("--quota-file must be from 0 to %d", int64(filestore.MaxFileBytes))
 	} else if s.fileStore == "" && s.seeds != "" {
 		return nil, nil
 	}
 	s.node.Files.InDataDirectory = s.fileStore == ""
-	store, err := files.OpenStore(cmp.Or(s.fileStore, filepath.Join(s.node.Cluster.Dir, "files")))
+	store, err := filestore.OpenStore(cmp.Or(s.fileStore, filepath.Join(s.node.Cluster.Dir, "files")))
 	if err != nil {
 		return nil, fmt.Errorf("--files: %w", err)
 	}
@@ -166,7 +167,7 @@ func (s *settings) checkNumbers() error {
 		{"--log-bytes", s.node.LogBytes, 1},
 		{"--history-bytes", s.node.HistoryBytes, 1},
 		{"--cache-bytes", s.node.CacheBytes, 1},
-		{"--indexed-ids", s.node.IndexedIDs, 1},
+		{"--indexed-ids", s.indexedIDs, 1},
 	} {
 		if setting.value < setting.least {
 			return fmt.Errorf("%s must be positive: leave it out for the default", setting.flag)

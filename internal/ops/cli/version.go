@@ -9,7 +9,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -38,7 +38,7 @@ func newVersionCommand() *cobra.Command {
 			b := build{
 				Version: release, Commit: commit(), Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
 				DeviceProtocol: wire.Protocol, NodeProtocol: peer.ThisRelease.Newest,
-				DiskFormat: cluster.DiskFormat, BackupFormat: space.BackupFormat,
+				DiskFormat: cluster.DiskFormat, BackupFormat: machine.BackupFormat,
 			}
 			if asJSON {
 				return printJSON(cmd.OutOrStdout(), b)

@@ -162,11 +162,11 @@ func cannotRebuild(format string, args ...any) error {
 }
 
 // erasesField reports whether an op only announces what the catalog says: see [dropErased].
-func erasesField(op lens.NamedOp) bool { return op.Op == lens.Erase.String() && op.ID == "" }
+func erasesField(op lens.NamedOp) bool { return op.Op == "erase" && op.ID == "" }
 
 // isSpecial reports whether an op can be neither made again nor left out.
 func isSpecial(op lens.NamedOp) bool {
-	return !slices.ContainsFunc([]lens.OpKind{lens.Create, lens.Update, lens.Delete, lens.Restore, lens.Purge},
+	return op.Op != "purge" && !slices.ContainsFunc([]lens.OpKind{lens.Create, lens.Update, lens.Delete, lens.Restore},
 		func(kind lens.OpKind) bool { return kind.String() == op.Op })
 }
 

@@ -1,116 +1,132 @@
-// Package expiry keeps time for the shards that a node leads, and has them expire what is due.
+// Package expiry drops what has outlived the retention, so that a space does not grow for ever: deleted records, records' histories,
+// old conflicts and rejected edits. docs/storage.md states the rules, and journal/expiry-at-the-leader.md says why.
 //
-// It decides nothing. It tells each shard how long it has been running, by this process's monotonic
-// clock, which nobody can set. The shard works out from its own log what has expired, so every replica
-// agrees. When a shard changes leaders it loses up to one tick, and things only expire later.
+// Age is never read from a wall clock, which may be wrong by any amount. Each shard counts the time for which it has been running,
+// by its leader's monotonic clock. When it changes leaders it loses up to one tick, and things only expire later. Now and then a
+// space notes its head against that count. Its horizon is the last head that it noted a whole retention ago.
 package expiry
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"log/slog"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 const (
+	// DefaultRetention is how long a deleted record can be restored, and a record's history is kept.
+	DefaultRetention = 90 * 24 * time.Hour
+	// milestones is how many times in a retention a space notes its head, and has what is due expired.
+	milestones = 30
 	// maxTick is the longest time between two ticks.
 	maxTick = time.Hour
-	// timeout bounds one request to a shard.
-	timeout = 10 * time.Second
-	// rest is the pause between two commands for one space, which leaves the shard to its writers.
-	rest = 5 * time.Millisecond
 )
 
-// Reads are the reads that this package needs every store to have.
-var Reads = []space.Runner{space.Expiry}
+var (
+	runningRow = space.NewKind('r', "running time") // of the shard, in milliseconds
+	agingRow   = space.NewKind('g', "aging")
+)
 
-// Cluster is what this package needs of its node.
-type Cluster interface {
-	Leads(shard uint32) bool
-	Query(ctx context.Context, shard uint32, query []byte) ([]byte, error)
-	Propose(ctx context.Context, shard uint32, command []byte) ([]byte, error)
+// Config describes one node's part in expiry.
+type Config struct {
+	Leader *lead.Leader
+	Upkeep *upkeep.Upkeep
+	// Retention is [DefaultRetention] if it is 0.
+	Retention time.Duration
+	Logger    *slog.Logger
+
+	// These are the constants of the same names, unless a test sets them.
+	keptDeletes    int
+	conflictsEdits uint64
 }
 
+// A keeper keeps time for the shards that a node leads.
 type keeper struct {
-	cluster         Cluster
-	retention, tick time.Duration
-	running         map[uint32]time.Duration // what each shard's time was at least one tick ago
+	Config
+	tick    time.Duration
+	running map[uint32]uint64 // what each shard's time was at least one tick ago
 }
 
-// Run goes round the shards until ctx ends. A retention of 0 is the default one.
-func Run(ctx context.Context, cluster Cluster, shards func() int, retention time.Duration, logger *slog.Logger) {
-	if retention == 0 {
-		retention = space.DefaultRetention
-	}
-	k := keeper{cluster, retention, min(retention/space.Milestones, maxTick), map[uint32]time.Duration{}}
-	for pause.For(ctx, k.tick) {
+func newKeeper(c Config) *keeper {
+	c.Retention, c.keptDeletes, c.conflictsEdits = cmp.Or(c.Retention, DefaultRetention), cmp.Or(c.keptDeletes, keptDeletes), cmp.Or(c.conflictsEdits, conflictsEdits)
+	return &keeper{c, min(c.Retention/milestones, maxTick), map[uint32]uint64{}}
+}
+
+// Run goes round the shards until ctx ends.
+func Run(ctx context.Context, config Config, shards func() int) {
+	for k := newKeeper(config); pause.For(ctx, k.tick); {
 		for shard := range uint32(shards()) {
-			if !cluster.Leads(shard) {
+			if !k.Leader.Leads(shard) {
 				continue
 			}
 			if err := k.visit(ctx, shard); err != nil && ctx.Err() == nil {
-				logger.Warn("expiry is put off until the next tick", "shard", shard, "error", err)
+				k.Logger.Warn("expiry is put off until the next tick", "shard", shard, "error", err)
 			}
 		}
 	}
 }
 
+// visit moves a shard's time on by one tick, and expires what is due in its spaces.
 func (k *keeper) visit(ctx context.Context, shard uint32) error {
-	// The shard ignores this tick if another node has moved its time on meanwhile.
-	if from, ok := k.running[shard]; ok {
-		if _, err := k.propose(ctx, shard, space.TickCommand(from, k.tick)); err != nil {
-			return err
+	var running uint64
+	err := k.Leader.Do(ctx, shard, space.Own, func(tx *lead.Tx) error {
+		running = 0
+		tx.Decode(runningRow, "", func(r *wire.Reader) { running = r.Uint() })
+		if from, ok := k.running[shard]; ok && from == running { // otherwise another node has moved it on meanwhile
+			running += uint64(k.tick.Milliseconds())
+			tx.Put(runningRow, "", wire.Freeze(wire.AppendUint(nil, running)))
 		}
+		return nil
+	})
+	if errors.Is(err, space.ErrRestoring) {
+		return nil
+	} else if err != nil {
+		return err
 	}
-	for question := (space.ExpiryQuestion{Retention: k.retention}); ; {
-		answer, err := k.ask(ctx, shard, question)
-		if err != nil {
-			return err
-		}
-		k.running[shard] = answer.Running
-		for _, name := range answer.Due {
-			if err := k.expire(ctx, shard, name); err != nil {
-				return err
+	k.running[shard] = running
+	var due []string
+	err = k.Leader.Replica(shard).Read(func(r *space.Reader) error {
+		for name := range r.Spaces("") {
+			if a := readAging(r.Space(name)); a.milestoneIsDue(running, k.retention()) || a.unfinished {
+				due = append(due, name)
 			}
 		}
-		if question.After = answer.Next; answer.Next == "" {
-			return nil
+		return nil
+	})
+	for i := 0; i < len(due) && ctx.Err() == nil && k.Leader.Leads(shard); i++ {
+		if failure := k.visitSpace(ctx, shard, due[i], running); !errors.Is(failure, space.ErrQuarantined) && !errors.Is(failure, space.ErrMoved) {
+			err = cmp.Or(err, failure) // one space's trouble must not hold up the others
 		}
 	}
+	return err
 }
 
-func (k *keeper) expire(ctx context.Context, shard uint32, name string) error {
-	for {
-		result, err := k.propose(ctx, shard, space.ExpireCommand(name, k.retention, time.Now()))
-		if err != nil || result.Refusal != space.Unfinished || !pause.For(ctx, rest) {
-			return err
-		}
-	}
-}
+func (k *keeper) retention() uint64 { return uint64(k.Retention.Milliseconds()) }
 
-func (k *keeper) ask(ctx context.Context, shard uint32, question space.ExpiryQuestion) (space.ExpiryAnswer, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	encoded, err := space.Expiry.Query(question)
-	if err == nil {
-		encoded, err = k.cluster.Query(ctx, shard, encoded)
+func (k *keeper) visitSpace(ctx context.Context, shard uint32, name string, running uint64) error {
+	e := sweep{keeper: k, ctx: ctx, shard: shard, name: name}
+	var a aging
+	err := e.do(func(tx *lead.Tx) {
+		a = readAging(tx.View)
+		e.horizon = a.advance(running, k.retention(), tx.Head())
+		a.unfinished = e.horizon > 0 && (a.unfinished || a.swept != swept{e.horizon, tx.Head()})
+		a.save(tx)
+	})
+	if err != nil || !a.unfinished {
+		return err
+	} else if err := e.run(); err != nil {
+		return err
 	}
-	if err != nil {
-		return space.ExpiryAnswer{}, err
-	}
-	return space.Expiry.Answer(encoded)
-}
-
-func (k *keeper) propose(ctx context.Context, shard uint32, command []byte) (space.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	encoded, err := k.cluster.Propose(ctx, shard, command)
-	if err != nil {
-		return space.Result{}, err
-	}
-	result, err := space.DecodeResult(encoded)
-	return result, cmp.Or(err, result.Err())
+	return e.do(func(tx *lead.Tx) {
+		a = readAging(tx.View)
+		a.unfinished, a.swept = false, swept{e.horizon, e.head}
+		a.save(tx)
+	})
 }

@@ -121,11 +121,8 @@ func (r *run) check(it *item) error {
 	} else if len((&wire.Edit{Ops: ops}).Append(nil)) > wire.MaxEditBytes {
 		return errTooLarge
 	}
-	if errors.Is(err, lens.ErrNeedsRecords) { // the items of a new record are the same in any space
-		ops, _ = r.t.ResolveIn(r.Version, []lens.NamedOp{it.op}, lens.NewState(r.t), true)
-	}
 	for _, op := range ops {
-		if table := r.version.TableBySlot(op.Table); table.List != nil && op.Kind == lens.Create {
+		if table := r.version.TableBySlot(op.Table); table.List != nil && op.Kind() == lens.Create {
 			it.listed = append(it.listed, recordID{table.Name, op.ID})
 		}
 	}

@@ -1,7 +1,7 @@
 // Package scrub compares the replicas of each shard in the background, a space at a time.
 //
-// Checksums find bytes that changed on a disk. They cannot find a record that was wrong when it was
-// written, through bad memory or a bug. So the leader of a shard asks every replica for a digest of
+// Checksums find bytes that changed on a disk. They cannot find a row that was wrong when one replica
+// wrote it, through bad memory or a bug. So the leader of a shard asks every replica for a digest of
 // each space in turn. A replica that a majority contradicts is thrown away and rebuilt. Without such
 // a majority nothing is thrown away, since the odd one out may be the right one.
 package scrub
@@ -19,7 +19,9 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/peer"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 )
 
 const (
@@ -39,28 +41,28 @@ type Cluster interface {
 	Peers() *peer.Network
 	Leads(shard uint32) bool
 	Route(shard uint32) (leader string, replicas []string)
-	QueryReplica(ctx context.Context, address string, shard uint32, query []byte) ([]byte, error)
+	QueryReplica(ctx context.Context, address string, shard uint32, question []byte) ([]byte, error)
 	Overrule(shard uint32) error
 }
 
 // A Digest stands for what one replica holds of a space.
-type Digest struct{ Head, Hash uint64 }
+type Digest struct{ Head, Revision, Hash uint64 }
 
 var (
-	nextSpace = space.Read[string, string]{Name: "next space", Run: func(r *space.Reader, after string) (string, error) {
+	nextSpace = query.Read[string, string]{Name: "next space", Run: func(r *space.Reader, after string) (string, error) {
 		for name := range r.Spaces(after) {
 			return name, nil
 		}
 		return "", nil
 	}}
-	digestOf = space.Read[string, Digest]{Name: "digest", Run: func(r *space.Reader, name string) (Digest, error) {
+	digestOf = query.Read[string, Digest]{Name: "digest", Only: func(name string) string { return name }, Run: func(r *space.Reader, name string) (Digest, error) {
 		v := r.Space(name)
-		return Digest{v.Head(), v.Digest()}, nil
+		return Digest{v.Head(), v.Revision(), v.Digest()}, nil
 	}}
 )
 
 // Reads are the reads that a scrubber needs every store to have.
-var Reads = []space.Runner{nextSpace, digestOf}
+var Reads = []query.Runner{nextSpace, digestOf}
 
 // A Scrubber checks the shards that its node leads.
 type Scrubber struct {
@@ -86,7 +88,7 @@ func New(cluster Cluster, logger *slog.Logger, metrics prometheus.Registerer) *S
 		cluster: cluster, logger: logger, reached: map[uint32]string{},
 		compared: counter("shapeshift_scrubbed_spaces_total", "Spaces whose replicas were asked for digests."),
 		differs: counter("shapeshift_scrub_mismatches_total",
-			"Times that two replicas held different records at one position."),
+			"Times that two replicas held different bytes at one revision of a space."),
 	}
 }
 
@@ -127,7 +129,7 @@ func (s *Scrubber) step(ctx context.Context, shard uint32) {
 	for i, address := range replicas {
 		asking.Go(func() {
 			d, err := Ask(ctx, s.cluster, address, shard, name)
-			if faulty[i] = space.Is(err, space.ErrFault); err == nil {
+			if faulty[i] = space.Is(err, space.ErrFault) || space.Is(err, store.ErrUnreadable); err == nil {
 				answers[i] = &d
 			}
 		})
@@ -152,13 +154,13 @@ func (s *Scrubber) step(ctx context.Context, shard uint32) {
 	}
 }
 
-// judge says whether replica i is contradicted by one with the same head, and whether by a
+// judge says whether replica i is contradicted by one with the same revision, and whether by a
 // majority that agrees. A replica that is in such a majority does not count as differing.
 func judge(answers []*Digest, i int) (differs, outvoted bool) {
 	own := answers[i]
 	votes := map[uint64]int{}
 	for _, other := range answers {
-		if own != nil && other != nil && other.Head == own.Head {
+		if own != nil && other != nil && other.Revision == own.Revision {
 			votes[other.Hash]++
 		}
 	}
@@ -176,13 +178,13 @@ func Ask(ctx context.Context, c Cluster, address string, shard uint32, name stri
 }
 
 func ask[A any](
-	ctx context.Context, c Cluster, address string, shard uint32, read space.Read[string, A], name string,
+	ctx context.Context, c Cluster, address string, shard uint32, read query.Read[string, A], name string,
 ) (answer A, err error) {
-	query, err := read.Query(name)
+	question, err := read.Query(name)
 	if err != nil {
 		return answer, err
 	}
-	encoded, err := c.QueryReplica(ctx, address, shard, query)
+	encoded, err := c.QueryReplica(ctx, address, shard, question)
 	if err != nil {
 		return answer, err
 	}

@@ -64,7 +64,7 @@ func (r *replicas) QueryReplica(_ context.Context, address string, _ uint32, que
 }
 
 func TestOnlyAMajorityCanCondemnAReplica(t *testing.T) {
-	right, wrong, other, later := &Digest{5, 1}, &Digest{5, 2}, &Digest{5, 3}, &Digest{6, 4}
+	right, wrong, other, later := &Digest{5, 5, 1}, &Digest{5, 5, 2}, &Digest{5, 5, 3}, &Digest{5, 6, 4}
 	for name, c := range map[string]struct {
 		digests           []*Digest
 		reported, rebuilt bool
@@ -88,7 +88,7 @@ func TestOnlyAMajorityCanCondemnAReplica(t *testing.T) {
 }
 
 func TestAnOnlyCopyIsNotRead(t *testing.T) {
-	shard := newReplicas(t, &Digest{5, 1})
+	shard := newReplicas(t, &Digest{5, 5, 1})
 	if New(shard, slog.New(slog.DiscardHandler), nil).step(t.Context(), 0); shard.queried {
 		t.Error("it was read")
 	}

@@ -38,7 +38,7 @@ func TestKillsUnderLoadLoseAndRepeatNothing(t *testing.T) {
 	t.Parallel()
 	server := must.Get(postgres.Start())
 	t.Cleanup(func() { _ = server.Close() })
-	cluster := localtest.Start(t, local.Config{Nodes: 3, Shards: 3, Migrations: fernhollow + "migrations"})
+	cluster := localtest.Start(t, local.Config{Binary: localtest.Binary(t), Nodes: 3, Shards: 3, Migrations: fernhollow + "migrations"})
 	o := &office{T: t, client: &admin.Client{URLs: cluster.URLs(), Patience: patience}, url: must.Get(server.NewDatabase(t.Context()))}
 
 	var process *exec.Cmd

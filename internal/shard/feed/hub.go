@@ -17,13 +17,16 @@ import (
 const reattachEvery = 100 * time.Millisecond
 
 // An Update says that a space's log has reached Head. If Frame is set, it is the change that took
-// the log there from First-1, and reading it needs the catalog through Revision.
+// the log there from Previous, and reading it needs the catalog through Revision.
 type Update struct {
 	Head     uint64
 	Frame    string
-	First    uint64
+	Previous uint64
 	Revision uint64
 }
+
+// Continues reports whether the update has the change that comes next after a cursor.
+func (u Update) Continues(cursor uint64) bool { return u.Frame != "" && u.Previous == cursor }
 
 // A Subscriber hears of a space's changes.
 type Subscriber interface {
@@ -234,7 +237,7 @@ func (h *Hub) publishChange(frame string) bool {
 	var change wire.Change
 	_, err := wire.DecodeChange(frame, &change)
 	if err == nil {
-		h.publish(change.Space, Update{change.Last(), frame, change.Position, change.Revision})
+		h.publish(change.Space, Update{change.Last(), frame, change.Previous(), change.Revision})
 	}
 	return err == nil
 }

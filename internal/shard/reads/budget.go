@@ -15,23 +15,17 @@ const (
 	pageBytes = 4 << 20
 )
 
-// A small record can be slow to translate, if its writes are a long chain of merges. A page that outlasted its asker's wait
-// would be asked for again for ever. So a page that translates ops has only a share of that wait.
+// A page that outlasted its asker's wait would be asked for again for ever. So one that translates ops has only a share of that wait.
 const (
 	// changesShare is small, since a stream goes on by itself, and its reader hears nothing until a page is whole.
 	changesShare = 40
 	historyShare = 4
-	replayShare  = 4
 )
 
-// timer returns a function that reports whether a page has used one part in so many of the asker's wait. It allows at
-// least the time that the page took to prepare, since the next may have to do that again, but never more than half of what
-// that has left of the wait.
-func (s *scene) timer(share time.Duration, prepared time.Duration) (late func() bool) {
+// timer returns a function that reports whether a page has used one part in so many of the asker's wait.
+func (s *scene) timer(share time.Duration) (late func() bool) {
 	began := time.Now()
-	return func() bool {
-		return s.Wait > 0 && time.Since(began) > min(max(s.Wait/share, prepared), (s.Wait-prepared)/2)
-	}
+	return func() bool { return s.Wait > 0 && time.Since(began) > s.Wait/share }
 }
 
 // A pageRoom is the room left in a page.

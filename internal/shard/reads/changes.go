@@ -1,11 +1,9 @@
 package reads
 
 import (
-	"time"
-
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // A Stretch is the applied edits of a log up to a position.
@@ -24,47 +22,20 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 		problem.Oldest = s.cursor(s.Floor())
 		return stretch, problem
 	}
-	began := time.Now()
-	edits, records := s.pastsFor(s.nextEdits())
-	if s.stopped == errReplaying { // a stream asks again by itself
-		s.stopped = nil
-		return stretch, nil
-	}
-	late := s.timer(changesShare, time.Since(began))
+	late, records := s.timer(changesShare), s.newPasts()
 	room, dependencies := s.budget(), s.t.Dependencies(s.Version)
-	for _, edit := range edits {
+	for at := range s.entries(s.After) {
 		if room.spent() || room.took && late() {
 			break // a small edit can be a large change
 		}
-		stretch.Through = edit.position()
-		if wire.Rejected(edit.body) || edit.changesNothing() {
+		if stretch.Through = at.position(); at.Code != "" {
 			continue
 		}
-		cursor := model.Cursor{Position: edit.position(), Epoch: s.Epoch, Time: edit.change.Time, Reused: min(s.Reused(), edit.position())}
-		change, stale := model.Change{Cursor: cursor, Origin: edit.origin(), Ops: []model.Translated{}}, s.newStaleness(dependencies)
-		for i := range edit.ops {
-			op := &edit.ops[i]
-			switch {
-			case op.Kind == lens.Erase && wire.SparedBy(op).InUse(): // a follower dropped that record when it gave up its id
-			case op.Kind == lens.Erase && op.ID != "":
-				// The edits that made the record are gone from the log, so nothing says what it was, or where it showed.
-				gone := lens.Op{Kind: lens.Purge, Table: op.Table, ID: op.ID}
-				seen := translation{changes: s.omit(&gone), exact: true}
-				change.Ops, change.Erased = append(change.Ops, seen.ops()...), true
-				stale.note(&gone, i, edit.position(), seen)
-			case edit.change.IsPurge(): // its records were deleted long ago
-				stale.note(op, i, edit.position(), translation{exact: true})
-			default:
-				seen := s.translate(records[keyOf(op)], op, i, edit.place)
-				change.Ops = append(change.Ops, seen.ops()...)
-				stale.note(op, i, edit.position(), seen)
-			}
+		change := records.change(at, dependencies)
+		if !at.change.IsOwn() || len(change.Ops)+len(change.Stale) > 0 || change.MovedTo+change.MovedFrom != "" {
+			room.take(s.writeChange(change))
+			stretch.Cursors = append(stretch.Cursors, change.Cursor)
 		}
-		if change.Stale = stale.places(); edit.change.IsPurge() && len(change.Ops)+len(change.Stale) == 0 {
-			continue
-		}
-		room.take(s.writeChange(&change))
-		stretch.Cursors = append(stretch.Cursors, cursor)
 	}
 	if stretch.Through == s.Head() && !s.Following {
 		s.noteMove()
@@ -72,80 +43,35 @@ var Changes = define("changes", func(s *scene) (Stretch, *model.Problem) {
 	return stretch, nil
 })
 
-type decoded struct {
-	place
-	ops []lens.Op
-}
-
-// changesNothing reports whether the edit only holds a place for a move, or has been forwarded whole.
-func (e *decoded) changesNothing() bool {
-	if len(e.ops) == 0 {
-		return e.change.IsMove()
+// change installs an entry, and returns what the reader sees of it.
+func (p *pasts) change(at entry, dependencies *lens.Dependencies) *model.Change {
+	change := &model.Change{
+		Cursor: model.Cursor{Position: at.position(), Epoch: p.Epoch, Time: at.change.Time}, Origin: at.origin(), Ops: []model.Translated{},
 	}
-	return e.ops[len(e.ops)-1].Kind == lens.Forward
-}
-
-// nextEdits returns a page of the log after After.
-func (s *scene) nextEdits() (edits []decoded) {
-	room := s.budget()
-	for at := range s.places(s.After) {
-		if room.spent() {
-			break
-		}
-		room.take(len(at.body))
-		edits = append(edits, decoded{at, at.decode(new(wire.Edit)).Ops})
-	}
-	return edits
-}
-
-// pastsFor returns the records that the edits touch, as they were before them. It replays only
-// those that need it. It leaves the later
-// edits for another page once the records are large, and leaves out the last records of a very costly edit.
-func (s *scene) pastsFor(edits []decoded) ([]decoded, map[recordKey]*past) {
-	records, replayed := map[recordKey]*past{}, map[recordKey]*past{}
-	for n, edit := range edits {
-		if s.worked > pageWork {
-			edits = edits[:n]
-			break
-		}
-		for i := range edit.ops {
-			op := &edit.ops[i]
-			p, again := records[keyOf(op)]
-			if !again && s.omitting() {
-				continue
-			} else if !again {
-				if p = s.pastOf(s.Record(op.Table, op.ID).Clone()); s.leftAfter(op, p.now, edit.position()) {
-					p = &past{now: new(lens.Record), left: true}
-					replayed[keyOf(op)] = p
-				}
-				p.rewind(s.After)
-				records[keyOf(op)] = p
+	stale := p.newStaleness(dependencies)
+	for logged := range at.Steps() {
+		step, seen := asDrop(logged), translation{exact: true}
+		switch {
+		case !writes(step):
+			continue
+		case step != logged:
+			if owner, _ := seat.Read(p.View, step.Key).Owner(); owner.Home != step.Effect.Record.Home {
+				continue // the id is another record's here
 			}
-			if p.lastWrite == edit.position() {
-				p.lastOps++
-			}
-			overwritten := again || p.lastWrite > edit.position()
-			p.needed = p.needed || s.needsPast(op)
-			if p.then.Born != 0 && (s.t.Computes(s.Version, op.Table) || overwritten && (p.needed || p.lostLink(s.t))) {
-				replayed[keyOf(op)] = p
-			}
+			// The record's edits have been blanked, so nothing says what it was, or where it showed.
+			seen.changes, change.Erased = p.omit(step), true
+			delete(p.records, step.Key)
+		case step.Effect != nil && step.Effect.Kind == lens.Drop && step.Effect.Space == "": // it was deleted long ago
+			delete(p.records, step.Key)
+		case isRepair(step.Effect):
+			seen.exact = false
+			delete(p.records, step.Key)
+		default:
+			seen = p.translate(step)
 		}
+		change.Ops = append(change.Ops, seen.ops()...)
+		stale.note(step, seen)
 	}
-	s.replay(replayed, s.After)
-	return edits, records
-}
-
-// leftAfter reports whether an op's record, which is now as given, has moved away since a position.
-func (s *scene) leftAfter(op *lens.Op, now *lens.Record, position uint64) bool {
-	return (now.Born == 0 || bornAt(now) > position) && s.Departure(wire.Key{Table: op.Table, ID: op.ID}).Left >= position
-}
-
-// lostLink reports whether the record has been given another parent since then.
-func (p *past) lostLink(t *lens.Translator) bool {
-	for _, c := range p.now.Cells {
-		if t.IsLink(c.Slot) && p.then.Text(c.Slot) == "" {
-			return true
-		}
-	}
-	return false
+	change.Stale = stale.places()
+	return change
 }

@@ -4,16 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	standard "encoding/json"
-	"fmt"
 	"iter"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/segmentio/encoding/json"
-	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -30,73 +28,6 @@ import (
 // A scan passes over a record that is too large to read, or over the whole of such a composite. The rest of the space
 // goes on. The mark then says that the collection has gaps, and it is scanned again from time to time. The reader
 // keeps what it had in a gap, unless that may hold erased values.
-
-// A Mark is a reader's place in one space. Its copy will equal the space once it has been sent
-// the collections in Scans and in Gaps, and the records that were changed after Position.
-type Mark struct {
-	Position, Time uint64
-	Outlook        uint64   // under which the copy was made
-	Scans          []string // the first has been sent through the id After
-	After          string
-	Gaps           []string
-	// Whole, while there are scans or gaps, is the last position at which there were none. It is 0 if the copy has
-	// not been whole under this outlook.
-	Whole uint64
-}
-
-// String returns the mark as a cursor.
-func (m Mark) String() string {
-	text := strconv.FormatUint(m.Position, 10) + "." + strconv.FormatUint(m.Time, 36) + "." + strconv.FormatUint(m.Outlook, 36)
-	if !m.isWhole() {
-		text += fmt.Sprintf(".%s.%x", strings.Join(m.Scans, ","), m.After)
-	}
-	if len(m.Gaps) > 0 || m.Whole != 0 {
-		text += "." + strings.Join(m.Gaps, ",")
-	}
-	if m.Whole != 0 {
-		text += "." + strconv.FormatUint(m.Whole, 10)
-	}
-	return text
-}
-
-// ParseMark reads what [Mark.String] wrote.
-func ParseMark(text string) (m Mark, ok bool) {
-	parts := append(strings.Split(text, "."), "", "", "", "", "", "")
-	m.Position, _ = strconv.ParseUint(parts[0], 10, 64)
-	m.Time, _ = strconv.ParseUint(parts[1], 36, 64)
-	m.Outlook, _ = strconv.ParseUint(parts[2], 36, 64)
-	if parts[3] != "" {
-		m.Scans = strings.Split(parts[3], ",")
-		_, _ = fmt.Sscanf(parts[4], "%x", &m.After)
-	}
-	if parts[5] != "" {
-		m.Gaps = strings.Split(parts[5], ",")
-	}
-	m.Whole, _ = strconv.ParseUint(parts[6], 10, 64)
-	return m, m.String() == text
-}
-
-func (m Mark) isWhole() bool { return len(m.Scans)+len(m.Gaps) == 0 }
-
-// problem names the collections that have gaps, if any have.
-func (m Mark) problem() *model.Problem {
-	if len(m.Gaps) == 0 {
-		return nil
-	}
-	return model.TooLarge.With("some or all of %s is too large to read; the rest of the space goes on", strings.Join(m.Gaps, " and "))
-}
-
-// outlook hashes all but the log on which a version's views depend. When it changes, every space is copied again.
-func outlook(catalog *schema.Catalog, version uint32, epoch uint64) uint64 {
-	text := fmt.Sprint(epoch, catalog.Version(version).Fingerprint)
-	for _, e := range catalog.Entries() {
-		harmless := e.Kind == schema.Publish && len(e.Version.Narrows) == 0 || e.Kind == schema.Retire || e.Kind == schema.SetRules
-		if !harmless {
-			text += fmt.Sprint(" ", e.Revision, e.Time)
-		}
-	}
-	return xxh3.HashString(text) | 1 // that of the zero Mark never matches
-}
 
 // A FeedQuestion is for one shard. [Stirred] and [Feed] each use the parts that they need.
 type FeedQuestion struct {
@@ -128,7 +59,7 @@ type Stirring struct {
 
 // Stirred lists the spaces after AfterKey that may have changed since an earlier answer, which may have
 // come from another replica. If it cannot tell, it lists them all.
-var Stirred = space.Read[FeedQuestion, Stirring]{Name: "stirred", Run: func(r *space.Reader, q FeedQuestion) (a Stirring, _ error) {
+var Stirred = query.Read[FeedQuestion, Stirring]{Name: "stirred", Run: func(r *space.Reader, q FeedQuestion) (a Stirring, _ error) {
 	if a.Problem = q.problem(r); a.Problem != nil {
 		return a, nil
 	}
@@ -156,11 +87,11 @@ type Fed struct {
 	Places  []Place
 	Problem *model.Problem
 	Long    bool `json:",omitempty"` // see [Question.Patient]
-	space.Verbatim
+	query.Verbatim
 }
 
 // Feed reads what follows some marks, as far as one page goes.
-var Feed = space.Read[FeedQuestion, Fed]{Name: "feed", Run: func(r *space.Reader, q FeedQuestion) (a Fed, _ error) {
+var Feed = query.Read[FeedQuestion, Fed]{Name: "feed", Run: func(r *space.Reader, q FeedQuestion) (a Fed, _ error) {
 	if a.Problem = q.problem(r); a.Problem != nil {
 		return a, nil
 	}
@@ -253,16 +184,15 @@ func (f *feeding) advance(outlook uint64, checked bool, dependencies *lens.Depen
 // follow sends the records that the next edits have changed.
 func (f *feeding) follow(dependencies *lens.Dependencies) {
 	tracer := dependencies.Tracer(bounded{f.scene}, f.sendRecord, f.rescan)
-	var edit wire.Edit
-	for at := range f.places(f.mark.Position) {
-		for i := range at.decode(&edit).Ops {
-			tracer.Trace(&edit.Ops[i], i, at.position())
+	for at := range f.entries(f.mark.Position) {
+		for step := range at.Steps() {
+			tracer.Trace(asDrop(step))
 		}
 		f.mark.Position, f.mark.Time = at.position(), at.change.Time
 		if f.omitting() { // one edit has reached too many records to send, or even to find
 			f.mark.Scans, f.mark.Gaps = f.t.Catalog().Version(f.Version).Collections(), nil
 		}
-		if f.work(len(at.body)); f.room.spent() || f.worked > pageWork || f.omitting() {
+		if f.work(len(at.Body)); f.room.spent() || f.worked > pageWork || f.omitting() {
 			return
 		}
 	}
@@ -343,13 +273,32 @@ func (f *feeding) scan() bool {
 	return true
 }
 
+// mayHaveErasedAfter reports whether the log has an erasure after a position, or is trimmed too far to tell.
+func (s *scene) mayHaveErasedAfter(position uint64) (found bool) {
+	if position < s.Floor() {
+		for _, seats := range seat.All(s.View) {
+			if owner, _ := seats.Owner(); owner.Erased {
+				return true
+			}
+		}
+	}
+	for change := range s.Log(position) {
+		if change.IsOwn() {
+			s.Unreadable(change.EachResult(func(r *wire.Result) {
+				found = found || slices.ContainsFunc(r.Effects, func(e lens.Effect) bool { return e.Kind == lens.Erase })
+			}))
+		}
+	}
+	return found
+}
+
 // passOver moves a scan past what it could not read.
 func (f *feeding) passOver() {
 	m := &f.mark
 	if f.passedOver = true; !slices.Contains(m.Gaps, f.Collection) {
 		m.Gaps = append(slices.Clip(m.Gaps), f.Collection)
 	}
-	if f.ErasedAfter(m.Whole) || m.Whole == 0 && len(f.t.Catalog().Erased()) > 0 {
+	if f.mayHaveErasedAfter(m.Whole) || m.Whole == 0 && len(f.t.Catalog().Erased()) > 0 {
 		gap := &model.IDRange{After: m.After}
 		if f.oversized != "" {
 			gap.Through = new(f.oversized)

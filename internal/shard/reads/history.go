@@ -4,18 +4,17 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // History reads what edits after After did to the record ID of Collection, and to the items now in
 // its lists. A deleted record has a history too.
 var History = define("history", func(s *scene) (model.History, *model.Problem) {
-	item := ""          // the id that was asked for, if it is that of an array's item
+	item := ""
 	if s.table == nil { // the history of a composite's record is that of the one in which it is stored
 		row, problem := s.row()
 		if problem != nil {
@@ -33,121 +32,139 @@ var History = define("history", func(s *scene) (model.History, *model.Problem) {
 	if record == nil {
 		return model.History{}, s.noRecord(record)
 	}
-	records := map[recordKey]*past{}
-	s.gather(records, s.table, s.ID, record)
-
-	page := model.History{Complete: true}
+	h := &chronicle{pasts: s.newPasts(), item: item, wanted: map[lens.Key]*lens.Record{}}
+	h.gather(s.table, s.ID, record)
 	s.worked = 0 // the same records are loaded again
-	_, page.Untranslated = s.document(s.ID, record)
-	for key, p := range records {
-		page.Complete = page.Complete && !p.trimmed
-		if p.rewind(s.Floor()); s.After == 0 {
-			page.Earlier = append(page.Earlier, s.describe(key, p.then.Cells)...)
-		}
-	}
-	arrivals, through := s.events(&page, records, item)
-
-	// A record that has come back has brought its conflicts, so those from before it left need not be read.
-	left := s.Departure(wire.Key{Table: s.table.Slot, ID: s.ID}).Left
-	for _, p := range records {
-		left = min(left, bornAt(p.now)-1)
-	}
-	page.Conflicts, through = s.conflicts(max(s.After, left), through, func(key recordKey) bool { return records[key] != nil })
-	page.Rejected, through = s.rejectedEdits(through, records)
-	page.Conflicts = slices.DeleteFunc(page.Conflicts, func(c lens.NamedConflict) bool { return max(c.Lost.Position, c.Won.Position) > through })
-	page.History = slices.DeleteFunc(page.History, func(e model.Event) bool { return e.Position > through })
-	for _, a := range arrivals {
-		if a.position <= through {
-			page.Earlier = append(page.Earlier, a.written...)
-		}
-	}
-	slices.SortFunc(page.Earlier, func(a, b model.Written) int {
-		return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(a.Op.Collection, b.Op.Collection),
-			cmp.Compare(a.Op.ID, b.Op.ID))
-	})
-	if through < s.Head() {
-		page.Next = s.cursor(through)
-	}
-	return page, nil
+	_, h.page.Untranslated = s.document(s.ID, record)
+	return h.read(), nil
 })
 
-// gather adds a record to records, and the items of the lists that the reader shows in it.
-func (s *scene) gather(records map[recordKey]*past, table *schema.Table, id string, record *lens.Record) {
-	records[recordKey{table.Slot, id}] = s.pastOf(record)
-	for _, list := range s.t.Catalog().Version(s.Version).ListsOf(table) {
-		for itemID, item := range s.Children(list.Slot, list.Link.Slot, id) {
-			s.gather(records, list, itemID, item)
-		}
-	}
+// A chronicle makes one page of a history.
+type chronicle struct {
+	*pasts
+	// item is the id that was asked for, if it is that of an array's item.
+	item string
+	// wanted has the records that the history is about, as they are now.
+	wanted map[lens.Key]*lens.Record
+	page   model.History
+	// arrivals have the writes that records brought from other spaces.
+	arrivals []arrival
 }
 
-// An arrival has the writes that a record brought from another space.
 type arrival struct {
 	position uint64
 	written  []model.Written
 }
 
-// events gives a page the ops on records after After. It returns the arrivals among them, and the position through which it is whole.
-func (s *scene) events(page *model.History, records map[recordKey]*past, item string) (arrivals []arrival, through uint64) {
-	from, keys := s.Head(), []wire.Key{}
-	for key, p := range records {
-		from, keys = min(from, bornAt(p.now)-1), append(keys, wire.Key{Table: key.table, ID: key.id})
-	}
-	from = max(from, s.After, s.Floor())
-	began := time.Now()
-	s.replay(records, from)
-	late := s.timer(historyShare, time.Since(began))
-
-	page.History = []model.Event{}
-	room := s.budget()
-	var edit wire.Edit
-	for at := range s.placesIn(s.LogAbout(from, keys), from) {
-		for i := range at.decode(&edit).Ops {
-			op := &edit.Ops[i]
-			p := records[keyOf(op)]
-			if p == nil || op.Kind >= lens.Forward {
-				continue
-			}
-			if (room.spent() || room.took && late()) && at.position() > through {
-				return arrivals, through
-			}
-			if op.Kind == lens.Arrive {
-				page.Complete, arrivals = false, append(arrivals, arrival{at.position(), s.describe(keyOf(op), op.Carried.Cells)})
-			}
-			event := s.event(p, op, i, at, item)
-			room.take(2 * (weigh(event.Written.Set) + weigh(event.Previous)))
-			page.History, through = append(page.History, event), at.position()
+// gather wants a record, and the items of the lists that the reader shows in it.
+func (h *chronicle) gather(table *schema.Table, id string, record *lens.Record) {
+	h.wanted[lens.Key{Table: table.Slot, ID: id}] = record
+	for _, list := range h.t.Catalog().Version(h.Version).ListsOf(table) {
+		for itemID, item := range h.Children(list.Slot, list.Link.Slot, id) {
+			h.gather(list, itemID, item)
 		}
 	}
-	return arrivals, s.Head()
 }
 
-// event advances p by one op, and says what that did to the record, or to one item of its array.
-func (s *scene) event(p *past, op *lens.Op, index int, at place, item string) model.Event {
-	isWanted := func(id string) bool { return item == "" || id == item || id+"@"+s.ID == item }
-	before := p.then.Clone()
-	event := model.Event{Origin: at.origin(), Written: s.t.Describe(at.change.Version, op)}
-	for _, seen := range s.translate(p, op, index, at).ops() {
-		if strings.HasPrefix(seen.Collection+".", s.table.Collection()+".") && isWanted(seen.ID) {
+func (h *chronicle) read() model.History {
+	page, from := &h.page, h.Head()
+	page.Complete = true
+	var openings []space.Opening
+	for key, now := range h.wanted {
+		born := now.Born / lens.MaxOps
+		if now.Arrived != 0 {
+			born = min(born, now.Arrived) // it may have been here before
+		}
+		if from = min(from, born-1); born <= h.Floor() || now.Arrived != 0 {
+			page.Complete = false
+		}
+		if born <= h.Floor() && h.After == 0 {
+			then, _ := h.RecordAt(key, h.Floor())
+			page.Earlier = append(page.Earlier, h.describe(key, h.withoutErased(then.Clone()).Cells)...)
+		}
+		for position := range h.conflicted(key).listed {
+			if position > h.After {
+				openings = append(openings, space.Opening{Record: key, Position: position})
+			}
+		}
+	}
+	through := h.events(max(from, h.After))
+	page.Conflicts, through = h.conflicts(openings, through)
+	page.Rejected, through = h.rejectedEdits(through, h.wanted)
+	page.Conflicts = slices.DeleteFunc(page.Conflicts, func(c model.Conflict) bool { return max(c.Lost.Position, c.Won.Position) > through })
+	page.History = slices.DeleteFunc(page.History, func(e model.Event) bool { return e.Position > through })
+	for _, a := range h.arrivals {
+		if a.position <= through {
+			page.Earlier = append(page.Earlier, a.written...)
+		}
+	}
+	slices.SortFunc(page.Earlier, func(a, b model.Written) int {
+		return cmp.Or(cmp.Compare(a.Position, b.Position), cmp.Compare(a.Op.Collection, b.Op.Collection), cmp.Compare(a.Op.ID, b.Op.ID))
+	})
+	if through < h.Head() {
+		page.Next = h.cursor(through)
+	}
+	return *page
+}
+
+// events gives the page the steps after a position, and returns the position through which it is whole.
+func (h *chronicle) events(after uint64) (through uint64) {
+	h.page.History = []model.Event{}
+	late, room := h.timer(historyShare), h.budget()
+	for at := range h.entries(after) {
+		for step := range at.Steps() {
+			if h.wanted[step.Key] == nil || !writes(step) {
+				continue
+			} else if (room.spent() || room.took && late()) && at.position() > through {
+				return through
+			}
+			if e := step.Effect; e != nil && e.Kind == lens.Put && !isRepair(e) {
+				h.arrivals = append(h.arrivals, arrival{at.position(), h.describe(step.Key, h.withoutErased(e.Whole.Clone()).Cells)})
+			}
+			event := h.event(at, step)
+			if isRepair(step.Effect) && event.Translated == nil {
+				continue
+			}
+			room.take(2 * (weigh(event.Written.Set) + weigh(event.Previous)))
+			h.page.History, through = append(h.page.History, event), at.position()
+		}
+	}
+	return h.Head()
+}
+
+// event installs a step, and says what that did to the record, or to one item of its array.
+func (h *chronicle) event(at entry, step *lens.Step) model.Event {
+	isWanted := func(id string) bool { return h.item == "" || id == h.item || id+"@"+h.ID == h.item }
+	record, event := h.before(step), model.Event{Origin: at.origin()}
+	before := record.Clone()
+	switch {
+	case step.Op != nil:
+		event.Written = h.t.Describe(at.change.Version, step.Op)
+	case at.change.IsOwn():
+		event.Written, _ = describeOwn(h.t, step.Effect)
+	default: // an op on another record has reached this one
+		event.Written = h.t.Describe(at.change.Version, &at.Ops[step.Effect.Op])
+	}
+	for _, seen := range h.translate(step).ops() {
+		if strings.HasPrefix(seen.Collection+".", h.table.Collection()+".") && isWanted(seen.ID) {
 			event.Translated = &seen
 		}
 	}
-	if seen := event.Translated; seen != nil && !seen.Omitted && before.Status() != lens.Missing {
-		if table := s.t.Catalog().Version(s.Version).Table(seen.Collection); table != nil {
-			view, _ := s.t.View(s.Version, table.Identity(), op.ID, before, s)
+	if seen := event.Translated; seen != nil && !seen.Omitted && before.Exists() {
+		if table := h.t.Catalog().Version(h.Version).Table(seen.Collection); table != nil {
+			view, _ := h.t.View(h.Version, table.Identity(), step.Key.ID, before, h.scene)
 			event.Previous = pick(table, "", view, seen.Set)
 		} else { // a composite has no table
-			for _, row := range s.t.RowsIn(s.Version, s.table.Identity(), op.ID, before, s) {
+			for _, row := range h.t.RowsIn(h.Version, h.table.Identity(), step.Key.ID, before, h.scene) {
 				if isWanted(row.ID) {
-					event.Previous = pick(s.table, "", row.Document, seen.Set)
+					event.Previous = pick(h.table, "", row.Document, seen.Set)
 				}
 			}
 		}
 	}
-	pruned := slices.DeleteFunc(before.Cells, func(c lens.Cell) bool {
-		return slices.ContainsFunc(p.then.Cells, func(kept lens.Cell) bool { return kept.Position == c.Position && kept.Slot == c.Slot })
-	})
-	event.Overwritten = s.describe(keyOf(op), pruned)
+	event.Overwritten = h.describe(step.Key, slices.DeleteFunc(before.Cells, func(c lens.Cell) bool {
+		return slices.ContainsFunc(record.Cells, func(kept lens.Cell) bool { return kept.Position == c.Position && kept.Slot == c.Slot })
+	}))
 	return event
 }
 
@@ -164,16 +181,22 @@ func pick(table *schema.Table, prefix string, view, set model.Document) model.Do
 	return picked
 }
 
-// describe puts cells back into the words of the edits that wrote them.
-func (s *scene) describe(key recordKey, cells []lens.Cell) (written []model.Written) {
+// describe puts cells into the words of the versions that wrote them. A merge may have left a cell in a slot that its writer's
+// version lacks, so that one is in the words of the version that made the slot.
+func (s *scene) describe(key lens.Key, cells []lens.Cell) (written []model.Written) {
 	for len(cells) > 0 {
-		at, op := cells[0].Stamp, lens.Op{Kind: lens.Update, Table: key.table, ID: key.id}
+		at, op := cells[0].Stamp, lens.Op{Address: lens.Address{Key: key}}
 		for ; len(cells) > 0 && cells[0].Stamp == at; cells = cells[1:] {
-			op.Sets = append(op.Sets, cells[0].Set)
+			for set := range cells[0].All {
+				op.Writes = append(op.Writes, lens.Write{Set: set})
+			}
+		}
+		named := s.t.Describe(at.Version, &op)
+		if made := op.Writes[0].Slot.Version(); named.Op == lens.Update.String() && named.Set == nil && named.Parent+named.Position == "" {
+			at.Version, named = made, s.t.Describe(made, &op)
 		}
 		written = append(written, model.Written{
-			Position: at.Position, Version: at.Version, Subject: at.Subject, Author: at.Author, DeviceTime: at.When(),
-			Op: s.t.Describe(at.Version, &op),
+			Position: at.Position, Version: at.Version, Subject: at.Subject, Author: at.Author, DeviceTime: at.When(), Op: named,
 		})
 	}
 	return written

@@ -2,7 +2,6 @@ package reads
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -97,7 +96,7 @@ func (s *scene) Sweep(table schema.Slot) iter.Seq2[string, *lens.Record] {
 		}
 		s.passes[table]++
 		before, again := s.worked, s.passes[table] > 2
-		for id, record := range s.counted(s.View.Sweep(table)) {
+		for id, record := range s.counted(s.View.Scan(table, "")) {
 			more := yield(id, record)
 			s.letGo(s.worked-before, again)
 			if !more {
@@ -133,7 +132,7 @@ func (s *scene) Keeping(bytes int) {
 func (s *scene) counted(records iter.Seq2[string, *lens.Record]) iter.Seq2[string, *lens.Record] {
 	return func(yield func(string, *lens.Record) bool) {
 		for id, record := range records {
-			if record.Status() == lens.Live || s.Deleted { // of any other, only the status is used
+			if record.IsLive() || s.Deleted { // of any other, only the status is used
 				s.work(record.Weight())
 			}
 			if s.stopped != nil || !yield(id, s.withoutErased(record)) {
@@ -146,8 +145,10 @@ func (s *scene) counted(records iter.Seq2[string, *lens.Record]) iter.Seq2[strin
 // withoutErased drops the cells of erased fields, which a replica may have yet to rewrite. So views change with the
 // catalog's entry, and a copy that is made again because of that entry never holds the values.
 func (s *scene) withoutErased(record *lens.Record) *lens.Record {
-	if erased := s.t.Catalog().Erased(); len(erased) > 0 && record != nil {
-		record.Cells = slices.DeleteFunc(record.Cells, func(c lens.Cell) bool { return slices.Contains(erased, c.Slot) })
+	for _, slot := range s.t.Catalog().Erased() {
+		if record != nil {
+			record.EraseSlot(slot)
+		}
 	}
 	return record
 }

@@ -19,15 +19,19 @@ import (
 	"github.com/segmentio/encoding/json"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // All returns the reads that every node must be able to answer.
-func All() []space.Runner {
-	return []space.Runner{Record, Records, Movable, Erasable, History, Changes, Log, Conflicts, Rejections, Reapplication, Untranslated, Spaces, LostCursors, CursorAt, Lower, Fetch, Sighted, Trial, Known, Stirred, Feed}
+func All() []query.Runner {
+	return []query.Runner{
+		Record, Records, Known, Untranslated, History, Changes, Log, Conflicts, Rejections, Reapplication,
+		Movable, Erasable, Erased, CursorAt, Spaces, LostCursors, Trial, CountHeld, Stirred, Feed,
+	}
 }
 
 // A Question is what any read is asked. Each uses the parts that it needs.
@@ -38,10 +42,10 @@ type Question struct {
 	// Fingerprint, unless it is empty, is that of the version as the reader knows it.
 	Fingerprint string
 	// EvenIfRetired lets an operator read at a version that apps may no longer use.
-	EvenIfRetired  bool
+	EvenIfRetired bool
+	// Reserve is that of a [model.Erase].
+	Reserve        bool `json:",omitempty"`
 	Collection, ID string
-	// Reserve is that of [model.Erase], for [Erasable].
-	Reserve bool `json:",omitempty"`
 	// IDs are those that [Known] is asked about.
 	IDs []string `json:",omitempty"`
 	// Deleted asks for deleted records instead of live ones, and Bases for what each logged op's author saw.
@@ -69,16 +73,7 @@ type Question struct {
 	AsJSON bool
 	// Following says that the asker has been level with the log before, and now only waits for more of it.
 	Following bool `json:",omitempty"`
-	// Edit is that which [Lower] is to resolve, or for which [Fetch] is asked.
-	Edit *NamedEdit
-	// Uncursored is the edits that [Sighted] is to look at.
-	Uncursored *Uncursored
-	// Writer is the asker's subject, if that may write to the space.
-	Writer string
-	// Claims and Admin say who the rules take the asker to be, if it asks in order to change something.
-	Claims []byte `json:",omitempty"` // a [value.Raw]
-	Admin  bool   `json:",omitempty"`
-	space.PaidFor
+	query.PaidFor
 }
 
 // An Answer has a body unless it has a problem, and in both cases says when it was true.
@@ -88,17 +83,17 @@ type Answer[T any] struct {
 	Problem  *model.Problem
 	Body     T
 	Long     bool `json:",omitempty"` // see [Question.Patient]
-	Stranger bool // the space has yet to meet the question's Writer: see [space.MeetCommand]
 	// Move is the position at which the space began a move that it has yet to finish, if the answer may show what is
 	// moving. The other space may have taken edits to that already.
 	Move uint64
 	// Bytes are the items of the reads that return many, each as a line of JSON. They are written
 	// once, here, as the API will send them.
-	space.Verbatim
+	query.Verbatim
 }
 
 // A scene is a question, with the space and the catalog that it is about.
 type scene struct {
+	reader *space.Reader
 	Question
 	*space.View
 	t     *lens.Translator
@@ -108,9 +103,6 @@ type scene struct {
 
 	move uint64 // see [Answer]
 
-	held map[wire.Key][]lens.Set // see [scene.heldSets]
-
-	reader  *space.Reader
 	worked  int            // bytes of records: see meter.go
 	shown   int            // bytes of translated values
 	stopped *model.Problem // why the read must give up
@@ -121,19 +113,19 @@ type scene struct {
 
 // noteMove is for the reads that show records as they are now.
 func (s *scene) noteMove() {
-	root, began := s.Leaving()
-	if s.ID == "" || s.ID == root.ID || s.table == nil || len(s.table.Parents()) > 0 {
-		s.move = began
+	if s.ID != "" && s.table != nil && len(s.table.Parents()) == 0 {
+		s.move = s.View.Record(s.table.Slot, s.ID).Clone().Frozen
+	} else {
+		s.move = move.Leaving(s.View).Number
 	}
 }
 
 // define makes a read of one space, which runs only if the version and the collection exist.
-func define[T any](name string, run func(*scene) (T, *model.Problem)) space.Read[Question, Answer[T]] {
+func define[T any](name string, run func(*scene) (T, *model.Problem)) query.Read[Question, Answer[T]] {
 	answer := func(r *space.Reader, q Question) (Answer[T], error) {
 		s := &scene{Question: q, View: r.Space(q.Space), t: r.Translator(), reader: r}
 		a := Answer[T]{Head: *s.cursor(s.Head()), Revision: s.t.Catalog().Revision(), Problem: s.resolve()}
 		if a.Problem == nil {
-			a.Stranger = q.Writer != "" && !s.Knows(q.Writer)
 			a.Body, a.Problem = run(s)
 			a.Move = s.move
 		}
@@ -151,7 +143,7 @@ func define[T any](name string, run func(*scene) (T, *model.Problem)) space.Read
 		a.Bytes = s.lines
 		return a, s.err
 	}
-	return space.Read[Question, Answer[T]]{Name: name, Run: answer, Only: func(q Question) string { return q.Space }}
+	return query.Read[Question, Answer[T]]{Name: name, Run: answer, Only: func(q Question) string { return q.Space }}
 }
 
 // write adds an item to the answer's lines, and returns its size.
@@ -230,5 +222,5 @@ func Retired(catalog *schema.Catalog, version uint32) *model.Problem {
 }
 
 func (s *scene) cursor(position uint64) *model.Cursor {
-	return &model.Cursor{Position: position, Epoch: s.Epoch, Time: s.TimeAt(position), Reused: min(s.Reused(), position)}
+	return &model.Cursor{Position: position, Epoch: s.Epoch, Time: s.TimeAt(position)}
 }

@@ -42,10 +42,10 @@ func (st *staleness) add(place lens.Place) {
 	}
 }
 
-// note takes in the op with this index in the edit at a position, and what the reader is told of it.
-func (st *staleness) note(op *lens.Op, index int, position uint64, seen translation) {
-	st.tracer.TraceBeyond(op, index, position)
-	for _, place := range st.t.Unsaid(st.Version, op, seen.changes, seen.makes, seen.exact, bounded{st.scene}) {
+// note takes in a step, and what the reader is told of it.
+func (st *staleness) note(step *lens.Step, seen translation) {
+	st.tracer.TraceBeyond(step)
+	for _, place := range st.t.Unsaid(st.Version, step, seen.changes, seen.makes, seen.exact, bounded{st.scene}) {
 		st.add(place)
 	}
 }

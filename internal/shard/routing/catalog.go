@@ -13,6 +13,8 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -88,24 +90,8 @@ func (c *Catalog) extend(entries []schema.Entry) (err error) {
 	return err
 }
 
-type shardCatalog struct {
-	Revision uint64
-	Entries  []schema.Entry
-}
-
-var catalogAfter = space.Read[uint64, shardCatalog]{
-	Name: "catalog entries",
-	Run: func(r *space.Reader, after uint64) (shardCatalog, error) {
-		catalog := r.Translator().Catalog()
-		return shardCatalog{catalog.Revision(), catalog.Entries()[min(after, catalog.Revision()):]}, nil
-	},
-}
-
 // Reads are the reads that a Client needs every store to have.
-var Reads = []space.Runner{
-	catalogAfter, space.Measure, space.Holds, space.Where, space.ReadDelivery, space.ReadStays, space.ReadWritten, space.ReadExcerpts, space.Prepare, space.ReadHeld, space.CountHeld,
-	space.PlanErasure, space.FindHolder, space.TraceItems, space.ListErasures, space.ReadErased, space.SearchDrafts, space.ReadRepeats, space.ReadMarks, space.ReadCollisions, space.ReadClaims,
-}
+var Reads = []query.Runner{readRepeats, readSeats, readDue, readKept, readLeaving, readRepaired, readLinks, readClaims}
 
 // Learn brings the node's catalog up to a shard's. It does not need the directory.
 func (c *Client) Learn(ctx context.Context, shard uint32) error {
@@ -114,7 +100,7 @@ func (c *Client) Learn(ctx context.Context, shard uint32) error {
 }
 
 func (c *Client) learn(ctx context.Context, shard uint32) (revision uint64, err error) {
-	theirs, err := Ask(ctx, c, shard, catalogAfter, c.Revision())
+	theirs, err := Ask(ctx, c, shard, query.CatalogAfter, c.Revision())
 	if err != nil {
 		return 0, err
 	}
@@ -258,9 +244,11 @@ func (c *Client) sendEntries(ctx context.Context, shard uint32) error {
 	if err != nil {
 		return err
 	}
-	for _, command := range commands {
-		if _, err := c.propose(ctx, shard, command); err != nil {
+	for _, proposal := range commands {
+		if result, err := c.propose(ctx, shard, proposal); err != nil {
 			return err
+		} else if result.Refusal == command.Restoring {
+			return space.ErrRestoring
 		}
 		revision++
 	}
@@ -271,7 +259,7 @@ func (c *Client) sendEntries(ctx context.Context, shard uint32) error {
 func catalogCommands(entries []schema.Entry) (commands [][]byte, err error) {
 	commands = make([][]byte, len(entries))
 	for i := 0; i < len(entries) && err == nil; i++ {
-		commands[i], err = space.CatalogCommand(entries[i])
+		commands[i], err = command.CatalogEntry(entries[i])
 	}
 	return commands, err
 }

@@ -1,15 +1,14 @@
-// Package routing is how any node talks to any shard: it validates and proposes edits, pulls logs,
-// runs reads, and carries the catalog from the directory into every shard's log. It also restores
-// backups, splits shards and moves records between spaces.
+// Package routing is how any node talks to any shard: it carries edits to their leaders, pulls logs, runs reads, and
+// carries the catalog from the directory into every shard's log.
 //
 // It keeps a device's edits in the order in which they were made (P5). Consecutive runs for one shard, called a
-// stretch, go in one proposal, and a stretch is proposed only once all before it are decided. So even if a proposal
-// times out and is applied later, the edits before it already have their verdicts.
+// stretch, go in one call, and a stretch is sent only once all before it are decided. So even if a call times out and
+// takes effect later, the edits before it already have their verdicts.
 package routing
 
 import (
-	"cmp"
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,8 +16,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
@@ -27,28 +30,28 @@ const (
 	stepTimeout = 10 * time.Second
 	// shardsAtOnce is how many shards a publication or a restore writes to at a time.
 	shardsAtOnce = 64
+	// movePoll is how often a request that waits for a split looks at the node's map.
+	movePoll = 10 * time.Millisecond
 )
 
 // A Client reaches every shard from one node. Its calls need a cluster that has formed, and they
 // wait through a failover until their context ends.
 type Client struct {
 	*Catalog
-	// Quotas go with the edits that this node proposes. They must be set before the first.
-	Quotas space.Quotas
-	// Files has files follow the records and edits that go to another space. It too must be set before the first.
-	Files  Files
 	node   *cluster.Node
-	vetted *space.Vetted
+	leader *lead.Leader
 
 	informing singleflight.Group
-	informed  sync.Map      // shardInEpoch -> a revision that it is known to have
-	moving    sync.Map      // space -> a channel that is closed when a caller has finished moving a record out of it
-	gathered  atomic.Uint64 // the last epoch in which the directory was given the shards' catalog
+	informed  sync.Map                // shardInEpoch -> a revision that it is known to have
+	gathered  atomic.Uint64           // the last epoch in which the directory was given the shards' catalog
+	restored  atomic.Pointer[Restore] // nil until it is known to be final
 }
 
 // New returns a client that keeps catalog up to date with what it hears.
-func New(node *cluster.Node, catalog *Catalog, vetted *space.Vetted) *Client {
-	return &Client{Catalog: catalog, node: node, vetted: vetted}
+func New(node *cluster.Node, catalog *Catalog, leader *lead.Leader) *Client {
+	c := &Client{Catalog: catalog, node: node, leader: leader}
+	quarantine.Handle(leader, c.setQuarantined)
+	return c
 }
 
 // Count returns the number of shards.
@@ -68,7 +71,7 @@ func (c *Client) home(name string) placement.Range {
 func Of(name string, count int) uint32 { return placement.FirstShard(uint64(space.Hash(name)), count) }
 
 // AskAbout is Ask for a read of one space, which it follows if that moves.
-func AskAbout[Q, A any](ctx context.Context, c *Client, name string, read space.Read[Q, A], question Q) (answer A, err error) {
+func AskAbout[Q, A any](ctx context.Context, c *Client, name string, read query.Read[Q, A], question Q) (answer A, err error) {
 	err = c.atHome(ctx, name, func(shard uint32) (err error) {
 		answer, err = Ask(ctx, c, shard, read, question)
 		return err
@@ -76,9 +79,9 @@ func AskAbout[Q, A any](ctx context.Context, c *Client, name string, read space.
 	return answer, err
 }
 
-// Ask runs a read on a replica of a shard. Unless it is [space.Read.Stale], it sees all that was acknowledged before the call.
-func Ask[Q, A any](ctx context.Context, c *Client, shard uint32, read space.Read[Q, A], question Q) (answer A, err error) {
-	query, err := read.Query(question)
+// Ask runs a read on a replica of a shard. Unless it is [query.Read.Stale], it sees all that was acknowledged before the call.
+func Ask[Q, A any](ctx context.Context, c *Client, shard uint32, read query.Read[Q, A], question Q) (answer A, err error) {
+	asked, err := read.Query(question)
 	if err != nil {
 		return answer, err
 	}
@@ -86,49 +89,80 @@ func Ask[Q, A any](ctx context.Context, c *Client, shard uint32, read space.Read
 	if read.Stale {
 		ask = c.node.QueryStale
 	}
-	encoded, err := ask(ctx, shard, query)
+	encoded, err := ask(ctx, shard, asked)
 	if err != nil {
 		return answer, err
 	}
 	return read.Answer(encoded)
 }
 
-// pullFrom asks this node's replica of a shard if that will do, and otherwise the leader.
-func (c *Client) pullFrom(ctx context.Context, shard uint32, pull space.Pull) (space.Pulled, error) {
-	pull.AtLeader = pull.AtLeader || pull.Snapshot || pull.Resume != ""
-	encoded, err := c.node.Download(ctx, shard, pull.Query(), pull.AtLeader)
-	if err != nil {
-		return space.Pulled{}, err
-	}
-	page, err := space.DecodePulled(encoded)
-	if pull.AtLeader = page.AskLeader; pull.AtLeader {
-		return c.pullFrom(ctx, shard, pull)
-	}
-	return page, err
+// Call is [lead.Method.Call] at the leader of a space's shard, which it follows if that is split.
+func Call[Q, A any](ctx context.Context, c *Client, name string, method lead.Method[Q, A], request Q) (answer A, err error) {
+	err = c.atHome(ctx, name, func(shard uint32) (err error) {
+		answer, err = method.Call(ctx, c.leader, shard, request)
+		return err
+	})
+	return answer, err
 }
 
-// Pull returns the next page of what a device has missed. By then the node has the catalog that
-// the page needs.
-func (c *Client) Pull(ctx context.Context, pull *space.Pull) (page space.Pulled, err error) {
-	err = c.atHome(ctx, pull.Space, func(shard uint32) (err error) {
-		if page, err = c.pullFrom(ctx, shard, *pull); err == nil && page.Revision > c.Revision() {
+// Pull returns the next page of what a device has missed. By then the node has the catalog that the page needs.
+func (c *Client) Pull(ctx context.Context, pull *query.Pull) (page query.Pulled, err error) {
+	err = c.atHome(ctx, pull.Space, func(shard uint32) error {
+		encoded, err := c.node.Download(ctx, shard, pull.Query(), false)
+		if err != nil {
+			return err
+		}
+		if page, err = query.DecodePulled(encoded); err == nil && page.Revision > c.Revision() {
 			err = c.Learn(ctx, shard)
 		}
 		return err
 	})
-	if err == nil && page.Stranger {
-		c.Meet(ctx, pull.Space, pull.Subject)
-	}
 	return page, err
 }
 
-func (c *Client) propose(ctx context.Context, shard uint32, command []byte) (space.Result, error) {
-	encoded, err := c.node.Propose(ctx, shard, command)
-	if err != nil {
-		return space.Result{}, err
+// AwaitMove returns once this node's map has taken some hashes from a shard that has said [space.ErrMoved].
+func (c *Client) AwaitMove(ctx context.Context, from placement.Range) error {
+	for c.node.Ranges().Of(from.Start) == from {
+		if !pause.For(ctx, movePoll) {
+			return fmt.Errorf("%w: %w", space.ErrMoved, ctx.Err())
+		}
 	}
-	result, err := space.DecodeResult(encoded)
-	return result, cmp.Or(err, result.Err())
+	return nil
+}
+
+// AwaitSplit returns once every split that began before the call has given its child its range, in this node's map.
+func (c *Client) AwaitSplit(ctx context.Context) error {
+	if err := c.node.RefreshMap(ctx); err != nil {
+		return err
+	}
+	split, splitting := c.node.Splitting()
+	for splitting && c.Count() <= int(split.Child) {
+		if !pause.For(ctx, movePoll) {
+			return fmt.Errorf("shard %d is being split: %w", split.Parent, ctx.Err())
+		}
+	}
+	return nil
+}
+
+// atHome has work done at the shard that holds a space, and again at the next if the space turns out to have moved.
+func (c *Client) atHome(ctx context.Context, name string, work func(shard uint32) error) error {
+	for {
+		home := c.home(name)
+		if err := work(home.Shard); !space.Is(err, space.ErrMoved) {
+			return err
+		}
+		if err := c.AwaitMove(ctx, home); err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Client) propose(ctx context.Context, shard uint32, proposal []byte) (command.Result, error) {
+	encoded, err := c.node.Propose(ctx, shard, proposal)
+	if err != nil {
+		return command.Result{}, err
+	}
+	return command.DecodeResult(encoded)
 }
 
 // everyShard does work for a few shards at a time, and stops at the first error.

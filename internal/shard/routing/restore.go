@@ -12,6 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/census"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -38,16 +41,21 @@ type Restore struct {
 	Parts    int    // how many it has
 	Imported []int  // those that are wholly in the shards
 	Finished bool
+	Epochs   []uint64 // the lineage of those parts
+	// SetAsideBefore is 0, or else an epoch. Edits that were lost from any before it are handed back to their devices, and not applied.
+	SetAsideBefore uint64
 
 	steps uint64
 }
 
-// A restoreStep has one of: the backup and its number of parts, a part, or the end.
+// A restoreStep has one of: the backup and its number of parts, a part with its lineage, or the end.
 type restoreStep struct {
-	Backup   string `json:"backup,omitempty"`
-	Parts    int    `json:"parts,omitempty"`
-	Imported []int  `json:"imported,omitempty"`
-	Finished bool   `json:"finished,omitempty"`
+	Backup         string   `json:"backup,omitempty"`
+	Parts          int      `json:"parts,omitempty"`
+	Imported       []int    `json:"imported,omitempty"`
+	Epochs         []uint64 `json:"epochs,omitempty"`
+	Finished       bool     `json:"finished,omitempty"`
+	SetAsideBefore uint64   `json:"setAsideBefore,omitempty"`
 }
 
 func (c *Client) restore(ctx context.Context) (r Restore, err error) {
@@ -61,6 +69,11 @@ func (c *Client) restore(ctx context.Context) (r Restore, err error) {
 		}
 		r.Backup, r.Parts = r.Backup+step.Backup, r.Parts+step.Parts
 		r.Imported, r.Finished = append(r.Imported, step.Imported...), step.Finished
+		if len(step.Epochs) > len(r.Epochs) { // a shard that has taken no edit since a recovery lacks its epoch
+			r.Epochs, step.Epochs = step.Epochs, r.Epochs
+		}
+		r.Epochs = machine.Lineage(r.Epochs, step.Epochs)
+		r.SetAsideBefore = max(r.SetAsideBefore, step.SetAsideBefore)
 		r.steps++
 	}
 	return r, err
@@ -80,6 +93,28 @@ func (c *Client) record(ctx context.Context, step restoreStep, done func(Restore
 		err = nil
 	}
 	return err
+}
+
+// Restored returns the restore from which the cluster has begun. It is zero if there was none.
+func (c *Client) Restored(ctx context.Context) (Restore, error) {
+	if known := c.restored.Load(); known != nil {
+		return *known, nil
+	}
+	hasCatalog := c.Revision() > 0 // after which no restore begins
+	r, err := c.restore(ctx)
+	if err == nil && (r.Finished || r.Backup == "" && hasCatalog) {
+		c.restored.Store(&r)
+	}
+	return r, err
+}
+
+// SetAsideBefore is for [decide.Config]. It does not wait for the directory, but has that read.
+func (c *Client) SetAsideBefore() (epoch uint64, isKnown bool) {
+	if r := c.restored.Load(); r != nil {
+		return r.SetAsideBefore, true
+	}
+	c.informing.DoChan(restoreList, func() (any, error) { return c.Restored(context.Background()) })
+	return 0, false
 }
 
 // refuseWhileRestoring keeps migrations out of a catalog whose place is kept for a backup's.
@@ -111,7 +146,7 @@ func (c *Client) BeginRestore(ctx context.Context, backup string, parts int) (Re
 		return r, ErrOccupied
 	}
 	return r, c.everyShard(ctx, func(ctx context.Context, shard uint32) error {
-		return c.importInto(ctx, shard, space.Import(backup).Begin())
+		return c.importInto(ctx, shard, command.Backup(backup).Begin())
 	})
 }
 
@@ -120,32 +155,33 @@ func (c *Client) RestorePart(ctx context.Context, backup string, part int, from 
 	if r, err := c.restore(ctx); err != nil || r.Backup != backup || part >= r.Parts {
 		return cmp.Or(err, ErrOutOfOrder)
 	}
-	in := newImporter(c, space.Import(backup), c.Of)
-	err := space.ReadBackupWithSightings(from,
-		func(item space.Item) error {
-			for _, each := range item.Restored() {
-				if err := in.add(ctx, each); err != nil {
-					return err
-				}
-			}
-			return nil
-		},
-		func(item space.Item, s *space.Sighting) error { return in.addTo(ctx, s.Home(c.FirstCount()), item) })
+	in := newImporter(c, command.Backup(backup), c.Of)
+	epochs, err := machine.ReadBackup(from, func(item command.Item) error {
+		if item.Space != space.Own {
+			return in.add(ctx, item)
+		}
+		sighting, err := census.In(item)
+		if sighting == nil || err != nil { // the old shard's other rows mean nothing here
+			return err
+		}
+		return in.addTo(ctx, sighting.Home(c.FirstCount()), item)
+	})
 	if err != nil {
 		return err
 	}
 	if err := in.flush(ctx); err != nil {
 		return err
 	}
-	return c.record(ctx, restoreStep{Imported: []int{part}}, func(r Restore) bool {
+	return c.record(ctx, restoreStep{Imported: []int{part}, Epochs: epochs}, func(r Restore) bool {
 		return slices.Contains(r.Imported, part)
 	})
 }
 
 // FinishRestore brings in the catalog, once every part is in, and opens the shards. It calls beforeOpening
 // only if the cluster is ready for that.
-func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens.Translator, beforeOpening func() error) error {
-	switch r, err := c.restore(ctx); {
+func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens.Translator, setAsideBefore uint64, beforeOpening func() error) error {
+	r, err := c.restore(ctx)
+	switch {
 	case err != nil:
 		return err
 	case r.Backup != backup || len(r.Imported) < r.Parts:
@@ -160,12 +196,12 @@ func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens
 	if err != nil {
 		return err
 	}
-	commands = append(commands, space.Import(backup).End())
+	commands = append(commands, command.Backup(backup).End(r.Epochs))
 	err = c.everyShard(ctx, func(ctx context.Context, shard uint32) error { return c.importInto(ctx, shard, commands...) })
 	if err != nil {
 		return err
 	}
-	return c.record(ctx, restoreStep{Finished: true}, func(Restore) bool { return false })
+	return c.record(ctx, restoreStep{Finished: true, SetAsideBefore: setAsideBefore}, func(Restore) bool { return false })
 }
 
 // restoreCatalog puts entries in the directory, and returns the commands that put them in a shard.
@@ -185,14 +221,14 @@ func (c *Client) restoreCatalog(ctx context.Context, entries []schema.Entry) ([]
 }
 
 func (c *Client) importInto(ctx context.Context, shard uint32, commands ...[]byte) error {
-	for _, command := range commands {
+	for _, proposal := range commands {
 		ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-		result, err := c.propose(ctx, shard, command)
+		result, err := c.propose(ctx, shard, proposal)
 		cancel()
 		if err != nil {
 			return err
 		}
-		if result.Refusal != space.NotRefused {
+		if result.Refusal != command.NotRefused {
 			return fmt.Errorf("shard %d: %w", shard, ErrOccupied)
 		}
 	}
@@ -202,26 +238,26 @@ func (c *Client) importInto(ctx context.Context, shard uint32, commands ...[]byt
 // An importer gathers items by shard, and sends to all of them at once when any has a command's worth.
 type importer struct {
 	client  *Client
-	id      space.Import
+	id      command.Backup
 	shardOf func(space string) uint32
-	items   map[uint32][]space.Item
+	items   map[uint32][]command.Item
 	bytes   map[uint32]int
 	total   int
 }
 
-func newImporter(c *Client, id space.Import, shardOf func(string) uint32) *importer {
-	return &importer{client: c, id: id, shardOf: shardOf, items: map[uint32][]space.Item{}, bytes: map[uint32]int{}}
+func newImporter(c *Client, id command.Backup, shardOf func(string) uint32) *importer {
+	return &importer{client: c, id: id, shardOf: shardOf, items: map[uint32][]command.Item{}, bytes: map[uint32]int{}}
 }
 
-func (in *importer) add(ctx context.Context, item space.Item) error {
-	return in.addTo(ctx, in.shardOf(item.Space()), item)
+func (in *importer) add(ctx context.Context, item command.Item) error {
+	return in.addTo(ctx, in.shardOf(item.Space), item)
 }
 
-func (in *importer) addTo(ctx context.Context, shard uint32, item space.Item) error {
+func (in *importer) addTo(ctx context.Context, shard uint32, item command.Item) error {
 	size := len(item.Key) + len(item.Value)
 	in.items[shard] = append(in.items[shard], item)
 	in.bytes[shard] += size
-	if in.total += size; in.bytes[shard] < space.ImportBytes && in.total < maxImportingBytes {
+	if in.total += size; in.bytes[shard] < command.ImportBytes && in.total < maxImportingBytes {
 		return nil
 	}
 	return in.flush(ctx)

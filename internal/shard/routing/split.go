@@ -12,6 +12,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
 
@@ -26,17 +29,10 @@ import (
 //
 // So at no time can one shard change a space while another answers for it, however old the asker's map is. Until step
 // 5 the parent has everything, and the child may be filled again. Whichever node leads the child does steps 2 to 5,
-// and each can be repeated by the next. Positions and writers' numbers go along, so devices notice only the wait.
+// and each can be repeated by the next. Positions and receipts go along, so devices notice only the wait.
 
-const (
-	// splitPoll is how often a node looks for a split to work on.
-	splitPoll = 200 * time.Millisecond
-	// movePoll is how often a request that waits for a split looks at the node's map.
-	movePoll = 10 * time.Millisecond
-)
-
-// A Copier calls read with what [space.Store.Backup] writes of some replica of a shard.
-type Copier func(ctx context.Context, shard uint32, index uint64, read func(io.Reader) error) error
+// splitPoll is how often a node looks for a split to work on.
+const splitPoll = 200 * time.Millisecond
 
 // Split begins to split a shard in two.
 func (c *Client) Split(ctx context.Context, shard uint32) error {
@@ -52,45 +48,8 @@ func (c *Client) Split(ctx context.Context, shard uint32) error {
 	return c.node.BeginSplit(ctx, shard)
 }
 
-// AwaitSplit returns once every split that began before the call has given its child its range, in this node's map.
-func (c *Client) AwaitSplit(ctx context.Context) error {
-	if err := c.node.RefreshMap(ctx); err != nil {
-		return err
-	}
-	split, splitting := c.node.Splitting()
-	for splitting && c.Count() <= int(split.Child) {
-		if !pause.For(ctx, movePoll) {
-			return fmt.Errorf("shard %d is being split: %w", split.Parent, ctx.Err())
-		}
-	}
-	return nil
-}
-
-// AwaitMove returns once this node's map has taken some hashes from a shard that has said [space.ErrMoved].
-func (c *Client) AwaitMove(ctx context.Context, from placement.Range) error {
-	for c.node.Ranges().Of(from.Start) == from {
-		if !pause.For(ctx, movePoll) {
-			return fmt.Errorf("%w: %w", space.ErrMoved, ctx.Err())
-		}
-	}
-	return nil
-}
-
-// atHome has work done at the shard that holds a space, and again at the next if the space turns out to have moved.
-func (c *Client) atHome(ctx context.Context, name string, work func(shard uint32) error) error {
-	for {
-		home := c.home(name)
-		if err := work(home.Shard); !space.Is(err, space.ErrMoved) {
-			return err
-		}
-		if err := c.AwaitMove(ctx, home); err != nil {
-			return err
-		}
-	}
-}
-
-// RunSplits does this node's part in splits, until ctx ends.
-func (c *Client) RunSplits(ctx context.Context, copyShard Copier, logger *slog.Logger) {
+// RunSplits does this node's part in splits, until ctx ends. Every node must [ServeCopies].
+func (c *Client) RunSplits(ctx context.Context, logger *slog.Logger) {
 	type rangeInEpoch struct {
 		placement.Range
 		epoch uint64
@@ -99,7 +58,7 @@ func (c *Client) RunSplits(ctx context.Context, copyShard Copier, logger *slog.L
 	for pause.For(ctx, splitPoll) {
 		if split, ok := c.node.Splitting(); ok && c.node.Leads(split.Child) {
 			began := time.Now()
-			if err := c.split(ctx, split, copyShard); err == nil {
+			if err := c.split(ctx, split); err == nil {
 				logger.Info("shard split", "shard", split.Parent, "new_shard", split.Child, "took", time.Since(began))
 			} else if errors.Is(err, ErrOccupied) { // the child has begun a later fill, and refuses this one
 				logger.Info("another node has taken over a split", "shard", split.Parent, "new_shard", split.Child)
@@ -111,14 +70,14 @@ func (c *Client) RunSplits(ctx context.Context, copyShard Copier, logger *slog.L
 		for i, r := range ranges[:len(ranges)-1] {
 			now := rangeInEpoch{r, identity.Epoch}
 			if int(ranges[i+1].Shard) >= identity.FirstShards && purged[r.Shard] != now && c.node.Leads(r.Shard) &&
-				c.importInto(ctx, r.Shard, space.HandOverCommand(space.Purged, r.End)) == nil {
+				c.importInto(ctx, r.Shard, handOver(command.Purged, r.End)) == nil {
 				purged[r.Shard] = now
 			}
 		}
 	}
 }
 
-func (c *Client) split(ctx context.Context, split cluster.Split, copyShard Copier) error {
+func (c *Client) split(ctx context.Context, split cluster.Split) error {
 	// Nothing is frozen unless the directory and the child are there to end that.
 	err := c.step(ctx, c.node.RefreshMap)
 	if now, _ := c.node.Splitting(); err != nil || now != split {
@@ -129,18 +88,17 @@ func (c *Client) split(ctx context.Context, split cluster.Split, copyShard Copie
 		return err
 	}
 	if !child.Imported {
-		if err := c.fill(ctx, split, copyShard); err != nil {
+		if err := c.fill(ctx, split); err != nil {
 			return err
 		}
 	}
-	if err := c.importInto(ctx, split.Parent, space.HandOverCommand(space.Closed, split.From)); err != nil {
+	if err := c.importInto(ctx, split.Parent, handOver(command.Closed, split.From)); err != nil {
 		return err
 	}
 	return c.step(ctx, func(ctx context.Context) error { return c.node.FinishSplit(ctx, split) })
 }
 
-func (c *Client) fill(ctx context.Context, split cluster.Split, copyShard Copier) error {
-	epoch := c.node.Identity().Epoch
+func (c *Client) fill(ctx context.Context, split cluster.Split) error {
 	// A publication that this misses has yet to look at the map, and will then wait for the child.
 	if err := c.step(ctx, c.Refresh); err != nil {
 		return err
@@ -149,24 +107,29 @@ func (c *Client) fill(ctx context.Context, split cluster.Split, copyShard Copier
 	if err != nil {
 		return err
 	}
-	if parent.Bounds[space.Frozen] > split.From && !c.node.Established(split) {
+	if parent.Bounds[command.Frozen] > split.From && !c.node.Established(split) {
 		return errors.New("some of the new shard's replicas have yet to begin")
 	}
-	if err := c.importInto(ctx, split.Parent, space.HandOverCommand(space.Frozen, split.From)); err != nil {
+	if err := c.importInto(ctx, split.Parent, handOver(command.Frozen, split.From)); err != nil {
 		return err
 	}
 	if parent, err = c.holding(ctx, split.Parent); err != nil {
 		return err
 	}
-	id := space.Import(fmt.Sprintf("%016x%016x", parent.Applied, rand.Uint64()))
+	id := command.Backup(fmt.Sprintf("%016x%016x", parent.Applied, rand.Uint64()))
 	if err := c.importInto(ctx, split.Child, id.Restart()); err != nil {
 		return err
-	} else if c.node.Identity().Epoch != epoch { // neither shard would give the spaces their restore point
-		return errors.New("an unsafe recovery has come since the spaces were frozen")
 	}
 	in := newImporter(c, id, func(string) uint32 { return split.Child })
-	err = copyShard(ctx, split.Parent, parent.Applied, func(r io.Reader) error {
-		return space.ReadHandover(r, split.From, func(item space.Item) error { return in.add(ctx, item) })
+	var epochs []uint64
+	err = c.ReadCopy(ctx, split.Parent, parent.Applied, func(r io.Reader) (err error) {
+		epochs, err = machine.ReadItems(r, func(item command.Item) error {
+			if uint64(space.Hash(item.Space)) < split.From {
+				return nil
+			}
+			return in.add(ctx, item)
+		})
+		return err
 	})
 	if err != nil {
 		return err
@@ -182,13 +145,17 @@ func (c *Client) fill(ctx context.Context, split cluster.Split, copyShard Copier
 	if err != nil {
 		return err
 	}
-	return c.importInto(ctx, split.Child, append(commands, id.End())...)
+	return c.importInto(ctx, split.Child, append(commands, id.End(epochs))...)
 }
 
-func (c *Client) holding(ctx context.Context, shard uint32) (space.Holding, error) {
+func handOver(stage command.Stage, from uint64) []byte {
+	return (&command.HandOver{Stage: stage, From: uint32(from)}).Encode()
+}
+
+func (c *Client) holding(ctx context.Context, shard uint32) (query.Holding, error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	return Ask(ctx, c, shard, space.Holds, struct{}{})
+	return Ask(ctx, c, shard, query.Holds, struct{}{})
 }
 
 func (c *Client) step(ctx context.Context, work func(context.Context) error) error {

@@ -5,25 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
-	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// maxReasonBytes bounds the reason of a rejection, which is stored and may quote the edit.
-const maxReasonBytes = 400
-
-// A shard applies one proposal at a time, so everybody's edits wait behind a long one. A proposal therefore ends once
-// it has any of these, and one with more than a quarter of any is heavy.
+// A space's other writers wait while a transaction decides a stretch. So a stretch ends once it has either of these.
 const (
-	proposalRuns  = 128
-	proposalOps   = 8192
-	proposalBytes = 512 << 10 // unpacked
+	stretchRuns  = 128
+	stretchBytes = 512 << 10 // unpacked
 )
 
 // Reasons for a shard to decide nothing more of a submission.
@@ -34,43 +29,45 @@ var (
 	ErrSpent       = errors.New("the shard has no room for more of this subject's rejected edits, so this one must wait")
 )
 
-// A MismatchError says that an HTTP writer has used one number for two edits that are not known to be the same.
+// A MismatchError says that a program has used one number for two edits that are not known to be the same.
 type MismatchError struct{ Next uint64 }
 
 func (e *MismatchError) Error() string {
 	return fmt.Sprintf("a number was used before, for a different edit or for one too old to compare; the next is %d", e.Next)
 }
 
+// A Run is consecutive edits of one writer to one space.
+type Run = decide.Run
+
 // A Submission is edits of one author, in the order that it made them.
 type Submission struct {
 	Subject, Author string
 	Caller          uint32 // the version of the app that sends them
 	Runs            []Run
-	Skip            bool // see [wire.Rewind]
-	Trimmed         bool // see [wire.Push]
-	OnlyNew         bool // see [space.Batch]
+	OnlyNew         bool // see [decide.Request]
 	// Account is charged for the work. If it is nil or has no limits, the subject has no daily quota either.
 	Account *budget.Account
 	// Claims are those of the token, for the rules. An Admin is bound only by the rules about values.
 	Claims value.Raw
 	Admin  bool
-
-	// Backlog says that the edits may be old enough to follow their records to other spaces. They then need the claims,
-	// which are sent at once and not only when a shard asks for them.
-	Backlog bool
-
-	retry uint64 // see [space.Batch]
+	// CanWrite, unless it is nil, says whether the token may write to a space to which an edit's records have moved.
+	CanWrite func(space string) bool
 }
 
 // Size returns how many edits the submission has, and their bytes once they are unpacked.
 func (s *Submission) Size() (edits, bytes int) {
 	for i := range s.Runs {
-		edits, bytes = edits+s.Runs[i].Edits.Count, bytes+s.Runs[i].Edits.Size()
-		for _, draft := range s.Runs[i].Drafts {
-			bytes += len(draft.JSON) + len(draft.Items)
-		}
+		edits, bytes = edits+s.Runs[i].Count(), bytes+sizeOf(&s.Runs[i])
 	}
 	return edits, bytes
+}
+
+func sizeOf(run *Run) int {
+	bytes := run.Edits.Size()
+	for _, draft := range run.Drafts {
+		bytes += len(draft.Text)
+	}
+	return bytes
 }
 
 // Price returns the work of deciding the submission.
@@ -79,48 +76,169 @@ func (s *Submission) Price() time.Duration {
 	return budget.Edits(len(s.Runs), edits, bytes)
 }
 
-// A Run is consecutive edits of one writer to one space, as they arrived, with what the receiving node has found out
-// about them.
-type Run struct {
-	wire.Run
-	Forbidden bool             // the subject may not write to the space
-	Refused   []wire.Rejection // in order: edits already found wanting, whatever their bodies
-	Drafts    []space.Draft    // what each of those held, if not its body; and see [space.Run]
-	Again     uint64           // see [space.Run]
-	Overtaken space.Overtaken  // likewise
-	Digests   []uint64         // for an HTTP writer, one for each edit
-}
-
 // Submit gets verdicts on runs, in order, and returns the outcomes of the first few: of all, unless
 // the last outcome is not Decided or there is an error. Runs that it leaves without an outcome may
-// have been decided all the same.
+// have been decided all the same, in whole or in part.
 func (c *Client) Submit(ctx context.Context, s Submission) ([]wire.Outcome, error) {
-	if !slices.ContainsFunc(s.Runs, func(run Run) bool { return !run.Edits.Bounded() }) {
-		return c.submit(ctx, s)
-	}
-	runs, counts := s.Runs, make([]int, len(s.Runs))
-	s.Runs = nil
-	for i := range runs {
-		pieces, err := runs[i].pieces()
-		if err != nil {
-			return nil, err
+	k := carrier{Client: c, Submission: &s, rest: s.Runs}
+	for len(k.rest) > 0 {
+		if status, err := k.step(ctx); err != nil {
+			return k.outcomes, err
+		} else if status != wire.Decided {
+			return append(k.outcomes, wire.Outcome{Status: status, Next: k.begun.Next}), nil
 		}
-		s.Runs, counts[i] = append(s.Runs, pieces...), len(pieces)
 	}
-	outcomes, err := c.submit(ctx, s)
-	return joinOutcomes(outcomes, counts), err
+	return k.outcomes, nil
 }
 
-// Repeated returns the outcomes of those runs at the front of a device's submission that have been decided before.
-// It asks each shard once, where Submit would make a proposal each time that the runs change shard.
-func (c *Client) Repeated(ctx context.Context, s Submission) (outcomes []wire.Outcome, _ error) {
-	if i := slices.IndexFunc(s.Runs, func(run Run) bool { return run.Forbidden }); i >= 0 {
-		s.Runs = s.Runs[:i]
+// A carrier takes one submission to its leaders. It stores nothing, so it may stop at any step, and may race with its twins.
+type carrier struct {
+	*Client
+	*Submission
+	outcomes []wire.Outcome
+	// rest are the runs that have no outcomes. The first has lost the edits whose verdicts are in begun.
+	rest  []Run
+	begun wire.Outcome
+	// found is nil unless the records of the next edit have been looked for.
+	found *finding
+	waits int // how often that edit has had to wait for a move
+}
+
+// step sends the next stretch to its leader, and deals with whatever stops that.
+func (k *carrier) step(ctx context.Context) (wire.Status, error) {
+	home := k.home(k.rest[0].Space)
+	if !k.knows(k.rest[0].Version) {
+		if err := k.Learn(ctx, home.Shard); err != nil || !k.knows(k.rest[0].Version) {
+			return wire.Unpublished, err
+		}
 	}
-	homes, asked := make([]uint32, len(s.Runs)), map[uint32][]space.Numbers{}
+	n, bytes := 1, sizeOf(&k.rest[0])
+	for ; n < min(len(k.rest), stretchRuns) && bytes < stretchBytes && k.knows(k.rest[n].Version) && k.home(k.rest[n].Space) == home; n++ {
+		bytes += sizeOf(&k.rest[n])
+	}
+	reply, err := k.send(ctx, k.rest[0].Space, k.rest[:n], nil)
+	if err == nil {
+		err = k.take(reply.Outcomes)
+	}
+	if err == nil && reply.Stop == decide.Elsewhere {
+		reply, err = k.follow(ctx, &reply.Search)
+	}
+	if err != nil {
+		return wire.Decided, err
+	}
+	return k.heed(ctx, reply.Stop)
+}
+
+func (c *Client) knows(version uint32) bool { return c.Translator().Catalog().Version(version) != nil }
+
+// send has the leader of a space decide runs, once its shard has this node's catalog.
+func (k *carrier) send(ctx context.Context, name string, runs []Run, visit *decide.Visit) (reply decide.Reply, err error) {
+	request := decide.Request{
+		Caller:     decide.Caller{Subject: k.Subject, Author: k.Author, Claims: k.Claims, Admin: k.Admin},
+		AppVersion: k.Caller, Unmetered: k.Account.Subject() == "", OnlyNew: k.OnlyNew, Runs: runs, Visit: visit,
+	}
+	home := k.home(name)
+	encoded, err := k.leader.Call(ctx, home.Shard, decide.Method, request.Encode())
+	if err != nil {
+		return reply, err
+	}
+	if reply, err = decide.DecodeReply(encoded); reply.Ops > 0 {
+		k.Account.Spend(budget.Ops(reply.Ops))
+	}
+	switch {
+	case err != nil:
+	case reply.Stop == decide.Behind:
+		err = k.inform(ctx, home.Shard, k.Revision())
+	case reply.Stop == decide.ShardSplit:
+		err = k.AwaitMove(ctx, home)
+	}
+	return reply, err
+}
+
+// take takes in the outcomes of the next runs. The last may lack some of its verdicts.
+func (k *carrier) take(outcomes []wire.Outcome) (err error) {
+	for _, outcome := range outcomes {
+		decided := 0
+		for _, v := range outcome.Verdicts {
+			k.begun.Verdicts, decided = wire.AddVerdict(k.begun.Verdicts, v), decided+int(v.Count)
+		}
+		if k.begun.Next = max(k.begun.Next, outcome.Next); decided > 0 {
+			k.found, k.waits = nil, 0
+		}
+		if run := k.rest[0]; decided == run.Count() {
+			k.begun.Next = max(k.begun.Next, run.Seq+uint64(decided))
+			k.outcomes, k.begun, k.rest = append(k.outcomes, k.begun), wire.Outcome{}, k.rest[1:]
+		} else if decided > 0 {
+			k.rest = slices.Clone(k.rest)
+			k.rest[0], err = run.Slice(decided, run.Count())
+		}
+	}
+	return err
+}
+
+// heed returns why the submission can go no further, if it cannot.
+func (k *carrier) heed(ctx context.Context, stop decide.Stop) (wire.Status, error) {
+	var err error
+	switch stop {
+	case decide.NotStopped, decide.Behind, decide.ShardSplit:
+	case decide.Moving:
+		err = k.awaitMove(ctx)
+	case decide.Gap:
+		return wire.Gap, nil
+	case decide.NumberUsed:
+		err = &MismatchError{k.begun.Next}
+	case decide.Retired:
+		err = ErrRetired
+	case decide.Spent:
+		err = ErrSpent
+	case decide.WriterTaken:
+		err = ErrWriterTaken
+	case decide.NotKept:
+		err = ErrNotKept
+	case decide.Malformed:
+		err = fmt.Errorf("a run cannot be unpacked: %w", wire.ErrMalformed)
+	case decide.Quarantined:
+		err = space.ErrQuarantined
+	case decide.Restoring:
+		err = space.ErrRestoring
+	default:
+		err = fmt.Errorf("a shard has stopped for reason %d, which this release does not know", stop)
+	}
+	return wire.Decided, err
+}
+
+// numbers are those of a run.
+type numbers struct {
+	Space              string
+	Writer, Seq, Count uint64
+}
+
+type repeatQuestion struct {
+	Subject string
+	Runs    []numbers
+	query.PaidFor
+}
+
+// readRepeats returns the outcomes of the first runs, for as long as every edit has a receipt.
+var readRepeats = query.Read[repeatQuestion, []wire.Outcome]{Name: "repeats", Run: func(r *space.Reader, q repeatQuestion) (found []wire.Outcome, _ error) {
+	for _, run := range q.Runs {
+		v := r.Space(run.Space)
+		outcome, ok := decide.Repeated(v, q.Subject, run.Writer, run.Seq, run.Count)
+		if !ok || v.Quarantined() {
+			break
+		}
+		found = append(found, outcome)
+	}
+	return found, nil
+}}
+
+// Repeated returns the outcomes of those runs at the front of a device's submission that have been decided before.
+// It asks each shard once, where Submit would wait for a commit each time that the runs change space.
+func (c *Client) Repeated(ctx context.Context, s Submission) (outcomes []wire.Outcome, _ error) {
+	homes, asked := make([]uint32, len(s.Runs)), map[uint32][]numbers{}
 	for i, run := range s.Runs {
 		homes[i] = c.Of(run.Space)
-		asked[homes[i]] = append(asked[homes[i]], space.Numbers{Space: run.Space, Launch: run.Launch, Seq: run.Seq, Count: uint64(run.Edits.Count)})
+		asked[homes[i]] = append(asked[homes[i]], numbers{run.Space, run.Writer, run.Seq, uint64(run.Count())})
 	}
 	answers := map[uint32][]wire.Outcome{}
 	for _, shard := range homes {
@@ -130,8 +248,7 @@ func (c *Client) Repeated(ctx context.Context, s Submission) (outcomes []wire.Ou
 			if err != nil {
 				return outcomes, err
 			}
-			question := space.RepeatQuestion{Subject: s.Subject, Author: s.Author, Runs: asked[shard], PaidFor: space.PaidFor{Payer: s.Account.Subject()}}
-			found, err = Ask(ctx, c, shard, space.ReadRepeats, question)
+			found, err = Ask(ctx, c, shard, readRepeats, repeatQuestion{s.Subject, asked[shard], query.PaidFor{Payer: s.Account.Subject()}})
 			if done(); err != nil {
 				return outcomes, err
 			}
@@ -142,240 +259,4 @@ func (c *Client) Repeated(ctx context.Context, s Submission) (outcomes []wire.Ou
 		outcomes, answers[shard] = append(outcomes, found[0]), found[1:]
 	}
 	return outcomes, nil
-}
-
-// submit is Submit for runs that are bounded.
-func (c *Client) submit(ctx context.Context, s Submission) (outcomes []wire.Outcome, err error) {
-	for rest := s.Runs; len(rest) > 0; rest = s.Runs[len(outcomes):] {
-		ranges := c.node.Ranges()
-		home := ranges.Of(uint64(space.Hash(rest[0].Space)))
-		shard := home.Shard
-		if !c.knows(rest[0].Version) {
-			if err := c.Learn(ctx, shard); err != nil {
-				return outcomes, err
-			}
-		}
-		batch := space.Batch{
-			Subject: s.Subject, Author: s.Author, Caller: s.Caller, Time: now(),
-			Skip: s.Skip && len(outcomes) == 0, Quotas: c.quotasOf(s.Account), Retry: s.retry, Trimmed: s.Trimmed, OnlyNew: s.OnlyNew,
-		}
-		if c.hasRules() || s.Backlog {
-			batch.Writer = s.caller()
-		}
-		var work load
-		for i := 0; i < len(rest) && c.knows(rest[i].Version) && !work.reaches(1); i++ {
-			if ranges.Of(uint64(space.Hash(rest[i].Space))) != home {
-				break
-			}
-			run, err := validate(c.Translator(), &rest[i], &work)
-			if err != nil {
-				return outcomes, err
-			}
-			batch.Runs = append(batch.Runs, run)
-		}
-		if batch.Heavy = work.reaches(4); len(batch.Runs) == 0 {
-			return append(outcomes, wire.Outcome{Status: wire.Unpublished}), nil
-		}
-		done, err := work.turn(ctx, s.Account, shard)
-		if err != nil {
-			return outcomes, err
-		}
-		decided, err := c.decide(ctx, shard, &batch, &s)
-		done()
-		if outcomes = append(outcomes, decided...); space.Is(err, space.ErrMoved) {
-			if err = c.AwaitMove(ctx, home); err == nil {
-				continue
-			}
-		}
-		if err != nil || outcomes[len(outcomes)-1].Status != wire.Decided {
-			return outcomes, err
-		}
-	}
-	return outcomes, nil
-}
-
-// A load is what a proposal holds.
-type load struct{ runs, edits, ops, chained, bytes, mergeSlack int }
-
-// reaches reports whether it has one part in share of what a proposal may hold.
-func (l *load) reaches(share int) bool {
-	return l.runs*share >= proposalRuns || l.ops*share >= proposalOps || l.bytes*share >= proposalBytes
-}
-
-// turn charges for the ops and merges that nobody could count while the edits were packed.
-func (l *load) turn(ctx context.Context, account *budget.Account, shard uint32) (done func(), err error) {
-	if l.price() == 0 {
-		return func() {}, nil
-	}
-	return account.Turn(ctx, budget.Applies(shard), l.price())
-}
-
-func (l *load) price() time.Duration {
-	return budget.Ops(l.ops-l.edits) + budget.Chains(l.chained) + budget.Merges(l.mergeSlack)
-}
-
-func (c *Client) knows(version uint32) bool { return c.Translator().Catalog().Version(version) != nil }
-
-// decide returns at least one outcome, or an error.
-func (c *Client) decide(ctx context.Context, shard uint32, batch *space.Batch, s *Submission) (outcomes []wire.Outcome, err error) {
-	defer c.vetted.Lend(batch.Runs)()
-	for done := func() {}; ; {
-		result, err := c.proposeInformed(ctx, shard, batch.Command())
-		if done(); err != nil {
-			return outcomes, err
-		}
-		switch result.Refusal {
-		case space.Unmeasured, space.Unsearched, space.Unclaimed, space.Unread, space.Untraced, space.Costly, space.Leaving, space.Forwarding:
-		default:
-			decided, err := outcomesOf(shard, result)
-			return append(outcomes, decided...), err
-		}
-		// The last run lacks something. It and those after it are proposed again, with that.
-		if last := len(result.Outcomes) - 1; last > 0 {
-			outcomes, batch.Runs = append(outcomes, result.Outcomes[:last]...), batch.Runs[last:]
-			batch.Skip, batch.Measured, batch.Search, batch.Brought, batch.Prepaid = false, nil, nil, nil, false
-		}
-		batch.Excerpts, batch.Finish = nil, ""
-		if done, err = c.supply(ctx, shard, batch, s, result); err != nil {
-			return outcomes, err
-		}
-	}
-}
-
-// proposeInformed proposes a command, and again if the shard first needs this node's catalog.
-func (c *Client) proposeInformed(ctx context.Context, shard uint32, command []byte) (space.Result, error) {
-	result, err := c.propose(ctx, shard, command)
-	if err == nil && result.Refusal == space.Behind {
-		if err = c.inform(ctx, shard, c.Revision()); err == nil {
-			result, err = c.propose(ctx, shard, command)
-		}
-	}
-	return result, err
-}
-
-func outcomesOf(shard uint32, result space.Result) ([]wire.Outcome, error) {
-	last := len(result.Outcomes) - 1
-	switch result.Refusal {
-	case space.NotRefused:
-		return result.Outcomes, nil
-	case space.Restoring:
-		return nil, space.ErrRestoring
-	case space.Retired:
-		return nil, ErrRetired
-	case space.WriterTaken:
-		return result.Outcomes[:last], ErrWriterTaken
-	case space.Quarantined:
-		return result.Outcomes[:last], space.ErrQuarantined
-	case space.Moved:
-		return result.Outcomes[:last], space.ErrMoved
-	case space.Spent:
-		return result.Outcomes[:last], ErrSpent
-	case space.NotKept:
-		return result.Outcomes[:last], ErrNotKept
-	case space.OtherContent:
-		return result.Outcomes[:last], &MismatchError{result.Outcomes[last].Next}
-	}
-	return nil, fmt.Errorf("shard %d gave refusal %d", shard, result.Refusal)
-}
-
-// validate checks each edit against its own version, and empties those that fail. This depends on
-// nothing that changes, so it is done once, here, rather than by every replica. That also keeps
-// replicas in step when a new release judges more strictly.
-func validate(t *lens.Translator, in *Run, work *load) (space.Run, error) {
-	work.runs, work.bytes = work.runs+1, work.bytes+in.Edits.Size()
-	out := space.Run{
-		Space: in.Space, Launch: in.Launch, Seq: in.Seq, Version: in.Version,
-		Edits: in.Edits, Forbidden: in.Forbidden, Digests: in.Digests, Again: in.Again, Overtaken: in.Overtaken,
-	}
-	if in.Forbidden {
-		out.Edits = wire.MakeEdits(make([]string, in.Edits.Count)...)
-		return out, nil
-	}
-	bodies, err := in.Edits.Vet()
-	if err != nil {
-		return out, err
-	}
-	var edit wire.Edit
-	refused := wire.Rejections(in.Refused)
-	foreign := in.Launch != 0 && in.Fingerprint != t.Catalog().Version(in.Version).Fingerprint
-	for i, body := range bodies.All {
-		j := wire.Rejection{Seq: in.Seq + uint64(i), Count: 1}
-		draft := space.Draft{Body: body}
-		if len(in.Drafts) > len(in.Refused) {
-			draft = in.Drafts[0]
-		}
-		switch known := refused.Seek(j.Seq); {
-		case known != nil:
-			j.Code, j.Reason = known.Code, known.Reason
-			if i := len(in.Refused) - len(refused); i < len(in.Drafts) {
-				draft = in.Drafts[i]
-			}
-		case foreign:
-			j.Code = lens.Invalid
-			j.Reason = fmt.Sprintf("the edit was written under a version %d that is not the published one", in.Version)
-		default:
-			j.Code, j.Reason = check(t, in.Version, body, &edit)
-		}
-		if work.edits, work.ops = work.edits+1, work.ops+1; j.Code == "" {
-			work.ops += len(edit.Ops) - 1
-			for index := range edit.Ops {
-				work.mergeSlack += t.MergeSlack(&edit.Ops[index], index)
-				if t.MayChain(in.Version, edit.Ops[index].Table) {
-					work.chained++
-				}
-			}
-		} else {
-			work.ops += min(strings.Count(draft.JSON, "{"), proposalOps) // a shard may have to search each for erased values
-			j.Reason = strings.ToValidUTF8(j.Reason[:min(len(j.Reason), maxReasonBytes)], "")
-			out.Refused, out.Drafts = append(out.Refused, j), append(out.Drafts, draft)
-		}
-	}
-	if len(out.Refused) > 0 {
-		out.Edits = withoutRefused(&out).Pack()
-	} else {
-		out.Bodies, out.Drafts = bodies, in.Drafts
-	}
-	return out, nil
-}
-
-func check(t *lens.Translator, version uint32, body string, edit *wire.Edit) (lens.Code, string) {
-	if body == "" || len(body) > wire.MaxEditBytes {
-		return lens.TooLarge, fmt.Sprintf("an edit may take at most %d bytes", wire.MaxEditBytes)
-	}
-	if err := edit.Decode(body); err != nil {
-		return lens.Invalid, "the edit is malformed"
-	}
-	err := t.Validate(version, edit.Ops)
-	if err == nil {
-		return "", ""
-	}
-	if rejection, ok := errors.AsType[*lens.Error](err); ok {
-		return rejection.Code, rejection.Reason
-	}
-	return lens.Invalid, err.Error()
-}
-
-func withoutRefused(run *space.Run) wire.Edits {
-	bodies, refused := make([]string, run.Edits.Count), wire.Rejections(run.Refused)
-	for i, body := range run.Edits.All {
-		if refused.Seek(run.Seq+uint64(i)) == nil {
-			bodies[i] = body
-		}
-	}
-	return wire.MakeEdits(bodies...)
-}
-
-// Quarantine sets a space aside, or releases it.
-func (c *Client) Quarantine(ctx context.Context, name string, quarantined bool) error {
-	_, err := c.proposeAbout(ctx, name, space.QuarantineCommand(name, quarantined))
-	return err
-}
-
-// ChangeFiles changes the rows of a space's files. A refusal that is only a delay is returned as an error.
-func (c *Client) ChangeFiles(ctx context.Context, command *space.FileCommand) (space.Refusal, error) {
-	result, err := c.proposeAbout(ctx, command.Space, command.Command())
-	if result.Refusal == space.Quarantined {
-		err = space.ErrQuarantined
-	}
-	return result.Refusal, err
 }

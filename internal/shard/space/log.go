@@ -2,75 +2,88 @@ package space
 
 import (
 	"iter"
+	"slices"
+	"strings"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A space's log is a series of entries, each a frame that can be sent to a device as it is:
-//
-//	      floor                folded                sealed          head
-//	trimmed | history, sealed    | tail, sealed        | tail, loose   |
-//
-// Apply writes each change as a loose entry, and several small ones may share a key. Sealing later packs them into segments, which are a
-// third of the size. The tail is the part that the pages do not hold yet. Each sealed entry
-// has a filter of the records that it touches, so that reading one record opens few of them.
+const logRows = string(rune(store.KindLog))
 
-const (
-	// segmentBytes is how much of the log is sealed at once, unpacked. Twice as much would pack 4%
-	// smaller, and make every read pass over twice as many loose changes.
-	segmentBytes = 32 << 10
-	// A change of aloneBytes or more that its device has packed is sealed as it is. Packing it again
-	// would gain nothing, and would send a backlog back to its author inside a segment.
-	aloneBytes = 4 << 10
-	// sealStepBytes is about how much one commit seals, unpacked.
-	sealStepBytes = 2 << 20
-)
+// A Note is what only the server knows of one op of a change. Package resolve owns its text.
+type Note struct {
+	// Edit is the edit's index in its change, and Op the op's in its edit. For an effect of the server's own, Op is [lens.Effect.Op].
+	Edit, Op int
+	Text     string
+}
 
-// entries ranges over the entries that end after a position, each with its last position. A frame
-// is valid until the next.
-func (v *View) entries(after uint64) iter.Seq2[uint64, []byte] {
-	return func(yield func(uint64, []byte) bool) {
-		for _, part := range [...]struct {
-			kind           byte
-			after, through uint64
-		}{{kindSealed, max(after, v.floor), v.sealed}, {kindLog, max(after, v.sealed), v.head}} {
-			if part.after >= part.through {
-				continue
-			}
-			prefix := v.key(part.kind)
-			for k, frames := range v.reader.scan(prefix, prefix.clone().number(part.after+1)) {
-				for len(frames) > 0 {
-					last, size := v.firstEntry(frames, k.lastNumber())
-					if last > part.after && !yield(last, frames[:size]) {
-						return
-					}
-					frames = frames[size:]
+// Notes are those of one change, in order of edit and op.
+type Notes []Note
+
+// Of returns the note for a step of the edit at an index, or "".
+func (notes Notes) Of(edit int, step *lens.Step) string {
+	op := step.Index
+	if step.Op == nil {
+		op = step.Effect.Op
+	}
+	i, found := slices.BinarySearchFunc(notes, Note{Edit: edit, Op: op}, func(a, b Note) int {
+		if a.Edit != b.Edit {
+			return a.Edit - b.Edit
+		}
+		return a.Op - b.Op
+	})
+	if !found {
+		return ""
+	}
+	return notes[i].Text
+}
+
+func encodeNotes(notes Notes) string {
+	var b []byte
+	for _, n := range notes {
+		if n.Text != "" {
+			b = wire.AppendString(wire.AppendUint(wire.AppendUint(b, n.Edit), n.Op), n.Text)
+		}
+	}
+	return wire.Freeze(b)
+}
+
+func decodeNotes(encoded string) (notes Notes, _ error) {
+	r := wire.NewReader(encoded)
+	for r.More() {
+		notes = append(notes, Note{int(r.Uint32()), int(r.Uint32()), r.Text()})
+	}
+	return notes, r.Err()
+}
+
+// Entries ranges over the entries of the log that end after a position, as they are stored. Each is valid until the next.
+func (v *View) Entries(after uint64) iter.Seq[*command.Entry] {
+	return func(yield func(*command.Entry) bool) {
+		if after < v.rows.Head {
+			for e := range v.snapshot.Entries(v.scan(logRows, store.LogKey(max(after, v.layout.Floor)+1)), after) {
+				if !yield(e) {
+					return
 				}
+			}
+		}
+		for _, e := range v.appended {
+			if v.Err() != nil || e.Last > after && !yield(&e) {
+				return
 			}
 		}
 	}
 }
 
-// firstEntry returns the last position and the size of the first entry in a stored value, which ends at a position.
-func (v *View) firstEntry(frames []byte, end uint64) (last uint64, size int) {
-	if _, rest, _ := wire.CutFrame(wire.Freeze(frames)); rest == "" {
-		return end, len(frames)
-	}
-	var change wire.Change
-	rest, err := wire.DecodeChange(wire.Freeze(frames), &change)
-	if err != nil {
-		v.reader.fail(unreadable(err))
-		return 0, len(frames)
-	}
-	return change.Last(), len(frames) - len(rest)
-}
-
-// Log ranges over the changes that end after a position, as far as they have not been trimmed.
-func (v *View) Log(after uint64) iter.Seq[*wire.Change] {
-	return func(yield func(*wire.Change) bool) {
-		for _, frame := range v.entries(after) {
-			for _, change := range v.changesIn(frame) {
-				if change.Last() > after && !yield(change) {
+// Log ranges over the changes that end after a position, as far as they have not been trimmed, each with its notes.
+// The first may begin at or before that position.
+func (v *View) Log(after uint64) iter.Seq2[*wire.Change, Notes] {
+	return func(yield func(*wire.Change, Notes) bool) {
+		for e := range v.Entries(after) {
+			for _, c := range v.open(e) {
+				if c.Last() > after && !yield(c.Change, c.notes) {
 					return
 				}
 			}
@@ -78,194 +91,112 @@ func (v *View) Log(after uint64) iter.Seq[*wire.Change] {
 	}
 }
 
-// changesIn decodes an entry, and keeps none of its memory.
-func (v *View) changesIn(frame []byte) []*wire.Change { return v.changesInto(v.arena, frame) }
+type notedChange struct {
+	*wire.Change
+	notes Notes
+}
 
-func (v *View) changesInto(arena *wire.Arena, frame []byte) (changes []*wire.Change) {
-	err := wire.EachChangeIn(arena, arena.Copy(frame), func(change *wire.Change) error {
-		changes = append(changes, change)
-		return nil
-	})
-	if err != nil {
-		v.reader.fail(unreadable(err))
-		return nil
-	}
+// open decodes an entry, and keeps none of its memory.
+func (v *View) open(e *command.Entry) []notedChange {
+	changes, err := openEntry(strings.Clone(e.Frame), strings.Clone(e.Note))
+	v.Unreadable(err)
 	return changes
 }
 
-// entrySize returns the size that an entry would have if nothing in it were packed. Every limit on a
-// log is in this measure, which is the same on all replicas, and bounds the work of reading it. A purge
-// counts as a whole segment, so that it is sealed even if nothing follows it.
-func entrySize(frame []byte) (int, error) {
-	var change wire.Change
-	if _, err := wire.DecodeChange(wire.Freeze(frame), &change); err == nil && change.IsPurge() {
-		return max(len(frame), segmentBytes), nil
+// openEntry decodes a change with its notes, or a segment, whose note is empty or else packs one string for each change.
+func openEntry(frame, note string) (changes []notedChange, err error) {
+	isSegment := !wire.IsChange(frame)
+	if isSegment && note != "" {
+		var packed wire.Packed
+		packed.Read(new(wire.NewReader(note)))
+		if note, err = packed.Unpack(wire.MaxUnpackedBytes); err != nil {
+			return nil, err
+		}
 	}
-	return wire.UnpackedSize(wire.Freeze(frame))
-}
-
-func (v *View) unpackedSize(frame []byte) int {
-	size, err := entrySize(frame)
-	if err != nil {
-		v.reader.fail(unreadable(err))
+	each := wire.NewReader(note)
+	err = wire.EachChange(frame, func(change *wire.Change) error {
+		own := note
+		if isSegment && note != "" {
+			own = each.Text()
+		}
+		notes, err := decodeNotes(own)
+		changes = append(changes, notedChange{change, notes})
+		return err
+	})
+	if err != nil || each.Err() != nil {
+		return nil, wire.ErrMalformed
 	}
-	return size
+	return changes, nil
 }
 
 // TimeAt returns the time of the change that holds a position, or 0 if the log does not.
 func (v *View) TimeAt(position uint64) uint64 {
-	if position <= v.floor {
-		return 0
-	} else if position == v.sealed {
-		return v.sealedTime
-	}
-	for _, frame := range v.entries(position - 1) {
-		var alone wire.Change // of which nothing is kept, so that a large one need not be copied
-		if _, err := wire.DecodeChange(wire.Freeze(frame), &alone); err == nil {
-			return alone.Time
-		}
-		for _, change := range v.changesIn(frame) {
-			if change.Last() >= position {
+	if position > v.layout.Floor {
+		for change := range v.Log(position - 1) {
+			if change.Position <= position {
 				return change.Time
 			}
+			break
 		}
-		break
 	}
 	return 0
 }
 
-// bodiesOf unpacks some edits of the log.
-func (v *View) bodiesOf(edits wire.Edits, arena *wire.Arena) wire.Edits {
-	bodies, err := edits.UnpackIn(arena)
-	if err != nil {
-		v.reader.fail(unreadable(err))
-		return wire.Edits{}
-	}
-	return bodies
-}
-
-// edits ranges over the edits of a change that have a body, by index. Each is valid until the next.
-func (v *View) edits(change *wire.Change) iter.Seq2[int, *wire.Edit] {
-	return func(yield func(int, *wire.Edit) bool) {
-		edit := v.edit // whose memory is taken, since yield may use the view
-		v.edit = wire.Edit{}
-		defer func() { v.edit = edit }()
-		for i, body := range v.bodiesOf(change.Edits, v.arena).All {
-			if body == "" {
-				continue
-			}
-			if err := edit.Decode(body); err != nil {
-				v.reader.fail(unreadable(err))
-				return
-			}
-			if !yield(i, &edit) {
-				return
-			}
-		}
-	}
-}
-
-// looseBytes returns the unpacked size of the entries that are yet to be sealed.
-func (v *View) looseBytes() (size uint64) {
-	for _, frame := range v.entries(v.sealed) {
-		size += uint64(v.unpackedSize(frame))
-	}
-	return size
-}
-
-// seal seals the front of the loose entries. Where a segment ends depends only on the log, so all
-// replicas make the same ones.
-func (w *rewrite) seal() {
-	group := sealing{rewrite: w, frames: w.arena.Room(segmentBytes + aloneBytes)}
-	defer w.dropSealed()
-	for last, frame := range w.entries(w.sealed) {
-		size := w.unpackedSize(frame)
-		alone := size >= aloneBytes && size > len(frame)
-		if alone {
-			group.finish()
-		}
-		if group.add(last, frame, size); alone || group.size >= w.config.segmentBytes() {
-			if group.finish(); w.next.sealedBytes-w.sealedBytes >= sealStepBytes {
-				return
-			}
-		}
-	}
-}
-
-// dropSealed deletes the values whose loose entries have all just been sealed.
-func (w *rewrite) dropSealed() {
-	prefix := w.key(kindLog)
-	for k := range w.reader.scan(prefix, prefix.clone().number(w.sealed+1)) {
-		if k.lastNumber() > w.next.sealed {
-			break
-		}
-		w.delete(k)
-	}
-}
-
-// A sealing is loose entries on their way into one sealed entry.
-type sealing struct {
-	*rewrite
-	lasts  []uint64
-	frames []byte
-	size   int // unpacked
-}
-
-func (s *sealing) add(last uint64, frame []byte, size int) {
-	s.lasts, s.frames, s.size = append(s.lasts, last), append(s.frames, frame...), s.size+size
-}
-
-func (s *sealing) finish() {
-	if len(s.lasts) == 0 {
+// Trim drops the oldest history until its unpacked size is within one limit, and the stored size of the whole log within another.
+// It never drops the last entry that has been folded, by which a cursor there can be checked.
+func (tx *Tx) Trim(maxUnpacked, maxStored uint64) {
+	l := &tx.layout
+	if l.FoldedEnd-l.FloorEnd <= maxUnpacked && l.LogBytes <= maxStored {
 		return
 	}
-	var touched []uint32
-	purged := false
-	for _, change := range s.changesIn(s.frames) {
-		edits := s.summaryOf(change)
-		touched = append(touched, edits.touched...)
-		s.next.sealedTime, s.next.usage = change.Time, countEdits(s.next.usage, change, edits.applied)
-		purged = purged || change.IsPurge()
-	}
-	entry := s.frames
-	if s.size < aloneBytes || len(s.lasts) > 1 || s.size == len(entry) {
-		entry = wire.AppendFrame(nil, &wire.Segment{Size: s.size, Frames: wire.PackQuickly(wire.Freeze(s.frames))})
-	}
-	s.next.sealed, s.next.sealedBytes = s.lasts[len(s.lasts)-1], s.next.sealedBytes+uint64(s.size)
-	if s.next.sealedWeight += weight(uint64(len(entry)), uint64(s.size)); purged {
-		s.next.purgedWeight = s.next.sealedWeight
-		for _, e := range s.erasuresIn(s.next.erased, s.next.sealed) {
-			s.next.erased = e.Position
-		}
-	}
-	s.set(s.key(kindSealed).number(s.next.sealed), entry)
-	s.set(s.key(kindFilter).number(s.next.sealed), makeFilter(touched))
-	s.lasts, s.frames, s.size = s.lasts[:0], s.frames[:0], 0
-}
-
-// trim drops the oldest history until it is within both limits, but never its last entry, by which
-// a cursor at the checkpoint can be checked.
-func (w *rewrite) trim(maxUnpacked, maxStored uint64) {
-	next := &w.next
-	within := func(less int) bool {
-		return next.foldedBytes-next.floorBytes < maxUnpacked+uint64(less) && next.historyBytes <= maxStored
-	}
-	if within(0) {
-		return
-	}
-	hasFiles := w.mayHaveAnyFile() // any entry may then name one by its bare hash
-	for last, frame := range w.entries(w.floor) {
-		size := w.unpackedSize(frame)
-		if last >= next.folded || within(size) {
+	for e := range tx.Entries(l.Floor) {
+		if e.Loose || e.Last >= l.Folded || l.FoldedEnd-e.End < maxUnpacked && l.LogBytes <= maxStored {
 			return
 		}
-		if stored, _ := w.reader.get(w.key(kindFilter).number(last)); hasFiles || filter(stored).mayHave(namesFiles) {
-			for _, change := range w.changesIn(frame) {
-				w.keepMentions(&change.Edits, change.Position, change.Time)
-			}
-		}
-		w.delete(w.key(kindSealed).number(last))
-		w.delete(w.key(kindFilter).number(last))
-		next.floor, next.floorBytes, next.historyBytes = last, next.floorBytes+uint64(size), next.historyBytes-uint64(len(frame))
+		tx.write(command.Row{Key: store.LogKey(e.Last), Deleted: true})
+		l.Floor, l.FloorEnd, l.LogBytes = e.Last, e.End, l.LogBytes-min(storedSize(e), l.LogBytes)
 	}
+}
+
+func storedSize(e *command.Entry) uint64 { return uint64(len(e.Frame) + len(e.Note)) }
+
+// A Usage counts the applied edits that one version wrote to a space.
+type Usage struct {
+	Version uint32
+	Edits   uint64
+}
+
+var usageRow = NewKind('u', "counts of edits by version")
+
+type usages []Usage
+
+func (all *usages) add(version uint32, edits uint64) {
+	i, found := slices.BinarySearchFunc(*all, version, func(u Usage, version uint32) int { return int(u.Version) - int(version) })
+	if !found {
+		*all = slices.Insert(*all, i, Usage{Version: version})
+	}
+	(*all)[i].Edits += edits
+}
+
+func (all *usages) encode() string {
+	return wire.Freeze(wire.AppendList(nil, *all, func(u *Usage, b []byte) []byte {
+		return wire.AppendUint(wire.AppendUint(b, u.Version), u.Edits)
+	}))
+}
+
+func (all *usages) read(r *wire.Reader) {
+	*all = wire.ReadList(r, func(u *Usage, r *wire.Reader) { u.Version, u.Edits = r.Uint32(), r.Uint() })
+}
+
+// Usage counts every edit ever applied to the space, in order of version. Folds keep the counts, so trimming the log loses nothing.
+func (v *View) Usage() []Usage {
+	return v.usageWith(v.readTail(v.layout.Folded, func(*command.Entry) bool { return true }))
+}
+
+func (v *View) usageWith(t *tail) (all usages) {
+	v.Decode(usageRow, "", all.read)
+	for _, u := range t.usage {
+		all.add(u.Version, u.Edits)
+	}
+	return all
 }

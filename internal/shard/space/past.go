@@ -1,108 +1,89 @@
 package space
 
 import (
-	"iter"
-	"slices"
-	"sort"
-	"unsafe"
+	"cmp"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// history returns the whole log that is kept, unopened.
-func (v *View) history() []stretch {
-	if v.whole == nil {
-		v.whole = append(v.sealedStretches(v.floor, v.folded), v.stretches()...)
+// RecordAt returns a record as it was at a position, without its conflicts. It returns nil if there was none, and also if the
+// record has since left the space and been folded away. exact is false if the record's history no longer reaches back so far.
+func (v *View) RecordAt(k lens.Key, position uint64) (record *lens.Record, exact bool) {
+	p, record, exact := v.Page(k), new(lens.Record), true
+	if i, found := p.Find(k); found && position >= p.AsOf {
+		v.Unreadable(wire.DecodeRecord(p.Records()[i].Body, record))
+	} else if found {
+		*record, exact = v.install(storedRecord{p.Records()[i], p.Ledgers()[i]}, nil, nil).At(position, func(cells []lens.Cell) []lens.Cell {
+			return v.Translator().Prune(k.Table, cells)
+		})
 	}
-	return v.whole
-}
-
-// historyAfter returns those of the stretches that end after a position.
-func (v *View) historyAfter(position uint64) []stretch {
-	all := v.history()
-	return all[sort.Search(len(all), func(i int) bool { return all[i].last > position }):]
-}
-
-// stopsBytes is room to note where a few thousand replays have stopped.
-const stopsBytes = 1 << 20
-
-// A replayed is a record as it was at some position.
-type replayed struct {
-	position uint64
-	record   *lens.Record
-}
-
-// Replay returns a record as it was at a position, given what it was at an earlier one. It opens only
-// the entries that touch the record.
-//
-// It also remembers the result. A reader that pages through the log asks about the same records at
-// later and later positions, and so has each op replayed once, and not once for every page.
-//
-// Once late reports true it gives up, and returns nil. It has then made some progress, from which the same call will go on.
-// If that call finds that the cache has dropped the progress, its view gives up no replay, or the reader might ask for ever.
-func (v *View) Replay(record wire.Key, then *lens.Record, from, to uint64, late func() bool) *lens.Record {
-	name := v.cacheKey(cacheKey{record: record, replayed: true})
-	unfinished := name // apart from the other, which a reader at another position would replace
-	unfinished.position = to
-	for _, name := range []cacheKey{name, unfinished} {
-		if last, ok := v.reader.machine.store.unpacked.get(name).(replayed); ok && from <= last.position && last.position <= to {
-			then, from = last.record, last.position
-		}
-	}
-	stops := v.reader.machine.store.stops
-	if stopped, ok := stops.take(unfinished).(uint64); ok && from < stopped {
-		v.mustFinish = true
-	}
-	then, mark, stretches, reached := then.Clone(), fingerprint(record), v.historyAfter(from), from
-	for i := range stretches {
-		s := &stretches[i]
-		for _, t := range v.touchesIn(s, record, mark) {
-			position := t.from.Position
-			if position <= from || position > to {
-				continue
-			} else if from < reached && reached < position && !v.mustFinish && late() {
-				v.keepReplayed(unfinished, then, reached)
-				stops.put(&cacheItem{name: unfinished.clone(), value: reached})
-				return nil
-			}
-			if reached = position; v.reader.mayReplay(t) {
-				v.reader.translator.Update(then, &t.op, t.index, t.from)
-			}
-		}
-		if s.last >= to {
+	var step lens.Step
+	for _, touch := range v.touchesOf(k, p.AsOf) {
+		if touch.position > position {
 			break
 		}
+		touch.step(k, &v.edit, &step)
+		lens.Install(record, &step)
+		record.Conflicts = nil
 	}
-	v.keepReplayed(name, then, to)
-	return then
+	if !record.Exists() || v.Err() != nil {
+		return nil, false
+	}
+	record.Cells = v.Translator().Prune(k.Table, record.Cells)
+	return record, exact
 }
 
-// keepReplayed keeps a copy that is made through its encoding, and so pins none of the entries that its cells came from.
-func (v *View) keepReplayed(name cacheKey, record *lens.Record, position uint64) {
-	body, own := wire.Freeze(wire.AppendRecord(nil, record)), new(lens.Record)
-	v.reader.fail(wire.DecodeRecord(body, own))
-	v.keep(name, replayed{position, own}, len(body)+len(own.Cells)*int(unsafe.Sizeof(lens.Cell{})))
+// WithConflicts is [View.Record] with the record's open conflicts.
+func (v *View) WithConflicts(k lens.Key) *lens.Record { return v.recordIn(v.Page(k), k, true) }
+
+// An Opening is a position at which a record may have gained a conflict.
+type Opening struct {
+	Record   lens.Key
+	Position uint64
 }
 
-// LogAbout is [View.Log], but passes over most of the changes that touch none of some records.
-func (v *View) LogAbout(after uint64, records []wire.Key) iter.Seq[*wire.Change] {
-	marks := make([]uint32, len(records))
-	for i, record := range records {
-		marks[i] = fingerprint(record)
+// Openings returns, in no order, one for each open conflict whose later side is after a position. It may return others too, and
+// some twice. It unpacks no record.
+func (v *View) Openings(after uint64) (found []Opening) {
+	add := func(record lens.Key, position uint64) {
+		if position > after {
+			found = append(found, Opening{record, position})
+		}
 	}
-	return func(yield func(*wire.Change) bool) {
-		for _, s := range v.historyAfter(after) {
-			if s.filter == nil || slices.ContainsFunc(marks, s.filter.mayHave) {
-				for change := range v.Log(after) {
-					if !yield(change) {
-						return
-					} else if change.Last() >= s.last {
-						break
+	if v.layout.ConflictBytes > 0 && after < v.layout.Newest {
+		for p := range v.Pages(lens.Key{}) {
+			for _, c := range p.encodedConflicts() {
+				add(c.record, c.opened)
+			}
+		}
+	}
+	v.eachTail(func(t *tail, through uint64) {
+		for record, i := range t.last {
+			for ; i >= 0 && t.touches[i].position > after; i = t.touches[i].previous {
+				if touch := &t.touches[i]; touch.effect != nil && touch.position <= through {
+					for position := range touch.openings {
+						add(record, position)
 					}
 				}
 			}
-			after = s.last
 		}
+	})
+	return found
+}
+
+// openings ranges over the positions of the later sides of the conflicts that a touch's effect opens.
+func (t *touch) openings(yield func(uint64) bool) {
+	e, opened := t.effect, t.effect.Opened
+	if e.Whole != nil {
+		opened = e.Whole.Conflicts
+	}
+	for i := range opened {
+		if !yield(max(cmp.Or(opened[i].Lost.Position, t.position), cmp.Or(opened[i].Won.Position, t.position))) {
+			return
+		}
+	}
+	if len(e.Overwrote) > 0 {
+		yield(t.position)
 	}
 }

@@ -1,402 +1,172 @@
 package space
 
 import (
-	"bytes"
 	"cmp"
-	"context"
-	"encoding/json"
-	"errors"
-	"fmt"
 	"iter"
-	"slices"
-	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
-	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/rules"
-	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
-
-// meterSteps is how many keys a read looks at before it asks again whether it has become heavy.
-const meterSteps = 256
-
-// turnWait is how long a read waits for its subject's earlier ones, before the asker is told to come back.
-const turnWait = 5 * time.Second
-
-// The first byte of a query.
-const (
-	queryPull = iota + 1
-	queryRead
-	queryFault
-)
-
-// A Read is a question that runs on a replica, beside the data. Q and A travel as JSON. An error
-// from Run reaches the asker only as text, so failures that it should act on belong in A.
-type Read[Q, A any] struct {
-	Name string
-	Run  func(*Reader, Q) (A, error)
-	// Stale says that a replica which is behind may answer.
-	Stale bool
-	// Only, if set, names the one space whose keys Run looks at. Such a read costs a busy shard less.
-	Only func(Q) string
-}
-
-// PaidFor, embedded in a question, names the subject whose budget is charged on the node where the read runs.
-type PaidFor struct{ Payer string }
-
-func (p PaidFor) payer() string { return p.Payer }
-
-// Verbatim, embedded in an answer, holds bytes that reach the asker as they are. It is for a part
-// that the asker only passes on, and so need not decode and encode again.
-type Verbatim struct {
-	Bytes []byte `json:"-"`
-	Size  int    `json:"-"` // of the whole answer, as it arrived
-}
-
-func (v *Verbatim) verbatim() *Verbatim { return v }
-
-// verbatimOf returns the Verbatim in an answer, or else an empty one.
-func verbatimOf(answer any) *Verbatim {
-	if a, ok := answer.(interface{ verbatim() *Verbatim }); ok {
-		return a.verbatim()
-	}
-	return new(Verbatim)
-}
-
-// A Runner is a [Read] of any types.
-type Runner interface {
-	name() string
-	run(m *machine, question string) ([]byte, error)
-}
-
-// Query encodes a question for a shard.
-func (read Read[Q, A]) Query(question Q) ([]byte, error) {
-	encoded, err := json.Marshal(question)
-	return append(wire.AppendString([]byte{queryRead}, read.Name), encoded...), err
-}
-
-// Answer decodes what a shard said to a query: a line of JSON, and then any verbatim bytes.
-func (Read[Q, A]) Answer(encoded []byte) (answer A, err error) {
-	verbatimOf(&answer).Size = len(encoded)
-	encoded, verbatimOf(&answer).Bytes, _ = bytes.Cut(encoded, []byte("\n"))
-	err = json.Unmarshal(encoded, &answer)
-	return answer, err
-}
-
-func (read Read[Q, A]) name() string { return read.Name }
-
-func (read Read[Q, A]) run(m *machine, encoded string) ([]byte, error) {
-	var question Q
-	if err := json.Unmarshal([]byte(encoded), &question); err != nil {
-		return nil, err
-	}
-	var payer string
-	if paid, ok := any(question).(interface{ payer() string }); ok {
-		payer = paid.payer()
-	}
-	var only string
-	if read.Only != nil {
-		only = read.Only(question)
-	}
-	return m.answer(only, func(r *Reader) ([]byte, error) {
-		return r.metered(payer, func() ([]byte, error) {
-			answer, err := read.Run(r, question)
-			if err != nil {
-				return nil, err
-			}
-			line, err := json.Marshal(answer)
-			return slices.Concat(line, []byte("\n"), verbatimOf(&answer).Bytes), err
-		})
-	})
-}
-
-func (m *machine) Query(query []byte) ([]byte, error) {
-	in := wire.NewReader(string(query))
-	switch kind := in.Uint(); kind {
-	case queryPull:
-		var pull Pull
-		if pull.read(&in); in.Done() != nil {
-			return nil, in.Done()
-		}
-		return m.answer(pull.Space, func(r *Reader) ([]byte, error) {
-			v := r.Space(pull.Space)
-			if v.Quarantined() {
-				return nil, ErrQuarantined
-			}
-			return r.metered(pull.Payer, func() ([]byte, error) {
-				answer := v.pull(&pull)
-				if r.meter == nil {
-					return answer, nil
-				}
-				return answer, r.meter.Answer(len(answer))
-			})
-		})
-	case queryFault:
-		return new(m.faults.about(in.Uint())).append(nil), in.Done()
-	case queryRead:
-		name := in.Text()
-		if read := m.store.reads[name]; read != nil {
-			return read.run(m, in.Rest())
-		}
-		return nil, fmt.Errorf("no read is named %q", name)
-	default:
-		return nil, fmt.Errorf("no query has kind %d", kind)
-	}
-}
-
-// answer runs f under the limits of a query. Unless only is empty, f looks at no other space than that.
-func (m *machine) answer(only string, f func(*Reader) ([]byte, error)) (answer []byte, err error) {
-	limited := func(r *Reader) (err error) {
-		if r.restoring {
-			return ErrRestoring
-		}
-		r.bounds = r.shardBounds
-		answer, err = f(r)
-		return err
-	}
-	if only == "" {
-		err = m.read(limited)
-	} else {
-		err = m.readSpace(only, limited)
-	}
-	return answer, err
-}
 
 // A Reader sees one shard at one moment. It is for one goroutine.
 //
 // Its methods, and those of its views, return no errors. After a failure they return empty results, and the read as a
 // whole then fails, so that no answer built from those results is used.
 type Reader struct {
-	machine    *machine
-	shard      uint32
-	loading    uint64
-	translator *lens.Translator
-	links      *links
-	book       *rules.Book
-	iterator   *pebble.Iterator
-	overlay    *pebble.Batch      // the pending rows that the iterator shows, if any
-	spares     []*pebble.Iterator // clones that are not lent out
-	meter      *budget.Meter      // nil if nobody pays for the read
-	arena      *wire.Arena        // nil until it is needed
-	core       pause.Yielder
-	essential  bool // it goes on even if its subject has no memory to spare
-	steps      int  // of all its scans
-	restoring  bool
-	// A query is held to the shard's bounds. The store's own work is not.
-	bounds, shardBounds Bounds
-	err                 error
+	replica  *Replica
+	facts    *Facts
+	snapshot *store.Snapshot
+	only     *View         // the one space that is up to date, if the others are not
+	meter    *budget.Meter // nil if nobody pays for the read
 }
 
-// read runs f on the shard as Apply has last committed it.
-func (m *machine) read(f func(*Reader) error) error { return m.readWith(m.newReader, f) }
-
-// readSpace is a cheaper read, for an f that looks only at the keys of one space. All others may be out of date.
-func (m *machine) readSpace(name string, f func(*Reader) error) error {
-	return m.readWith(func() (*Reader, error) {
-		iterator, overlay, err := m.iterateSpace(name, m.span())
-		return m.readerOf(iterator, overlay), err
-	}, f)
+// Read runs f on the shard as it is now. The replica may be nil, which fails as a closed one does.
+func (r *Replica) Read(f func(*Reader) error) error {
+	return r.read(func(reader *Reader) { reader.snapshot = r.Shard.Snapshot() }, f)
 }
 
-// readStored runs f on the shard as it was when it was last written back.
-func (m *machine) readStored(f func(*Reader) error) error { return m.readWith(m.newStoredReader, f) }
+// ReadSpace is a cheaper read, for an f that looks at only one space. All others may be out of date.
+func (r *Replica) ReadSpace(name string, f func(*Reader) error) error {
+	return r.read(func(reader *Reader) { reader.openSpace(name, r.Shard.Rows(name)) }, f)
+}
 
-func (m *machine) readWith(newReader func() (*Reader, error), f func(*Reader) error) (err error) {
-	m.swapping.RLock()
-	if !m.live {
-		m.swapping.RUnlock()
-		return errClosed
-	}
-	m.store.using.Add(1)
-	defer m.store.using.Done()
-	r, err := newReader()
-	r.restoring, r.shardBounds = m.imported.unfinished, m.bounds
-	m.swapping.RUnlock()
+// ReadStored runs f on the shard as it was up to ten seconds ago. It costs the shard nothing, so it suits a poll for work.
+func (r *Replica) ReadStored(f func(*Reader) error) error {
+	return r.read(func(reader *Reader) { reader.snapshot = r.Shard.StoredSnapshot() }, f)
+}
+
+func (r *Replica) read(open func(*Reader), f func(*Reader) error) (err error) {
+	reader, err := r.newReader(open)
 	if err != nil {
 		return err
 	}
-	defer func() { err = cmp.Or(r.close(), err) }()
-	defer m.contain(&err)
-	return f(r)
+	defer func() { err = cmp.Or(reader.snapshot.Close(), err) }()
+	defer r.Contain(&err)
+	return f(reader)
 }
 
-func (m *machine) newReader() (*Reader, error) {
-	m.writeBack()
-	return m.newStoredReader()
-}
-
-func (m *machine) newStoredReader() (*Reader, error) {
-	iterator, err := m.store.db.NewIter(m.span())
-	return m.readerOf(iterator, nil), err
-}
-
-func (m *machine) span() *pebble.IterOptions {
-	span := shardSpan(m.shard)
-	return &pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}
-}
-
-func (m *machine) readerOf(iterator *pebble.Iterator, overlay *pebble.Batch) *Reader {
-	return &Reader{
-		machine: m, shard: m.shard, loading: m.loading, iterator: iterator, overlay: overlay,
-		translator: m.translator.Load(), links: m.links.Load(), book: m.book.Load(), bounds: unbounded,
+// newReader has open take a snapshot, again if the facts change meanwhile.
+func (r *Replica) newReader(open func(*Reader)) (*Reader, error) {
+	for {
+		reader := &Reader{replica: r, facts: r.Facts()}
+		if reader.facts == nil {
+			return nil, store.ErrClosed
+		} else if reader.facts.Importing {
+			return nil, ErrRestoring
+		} else if open(reader); r.Facts() == reader.facts {
+			return reader, nil
+		}
+		_ = reader.snapshot.Close() // nothing has been read
 	}
 }
 
-// memory returns an arena that lasts until the read ends.
-func (r *Reader) memory() *wire.Arena {
-	if r.arena == nil {
-		r.arena = wire.NewArena()
-	}
-	return r.arena
+func (r *Reader) openSpace(name string, rows *store.Rows) {
+	r.snapshot = rows.Snapshot
+	r.only = r.view(name, rows)
 }
 
-func (r *Reader) close() error {
-	r.arena.Release()
-	for _, it := range r.spares {
-		r.fail(it.Close())
+// Space returns a view of the named space, which is empty if nobody has written to it.
+func (r *Reader) Space(name string) *View {
+	if r.only != nil && r.only.name == name {
+		return r.only
 	}
-	err := errors.Join(r.err, r.iterator.Close())
-	if r.overlay != nil {
-		err = errors.Join(err, r.overlay.Close())
-	}
-	return classify(err)
+	return r.view(name, r.pinned().Space(name))
 }
 
-// Translator returns the shard's catalog, compiled.
-func (r *Reader) Translator() *lens.Translator { return r.translator }
-
-// Book returns the rules of the shard's catalog, compiled.
-func (r *Reader) Book() *rules.Book { return r.book }
-
-// Use charges memory to whoever asked for the read. After an error the read must give up.
-func (r *Reader) Use(bytes int) error {
-	if r.meter == nil {
-		return nil
+// pinned returns the snapshot, which a transaction may have yet to take.
+func (r *Reader) pinned() *store.Snapshot {
+	if r.only != nil {
+		r.only.rows.Pin()
 	}
-	if err := r.meter.Use(bytes); !r.essential || err != budget.ErrNoRoom {
-		return err
-	}
-	return nil
+	return r.snapshot
 }
 
-// mayReplay is called before each op that a read replays. A small op can take a millisecond to merge, and use no memory.
-// So a fold of many lets go of its core, and a subject's read that has become slow waits for its others.
-func (r *Reader) mayReplay(t *touch) bool {
-	if r.translator.MergeSlack(&t.op, t.index) > 0 {
-		r.core.Yield()
+func (r *Reader) view(name string, rows *store.Rows) *View {
+	if r.facts.Bounds.Reached(command.Closed, name) {
+		r.Fail(ErrMoved)
 	}
-	if r.err == nil {
-		r.err = r.Use(0)
-	}
-	return r.err == nil
+	layout, err := DecodeLayout(rows.Layout)
+	r.Fail(err)
+	return &View{Reader: r, name: name, rows: rows, layout: layout, committed: layout, head: rows.Head, end: rows.End}
 }
 
-// metered runs a read at a subject's expense, on this node's budget. It fails if the subject has no time left.
-func (r *Reader) metered(payer string, run func() ([]byte, error)) (_ []byte, err error) {
-	if payer == "" {
-		return run()
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), turnWait)
-	defer cancel()
-	account := r.machine.store.config.Budget.Open(payer)
-	defer account.Close()
-	if r.meter, err = account.Meter(ctx); err != nil {
-		return nil, err
-	}
-	defer r.meter.Stop()
-	return run()
-}
-
-func (r *Reader) fail(err error) {
-	if r.err == nil {
-		r.err = err
-	}
-}
-
-// Spaces ranges over the names, in order, of the shard's spaces after the one given.
+// Spaces ranges over the names, in order, of the shard's spaces after the one given. Only a space with a log counts.
 func (r *Reader) Spaces(after string) iter.Seq[string] {
-	prefix := shardKey(r.shard, kindName)
+	return r.answeredFor(r.pinned().Spaces(after))
+}
+
+// SpacesWith ranges over the spaces that have any row of a kind, in no useful order.
+func (r *Reader) SpacesWith(kind Kind) iter.Seq[string] {
+	return r.answeredFor(r.pinned().SpacesWith(kind.letter[0]))
+}
+
+func (r *Reader) answeredFor(names iter.Seq[string]) iter.Seq[string] {
 	return func(yield func(string) bool) {
-		for k := range r.scan(prefix, prefix.clone().rest(after).rest("\x01")) {
-			if name := string(k[len(prefix) : len(k)-1]); !r.bounds.reached(Closed, name) && !yield(name) {
+		for name := range names {
+			if !r.facts.Bounds.Reached(command.Closed, name) && !yield(name) {
 				return
 			}
 		}
 	}
 }
 
-// get returns a copy of the value of k.
-func (r *Reader) get(k key) (string, bool) {
-	stored, found := r.value(r.iterator, r.iterator.SeekPrefixGE(k))
-	return string(stored), found
+// Applied returns the index of the last Raft entry that a read of the whole shard sees.
+func (r *Reader) Applied() uint64 { return r.pinned().Applied() }
+
+// SpacesSince returns, in order, names that include every space whose log has grown since some
+// replica of the shard gave this index. It is not ok if this replica was loaded after that.
+func (r *Reader) SpacesSince(applied uint64) (names []string, ok bool) {
+	return r.replica.spacesSince(applied)
 }
 
-// value returns what an iterator has found, if anything. It is valid until the iterator moves.
-func (r *Reader) value(it *pebble.Iterator, found bool) ([]byte, bool) {
-	if r.err != nil || !found {
-		r.fail(it.Error())
-		return nil, false
+// Covers returns ErrMoved unless the shard answers for every hash of its range before end.
+func (r *Reader) Covers(end uint64) error {
+	if r.facts.Bounds[command.Closed] < end {
+		return ErrMoved
 	}
-	stored, err := it.ValueAndErr()
-	r.fail(err)
-	return stored, err == nil
+	return nil
 }
 
-// decode reads the value of k, if it has one.
-func (r *Reader) decode(k key, read func(*wire.Reader)) bool {
-	stored, found := r.get(k)
-	if found {
-		r.fail(decode(stored, read))
+// Facts returns what is true of the whole shard.
+func (r *Reader) Facts() *Facts { return r.facts }
+
+// Translator returns the shard's catalog, compiled.
+func (r *Reader) Translator() *lens.Translator { return r.facts.Translator }
+
+// Epochs returns the lineage, oldest first. Nothing may change it.
+func (r *Reader) Epochs() []uint64 { return r.facts.Epochs }
+
+// Epoch returns the last of the lineage, or 0. In a transaction it is the cluster's present epoch.
+func (r *Reader) Epoch() uint64 {
+	if n := len(r.facts.Epochs); n > 0 {
+		return r.facts.Epochs[n-1]
 	}
-	return found
+	return 0
 }
 
-// scan ranges over the keys that start with prefix, from the key given or else from the first. A
-// key and its value are valid until the next.
-func (r *Reader) scan(prefix, from key) iter.Seq2[key, []byte] {
-	if from == nil {
-		from = prefix
-	}
-	return func(yield func(key, []byte) bool) {
-		r.within(from, prefix.end(), func(it *pebble.Iterator) {
-			for ok := it.First(); ok && r.step(); ok = it.Next() {
-				stored, err := it.ValueAndErr()
-				if r.fail(err); err != nil || !yield(it.Key(), stored) {
-					return
-				}
-			}
-		})
-	}
+// Fail makes the read or the transaction fail, unless err is nil.
+func (r *Reader) Fail(err error) { r.snapshot.Fail(err) }
+
+// Unreadable is Fail for the error of decoding something that the shard has stored.
+func (r *Reader) Unreadable(err error) { r.Fail(store.Unreadable(err)) }
+
+// Err returns the first failure.
+func (r *Reader) Err() error { return r.snapshot.Err() }
+
+// ChargeTo has a meter pay for the rest of the read.
+func (r *Reader) ChargeTo(meter *budget.Meter) {
+	r.meter, r.snapshot.Meter = meter, func() error { return meter.Use(0) }
 }
 
-// step counts one more key that a scan has looked at, and reports whether the read may go on.
-func (r *Reader) step() bool {
-	if r.steps++; r.steps%meterSteps == 0 {
-		r.fail(r.Use(0))
-	}
-	return r.err == nil
-}
+// Meter returns what pays for the read, or nil.
+func (r *Reader) Meter() *budget.Meter { return r.meter }
 
-// within lends f an iterator of its own over a span, so that scans can nest.
-func (r *Reader) within(from, to key, f func(*pebble.Iterator)) {
-	it, err := r.spare()
-	if r.fail(err); err == nil {
-		defer func() { r.spares = append(r.spares, it) }() // so that it is closed even after a panic
-		it.SetBounds(from, to)
-		f(it)
-		r.fail(it.Error())
+// Use charges memory to whoever asked for the read. After an error the read must give up.
+func (r *Reader) Use(bytes int) error {
+	if r.meter == nil {
+		return nil
 	}
-}
-
-// spare prefers the iterator that was last used, which is often already at the right block.
-func (r *Reader) spare() (it *pebble.Iterator, _ error) {
-	last := len(r.spares) - 1
-	if last < 0 {
-		return r.iterator.Clone(pebble.CloneOptions{})
-	}
-	it, r.spares = r.spares[last], r.spares[:last]
-	return it, nil
+	return r.meter.Use(bytes)
 }

@@ -1,288 +1,217 @@
 package space
 
 import (
-	"cmp"
-	"encoding/binary"
 	"slices"
-	"sort"
-	"strings"
+	"sync"
 	"unsafe"
 
-	"github.com/zeebo/xxh3"
-
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A touch is one op from the log, with what it takes to apply it.
+// A tail is a stretch of a log, unpacked and indexed by record. It only grows, so the readers of a space share one, and each
+// indexes just the entries that have come since the last. A reader passes over the steps that are later than its own head.
+type tail struct {
+	mu             sync.Mutex
+	after, through uint64
+	end            uint64             // see [command.Entry.End]
+	last           map[lens.Key]int32 // the index of each record's last touch
+	touches        []touch
+	children       map[child][]string // the ids that have been given each parent
+	usage          usages
+	bytes          int
+}
+
+type child struct {
+	link   schema.Slot
+	parent string
+}
+
+// A touch is one step on one record. Its op stays encoded, in a tenth of the memory.
 type touch struct {
-	op    lens.Op
-	index int // of the op in its edit
-	from  *lens.Origin
+	change   *wire.Change
+	op       string // an edit that has only this op, or "" if the step has none
+	effect   *lens.Effect
+	note     *string
+	key      lens.OpKey
+	position uint64
+	time     uint64
+	index    int32 // of the op in its edit
+	previous int32 // the index of the record's touch before, or -1
 }
 
-// touchBytes is about what a touch takes in memory, besides the bytes of its edit.
-const touchBytes = int(unsafe.Sizeof(touch{}) + unsafe.Sizeof(lens.Origin{}) + unsafe.Sizeof(lens.Set{}))
-
-func recordOf(op *lens.Op) wire.Key { return wire.Key{Table: op.Table, ID: op.ID} }
-
-func (t *touch) record() wire.Key { return recordOf(&t.op) }
-
-// touches are the ops of a stretch of a log. Once sorted, they are in order of record, and then of the log.
-type touches []*touch
-
-// appendTouches appends the ops of an entry.
-func (v *View) appendTouches(ts touches, frame []byte) touches {
-	return v.appendChanges(ts, v.changesIn(frame))
-}
-
-func (v *View) appendChanges(ts touches, changes []*wire.Change) touches {
-	edits, bytes := 0, 0
-	for _, change := range changes {
-		edits, bytes = edits+change.Edits.Count, bytes+change.Edits.Size()
+// step makes s the touch's step. Its op is in e, and valid until e is used again.
+func (t *touch) step(record lens.Key, e *wire.Edit, s *lens.Step) (note string) {
+	c := t.change
+	*s = lens.Step{Key: record, Index: int(t.index), Effect: t.effect, Stamp: lens.Stamp{
+		Epoch: c.Epoch, Position: t.position, Version: c.Version, Subject: c.Subject, Author: c.Author, Op: t.key, Time: t.time,
+	}}
+	if t.op != "" {
+		_ = e.Decode(t.op) // it has been decoded before
+		s.Op = &e.Ops[0]
 	}
-	// When one of these grows, what was in it stays where earlier touches point.
-	all, sets, origins := make([]touch, 0, edits), make([]lens.Set, 0, 2*edits), make([]lens.Origin, 0, edits)
-	for _, change := range changes {
-		for i, edit := range v.edits(change) {
-			origins = append(origins, *change.Origin(i, edit))
-			from := &origins[len(origins)-1]
-			for index, op := range edit.Ops {
-				if op.Kind == lens.Erase {
-					continue // it is for devices, and may name no record
+	if t.note == nil {
+		return ""
+	}
+	return *t.note
+}
+
+func newTail(after uint64) *tail {
+	return &tail{after: after, through: after, last: map[lens.Key]int32{}}
+}
+
+// readTail indexes the entries after a position for as long as wanted says so of each next one, in a tail that is not shared.
+func (v *View) readTail(after uint64, wanted func(*command.Entry) bool) *tail {
+	t := newTail(after)
+	v.extend(t, wanted, false)
+	return t
+}
+
+func (v *View) extend(t *tail, wanted func(*command.Entry) bool, withChildren bool) {
+	var entry wire.Entry
+	for e := range v.Entries(t.through) {
+		if !wanted(e) {
+			return
+		}
+		before := t.bytes
+		for _, c := range v.open(e) {
+			v.Unreadable(c.Each(nil, &entry, func(entry *wire.Entry) error {
+				if entry.Stamp.Position > t.through {
+					v.index(t, c, entry, withChildren)
 				}
-				sets = append(sets, op.Sets...)
-				op.Sets = sets[len(sets)-len(op.Sets):]
-				all = append(all, touch{op, index, from})
-				ts = append(ts, &all[len(all)-1])
-			}
+				return nil
+			}))
 		}
+		t.end = e.End
+		v.Fail(v.Use(t.bytes - before))
 	}
-	v.reader.fail(v.reader.Use(bytes + len(all)*touchBytes))
-	return ts
 }
 
-func (ts touches) sort() touches {
-	slices.SortFunc(ts, func(a, b *touch) int {
-		if order := a.record().Compare(b.record()); order != 0 {
-			return order
-		}
-		return cmp.Or(cmp.Compare(a.from.Position, b.from.Position), cmp.Compare(a.index, b.index))
-	})
-	return ts
-}
-
-// cut splits sorted touches after those of a record.
-func (ts touches) cut(through wire.Key) (front, rest touches) {
-	n, _ := slices.BinarySearchFunc(ts, through, func(t *touch, through wire.Key) int {
-		return cmp.Or(t.record().Compare(through), -1)
-	})
-	return ts[:n], ts[n:]
-}
-
-// of returns the touches of one record, from sorted ones.
-func (ts touches) of(record wire.Key) touches {
-	front, _ := ts.cut(record)
-	first := len(front)
-	for first > 0 && front[first-1].record() == record {
-		first--
-	}
-	return front[first:]
-}
-
-// A filter is the fingerprints of the records that an entry touches, sorted, in four bytes each. Two
-// records with one fingerprint only make a reader open an entry that it does not need.
-type filter []byte
-
-// namesFiles is in the filter of an entry that may hold a reference, so that a space with no files can trim the others unopened.
-const namesFiles = 0
-
-func fingerprint(record wire.Key) uint32 {
-	return uint32(xxh3.HashStringSeed(record.ID, uint64(record.Table)))
-}
-
-func makeFilter(fingerprints []uint32) (f filter) {
-	slices.Sort(fingerprints)
-	for _, n := range slices.Compact(fingerprints) {
-		f = binary.BigEndian.AppendUint32(f, n)
-	}
-	return f
-}
-
-func (f filter) mayHave(fingerprint uint32) bool {
-	_, found := sort.Find(len(f)/4, func(i int) int { return cmp.Compare(fingerprint, binary.BigEndian.Uint32(f[4*i:])) })
-	return found
-}
-
-// A stretch is one sealed entry of a log, or all its loose ones, as a reader sees it.
-type stretch struct {
-	last    uint64
-	filter  filter  // nil for the loose entries
-	touches touches // sorted, once opened
-	opened  bool
-	peeked  bool // it has been searched for one record, without being opened
-}
-
-// stretches returns the tail, unopened.
-func (v *View) stretches() []stretch {
-	if v.tail == nil {
-		sealed := cached(v, cacheKey{after: v.folded, position: v.sealed, filters: true}, func() (all []stretch, bytes int) {
-			all = v.sealedStretches(v.folded, v.sealed)
-			for i := range all {
-				bytes += int(unsafe.Sizeof(all[i])) + len(all[i].filter)
-			}
-			return all, bytes
-		})
-		v.tail = append(slices.Clip(sealed), stretch{last: v.head}) // a copy, since the view will open some
-	}
-	return v.tail
-}
-
-// sealedStretches returns the sealed entries between two positions, unopened.
-func (v *View) sealedStretches(after, through uint64) (all []stretch) {
-	if after == through {
-		return nil
-	}
-	prefix := v.key(kindFilter)
-	for k, stored := range v.reader.scan(prefix, prefix.clone().number(after+1)) {
-		if all = append(all, stretch{last: k.lastNumber(), filter: append(filter{}, stored...)}); k.lastNumber() >= through {
-			break
-		}
-	}
-	return all
-}
-
-func (v *View) open(s *stretch) touches {
-	switch {
-	case s.opened:
-	case s.filter == nil:
-		s.touches = v.looseTouches()
-	default:
-		s.touches = cached(v, cacheKey{position: s.last}, func() (ts touches, bytes int) {
-			v.withEntry(s.last, func(frame []byte) {
-				ts = v.appendTouches(nil, frame).sort()
-				bytes = v.unpackedSize(frame) + len(ts)*touchBytes
-			})
-			return ts, bytes
-		})
-	}
-	s.opened = true
-	return s.touches
-}
-
-// withEntry gives f the entry that ends at a position.
-func (v *View) withEntry(last uint64, f func(frame []byte)) {
-	for _, frame := range v.entries(last - 1) {
-		f(frame)
+func (v *View) index(t *tail, c notedChange, entry *wire.Entry, withChildren bool) {
+	const perRecord = 64 // in the map
+	if t.through, t.bytes = entry.Stamp.Position, t.bytes+len(entry.Body); entry.Code != "" {
 		return
+	} else if !c.IsOwn() {
+		t.usage.add(c.Version, 1)
 	}
-	v.reader.fail(unreadable(wire.ErrMalformed))
-}
-
-// peek returns a sealed entry's ops on one record. It copies and decodes only the edits that have its id in them.
-func (v *View) peek(last uint64, record wire.Key) touches {
-	var found []*wire.Change
-	arena := wire.NewArena()
-	defer arena.Release()
-	v.withEntry(last, func(frame []byte) {
-		for _, change := range v.changesInto(arena, frame) {
-			for i, body := range v.bodiesOf(change.Edits, arena).All {
-				if strings.Contains(body, record.ID) {
-					found = append(found, &wire.Change{
-						Position: change.Position + uint64(i), Seq: change.Seq + uint64(i), Edits: wire.MakeEdits(body),
-						Subject: strings.Clone(change.Subject), Author: strings.Clone(change.Author), Launch: change.Launch,
-						Revision: change.Revision, Version: change.Version, Time: change.Time,
-					})
-				}
+	for step := range entry.Steps() {
+		if step.Key.Table == 0 || step.Key.ID == "" || step.Key.Compare(wire.LastKey) >= 0 { // as when a field or a file is erased
+			continue
+		}
+		next := touch{change: c.Change, key: step.Stamp.Op, position: step.Stamp.Position, time: step.Stamp.Time, index: int32(step.Index), previous: -1}
+		if step.Op != nil {
+			if next.op = entry.Body; len(entry.Ops) > 1 {
+				next.op = wire.Freeze(wire.AppendOp(step.Op, nil))
+				t.bytes += len(next.op)
 			}
 		}
-	})
-	return v.appendChanges(nil, found).sort().of(record)
+		if step.Effect != nil {
+			next.effect, t.bytes = new(*step.Effect), t.bytes+effectBytes(step.Effect)
+		}
+		if note := c.notes.Of(entry.Index, step); note != "" {
+			next.note, t.bytes = new(note), t.bytes+len(note)
+		}
+		if previous, ok := t.last[step.Key]; ok {
+			next.previous = previous
+		} else {
+			t.bytes += perRecord
+		}
+		t.last[step.Key], t.touches, t.bytes = int32(len(t.touches)), append(t.touches, next), t.bytes+int(unsafe.Sizeof(next))
+		if withChildren {
+			v.indexParents(t, step)
+		}
+	}
 }
 
-// loose is the sorted touches of a space's loose entries, at some moment.
-type loose struct {
-	sealed, head uint64
-	touches      touches
+// effectBytes is about how much memory an effect takes.
+func effectBytes(e *lens.Effect) int {
+	size := int(unsafe.Sizeof(*e)) + cellsBytes(e.Cells) + len(e.Opened)*2*int(unsafe.Sizeof(lens.Conflict{}))
+	if e.Whole != nil {
+		size += cellsBytes(e.Whole.Cells) + len(e.Whole.Conflicts)*2*int(unsafe.Sizeof(lens.Conflict{}))
+	}
+	return size
 }
 
-// looseTouches keeps only the latest in the cache, since every edit makes the last out of date.
-func (v *View) looseTouches() touches {
-	if v.head == v.sealed {
-		return nil
+func cellsBytes(cells []lens.Cell) (size int) {
+	for i := range cells {
+		size += int(unsafe.Sizeof(cells[i])) + len(cells[i].Value)
 	}
-	cache, name := v.reader.machine.store.unpacked, v.cacheKey(cacheKey{})
-	if last, ok := cache.get(name).(loose); ok && last.sealed == v.sealed && last.head == v.head {
-		return last.touches
-	}
-	var frames []byte
-	size := 0
-	for _, frame := range v.entries(v.sealed) {
-		frames, size = append(frames, frame...), size+v.unpackedSize(frame)
-	}
-	ts := v.appendTouches(nil, frames).sort()
-	v.keep(name, loose{v.sealed, v.head, ts}, size+len(ts)*touchBytes)
-	return ts
+	return size
 }
 
-// touchesOf returns the ops on one record in the tail, in log order.
-func (v *View) touchesOf(record wire.Key) (own touches) {
-	mark, tail := fingerprint(record), v.stretches()
-	for i := range tail {
-		own = append(own, v.touchesIn(&tail[i], record, mark)...)
+// indexParents notes the parents that a step may give its record.
+func (v *View) indexParents(t *tail, step *lens.Step) {
+	note := func(set lens.Set) {
+		if v.Translator().IsLink(set.Slot) {
+			if t.children == nil {
+				t.children = map[child][]string{}
+			}
+			c := child{set.Slot, set.Value.Text()}
+			t.children[c] = append(t.children[c], step.Key.ID)
+		}
 	}
+	if step.Op != nil {
+		for i := range step.Op.Writes {
+			note(step.Op.Writes[i].Set)
+		}
+	}
+	if e := step.Effect; e != nil {
+		for i := range e.Cells {
+			note(e.Cells[i].Set)
+		}
+		for i := 0; e.Whole != nil && i < len(e.Whole.Cells); i++ {
+			note(e.Whole.Cells[i].Set)
+		}
+	}
+}
+
+// appendTouches appends a record's touches after one position and through another, in order.
+func (t *tail) appendTouches(own []touch, record lens.Key, after, through uint64) []touch {
+	first := len(own)
+	i, ok := t.last[record]
+	for ; ok && i >= 0 && t.touches[i].position > after; i = t.touches[i].previous {
+		if t.touches[i].position <= through {
+			own = append(own, t.touches[i])
+		}
+	}
+	slices.Reverse(own[first:])
 	return own
 }
 
-// touchesIn returns a stretch's ops on a record, which has this fingerprint.
-func (v *View) touchesIn(s *stretch, record wire.Key, fingerprint uint32) touches {
-	if s.filter != nil && !s.filter.mayHave(fingerprint) {
-		return nil
+// eachTail calls f with the tail of what is committed, and then with that of the transaction's own entries. Each is locked
+// meanwhile, and comes with the last of its positions that the view can see.
+func (v *View) eachTail(f func(t *tail, through uint64)) {
+	if v.rows.Head > v.layout.Folded {
+		v.withSharedTail(f)
 	}
-	if s.filter != nil && !s.opened && !s.peeked && v.isFirstUse(cacheKey{position: s.last}) {
-		s.peeked = true
-		return v.peek(s.last, record)
+	if len(v.appended) > 0 {
+		if v.tails[1] == nil {
+			v.tails[1] = newTail(v.rows.Head)
+		}
+		if v.tails[1].through < v.head {
+			v.extend(v.tails[1], func(*command.Entry) bool { return true }, true)
+		}
+		f(v.tails[1], v.head)
 	}
-	return v.open(s).of(record)
 }
 
-// wholeTail returns every op in the tail, sorted.
-func (v *View) wholeTail() (all touches) {
-	tail := v.stretches()
-	for i := range tail {
-		all = append(all, v.open(&tail[i])...)
-	}
-	return all.sort()
-}
-
-// longChainCells is how many cells make a record slow to write to.
-const longChainCells = 1024
-
-// merge replaces record with a stored body, which may be empty, and applies those of its touches
-// that are after asOf. It gives found, unless that is nil, each conflict that they cause, which found must not keep.
-func (v *View) merge(record *lens.Record, body string, asOf uint64, own touches, found func(*lens.Conflict)) {
-	*record = lens.Record{Cells: record.Cells[:0]}
-	if body != "" {
-		if err := wire.DecodeRecord(body, record); err != nil {
-			v.reader.fail(unreadable(err))
+func (v *View) withSharedTail(f func(t *tail, through uint64)) {
+	name, isShared := cacheKey{what: cachedTail, number: v.facts.Revision()}, true
+	if v.tails[0] == nil {
+		shared, _ := v.recall(name).(*tail)
+		if v.tails[0] = shared; shared == nil || shared.after != v.layout.Folded {
+			v.tails[0], isShared = newTail(v.layout.Folded), shared == nil || shared.after < v.layout.Folded
 		}
 	}
-	chains := lens.Chains{}
-	for _, t := range own {
-		if t.from.Position <= asOf || !v.reader.mayReplay(t) {
-			continue
-		} else if len(record.Cells) > longChainCells {
-			v.reader.core.Yield() // a write to such a record may look at all its cells
-		}
-		if found == nil {
-			v.reader.translator.Update(record, &t.op, t.index, t.from)
-			continue
-		}
-		if v.found = v.reader.translator.ApplyInSequence(record, &t.op, t.index, t.from, chains, v.found[:0]); t.op.Kind == lens.Arrive {
-			v.found = append(v.found, t.op.Carried.Conflicts...)
-		}
-		for i := range v.found {
-			found(&v.found[i])
+	t := v.tails[0]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.through < v.rows.Head {
+		if v.extend(t, func(e *command.Entry) bool { return e.Last <= v.rows.Head }, true); isShared {
+			v.keep(name, t, t.bytes)
 		}
 	}
+	f(t, v.rows.Head)
 }

@@ -1,175 +1,143 @@
 package space
 
 import (
+	"fmt"
 	"iter"
-	"slices"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/zeebo/xxh3"
 
-	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A View is one space as its [Reader] sees it, with the tail merged in. What it returns is the
-// caller's to keep.
+// A View is one space as its [Reader] sees it. What it returns is the caller's to keep, unless a method says otherwise.
 type View struct {
-	spaceKeys
-	header
-	reader      *Reader
-	head        uint64
-	tail, whole []stretch    // the tail, and all of the log, each read when first needed
-	pages       [8]*openPage // the last that were needed
-	scratch     lens.Record
-	edit        wire.Edit       // scratch too
-	found       []lens.Conflict // and so is this
-	// arena, if it is set, holds all that the view unpacks. Nothing that it returns can then be kept.
-	arena    *wire.Arena
-	sweeping bool // see [View.Sweep]
+	*Reader
+	name      string
+	rows      *store.Rows
+	layout    Layout
+	committed Layout // without what the transaction has changed
+	head, end uint64
 
-	mustFinish bool // see [View.Replay]
+	// These are the writes of the transaction that the view belongs to, if any.
+	written  store.Overlay
+	appended []command.Entry
 
-	unindexed map[schema.Slot]map[string][]string // the children of each parent, by a link that has no index
+	pages  [8]*Page                // the last that were needed
+	tails  [2]*tail                // of what is committed, and of what the transaction has appended
+	linked map[schema.Slot][]links // for each link, what the pages of its table say of it
+	edit   wire.Edit               // scratch
 }
 
-// Space returns a view of the named space, which is empty if nobody has written to it.
-func (r *Reader) Space(name string) *View {
-	v := &View{spaceKeys: spaceKeys{r.shard, name}, reader: r}
-	if r.bounds.reached(Closed, name) {
-		r.fail(ErrMoved)
+// A Kind is a set of rows that one feature keeps in each space. They are split, copied and backed up with it.
+type Kind struct{ letter string }
+
+var kindNames = map[byte]string{}
+
+// NewKind declares a kind, in a package's variables. Features take capital letters, and the letter is part of the format on the disk.
+func NewKind(letter byte, name string) Kind {
+	if other, taken := kindNames[letter]; taken || !store.IsRowKind(letter) || letter >= store.KindLog {
+		panic(fmt.Sprintf("the %s cannot have the kind of row %q, which is for the %s", name, letter, other))
 	}
-	if !r.decode(v.key(kindHeader), v.header.read) {
-		return v
-	}
-	v.head = v.sealed
-	prefix := v.key(kindLog)
-	r.within(prefix.clone().number(v.sealed+1), prefix.end(), func(it *pebble.Iterator) {
-		if it.Last() {
-			v.head = key(it.Key()).lastNumber()
-		}
-	})
-	return v
+	kindNames[letter] = name
+	return Kind{string(rune(letter))}
 }
+
+// Of returns the key of an item, if it is a row of this kind.
+func (k Kind) Of(item command.Item) (key string, ok bool) {
+	return strings.CutPrefix(item.Key, k.letter)
+}
+
+// Number returns eight bytes that sort as the number does, for the key of a row.
+func Number(n uint64) string { return store.Number(n) }
+
+// Name returns the name of the space.
+func (v *View) Name() string { return v.name }
+
+// Revision returns how many transactions have changed the space.
+func (v *View) Revision() uint64 { return v.rows.Revision }
 
 // Head returns the last position in the log.
 func (v *View) Head() uint64 { return v.head }
 
 // Floor returns the position through which the log has been trimmed.
-func (v *View) Floor() uint64 { return v.floor }
+func (v *View) Floor() uint64 { return v.layout.Floor }
 
-// Count returns how many records there are, deleted ones included.
-func (v *View) Count() (records uint64) {
-	v.reader.decode(v.key(kindName), func(r *wire.Reader) { records = r.Uint() })
-	return records
-}
+// Folded returns the position through which every page holds the log.
+func (v *View) Folded() uint64 { return v.layout.Folded }
 
-// Bytes returns about how large the space is, unpacked: its records, its conflicts and its tail.
-// Replicas that have folded to different positions give different answers.
+// Layout says how far the space has been sealed, folded and trimmed, and how large its parts are.
+func (v *View) Layout() Layout { return v.layout }
+
+// Quarantined reports whether an operator has set the space aside.
+func (v *View) Quarantined() bool { return v.layout.Quarantined }
+
+// TailBytes returns the unpacked size of the log after [View.Folded].
+func (v *View) TailBytes() uint64 { return v.end - min(v.layout.FoldedEnd, v.end) }
+
+// Bytes returns about how large the space is, unpacked: its records with their ledgers and conflicts, and its tail.
 func (v *View) Bytes() uint64 {
-	return v.recordBytes + v.conflictBytes + v.sealedBytes - v.foldedBytes + v.looseBytes()
+	return v.layout.RecordBytes + v.layout.LedgerBytes + v.layout.ConflictBytes + v.TailBytes()
 }
 
-// Record returns a record, deleted or not, or nil if there is none.
-func (v *View) Record(table schema.Slot, id string) *lens.Record {
-	record := wire.Key{Table: table, ID: id}
-	if record.Compare(wire.Key{}) <= 0 || record.Compare(wire.LastKey) >= 0 {
-		return nil
+// Get returns the value of a row. It may share memory with a whole command, so clone what is kept for long.
+func (v *View) Get(kind Kind, key string) (value string, found bool) { return v.get(kind.letter + key) }
+
+func (v *View) get(key string) (value string, found bool) {
+	if row, ok := v.written.Get(key); ok {
+		return row.Value, !row.Deleted
 	}
-	page := v.pageOf(record)
-	if v.merge(&v.scratch, page.body(record), page.AsOf, v.touchesOf(record), nil); v.scratch.Born == 0 {
-		return nil
+	return v.rows.Get(key)
+}
+
+// Decode has read take the whole value of a row, and reports whether there is one.
+func (v *View) Decode(kind Kind, key string, read func(*wire.Reader)) (found bool) {
+	stored, found := v.Get(kind, key)
+	if found {
+		r := wire.NewReader(stored)
+		read(&r)
+		v.Unreadable(r.Done())
 	}
-	return v.scratch.Clone()
+	return found
 }
 
-// Scan ranges over the records of a table, deleted or not, whose ids follow after, in order of id.
-func (v *View) Scan(table schema.Slot, after string) iter.Seq2[string, *lens.Record] {
-	return v.recordsUnder(table, recordsOf(table), after)
-}
-
-// Sweep is [View.Scan] for a whole table, which may be larger than memory. From then on the view holds only its last few pages.
-func (v *View) Sweep(table schema.Slot) iter.Seq2[string, *lens.Record] {
-	v.sweeping = true
-	return v.Scan(table, "")
-}
-
-// Keeping makes the view a [lens.Sweeper]. Whoever keeps much must be metered, as package reads is.
-func (v *View) Keeping(int) {}
-
-// recordsUnder ranges over the records whose ids follow a prefix in the index, after one of them.
-func (v *View) recordsUnder(table schema.Slot, prefix, after string) iter.Seq2[string, *lens.Record] {
-	return func(yield func(string, *lens.Record) bool) {
-		for id := range v.reader.indexedIDs(v.spaceKeys, prefix, after) {
-			if record := v.Record(table, id); record != nil && !yield(id, record) {
+// Rows ranges over the rows of a kind whose keys have a prefix, in order, from a key on, which may be "". In a transaction, the loop
+// may delete or replace the row that it is at.
+func (v *View) Rows(kind Kind, prefix, from string) iter.Seq2[string, string] {
+	return func(yield func(key, value string) bool) {
+		for key, value := range v.scan(kind.letter+prefix, kind.letter+from) {
+			if !yield(strings.Clone(key[1:]), strings.Clone(value)) {
 				return
 			}
 		}
 	}
 }
 
-// Children ranges over the records of a table, deleted or not, whose link slot holds parent, in
-// order of id.
-func (v *View) Children(table, link schema.Slot, parent string) iter.Seq2[string, *lens.Record] {
-	if v.reader.links.native[table] == link && parent != "" {
-		return v.recordsUnder(table, childrenOf(link, parent), "")
-	}
-	ids := v.unindexedChildren(table, link, parent)
-	return func(yield func(string, *lens.Record) bool) {
-		for _, id := range ids {
-			if !yield(id, v.Record(table, id)) {
-				return
-			}
-		}
-	}
+// scan is Rows for whole keys. A key and its value are valid only until the next.
+func (v *View) scan(prefix, from string) iter.Seq2[string, string] {
+	return v.written.Over(v.rows.Scan(prefix, from), prefix, max(prefix, from))
 }
 
-// Next returns the number of the edit that a writer is to send next.
-func (v *View) Next(w Writer) uint64 {
-	for other, p := range v.writers(w.Author) {
-		if other == w {
-			return p.decided + 1
+// Digest hashes all that the space holds. Replicas with the same [View.Revision] have the same digest.
+func (v *View) Digest() uint64 {
+	hash := xxh3.New()
+	b := wire.AppendString(wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, v.head), v.end), v.rows.Loose), v.rows.Layout)
+	_, _ = hash.Write(b) // it never fails
+	for e := range v.Entries(0) {
+		b = e.Append(b[:0])
+		_, _ = hash.Write(b)
+	}
+	for kind := range store.Kinds {
+		if kind == store.KindLog { // replicas group its entries differently
+			continue
+		}
+		for key, value := range v.scan(string(rune(kind)), "") {
+			b = wire.AppendString(wire.AppendString(b[:0], key), value)
+			_, _ = hash.Write(b)
 		}
 	}
-	return 1
-}
-
-// writers ranges over the writers that an author has had in the space.
-func (v *View) writers(author string) iter.Seq2[Writer, progress] {
-	prefix := v.key(kindWriter)
-	return func(yield func(Writer, progress) bool) {
-		for k, stored := range v.reader.scan(prefix.clone().text(author), nil) {
-			var p progress
-			w, err := readWriter(string(k[len(prefix):]))
-			v.reader.fail(err)
-			v.reader.fail(decode(string(stored), p.read))
-			if !yield(w, p) {
-				return
-			}
-		}
-	}
-}
-
-// childIDs is Children without the records.
-func (v *View) childIDs(table, link schema.Slot, parent string) iter.Seq[string] {
-	if v.reader.links.native[table] == link {
-		return v.reader.indexedIDs(v.spaceKeys, childrenOf(link, parent), "")
-	}
-	return slices.Values(v.unindexedChildren(table, link, parent))
-}
-
-// unindexedChildren is for a link that has no index on disk. One scan serves all the parents that a read goes on to ask about.
-func (v *View) unindexedChildren(table, link schema.Slot, parent string) []string {
-	if v.unindexed[link] == nil {
-		byParent := map[string][]string{}
-		for id, record := range v.Scan(table, "") {
-			parent := strings.Clone(record.Text(link))
-			byParent[parent] = append(byParent[parent], strings.Clone(id))
-		}
-		if v.unindexed == nil {
-			v.unindexed = map[schema.Slot]map[string][]string{}
-		}
-		v.unindexed[link] = byParent
-	}
-	return v.unindexed[link][parent]
+	return hash.Sum64()
 }

@@ -1,7 +1,7 @@
 // The package for browsers and React Native: the core, with files. Nothing that it imports needs Node.
 
 import { keepFiles } from "./files/index.js";
-import { openWith, type open as openCore } from "./open.js";
+import { openWith, type open as openCore } from "./api/open.js";
 
 export * from "./core.js";
 

@@ -1,7 +1,7 @@
 // For React Native, which has no `online` event. The app passes in the platform's modules, so that
 // this package depends on none of them.
 
-import type { Database } from "./database.js";
+import type { Database } from "./api/database.js";
 
 interface Subscription {
   remove(): void;

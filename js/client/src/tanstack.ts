@@ -1,7 +1,7 @@
 // Lets TanStack DB query a collection, for joins, aggregates and search.
 
 import type { CollectionConfig } from "@tanstack/db";
-import type { Collection, CollectionTypes, FormValues, Frozen, Query } from "./types.js";
+import type { Collection, CollectionTypes, FormValues, Frozen, Query } from "./api/types.js";
 
 /**
  * Returns options for TanStack DB's `createCollection`. That collection mirrors the records that

@@ -7,7 +7,7 @@ import { expect, onTestFinished, test } from "vitest";
 import type { Conflict, Database } from "../src/index.js";
 import { memory } from "../src/storage/memory.js";
 import { startCluster } from "./support/cluster.js";
-import { launch, scratchDir, SPACE } from "./support/device.js";
+import { doom, launch, scratchDir, SPACE } from "./support/device.js";
 import { generate } from "./support/schemas.js";
 
 /** Starts a node with two versions, each given as its steps, and an app of each. */
@@ -213,7 +213,7 @@ test("an id that items of two records have reaches neither by itself", async () 
   ]);
 });
 
-test("an item does not move while an older app has more of it", async () => {
+test("an item moves with the fields that only an older app has", async () => {
   const { old, now, sync } = await pair(
     "{create: jobs, fields: {parts: {type: array, of: {name: string, note: string}}}}",
     "{remove: jobs.parts.note}, {extract: jobs.parts, into: parts, parent: job}",
@@ -221,9 +221,10 @@ test("an item does not move while an older app has more of it", async () => {
   await old.jobs.create({ id: "a", parts: [{ name: "bolt" }, { name: "seal", note: "Ordered" }] });
   await old.jobs.create({ id: "b" });
   await sync();
-  const [bolt, seal] = now.parts.list({ orderBy: "name" });
-  await expect(now.parts.update(seal.id, { job: "b" })).rejects.toThrow(/would lose/);
-  await now.parts.update(bolt.id, { job: "b" });
+  const [, seal] = now.parts.list({ orderBy: "name" });
+  await now.parts.update(seal.id, { job: "b" });
+  await sync();
+  expect(old.jobs.get("b")!.parts).toEqual([{ name: "seal", note: "Ordered" }]);
 });
 
 test("a form follows an item that has moved to another record", async () => {
@@ -239,7 +240,7 @@ test("a form follows an item that has moved to another record", async () => {
   expect(now.lines.list()).toEqual([{ id: "x", job: "b", text: "Corrected", note: "Moved" }]);
 });
 
-test("an item does not move if that would lose a value which the app cannot show", async () => {
+test("an item moves with the values that the app cannot show", async () => {
   const { old, now, sync } = await pair(
     `{create: jobs, fields: {parts: {type: array, of: {name: string, qty: string}}}},
      {extract: jobs.parts, into: parts, parent: job}`,
@@ -255,16 +256,11 @@ test("an item does not move if that would lose a value which the app cannot show
   expect(now.parts.untranslated("vague")).toMatchObject([
     { field: "qty", written: [{ value: "a few" }] },
   ]);
-  await expect(old.parts.update("found", { job: "b" })).rejects.toThrow(/would lose/);
-  await expect(now.parts.update("vague", { job: "b" })).rejects.toThrow(/would lose/);
-  await old.parts.update("plain", { job: "b" });
-  await now.parts.update("found", { job: "b" });
+  await old.parts.update("found", { job: "b" });
+  await now.parts.update("vague", { job: "b" });
   await sync();
-  expect(now.parts.list({ orderBy: "id" })).toMatchObject([
-    { job: "b", finding: "Cracked weld" },
-    { job: "b" },
-    { job: "a" },
-  ]);
+  expect(now.parts.get("found")).toMatchObject({ job: "b", finding: "Cracked weld" });
+  expect(old.parts.get("vague")).toMatchObject({ job: "b", qty: "a few" });
 });
 
 test("the loser of a race with a removal can bring back the item and its hidden field", async () => {
@@ -290,7 +286,7 @@ test("the loser of a race with a removal can bring back the item and its hidden 
   ]);
 });
 
-test("an item that may be another is a conflict, from which it can be brought back", async () => {
+test("an item that may be another is a conflict, whose values are omitted", async () => {
   const { v1, v2, old, now, sync } = await pair(
     "{create: jobs, fields: {parts: {type: array, of: {kind: string, size: int, note: string}}}}",
     "{add: jobs.parts.tested, type: bool, default: false}",
@@ -298,32 +294,29 @@ test("an item that may be another is a conflict, from which it can be brought ba
   const parts = [{ kind: "elbow", size: 4, note: "worn", tested: true }];
   await now.jobs.create({ id: "j", parts });
   await sync();
-  await old.jobs.update("j", { parts: [{ kind: "elbow", size: 9, note: "spare" }] });
+  await old.jobs.update("j", { parts: [{ kind: "elbow bend", size: 9, note: "spare" }] });
   await sync();
   expect([v1.conflicts, v2.conflicts]).toMatchObject([[{ outcome: "won" }], [{ outcome: "lost" }]]);
-  await v2.conflicts[0].keep("lost");
-  await sync();
-  expect(now.jobs.get("j")!.parts).toEqual(parts);
+  expect(v2.conflicts[0].lost.omitted).toBe(true);
+  expect(now.jobs.get("j")!.parts).toMatchObject([{ size: 9, tested: true }]);
 });
 
 test.each([
   ["that stays an array", "{add: jobs.notes, type: string}"],
   ["that becomes a list", "{alter: jobs.parts, type: list, key: sku}"],
 ])("an addition to an array %s leaves out an item that was rejected", async (_, second) => {
-  const { v1, v2, old, now, sync } = await pair(
+  const { v1, old, sync } = await pair(
     "{create: jobs, fields: {title: string, parts: {type: array, of: {sku: string}}}}",
     second,
   );
-  for (const id of ["j", "gone"]) await old.jobs.create({ id, parts: [{ sku: "seal" }] });
+  await old.jobs.create({ id: "j", parts: [{ sku: "seal" }] });
   await sync();
   v1.disconnect();
   await v1.transact(SPACE, ({ jobs }) => {
-    jobs.update("gone", { title: "Pump" });
+    doom(jobs);
     jobs.update("j", { parts: [{ sku: "seal" }, { sku: "rejected" }] });
   });
   await old.jobs.update("j", { parts: [...old.jobs.get("j")!.parts, { sku: "valve" }] });
-  await now.jobs.delete("gone");
-  await v2.synced();
   v1.connect();
   await sync();
   expect(v1.rejected).toHaveLength(1);
@@ -351,39 +344,45 @@ async function depot() {
   return { ana: v2, bo: v3, cy: v1, old, sync, parts };
 }
 
-test("an item that two people move ends where the later put it, and either can have it back", async () => {
+test("an item that two people move ends where the first put it, and the other can have it", async () => {
   const { ana, bo, sync, parts } = await depot();
   await ana.space(SPACE).parts.update("p", { job: "b" });
   await bo.space(SPACE).parts.update("p", { job: "c" });
   await sync(ana, bo);
-  expect(parts()).toEqual([["p", "c", 1]]);
-  expect([ana, bo].map((db) => db.conflicts.map((c) => c.outcome))).toEqual([["lost"], ["won"]]);
-  await ana.conflicts[0].keep("lost");
-  await sync(ana);
   expect(parts()).toEqual([["p", "b", 1]]);
+  expect([ana, bo].map((db) => db.conflicts.map((c) => c.outcome))).toEqual([[], ["lost"]]);
+  await bo.conflicts[0].keep("lost");
+  await sync(bo);
+  expect(parts()).toEqual([["p", "c", 1]]);
 });
 
 test.each([true, false])(
-  "an old app's change goes with a moved item (moved first: %s)",
+  "an old app's change goes with a moved item, or is kept there (moved first: %s)",
   async (first) => {
     const { ana, cy, old, sync, parts } = await depot();
     await ana.space(SPACE).parts.update("p", { job: "b" });
     await old.jobs.update("a", { parts: [{ name: "seal", size: 2 }] });
     await sync(first ? ana : cy);
+    expect(cy.conflicts).toHaveLength(Number(first));
+    await cy.conflicts[0]?.keep("lost");
+    await sync(cy);
     expect(parts()).toEqual([["p", "b", 2]]);
     expect([ana.conflicts, cy.conflicts]).toEqual([[], []]);
   },
 );
 
 test.each([true, false])(
-  "the later of a move and a delete stands (moved first: %s)",
+  "the first of a move and a delete stands, and the other can be kept (moved first: %s)",
   async (first) => {
     const { ana, bo, sync, parts } = await depot();
     await ana.space(SPACE).parts.update("p", { job: "b" });
     await bo.space(SPACE).parts.delete("p");
     await sync(first ? ana : bo);
+    expect(parts()).toEqual(first ? [["p", "b", 1]] : []);
+    const later = first ? bo : ana;
+    await later.conflicts[0].keep("lost");
+    await sync(later);
     expect(parts()).toEqual(first ? [] : [["p", "b", 1]]);
-    expect([ana.conflicts.length, bo.conflicts.length]).toEqual([1, 1]);
   },
 );
 
@@ -415,14 +414,13 @@ async function movedAndChanged() {
 }
 
 test.each(["a device", "a request with no base"])(
-  "the server and a device list once a clash of such an edit with %s",
+  "such an edit is no side of a clash over another item with %s",
   async (writer) => {
     const { ana, cy, parts, cluster } = await movedAndChanged();
     const [api, set] = [`${cluster.url}/v1/spaces/${SPACE}`, { parts: parts("cy", "new") }];
     ana.connect();
     await ana.synced();
     if (writer === "a device") {
-      // Without a change of order it would be plain that Ana has lost nothing, and she would not be named at all.
       await cy.space(SPACE).jobs.update("a", { parts: [...set.parts].reverse() });
       cy.connect();
       await cy.synced();
@@ -433,12 +431,8 @@ test.each(["a device", "a request with no base"])(
     }
     await ana.synced();
     const listed: Conflict[] = (await (await fetch(`${api}/conflicts?version=1`)).json()).conflicts;
-    const [{ won: last }, { won: own }] = [listed.at(-1)!, listed[0]];
-    const lostByAna = (all: readonly Conflict[]) =>
-      all
-        .filter(({ lost, won }) => won.position === last.position && lost.position === own.position)
-        .map(({ lost }) => (lost.value as { name: string }[]).map(({ name }) => name));
-    expect([lostByAna(listed), lostByAna(ana.conflicts)]).toEqual([[["seal"]], [["seal"]]]);
+    const lostByAna = listed.filter(({ lost }) => lost.author === ana.author);
+    expect([lostByAna, ana.conflicts.map(({ outcome }) => outcome)]).toEqual([[], ["won"]]);
   },
 );
 
@@ -487,7 +481,7 @@ test("an amendment repairs a moved item, and spares one that the new app measure
 });
 
 test.each(["a", "b"])(
-  "an amendment repairs an item whose move was parted by job %s leaving",
+  "an item whose move was parted by job %s leaving stays, and an amendment leaves it as it was",
   async (gone) => {
     const { v2, old, now, sync, amend, seal, cluster } = await mismeasured();
     v2.disconnect();
@@ -496,10 +490,11 @@ test.each(["a", "b"])(
     v2.connect();
     await sync();
     await amend(inCentimetres("10.0"));
-    const space = gone === "b" ? "other:crew" : SPACE;
+    expect(v2.rejected).toMatchObject([{ code: "parted" }]);
+    const space = gone === "a" ? "other:crew" : SPACE;
     const answer = await fetch(`${cluster.url}/v1/spaces/${space}/records/jobs?version=1`);
     const { records } = await answer.json();
-    expect(records.at(-1).parts).toContainEqual({ name: "seal", mm: 200 });
+    expect(records[0].parts).toContainEqual({ name: "seal", mm: 200 });
   },
 );
 
@@ -551,7 +546,6 @@ test("an edit on top of a pending one shows the same before it is saved as after
   await v1.synced();
   v1.disconnect();
   await old.jobs.update(shown, { code: "x" });
-  expect(old.jobs.get("j")!.code).toBe("ABC-x");
   const saved = old.jobs.update("j", { code: null });
   expect(old.jobs.get("j")!.code).toBe(null);
   await saved;
@@ -563,26 +557,21 @@ test("a write that takes a colleague's word, and also overwrites her text, is li
     "{create: jobs, fields: {address: string}}",
     `{split: jobs.address, into: [street, city], separator: ", ", rest: street}, {alter: jobs.street, merge: text}`,
   );
-  for (const id of ["j", "gone"]) await old.jobs.create({ id, address: "Elm Road, York" });
+  await old.jobs.create({ id: "j", address: "Elm Road, York" });
   await sync();
   const bo = await another(2);
   await bo.synced();
   for (const db of [v1, v2, bo]) db.disconnect();
-  const edits = [{ seq: 1, ops: [{ op: "delete", collection: "jobs", id: "gone" }] }];
   const api = `${cluster.url}/v1/spaces/${SPACE}`;
-  await fetch(`${api}/edits`, {
-    method: "POST",
-    body: JSON.stringify({ version: 1, writer: "office", edits }),
-  });
   await v1.transact(SPACE, ({ jobs }) => {
     jobs.update("j", { address: "Gate" });
-    jobs.update("gone", { address: "So this edit is rejected" });
+    doom(jobs);
   });
   await old.jobs.update("j", { address: "Oak Road Gate, Hull" });
   await now.jobs.update("j", { street: "Elm Lane Gate" });
   await bo.transact(SPACE, ({ jobs }) => {
     jobs.update("j", { street: "Elm Road Gate" });
-    jobs.update("gone", { street: "And so is this" });
+    doom(jobs);
   });
   await bo.space(SPACE).jobs.update("j", { street: "Ash Way" });
   for (const db of [v1, v2, bo, v2]) {
@@ -591,7 +580,7 @@ test("a write that takes a colleague's word, and also overwrites her text, is li
   }
   const reply = await fetch(`${api}/conflicts?version=2`);
   for (const conflicts of [v2.conflicts, (await reply.json()).conflicts as Conflict[]]) {
-    const lostToBo = conflicts.filter(({ won }) => won.value === "Ash Way");
-    expect(lostToBo.map(({ lost }) => lost.value)).toContain("Elm Lane Gate");
+    const lostToBo = conflicts.filter(({ won }) => won.author === bo.author);
+    expect(lostToBo.map(({ lost }) => lost.value).join()).toContain("Elm Lane Gate");
   }
 });

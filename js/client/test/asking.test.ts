@@ -10,9 +10,12 @@ test("a move is asked of the next node if one never answers", async () => {
       : Promise.resolve(Response.json({})),
   );
   const done = vi.fn();
-  void askToMove(["http://frozen", "http://sound"], "/move", "south:crew", async () => "").then(
-    done,
-  );
+  void askToMove(
+    ["http://frozen", "http://sound"],
+    "/move",
+    { to: "south:crew" },
+    async () => "",
+  ).then(done);
   await vi.advanceTimersByTimeAsync(60_000);
   expect(done).toHaveBeenCalled();
 });

@@ -216,7 +216,7 @@ describe("connecting", () => {
     await inspections.create({ title: "Bo's" });
     const line = await server.accept();
     expect([line.hello.token, line.runs.length]).toEqual([tokenFor("bo"), 1]);
-    expect(line.runs[0].launch).not.toBe(anas[0].launch);
+    expect(line.runs[0].writer).not.toBe(anas[0].writer);
 
     db.setToken(async () => tokenFor("ana"));
     expect((await server.accept()).runs).toEqual(anas);

@@ -5,10 +5,10 @@ import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
 import { memory } from "../src/storage/memory.js";
 import { shapeshift, startCluster } from "./support/cluster.js";
-import { launch, scratchDir, SPACE } from "./support/device.js";
+import { doom, launch, scratchDir, SPACE } from "./support/device.js";
 import { generate } from "./support/schemas.js";
 
-/** Starts Ana's device, and takes it offline. The job "j" has used 10, of at most 100, and "gone" has since been deleted. */
+/** Starts Ana's device, and takes it offline. The job "j" has used 10, of at most 100. */
 async function start() {
   const [dir, rules] = [scratchDir(), join(scratchDir(), "rules.yaml")];
   const step = "{create: jobs, fields: {used: {type: int, merge: sum}}}";
@@ -19,11 +19,9 @@ async function start() {
   await shapeshift("rules", "publish", rules, "--url", url);
   const options = { url, schema: generate(1, dir), storage: memory() };
   const [ana, bo] = [await launch(1, options), await launch(1, { ...options, storage: memory() })];
-  for (const id of ["j", "gone"]) await bo.jobs.create({ id, used: 10 });
+  await bo.jobs.create({ id: "j", used: 10 });
   for (const { db } of [bo, ana]) await db.synced();
   ana.db.disconnect();
-  await bo.jobs.delete("gone");
-  await bo.db.synced();
   return { ...ana, options };
 }
 
@@ -37,8 +35,8 @@ async function sidesAfterSync({ db }: Device) {
     .map(({ lost, won }) => [lost.value, won.value]);
 }
 
-async function mustKeep(ana: Device, figure: number, copies = 1) {
-  expect(await sidesAfterSync(ana)).toEqual(Array(copies).fill([figure, figure - 490]));
+async function mustKeep(ana: Device, figure: number) {
+  expect(await sidesAfterSync(ana)).toEqual([[figure, figure - 490]]);
   for (const conflict of ana.db.conflicts) await conflict.keep("lost");
   await ana.db.synced();
   expect([ana.jobs.get("j").used, ana.db.conflicts]).toEqual([figure, []]);
@@ -76,16 +74,18 @@ test.each([12, 10])("so is a correction to %i that is sent again after a restore
 
   const ana = await launch(1, { ...before.options, url: restored.url });
   await ana.db.synced();
-  await ana.db.resend();
-  await mustKeep(ana, used, 2); // the device still has the conflict from before the restore
+  await mustKeep(ana, used);
 });
 
-test.each([11, 4])("an addition of %i counts once on top of a rejected subtraction", async (by) => {
-  const ana = await start();
-  await ana.db.transact(SPACE, ({ jobs }) => {
-    jobs.update("gone", { used: 11 });
-    jobs.update("j", { used: -1 });
-  });
-  await ana.jobs.update("j", (job) => void (job.used += by));
-  expect([await sidesAfterSync(ana), ana.jobs.get("j").used]).toEqual([[], 10 + by]);
-});
+test.each([11, 4])(
+  "an increment of %i counts once on top of a rejected subtraction",
+  async (by) => {
+    const ana = await start();
+    await ana.db.transact(SPACE, ({ jobs }) => {
+      doom(jobs);
+      jobs.update("j", { used: -1 });
+    });
+    await ana.jobs.increment("j", "used", by);
+    expect([await sidesAfterSync(ana), ana.jobs.get("j").used]).toEqual([[], 10 + by]);
+  },
+);

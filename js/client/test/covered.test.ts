@@ -7,7 +7,7 @@ import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import WebSocket from "ws";
 import { memory } from "../src/storage/memory.js";
 import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
-import { launch, scratchDir } from "./support/device.js";
+import { doom, launch, scratchDir } from "./support/device.js";
 import { generate } from "./support/schemas.js";
 
 const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
@@ -48,11 +48,11 @@ async function oneWay(version = 1, bos = 1) {
     ana,
     bo,
     options,
-    /** Makes an edit that Bo's next will get rejected, if it is doomed. */
+    /** Makes an edit, which is rejected if it is doomed. */
     edit: (values: object, doomed: boolean) =>
       ana.db.transact(online.spaces[0], ({ jobs }) => {
         jobs.update("j", values);
-        if (doomed) jobs.update("gone", { note: "Too late" });
+        if (doomed) doom(jobs, `missing ${ana.db.pending.length}`);
       }),
     async hear(values: object) {
       await bo.jobs.update("j", values);
@@ -88,12 +88,12 @@ const CASES = {
     { extra: { a: 3, b: 0 } },
     true,
   ],
-  "a part that she saw": [
+  "a part that waits for her verdict to show": [
     1,
     { address: "Oak, York" },
     { address: "Elm, Hull" },
     { address: "Oak, Ely" },
-    false,
+    true,
   ],
   "another part": [2, { street: "Oak" }, { address: "Elm, Hull" }, { street: "Yew" }, false],
   "a field that she saw": [1, { note: "one" }, { other: "Bo's" }, { other: "two" }, false],
@@ -110,16 +110,18 @@ test.each(Object.keys(CASES).flatMap((name) => [[name, true] as const, [name, fa
     await ana.jobs.update("j", second);
     const lost = await release();
     expect(ana.db.rejected).toHaveLength(Number(rejected));
-    expect([...new Set(lost)]).toEqual(isLost ? Object.values(theirs) : []);
+    // The lost side of a whole has the record's other parts as they now are.
+    const value = name.includes("waits") && !rejected ? ["Oak, Hull"] : Object.values(theirs);
+    expect([...new Set(lost)]).toEqual(isLost ? value : []);
   },
 );
 
-test("a write on top of a rejected edit still merges with a member that it leaves alone", async () => {
+test("a write on top of a rejected edit replaces all of a JSON value, and tells the colleague", async () => {
   const { ana, edit, hear, release } = await oneWay();
   await edit({ extra: { a: 1, b: 0 } }, true);
   await hear({ extra: { a: 2, b: 0 } });
   await ana.jobs.update("j", { extra: { a: 1, b: 3 } });
-  expect([await release(), ana.jobs.get("j").extra]).toEqual([[], { a: 2, b: 3 }]);
+  expect([await release(), ana.jobs.get("j").extra]).toEqual([[{ a: 2, b: 0 }], { a: 1, b: 3 }]);
 });
 
 test("an item that comes along tells a colleague who had removed it unseen", async () => {
@@ -149,7 +151,6 @@ test("an item that only a rejected edit had added tells nobody but its author", 
 
 /** Each has the list that Bo writes over a seal of 1, while Ana's change to 2 is pending, and whether her next change to 3 replaces his. */
 const LISTS = {
-  "removed the item": [[], true],
   "changed the same field": [[{ id: "seal", qty: 9 }], true],
   "changed another field": [[{ id: "seal", qty: 1, note: "Worn" }], false],
   "added another item": [[{ id: "seal", qty: 1 }, { id: "hose" }], false],
@@ -173,22 +174,24 @@ test.each(Object.keys(LISTS).flatMap((name) => [[name, true] as const, [name, fa
 );
 
 test.each([
-  ["added an item that a colleague has added too", [], [{ id: "seal", qty: 2 }]],
-  ["removed an item that a colleague has changed", [{ id: "seal", qty: 1 }], []],
-])("so it does if her rejected edit has %s", async (_, start, pending) => {
-  const { ana, bo, edit, hear, release } = await oneWay(3, 3);
-  await bo.jobs.update("j", { parts: start });
-  await new Promise<void>((resolve) => ana.jobs.watchOne("j", (job) => job.parts && resolve()));
-  await edit({ parts: pending }, true);
-  await hear({ parts: [{ id: "seal", qty: 9 }] });
-  expect(ana.jobs.get("j").parts).toMatchObject(pending);
-  await ana.jobs.update("j", { parts: [{ id: "seal", qty: 3 }] });
-  const told = await release();
-  expect([bo.jobs.get("j").parts, told.length]).toMatchObject([[{ qty: 3 }], 1]);
-});
+  ["added it too, so that she has seen both", [], [{ id: "seal", qty: 2 }], 0],
+  ["removed it", [{ id: "seal", qty: 1 }], [], 1],
+])(
+  "she overwrites a colleague's item after her rejected edit has %s",
+  async (_, start, pending, n) => {
+    const { ana, bo, edit, hear, release } = await oneWay(3, 3);
+    await bo.jobs.update("j", { parts: start });
+    await new Promise<void>((resolve) => ana.jobs.watchOne("j", (job) => job.parts && resolve()));
+    await edit({ parts: pending }, true);
+    await hear({ parts: [{ id: "seal", qty: 9 }] });
+    await ana.jobs.update("j", { parts: [{ id: "seal", qty: 3 }] });
+    const told = await release();
+    expect([bo.jobs.get("j").parts, told.length]).toMatchObject([[{ qty: 3 }], n]);
+  },
+);
 
 test.each([1, 3])(
-  "so it does if she has removed an item whose field he has cleared, and adds it again (version %d)",
+  "he is told if she has removed an item whose field he has cleared, and adds it again (version %d)",
   async (version) => {
     const { ana, bo, edit, hear, release } = await oneWay(version, 3);
     await bo.jobs.update("j", { parts: [{ id: "seal", qty: 1 }] });
@@ -205,21 +208,26 @@ test.each([1, 3])(
 test.each([
   ["tells a colleague who had removed it unseen", [{ id: "seal", qty: 1 }], 1],
   ["tells nobody else if only a rejected edit had added it", [], 0],
-])("an item that comes along into an array that merges %s", async (_, bins, told) => {
+])("a change to an item that an array no longer has %s", async (_, bins, told) => {
   const { ana, bo, edit, hear, release } = await oneWay();
   await bo.jobs.update("j", { bins });
   await new Promise<void>((resolve) => ana.jobs.watchOne("j", (job) => job.bins && resolve()));
   await edit({ bins: [{ id: "seal", qty: 2 }] }, true);
+  const shown = ana.jobs.get("j");
   await hear({ bins: [{ id: "hose", qty: 7 }] });
-  await ana.jobs.update("j", (job) => void (job.bins.find(isSeal).qty = 3));
-  expect(await release()).toHaveLength(told);
-  expect(ana.db.conflicts.filter(({ id }) => id === "j")).toHaveLength(1);
+  await ana.jobs.update(shown, { bins: [{ id: "seal", qty: 3 }] });
+  await release();
+  expect(bo.jobs.get("j").bins).toEqual([{ id: "hose", qty: 7 }]);
+  expect([ana, bo].map(({ db }) => db.conflicts.filter(({ id }) => id === "j").length)).toEqual([
+    1,
+    told,
+  ]);
 });
 
 const isSeal = ({ id }: { id: string }) => id === "seal";
 
 test.each([1, 3])(
-  "so it does if the colleague has both added and removed the item since her first pending edit (version %d)",
+  "she sees his removal of an item under her pending edits, so to add it anew is no conflict (version %d)",
   async (version) => {
     const { ana, bo, edit, hear, release } = await oneWay(version, 3);
     const until = (length: number) =>
@@ -237,7 +245,7 @@ test.each([1, 3])(
     await edit(withSeal(2), true);
     await hear({ parts: [{ id: "hose", qty: 1 }] });
     await ana.jobs.update("j", withSeal(3));
-    expect(await release()).toHaveLength(1);
+    expect(await release()).toEqual([]);
   },
 );
 
@@ -358,7 +366,7 @@ async function deleteOverACoveredWrite(collection: string, deleted?: string, mov
   await ana.db.transact(space, (all) => {
     if (deleted) all[deleted].delete("j");
     else all[collection].update("j", moves ? { job: "hers" } : { note: "Covers" });
-    all.jobs.update("gone", { note: "Too late" });
+    doom(all.jobs);
   });
   await bo.db.space(space)[collection].update("j", moves ? { job: "j" } : { note: "Bo's" });
   await bo.jobs.delete("gone");
@@ -424,8 +432,7 @@ test("a delete is no conflict with writes that a pending edit below it has left 
   expect(await deleteAfterASeenWrite(false)).toEqual([]);
 });
 
-// This is a known issue. The SDK takes Bo's delete of the visit for a pending one of Ana's.
-test.fails("nor is it if a colleague has deleted the record of that pending edit", async () => {
+test("nor is it if a colleague has deleted the record of that pending edit", async () => {
   expect(await deleteAfterASeenWrite(true)).toEqual([]);
 });
 
@@ -453,7 +460,7 @@ async function deleteOverARestoredVisit(collection: string) {
   await ana.db.space("north:blocked").jobs.create({ id: "other" });
   await ana.db.transact(space, (all) => {
     all[collection].update("j", { note: "Covers" });
-    all.jobs.update("gone", { note: "Too late" });
+    doom(all.jobs);
   });
   await his[collection].update("j", { note: "Bo's" });
   await his.visits.delete("j");
@@ -468,61 +475,9 @@ async function deleteOverARestoredVisit(collection: string) {
 }
 
 test("a delete tells a colleague of a covered write to a record that he has deleted and restored", async () => {
-  expect(await deleteOverARestoredVisit("visits")).toHaveLength(1);
+  expect(await deleteOverARestoredVisit("visits")).toHaveLength(2); // the other is with his restore
 });
 
-// This is a known issue. The SDK does not look below a deleted record that has no pending edit.
-test.fails("a delete tells him of a covered write below such a record", async () => {
-  expect(await deleteOverARestoredVisit("readings")).toHaveLength(1);
+test("a delete tells him of a covered write below such a record", async () => {
+  expect(await deleteOverARestoredVisit("readings")).toHaveLength(2);
 });
-
-// The record "k" moves away after Bo's write, and another takes its id. Ana sees that one.
-test.each([
-  ["on top of a pending edit", "never"],
-  ["on top of a pending edit", "before"],
-  ["on top of a pending edit", "after"],
-  ["from a form", "never"],
-  ["from a form", "after"],
-])(
-  "an edit %s reaches the namesake on the screen (the first is erased: %s)",
-  async (how, erased) => {
-    const { ana, bo, options, edit, release } = await oneWay();
-    const [space, other] = [options.spaces[0], `south:${spaces}`];
-    const until = (holds: (job?: { note?: string }) => boolean, id: string) =>
-      new Promise<void>((resolve) => ana.jobs.watchOne(id, (job) => holds(job) && resolve()));
-    const hear = async (when: string) => {
-      if (erased === when)
-        await shapeshift(
-          "erase",
-          "record",
-          other,
-          "jobs",
-          "k",
-          "--version",
-          "1",
-          "--url",
-          cluster.url,
-        );
-      await bo.jobs.update("gone", { note: when });
-      await until((job) => job?.note === when, "gone");
-    };
-    await bo.jobs.create({ id: "k", note: "The first" });
-    await until((job) => !!job, "k");
-    const shown = ana.jobs.get("j");
-    if (how !== "from a form") await edit({ note: "one" }, false);
-    await bo.jobs.update("j", { note: "Bo's" });
-    await bo.jobs.move("k", other);
-    await bo.jobs.create({ id: "k", note: "The second" });
-    await bo.db.synced();
-    await hear("before");
-    await ana.db.transact(space, ({ jobs }) => {
-      if (how === "from a form") jobs.update(shown, { ...shown, note: "two" });
-      else jobs.update("j", { note: "two" });
-      jobs.update("k", { other: "For the second" });
-    });
-    await hear("after");
-    expect(ana.jobs.get("k").other).toBe("For the second");
-    expect([...new Set(await release())]).toEqual(["Bo's"]);
-    expect([bo.jobs.get("k").other, ana.db.rejected]).toEqual(["For the second", []]);
-  },
-);

@@ -5,7 +5,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { startCluster, type Cluster } from "./support/cluster.js";
-import { launch } from "./support/device.js";
+import { doom, launch } from "./support/device.js";
 import { generate } from "./support/schemas.js";
 
 const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
@@ -39,7 +39,7 @@ test.each([
   await ana.jobs.create({ id: "j", [field]: [elbow, hose] });
   for (const { db } of [ana, cy]) await db.synced();
   cy.db.disconnect();
-  await cy.jobs.update("j", { [field]: [{ kind: "elbow", note: "spare", size: 9 }, hose] });
+  await cy.jobs.update("j", { [field]: [{ kind: "elbow bend", note: "spare", size: 9 }, hose] });
   await ana.jobs.update("j", (job) => void (job[field][1].note = "split"));
   await ana.db.synced();
   cy.db.connect();
@@ -53,8 +53,8 @@ test.each([
 
 const SAW = { kind: "saw", note: "new" };
 
-/** Ana's addition is rejected, and her change brings the item along. Only her device can prove that the two are one item. */
-async function broughtAlong(
+/** Ana's addition is rejected, so her change to the item waits as a conflict until the item arrives. */
+async function changedAfterRejection(
   space: string,
   version: number,
   [start, added, changed]: object[][] = [[], [SAW]],
@@ -62,53 +62,52 @@ async function broughtAlong(
   const device = (version: number) =>
     launch(version, { url: cluster.url, spaces: [space], schema: generate(version, dir) });
   const [ana, bo] = [await device(version), await device(2)];
-  for (const id of ["j", "gone"]) await bo.jobs.create({ id, tools: start });
+  await bo.jobs.create({ id: "j", tools: start });
   for (const { db } of [bo, ana]) await db.synced();
   ana.db.disconnect();
   await ana.db.transact(space, ({ jobs }) => {
-    jobs.update("gone", { parts: [] });
+    doom(jobs);
     jobs.update("j", { tools: added });
   });
   await ana.jobs.update(
     "j",
     changed ? { tools: changed } : (job) => void (job.tools[0].note = "worn"),
   );
-  const { verdict } = await bo.jobs.delete("gone");
-  await verdict;
   ana.db.connect();
   await ana.db.synced();
-  for (const conflict of ana.db.conflicts) await conflict.dismiss();
   return ana;
 }
 
 test.each([1, 2])(
   "an app of version %d retries an addition, and has its item once",
   async (version) => {
-    const ana = await broughtAlong(`north:retried-${version}`, version);
-    await ana.jobs.restore("gone");
+    const ana = await changedAfterRejection(`north:retried-${version}`, version);
+    await ana.jobs.create({ id: "missing" });
     await ana.db.rejected[0].retry();
     await ana.db.synced();
     expect([ana.jobs.get("j").tools, ana.db.rejected]).toMatchObject([[{ note: "worn" }], []]);
   },
 );
 
-async function applyAsAdmin(space: string) {
+async function applyAsAdmin({ db, jobs }: Awaited<ReturnType<typeof launch>>) {
+  const [space] = db.spaces;
+  await (
+    await jobs.create({ id: "missing" })
+  ).verdict;
   const rejections = `${cluster.url}/v1/admin/spaces/${space}/rejections`;
   const [{ position }] = (await (await fetch(rejections.replace("admin/", ""))).json()).rejections;
-  const body = JSON.stringify({ restore: true });
+  const body = "{}";
   expect((await fetch(`${rejections}/${position}/apply`, { method: "POST", body })).ok).toBe(true);
 }
 
 test.each([1, 2])(
-  "an addition that an admin applies is a conflict if its item is there already (version %d)",
+  "an addition that an admin applies gets the change that waited for it (version %d)",
   async (version) => {
     const space = `north:applied-${version}`;
-    const ana = await broughtAlong(space, version);
-    await applyAsAdmin(space);
+    const ana = await changedAfterRejection(space, version);
+    await applyAsAdmin(ana);
     await ana.db.synced();
-    const told = ana.db.conflicts.filter(({ id }) => id === "j");
-    expect([ana.jobs.get("j").tools.length, told.length]).toEqual([2, 1]);
-    await told[0].keep("lost");
+    expect(ana.db.conflicts.filter(({ id }) => id === "j")).toEqual([]);
     expect(ana.jobs.get("j").tools).toMatchObject([{ note: "worn" }]);
   },
 );
@@ -121,19 +120,19 @@ test.each([
   ["left an equal item alone", "equal", [[], [SAW, SAW], [WORN, SAW]]],
   ["left an equal item before it", "second", [[], [SAW, SAW], [SAW, WORN]]],
 ])("an old app's retry adds no item twice if its change has %s", async (_, name, lists) => {
-  const ana = await broughtAlong(`north:retried-${name}`, 1, lists);
-  await ana.jobs.restore("gone");
+  const ana = await changedAfterRejection(`north:retried-${name}`, 1, lists);
+  await ana.jobs.create({ id: "missing" });
   await ana.db.rejected[0].retry();
   await ana.db.synced();
   expect(ana.jobs.get("j").tools).toHaveLength(lists[2].length);
 });
 
-test("an old app's addition that an admin applies is a conflict if it replaced an item", async () => {
+test("an old app's addition that an admin applies gets its change although it replaced an item", async () => {
   const space = "north:applied-instead";
-  const ana = await broughtAlong(space, 1, [[HOSE], [SAW], [WORN]]);
-  await applyAsAdmin(space);
+  const ana = await changedAfterRejection(space, 1, [[HOSE], [SAW], [WORN]]);
+  await applyAsAdmin(ana);
   await ana.db.synced();
-  expect(ana.db.conflicts.filter(({ id }) => id === "j")).toHaveLength(1);
+  expect(ana.jobs.get("j").tools).toEqual([WORN]);
 });
 
 test.each([

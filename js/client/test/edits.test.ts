@@ -3,11 +3,10 @@
 import fc from "fast-check";
 import { describe, expect, test } from "vitest";
 import type { Database, Storage } from "../src/index.js";
-import { CREATE, UPDATE } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
 import { backUp, intercept, launch, SPACE } from "./support/device.js";
 import { jobs as jobsSchema } from "./support/schemas.js";
-import { change, op, scripted } from "./support/script.js";
+import { CREATE, UPDATE, change, op, scripted } from "./support/script.js";
 
 const lastOps = (db: Database) => db.pending.at(-1)!.ops;
 
@@ -44,14 +43,13 @@ describe("fields", () => {
     expect(newer.inspections.get("a").status).toBe("escalated");
   });
 
-  test("the same value is written again over a pending write, but only if assigned", async () => {
+  test("the value on show is not written again, even over a pending write", async () => {
     const { db, inspections } = await launch(1);
     await inspections.create({ id: "a", title: "Valve", notes: "Loose" });
     await inspections.update("a", (draft) => void (draft.notes = "Loose"));
-    expect(lastOps(db)[0].set).toEqual({ notes: "Loose" });
     const nothing = await inspections.update("a", (draft) => void (draft.fax = null));
     expect(await nothing.verdict).toEqual({ status: "applied" });
-    expect(db.pending).toHaveLength(2);
+    expect(db.pending).toHaveLength(1);
   });
 
   test("a stand-in zero is written when assigned; a failed lens shows what was written", async () => {

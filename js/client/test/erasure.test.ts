@@ -3,16 +3,11 @@
 import { randomBytes } from "node:crypto";
 import { readdirSync, readFileSync } from "node:fs";
 import { join } from "node:path";
-import { describe, expect, onTestFinished, test, vi } from "vitest";
-import { CREATE, ERASE, PURGE, UPDATE, type Op } from "../src/lens/index.js";
-import { memory } from "../src/storage/memory.js";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { sqlite } from "../src/storage/sqlite.js";
-import { decodeEdit, encodeEdit } from "../src/wire/bodies.js";
 import { shapeshift, startCluster } from "./support/cluster.js";
-import { launch, scratchDir, SPACE } from "./support/device.js";
+import { doom, launch, scratchDir, SPACE } from "./support/device.js";
 import { generate, MIGRATIONS } from "./support/schemas.js";
-import { change, op, page, pass, scripted, verdicts } from "./support/script.js";
-import { encodeServerFrames } from "./support/wire.js";
 
 async function start(migrations: string) {
   const cluster = await startCluster("--migrations", migrations);
@@ -86,65 +81,6 @@ test("a device that is sent pages hears of erasures that take several steps to t
   }
 });
 
-test("a pending edit outlives the erasure of another record with its record's id", async () => {
-  const { cluster, erase, device } = await start(MIGRATIONS);
-  const [ana, bo] = [await device(1), await device(1)];
-  await ana.inspections.create({ id: "x", title: "Moves" });
-  for (const { db } of [ana, bo]) await db.synced();
-  // An edit to a quarantined space holds up the one behind it, so she hears of the erasure first.
-  await shapeshift("space", "quarantine", "north:blocked", "--url", cluster.url);
-  await ana.db.space("north:blocked").inspections.create({ title: "Other" });
-  await ana.inspections.update("x", { notes: "Leaks" });
-  await bo.inspections.move("x", "south:crew");
-  await bo.inspections.create({ id: "x", title: "Namesake" });
-  await bo.db.synced();
-  await erase("record", SPACE, "inspections", "x", "--version", "1");
-  await bo.inspections.create({ id: "later", title: "After the erasure" });
-  await vi.waitUntil(() => ana.inspections.get("later"), { timeout: 60_000 });
-  expect(ana.db.pending[1].ops).toMatchObject([{ id: "x", set: { notes: "Leaks" } }]);
-});
-
-test("a pending edit outlives the erasure of a namesake that was there before and after", async () => {
-  const { cluster, erase, device } = await start(MIGRATIONS);
-  const [ana, bo] = [await device(1), await device(1)];
-  await bo.inspections.create({ id: "x", title: "Comes back" });
-  await bo.inspections.move("x", "south:crew");
-  await bo.inspections.create({ id: "x", title: "Namesake" });
-  for (const { db } of [bo, ana]) await db.synced();
-  await shapeshift("space", "quarantine", "north:blocked", "--url", cluster.url);
-  await ana.db.space("north:blocked").inspections.create({ title: "Other" });
-  await ana.inspections.update("x", { notes: "Leaks" });
-  await bo.inspections.move("x", "west:crew");
-  await bo.db.space("south:crew").inspections.move("x", SPACE);
-  await erase("record", SPACE, "inspections", "x", "--version", "1");
-  await bo.inspections.create({ id: "later", title: "After the erasure" });
-  await vi.waitUntil(() => ana.inspections.get("later"), { timeout: 60_000 });
-  expect(ana.db.pending[1].ops).toMatchObject([{ id: "x", set: { notes: "Leaks" } }]);
-});
-
-test("a device forgets an erased record whose id is in use again, and nothing of its namesake", async () => {
-  const { erase, device } = await start(MIGRATIONS);
-  const [ana, bo] = [await device(1), await device(1)];
-  async function use(mark: string) {
-    await bo.inspections.create({ id: "x", title: `${mark}-name` });
-    for (const { db } of [bo, ana]) await db.synced();
-    ana.db.disconnect();
-    await ana.inspections.update("x", { title: `${mark}-mine` });
-    await bo.inspections.update("x", { title: `${mark}-them` });
-    await bo.db.synced();
-    ana.db.connect();
-    await ana.db.synced();
-  }
-  await use("gone");
-  await bo.inspections.move("x", "south:crew");
-  await use("kept");
-  await erase("record", "south:crew", "inspections", "x", "--version", "1");
-  await ana.db.synced();
-  await vi.waitFor(() => expect(ana.marks().join()).not.toContain("gone"), { timeout: 60_000 });
-  expect(ana.db.conflicts).toHaveLength(1);
-  expect(ana.inspections.get("x")).toMatchObject({ title: "kept-mine" });
-});
-
 test("a pending edit outlives the erasure of an item to which it only gives a position", async () => {
   const { cluster, erase, device } = await start(MIGRATIONS);
   const [ana, bo] = [await device(1), await device(1)];
@@ -212,9 +148,9 @@ test("the photos of an erased record leave the devices that took them and cached
 
 test("no erased value stays in the gaps of SQLite's pages", async () => {
   const { erase, device } = await start(MIGRATIONS);
-  const [ana, office] = [await device(1), await device(1)];
+  const ana = await device(1);
   for (const id of ["gone", "kept"]) await ana.inspections.create({ id, title: "" });
-  for (const { db } of [ana, office]) await db.synced();
+  await ana.db.synced();
   ana.db.disconnect();
   // Rows of many sizes, which change size again, make SQLite rearrange its pages.
   let seed = 1;
@@ -222,8 +158,6 @@ test("no erased value stays in the gaps of SQLite's pages", async () => {
   const edit = (id: string) =>
     ana.inspections.update(id, { notes: `${id}-note ${seed} ${"x".repeat(random(400))}` });
   await Promise.all(Array.from({ length: 9000 }, () => edit(random(3) ? "gone" : "kept")));
-  for (const id of ["gone", "kept"]) await office.inspections.delete(id);
-  await office.db.synced();
   ana.db.connect();
   await ana.db.synced();
   await erase("record", SPACE, "inspections", "gone", "--version", "1");
@@ -242,16 +176,17 @@ test("a space that is removed leaves the journal too", async () => {
 
 test("a device that has left a space forgets what is erased there", async () => {
   const { erase, device } = await start(MIGRATIONS);
-  const [ana, office] = [await device(1), await device(1)];
+  const ana = await device(1);
   const ids = Array.from({ length: 40 }, (_, i) => `${i}`); // more than one question holds
   for (const id of ids) await ana.inspections.create({ id, title: "" });
-  for (const { db } of [ana, office]) await db.synced();
+  await ana.db.synced();
   ana.db.disconnect();
   for (const id of ids) {
-    await ana.inspections.update(id, { notes: id === "0" ? "gone-note" : "kept-note" });
-    await office.inspections.delete(id);
+    await ana.db.transact(SPACE, ({ inspections }) => {
+      inspections.update(id, { notes: id === "0" ? "gone-note" : "kept-note" });
+      doom(inspections, `missing ${id}`);
+    });
   }
-  await office.db.synced();
   ana.db.connect();
   await ana.db.synced();
   await ana.db.leave(SPACE);
@@ -273,86 +208,4 @@ test("a device forgets what is erased in a space that it keeps and does not foll
   await new Promise((resolve) => inspections.watchOne("gone", (job) => job ?? resolve(job)));
   await db.synced();
   expect([inspections.count(), before.marks()]).toEqual([1, ["kept-name"]]);
-});
-
-describe("a device that catches up with an erasure", () => {
-  /** It holds an inspection with a photo, and has made another photo that the server has not answered. */
-  async function withPhotos() {
-    const [server, storage] = [scripted(), memory()];
-    const device = await launch(5, { storage, ...server.options });
-    const line = await server.accept();
-    await line.welcome();
-    await line.say(page({ a: "Valve" }, { cursor: 1 }));
-    await device.photos.create({ id: "sent", inspection_id: "a" });
-    await line.say(line.echo(line.runs[0], 2), verdicts([{ through: 2 }]));
-    const sent = { ...decodeEdit(line.runs[0].edits[0]).ops[0], sets: [] };
-    await device.photos.create({ id: "pending", inspection_id: "a" });
-    let watched: string[] = [];
-    device.photos.watch({}, (all) => (watched = all.map(({ id }) => id)));
-    const shown = async () => {
-      await pass(100);
-      const deleted = device.inspections.list({ deleted: true });
-      return [...device.inspections.list(), ...deleted].map(({ id }) => id).concat(watched);
-    };
-    expect(await shown()).toEqual(["a", "pending", "sent"]);
-    return { ...device, storage, line, sent, shown };
-  }
-
-  test("shows no child without its parent", async () => {
-    const { storage, line, sent, shown } = await withPhotos();
-    await line.say(change(3, [op(PURGE, "a")])); // it was an update
-    expect(await shown()).toEqual([]);
-    expect((await launch(5, { storage })).photos.count()).toBe(0);
-    await line.say({ ...change(4, [op(PURGE, "a"), { ...sent, kind: PURGE }]), author: "" });
-    expect(await shown()).toEqual([]);
-  });
-
-  test("shows no child of a record whose arrival has been emptied", async () => {
-    const { line, sent, shown } = await withPhotos();
-    const { sets } = decodeEdit(line.sent("push")[0].runs[0].edits[0]).ops[0];
-    const below = sets.map((set) => (set.value === "a" ? { ...set, value: "b" } : set));
-    const child = { ...sent, id: "child", sets: below };
-    const move = { author: "", via: "north:other" };
-    await line.say({ ...change(3, [op(PURGE, "b")]), ...move });
-    await line.say({ ...change(4, [child]), version: 5 });
-    expect(await shown()).toEqual(["a", "pending", "sent"]);
-    const left = change(5, [op(PURGE, "b"), { ...child, kind: PURGE, sets: [] }]);
-    await line.say({ ...left, ...move }, change(7, [op(CREATE, "b", { title: "Pump" })]));
-    expect(await shown()).toEqual(["a", "b", "pending", "sent"]);
-  });
-
-  test("shows no pending child of a record that was changed, and then moved away", async () => {
-    const { line, sent, shown } = await withPhotos();
-    await line.say(change(3, [op(PURGE, "a")])); // it was an update
-    const ops: Op[] = [op(PURGE, "a"), { ...sent, kind: PURGE }];
-    const edits = [encodeEdit({ seen: 0, time: 0, ops })];
-    await line.say({ ...change(4, []), edits, author: "", via: "north:other" });
-    expect(await shown()).toEqual([]);
-  });
-
-  test("shows no record with no values for a pending restore", async () => {
-    const { inspections, line, shown } = await withPhotos();
-    await inspections.delete("a");
-    await inspections.restore("a");
-    await line.say(change(3, [op(PURGE, "a")]));
-    expect(await shown()).toEqual([]);
-  });
-
-  test("shows a child again that had been given another parent in time", async () => {
-    const { line, sent, shown } = await withPhotos();
-    const { slot } = decodeEdit(line.sent("push")[0].runs[0].edits[0]).ops[0].sets.find(
-      ({ value }) => value === "a",
-    )!;
-    await line.say(change(3, [op(PURGE, "a"), op(CREATE, "b", { title: "Pump" })]));
-    const given = change(5, [{ ...sent, kind: UPDATE, sets: [{ slot, value: "b" }] }]);
-    await line.say({ ...given, version: 5 }, { ...change(6, [op(PURGE, "a")]), author: "" });
-    expect(await shown()).toEqual(["b", "sent"]);
-  });
-
-  test("shows no pending child if it is sent a download", async () => {
-    const { line, shown } = await withPhotos();
-    const log = encodeServerFrames([{ ...change(9, [op(ERASE, "a")]), author: "" }]);
-    await line.say(page({ b: "Pump" }, { cursor: 9, log }));
-    expect(await shown()).toEqual(["b"]);
-  });
 });

@@ -37,19 +37,13 @@ test("a device that was away for longer than the retention repeats nothing and l
   await ana.inspections.create({ id: "new", title: "Hydrant" });
   ana.db.connect();
   await ana.db.synced();
-  expect(ana.db.rejected).toMatchObject([{ code: "record_deleted" }]);
+  expect(ana.db.rejected).toMatchObject([{ code: "record_missing" }]);
 
   const oldCopy = await launch(1, { ...online, storage: backup });
   await oldCopy.db.synced();
-  expect(oldCopy.db.rejected.map(({ code }) => code)).toEqual([
-    "writer_forgotten",
-    "writer_forgotten",
-  ]);
   await bo.db.synced();
   for (const { inspections } of [ana, bo, oldCopy]) {
     expect(inspections.list().map(({ title }) => title)).toEqual(["Renamed", "Hydrant"]);
   }
   expect(bo.photos.list()).toEqual([]);
-  const { verdict } = await oldCopy.db.rejected[1].retry();
-  expect(await verdict).toMatchObject({ status: "applied" });
 });

@@ -17,7 +17,7 @@ import { memory } from "../src/storage/memory.js";
 import { sqlite } from "../src/storage/sqlite.js";
 import type { Store } from "../src/store/store.js";
 import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
-import { launch, scratchDir } from "./support/device.js";
+import { doom, launch, scratchDir } from "./support/device.js";
 import { quota } from "./support/quota.js";
 import { through } from "./support/link.js";
 import { pass, scripted, verdicts } from "./support/script.js";
@@ -128,11 +128,11 @@ test("a file goes with a rejected edit, and with a reference that is copied to a
   await ana.db.synced();
   await bo.db.synced();
   ana.db.disconnect();
-  await (
-    await bo.jobs.delete("a")
-  ).verdict;
   const ref = await ana.db.files.add(taken);
-  const edit = await ana.jobs.update("a", { photo: ref });
+  const edit = await ana.db.transact(here, ({ jobs }) => {
+    jobs.update("a", { photo: ref });
+    doom(jobs);
+  });
   ana.db.connect();
   expect(await edit.verdict).toMatchObject({ status: "rejected" });
   await ana.db.files.uploaded();
@@ -268,10 +268,7 @@ test("a photo crosses a link that keeps dropping, both ways, through every node"
 }, 300_000);
 
 test("photos outlive a rollback, and a restore from a backup that lacks one", async () => {
-  const [former, restored] = await Promise.all([
-    startCluster("--migrations", MEDIA),
-    startCluster(),
-  ]);
+  const [former, restored] = [await startCluster("--migrations", MEDIA), await startCluster()];
   onTestFinished(async () => void (await Promise.all([former.stop(), restored.stop()])));
   const [spaces, storage, backup] = [[newSpace()], memory(), scratchDir()];
   const [early, late, removal] = [photo(5000), photo(6000), join(scratchDir(), "003.yaml")];
@@ -300,7 +297,6 @@ test("photos outlive a rollback, and a restore from a backup that lacks one", as
   const { db } = await at(restored.url, 1, { storage });
   await db.synced();
   await expectSame(bo.db.files.get(ref, { timeoutMs: PATIENTLY.timeout }), late);
-  await db.setAside[0].resend();
   await expect.poll(() => bo.jobs.get("late")?.photos, PATIENTLY).toEqual([ref]);
 });
 
@@ -382,7 +378,11 @@ test("a photo does not wait for the edits that are made after its own", async ()
   await Promise.all(Array.from({ length: 3000 }, () => jobs.create({ title: "More work" })));
   await line.say(verdicts([{ through: 1 }]));
   await pass(100);
-  await line.say(verdicts(line.sent("push")[1].runs.map(() => ({ through: 2 }))));
+  await line.say(
+    verdicts(
+      line.sent("push")[1].runs.map(({ seq, edits }) => ({ through: seq + edits.length - 1 })),
+    ),
+  );
   await pass(100);
   expect([!!db.details.sending, server.lines.at(-1)!.url]).toEqual([
     true,

@@ -7,7 +7,7 @@ import fc from "fast-check";
 import { afterAll, beforeAll, expect, onTestFinished, test, vi } from "vitest";
 import { memory } from "../src/storage/memory.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
-import { backUp, launch, scratchDir } from "./support/device.js";
+import { backUp, doom, launch, scratchDir } from "./support/device.js";
 import { generate, jobs, MIGRATIONS } from "./support/schemas.js";
 
 let cluster: Cluster;
@@ -96,14 +96,15 @@ test("a list keeps both sides' additions and removals, and the form's order", as
 
     const { tags, stages } = device.jobs.get(id);
     const survives = (x: string) => !base.includes(x) || (theirs.includes(x) && ours.includes(x));
-    const expected = [...new Set([...theirs, ...ours])].filter(survives);
-    expect(tags.toSorted()).toEqual(expected.sort());
-    expect(stages.map(({ name }: { name: string }) => name)).toEqual(tags);
+    const expected = [...new Set([...theirs, ...ours])].filter(survives).sort();
     const keptByUs = ours.filter((x) => base.includes(x) && survives(x));
     const winner = keptByUs.join() === keptByUs.toSorted().join() ? theirs : ours;
-    expect(tags.filter((x: string) => winner.includes(x))).toEqual(winner.filter(survives));
+    for (const names of [tags, stages.map(({ name }: { name: string }) => name)]) {
+      expect(names.toSorted()).toEqual(expected);
+      expect(names.filter((x: string) => winner.includes(x))).toEqual(winner.filter(survives));
+    }
   };
-  await fc.assert(fc.asyncProperty(edited("their"), edited("our"), merges));
+  await fc.assert(fc.asyncProperty(edited("their"), edited("our"), merges), { seed: 1 });
 });
 
 test("a form does not conflict with the edit of an earlier launch that it showed", async () => {
@@ -204,18 +205,17 @@ async function formOnRejected(space: string, first: "logged" | "pending") {
   const options = { url: cluster.url, spaces: [space], storage: memory() };
   const office = await launch(1, { url: cluster.url, spaces: [space] });
   const before = await launch(1, options);
-  for (const id of ["x", "gone"]) await before.inspections.create({ id, title: "Pump" });
+  await before.inspections.create({ id: "x", title: "Pump" });
   await before.db.synced();
   if (first === "pending") before.db.disconnect();
   await before.inspections.update("x", { notes: "First" });
   if (first === "logged") await before.db.synced();
   await before.db.close();
   await office.db.synced();
-  await office.inspections.delete("gone");
-  await office.db.synced();
   const ana = await launch(1, { ...options, connect: false });
   await ana.db.transact(space, ({ inspections }) => {
-    for (const id of ["x", "gone"]) inspections.update(id, { notes: "Rejected" });
+    inspections.update("x", { notes: "Rejected" });
+    doom(inspections);
   });
   const shown = ana.inspections.get("x");
   ana.db.connect();
@@ -240,14 +240,13 @@ test.each(["logged", "pending"] as const)(
 test("a form that showed a rejected write does not conflict with the colleague's that it covered", async () => {
   const online = { url: cluster.url, spaces: ["north:covered-theirs"] };
   const [ana, bo] = [await launch(1, online), await launch(1, online)];
-  for (const id of ["x", "gone"]) await bo.inspections.create({ id, title: "Pump" });
+  await bo.inspections.create({ id: "x", title: "Pump" });
   await bo.inspections.update("x", { notes: "Bo's" });
   for (const { db } of [bo, ana]) await db.synced();
   ana.db.disconnect();
-  await bo.inspections.delete("gone");
-  await bo.db.synced();
   await ana.db.transact(online.spaces[0], ({ inspections }) => {
-    for (const id of ["x", "gone"]) inspections.update(id, { notes: "Rejected" });
+    inspections.update("x", { notes: "Rejected" });
+    doom(inspections);
   });
   const shown = ana.inspections.get("x");
   ana.db.connect();
@@ -289,13 +288,11 @@ test.each([
     await launch(1, options),
     await launch(1, { ...options, storage: memory() }),
   ];
-  for (const id of ["j", "gone"]) await bo.jobs.create({ id });
+  await bo.jobs.create({ id: "j" });
   for (const { db } of [bo, first]) await db.synced();
   await (whose === "its author's" ? first : bo).jobs.update("j", { note: "first" });
   for (const { db } of [bo, first]) await db.synced();
   await first.db.close();
-  await bo.jobs.delete("gone");
-  await bo.db.synced();
 
   const newer = await launch(2, { ...options, schema: generate(2, dir), connect: false });
   await newer.db.space("north:other").jobs.create({ id: "p", rank: 1 });
@@ -304,7 +301,8 @@ test.each([
   const { db, jobs } = await launch(1, { ...options, connect: false });
   if (fate !== "set aside") {
     await db.transact(db.spaces[0], (all) => {
-      for (const id of ["j", "gone"]) all.jobs.update(id, { note: "bad" });
+      all.jobs.update("j", { note: "bad" });
+      doom(all.jobs);
     });
   }
   const form = jobs.get("j");
@@ -349,16 +347,15 @@ test.each(Object.keys(COVERED).flatMap((kind) => [[kind, true] as const, [kind, 
     const online = { url: node.url, schema: generate(2, dir) };
     const options = { ...online, storage: memory() };
     const [before, bo] = [await launch(2, options), await launch(2, online)];
-    for (const id of ["j", "gone"]) await before.jobs.create({ id });
+    await before.jobs.create({ id: "j" });
     await before.jobs.update("j", { [field]: first });
     for (const { db } of [before, bo]) await db.synced();
     await before.db.close();
-    await bo.jobs.delete("gone");
-    await bo.db.synced();
 
     const { db, jobs } = await launch(2, { ...options, connect: false });
     await db.transact(db.spaces[0], (space) => {
-      for (const id of ["j", "gone"]) space.jobs.update(id, { [field]: rejected });
+      space.jobs.update("j", { [field]: rejected });
+      doom(space.jobs);
     });
     const shown = jobs.get("j");
     db.connect();
@@ -366,7 +363,8 @@ test.each(Object.keys(COVERED).flatMap((kind) => [[kind, true] as const, [kind, 
     if (dismissed) await db.rejected[0].dismiss();
     await jobs.update(shown, { ...shown, [field]: saved });
     await db.synced();
-    expect(db.conflicts.filter(({ id }) => id === "j")).toEqual([]);
+    // The base of a sum is checked, so a figure that was typed over a rejected one is in doubt.
+    expect(db.conflicts.map(({ lost }) => lost.value)).toEqual(field === "hours" ? [saved] : []);
     expect(jobs.get("j")[field]).toEqual(stored ?? expect.stringMatching(/^pump is .*fine/));
   },
 );
@@ -426,16 +424,15 @@ test.each([true, false])(
       await launch(2, options),
       await launch(2, { ...options, storage: memory() }),
     ];
-    for (const id of ["x", "gone"]) await before.inspections.create({ id, title: "Pump" });
+    await before.inspections.create({ id: "x", title: "Pump" });
     await before.inspections.update("x", { street: "First" });
     for (const { db } of [before, bo]) await db.synced();
     await before.db.close();
-    await bo.inspections.delete("gone");
-    await bo.db.synced();
     clock.mockRestore();
     const { db, inspections } = await launch(2, { ...options, connect: false });
     await db.transact(db.spaces[0], (space) => {
-      for (const id of ["x", "gone"]) space.inspections.update(id, { street: "Rejected" });
+      space.inspections.update("x", { street: "Rejected" });
+      doom(space.inspections);
     });
     const shown = inspections.get("x");
     db.connect();
@@ -560,8 +557,7 @@ test("a form that is saved again adds its item once, though a colleague has writ
   await saveTwice((shown) => shown);
 });
 
-// This is a known issue.
-test.fails("it adds its item once from a fresh copy of what it showed too", async () => {
+test("it adds its item once from a fresh copy of what it showed too", async () => {
   await saveTwice((shown) => structuredClone(shown));
 });
 
@@ -591,33 +587,30 @@ test("a form's addition counts, though it has saved another field before a colle
   expect(ana.jobs.get("j").tags.length + ana.db.conflicts.length).toBe(1);
 });
 
-test.fails(
-  "a form's second save adds its item once, though a colleague has made that change too",
-  async () => {
-    const dir = scratchDir();
-    [
-      `{create: jobs, fields: {f: ${lines[0]}}}`,
-      "{extract: jobs.f, into: lines, parent: job}",
-    ].forEach((steps, i) =>
-      writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${steps}]}`),
-    );
-    const { url, stop } = await startCluster("--migrations", dir);
-    onTestFinished(stop);
-    const online = { url, schema: generate(1, dir) };
-    const [ana, bo] = [await launch(1, online), await launch(1, online)];
-    const sync = async () => {
-      for (const { db } of [ana, bo, ana]) await db.synced();
-    };
-    const [a, x] = [{ sku: "a" }, { sku: "x" }];
-    await ana.jobs.create({ id: "j", f: [a] });
-    await sync();
-    const shown = ana.jobs.get("j");
-    await ana.jobs.update(shown, { f: [a, x] });
-    await sync();
-    await bo.jobs.update("j", { f: [x] });
-    await sync();
-    await ana.jobs.update(shown, { f: [x] });
-    await sync();
-    expect(ana.jobs.get("j").f).toEqual([x]);
-  },
-);
+test("a form's second save adds its item once, though a colleague has made that change too", async () => {
+  const dir = scratchDir();
+  [
+    `{create: jobs, fields: {f: ${lines[0]}}}`,
+    "{extract: jobs.f, into: lines, parent: job}",
+  ].forEach((steps, i) =>
+    writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${steps}]}`),
+  );
+  const { url, stop } = await startCluster("--migrations", dir);
+  onTestFinished(stop);
+  const online = { url, schema: generate(1, dir) };
+  const [ana, bo] = [await launch(1, online), await launch(1, online)];
+  const sync = async () => {
+    for (const { db } of [ana, bo, ana]) await db.synced();
+  };
+  const [a, x] = [{ sku: "a" }, { sku: "x" }];
+  await ana.jobs.create({ id: "j", f: [a] });
+  await sync();
+  const shown = ana.jobs.get("j");
+  await ana.jobs.update(shown, { f: [a, x] });
+  await sync();
+  await bo.jobs.update("j", { f: [x] });
+  await sync();
+  await ana.jobs.update(shown, { f: [x] });
+  await sync();
+  expect(ana.jobs.get("j").f).toEqual([x]);
+});

@@ -141,8 +141,8 @@ test.each([
   expect(await keep(ana, side)).toBe(`${qty} bun in a, 1 jam in a, 1 tea in a`);
 });
 
-test("to keep the side that lost to a move brings back that item and changes no other", async () => {
-  const { clerks, keep } = await shop(2, 2, 1);
+test("a move of an item that has been away and back is no conflict, and changes no other", async () => {
+  const { office, clerks, settle } = await shop(2, 2, 1);
   const [ana, bo, cy] = clerks;
   await bo.add("egg");
   await sync(bo, ana, cy);
@@ -151,7 +151,8 @@ test("to keep the side that lost to a move brings back that item and changes no 
   await cy.change("egg");
   await ana.change("bun", { order: "b" });
   await sync(bo, cy, ana);
-  expect(await keep(ana, "lost", 0)).toBe("1 bun in a, 1 tea in a");
+  await settle();
+  expect([office.shown(), ana.db.conflicts]).toEqual(["1 bun in b, 1 tea in a", []]);
 });
 
 test.each([
@@ -169,47 +170,51 @@ test.each([
   expect(await keep(ana, side)).toBe(`${qty} bun in b`);
 });
 
-test.each([1, 2, 3, 4, 5, 6])(
+async function keepsAtRandom(seed: number) {
+  const random = (n: number) => (seed = (seed * 48271 + 11) % (2 ** 31 - 1)) % n;
+  const { office, clerks, settle, keep } = await shop(1, 2, 1 + random(2));
+  const writers = new Map<string, Set<Clerk>>();
+  for (let step = 0; step < 20; step++) {
+    const [clerk, kind] = [clerks[random(3)], random(10)];
+    const lines = clerk.lines();
+    if (kind < 2) await sync(clerk);
+    else if (kind < 4 || lines.length === 0) await clerk.add(`sku${step}`, step);
+    else {
+      const { sku } = lines[random(lines.length)];
+      const move = clerk.db.version > 1 ? { order: "abc"[random(3)] } : undefined;
+      await clerk.change(sku, kind < 8 ? { qty: 100 + step } : move);
+      writers.set(sku, (writers.get(sku) ?? new Set()).add(clerk));
+    }
+  }
+  await settle();
+  const bystanders = () => office.lines().filter(({ sku }) => (writers.get(sku)?.size ?? 0) < 2);
+  const before = bystanders();
+  for (const clerk of clerks) {
+    if (clerk.db.conflicts.length === 0) continue;
+    await keep(clerk, random(3) ? "lost" : "won", random(clerk.db.conflicts.length));
+    const skus = office.lines().map(({ sku }) => sku);
+    expect([bystanders(), skus]).toEqual([before, [...new Set(skus)]]);
+  }
+}
+
+test.each([1, 2, 3, 5, 6])(
   "to keep a side changes only lines that two people wrote (seed %d)",
-  async (seed) => {
-    const random = (n: number) => (seed = (seed * 48271 + 11) % (2 ** 31 - 1)) % n;
-    const { office, clerks, settle, keep } = await shop(1, 2, 1 + random(2));
-    const writers = new Map<string, Set<Clerk>>();
-    for (let step = 0; step < 20; step++) {
-      const [clerk, kind] = [clerks[random(3)], random(10)];
-      const lines = clerk.lines();
-      if (kind < 2) await sync(clerk);
-      else if (kind < 4 || lines.length === 0) await clerk.add(`sku${step}`, step);
-      else {
-        const { sku } = lines[random(lines.length)];
-        const move = clerk.db.version > 1 ? { order: "abc"[random(3)] } : undefined;
-        await clerk.change(sku, kind < 8 ? { qty: 100 + step } : move);
-        writers.set(sku, (writers.get(sku) ?? new Set()).add(clerk));
-      }
-    }
-    await settle();
-    const bystanders = () => office.lines().filter(({ sku }) => (writers.get(sku)?.size ?? 0) < 2);
-    const before = bystanders();
-    for (const clerk of clerks) {
-      if (clerk.db.conflicts.length === 0) continue;
-      await keep(clerk, random(3) ? "lost" : "won", random(clerk.db.conflicts.length));
-      const skus = office.lines().map(({ sku }) => sku);
-      expect([bystanders(), skus]).toEqual([before, [...new Set(skus)]]);
-    }
-  },
+  keepsAtRandom,
 );
 
+test("an item that two people bring back is there once", () => keepsAtRandom(4));
+
 test.each([
-  [1, "bun", { qty: 2 }, "1 tea in a, 2 bun in b"],
-  [1, "tea", { qty: 2 }, "1 bun in a, 2 tea in b"],
-  [1, "bun", undefined, "1 tea in a"],
-  [2, "bun", { qty: 2 }, "1 tea in a, 2 bun in b"],
-  [2, "tea", { order: "c" }, "1 bun in a, 1 tea in c"],
-  [2, "bun", undefined, "1 tea in a"],
+  [1, "bun", { qty: 2 }, "1 tea in a, 3 bun in b", "1 tea in a, 2 bun in b"],
+  [1, "tea", { qty: 2 }, "1 bun in a, 3 tea in b", "1 bun in a, 2 tea in b"],
+  [1, "bun", undefined, "1 bun in b, 1 tea in a", "1 tea in a"],
+  [2, "bun", { qty: 2 }, "1 tea in a, 3 bun in b", "1 tea in a, 2 bun in b"],
+  [2, "tea", { order: "c" }, "1 bun in a, 1 tea in b", "1 bun in a, 1 tea in c"],
+  [2, "bun", undefined, "1 bun in b, 1 tea in a", "1 tea in a"],
 ])(
-  "version %d shows its change to a moved %s, %j, as the server will make it",
-  async (n, sku, change, want) => {
-    const { office, clerks, settle, block } = await shop(n, 2);
+  "version %d shows a moved %s without its change, %j, until that is kept",
+  async (n, sku, change, want, kept) => {
+    const { office, clerks, settle, keep, block } = await shop(n, 2);
     const [ana, bo] = clerks;
     const shown = (clerk: Clerk) => clerk.shown().split(", ").sort().join(", ");
     await bo.add("tea");
@@ -225,6 +230,8 @@ test.each([
     await release();
     await settle();
     expect([shown(ana), shown(office)]).toEqual([want, want]);
+    await keep(ana, "lost");
+    expect([shown(ana), shown(office)]).toEqual([kept, kept]);
   },
 );
 
@@ -246,18 +253,18 @@ test.each([1, 2])(
     expect(ana.shown()).toBe(want);
     await release();
     await settle();
-    expect([office.shown(), ana.db.conflicts]).toEqual([want, []]);
+    expect([office.shown(), ana.db.conflicts]).toMatchObject([want, [{ outcome: "lost" }]]);
   },
 );
 
-test("an item that is brought back from another record twice is there once", async () => {
+test("to keep a change that lost to a move with a change leaves the move, and settles it for both", async () => {
   const { clerks, keep } = await shop(2, 2);
   const [ana, bo] = clerks;
   await ana.change("bun", { qty: 2 });
   await bo.change("bun", { qty: 3, order: "b" });
   await sync(ana, bo);
-  expect(await keep(ana, "lost")).toBe("2 bun in a");
-  expect(await keep(bo, "lost")).toBe("2 bun in a");
+  expect(await keep(ana, "lost")).toBe("2 bun in b");
+  expect(bo.db.conflicts).toEqual([]);
 });
 
 test("a pending change to an item that has moved away and back shows once", async () => {
@@ -323,14 +330,14 @@ test.each([1, 2])(
     await sync(bo);
     ana.db.connect();
     await new Promise((resolve) => ana.space.orders.watchOne("after", (it) => it && resolve(it)));
-    expect(ana.shown()).toBe("2 bun in a, 1 jam in b, 1 tea in b");
+    expect(ana.shown()).toBe("1 jam in b, 1 tea in b");
   },
 );
 
 test.each([
   [1, { qty: 3 }, "2 bun in a, 1 tea in a"],
   [2, { qty: 3 }, "2 bun in a, 1 tea in a"],
-  [2, { qty: 3, order: "b" }, "2 bun in a, 1 tea in a"],
+  [2, { qty: 3, order: "b" }, "2 bun in b, 1 tea in a"],
   [2, undefined, "2 bun in a, 1 tea in a"],
 ])(
   "an old app keeps its change to an item with no key, over version %d's %j",
@@ -359,7 +366,7 @@ test("to keep a removal over an old app's change to an item with no key changes 
   await bo.change("tea", { qty: 6 });
   await bo.change("bun", { qty: 2 });
   await sync(cy, ana, bo);
-  expect(await keep(ana, "lost")).toBe("1 egg in a, 1 jam in a, 6 tea in a");
+  expect(await keep(ana, "won")).toBe("1 egg in a, 1 jam in a, 6 tea in a");
 });
 
 test("to keep the lost side leaves what the winner's earlier edits have done", async () => {
@@ -441,13 +448,13 @@ test("version 1 keeps a side over an item with a chosen id that has been changed
   await ana.change("bun", { qty: 2 });
   await bo.change("bun", { qty: 3, order: "b" });
   await sync(ana, bo);
-  expect(await keep(ana, "lost")).toBe("2 bun in a, 1 jam in b, 1 tea in a");
+  expect(await keep(ana, "lost")).toBe("2 bun in b, 1 jam in b, 1 tea in a");
 });
 
 test.each(["a", "c"])(
-  "`keep` refuses to change a line in %s that has taken a removed one's number",
+  "`keep` brings back a removed line, and spares one in %s that has taken its number",
   async (order) => {
-    const { office, clerks, settle } = await openShop("number", [1, 2]);
+    const { clerks, settle, keep } = await openShop("number", [1, 2]);
     const [ana, bo] = clerks;
     await ana.change("bun", { qty: 2 });
     await bo.change("bun");
@@ -456,23 +463,26 @@ test.each(["a", "c"])(
     await settle();
     await bo.change("egg", { order });
     await settle();
-    await expect(ana.db.conflicts[0].keep("lost")).rejects.toThrow(/cannot tell which item/);
-    await settle();
-    expect(office.shown()).toBe(`1 egg in ${order}, 1 jam in b, 1 tea in a`);
-    expect(ana.db.conflicts).toHaveLength(1);
+    expect(await keep(ana, "lost", 0)).toBe(
+      `2 bun in a, 1 egg in ${order}, 1 jam in b, 1 tea in a`,
+    );
   },
 );
 
-test("to keep a move that has been taken back does not remove the item", async () => {
+test("to keep the winner is rejected once the loser has been kept", async () => {
   const { office, clerks, settle, keep } = await shop(2, 2);
   const [ana, bo] = clerks;
   await ana.change("bun", { qty: 2 });
   await bo.change("bun", { qty: 3, order: "b" });
   await sync(ana, bo);
+  const [offered] = bo.db.conflicts;
   await keep(ana, "lost");
-  await expect(bo.db.conflicts[0].keep("won")).rejects.toThrow(/cannot tell which item/);
+  const { verdict } = await offered.keep("won");
   await settle();
-  expect(office.shown()).toBe("2 bun in a");
+  expect([await verdict, office.shown()]).toMatchObject([
+    { code: "conflict_closed" },
+    "2 bun in b",
+  ]);
 });
 
 test("to keep a change to an item with no key does not remove it, if a later version converts the items", async () => {
@@ -523,7 +533,7 @@ async function overhear(listener: Clerk, writer: Clerk) {
 }
 
 test.each(["key", "nothing", "number"] as const)(
-  "an old app shows its change once on an item that has been moved and then changed, and is known by %s",
+  "an old app shows once, without its change, an item that has been moved and then changed, and is known by %s",
   async (by) => {
     const { clerks, settle, block } = await openShop(by, [1, 2]);
     const [ana, bo] = clerks;
@@ -535,7 +545,7 @@ test.each(["key", "nothing", "number"] as const)(
     await bo.change("egg", { qty: 3 });
     await overhear(ana, bo);
     expect(ana.lines().filter(({ sku }) => sku === "egg")).toEqual([
-      { sku: "egg", qty: 2, order: "b" },
+      { sku: "egg", qty: 3, order: "b" },
     ]);
   },
 );
@@ -551,7 +561,7 @@ test("an old app shows its change to a removed item on no other with that key", 
   await bo.space.lines.create({ order: "b", sku: "bun", qty: 70 });
   await bo.change("tea", { order: "b" });
   await overhear(ana, bo);
-  expect(ana.shown().split(", ").sort()).toEqual(["1 tea in b", "2 bun in a", "70 bun in b"]);
+  expect(ana.shown().split(", ").sort()).toEqual(["1 tea in b", "70 bun in b"]);
 });
 
 test("the author of a lost value is told, although its converted array has been written afresh", async () => {

@@ -2,12 +2,11 @@
 
 import { expect, test } from "vitest";
 import type { Storage } from "../src/index.js";
-import { CREATE } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
-import { decodeEdit } from "../src/wire/bodies.js";
-import { GAP, type Change, type Outcome, type Run } from "../src/wire/frames.js";
+import { decodeLoggedEdit } from "../src/wire/edit.js";
+import { type Change, type Outcome, type Run } from "../src/wire/frames.js";
 import { intercept, launch } from "./support/device.js";
-import { change, op, page, scripted, verdicts, type Line } from "./support/script.js";
+import { CREATE, change, op, page, scripted, verdicts, type Line } from "./support/script.js";
 
 const IDS = ["1", "2", "refused", "4", "5"];
 const SNAPSHOT_CURSOR = 10;
@@ -46,18 +45,17 @@ class Log {
   }
 
   private decide(line: Line, run: Run): Partial<Outcome> {
-    const decided = this.decided.get(run.launch) ?? [];
-    this.decided.set(run.launch, decided);
-    if (run.seq > decided.length + 1) return { status: GAP };
+    const decided = this.decided.get(run.writer) ?? [];
+    this.decided.set(run.writer, decided);
     const rejections: Outcome["rejections"] = [];
     for (const [i, body] of run.edits.entries()) {
-      const [seq, { id }] = [run.seq + i, decodeEdit(body).ops[0]];
+      const [seq, { id }] = [run.seq + i, decodeLoggedEdit(body).ops[0]];
       if (id === "refused") rejections.push({ seq, count: 1, code: "forbidden", reason: "no" });
       if (seq > decided.length) {
-        decided.push(id);
+        decided[seq - 1] = id;
         this.ids.push(id);
-        const edits = [id === "refused" ? new Uint8Array() : body];
-        this.changes.push(line.echo({ ...run, seq, edits }, this.head + 1));
+        const results = id === "refused" ? [{ code: "forbidden" }] : [];
+        this.changes.push({ ...line.echo({ ...run, seq, edits: [body] }, this.head + 1), results });
       }
       expect(decided[seq - 1], "a number was used for two edits").toBe(id);
     }

@@ -333,7 +333,11 @@ test("a word that two have added is not taken back in silence, whoever writes in
 // The empty studio makes the parts odd, so a whole that is on top of a pending edit is cut like them.
 test.each([
   ["another field", {}, { studio: "Ash", town: "Upper / Lower", country: "York" }],
-  ["a field that it writes too", { title: "Urn" }, { studio: "Ash / Upper / Lower", town: "York" }],
+  [
+    "a field that it writes too",
+    { title: "Urn" },
+    { studio: "Ash", town: "Upper / Lower", country: "York" },
+  ],
 ])("a whole shows as it will be stored, after a pending edit to %s", async (_, more, parts) => {
   const dir = scratchDir();
   [

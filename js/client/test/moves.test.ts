@@ -5,10 +5,9 @@ import { join } from "node:path";
 import { afterAll, beforeAll, expect, onTestFinished, test } from "vitest";
 import { memory } from "../src/storage/memory.js";
 import { changeEpoch } from "../src/store/copies.js";
-import { VACATED } from "../src/store/layout.js";
 import { Store } from "../src/store/store.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
-import { launch, scratchDir } from "./support/device.js";
+import { doom, launch, scratchDir } from "./support/device.js";
 import { generate, MIGRATIONS } from "./support/schemas.js";
 
 let cluster: Cluster;
@@ -54,7 +53,7 @@ test("a job leaves one crew for another, and the first crew's offline work follo
   expect(cleo.inspections.list()).toEqual(await cluster.records(south, 5));
 });
 
-test("a device keeps the part of an edit that a new space rejects, and retries only that", async () => {
+test("an edit whose records have parted is rejected, and a retry sends its ops one by one", async () => {
   const [north, south] = ["north:half", "south:half"];
   const [ana, office] = [await device(1, north), await device(1, north, south)];
   for (const id of ["stays", "goes"]) await ana.inspections.create({ id, title: id });
@@ -66,23 +65,14 @@ test("a device keeps the part of an edit that a new space rejects, and retries o
   await office.db.synced();
   await office.inspections.move("goes", south);
   const theirs = office.db.space(south).inspections;
-  await theirs.delete("goes");
-  await office.db.synced();
 
   ana.db.connect();
-  const verdict = { code: "partly_applied", reason: expect.stringContaining("deleted") };
-  expect(await edit.verdict).toMatchObject({ status: "rejected", ...verdict });
-  expect(ana.inspections.get("stays").notes).toBe("Gas leak");
-  await ana.db.synced();
-  expect(ana.db.rejected).toMatchObject([{ ...verdict, ops: [{ id: "goes" }] }]);
-
-  await theirs.restore("goes");
-  await office.inspections.update("stays", { notes: "Fixed" });
-  await office.db.synced();
+  expect(await edit.verdict).toMatchObject({ status: "rejected", code: "parted" });
+  expect([ana.inspections.get("stays").notes, ana.db.rejected.length]).toEqual([null, 1]);
   expect(await (await ana.db.rejected[0].retry()).verdict).toEqual({ status: "applied" });
   await office.db.synced();
   expect(theirs.get("goes").notes).toBe("Gas leak");
-  expect(office.inspections.get("stays").notes).toBe("Fixed");
+  expect(office.inspections.get("stays").notes).toBe("Gas leak");
 });
 
 const quarantine = (space: string, quarantined: boolean, { url } = cluster) =>
@@ -148,8 +138,8 @@ test("a device shows one copy of a job that arrives before it has left", async (
   await quarantine(north, true); // which holds its feed back
   ana.db.connect();
   await shows(there, "later");
-  expect(there.get("x")).toBeUndefined();
-  await ana.inspections.update("x", { notes: "Leaks" });
+  expect(ana.inspections.get("x")).toBeUndefined();
+  await there.update("x", { notes: "Leaks" });
 
   const shown = new Set<unknown>();
   there.watchOne("x", (job) => job && shown.add(job.notes).add(ana.inspections.get("x")));
@@ -262,9 +252,9 @@ test("a delete does not conflict with the device's own photo, which is following
   expect([ana.db.rejected, ana.db.conflicts]).toEqual([[], []]);
 });
 
-// Ana's sum has a base that an amendment has since changed. She had seen the old app's write, so hers replaces it.
+// Ana's sum has a base that an amendment has since changed. Its difference is added, and a conflict offers her figure.
 test.each([[["south:crew"]], [["west:crew", "north:crew"]]])(
-  "a pending edit shows as it will be applied, once its job has gone to %j",
+  "a pending figure shows as typed, and is then in doubt, once its job has gone to %j",
   async (way) => {
     const sum = (factor: string) => `{version: 2, steps: [{convert: jobs, from: [n],
       to: {m: {type: number, merge: sum}}, up: {m: n * ${factor}}, down: {n: m / ${factor}}}]}`;
@@ -299,7 +289,7 @@ test.each([[["south:crew"]], [["west:crew", "north:crew"]]])(
     await quarantine(blocked, false, own);
     ana.db.reconnect();
     await ana.db.synced();
-    expect(jobs.get("x").m).toBe(11);
+    expect([jobs.get("x").m, ana.db.conflicts]).toMatchObject([-79, [{ lost: { value: 11 } }]]);
   },
 );
 
@@ -386,7 +376,6 @@ test("a rejected addition is left out of one that was made on top of it in anoth
   const rejected = await ana.db.transact(spaces[0], ({ jobs }) => {
     for (const id of ["x", "gone"]) jobs.update(id, { m: 150 });
   });
-  await office.jobs.delete("gone");
   await office.jobs.move("x", spaces[1]);
   const { jobs } = ana.db.space(spaces[1]);
   ana.db.connect();
@@ -396,10 +385,7 @@ test("a rejected addition is left out of one that was made on top of it in anoth
   await quarantine(blocked, false, own);
   ana.db.reconnect();
   await ana.db.synced();
-  expect([await rejected.verdict, jobs.get("x").m]).toMatchObject([
-    { code: "record_deleted" },
-    125,
-  ]);
+  expect([await rejected.verdict, jobs.get("x").m]).toMatchObject([{ code: "parted" }, 125]);
 });
 
 test("an addition counts once in a job that comes back to a space where it was shown pending", async () => {
@@ -431,15 +417,14 @@ test("an addition counts once in a job that comes back to a space where it was s
 });
 
 test.each([
-  ["lost", "follows", "2 Oak, York, YO2"],
-  ["lost", "does not follow", "2 Oak, York, YO2"],
-  ["won", "does not follow", "3 Ash, York, YO2"],
+  ["lost", "2 Oak, York, YO2"],
+  ["won", "3 Ash, York, YO2"],
 ] as const)(
-  "the side that %s can be kept once its job is in a space that the device %s",
-  async (side, follows, address) => {
-    const [north, south] = ["north", "south"].map((group) => `${group}:${side}-${follows.length}`);
+  "the side that %s can be kept once its job is in another space",
+  async (side, address) => {
+    const [north, south] = ["north", "south"].map((group) => `${group}:${side}`);
     const [ana, office] = [await device(1, north), await device(2, north, south)];
-    if (follows === "follows") await ana.db.follow(south);
+    await ana.db.follow(south);
     await ana.inspections.create({ id: "x", title: "Pump", address: "1 Elm, York, YO1" });
     for (const { db } of [ana, office]) await db.synced();
     office.db.disconnect();
@@ -455,66 +440,11 @@ test.each([
   },
 );
 
-test.each(["is free", "is taken", "is taken by a job that has left too"])(
-  "keeping a side reaches the job that has left, and conflicts with nothing, if its id %s",
-  async (id) => {
-    const [north, south, east] = ["north", "south", "east"].map((at) => `${at}:kept-${id.length}`);
-    const [ana, office] = [await device(1, north), await device(1, north, south, east)];
-    await ana.inspections.create({ id: "x", title: "Pump" });
-    for (const { db } of [ana, office]) await db.synced();
-    office.db.disconnect();
-    await ana.inspections.update("x", { title: "Ana's" });
-    await ana.db.synced();
-    await office.inspections.update("x", { title: "The office's" });
-    office.db.connect();
-    await office.inspections.move("x", south);
-    if (id !== "is free") await office.inspections.create({ id: "x", title: "Another" });
-    if (id.endsWith("too")) await office.inspections.move("x", east);
-    for (const { db } of [office, ana]) await db.synced();
-    expect(await (await ana.db.conflicts[0].keep("lost")).verdict).toEqual({ status: "applied" });
-    for (const { db } of [ana, office]) await db.synced();
-    const titles = (space: string) => office.db.space(space).inspections.get("x")?.title ?? [];
-    expect([south, north, east].flatMap(titles)).toEqual(
-      id === "is free" ? ["Ana's"] : ["Ana's", "Another"],
-    );
-    expect(ana.inspections.get("x")?.title).toBe(id === "is taken" ? "Another" : undefined);
-    expect(office.db.conflicts.map(({ outcome }) => outcome)).toEqual(["won"]);
-  },
-);
-
-test.each(["created", "moved"])(
-  "keeping a delete spares another job that has been %s under the id",
-  async (how) => {
-    const [north, south, east] = ["north", "south", "east"].map((at) => `${at}:spared-${how}`);
-    const [ana, office] = [await device(1, north), await device(1, north, south, east)];
-    await ana.inspections.create({ id: "x", title: "Pump" });
-    for (const { db } of [ana, office]) await db.synced();
-    office.db.disconnect();
-    await ana.inspections.delete("x");
-    await ana.db.synced();
-    await office.inspections.update("x", { title: "Refused" });
-    office.db.connect();
-    await office.db.synced();
-    await office.inspections.restore("x");
-    await office.inspections.move("x", south);
-    const { inspections } = office.db.space(how === "moved" ? east : north);
-    await inspections.create({ id: "x", title: "Another" });
-    if (how === "moved") await inspections.move("x", north);
-    for (const { db } of [office, ana]) await db.synced();
-    expect(await (await ana.db.conflicts[0].keep("won")).verdict).toEqual({ status: "applied" });
-    await ana.db.synced();
-    expect([await cluster.records(south, 1), ana.inspections.list()]).toMatchObject([
-      [],
-      [{ title: "Another" }],
-    ]);
-  },
-);
-
 /** A node on which the office moves the jobs x and y, while Ana's edits wait in her queue. */
 async function relay(...followed: string[]) {
   const dir = scratchDir();
   const first =
-    "{create: jobs, fields: {title: string, mark: int, tags: {type: array, of: string}}}";
+    "{create: jobs, fields: {title: string, mark: int, tags: {type: array, of: string, merge: set}}}";
   writeFileSync(join(dir, "001.yaml"), `{version: 1, steps: [${first}]}`);
   const own = await startCluster("--migrations", dir);
   onTestFinished(() => own.stop());
@@ -540,7 +470,7 @@ async function relay(...followed: string[]) {
       ).verdict;
       await quarantine(space, true, own);
       await ana.space(space).jobs.create({});
-      return () => quarantine(space, false, own);
+      return () => quarantine(space, false, own).then(() => ana.reconnect());
     },
     /** Resolves to x as Ana shows it, with all that has been written to it. */
     async hear(space: string) {
@@ -552,105 +482,27 @@ async function relay(...followed: string[]) {
 }
 const [NORTH, SOUTH, WEST] = ["north:crew", "south:crew", "west:crew"];
 
-test("the part of an edit that stays at home does not cover later writes", async () => {
-  const { own, office, ana, until, block, hear } = await relay(NORTH);
-  await office.space(NORTH).jobs.move("x", WEST);
-  await until(ana, NORTH, (job) => !job);
-  const release = await block("north:blocked");
-  await ana.transact(NORTH, ({ jobs }) => {
-    jobs.create({ id: "x", title: "Ana's" });
-    jobs.update("y", { title: "Ana's" });
-  });
-  await office.space(WEST).jobs.move("x", NORTH);
-  await office.space(NORTH).jobs.move("y", SOUTH);
-  await hear(NORTH);
-  await quarantine(SOUTH, true, own); // so the edit gets no verdict
-  await release();
-  await until(office, NORTH, (job) => job?.title === "Ana's");
-  await office.space(NORTH).jobs.update("x", { title: "Later" });
-  expect((await hear(NORTH)).title).toBe("Later");
-}, 60_000);
-
-test("an edit that has been shown stays on a job that moves on", async () => {
-  const { office, ana, until, block, hear } = await relay(NORTH, SOUTH);
-  const { mark } = await hear(NORTH);
-  await block("north:blocked");
-  await ana.space(SOUTH).jobs.create({ id: "x", title: "Ana's" });
-  for (const [from, to] of [
-    [NORTH, SOUTH],
-    [SOUTH, NORTH],
-  ]) {
-    await office.space(from).jobs.move("x", to);
-    expect((await until(ana, to, (job) => job?.mark === mark)).title).toBe("Ana's");
-  }
-});
-
-test("a new photo stays on an old copy of its job, when both have come home and left again", async () => {
-  const [north, south, west] = ["north:tour", "south:tour", "west:tour"];
-  const [ana, office] = [await device(5, north, south), await device(5, north)];
-  const there = ana.db.space(south);
-  const until = (jobs: typeof ana.inspections, id: string, title: string) =>
-    new Promise((done) => jobs.watchOne(id, (job) => job?.title === title && done(job)));
-  for (const id of ["x", "y"]) await office.inspections.create({ id, title: "Pump" });
-  await office.db.space("north:tour-blocked").inspections.create({ title: "Other" });
-  for (const { db } of [office, ana]) await db.synced();
-  await quarantine("north:tour-blocked", true);
-  await ana.db.space("north:tour-blocked").inspections.create({ title: "Blocks the queue" });
-  await ana.db.transact(north, ({ inspections, photos }) => {
-    inspections.update("x", { notes: "See the photo" });
-    photos.create({ id: "p", inspection_id: "x", url: "1" });
-    inspections.update("y", { title: "Sent" });
-  });
-  await office.inspections.move("x", south);
-  await until(there.inspections, "x", "Pump");
-
-  // The edit reaches its own space while the other's feed is held back, and is passed on while Ana is offline.
-  ana.db.disconnect();
-  await quarantine(south, true);
-  await quarantine("north:tour-blocked", false);
-  ana.db.connect();
-  await until(office.inspections, "y", "Sent");
-  ana.db.disconnect();
-  await quarantine(south, false);
-  const cleo = await device(5, south);
-  await new Promise((done) => cleo.photos.watchOne("p", (photo) => photo && done(photo)));
-  await cleo.inspections.move("x", north);
-  await office.db.synced();
-  await office.inspections.move("x", west);
-  await office.inspections.update("y", { title: "Later" });
-  await quarantine(south, true);
-  ana.db.connect();
-  await until(ana.inspections, "y", "Later");
-  expect([there.inspections.list(), there.photos.list()]).toMatchObject([
-    [{ id: "x", notes: "See the photo" }],
-    [{ id: "p" }],
-  ]);
-
-  await quarantine(south, false);
-  ana.db.reconnect();
-  await ana.db.synced();
-  expect([ana.photos.list(), there.photos.list(), ana.db.pending]).toEqual([[], [], []]);
-});
-
-test("a rejected item leaves a pending edit that is shown in another space", async () => {
+test("a rejected member leaves an edit that was made on top of it, and shown in another space", async () => {
   const { office, ana, block, hear } = await relay(NORTH, SOUTH);
   const release = await block("north:first");
   const rejected = await ana.transact(NORTH, ({ jobs }) => {
     jobs.update("x", { tags: ["a", "rejected"] });
     jobs.update("y", { title: "Ana's" });
   });
-  await office.space(NORTH).jobs.delete("y");
-  await block("north:rest");
+  const releaseRest = await block("north:rest");
   await ana.space(NORTH).jobs.update("x", { tags: ["a", "rejected", "b"] });
   await office.space(NORTH).jobs.move("x", SOUTH);
   await hear(SOUTH);
   await release();
-  expect(await rejected.verdict).toMatchObject({ code: "record_deleted" });
-  expect((await hear(SOUTH)).tags).toEqual(["a", "b"]);
-}, 60_000);
+  expect(await rejected.verdict).toMatchObject({ code: "parted" });
+  await releaseRest();
+  ana.reconnect();
+  await ana.synced();
+  expect(ana.space(SOUTH).jobs.get("x").tags).toEqual(["a", "b"]);
+});
 
-/** Ana's addition of a saw is rejected, and she has marked the saw as worn. The job moves south, before that change or after it. With `isAlias`, her create of the job merges with the office's. */
-async function wornSaw(changedIn: string, followed = [NORTH, SOUTH], isAlias = false) {
+/** Ana's addition of a saw is rejected, and she has marked the saw as worn. The job moves south, before that change or after it. */
+async function wornSaw(changedIn: string, followed = [NORTH, SOUTH]) {
   const dir = scratchDir();
   const steps = [
     "{create: jobs, fields: {mark: int, tools: {type: array, of: {name: string, state: string}}}}",
@@ -669,19 +521,16 @@ async function wornSaw(changedIn: string, followed = [NORTH, SOUTH], isAlias = f
     ).verdict;
     await quarantine(space, true, own);
     await ana.space(space).jobs.create({});
-    return () => quarantine(space, false, own);
+    return () => quarantine(space, false, own).then(() => ana.reconnect());
   };
   const move = () => office.space(NORTH).jobs.move("x", SOUTH);
-  for (const id of isAlias ? "y" : "xy") await office.space(NORTH).jobs.create({ id, tools: [] });
+  await office.space(NORTH).jobs.create({ id: "x", tools: [] });
   for (const db of [office, ana]) await db.synced();
   const releaseAddition = await block("north:first");
-  if (isAlias) await ana.space(NORTH).jobs.create({ id: "x", tools: [] });
   const { verdict } = await ana.transact(NORTH, ({ jobs }) => {
     jobs.update("x", (job: any) => void job.tools.push({ name: "saw", state: "new" }));
-    jobs.update("y", { mark: 1 });
+    doom(jobs);
   });
-  if (isAlias) await office.space(NORTH).jobs.create({ id: "x", tools: [] });
-  await office.space(NORTH).jobs.delete("y");
   const releaseChange = await block("north:second");
   if (changedIn === SOUTH) {
     await move();
@@ -690,7 +539,7 @@ async function wornSaw(changedIn: string, followed = [NORTH, SOUTH], isAlias = f
   await ana.space(changedIn).jobs.update("x", (job: any) => void (job.tools[0].state = "worn"));
   await releaseAddition();
   await verdict;
-  await office.space(NORTH).jobs.restore("y");
+  await office.space(NORTH).jobs.create({ id: "missing" });
   await office.synced();
   return {
     ana,
@@ -701,6 +550,8 @@ async function wornSaw(changedIn: string, followed = [NORTH, SOUTH], isAlias = f
     async retry(meanwhile?: () => unknown) {
       await ana.rejected[0].retry();
       await meanwhile?.();
+      await ana.synced();
+      if (ana.rejected[0]?.code === "parted") await ana.rejected[0].retry();
       for (const db of [ana, office]) await db.synced();
       const { conflicts } = await (
         await fetch(`${own.url}/v1/spaces/${SOUTH}/conflicts?version=2`)
@@ -718,7 +569,7 @@ async function wornSaw(changedIn: string, followed = [NORTH, SOUTH], isAlias = f
 }
 
 test.each([NORTH, SOUTH])(
-  "a retry adds no item twice if its job has moved, and a change in %s has brought the item along",
+  "a retry adds no item twice if its job has moved, and a change in %s waits for the item",
   async (changedIn) => {
     const { ana, releaseChange, move, retry } = await wornSaw(changedIn);
     await releaseChange();
@@ -729,84 +580,51 @@ test.each([NORTH, SOUTH])(
 );
 
 test.each(["before", "after"])(
-  "such a retry is a conflict if the device does not follow the job, which has moved %s the change",
+  "nor does it if the device does not follow the job, which has moved %s the change",
   async (when) => {
     const { ana, releaseChange, move, retry } = await wornSaw(NORTH, [NORTH]);
     for (const step of when === "before" ? [move, releaseChange] : [releaseChange]) await step();
     await ana.synced();
     if (when === "after") await move().then(() => ana.synced());
-    expect((await retry()).isTold).toBe(true);
+    expect(await retry()).toEqual({ states: ["worn"], isTold: false });
   },
 );
-
-test("a retry adds its item although a change has brought one along on a namesake in another space", async () => {
-  const { ana, office, releaseChange, retry } = await wornSaw(NORTH);
-  const addSaw = (job: any) => void job.tools.push({ name: "saw", state: "new" });
-  const { jobs } = office.space(SOUTH);
-  await releaseChange();
-  for (const id of ["x", "y"]) await jobs.create({ id, tools: [] });
-  for (const db of [office, ana]) await db.synced();
-  await ana.rejected[0].dismiss();
-  ana.disconnect();
-  await ana.transact(SOUTH, ({ jobs }) => {
-    jobs.update("x", addSaw);
-    jobs.update("y", { mark: 1 });
-  });
-  await jobs.update("x", addSaw);
-  await jobs.delete("y");
-  await office.synced();
-  ana.connect();
-  await ana.synced();
-  await jobs.restore("y");
-  await office.synced();
-  expect((await retry()).states).toEqual(["new", "new"]);
-});
-
-test("a retry adds no item twice if it names its job by an alias, and the job has been away since the change", async () => {
-  const { ana, office, releaseChange, retry } = await wornSaw(SOUTH, [NORTH, SOUTH], true);
-  await releaseChange();
-  await ana.synced();
-  await office.space(SOUTH).jobs.move("x", WEST);
-  await ana.synced();
-  await office.space(WEST).jobs.move("x", SOUTH);
-  await ana.synced();
-  expect(await retry()).toEqual({ states: ["worn"], isTold: false });
-}, 60_000);
 
 test("a retry shows on its job in another space until it has been applied", async () => {
   const { ana, office, block } = await relay(NORTH, SOUTH);
   const release = await block("north:blocked");
   await ana.transact(NORTH, ({ jobs }) => {
-    for (const id of ["x", "y"]) jobs.update(id, { title: "Ana's" });
+    jobs.update("x", { title: "Ana's" });
+    doom(jobs);
   });
-  await office.space(NORTH).jobs.delete("y");
-  await office.synced();
   await release();
   await ana.synced();
-  await office.space(NORTH).jobs.restore("y");
+  await office.space(NORTH).jobs.create({ id: "missing" });
   await office.synced();
   await office.space(NORTH).jobs.move("x", SOUTH);
   await ana.synced();
   ana.disconnect();
   await ana.rejected[0].retry();
-  const titles = () => [ana.space(SOUTH).jobs.get("x").title, ana.space(NORTH).jobs.get("y").title];
-  expect(titles()).toEqual(["Ana's", "Ana's"]);
+  expect(ana.space(SOUTH).jobs.get("x").title).toBe("Ana's");
   ana.connect();
   await ana.synced();
-  expect([titles(), ana.pending]).toEqual([["Ana's", "Ana's"], []]);
-}, 60_000);
+  await (
+    await ana.rejected[0].retry()
+  ).verdict; // its records have parted
+  await ana.synced();
+  expect([ana.space(SOUTH).jobs.get("x").title, ana.pending]).toEqual(["Ana's", []]);
+});
 
 test("a retry stays on show while it is forwarded to a job that has left and come back", async () => {
   const { ana, office } = await relay(NORTH, SOUTH);
   ana.disconnect();
   await ana.transact(NORTH, ({ jobs }) => {
-    for (const id of ["x", "y"]) jobs.update(id, { title: "Ana's" });
+    jobs.update("x", { title: "Ana's" });
+    doom(jobs);
   });
-  await office.space(NORTH).jobs.delete("y");
-  await office.synced();
   ana.connect();
   await ana.synced();
-  await office.space(NORTH).jobs.restore("y");
+  await office.space(NORTH).jobs.create({ id: "missing" });
   await office.space(NORTH).jobs.move("x", SOUTH);
   await office.space(SOUTH).jobs.move("x", NORTH);
   await ana.synced();
@@ -817,306 +635,51 @@ test("a retry stays on show while it is forwarded to a job that has left and com
   ana.connect();
   await ana.synced();
   expect([...titles]).toEqual(["Ana's"]);
-}, 60_000);
-
-test("such a retry is a conflict if the change is still pending in the other space", async () => {
-  const { releaseChange, retry } = await wornSaw(SOUTH);
-  expect((await retry(releaseChange)).isTold).toBe(true);
 });
 
-// This is a known issue.
-test.fails("it adds no item twice then either", async () => {
+test("a retry adds no item twice if the change is still pending in the other space", async () => {
   const { releaseChange, retry } = await wornSaw(SOUTH);
   expect((await retry(releaseChange)).states).toEqual(["worn"]);
 });
 
-// This is a known issue.
-test.fails(
-  "a retry adds no item twice if another job has taken the id in the space that its job has left",
-  async () => {
-    const { ana, office, releaseChange, retry } = await wornSaw(SOUTH);
-    await releaseChange();
-    await office.space(NORTH).jobs.create({ id: "x", tools: [] });
-    for (const db of [office, ana]) await db.synced();
-    expect((await retry()).states).toEqual(["worn"]);
-  },
-  60_000,
-);
-
-test.each(["withheld", "held steady"])(
-  "an edit to a job that is %s reaches the namesake of another on the screen",
-  async (how) => {
-    const { office, ana, until, block } = await relay(NORTH);
-    const [theirs, release] = [office.space(NORTH).jobs, await block("north:blocked")];
-    const end = ana.steady();
-    if (how === "withheld") {
-      end();
-      await theirs.move("x", WEST);
-      await until(ana, NORTH, (job) => !job);
-      await ana.space(WEST).jobs.create({ id: "x", mark: 1 });
-      await office.space(WEST).jobs.move("x", NORTH);
-    } else await ana.space(NORTH).jobs.update("x", { mark: 1 });
-    await replace(office, ana, "y");
-    expect(!ana.space(NORTH).jobs.get("x")).toBe(how === "withheld");
-    await ana.transact(NORTH, ({ jobs }) => {
-      if (how === "withheld") jobs.create({ id: "x", title: "Ana's" });
-      else jobs.update("x", { title: "Ana's" });
-      jobs.update("y", { title: "Ana's" });
-    });
-    end();
-    await release();
-    for (const db of [ana, office]) await db.synced();
-    const titles = [theirs.get("x"), theirs.get("y"), office.space(SOUTH).jobs.get("y")];
-    expect(titles.map(({ title }) => title)).toEqual(["Ana's", "Ana's", null]);
-  },
-  60_000,
-);
-
-test("a job that is held steady gets its edits after it has left, but none that is also for a newer job", async () => {
-  const { office, ana } = await relay(NORTH);
-  const [{ jobs }, end] = [ana.space(NORTH), ana.steady()];
-  await jobs.update("x", { title: "A" });
-  await replace(office, ana, "x", "y");
-  const both = ana.transact(NORTH, ({ jobs }) => {
-    for (const id of ["x", "y"]) jobs.update(id, { mark: 1 });
-  });
-  await expect(both).rejects.toMatchObject({ code: "invalid" });
-  await jobs.update("x", { title: "Ana's" });
-  end();
-  for (const db of [ana, office]) await db.synced();
-  const titles = [SOUTH, NORTH].map((space) => office.space(space).jobs.get("x").title);
-  expect(titles).toEqual(["Ana's", "Second"]);
-});
-
-test("a pending edit to a job that has left does not show on its namesake", async () => {
-  const { office, ana, block } = await relay(NORTH);
-  const [{ jobs }, release] = [ana.space(NORTH), await block("north:blocked")];
-  await jobs.update("x", { mark: 1 });
-  await jobs.delete("y");
-  await replace(office, ana, "y", "x");
-  expect(jobs.list()).toMatchObject([0, 1].map(() => ({ title: "Second", mark: null })));
-  await jobs.update("x", { tags: ["b"] });
-  await release();
-  for (const db of [ana, office]) await db.synced();
-  expect(jobs.list()).toMatchObject([{ mark: null, tags: ["b"] }, { id: "y" }]);
-  expect(office.space(SOUTH).jobs.list()).toMatchObject([{ mark: 1, tags: ["a"] }]);
-}, 60_000);
-
-test("an edit to a new job that is held steady reaches the namesake of another on the screen", async () => {
+test("a new job that is held steady gets its edits after it has left", async () => {
   const { office, ana } = await relay(NORTH);
   const [{ jobs }, end] = [ana.space(NORTH), ana.steady()];
   await Promise.all([jobs.create({ id: "new" }), jobs.update("new", { title: "A" })]);
   await ana.synced();
-  await replace(office, ana, "y");
-  await ana.transact(NORTH, ({ jobs }) => {
-    for (const id of ["new", "y"]) jobs.update(id, { mark: 1 });
-  });
+  await office.space(NORTH).jobs.move("new", SOUTH);
+  await ana.synced();
+  await jobs.update("new", { mark: 1 });
   end();
   for (const db of [ana, office]) await db.synced();
-  const all = [jobs.get("new"), jobs.get("y"), office.space(SOUTH).jobs.get("y")];
-  expect(all.map(({ mark }) => mark)).toEqual([1, 1, null]);
+  const marks = [SOUTH, NORTH].map((space) => office.space(space).jobs.get("new")?.mark);
+  expect(marks).toEqual([1, undefined]);
 });
 
-test.each(["is free", "is taken by a job that another tab changes"])(
-  "a new job that is held steady gets its edits after it has left, if its id %s",
-  async (how) => {
-    const { office, ana, options } = await relay(NORTH);
-    const [{ jobs }, end] = [ana.space(NORTH), ana.steady()];
-    await Promise.all([jobs.create({ id: "new" }), jobs.update("new", { title: "A" })]);
-    await ana.synced();
-    await office.space(NORTH).jobs.move("new", SOUTH);
-    if (how !== "is free") {
-      await office.space(NORTH).jobs.create({ id: "new" });
-      await office.synced();
-      const tab = await launch(1, options);
-      await tab.db.synced();
-      await tab.jobs.update("new", { title: "The other tab's" });
-      await tab.db.synced();
-    }
-    await ana.synced();
-    await jobs.update("new", { mark: 1 });
-    end();
-    for (const db of [ana, office]) await db.synced();
-    const marks = [SOUTH, NORTH].map((space) => office.space(space).jobs.get("new")?.mark);
-    expect(marks).toEqual([1, how === "is free" ? undefined : null]);
-  },
-);
-
-test("a form is not saved on a namesake that its author has created", async () => {
+test("the id of a job that has left is taken for ever", async () => {
   const { office, ana } = await relay(NORTH);
   const { jobs } = ana.space(NORTH);
-  const shown = jobs.get("x");
   await office.space(NORTH).jobs.move("x", SOUTH);
   await ana.synced();
-  ana.disconnect();
-  await jobs.create({ id: "x", title: "Second" });
-  for (const each of [shown, { ...shown }])
-    await expect(jobs.update(each, { mark: 1 })).rejects.toMatchObject({ code: "record_missing" });
+  expect(await (await jobs.create({ id: "x", title: "Second" })).verdict).toMatchObject({
+    code: "id_taken",
+  });
+  expect([jobs.get("x"), office.space(SOUTH).jobs.get("x").title]).toEqual([undefined, null]);
 });
 
-test("a form is not saved on a namesake, but is on a job that has come back", async () => {
+test("a form is saved on a job that has come back", async () => {
   const { office, ana } = await relay(NORTH);
   const { jobs } = ana.space(NORTH);
-  const [x, y] = jobs.list();
-  await office.space(NORTH).jobs.move("y", WEST);
-  await office.space(WEST).jobs.move("y", NORTH);
-  await replace(office, ana, "x");
-  await ana.synced();
-  await expect(jobs.update(x, { mark: 1 })).rejects.toMatchObject({ code: "record_missing" });
-  await jobs.update(y, { mark: 1 });
-  await jobs.update(jobs.get("x"), { mark: 2 });
-  await ana.synced();
-  expect([jobs.get("y").mark, jobs.get("x").mark, ana.conflicts]).toEqual([1, 2, []]);
-});
-
-test.each([
-  ["a copy", "was created"],
-  ["a copy", "has moved in"],
-  ["the object", "has moved in"],
-])("a form that showed %s of a job is not saved on a namesake that %s", async (what, how) => {
-  const { office, ana } = await relay(NORTH);
-  const { jobs } = ana.space(NORTH);
-  const open = (id: string) => (what === "a copy" ? structuredClone(jobs.get(id)) : jobs.get(id));
-  const [x, y] = [open("x"), open("y")];
+  const shown = jobs.get("y");
   await office.space(NORTH).jobs.move("y", WEST);
   await ana.synced();
-  expect(jobs.get("y")).toBeUndefined();
-  await office.space(WEST).jobs.update("y", { title: "Back" });
+  await expect(jobs.update(shown, { mark: 1 })).rejects.toMatchObject({ code: "record_missing" });
   await office.space(WEST).jobs.move("y", NORTH);
-  await (how === "was created" ? replace(office, ana, "x") : exchange(office));
   await ana.synced();
-  await expect(jobs.update(x, { mark: 1 })).rejects.toMatchObject({ code: "record_missing" });
-  await jobs.update(y, { mark: 1 });
-
-  const second = open("x");
-  await office.space(NORTH).jobs.update("x", { title: "Changed" });
-  for (const db of [office, ana]) await db.synced();
-  await jobs.update(second, { ...second, mark: 2 });
-  await jobs.update({ ...second, mark: 2 }, { ...second, mark: 3 });
+  await jobs.update(shown, { mark: 1 });
   await ana.synced();
-  expect([jobs.list(), ana.conflicts]).toMatchObject([
-    [{ title: "Changed", mark: 3 }, { mark: 1 }],
-    [],
-  ]);
+  expect([jobs.get("y").mark, ana.conflicts]).toEqual([1, []]);
 });
-
-test("a form is not saved on a namesake with the same values", async () => {
-  const { office, ana } = await relay(NORTH);
-  const { jobs } = ana.space(NORTH);
-  const shown = jobs.get("x");
-  await office.space(NORTH).jobs.move("x", SOUTH);
-  await office.space(NORTH).jobs.create({ id: "x", tags: ["a"] });
-  for (const db of [office, ana]) await db.synced();
-  await expect(jobs.update(shown, { mark: 1 })).rejects.toMatchObject({ code: "record_missing" });
-  await jobs.update(jobs.get("x"), { mark: 1 });
-});
-
-/** Returns a copy of x, and Ana's app once it has been launched again. The id has changed hands in between. */
-async function formFromBefore(isRemembered: boolean) {
-  const { office, ana: first, options } = await relay(NORTH);
-  const shown = structuredClone(first.space(NORTH).jobs.get("x"));
-  await office.space(NORTH).jobs.move("x", SOUTH);
-  await office.space(NORTH).jobs.create({ id: "x", title: "Second" });
-  for (const db of [office, first]) await db.synced();
-  await first.close();
-  const store = await Store.open(options.storage);
-  if (!isRemembered) await store.transact((tx) => tx.clear(VACATED)); // as later departures would
-  await store.close();
-  const { db: ana } = await launch(1, options);
-  await ana.synced();
-  return { office, ana, options, jobs: ana.space(NORTH).jobs, shown };
-}
-
-test("a form from an earlier launch changes no namesake in silence", async () => {
-  const { jobs, shown } = await formFromBefore(true);
-  await expect(jobs.update(shown, { mark: 1 })).rejects.toMatchObject({ code: "record_missing" });
-});
-
-test("a form from an earlier launch is saved on the namesake that it showed", async () => {
-  const { office, ana, options, jobs } = await formFromBefore(true);
-  const second = structuredClone(jobs.get("x"));
-  await ana.close();
-  await office.space(NORTH).jobs.update("x", { title: "Changed", tags: ["b"] });
-  const { db } = await launch(1, options);
-  for (const each of [office, db]) await each.synced();
-  await db.space(NORTH).jobs.update(second, { ...second, mark: 1 });
-  expect(db.space(NORTH).jobs.get("x")).toMatchObject({ title: "Changed", mark: 1 });
-});
-
-// This is a known issue.
-test.fails(
-  "a form changes no namesake in silence once the device has forgotten the departure",
-  async () => {
-    const { ana, jobs, shown } = await formFromBefore(false);
-    await jobs.update(shown, { mark: 1 }).catch(() => {});
-    await ana.synced();
-    expect(jobs.get("x").mark === null || ana.conflicts.length > 0).toBe(true);
-  },
-);
-
-test("a form from an earlier launch that is saved on a namesake tells its author what has been replaced", async () => {
-  const { office, ana, jobs, shown } = await formFromBefore(false);
-  await jobs.update(shown, { ...shown, title: "Typed" });
-  for (const db of [ana, office]) await db.synced();
-  for (const db of [ana, office])
-    expect(db.conflicts).toMatchObject([{ lost: { value: "Second" }, won: { value: "Typed" } }]);
-});
-
-test.each([NORTH, WEST])(
-  "a pending edit does not show on a namesake that has moved into %s",
-  async (space) => {
-    const { office, ana, block, until } = await relay(NORTH, WEST);
-    await block("north:blocked");
-    await ana.space(NORTH).jobs.update("x", { mark: 1 });
-    await exchange(office, space);
-    expect((await until(ana, space, (job) => job?.title === "Second")).mark).toBeNull();
-    await office.space(space).jobs.move("x", "east:crew");
-    await office.space(SOUTH).jobs.move("x", space);
-    expect((await until(ana, space, (job) => job?.title === null)).mark).toBe(1);
-  },
-  60_000,
-);
-
-test.each([1, 5])(
-  "a pending edit and its new photo show on the job that has left, and not on its namesake (version %i)",
-  async (version) => {
-    const [north, south, blocked] = ["north", "south", "east"].map(
-      (at) => `${at}:twice-${version}`,
-    );
-    const [ana, office] = [await device(version, north, south), await device(5, north, south)];
-    await office.inspections.create({ id: "x", title: "Pump" });
-    await office.db.space(blocked).inspections.create({ title: "Other" });
-    for (const { db } of [office, ana]) await db.synced();
-    ana.db.disconnect();
-    await quarantine(blocked, true);
-    await ana.db.space(blocked).inspections.create({ title: "Blocks the queue" });
-    await ana.inspections.update("x", { notes: "Leaks" });
-    if (version === 1) await ana.inspections.update("x", { photos: [{ url: "1" }] });
-    else await ana.photos.create({ inspection_id: "x", url: "1" });
-    const west = `west:twice-${version}`; // it is changed on its way, so that only a barrier lets it show
-    await office.db.follow(west);
-    await office.inspections.move("x", west);
-    await office.db.space(west).inspections.update("x", { title: "Moved" });
-    await office.db.space(west).inspections.move("x", south);
-    await office.inspections.create({ id: "x", title: "Second" });
-    await office.db.synced();
-
-    ana.db.connect();
-    const shown = async (space: string, title: string) => {
-      const { inspections, photos } = ana.db.space(space);
-      await new Promise((come) =>
-        inspections.watchOne("x", (job) => job?.title === title && come(job)),
-      );
-      const job = inspections.get("x");
-      return [job.notes, ((job.photos as []) ?? photos.list()).length];
-    };
-    expect([await shown(north, "Second"), await shown(south, "Moved")]).toEqual([
-      [null, 0],
-      ["Leaks", 1],
-    ]);
-    await quarantine(blocked, false);
-  },
-);
 
 test("a pending photo does not show below a namesake of its job that arrives in another space", async () => {
   const [north, south, west, blocked] = ["north", "south", "west", "east"].map(
@@ -1169,48 +732,6 @@ test("a pending change stays on a photo in the space where that was created", as
   await quarantine(blocked, false);
 });
 
-/** Moves x to the south, and another x into a space. */
-async function exchange(office: any, space = NORTH) {
-  await office.space(NORTH).jobs.move("x", SOUTH);
-  await office.space("east:crew").jobs.create({ id: "x", title: "Second" });
-  await office.space("east:crew").jobs.move("x", space);
-}
-
-test.each(["stands", "is deleted"])(
-  "keeping a side does not show on a namesake that %s",
-  async (how) => {
-    const { office, ana } = await relay(NORTH);
-    const { jobs } = ana.space(NORTH);
-    ana.disconnect();
-    await (
-      await office.space(NORTH).jobs.update("x", { title: "The office's" })
-    ).verdict;
-    await jobs.update("x", { title: "Ana's" });
-    ana.connect();
-    await ana.synced();
-    await replace(office, ana, "x");
-    if (how === "is deleted") await office.space(NORTH).jobs.delete("x");
-    for (const db of [office, ana]) await db.synced();
-    ana.disconnect();
-    await ana.conflicts[0].keep("lost");
-    expect(jobs.get("x")?.title).toBe(how === "stands" ? "Second" : undefined);
-    ana.connect();
-    for (const db of [ana, office]) await db.synced();
-    expect(office.space(SOUTH).jobs.get("x").title).toBe("The office's");
-  },
-);
-
-/** Moves jobs to the south and gives their ids to others, and resolves once Ana shows the last of those. */
-async function replace(office: any, ana: any, ...ids: string[]) {
-  for (const id of ids) {
-    await office.space(NORTH).jobs.move(id, SOUTH);
-    await office.space(NORTH).jobs.create({ id, title: "Second" });
-  }
-  await new Promise<void>((done) =>
-    ana.space(NORTH).jobs.watchOne(ids.at(-1), (job: any) => job?.title === "Second" && done()),
-  );
-}
-
 test.each([".", "..", "/"])("a job whose id is %s can move", async (id) => {
   const [north, south] = ["north", "south"].map(
     (group) => `${group}:dots-${id.length}${id > ".."}`,
@@ -1241,7 +762,7 @@ test("the news of a restore leaves a pending edit on a job that has moved", asyn
   await r.office.space(SOUTH).jobs.update("x", { mark: 9 });
   ana.connect();
   expect((await r.until(ana, SOUTH, (job) => job?.mark === 9)).title).toBe("Ana's");
-}, 60_000);
+});
 
 /** Ana retries an edit to a job that had moved into the west and has gone on south. A restore has lost neither move. */
 async function retryAfterRestore() {
@@ -1250,10 +771,9 @@ async function retryAfterRestore() {
   await r.ana.synced();
   r.ana.disconnect();
   await r.ana.transact(WEST, ({ jobs }) => {
-    for (const id of ["x", "y"]) jobs.update(id, { title: "Ana's" });
+    jobs.update("x", { title: "Ana's" });
+    doom(jobs);
   });
-  await r.office.space(WEST).jobs.delete("y");
-  await r.office.synced();
   r.ana.connect();
   await r.ana.synced();
   await r.office.space(WEST).jobs.move("x", SOUTH);
@@ -1265,34 +785,9 @@ async function retryAfterRestore() {
   return { ana, office: r.office };
 }
 
-test("a retry stays off its job in another space if a restore may have lost the way there", async () => {
-  const { ana } = await retryAfterRestore();
-  expect(ana.space(SOUTH).jobs.get("x").title).toBeNull();
-}, 60_000);
-
-// A known issue: the device cannot tell that the restore has kept the way there.
-test.fails(
-  "such a retry shows before it has been applied, if the restore has lost nothing",
-  async () => {
-    const { ana, office } = await retryAfterRestore();
-    await office.space(WEST).jobs.restore("y");
-    await office.synced();
-    expect(ana.space(SOUTH).jobs.get("x").title).toBe("Ana's");
-  },
-  60_000,
-);
-
-test("after a restore, a pending edit stays off a namesake in another space", async () => {
-  const r = await relay(WEST, SOUTH);
-  await r.office.space(NORTH).jobs.move("x", SOUTH);
-  await r.office.space(NORTH).jobs.create({ id: "x" });
-  await r.office.space(NORTH).jobs.move("x", WEST);
-  await r.ana.synced();
-  await r.block("north:blocked");
-  await r.ana.space(WEST).jobs.update("x", { title: "Ana's" });
-  const ana = await afterRestore(r);
-  for (const space of [SOUTH, WEST]) await r.office.space(space).jobs.update("x", { mark: 9 });
-  ana.connect();
-  const jobs = [SOUTH, WEST].map((space) => r.until(ana, space, (job) => job?.mark === 9));
-  expect(await Promise.all(jobs)).toMatchObject([{ title: null }, { title: "Ana's" }]);
-}, 60_000);
+test("such a retry shows before it has been applied, if the restore has lost nothing", async () => {
+  const { ana, office } = await retryAfterRestore();
+  await office.space(WEST).jobs.create({ id: "missing" });
+  await office.synced();
+  expect(ana.space(SOUTH).jobs.get("x").title).toBe("Ana's");
+});

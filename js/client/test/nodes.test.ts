@@ -10,7 +10,7 @@ import { WebSocket } from "ws";
 import type { SocketClass } from "../src/index.js";
 import { memory } from "../src/storage/memory.js";
 import { sqlite } from "../src/storage/sqlite.js";
-import { decodeFrames } from "../src/wire/frames.js";
+import { decodeFrames } from "../src/wire/decode.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
 import { backUp, launch, scratchDir, until } from "./support/device.js";
 import { MIGRATIONS } from "./support/schemas.js";
@@ -55,7 +55,7 @@ test("an edit made offline on version 1 reaches every version, and theirs reach 
     { url: "unseen" },
   ]);
   expect(current.db.conflicts).toContainEqual(
-    expect.objectContaining({ outcome: "lost", fields: ["notes"] }),
+    expect.objectContaining({ outcome: "lost", fields: ["inspectors", "notes"] }),
   );
   for (const version of [1, 2, 3, 4, 5]) {
     const fresh = await launch(version, online);
@@ -84,11 +84,10 @@ test("rejected edits stay on the device, and hold up none behind them", async ()
   late.db.connect();
   await late.db.synced();
   const codes = late.db.rejected.map(({ code }) => code);
-  expect(codes).toEqual(["record_deleted", "record_missing"]);
+  expect(codes).toEqual(["record_missing"]);
   expect(late.inspections.list()).toMatchObject([{ id: "c" }]);
 
-  await late.inspections.restore("a");
-  expect(await (await late.db.rejected[0].retry()).verdict).toEqual({ status: "applied" });
+  expect(await (await late.db.conflicts[0].keep("lost")).verdict).toEqual({ status: "applied" });
   await other.db.synced();
   expect(other.inspections.get("a").notes).toBe("Too late");
 });
@@ -121,12 +120,9 @@ test.each(["deleted", "missing"])("an insertion outlives a neighbour that is %s"
   db.connect();
   expect(await edit.verdict).toEqual({ status: "applied" });
   await db.synced();
-  expect(db.rejected).toHaveLength(1); // the create
+  expect(db.rejected).toHaveLength(Number(fate === "missing")); // the create
   expect(inspections.get("a").photos).toMatchObject([{ id: "middle" }, { id: "last" }]);
   expect(inspections.list()).toEqual(await cluster.records(space, 3));
-  expect((await cluster.log(space)).at(-1)!.ops).not.toContainEqual(
-    expect.objectContaining({ id: "first" }),
-  );
 });
 
 test("a lost acknowledgement does not apply a write twice", async () => {

@@ -222,7 +222,7 @@ test("a lone node on an older disk takes no edit before it has checked the devic
 });
 
 test("pending edits reach a cluster that the app adopts, whose records replace the old", async () => {
-  const [former, restored] = await Promise.all([start(), start()]);
+  const [former, restored] = [await start(), await start()];
   const storage = memory();
   const before = await launch(1, { url: former.url, storage });
   await before.inspections.create({ id: "a", title: "Not in the backup" });
@@ -241,7 +241,7 @@ test("pending edits reach a cluster that the app adopts, whose records replace t
 });
 
 test("a pending create of a record that the device had stays on show in a cluster that the app adopts", async () => {
-  const [former, next] = await Promise.all([start(), start()]);
+  const [former, next] = [await start(), await start()];
   const [storage, held] = [memory(), "held:crew"];
   const [before, office] = [
     await launch(1, { url: former.url, storage }),
@@ -271,7 +271,7 @@ test("a pending create of a record that the device had stays on show in a cluste
 });
 
 test("a device ahead of a backup is told, converges and keeps its pending edits", async () => {
-  const [former, restored] = await Promise.all([start(), startCluster("--shards", "3")]);
+  const [former, restored] = [await start(), await startCluster("--shards", "3")];
   onTestFinished(() => restored.stop());
   const [storage, dir] = [memory(), scratchDir()];
   const before = await launch(1, { url: former.url, storage });
@@ -300,22 +300,22 @@ test("a device ahead of a backup is told, converges and keeps its pending edits"
   // A copy of the device from before the restore repeats its edits, and undoes nothing.
   const twin = await launch(1, { url: restored.url, storage: copy });
   await twin.db.synced();
-  const titles = [{ title: "Changed offline" }, { title: "Finished" }];
+  const titles = ["Changed offline", "Acknowledged too late", "Finished"].map((title) => ({
+    title,
+  }));
   expect([inspections.list(), twin.inspections.list()]).toMatchObject([titles, titles]);
-  expect(await restored.log(SPACE)).toHaveLength(4);
-
-  // The gap that its pending edits skipped showed which acknowledged edit the backup lacks.
-  expect(db.setAside).toMatchObject([{ reason: "restored", ops: [{ id: "b" }] }]);
-  await db.resend();
-  await db.synced();
-  expect([db.setAside, (await restored.records(SPACE, 1)).length]).toEqual([[], 3]);
+  expect([db.setAside, db.conflicts, await restored.records(SPACE, 1)]).toMatchObject([
+    [],
+    [],
+    titles,
+  ]);
 });
 
 test("an addition counts once if a restore loses the only write that it was made on top of", async () => {
   const file = join(scratchDir(), "006-counts.yaml");
   const counter = (name: string) => `{add: inspections.${name}, type: int, default: 0, merge: sum}`;
   writeFileSync(file, `{version: 6, steps: [${counter("bolts")}, ${counter("nuts")}]}`);
-  const [former, restored] = await Promise.all([start(), startCluster()]);
+  const [former, restored] = [await start(), await startCluster()];
   onTestFinished(() => restored.stop());
   await former.migrate("publish", file);
   const [schema, dir] = [generate(6, MIGRATIONS, file), scratchDir()];
@@ -346,8 +346,8 @@ test("an addition counts once if a restore loses the only write that it was made
   expect(await restored.records(SPACE, 6)).toMatchObject([{ bolts: 6, nuts: 6 }]);
 });
 
-test("each user's acknowledged edits that a backup lacks are set aside, and one call sends them", async () => {
-  const [former, restored] = await Promise.all([start(), startCluster()]);
+test("with --set-aside, each user's acknowledged edits that a backup lacks wait, and one call sends them", async () => {
+  const [former, restored] = [await start(), await startCluster()];
   onTestFinished(() => restored.stop());
   const [storage, dir] = [memory(), scratchDir()];
   const before = await launch(1, { url: former.url, storage, user: "ana" });
@@ -363,7 +363,7 @@ test("each user's acknowledged edits that a backup lacks are set aside, and one 
   await later.db.synced();
   const records = await former.records(SPACE, 5);
   await later.db.close();
-  await shapeshift("restore", dir, "--url", restored.url);
+  await shapeshift("restore", dir, "--set-aside", "--url", restored.url);
 
   const bo = await launch(5, { url: restored.url, storage, user: "bo" });
   await bo.db.synced();
@@ -379,7 +379,7 @@ test("each user's acknowledged edits that a backup lacks are set aside, and one 
 });
 
 test("a copy of a device that holds an edit which a restore lost applies nothing twice", async () => {
-  const [former, restored] = await Promise.all([start(), startCluster()]);
+  const [former, restored] = [await start(), await startCluster()];
   onTestFinished(() => restored.stop());
   const [storage, dir] = [memory(), scratchDir()];
   await shapeshift("backup", dir, "--url", former.url);
@@ -408,64 +408,6 @@ test("a copy of a device that holds an edit which a restore lost applies nothing
   expect(await restored.log(SPACE)).toHaveLength(3);
 });
 
-test("a pending write to an entity that a restore has lost still shows, and the next adds to it", async () => {
-  const [dir, backup, storage] = [scratchDir(), scratchDir(), memory()];
-  const write = (version: number, steps: string) =>
-    writeFileSync(join(dir, `${version}.yaml`), `{version: ${version}, steps: [${steps}]}`);
-  write(1, "{create: orders, fields: {customer: string}}");
-  write(
-    2,
-    `{extract: orders, key: customer, into: customers, reference: customer_id},
-     {add: customers.points, type: int, default: 0, merge: sum}`,
-  );
-  const [former, restored] = await Promise.all([
-    startCluster("--migrations", dir, "--watch=false"),
-    startCluster(),
-  ]);
-  for (const { stop } of [former, restored]) onTestFinished(stop);
-  write(3, "{add: orders.note, type: string}");
-  const open = async (version: number, url: string, own = storage) => {
-    const { db } = await launch(version, { schema: generate(version, dir), url, storage: own });
-    return { db, space: db.space(SPACE) };
-  };
-  const boStorage = memory();
-  let bo = await open(2, former.url, boStorage);
-  await bo.space.orders.create({ id: "a", customer_id: "Wile" });
-  await bo.db.synced();
-  await shapeshift("backup", backup, "--url", former.url);
-  await bo.space.customers.update("Wile", { points: 20 });
-  await bo.space.orders.create({ id: "lost" });
-  await bo.db.synced();
-  await bo.db.close();
-
-  // An edit of a version that is not published holds up Ana's queue, so her download comes before any verdict.
-  let ana = await open(2, former.url);
-  await ana.db.synced();
-  await ana.db.close();
-  ana = await open(3, former.url);
-  await ana.space.orders.update("a", { note: "urgent" });
-  await ana.db.close();
-  ana = await open(2, former.url);
-  await ana.space.customers.update("Wile", { points: 25 });
-  await ana.db.close();
-  await shapeshift("restore", backup, "--url", restored.url);
-  ana = await open(2, restored.url);
-  await new Promise<void>((gone) => ana.space.orders.watchOne("lost", (order) => order || gone()));
-  expect(ana.space.customers.get("Wile")).toMatchObject({ points: 5 }); // hers, without Bo's 20
-  await ana.space.customers.update("Wile", { points: 10 });
-
-  await restored.migrate("publish", join(dir, "3.yaml"));
-  ana.db.connect();
-  await ana.db.synced();
-  bo = await open(2, restored.url, boStorage);
-  await bo.db.synced();
-  await bo.db.resend();
-  await bo.db.synced();
-  for (const edit of ana.db.rejected) await edit.retry();
-  await ana.db.synced();
-  expect(ana.space.customers.get("Wile")).toMatchObject({ points: 30 });
-});
-
 test("every version agrees on a customer whose delete races with an old app's order", async () => {
   const dir = scratchDir();
   [
@@ -475,7 +417,7 @@ test("every version agrees on a customer whose delete races with an old app's or
   ].forEach((step, i) =>
     writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${step}]}`),
   );
-  const { url, stop, log } = await startCluster("--migrations", dir, "--watch=false");
+  const { url, stop } = await startCluster("--migrations", dir, "--watch=false");
   onTestFinished(stop);
   const open = async (version: number) => {
     const { db } = await launch(version, { schema: generate(version, dir), url });
@@ -502,9 +444,6 @@ test("every version agrees on a customer whose delete races with an old app's or
   await v1.space.orders.create({ id: "b", customer: "Wile" });
   await settle();
   expectOrders("a", "b");
-  expect((await log(SPACE)).at(-1)).toMatchObject({
-    ops: [{ op: "create" }, { op: "restore", collection: "customers.source", id: "Wile" }],
-  });
 
   // The order comes first, and the delete is left out.
   v2.db.disconnect();

@@ -13,7 +13,7 @@ import { MIGRATIONS } from "./support/schemas.js";
 
 const CORE = join(import.meta.dirname, "../src/core.ts");
 /** The target is 60,000, which the core misses. This only keeps it from growing unnoticed. */
-const MAX_GZIPPED_BYTES = 146_000;
+const MAX_GZIPPED_BYTES = 104_000;
 
 test("the core bundles for a browser, within its size", async () => {
   const options = { bundle: true, minify: true, write: false, format: "esm" } as const;

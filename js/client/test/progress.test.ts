@@ -3,18 +3,18 @@
 
 import fc from "fast-check";
 import { expect, test } from "vitest";
-import { UPDATE, type Op } from "../src/lens/index.js";
 import { DEVICE, numbered, QUEUE, type QueuedEdit } from "../src/store/layout.js";
 import { Rows } from "../src/store/rows.js";
 import { Channel } from "../src/sync/channel.js";
 import { Inbox } from "../src/sync/inbox.js";
 import { Pushes } from "../src/sync/push.js";
 import { Window } from "../src/sync/window.js";
-import { encodeEdit } from "../src/wire/bodies.js";
-import { DECIDED, INCOMPLETE, nameOf } from "../src/wire/frames.js";
+import { encodeEdit } from "../src/wire/edit.js";
+import { nameOf } from "../src/wire/encode.js";
+import { DECIDED, INCOMPLETE } from "../src/wire/frames.js";
 import type { Begin, DeviceFrame, Hello, Run, ServerFrame } from "../src/wire/frames.js";
 import { noise } from "./support/noise.js";
-import { verdicts } from "./support/script.js";
+import { opOn, UPDATE, verdicts } from "./support/script.js";
 import { decodeDeviceFrames, encodeServerFrames } from "./support/wire.js";
 
 const hello = {
@@ -29,6 +29,7 @@ const hello = {
   epoch: 1,
   revision: 0,
   home: "",
+  sdk: "",
 } satisfies Hello;
 
 /** What all of the model's nodes know. */
@@ -136,7 +137,8 @@ class Visit {
   }
 
   private answer(statuses: number[], whole: boolean): void {
-    if (!this.halted) this.answers.push(verdicts(statuses.map((status) => ({ status }))));
+    if (!this.halted)
+      this.answers.push(verdicts(statuses.map((status) => ({ status, verdicts: [] }))));
     this.halted ||= !whole;
   }
 }
@@ -201,8 +203,8 @@ function sync(job: Job, link: Link): void {
     const space = `s:${Math.floor(i / 97) % 3}`;
     const value = noise(i === job.edits >> 1 && !job.forgetful ? job.largestEdit : 30, i);
     const seq = made.set(space, (made.get(space) ?? 0) + 1).get(space)!;
-    const ops: Op[] = [{ kind: UPDATE, table: 1, id: `${i}`, sets: [{ slot: 2, value }] }];
-    return { space, user: "", version: 1, fingerprint: "", seen: 0, time: i, launch: 1, seq, ops };
+    const ops = [opOn(UPDATE, 1, `${i}`, [{ slot: 2, value }])];
+    return { space, user: "", version: 1, fingerprint: "", time: i, writer: 1, seq, ops };
   });
   const rows = new Rows();
   rows.apply([

@@ -7,7 +7,7 @@ import { afterAll, beforeAll, describe, expect, test } from "vitest";
 import type { Database, Options, Untyped } from "../src/index.js";
 import { memory } from "../src/storage/memory.js";
 import { shapeshift, startCluster, type Cluster } from "./support/cluster.js";
-import { backUp, launch } from "./support/device.js";
+import { backUp, doom, launch } from "./support/device.js";
 import { generate, MIGRATIONS } from "./support/schemas.js";
 
 const RULES = `version: 6
@@ -115,11 +115,11 @@ describe.each(["first", "last"])("a delete that syncs %s", (order) => {
       id: "i",
       fields: ["title"],
       lost: { field: "title", value: "Leaking valve", set: { title: "Leaking valve" } },
-      rejected: order === "first",
+      rejected: false,
     });
-    expect(writer.db.rejected).toHaveLength(order === "first" ? 3 : 0);
+    expect(writer.db.rejected).toEqual([]);
     const { conflicts } = await http("conflicts?version=5");
-    expect(conflicts.at(-1).work).toMatchObject([{ collection: "photos", set: { url: "newer" } }]);
+    expect(conflicts.at(-1).work).toMatchObject([{ collection: "photos", id: "q" }]);
     expect(deleter.inspections.list()).toEqual([]);
     expect(deleter.inspections.list({ deleted: true })).toMatchObject([{ id: "i" }]);
     expect(writer.photos.list({ deleted: true, parent: "i" })[0]).toMatchObject({ id: "p" });
@@ -213,11 +213,9 @@ describe("who counts as somebody else", () => {
   });
 
   test("its own tabs and relaunches do not, even if an edit between them is rejected", async () => {
-    const { device, post } = await scene();
-    await post("office", 2, { op: "create", id: "j", set: { title: "Doomed" } });
+    const { device } = await scene();
     const storage = memory();
     const first = await device(1, "ana", { storage });
-    await post("office", 3, { op: "delete", id: "j" });
     const tab = await device(5, "ana", { storage, connect: false });
     await first.inspections.update("i", { title: "One", address: "1 Quay, Hull, 1" });
     await tab.inspections.update("i", { title: "Two", site: { city: "York" } });
@@ -226,13 +224,13 @@ describe("who counts as somebody else", () => {
       const { db } = await device(1, "ana", { storage, connect: false });
       await db.transact(db.spaces[0], ({ inspections }) => {
         inspections.update("i", { title });
-        if (title === "Rejected") inspections.update("j", { title });
+        if (title === "Rejected") doom(inspections);
       });
       await db.close();
     }
     const last = await device(1, "ana", { storage });
     expect(last.inspections.get("i").title).toBe("Four");
-    expect(summary(last)).toEqual(["delete lost ana ops"]);
+    expect([summary(last), last.db.rejected.length]).toEqual([[], 1]);
   });
 });
 
@@ -331,9 +329,16 @@ describe("merging", () => {
     for (const writer of ["a", "b", "b"]) await post(writer, 1, add);
     expect((await http("records/inspections/i?version=1")).depth_cm).toBe(200);
     expect((await http("conflicts?version=1")).conflicts).toEqual([]);
+  });
+
+  test("an HTTP caller that sends no base overwrites a sum, which is a conflict", async () => {
+    const { post, http } = await scene();
+    const add = { op: "update", set: { depth_cm: 150 }, base: { depth_cm: 100 } };
+    for (const writer of ["a", "b"]) await post(writer, 1, add);
     await post("c", 1, { op: "update", set: { depth_cm: 7 } });
     expect((await http("records/inspections/i?version=1")).depth_cm).toBe(7);
-    expect((await http("conflicts?version=1")).conflicts).toHaveLength(2);
+    // One is with each addition, and one with the figure that they were added to.
+    expect((await http("conflicts?version=1")).conflicts).toHaveLength(3);
   });
 
   test.each(["one by one", "together"])(
@@ -364,7 +369,7 @@ describe("merging", () => {
       await post("deleter", 1, { op: "delete" });
       await post("late", 2, { op: "update", set: address(1), base: address(52, 19904) });
       expect((await http("conflicts?version=1")).conflicts.at(-1)).toMatchObject({
-        rejected: true,
+        kind: "delete",
       });
     },
   );
@@ -373,21 +378,21 @@ describe("merging", () => {
     const { device } = await scene();
     const [ana, bo] = [await device(6, "ana"), await device(1, "bo")];
     await ana.inspections.update("i", { depth_m: 2, notes: "Seal worn. Old" });
-    await ana.inspections.delete("i");
-    await bo.inspections.update("i", { depth_cm: 150, notes: "Seal worn. Leak" });
+    await bo.db.transact(bo.db.spaces[0], ({ inspections }) => {
+      inspections.update("i", { depth_cm: 150, notes: "Seal worn. Leak" });
+      doom(inspections);
+    });
     await sync(ana, bo);
-    // Too soon: this is rejected in its turn, and the deleter is told of both.
-    await bo.db.rejected[0].retry().catch(() => {});
+    await bo.db.rejected[0].retry(); // too soon
     await sync(bo, ana);
 
-    await ana.db.conflicts[0].keep("lost");
-    await sync(ana, bo);
-    const want = { depth_m: 2.5, notes: "Seal worn. Old Leak" };
-    expect(ana.inspections.get("i")).toMatchObject(want);
+    await bo.inspections.create({ id: "missing", title: "Found" });
     await bo.db.rejected[0].retry();
     await sync(bo, ana);
+    const want = { depth_m: 2.5, notes: "Seal worn. Old Leak" };
+    expect(ana.inspections.get("i")).toMatchObject(want);
     const again = await fetch(
-      `${cluster.url}/v1/admin/spaces/${ana.db.spaces[0]}/rejections/4/apply`,
+      `${cluster.url}/v1/admin/spaces/${ana.db.spaces[0]}/rejections/3/apply`,
       {
         method: "POST",
         headers: { authorization: `Bearer ${tokens.ops}` },
@@ -408,25 +413,23 @@ describe("merging", () => {
     await sync(bo, ana);
     await ana.inspections.update(shown, { ...shown, notes: "Seal worn. Fixed.", depth_m: 2 });
     const want = { notes: "Old Seal worn. Fixed.", depth_m: 3 };
-    expect(ana.inspections.get("i")).toMatchObject(want);
+    expect(ana.inspections.get("i").depth_m).toBe(3);
     await sync(ana, bo);
     expect(bo.inspections.get("i")).toMatchObject(want);
   });
 
   test("a text on top of a rejected edit merges without the rejected words", async () => {
-    const { device, post } = await scene();
-    await post("office", 2, { op: "create", id: "j", set: { title: "Doomed" } });
+    const { device } = await scene();
     const [ana, bo] = [await device(6, "ana"), await device(6, "bo")];
-    await bo.inspections.delete("j");
     await bo.inspections.update("i", { notes: "Old Seal worn." });
     await ana.db.transact(ana.db.spaces[0], ({ inspections }) => {
       inspections.update("i", { notes: "Seal worn. Gas leak" });
-      inspections.update("j", { title: "Too late" });
+      doom(inspections);
     });
     await ana.inspections.update("i", { notes: "Seal worn. Gas leak fixed" });
     await sync(bo, ana);
     expect(bo.inspections.get("i").notes).toBe("Old Seal worn. fixed");
-    expect(summary(bo)).toEqual(["delete won ana bo"]);
+    expect(summary(bo)).toEqual([]);
   });
 
   test.each(["lost", "won"] as const)("one call keeps the side that %s", async (side) => {
@@ -497,13 +500,13 @@ test("a write that is too small to merge at once still merges, and one that is t
 });
 
 // This publishes a version, so it comes last.
-test("a device sends no base that is of no use, unless it has missed a migration that uses it", async () => {
+test("a device sends every base, so a migration that it has missed can use one", async () => {
   const { device, http, post } = await scene();
   const ana = await device(1, "ana");
   await ana.inspections.update("i", { title: "Big valve", depth_cm: 5 });
   await sync(ana);
   const { edits } = await http("log?bases=true");
-  expect(edits.at(-1).ops[0].base).toEqual({ depth_cm: 100 });
+  expect(edits.at(-1).ops[0].base).toEqual({ depth_cm: 100, title: "Valve" });
 
   await ana.inspections.update("i", { title: "Big valve leaks" });
   const later = join(dir, "007-title.yaml");

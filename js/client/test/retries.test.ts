@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { afterAll, beforeAll, expect, test } from "vitest";
 import { memory } from "../src/storage/memory.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
-import { launch } from "./support/device.js";
+import { doom, launch } from "./support/device.js";
 import { generate } from "./support/schemas.js";
 
 const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
@@ -48,11 +48,11 @@ test.each(STORIES.map((story, n) => [JSON.stringify(story), story, n] as const))
     const device = (version: number) =>
       launch(version, { url: cluster.url, spaces: [space], schema: generate(version, dir) });
     const [ana, bo] = [await device(anas), await device(bos)];
-    for (const id of ["j", "gone"]) await bo.jobs.create({ id, tools: [tool("hose")] });
+    await bo.jobs.create({ id: "j", tools: [tool("hose")] });
     for (const { db } of [bo, ana]) await db.synced();
     ana.db.disconnect();
     await ana.db.transact(space, ({ jobs }) => {
-      jobs.update("gone", { note: "Too late" });
+      doom(jobs);
       jobs.update("j", (job) => void job.tools.push(...Array(saws).fill("saw").map(tool)));
     });
     const form = ana.jobs.get("j");
@@ -60,7 +60,6 @@ test.each(STORIES.map((story, n) => [JSON.stringify(story), story, n] as const))
     tools.at(changed || 1).state = "worn";
     const change = () => ana.jobs.update(form, { tools: tools.slice(Number(removesHose)) });
     if (!isPending) await change();
-    await bo.jobs.delete("gone");
     const add = async () => {
       if (colleague !== "none")
         await bo.jobs.update("j", (job) => void job.tools.push(tool(colleague)));
@@ -71,7 +70,7 @@ test.each(STORIES.map((story, n) => [JSON.stringify(story), story, n] as const))
     await ana.db.synced();
     ana.db.disconnect();
     if (isPending) await Promise.all([change(), add()]);
-    await ana.jobs.restore("gone");
+    await ana.jobs.create({ id: "missing" });
     await ana.db.rejected[0].retry();
     ana.db.connect();
     for (const { db } of [ana, bo]) await db.synced();
@@ -86,21 +85,20 @@ test.each(STORIES.map((story, n) => [JSON.stringify(story), story, n] as const))
   },
 );
 
-test.each(["retry", "keep"].flatMap((way) => [0, 1].map((later) => [way, later] as const)))(
-  "after a relaunch, %s conflicts with none of the device's own edits, of which %i came later",
-  async (way, later) => {
-    const space = `north:${way}${later}`;
+test.each([0, 1])(
+  "after a relaunch, a retry conflicts only with those of the device's own edits that came later (%i)",
+  async (later) => {
+    const space = `north:relaunch${later}`;
     const options = { url: cluster.url, spaces: [space], schema: generate(1, dir) };
     const storage = memory();
     const [ana, bo] = [await launch(1, { ...options, storage }), await launch(1, options)];
-    for (const id of ["j", "gone"]) await bo.jobs.create({ id });
+    await bo.jobs.create({ id: "j" });
     for (const { db } of [bo, ana]) await db.synced();
     ana.db.disconnect();
-    await bo.jobs.delete("gone");
-    await bo.db.synced();
     await ana.jobs.update("j", { note: "Buns" });
     await ana.db.transact(space, ({ jobs }) => {
-      for (const id of ["j", "gone"]) jobs.update(id, { note: "Cakes" });
+      jobs.update("j", { note: "Cakes" });
+      doom(jobs);
     });
     if (later) await ana.jobs.update("j", { note: "Pies" });
     ana.db.connect();
@@ -109,10 +107,11 @@ test.each(["retry", "keep"].flatMap((way) => [0, 1].map((later) => [way, later] 
 
     const { db, jobs } = await launch(1, { ...options, storage });
     await db.synced();
-    if (way === "keep") await db.conflicts[0].keep("lost");
-    else await jobs.restore("gone").then(() => db.rejected[0].retry());
+    await jobs.create({ id: "missing" });
+    await db.rejected[0].retry();
     await db.synced();
     expect(jobs.get("j").note).toBe("Cakes");
-    expect(db.conflicts.filter(({ kind }) => kind === "overwrite")).toEqual([]);
+    const overwrites = db.conflicts.filter(({ kind }) => kind === "overwrite");
+    expect(overwrites.map(({ lost }) => lost.value)).toEqual(later ? ["Pies"] : []);
   },
 );

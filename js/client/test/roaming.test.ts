@@ -31,7 +31,7 @@ const hoursOf = (job: any): number => job.hours ?? job.minutes / 60;
 const nameOf = ({ id, lost, won }: Conflict) =>
   JSON.stringify([id, ...[lost, won].map(({ author, field, value }) => [author, field, value])]);
 
-test("devices on bad links agree with the server", { timeout: 120_000 + 100 * STEPS }, async () => {
+test("devices on bad links agree with the server", { timeout: 30_000 + 100 * STEPS }, async () => {
   const dir = scratchDir();
   for (const [i, steps] of MIGRATIONS.entries())
     writeFileSync(join(dir, `00${i + 1}.yaml`), `{version: ${i + 1}, steps: [${steps}]}`);

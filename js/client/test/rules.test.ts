@@ -4,7 +4,9 @@ import { execFileSync } from "node:child_process";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect, onTestFinished, test } from "vitest";
-import { Catalog, Translator, type Op, type StoredRecord } from "../src/lens/index.js";
+import { Catalog, missingRecord, Translator, type StoredRecord } from "../src/lens/index.js";
+import { layOp } from "../src/replica/lay.js";
+import { Pending } from "../src/replica/pending.js";
 import { Book } from "../src/rules/book.js";
 import { checkRules } from "../src/rules/index.js";
 import { Judge } from "../src/rules/judge.js";
@@ -12,36 +14,37 @@ import { memory } from "../src/storage/memory.js";
 import { shapeshift, startCluster } from "./support/cluster.js";
 import { launch, scratchDir, SPACE } from "./support/device.js";
 import { INCIDENT, MIGRATIONS } from "./support/schemas.js";
+import { CREATE, DELETE, opOn, RESTORE, UPDATE } from "./support/script.js";
 
+const KINDS = [undefined, CREATE, UPDATE, DELETE, RESTORE];
 const WORDS = { rule_refused: "refused", rule_undecided: "held" };
 
 test("every story and random history gets the verdicts that Go gives", () => {
   const histories = process.env.RULES_HISTORIES ?? "10";
-  const tool = ["run", "./model/rules/internal/cases", `-histories=${histories}`];
+  const tool = ["run", "./model/story/storytest/rulecases", `-histories=${histories}`];
   const cwd = join(import.meta.dirname, "../../..");
   const printed = execFileSync("go", tool, { cwd, encoding: "utf8", maxBuffer: 1 << 29 });
   for (const { name, steps } of JSON.parse(printed)) {
-    let [catalog, book] = [new Catalog(), undefined as unknown as Book];
-    const records = new Map<string, StoredRecord>();
-    for (const { entry, rules, claims, admin, want, applied, ...edit } of steps) {
-      if (entry) catalog = catalog.apply(entry);
+    const [entries, records, pending] = [[], new Map<string, StoredRecord>(), new Pending()];
+    let book: Book;
+    for (const { entry, rules, claims, admin, want, applied, ops, from } of steps) {
+      if (entry) entries.push(entry);
       if (rules) {
-        const { versions, eras } = catalog;
-        book = new Book(catalog.apply(rules), new Translator(versions.values(), eras));
+        const catalog = new Catalog([...entries, rules]);
+        book = new Book(catalog, new Translator(catalog.versions.values(), catalog.head));
       }
       if (!want) continue;
-      const ops: Op[] = edit.ops.map((op: object) => ({ sets: [], ...op }));
-      const from: any = Object.fromEntries(
-        Object.entries(edit.from).map(([key, value]) => [key.toLowerCase(), value]),
-      );
+      const layer = pending.begin({ space: SPACE, version: from.Version, writer: 1, seq: 1 });
+      for (const { kind, table, id, sets } of ops)
+        pending.add(layer, opOn(KINDS[kind], table, id, sets));
       const judge = new Judge(book, { claims, admin }, (table, id) => records.get(table + id));
-      const objection = judge.edit(ops, from);
+      const objection = judge.edit(layer.parts);
       const got = objection ? `${WORDS[objection.code]} ${objection.rule}` : "allowed";
-      expect(got, `${name}, edit ${from.position}`).toBe(want);
-      for (const [index, op] of applied ? ops.entries() : []) {
-        const record = records.get(op.table + op.id) ?? { born: 0, deleted: false, cells: [] };
-        book.lenses.apply(record, op, index, from);
-        records.set(op.table + op.id, record);
+      expect(got, `${name}, edit ${from.Position}`).toBe(want);
+      for (const part of applied ? layer.parts : []) {
+        const key = part.op.table + part.op.id;
+        records.set(key, records.get(key) ?? missingRecord());
+        layOp(book.lenses, records.get(key), part, true);
       }
     }
   }
@@ -123,7 +126,7 @@ test("a backlog that arrives after a rollback has broken a rule is applied once 
 });
 
 test("held edits outlive a backup and a restore, and are applied once", async () => {
-  const [former, restored] = await Promise.all([start("--migrations", MIGRATIONS), start()]);
+  const [former, restored] = [await start("--migrations", MIGRATIONS), await start()];
   const [storage, dir] = [memory(), scratchDir()];
   await former.publish(
     "version: 5\nrules: [{name: r, collection: inspections, valid: 6 / priority > 0}]",

@@ -1,12 +1,11 @@
 // Several tabs on one storage. Memory has the same locks and messages that a browser has.
 
 import { expect, test, vi } from "vitest";
-import { CREATE } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
 import type { OpenStorage, Storage, Tabs } from "../src/storage/storage.js";
 import { MAX_DISMISSED } from "../src/store/queue.js";
 import { intercept, launch, SPACE, tokenFor } from "./support/device.js";
-import { change, close, op, pass, scripted, verdicts } from "./support/script.js";
+import { CREATE, change, close, op, pass, scripted, verdicts } from "./support/script.js";
 
 async function twoTabs(first: number, second: number) {
   const [server, storage] = [scripted(), memory()];

@@ -138,7 +138,7 @@ test("a move waits for the user who asked for it, and is not made with the next 
   expect(await move).toMatchObject({ code: "refused" });
 });
 
-test("to bring back a record leaves another user's rejected edits alone", async () => {
+test("to bring back a record shows another user's late change to it", async () => {
   const { db, inspections, options, token } = await anasTablet();
   const office = await launch(1, { ...options, storage: memory(), token: await sign("cy", "*") });
   db.disconnect();
@@ -154,5 +154,5 @@ test("to bring back a record leaves another user's rejected edits alone", async 
     await db.conflicts[0].keep("lost")
   ).verdict;
   db.setToken(token);
-  expect([inspections.get("a").notes, db.rejected.length]).toEqual(["Leaks", 1]);
+  expect([inspections.get("a").notes, db.rejected.length]).toEqual(["Leaks", 0]);
 });

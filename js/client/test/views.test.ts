@@ -2,52 +2,63 @@
 
 import fc from "fast-check";
 import { expect, test, vi } from "vitest";
-import { CREATE, DELETE, NOBODY, RESTORE, text, UPDATE } from "../src/lens/index.js";
+import type { Query } from "../src/api/types.js";
+import { install, NOBODY, prune, RESOLVE, text } from "../src/lens/index.js";
 import type { Fields, Op, Shape, Source, StoredRecord } from "../src/lens/index.js";
+import { Lenses } from "../src/replica/lenses.js";
 import { chunks, initialize } from "../src/store/layout.js";
-import { Lenses } from "../src/store/lenses.js";
+import { addReader } from "../src/store/readers.js";
 import { Rows, Transaction } from "../src/store/rows.js";
-import type { Query } from "../src/types.js";
 import { Result } from "../src/view/result.js";
-import { SpaceView, type Layer } from "../src/view/space-view.js";
-import { decodeRecord, encodeRecord } from "../src/wire/bodies.js";
+import { Views } from "../src/view/views.js";
+import { decodeRecord, encodeRecord } from "../src/wire/record.js";
 import { SPACE } from "./support/device.js";
 import { fernhollow, jobs } from "./support/schemas.js";
+import { CREATE, DELETE, opOn, RESTORE, UPDATE } from "./support/script.js";
 
 /** A view and the rows under it, beside plain maps that hold the same. */
 class World {
   readonly rows = new Rows();
   readonly lenses: Lenses;
-  readonly view: SpaceView;
+  readonly views: Views;
+  readonly view;
   readonly shapes: Shape[];
-  readonly layers: Layer[] = [];
+  readonly edits = [];
   private server = new Map<string, Uint8Array>();
   private position = 0;
 
   constructor(schema: ReturnType<typeof jobs>) {
     this.commit((tx) => initialize(tx, "tablet"));
-    this.lenses = new Lenses(this.rows, schema);
-    this.view = new SpaceView(SPACE, this.rows, this.lenses);
+    this.commit((tx) => addReader(tx, SPACE, ""));
+    this.views = new Views(this.rows, schema, "");
+    [this.lenses, this.view] = [this.views.lenses, this.views.space(SPACE)];
     this.shapes = this.lenses.reader.shapes(this.lenses.version);
   }
 
   commit(step: (tx: Transaction) => void): void {
     const tx = new Transaction(this.rows);
     step(tx);
-    this.rows.apply(tx.writes());
-    this.view?.invalidate();
+    const writes = tx.writes();
+    this.rows.apply(writes);
+    this.views?.update(writes, "");
+  }
+
+  edit(change: Change): void {
+    const { replica } = this.views;
+    const edit = replica.begin({ space: SPACE, version: this.lenses.version, writer: 1, seq: 1 });
+    replica.add(edit.layer, this.op(change));
+    this.edits.push(edit);
+  }
+
+  dropEdit(): void {
+    if (this.edits.length > 0) this.views.replica.discard(this.edits.shift());
   }
 
   op({ table, id, parent, value, kind }: Change): Op {
     const { slot, fields, link } = this.shapes[table % this.shapes.length];
     const sets = [{ slot: fields.find((field) => field.slot !== link?.slot)!.slot, value }];
     if (link) sets.push({ slot: link.slot, value: parent });
-    return {
-      kind,
-      table: slot,
-      id,
-      sets: kind < DELETE ? sets.sort((a, b) => a.slot - b.slot) : [],
-    };
+    return opOn(kind, slot, id, sets);
   }
 
   /** The server's records change. A download replaces them all. */
@@ -59,6 +70,7 @@ class World {
         const op = this.op(change);
         const key = `${op.table} ${op.id}`;
         const record = decodeRecord(this.server.get(key));
+        if (!record.born && !op.create) continue; // the leader rejects it
         this.apply(record, op, ++this.position);
         const body = change.purged && !download ? undefined : encodeRecord(record);
         if (body) this.server.set(key, body);
@@ -73,7 +85,7 @@ class World {
   /** Returns a collection's documents, by id, worked out from scratch. */
   expected(shape: Shape): Fields[] {
     const records = new Map([...this.server].map(([key, body]) => [key, decodeRecord(body)]));
-    for (const { ops, position } of this.layers) {
+    for (const { ops, position } of this.edits.map(({ layer }) => layer)) {
       const key = `${ops[0].table} ${ops[0].id}`;
       records.set(key, records.get(key) ?? decodeRecord(undefined));
       this.apply(records.get(key)!, ops[0], position);
@@ -94,7 +106,9 @@ class World {
   }
 
   private apply(record: StoredRecord, op: Op, position: number): void {
-    this.lenses.reader.apply(record, op, 0, { ...NOBODY, position, version: this.lenses.version });
+    const stamp = { ...NOBODY, position, version: this.lenses.version };
+    install(record, { record: op, op, index: 0, effect: { kind: RESOLVE, op: 0 }, stamp });
+    prune(this.lenses.reader.nodes, record.cells);
   }
 }
 
@@ -128,14 +142,13 @@ test.each([
 ])("whatever changes, a view of %s reads as the model does", (_, schema) => {
   const property = fc.property(fc.array(anyRound, { maxLength: 60, size: "max" }), (rounds) => {
     const world = new World(schema());
-    const { view, layers } = world;
+    const { view } = world;
     const collections = world.shapes.filter((shape) => !shape.list);
     const watched = new Map<Shape, Result>();
     for (const { event, changes, read, table, id } of rounds) {
-      if (event === "edit")
-        layers.push(view.addLayer(world.lenses.version, [world.op(changes[0])], 0));
+      if (event === "edit") world.edit(changes[0]);
       else if (event !== "verdict") world.arrive(changes, event === "download");
-      else if (layers.length > 0) view.removeLayer(layers.shift()!);
+      else world.dropEdit();
       if (read === "nothing") continue;
 
       view.refresh();
@@ -207,8 +220,8 @@ test("a long result makes few documents at first, and shows no later change", as
   for (const interrupt of [
     () => world.rows.deferred.idle,
     () => world.arrive([change(DELETE), change(UPDATE), change(CREATE, 1)]),
-    () => world.layers.push(view.addLayer(1, [world.op(change(CREATE, 1))], 0)),
-    () => view.removeLayer(world.layers.pop()!),
+    () => world.edit(change(CREATE, 1)),
+    () => world.dropEdit(),
   ]) {
     world.arrive(
       Array.from({ length: 2500 }, (_, i) => change(CREATE, 0, `${i}`)),
@@ -270,7 +283,7 @@ test("a catalog that arrives while a launch is reading its edited records spoils
   const { view, rows } = world;
   for (const id of "ab") {
     const change = { table: 0, id, parent: "", value: "x", kind: CREATE, purged: false } as const;
-    world.layers.push(view.addLayer(1, [world.op(change)], 0));
+    world.edit(change);
   }
   const steps = view.readEdited();
   steps.next();

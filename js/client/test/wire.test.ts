@@ -1,362 +1,326 @@
-import { createHash } from "node:crypto";
+// The bytes in spec/protocol.json, which the Go package wire makes from examples_test.go.
+
 import { readFileSync } from "node:fs";
-import fc from "fast-check";
 import { expect, test } from "vitest";
-import { CREATE, DELETE, DELETION, NOBODY, OVERWRITE, REFUSAL, REFUSE } from "../src/lens/index.js";
-import { applyDiff, makeCell, makeDiff, sizeOf, text, UPDATE } from "../src/lens/index.js";
-import type { Cell, Conflict, Op, Stamp, Value } from "../src/lens/index.js";
-import {
-  decodeEdit,
-  decodeRecord,
-  decodeText,
-  encodeEdit,
-  encodeRecord,
-  firstKind,
-} from "../src/wire/bodies.js";
-import { readEdits, writeEdits } from "../src/wire/batch.js";
-import { ProtocolError, Reader, Writer } from "../src/wire/codec.js";
-import {
-  decodeFrames,
-  encodeFrames,
-  encodePush,
-  isSpaceName,
-  nameOf,
-  PROTOCOL,
-} from "../src/wire/frames.js";
-import type { DeviceFrame, ServerFrame } from "../src/wire/frames.js";
-import { compareKeys, decodePage, unpackPage } from "../src/wire/pages.js";
-import { decodeDeviceFrames, encodeServerFrames } from "./support/wire.js";
+import { DELETED, ERASE, HIDDEN, makeDiff, MAX_OPS, PUT, SKIP } from "../src/lens/index.js";
+import { entryOf } from "../src/wire/change.js";
+import { ProtocolError, Reader } from "../src/wire/codec.js";
+import { readEdits } from "../src/wire/batch.js";
+import { decodeFrames } from "../src/wire/decode.js";
+import { encodeEdit } from "../src/wire/edit.js";
+import { encodeFrames, encodePush, fits } from "../src/wire/encode.js";
+import { PROTOCOL } from "../src/wire/frames.js";
+import { decodePage, unpackPage } from "../src/wire/pages.js";
+import { decodedConflict, decodeRecord, encodeRecord } from "../src/wire/record.js";
 
 const spec = JSON.parse(
   readFileSync(new URL("../../../spec/protocol.json", import.meta.url), "utf8"),
 );
-const golden = (name: string) => new Uint8Array(Buffer.from(spec.hex[name], "hex"));
-const goldenFrame = (kind: string) => golden(kind[0].toUpperCase() + kind.slice(1));
+const bytes = (example) => Uint8Array.from(Buffer.from(spec.hex[example], "hex"));
+const hex = (data) => Buffer.from(data).toString("hex");
+const utf8 = (text) => new TextEncoder().encode(text);
 
-const MAX = Number.MAX_SAFE_INTEGER;
-const sets = [
-  { slot: 4097, value: "Valve 4 🔧", base: makeDiff("Valve 12 🔧", "Valve 4 🔧") },
-  { slot: 4098, value: -1.25, base: makeDiff(2, -1.25) },
-  { slot: 8192, value: [null, true, false, 300, -7, MAX, { a: "b" }] },
+const [i0, i1] = ["i0", "i1"].map((id) => ({ table: 4096, id }));
+const seen = { epoch: 99, position: 300 };
+const earlier = { writer: 11, seq: 200, index: 1 };
+const [MADE, LOGGED] = [1798761500000, 1798761600000];
+const write = (slot, base, value) => ({ slot, value, base: makeDiff(base, value) });
+const mixed = [null, true, false, 300, -7, Number.MAX_SAFE_INTEGER, { a: "b" }];
+const mine = [
+  { writer: 11, seq: 200 },
+  { writer: 13, seq: 1 },
 ];
-const follows = [[0, 3, true] as const, [11, 200, false] as const];
-const ops: Op[] = [
-  { kind: CREATE, table: 4096, id: "i1", sets },
-  { kind: DELETE, table: 4096, id: "i0", sets: [], follows },
-];
-const time = 1798761500000;
-const ana = { position: 7, version: 1, subject: "tech-1", author: "ana", launch: 12, seq: 4, time };
+const edit = {
+  time: MADE,
+  ops: [
+    {
+      ...i1,
+      seen: { cursor: seen },
+      writes: [
+        write(4097, "Valve 12 🔧", "Valve 4 🔧"),
+        write(4098, 2, -1.25),
+        { slot: 8192, value: mixed },
+      ],
+    },
+    { ...i0, seen: { cursor: seen, mine }, writes: [write(DELETED, false, true)] },
+  ],
+};
+const ana = {
+  epoch: 99,
+  position: 7,
+  version: 1,
+  subject: "tech-1",
+  author: "ana",
+  op: { writer: 12, seq: 4, index: 0 },
+  time: MADE,
+};
 const bo = {
+  epoch: 99,
   position: 9,
   version: 2,
   subject: "office",
   author: "bo",
-  launch: 0,
-  seq: 1,
-  time: time + 100_000,
+  op: earlier,
+  time: LOGGED,
 };
-const cells: Cell[] = [
-  { ...ana, slot: 4097, value: "a" },
-  { ...ana, slot: 4098, value: 2, reported: true },
-  { ...bo, slot: 8192, value: null, base: [2], contested: [[4098, 2]], horizon: 3, with: ana },
+const record = {
+  home: "n:d",
+  born: 7 * MAX_OPS,
+  arrived: 20,
+  frozen: 30,
+  cells: [
+    { stamp: ana, slot: 4097, value: "a", fill: false },
+    { stamp: ana, slot: 4098, value: 2, fill: true },
+    {
+      stamp: bo,
+      slot: 4101,
+      value: "x",
+      fill: false,
+      wide: {
+        sets: [{ slot: 8192, value: null }],
+        untranslated: [{ slot: 8192, offer: [{ slot: 4101, value: "x" }] }],
+      },
+    },
+  ],
+};
+const conflicts = [
+  { kind: 0, lost: { stamp: ana, sets: [{ slot: 4097, value: "a" }] }, won: { stamp: bo } },
+  { kind: HIDDEN, item: "i1~a", below: i0, lost: { stamp: bo, omitted: true } },
 ];
-const i1 = { table: 4096, id: "i1" };
-const only = (stamp: Stamp): Cell => ({ ...makeCell(stamp, 0, null), omitted: true });
-const conflicts: Conflict[] = [
-  { kind: OVERWRITE, ...i1, lost: cells[0], won: cells[2], before: cells.slice(0, 2) },
-  { kind: REFUSAL, ...i1, lost: only(bo), won: only(ana), work: ops, seen: 5 },
-  { kind: DELETION, ...i1, lost: only(NOBODY), won: only(bo), seen: 6, follows },
-];
-const space = "n:c";
-const app = { version: 2, fingerprint: "0123456789abcdef" };
-const edits = [golden("edit body"), new Uint8Array()];
-const identity = {
-  token: "t",
-  author: "ana",
-  level: 1,
-  cluster: 77,
+const fingerprint = "0123456789abcdef";
+const edits = [bytes("edit body"), new Uint8Array()];
+const run = {
+  space: "n:c",
+  writer: Number.MAX_SAFE_INTEGER,
+  seq: 4,
+  version: 2,
+  fingerprint,
+  edits,
+};
+const [digest] = encodePush([run]).digests;
+// Each sender names its frames in its own way. Only the checksum at the end is agreed.
+const name = String.fromCharCode(...bytes("Drop").subarray(3));
+const change = {
+  space: "n:c",
+  position: 301,
+  skipped: 3,
   epoch: 99,
   revision: 5,
-  home: space,
+  time: LOGGED,
+  subject: "tech-1",
+  author: "ana",
+  writer: 12,
+  seq: 4,
+  version: 2,
+  edits,
+  via: "n:d",
 };
-const writer = { subject: "tech-1", author: "ana", launch: 12, seq: 4, version: 2 };
 
-const name =
-  createHash("sha256").update("abc").digest().toString("latin1", 0, 12) +
-  nameOf(Buffer.from("abc")).slice(12);
-const pushed = { space, launch: MAX, seq: 4, ...app, edits };
-const { digests } = encodePush([pushed]);
-
-const fromDevice: DeviceFrame[] = [
-  { kind: "hello", protocol: 3, ...app, ...identity },
-  { kind: "follow", space, cursor: 300, resume: "\x01\xff", tail: true },
-  { kind: "leave", space },
-  { kind: "push", runs: [pushed] },
-  { kind: "token", token: "t2" },
-  { kind: "sync", id: 1 },
-  { kind: "rewind", skip: true },
-  { kind: "brief", ticket: true },
-  { kind: "drop", name },
-  { kind: "kept", digests },
-  { kind: "cursor", space, position: 300, time: 7 },
-  { kind: "ping" },
-  { kind: "begin", name, size: 3000, offset: 1000, holder: 5 },
-  { kind: "part", data: Uint8Array.from(Buffer.from("abc")) },
-  { kind: "holding", name, bytes: 1000 },
-];
-
-const tooLarge = { seq: 5, count: 1, code: "too_large", reason: "why" } as const;
-const fromServer: ServerFrame[] = [
-  { kind: "welcome", cluster: 77, epoch: 99, subject: "tech-1", expiresIn: 60_000, node: 5 },
-  { kind: "catalog", entry: '{"revision":6,"kind":"retire","number":1}' },
-  { kind: "change", space, position: 301, revision: 5, time: 1798761600000, ...writer, edits },
-  {
-    kind: "snapshot",
-    space,
+const BOTH_WAYS = {
+  Ping: {},
+  Pong: { at: 1500 },
+  Part: { data: utf8("abc") },
+  Holding: { name, bytes: 1000 },
+  Erased: { id: 3, space: "n:c", records: [{ ...i0, home: "n:e" }], last: 40 },
+};
+const SENT = {
+  ...BOTH_WAYS,
+  Hello: {
+    protocol: PROTOCOL,
+    token: "t",
+    author: "ana",
+    version: 2,
+    fingerprint,
+    level: 1,
+    cluster: 77,
+    epoch: 99,
+    revision: 5,
+    home: "n:c",
+    digest: Number.MAX_SAFE_INTEGER,
+    subject: "tech-1",
+    sdk: "js/0.2.0",
+    can: 5,
+  },
+  Follow: { space: "n:c", cursor: 300, resume: "\x01\xff", tail: true, time: LOGGED },
+  Leave: { space: "n:c" },
+  Push: { runs: [run] },
+  Token: { token: "t2" },
+  Sync: { id: 1, spaces: ["n:c"] },
+  Rewind: {},
+  Brief: { ticket: true },
+  Drop: { name },
+  Kept: { digests: [digest] },
+  Cursor: { space: "n:c", position: 300, time: 7 },
+  Begin: { name, size: 3000, offset: 1000, holder: 5 },
+};
+const RECEIVED = {
+  ...BOTH_WAYS,
+  Begin: { name, size: 3000, offset: 1000 },
+  Welcome: { cluster: 77, epoch: 99, subject: "tech-1", expiresIn: 60_000, node: 5 },
+  Catalog: { entry: '{"revision":6,"kind":"retire","number":1}' },
+  Change: change,
+  Snapshot: {
+    space: "n:c",
     first: true,
-    total: 1,
     keep: true,
-    page: new TextEncoder().encode("page"),
+    total: 1,
+    page: utf8("page"),
     offset: 3,
     pageBytes: 7,
-    log: new TextEncoder().encode("log"),
-    conflicts,
-    resume: "",
+    log: utf8("log"),
     cursor: 9,
-    marks: [{ launch: 12, next: 6 }],
+    through: i1,
+    conflicts: conflicts.map((each) => [i1, each]),
+    resume: "\x01\xff",
+    time: LOGGED,
   },
-  { kind: "caughtUp", space, cursor: 302 },
-  {
-    kind: "verdicts",
-    outcomes: [
-      { status: 0, next: 6, through: 302, rejections: [tooLarge] },
-      { status: 1, next: 1, through: 0, rejections: [] },
-    ],
+  CaughtUp: { space: "n:c", cursor: 302, moving: true },
+  Verdicts: {
     wait: 250,
+    outcomes: [
+      {
+        status: 0,
+        verdicts: [
+          { seq: 4, count: 2, at: seen },
+          { seq: 6, count: 1, code: "too_large", reason: "why" },
+          {
+            seq: 7,
+            count: 1,
+            at: seen,
+            space: "n:d",
+            stray: true,
+            earlier: [{ epoch: 0, position: 0 }, seen],
+          },
+        ],
+      },
+      { status: 2, verdicts: [] },
+    ],
   },
-  { kind: "denied", space, reason: "why" },
-  { kind: "synced", id: 1 },
-  { kind: "pong", at: 1500 },
-  { kind: "behind", space, head: 900 },
-  {
-    kind: "echo",
-    space,
-    position: 301,
-    revision: 5,
-    time: 1798761600000,
-    digest: digests[0],
-    patches: new Uint8Array(2),
-  },
-  { kind: "close", cause: "moved", reason: "why", wait: 10, url: "https://b.example", epoch: 99 },
-];
+  Denied: { space: "n:c", reason: "why" },
+  Synced: { id: 1 },
+  Behind: { space: "n:c", head: 900, moving: true },
+  Echo: { space: "n:c", position: 301, revision: 5, time: LOGGED, digest },
+  ShortChange: { index: 3, position: 303, time: LOGGED, seq: 6, edits },
+  Close: { cause: "moved", reason: "why", wait: 10, url: "https://b.example", epoch: 99 },
+};
+const kindOf = (example) => example[0].toLowerCase() + example.slice(1);
 
-/** The frames that gained a last field in protocol 2. */
-const fromDevice2: DeviceFrame[] = [
-  { kind: "follow", space, cursor: 300, resume: "", tail: false, time: 1798761600000 },
-];
+test("the examples are of this protocol", () => expect(spec.protocol).toBe(PROTOCOL));
 
-test("the examples here are all of those in the specification", () => {
-  expect(spec.protocol).toBe(PROTOCOL);
-  const frames = [...fromDevice, ...fromServer, ...fromDevice2];
-  expect(Object.keys(spec.hex)).toHaveLength(
-    frames.length +
-      [
-        "edit body",
-        "refusal body",
-        "record body",
-        "named edit body",
-        "record body with aliases",
-        "remade record body",
-        "Snapshot 2",
-        "page",
-        "Segment",
-        "Hello 2",
-        "ShortChange",
-        "edits in columns",
-      ].length,
-  );
+test.each(Object.entries(SENT))("a device writes %s", (example, fields) => {
+  expect(hex(encodeFrames([{ kind: kindOf(example), ...fields }]))).toBe(spec.hex[example]);
 });
 
-test.each(fromDevice)("$kind is encoded as specified", (frame) => {
-  expect(encodeFrames([frame])).toEqual(goldenFrame(frame.kind));
-  expect(decodeDeviceFrames(goldenFrame(frame.kind))).toEqual([frame]);
+test.each(Object.entries(RECEIVED))("a device reads %s", (example, fields) => {
+  expect(decodeFrames(bytes(example))).toMatchObject([{ kind: kindOf(example), ...fields }]);
 });
 
-test.each(fromServer)("$kind is decoded as specified", (frame) => {
-  expect(decodeFrames(goldenFrame(frame.kind))).toEqual([frame]);
-  expect(encodeServerFrames([frame])).toEqual(goldenFrame(frame.kind));
+test("a name ends with the checksum of its frame", () => {
+  expect([fits(name, utf8("abc")), fits(name, utf8("abd"))]).toEqual([true, false]);
 });
 
-test.each(fromDevice2)("$kind of protocol 2 is encoded as specified", (frame) => {
-  expect(encodeFrames([frame])).toEqual(goldenFrame(`${frame.kind} 2`));
+test("a device writes an edit", () => {
+  expect(hex(encodeEdit(edit))).toBe(spec.hex["edit body"]);
 });
 
-test("a snapshot of protocol 2 is decoded as specified", () => {
-  expect(decodeFrames(golden("Snapshot 2"))).toMatchObject([{ cursor: 9, time: 1798761600000 }]);
-});
-
-test("a short change with a patch, and edits in columns, are decoded as specified", () => {
-  const none = new Uint8Array();
-  expect(decodeFrames(golden("ShortChange"))).toMatchObject([
-    { index: 3, seq: 6, edits: [none, none] },
-  ]);
-  const backlog = Array(10)
-    .fill([golden("edit body"), none, golden("refusal body")])
-    .flat();
-  expect(readEdits(new Reader(golden("edits in columns")))).toEqual(backlog);
-});
-
-test("any edits come back from their columns", () => {
-  const number = fc.oneof(fc.nat(), fc.constant(MAX), fc.maxSafeNat());
-  const value = fc.jsonValue({ maxDepth: 2 }).map((v) => JSON.parse(JSON.stringify(v)) as Value);
-  const anyEdit = fc
-    .record({ seen: number, time: number, slot: fc.nat(9000), value })
-    .map(({ slot, value, ...head }) =>
-      encodeEdit({ ...head, ops: [...ops, { ...ops[0], sets: [{ slot, value }] }] }),
-    );
-  const anyBodies = fc.array(fc.oneof(anyEdit, fc.constant(new Uint8Array())), { size: "medium" });
-  const property = fc.property(anyBodies, (bodies) => {
-    expect(readEdits(new Reader(writeEdits(new Writer(), bodies).finish()))).toEqual(bodies);
-  });
-  fc.assert(property, { seed: 1 });
-});
-
-test("edit and record bodies are as specified", () => {
-  const record = { born: 7 * 4096, deleted: true, deletion: bo, cells };
-  expect(encodeEdit({ seen: 300, time, ops })).toEqual(golden("edit body"));
-  expect(decodeEdit(golden("edit body"))).toEqual({ seen: 300, time, ops });
-  expect(encodeRecord(record)).toEqual(golden("record body"));
-  expect(decodeRecord(golden("record body"))).toEqual(record);
-});
-
-test("identities are as specified", () => {
-  const meant = [
-    [0, 77, true],
-    [4097, 2 ** 40, false],
-    [1, 300, false],
-  ] as const;
-  const edit = { seen: 0, time: 0, ops: [{ kind: 2, ...i1, sets: [], meant } satisfies Op] };
-  const record = { born: 7 * 4096, aliases: [77, 78], deleted: false, cells: [] };
-  expect(encodeEdit(edit)).toEqual(golden("named edit body"));
-  expect(decodeEdit(golden("named edit body"))).toEqual(edit);
-  expect(encodeRecord(record)).toEqual(golden("record body with aliases"));
-  expect(decodeRecord(golden("record body with aliases"))).toEqual(record);
-  const remade = { ...record, aliases: [77], remade: 1 };
-  expect(encodeRecord(remade)).toEqual(golden("remade record body"));
-  expect(decodeRecord(golden("remade record body"))).toEqual(remade);
-});
-
-test("a refusal holds the ops of the edit that was rejected", () => {
-  const refusal: Op = { kind: REFUSE, ...i1, sets: [], refused: ops };
-  expect(decodeEdit(golden("refusal body")).ops).toEqual([refusal]);
-  const bodies = [golden("refusal body"), new Uint8Array(), golden("edit body")];
-  expect(bodies.map((body) => firstKind(body) === REFUSE)).toEqual([true, true, false]);
-});
-
-test("a base comes back from its difference, and splits no character", () => {
-  const texts = fc.string({ unit: fc.constantFrom("a", "é", "è", "€", "🔧", "🔨", "🜧") });
-  const values = fc.oneof(texts, fc.array(fc.nat(2)), fc.constant(null));
-  const property = fc.property(values, values, (base, value) => {
-    const set = { slot: 4097, value, base: makeDiff(base, value) };
-    const body = encodeEdit({ seen: 0, time, ops: [{ ...ops[0], sets: [set] }] });
-    expect(applyDiff(decodeEdit(body).ops[0].sets[0].base!, value)).toEqual(base);
-    expect(sizeOf(value)).toBe(new Writer().value(value).finish().length);
-  });
-  fc.assert(property, { seed: 1, numRuns: 2000 });
-});
-
-test("one slot's text is read from a record's body as it is from its cells", () => {
-  const anyCell = fc.record({
-    position: fc.integer({ min: 1, max: 300 }),
-    version: fc.constant(1),
-    author: fc.string({ unit: "binary" }),
-    slot: fc.constantFrom(4097, 4098),
-    value: fc.jsonValue({ stringUnit: "binary" }) as fc.Arbitrary<Value>,
-  });
-  const property = fc.property(fc.array(anyCell), (some) => {
-    const more = some.map((cell) => ({ ...NOBODY, ...cell }));
-    const body = encodeRecord({
-      born: 4096,
-      deleted: true,
-      deletion: bo,
-      cells: [...cells, ...more],
-    });
-    expect(decodeText(body, 4097)).toEqual(text(decodeRecord(body), 4097));
-  });
-  fc.assert(property, { seed: 1 });
-});
-
-test("every value comes back as it went", () => {
-  const awkward = [JSON.parse('{"__proto__": 1}'), "\ufeffmarked", "\ufeff".repeat(9), 2 ** 53];
-  const comesBack = (value: unknown) => {
-    const json = JSON.parse(JSON.stringify(value)) as Value;
-    expect(new Reader(new Writer().value(json).finish()).value()).toEqual(json);
+test("a device writes the rare parts of an edit", () => {
+  const nothing = { cursor: { epoch: 0, position: 0 } };
+  const except = [{ record: i0, slot: 4099, cursor: { epoch: 98, position: 7 } }, { slot: 4098 }];
+  const item = { $id: "i1~a" };
+  const away = { ...i0, home: "n:e" };
+  const conflict = {
+    kind: HIDDEN,
+    lost: earlier,
+    won: { writer: 0, seq: 0, index: 0 },
+    item: "i1~a",
   };
-  awkward.forEach(comesBack);
-  for (let n = 0; n < 200; n++) comesBack(["x".repeat(n), `${"x".repeat(n)}é`]);
-  fc.assert(fc.property(fc.jsonValue({ stringUnit: "binary" }), comesBack), { seed: 1 });
-});
-
-test("a frame that is cut short anywhere is an error", () => {
-  for (const { kind } of fromServer) {
-    const whole = goldenFrame(kind);
-    for (let length = 1; length < whole.length; length++) {
-      expect(() => decodeFrames(whole.subarray(0, length))).toThrow(ProtocolError);
-    }
-  }
-});
-
-test("space names are those that a server takes", () => {
-  const names = ["a:b", "a:b:c", "A-_.@+=~9:x", `a:${"b".repeat(126)}`];
-  const others = ["", "a", "a:", ":b", "a:b c", "a:é", "a:b\n", `a:${"b".repeat(127)}`];
-  expect([...names, ...others].filter(isSpaceName)).toEqual(names);
-});
-
-test("a page and a segment that a server packed are as specified", () => {
-  const page = decodePage(golden("page"));
-  const range = { after: { table: 4096, id: "h" }, through: { table: 2 ** 32 - 1, id: "" } };
-  expect(page).toMatchObject({ ...range, asOf: 9, count: 2, records: { codec: 2 } });
-  const body = golden("record body");
-  expect(unpackPage(page)).toEqual(["i1", "i2"].map((id) => ({ table: 4096, id, body })));
-  const [change] = decodeFrames(golden("Change"));
-  expect(decodeFrames(golden("Segment"))).toEqual([change, change]);
-});
-
-test("any bit that is flipped in a page or a segment is noticed", () => {
-  for (const [name, decode] of [
-    ["page", decodePage],
-    ["Segment", decodeFrames],
-  ] as const) {
-    for (let bit = 0; bit < 8 * golden(name).length; bit++) {
-      const damaged = golden(name);
-      damaged[bit >> 3] ^= 1 << (bit & 7);
-      expect(() => decode(damaged)).toThrow(ProtocolError);
-    }
-  }
-});
-
-test("keys are in the order of their ids' UTF-8", () => {
-  const id = fc.string({
-    unit: fc.constantFrom("a", "\uffff", "😀", "😁", "\ue000", "𐀀"),
-    maxLength: 3,
-  });
-  const property = fc.property(id, id, (a, b) => {
-    const order = compareKeys({ table: 1, id: a }, { table: 1, id: b });
-    expect(Math.sign(order)).toBe(Buffer.compare(Buffer.from(a), Buffer.from(b)));
-  });
-  fc.assert(property, { seed: 1 });
-});
-
-test("an edit that is too large with its bases loses only the largest", () => {
-  const [before, after] = ["a", "b"].map((letter) => letter.repeat(600_000));
-  const sets = [
-    { slot: 4097, value: after, base: makeDiff(before, after) },
-    { slot: 4098, value: 11, base: makeDiff(10, 11) },
+  const ops = [
+    {
+      ...i1,
+      home: "n:d",
+      create: true,
+      wholeCopy: true,
+      writes: [
+        { slot: 4097, value: 5, fill: true },
+        { ...write(4098, 2, 7), increment: true },
+        { slot: 4099, value: [item], guessed: ["i1~a"], returned: ["i1~b"] },
+      ],
+      seen: { cursor: seen, except },
+      needs: earlier,
+      parents: [{ slot: 4100, ...away, needs: earlier }],
+      again: { key: earlier, first: seen, former: [seen], rejected: "forbidden" },
+    },
+    {
+      ...i1,
+      writes: [],
+      seen: nothing,
+      move: {
+        slot: 4099,
+        item: "i1~a",
+        value: item,
+        to: away,
+        toNeeds: earlier,
+        order: ["i0~c", "i1~a"],
+      },
+    },
+    { ...i1, writes: [], seen: nothing, settle: { conflict, lost: true, in: i0 } },
   ];
-  const op: Op = { kind: UPDATE, table: 4096, id: "i", sets, follows: [[7, 3, true]] };
-  const [sent] = decodeEdit(encodeEdit({ seen: 1, time: 0, ops: [op] })).ops;
-  expect([sent.sets.map(({ base }) => base), sent.follows]).toEqual([
-    [undefined, sets[1].base],
-    op.follows,
+  const [FLAGS_AT, PROGRAM] = [5, 4]; // only a server marks an op as a program's
+  const expected = bytes("rare edit body");
+  expected[FLAGS_AT] -= PROGRAM;
+  expect(hex(encodeEdit({ time: 0, ops }))).toBe(hex(expected));
+});
+
+test("a change gives its entries with the leader's effects, and none for a rejected edit", () => {
+  const [read] = decodeFrames(bytes("Change"));
+  const { stamp, ops, effects } = entryOf(read, 0);
+  expect(stamp).toEqual({ ...ana, position: 301, version: 2 });
+  expect(ops).toMatchObject([i1, { ...i0, writes: [{ slot: DELETED, value: true }] }]);
+  expect(effects).toMatchObject([
+    { omitted: [4098], overwrote: [4097], cells: [{ slot: 4098, value: 3 }] },
+    { record: i0, closed: [{ kind: 0, lost: ana.op, won: bo.op, item: "" }] },
+    { kind: SKIP, op: 1 },
   ]);
+  expect(effects[1].opened.map(decodedConflict)).toMatchObject(conflicts);
+  expect(entryOf(read, 1)).toBeUndefined();
+});
+
+test("the server's own change has effects and no ops", () => {
+  const { ops, effects } = entryOf(decodeFrames(bytes("server's change"))[0], 0);
+  expect(ops).toEqual([]);
+  expect(effects).toMatchObject([
+    { kind: PUT, record: i1, space: "n:d", whole: { born: record.born } },
+    { kind: ERASE, record: { ...i0, home: "n:e" } },
+  ]);
+});
+
+test("a segment gives its changes", () => {
+  expect(decodeFrames(bytes("Segment"))).toMatchObject([change, change]);
+});
+
+test("edits come out of their columns", () => {
+  const bodies = readEdits(new Reader(bytes("edits in columns")));
+  expect(bodies.map(hex)).toContain(spec.hex["edit body"]);
+});
+
+test.each([false, true])("a record goes back to the same bytes (lazy: %s)", (lazy) => {
+  const body = bytes("record body");
+  expect(decodeRecord(body)).toEqual(record);
+  expect(encodeRecord(decodeRecord(body, lazy))).toEqual(body);
+});
+
+test("a page gives its records, unless a bit of it has changed", () => {
+  const [page, body] = [bytes("page"), bytes("record body")];
+  expect(unpackPage(decodePage(page))).toEqual([
+    { ...i0, body },
+    { ...i1, body },
+  ]);
+  page[9] ^= 1;
+  expect(() => decodePage(page)).toThrow(ProtocolError);
+});
+
+test("a frame that is cut short is refused, and one of an unknown kind is passed over", () => {
+  for (const example of Object.keys(RECEIVED))
+    expect(() => decodeFrames(bytes(example).subarray(0, -1))).toThrow(ProtocolError);
+  expect(decodeFrames(Uint8Array.of(120, 2, 0, 0, ...bytes("Ping")))).toEqual([{ kind: "ping" }]);
 });

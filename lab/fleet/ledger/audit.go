@@ -2,10 +2,10 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
@@ -15,10 +15,7 @@ type Audit struct {
 	// passed over by taking a snapshot.
 	Checked, Unseen int
 	// Deleted is what this run deleted.
-	Deleted []replica.Key
-	// Unexplained has the lineage of each edit that was rejected for a delete which this run did not
-	// make. That is a violation, unless an earlier run left the record deleted.
-	Unexplained [][]replica.Key
+	Deleted []lens.Key
 }
 
 // Audit compares the verdicts with the log, which ends at head.
@@ -26,88 +23,80 @@ func (l *Ledger) Audit(head uint64) (a Audit) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	made, decided := 0, 0
-	deleted := map[replica.Key]uint32{} // the earliest place that each delete can have
+	taken := map[uint32]bool{} // the places of the edits that no follower saw
 	for _, w := range l.writers {
 		made, decided = made+len(w.edits), decided+w.decided
-		w.audit(&a)
-		for key, indexes := range w.deletes {
-			for _, i := range indexes {
-				if e := w.edits[i]; i < w.decided && !e.rejected {
-					deleted[key] = max(e.place, e.after+1)
-					a.Deleted = append(a.Deleted, key)
-				}
-			}
-		}
+		w.audit(&a, l.place(head), taken)
+		a.Deleted = slices.AppendSeq(a.Deleted, maps.Keys(w.deletes))
 	}
 	// Each edit takes one place, so the length of the log gives away a lost or repeated edit even
 	// where no follower saw it.
 	most := made + l.foreign
-	if l.Shared && slices.Contains(l.places, 0) {
+	if (l.Shared || l.Repairs) && (slices.Contains(l.places, 0) || len(l.places) < int(l.place(head))) {
 		most = math.MaxInt
 	}
 	if grown := int(l.place(head)); head < l.Base || grown < decided+l.foreign || grown > most {
 		l.Fail("P1", "%s: the log went from %d to %d, and %d edits got verdicts", l.Space, l.Base, head, decided)
 	}
-	for _, w := range l.writers {
-		for _, r := range w.rejections {
-			w.auditRejection(r, deleted, &a)
-		}
-	}
 	return a
 }
 
-func (w *Writer) audit(a *Audit) {
+func (w *Writer) audit(a *Audit, head uint32, taken map[uint32]bool) {
 	if w.decided < len(w.edits) {
 		w.fail("P3", w.decided, "has no verdict, nor have the %d after it", len(w.edits)-w.decided-1)
 	}
-	previous := uint32(0)
+	previous, places := uint32(0), w.ledger.places
 	for i, e := range w.edits[:w.decided] {
-		switch {
-		case e.place == 0:
+		at := e.at()
+		if e.place != 0 {
+			a.Checked++
+		} else {
 			a.Unseen++
-			continue
-		case e.rejected != e.empty:
-			w.fail("P3", i, "has one verdict in the log and another on the device")
-		case e.place < previous:
-			w.fail("P5", i, "is in the log before an earlier edit")
-		case e.place <= e.after:
-			w.fail("P2", i, "is in the log before an edit that was acknowledged before it was made")
-		case !e.rejected && e.place > e.through:
-			w.fail("P6", i, "is later in the log than its verdict said")
 		}
-		a.Checked, previous = a.Checked+1, e.place
+		switch {
+		case at == 0:
+			continue
+		case at > head:
+			w.fail("P1", i, "was acknowledged, and the log ends before it")
+		case e.place == 0 && (taken[at] || int(at) <= len(places) && places[at-1] != 0):
+			w.fail("P1", i, "was acknowledged at a position that another edit has")
+		case e.place != 0 && e.rejected != e.logged:
+			w.fail("P3", i, "has one verdict in the log and another on the device")
+		case at < previous:
+			w.fail("P5", i, "is in the log before an earlier edit")
+		case at <= e.after:
+			w.fail("P2", i, "is in the log before an edit that was acknowledged before it was made")
+		case e.told != 0 && e.told != at:
+			w.fail("P6", i, "is not where its verdict said")
+		}
+		if previous = at; e.place == 0 {
+			taken[at] = true
+		}
 	}
 }
 
-func (w *Writer) auditRejection(r rejection, deleted map[replica.Key]uint32, a *Audit) {
-	place, late := w.edits[r.index].place, false
-	if w.edits[r.index].invalid {
-		if r.code != lens.Invalid {
-			w.fail("P3", r.index, "was invalid, and was rejected as %s: %s", r.code, r.reason)
+// EachVerdict calls visit with each edit that has a verdict, and its position. That is 0 if nobody was told it.
+func (l *Ledger) EachVerdict(visit func(edit lens.Numbered, position uint64, rejected bool)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, w := range l.writers {
+		end := w.decided
+		for _, launch := range slices.Backward(w.launches) {
+			for i := launch.first; i < end; i++ {
+				e, position := &w.edits[i], uint64(0)
+				if e.at() != 0 {
+					position = l.Base + uint64(e.at())
+				}
+				visit(lens.Numbered{Writer: launch.number, Seq: uint64(i-launch.first) + 1}, position, e.rejected)
+			}
+			end = min(end, launch.first)
 		}
-		return
-	}
-	if r.code != lens.RecordDeleted || len(r.lineage) == 0 {
-		w.fail("P3", r.index, "was valid, and was rejected as %s: %s", r.code, r.reason)
-		return
-	}
-	for _, key := range r.lineage {
-		at, ok := deleted[key]
-		if ok && (place == 0 || at < place) {
-			return
-		}
-		late = late || ok
-	}
-	if late {
-		w.fail("P3", r.index, "was rejected for a delete that came after it")
-	} else {
-		a.Unexplained = append(a.Unexplained, r.lineage)
 	}
 }
 
 func (w *Writer) fail(promise string, index int, format string, args ...any) {
 	at := ""
-	if place := w.edits[index].place; place != 0 {
+	if place := w.edits[index].at(); place != 0 {
 		at = fmt.Sprintf(", at %d,", w.ledger.Base+uint64(place))
 	}
 	w.ledger.Fail(promise, "%s: edit %d of %s%s %s", w.ledger.Space, index+1, w.author, at, fmt.Sprintf(format, args...))

@@ -1,7 +1,7 @@
 // Package ledger checks every edit to a space, in the process that made them all.
 //
-// A recorded history is too large to keep for a hundred million edits, so a ledger keeps about 24
-// bytes for each: a digest of what was sent, what its writer was told, and where the log put it.
+// A hundred million edits are too many to keep, so a ledger keeps 20 bytes
+// for each: a digest of what was sent, what its writer was told, and where the log put it.
 // Followers report each change that they get. The first to reach a position ties it to the edit
 // that was sent, and the others must have got the same.
 //
@@ -9,14 +9,13 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/shapeshift-sync/shapeshift/client/replica"
-	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -31,10 +30,8 @@ type Config struct {
 	Base uint64
 	// Shared is set if others write to the space too.
 	Shared bool
-	// Catalogs are those that a device may have when it sends an edit. It leaves out the bases that its own has no use for.
-	Catalogs []*lens.Translator
-	// Lineage returns the records whose deletion would have an op rejected.
-	Lineage func(*lens.Op) []replica.Key
+	// Repairs is set if the server may log entries of its own, as it does after an amendment.
+	Repairs bool
 	// Fail is told of each violation, by the promise that it breaks.
 	Fail func(promise, format string, args ...any)
 }
@@ -44,58 +41,48 @@ type Ledger struct {
 	Config
 
 	mu      sync.Mutex
-	writers map[string]*Writer     // by author
-	places  []uint32               // the digest of each place after Base; 0 until a follower has seen it
-	runs    map[uint64]bool        // the digest of each run that has been checked, as it was packed
-	acked   uint32                 // the last place that any writer has been told of
-	deleted map[replica.Key]uint32 // the place of each delete that a follower has seen
-	foreign int                    // places that others' edits took
+	writers map[string]*Writer // by author
+	places  []uint32           // the digest of each place after Base; 0 until a follower has seen it
+	runs    map[uint64]bool    // the digest of each run that has been checked, as it was packed
+	acked   uint32             // the last place that any writer has been told of
+	deleted map[lens.Key]bool  // by the deletes that a follower has seen
+	foreign int                // places that the edits of others, or of the server, took
 }
 
 // A Writer is one device's edits to the space.
 type Writer struct {
-	otherForms map[int][]uint32 // see [edit]
-
 	ledger   *Ledger
 	author   string
 	launches []launch
 
-	edits      []edit // of all its launches, in the order that it made them
-	decided    int
-	deletes    map[replica.Key][]int // indexes of edits
-	rejections []rejection
+	edits    []edit // of all its launches, in the order that it made them
+	decided  int
+	absorbed int // see [Writer.Absorbed]
+	deletes  map[lens.Key]bool
 }
 
 // A launch is one run of a device's app, which numbers its edits from 1.
 type launch struct {
-	number  uint64
+	number  uint64 // of its writer
 	version uint32
 	first   int // the index of its first edit
 }
 
 // An edit's places are positions less Base.
 type edit struct {
-	digest  uint32
-	trimmed uint32 // the digest with fewer bases, or 0; any more such are in the writer's otherForms
-	after   uint32 // acknowledged before the edit was made
-	through uint32 // from its verdict
-	place   uint32 // 0 until a follower has seen it
+	digest uint32
+	after  uint32 // acknowledged before the edit was made
+	told   uint32 // by its verdict; 0 if the server had forgotten it
+	place  uint32 // 0 until a follower has seen it
 
 	invalid  bool // on purpose
 	rejected bool // by its verdict
-	empty    bool // in the log
-}
-
-type rejection struct {
-	index   int
-	code    lens.Code
-	reason  string
-	lineage []replica.Key
+	logged   bool // as rejected
 }
 
 // New returns the ledger of a space.
 func New(config Config) *Ledger {
-	return &Ledger{Config: config, writers: map[string]*Writer{}, runs: map[uint64]bool{}, deleted: map[replica.Key]uint32{}}
+	return &Ledger{Config: config, writers: map[string]*Writer{}, runs: map[uint64]bool{}, deleted: map[lens.Key]bool{}}
 }
 
 // Writer adds a device, which must be launched before it edits.
@@ -135,53 +122,28 @@ func (l *Ledger) Acked() uint64 {
 func (l *Ledger) place(position uint64) uint32 { return uint32(max(position, l.Base) - l.Base) }
 
 // Gone reports whether the writer has deleted a record, or the log is known to.
-func (w *Writer) Gone(key replica.Key) bool {
+func (w *Writer) Gone(key lens.Key) bool {
 	w.ledger.mu.Lock()
 	defer w.ledger.mu.Unlock()
-	return w.deletes[key] != nil || w.ledger.deleted[key] != 0
+	return w.deletes[key] || w.ledger.deleted[key]
 }
 
 // Made takes note of the writer's next edit, before it is sent, and returns its number. An edit
 // that is not valid must be rejected for that.
 func (w *Writer) Made(made *wire.Edit, body string, valid bool) uint64 {
-	forms := w.ledger.trimmedDigests(body)
 	w.ledger.mu.Lock()
 	defer w.ledger.mu.Unlock()
 	for _, op := range made.Ops {
-		if op.Kind != lens.Delete {
+		if op.Kind() != lens.Delete {
 			continue
 		}
 		if w.deletes == nil {
-			w.deletes = map[replica.Key][]int{}
+			w.deletes = map[lens.Key]bool{}
 		}
-		key := replica.Key{Table: op.Table, ID: strings.Clone(op.ID)}
-		w.deletes[key] = append(w.deletes[key], len(w.edits))
+		w.deletes[lens.Key{Table: op.Table, ID: strings.Clone(op.ID)}] = true
 	}
-	e := edit{digest: uint32(xxh3.HashString(body)), after: w.ledger.acked, invalid: !valid}
-	if len(forms) > 0 {
-		e.trimmed = forms[0]
-	}
-	if len(forms) > 1 {
-		if w.otherForms == nil {
-			w.otherForms = map[int][]uint32{}
-		}
-		w.otherForms[len(w.edits)] = forms[1:]
-	}
-	w.edits = append(w.edits, e)
+	w.edits = append(w.edits, edit{digest: uint32(xxh3.HashString(body)), after: w.ledger.acked, invalid: !valid})
 	return uint64(len(w.edits) - w.launches[len(w.launches)-1].first)
-}
-
-// trimmedDigests returns the digest of each other form in which a body may be sent.
-func (l *Ledger) trimmedDigests(body string) (digests []uint32) {
-	decoded := decoders.Get().(*wire.Edit)
-	defer decoders.Put(decoded)
-	for _, t := range l.Catalogs {
-		form, trimmed := decoded.Trimmed(body, t)
-		if digest := uint32(xxh3.HashString(form)); trimmed && !slices.Contains(digests, digest) {
-			digests = append(digests, digest)
-		}
-	}
-	return digests
 }
 
 // Decided takes note of the verdicts on the writer's next run.
@@ -189,39 +151,50 @@ func (w *Writer) Decided(run *wire.Run, outcome *wire.Outcome) {
 	l := w.ledger
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	through := l.place(outcome.Through)
-	for i, body := range run.Edits.All {
+	first, seq, end := w.decided, run.Seq, run.Seq+uint64(run.Edits.Count)
+	for v := range outcome.Each {
+		if seq == end || v.Seq != seq {
+			seq = 0
+			break
+		}
 		e := &w.edits[w.decided]
-		e.through = through
-		if r := session.RejectionOf(run.Seq+uint64(i), outcome); r != nil {
-			e.rejected = true
-			w.rejections = append(w.rejections, rejection{w.decided, r.Code, r.Reason, l.lineage(body)})
-		} else if e.invalid {
-			w.fail("P3", w.decided, "was invalid, and was applied")
+		e.told, e.rejected = l.place(v.At.Position), v.Code != ""
+		switch l.acked = max(l.acked, e.told); {
+		case e.invalid && v.Code != lens.Invalid:
+			w.fail("P3", w.decided, "was invalid, and its verdict is %q: %s", v.Code, v.Reason)
+		case !e.invalid && e.rejected:
+			w.fail("P3", w.decided, "was valid, and was rejected as %s: %s", v.Code, v.Reason)
 		}
-		w.decided++
+		w.decided, seq = w.decided+1, seq+1
 	}
-	l.acked = max(l.acked, through)
+	if w.decided = first + run.Edits.Count; seq != end {
+		w.fail("P3", first, "begins a run whose verdicts are not one for each edit")
+	}
 }
 
-func (l *Ledger) lineage(body string) (keys []replica.Key) {
-	var e wire.Edit
-	if e.Decode(strings.Clone(body)) == nil {
-		for i := range e.Ops {
-			keys = append(keys, l.Lineage(&e.Ops[i])...)
+// Absorbed returns how many of the writer's edits have verdicts, and are at or before a position. Positions must not go back.
+func (w *Writer) Absorbed(position uint64) int {
+	w.ledger.mu.Lock()
+	defer w.ledger.mu.Unlock()
+	for ; w.absorbed < w.decided; w.absorbed++ {
+		if at := w.edits[w.absorbed].at(); at == 0 || at > w.ledger.place(position) {
+			break
 		}
 	}
-	return keys
+	return w.absorbed
 }
 
-var decoders = sync.Pool{New: func() any { return new(wire.Edit) }}
+// at returns the edit's place, by the log or else by its verdict, or 0.
+func (e *edit) at() uint32 { return cmp.Or(e.place, e.told) }
 
-// Saw decodes and checks a change that a follower got, and fails if it cannot be unpacked. A run of
-// edits that has the very bytes which another follower got is not unpacked again.
+var entries = sync.Pool{New: func() any { return new(wire.Entry) }}
+
+// Saw decodes and checks a change that a follower got, and fails if it cannot be decoded. A run of
+// edits that has the very bytes which another follower got is not decoded again.
 func (l *Ledger) Saw(change *wire.Change) error {
-	decoded := decoders.Get().(*wire.Edit)
-	defer decoders.Put(decoded)
-	stamp := xxh3.HashString(change.Author) + change.Launch + uint64(change.Version)<<20 + change.Seq
+	entry := entries.Get().(*wire.Entry)
+	defer entries.Put(entry)
+	stamp := xxh3.HashString(change.Author) + change.Writer + uint64(change.Version)<<20 + change.Seq
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	var run uint64
@@ -230,79 +203,69 @@ func (l *Ledger) Saw(change *wire.Change) error {
 			return nil
 		}
 	}
-	edits, err := change.Edits.Unpack()
-	if err != nil {
-		return err
-	}
-	if run != 0 {
-		l.runs[run] = true
-	}
 	if missing := int(l.place(change.Last())) - len(l.places); missing > 0 {
 		l.places = append(l.places, make([]uint32, missing)...)
 	}
-	for i, body := range edits.All {
-		position := change.Position + uint64(i)
-		if decoded.Ops = decoded.Ops[:0]; !wire.Rejected(body) && decoded.Decode(body) != nil {
-			l.Fail("P2", "%s: the edit at %d cannot be decoded", l.Space, position)
-		}
-		place := l.place(position)
+	var scratch []byte
+	err := change.Each(nil, entry, func(e *wire.Entry) error {
+		place := l.place(e.Stamp.Position)
 		if place == 0 {
-			continue
+			return nil
 		}
-		hash := xxh3.HashString(body)
-		digest, known := max(1, uint32(hash+stamp)+uint32(i)), &l.places[place-1]
+		scratch = wire.AppendList(wire.AppendString(scratch[:0], e.Code), e.Effects, wire.AppendEffect)
+		hash := xxh3.HashString(e.Body)
+		digest, known := max(1, uint32(hash+xxh3.Hash(scratch)+stamp)+uint32(e.Index)), &l.places[place-1]
 		if *known == 0 {
 			*known = digest
-			l.identify(change, i, uint32(hash), decoded.Ops)
+			l.identify(e, uint32(hash))
 		} else if *known != digest {
-			l.Fail("P7", "%s: two devices got different edits at %d", l.Space, position)
+			l.Fail("P7", "%s: two devices got different entries at %d", l.Space, e.Stamp.Position)
 		}
+		return nil
+	})
+	if err == nil && run != 0 {
+		l.runs[run] = true
 	}
-	return nil
+	return err
 }
 
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// digestOf covers a change's place, its writer and its edits as they are packed.
+// digestOf covers a change's place, its writer, and its edits and results as they are packed.
 func digestOf(change *wire.Change, stamp uint64) uint64 {
 	b := buffers.Get().(*[]byte)
 	defer buffers.Put(b)
-	*b = change.Edits.Append(wire.AppendUint(wire.AppendUint((*b)[:0], change.Position), stamp))
+	*b = change.Results.Append(change.Edits.Append(wire.AppendUint(wire.AppendUint((*b)[:0], change.Position), stamp)))
 	return xxh3.Hash(*b)
 }
 
-// identify ties a place to the edit that was sent. ops is empty if the log has it as rejected.
-func (l *Ledger) identify(change *wire.Change, i int, digest uint32, ops []lens.Op) {
-	position, seq := change.Position+uint64(i), change.Seq+uint64(i)
-	place := l.place(position)
-	for _, op := range ops {
-		key := replica.Key{Table: op.Table, ID: op.ID}
-		if at := l.deleted[key]; at != 0 && at < place {
-			l.Fail("P3", "%s: the edit at %d was applied to %s, deleted at %d", l.Space, position, op.ID, l.Base+uint64(at))
-		} else if op.Kind == lens.Delete {
-			key.ID = strings.Clone(key.ID)
-			l.deleted[key] = place
+// identify ties a place to the edit that was sent.
+func (l *Ledger) identify(entry *wire.Entry, digest uint32) {
+	by := &entry.Stamp
+	place := l.place(by.Position)
+	for i := range entry.Ops {
+		if op := &entry.Ops[i]; op.Kind() == lens.Delete {
+			l.deleted[lens.Key{Table: op.Table, ID: strings.Clone(op.ID)}] = true
 		}
 	}
-	w := l.writers[change.Author]
-	if w == nil && l.Shared {
+	w := l.writers[by.Author]
+	if w == nil && (by.Author != "" && l.Shared || by.Author == "" && l.Repairs) {
 		l.foreign++
 		return
 	}
 	index, version, made := 0, uint32(0), false
 	if w != nil {
-		index, version, made = w.find(change.Launch, seq)
+		index, version, made = w.find(by.Op.Writer, by.Op.Seq)
 	}
 	if !made {
-		l.Fail("P3", "%s: the log has edit %d of %s at %d, which nobody made", l.Space, seq, change.Author, position)
+		l.Fail("P3", "%s: the log has edit %d of %q at %d, which nobody made", l.Space, by.Op.Seq, by.Author, by.Position)
 		return
 	}
 	e := &w.edits[index]
 	if e.place != 0 {
-		w.fail("P3", index, "is in the log at %d too", position)
+		w.fail("P3", index, "is in the log at %d too", by.Position)
 	}
-	e.place, e.empty = place, len(ops) == 0
-	if change.Version != version || !e.empty && digest != e.digest && digest != e.trimmed && !slices.Contains(w.otherForms[index], digest) {
+	if e.place, e.logged = place, entry.Code != ""; by.Version != version || digest != e.digest {
 		w.fail("P1", index, "is not in the log as it was written")
 	}
 }

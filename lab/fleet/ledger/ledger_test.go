@@ -5,7 +5,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -19,31 +18,33 @@ type story struct {
 	outcome wire.Outcome
 	feeds   [2][]wire.Change // of two followers
 	head    uint64
-	invalid int // the number of an edit that the device knows to be invalid
+	acked   uint32 // before the edits were made
+	invalid int    // the number of an edit that the device knows to be invalid
 }
 
-var edits = []wire.Edit{
-	{Ops: []lens.Op{{Kind: lens.Update, Table: 1, ID: "a"}}},
-	{Ops: []lens.Op{{Kind: lens.Delete, Table: 1, ID: "b"}}},
-	{Ops: []lens.Op{{Kind: lens.Update, Table: 1, ID: "b"}}},
-	{Ops: []lens.Op{{Kind: lens.Update, Table: 1, ID: "c"}}},
+func update(id string, writes ...lens.Write) wire.Edit {
+	return wire.Edit{Ops: []lens.Op{{Address: lens.Address{Key: lens.Key{Table: 2, ID: id}}, Writes: writes}}}
 }
+
+var edits = []wire.Edit{update("a"), update("b", lens.Write{Set: lens.Set{Slot: lens.DeletedSlot, Value: lens.True}}), update("b"), update("c")}
 
 func honest() *story {
-	s := &story{head: base + 4}
-	for _, e := range edits {
+	s := &story{head: base + 4, invalid: 3}
+	for i, e := range edits {
 		s.bodies = append(s.bodies, string(e.Append(nil)))
+		s.outcome.Verdicts = append(s.outcome.Verdicts, wire.Verdict{Seq: uint64(i + 1), Count: 1, At: lens.Cursor{Position: uint64(base + i + 1)}})
 	}
-	s.outcome = wire.Outcome{Through: base + 4, Rejections: []wire.Rejection{{Seq: 3, Count: 1, Code: lens.RecordDeleted}}}
+	s.outcome.Verdicts[2].Code = lens.Invalid
 	s.log(1, 2, -3, 4)
 	// A second follower may get the same log cut another way.
-	s.feeds[1] = []wire.Change{logged(1, 1, s.bodies[0], s.bodies[1], "", s.bodies[3])}
+	s.feeds[1] = []wire.Change{logged(1, 1, s.bodies...)}
+	s.feeds[1][0].Results = wire.PackResults(wire.Result{Index: 2, Code: lens.Invalid})
 	return s
 }
 
 func logged(place, seq int, bodies ...string) wire.Change {
 	return wire.Change{
-		Position: uint64(base + place), Author: "ana", Launch: 7, Version: 1,
+		Position: uint64(base + place), Author: "ana", Writer: 7, Version: 1,
 		Seq: uint64(seq), Edits: wire.MakeEdits(bodies...),
 	}
 }
@@ -52,22 +53,19 @@ func logged(place, seq int, bodies ...string) wire.Change {
 func (s *story) log(seqs ...int) {
 	s.feeds = [2][]wire.Change{}
 	for i, seq := range seqs {
+		change := logged(i+1, max(seq, -seq), s.bodies[max(seq, -seq)-1])
 		if seq < 0 {
-			s.feeds[0] = append(s.feeds[0], logged(i+1, -seq, ""))
-		} else {
-			s.feeds[0] = append(s.feeds[0], logged(i+1, seq, s.bodies[seq-1]))
+			change.Results = wire.PackResults(wire.Result{Code: lens.Invalid})
 		}
+		s.feeds[0] = append(s.feeds[0], change)
 	}
 }
 
 func (s *story) play() (broken []string, audit Audit) {
-	l := New(Config{
-		Base:    base,
-		Lineage: func(op *lens.Op) []replica.Key { return []replica.Key{{Table: op.Table, ID: op.ID}} },
-		Fail:    func(promise, format string, args ...any) { broken = append(broken, promise) },
-	})
+	l := New(Config{Base: base, Fail: func(promise, format string, args ...any) { broken = append(broken, promise) }})
 	w := l.Writer("ana")
 	w.Launched(7, 1)
+	l.acked = s.acked
 	for i := range edits {
 		w.Made(&edits[i], s.bodies[i], i+1 != s.invalid)
 	}
@@ -86,7 +84,7 @@ func (s *story) play() (broken []string, audit Audit) {
 func TestAnHonestServerPasses(t *testing.T) {
 	broken, audit := honest().play()
 	got := fmt.Sprintf("%v %+v", broken, audit)
-	if got != "[] {Checked:4 Unseen:0 Deleted:[{Table:1 ID:b}] Unexplained:[]}" {
+	if got != "[] {Checked:4 Unseen:0 Deleted:[{Table:2 ID:b}]}" {
 		t.Error(got)
 	}
 }
@@ -102,19 +100,24 @@ func TestEachLieIsCaught(t *testing.T) {
 		"an edit is changed": {
 			"P1", func(s *story) { s.log(1, 2, -3, 4); s.feeds[0][3].Edits = wire.MakeEdits(s.bodies[0]) },
 		},
-		"an edit changes version":           {"P1", func(s *story) { s.log(1, 2, -3, 4); s.feeds[0][0].Version = 2 }},
-		"an edit is applied twice":          {"P3", func(s *story) { s.log(1, 2, -3, 1) }},
-		"an edit is made up":                {"P3", func(s *story) { s.log(1, 2, -3, 4); s.feeds[0][3].Author = "bo" }},
-		"no verdict comes":                  {"P3", func(s *story) { s.outcome.Status = wire.Unpublished }},
-		"a verdict and the log disagree":    {"P3", func(s *story) { s.log(1, 2, -3, -4) }},
-		"a deleted record is edited":        {"P3", func(s *story) { s.log(1, 2, 3, 4); s.outcome.Rejections = nil }},
-		"a valid edit is called invalid":    {"P3", func(s *story) { s.outcome.Rejections[0].Code = lens.Invalid }},
-		"an invalid edit is applied":        {"P3", func(s *story) { s.invalid = 1 }},
-		"an invalid edit gets another code": {"P3", func(s *story) { s.invalid = 3 }},
-		"an edit changes launch":            {"P3", func(s *story) { s.log(1, 2, -3, 4); s.feeds[0][3].Launch = 8 }},
-		"a rejection precedes its delete":   {"P3", func(s *story) { s.log(1, -3, 2, 4) }},
-		"edits change places":               {"P5", func(s *story) { s.log(4, 2, -3, 1) }},
-		"a verdict names too early a place": {"P6", func(s *story) { s.outcome.Through-- }},
+		"an edit changes version":                 {"P1", func(s *story) { s.log(1, 2, -3, 4); s.feeds[0][0].Version = 2 }},
+		"an edit is applied twice":                {"P3", func(s *story) { s.log(1, 2, -3, 1) }},
+		"an edit is made up":                      {"P3", func(s *story) { s.log(1, 2, -3, 4); s.feeds[0][3].Author = "bo" }},
+		"no verdict comes":                        {"P3", func(s *story) { s.outcome.Status = wire.Unpublished }},
+		"a verdict and the log disagree":          {"P3", func(s *story) { s.log(1, 2, -3, -4) }},
+		"a valid edit is rejected":                {"P3", func(s *story) { s.log(1, 2, -3, -4); s.outcome.Verdicts[3].Code = lens.RecordDeleted }},
+		"an invalid edit is applied":              {"P3", func(s *story) { s.log(1, 2, 3, 4); s.outcome.Verdicts[2].Code = "" }},
+		"an invalid edit gets another code":       {"P3", func(s *story) { s.outcome.Verdicts[2].Code = lens.Forbidden }},
+		"an outcome leaves an edit out":           {"P3", func(s *story) { s.outcome.Verdicts = s.outcome.Verdicts[:3] }},
+		"an outcome has an edit too many":         {"P3", func(s *story) { s.outcome.Verdicts[3].Count = 2 }},
+		"the server logs an edit of its own":      {"P3", func(s *story) { s.log(1, 2, -3, 4); s.feeds[0][3].Author = "" }},
+		"two verdicts name one unseen position":   {"P1", func(s *story) { s.log(); s.outcome.Verdicts[3].At.Position-- }},
+		"a verdict names a position past the end": {"P1", func(s *story) { s.log(); s.outcome.Verdicts[3].At.Position++ }},
+		"an edit precedes what was acknowledged":  {"P2", func(s *story) { s.acked = 1 }},
+		"followers get different results":         {"P7", func(s *story) { s.feeds[1][0].Results = wire.Packed{} }},
+		"an edit changes launch":                  {"P3", func(s *story) { s.log(1, 2, -3, 4); s.feeds[0][3].Writer = 8 }},
+		"edits change places":                     {"P5", func(s *story) { s.log(4, 2, -3, 1) }},
+		"a verdict names another place":           {"P6", func(s *story) { s.outcome.Verdicts[3].At.Position-- }},
 		"followers get different logs": {"P7", func(s *story) {
 			s.feeds[1] = []wire.Change{logged(1, 4, s.bodies[3])}
 		}},
@@ -128,20 +131,11 @@ func TestEachLieIsCaught(t *testing.T) {
 	}
 }
 
-func TestARejectionWithNoDeleteIsUnexplained(t *testing.T) {
-	s := honest()
-	s.log(1, 2, -3, -4)
-	s.outcome.Rejections[0].Count = 2
-	if broken, audit := s.play(); len(broken) != 0 || fmt.Sprint(audit.Unexplained) != "[[{1 c}]]" {
-		t.Errorf("found %v and %v", broken, audit.Unexplained)
-	}
-}
-
 func TestARunThatDiffersFromTheOneCheckedIsCheckedToo(t *testing.T) {
 	run := func(position int, lastID string) *wire.Change {
 		var bodies []string
 		for _, id := range append(slices.Repeat([]string{"a"}, 99), lastID) {
-			edit := wire.Edit{Ops: []lens.Op{{Kind: lens.Update, Table: 1, ID: id}}}
+			edit := update(id)
 			bodies = append(bodies, string(edit.Append(nil)))
 		}
 		change := logged(position, 1, bodies...)
@@ -160,9 +154,7 @@ func TestARunThatDiffersFromTheOneCheckedIsCheckedToo(t *testing.T) {
 
 // BenchmarkSaw is the cost of an edit to every follower but the first.
 func BenchmarkSaw(b *testing.B) {
-	edit := wire.Edit{Ops: []lens.Op{{Kind: lens.Update, Table: 4096, ID: "s9e3779b97000001", Sets: []lens.Set{
-		{Slot: 4097, Value: "\x06\x19Replaced the outer gasket"},
-	}}}}
+	edit := update("s9e3779b97000001", lens.Write{Set: lens.Set{Slot: 4097, Value: "\x06\x19Replaced the outer gasket"}})
 	change := logged(1, 1, slices.Repeat([]string{string(edit.Append(nil))}, 500)...)
 	l := New(Config{Base: base, Shared: true})
 	b.ReportAllocs()

@@ -4,11 +4,12 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
+	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -27,14 +28,19 @@ const (
 	revisit = 0.5
 )
 
+var deletion = lens.Write{Set: lens.Set{Slot: lens.DeletedSlot, Value: lens.True}, Base: value.MakeDiff(lens.False, lens.True)}
+
 // An Editor makes edits. It reuses its memory, so it serves one goroutine, and each edit is good
 // until the next.
 type Editor struct {
 	Rand *rand.Rand
 
-	source  *rand.PCG
+	source *rand.PCG
+	// spare is for draws that depend on what a device sees, so that those change no later edit.
+	spare   *rand.Rand
 	edit    wire.Edit
-	sets    []lens.Set
+	cursor  lens.Cursor // of its ops
+	writes  []lens.Write
 	scratch []byte // ids and values
 
 	seeder *Editor // makes first records again
@@ -44,79 +50,72 @@ type Editor struct {
 // NewEditor returns an editor.
 func NewEditor() *Editor {
 	source := new(rand.PCG)
-	return &Editor{Rand: rand.New(source), source: source}
+	return &Editor{Rand: rand.New(source), source: source, spare: rand.New(rand.NewPCG(0, 0))}
 }
 
 // Reseed makes what follows depend on these two numbers alone.
-func (e *Editor) Reseed(seed, stream uint64) { e.source.Seed(seed, stream) }
-
-// A Hand is one device's place in one space.
-type Hand struct {
-	Model   *Model
-	Version uint32
-	// Gone reports whether the device knows that a record is deleted.
-	Gone func(replica.Key) bool
-	// Memory gives updates their bases. Without one, they have none.
-	Memory *Memory
-
-	turn    int
-	created *table // of the last record that it created, until it has been revisited
-	id      [idBytes]byte
-	sets    []lens.Set // of that record
+func (e *Editor) Reseed(seed, stream uint64) {
+	e.source.Seed(seed, stream)
+	e.spare = rand.New(rand.NewPCG(^seed, stream))
 }
 
 // Next makes one edit of the model's mix. The version must be one that [Model.CanEdit].
-func (e *Editor) Next(h *Hand, seen uint64) *wire.Edit {
-	e.begin(seen)
-	mix, s := h.Model.mix, h.Model.shapes[h.Version]
+func (e *Editor) Next(h *Hand) *wire.Edit {
+	e.begin(h)
+	mix, s := h.Model.mix, h.Model.shapes[h.version]
 	switch roll := e.Rand.Float64(); {
 	case roll < mix.Create || len(s.stocked) == 0:
 		e.createFresh(h, s.creatable[e.Rand.IntN(len(s.creatable))])
 	case roll < mix.Create+mix.Delete:
 		t := s.stocked[s.bySize.Pick(e.Rand)]
-		e.add(lens.Delete, t, e.pick(h, t.slot, func() int { return e.Rand.IntN(t.stock.count) }), len(e.sets))
+		id := e.pick(h, t.slot, func() int { return e.Rand.IntN(t.stock.count) })
+		e.writes = append(e.writes, deletion)
+		e.add(t, id, 0)
+		e.ground(h, nil, 0)
 	case h.created != nil && e.Rand.Float64() < revisit:
-		e.update(h, h.created, wire.Freeze(h.id[:]))
-		e.ground(h, h.sets)
-		h.created, h.sets = nil, nil
+		e.update(h, h.created.table, h.created.id)
+		e.ground(h, h.created, mix.Corrections)
+		h.created = nil
 	default:
 		t := s.stocked[s.bySize.Pick(e.Rand)]
 		e.update(h, t, e.pick(h, t.slot, func() int { return e.choose(h, t.stock) }))
-		e.ground(h, nil)
+		e.ground(h, nil, mix.Corrections)
 	}
 	return &e.edit
 }
 
 // Invalid makes an update that sets a field to a value of the wrong type, if the mix has such edits
 // and this is to be one. Otherwise it returns nil.
-func (e *Editor) Invalid(h *Hand, seen uint64) *wire.Edit {
-	s := h.Model.shapes[h.Version]
+func (e *Editor) Invalid(h *Hand) *wire.Edit {
+	s := h.Model.shapes[h.version]
 	if share := h.Model.mix.Invalid; share == 0 || len(s.stocked) == 0 || e.Rand.Float64() >= share {
 		return nil
 	}
-	e.begin(seen)
+	e.reset()
+	e.cursor = h.cursor
 	t := s.stocked[s.bySize.Pick(e.Rand)]
 	e.update(h, t, e.seededID(e.Rand.IntN(t.stock.count)))
 	var wrong any = true
-	switch h.Model.catalog.Slot(e.sets[0].Slot).Type.Kind {
+	switch h.Model.catalog.Slot(e.writes[0].Slot).Type.Kind {
 	case schema.Bool:
 		wrong = "yes"
 	case schema.JSON: // no value is wrong for it
 		return nil
 	}
-	e.sets[0].Value = e.value(func(b []byte, _ *rand.Rand) []byte {
+	e.writes[0].Value = e.value(func(b []byte, _ *rand.Rand) []byte {
 		b, _ = value.Append(b, wrong) // both are values
 		return b
 	})
+	e.count(h)
 	return &e.edit
 }
 
 // Attach makes an update that writes a file's reference: to a field of type file if the version has one, and
 // otherwise to a filler. It returns nil if the version has neither.
-func (e *Editor) Attach(h *Hand, seen uint64, ref string) *wire.Edit {
+func (e *Editor) Attach(h *Hand, ref string) *wire.Edit {
 	var t *table
 	var f *field
-	for _, each := range h.Model.shapes[h.Version].stocked {
+	for _, each := range h.Model.shapes[h.version].stocked {
 		for _, candidate := range slices.Concat(each.plain, each.lensed) {
 			if h.Model.catalog.Slot(candidate.slot).Type.Kind == schema.File || f == nil && candidate == each.filler {
 				t, f = each, candidate
@@ -126,11 +125,12 @@ func (e *Editor) Attach(h *Hand, seen uint64, ref string) *wire.Edit {
 	if f == nil {
 		return nil
 	}
-	e.begin(seen)
+	e.begin(h)
 	id := e.pick(h, t.slot, func() int { return e.Rand.IntN(t.stock.count) })
 	text := e.value(func(b []byte, _ *rand.Rand) []byte { return frameText(append(b, ref...), len(b)) })
-	e.sets = append(e.sets, lens.Set{Slot: f.slot, Value: text})
-	e.add(lens.Update, t, id, 0)
+	e.writes = append(e.writes, lens.Write{Set: lens.Set{Slot: f.slot, Value: text}})
+	e.add(t, id, 0)
+	e.ground(h, nil, 0)
 	return &e.edit
 }
 
@@ -148,7 +148,7 @@ func (m *Model) perSeedEdit() int {
 
 // Seed makes edit number seq of the seed of a space, counting from 1. Parents come before their children.
 func (e *Editor) Seed(m *Model, space string, seq uint64) *wire.Edit {
-	e.begin(0)
+	e.reset()
 	index := int(seq-1) * m.perSeedEdit()
 	for _, t := range m.shapes[m.Seeder.Number].creatable {
 		if t.stock == nil {
@@ -166,19 +166,33 @@ func (e *Editor) Seed(m *Model, space string, seq uint64) *wire.Edit {
 
 // seedRecord adds the create of one of a space's first records. It depends on nothing but its arguments.
 func (e *Editor) seedRecord(m *Model, space uint64, t *table, index int) {
-	e.Reseed(space+uint64(t.slot), uint64(index+1)*golden)
+	e.source.Seed(space+uint64(t.slot), uint64(index+1)*golden)
 	e.create(m, t, e.seededID(index), func(parent schema.Slot) string {
 		return e.seededID(index % m.stocks[parent].count)
 	})
 }
 
-func (e *Editor) begin(seen uint64) {
-	e.edit.Seen, e.edit.Ops, e.sets, e.scratch = seen, e.edit.Ops[:0], e.sets[:0], e.scratch[:0]
+func (e *Editor) reset() {
+	e.edit.Time, e.edit.Ops, e.cursor, e.writes, e.scratch = 0, e.edit.Ops[:0], lens.Cursor{}, e.writes[:0], e.scratch[:0]
 }
 
-// add adds an op, whose sets are those from firstSet on.
-func (e *Editor) add(kind lens.OpKind, t *table, id string, firstSet int) {
-	e.edit.Ops = append(e.edit.Ops, lens.Op{Kind: kind, Table: t.slot, ID: id, Sets: e.sets[firstSet:]})
+// begin starts a device's next edit.
+func (e *Editor) begin(h *Hand) {
+	e.reset()
+	e.cursor = h.cursor
+	e.count(h)
+}
+
+// count gives the edit its number and its time.
+func (e *Editor) count(h *Hand) {
+	h.made, h.last.Seq, e.edit.Time = h.made+1, h.last.Seq+1, uint64(time.Now().UnixMilli())
+}
+
+// add adds an op, whose writes are those from first on.
+func (e *Editor) add(t *table, id string, first int) *lens.Op {
+	key := lens.Key{Table: t.slot, ID: id}
+	e.edit.Ops = append(e.edit.Ops, lens.Op{Address: lens.Address{Key: key}, Writes: e.writes[first:], Seen: lens.Sight{Cursor: e.cursor}})
+	return &e.edit.Ops[len(e.edit.Ops)-1]
 }
 
 func (e *Editor) choose(h *Hand, from *stock) int {
@@ -191,7 +205,7 @@ func (e *Editor) choose(h *Hand, from *stock) int {
 
 func (e *Editor) pick(h *Hand, table schema.Slot, index func() int) (id string) {
 	for range pickTries {
-		if id = e.seededID(index()); !h.Gone(replica.Key{Table: table, ID: id}) {
+		if id = e.seededID(index()); !h.Gone(lens.Key{Table: table, ID: id}) {
 			break
 		}
 	}
@@ -220,26 +234,30 @@ func (e *Editor) update(h *Hand, t *table, id string) {
 	first := e.Rand.IntN(len(from))
 	for i := range min(mix.Fields, len(from)) {
 		f := from[(first+i)%len(from)]
-		e.sets = append(e.sets, lens.Set{Slot: f.slot, Value: e.value(f.value)})
+		e.writes = append(e.writes, lens.Write{Set: lens.Set{Slot: f.slot, Value: e.value(f.value)}})
 	}
-	slices.SortFunc(e.sets, func(a, b lens.Set) int { return cmp.Compare(a.Slot, b.Slot) })
-	e.add(lens.Update, t, id, 0)
+	slices.SortFunc(e.writes, func(a, b lens.Write) int { return cmp.Compare(a.Slot, b.Slot) })
+	e.add(t, id, 0)
 }
 
 func (e *Editor) createFresh(h *Hand, t *table) {
-	appendHex(append(h.id[:0], createdMark), rand.Uint64(), idBytes-1) // not seeded: each run's are new
-	e.create(h.Model, t, wire.Freeze(h.id[:]), func(parent schema.Slot) string {
+	id := string(appendHex([]byte{createdMark}, rand.Uint64(), idBytes-1)) // not seeded: each run's are new
+	e.create(h.Model, t, id, func(parent schema.Slot) string {
 		return e.pick(h, parent, func() int { return e.choose(h, h.Model.stocks[parent]) })
 	})
-	// Only a record that nothing can hide is revisited, so that each rejection has a seeded cause.
+	// Only a record with no parent is revisited.
 	updatable := len(t.lensed) + len(t.plain)
 	if h.created = nil; updatable > 0 && updatable == len(t.fields) {
-		h.created, h.sets = t, cloneSets(e.sets)
+		key := lens.OpKey{Writer: h.last.Writer, Seq: h.last.Seq}
+		h.created = &creation{table: t, id: id, key: key, index: h.made - 1, cursor: h.cursor}
+		for _, w := range e.writes {
+			h.created.writes = append(h.created.writes, lens.Write{Set: cloneSet(w.Set)})
+		}
 	}
 }
 
 func (e *Editor) create(m *Model, t *table, id string, parentIn func(schema.Slot) string) {
-	first, size, filler := len(e.sets), len(id), -1
+	first, size, filler := len(e.writes), len(id), -1
 	for _, f := range t.fields {
 		set := lens.Set{Slot: f.slot}
 		switch {
@@ -247,14 +265,18 @@ func (e *Editor) create(m *Model, t *table, id string, parentIn func(schema.Slot
 			parent := parentIn(f.parent)
 			set.Value = e.value(func(b []byte, _ *rand.Rand) []byte { return frameText(append(b, parent...), len(b)) })
 		case f == t.filler:
-			filler = len(e.sets)
+			filler = len(e.writes)
 		default:
 			set.Value = e.value(f.value)
 		}
-		e.sets, size = append(e.sets, set), size+len(set.Value)
+		size += len(set.Value)
+		if s := m.translator.Slot(f.slot); s.HasItems() {
+			set.Value = encode(items.Derive(s.Def.Type, set.Value.Decode()))
+		}
+		e.writes = append(e.writes, lens.Write{Set: set})
 	}
 	if filler >= 0 {
-		e.sets[filler].Value = e.value(func(b []byte, rng *rand.Rand) []byte {
+		e.writes[filler].Value = e.value(func(b []byte, rng *rand.Rand) []byte {
 			start, total := len(b), m.recordBytes(rng)
 			for b = word(b, rng); len(b)-start < total-size; {
 				b = word(append(b, ' '), rng)
@@ -262,7 +284,7 @@ func (e *Editor) create(m *Model, t *table, id string, parentIn func(schema.Slot
 			return frameText(b, start)
 		})
 	}
-	e.add(lens.Create, t, id, first)
+	e.add(t, id, first).Create = true
 }
 
 // recordBytes draws the size of a record.

@@ -1,127 +1,167 @@
 package workload
 
 import (
+	"slices"
 	"strings"
 	"sync"
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// A Memory lets devices that keep no records say what they saw, which is the base of each update.
+// recentCells is how many of a record's last cells are never pruned, so that a device which lags can read it as it was.
+const recentCells = 16
+
+// A Memory is one copy of a space for all its simulated devices, which each read it as of their own cursor. It lets devices
+// that keep no records give true bases. It is safe for concurrent use.
 //
-// The first state of a record can be made again from its index, so a memory holds only the updates
-// since. Connected devices share their space's memory, and one that goes offline takes a fork of it.
-// So the bases of a backlog are exact if this run loaded the space. Those of a connected device miss
-// whatever another's backlog has changed, since a fork is never joined again.
+// The first state of a record can be made again from its index, so a memory holds only the cells that the log has added since.
+// It leaves out created records, which only their creators edit.
 type Memory struct {
+	model *Model
 	space uint64 // seeds the first records
-	under *Memory
 
 	mu      sync.Mutex
-	updates map[replica.Key][]lens.Set // those that still matter, oldest first
+	cursor  uint64
+	records map[lens.Key]*past
+	entry   wire.Entry
+	scratch lens.Record
 }
 
-// NewMemory returns the memory of a space that has only its first records.
-func NewMemory(space string) *Memory {
-	return &Memory{space: xxh3.HashString(space), updates: map[replica.Key][]lens.Set{}}
+// A past is the cells that one record has gained, in log order.
+type past struct {
+	cells []cell
+	// since is the first position as of which the record can be read, because the cells up to there have been pruned.
+	since   uint64
+	pruneAt int
 }
 
-// Fork returns a memory that starts as m, and keeps its updates to itself.
-func (m *Memory) Fork() *Memory {
-	return &Memory{space: m.space, under: m, updates: map[replica.Key][]lens.Set{}}
+// A cell is a [lens.Cell] with no more of its stamp than its position.
+type cell struct {
+	position uint64
+	lens.Set
+	wide *lens.Wide
 }
 
-func (m *Memory) get(key replica.Key) []lens.Set {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if sets, ok := m.updates[key]; ok || m.under == nil {
-		return sets
+// NewMemory returns the memory of a space whose log has reached a position. records is the space as of then.
+// It may be nil if the log has only the seed.
+func NewMemory(model *Model, space string, position uint64, records *lens.State) *Memory {
+	m := &Memory{model: model, space: xxh3.HashString(space), cursor: position, records: map[lens.Key]*past{}}
+	if records != nil {
+		for key, r := range records.All {
+			m.replace(key, r, position)
+		}
 	}
-	return m.under.get(key)
+	return m
 }
 
-func (m *Memory) put(key replica.Key, sets []lens.Set) {
+// Cursor returns how far the memory has read the log.
+func (m *Memory) Cursor() uint64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.updates[replica.Key{Table: key.Table, ID: strings.Clone(key.ID)}] = sets
+	return m.cursor
 }
 
-// These positions tell a record's first cells from its updates.
-const createdAt, updatedAt = 1, 2
+// Advance reads a change that any follower has been sent, if that is the next. It keeps none of its memory.
+func (m *Memory) Advance(change *wire.Change) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if change.Previous() > m.cursor || change.Last() <= m.cursor {
+		return nil
+	}
+	return change.Each(nil, &m.entry, func(e *wire.Entry) error {
+		if e.Stamp.Position > m.cursor {
+			for step := range e.Steps() {
+				m.install(step)
+			}
+			m.cursor = e.Stamp.Position
+		}
+		return nil
+	})
+}
 
-// ground gives the update just made its bases, and turns some of its texts into corrections. created
-// is what the record was created with, or nil if it is one of the first records.
-func (e *Editor) ground(h *Hand, created []lens.Set) {
-	if h.Memory == nil {
+func (m *Memory) install(step *lens.Step) {
+	if !isSeeded(step.Key.ID) {
+		return
+	} else if step.Effect != nil && step.Effect.Kind == lens.Put {
+		m.replace(step.Key, step.Effect.Whole, step.Stamp.Position)
 		return
 	}
-	op, t := &e.edit.Ops[0], h.Model.translator
-	key, seeded := replica.Key{Table: op.Table, ID: op.ID}, created == nil
-	if seeded {
-		created = e.firstSets(h, key)
+	m.scratch = lens.Record{Born: 1, Cells: m.scratch.Cells[:0]}
+	lens.Install(&m.scratch, step)
+	p := m.pastOf(step.Key)
+	for i := range m.scratch.Cells {
+		p.add(&m.scratch.Cells[i], step.Stamp.Position)
 	}
-	r := &e.record
-	r.Born, r.Cells = createdAt*lens.MaxOps, r.Cells[:0]
-	for i, sets := range [...][]lens.Set{created, h.Memory.get(key)} {
-		for _, set := range sets {
-			r.Cells = append(r.Cells, lens.Cell{Stamp: lens.Stamp{Position: createdAt + uint64(i)}, Set: set})
-		}
+	if len(p.cells) >= p.pruneAt+2*recentCells {
+		m.prune(step.Key.Table, p)
 	}
-	for i := range op.Sets {
-		set := &op.Sets[i]
-		base, _ := value.Encode(t.Values(op.ID, r, nil, []schema.Slot{set.Slot})[0]) // it came from a fold
-		if h.Model.catalog.Slot(set.Slot).Type.Kind == schema.String && e.Rand.Float64() < h.Model.mix.Corrections {
-			set.Value = e.correct(base, set.Value)
-		}
-		set.Base = value.MakeDiff(base, set.Value)
-	}
-	if !seeded {
-		return // it is never visited again
-	}
-	t.Apply(r, op, 0, &lens.Origin{Stamp: lens.Stamp{Position: updatedAt, Launch: 1}, Seen: updatedAt}, nil)
-	var updates []lens.Set
-	for _, c := range r.Cells {
-		if c.Position == updatedAt {
-			updates = append(updates, c.Set)
-		}
-	}
-	h.Memory.put(key, cloneSets(updates))
 }
 
-// firstSets makes one of a space's first records again.
-func (e *Editor) firstSets(h *Hand, key replica.Key) []lens.Set {
-	if e.seeder == nil {
-		e.seeder = NewEditor()
+// replace takes a whole record, as of a position.
+func (m *Memory) replace(key lens.Key, r *lens.Record, position uint64) {
+	delete(m.records, key)
+	for i := range r.Cells {
+		if c := &r.Cells[i]; isSeeded(key.ID) && c.Position > m.model.SeedEdits() {
+			p := m.pastOf(key)
+			p.add(c, position)
+			p.since = position
+		}
 	}
-	m := h.Model
-	e.seeder.begin(0)
-	e.seeder.seedRecord(m, h.Memory.space, m.shapes[m.Seeder.Number].tables[key.Table], seededIndex(key.ID))
-	return e.seeder.sets
 }
 
-// correct returns the old text with one word changed to the word in that place of a fresh text, so that
-// it keeps its format. If that would change nothing, it returns the fresh text.
-func (e *Editor) correct(old, fresh value.Raw) value.Raw {
-	words, others := strings.Split(old.Text(), " "), strings.Split(fresh.Text(), " ")
-	i := e.Rand.IntN(min(len(words), len(others)))
-	if old.Text() == "" || words[i] == others[i] {
-		return fresh
+func (m *Memory) pastOf(key lens.Key) *past {
+	p := m.records[key]
+	if p == nil {
+		p = new(past)
+		m.records[lens.Key{Table: key.Table, ID: strings.Clone(key.ID)}] = p
 	}
-	words[i] = others[i]
-	corrected, _ := value.Encode(strings.Join(words, " ")) // it is text
-	return corrected
+	return p
 }
 
-// cloneSets returns the slots and values of sets, in memory of their own.
-func cloneSets(sets []lens.Set) []lens.Set {
-	clones := make([]lens.Set, len(sets))
-	for i, set := range sets {
-		clones[i] = lens.Set{Slot: set.Slot, Value: value.Raw(strings.Clone(string(set.Value)))}
+func (p *past) add(c *lens.Cell, position uint64) {
+	if c.Wide != nil {
+		c = &wire.ReadCells(new(wire.NewReader(wire.Freeze(wire.AppendCells(nil, []lens.Cell{*c})))), nil)[0]
 	}
-	return clones
+	p.cells = append(p.cells, cell{position, cloneSet(c.Set), c.Wide})
+}
+
+// prune drops what no longer matters from all but the recent cells of a record.
+func (m *Memory) prune(table schema.Slot, p *past) {
+	old := p.cells[:len(p.cells)-recentCells]
+	p.since, m.scratch.Cells = old[len(old)-1].position, m.scratch.Cells[:0]
+	for _, c := range old {
+		m.scratch.Cells = append(m.scratch.Cells, c.whole())
+	}
+	kept := m.model.translator.Prune(table, m.scratch.Cells)
+	for i, c := range kept {
+		old[i] = cell{c.Position, c.Set, c.Wide}
+	}
+	p.cells, p.pruneAt = slices.Delete(p.cells, len(kept), len(old)), len(kept)
+}
+
+func (c cell) whole() lens.Cell {
+	return lens.Cell{Stamp: lens.Stamp{Position: c.position}, Set: c.Set, Wide: c.wide}
+}
+
+// appendCells appends the cells that a record had gained by a position, and returns that position. If the record is no
+// longer known as of then, it takes the earliest position at which it is, as if its reader had got that far.
+func (m *Memory) appendCells(cells []lens.Cell, key lens.Key, position uint64) ([]lens.Cell, uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if p := m.records[key]; p != nil {
+		position = max(position, p.since)
+		for i := 0; i < len(p.cells) && p.cells[i].position <= position; i++ {
+			cells = append(cells, p.cells[i].whole())
+		}
+	}
+	return cells, position
+}
+
+func cloneSet(set lens.Set) lens.Set {
+	return lens.Set{Slot: set.Slot, Value: value.Raw(strings.Clone(string(set.Value)))}
 }

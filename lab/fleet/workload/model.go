@@ -2,8 +2,7 @@
 //
 // Values come from each slot's type, from the lenses that will read it, and from a scenario's hints.
 // Every space starts with the same ids, each of which spells its record's index, and a child's
-// parent follows from that index. So a device can edit a space that it has never downloaded, and a
-// rejection can be traced to the deleted ancestor that caused it.
+// parent follows from that index. So a device can edit a space that it has never downloaded.
 package workload
 
 import (
@@ -14,7 +13,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -58,6 +56,10 @@ type table struct {
 	fields        []*field // what a create sets, by slot
 	lensed, plain []*field // what an update may set
 	filler        *field
+}
+
+func (t *table) field(slot schema.Slot) *field {
+	return t.fields[slices.IndexFunc(t.fields, func(f *field) bool { return f.slot == slot })]
 }
 
 type field struct {
@@ -239,7 +241,7 @@ const (
 const golden = 0x9e3779b97f4a7c15
 
 func seededIndex(id string) int {
-	index, _ := strconv.ParseInt(id[1+hashDigits:], 16, 64) // other text only looks like such an id
+	index, _ := strconv.ParseInt(id[1+hashDigits:], 16, 64) // it is a seeded id
 	return int(index)
 }
 
@@ -248,27 +250,4 @@ func appendSeededID(b []byte, index int) []byte {
 	return appendHex(b, uint64(index), indexDigits)
 }
 
-// Lineage returns the seeded records whose deletion would have an op rejected: its own and its
-// ancestors, by the links of any version, nearest first.
-func (m *Model) Lineage(op *lens.Op) (keys []replica.Key) {
-	visit := func(key replica.Key) {
-		if len(key.ID) == idBytes && key.ID[0] == seededMark && !slices.Contains(keys, key) {
-			keys = append(keys, key)
-		}
-	}
-	visit(replica.Key{Table: op.Table, ID: op.ID})
-	for _, set := range op.Sets {
-		if parent := m.links[set.Slot]; m.stocks[parent] != nil {
-			visit(replica.Key{Table: parent, ID: set.Value.Text()})
-		}
-	}
-	for i := 0; i < len(keys); i++ {
-		index := seededIndex(keys[i].ID)
-		for _, f := range m.shapes[m.Seeder.Number].tables[keys[i].Table].fields {
-			if f.parent != 0 {
-				visit(replica.Key{Table: f.parent, ID: string(appendSeededID(nil, index%m.stocks[f.parent].count))})
-			}
-		}
-	}
-	return keys
-}
+func isSeeded(id string) bool { return len(id) == idBytes && id[0] == seededMark }

@@ -9,59 +9,27 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-const storm, clinic = "../../scenarios/storm.yaml", "../testdata/clinic.yaml"
+const storm, clinic = "../../../lab/scenarios/storm.yaml", "../../../lab/fleet/testdata/clinic.yaml"
 
 func modelOf(path string, settings ...string) (*Model, error) {
 	s := must.Get(scenario.Load(path, 1, append(settings, "data.version=1")...))
 	return NewModel(must.Get(migration.Catalog(s.Migrations...)), s.Data, s.Edits, s.Data.CrewRecords)
 }
 
-func neverGone(replica.Key) bool { return false }
+func neverGone(lens.Key) bool { return false }
 
 // copyOf returns ops that share no memory with the editor's.
 func copyOf(edit *wire.Edit) []lens.Op {
 	var copied wire.Edit
 	must.Get(0, copied.Decode(string(edit.Append(nil))))
 	return copied.Ops
-}
-
-func TestEditsApplyUnlessTheirLineageIsDeleted(t *testing.T) {
-	for _, path := range []string{storm, clinic} {
-		m, e := must.Get(modelOf(path, "edits.delete=0.01")), NewEditor()
-		state, position := lens.NewState(must.Get(lens.New(m.catalog))), uint64(0)
-		apply := func(version uint32, ops []lens.Op) error {
-			position++
-			_, err := state.Edit(ops, &lens.Origin{Stamp: lens.Stamp{Position: position, Version: version}})
-			return err
-		}
-		records := 0
-		for seq := range m.SeedEdits() {
-			ops := copyOf(e.Seed(m, "s", seq+1))
-			if records += len(ops); apply(1, ops) != nil || records != m.SeededBy(seq+1) {
-				t.Fatalf("%s: edit %d of the seed fails, at %d records", path, seq+1, records)
-			}
-		}
-		deleted := func(key replica.Key) bool { return state.Status(key.Table, key.ID) == lens.Deleted }
-		for _, v := range m.catalog.Versions() {
-			hand := Hand{Model: m, Version: v.Number, Gone: neverGone}
-			for range 2000 {
-				ops := copyOf(e.Next(&hand, 0))
-				err, _ := apply(v.Number, ops).(*lens.Error)
-				if err != nil && (err.Code != lens.RecordDeleted || !slices.ContainsFunc(m.Lineage(&ops[0]), deleted)) {
-					t.Fatalf("%s: version %d: %v", path, v.Number, err)
-				}
-			}
-		}
-	}
 }
 
 func TestACollectionMayBeEmbeddedInOneThatStartsEmpty(t *testing.T) {
@@ -77,23 +45,19 @@ func TestACollectionMayBeEmbeddedInOneThatStartsEmpty(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	// A project's name may look like the id of a seeded record, and there is none.
-	op := copyOf(NewEditor().Seed(m, "s", 1))[0]
-	op.Sets[0].Value = must.Get(value.Encode(op.ID))
-	if got := m.Lineage(&op); len(got) != 1 {
-		t.Errorf("the lineage of a task is %v, want the task alone", got)
-	}
+	seeded(t, m)
 }
 
 func TestTheStormHasItsMix(t *testing.T) {
 	const edits = 200_000
 	m, e := must.Get(modelOf(storm)), NewEditor()
-	hand, got := Hand{Model: m, Version: 3, Gone: neverGone}, map[string]float64{}
+	hand, got := Hand{Model: m, Gone: neverGone}, map[string]float64{}
+	hand.Launch(3, 1)
 	hottest := string(appendSeededID(nil, 0))
 	for range edits {
-		op := e.Next(&hand, 0).Ops[0]
-		got[op.Kind.String()] += 1.0 / edits
-		if slices.ContainsFunc(op.Sets, func(set lens.Set) bool { return m.lensed[set.Slot] }) {
+		op := e.Next(&hand).Ops[0]
+		got[op.Kind().String()] += 1.0 / edits
+		if slices.ContainsFunc(op.Writes, func(w lens.Write) bool { return m.lensed[w.Slot] }) {
 			got["lensed"] += 1.0 / edits
 		}
 		if op.ID == hottest {
@@ -127,10 +91,11 @@ func TestTemplates(t *testing.T) {
 
 func BenchmarkNext(b *testing.B) {
 	e, body := NewEditor(), []byte(nil)
-	hand := Hand{Model: must.Get(modelOf(storm)), Version: 1, Gone: neverGone}
+	hand := Hand{Model: must.Get(modelOf(storm)), Gone: neverGone}
+	hand.Launch(1, 1)
 	b.ReportAllocs()
 	for b.Loop() {
-		body = e.Next(&hand, 0).Append(body[:0])
+		body = e.Next(&hand).Append(body[:0])
 	}
 }
 

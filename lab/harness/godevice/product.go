@@ -1,8 +1,4 @@
-//go:build !next
-
 package main
-
-// This is the only file that imports the product. To drive another build of the client, change these imports.
 
 import (
 	"github.com/shapeshift-sync/shapeshift/client"

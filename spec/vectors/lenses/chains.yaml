@@ -2,7 +2,6 @@ about: a chain that is too long for its conflicts to be listed one by one (secti
 migrations:
   - {version: 1, steps: [{create: c, fields: {address: string}}]}
   - {version: 2, steps: [{split: c.address, into: [street, city, postcode], separator: ", "}]}
-bases: true
 given:
   - v1 creates: {address: "0 Elm, Dover, 0"}
   - ana goes offline

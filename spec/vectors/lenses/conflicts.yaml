@@ -39,18 +39,18 @@ vectors:
     - v1 reads: {s: p q}
   a whole conflicts with each unseen part:
     - bo v2 writes: {a: p, b: q}
-    - ana v1 writes: {s: w z}
+    - ana v1 writes: {s: w y}
     - conflicts: [v1 s over v2 a, v1 s over v2 b]
   a part conflicts with an unseen whole, which survives:
     - bo v1 writes: {s: p q}
-    - ana v2 writes: {b: z}
+    - ana v2 writes: {b: y}
     - conflicts: [v2 b over v1 s]
-    - v1 reads: {s: p z}
+    - v1 reads: {s: p y}
   a conflict is translated for each reader:
     - bo v2 writes: {b: q}
-    - ana v1 writes: {s: w z}
-    - v1 compares: [{lost: {s: w q}, won: {s: w z}}]
-    - v2 compares: [{lost: {b: q}, won: {b: z}}]
+    - ana v1 writes: {s: w y}
+    - v1 compares: [{lost: {s: w q}, won: {s: w y}}]
+    - v2 compares: [{lost: {b: q}, won: {b: y}}]
   a head conflicts with an unseen array:
     - bo v2 writes: {crew: [A, B]}
     - ana v1 writes: {who: C}

@@ -2,7 +2,6 @@ about: one field through a lens that loses detail
 migrations:
   - {version: 1, steps: [{create: c, fields: {status: {type: enum, values: [open, working, done, cancelled]}}}]}
   - {version: 2, steps: [{enum: c.status, values: {open: [open], working: [working], escalated: [working], closed: [done, cancelled]}}]}
-bases: true
 vectors:
   a change that the later writer could not have seen is still a conflict:
     - v2 creates: {status: escalated}
@@ -35,7 +34,6 @@ migrations:
         to: {mm: int, tag: string}
         up: {mm: cm * 10, tag: code.upperAscii()}
         down: {cm: mm / 10, code: tag}
-bases: true
 vectors:
   a finer change that is overwritten is a conflict:
     - v2 creates: {mm: 25, tag: A}
@@ -66,7 +64,6 @@ migrations:
     steps:
       - {split: c.s, into: [name, state], separator: ","}
       - {enum: c.state, values: {open: [open], closed: [done, cancelled]}}
-bases: true
 vectors:
   a later change that the other version cannot see wins, beside one that it can:
     - v1 creates: {s: "pump,cancelled"}
@@ -84,7 +81,6 @@ migrations:
     steps:
       - {split: c.address, into: [street, city, postcode], separator: ", "}
       - {extract: c.photos, into: photos, parent: owner, key: url}
-bases: true
 given:
   - v1 creates: {address: "5 High St, Leeds, LS1", photos: []}
   - v2 creates photos/a: {owner: r, url: a.jpg, caption: Pump}
@@ -120,12 +116,11 @@ vectors:
     - ana v1 writes: {address: "5 High St West, Leeds, LS1"}
     - ana v1 writes: {address: "5 High St West End, Leeds, LS1"}
     - v1 reads: {address: "5 High St West End, Hull, LS1"}
-    - v1 keeps: [v1 address, v2 items, v2 city, v1 address]
+    - v1 keeps: [v2 items, v1 address]
 ---
 about: a delete after a merge
 migrations:
   - {version: 1, steps: [{create: c, fields: {notes: {type: string, merge: text}}}]}
-bases: true
 vectors:
   it hides the unseen write that the deleter's own had merged with:
     - v1 creates: {notes: Pump 7.}
@@ -145,7 +140,6 @@ migrations:
       - {partition: c, into: stock, where: 'kind == "stock"'}
       - {convert: stock.value, to: {count: {type: int, merge: sum}}, up: int(value), down: string(count)}
       - {alter: stock.n, merge: sum}
-bases: true
 given:
   - v2 creates readings/r: {bar: 10, n: 10}
   - v2 creates stock/s: {count: 10, n: 10}
@@ -176,7 +170,6 @@ migrations:
     steps:
       - {partition: c, into: stock, where: 'kind == "stock"'}
       - {convert: stock.n, to: {boxes: {type: int, merge: sum}}, up: n / 12, down: boxes * 12}
-bases: true
 given:
   - v1 creates c/s: {kind: stock, n: 29}
   - ana v2 updates stock/s: {boxes: 3}
@@ -196,7 +189,6 @@ about: what a withdrawn version wrote still merges
 migrations:
   - {version: 1, steps: [{create: c, fields: {lead: string, photos: {type: array, of: {url: string}}}}]}
   - {version: 2, steps: [{extract: c.photos, into: photos, parent: owner, key: url}, {wrap: c.lead, into: crew, merge: set}]}
-bases: true
 given:
   - v1 creates: {lead: Al, photos: []}
   - ana goes offline
@@ -224,7 +216,6 @@ migrations:
     steps:
       - {split: c.address, into: [street, city, postcode], separator: ", "}
       - {extract: c.photos, into: photos, parent: owner, key: url}
-bases: true
 given:
   - v1 creates: {address: "12 Elm, Dover, 19901", photos: []}
   - v2 creates photos/a: {owner: r, url: a.jpg}
@@ -255,7 +246,6 @@ vectors:
 about: two people make the same addition
 migrations:
   - {version: 1, steps: [{create: c, fields: {hazards: {type: array, of: string, merge: set}, notes: {type: string, merge: text}}}]}
-bases: true
 given:
   - v1 creates: {hazards: [height], notes: Pump 7.}
   - bo goes offline
@@ -268,8 +258,8 @@ vectors:
     - bo v1 writes: {hazards: [height, noise], notes: Pump 7.}
     - conflicts: [v1 hazards over v1 hazards, v1 notes over v1 notes]
     - v1 compares:
-        - {lost: {hazards: [height, dust, noise, gas]}, won: {hazards: [height, dust, noise]}}
-        - {lost: {notes: Pump 7. Seal replaced.}, won: {notes: Pump 7.}}
+        - lost: {hazards: [height, dust, noise, gas], notes: Pump 7. Seal replaced.}
+          won: {hazards: [height, dust, noise], notes: Pump 7.}
   also after other changes:
     - bo v1 writes: {hazards: [height, gas]}
     - conflicts: []
@@ -281,8 +271,8 @@ vectors:
     - bo v1 writes: {hazards: [height, noise], notes: Pump 7.}
     - conflicts: [v1 hazards over v1 hazards, v1 notes over v1 notes]
     - v1 compares:
-        - {lost: {hazards: [height, dust, noise, ice, gas]}, won: {hazards: [height, dust, noise, ice]}}
-        - {lost: {notes: Urgent. Pump 7. Seal replaced.}, won: {notes: Urgent. Pump 7.}}
+        - lost: {hazards: [height, dust, noise, ice, gas], notes: Urgent. Pump 7. Seal replaced.}
+          won: {hazards: [height, dust, noise, ice], notes: Urgent. Pump 7.}
   one who has seen both may remove it, whatever else is unseen:
     - bo comes back
     - bo goes offline
@@ -301,7 +291,6 @@ vectors:
 about: a member is removed by somebody who has not seen its last addition
 migrations:
   - {version: 1, steps: [{create: c, fields: {tags: {type: array, of: string, merge: set}}}]}
-bases: true
 given:
   - v1 creates: {tags: [height, gas]}
   - bo goes offline
@@ -319,7 +308,6 @@ vectors:
 about: a word is removed by somebody who has not seen its last addition
 migrations:
   - {version: 1, steps: [{create: c, fields: {notes: {type: string, merge: text}}}]}
-bases: true
 given:
   - v1 creates: {notes: The pump leaks.}
   - bo goes offline
@@ -340,7 +328,6 @@ about: two versions make the same addition
 migrations:
   - {version: 1, steps: [{create: c, fields: {tags: {type: array, of: string, merge: set}}}]}
   - {version: 2, steps: [{alter: c.tags, default: []}]}
-bases: true
 given:
   - v1 creates: {tags: [height]}
   - bo goes offline
@@ -348,11 +335,11 @@ given:
   - ana v2 writes: {tags: [height, gas]}
   - bo v1 writes: {tags: [height, gas]}
 vectors:
-  to take it back at once leaves the other's:
+  to take it back at once is a conflict:
     - bo v1 writes: {tags: [height]}
-    - conflicts: []
-    - v2 reads: {tags: [height, gas]}
-  after a write by somebody who has seen both, that is a conflict:
+    - conflicts: [v1 tags over v2 tags]
+    - v2 reads: {tags: [height]}
+  so it is after a write by somebody who has seen both:
     - dee v2 writes: {tags: [height, gas, ice]}
     - bo v1 writes: {tags: [height]}
     - conflicts: [v1 tags over v2 tags]
@@ -369,7 +356,6 @@ migrations:
     steps:
       - {convert: c.boxes, to: {units: int}, up: boxes * 12, down: units / 12}
       - {convert: c.n, to: {level: int}, up: n, down: "level < 0 ? 0 : level"}
-bases: true
 given:
   - v2 creates: {units: 29, level: -5}
 vectors:
@@ -384,7 +370,7 @@ vectors:
     - bo v1 writes: {boxes: 5}
     - ana v1 writes: {boxes: 1}
     - v2 reads: {units: 17}
-    - v1 keeps: [v2 level, v2 units, v1 boxes]
+    - v1 keeps: [v2 level, v1 units]
     - bo v2 writes: {units: 18}
     - v1 keeps: [v2 level, v2 units]
   a writer reads what it wrote, where a lens would hide the addition:
@@ -398,7 +384,6 @@ migrations:
     steps:
       - {convert: c.units, to: {boxes: int}, up: units / 12, down: boxes * 12}
       - {convert: c.spare, to: {packs: int}, up: spare / 12, down: packs * 12}
-bases: true
 given:
   - v1 creates: {units: 29}
 vectors:
@@ -407,7 +392,7 @@ vectors:
     - v1 reads: {units: 41}
     - bo v2 writes: {boxes: 5}
     - v1 reads: {units: 65}
-    - v1 keeps: [v1 units, v2 boxes]
+    - v1 keeps: [v2 units]
     - cy v1 writes: {units: 66}
     - v1 keeps: [v1 units]
   new apps that race keep the loose units, in one cell:
@@ -417,7 +402,7 @@ vectors:
     - conflicts: []
     - bo v2 writes: {boxes: 6}
     - v1 reads: {units: 77}
-    - v1 keeps: [v1 units, v2 boxes]
+    - v1 keeps: [v2 units]
   the loose units of a default stay:
     - ana v2 writes: {packs: 3}
     - v1 reads: {spare: 41}
@@ -455,7 +440,6 @@ migrations:
   - {version: 1, steps: [{create: c, fields: {units: {type: int, merge: sum}}}]}
   - {version: 2, steps: [{convert: c.units, to: {boxes: int}, up: units / 12, down: boxes * 12}]}
   - {version: 3, steps: [{convert: c.boxes, to: {items: int}, up: boxes * 12, down: items / 12}]}
-bases: true
 given:
   - v1 creates: {units: 29}
 vectors:
@@ -514,7 +498,6 @@ migrations:
       - {convert: c.close, to: {close: int}, up: close * 1000 / 1001, down: close * 1001 / 1000}
       - {convert: c.band, to: {band: int}, up: "band >= 40 && band < 100 ? band / 10 * 10 : band", down: band}
       - {convert: c.gap, to: {gap: int}, up: "gap > 40 && gap < 100 ? 80 : gap * 2", down: gap / 2}
-bases: true
 given:
   - v1 creates: {fives: 29, close: 1002, band: 47, gap: 20}
 vectors:
@@ -534,7 +517,7 @@ vectors:
     - bo v1 writes: {gap: 30}
     - ana v2 writes: {gap: 70}
     - cy v2 writes: {gap: 42}
-    - v1 keeps: [v1 band, v1 close, v1 fives, v1 gap, v2 gap, v2 gap]
+    - v1 keeps: [v1 band, v1 close, v1 fives, v2 gap]
 ---
 about: additions that are not kept as one
 migrations:
@@ -543,7 +526,6 @@ migrations:
     steps:
       - {convert: c.n, to: {m: int}, up: n * 2, down: m / 2}
       - {convert: c.stock, to: {boxes: int}, up: "stock < 0 ? 0 : stock / 12", down: boxes * 12}
-bases: true
 given:
   - v1 creates: {n: 3, stock: 29}
   - ana goes offline
@@ -567,7 +549,7 @@ vectors:
     - cy v2 writes: {boxes: 4}
     - bo v2 writes: {boxes: 5}
     - v1 reads: {stock: 65}
-    - v1 keeps: [v1 n, v1 stock, v2 boxes]
+    - v1 keeps: [v1 n, v2 stock]
   behind a lens that clamps, an addition after a race reads as it was written:
     - bo v1 writes: {stock: -100}
     - ana v2 writes: {boxes: 3}
@@ -614,7 +596,7 @@ vectors:
     - v1 reads: {depth: null}
     - v1 flags: {}
     - v1 reads c/measured: {depth: 12 m}
-    - v2 updates: {unit: m}
+    - v2 posts: [{op: update, collection: c, id: r, set: {unit: m}}]
     - v1 flags: {depth: [v2 unit: m]}
   an amendment does not change it:
     - amend:
@@ -656,15 +638,17 @@ vectors:
   a create of a record that exists does not move it:
     - v1 updates jobs/old: {kind: repiar}
     - v2 creates jobs/old: {title: Seal}
+    - rejected: id_taken
     - v2 lists repairs: [old, r]
   a second create pins the record again:
     - ana goes offline
     - bo v2 creates repairs/r: {title: Pump}
     - ana v2 creates repairs/j: {title: Valve}
+    - rejected: id_taken
     - amend: {version: 2, steps: [{partition: jobs, into: repairs, where: 'kind == "repair"'}]}
-    - v2 lists repairs: [j, named, old, r]
+    - v2 lists repairs: [named, old, r]
     - v1 updates jobs/r: {kind: survey}
-    - v2 lists repairs: [j, named, old]
+    - v2 lists repairs: [named, old]
 ---
 about: the side of a partition whose condition reads a formula or other records
 migrations:
@@ -810,7 +794,6 @@ migrations:
       - {split: c.s, into: [name, state, floor], separator: ","}
       - {enum: c.state, values: {open: [open], closed: [done, cancelled]}}
       - {convert: c.floor, to: {floor: int}, up: int(floor), down: string(floor)}
-bases: true
 given:
   - v1 creates: {s: "pump,open,1"}
   - ana goes offline
@@ -838,7 +821,6 @@ migrations:
     steps:
       - {split: c.address, into: [street, city], separator: ", "}
       - {extract: c.photos, into: photos, parent: owner, key: url}
-bases: true
 given:
   - v1 creates: {photos: []}
   - v2 creates photos/a: {owner: r, url: a.jpg}
@@ -865,23 +847,21 @@ migrations:
   - {version: 1, steps: [{create: c, fields: {s: string}}]}
   - {version: 2, steps: [{split: c.s, into: [p, q], separator: ","}, {merge: c, from: [p, q], into: s, separator: ";"}, {add: c.n, type: string}]}
   - {version: 3, steps: [{merge: c, from: [s, n], into: t, separator: "/"}]}
-bases: true
 vectors:
-  the side that won before it stays the winner:
+  the part that had merged before it stays:
     - v1 creates: {s: "a,b"}
     - ana goes offline
     - bo v1 writes: {s: "a,y"}
     - ana v1 writes: {s: "c,b"}
-    - conflicts: [v1 s over v1 s]
+    - conflicts: []
     - publish: {version: 4, steps: [{split: c.t, into: [u, w], separator: ";"}]}
     - ana v1 writes: {s: "d,b"}
-    - v1 reads: {s: "d,b"}
+    - v1 reads: {s: "d,y"}
 ---
 about: a backlog that writes two fields which a lens joins
 migrations:
   - {version: 1, steps: [{create: c, fields: {a: string, b: string}}]}
   - {version: 2, steps: [{merge: c, from: [a, b], into: s, separator: " "}, {split: c.s, into: [p, q], separator: "/"}]}
-bases: true
 vectors:
   a write does not continue a cell that a later one has read:
     - v1 creates: {a: Ann, b: Lee}
@@ -905,7 +885,6 @@ migrations:
         to: {open: bool, flagged: bool}
         up: {open: 'state in ["new", "urgent"]', flagged: 'state in ["held", "urgent"]'}
         down: 'open ? (flagged ? "urgent" : "new") : (flagged ? "held" : "done")'
-bases: true
 given:
   - v1 creates: {size: 10x20x30, seconds: 65, state: new}
   - ana goes offline
@@ -935,7 +914,6 @@ migrations:
     steps:
       - {convert: c.hazards, to: {codes: {type: array, of: string}}, up: "hazards.map(h, h.upperAscii())", down: "codes.map(h, h.lowerAscii())"}
       - {convert: c.tags, to: {labels: {type: array, of: string, merge: set}}, up: 'tags.split(",")', down: 'labels.join(",")'}
-bases: true
 given:
   - v1 creates: {hazards: [height, gas], tags: red}
   - ana goes offline
@@ -945,18 +923,18 @@ vectors:
     - ana v1 writes: {hazards: [height]}
     - ana v1 writes: {hazards: [height, gas]}
     - v1 reads: {hazards: [height, gas]}
-  to take back an addition leaves a colleague's, though only the other version has the rule:
+  to take back an addition conflicts with a colleague's, though only the other version has the rule:
     - bo v2 writes: {labels: [red, urgent]}
     - ana v1 writes: {tags: "red,urgent"}
     - ana v1 writes: {tags: red}
-    - v2 reads: {labels: [red, urgent]}
+    - conflicts: [v1 tags over v2 labels]
+    - v2 reads: {labels: [red]}
 ---
 about: a sum in three units
 migrations:
   - {version: 1, steps: [{create: c, fields: {crates: {type: int, merge: sum}}}]}
   - {version: 2, steps: [{convert: c.crates, to: {boxes: int}, up: crates * 6, down: boxes / 6}]}
   - {version: 3, steps: [{convert: c.boxes, to: {units: int}, up: boxes * 6, down: units / 6}]}
-bases: true
 vectors:
   an addition that happens to fill a crate leaves the loose units:
     - v2 creates: {boxes: 29}
@@ -970,7 +948,6 @@ vectors:
 about: sentences that end alike
 migrations:
   - {version: 1, steps: [{create: c, fields: {t: {type: string, merge: text}}}]}
-bases: true
 given:
   - v1 creates: {t: Pump not ok. Seal not ok.}
   - ana goes offline
@@ -990,7 +967,6 @@ about: additions that cancel out, over a sum that was cleared
 migrations:
   - {version: 1, steps: [{create: c, fields: {boxes: {type: int, merge: sum}}}]}
   - {version: 2, steps: [{convert: c.boxes, to: {units: int}, up: boxes * 12, down: units / 12}]}
-bases: true
 vectors:
   the side that won stays the winner:
     - v1 creates: {boxes: 1}
@@ -1005,7 +981,6 @@ about: a part that has lost to a value which its version cannot read
 migrations:
   - {version: 1, steps: [{create: c, fields: {s: string}}]}
   - {version: 2, steps: [{split: c.s, into: [name, floor], separator: ","}, {convert: c.floor, to: {level: int}, up: int(floor), down: string(level)}]}
-bases: true
 given:
   - v1 creates: {s: "pump,1"}
   - ana goes offline
@@ -1023,7 +998,6 @@ about: a set whose members a lens spells otherwise
 migrations:
   - {version: 1, steps: [{create: c, fields: {tags: {type: array, of: string, merge: set}}}]}
   - {version: 2, steps: [{convert: c.tags, to: {tags: {type: array, of: string}}, up: "tags.map(t, t.upperAscii())", down: "tags.map(t, t.lowerAscii())"}]}
-bases: true
 given:
   - v1 creates: {tags: [oil, gas]}
   - bo goes offline
@@ -1042,7 +1016,6 @@ about: a text whose words a lens spells otherwise
 migrations:
   - {version: 1, steps: [{create: c, fields: {notes: {type: string, merge: text}}}]}
   - {version: 2, steps: [{convert: c.notes, to: {notes: string}, up: notes.upperAscii(), down: notes.lowerAscii()}]}
-bases: true
 given:
   - v1 creates: {notes: pump leaks}
   - bo goes offline
@@ -1075,7 +1048,6 @@ about: a rejected change to a text that is retried after others on top of it
 migrations:
   - {version: 1, steps: [{create: c, fields: {notes: {type: string, merge: text}}}]}
   - {version: 2, steps: [{convert: c.notes, to: {notes: string}, up: notes.upperAscii(), down: notes.lowerAscii()}]}
-bases: true
 given:
   - v1 creates: {notes: seal is worn}
   - bo starts a backlog
@@ -1121,7 +1093,6 @@ about: a member that is removed again, after the first removal was rejected
 migrations:
   - {version: 1, steps: [{create: c, fields: {tags: {type: array, of: string, merge: set}}}]}
   - {version: 2, steps: [{alter: c.tags, default: []}]}
-bases: true
 given:
   - v1 creates: {tags: [oil, gas]}
   - bo starts a backlog
@@ -1140,32 +1111,30 @@ vectors:
     - bo v2 writes: {tags: [oil]}
     - conflicts: []
     - v1 reads: {tags: [oil, wet]}
-  but one that the colleague has added stays:
+  to take back one that the colleague has added too is a conflict:
     - ana v1 writes: {tags: [oil, gas, wet]}
     - bo v2 writes: {tags: [oil, gas, wet]}
     - bo v2 writes: {tags: [oil, gas]}
-    - conflicts: []
-    - v1 reads: {tags: [oil, gas, wet]}
+    - conflicts: [v2 tags over v1 tags]
+    - v1 reads: {tags: [oil, gas]}
 ---
 about: a sum in bytes and in megabytes
 migrations:
   - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}}}]}
   - {version: 2, steps: [{convert: c.n, to: {n: int}, up: n / 1000000, down: n * 1000000}]}
-bases: true
 vectors:
   additions to a large figure become one cell:
     - v1 creates: {n: 5000000029}
     - ana v2 writes: {n: 5001}
     - bo v2 writes: {n: 5003}
     - v1 reads: {n: 5003000029}
-    - v1 keeps: [v1 n, v2 n]
+    - v1 keeps: [v2 n]
 ---
 about: a sum in fractions that two versions count in whole units
 migrations:
   - {version: 1, steps: [{create: c, fields: {n: {type: number, merge: sum}}}]}
   - {version: 2, steps: [{convert: c.n, to: {n: int}, up: int(n * 4.0), down: double(n) / 4.0}]}
   - {version: 3, steps: [{convert: c.n, to: {n: int}, up: n / 576, down: n * 576}]}
-bases: true
 vectors:
   an addition reads as written, though to join it to an earlier one makes the fractions round another way:
     - v1 creates: {n: 63.249999999999993}
@@ -1174,13 +1143,12 @@ vectors:
     - v2 reads: {n: 831}
     - v2 writes: {n: 833}
     - v2 reads: {n: 833}
-    - v1 keeps: [v1 n, v3 n, v2 n]
+    - v1 keeps: [v2 n]
 ---
 about: a sum of money that a lens truncates to cents
 migrations:
   - {version: 1, steps: [{create: c, fields: {n: {type: number, merge: sum}}}]}
   - {version: 2, steps: [{convert: c.n, to: {n: int}, up: int(n * 100.0), down: double(n) / 100.0}]}
-bases: true
 vectors:
   an addition that races loses no cent, and is no conflict:
     - v1 creates: {n: 272.23}
@@ -1188,13 +1156,12 @@ vectors:
     - bo v1 writes: {n: 272.21}
     - ana v2 writes: {n: 27253}
     - conflicts: []
-    - v1 reads: {n: 272.50999999999993}
+    - v1 reads: {n: 272.51}
 ---
 about: a sum in items and in twelfths
 migrations:
   - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}}}]}
   - {version: 2, steps: [{convert: c.n, to: {n: number}, up: double(n) / 12.0, down: int(n * 12.0)}]}
-bases: true
 vectors:
   an addition that has missed nothing is not moved past one in fractions:
     - v1 creates: {n: 24}
@@ -1205,7 +1172,7 @@ vectors:
     - bo v2 writes: {n: 2.25}
     - cy v1 writes: {n: 57}
     - v2 reads: {n: 4.75}
-    - v1 keeps: [v2 n, v1 n, v2 n, v1 n]
+    - v1 keeps: [v1 n]
   nor is one in fractions moved past one to an int:
     - v1 creates: {n: 24}
     - ana goes offline
@@ -1217,13 +1184,12 @@ vectors:
     - cy v2 creates c/other: {n: 1}
     - cy v2 writes: {n: 4}
     - v1 reads: {n: 48}
-    - v1 keeps: [v1 n, v2 n, v1 n, v2 n]
+    - v1 keeps: [v2 n]
 ---
 about: a sum that is too large for one version
 migrations:
   - {version: 1, steps: [{create: c, fields: {n: {type: number, merge: sum}}}]}
   - {version: 2, steps: [{convert: c.n, to: {n: {type: int, default: 0}}, up: int(n), down: double(n)}]}
-bases: true
 vectors:
   a write there replaces the stand-in that its author saw:
     - v1 creates: {n: 9.007199254740992e+15}
@@ -1237,7 +1203,6 @@ vectors:
 about: a member that two people have added
 migrations:
   - {version: 1, steps: [{create: c, fields: {tags: {type: array, of: string, merge: set}}}]}
-bases: true
 vectors:
   to take it back, unaware of the other, is a conflict:
     - v1 creates: {tags: [oil]}
@@ -1253,7 +1218,6 @@ migrations:
   - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}}}]}
   - {version: 2, steps: [{convert: c.n, to: {n: int}, up: n / 12, down: "n < 0 ? 0 : n * 12"}]}
   - {version: 3, steps: [{alter: c.n, default: 0}]}
-bases: true
 vectors:
   the loose items outlast the clamp:
     - v1 creates: {n: 29}
@@ -1275,7 +1239,6 @@ vectors:
 about: three writes that miss a colleague's
 migrations:
   - {version: 1, steps: [{create: c, fields: {f: {type: array, of: string, merge: list}}}]}
-bases: true
 vectors:
   the third clashes:
     - v1 creates: {f: [seal, seal]}
@@ -1291,7 +1254,6 @@ migrations:
   - {version: 1, steps: [{create: c, fields: {s: {type: string, default: "p, q, r", merge: text}}}]}
   - {version: 2, steps: [{convert: c.s, to: {t: {type: string, merge: text}}, up: s, down: "t == 'u, r' ? t.substring(9) : t"}]}
   - {version: 3, steps: [{split: c.t, into: [head, tail], separator: ", "}]}
-bases: true
 vectors:
   a write on top of a pending edit is cut as any other is:
     - v3 creates: {head: u, tail: r}

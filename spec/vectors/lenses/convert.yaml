@@ -313,7 +313,7 @@ vectors:
     - v1 flags: {}
   a write to the field itself replaces it:
     - v1 writes: {w: about 3, h: "2"}
-    - v2 writes: {width: null}
+    - v2 posts: [{op: update, collection: c, id: r, set: {width: null}}]
     - v2 writes: {height: 5}
     - v1 reads: {w: null, h: "5"}
   a newer value stays likewise:

@@ -16,34 +16,14 @@ migrations:
   - version: 3
     steps:
       - {rename: c.parts.qty, to: count}
-bases: true
 given:
   - cy v1 creates: {tags: [oil], parts: [{id: seal, qty: 1}], bolts: [{size: m8, qty: 1}]}
   - ana starts a backlog
 vectors:
-  each such write conflicts with the one that it had not seen:
-    - bo v1 updates: {tags: []}
-    - ana is disputed
-    - ana v1 updates: {tags: [oil, gas]}
-    - conflicts: [v1 tags over v1 tags]
-    - ana v1 updates: {tags: [oil, gas, wet]}
-    - v1 compares: [{lost: {tags: [gas]}, won: {tags: [gas, wet]}}]
-    - v1 reads: {tags: [gas, wet]}
-  so it does through a lens:
-    - bo v2 updates: {labels: []}
-    - ana is disputed
-    - ana v1 updates: {tags: [oil, gas]}
-    - conflicts: [v1 tags over v2 labels]
-    - v2 reads: {labels: [gas]}
-  one that has seen everything conflicts with the last write:
-    - ana is disputed
-    - ana v1 updates: {tags: [oil, gas]}
-    - v1 compares: [{lost: {tags: [oil]}, won: {tags: [oil, gas]}}]
   a sum that has merged conflicts with the figure that was written:
     - ana v1 updates: {used: 10}
     - ana v1 edits: [{op: update, collection: c, id: r, set: {used: 500}}, {op: delete, collection: c, id: none}]
     - rejected: record_missing
-    - ana is disputed
     - ana v1 updates: {used: 12}
     - v1 compares: [{lost: {used: 12}, won: {used: -478}}]
     - v1 reads: {used: -478}
@@ -88,7 +68,7 @@ vectors:
     - di v1 updates: {parts: [{id: seal, qty: 1}, {id: hose, qty: 1}]}
     - conflicts: []
     - ana v1 updates: {parts: [{id: seal, qty: 3}]}
-    - conflicts: [v1 parts over v3 parts, v1 parts over v1 parts]
+    - conflicts: [v1 parts over v3 parts]
   it is not if its author's removal of the item has been applied:
     - bo v3 updates: {parts: [{id: seal}]}
     - ana v1 updates: {parts: []}

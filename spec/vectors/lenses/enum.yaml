@@ -62,7 +62,7 @@ vectors:
     - v1 reads: {s: Open}
   writing the same value again replaces the spelling:
     - v1 writes: {s: new}
-    - v2 writes: {s: open}
+    - v2 posts: [{op: update, collection: c, id: r, set: {s: open}}]
     - v1 reads: {s: Open}
   null goes down:
     - v1 writes: {s: new}

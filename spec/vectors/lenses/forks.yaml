@@ -54,12 +54,13 @@ vectors:
     - v4 reads: {ks: [4]}
     - v4 writes: {ks: [5, 6]}
     - v2 reads: {k: 5}
-  writes conflict across the fork:
+  changes to different parts merge across the fork:
     - v1 writes: {s: p/q-r}
     - ana goes offline
     - bo v2 writes: {b: z}
     - ana v3 writes: {d: x}
-    - conflicts: [v3 d over v2 b]
+    - conflicts: []
+    - v1 reads: {s: x/q-z}
 ---
 about: migrating with data in place
 migrations:

@@ -15,18 +15,22 @@ vectors:
     - v1 updates: {photos: [{url: a, caption: better}]}
     - v2 reads: {photos: [{url: a, caption: better, checked: true}]}
   another item does not inherit it:
+    - v1 updates: {photos: [{url: b, caption: B}, {url: z, caption: Z}]}
+    - v2 reads: {photos: [{url: b, caption: B, checked: false}, {url: z, caption: Z}]}
+  one that takes its place may be the same item, so it does, and that is a conflict:
     - v1 updates: {photos: [{url: z, caption: Z}]}
-    - v2 reads: {photos: [{url: z, caption: Z}]}
+    - v2 reads: {photos: [{url: z, caption: Z, checked: true}]}
+    - conflicts: [v1 photos over v2 photos, v1 photos over v2 photos]
   an old app clears the array:
     - v1 updates: {photos: null}
     - v2 reads: {photos: null}
     - v2 flags: {}
-  three cells are enough, even with no bases:
+  two cells are enough:
     - v1 updates: {photos: []}
     - v1 updates: {photos: [{url: a}]}
     - v1 updates: {photos: [{url: a}, {url: b}]}
     - v1 updates: {photos: [{url: b}]}
-    - v1 keeps: [v2 photos, v1 photos, v1 photos]
+    - v1 keeps: [v2 photos, v1 photos]
 ---
 about: a key, a default and an expression
 migrations:
@@ -173,7 +177,6 @@ vectors:
     - v2 reads: {parts: [{kind: tee, note: bent, tested: true}, {kind: tee, tested: false}]}
 ---
 about: two apps each add an item
-bases: true
 migrations:
   - version: 1
     steps:
@@ -272,7 +275,6 @@ vectors:
     - v2 lists contacts: ["7", 7@calls]
 ---
 about: an old app writes an array several times
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {parts: {type: array, of: {kind: string, note: string}}}}]}
   - {version: 2, steps: [{add: c.parts.tested, type: bool, default: false}]}
@@ -313,7 +315,6 @@ vectors:
     - v2 reads: {parts: [{kind: tee, note: new, tested: true}]}
 ---
 about: an item is removed while it is changed
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {photos: {type: array, of: {url: string, size: string}}}}]}
   - version: 2
@@ -335,8 +336,11 @@ vectors:
   the removal comes first:
     - v1 updates: {photos: [{url: b.jpg}]}
     - ana v2 updates photos/a: {finding: Cracked weld}
-    - conflicts: [v2 items over v1 photos]
-    - v2 reads photos/a: {finding: Cracked weld}
+    - conflicts: [v1 photos over v2 items]
+    - v2 lists photos: [b]
+    - ana comes back
+    - ana keeps the lost side
+    - v2 reads photos/a: {finding: Cracked weld, url: a.jpg}
   to remove another item is no conflict:
     - v2 updates photos/b: {finding: Cracked weld}
     - ana v1 updates: {photos: [{url: b.jpg}]}
@@ -354,7 +358,6 @@ vectors:
     - v1 reads: {photos: [{url: a.jpg}, {url: b.jpg}, {url: c.jpg, size: "7"}, {url: d.jpg, size: "7"}]}
 ---
 about: an old app changes an item that has no key, and to which no new app has written
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {photos: {type: array, of: {url: string, caption: string}}}}]}
   - {version: 2, steps: [{alter: c.photos, type: list}]}
@@ -373,7 +376,6 @@ vectors:
     - v1 reads: {photos: [{url: a.jpg, caption: Pipe}]}
 ---
 about: a conversion of items is amended
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {name: string, cm: number}}}}]}
   - version: 2
@@ -396,7 +398,6 @@ vectors:
     - v2 reads probes/e: {m: 2}
 ---
 about: a conversion of items is amended, and their ids come from their content
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {name: string, cm: number}}}}]}
   - version: 2
@@ -416,7 +417,6 @@ vectors:
     - v1 reads: {probes: [{name: north, cm: 120}, {name: east, cm: 200}]}
 ---
 about: writes to converted items have raced, and their ids come from their content
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {name: string, lot: string, make: string, note: string, cm: number}}}}]}
   - version: 2
@@ -430,7 +430,7 @@ given:
   - ana v1 updates: {probes: [{name: north, lot: "7", make: Bolt, note: new, cm: 120}]}
   - bo goes offline
   - v1 updates: {probes: [{name: north, lot: "7", make: Bolt, note: bent, cm: 120}]}
-  - bo v2 updates probes/r~_hikp9b: {m: 2}
+  - bo v2 updates probes/r~_18yj6a0: {m: 2}
   - amend:
       version: 2
       steps:
@@ -441,7 +441,6 @@ vectors:
     - v1 reads: {probes: [{name: north, lot: "7", make: Bolt, note: bent, cm: 200}]}
 ---
 about: writes to a converted item that has few fields have raced, and its id comes from its content
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {name: string, make: string, note: string, cm: number}}}}]}
   - version: 2
@@ -455,7 +454,7 @@ given:
   - ana v1 updates: {probes: [{name: north, make: Bolt, note: new, cm: 120}]}
   - bo goes offline
   - v1 updates: {probes: [{name: north, make: Bolt, note: bent, cm: 120}]}
-  - bo v2 updates probes/r~_1vaw3cb: {m: 2}
+  - bo v2 updates probes/r~_1vwx88: {m: 2}
   - amend:
       version: 2
       steps:
@@ -466,7 +465,6 @@ vectors:
     - v1 reads: {probes: [{name: north, make: Bolt, note: bent, cm: 200}]}
 ---
 about: items that have no key differ only in a converted field, whose lens is amended
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {make: string, note: string, cm: number}}}}]}
   - version: 2
@@ -478,7 +476,7 @@ vectors:
     - v1 creates: {probes: [{make: Acme, note: new, cm: 100}, {make: Acme, note: new, cm: 200}, {make: Acme, note: new, cm: 300}]}
     - ana goes offline
     - v1 updates: {probes: [{make: Bolt, note: new, cm: 100}, {make: Acme, note: new, cm: 200}, {make: Acme, note: new, cm: 300}]}
-    - ana v2 updates probes/r~_srynj3: {note: worn}
+    - ana v2 updates probes/r~_1ctfi42: {note: worn}
     - amend:
         version: 2
         steps:
@@ -489,7 +487,7 @@ vectors:
     - v1 creates: {probes: [{make: Acme, note: new, cm: 100}, {make: Acme, note: new, cm: 200}, {make: Acme, note: new, cm: 300}]}
     - ana goes offline
     - v1 updates: {probes: [{make: Acme, note: new, cm: 300}, {make: Acme, note: new, cm: 200}, {make: Acme, note: new, cm: 100}]}
-    - ana v2 updates probes/r~_srynj3: {note: worn}
+    - ana v2 updates probes/r~_1ctfi42: {note: worn}
     - amend:
         version: 2
         steps:
@@ -498,7 +496,7 @@ vectors:
     - v1 reads: {probes: [{make: Acme, note: new, cm: 300}, {make: Acme, note: new, cm: 200}, {make: Acme, note: worn, cm: 100}]}
   it does so though another item has come to read as that one did:
     - v1 creates: {probes: [{make: Acme, note: new, cm: 100}, {make: Acme, note: new, cm: 1000}]}
-    - v2 updates probes/r~_srynj3: {note: worn}
+    - v2 updates probes/r~_1ctfi42: {note: worn}
     - amend:
         version: 2
         steps:
@@ -507,7 +505,6 @@ vectors:
     - v1 reads: {probes: [{make: Acme, note: worn, cm: 100}, {make: Acme, note: new, cm: 1000}]}
 ---
 about: items that have no key differ only in a field that two lenses convert, and both are amended
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {make: string, note: string, cm: number}}}}]}
   - {version: 2, steps: [{convert: c.probes, from: [cm], to: {dm: number}, up: cm / 1.0, down: dm * 1.0}]}
@@ -518,7 +515,7 @@ migrations:
 vectors:
   a change that was made under both former lenses stays on its item:
     - v1 creates: {probes: [{make: Acme, note: new, cm: 100}, {make: Acme, note: new, cm: 1000}, {make: Acme, note: new, cm: 10000}]}
-    - v3 updates probes/r~_srynj3: {note: worn}
+    - v3 updates probes/r~_1ctfi42: {note: worn}
     - amend:
         version: 3
         steps:
@@ -529,7 +526,7 @@ vectors:
   a change that was made between the amendments stays on its item:
     - v1 creates: {probes: [{make: Acme, note: new, cm: 1000}, {make: Acme, note: new, cm: 10000}, {make: Acme, note: new, cm: 100000}]}
     - amend: {version: 2, steps: [{convert: c.probes, from: [cm], to: {dm: number}, up: cm / 10.0, down: dm * 10.0}]}
-    - v3 updates probes/r~_1nzdurv: {note: worn}
+    - v3 updates probes/r~_11augre: {note: worn}
     - amend:
         version: 3
         steps:
@@ -538,7 +535,6 @@ vectors:
     - v1 reads: {probes: [{make: Acme, note: new, cm: 1000}, {make: Acme, note: worn, cm: 10000}, {make: Acme, note: new, cm: 100000}]}
 ---
 about: an old app has removed a converted item that has no key, and then added one much like it
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {name: string, lot: string, make: string, note: string, cm: number}}}}]}
   - version: 2
@@ -553,11 +549,11 @@ given:
   - v1 updates: {probes: [{name: east}, {name: south, lot: "7", make: Acme, note: new, cm: 120}]}
 vectors:
   a late change to the first is a conflict:
-    - ana v2 updates probes/r~_3knfnr: {note: worn}
-    - conflicts: [v2 items over v1 probes, v2 items over v1 probes]
+    - ana v2 updates probes/r~_18yj6a0: {note: worn}
+    - conflicts: [v1 probes over v2 items]
+    - v1 reads: {probes: [{name: east}, {name: south, lot: "7", make: Acme, note: new, cm: 120}]}
 ---
 about: an old app's late change to an item that has no key, and one much like it
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {probes: {type: array, of: {name: string, lot: string, make: string, note: string, cm: number}}}}]}
   - version: 2
@@ -572,7 +568,7 @@ vectors:
     - v2 creates probes/p: {job: r, name: south, lot: "7", make: Acme, note: new}
     - v2 deletes probes/r~_rflq9l
     - ana v1 updates: {probes: [{name: north, lot: "7", make: Acme, note: worn}]}
-    - conflicts: [v1 probes over v2 items]
+    - conflicts: [v2 items over v1 probes]
   it merges if a new app has corrected the item and removed the other:
     - v2 creates probes/p: {job: r, name: south, lot: "7", make: Acme, note: new}
     - v2 updates probes/r~_rflq9l: {lot: "8"}
@@ -581,8 +577,7 @@ vectors:
     - v1 reads: {probes: [{name: north, lot: "8", make: Acme, note: worn}]}
     - conflicts: []
 ---
-about: an item comes back under another id
-bases: true
+about: a removed item is changed by an old app, and then by a new one
 migrations:
   - version: 1
     steps:
@@ -604,20 +599,23 @@ given:
   - v2 deletes parts/s
   - ana v1 updates: {photos: [{url: a.jpg, caption: Valve}], parts: [{name: seal, note: Worn}]}
 vectors:
-  a late removal finds it by its key:
+  a late removal finds it:
     - bo v2 deletes photos/p
     - v1 reads: {photos: []}
-    - conflicts: [v2 items over v2 items, v2 items over v1 photos]
-  so does a late change:
+    - conflicts: [v2 items over v1 photos]
+  so does a late change, and the item can be brought back with both:
     - bo v2 updates photos/p: {by: Bo}
+    - v1 reads: {photos: []}
+    - ana comes back
+    - ana keeps the lost side
+    - ana keeps the lost side
     - v1 reads: {photos: [{url: a.jpg, caption: Valve, by: Bo}]}
-  with no key it stays, and the removal is a conflict:
+  it needs no key:
     - bo v2 deletes parts/s
-    - conflicts: [v2 items over v2 items, v2 items over v1 parts]
-    - v1 reads: {parts: [{name: seal, note: Worn}]}
+    - conflicts: [v2 items over v1 parts]
+    - v1 reads: {parts: []}
 ---
 about: a file names the rule for lists, as a printed schema does
-bases: true
 migrations: [{version: 1, steps: [{create: c, fields: {readings: {type: array, of: int, merge: list}}}]}]
 vectors:
   equal additions both arrive:
@@ -628,7 +626,6 @@ vectors:
     - v1 reads: {readings: [5, 5, 5]}
 ---
 about: an item that can only be guessed at
-bases: true
 migrations:
   - version: 1
     steps:
@@ -649,13 +646,11 @@ migrations:
 given:
   - v2 creates: {parts: [{kind: elbow, size: 4, note: worn, tested: true}, {kind: tee, size: 2, note: new, tested: false}]}
 vectors:
-  one that is only rather like a part with a hidden field is a conflict:
+  one that keeps its label is sure, whatever else changes:
     - v1 updates: {parts: [{kind: elbow, size: 9, note: spare}, {kind: tee, size: 2, note: new}]}
-    - conflicts: [v1 parts over v2 parts]
-    - v2 compares:
-        - lost: {parts: [{kind: elbow, size: 4, note: worn, tested: true}, {kind: tee, size: 2, note: new, tested: false}]}
-          won: {parts: [{kind: elbow, size: 9, note: spare, tested: true}, {kind: tee, size: 2, note: new, tested: false}]}
-  so is one that takes its place, and shares nothing with it:
+    - conflicts: []
+    - v2 reads: {parts: [{kind: elbow, size: 9, note: spare, tested: true}, {kind: tee, size: 2, note: new, tested: false}]}
+  one that takes the place of a part with a hidden field, and shares nothing with it, is a conflict:
     - v1 updates: {parts: [{kind: bend, size: 9, note: spare}, {kind: tee, size: 2, note: new}]}
     - conflicts: [v1 parts over v2 parts]
   so is one that is as much like either of two:
@@ -690,11 +685,10 @@ vectors:
     - v2 updates: {rooms: {hall: {taps: [{make: Acme, age: 4, note: worn, tested: true}]}}}
     - v1 updates: {rooms: {hall: {taps: [{make: Acme, age: 5, note: worn}]}}}
     - conflicts: []
-    - v1 updates: {rooms: {hall: {taps: [{make: Acme, age: 0, note: new}]}}}
+    - v1 updates: {rooms: {hall: {taps: [{make: Bolt, age: 0, note: new}]}}}
     - conflicts: [v1 rooms over v2 rooms]
 ---
 about: an old app changes the key of an item
-bases: true
 migrations:
   - version: 1
     steps:
@@ -716,7 +710,7 @@ vectors:
     - v1 updates: {parts: [{serial: A107, name: Valve}, {serial: B2, name: Hose}]}
     - conflicts: [v1 parts over v2 parts]
     - v2 compares:
-        - lost: {parts: [{serial: A1O7, name: Valve, signed_by: Sue}, {serial: B2, name: Hose}]}
+        - lost: {parts: [{serial: A107, name: Valve}, {serial: B2, name: Hose}, {serial: A1O7, name: Valve, signed_by: Sue}]}
           won: {parts: [{serial: A107, name: Valve}, {serial: B2, name: Hose}]}
   so it is if the key is cleared:
     - v1 updates: {parts: [{name: Valve}, {serial: B2, name: Hose}]}
@@ -759,7 +753,6 @@ vectors:
     - conflicts: []
 ---
 about: an old app writes an array several times, inside another value
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {rooms: {type: map, of: {taps: {type: array, of: {kind: string, note: string}}}}}}]}
   - {version: 2, steps: [{add: c.rooms.taps.tested, type: bool, default: false}, {add: c.rooms.checked, type: bool, default: false}]}
@@ -779,14 +772,13 @@ vectors:
     - v1 updates: {rooms: {hall: {taps: []}}}
     - v2 reads: {rooms: {hall: {checked: false, taps: []}}}
 ---
-about: an old app adds an item that has no key, and then changes it
-bases: true
+about: an old app makes an item that has no key, and then changes it
 migrations:
   - {version: 1, steps: [{create: c, fields: {parts: {type: array, of: {kind: string, note: string, size: int}}}}]}
   - {version: 2, steps: [{alter: c.parts, type: list}]}
 given:
-  - v2 creates: {parts: [{id: a, kind: elbow}]}
-  - v1 updates: {parts: [{kind: elbow}, {kind: tee, note: worn, size: 2}]}
+  - v1 creates: {parts: [{kind: tee, note: worn, size: 2}]}
+  - v2 updates: {parts: [{id: a, kind: elbow}, {kind: tee, note: worn, size: 2}]}
 vectors:
   it keeps its id, so an unseen change to another of its fields merges:
     - v2 reads: {parts: [{id: a, kind: elbow}, {id: ~_sszbv6, kind: tee, note: worn, size: 2}]}
@@ -804,28 +796,26 @@ given:
   - v2 creates: {parts: [{kind: elbow, size: 4, note: worn, tested: true}]}
 vectors:
   that is a conflict all the same:
-    - v1 updates: {parts: [{kind: elbow, size: 9, note: spare}]}
+    - v1 updates: {parts: [{kind: bend, size: 9, note: spare}]}
     - conflicts: [v1 parts over v2 parts]
   an ordinary edit is none:
     - v1 updates: {parts: [{kind: elbow, size: 4, note: bent}, {kind: tee}]}
     - conflicts: []
 ---
 about: a convert is published between two of an old app's writes
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {parts: {type: array, of: {name: string, qty: string}}}}]}
   - {version: 2, steps: [{add: c.parts.finding, type: string}]}
 vectors:
-  the later write does not take the place of the earlier:
+  the later write takes the place of the earlier:
     - v2 creates: {parts: [{name: seal, qty: "1"}]}
     - v1 updates: {parts: [{name: gasket, qty: "2"}]}
     - publish: {version: 3, steps: [{convert: c.parts, from: [qty], to: {qty: int}, up: int(qty), down: string(qty)}]}
     - v1 updates: {parts: [{name: gasket, qty: "3"}]}
-    - v1 keeps: [v2 parts, v1 parts, v1 parts]
+    - v1 keeps: [v2 parts, v1 parts]
     - v3 reads: {parts: [{name: gasket, qty: 3}]}
 ---
 about: an item has come back to its record, and an old app adds another with its key
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {photos: {type: array, of: {url: string, caption: string}}}}]}
   - {version: 2, steps: [{extract: c.photos, into: photos, parent: owner, key: url}]}
@@ -833,14 +823,13 @@ vectors:
   each has a row of its own:
     - v1 creates: {photos: [{url: a.jpg}]}
     - v1 creates c/s: {}
-    - v2 updates photos/r~lkt86x: {owner: s}
-    - v2 updates photos/r~lkt86x: {owner: r}
+    - v2 updates photos/r~_1l5mr4: {owner: s}
+    - v2 updates photos/r~_1l5mr4: {owner: r}
     - v1 updates: {photos: [{url: a.jpg}, {url: a.jpg, caption: Second}]}
-    - v2 lists photos: [r~lkt86x, r~lkt86x+]
-    - v2 updates photos/r~lkt86x+: {caption: Twin}
-    - v1 reads: {photos: [{url: a.jpg}, {url: a.jpg, caption: Twin}]}
+    - v2 updates photos/r~_1l5mr4: {caption: First}
+    - v1 reads: {photos: [{url: a.jpg, caption: First}, {url: a.jpg, caption: Second}]}
 ---
-about: to empty a converted array drops the cells before it
+about: a converted array is emptied
 migrations:
   - {version: 1, steps: [{create: c, fields: {parts: {type: array, of: {name: string, qty: string}}}}]}
   - {version: 2, steps: [{convert: c.parts, from: [qty], to: {qty: int}, up: int(qty), down: string(qty)}]}
@@ -851,16 +840,13 @@ given:
 vectors:
   an old app empties it:
     - v1 updates: {parts: []}
-    - v1 keeps: [v1 parts]
     - v2 reads: {parts: []}
   a new app clears it, and an item that returns has no past:
     - v2 updates: {parts: null}
-    - v1 keeps: [v2 parts]
     - v2 updates: {parts: [{name: seal, qty: 1}]}
     - v1 reads: {parts: [{name: seal, qty: "1"}]}
 ---
 about: an addition comes after an older app has brought its item along, as when a restore has lost it
-bases: true
 migrations:
   - version: 1
     steps:
@@ -885,23 +871,25 @@ vectors:
     - bo v2 updates: {tools: [{name: drill, state: new}]}
     - v1 reads: {tools: [{name: drill, state: new}]}
     - conflicts: [v2 tools over v1 tools]
-  so is the loss of an id that its author chose, whose later edits still find it:
+  the item takes an id that its author chose, whose later edits find it:
     - bo v2 creates photos/p: {job: r, url: a.jpg}
     - v1 reads: {photos: [{url: a.jpg, caption: Valve}]}
-    - conflicts: [v2 items over v1 photos]
+    - conflicts: []
+    - v2 lists photos: [p]
     - bo v2 updates photos/p: {caption: Pipe}
     - v1 reads: {photos: [{url: a.jpg, caption: Pipe}]}
   an item that merely names it is another:
     - bo v2 updates: {tools: [{name: bit, fits: drill}]}
     - v1 reads: {tools: [{name: drill, state: worn}, {name: bit, fits: drill}]}
     - conflicts: []
-  one that leaves no trace of the other is a conflict, since its author may take it back:
+  one that leaves no trace of the other is a conflict if its author takes it back:
     - bo v2 updates: {tools: [{name: drill, state: worn, fits: M6}]}
     - v1 reads: {tools: [{name: drill, state: worn, fits: M6}]}
+    - conflicts: []
+    - bo v2 updates: {tools: []}
     - conflicts: [v2 tools over v1 tools]
 ---
 about: two old apps add one item, and one of them takes it back
-bases: true
 migrations:
   - version: 1
     steps:
@@ -949,7 +937,6 @@ vectors:
     - conflicts: [v1 tools over v1 tools]
 ---
 about: apps on either side of a lens that converts items add one with the same id, and one takes it back
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {lines: {type: array, of: {id: string, qty: string}}}}]}
   - {version: 2, steps: [{alter: c.lines, type: list}]}
@@ -973,7 +960,6 @@ vectors:
     - conflicts: [v3 lines over v2 lines]
 ---
 about: apps of any versions add an item with one id, and one of them takes it back
-bases: true
 migrations:
   - version: 1
     steps:
@@ -1007,15 +993,14 @@ vectors:
     - bo v2 updates: {lines: [{id: "1", sku: seal}]}
     - ana v1 updates: {lines: []}
     - conflicts: [v1 lines over v2 lines]
-  items whose ids are made from their content are two, and one stays:
-    - ana v2 updates: {lines: [{id: "~_seal", sku: seal}]}
-    - bo v2 updates: {lines: [{id: "~_seal", sku: seal}]}
+  items with no id are two, and one stays:
+    - ana v2 updates: {lines: [{sku: seal}]}
+    - bo v2 updates: {lines: [{sku: seal}]}
     - bo v2 updates: {lines: []}
-    - v2 reads: {lines: [{id: "~_seal-1", sku: seal}]}
+    - v1 reads: {lines: [{sku: seal}]}
     - conflicts: []
 ---
 about: three apps add an item with one id to a list whose items have gained a field
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {lines: {type: array, of: {id: string, sku: string}}}}]}
   - {version: 2, steps: [{alter: c.lines, type: list}]}
@@ -1038,7 +1023,7 @@ vectors:
   the third takes it back:
     - cy v2 updates: {lines: [{id: "1", sku: seal}]}
     - cy v2 updates: {lines: []}
-    - conflicts: [v2 lines over v1 lines, v2 lines over v3 lines]
+    - conflicts: [v2 lines over v3 lines, v2 lines over v1 lines]
   it is changed and then taken back:
     - bo v1 updates: {lines: [{id: "1", sku: hose}]}
     - bo v1 updates: {lines: []}
@@ -1048,7 +1033,6 @@ vectors:
     - conflicts: []
 ---
 about: a conflict over a plain item that is empty
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {notes: {type: array, of: json}}}]}
   - {version: 2, steps: [{extract: c.notes, into: notes, parent: job}]}
@@ -1058,35 +1042,35 @@ given:
   - v2 creates notes/n: {job: r, value: 7}
   - ana goes offline
 vectors:
-  a removal has lost to a change to the empty text:
+  a change to the empty text has lost to a removal:
     - v1 updates: {notes: [first]}
     - ana v2 updates notes/n: {value: ""}
-    - v1 compares: [{lost: {notes: [first]}, won: {notes: [first, ""]}}]
-  an old app's addition of the empty text has lost to a write with no base:
+    - v1 compares: [{lost: {notes: [first, ""]}, won: {notes: [first]}}]
+  an old app's addition of the empty text outlasts a create from a stale copy:
     - v1 updates: {notes: [first, 7, ""]}
     - ana v1 creates: {notes: [first, 7]}
-    - v1 compares: [{lost: {notes: [first, 7, ""]}, won: {notes: [first, 7]}}]
-  a removal has lost to a change to zero:
+    - v1 reads: {notes: [first, 7, ""]}
+  a change to zero has lost to a removal:
     - v1 updates: {notes: [first]}
     - ana v2 updates notes/n: {value: 0}
-    - v1 compares: [{lost: {notes: [first]}, won: {notes: [first, 0]}}]
-  an old app's addition of zero has lost to a write with no base:
+    - v1 compares: [{lost: {notes: [first, 0]}, won: {notes: [first]}}]
+  an old app's addition of zero outlasts a create from a stale copy:
     - v1 updates: {notes: [first, 7, 0]}
     - ana v1 creates: {notes: [first, 7]}
-    - v1 compares: [{lost: {notes: [first, 7, 0]}, won: {notes: [first, 7]}}]
-  a removal has lost to a change to false:
+    - v1 reads: {notes: [first, 7, 0]}
+  a change to false has lost to a removal:
     - v1 updates: {notes: [first]}
     - ana v2 updates notes/n: {value: false}
-    - v1 compares: [{lost: {notes: [first]}, won: {notes: [first, false]}}]
-  an old app's addition of false has lost to a write with no base:
+    - v1 compares: [{lost: {notes: [first, false]}, won: {notes: [first]}}]
+  an old app's addition of false outlasts a create from a stale copy:
     - v1 updates: {notes: [first, 7, false]}
     - ana v1 creates: {notes: [first, 7]}
-    - v1 compares: [{lost: {notes: [first, 7, false]}, won: {notes: [first, 7]}}]
-  a removal has lost to a change to null:
+    - v1 reads: {notes: [first, 7, false]}
+  a change to null has lost to a removal:
     - v1 updates: {notes: [first]}
     - ana v2 updates notes/n: {value: null}
-    - v1 compares: [{lost: {notes: [first]}, won: {notes: [first, null]}}]
-  an old app's addition of null has lost to a write with no base:
+    - v1 compares: [{lost: {notes: [first, null]}, won: {notes: [first]}}]
+  an old app's addition of null outlasts a create from a stale copy:
     - v1 updates: {notes: [first, 7, null]}
     - ana v1 creates: {notes: [first, 7]}
-    - v1 compares: [{lost: {notes: [first, 7, null]}, won: {notes: [first, 7]}}]
+    - v1 reads: {notes: [first, 7, null]}

@@ -65,13 +65,14 @@ vectors:
     - v1 reads: {l: [{id: q, s: null}]}
     - v1 restores c.l/p
     - v1 reads: {l: [{id: p, s: null}, {id: q, s: null}]}
-  a position for a deleted item is dropped:
+  a position for a deleted item is no conflict, and holds when the item is restored:
     - v1 creates: {l: [{id: p}, {id: q}]}
     - v1 deletes c.l/q
     - v1 updates c.l/q at a0
+    - conflicts: []
     - v1 reads: {l: [{id: p, s: null}]}
     - v1 restores c.l/q
-    - v1 reads: {l: [{id: p, s: null}, {id: q, s: null}]}
+    - v1 reads: {l: [{id: q, s: null}, {id: p, s: null}]}
   a position for a missing item is dropped:
     - v1 creates c.l/p in r: {}
     - v1 updates c.l/q at a0
@@ -85,15 +86,15 @@ vectors:
     - v1 creates c.l/p in r: {}
     - v1 deletes c.l/p
     - v1 updates c.l/p at a0: {s: x}
-    - rejected: record_deleted
+    - conflicts: [v1 delete over v1 s]
   a position does not excuse a parent:
     - v1 updates c.l/p in r at a0
     - rejected: record_missing
-  an item cannot be moved within a deleted parent:
+  to move an item within a deleted parent is no conflict:
     - v1 creates c.l/p in r: {}
     - v1 deletes
     - v1 updates c.l/p at a0
-    - rejected: record_deleted
+    - conflicts: []
   lenses work inside items:
     - v1 creates c.l/p in r: {s: x z}
     - v2 reads: {l: [{id: p, a: x, b: z, n: 1}]}
@@ -150,10 +151,10 @@ vectors:
   deleting the root hides them all:
     - v1 deletes
     - v1 lists c.box.l.m: []
-  an edit under a deleted grandparent is rejected:
+  an edit under a deleted grandparent is a conflict:
     - v1 deletes
     - v1 writes c.box.l.m/q: {n: 2}
-    - rejected: record_deleted
+    - conflicts: [v1 delete over v1 n]
 ---
 about: extract and embed
 migrations:
@@ -226,12 +227,13 @@ vectors:
     - v1 deletes
     - v1 lists d: [p]
     - v2 lists c.l: []
-  a writer is judged by its own links:
+  a write that any version hides is a conflict:
     - v1 creates d/p: {c_id: r}
     - v1 deletes
     - v1 writes d/p: {s: x}
+    - conflicts: [v1 delete over v1 s]
     - v2 writes c.l/p: {s: z}
-    - rejected: record_deleted
+    - conflicts: [v1 delete over v2 s]
 ---
 about: a collection whose parents are items of an embedded list
 migrations:

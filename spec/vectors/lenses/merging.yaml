@@ -1,7 +1,6 @@
 about: a change means the same in every version
 migrations: [examples/fernhollow/migrations]
 record: inspections/i1
-bases: true
 given:
   - cy v1 creates: {title: Valve, address: "12 Elm, Dover, 19901", status: ask Sam, inspector: Ana}
   - ana goes offline
@@ -74,7 +73,7 @@ vectors:
     - ana v1 writes: {address: "15 Elm, Dover, 19901"}
     - conflicts: []
     - v1 reads: {address: "15 Elm, Dover, 19904"}
-    - v1 keeps: [v1 address, v1 inspector, v1 status, v1 title, v2 postcode, v1 address]
+    - v1 keeps: [v1 inspector, v1 status, v1 title, v1 address]
   a backlog reports its conflict once:
     - bo v2 writes: {postcode: "19904"}
     - ana v1 writes: {address: "13 Elm, Dover, 19901"}
@@ -106,7 +105,6 @@ vectors:
 about: migrations and amendments
 migrations:
   - {version: 1, steps: [{create: c, fields: {s: string, notes: string}}]}
-bases: true
 given:
   - cy v1 creates: {s: a b, notes: one}
   - ana goes offline
@@ -177,7 +175,6 @@ migrations:
         to: {lat: number, lon: number}
         up: {lat: 'double(at.split(",")[0])', lon: 'double(at.split(",")[1])'}
         down: {at: 'string(lat) + "," + string(lon)'}
-bases: true
 given:
   - cy v1 creates: {w: 100, h: 200, at: "1.5,2.5"}
   - ana goes offline
@@ -196,7 +193,6 @@ vectors:
 about: text
 migrations:
   - {version: 1, steps: [{create: c, fields: {t: {type: string, merge: text}}}]}
-bases: true
 given:
   - cy v1 creates: {t: The valve leaks.}
   - ana goes offline
@@ -351,7 +347,6 @@ migrations:
       - {convert: c, from: [cm], to: {m: number}, up: {m: "double(cm) / 100.0"}, down: {cm: "int(m * 100.0)"}}
       - {alter: c.m, merge: sum}
       - {wrap: c.who, into: crew, merge: set}
-bases: true
 given:
   - cy v1 creates: {cm: 100, n: 10, who: Ana}
   - ana goes offline
@@ -369,12 +364,12 @@ vectors:
     - ana v1 writes: {n: null}
     - conflicts: [v1 n over v1 n]
     - v1 reads: {n: null}
-  an addition to a sum that its author saw empty loses nothing of a second clearing:
+  an addition to a sum that its author saw empty conflicts with a second clearing:
     - bo v2 writes: {m: null}
     - eve goes offline
     - ana v1 writes: {cm: null}
     - eve v1 writes: {cm: 5}
-    - conflicts: []
+    - conflicts: [v1 cm over v1 cm]
     - eve v1 writes: {cm: 7}
     - conflicts: []
     - v1 reads: {cm: 7}
@@ -397,7 +392,7 @@ vectors:
     - ana v1 writes: {cm: 150}
     - conflicts: []
     - v2 reads: {m: 3}
-    - v1 keeps: [v1 n, v1 who, v2 m, v2 m, v1 cm]
+    - v1 keeps: [v1 n, v1 who, v1 cm]
   coarse units do not round away a fine addition:
     - bo v2 writes: {m: 1.00390625}
     - ana v1 writes: {cm: 150}
@@ -432,7 +427,6 @@ about: a lens that comes after a contest
 migrations:
   - {version: 1, steps: [{create: c, fields: {first: string, last: {type: string, default: Unknown}}}]}
   - {version: 2, steps: [{merge: c, from: [first, last], into: name, separator: " "}]}
-bases: true
 vectors:
   a contest runs no later lens on a slot that it cannot change:
     - v1 creates: {first: Al}
@@ -454,7 +448,6 @@ migrations:
         to: {east: number, north: number}
         up: {east: 'double(point.split(",")[0])', north: 'double(point.split(",")[1])'}
         down: {point: 'string(east) + "," + string(north)'}
-bases: true
 vectors:
   a part whose neighbour has been pruned is not taken to stand:
     - v1 creates: {point: "1,2"}
@@ -462,7 +455,7 @@ vectors:
     - publish: {version: 3, parent: 1, steps: [{split: c.point, into: [x, y], separator: ","}]}
     - cy v1 writes: {point: null}
     - ana goes offline
-    - cy v3 writes: {y: "2"}
+    - cy v3 writes: {x: "1", y: "2"}
     - cy v3 writes: {x: null}
     - cy v3 writes: {y: far}
     - ana v2 writes: {north: 5}
@@ -472,7 +465,6 @@ about: a sum is recomputed
 migrations:
   - {version: 1, steps: [{create: c, fields: {used: {type: int, merge: sum}}}]}
   - {version: 2, steps: [{alter: c.used, from: "used < 0 ? 0 : used"}]}
-bases: true
 vectors:
   the first write of the new version counts once:
     - v1 creates: {used: 10}
@@ -494,7 +486,6 @@ vectors:
 about: text that merges becomes a reference that cascades
 migrations:
   - {version: 1, steps: [{create: c, fields: {folder: {type: string, merge: text}}}, {create: folders}]}
-bases: true
 given:
   - cy v1 creates: {folder: one}
   - ana goes offline
@@ -518,41 +509,38 @@ about: a part is saved unchanged
 migrations:
   - {version: 1, steps: [{create: c, fields: {postcode: string}}]}
   - {version: 2, steps: [{split: c.postcode, into: [district, sector], pattern: '^(?P<district>[a-z]+)-(?P<sector>[0-9]+)$'}]}
-bases: true
 vectors:
-  it cannot merge, puts the old value back, and is a conflict:
+  that writes nothing:
     - v1 creates: {postcode: a-0}
     - cy goes offline
     - ana v1 writes: {postcode: b-1}
     - bo v2 writes: {sector: ""}
     - cy v2 writes: {district: a}
-    - v2 reads: {district: a, sector: ""}
-    - conflicts: [v2 district over v1 postcode]
+    - v2 reads: {district: b, sector: ""}
+    - conflicts: []
 ---
 about: an amendment makes the finer units of a sum the coarser
 migrations:
   - {version: 1, steps: [{create: c, fields: {n: {type: int, merge: sum}, s: string}}]}
   - {version: 2, steps: [{convert: c.n, to: {n: int}, up: n * 4, down: n / 4}]}
-bases: true
 vectors:
-  an addition is not joined to one that a later write stands for:
+  each addition is made again, in the new units:
     - v2 creates: {n: 2}
     - cy v1 updates: {n: 3}
     - bo starts a backlog
     - bo v2 updates: {s: a}
     - bo v2 updates: {n: 15}
     - amend: {version: 2, steps: [{convert: c.n, to: {n: int}, up: n / 12, down: n * 12}]}
-    - v1 reads: {n: 36}
+    - v1 reads: {n: 39}
     - ana starts a backlog
     - ana v1 updates: {s: b}
-    - ana v1 updates: {n: 39}
-    - v1 reads: {n: 39}
+    - ana v1 updates: {n: 42}
+    - v1 reads: {n: 42}
 ---
 about: an item is removed and added again, while a colleague's unseen write still holds it
 migrations:
   - {version: 1, steps: [{create: c, fields: {bolts: {type: array, of: {size: string}}}}]}
   - {version: 2, steps: [{extract: c.bolts, into: bolts, parent: job, key: size}]}
-bases: true
 vectors:
   it is no twin of that:
     - v1 creates: {bolts: [{size: m8}]}

@@ -47,7 +47,7 @@ vectors:
   a deleted record keeps its cells:
     - v1 writes: {t: p}
     - v1 deletes
-    - v1 keeps: [v1 t]
+    - v1 keeps: [v1 t, v1 deleted]
 ---
 about: the last cell of each slot is not enough
 migrations:
@@ -90,10 +90,11 @@ migrations:
     steps:
       - {convert: c, from: [a, b], to: {s: string, t: string}, up: {s: a, t: b}, down: {a: s, b: t}}
 vectors:
-  a cell that this lens ignores is there for the next:
+  a field that a write did not affect keeps its value when the lens is amended:
     - v1 writes: {a: p, b: q}
     - v2 writes: {s: x}
     - v1 writes: {a: z}
     - v1 reads: {b: q}
     - amend: {version: 2, steps: [{convert: c, from: [a, b], to: {s: string, t: string}, up: {s: a, t: a}, down: {a: s, b: t}}]}
-    - v1 reads: {a: z, b: p}
+    - v1 reads: {a: z, b: q}
+    - v2 reads: {s: z, t: z}

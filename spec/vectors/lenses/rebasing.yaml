@@ -16,7 +16,6 @@ migrations:
       - {split: c.address, into: [street, city], separator: ", "}
       - {alter: c.parts, type: list, key: sku}
       - {alter: c.bolts, type: list}
-bases: true
 given:
   - cy v1 creates: {address: "12 Elm, Dover", notes: Pump worn, tags: [a, b], prices: {seal: 1}, tools: [{name: saw, size: 1, maker: Bahco}], parts: [{sku: seal, qty: 1}], bolts: [{id: m8, qty: 1}]}
   - ana starts a backlog
@@ -50,11 +49,14 @@ vectors:
     - ana v1 updates: {tools: [{name: saw, size: 2, maker: Irwin}]}
     - conflicts: []
     - v1 reads: {tools: [{name: saw, size: 1, maker: Irwin}]}
-  a change to a rejected item brings it along, as a conflict:
+  a change to a rejected item is a conflict, and to keep it adds the item:
     - ana v1 edits: [{op: update, collection: c, id: r, set: {tools: [{name: saw, size: 1, maker: Bahco}, {name: awl, size: 2, maker: Osborne}]}}, {op: delete, collection: c, id: none}]
     - rejected: record_missing
     - ana v1 updates: {tools: [{name: saw, size: 1, maker: Bahco}, {name: awl, size: 3, maker: Osborne}]}
     - conflicts: [v1 tools over v1 tools]
+    - v1 reads: {tools: [{name: saw, size: 1, maker: Bahco}]}
+    - ana comes back
+    - ana keeps the lost side
     - v1 reads: {tools: [{name: saw, size: 1, maker: Bahco}, {name: awl, size: 3, maker: Osborne}]}
   an old app's array leaves a rejected item out of the list that it has become:
     - ana v1 edits: [{op: update, collection: c, id: r, set: {parts: [{sku: seal, qty: 1}, {sku: hose, qty: 5}]}}, {op: delete, collection: c, id: none}]
@@ -90,8 +92,8 @@ vectors:
   a new app's first write to a list leaves out a rejected field, though it races with an old app's:
     - publish: {version: 3, steps: [{add: c.parts.colour, type: string}, {add: c.parts.bin, type: string}]}
     - bo v1 updates: {parts: [{sku: seal, qty: 2}]}
-    - ana v3 edits: [{op: update, collection: c, id: r, set: {parts: [{id: "~xs1lae", sku: seal, qty: 1, colour: red}]}}, {op: delete, collection: c, id: none}]
+    - ana v3 edits: [{op: update, collection: c, id: r, set: {parts: [{id: "~_1oi9pk0", sku: seal, qty: 1, colour: red}]}}, {op: delete, collection: c, id: none}]
     - rejected: record_missing
-    - ana v3 updates: {parts: [{id: "~xs1lae", sku: seal, qty: 1, colour: red, bin: A}]}
+    - ana v3 updates: {parts: [{id: "~_1oi9pk0", sku: seal, qty: 1, colour: red, bin: A}]}
     - conflicts: []
-    - v3 reads: {parts: [{id: "~xs1lae", sku: seal, qty: 2, bin: A}]}
+    - v3 reads: {parts: [{id: "~_1oi9pk0", sku: seal, qty: 2, bin: A}]}

@@ -1,6 +1,5 @@
 about: A whole is merged by the parts that the record has, even if one of them holds the separator.
 record: c/r
-bases: true
 migrations:
   - version: 1
     steps:
@@ -79,7 +78,7 @@ vectors:
     - ana v1 updates: {address: "Flat 3, 5 High St, York, LS1"}
     - ana v1 updates: {address: "Flat 4, 5 High St, York, YO1"}
     - v2 reads: {street: "Flat 4, 5 High St", city: York, postcode: YO1}
-    - v1 keeps: [v2 city, v2 maker, v2 model, v2 postcode, v2 street, v1 address]
+    - v1 keeps: [v2 maker, v2 model, v1 whole field]
   the write is on top of an edit to another field:
     - ana starts a backlog
     - ana v1 updates: {pipe: B/S Dahl/K2}
@@ -95,7 +94,6 @@ vectors:
 ---
 about: So is one that a merge has made.
 record: c/r
-bases: true
 migrations:
   - version: 1
     steps:
@@ -118,7 +116,6 @@ vectors:
 ---
 about: A whole that merges as text keeps the record's parts too.
 record: c/r
-bases: true
 migrations:
   - version: 1
     steps:
@@ -144,7 +141,6 @@ vectors:
 ---
 about: A part that was only shortened, and is then replaced unseen, is a conflict.
 record: c/r
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {first: string, last: string}}]}
   - {version: 2, steps: [{merge: c, from: [first, last], into: name, separator: " "}]}
@@ -159,7 +155,6 @@ vectors:
 ---
 about: Parts that the pattern would not match outlast a write of the whole.
 record: c/r
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {tag: string}}]}
   - {version: 2, steps: [{split: c.tag, into: [plant, serial], pattern: '(?P<plant>[A-Z]+)-(?P<serial>[0-9]+)'}]}
@@ -171,7 +166,7 @@ vectors:
     - v2 reads: {plant: K2, serial: "18"}
     - v1 updates: {tag: K2-19}
     - v2 reads: {plant: K2, serial: "19"}
-    - v1 keeps: [v2 plant, v2 serial, v1 tag]
+    - v1 keeps: [v2 plant, v1 serial]
   a late write to that part keeps the correction:
     - ana goes offline
     - v1 updates: {tag: K2-18}
@@ -182,10 +177,10 @@ vectors:
     - v1 updates: {tag: K-18}
     - v2 reads: {plant: K, serial: "18"}
     - v1 keeps: [v1 tag]
-  one that does not goes to the rest, if the parts had matched:
+  one that does not leaves the part that it has not changed:
     - v2 updates: {plant: K}
     - v1 updates: {tag: K-none}
-    - v2 reads: {plant: null, serial: K-none}
+    - v2 reads: {plant: K, serial: none}
   an empty whole has no parts to keep:
     - v1 updates: {tag: ""}
     - v1 reads: {tag: ""}
@@ -193,7 +188,7 @@ vectors:
   a whole may hold any character:
     - v1 updates: {tag: "K2-1😀\n"}
     - v2 reads: {plant: K2, serial: "1😀\n"}
-    - v1 keeps: [v2 plant, v2 serial, v1 tag]
+    - v1 keeps: [v2 plant, v1 serial]
   two old apps race:
     - ana goes offline
     - v1 updates: {tag: K2-18}
@@ -202,7 +197,6 @@ vectors:
 ---
 about: A whole that is untranslated stays so when it is cut again.
 record: c/r
-bases: true
 migrations:
   - {version: 1, steps: [{create: c, fields: {count: string, unit: string}}]}
   - {version: 2, steps: [{merge: c, from: [count, unit], into: rate, separator: " "}]}
@@ -213,5 +207,6 @@ vectors:
     - ana goes offline
     - v1 updates: {count: "4"}
     - ana v3 updates: {interval: 0}
+    - conflicts: [v3 interval over v1 count]
     - v3 reads: {interval: 0}
-    - v1 flags: {count: [v1 count: "4", v3 interval: 0], unit: [v1 count: "4", v3 interval: 0]}
+    - v1 flags: {count: [v3 interval: 0], unit: [v3 interval: 0]}

@@ -106,19 +106,23 @@ vectors:
     - v1 deletes
     - v1 reads: null
     - v1 lists c: []
-  a late edit is rejected:
+  a late edit is applied out of sight, and is a conflict:
     - v1 deletes
     - v1 updates: {s: z}
-    - rejected: record_deleted
-  a deleted id cannot be created:
+    - conflicts: [v1 delete over v1 s]
+    - v1 reads: null
+    - v1 restores
+    - v1 reads: {s: z}
+  so is a create of a deleted id:
     - v1 deletes
     - v1 creates: {s: z}
-    - rejected: record_deleted
-  or deleted again:
+    - conflicts: [v1 delete over v1 s]
+    - v1 reads: null
+  to delete it again is no conflict:
     - v1 deletes
     - v1 deletes
-    - rejected: record_deleted
-  but an item can be, and the rest of the edit applies:
+    - conflicts: []
+  nor is it for an item:
     - v1 deletes c.l/p
     - v1 edits: [{op: update, collection: c, id: r, set: {s: z}}, {op: delete, collection: c.l, id: p}]
     - v1 reads: {s: z, l: []}
@@ -131,25 +135,27 @@ vectors:
     - v1 deletes
     - v1 restores
     - v1 reads: {l: []}
-  a late item is rejected:
+  a late item is a conflict:
     - v1 deletes
     - v1 creates c.l/q in r: {}
-    - rejected: record_deleted
-  an item cannot be restored under a deleted parent:
+    - conflicts: [v1 delete over v1 parent]
+    - v1 lists c.l: []
+  so is one that is restored under a deleted parent:
     - v1 deletes c.l/p
     - v1 deletes
     - v1 restores c.l/p
-    - rejected: record_deleted
-  an item cannot leave a deleted parent:
+    - conflicts: [v1 delete over v1 restore]
+  an item can leave a deleted parent:
     - v1 creates c/r2: {}
     - v1 deletes
     - v1 updates c.l/p in r2
-    - rejected: record_deleted
-  an item cannot move under a deleted parent:
+    - conflicts: []
+    - v1 lists c.l: [p]
+  to move one under a deleted parent is a conflict:
     - v1 creates c/r2: {}
     - v1 deletes c/r2
     - v1 updates c.l/p in r2
-    - rejected: record_deleted
+    - conflicts: [v1 delete over v1 parent]
   an op sees an earlier create:
     - v1 edits: [{op: create, collection: c, id: r2}, {op: create, collection: c.l, id: q, parent: r2}]
     - v1 lists c.l: [p, q]
@@ -157,9 +163,9 @@ vectors:
     - v1 edits: [{op: create, collection: c.l, id: q, parent: r2}, {op: create, collection: c, id: r2}]
     - rejected: record_missing
   an op sees an earlier delete:
-    - v1 edits: [{op: delete, collection: c, id: r}, {op: delete, collection: c.l, id: p}]
-    - rejected: record_deleted
-    - v1 lists c: [r]
+    - v1 edits: [{op: delete, collection: c, id: r}, {op: update, collection: c.l, id: p, set: {s: z}}]
+    - conflicts: [v1 delete over v1 s]
+    - v1 lists c: []
   an op sees an earlier restore:
     - v1 deletes
     - v1 edits: [{op: restore, collection: c, id: r}, {op: update, collection: c, id: r, set: {s: z}}]

@@ -17,12 +17,32 @@ type Edits struct {
 	Edits   []Edit `json:"edits"`
 }
 
-// An Edit is an atomic list of ops.
+// An Edit is an atomic list of ops, or else the settlement of a conflict.
 type Edit struct {
 	Seq     uint64         `json:"seq"`
 	Version uint32         `json:"version,omitempty"` // that wrote it, if not the caller's
 	Seen    Cursor         `json:"seen,omitzero"`     // what its author had read, to tell conflicts
-	Ops     []lens.NamedOp `json:"ops"`
+	Ops     []lens.NamedOp `json:"ops,omitzero"`
+	Keep    *Keep          `json:"keep,omitempty"`
+}
+
+// Keep settles a conflict for everybody.
+type Keep struct {
+	Conflict string `json:"conflict"` // the [Conflict.Key]
+	Side     string `json:"side"`
+}
+
+// The sides of a conflict.
+const (
+	Lost = "lost"
+	Won  = "won"
+)
+
+// A Conflict is an open conflict as the reader's version sees it.
+type Conflict struct {
+	// Key names the conflict in a [Keep].
+	Key string `json:"conflict"`
+	lens.NamedConflict
 }
 
 // Records is a page of a collection, in order of id.
@@ -52,13 +72,15 @@ type Origin struct {
 	MovedFrom string `json:"movedFrom,omitempty"`
 }
 
-// A Logged edit is one place in the log, as it was written but for dropped positions. A rejected
+// A Logged edit is one place in the log, as it was written. A rejected
 // edit has no ops, but an applied one may have none too, so only Status tells them apart.
 type Logged struct {
 	Origin
 	Status string         `json:"status"`
 	Seen   uint64         `json:"seen"`
 	Ops    []lens.NamedOp `json:"ops"`
+	// Keep is set if the edit settles a conflict. Its op is then an update that sets nothing.
+	Keep *Keep `json:"keep,omitempty"`
 	// Rejection has the reason and the content of a rejected edit, for as long as those are kept.
 	Rejection *Rejection `json:"rejection,omitempty"`
 }
@@ -85,8 +107,8 @@ type Change struct {
 // A Translated op is an op as the reader's version sees it.
 type Translated struct {
 	lens.Change
-	// Inexact says that a lens may have needed an earlier value that is both overwritten and trimmed
-	// from the log. Its change names the record as stale.
+	// Inexact says that the server no longer knows all that the record held before the op.
+	// Its change names the record as stale.
 	Inexact bool `json:"inexact,omitempty"`
 	// Omitted says that the edit is too costly to translate whole, so this op comes without its values.
 	Omitted bool `json:"omitted,omitempty"`
@@ -95,8 +117,8 @@ type Translated struct {
 // History is a page of what happened to one record and the items of its lists, oldest first.
 type History struct {
 	History []Event `json:"history"`
-	// Conflicts are those that edits up to the end of this page won. They outlive the log.
-	Conflicts []lens.NamedConflict `json:"conflicts"`
+	// Conflicts are the open ones that edits up to the end of this page opened. They outlive the log.
+	Conflicts []Conflict `json:"conflicts"`
 	// Rejected are the edits up to there that would have changed it. They outlive the log too.
 	Rejected []Rejection `json:"rejected,omitempty"`
 	Next     *Cursor     `json:"next"`
@@ -129,13 +151,13 @@ type Written struct {
 	Op         lens.NamedOp `json:"written"` // always an update
 }
 
-// Conflicts is a page of a space's conflicts, in the log order of the writes that won.
+// Conflicts is a page of a space's open conflicts, in the order in which they were opened.
 type Conflicts struct {
-	Conflicts []lens.NamedConflict `json:"conflicts"`
-	Next      *Cursor              `json:"next"`
+	Conflicts []Conflict `json:"conflicts"`
+	Next      *Cursor    `json:"next"`
 }
 
-// Rejections is a page of the edits that a space has rejected, by writer and number.
+// Rejections is a page of the edits that a space has rejected, in the order of its log.
 type Rejections struct {
 	Rejections []Rejection `json:"rejections"`
 	Next       *string     `json:"next"`
@@ -153,10 +175,12 @@ type Rejection struct {
 	Code    lens.Code `json:"code"`
 	Reason  string    `json:"reason"`
 	Rule    string    `json:"rule,omitempty"` // the one that stopped the edit, if a rule did
-	// Position is its place in the log. Edits that were forbidden or overtaken have none.
+	// Position is its place in the log. Edits that were forbidden have none.
 	Position uint64 `json:"position,omitempty"`
 	// Ops are in its writer's words, and need not be valid. They are absent if the edit is not kept.
 	Ops json.RawMessage `json:"ops,omitempty"`
+	// Keep is set if the edit would have settled a conflict.
+	Keep *Keep `json:"keep,omitempty"`
 	// Raw is the edit as it arrived, if Ops may not show all of it.
 	Raw []byte `json:"raw,omitempty"`
 	// Reapplied is the position at which an admin has applied it since.

@@ -57,19 +57,9 @@ func showLogs(t testing.TB, cluster *local.Cluster) {
 
 // Binary returns the path of the shapeshift binary: the one that SHAPESHIFT_BIN names, or else one
 // brought up to date with the source.
-func Binary(t testing.TB) string { return binary(t, released) }
-
-// NextBinary is [Binary] for the core in next/, and SHAPESHIFT_NEXT_BIN.
-func NextBinary(t testing.TB) string { return binary(t, next) }
-
-var (
-	released = sync.OnceValues(func() (string, error) { return build("SHAPESHIFT_BIN", "") })
-	next     = sync.OnceValues(func() (string, error) { return build("SHAPESHIFT_NEXT_BIN", "-next") })
-)
-
-func binary(t testing.TB, build func() (string, error)) string {
+func Binary(t testing.TB) string {
 	t.Helper()
-	path, err := build()
+	path, err := buildOnce()
 	if err == nil {
 		_, err = os.Stat(path) // this also makes a cached test result depend on the binary
 	}
@@ -79,8 +69,10 @@ func binary(t testing.TB, build func() (string, error)) string {
 	return path
 }
 
-func build(variable, suffix string) (string, error) {
-	if path := os.Getenv(variable); path != "" {
+var buildOnce = sync.OnceValues(build)
+
+func build() (string, error) {
+	if path := os.Getenv("SHAPESHIFT_BIN"); path != "" {
 		return path, nil
 	}
 	module, err := exec.Command("go", "env", "GOMOD").Output()
@@ -88,8 +80,8 @@ func build(variable, suffix string) (string, error) {
 		return "", fmt.Errorf("finding the module: %w", err)
 	}
 	root := filepath.Dir(strings.TrimSpace(string(module)))
-	if output, err := exec.Command("make", "-C", root, "build"+suffix).CombinedOutput(); err != nil {
+	if output, err := exec.Command("make", "-C", root, "build").CombinedOutput(); err != nil {
 		return "", fmt.Errorf("make build: %w\n%s", err, output)
 	}
-	return filepath.Join(root, "bin", "shapeshift"+suffix), nil
+	return filepath.Join(root, "bin", "shapeshift"), nil
 }

@@ -1,31 +1,59 @@
 // A draft is a copy of a record that remembers where the app has assigned to it. Comparing values
 // is not enough: assigning the value already shown is sometimes a write (see ops.ts).
 
-import { isPlain, type Plain } from "../data.js";
+import { define, isPlain, type Plain } from "../base/data.js";
 
 /** Deeper than any valid value, so a cycle ends here and is then refused as too deep. */
 const MAX_COPY_DEPTH = 40;
 
-/** For each object of a draft, the keys that have been assigned or deleted. */
-const assigned = new WeakMap<object, Set<PropertyKey>>();
+/** What is known of one object of a draft. */
+interface Drafted {
+  original: object;
+  /** The keys that have been assigned or deleted. */
+  assigned: Set<PropertyKey>;
+}
 
-export function makeDraft<T>(value: T): T {
-  if (Array.isArray(value)) return value.map(makeDraft) as T;
+const drafted = new WeakMap<object, Drafted>();
+/** The originals whose keys the app has listed in the latest draft, as it does to make a copy. */
+let listed = new WeakSet<object>();
+
+/** Returns a draft, and calls the app's function with it. */
+export function withDraft<T>(
+  value: T,
+  change: (draft: T) => unknown,
+): [draft: T, returned: unknown] {
+  const noted = new WeakSet<object>();
+  let isOpen = true;
+  const draft = makeDraft(value, (original) => isOpen && noted.add(original));
+  const returned = change(draft);
+  [listed, isOpen] = [noted, false];
+  return [draft, returned];
+}
+
+function makeDraft<T>(value: T, onList: (original: object) => unknown): T {
+  if (Array.isArray(value)) return value.map((item) => makeDraft(item, onList)) as T;
   if (!isPlain(value)) return value;
-  const keys = new Set<PropertyKey>();
-  const fields = Object.fromEntries(Object.entries(value).map(([k, v]) => [k, makeDraft(v)]));
+  const [assigned, fields] = [new Set<PropertyKey>(), {}];
+  for (const key of Object.keys(value)) define(fields, key, makeDraft(value[key], onList));
   const draft = new Proxy(fields, {
-    set: (target, key, v) => keys.add(key) && Reflect.set(target, key, v),
-    deleteProperty: (target, key) => keys.add(key) && Reflect.deleteProperty(target, key),
+    set: (target, key, v) => assigned.add(key) && Reflect.set(target, key, v),
+    deleteProperty: (target, key) => assigned.add(key) && Reflect.deleteProperty(target, key),
+    ownKeys: (target) => (onList(value), Reflect.ownKeys(target)),
   });
-  assigned.set(draft, keys);
+  drafted.set(draft, { original: value, assigned });
   return draft as T;
 }
+
+/** Returns the object that a part of a draft was made from. */
+export const originalOf = (part: unknown) => drafted.get(part as object)?.original;
+
+/** Reports whether the app may have copied an object of the latest draft, as with `{ ...item }`. */
+export const wasCopied = (original: unknown) => listed.has(original as object);
 
 /** Reports whether the app put there what is at a path, itself or as part of an object. */
 export function wasAssigned(object: unknown, keys: readonly string[]): boolean {
   for (const key of keys) {
-    if (assigned.get(object as object)?.has(key) ?? true) return true;
+    if (drafted.get(object as object)?.assigned.has(key) ?? true) return true;
     object = (object as Plain)[key];
   }
   return false;
@@ -37,7 +65,7 @@ export function isSingledOut(object: unknown, keys: readonly string[]): boolean 
   for (const key of keys) {
     if (!isPlain(object)) return false;
     alone &&= Object.keys(object).length === 1;
-    own = assigned.get(object)?.has(key) ?? false;
+    own = drafted.get(object)?.assigned.has(key) ?? false;
     object = object[key];
   }
   return alone || own;

@@ -4,83 +4,30 @@
 // disk. Edits made while one commit is under way share the next. If a commit fails, every edit that
 // is not yet saved fails with it, since any of them may have been built on one that failed.
 
-import { ShapeshiftError } from "../errors.js";
-import { afterRestore, decide, MAX_OPS, repeated, withCursor } from "../lens/index.js";
-import { disputes, disputing, readBefore, SEQ_SPAN, type Op, type Slot } from "../lens/index.js";
-import { randomNumber } from "../random.js";
-import {
-  cursorOf,
-  device,
-  FORMER,
-  FORMER_CURSOR,
-  QUEUE,
-  type QueuedEdit,
-  type WrittenEdit,
-} from "../store/layout.js";
-import { fromBefore } from "../store/meant.js";
-import { asWritten, dismiss, enqueue } from "../store/queue.js";
+import { entry, equal } from "../base/data.js";
+import { invalid, ShapeshiftError } from "../base/errors.js";
+import { randomNumber } from "../base/random.js";
+import { keyOfOp, MAX_OPS, type Numbered, type SlotWrite } from "../lens/index.js";
+import type { Layer } from "../replica/pending.js";
+import { disowned } from "../store/copies.js";
+import { heldUpTo, QUEUE, UNKNOWN_EPOCH, type OwnOp, type WrittenEdit } from "../store/layout.js";
+import { asWritten, dismiss, enqueue, noteWriter } from "../store/queue.js";
 import { withAllRoom } from "../store/repair.js";
-import type { Readable, Transaction } from "../store/rows.js";
+import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
-import {
-  hasParentMovedIn,
-  heldRecords,
-  noteLateEdit,
-  showAgain,
-  type Held,
-} from "../sync/arrivals.js";
-import type { Edit, Verdict } from "../types.js";
-import { writesSeenBy } from "../view/sight.js";
-import type { Shown, Views } from "../view/views.js";
-import { fitsWhole } from "../wire/bodies.js";
-import { MAX_EDIT_BYTES } from "../wire/frames.js";
-import { lessBrought } from "./brought.js";
-import { coveredWrites } from "./covered.js";
-import {
-  afterOwn,
-  following,
-  PendingWrites,
-  shownSince,
-  type Followed,
-  type Sight,
-} from "./follows.js";
-import { stillHeard, withHeard } from "./heard.js";
-import { withMeant } from "./meant.js";
-import type { Form } from "./form.js";
+import type { SpaceView } from "../view/space-view.js";
+import type { Views } from "../view/views.js";
+import { encodeEdit, MAX_EDIT_BYTES } from "../wire/edit.js";
+import { complete } from "./complete.js";
+import type { Edit, Verdict } from "./types.js";
+import type { Write } from "./writer.js";
 
-/** Adds ops to the edit that is being made. `form` is given if they rest on an older view, or if their records have gone. */
-export type Write = (
-  ops: readonly Op[],
-  form?: Partial<Pick<Form, "seen" | "mayShowLost" | keyof Sight> & Pick<WrittenEdit, "gone">>,
-) => void;
-
-/** An edit that is about to be queued, and the queued edits that it followed when it was made. */
-interface Made {
+interface Unsaved {
   edit: WrittenEdit;
-  followed?: Followed;
-  /** The records that it needs and that its space then held. One may move while it is being saved. It is unset if the edit is made again. */
-  held?: Held[];
-}
-
-interface Unsaved extends Made {
-  shown: Shown;
-  /** Of the device when the edit was made. Its `seen` means nothing after another. */
-  restores: number;
+  shown: { layer: Layer };
   resolve(edit: Edit): void;
   reject(error: unknown): void;
 }
-
-/** How this launch numbers its edits. It is replaced, never reset. */
-interface Numbering {
-  launch: number;
-  user: string;
-  restores: number;
-  last: Map<string, number>;
-}
-
-/** An op does not if it is from before a restore, or may say that it rests on a create whose id was taken. */
-const goesById = (op: Op) =>
-  readBefore(op) === undefined && !op.follows?.some(([, seq]) => seq >= SEQ_SPAN);
 
 export interface EditorOptions {
   store: Store;
@@ -97,8 +44,8 @@ export class Editor {
   private unsaved: Unsaved[] = [];
   private saving = false;
   private lastSave: Promise<unknown> = Promise.resolve();
-  private numbering?: Numbering;
-  private pendingWrites?: PendingWrites;
+  /** By space, the present user's writer in this launch, with the last number that it has used. */
+  private writers = { user: "", bySpace: new Map<string, Numbered>() };
   private building = false;
   private closed = false;
   /** How many calls of `steady` have not ended. */
@@ -112,52 +59,37 @@ export class Editor {
   }
 
   /** Makes one edit of all that `build` writes. If it throws, the edit leaves no trace. */
-  async edit(
-    space: string,
-    build: (write: Write) => void,
-    version = this.options.views.lenses.version,
-  ): Promise<Edit> {
+  async edit(space: string, build: (write: Write) => void): Promise<Edit> {
     const { store, views, onChange } = this.options;
     if (this.closed) throw new ShapeshiftError("closed", "the database is closed");
-    const sight = { missed: new Set<number>(), covered: new Set<number>(), cursor: 0 };
-    const shown = this.build(space, build, version, sight);
-    const { seen } = shown.layer;
-    let ops: readonly Op[] = shown.layer.ops;
-    // A record that is held steady or withheld may not be the one that the device has heard of since.
-    if (Math.min(sight.cursor, views.seenBy(space, ops)) === cursorOf(store.rows, space))
-      ops = withHeard(shown.view, ops);
-    if (seen < sight.cursor) ops = ops.map((op) => withCursor(op, sight.cursor));
+    const shown = this.build(space, build);
+    const { writer, seq, version, made, ops } = shown.layer;
     if (ops.length === 0) return { verdict: Promise.resolve({ status: "applied" }) };
 
-    const user = this.options.user();
-    const fingerprint = views.lenses.fingerprintOf(version);
-    const edit: WrittenEdit = { space, user, version, fingerprint, seen, ops, time: Date.now() };
+    const [user, { fingerprint }] = [this.options.user(), views.lenses];
+    const edit: WrittenEdit = {
+      space,
+      user,
+      version,
+      fingerprint,
+      writer,
+      seq,
+      ops,
+      time: Date.now(),
+      made,
+    };
     if (this.options.awaitsUser()) edit.unnamed = store.rows.tab;
-    if (shown.layer.gone) edit.gone = shown.layer.gone;
-    if (hasParentMovedIn(store.rows, edit, views.lenses.reader)) edit.parentMovedIn = true;
-    const fitted = fitsWhole(edit);
-    if (!fitted) edit.ops = views.lenses.reader.lighten(ops);
-    if (!fitted && !fitsWhole(edit)) {
-      views.discard(shown);
+    if (!fits(edit)) edit.ops = lightened(views.space(space), ops);
+    if (edit.ops !== ops && !fits(edit)) {
+      views.replica.discard(shown);
       throw new ShapeshiftError("too_large", `one edit can take at most ${MAX_EDIT_BYTES} bytes`);
     }
-    if (store.rows.get(FORMER, space)) {
-      const read = store.rows.get(FORMER_CURSOR, space);
-      edit.ops = fromBefore(edit, device(store.rows).adopted, read?.epoch, read?.cursor);
-    }
-    const saw = writesSeenBy(shown.view, edit);
-    if (saw.length > 0) edit.saw = saw;
-    const { restores } = device(store.rows);
-    if (store.rows.all(QUEUE).size === 0 && !this.saving) this.pendingWrites = undefined; // frees it
-    const isStale =
-      sight.missed.size + sight.covered.size > 0 && views.seenBy(space, ops) === Infinity;
-    const logged = isStale ? shownSince(shown.view, edit, sight) : undefined;
-    const followed = this.followed(store.rows, { edit, followed: logged });
-    const held = (shown.held = heldRecords(store.rows, edit, views.lenses.reader));
-    const saved = new Promise<Edit>((resolve, reject) => {
-      this.unsaved.push({ edit, followed, held, shown, restores, resolve, reject });
-    });
-    if (this.steadying > 0) views.pin(shown);
+    // A commit that reports failure may still have happened, so a number is never used again.
+    this.writerOf(space).seq = seq;
+    const saved = new Promise<Edit>((resolve, reject) =>
+      this.unsaved.push({ edit, shown, resolve, reject }),
+    );
+    if (this.steadying > 0) views.replica.pin(shown.layer);
     this.lastSave = saved.catch(() => {});
     if (!this.saving) void this.saveAll();
     onChange();
@@ -172,70 +104,64 @@ export class Editor {
       if (ended) return;
       ended = true;
       if (--this.steadying > 0) return;
-      this.options.views.unpin();
+      this.options.views.replica.unpin();
       this.options.onChange();
     };
   }
 
   /** Builds an edit, and takes it back before anything else can see it. */
-  rehearse(space: string, build: (write: Write) => void): Shown {
-    const { views } = this.options;
-    const shown = this.build(space, build, views.lenses.version);
-    if (shown.layer.ops.length > 0) views.discard(shown);
-    return shown;
+  rehearse(space: string, build: (write: Write) => void): Layer {
+    const shown = this.build(space, build);
+    this.options.views.replica.discard(shown);
+    return shown.layer;
   }
 
-  /** Moves a rejected edit to the back of the queue. */
+  /** Moves a rejected edit to the back of the queue. The verdict is the first rejection of any of its parts. */
   async retry(key: string): Promise<Edit> {
     await this.saved();
-    let verdict!: Promise<Verdict>;
+    let verdicts: Promise<Verdict>[] = [];
     const take = (tx: Transaction) => {
       const rejected = dismiss(tx, key);
-      if (!rejected) throw new ShapeshiftError("invalid", "it has been dismissed or retried");
-      const { views } = this.options;
-      const { space, version, ticket, number } = rejected;
-      const edit = lessBrought(tx, views.space(space), asWritten(rejected));
-      const again = views.lenses.reader
-        .again(edit.ops, version, ticket)
-        .map((op, i) => stillHeard(space, edit.ops[i], op));
-      const ops = afterOwn(views.space(space), { ...edit, ops: again }, number);
-      const loose = rejected.code === "record_missing" && ops.every(goesById) && { loose: true };
-      const retried = rejected.awaitsAccess && { retried: true };
-      // With a new time, the server can tell it from any edit that it has had and forgotten.
-      return [{ edit: { ...edit, ...loose, ...retried, ops, time: Date.now() } }];
+      if (!rejected) throw invalid("it has been dismissed or retried");
+      // Retries have a writer of their own, so that none overtakes an edit that is still being saved.
+      const [edit, last] = [again(tx, rejected), this.writerOf(`${rejected.space} retries`)];
+      const parts = rejected.code === "parted" ? edit.ops.map((op) => [op]) : [edit.ops];
+      return parts.map((ops) =>
+        enqueue(tx, { ...edit, ops, writer: last.writer, seq: ++last.seq }),
+      );
     };
-    await this.commit(take, ([fresh]) => (verdict = this.options.verdict(fresh)));
-    return { verdict };
+    await this.commit(take, (keys) => (verdicts = keys.map(this.options.verdict)));
+    return {
+      verdict: Promise.all(verdicts).then(
+        (all) => all.find(({ status }) => status === "rejected") ?? all[0],
+      ),
+    };
   }
 
-  /** Makes edits that were set aside pending again. Those that a restore lost go to the back. */
+  /** Makes edits that were set aside pending again, in their old places. The server may have passed their numbers, so they get new ones. */
   async resend(keys: readonly string[]): Promise<Edit[]> {
     await this.saved();
     let edits: Edit[] = [];
-    let lost: string[] = [];
     const take = (tx: Transaction) => {
-      const ahead: WrittenEdit[] = [];
-      lost = [];
-      return keys.flatMap((key) => {
-        const { aside, ...edit } = tx.get(QUEUE, key) ?? ({} as QueuedEdit);
-        if (!aside) throw new ShapeshiftError("invalid", "it has been dismissed or sent again");
-        tx.put(QUEUE, key, aside === "restored" ? undefined : { ...edit, resent: true });
-        if (aside !== "restored") return [];
-        lost.push(key);
-        // The edits that it followed are gone, or have new numbers.
-        const again = lessBrought(tx, this.options.views.space(edit.space), asWritten(edit), ahead);
-        ahead.push(again);
-        const ops = again.ops.map((op) => {
-          const follows = [...repeated(op), ...disputes(op)];
-          return afterRestore(stillHeard(edit.space, op, { ...op, follows }));
+      const writers = new Map<string, Numbered>();
+      for (const key of keys) {
+        const edit = tx.get(QUEUE, key);
+        if (!edit?.aside) throw invalid("it has been dismissed or sent again");
+        const last = entry(writers, edit.space, () => ({ writer: randomNumber(), seq: 0 }));
+        tx.put(QUEUE, key, {
+          ...again(tx, edit),
+          author: edit.author,
+          writer: last.writer,
+          seq: ++last.seq,
         });
-        return { edit: { ...again, ops } };
-      });
+        noteWriter(tx, tx.get(QUEUE, key)!);
+      }
+      return [...keys];
     };
-    await this.commit(take, (fresh) => {
-      const renamed = new Map(lost.map((key, i) => [key, fresh[i]]));
-      edits = keys.map((key) => ({ verdict: this.options.verdict(renamed.get(key) ?? key) }));
-    });
+    await this.commit(
+      take,
+      () => (edits = keys.map((key) => ({ verdict: this.options.verdict(key) }))),
+    );
     return edits;
   }
 
@@ -249,48 +175,44 @@ export class Editor {
     return this.saved();
   }
 
-  /** It adds to `sight` what its forms had not shown, and the cursor by which its ids go. */
-  private build(
-    space: string,
-    build: (write: Write) => void,
-    version: number,
-    sight?: Sight & { cursor: number },
-  ): Shown {
-    if (this.building) throw new ShapeshiftError("invalid", "an edit cannot start inside another");
+  private writerOf(space: string): Numbered {
+    const user = this.options.user();
+    if (this.writers.user !== user) this.writers = { user, bySpace: new Map() };
+    return entry(this.writers.bySpace, space, () => ({ writer: randomNumber(), seq: 0 }));
+  }
+
+  private build(space: string, build: (write: Write) => void): { layer: Layer } {
+    if (this.building) throw invalid("an edit cannot start inside another");
     const { views } = this.options;
-    const shown = views.begin(space, version);
-    if (sight) sight.cursor = shown.layer.seen;
+    const [{ replica, lenses }, view, { writer, seq }] = [
+      views,
+      views.space(space),
+      this.writerOf(space),
+    ];
+    const shown = replica.begin({ space, version: lenses.version, writer, seq: seq + 1 });
     let open = (this.building = true);
     try {
-      build((ops, form) => {
-        if (!open) throw new ShapeshiftError("invalid", "the edit is over; it cannot be async");
-        if (form?.gone) shown.layer.gone = form.gone;
-        if (ops.length > 0) check(shown, ops);
-        ops = withMeant(shown, ops);
-        if (form?.mayShowLost || shown.view.rows.get(FORMER, space)) ops = ops.map(afterRestore);
-        for (const position of form?.missed ?? []) sight?.missed.add(position);
-        for (const position of form?.covered ?? []) sight?.covered.add(position);
-        ops = ops.map((op) => {
-          const [{ view, layer }, user] = [shown, this.options.user()];
-          const dispute = (slot: Slot) => void (op = disputing(op, slot));
-          for (const position of coveredWrites(view, layer, op, user, dispute)) {
-            sight?.missed.add(position);
-            layer.seen = Math.min(layer.seen, position - 1);
-          }
-          return op;
-        });
-        // An edit that is made again is as old as it says. A form is for the record that is on show now.
-        const age = form?.seen ?? Infinity;
-        if (sight && !form?.missed) sight.cursor = Math.min(sight.cursor, age);
-        shown.layer.seen = Math.min(shown.layer.seen, age, views.seenBy(space, ops));
-        shown.view.extend(shown.layer, ops);
-        shown.view.refresh();
+      build((intents) => {
+        if (!open) throw invalid("the edit is over; it cannot be async");
+        if (shown.layer.ops.length + intents.length > MAX_OPS)
+          throw new ShapeshiftError("too_large", `one edit can change at most ${MAX_OPS} records`);
+        const count = shown.layer.ops.length;
+        try {
+          return intents.flatMap((intent) => {
+            const parts = replica.add(shown.layer, complete(view, shown.layer, intent));
+            view.refresh();
+            return parts;
+          });
+        } catch (error) {
+          // The app may catch this inside a transaction, and go on.
+          replica.truncate(shown, count);
+          throw error;
+        }
       });
-      if (sight) sight.cursor = Math.min(sight.cursor, views.reachedBy(space, shown.layer.ops));
-      if (shown.layer.ops.length === 0) views.discard(shown);
+      if (shown.layer.ops.length === 0) replica.discard(shown);
       return shown;
     } catch (error) {
-      views.discard(shown);
+      replica.discard(shown);
       throw error;
     } finally {
       open = this.building = false;
@@ -300,19 +222,18 @@ export class Editor {
   private async saveAll(): Promise<void> {
     const { views, verdict, onChange } = this.options;
     let batch: Unsaved[] = [];
-    const take = (tx: Transaction) => {
-      const [{ restores, adopted }, user] = [device(tx), this.options.user()];
-      batch = [...this.unsaved];
-      return batch.map(({ edit, followed, held, restores: then }) => {
-        if (then !== restores)
-          edit = { ...edit, seen: 0, ops: fromBefore(edit, adopted).map(afterRestore) };
-        return { edit: { ...edit, user: edit.user || user }, followed, held };
+    const take = (tx: Transaction) =>
+      (batch = [...this.unsaved]).map(({ edit }) => {
+        const isDisowned = heldUpTo(tx, edit.space).epoch === UNKNOWN_EPOCH;
+        return enqueue(tx, {
+          ...(isDisowned ? disowned(edit, edit.made.epoch) : edit),
+          user: edit.user || this.options.user(),
+        });
       });
-    };
     const committed = (keys: string[]) => {
       this.unsaved = this.unsaved.slice(batch.length);
       batch.forEach(({ shown, resolve }, i) => {
-        views.saved(shown, keys[i]);
+        views.replica.saved(shown, keys[i]);
         resolve({ verdict: verdict(keys[i]) });
       });
     };
@@ -321,9 +242,9 @@ export class Editor {
       while (this.unsaved.length > 0) await this.commit(take, committed);
       this.saving = false;
     } catch (error) {
-      views.unpin();
+      views.replica.unpin();
       for (const { shown, reject } of this.unsaved.splice(0)) {
-        views.discard(shown);
+        views.replica.discard(shown);
         reject(error);
       }
       this.saving = false;
@@ -331,60 +252,39 @@ export class Editor {
     }
   }
 
-  private followed(rows: Readable, { edit, followed }: Made): Followed {
-    this.pendingWrites ??= new PendingWrites(rows, this.options.views.late);
-    return this.pendingWrites.find(rows, this.options.views.lenses.reader, edit, followed);
-  }
-
-  /** Numbers edits and queues them. A number is spent only by a commit. */
-  private commit(take: (tx: Transaction) => Made[], committed: (keys: string[]) => void) {
+  private commit(queue: (tx: Transaction) => string[], committed: (keys: string[]) => void) {
     const { store, views } = this.options;
-    let before: Numbering | undefined;
     const step = (tx: Transaction) => {
-      // A commit that reports failure may still have happened. So the launch is given up now, and
-      // taken back on success: a number used twice would make the server skip an edit as a repeat.
-      before ??= this.numbering;
-      if (!this.numbering) this.pendingWrites = undefined; // it may hold what was never committed
-      this.numbering = undefined;
-      let numbering = before && { ...before, last: new Map(before.last) };
       views.lenses.keepBundle(tx); // `open` may have found no room for it
-      const keys = take(tx).map((made) => {
-        const { edit } = made;
-        const [{ user, space }, { restores }] = [edit, device(tx)];
-        if (numbering?.user !== user || numbering.restores !== restores) {
-          numbering = { launch: randomNumber(), user, restores, last: new Map() };
-        }
-        const seq = (numbering.last.get(space) ?? 0) + 1;
-        numbering.last.set(space, seq);
-        // Another tab, or this same commit, may have queued more since the edit was made.
-        const ops = following(edit, numbering.launch, this.followed(tx, made));
-        const left = edit.parentMovedIn && !made.held && { left: true };
-        const key = enqueue(tx, { ...edit, ...left, ops, launch: numbering.launch, seq });
-        if (made.held) noteLateEdit(tx, key, made.held, views.lenses.reader);
-        else showAgain(tx, key, views.lenses.reader);
-        return key;
-      });
-      return { keys, numbering };
+      return queue(tx);
     };
-    return withAllRoom(store, () => {
-      before = undefined;
-      return store.grow(step, ({ keys, numbering }) => {
-        this.numbering = numbering;
-        committed(keys);
-      });
-    });
+    return withAllRoom(store, () => store.grow(step, committed));
   }
 }
 
-/** Refuses on the device what the server is sure to reject. It may know records that we do not. */
-function check({ view, layer }: Shown, ops: readonly Op[]): void {
-  if (layer.ops.length + ops.length > MAX_OPS) {
-    throw new ShapeshiftError("too_large", `one edit can change at most ${MAX_OPS} records`);
-  }
-  const problem = view.lenses.reader.validate(layer.version, ops);
-  if (problem) throw new ShapeshiftError("invalid", problem);
-  const rejection = decide(view.lenses.reader, layer.version, ops, view);
-  if (rejection?.code === "record_deleted" && !layer.gone) {
-    throw new ShapeshiftError(rejection.code, rejection.reason);
-  }
+/** Returns a new edit with the same ops, which has yet to be numbered. They keep their keys and cursors, so each counts once, and merges as it would have. */
+function again(tx: Transaction, edit: WrittenEdit): WrittenEdit {
+  const ops = edit.ops.map((op, i) => ({
+    ...op,
+    again: { key: keyOfOp(edit, op, i), former: op.again?.former },
+  }));
+  // With a new time, the server can tell it from any edit that it has had and forgotten.
+  return { ...asWritten(edit), ops, time: Date.now(), made: heldUpTo(tx, edit.space) };
+}
+
+const fits = (edit: WrittenEdit) => encodeEdit(edit).length <= MAX_EDIT_BYTES;
+
+/** Returns ops without the bases that they can best spare: those of fields that never merge, and of those that they clear. */
+function lightened({ lenses: { reader, version } }: SpaceView, ops: readonly OwnOp[]): OwnOp[] {
+  const canSpare = ({ slot, value }: SlotWrite) => {
+    const node = reader.nodes.get(slot);
+    const isPlain = node?.route.length === 0 && !node.hasIds && !reader.rules.of(slot, version);
+    return isPlain || value === null || value === "" || equal(value, []);
+  };
+  return ops.map((op) => ({
+    ...op,
+    writes: op.writes.map((write) =>
+      canSpare(write) ? { slot: write.slot, value: write.value, fill: write.fill } : write,
+    ),
+  }));
 }

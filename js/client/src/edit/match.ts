@@ -1,35 +1,35 @@
 // Which item of the list that the device saw is each item of the list that the app wants. A match
 // keeps the item, and with it the fields that this version cannot see.
 
-import { equal, valueAt } from "../data.js";
-import type { Fields, Shape } from "../lens/index.js";
+import { equal, valueAt } from "../base/data.js";
+import type { Fields, Shape, View } from "../lens/index.js";
 
 /**
  * Returns the match of each wanted item, if it has one. Items match by id. One that has no id, as
  * after `map(({ url }) => ({ url }))`, matches an item that agrees with every field that it gives.
  * Anything looser could put one item's hidden fields on another.
  */
-export function match<Item extends { id: string }>(
+export function match<Item extends View>(
   shape: Shape,
   seen: Item[],
   wanted: unknown[],
-  read: (item: Item) => Fields,
 ): (Item | undefined)[] {
-  const free = new Map(seen.map((item) => [item.id, item]));
-  const take = (item: Item | undefined) => (item && free.delete(item.id) ? item : undefined);
+  // An entry with no id is one that a form showed, and that has gone since.
+  const keyOf = (item: Item) => item.id || item;
+  const free = new Map(seen.map((item) => [keyOf(item), item]));
+  const take = (item: Item | undefined) => (item && free.delete(keyOf(item)) ? item : undefined);
   const idOf = (item: unknown) => valueAt(item, ["id"]) as string | undefined;
   const matches = wanted.map((item) => take(free.get(idOf(item)!)));
 
   const anonymous = [...wanted.keys()].filter((i) => idOf(wanted[i]) === undefined);
   if (anonymous.length === 0) return matches;
-  const shown = new Map([...free.values()].map((item) => [item, read(item)]));
   const place = new Map(seen.map((item, i) => [item, i]));
   // Exact matches go first, so that a vaguer item does not take what is another's.
   for (const agrees of [isSame, isPartOf]) {
     let after = -1;
     for (const i of anonymous) {
       if (matches[i]) continue;
-      const alike = [...free.values()].filter((item) => agrees(shape, wanted[i], shown.get(item)!));
+      const alike = [...free.values()].filter((item) => agrees(shape, wanted[i], item.fields));
       // Among equals, the next in order, so that removing one moves no other.
       matches[i] = take(alike.find((item) => place.get(item)! > after) ?? alike[0]);
       if (matches[i]) after = place.get(matches[i]!)!;

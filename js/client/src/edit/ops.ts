@@ -1,302 +1,372 @@
-// Turns what the app wants a record to be into the fewest ops, against what the device saw.
+// Turns what the app wants a record to be into the fewest ops, against what was on show.
 //
-// Ops name only the slots and the items that changed. That is all it takes for a write to leave
-// alone what its version cannot see: hidden fields, and items that it has not heard of yet.
+// Ops name only the slots and the entries that changed. That is all it takes for a write to leave
+// alone what its version cannot see: hidden fields, and entries that it has not heard of yet.
 
-import { equal, isPlain, valueAt, type Plain } from "../data.js";
-import { invalid, ShapeshiftError } from "../errors.js";
-import { CREATE, DELETE, MAX_OPS, RESTORE, UPDATE } from "../lens/index.js";
-import { checkOp, holds, items, keyed, makeDiff, position, SUM } from "../lens/index.js";
-import { meets, text, visible, zero } from "../lens/index.js";
-import type { Cell, Item, Op, OpKind, Shape, ShapeField, SlotValue, Value } from "../lens/index.js";
-import { newId } from "../random.js";
+import { entry, equal, valueAt } from "../base/data.js";
+import { invalid, ShapeshiftError } from "../base/errors.js";
+import { newId } from "../base/random.js";
+import { bornKey, checkValue, DELETED, entriesOf, isDeleted, makeDiff } from "../lens/index.js";
+import { MAX_OPS, meets, text, visible, zero } from "../lens/index.js";
+import type {
+  Fields,
+  Shape,
+  ShapeField,
+  SlotValue,
+  SlotWrite,
+  Value,
+  View,
+} from "../lens/index.js";
+import { derive, same } from "../lens/items/index.js";
+import { FIRST_PENDING_POSITION } from "../replica/pending.js";
 import { device } from "../store/layout.js";
-import { FIRST_PENDING_POSITION, type SpaceView } from "../view/space-view.js";
+import type { SpaceView } from "../view/space-view.js";
+import type { Intent } from "./complete.js";
 import { detach, isSingledOut, wasAssigned } from "./draft.js";
+import { identify, withAdded, type Origins } from "./identity.js";
 import { match } from "./match.js";
 import { place, positionAtEnd, type Standing } from "./positions.js";
+import { after, baseIn, checkNames } from "./saved.js";
+import { asEntries, asShown, type Shown } from "./shown.js";
 
-/** What a field that is missing from the wanted record means. */
-export type Absent = "clear" | "keep";
-
-/** Values that the user saw and the device no longer shows, each by its slot, a blank and its id. */
-export type Bases = Map<string, Value>;
-
-/** What a form showed, and the positions of the writes that it did not. */
-export interface Saved {
-  bases: Bases;
-  missed: ReadonlySet<number>;
-  /** Reports whether a field's value has been saved before, so that what the device now shows may be that save's own change. */
-  repeats(field: string): boolean;
+/** How the values of one call were given. */
+export interface Manner extends Origins {
+  /** They are a form's, whose record may have changed since it was shown. */
+  form?: boolean;
 }
 
-/** Builds the ops of one call. */
+/** By the view of a record and the name of a list, the entries that saves from that view have added. */
+const addedEntries = new WeakMap<View, Map<string, Shown[]>>();
+
+/** Builds the ops of one call. A field that the values leave out stays as it is, unless they are a draft. */
 export class OpBuilder {
-  private readonly ops: Op[] = [];
-  /** Items that have left their lists. They are deleted last, unless they turn up in another. */
-  private readonly removed = new Map<string, Op>();
+  private readonly intents: Intent[] = [];
+  /** Entries that have left their lists. They are deleted last, unless they turn up in another. */
+  private readonly removed = new Map<string, Intent>();
   /** Additions wait until all removals are known, so that a move is a move in either direction. */
   private readonly additions: (() => void)[] = [];
   private readonly added = new Set<string>();
 
   constructor(
     private readonly view: SpaceView,
-    private readonly cursor: number,
-    private readonly absent: Absent,
-    private readonly form?: Saved,
+    private readonly manner: Manner = {},
   ) {}
 
-  /** `links` are the parent and the position of a list's item. */
-  create(shape: Shape, id: string, wanted: unknown, links: SlotValue[] = []): this {
+  /** `links` are the parent and the position of a list's entry. It returns the record as it has been saved. */
+  create(shape: Shape, id: string, wanted: unknown, links: SlotValue[] = []): Shown {
     checkNames(shape, id, wanted);
     this.mustShow(shape, id, "id_taken");
-    const sets = new Map(shape.fills);
-    const { born, cells } = this.view.record(shape.slot, id);
-    const { reader } = this.view.lenses;
-    const shown = born ? reader.view(shape, id, cells, this.view) : undefined;
+    const record = this.view.record(shape.slot, id);
+    // To create a record that is on show is to update it, so that the values which it has already stay as they are.
+    if (record.born || shape.part)
+      return this.update(shape, this.present(shape, id), wanted, links);
+    const writes = new Map(shape.fills);
     for (const field of shape.fields) {
-      const { slot, keys } = field;
-      const value = given(field, wanted);
-      if (value === undefined) continue;
-      for (const [pin, inputs] of shape.pins) {
-        if (inputs.some((input) => reader.marks(slot, input))) sets.delete(pin);
-      }
-      // A value that is passed back must not replace what it stands for in another version. As in an
-      // update, it is written if it is not really there: a pending write, or a zero that hides nothing.
-      const isThere = shown?.standIns.includes(slot)
-        ? cells.some((c) => reader.marks(c.slot, slot))
-        : !hasPendingWrite(cells, slot);
-      const isUnchanged = shown && isThere && equal(value, valueAt(shown.fields, keys));
-      if (!isUnchanged) sets.set(slot, { slot, value });
-      else if (shape.part) sets.delete(slot);
-      else sets.set(slot, { slot, value, base: makeDiff(value, value) });
+      const write = this.write(shape, field, undefined, valueAt(wanted, field.keys));
+      if (!write) continue;
+      writes.set(field.slot, write);
+      for (const [pin, inputs] of shape.pins)
+        if (inputs.some((input) => this.view.lenses.reader.marks(field.slot, input)))
+          writes.delete(pin);
     }
     // An unplaced record would show a position that changes when it is applied, and so misplace its neighbours.
     const slot = !shape.list && shape.position;
-    if (slot && !sets.get(slot)?.value) {
-      const value = positionAtEnd(this.cursor, device(this.view.rows));
-      sets.set(slot, { slot, value, base: makeDiff(value, value) });
-    }
-    this.push(shape.part ? UPDATE : CREATE, shape, id, [...sets.values(), ...links]);
-    return this.lists(shape, id, wanted);
+    if (slot && !writes.get(slot)?.value)
+      writes.set(slot, {
+        slot,
+        value: positionAtEnd(this.view.cursor.position, device(this.view.rows)),
+        fill: true,
+      });
+    const all = [...writes.values(), ...links];
+    this.intents.push({ shape, id, create: true, writes: all });
+    const blank = this.view.lenses.reader.view(shape, id, record, this.view);
+    return this.lists(shape, blank, after(shape, blank, all), wanted);
   }
 
-  update(shape: Shape, id: string, wanted: unknown, links: SlotValue[] = []): this {
-    checkNames(shape, id, wanted);
-    const sets = [...this.changes(shape, id, wanted), ...links];
-    if (sets.length > 0) this.push(UPDATE, shape, id, sets);
-    return this.lists(shape, id, wanted);
+  update(shape: Shape, shown: Shown, wanted: unknown, links: SlotValue[] = []): Shown {
+    checkNames(shape, shown.id || (valueAt(wanted, ["id"]) as string), wanted);
+    const writes = shape.fields.flatMap((field) => this.change(shape, field, shown, wanted) ?? []);
+    const record = this.view.record(shape.slot, shown.id);
+    for (const { slot, value } of links)
+      writes.push({ slot, value, base: [text(record, slot) || null] });
+    if (writes.length > 0 && shown.id) this.push({ shape, id: shown.id, writes }, shown);
+    return this.lists(shape, shown, after(shape, shown, writes), wanted);
+  }
+
+  /** Adds to a sum, whatever its figure is. */
+  increment(shape: Shape, shown: View, path: unknown, by: unknown): void {
+    const field = shape.fields.find((each) => each.path === path);
+    if (!field) throw invalid(`${shape.name} has no field "${path}"`);
+    const { reader, version } = this.view.lenses;
+    if (reader.rules.of(field.slot, version) !== "sum")
+      throw invalid(`${path} cannot be incremented, since it does not have \`merge: sum\``);
+    if (typeof by !== "number") throw invalid(`${path} can only be incremented by a number`);
+    const base = baseIn(shown, field);
+    const write = {
+      slot: field.slot,
+      value: Number(base) + by,
+      base: makeDiff(base, 0),
+      increment: true,
+    };
+    if (by !== 0) this.push({ shape, id: shown.id, writes: [write] }, shown);
   }
 
   /** A part's record belongs to another collection, so to delete a part is to clear its fields. */
-  delete(shape: Shape, id: string): this {
+  delete(shape: Shape, id: string): void {
     this.mustShow(shape, id, "record_missing");
-    const blank = ({ slot, def }: ShapeField) => {
-      return { slot, value: def.default ?? (def.required ? zero(def.type) : null) };
+    if (!shape.part) return void this.intents.push(deletion(shape, id, true));
+    const shown = this.present(shape, id);
+    const blank = (field: ShapeField): SlotWrite => {
+      const { type, required, default: fallback } = field.def;
+      const value = derive(type, fallback ?? (required ? zero(type) : null));
+      // With a base, a field that shows as clear would be no change, and would keep what another version has there.
+      const base = baseIn(shown, field);
+      return {
+        slot: field.slot,
+        value,
+        ...(!equal(base, value) && { base: makeDiff(base, value) }),
+      };
     };
-    this.push(shape.part ? UPDATE : DELETE, shape, id, shape.part ? shape.fields.map(blank) : []);
-    return this;
+    this.intents.push({ shape, id, writes: shape.fields.map(blank) });
   }
 
-  restore(shape: Shape, id: string): this {
-    this.push(RESTORE, shape, id, []);
-    return this;
+  restore(shape: Shape, id: string): void {
+    this.intents.push(deletion(shape, id, false));
   }
 
-  finish(): Op[] {
+  finish(): Intent[] {
     for (const add of this.additions) add(); // an addition may bring more
-    return [...this.ops, ...this.removed.values()];
+    return [...this.intents, ...this.removed.values()];
+  }
+
+  private present(shape: Shape, id: string): View {
+    return this.view.lenses.reader.assemble(shape, id, this.view.record(shape.slot, id), this.view);
+  }
+
+  private push(intent: Intent, shown: Shown): void {
+    this.intents.push(this.manner.form ? { ...intent, shown } : intent);
   }
 
   /**
-   * An assignment of the value already shown is dropped, so that saving a form again does not
-   * flatten what a newer version wrote. It is kept where what is shown is not really there: a
-   * pending write, which may yet be rejected, or the zero that stands in for a required value. If
-   * that zero hides what another version wrote, the app must ask for it, and not just pass it back.
+   * An assignment of the value on show is dropped, so that saving a form again does not flatten what a newer version
+   * wrote. It is kept if that value is only the zero that stands in for a required one. If the zero hides what another
+   * version wrote, the app must ask for it, and not just pass it back.
    */
-  private changes(shape: Shape, id: string, wanted: unknown): SlotValue[] {
-    const { cells } = this.view.record(shape.slot, id);
-    const { fields, standIns } = this.view.lenses.reader.view(shape, id, cells, this.view);
-    return shape.fields.flatMap((field) => {
-      const { slot, keys, def } = field;
-      let value = given(field, wanted);
-      if (value === undefined && this.absent === "keep") return [];
-      if (value === undefined) value = def.default ?? null;
-      const shown = valueAt(fields, keys) as Value;
+  private change(
+    shape: Shape,
+    field: ShapeField,
+    shown: Shown,
+    wanted: unknown,
+  ): SlotWrite | undefined {
+    const { keys, slot, def } = field;
+    let saved = valueAt(wanted, keys);
+    if (saved === undefined && this.manner.draft) saved = def.default ?? null;
+    const onShow = valueAt(shown.fields, keys);
+    if (saved !== onShow && !equal(saved, onShow)) return this.write(shape, field, shown, saved);
+    const hides = shown.standIns?.get(slot);
+    // A scalar list is one array to the app, which cannot be said to assign an entry's field.
+    if (hides === undefined || this.manner.form || shape.list?.scalar || !wasAssigned(wanted, keys))
+      return undefined;
+    return !hides || isSingledOut(wanted, keys)
+      ? this.write(shape, field, shown, saved)
+      : undefined;
+  }
+
+  /** Without a record on show, the write is that of a create. It returns nothing if there is nothing to write. */
+  private write(
+    shape: Shape,
+    field: ShapeField,
+    shown: Shown | undefined,
+    saved: unknown,
+  ): SlotWrite | undefined {
+    if (saved === undefined) return undefined;
+    const [{ slot, def, node }, value] = [
+      field,
+      this.manner.withIds ? (saved as Value) : (detach(saved) as Value),
+    ];
+    const problem = checkValue(shape, field, value);
+    if (problem)
+      throw invalid(`${shape.name}${shown?.id ? ` "${shown.id}"` : ""}: ${field.path} ${problem}`);
+    if (!node.hasIds) {
+      if (!shown) return { slot, value };
       const { reader, version } = this.view.lenses;
-      const key = `${slot} ${id}`;
-      const saw = this.form?.bases.get(key);
-      const base =
-        saw === undefined || equal(saw, shown) ? (standIns.includes(slot) ? null : shown) : saw;
-      const write = [{ slot, value, base: makeDiff(base, value) }];
-      // To add one, or a word, or an item, is a change even if a colleague has just done the same: theirs may be taken back.
-      const adds = () => reader.rule(slot, { version, revision: Infinity }) === SUM;
-      const isMissed = (c: Cell) =>
-        reader.marks(c.slot, slot) &&
-        this.form!.missed.has(c.position) &&
-        c.author !== device(this.view.rows).author;
-      const races = () =>
-        !this.form!.repeats(key) && reader.hasRuledPart(slot, version) && cells.some(isMissed);
-      if (!equal(value, shown) || (saw !== undefined && (adds() || races()))) return write;
-      const pending = hasPendingWrite(cells, slot);
-      const hides = () => cells.some((c) => reader.marks(c.slot, slot));
-      const meant = () => saw !== undefined || isSingledOut(wanted, keys);
-      const unreal = standIns.includes(slot) ? !hides() || meant() : pending;
-      // A scalar list is one array to the app, which cannot be said to assign an item's field.
-      return unreal && !shape.list?.scalar && wasAssigned(wanted, keys) ? write : [];
-    });
+      const repeats = this.manner.form && reader.rules.of(slot, version) === "list";
+      const base = repeats
+        ? withAdded(shown, slot, baseIn(shown, field), value)
+        : baseIn(shown, field);
+      return equal(value, base) ? undefined : { slot, value, base: makeDiff(base, value) };
+    }
+    const {
+      base,
+      guessed,
+      returned,
+      value: given,
+    } = identify(field, shown, saved, value, this.manner);
+    if (!shown) return { slot, value: given };
+    if (same(def.type, base, given)) return undefined;
+    const notes = { ...(guessed[0] && { guessed }), ...(returned[0] && { returned }) };
+    return { slot, value: given, base: makeDiff(base, given), ...notes };
   }
 
-  private lists(shape: Shape, id: string, wanted: unknown): this {
-    for (const child of shape.lists) {
-      const { scalar, form } = child.list!;
-      const value = valueAt(wanted, child.keys);
-      if (value === undefined && this.absent === "keep") continue;
-      const asItem = (each: unknown) => (scalar ? { [child.fields[0].path]: each } : each);
-      if (form === "first") this.first(child, id, (value ?? null) === null ? null : asItem(value));
-      else if (Array.isArray(value ?? []))
-        this.list(child, id, Array.from((value ?? []) as [], asItem));
-      else throw invalid(`${child.name} must be an array`);
-    }
-    return this;
+  /** Writes the lists of a record, and puts them in `saved`. */
+  private lists(shape: Shape, shown: Shown, saved: Shown, wanted: unknown): Shown {
+    saved.lists = shape.lists.map((list, i) => {
+      const [seen, value] = [shown.lists?.[i] ?? [], valueAt(wanted, list.keys)];
+      const isKept =
+        value === undefined ? !this.manner.draft : value === valueAt(shown.fields, list.keys);
+      if (isKept) return seen;
+      const entries = asEntries(list, value);
+      return list.list!.form === "first"
+        ? this.first(list, shown.id, seen[0], entries[0])
+        : this.list(list, shown, seen, entries);
+    });
+    return saved;
   }
 
   /**
-   * Writes or deletes the first item of a list, and leaves the others. A new one has an id that any
-   * writer would give it, so that two who both find the list empty make one item, and not two.
+   * Writes or deletes the first entry of a list, and leaves the others. A new one has an id that any
+   * writer would give it, so that two who both find the list empty make one entry, and not two.
    */
-  private first(shape: Shape, parent: string, wanted: unknown): void {
-    const [first] = items(shape, parent, this.view);
-    if (wanted === null) {
-      // An item whose one field is null shows as null, so to pass that back is not to remove it.
-      const shown = first && shape.list!.scalar && this.fields(shape, first)[shape.fields[0].path];
-      return void (first && shown !== null && this.delete(shape, first.id));
+  private first(
+    shape: Shape,
+    parent: string,
+    first: Shown | undefined,
+    wanted: Fields | undefined,
+  ): Shown[] {
+    if (!wanted) {
+      // An entry whose one field is null shows as null, so to pass that back is not to remove it.
+      if (first && shape.list!.scalar && first.fields[shape.fields[0].path] === null)
+        return [first];
+      if (first) this.remove(shape, first);
+      return [];
     }
-    if (!isPlain(wanted)) throw invalid(`${shape.name} must be an object`);
-    if (first) return void this.update(shape, first.id, wanted);
+    const [unseen] = first ? [] : entriesOf(shape, parent, this.view);
+    const nulls = Object.fromEntries(shape.fields.map(({ keys }) => [keys[0], null]));
+    if (unseen) first = asShown(this.view, shape, this.present(shape, unseen.id), nulls);
+    if (first) return [this.update(shape, first, wanted)];
     let id = `${parent}~${shape.slot}`;
     for (let n = 1; this.view.record(shape.slot, id).born; n++) id = `${parent}~${shape.slot}-${n}`;
-    this.additions.push(() => this.add(shape, parent, { ...wanted, id: wanted.id ?? id }, []));
-  }
-
-  private list(shape: Shape, parent: string, wanted: unknown[]): void {
-    const seen = items(shape, parent, this.view);
-    const matches = match(shape, seen, wanted, (item) => this.fields(shape, item));
-    const kept = new Set(matches);
-    for (const { id } of seen.filter((item) => !kept.has(item))) {
-      this.removed.set(keyOf(shape, id), { kind: DELETE, table: shape.slot, id, sets: [] });
-    }
-
-    // An item that comes back, or comes from another list, has an old position to be rid of.
-    const standings = matches.map((item, i) => {
-      if (item) return standing(item);
-      const id = valueAt(wanted[i], ["id"]);
-      return typeof id === "string" && this.view.record(shape.slot, id).born ? "astray" : "new";
-    });
-    // Changing fields and removing items moves nothing, even where two items share a position.
-    const unmoved = equal(
-      matches.map((item) => item?.id),
-      seen.filter((item) => kept.has(item)).map((item) => item.id),
+    const saved: Shown[] = [];
+    this.additions.push(() =>
+      saved.push(this.add(shape, parent, { ...wanted, id: wanted.id ?? id }, [])),
     );
-    const positions = unmoved ? [] : place(standings, this.cursor);
-    wanted.forEach((item, i) => {
-      const links = positions[i] ? [{ slot: shape.list!.order, value: positions[i] }] : [];
-      if (matches[i]) this.update(shape, matches[i].id, item, links);
-      else this.additions.push(() => this.add(shape, parent, item, links));
+    return saved;
+  }
+
+  private list(shape: Shape, parent: Shown, seen: Shown[], wanted: Fields[]): Shown[] {
+    // A form that is saved twice adds its new entries once.
+    const added = this.manner.form
+      ? entry(
+          entry(addedEntries, parent, () => new Map()),
+          shape.name,
+          () => [],
+        )
+      : [];
+    const matches = match(shape, [...seen, ...added], wanted);
+    const kept = new Set(matches);
+    for (const each of seen) if (!kept.has(each)) this.remove(shape, each);
+
+    const positions = this.positions(shape, seen, matches, wanted);
+    const saved: Shown[] = [];
+    wanted.forEach((values, i) => {
+      const [known, links] = [
+        matches[i],
+        positions[i] ? [{ slot: shape.list!.order, value: positions[i] }] : [],
+      ];
+      if (known) saved[i] = this.update(shape, known, values, links);
+      else
+        this.additions.push(() =>
+          added.push((saved[i] = this.add(shape, parent.id, values, links))),
+        );
+    });
+    return saved;
+  }
+
+  /** Returns a position for each entry of a list that needs one. */
+  private positions(shape: Shape, seen: Shown[], matches: (Shown | undefined)[], wanted: Fields[]) {
+    const record = (id: string) => this.view.record(shape.slot, id);
+    // There is no need to place an entry that a colleague has removed.
+    const isLive = (each?: Shown) => !each || (record(each.id).born && !isDeleted(record(each.id)));
+    const indexes = [...matches.keys()].filter((i) => isLive(matches[i]));
+    const order = new Map(seen.map((each, i) => [each, i]));
+    const ranks = indexes.flatMap((i) => order.get(matches[i]!) ?? []);
+    const reorders = ranks.some((rank, i) => rank < ranks[i - 1]);
+    // Changing fields and removing entries moves nothing, even where two entries share a position.
+    if (!reorders && ranks.length === indexes.length) return [];
+    const standings = indexes.map((i) => {
+      const [each, { id }] = [matches[i], wanted[i]];
+      // An entry that comes back, or comes from another list, has an old position to be rid of.
+      if (!each) return typeof id === "string" && record(id).born ? "astray" : "new";
+      // A form's order prevails over a colleague's only if the form has changed it.
+      const now = reorders && record(each.id);
+      return standing(now ? { placed: text(now, shape.list!.order), born: now.born } : each);
+    });
+    const positions: (string | undefined)[] = [];
+    place(standings, this.view.cursor.position).forEach((key, i) => (positions[indexes[i]] = key));
+    return positions;
+  }
+
+  private remove(shape: Shape, shown: Shown): void {
+    const record = this.view.record(shape.slot, shown.id);
+    if (!record.born || isDeleted(record)) return;
+    this.removed.set(keyOf(shape, shown.id), {
+      ...deletion(shape, shown.id, true),
+      ...(this.manner.form && { shown }),
     });
   }
 
-  private fields(shape: Shape, { id, record }: Item) {
-    return this.view.lenses.reader.view(shape, id, record.cells, this.view).fields;
-  }
-
-  /** Adds an item that the list did not have. If it is still in another list, this is a copy. */
-  private add(shape: Shape, parent: string, wanted: unknown, order: SlotValue[]): void {
-    if (!isPlain(wanted)) throw invalid(`each item of ${shape.name} must be an object`);
+  /** Adds an entry that the list did not have. If it is still in another list, this is a copy. */
+  private add(shape: Shape, parent: string, wanted: Fields, order: SlotValue[]): Shown {
     const links = [{ slot: shape.link!.slot, value: parent }, ...order];
     const id = (wanted.id as string | undefined) ?? newId();
     const record = this.view.record(shape.slot, id);
     const first = !this.added.has(keyOf(shape, id));
     this.added.add(keyOf(shape, id));
-
-    if (first && !record.born) {
-      this.create(shape, id, wanted, links);
-    } else if (first && this.isLeaving(shape, id)) {
-      this.removed.delete(keyOf(shape, id));
-      this.update(shape, id, wanted, links);
-    } else if (
-      first &&
-      record.deleted &&
-      visible(shape, id, { ...record, deleted: false }, this.view)
-    ) {
-      this.push(RESTORE, shape, id, []);
-      this.update(shape, id, wanted, links);
-    } else {
-      this.create(shape, newId(), { ...wanted, id: undefined }, links);
-    }
+    if (first && !record.born) return this.create(shape, id, wanted, links);
+    const live = { ...record, cells: record.cells.filter(({ slot }) => slot !== DELETED) };
+    if (first && this.isLeaving(shape, id)) this.removed.delete(keyOf(shape, id));
+    else if (first && isDeleted(record) && visible(shape, id, live, this.view))
+      this.restore(shape, id);
+    else return this.create(shape, newId(), { ...wanted, id: undefined }, links);
+    const builder = new OpBuilder(this.view, { ...this.manner, form: false });
+    const saved = builder.update(shape, this.present(shape, id), wanted, links);
+    this.intents.push(...builder.finish());
+    return saved;
   }
 
-  /** Reports whether this call takes a live item out of its list, or takes out what holds it. */
+  /** Reports whether this call takes a live entry out of its list, or takes out what holds it. */
   private isLeaving(shape: Shape, id: string): boolean {
     const record = this.view.record(shape.slot, id);
-    if (!shape.list || record.deleted) return false;
-    const parent = text(record, shape.link!.slot);
-    return this.removed.has(keyOf(shape, id)) || this.isLeaving(shape.parent!, parent);
+    if (!shape.list || isDeleted(record)) return false;
+    return (
+      this.removed.has(keyOf(shape, id)) ||
+      this.isLeaving(shape.parent!, text(record, shape.link!.slot))
+    );
   }
 
   /** Throws if an id is that of a live record on the other side of a partition or a filter. */
   private mustShow(shape: Shape, id: string, code: "id_taken" | "record_missing"): void {
-    const { born, deleted, cells } = this.view.record(shape.slot, id);
-    if (!born || deleted || shape.part || meets(shape, id, cells, this.view)) return;
-    const reason = `"${id}" is the id of a record that ${shape.name} does not show`;
-    throw new ShapeshiftError(code, reason);
-  }
-
-  private push(kind: OpKind, shape: Shape, id: string, sets: SlotValue[]): void {
-    const op = { kind, table: shape.slot, id, sets: sets.sort((a, b) => a.slot - b.slot) };
-    // Validation cannot tell which of several tables of the same records was meant.
-    const problem = shape.siblings.length > 1 && checkOp(shape, op);
-    if (problem) throw invalid(`${shape.name} "${id}": ${problem}`);
-    this.ops.push(op);
+    const record = this.view.record(shape.slot, id);
+    if (!record.born || shape.part) return;
+    if (isDeleted(record))
+      throw new ShapeshiftError("record_deleted", `${shape.name} "${id}" was deleted`);
+    if (!meets(shape, id, record.cells, this.view))
+      throw new ShapeshiftError(
+        code,
+        `"${id}" is the id of a record that ${shape.name} does not show`,
+      );
   }
 }
 
-/** Returns what is wanted of a field, if anything. The items of a keyed array get ids. */
-function given({ keys, def }: ShapeField, wanted: unknown): Value | undefined {
-  const value = detach(valueAt(wanted, keys)) as Value | undefined;
-  return def.type.keyed && holds(def.type, value) ? keyed(value) : value;
-}
-
-const hasPendingWrite = (cells: readonly Cell[], slot: number) =>
-  cells.some((c) => c.slot === slot && c.position >= FIRST_PENDING_POSITION);
+export const deletion = (shape: Shape, id: string, deleted: boolean): Intent => ({
+  shape,
+  id,
+  writes: [{ slot: DELETED, value: deleted, base: [!deleted] }],
+});
 
 const keyOf = (shape: Shape, id: string) => `${shape.slot} ${id}`;
 
-function standing(item: Item): Standing {
-  const pending = item.record.born >= FIRST_PENDING_POSITION * MAX_OPS;
-  return { position: position(item), provisional: pending && !item.placed };
-}
-
-/** Throws if the record has a field that the version lacks, which would otherwise be lost. */
-export function checkNames(shape: Shape, id: string, wanted: unknown): void {
-  if (!isPlain(wanted)) throw invalid(`a record of ${shape.name} must be an object`);
-  if ((wanted.id ?? id) !== id) throw invalid("the id of a record cannot change");
-  const paths = ["id", ...shape.fields.map((f) => f.path), ...shape.lists.map((l) => l.list!.path)];
-  const owner = shape.part?.owner;
-  if (owner && (wanted[owner] ?? id) !== id) throw invalid(`${owner} must be the same as id`);
-  if (owner) paths.push(owner);
-  const check = (object: Plain, prefix: string) => {
-    for (const [key, value] of Object.entries(object)) {
-      const path = prefix + key;
-      if (value === undefined) continue;
-      if (key.includes(".")) throw invalid(`"${path}" must be written as nested objects`);
-      if (paths.includes(path)) continue;
-      if (!paths.some((known) => known.startsWith(`${path}.`))) {
-        throw invalid(`${shape.name} has no field "${path}"`);
-      }
-      if (isPlain(value)) check(value, `${path}.`);
-      else if (value !== null) throw invalid(`${shape.name}.${path} must be an object`);
-    }
-  };
-  check(wanted, "");
+function standing({ placed, born }: Pick<View, "placed" | "born">): Standing {
+  const isPending = born === 0 || born >= FIRST_PENDING_POSITION * MAX_OPS;
+  return { position: placed || bornKey(born), provisional: isPending && !placed };
 }

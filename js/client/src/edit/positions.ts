@@ -9,8 +9,8 @@
 
 import { generateKeyBetween, generateNKeysBetween } from "fractional-indexing";
 import { bornKey, MAX_OPS } from "../lens/index.js";
-import { randomNumber } from "../random.js";
-import { hashText } from "../store/chunk.js";
+import { randomNumber } from "../base/random.js";
+import { hashText } from "../base/hash.js";
 
 /** How many times a gap is halved at random before it is used. */
 const SCATTER_BITS = 24;

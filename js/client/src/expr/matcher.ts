@@ -1,4 +1,3 @@
-import type { Pattern } from "./pattern.js";
 import { after, length, type Run } from "./run.js";
 
 // The kinds of instruction.
@@ -19,6 +18,18 @@ const NO_WORD_BOUNDARY = 32;
 
 /** Prices the table of branches taken, which has a mark for each branch at each position. */
 const MARKS_PER_STEP = 4;
+
+/** What a matcher needs of a pattern. */
+interface Pattern {
+  readonly compiled: {
+    readonly start: number;
+    readonly code: readonly number[];
+    readonly classes: readonly (readonly number[])[];
+  };
+  readonly names: readonly string[];
+  readonly branches: readonly number[];
+  readonly width: number;
+}
 
 /**
  * Runs one pattern over one text by backtracking, but takes each branch at each position at most

@@ -6,15 +6,16 @@
 
 import { sha256 } from "@noble/hashes/sha2.js";
 import { bytesToHex } from "@noble/hashes/utils.js";
-import { invalid, ShapeshiftError } from "../errors.js";
-import { Pace } from "../pace.js";
-import { randomName } from "../random.js";
+import { invalid, ShapeshiftError } from "../base/errors.js";
+import { Pace } from "../base/pace.js";
+import { randomName } from "../base/random.js";
 import type { FileParts } from "../storage/storage.js";
 import { device, FILES, REJECTED, SPACES, UPLOADS, type StoredFile } from "../store/layout.js";
 import { filesIn } from "../store/queue.js";
 import { mayRead } from "../store/readers.js";
 import { withAllRoom, withRoom } from "../store/repair.js";
-import type { Bucket, Transaction } from "../store/rows.js";
+import type { Bucket } from "../store/buckets.js";
+import type { Transaction } from "../store/rows.js";
 import { guard, type Store } from "../store/store.js";
 
 export const PART_BYTES = 1 << 20;

@@ -3,10 +3,10 @@
 // in either direction, so an edit never waits long behind a photo, and little must be sent again
 // when a connection drops.
 
-import { messageOf } from "../errors.js";
-import { decodeUtf8, encodeUtf8 } from "../platform.js";
+import { messageOf } from "../base/errors.js";
+import { decodeUtf8, encodeUtf8 } from "../base/platform.js";
 import { device } from "../store/layout.js";
-import { LOST, SILENT, type Socket } from "../sync/connection.js";
+import { LOST, SILENT, type Socket } from "../sync/socket.js";
 import { Route } from "../sync/route.js";
 import { Window } from "../sync/window.js";
 import { PART_BYTES } from "./copies.js";

@@ -1,8 +1,8 @@
 // What `db.files` does. copies.ts keeps files, and upload.ts and download.ts move them.
 
-import { equal } from "../data.js";
-import { isFull, messageOf, ShapeshiftError } from "../errors.js";
-import { Listeners } from "../listeners.js";
+import { equal } from "../base/data.js";
+import { isFull, messageOf, ShapeshiftError } from "../base/errors.js";
+import { Listeners } from "../base/listeners.js";
 import { COUNTERS, device, FILES, SENT, SPACES, UPLOADS } from "../store/layout.js";
 import { Copies, parse, type File } from "./copies.js";
 import { Downloads } from "./download.js";

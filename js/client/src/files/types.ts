@@ -1,7 +1,7 @@
 import type { Store } from "../store/store.js";
 import type { Credentials } from "../sync/credentials.js";
 import type { Link } from "../sync/link.js";
-import type { Options } from "../types.js";
+import type { SocketClass } from "../sync/socket.js";
 
 /** What a field of type file holds: the file's hash, size and media type, as text. */
 export type FileRef = string;
@@ -66,7 +66,7 @@ export interface Host {
   credentials: Credentials;
   link: Link;
   urls: readonly string[];
-  options: Pick<Options<never>, "WebSocket" | "onError" | "fileCacheBytes">;
+  options: { WebSocket?: SocketClass; onError?(error: unknown): void; fileCacheBytes?: number };
   spaces(): readonly string[];
   closed(): boolean;
   /** Resolves once each edit made so far is in the queue, or has failed. */

@@ -2,8 +2,8 @@
 // The row goes only when the server says that the file is stored, and until then the device keeps its copy.
 // The tab that holds the connection for edits does the sending. If it has no code for files, the others do.
 
-import { entry } from "../data.js";
-import { isFull, messageOf } from "../errors.js";
+import { entry } from "../base/data.js";
+import { isFull, messageOf } from "../base/errors.js";
 import {
   device,
   FILES,

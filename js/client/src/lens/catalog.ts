@@ -32,7 +32,7 @@ export interface Type {
   values?: string[];
   of?: Type;
   fields?: Record<string, Type>;
-  /** A writer gives an id to each object of this array that lacks one. */
+  /** Each object of this array shows an id: the one that an app chose, or else its hidden one. */
   keyed?: boolean;
 }
 
@@ -152,18 +152,6 @@ export interface Lens {
   down?: Node[];
   /** What an alter gives older versions in place of null. */
   older?: Value;
-  /** Is set if a convert turns one number into another. */
-  units?: Units;
-}
-
-/** What a lens between two numbers does to a sum. A write has to know that without calling it. */
-export interface Units {
-  /** The newer of two ints is the coarser, so that up drops a remainder. */
-  rounds_up?: boolean;
-  /** The older one is. */
-  rounds_down?: boolean;
-  /** How many of the smaller unit make the larger, if the lens only multiplies and rounds. */
-  scale?: number;
 }
 
 /** Says what a slot holds until it is first written. */
@@ -235,22 +223,6 @@ export interface Bundle {
   versions: Version[];
 }
 
-/** The catalog as it stood at some revision. */
-export interface Era {
-  /** The highest version that was published and not withdrawn. */
-  head: number;
-  /** The highest that was published. */
-  latest: number;
-  /** Of the lenses between numbers, by the slot that each introduces. */
-  units?: Record<Slot, Units>;
-  /** Of the lenses that split or merge, by the lowest slot that each introduces. */
-  texts?: Record<Slot, TextLens | undefined>;
-  /** The keys of the lenses over items, likewise. */
-  keys?: Record<Slot, string | undefined>;
-  /** Every form that each of those has had, oldest first, with the revision that brought it. */
-  forms?: Record<Slot, [since: number, Lens][]>;
-}
-
 /**
  * Returns all that an amendment replaces. It may also list an enum's values in another order, but the
  * first of the published ones remains the stand-in.
@@ -267,8 +239,8 @@ export class Catalog {
   readonly versions = new Map<number, Version>();
   readonly withdrawn = new Set<number>();
   readonly retired = new Set<number>();
-  /** By revision. */
-  readonly eras: Era[] = [{ head: 0, latest: 0 }];
+  /** The highest version that is published and not withdrawn. */
+  readonly head: number = 0;
 
   constructor(entries: readonly Entry[] = []) {
     this.entries = entries;
@@ -279,31 +251,12 @@ export class Catalog {
         this.versions.set(number, published ? { ...published, ...functionsOf(version) } : version);
       }
       if (kind === "retire") this.retired.add(number);
-      let { head, latest, units, keys, texts, forms } = this.eras.at(-1)!;
-      for (const lens of version?.lenses ?? []) {
-        if (lens.units) units = { ...units, [lens.introduces[0]]: lens.units };
-        const lowest = Math.min(...lens.introduces);
-        if (lens.text || texts?.[lowest]) texts = { ...texts, [lowest]: lens.text };
-        if (!lens.items) continue;
-        const [slot] = lens.introduces;
-        keys = { ...keys, [slot]: lens.items.key };
-        forms = { ...forms, [slot]: [...(forms?.[slot] ?? []), [this.eras.length, lens]] };
-      }
-      if (kind === "publish") head = latest = number;
+      if (kind === "publish") this.head = number;
       for (const v of kind === "rollback" ? this.versions.values() : []) {
         if (v.number === number || this.withdrawn.has(v.parent)) this.withdrawn.add(v.number);
-        if (!this.withdrawn.has(v.number)) head = v.number;
+        if (!this.withdrawn.has(v.number)) this.head = v.number;
       }
-      this.eras.push({ head, latest, units, keys, texts, forms });
     }
-  }
-
-  /** Returns the catalog after its next entry. */
-  apply(entry: Entry): Catalog {
-    if (entry.revision !== this.revision + 1) {
-      throw new Error(`catalog entry ${entry.revision} does not follow ${this.revision}`);
-    }
-    return new Catalog([...this.entries, entry]);
   }
 
   /**

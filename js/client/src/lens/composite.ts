@@ -2,10 +2,12 @@
 // those of several tables, or implied by references. It is worked out from the documents of its
 // sources, so nothing is stored for it. edit/composite.ts writes to one.
 
-import { entry, equal, valueAt } from "../data.js";
-import { identify } from "../expr/index.js";
-import type { Slot, Type, Value } from "./catalog.js";
-import { MAX_OPS, type Fields, type StoredRecord, type View } from "./record.js";
+import { entry, valueAt } from "../base/data.js";
+import type { Slot, Type } from "./catalog.js";
+import { at, idsOf, isLocal, listOf, rowId } from "./items/index.js";
+import { DELETED, MAX_OPS } from "./op.js";
+import { isDeleted, lastCell, missingRecord, type Cell, type Fields } from "./record.js";
+import type { StoredRecord, View } from "./record.js";
 import type { Shape, ShapeField } from "./shape.js";
 
 /** The path of the one field of a source of items. */
@@ -13,12 +15,15 @@ export const ITEMS = "items";
 
 /** One record of a composite. */
 export interface Row {
-  view: View;
+  view: Pick<View, "fields" | "untranslated">;
+  /** The document that it is, or is an item of. */
+  holder: View;
   /** The stored record that it is, or is an item of. */
   source: Shape;
   record: string;
-  /** Of an item. */
+  /** The place and the hidden id of an item. */
   index: number;
+  item: string;
 }
 
 /** Returns a shape for each composite, which has its fields and no records of its own. */
@@ -41,27 +46,29 @@ export function compileComposites(shapes: Shape[]): Shape[] {
   });
 }
 
-/** An id that was made from an item's content is unique only within its array. */
-export const isDerived = (id: string) => id.lastIndexOf("~") === 0;
-
-/** Returns the objects of an array, each with an id of its own. */
-export const keyed = (array: unknown) => identify([array ?? []]) as (Fields & { id: string })[];
-
 /** Returns the rows that one document of a source gives, under their own ids. */
 export function rowsOf(source: Shape, record: string, view: View): Row[] {
   const taken = new Set<string>();
   const { kind, parent, position } = source.source!;
-  if (kind !== "items") return [{ view, source, record, index: 0 }];
+  if (kind !== "items") return [{ view, holder: view, source, record, index: 0, item: "" }];
   const names = Object.keys(source.fields[0].def.type.of!.fields!);
-  const rows = keyed(view.fields[ITEMS]).map((item, index): Row => {
+  const hiddenIds = idsOf(view.withIds?.get(source.fields[0].slot));
+  const rows = listOf(view.fields[ITEMS]).map((item, index): Row => {
     const fields: Fields = { id: "", [parent!]: record };
-    for (const name of names) fields[name] = (valueAt(item, [name]) as Value) ?? null;
-    let id = isDerived(item.id) ? record + item.id : item.id;
+    for (const name of names) fields[name] = at(item, name);
+    let id = rowId(record, (item.id as string | undefined) ?? hiddenIds[index]);
     // An item that has moved away and back has its row's id, which a newcomer can derive again.
     while (taken.has(id)) id += "+";
     taken.add((fields.id = id));
     if (position) fields[position] = index;
-    return { view: { fields, untranslated: [], standIns: [] }, source, record, index };
+    return {
+      view: { fields, untranslated: [] },
+      holder: view,
+      source,
+      record,
+      index,
+      item: hiddenIds[index],
+    };
   });
   for (const { field, written } of view.untranslated) {
     const [, index, ...path] = field.split(".");
@@ -78,7 +85,8 @@ export interface Documents {
   document(shape: Shape, id: string): View | undefined;
   /** Returns the document that an id would have with another record. */
   documentOf(shape: Shape, id: string, record: StoredRecord): View | undefined;
-  marks(written: Slot, slot: Slot): boolean;
+  /** Reports whether a cell sets a slot, directly or through lenses. */
+  sets(cell: Cell, slot: Slot): boolean;
 }
 
 /**
@@ -86,15 +94,16 @@ export interface Documents {
  * deleted before that. An old app cannot know that a customer was deleted, and its new order must have one.
  */
 function implied(space: Documents, source: Shape, id: string, by: StoredRecord, slot: Slot) {
-  const { born = 0, deleted, deletion, cells = [] } = space.record(source, id) ?? {};
-  const isLater = (position = 0) => !!deletion && position > deletion.position;
+  const entity = space.record(source, id) ?? missingRecord();
+  const deletion = isDeleted(entity) ? lastCell(entity, DELETED)!.stamp.position : undefined;
+  const isLater = (position: number) => position > (deletion ?? Infinity);
   const shows =
-    (!born && !deleted) ||
-    isLater(Math.floor(by.born / MAX_OPS)) ||
-    isLater(by.arrived) ||
-    by.cells.some((cell) => isLater(cell.position) && space.marks(cell.slot, slot));
+    (!entity.born && deletion === undefined) ||
+    isLater(Math.max(Math.floor(by.born / MAX_OPS), by.arrived)) ||
+    by.cells.some((cell) => isLater(cell.stamp.position) && space.sets(cell, slot));
   // Even a missing one may have pending writes, on which the next would be based.
-  return shows && space.documentOf(source, id, { born: born || 1, deleted: false, cells });
+  const cells = entity.cells.filter((cell) => cell.slot !== DELETED);
+  return shows && space.documentOf(source, id, { ...entity, born: entity.born || 1, cells });
 }
 
 /** Returns the records of a composite by id. One whose id is taken adds its place: "7@relations". */
@@ -105,7 +114,7 @@ export function compose({ sources, referrers }: Shape, space: Documents): Map<st
   const items = sources![0].source!.kind === "items";
   const idOf = (row: Row) => row.view.fields.id as string;
   const derived = (row: Row) =>
-    items && idOf(row).startsWith(row.record) && isDerived(idOf(row).slice(row.record.length));
+    items && idOf(row).startsWith(row.record) && isLocal(idOf(row).slice(row.record.length));
   const rows = new Map(all.filter(derived).map((row) => [idOf(row), row]));
   // Nothing says which of two items had an id first, so neither keeps it.
   const uses = new Map<string, number>();
@@ -118,7 +127,8 @@ export function compose({ sources, referrers }: Shape, space: Documents): Map<st
     const isOlder = (other: Shape) => (space.record(other, record)?.born || Infinity) < born(row);
     let id = idOf(row) + (sources!.some(isOlder) || uses.get(idOf(row))! > 1 ? mark : "");
     while (rows.has(id)) id += mark;
-    if (id !== idOf(row)) row = { ...row, view: { ...view, fields: { ...view.fields, id } } };
+    if (id !== idOf(row))
+      row = { ...row, view: { untranslated: view.untranslated, fields: { ...view.fields, id } } };
     rows.set(idOf(row), row);
   }
   const [source] = sources!;
@@ -129,29 +139,9 @@ export function compose({ sources, referrers }: Shape, space: Documents): Map<st
         const record = valueAt(space.document(shape, id)?.fields, shape.bySlot.get(slot)!.keys);
         if (!record || typeof record !== "string" || rows.has(record)) continue;
         const view = implied(space, source, record, space.record(shape, id)!, slot);
-        if (view) rows.set(record, { view, source, record, index: 0 });
+        if (view) rows.set(record, { view, holder: view, source, record, index: 0, item: "" });
       }
     }
   }
   return rows;
-}
-
-/**
- * Returns the one item in which the two sides of a conflict over an array differ, with those of its fields.
- * There is none if they differ in more, or if a side lacks it.
- */
-export function contestedItem(source: Shape, record: string, ...sides: Fields[]) {
-  const [lost, won] = sides.map((fields) =>
-    rowsOf(source, record, { fields, untranslated: [], standIns: [] }).map((r) => r.view.fields),
-  );
-  const [i, other] = lost.flatMap((row, i) => (equal(row, won[i]) ? [] : i));
-  if (i === undefined || other || lost.length !== won.length || lost[i].id !== won[i].id) return;
-  const fields = Object.keys(lost[i]).filter((name) => !equal(lost[i][name], won[i][name]));
-  const pick = (row: Fields) => Object.fromEntries(fields.map((name) => [name, row[name]]));
-  return {
-    id: lost[i].id as string,
-    fields: fields.sort(),
-    lost: pick(lost[i]),
-    won: pick(won[i]),
-  };
 }

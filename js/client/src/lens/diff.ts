@@ -1,7 +1,7 @@
 // One value, written as a difference from another. An edit that corrects a word in a long text also
 // says what the text was before, and this lets it do so in a few bytes.
 
-import { equal } from "../data.js";
+import { equal } from "../base/data.js";
 import type { Value } from "./catalog.js";
 
 /**
@@ -21,14 +21,14 @@ function bytesAt(text: string, i: number): number {
   return unit < 0x80 ? 1 : unit < 0x800 || (unit & 0xf800) === 0xd800 ? 2 : 3;
 }
 
-export function utf8Length(text: string, from = 0, to = text.length): number {
+function utf8Length(text: string, from = 0, to = text.length): number {
   let bytes = 0;
   for (let i = from; i < to; i++) bytes += bytesAt(text, i);
   return bytes;
 }
 
 /** Returns how many items two sequences share at their start, and then at their end. */
-export function sharedEnds<T>(a: ArrayLike<T>, b: ArrayLike<T>): [start: number, end: number] {
+function sharedEnds<T>(a: ArrayLike<T>, b: ArrayLike<T>): [start: number, end: number] {
   const most = Math.min(a.length, b.length);
   let [start, end] = [0, 0];
   while (start < most && equal(a[start], b[start])) start++;
@@ -64,30 +64,3 @@ export function applyDiff([middle, start, end]: Diff, from: Value): Value {
   for (let bytes = 0; bytes < end;) bytes += bytesAt(text, --j);
   return text.slice(0, i) + (middle as string) + text.slice(j);
 }
-
-const varintSize = (n: number): number => (n < 128 ? 1 : 1 + varintSize(Math.floor(n / 128)));
-const textSize = (text: string, bytes = utf8Length(text)) => varintSize(bytes) + bytes;
-
-/** Returns how many bytes a value takes on the wire. Past a limit, it may stop counting. */
-export function sizeOf(v: Value, limit = Infinity): number {
-  if (v === null || typeof v === "boolean") return 1;
-  if (typeof v === "number") return Number.isSafeInteger(v) ? 1 + varintSize(Math.abs(v)) : 9;
-  if (typeof v === "string") return v.length > limit ? v.length : 1 + textSize(v);
-  const keys = Array.isArray(v) ? [] : Object.keys(v);
-  const items = Array.isArray(v) ? v : (Object.values(v) as Value[]);
-  let size = 1 + varintSize(items.length);
-  for (let i = 0; i < items.length && size <= limit; i++) {
-    size += sizeOf(items[i], limit) + (i < keys.length ? textSize(keys[i]) : 0);
-  }
-  return size;
-}
-
-/** Returns how many bytes a difference takes on the wire. */
-export function diffSize(diff: Diff | undefined): number {
-  if (!diff) return 0;
-  return 1 + sizeOf(diff[0]) + (diff.length > 1 ? varintSize(diff[1]!) + varintSize(diff[2]!) : 0);
-}
-
-/** Reports whether a set's base is its value. In a create, it then only fills in a record that the create makes. */
-export const isFill = ({ base, value }: { base?: Diff; value: Value }) =>
-  !!base && equal(applyDiff(base, value), value);

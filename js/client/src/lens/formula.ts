@@ -3,14 +3,13 @@
 // The fold knows nothing of this. A reader evaluates the formula over the record as it is now, and
 // puts the result in front of the record's cells, as if it had been written before any of them.
 
-import { entry, equal } from "../data.js";
+import { entry, equal } from "../base/data.js";
 import { compile } from "../expr/index.js";
 import type { Formula, Slot, Value, Version } from "./catalog.js";
-import { makeCell } from "./conflict.js";
-import { isFill } from "./diff.js";
-import type { Source } from "./family.js";
-import { fold } from "./fold.js";
-import { NOBODY, text, type Cell, type SlotValue } from "./record.js";
+import { cellSets, fold } from "./fold.js";
+import { derive, strip } from "./items/index.js";
+import { nameOfOp, type SlotWrite } from "./op.js";
+import { isDeleted, makeCell, NOBODY, text, type Cell, type Source } from "./record.js";
 import type { SlotNode } from "./route.js";
 import { holds } from "./values.js";
 
@@ -58,19 +57,27 @@ export class Formulas {
   }
 
   /**
-   * Returns the sets that a create writes to a record which exists. It leaves out its fills, but for a pin
-   * whose condition its other sets decide. Those would otherwise end the pin of the first create.
+   * Returns the writes that a create makes to a record which exists. It leaves out its fills, but for a pin
+   * whose condition its other writes decide. Those would otherwise end the pin of the first create.
    */
-  createAgain(cells: readonly Cell[], sets: readonly SlotValue[]): SlotValue[] {
-    const isWritten = (slot: Slot) => sets.some((set) => set.slot === slot && !isFill(set));
+  createAgain(cells: readonly Cell[], writes: readonly SlotWrite[]): SlotWrite[] {
+    const isWritten = (slot: Slot) => writes.some((write) => write.slot === slot && !write.fill);
     const isInDoubt = (slot: Slot) =>
-      !isWritten(slot) && [...sets, ...cells].some((c) => this.nodes.get(c.slot)?.marks.has(slot));
-    return sets.filter((set) => {
-      if (!isFill(set)) return true;
-      const read = this.nodes.get(set.slot)?.condition ? this.cellsRead(set.slot) : undefined;
-      return read?.some(isWritten) && !read.some(isInDoubt);
+      !isWritten(slot) && [...writes, ...cells].some((cell) => cellSets(this.nodes, cell, slot));
+    return writes.filter(({ slot, fill }) => {
+      const read = fill && this.nodes.get(slot)?.condition ? this.cellsRead(slot) : undefined;
+      return !fill || (read?.some(isWritten) && !read.some(isInDoubt));
     });
   }
+}
+
+/** Returns the index of the last cell of a condition, or -1, and that of the first later cell of another op. */
+function lastPin({ slot }: Formula, cells: readonly Cell[]): [pin: number, end: number] {
+  const pin = cells.findLastIndex((cell) => cell.slot === slot);
+  let end = pin + 1;
+  while (pin >= 0 && cells[end] && nameOfOp(cells[end].stamp.op) === nameOfOp(cells[pin].stamp.op))
+    end++;
+  return [pin, end];
 }
 
 /** Some slots of one table, and all that a fold needs in order to give their values. */
@@ -144,11 +151,11 @@ export class Reading {
     cells: readonly Cell[],
     informed: Compiled[],
   ): readonly Cell[] {
-    const pin = cells.map(({ slot }) => slot).lastIndexOf(condition.slot);
+    const [pin, end] = lastPin(condition, cells);
     if (pin < 0) return cells;
     const read = this.pins.get(condition.slot);
-    const ends = ({ slot }: Cell, i: number) =>
-      i > pin && read!.some((input) => this.nodes.get(slot)?.marks.has(input));
+    const ends = (cell: Cell, i: number) =>
+      i >= end && read!.some((input) => cellSets(this.nodes, cell, input));
     const stands = read && !basisOf(condition).some((f) => informed.includes(f));
     return stands && !cells.some(ends)
       ? cells
@@ -160,12 +167,12 @@ export class Reading {
    * something else, that counts instead, so the record stays on its side even once the pin has lapsed.
    */
   private asAmended(condition: Compiled, cells: readonly Cell[], own: readonly Cell[]) {
-    const pin = cells.findLastIndex(({ slot }) => slot === condition.slot);
+    const [pin, end] = lastPin(condition, cells);
     if (pin < 0) return cells;
     const constants = (cells[pin].value ? condition.then : condition.else) ?? [];
     const amended = cells.map((cell, i) => {
       const wanted = constants.find(({ slot }) => slot === cell.slot);
-      if (!wanted || i > pin || cell.position !== cells[pin].position || cell.contested)
+      if (!wanted || i >= end || cell.stamp.position !== cells[pin].stamp.position || cell.wide)
         return cell;
       const asked = this.all.flatMap((other) => [...(other.then ?? []), ...(other.else ?? [])]);
       const isAsked = asked.some((k) => k.slot === cell.slot && equal(k.value, cell.value));
@@ -173,9 +180,9 @@ export class Reading {
     });
     // It may ask for another field altogether.
     const added = constants
-      .filter(({ slot }) => !own.some((cell) => this.nodes.get(cell.slot)?.marks.has(slot)))
-      .map(({ slot, value }) => makeCell(NOBODY, slot, value));
-    amended.splice(pin, 0, ...added);
+      .filter(({ slot }) => !own.some((cell) => cellSets(this.nodes, cell, slot)))
+      .map(({ slot, value }) => makeCell(cells[pin].stamp, slot, value));
+    amended.splice(end, 0, ...added);
     return amended;
   }
 
@@ -185,7 +192,9 @@ export class Reading {
 
   private valuesIn(cells: readonly Cell[]): Value[] {
     fold(this.nodes, this.shown, cells);
-    return this.shown.map(({ node }) => node.value);
+    return this.shown.map(({ node }) =>
+      node.hasIds ? strip(node.def.type, node.value) : node.value,
+    );
   }
 
   private inputs(
@@ -215,7 +224,8 @@ export class Reading {
   private compute(formula: Compiled, inputs: Value[]): Value {
     try {
       const value = (formula.run ??= compile(formula.value))(inputs);
-      return holds(this.nodes.get(formula.slot)!.def.type, value) ? value : null;
+      const { type } = this.nodes.get(formula.slot)!.def;
+      return holds(type, value) ? derive(type, value) : null;
     } catch {
       return null;
     }
@@ -223,7 +233,7 @@ export class Reading {
 
   ofRecord(id: string, source: Source, recall: Recall): Value {
     const record = source.record(this.table, id);
-    return record?.born && !record.deleted
+    return record?.born && !isDeleted(record)
       ? this.values(id, record.cells, source, recall)[0]
       : null;
   }
@@ -231,7 +241,7 @@ export class Reading {
   ofChildren(link: Slot, parent: string, source: Source, recall: Recall): Value[] {
     return source
       .children(this.table, link, parent)
-      .filter(({ record }) => record.born && !record.deleted && text(record, link) === parent)
+      .filter(({ record }) => record.born && !isDeleted(record) && text(record, link) === parent)
       .sort((a, b) => a.record.born - b.record.born)
       .map(({ id, record }) => this.values(id, record.cells, source, recall)[0])
       .filter((value) => value !== null);

@@ -1,195 +1,163 @@
-// Ops, cells and records, and what a reader gets from them.
+// Cells, records and conflicts, and what a reader gets from them.
 
-import type { Conflict } from "./conflict.js";
 import type { Slot, Value } from "./catalog.js";
-import type { Diff } from "./diff.js";
+import { DELETED, nameOfOp, type ConflictId, type Key, type OpKey, type SlotValue } from "./op.js";
 
-export const CREATE = 1;
-export const UPDATE = 2;
-export const DELETE = 3;
-export const RESTORE = 4;
-/**
- * Holds, in the log, the place of an edit that was rejected because the op's record had been
- * deleted. It changes nothing, and only tells whoever deleted it. Only a server writes one.
- */
-export const REFUSE = 5;
-/** Drops a record that has expired or has moved away, which is then missing. Only a server writes one. */
-export const PURGE = 6;
-/** Puts in place a whole record that has moved here from another space. Only a server writes one. */
-export const ARRIVE = 7;
-/**
- * Holds, in the log, the place of an op that has followed its record to another space. It changes
- * nothing. Only a server writes one, and it comes before the edit's other ops.
- */
-export const FORWARD = 8;
-/** Tells devices to forget a record, a field or a file. It changes no record by itself. Only a server writes one. */
-export const ERASE = 9;
-export type OpKind =
-  | typeof CREATE
-  | typeof UPDATE
-  | typeof DELETE
-  | typeof RESTORE
-  | typeof REFUSE
-  | typeof PURGE
-  | typeof ARRIVE
-  | typeof FORWARD
-  | typeof ERASE;
-
-/** How many ops one edit may have. */
-export const MAX_OPS = 4096;
-/** How long an id may be, in bytes of UTF-8. */
-export const MAX_ID_BYTES = 256;
-
-/** How many pending edits one op may name. */
-export const MAX_FOLLOWS = 256;
-
-/** The few grounds on which an edit may be rejected. A lens is never one. */
-export type Code =
-  | "invalid"
-  | "record_missing"
-  | "record_deleted"
-  | "record_erased"
-  | "id_taken"
-  | "partly_applied"
-  | "forbidden"
-  | "too_large"
-  | "overtaken"
-  | "writer_forgotten"
-  | "quota_exceeded"
-  | "rule_refused"
-  | "rule_undecided";
-
-/** A write to one slot. Views share its value, so nobody may change it. */
-export interface SlotValue {
-  slot: Slot;
-  value: Value;
-  /** The value that the author saw in the slot, as a difference from `value`. */
-  base?: Diff;
-  /**
-   * In a device's own edit, the items that it would add, and that have been put in its base as well (edit/brought.ts).
-   * Each has its index, and its fields that have changed since. This is never sent.
-   */
-  leftOut?: [index: number, changed: string[]][];
-}
-
-/**
- * Pending edits of a device that a later op of it was made on top of. Launch 0 stands for the op's
- * own. `shown` says that the op's bases include what the edit wrote, and are void if it is rejected.
- */
-export type Follows = readonly (readonly [launch: number, seq: number, shown: boolean])[];
-
-/** One change to one record. An edit is an atomic list of them. */
-export interface Op {
-  kind: OpKind;
-  table: Slot;
-  id: string;
-  /** In ascending order of slot; empty for a delete or a restore. */
-  sets: SlotValue[];
-  /** The device's own pending edits whose writes the record showed to the op's author. */
-  follows?: Follows;
-  /** Which of the records that have had their ids it is for: see meant.ts. In an op of kind ERASE, positions and the identities that had the id at each. */
-  meant?: Follows;
-  /** In an op of kind REFUSE, the ops of the edit that was rejected. */
-  refused?: Op[];
-  /** In an op of kind ARRIVE, the record. */
-  carried?: StoredRecord;
-  /** If that record is deleted, the conflict that stands for the work which its delete hid. */
-  deletions?: Conflict[];
-}
-
-/** Says which edit made a write. */
+/** Says which op made a write, and where that was applied. */
 export interface Stamp {
-  /** Of the edit in its space's log, from 1. */
+  epoch: number;
   position: number;
   version: number;
   /** Of the writer's token. */
   subject: string;
   /** The device, or the HTTP writer. */
   author: string;
-  /** 0 for an HTTP writer. */
-  launch: number;
-  seq: number;
+  op: OpKey;
   /** When the edit was made, in Unix milliseconds by the device's clock. It is for display only. */
   time: number;
 }
 
-/** All that applying an edit needs to know of it besides its ops. */
-export interface Origin extends Stamp {
-  /** The last position that its author had seen. */
-  seen: number;
-  /** Of the catalog, at the edit's place in the log. */
-  revision: number;
-}
-
-/** Fills in an origin, or a stamp, of which only a part matters. */
-export const NOBODY: Origin = {
+/** The stamp of a value that nobody wrote, such as a formula's. */
+export const NOBODY: Stamp = {
+  epoch: 0,
   position: 0,
   version: 0,
   subject: "",
   author: "",
-  launch: 0,
-  seq: 0,
+  op: { writer: 0, seq: 0, index: 0 },
   time: 0,
-  seen: 0,
-  revision: 0,
 };
 
-/** One slot's value as some edit wrote it. Records share cells, so nobody may change one. */
-export interface Cell extends Stamp, SlotValue {
-  /** It has lost a conflict, which therefore holds its value. */
-  reported?: boolean;
-  /** In a conflict: the winner has cut what its author's last cell added, and so has not continued that. */
-  apart?: boolean;
-  /** In a conflict: it has no value, or a large one about whose items a much smaller write left a doubt. */
-  omitted?: boolean;
-  /** The slots whose earlier values the fold tries to keep, in ascending order, with their rules. */
-  contested?: readonly (readonly [slot: Slot, rule: number])[];
-  /** If any slot is contested, the latest version at the cell's place in the log. */
-  horizon?: number;
-  /**
-   * It adds to a sum whose lenses have no scale, and its author had missed nothing. It gives its slot its
-   * value, as a plain cell does, and keeps the remainder of finer units only if the record holds its base.
-   */
-  current?: boolean;
-  /** It adds to an int that is held in fractions, and its author had missed nothing. No rounding may then make its slot read another value. */
-  informed?: boolean;
-  /** The last write by somebody else that the value includes. */
-  with?: Stamp;
-  /** The other such writes that its author had not seen, in order: the last of each writer. */
-  earlier?: readonly Stamp[];
-  /** Those of its field, the latest first, if this is the field's last cell. */
-  shares?: readonly Share[];
-  /** Makes it a summary, which stands in a fold for all the cells before it. No record has one. */
-  states?: ReadonlyMap<object, { value: Value; untranslated: boolean }>;
+/** Sets one slot, or rarely several slots of one field. Records share cells, so nobody may change one. */
+export interface Cell extends SlotValue {
+  stamp: Stamp;
+  /** It came from a write that filled in a default. */
+  fill: boolean;
+  wide?: Wide;
 }
 
-/** Says that a write added some words or members. */
-export interface Share extends Stamp {
-  slot: Slot;
-  /** Null if there was no room for them, and then it stands for any. In an addition to a text it is a string, in a cut it is true, in a stray it is false, and in a note it is an object. */
-  pieces: Value[] | string | boolean | null | { changed: string[] };
+/** The rest of a cell of several slots. No lens is run whose slots the cell all sets. */
+export interface Wide {
+  sets: SlotValue[];
+  /** The cell's slots that a lens could not fill, each with what was written on the other side. */
+  untranslated: { slot: Slot; offer: SlotValue[] }[];
 }
 
-/** The cells that still matter, in log order. A list item is a record too. */
+/** Every cell is made here, so that all have one layout in memory. */
+export const makeCell = (
+  stamp: Stamp,
+  slot: Slot,
+  value: Value,
+  fill = false,
+  wide?: Wide,
+): Cell => ({
+  stamp,
+  slot,
+  value,
+  fill,
+  wide,
+});
+
+/** The cells that still matter, in log order. A list's entry is a record too. */
 export interface StoredRecord {
-  /** The position of its create times MAX_OPS, plus that op's index; 0 until it is created. */
+  /** That of its address, or "" for the space that holds it. */
+  home: string;
+  /** The position of its create times MAX_OPS, plus that op's index. It is 0 while the record is missing. */
   born: number;
-  /** The position at which it moved into its space. It is unset if it was created there. */
-  arrived?: number;
-  /** Its identity, if its create gave it one or it has moved (sync/arrivals.ts). */
-  origin?: number;
-  /** The identities of the later creates that it has taken in. */
-  aliases?: readonly number[];
-  /** It takes the edits to a lost record with its id, if their authors had read so far before the restore. */
-  remade?: number;
-  deleted: boolean;
-  /** The stamp of the delete, for as long as the record is deleted. */
-  deletion?: Stamp;
+  /** The position at which it last moved into its space, or 0. */
+  arrived: number;
+  /** The position at which it began to move out, or 0. A frozen copy is current only up to there. */
+  frozen: number;
   cells: Cell[];
+  /** What a replica has noted about how it came by the record. Views pass it on unread. */
+  basis?: object;
 }
+
+export const missingRecord = (): StoredRecord => ({
+  home: "",
+  born: 0,
+  arrived: 0,
+  frozen: 0,
+  cells: [],
+});
+
+type WithCells<T> = { cells: readonly T[] } | undefined;
+
+/** Returns the last cell of a slot that no lens touches. */
+export function lastCell<T extends SlotValue>(record: WithCells<T>, slot: Slot): T | undefined {
+  const cells = record?.cells ?? [];
+  for (let i = cells.length; i-- > 0;) if (cells[i].slot === slot) return cells[i];
+  return undefined;
+}
+
+/** Returns the text in a slot that no lens touches, such as a link, or "". */
+export const text = (record: WithCells<SlotValue>, slot: Slot) =>
+  (lastCell(record, slot)?.value as string | null) ?? "";
+
+/** Reports whether a record itself is deleted, whatever has become of its ancestors. */
+export const isDeleted = (record: WithCells<SlotValue>) =>
+  lastCell(record, DELETED)?.value === true;
+
+/** The records of one space. */
+export interface Source {
+  record(table: Slot, id: string): StoredRecord | undefined;
+  /** The records of a table whose link slot holds a parent, in any order, and perhaps others too. */
+  children(table: Slot, link: Slot, parent: string): Child[];
+}
+
+export interface Child {
+  id: string;
+  record: StoredRecord;
+}
+
+export const NO_RECORDS: Source = { record: () => undefined, children: () => [] };
+
+/** A value that an op replaced without having seen it, or a figure of a sum that is in doubt. */
+export const OVERWRITE = 0;
+/** Work that a delete, or the removal of an item, hides although neither had seen the other. */
+export const HIDDEN = 1;
+/** A guess at an item that could matter. Its sides have no values. */
+export const GUESS = 2;
+/** A change to an item that the record does not have. */
+export const STRAY = 3;
+/** A change to which items a plain array has, or to their order, that a later one undid. */
+export const RELISTED = 4;
+
+/** A doubt that stays open until somebody settles it. It holds values of its own record only. */
+export interface Conflict {
+  /** One that this SDK does not know is shown as an overwrite. */
+  kind: number;
+  /** The hidden id of the item that it is about, or "". */
+  item: string;
+  lost: Side;
+  won: Side;
+  /** The descendant on which the lost op was, if a delete hides work below the record. */
+  below?: Key;
+}
+
+/** One of the two ops of a conflict. */
+export interface Side {
+  stamp: Stamp;
+  /** Read after the record's cells, they show it as this side would have it. An array has only the conflict's item. */
+  sets: SlotValue[];
+  /** It has values which are not given. */
+  omitted?: boolean;
+}
+
+export const idOfConflict = ({ kind, lost, won, item }: Conflict): ConflictId => ({
+  kind,
+  lost: lost.stamp.op,
+  won: won.stamp.op,
+  item,
+});
+
+export const nameOfConflict = ({ kind, lost, won, item }: ConflictId) =>
+  `${kind} ${nameOfOp(lost)} ${nameOfOp(won)} ${item}`;
+
+export type Fields = { [name: string]: Value };
 
 /** A cell in its writer's own words. */
-export interface Write extends Omit<Stamp, "launch" | "seq"> {
+export interface Write extends Omit<Stamp, "epoch" | "op"> {
   field: string;
   value: Value;
 }
@@ -200,49 +168,28 @@ export interface Untranslated {
   written: Write[];
 }
 
-export type Fields = { [name: string]: Value };
-
-/** A record as one version sees it. */
+/** A record as one version sees it, and what a later save of it needs to know. */
 export interface View {
+  id: string;
   fields: Fields;
   untranslated: Untranslated[];
-  /** The record's own required fields that have no value, and show their type's zero. */
-  standIns: Slot[];
-}
-
-/** One write of a conflict. `set` is what the contested fields would read if it were kept now. */
-export interface ConflictSide extends Write {
-  set: Fields;
-  /** The value is large, and a much smaller write left a doubt about its items. `value` and `set` are then empty. */
-  omitted?: boolean;
-}
-
-/** A conflict as some version sees it. `fields` are the reader's that both writes set. */
-export interface NamedConflict {
-  /** Whether one write overwrote another, or `won` deleted the record. */
-  kind: "overwrite" | "delete";
-  /** The delete came first, so restoring the record does not bring the other side's work back. */
-  rejected?: boolean;
-  collection: string;
-  id: string;
-  fields: string[];
-  lost: ConflictSide;
-  won: ConflictSide;
-}
-
-/** Returns the text last written to a slot that no lens touches, such as a link, or "". */
-export function text(record: { cells: readonly SlotValue[] } | undefined, slot: Slot): string {
-  const cells = record?.cells ?? [];
-  for (let i = cells.length; i-- > 0;) {
-    if (cells[i].slot === slot) return (cells[i].value as string | null) ?? "";
-  }
-  return "";
+  /** The required fields that have no value and show their type's zero, each with whether that hides another version's value. */
+  standIns?: Map<Slot, boolean>;
+  /** The values of the fields that have items, with their hidden ids. */
+  withIds?: Map<Slot, Value>;
+  /** For each of its shape's lists, the entries on show. */
+  lists?: View[][];
+  /** In a list, the entry's position, or "" if nobody has placed it. */
+  placed?: string;
+  /** These two are the record's. */
+  born: number;
+  basis?: object;
 }
 
 const DIGITS = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz";
 
 /**
- * Returns the position of an item that nobody has placed. It has a fixed width, so such items stand
+ * Returns the position of an entry that nobody has placed. It has a fixed width, so such entries stand
  * in log order, and it is a fractional index, so others can be placed around it.
  */
 export function bornKey(born: number): string {
@@ -254,62 +201,3 @@ export function bornKey(born: number): string {
   }
   return "i" + key; // in a fractional index, "i" announces nine digits
 }
-
-/** Returns an op without its bases, or without those of the sets that `drops` picks. */
-export const withoutBases = (op: Op, drops: (set: SlotValue) => boolean = () => true): Op => ({
-  ...op,
-  sets: op.sets.map((set) => (drops(set) ? { slot: set.slot, value: set.value } : set)),
-});
-
-/**
- * Returns the number by which a space knows a rejected edit. An HTTP writer has no launch, so its edit goes by its
- * position. `tag` is that of the space, which matters only if the edit was sent to another.
- */
-export function ticketOf(edit: { launch: number; seq: number; position?: number }, tag = 0) {
-  if (!edit.launch) return edit.position;
-  const from = Math.floor(edit.seq / 2 ** 32);
-  const shift = from && ((from - tag + 2 ** 20) % 2 ** 20) * 2 ** 32;
-  return ((((edit.launch % 2 ** 52) + (edit.seq % 2 ** 32)) % 2 ** 52) + shift) % 2 ** 52;
-}
-
-/** Returns the ticket of the edit that an op makes again, if it does. The op follows it, with the number 0. */
-export const repeated = ({ follows = [] }: Op) => follows.filter(([, seq]) => !seq);
-
-// An edit may say that its author had seen less than its device had, so that it meets a write which was never on the
-// screen. It is still for the records that then had its ids. So each of its ops also follows the device's cursor.
-
-/** No edit of an op's own launch has so high a number. */
-const CURSOR_BASE = 2 ** 32;
-
-/** Returns the entry that holds the device's cursor, if an op has one. */
-export const atCursor = ({ follows = [] }: Op) =>
-  follows.filter(([launch, seq]) => !launch && seq >= CURSOR_BASE);
-
-export const withCursor = (op: Op, cursor: number): Op =>
-  atCursor(op)[0]
-    ? op
-    : { ...op, follows: [...(op.follows ?? []), [0, CURSOR_BASE + cursor, false]] };
-
-// A device or a server may know more than a merge does, and mark a write as disputed. It is then a conflict
-// whatever the merge makes of it. The entry names its slot in place of a launch, with a number that no edit has.
-
-const DISPUTED_SEQ = CURSOR_BASE - 1;
-
-/** Returns the entries that mark an op's writes as disputed. */
-export const disputes = ({ follows = [] }: Op) =>
-  follows.filter(([slot, seq]) => slot && seq % CURSOR_BASE === DISPUTED_SEQ);
-
-export const isDisputed = (op: Op, slot: Slot) =>
-  !!op.follows && disputes(op).some(([each]) => each === slot);
-
-export const disputing = (op: Op, slot: Slot): Op =>
-  isDisputed(op, slot)
-    ? op
-    : {
-        ...op,
-        follows: [...(op.follows ?? []).slice(1 - MAX_FOLLOWS), [slot, DISPUTED_SEQ, false]],
-      };
-
-/** Returns how far an edit's device had read, which says what records it is for. A restore makes it 0. */
-export const reached = ({ seen, ops: [op] }: { seen: number; ops: readonly Op[] }) =>
-  seen && Math.max(seen, ((op && atCursor(op)[0]?.[1]) ?? 0) - CURSOR_BASE);

@@ -1,25 +1,18 @@
 // Slots, the lenses between them, and the route that a write to each slot takes.
 
+import { entry, equal } from "../base/data.js";
+import type { Node } from "../expr/index.js";
 import {
   MAX_SLOTS,
-  type Era,
+  type Lens,
   type Slot,
   type SlotDef,
-  type TextLens,
-  type Units,
   type Value,
   type Version,
 } from "./catalog.js";
-import { equal } from "../data.js";
-import type { Node } from "../expr/index.js";
 import { FellBack, functions, type LensFunction } from "./functions.js";
-import { itemwise, type Direction } from "./itemwise.js";
+import { derive, hasIds, itemwise, strip, type Direction, type Keys } from "./items/index.js";
 import { holds } from "./values.js";
-
-/** The key of a state's crossing. It is a symbol so that `equal` passes over it. */
-export const CROSSING = Symbol();
-/** Likewise of its remainder. */
-export const LOOSE = Symbol();
 
 /** What the fold holds for one slot. */
 export interface State {
@@ -27,17 +20,14 @@ export interface State {
   /** Whether a lens failed on the way to value. */
   untranslated: boolean;
   /** If so, the hop that left it so, and the states of its inputs. */
-  [CROSSING]?: [Hop, State[]];
-  /** What a sum has left in the slot besides the result of a hop, or would have if that were a figure. */
-  [LOOSE]?: [Hop, number];
+  crossing?: [Hop, State[]];
 }
 
 /** Returns a copy of a slot's state. */
-export const stateOf = (node: State): State => ({
-  value: node.value,
-  untranslated: node.untranslated,
-  [CROSSING]: node[CROSSING],
-  [LOOSE]: node[LOOSE],
+export const stateOf = ({ value, untranslated, crossing }: State): State => ({
+  value,
+  untranslated,
+  crossing,
 });
 
 /** A slot, compiled. */
@@ -50,16 +40,14 @@ export interface SlotNode extends State {
   altered: boolean;
   /** Whether another kind of lens introduced it, or one that it is altered from. */
   amendable: boolean;
-  /** Whether it has a default, and is one part of an older field. */
-  part: boolean;
-  /** Whether, besides, that field starts empty and this slot starts with its default. */
+  /** Whether it starts with its default, and is one part of an older field that starts empty. */
   idle: boolean;
   /** Whether a formula gives it its value until it is written. */
   started: boolean;
   /** Whether a table has it among its conditions. */
   condition: boolean;
-  /** Whether some version shows it as a field. */
-  shown: boolean;
+  /** Whether its values may have items with hidden ids. */
+  readonly hasIds: boolean;
   /**
    * The oldest slot from which this one comes through lenses of one input and one output. Slots with
    * the same origin are the same field to people, as depth_cm and depth_m are.
@@ -67,10 +55,10 @@ export interface SlotNode extends State {
   origin: Slot;
   /** The next slot on the way to the origin. */
   source?: SlotNode;
-  /** Those of the lens that introduces it, as that now stands. */
-  units?: Units;
+  /** The lenses of its table, oldest first. */
+  readonly edges: Edge[];
   /** Empty for most slots. */
-  readonly route: Hop[];
+  route: Hop[];
   /** This slot, and all that its route sets. */
   readonly marks: Set<Slot>;
   /** Each is the hops that lead here from a conversion of items, which may fail on one of them. */
@@ -91,128 +79,146 @@ export interface Hop {
   readonly expressions?: Node[];
   /** What `run` runs, in a lens over items. */
   readonly items?: Direction;
-  /** Every form that the way back has had, oldest first. The last is the present one. */
-  readonly backs: [since: number, run: LensFunction][];
-  /** Is set if `run` cuts a text into parts. */
-  readonly cuts?: TextLens;
-  /** The lowest slot that its lens introduces. */
-  readonly lens: Slot;
+  readonly lens: Lens;
 }
 
-interface Edge {
+export interface Edge {
   up: Hop;
   down: Hop;
 }
 
 /** Compiles the slots of some versions, which are oldest first. */
-export function compileSlots(versions: Version[], forms?: Era["forms"]): Map<Slot, SlotNode> {
+export function compileSlots(versions: Version[]): Map<Slot, SlotNode> {
   const nodes = new Map<Slot, SlotNode>();
-  const edges: Edge[] = [];
+  const edgesByTable = new Map<Slot, Edge[]>();
   const lookUp = (slots: Slot[]) => slots.map((slot) => nodes.get(slot)!);
   for (const { number, slots, lenses, tables } of versions) {
     slots.forEach((def, ordinal) => {
-      const node = newNode(number * MAX_SLOTS + ordinal, def);
+      const node = newNode(
+        number * MAX_SLOTS + ordinal,
+        def,
+        entry(edgesByTable, def.table, () => []),
+      );
       nodes.set(node.slot, node);
     });
-    for (const { fields } of tables) for (const { slot } of fields) nodes.get(slot)!.shown = true;
     for (const { slot } of tables.flatMap((t) => t.where ?? [])) nodes.get(slot)!.condition = true;
-    for (const lens of lenses) {
-      const [older, newer] = [lookUp(lens.consumes), lookUp(lens.introduces)];
-      const items = lens.items && itemwise(lens, older[0].def.type, newer[0].def.type);
-      const [up, down] = items?.map(({ run }) => run) ?? functions(lens);
-      const history = ((items && forms?.[lens.introduces[0]]) || [[0, lens] as const]).map(
-        ([since, was]) => {
-          const isPresent = equal([was.up, was.down], [lens.up, lens.down]);
-          const former = isPresent ? [] : itemwise(was, older[0].def.type, newer[0].def.type);
-          return { since, up: former[0]?.run ?? up, down: former[1]?.run ?? down };
-        },
-      );
-      newer[0].altered = lens.kind === "alter";
-      newer[0].units = lens.units;
-      for (const node of newer) node.amendable = !node.altered || older[0].amendable;
-      if (older.length === 1 && newer.length === 1)
-        [newer[0].origin, newer[0].source] = [older[0].origin, older[0]];
-      edges.push({
-        up: {
-          from: older,
-          to: newer,
-          run: up,
-          backs: history.map((form) => [form.since, form.down]),
-          lens: Math.min(...lens.introduces),
-          cuts: lens.kind === "split" ? lens.text : undefined,
-          ...(items ? { items: items[0] } : { expressions: lens.up }),
-        },
-        down: {
-          from: newer,
-          to: older,
-          run: down,
-          backs: history.map((form) => [form.since, form.up]),
-          lens: Math.min(...lens.introduces),
-          cuts: lens.kind === "merge" ? lens.text : undefined,
-          ...(items ? { items: items[1] } : { expressions: lens.down }),
-        },
-      });
-    }
+    for (const lens of lenses) addLens(lens, lookUp(lens.consumes), lookUp(lens.introduces));
   }
+  const edges = [...edgesByTable.values()].flat();
   for (const { up } of edges) cross(up);
   for (const node of new Set(edges.flatMap(({ up }) => [...up.from, ...up.to]))) {
     node.initial = node.value;
-    plot(node, edges);
-    if (node.def.type.of) node.approaches = approaches(node, edges);
+    node.route = plot([node]);
+    for (const { to } of node.route) for (const { slot } of to) node.marks.add(slot);
+    if (node.def.type.of) node.approaches = approaches(node);
   }
   const formulas = versions.flatMap((version) => version.formulas ?? []);
   for (const node of nodes.values()) {
     const next = node.slot - (node.slot % MAX_SLOTS) + MAX_SLOTS;
     node.started = formulas.some(({ slot }) => slot < next && node.marks.has(slot));
-    if (node.def.default !== undefined) findPart(node);
+    node.idle = isIdle(node);
   }
   return nodes;
 }
 
-function newNode(slot: Slot, def: SlotDef): SlotNode {
-  const initial = def.default ?? null;
-  const marks = new Set([slot]);
+function addLens(lens: Lens, older: SlotNode[], newer: SlotNode[]): void {
+  const items = lens.items && itemwise(lens, older[0].def.type, newer[0].def.type);
+  const [up, down] = items?.map(({ run }) => run) ?? functions(lens);
+  newer[0].altered = lens.kind === "alter";
+  for (const node of newer) node.amendable = !node.altered || older[0].amendable;
+  if (older.length === 1 && newer.length === 1)
+    [newer[0].origin, newer[0].source] = [older[0].origin, older[0]];
+  newer[0].edges.push({
+    up: {
+      from: older,
+      to: newer,
+      run: up,
+      lens,
+      items: items?.[0],
+      expressions: items ? undefined : lens.up,
+    },
+    down: {
+      from: newer,
+      to: older,
+      run: down,
+      lens,
+      items: items?.[1],
+      expressions: items ? undefined : lens.down,
+    },
+  });
+}
+
+function newNode(slot: Slot, def: SlotDef, edges: Edge[]): SlotNode {
+  const initial = derive(def.type, def.default ?? null);
   return {
     slot,
     def,
     initial,
     altered: false,
     amendable: false,
-    part: false,
     idle: false,
     started: false,
     condition: false,
-    shown: false,
+    hasIds: hasIds(def.type),
     origin: slot,
     source: undefined,
-    units: undefined,
+    edges,
     route: [],
-    marks,
+    marks: new Set([slot]),
     approaches: undefined,
     value: initial,
     untranslated: false,
-    [CROSSING]: undefined,
-    [LOOSE]: undefined,
+    crossing: undefined,
     walk: 0,
   };
 }
 
+const wideRoutes = new WeakMap<Edge[], Map<string, Hop[]>>();
+
+/** Returns the hops that follow a cell which sets these slots of one table. */
+export function routeOf(slots: readonly SlotNode[]): Hop[] {
+  if (slots.length < 2) return slots[0]?.route ?? [];
+  const known = entry(wideRoutes, slots[0].edges, () => new Map());
+  return entry(known, slots.map(({ slot }) => slot).join(), () => plot(slots));
+}
+
 /**
- * Finds a slot's route: down through each lens that introduces a marked slot, newest first, then up
- * through each other lens that consumes one, oldest first.
+ * Finds the route of some slots: down through each lens that introduces a marked slot, newest first, then up
+ * through each other lens that consumes one, oldest first. A lens whose slots are all given is not run.
  *
- * It need not know who wrote the slot. Every version that can see it has the lenses that made it in
+ * It need not know who wrote a slot. Every version that can see it has the lenses that made it in
  * its ancestry, and no other lens of that ancestry consumes a slot that they mark.
  */
-function plot({ route, marks }: SlotNode, edges: Edge[]): void {
+function plot(given: readonly SlotNode[]): Hop[] {
+  const [{ edges }, route, marked] = [given[0], [] as Hop[], new Set(given)];
   const offer = (hop: Hop) => {
-    if (!hop.from.some((node) => marks.has(node.slot))) return;
+    if (!hop.from.some((node) => marked.has(node))) return;
+    if ([...hop.from, ...hop.to].every((node) => given.includes(node))) return;
     route.push(hop);
-    for (const node of hop.to) marks.add(node.slot);
+    for (const node of hop.to) marked.add(node);
   };
   for (let i = edges.length; i-- > 0;) offer(edges[i].down);
   const descent = new Set(route);
   for (const { up, down } of edges) if (!descent.has(down)) offer(up);
+  return route;
+}
+
+/** Returns the keys that lenses over items give a slot, across alters and for as long as the field is only renamed. */
+export function keysOf(node: SlotNode, leaving?: Edge): Keys {
+  return node.edges.flatMap((edge) => {
+    const hop = [edge.up, edge.down].find(({ to }) => to[0] === node);
+    if (!hop || edge === leaving || !(hop.items || hop.lens.kind === "alter")) return [];
+    const { route = [], key } = hop.lens.items ?? {};
+    const beyond = keysOf(hop.from[0], edge).flatMap((path) => {
+      const { items } = hop;
+      if (!items?.from.includes(path[route.length]) || !equal(path.slice(0, route.length), route))
+        return [path];
+      return items.renames
+        ? [path.map((name, i) => (i === route.length ? items.to[0] : name))]
+        : [];
+    });
+    return key ? [[...route, key], ...beyond] : beyond;
+  });
 }
 
 /** Returns the inputs from which an output of a hop is computed. */
@@ -223,19 +229,13 @@ function readsOf({ from, expressions }: Hop, output: number): SlotNode[] {
   return inputs ? from.filter((_, i) => inputs.includes(i)) : from;
 }
 
-/** Returns the one input from which an output of a hop is computed, unless there are more. */
-export function sourceOf(hop: Hop, output: number): SlotNode | undefined {
-  const reads = hop.from.length === 1 ? hop.from : readsOf(hop, output);
-  return reads.length === 1 ? reads[0] : undefined;
-}
-
 /** Returns the approaches to a slot, but for those through the lens that leaves it by a hop. */
-function approaches(node: SlotNode, edges: Edge[], leaving?: Hop): Hop[][] {
-  return edges.flatMap(({ up, down }) => {
+function approaches(node: SlotNode, leaving?: Hop): Hop[][] {
+  return node.edges.flatMap(({ up, down }) => {
     const [hop, back] = up.to[0] === node ? [up, down] : [down, up];
     if (hop.to[0] !== node || back === leaving || !(hop.items || up.to[0].altered)) return [];
-    const converts = hop.items?.compute && hop.from.length > 1; // a rename has no memory, and cannot fail
-    const earlier = approaches(hop.from[0], edges, hop);
+    const converts = hop.items?.compute.length && hop.from.length > 1; // a rename has no memory, and cannot fail
+    const earlier = approaches(hop.from[0], hop);
     return [...(converts ? [[]] : []), ...earlier].map((hops) => [...hops, hop]);
   });
 }
@@ -248,7 +248,8 @@ export function cross(hop: Hop): void {
   let untranslated = false;
   for (let i = 0; i < from.length; i++) {
     const node = from[i];
-    inputs[i] = node.value;
+    inputs[i] =
+      node.hasIds && hop.lens.kind === "convert" ? strip(node.def.type, node.value) : node.value;
     untranslated ||= node.untranslated;
   }
   const outputs = run(inputs);
@@ -258,21 +259,24 @@ export function cross(hop: Hop): void {
     if (untranslated) {
       // What could not be carried across returns as it was. So a write to a height does not replace a
       // width that the same convert could not translate.
-      const returns = (input: State) => input.untranslated && input[CROSSING]?.[0].from === to;
+      const returns = (input: State) => input.untranslated && input.crossing?.[0].from === to;
       const reads = readsOf(hop, i);
       if (reads[0] && reads.every(returns)) {
-        Object.assign(node, reads[0][CROSSING]![1][i]);
+        Object.assign(node, reads[0].crossing![1][i]);
         continue;
       }
       tainted = from.some((n) => n.untranslated && (!returns(n) || reads.includes(n)));
     }
     let output = outputs[i];
-    const failed = output !== null && !holds(node.def.type, output);
+    // A lens over items has checked each field that it computed.
+    const failed = hop.items
+      ? output === undefined
+      : output !== null && !holds(node.def.type, output);
     if (failed) output = output instanceof FellBack ? output.value : null;
     node.value = (output as Value) ?? node.def.default ?? null;
+    if (node.hasIds) node.value = derive(node.def.type, node.value);
     node.untranslated = tainted || failed;
-    node[CROSSING] = node.untranslated ? [hop, from.map(stateOf)] : undefined;
-    node[LOOSE] = undefined;
+    node.crossing = node.untranslated ? [hop, from.map(stateOf)] : undefined;
   }
 }
 
@@ -284,7 +288,7 @@ export function cross(hop: Hop): void {
  */
 export function fillOf(node: SlotNode): Value | undefined {
   const { def, initial, altered, amendable, route } = node;
-  const fallback = def.default ?? null;
+  const fallback = derive(def.type, def.default ?? null);
   if (fallback !== null) {
     const mayChange = amendable && !node.started;
     return mayChange || !equal(fallback, initial) ? fallback : undefined;
@@ -302,14 +306,12 @@ export function fillOf(node: SlotNode): Value | undefined {
 
 /**
  * To write the default of one part of an empty field would give older versions a value, such as " m" for a
- * depth that nobody has measured. So that fill keeps its base, and the fold passes over it for as long
- * as the lens gives the same default.
+ * depth that nobody has measured. So the fold passes over that fill for as long as the lens gives the same default.
  */
-function findPart(node: SlotNode): void {
-  const first = node.slot - (node.slot % MAX_SLOTS);
-  const older = node.route.flatMap(({ to }) => to.filter(({ slot }) => slot < first));
-  const wholes = older.filter(({ origin }) => origin !== node.origin);
-  node.part = wholes.length > 0;
-  node.idle =
-    wholes.some(({ initial }) => initial === null) && equal(node.initial, node.def.default);
+function isIdle({ slot, def, initial, route, origin }: SlotNode): boolean {
+  if (def.default === undefined || !equal(strip(def.type, initial), def.default)) return false;
+  const first = slot - (slot % MAX_SLOTS);
+  return route.some(({ to }) =>
+    to.some((n) => n.slot < first && n.origin !== origin && n.initial === null),
+  );
 }

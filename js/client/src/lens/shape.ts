@@ -1,14 +1,12 @@
 // A table as one version sees it, and what that version may write to it.
 
-import { encodeUtf8 } from "../platform.js";
-import { entry } from "../data.js";
+import { encodeUtf8 } from "../base/platform.js";
+import { entry } from "../base/data.js";
 import { MAX_SLOTS } from "./catalog.js";
 import type { Condition, Slot, SlotDef, Table, Type, Version } from "./catalog.js";
-import { makeDiff } from "./diff.js";
-import { NO_RECORDS } from "./family.js";
 import { Reading, type Formulas } from "./formula.js";
-import { CREATE, DELETE, MAX_ID_BYTES, NOBODY, UPDATE, type Fields, type Op } from "./record.js";
-import type { SlotValue } from "./record.js";
+import { kindOf, MAX_ID_BYTES, type Op, type SlotWrite } from "./op.js";
+import { makeCell, NO_RECORDS, NOBODY, type Fields } from "./record.js";
 import { fillOf, type SlotNode } from "./route.js";
 import { holds, isText } from "./values.js";
 
@@ -35,7 +33,7 @@ export interface Shape extends Omit<Table, "fields"> {
   /** All that the version may write: the fields, a list's link and order, and the hidden ones. */
   readonly bySlot: Map<Slot, ShapeField>;
   /** What a create writes to the slots that it leaves out. Usually nothing. */
-  readonly fills: Map<Slot, SlotValue>;
+  readonly fills: Map<Slot, SlotWrite>;
   /** For each condition among the fills, the slots that it reads. A create that is given any leaves it out. */
   readonly pins: Map<Slot, Slot[]>;
   /** Of the fields. */
@@ -45,7 +43,7 @@ export interface Shape extends Omit<Table, "fields"> {
   readonly tests: Reading;
   /** Its link, and then each reference that cascades. */
   readonly ties: { slot: Slot; to: Shape }[];
-  /** The version's tables of the same records. The server judges an edit by the link of the first. */
+  /** The version's tables of the same records. The first is the one that shows whole records. */
   readonly siblings: Shape[];
   /** Whether it shows anything that depends on records other than its own, its items and its link's. */
   readsOthers: boolean;
@@ -101,13 +99,12 @@ export function parentsOf({ link, refs = [] }: Pick<Table, "link" | "refs">) {
 function compileFields(version: number, table: Table, formulas: Formulas, narrows: Slot[]) {
   const { nodes } = formulas;
   const { link, list, where = [] } = table;
-  const [bySlot, fills] = [new Map<Slot, ShapeField>(), new Map<Slot, SlotValue>()];
+  const [bySlot, fills] = [new Map<Slot, ShapeField>(), new Map<Slot, SlotWrite>()];
   const allow = (slot: Slot, path: string, hidden = false) => {
     const node = nodes.get(slot)!;
     const field = { path, keys: path.split("."), slot, def: node.def, node, hidden };
-    // With its value as its base, a default is left out if the record turns out to exist.
     const value = hidden || table.part ? undefined : fillOf(node);
-    if (value !== undefined) fills.set(slot, { slot, value, base: makeDiff(value, value) });
+    if (value !== undefined) fills.set(slot, { slot, value, fill: true });
     bySlot.set(slot, field);
     return field;
   };
@@ -142,11 +139,11 @@ function compileFields(version: number, table: Table, formulas: Formulas, narrow
   const pins = new Map<Slot, Slot[]>();
   const filled = [...fills.values()]
     .sort((a, b) => a.slot - b.slot)
-    .map((set) => ({ ...NOBODY, ...set }));
+    .map(({ slot, value, fill }) => makeCell(NOBODY, slot, value, fill));
   for (const { slot, is } of table.part ? [] : where) {
     const inputs = formulas.cellsRead(slot);
     if (!inputs || read([{ slot }]).values("", filled, NO_RECORDS)[0] !== is) continue;
-    fills.set(slot, { slot, value: is, base: makeDiff(is, is) });
+    fills.set(slot, { slot, value: is, fill: true });
     pins.set(slot, inputs);
   }
   const blank = Object.fromEntries(["id", ...fields.map((f) => f.keys[0])].map((k) => [k, null]));
@@ -175,14 +172,18 @@ function readsOthers(shape: Shape): boolean {
 }
 
 /** Returns what is wrong with an op, if anything. */
-export function checkOp(shape: Shape, { kind, id, sets }: Op): string | undefined {
-  if (shape.part && kind !== UPDATE) {
+export function checkOp(
+  shape: Shape,
+  op: Pick<Op, "id" | "create" | "writes">,
+): string | undefined {
+  const [{ id, writes }, kind] = [op, kindOf(op)];
+  if (shape.part && kind !== "update") {
     return `it is part of the records of ${shape.siblings[0].name}, so it can only be updated`;
   }
   if (!isId(id)) return `an id must be text of 1 to ${MAX_ID_BYTES} bytes`;
-  if (kind >= DELETE && sets.length > 0) return "only create and update can set fields";
+  if (kind === "delete" || kind === "restore") return undefined;
   let previous = -1;
-  for (const { slot, value } of sets) {
+  for (const { slot, value } of writes) {
     const field = shape.bySlot.get(slot);
     if (!field) return `there is no field with slot ${slot}`;
     if (slot <= previous) return `${field.path} is set twice, or out of order`;
@@ -190,10 +191,11 @@ export function checkOp(shape: Shape, { kind, id, sets }: Op): string | undefine
     const problem = checkValue(shape, field, value);
     if (problem) return `${field.path} ${problem}`;
   }
-  if (kind !== CREATE) return undefined;
+  if (kind !== "create") return undefined;
   for (const field of shape.bySlot.values()) {
     const needed = !field.hidden && !isNullable(shape, field) && field.def.default === undefined;
-    if (needed && !sets.some((set) => set.slot === field.slot)) return `${field.path} is required`;
+    if (needed && !writes.some((write) => write.slot === field.slot))
+      return `${field.path} is required`;
   }
   return undefined;
 }
@@ -205,7 +207,7 @@ function isNullable({ list, link }: Shape, { slot, def }: ShapeField): boolean {
 /** Positions are limited to text that sorts the same as UTF-8 and as UTF-16. */
 const POSITION = /^[ -~]+$/;
 
-function checkValue(shape: Shape, field: ShapeField, value: unknown): string | undefined {
+export function checkValue(shape: Shape, field: ShapeField, value: unknown): string | undefined {
   if (value === null) return isNullable(shape, field) ? undefined : "cannot be null";
   if (!holds(field.def.type, value)) return `must be ${describe(field.def.type)}`;
   if (field.slot === shape.link?.slot && !isId(value)) {

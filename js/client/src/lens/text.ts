@@ -1,6 +1,5 @@
 // One string and its parts, for split and merge.
 
-import { equal } from "../data.js";
 import { Pattern } from "../expr/index.js";
 import type { TextLens } from "./catalog.js";
 
@@ -17,52 +16,6 @@ export const SPACES = " \t\n\v\f\r";
 
 export function splitter(lens: TextLens, count: number): Splitter {
   return lens.pattern ? byPattern(lens) : bySeparator(lens, count);
-}
-
-/** Counts, in a value, what a lens puts between its parts. */
-export function separators(lens: TextLens, text: unknown): number {
-  if (typeof text !== "string") return 0;
-  const between = lens.pattern ? lens.literals!.slice(1, -1) : [lens.separator!];
-  return between.reduce((sum, literal) => sum + (literal ? text.split(literal).length - 1 : 0), 0);
-}
-
-/** Bounds how many ways to cut one whole are looked at. */
-const MAX_CUTS = 256;
-
-/**
- * A part may hold the separator, and the lens would then cut their whole elsewhere. To merge those pieces with the
- * record's parts would drop some text. So a merge takes the first cut that has the most in common with the parts that
- * it is compared with. With `onlyOdd`, it does so only if the lens would not have made those parts. If it would not, a
- * part that has changed counts a little for having as many separators as it had.
- */
-export function recut(lens: TextLens, whole: string, like: Parts, onlyOdd: boolean): Parts {
-  const { split, join } = splitter(lens, like.length);
-  let [best, left] = [split(whole), MAX_CUTS];
-  const isOdd = present(like).length > 0 && !equal(split(join(like)), like);
-  if (onlyOdd && !isOdd) return best;
-  const literal = (i: number) =>
-    lens.pattern ? lens.literals![i] : i % like.length ? lens.separator! : "";
-  const likeness = (part: string | null, was: string | null) => {
-    if (part === null || was === null) return 0;
-    if (part === was) return like.length + 1;
-    return isOdd && separators(lens, part) === separators(lens, was) ? 1 : 0;
-  };
-  const agreed = (cut: Parts) => cut.reduce((sum, part, i) => sum + likeness(part, like[i]), 0);
-  const from = (start: Parts, rest: string) => {
-    left--;
-    const [next, isLast] = [literal(start.length + 1), start.length + 1 === like.length];
-    const end = isLast && rest.endsWith(next) ? rest.length - next.length : rest.length;
-    const parts = [...start, rest.slice(0, end) || (lens.pattern ? null : "")];
-    const cut = like.map((_, i) => parts[i] ?? null);
-    if (agreed(cut) > agreed(best) && join(cut) === whole) best = cut;
-    if (isLast || !next) return;
-    for (let at = 0; (at = rest.indexOf(next, at)) >= 0; at += next.length) {
-      if (left <= 0) return;
-      from([...start, rest.slice(0, at) || null], rest.slice(at + next.length));
-    }
-  };
-  from([], whole.slice(whole.startsWith(literal(0)) ? literal(0).length : 0));
-  return best;
 }
 
 /** Returns parts without the nulls at its end. */

@@ -1,9 +1,9 @@
 // Values are what JSON can say, with finite numbers and well-formed text: the same set as in Go.
 
-import { isPlain } from "../data.js";
+import { isPlain } from "../base/data.js";
 import { validBytes, validDecimal, validTimestamp } from "../expr/index.js";
 import type { Type, Value } from "./catalog.js";
-import type { Fields } from "./record.js";
+import { ID } from "./items/ids.js";
 
 /** How many arrays and objects may enclose a value. */
 const MAX_DEPTH = 32;
@@ -21,7 +21,7 @@ const { isWellFormed } = String.prototype as { isWellFormed?(this: string): bool
 export const isText = (v: unknown): v is string =>
   typeof v === "string" && (isWellFormed ? isWellFormed.call(v) : !LONE_SURROGATE.test(v));
 
-/** Reports whether anything at all is a value of a type. No type holds null. */
+/** Reports whether anything at all is a value of a type. No type holds null. An item may have a hidden id. */
 export function holds(type: Type, v: unknown, depth = 0): boolean {
   if (depth > MAX_DEPTH) return false;
   switch (type.kind) {
@@ -69,18 +69,33 @@ function holdsOrNull(type: Type, v: unknown, depth: number): boolean {
 function holdsItems(type: Type, array: unknown, depth: number): boolean {
   if (!Array.isArray(array)) return false;
   const check = type.kind === "json" ? holdsOrNull : holds;
-  for (const item of array) if (!check(type, item, depth)) return false; // every() skips holes
+  for (const item of array) {
+    // every() would skip holes.
+    if (
+      type.kind === "object"
+        ? !holdsFields(type.fields, item, depth + 1, ID)
+        : !check(type, item, depth)
+    )
+      return false;
+  }
   return true;
 }
 
 /** Without declared fields, any will do. */
-function holdsFields(fields: Type["fields"], object: unknown, depth: number): boolean {
+function holdsFields(
+  fields: Type["fields"],
+  object: unknown,
+  depth: number,
+  hidden?: string,
+): boolean {
   return (
     isPlain(object) &&
     Object.entries(object).every(([key, v]) =>
-      fields
-        ? Object.hasOwn(fields, key) && holdsOrNull(fields[key], v, depth)
-        : isText(key) && holdsOrNull(ANY, v, depth),
+      key === hidden
+        ? isText(v)
+        : fields
+          ? Object.hasOwn(fields, key) && holdsOrNull(fields[key], v, depth)
+          : isText(key) && holdsOrNull(ANY, v, depth),
     )
   );
 }
@@ -110,27 +125,4 @@ export function zero(type: Type): Value {
     default:
       return {};
   }
-}
-
-/** Sets a path in an object, making the objects on the way. It never touches a prototype. */
-export function put(object: Fields, keys: readonly string[], value: Value): void {
-  const last = keys.length - 1;
-  for (let i = 0; i < last; i++) {
-    if (!Object.hasOwn(object, keys[i]) || !object[keys[i]]) define(object, keys[i], {});
-    object = object[keys[i]] as Fields;
-  }
-  define(object, keys[last], value);
-}
-
-function define(object: Fields, key: string, value: Value): void {
-  if (key !== "__proto__") {
-    object[key] = value;
-    return;
-  }
-  Object.defineProperty(object, key, {
-    value,
-    enumerable: true,
-    writable: true,
-    configurable: true,
-  });
 }

@@ -1,10 +1,11 @@
 // The catalog's rules, compiled. It is the twin of model/rules/book.go, and spec/rules.md binds both.
 
-import { entry } from "../data.js";
+import { entry } from "../base/data.js";
 import { compile, Failure } from "../expr/index.js";
 import { fold } from "../lens/fold.js";
 import { Formulas, Reading } from "../lens/formula.js";
 import { NO_RECORDS, zero } from "../lens/index.js";
+import { strip } from "../lens/items/index.js";
 import type {
   Catalog,
   Cell,
@@ -45,7 +46,7 @@ export class Book {
     this.versions = [...catalog.versions.values()].filter((v) => lenses.shapes(v.number).length);
     this.formulas = new Formulas(lenses.nodes, this.versions);
     const published = catalog.entries.filter(({ rules }) => rules).at(-1)?.rules;
-    const { head } = catalog.eras.at(-1)!;
+    const { head } = catalog;
     this.version = published?.version ?? 0;
     for (const rule of published?.list ?? []) {
       const collection = lenses
@@ -76,7 +77,9 @@ export class Book {
     });
     fold(this.lenses.nodes, [{ node }], reading.started(id, cells, NO_RECORDS));
     if (node.untranslated && (!enumsOnly || node.value === null)) return LENS_FAILED;
-    return node.value === null && node.def.required ? zero(node.def.type) : node.value;
+    return node.value === null && node.def.required
+      ? zero(node.def.type)
+      : strip(node.def.type, node.value);
   }
 
   /** Reports whether a version sees anything of a write to a slot. */

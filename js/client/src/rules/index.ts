@@ -1,11 +1,11 @@
 // Lets an app ask whether the rules would allow an edit. Only the server refuses one, so nothing in
 // the core depends on this, and an app that does not ask does not carry it.
 
-import { Database } from "../database.js";
-import { NOBODY, type Value } from "../lens/index.js";
-import type { Lenses } from "../store/lenses.js";
+import { Database } from "../api/database.js";
+import type { Value } from "../lens/index.js";
+import type { Lenses } from "../replica/lenses.js";
 import { claimsOf } from "../sync/credentials.js";
-import type { SchemaTypes, SpaceWriter } from "../types.js";
+import type { SchemaTypes, SpaceWriter } from "../api/types.js";
 import { Book } from "./book.js";
 import { Judge, type Objection } from "./judge.js";
 
@@ -29,7 +29,7 @@ export function checkRules<C extends SchemaTypes<C>>(
   space: string,
   build: (collections: SpaceWriter<C>) => void,
 ): Objection | undefined {
-  const { view, layer } = Database.rehearse(db, space, build);
+  const [view, layer] = Database.rehearse(db, space, build);
   view.refresh(); // which forgets the records as the edit left them
   const { lenses } = view;
   if (!books.has(lenses)) books.set(lenses, new Book(lenses.catalog, lenses.reader));
@@ -42,12 +42,5 @@ export function checkRules<C extends SchemaTypes<C>>(
   const judge = new Judge(books.get(lenses)!, { claims, admin }, (table, id) => {
     return view.record(table, id);
   });
-  const { version, catalog } = lenses;
-  return judge.edit(layer.ops, {
-    ...NOBODY,
-    version,
-    position: Number.MAX_SAFE_INTEGER,
-    seen: Infinity,
-    revision: catalog.revision,
-  });
+  return judge.edit(layer.parts);
 }

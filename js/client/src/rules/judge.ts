@@ -1,10 +1,12 @@
 // Judges an edit by the rules. It is the twin of model/rules/judge.go, but for the limits on a
 // server's work, which it does not know.
 
-import { equal } from "../data.js";
+import { equal } from "../base/data.js";
 import { Failure } from "../expr/index.js";
-import { CREATE, DELETE, text, UPDATE } from "../lens/index.js";
-import type { Op, Origin, Rule, Shape, Slot, StoredRecord, Value } from "../lens/index.js";
+import { DELETED, isDeleted, kindOf, missingRecord, text } from "../lens/index.js";
+import type { Rule, Shape, Slot, StoredRecord, Value } from "../lens/index.js";
+import { layOp } from "../replica/lay.js";
+import type { PendingOp } from "../replica/pending.js";
 import type { Book, CompiledRule } from "./book.js";
 
 /** Why the rules would not allow an edit. */
@@ -64,17 +66,25 @@ export class Judge {
     private readonly record: (table: Slot, id: string) => StoredRecord | undefined,
   ) {}
 
-  edit(ops: readonly Op[], from: Origin): Objection | undefined {
-    ops.forEach((op, index) => {
-      const { kind, table, id } = op;
+  edit(parts: readonly PendingOp[]): Objection | undefined {
+    parts.forEach((part) => {
+      const [{ op }, { table, id }, kind] = [part, part.address, kindOf(part.op)];
       const before = this.current(table, id);
-      const created = before.created || (kind === CREATE && !before.live);
-      const live = kind !== DELETE;
+      const created = before.created || !before.exists;
+      const live = kind === "restore" || (kind !== "delete" && (before.live || !before.exists));
       const after = { ...before, cells: [...before.cells], exists: true, live, created };
-      this.book.lenses.apply(after, op, index, from);
+      layOp(this.book.lenses, after, part, true);
       this.touched.set(`${table}/${id}`, after);
-      const change = { table, before, after, written: op.sets.map(({ slot }) => slot) };
-      const onlyPlaces = kind === UPDATE && equal(change.written, [this.shape(table)?.list?.order]);
+      const written = (op.move ? [op.move] : op.writes)
+        .map(({ slot }) => slot)
+        .filter((slot) => slot !== DELETED);
+      const change = { table, before, after, written };
+      if (before.exists && !before.live && !live && kind !== "delete") {
+        // The record stays hidden, but it may be restored with what was written.
+        change.before = { ...before, live: true };
+        change.after = { ...after, live: true };
+      }
+      const onlyPlaces = kind === "update" && equal(written, [this.shape(table)?.list?.order]);
       if (!onlyPlaces) {
         this.judge(change);
         this.judgeRelink(change);
@@ -98,8 +108,13 @@ export class Judge {
   }
 
   private current(table: Slot, id: string): State {
-    const { born = 0, deleted = false, cells = [] } = this.record(table, id) ?? {};
-    const stored = { id, born, deleted, cells, exists: born > 0, live: born > 0 && !deleted };
+    const record = this.record(table, id) ?? missingRecord();
+    const stored = {
+      ...record,
+      id,
+      exists: record.born > 0,
+      live: record.born > 0 && !isDeleted(record),
+    };
     return this.touched.get(`${table}/${id}`) ?? stored;
   }
 

@@ -5,9 +5,9 @@
 
 import { cmac, gcm } from "@noble/ciphers/aes.js";
 import { bytesToHex, concatBytes, hexToBytes } from "@noble/ciphers/utils.js";
-import { invalid } from "../errors.js";
-import { Pace } from "../pace.js";
-import { decodeUtf8, encodeUtf8, randomBytes } from "../platform.js";
+import { invalid } from "../base/errors.js";
+import { Pace } from "../base/pace.js";
+import { decodeUtf8, encodeUtf8, randomBytes } from "../base/platform.js";
 import { Reader, Writer } from "../wire/codec.js";
 import { UNREADABLE, type Row, type RowWrite, type Storage } from "./storage.js";
 

@@ -1,4 +1,4 @@
-import { invalid } from "../errors.js";
+import { invalid } from "../base/errors.js";
 import { sql, type DamagedFile, type SqlValue } from "./sql.js";
 import type { Storage } from "./storage.js";
 

@@ -1,8 +1,7 @@
 import { openDB, unwrap, wrap, type IDBPDatabase } from "idb";
-import { spaceOfChunks } from "../store/layout.js";
 import { scopeOf, startCommitter, type Request, type Run } from "./committer.js";
 import { compacting } from "./compaction.js";
-import { UNREADABLE } from "./storage.js";
+import { CHUNKS_PREFIX, UNREADABLE } from "./storage.js";
 import type { OpenStorage, Row, RowWrite, Storage, Tabs } from "./storage.js";
 
 const STORES = ["rows", "revision"];
@@ -109,7 +108,7 @@ async function readRows(run: Run, keys: Key[]): Promise<unknown[]> {
   try {
     return (await run([["rows", "getAll", keys[0], keys.at(-1)]]))[0];
   } catch (error) {
-    const hasRecords = keys.some(([bucket]) => spaceOfChunks(bucket));
+    const hasRecords = keys.some(([bucket]) => bucket.startsWith(CHUNKS_PREFIX));
     if (!isLostFile(error) && !(isUnknown(error) && hasRecords)) throw error;
     if (keys.length === 1) return [null];
     return (await Promise.all(keys.map((key) => readRows(run, [key])))).flat();

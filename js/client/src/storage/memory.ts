@@ -1,6 +1,5 @@
-import { entry } from "../data.js";
-import { Rows } from "../store/rows.js";
-import type { OpenStorage, Storage, Tabs } from "./storage.js";
+import { entry } from "../base/data.js";
+import type { OpenStorage, Row, Storage, Tabs } from "./storage.js";
 
 type Listener = (message: unknown) => void;
 
@@ -9,7 +8,7 @@ type Listener = (message: unknown) => void;
  * and to have it open twice at once is to have two tabs.
  */
 export function memory(): Storage {
-  const rows = new Rows();
+  const rows = new Map<string, Row>();
   const inboxes = new Set<Listener[]>();
   const withLock = locks();
   let revision = 0;
@@ -24,10 +23,17 @@ export function memory(): Storage {
         }
       };
       return {
-        load: async () => ({ revision, rows: [...rows].sort((a, b) => (a[1] < b[1] ? -1 : 1)) }),
+        load: async () => ({
+          revision,
+          rows: [...rows.values()].sort((a, b) => (a[1] < b[1] ? -1 : 1)),
+        }),
         async commit(expected, writes) {
           if (expected !== revision) return revision;
-          rows.apply(writes);
+          for (const [bucket, key, value] of writes) {
+            const name = `${bucket}\n${key}`;
+            if (value) rows.set(name, [bucket, key, value]);
+            else rows.delete(name);
+          }
           return revision++;
         },
         close: async () => void inboxes.delete(inbox),

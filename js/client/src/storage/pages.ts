@@ -4,8 +4,14 @@
 // on. So no header, root or index is needed. What somebody has typed cannot pass for a leaf: a page that continues a row
 // begins with a page number. Nor can a freed page, since `secure_delete` zeroes it. https://sqlite.org/fileformat.html
 
-import { decodeUtf8 } from "../platform.js";
-import type { SqlRow } from "./sql.js";
+import { decodeUtf8 } from "../base/platform.js";
+
+/** A row of the table in which the SDK keeps its rows. */
+export interface SqlRow {
+  bucket: string;
+  key: string;
+  value: string | Uint8Array;
+}
 
 /** A file that can be read in pieces. */
 export interface Bytes {

@@ -1,6 +1,6 @@
 // A storage that starts a new SQLite file, with what is left of the old one, whichever call finds the damage.
 
-import { messageOf } from "../errors.js";
+import { messageOf } from "../base/errors.js";
 import type { OpenStorage, Storage } from "./storage.js";
 
 /** Some drivers give SQLite's code, and others only its words. */

@@ -1,8 +1,8 @@
 // Storage in SQLite, over the little that every driver has.
 
-import { Pace } from "../pace.js";
-import { hashText } from "../store/chunk.js";
-import { Pages } from "./pages.js";
+import { Pace } from "../base/pace.js";
+import { hashText } from "../base/hash.js";
+import { Pages, type SqlRow } from "./pages.js";
 import { recovering } from "./recovery.js";
 import { isUnreadable, UNREADABLE } from "./storage.js";
 import type { FileParts, OpenStorage, Row, RowWrite, Storage } from "./storage.js";
@@ -50,12 +50,6 @@ const OWED_VACUUM = "FROM shapeshift_revision WHERE id = 1";
 
 const NEXT_ROWS = `SELECT bucket, key, value FROM shapeshift_rows
   WHERE (bucket, key) > (?, ?) ORDER BY bucket, key LIMIT ${ROWS_PER_READ}`;
-
-export interface SqlRow {
-  bucket: string;
-  key: string;
-  value: string | Uint8Array;
-}
 
 /** What an app does with a file that SQLite finds corrupt, since a driver cannot. */
 export interface DamagedFile {

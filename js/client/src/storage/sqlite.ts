@@ -1,8 +1,8 @@
 import type Database from "better-sqlite3";
 import { closeSync, openSync, readSync, statSync } from "node:fs";
 import { copyFile, readFile, rename, rm, writeFile } from "node:fs/promises";
-import { entry } from "../data.js";
-import { randomName } from "../random.js";
+import { entry } from "../base/data.js";
+import { randomName } from "../base/random.js";
 import { Pages, type Bytes } from "./pages.js";
 import { recovering } from "./recovery.js";
 import { findRows, sealedSql, type SqlStorage } from "./sql.js";

@@ -16,6 +16,9 @@ export const UNREADABLE = { unreadable: true };
 
 export const isUnreadable = (value: RowValue) => (value as typeof UNREADABLE).unreadable === true;
 
+/** Starts the name of each bucket that holds records from the server, which can be downloaded again. */
+export const CHUNKS_PREFIX = "chunks ";
+
 /** A place that holds one device's data. */
 export interface Storage {
   open(): Promise<OpenStorage>;

@@ -8,6 +8,7 @@
 //   for each record, the hash of its id; then where each ends; then the checksum of each
 //   each record's id and body, padded to a whole word
 
+import { hashText } from "../base/hash.js";
 import { compareText } from "../expr/index.js";
 import { Reader, Writer } from "../wire/codec.js";
 
@@ -139,13 +140,6 @@ export function encodeChunk(table: number, records: readonly NamedBytes[]): Uint
   words[0] = checksum(words, 1, header.length);
   madeHere.add(bytes);
   return bytes;
-}
-
-/** FNV-1a, over UTF-16 code units. */
-export function hashText(text: string): number {
-  let hash = 0x811c9dc5 | 0;
-  for (let i = 0; i < text.length; i++) hash = Math.imul(hash ^ text.charCodeAt(i), 0x01000193);
-  return hash;
 }
 
 /** Each step can be undone, so a change to any one word always changes the result. */

@@ -1,47 +1,50 @@
-// The device's copies of spaces: starting one, and giving one up.
+// The device's copies of spaces: starting one, giving one up, and starting again after a restore.
 
-import { afterRestore, type Version } from "../lens/index.js";
-import { changeApplied, doubtApplied } from "./applied.js";
+import { START, type Cursor, type Key, type Op, type Version } from "../lens/index.js";
+import { dropConflicts } from "./conflicts.js";
+import { addToHistory, afterRestore, takeHistory, type DecidedEdit } from "./history.js";
 import {
-  AMENDED,
-  ARRIVALS,
   BUNDLES,
   CATALOG,
+  chunks,
+  CONFLICTS,
+  cursorOf,
   DAMAGED,
-  DISMISSED,
-  DOWNLOADED,
+  device,
   FORMER,
-  FORMER_CURSOR,
+} from "./layout.js";
+import {
+  history,
+  noteErasure,
+  UNKNOWN_EPOCH,
   QUEUE,
   READERS,
   REJECTED,
-  RESTORED,
   SPACES,
+  updateDevice,
 } from "./layout.js";
-import { applied, chunks, device, noteErasure, UNCHECKED, updateDevice } from "./layout.js";
-import { fromBefore } from "./meant.js";
+import type { WrittenEdit } from "./layout.js";
+import { forgetArrivals } from "./places.js";
 import { asWritten, dropApplied, isPending } from "./queue.js";
-import type { Readable, Transaction } from "./rows.js";
+import type { Transaction } from "./rows.js";
 
 export function keep(tx: Transaction, space: string): void {
-  if (!tx.get(SPACES, space)) tx.put(SPACES, space, { cursor: 0 });
+  if (!tx.get(SPACES, space)) tx.put(SPACES, space, { cursor: 0, epoch: 0, downloaded: 0 });
 }
 
 /** Frees the server's records. Pending and rejected edits stay. */
 export function forget(tx: Transaction, space: string): void {
   if (tx.before.all(chunks(space)).size > 0) noteErasure(tx);
-  const { cursor, time } = tx.get(SPACES, space) ?? {};
-  const last = [...tx.all(QUEUE)]
-    .filter(([, edit]) => edit.space === space && isPending(edit))
-    .at(-1);
+  const [cursor, time] = [cursorOf(tx, space), tx.get(SPACES, space)?.time];
+  const last = [...tx.all(QUEUE)].findLast(([, edit]) => edit.space === space && isPending(edit));
   if (cursor && last) tx.put(QUEUE, last[0], { ...last[1], read: { cursor, time } });
   tx.records.clear(space);
-  tx.clear(applied(space));
-  forgetFormer(tx, space);
-  for (const bucket of [SPACES, DAMAGED, FORMER_CURSOR, RESTORED, DOWNLOADED, READERS, UNCHECKED])
-    tx.delete(bucket, space);
-  forgetArrivals(tx, space);
-  dropApplied(tx);
+  tx.clear(history(space));
+  for (const bucket of [SPACES, DAMAGED, FORMER, READERS]) tx.delete(bucket, space);
+  dropConflicts(tx, space, () => true);
+  const isKept = (key: Key) => [...tx.all(SPACES)].some(([other]) => tx.records.peek(other, key));
+  forgetArrivals(tx, space, isKept);
+  addToHistory(tx, dropApplied(tx));
 }
 
 /** Has a space downloaded again. Its sound records stay on show until then. */
@@ -52,101 +55,86 @@ export function markDamaged(tx: Transaction, space: string): void {
 }
 
 export function discardPages(tx: Transaction, space: string): void {
-  const copy = tx.get(SPACES, space);
-  if (!copy?.download) return;
+  if (!tx.get(SPACES, space)?.download) return;
+  const { download: _, ...copy } = tx.get(SPACES, space)!;
   tx.records.discard(space);
-  tx.put(SPACES, space, { cursor: copy.cursor, time: copy.time });
+  tx.put(SPACES, space, copy);
+}
+
+/** Makes the next connection download all of a space. */
+export function rewind(tx: Transaction, space: string): void {
+  const { cursor, epoch, downloaded } = tx.get(SPACES, space)!;
+  tx.records.discard(space);
+  tx.put(SPACES, space, { cursor, epoch, downloaded, refetch: true });
 }
 
 /**
- * Forgets all that the device believed about a cluster which has since been restored from a backup.
- * The old records stay on show until snapshots replace them, so the old lenses stay too, and so does
- * what is withheld of those records or shown on top of them.
+ * Forgets all that the device believed about a cluster which may have lost edits, and queues its decided edits again.
+ * The old records stay on show until downloads replace them, so the old lenses stay too.
+ *
+ * An epoch of 0 means that the positions which the device has seen may be used again, so nothing may go on naming them.
+ * A device that `adopts` another cluster sends it only the edits that are still in the queue.
  */
 export function changeEpoch(
   tx: Transaction,
   epoch: number,
   known: Version[],
-  adopted?: true,
+  adopts = false,
 ): void {
-  const { restores, epoch: former } = device(tx);
-  if (former === epoch) return;
-  updateDevice(tx, { epoch, restores: restores + 1, adopted });
+  const { restores, epoch: ended } = device(tx);
+  if (ended === epoch) return;
+  updateDevice(tx, { epoch, restores: restores + 1 });
   if (known.length > 0) tx.put(BUNDLES, "former catalog", { version: 0, versions: known });
   const fingerprints = Object.fromEntries(known.map((v) => [v.number, v.fingerprint]));
   tx.clear(CATALOG);
-  tx.clear(AMENDED);
-  for (const [key, { space, position, keys, left }] of tx.all(ARRIVALS))
-    tx.put(ARRIVALS, key, left ? undefined : { space, position, keys });
-  for (const [space, { cursor }] of tx.all(SPACES)) {
-    if (!tx.get(FORMER, space)) tx.put(FORMER_CURSOR, space, { cursor, epoch: former });
-    changeApplied(tx, space, (edit) => ({ ...edit, ops: fromBefore(edit, adopted, former) }));
+  tx.clear(CONFLICTS);
+  const former = epoch === 0 ? UNKNOWN_EPOCH : ended;
+  for (const [space, copy] of tx.all(SPACES)) {
     if (!tx.get(FORMER, space)) tx.put(FORMER, space, fingerprints);
+    if (copy.epoch === ended) tx.put(SPACES, space, { ...copy, epoch: former });
     rewind(tx, space);
-    doubtApplied(tx, space);
   }
-  for (const key of editKeys(tx)) unsee(tx, key, adopted);
-  for (const [key, trace] of tx.all(DISMISSED)) tx.put(DISMISSED, key, { ...trace, seen: 0 });
+  // Every row changes, so those that a full storage had given up are stored again.
+  for (const [key, edit] of tx.all(QUEUE))
+    tx.put(QUEUE, key, { ...edit, read: undefined, refused: undefined, restores: restores + 1 });
+  requeue(tx, ended, adopts);
+  for (const bucket of epoch === 0 ? ([QUEUE, REJECTED] as string[]) : [])
+    for (const [key, edit] of tx.all<WrittenEdit>(bucket))
+      tx.put<WrittenEdit>(bucket, key, disowned(edit, ended));
 }
 
-/** Returns the keys of the edits that are queued or rejected. */
-export const editKeys = (rows: Readable) =>
-  [...rows.all(QUEUE), ...rows.all(REJECTED)].map(([key]) => key);
-
-/** Takes from an edit what a restore has made untrue. Unless it was absorbed, to do so again changes nothing. */
-export function unsee(tx: Transaction, key: string, adopted?: boolean): void {
-  const [edit, rejected] = [tx.get(QUEUE, key), tx.get(REJECTED, key)];
-  const { epoch } = device(tx.before);
-  const isStale = rejected?.inFormer && !tx.before.get(FORMER, rejected.space);
-  if (rejected)
-    tx.put(REJECTED, key, {
-      ...rejected,
-      ops: fromBefore(rejected, adopted, epoch),
-      seen: 0,
-      ...(isStale && { inFormer: false }),
-    });
-  if (!edit) return;
-  const { author, launch, seq, aside, resent, unnamed, over = {} } = edit;
-  const inFormer = tx.before.get(FORMER, edit.space)
-    ? edit.inFormer
-    : edit.absorbed && !edit.refused;
-  tx.put(QUEUE, key, {
-    ...asWritten({ ...edit, inFormer }),
-    ops: fromBefore(edit, adopted, epoch).map(afterRestore),
-    seen: 0,
+/** The device cannot tell which edits a restore has lost, so it sends all that it has, rejected ones too. */
+function requeue(tx: Transaction, ended: number, adopts: boolean): void {
+  const decided = takeHistory(tx);
+  if (adopts) decided.clear();
+  for (const [key, edit] of adopts ? [] : tx.all(REJECTED))
+    decided.set(key, { ...asWritten(edit), code: edit.code, held: edit.held });
+  for (const [key, { applied, quiet, ...edit }] of tx.all(QUEUE)) {
+    if (applied) decided.set(key, { ...asWritten(edit), applied });
+    else if (!quiet) decided.delete(key);
+  }
+  const { author } = device(tx);
+  const queued = (edit: DecidedEdit) => ({
+    ...afterRestore(edit, ended),
     author,
-    launch,
-    seq,
-    ...(aside && { aside }),
-    ...(resent && { resent }),
-    ...((edit.left || edit.away) && { left: true }),
-    ...(unnamed && { unnamed }),
-    // The change that had brought an item along may have been lost.
-    ...((edit.waits || edit.ops.some(({ sets }) => sets.some((set) => set.leftOut))) && {
-      waits: true,
-    }),
-    ...(Object.keys(over).length > 0 && { over, away: true }),
+    ...(edit.code && { quiet: true }),
   });
+  for (const [key, edit] of decided) tx.put(QUEUE, key, queued(edit));
 }
 
-/** Is for a space whose records from before a restore are being replaced. */
-export function forgetFormer(tx: Transaction, space: string): void {
-  if (!tx.get(FORMER, space)) return;
-  tx.delete(FORMER, space);
-  forgetArrivals(tx, space);
-  for (const [key, edit] of tx.all(QUEUE)) {
-    const { [space]: shown, ...over } = edit.over ?? {};
-    if (shown) tx.put(QUEUE, key, { ...edit, over });
-  }
-}
-
-function forgetArrivals(tx: Transaction, space: string): void {
-  for (const [key, arrival] of tx.all(ARRIVALS))
-    if (arrival.space === space) tx.delete(ARRIVALS, key);
-}
-
-/** Makes the next connection download all of a space. */
-export function rewind(tx: Transaction, space: string): void {
-  tx.records.discard(space);
-  tx.put(SPACES, space, { cursor: 0 });
+/** Returns an edit that names no position of an epoch. The bases of its writes then say what its author had seen. */
+export function disowned<T extends WrittenEdit>(edit: T, epoch: number): T {
+  const ops = edit.ops.map((op): Op => {
+    const { seen, again } = op;
+    const renamed = (cursor: Cursor) =>
+      cursor.epoch === epoch ? { ...cursor, epoch: UNKNOWN_EPOCH } : cursor;
+    return {
+      ...op,
+      seen: { cursor: START, mine: seen.mine, except: [{ slot: 0 }] },
+      ...(again && {
+        again: { key: again.key, rejected: again.rejected, former: again.former?.map(renamed) },
+      }),
+    };
+  });
+  return { ...edit, ops, made: START };
 }

@@ -3,10 +3,20 @@
 
 import type { Slot } from "../lens/index.js";
 import type { Snapshot } from "../wire/frames.js";
-import { cover, decodePage, spanOf, spansOver, unpackPage, type Page } from "../wire/pages.js";
+import { cover, decodePage, spanOf, spansOver, unpackPage } from "../wire/pages.js";
+import type { KeyedRecord, Page, Range } from "../wire/pages.js";
 import type { Chunk } from "./chunk.js";
-import { discardPages, forgetFormer, rewind } from "./copies.js";
-import { DAMAGED, numbered, pieces, SPACES, type Download } from "./layout.js";
+import { discardPages, rewind } from "./copies.js";
+import {
+  DAMAGED,
+  device,
+  FORMER,
+  noteErasure,
+  numbered,
+  pieces,
+  SPACES,
+  type Download,
+} from "./layout.js";
 import type { Transaction } from "./rows.js";
 
 const downloadOf = (tx: Transaction, space: string) => tx.get(SPACES, space)!.download!;
@@ -22,21 +32,26 @@ export function beginDownload(tx: Transaction, { space, keep, total }: Snapshot)
   updateDownload(tx, space, { resume: "", received: 0, total, spans: [], contested: "" });
 }
 
-/** Throws if the page is damaged, so that the device asks for it again, of any node. */
-export function stagePage(tx: Transaction, step: Snapshot): void {
+/** Returns the page once it is whole. It throws if the page is damaged, so that the device asks for it again, of any node. */
+export function stagePage(
+  tx: Transaction,
+  step: Snapshot,
+): (Range & { records: KeyedRecord[] }) | undefined {
   const { space } = step;
   const page = step.page.length === step.pageBytes ? decodePage(step.page) : joinPiece(tx, step);
-  if (!page) return;
+  if (!page) return undefined;
   const { spans, received, contested, logged } = downloadOf(tx, space);
   const { after, through, asOf } = page;
   const chunk = tx.records.cut(space);
-  for (const { table, id, body } of unpackPage(page)) tx.records.stage(space, table, id, body);
+  const records = unpackPage(page);
+  for (const { table, id, body } of records) tx.records.stage(space, table, id, body);
   const [covered, overlaps] = cover(spans, { after, through, asOf, chunk });
   updateDownload(tx, space, {
     spans: covered,
     received: received + page.count,
     contested: overlaps || logged ? chunk : contested,
   });
+  return { after, through, records };
 }
 
 /** Keeps a piece of a large page, and returns the page if that was the last. */
@@ -75,7 +90,7 @@ export function getStaged(tx: Transaction, space: string, table: Slot, id: strin
  * storage has damaged it, the feed now stops short, and the next connection downloads the space again.
  */
 export function install(tx: Transaction, { space, cursor, time }: Snapshot): boolean {
-  const { spans, contested, spoiled } = downloadOf(tx, space);
+  const { spans, contested, spoiled, erased } = downloadOf(tx, space);
   const mayBeCovered = ({ key, table, bounds: [first, last] }: Chunk) => {
     if (!first || !last) return true;
     return spansOver(spans, { table, id: first }, { table, id: last }).some(
@@ -91,8 +106,12 @@ export function install(tx: Transaction, { space, cursor, time }: Snapshot): boo
     return false;
   }
   tx.records.install(space);
+  if (erased) {
+    tx.records.rewrite(space, false);
+    noteErasure(tx);
+  }
   tx.delete(DAMAGED, space);
-  forgetFormer(tx, space);
-  tx.put(SPACES, space, { cursor, time });
+  tx.delete(FORMER, space);
+  tx.put(SPACES, space, { cursor, epoch: device(tx).epoch, time, downloaded: cursor });
   return true;
 }

@@ -1,16 +1,15 @@
 // What a device stores. Apart from the indexes, which are caches, none of it is in the shape of any
 // one version. That is why an upgrade or a downgrade has nothing to convert.
 
-import { ShapeshiftError } from "../errors.js";
-import type { Bundle, Code, Conflict, Entry, Op } from "../lens/index.js";
-import type { SetAsideReason } from "../types.js";
-import type { Key, Range } from "../wire/pages.js";
-import type { Bucket, Readable, Transaction } from "./rows.js";
+import { ShapeshiftError } from "../base/errors.js";
+import type { Address, Bundle, Code, Conflict, Cursor, Entry, Numbered } from "../lens/index.js";
+import type { Op, SlotValue } from "../lens/index.js";
+import { CHUNKS_PREFIX } from "../storage/storage.js";
+import type { Range } from "../wire/pages.js";
+import type { Bucket, Readable, Writable } from "./buckets.js";
 
-/** The number of this layout. An SDK refuses a store with a later one, rather than wiping it. */
-const FORMAT = 4;
-/** A store from this number on is read as it is, and gets the present one when the device's row is next written. */
-const OLDEST_FORMAT = 2;
+/** The number of this layout. An SDK refuses a store with another, rather than wiping it. */
+export const FORMAT = 5;
 
 export interface Device {
   format: number;
@@ -23,8 +22,6 @@ export interface Device {
   epoch: number;
   /** How many times the epoch has changed. */
   restores: number;
-  /** Set if it last changed because the device went over to another cluster. */
-  adopted?: boolean;
   /** How many edits have ever been queued. */
   edits: number;
   /** No queued edit with a higher key has a verdict, so a backlog need not be searched for one. */
@@ -35,83 +32,63 @@ export interface Device {
   takeovers: number;
 }
 
+/** An op, with notes that only its device needs. They are never sent. */
+export interface OwnOp extends Op {
+  /** In a create, the parent that was on show. The new record shows wherever that one does. */
+  under?: Address;
+  /** In a settlement, the side that the record shows until the verdict. An array has only the conflict's item. */
+  shows?: SlotValue[];
+  /** In the move of an item, that item as each form of its array had it. */
+  carries?: SlotValue[];
+  /** It only gives an entry a position, so it has nothing to erase, and the server skips it if the entry is gone. */
+  places?: boolean;
+  /** Its record has been erased. It is still sent, with no values, but is shown nowhere. */
+  erased?: boolean;
+}
+
 /** An edit as it was made. */
-export interface WrittenEdit {
+export interface WrittenEdit extends Numbered {
   space: string;
   user: string;
   /** The tab that made it, if that had signed out or its token had yet to name its user. Nobody who was signed in elsewhere may take it. */
   unnamed?: string;
   version: number;
   fingerprint: string;
-  seen: number;
-  ops: readonly Op[];
+  ops: readonly OwnOp[];
   /** By the device's clock, for people only. */
   time: number;
-  /** Names some of the writes that its author had seen (view/sight.ts). */
-  saw?: string[];
-  /** Names those of its records, and of their parents, that have left its space. Its ops do not show on others that take their ids. */
-  gone?: readonly string[];
-  /** The identities of those, by which each is known if it arrives anywhere. */
-  identities?: readonly number[];
-  /** It gives a child to a record that had moved into its space. If it is made again and that is missing, it is elsewhere. */
-  parentMovedIn?: boolean;
-  /** It is the retry of an earlier edit, so its place in the queue does not say when it was made. */
-  retried?: boolean;
-  /** It is the retry of one whose record was missing. The server goes by its ids, so it shows on a record that has been made since. */
-  loose?: boolean;
-  /** The records from before a restore hold it, so it is not shown on them again. */
-  inFormer?: boolean;
-  /** It is not sent until the edits before it have been decided, since what it adds depends on those (edit/brought.ts). */
-  waits?: boolean;
+  /** How far the device had read the space. */
+  made: Cursor;
 }
 
-/** An edit stays in the queue until it has its verdict and the server's cells hold it. */
+/** Where the server has applied an edit. */
+export interface Applied {
+  /** One for each op. A position is 0 if the server has forgotten it, and every copy that is up to date then has the op. */
+  at: Cursor[];
+  /** The space that decided it, if that is not its own. */
+  space?: string;
+  /** A change found no item, so nobody has seen it. */
+  strayed?: boolean;
+}
+
+/** Its version was not published, or a restore lost it and the operator has asked for such edits to be set aside. */
+export type SetAsideReason = "unpublished" | "restored";
+
+/** An edit stays in the queue until it has its verdict and the device's copies hold it. */
 export interface QueuedEdit extends WrittenEdit {
-  launch: number;
-  seq: number;
   /** The device's id, repeated here in case a damaged storage loses its own row. */
   author?: string;
-  /** Set once it is known to be applied: the space's log holds it at or before this position. */
-  through?: number;
-  /** The server's cells show whatever effect it had, but its verdict has not come. */
-  absorbed?: boolean;
-  /** It had none, since the log has refused it. */
+  applied?: Applied;
+  /** It has been rejected, and is sent only so that the server knows that, or says otherwise. It is neither shown nor listed. */
+  quiet?: boolean;
+  /** The log says that it was rejected, and only its verdict will say why. It is no longer shown. */
   refused?: boolean;
-  /** Edits that have seen this position were made once it was no longer shown. */
-  shownUntil?: number;
+  /** The device's count of restores, if there has been one since it was queued. */
+  restores?: number;
   /** Set while it is neither shown nor sent. */
   aside?: SetAsideReason;
-  /** Its records may have left its space, so it stays until a barrier that began after its verdict. */
-  away?: boolean;
-  /** Its space has said that one of its records, or the parent of one, has left or has been purged. */
-  left?: boolean;
   /** How far the device had read its space when it left that, if this was its last pending edit there. */
   read?: { cursor: number; time?: number };
-  /** Some log has had it as an edit that was forwarded there. */
-  passed?: boolean;
-  /** Names the moving records whose cells are known to hold its ops. */
-  ended?: string[];
-  /** The indexes of the ops whose records have been erased. They are still sent, but shown nowhere. */
-  erased?: number[];
-  /** The identities of the rejected creates that its ops name. */
-  unmade?: number[];
-  /** It was set aside and has been sent again, so the server may have skipped its number. */
-  resent?: boolean;
-  /** By space, the indexes of the ops that are shown on records which have arrived there. */
-  over?: Record<string, number[]>;
-}
-
-/** The records that one move brought to a space, for as long as the device withholds them (sync/arrivals.ts). */
-export interface Arrival {
-  space: string;
-  position: number;
-  keys: readonly Key[];
-  /** They have left the space instead. It hides nothing, but a slower feed may yet bring an older copy. */
-  left?: boolean;
-  /** Stands for what the records held as they arrived, or as they left. */
-  digest?: number;
-  /** The log has told of the step, and `ended` says which queued edits the records have taken in. */
-  exact?: boolean;
 }
 
 export interface Grounds {
@@ -119,47 +96,37 @@ export interface Grounds {
   reason: string;
 }
 
-/** What a form still needs of a rejected edit that it may have shown. It holds no values, since no erasure reaches it. */
-export interface Trace {
-  space: string;
-  seen: number;
-  /** Its own launch and number, and those of the edits that it followed. */
-  after: [launch: number, seq: number][];
-  /** The first slots that it wrote, each with a hash of its record's id, and every id that was in its way with the slot 0. */
-  wrote: [record: number, slot: number][];
-}
-
 export interface StoredRejection extends WrittenEdit, Grounds {
-  /** Names the edit if it is made again. It is unset if the server may have applied the edit after all. */
-  ticket?: number;
-  /** The launch and the number that it had in the queue. */
-  number?: [launch: number, seq: number];
-  /** The hashes of the ids that were in the way of its creates. */
-  taken?: number[];
+  /** Where a rule holds it. */
+  held?: Cursor;
   /** The token could not write to its space, and it is retried once one can. */
   awaitsAccess?: boolean;
 }
 
-export interface StoredConflict extends Conflict {
+/** An open conflict of one record, in which this device took part. */
+export interface StoredConflict extends Conflict, Required<Address> {
   space: string;
-  /** For a delete or a chained conflict, which of those that it stands for the app is done with. */
-  dismissed?: string[];
-  /** It is higher for a row that the device added later. */
-  arrival?: number;
-  /** For a chained conflict, the keys of the previous row of its sequence, and of the first. */
-  after?: string;
-  first?: string;
-  /** It had not merged when the device last ran out of room for those that may have. */
-  shown?: boolean;
-  /** A restore may have lost its winner, so it does not prove that an item has come along (edit/brought.ts). */
-  undone?: boolean;
 }
+
+/** The last place at which a record is known to have arrived. */
+export interface Arrival extends Required<Address>, Cursor {
+  space: string;
+}
+
+/** Stands for a history whose positions have since been used again. No cluster descends from it. */
+export const UNKNOWN_EPOCH = Number.MAX_SAFE_INTEGER;
 
 /** A space of which the device keeps a copy. */
 export interface SpaceCopy {
+  /** The records hold the log up to this position, in this epoch. */
   cursor: number;
+  epoch: number;
   /** Of the change at the cursor. By it a lone node can tell that it has since lost that change. */
   time?: number;
+  /** The position of the last download. The device has read every change since. */
+  downloaded: number;
+  /** The next connection downloads all of the space. The present records stay on show until then. */
+  refetch?: boolean;
   download?: Download;
 }
 
@@ -174,6 +141,10 @@ export interface Download {
   contested: string;
   /** It has taken part of the log, which can make records where no page has been. */
   logged?: boolean;
+  /** That has told of an erasure, whose values older copies of records may still hold. */
+  erased?: boolean;
+  /** The fields that it has told of as erased, which its records lose once it is whole. */
+  erasedFields?: number[];
   /** Something in it is damaged. */
   spoiled?: boolean;
 }
@@ -213,8 +184,6 @@ export interface StoredFile {
 export const DEVICE: Bucket<Device> = "device";
 /** By revision. */
 export const CATALOG: Bucket<Entry> = "catalog";
-/** By the revision of an amendment or a rollback, how far the device had read each space when that came. */
-export const AMENDED: Bucket<{ cursors: Record<string, number> }> = "amended";
 /** Of every app that has opened this store, so that any of them can read the others' edits. */
 export const BUNDLES: Bucket<Bundle> = "bundles";
 /** By the order in which the edits were made. */
@@ -222,20 +191,16 @@ export const QUEUE: Bucket<QueuedEdit> = "queue";
 /** By the key that the edit had in the queue. */
 export const REJECTED: Bucket<StoredRejection> = "rejected";
 /** The last rejections to be dismissed or retried, for a tab that has yet to hear of them. */
-export const DISMISSED: Bucket<Grounds & Partial<Trace>> = "dismissed";
+export const DISMISSED: Bucket<Grounds> = "dismissed";
+/** By space, record and the conflict's id. */
 export const CONFLICTS: Bucket<StoredConflict> = "conflicts";
-/** Anybody's deletes, until it is known that they hid no work of this device's, nor by it. */
-export const DELETIONS: Bucket<StoredConflict> = "deletions";
-/** The last conflicts that the app was done with, in order. A download may bring one again once its record has moved. */
-export const SETTLED: Bucket<{ name: string }> = "settled";
-/** The device's latest launches, by their numbers, with who used each. */
-export const LAUNCHES: Bucket<{ user: string; edits: number }> = "launches";
+/** The last conflicts that the app has hidden on this device, by address and id, each with its number among them. */
+export const HIDDEN_CONFLICTS: Bucket<{ number: number }> = "hidden conflicts";
+/** The device's latest writers, by their numbers, with who used each. */
+export const WRITERS: Bucket<{ user: string; edits: number }> = "writers";
 export const SPACES: Bucket<SpaceCopy> = "spaces";
-/** By space, and by position or first record. */
+/** By `nameOfAddress`, the records that have moved. */
 export const ARRIVALS: Bucket<Arrival> = "arrivals";
-
-/** The last records to have gone from any space, each as a hash of its place and its identity. It has `left` unless a restore took it. */
-export const VACATED: Bucket<{ hash: number; identity: number; left?: boolean }> = "vacated";
 
 /** The spaces that have a download staged, each with the key of its first chunk, and whether the earlier ones stay. */
 export const STAGED: Bucket<{ from: string; keep: boolean }> = "staged";
@@ -251,19 +216,10 @@ export const DAMAGED: Bucket<{ behind?: boolean }> = "damaged";
 export const WHOLE: Bucket<object> = "whole";
 /** The spaces whose records are from before a restore, each with the fingerprints that the versions then had. */
 export const FORMER: Bucket<Record<number, string>> = "former";
-/** By space, where its log had ended in each backup from which it was restored, as of its last download. */
-export const RESTORED: Bucket<{ points: number[] }> = "restored";
-/** By space, the position of its last download. The device has read every change since. */
-export const DOWNLOADED: Bucket<{ cursor: number }> = "downloaded";
-
-/** By space, how far the device had read the records that it keeps from before a restore, and in which epoch. */
-export const FORMER_CURSOR: Bucket<{ cursor: number; epoch?: number }> = "former cursor";
 /** By collection, the fields that the queries of the last launch used. */
 export const QUERIED: Bucket<{ paths: string[] }> = "queried";
 /** By space, the users to whom the server has sent it. */
 export const READERS: Bucket<{ users: string[] }> = "readers";
-/** By space, the users whose applied edits have not been checked since a restore. */
-export const UNCHECKED: Bucket<{ users: string[] }> = "unchecked";
 /** By user, the tab that last signed them out. The others see the row change, and do the same. */
 export const SIGN_OUTS: Bucket<{ tab: string; nonce: number }> = "sign-outs";
 /** By user, a hash of the newest token that any tab has been given, and when that was issued. */
@@ -274,20 +230,21 @@ export const UPLOADS: Bucket<Upload> = "uploads";
 export const SENT: Bucket<{ space: string; user: string }> = "sent";
 /** By a random id, which also names its parts. */
 export const FILES: Bucket<StoredFile> = "files";
-/** By space, the erasures that a transaction has heard of. It carries them out before it commits. */
-export const ERASING: Bucket<{ ops: Op[] }> = "erasing";
 export const COUNTERS: Bucket<{ last: number }> = "counters";
 
 /** The server's cells, in chunks by number. */
-export const chunks = (space: string): Bucket<Uint8Array> => `chunks ${space}`;
+export const chunks = (space: string): Bucket<Uint8Array> => CHUNKS_PREFIX + space;
 
 /** Undoes `chunks`, if that made this name. */
 export function spaceOfChunks(bucket: string): string | undefined {
-  return bucket.startsWith("chunks ") ? bucket.slice("chunks ".length) : undefined;
+  return bucket.startsWith(CHUNKS_PREFIX) ? bucket.slice(CHUNKS_PREFIX.length) : undefined;
 }
 
 /** The device's own last edits to a space, once they have left the queue. */
-export const applied = (space: string): Bucket<Uint8Array> => `applied ${space}`;
+export const history = (space: string): Bucket<Uint8Array> => `history ${space}`;
+
+/** Undoes `history`, if that made this name. */
+export const spaceOfHistory = (bucket: string) => /^history (.*)/.exec(bucket)?.[1];
 
 /** The front of a page that is too large for one frame, by offset. */
 export const pieces = (space: string): Bucket<Uint8Array> => `pieces ${space}`;
@@ -304,27 +261,46 @@ export function device(rows: Readable): Device {
   return rows.get(DEVICE, "")!;
 }
 
-export function updateDevice(tx: Transaction, change: Partial<Device>): void {
-  tx.put(DEVICE, "", { ...device(tx), ...change, format: FORMAT });
+export function updateDevice(tx: Writable, change: Partial<Device>): void {
+  tx.put(DEVICE, "", { ...device(tx), ...change });
 }
 
 /** This write has the storage overwrite old copies of its rows, and the cache of files tidy itself. */
-export function noteErasure(tx: Transaction): void {
+export function noteErasure(tx: Writable): void {
   tx.put(COUNTERS, "erasures", { last: (tx.get(COUNTERS, "erasures")?.last ?? 0) + 1 });
 }
 
+/** Returns the position after which a space's feed is to go on. */
 export function cursorOf(rows: Readable, space: string): number {
-  return rows.get(SPACES, space)?.cursor ?? 0;
+  const copy = rows.get(SPACES, space);
+  return !copy || copy.refetch ? 0 : copy.cursor;
 }
 
-/** Makes a new store into a device, and checks that an old one can be read. */
-export function initialize(tx: Transaction, author: string): void {
-  const found = tx.get(DEVICE, "");
-  if (found && !(found.format >= OLDEST_FORMAT && found.format <= FORMAT)) {
-    const problem = `the storage has format ${found.format}, and this SDK reads ${FORMAT}`;
-    throw new ShapeshiftError("upgrade_required", problem);
-  }
-  if (found?.format !== FORMAT) tx.put(WHOLE, "", {});
+/** Returns how much of a space's log the device's records hold. It may be in an epoch that a restore has ended. */
+export function heldUpTo(rows: Readable, space: string): Cursor {
+  const { epoch = 0, cursor = 0 } = rows.get(SPACES, space) ?? {};
+  return { epoch, position: cursor };
+}
+
+/** A space's name has no blank, so this can be taken apart again. */
+export const nameOfAddress = ({ home, table, id }: Required<Address>) => `${home} ${table} ${id}`;
+
+/** Throws unless the store is new, or has this SDK's format. It must come before any write. */
+export function checkFormat(rows: Readable): void {
+  // A damaged store may have lost the device's row. The edits of release 0.1 have a launch.
+  const isOld = () =>
+    [...rows.all(QUEUE), ...rows.all(REJECTED)].some(([, edit]) => "launch" in edit);
+  const format = rows.get(DEVICE, "")?.format ?? (isOld() ? FORMAT - 1 : FORMAT);
+  if (format === FORMAT) return;
+  const by = format < FORMAT ? "release 0.1" : "a later SDK";
+  const problem = `the storage was written by ${by}, in format ${format}, and this SDK reads format ${FORMAT}`;
+  throw new ShapeshiftError("upgrade_required", `${problem}. It has been left as it was`);
+}
+
+/** Makes a new store into a device. */
+export function initialize(tx: Writable, author: string): void {
+  if (tx.get(DEVICE, "")) return;
+  tx.put(WHOLE, "", {});
   const counts = { cluster: 0, epoch: 0, restores: 0, edits: 0, forgotten: 0, takeovers: 0 };
-  tx.put(DEVICE, "", { author, user: "", lastDecided: "", ...counts, ...found, format: FORMAT });
+  tx.put(DEVICE, "", { author, user: "", lastDecided: "", ...counts, format: FORMAT });
 }

@@ -4,29 +4,26 @@
 // the rejected edits, or once it is applied and nothing that the device shows depends on the queued
 // copy. The second happens in the transaction that moves the cursor, so a view never flickers back.
 
-import { extended } from "../data.js";
-import { MAX_FOLLOWS, ticketOf, type Follows, type Op } from "../lens/index.js";
-import { decodeRecord } from "../wire/bodies.js";
-import type { Rejection } from "../wire/frames.js";
-import { hashText } from "./chunk.js";
-import { noteErasure } from "./layout.js";
-import { device, DISMISSED, numbered, QUEUE, REJECTED, SPACES, updateDevice } from "./layout.js";
-import { LAUNCHES, UPLOADS } from "./layout.js";
-import type { Grounds, QueuedEdit, StoredRejection, Trace, Upload, WrittenEdit } from "./layout.js";
-import type { Readable, Transaction } from "./rows.js";
+import { extended } from "../base/data.js";
+import { DELETED, type Cursor, type Op } from "../lens/index.js";
+import { decodeHead, decodeRecord } from "../wire/record.js";
+import type { Readable } from "./buckets.js";
+import type { DecidedEdit } from "./history.js";
+import { device, DISMISSED, noteErasure, numbered, QUEUE, REJECTED, SPACES } from "./layout.js";
+import { updateDevice, UPLOADS, WRITERS, type Applied, type Grounds } from "./layout.js";
+import type { QueuedEdit, StoredRejection, Upload, WrittenEdit } from "./layout.js";
+import { hasReached, placeOf } from "./places.js";
+import type { Transaction } from "./rows.js";
 
 /** How many dismissed rejections are remembered. */
 export const MAX_DISMISSED = 1000;
-
-/** How the reason begins when a token may not write to a space. The code `forbidden` has other causes too. */
-const NO_ACCESS = "the token does not allow writing to ";
 
 /** Returns the edit's key. */
 export function enqueue(tx: Transaction, edit: QueuedEdit): string {
   const [edits, { author }] = [device(tx).edits + 1, device(tx)];
   updateDevice(tx, { edits });
   tx.put(QUEUE, numbered(edits), extended(edit, { author }));
-  if (!tx.get(LAUNCHES, String(edit.launch))) noteLaunch(tx, edit, edits);
+  noteWriter(tx, edit);
   const { space, user } = edit;
   for (const [hash, ref] of filesIn(edit.ops)) {
     const key = `${space} ${hash} ${user}`;
@@ -48,20 +45,21 @@ function isNamed({ before }: Transaction, { space, ops }: WrittenEdit, hash: str
 }
 
 /** Returns the files that ops name, by hash. It looks in values of any type, since a lens may make a file of one. */
-export function filesIn(ops: WrittenEdit["ops"]): Map<string, string> {
-  const values = JSON.stringify(ops.map((op) => op.sets.map((set) => set.value)));
+export function filesIn(ops: readonly Op[]): Map<string, string> {
+  const values = JSON.stringify(ops.map((op) => op.writes.map((write) => write.value)));
   const found = values.match(/sha256:[0-9a-f]{64}:(0|[1-9]\d{0,14}):[\w/.+-]{0,255}/g) ?? [];
   return new Map(found.map((ref) => [ref.split(":")[1], ref]));
 }
 
-/** How many launches are remembered, to tell the device's own writes from those of a copy of it. */
-const MAX_LAUNCHES = 1000;
+/** How many writers are remembered, to tell the device's own writes from those of a copy of it. */
+const MAX_WRITERS = 1000;
 
-function noteLaunch(tx: Transaction, { launch, user }: QueuedEdit, edits: number): void {
-  tx.put(LAUNCHES, String(launch), { user, edits });
-  if (tx.before.all(LAUNCHES).size < MAX_LAUNCHES) return;
-  const [[oldest]] = [...tx.all(LAUNCHES)].sort(([, a], [, b]) => a.edits - b.edits);
-  tx.delete(LAUNCHES, oldest);
+export function noteWriter(tx: Transaction, { writer, user }: WrittenEdit): void {
+  if (tx.get(WRITERS, String(writer))) return;
+  tx.put(WRITERS, String(writer), { user, edits: device(tx).edits });
+  if (tx.before.all(WRITERS).size < MAX_WRITERS) return;
+  const [[oldest]] = [...tx.all(WRITERS)].sort(([, a], [, b]) => a.edits - b.edits);
+  tx.delete(WRITERS, oldest);
 }
 
 /** An edit made before anybody had signed in is that of whoever does first, unless it waits for another tab's token. */
@@ -71,7 +69,7 @@ export function isOwn(edit: Pick<WrittenEdit, "user" | "unnamed">, user: string,
 
 /** Reports whether an edit is waiting for its verdict. */
 export function isPending(edit: QueuedEdit): boolean {
-  return edit.through === undefined && !edit.aside;
+  return !edit.applied && !edit.aside;
 }
 
 /** Yields, in order, a user's edits that are waiting for their verdicts. */
@@ -83,97 +81,74 @@ export function* undecided(rows: Readable, user: string): Iterable<[string, Queu
 
 /** Returns an edit without what the queue or a verdict has added to it. */
 export function asWritten(edit: WrittenEdit): WrittenEdit {
-  const { space, user, version, fingerprint, seen, ops, time, inFormer, parentMovedIn } = edit;
-  const notes = { ...(inFormer && { inFormer }), ...(parentMovedIn && { parentMovedIn }) };
-  return { space, user, version, fingerprint, seen, ops, time, ...notes };
+  const { space, user, version, fingerprint, writer, seq, ops, time, made } = edit;
+  return { space, user, version, fingerprint, writer, seq, ops, time, made };
 }
 
-/** Records that the space's log holds an edit, at or before `through`. */
-export function acknowledge(tx: Transaction, key: string, through: number): void {
-  tx.put(QUEUE, key, extended(tx.get(QUEUE, key)!, { through }));
+/** Records where the server has applied an edit. One that had been rejected no longer is. */
+export function acknowledge(tx: Transaction, key: string, applied: Applied): void {
+  const edit = tx.get(QUEUE, key)!;
+  tx.put(QUEUE, key, extended(edit, edit.quiet ? { applied, quiet: false } : { applied }));
+  if (edit.quiet) tx.delete(REJECTED, key);
   if (key > device(tx).lastDecided) updateDevice(tx, { lastDecided: key });
 }
 
+/** How the reason begins when a token may not write to a space. The code `forbidden` has other causes too. */
+const NO_ACCESS = "the token does not allow writing to ";
+
+/** Takes a rejected edit out of the queue, and returns it for the history. `at` is where it was decided. */
 export function reject(
   tx: Transaction,
   key: string,
-  { code, reason, taken }: Grounds & Pick<Rejection, "taken">,
-): void {
+  { code, reason }: Grounds,
+  at: Cursor,
+): DecidedEdit | undefined {
   const queued = tx.get(QUEUE, key)!;
+  if (code === "restored" && !queued.quiet)
+    return void tx.put(QUEUE, key, { ...queued, aside: "restored" });
   const edit = asWritten(queued);
-  const ticket = code === "writer_forgotten" ? undefined : ticketOf(queued);
   // The device may not know which of the ops are on erased records. The server keeps the others.
   if (code === "record_erased") {
-    edit.ops = edit.ops.map((op) => ({ ...op, sets: [] }));
+    edit.ops = edit.ops.map(withoutValues);
     noteErasure(tx);
   }
-  const hashes = taken && { taken: taken.map(({ id }) => hashText(id)) };
-  tx.put(REJECTED, key, {
-    ...edit,
-    ...hashes,
-    ...(code === "forbidden" && reason.startsWith(NO_ACCESS) && { awaitsAccess: true }),
-    code,
-    reason,
-    ticket,
-    number: [queued.launch, queued.seq],
-  });
+  const held = code === "rule_undecided" && at.position ? at : undefined;
+  const awaitsAccess = code === "forbidden" && reason.startsWith(NO_ACCESS);
+  const earlier = tx.get(REJECTED, key);
+  // The first grounds are the best, unless a rule was only holding the edit.
+  if (!queued.quiet || (earlier?.code === "rule_undecided" && code !== earlier.code))
+    tx.put(REJECTED, key, {
+      ...edit,
+      code,
+      reason,
+      ...(held && { held }),
+      ...(awaitsAccess && { awaitsAccess }),
+    });
   tx.delete(QUEUE, key);
+  return { ...edit, code, held };
 }
 
-/**
- * Divides an edit that was partly applied. The ops that were rejected go to the rejected edits, so a retry repeats
- * no others. The rest stay in the queue as an applied edit, under the same key.
- */
-export function rejectParts(tx: Transaction, key: string, verdict: Rejection, through: number) {
-  const queued = tx.get(QUEUE, key)!;
-  const codes = new Map(verdict.parts!.map((part) => [nameOf(part), part.code]));
-  const codeOf = (op: Op) => codes.get(nameOf(op));
-  const ops = queued.ops
-    .filter(codeOf)
-    .map((op) => (codeOf(op) === "record_erased" ? { ...op, sets: [] } : op));
-  if ([...codes.values()].includes("record_erased")) noteErasure(tx);
-  const { code, reason } = verdict;
-  const rejected = { ...asWritten(queued), ops, code, reason, ticket: ticketOf(queued) };
-  tx.put(REJECTED, key, { ...rejected, number: [queued.launch, queued.seq] });
-  tx.put(QUEUE, key, without(queued, ops));
-  acknowledge(tx, key, through);
+/** Returns an op that still says what kind it is, and which record it is on. */
+export function withoutValues({
+  table,
+  id,
+  home,
+  create,
+  writes,
+  seen,
+  needs,
+  parents,
+  again,
+}: Op): Op {
+  const deletion = writes.filter(({ slot }) => slot === DELETED);
+  return { table, id, home, create, writes: deletion, seen, needs, parents, again };
 }
 
-const nameOf = ({ table, id }: { table: number; id: string }) => `${table} ${id}`;
-
-/** Returns an edit without its ops on the records of some others. */
-export function without(edit: QueuedEdit, others: readonly Op[]): QueuedEdit {
-  const names = new Set(others.map(nameOf));
-  const indexes = edit.ops.flatMap((op, i) => (names.has(nameOf(op)) ? [] : i));
-  const renumber = (old: readonly number[]) =>
-    indexes.flatMap((i, j) => (old.includes(i) ? j : []));
-  const over = Object.entries(edit.over ?? {})
-    .map(([space, shown]) => [space, renumber(shown)] as const)
-    .filter(([, shown]) => shown.length > 0);
-  return {
-    ...edit,
-    ops: indexes.map((i) => edit.ops[i]),
-    ...(edit.over && { over: Object.fromEntries(over) }),
-    ...(edit.erased && { erased: renumber(edit.erased) }),
-  };
-}
-
-const MAX_TRACED_WRITES = 256;
-
-export type Traced = Omit<StoredRejection, keyof Grounds>;
-
-export function traceOf({ space, seen, number, ops, taken = [] }: Traced): Trace {
-  const wrote = ops.flatMap(({ id, sets }): Trace["wrote"] =>
-    sets.map(({ slot }) => [hashText(id), slot]),
-  );
-  wrote.splice(MAX_TRACED_WRITES);
-  for (const record of taken) wrote.push([record, 0]);
-  const followed = ops.flatMap(({ follows = [] }) => follows.filter(([launch]) => launch));
-  const after = followed
-    .slice(-MAX_FOLLOWS)
-    .map(([launch, seq]): Trace["after"][0] => [launch, seq]);
-  if (number) after.push(number);
-  return { space, seen, after, wrote };
+/** Queues the edits that a rule holds once more, since the server's answer says whether it has released them. */
+export function askAboutHeld(tx: Transaction, user: string): void {
+  for (const [key, edit] of tx.all(REJECTED))
+    if (edit.code === "rule_undecided" && isOwn(edit, user) && !tx.get(QUEUE, key))
+      tx.put(QUEUE, key, { ...asWritten(edit), quiet: true });
 }
 
 /** Takes an edit from among the rejected, if it is there, and leaves only its verdict. */
@@ -185,35 +160,16 @@ export function dismiss(tx: Transaction, key: string): StoredRejection | undefin
     tx.delete(DISMISSED, oldest);
     updateDevice(tx, { forgotten: device(tx).forgotten + 1 });
   }
-  tx.put(DISMISSED, key, { code: rejected.code, reason: rejected.reason, ...traceOf(rejected) });
+  tx.put(DISMISSED, key, { code: rejected.code, reason: rejected.reason });
   tx.delete(REJECTED, key);
   return rejected;
 }
 
-/** Takes a pending edit out of the line. It keeps its number, so it cannot be applied twice. */
+/** Takes a pending edit out of the line. */
 export function setEditAside(tx: Transaction, key: string): void {
   const edit = tx.get(QUEUE, key);
   if (edit && isPending(edit)) tx.put(QUEUE, key, { ...edit, aside: "unpublished" });
 }
-
-/**
- * Gives an edit another launch, once the server has said that it skipped the edit's number while it was set
- * aside. Every copy of the device gives it the same one, so it still cannot be applied twice. Its number may have been
- * skipped in that launch too, so it stays `resent`. And it now has to name the edits that came before it.
- */
-export function renumber(tx: Transaction, key: string): void {
-  const { absorbed: _, ended: __, shownUntil: ___, refused: ____, ...edit } = tx.get(QUEUE, key)!;
-  const earlier: Follows = edit.seq > 1 ? [[edit.launch, edit.seq - 1, false]] : [];
-  const ops = edit.ops.map((op) => ({
-    ...op,
-    follows: [...earlier, ...(op.follows ?? [])].slice(-MAX_FOLLOWS),
-  }));
-  const renumbered = { ...edit, ops, launch: nextLaunch(edit.launch) };
-  tx.put(QUEUE, key, renumbered);
-  noteLaunch(tx, renumbered, device(tx).edits);
-}
-
-export const nextLaunch = (launch: number) => (launch % (Number.MAX_SAFE_INTEGER - 1)) + 1;
 
 /** Takes an edit that is set aside out of the queue, if it is still there. */
 export function dropSetAside(tx: Transaction, key: string): void {
@@ -222,13 +178,27 @@ export function dropSetAside(tx: Transaction, key: string): void {
   updateDevice(tx, { forgotten: device(tx).forgotten + 1 });
 }
 
-/** Drops the applied edits that the server's cells hold, or whose space the device does not keep. */
-export function dropApplied(tx: Transaction): void {
-  const { lastDecided } = device(tx);
-  for (const [key, { space, through, absorbed, away }] of tx.all(QUEUE)) {
-    if (key > lastDecided) return;
-    if (through === undefined || away) continue;
-    const copy = tx.get(SPACES, space);
-    if (absorbed || !copy || copy.cursor >= through) tx.delete(QUEUE, key);
+/** Reports whether the device's copies hold an applied edit, as far as it keeps any that will. */
+export function isHeld(tx: Transaction, { space, ops }: WrittenEdit, applied: Applied): boolean {
+  const decider = applied.space ?? space;
+  return ops.every(({ table, id, home = space }, i) => {
+    const place = placeOf(tx, { table, id, home });
+    // Until a copy has gone from the space that the record has left, it needs the edit on top.
+    const record =
+      place !== decider ? decodeHead(tx.records.peek(place, { table, id })) : undefined;
+    if (record?.born) return hasReached(tx, place, applied.at[i], record.frozen);
+    return !tx.get(SPACES, decider) || hasReached(tx, decider, applied.at[i]);
+  });
+}
+
+/** Takes out the applied edits that need no longer be shown, and returns them for the history. */
+export function dropApplied(tx: Transaction): [string, DecidedEdit][] {
+  const [{ lastDecided }, dropped] = [device(tx), [] as [string, DecidedEdit][]];
+  for (const [key, edit] of tx.all(QUEUE)) {
+    if (key > lastDecided) break;
+    if (!edit.applied || !isHeld(tx, edit, edit.applied)) continue;
+    tx.delete(QUEUE, key);
+    dropped.push([key, extended(asWritten(edit), { applied: edit.applied })]);
   }
+  return dropped;
 }

@@ -1,10 +1,18 @@
 // Who may see the device's copy of each space. Users of one tablet share its copies, so that a crew
 // downloads its records once, but each sees only the spaces that the server has sent to them.
 
-import { forget, rewind } from "./copies.js";
-import { CONFLICTS, DELETIONS, QUEUE, READERS, REJECTED, SPACES, UNCHECKED } from "./layout.js";
-import { FILES, updateDevice, UPLOADS, type WrittenEdit } from "./layout.js";
-import type { Readable, Transaction } from "./rows.js";
+import type { Readable } from "./buckets.js";
+import { forget } from "./copies.js";
+import {
+  FILES,
+  QUEUE,
+  READERS,
+  REJECTED,
+  updateDevice,
+  UPLOADS,
+  type WrittenEdit,
+} from "./layout.js";
+import type { Transaction } from "./rows.js";
 
 /** A copy that was downloaded with no user, from a server that checks no tokens, is open to all. */
 export function mayRead(rows: Readable, space: string, user: string): boolean {
@@ -24,9 +32,6 @@ export function removeReader(tx: Transaction, space: string, user: string): void
   const users = tx.get(READERS, space)!.users.filter((each) => each !== user && each !== "");
   if (users.length > 0) return tx.put(READERS, space, { users });
   forget(tx, space);
-  for (const bucket of [CONFLICTS, DELETIONS]) {
-    for (const [key, row] of tx.all(bucket)) if (row.space === space) tx.delete(bucket, key);
-  }
 }
 
 /**
@@ -35,11 +40,6 @@ export function removeReader(tx: Transaction, space: string, user: string): void
  */
 export function signIn(tx: Transaction, user: string, again = false): void {
   updateDevice(tx, { user });
-  // If a restore was found while they were away, only a download tells which of their edits it lost.
-  for (const [space, { users }] of tx.all(UNCHECKED)) {
-    const { cursor, time } = tx.get(SPACES, space) ?? {};
-    if (users.includes(user) && (cursor || time)) rewind(tx, space);
-  }
   if (user === "") return;
   if (again && [...tx.all(QUEUE)].some(([, edit]) => edit.unnamed && edit.user === "")) return;
   for (const bucket of [QUEUE, REJECTED, UPLOADS, FILES] as string[]) {

@@ -3,14 +3,12 @@
 // A download is staged: its chunks are written among the others as it arrives, but reads ignore every
 // chunk from its first on. To install it is to delete that mark, so nothing is written twice.
 
-import { entry } from "../data.js";
-import { ShapeshiftError } from "../errors.js";
-import type { Slot } from "../lens/index.js";
-import { decodeArrived } from "../wire/bodies.js";
-import type { Key } from "../wire/pages.js";
+import { entry } from "../base/data.js";
+import { ShapeshiftError } from "../base/errors.js";
+import type { Key, Slot } from "../lens/index.js";
+import type { Readable, Writable } from "./buckets.js";
 import { CHUNK_BYTES, cut, encodeChunk, type Chunk, type NamedBytes } from "./chunk.js";
 import { chunks, COUNTERS, indexes, numbered, pieces, STAGED } from "./layout.js";
-import type { Transaction } from "./rows.js";
 import { Copy, type Table } from "./table.js";
 
 /** This many chunks that are less than a quarter full are merged. */
@@ -22,6 +20,17 @@ const ABSENT = new Uint8Array();
 
 /** Bodies by table and id. */
 type Batch = Map<Slot, Map<string, Uint8Array>>;
+
+/** What writing records needs of a transaction. */
+interface Transaction extends Writable {
+  /** The committed rows. */
+  readonly before: Readable & {
+    readonly damaged: ReadonlySet<string>;
+    copy(space: string): Copy;
+    staged(space: string): { copy: Copy; spoiled: boolean };
+    reportDamage(space: string): void;
+  };
+}
 
 export class RecordWrites {
   /** By space. Neither is in a chunk yet. */
@@ -43,45 +52,11 @@ export class RecordWrites {
     throw new ShapeshiftError("storage", `the stored records of ${space} are damaged`);
   }
 
-  /** Returns where a record moved into its space, 0 if it was created there, and nothing if it is missing. */
-  arrived(space: string, key: Key): number | undefined {
-    const body = this.peek(space, key);
-    return body && decodeArrived(body);
-  }
-
   /** Unlike `get`, it takes a damaged record to be missing. */
   peek(space: string, { table, id }: Key): Uint8Array | undefined {
     const body =
       this.changed.get(space)?.get(table)?.get(id) ?? this.copy(space).table(table).get(id);
     return body?.length ? body : undefined;
-  }
-
-  /** Lists the records that have moved into a space, each with where. Those of a staged download are among them. */
-  *arrivals(space: string): Iterable<[Key, number]> {
-    const copy = this.copy(space);
-    for (const chunk of copy.chunks) {
-      for (let row = 0; row < chunk.count; row++) {
-        const id = chunk.id(row);
-        const position = id && decodeArrived(chunk.body(row));
-        if (position && copy.table(chunk.table) && !chunk.replaced[row])
-          yield [{ table: chunk.table, id }, position];
-      }
-    }
-  }
-
-  /** Lists the records of which a download that has just been installed has another copy or none, as they were. */
-  *replaced(space: string): Iterable<[Key, Uint8Array]> {
-    const [before, after] = [this.tx.before.copy(space), this.copy(space)];
-    const kept = new Map(after.chunks.map((chunk) => [chunk.key, chunk]));
-    for (const chunk of before.chunks) {
-      const [{ table }, same] = [chunk, kept.get(chunk.key)];
-      const current = before.table(table).chunks.get(chunk);
-      if (!current || (same && after.table(table).chunks.get(same) === current)) continue;
-      for (let row = 0; row < chunk.count; row++) {
-        const id = !chunk.replaced[row] && (!same || same.replaced[row]) && chunk.id(row);
-        if (id) yield [{ table, id }, chunk.body(row)];
-      }
-    }
   }
 
   /** Without a body, it removes the record. The space must have no download staged. */
@@ -175,7 +150,7 @@ export class RecordWrites {
 
   /**
    * Writes again the chunks that hold a replaced copy of any record or, given a change to make to every record, all.
-   * While a download is staged it does nothing, since the last step of that repeats what has been erased.
+   * While a download is staged it does nothing, and the last step of that calls it again.
    */
   rewrite(space: string, change: false | ((body: Uint8Array) => Uint8Array)): void {
     if (this.tx.get(STAGED, space)) return;

@@ -3,22 +3,13 @@
 // Only the user's edits cannot be had again. So each one that can still be read is kept, and all that
 // came from the server is fetched again, while whatever is left of it stays on show.
 
-import { isPlain } from "../data.js";
-import { isFull } from "../errors.js";
+import { isPlain } from "../base/data.js";
+import { isFull } from "../base/errors.js";
 import { isUnreadable, type Row } from "../storage/storage.js";
-import { shedApplied } from "./applied.js";
-import { discardPages, editKeys, markDamaged, unsee } from "./copies.js";
-import {
-  CATALOG,
-  COUNTERS,
-  DEVICE,
-  device,
-  DISMISSED,
-  indexes,
-  initialize,
-  numbered,
-} from "./layout.js";
-import { QUEUE, REJECTED, SPACES, spaceOfChunks, updateDevice } from "./layout.js";
+import { discardPages, keep, markDamaged } from "./copies.js";
+import { dropHistory } from "./history.js";
+import { CATALOG, COUNTERS, DEVICE, device, DISMISSED, indexes, initialize } from "./layout.js";
+import { numbered, QUEUE, REJECTED, SPACES, spaceOfChunks, updateDevice } from "./layout.js";
 import type { Transaction } from "./rows.js";
 import type { Store } from "./store.js";
 
@@ -41,7 +32,7 @@ export function repair(tx: Transaction, newAuthor: string): boolean {
   for (const [bucket, key] of rows) {
     const space = spaceOfChunks(bucket);
     if (space) lastChunk = Math.max(lastChunk, Number(key));
-    if (space && !tx.get(SPACES, space)) tx.put(SPACES, space, { cursor: 0 });
+    if (space) keep(tx, space);
     if ([QUEUE, REJECTED, DISMISSED].includes(bucket)) edits = Math.max(edits, Number(key));
     if (bucket === REJECTED && tx.get(REJECTED, key)) tx.delete(QUEUE, key);
     if (bucket === CATALOG && key !== numbered(1) && !tx.get(CATALOG, numbered(Number(key) - 1))) {
@@ -69,19 +60,6 @@ export async function makeRoom(store: Store, keepDownloads = false): Promise<voi
   await store.transact(dropCaches).catch(() => {});
 }
 
-/** Does a few at a time what a restore does to every edit, since they may not all fit a second time. It stops if one alone does not. */
-export async function prepareForRestore(store: Store): Promise<void> {
-  const keys = editKeys(store.rows).filter((key) => !store.rows.get(QUEUE, key)?.absorbed);
-  for (let count = 64; count > 0 && keys.length > 0;) {
-    await store
-      .transact((tx) => keys.slice(0, count).forEach((key) => unsee(tx, key)))
-      .then(
-        () => keys.splice(0, count),
-        () => (count >>= 1),
-      );
-  }
-}
-
 /** Makes a write. If the storage is full, it makes room and tries once more. */
 export async function withRoom<T>(store: Store, write: () => Promise<T>): Promise<T> {
   try {
@@ -99,7 +77,7 @@ export async function withAllRoom<T>(store: Store, write: () => Promise<T>): Pro
     return await withRoom(store, write);
   } catch (error) {
     if (!isFull(error)) throw error;
-    await store.shed(shedApplied);
+    await store.shed(dropHistory);
     return write();
   }
 }

@@ -3,7 +3,7 @@
 // It is held as a part among the files, and not as a row. A browser that is over its quota commits only
 // transactions that write nothing, and to delete a row is also to write the revision.
 
-import { randomBytes } from "../platform.js";
+import { randomBytes } from "../base/platform.js";
 import type { FileParts, Tabs } from "../storage/storage.js";
 
 const [PART, MARK] = ["reserve", "reserve is held"];

@@ -1,24 +1,13 @@
 // The storage's rows in memory, and transactions over them.
 
-import { entry, equal } from "../data.js";
-import { Deferred } from "../pace.js";
-import { randomName } from "../random.js";
+import { entry, equal } from "../base/data.js";
+import { Deferred } from "../base/pace.js";
+import { randomName } from "../base/random.js";
 import type { Row, RowValue, RowWrite } from "../storage/storage.js";
-import { DAMAGED, spaceOfChunks, STAGED } from "./layout.js";
+import type { Bucket, Readable, Writable } from "./buckets.js";
+import { DAMAGED, QUEUE, spaceOfChunks, STAGED } from "./layout.js";
 import { RecordWrites } from "./records.js";
 import { Copy } from "./table.js";
-
-/** The name of a bucket whose rows are of type T. */
-export type Bucket<T extends RowValue> = string & { readonly row?: T };
-
-/** Rows that can be read: those committed, or those that a transaction sees. */
-export interface Readable {
-  /** Names the tab whose mirror this is. */
-  readonly tab: string;
-  get<T extends RowValue>(bucket: Bucket<T>, key: string): T | undefined;
-  /** In the order in which they were first written, or loaded. */
-  all<T extends RowValue>(bucket: Bucket<T>): Iterable<[string, T]>;
-}
 
 const EMPTY: ReadonlyMap<string, never> = new Map<string, never>();
 
@@ -38,6 +27,8 @@ export class Rows implements Readable {
   private readonly copies = new Map<string, Copy>();
   private readonly downloads = new Map<string, { copy: Copy; spoiled: boolean }>();
   private readonly buckets = new Map<string, Map<string, RowValue>>();
+  /** The highest key that the queue has had. */
+  private lastQueued = "";
 
   get<T extends RowValue>(bucket: Bucket<T>, key: string): T | undefined {
     return this.all(bucket).get(key);
@@ -45,6 +36,10 @@ export class Rows implements Readable {
 
   all<T extends RowValue>(bucket: Bucket<T>): ReadonlyMap<string, T> {
     return (this.buckets.get(bucket) as Map<string, T> | undefined) ?? EMPTY;
+  }
+
+  bucketNames(): Iterable<string> {
+    return this.buckets.keys();
   }
 
   /** Returns the server's records of a space. */
@@ -71,7 +66,12 @@ export class Rows implements Readable {
 
   apply(writes: readonly RowWrite[]): void {
     this.deferred.finish();
+    let isQueueInOrder = true;
     for (const [bucket, key, value] of writes) {
+      if (value && bucket === QUEUE && !this.get(QUEUE, key)) {
+        if (key < this.lastQueued) isQueueInOrder = false;
+        else this.lastQueued = key;
+      }
       if (value) entry(this.buckets, bucket, () => new Map()).set(key, value);
       else this.buckets.get(bucket)?.delete(key);
       const space = changedCopy(bucket, key);
@@ -80,6 +80,9 @@ export class Rows implements Readable {
       if (bucket === STAGED) this.downloads.delete(key);
       if (bucket === DAMAGED && !value) this.damaged.delete(key);
     }
+    // An edit that is sent again comes back under its old key.
+    if (!isQueueInOrder)
+      this.buckets.set(QUEUE, new Map([...this.all(QUEUE)].sort(([a], [b]) => (a < b ? -1 : 1))));
   }
 
   /** Returns the writes that would turn these rows into the given ones. */
@@ -104,7 +107,7 @@ export class Rows implements Readable {
 }
 
 /** Collects writes, and reads as if they had been made. */
-export class Transaction implements Readable {
+export class Transaction implements Writable {
   readonly records = new RecordWrites(this);
 
   private readonly written = new Map<string, Map<string, RowValue | undefined>>();
@@ -139,12 +142,9 @@ export class Transaction implements Readable {
     this.put(bucket, key, undefined);
   }
 
-  /** Returns the rows that it has deleted, as they were. */
-  *deleted<T extends RowValue>(bucket: Bucket<T>): Iterable<[string, T]> {
-    for (const [key, value] of this.written.get(bucket) ?? EMPTY) {
-      const before = this.before.get(bucket, key);
-      if (before && !value) yield [key, before];
-    }
+  /** Some of them may be empty. */
+  bucketNames(): string[] {
+    return [...new Set([...this.before.bucketNames(), ...this.written.keys()])];
   }
 
   clear(bucket: string): void {

@@ -9,8 +9,8 @@
 // function runs again. Locks and messages between tabs make that rare and cheap; nothing that is
 // written depends on them.
 
-import { isFull, messageOf, ShapeshiftError } from "../errors.js";
-import { Pace } from "../pace.js";
+import { isFull, messageOf, ShapeshiftError } from "../base/errors.js";
+import { Pace } from "../base/pace.js";
 import { ALONE, isUnreadable } from "../storage/storage.js";
 import type { OpenStorage, RowWrite, Storage, Tabs } from "../storage/storage.js";
 import {

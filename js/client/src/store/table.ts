@@ -4,12 +4,13 @@
 // hash index in memory finds the last copy, and chunks that are mostly replaced are compacted away.
 // The index is built from the hashes in the chunks' headers, so opening a table reads no record.
 
-import { entry } from "../data.js";
+import { entry } from "../base/data.js";
+import { hashText } from "../base/hash.js";
 import type { Slot } from "../lens/index.js";
-import { Chunk, CHUNK_RECORDS, hashText, type NamedBytes } from "./chunk.js";
+import type { Readable } from "./buckets.js";
+import { Chunk, CHUNK_RECORDS, type NamedBytes } from "./chunk.js";
 import { HashIndex } from "./hashes.js";
 import { chunks, STAGED } from "./layout.js";
-import type { Readable } from "./rows.js";
 
 export class Table {
   /** Oldest first, each with how many of its records no later chunk has replaced. */

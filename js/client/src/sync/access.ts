@@ -1,9 +1,11 @@
 // Edits that were rejected only because the token could not write to their space. They are sent
 // again once the user has a token that can.
 
+import { kindOf } from "../lens/index.js";
+import type { Readable } from "../store/buckets.js";
 import { QUEUE, REJECTED, type WrittenEdit } from "../store/layout.js";
 import { isOwn } from "../store/queue.js";
-import type { Readable, Transaction } from "../store/rows.js";
+import type { Transaction } from "../store/rows.js";
 import { claimsOf } from "./credentials.js";
 
 /** Returns a user's rejected edits that wait for access. */
@@ -26,7 +28,7 @@ export function takeAllowed(tx: Transaction, token: string, user: string): strin
   const allowed = allowedBy(token, tx, user);
   const queue = [...tx.all(QUEUE)].filter(([, edit]) => isOwn(edit, user));
   return allowed.flatMap(([key, edit]) => {
-    if (!queue.some(([at, later]) => at > key && !later.retried && overlap(edit, later)))
+    if (!queue.some(([at, later]) => at > key && !later.ops[0].again && overlap(edit, later)))
       return key;
     tx.put(REJECTED, key, { ...edit, awaitsAccess: false });
     return [];
@@ -42,8 +44,8 @@ function overlap(a: WrittenEdit, b: WrittenEdit): boolean {
         x.table === y.table &&
         x.id === y.id &&
         (a.version !== b.version ||
-          x.sets.length === 0 ||
-          x.sets.some(({ slot }) => y.sets.some((set) => set.slot === slot))),
+          ["delete", "restore"].includes(kindOf(x)) ||
+          x.writes.some(({ slot }) => y.writes.some((set) => set.slot === slot))),
     ),
   );
 }

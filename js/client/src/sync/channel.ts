@@ -3,9 +3,10 @@
 // window. From the server, it joins parts, and expands short changes and echoes into full changes.
 
 import { ProtocolError, Writer } from "../wire/codec.js";
-import { CHANGE, decodeFrames, encodeFrames, REMEMBERED_CHANGES } from "../wire/frames.js";
-import { splitFrames, type Change, type DeviceFrame, type Hello } from "../wire/frames.js";
-import type { ServerFrame } from "../wire/frames.js";
+import { CHANGE, decodeFrames, splitFrames } from "../wire/decode.js";
+import { encodeFrames } from "../wire/encode.js";
+import { REMEMBERED_CHANGES } from "../wire/frames.js";
+import type { Change, DeviceFrame, Hello, ServerFrame } from "../wire/frames.js";
 import { Brevity } from "./brevity.js";
 import type { Inbox } from "./inbox.js";
 import type { Pushes } from "./push.js";
@@ -18,7 +19,7 @@ export class Channel {
   private readonly window = new Window();
   /** Small frames, which go in the next message whatever the window says. */
   private due: DeviceFrame[] = [];
-  private welcome = { subject: "", node: 0 };
+  private welcome = { subject: "", node: 0, epoch: 0 };
   /** The ring that a short change refers to. */
   private readonly changes: Change[] = [];
   private remembered = 0;
@@ -71,7 +72,7 @@ export class Channel {
     return splitFrames(message).flatMap((bytes) => {
       const frames = decodeFrames(bytes);
       if (bytes[0] === CHANGE) {
-        const header = { ...(frames[0] as Change), edits: [] };
+        const header = { ...(frames[0] as Change), edits: [], results: [] };
         this.changes[this.remembered++ % REMEMBERED_CHANGES] = header;
       }
       return frames.flatMap((frame) => this.handle(frame, now));
@@ -87,12 +88,12 @@ export class Channel {
         return whole ? decodeFrames(whole).flatMap((joined) => this.handle(joined, now)) : [];
       }
       case "shortChange": {
-        const { index, position, time, seq, edits } = frame;
+        const { index, position, time, seq, edits, results } = frame;
         if (!this.changes[index]) throw new ProtocolError("a short change refers to no change");
-        return { ...this.changes[index], position, time, seq, edits, via: undefined };
+        return { ...this.changes[index], position, time, seq, edits, results, skipped: 0, via: "" };
       }
       case "echo":
-        return inbox.echoed(frame, welcome.subject, this.hello.author) ?? frame;
+        return inbox.echoed(frame, welcome, this.hello.author) ?? frame;
       case "ping":
         this.due.push({ kind: "pong", at: Math.floor(now) });
         return [];

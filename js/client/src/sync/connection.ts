@@ -1,28 +1,19 @@
 // One WebSocket from start to end: it gives a session its socket, its clock and its disk.
 
-import { isFull, messageOf } from "../errors.js";
-import { shedApplied } from "../store/applied.js";
+import { isFull, messageOf } from "../base/errors.js";
+import { dropHistory } from "../store/history.js";
 import { device, QUEUE } from "../store/layout.js";
-import { makeRoom, prepareForRestore } from "../store/repair.js";
+import { makeRoom } from "../store/repair.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
 import { PATH } from "../wire/frames.js";
-import type { Close, DeviceFrame, Hello, ServerFrame } from "../wire/frames.js";
+import type { DeviceFrame, Hello, ServerFrame } from "../wire/frames.js";
+import { batchLength, inPieces, restoredTo } from "./batches.js";
 import { BRIEF_BYTES } from "./brevity.js";
 import { Channel } from "./channel.js";
 import type { Route } from "./route.js";
-import { batchLength, inPieces, restoredTo, type Session, type Want } from "./session.js";
-
-/** The part of the standard WebSocket that is used. */
-export interface Socket {
-  binaryType: string;
-  addEventListener(type: "open" | "close" | "error", listener: () => void): void;
-  addEventListener(type: "message", listener: (event: { data: unknown }) => void): void;
-  send(data: Uint8Array<ArrayBuffer>): void;
-  close(): void;
-}
-
-export type SocketClass = new (url: string) => Socket;
+import type { Session, Want } from "./session.js";
+import { LOST, SILENT, type Ending, type Socket, type SocketClass } from "./socket.js";
 
 /** Silence is counted in ticks, so that neither a wrong clock nor a sleeping tablet can upset it. */
 const TICK_MS = 500;
@@ -44,17 +35,6 @@ const MAX_INBOX_BYTES = 128 << 20;
 /** How long a connection that is stuck for lack of room stays, before the next tries again. */
 const STUCK_MS = 5000;
 const NOT_OPENED = ": a WebSocket could not be opened, perhaps because of a proxy";
-
-/** Why a connection ended: a server's Close, or one of two causes of the device's own. */
-export type Ending = Pick<Close, "cause" | "reason"> &
-  Partial<Close> & {
-    /** The server said more than Welcome, and the device failed at none of it. */
-    useful?: boolean;
-    /** It fell silent before it had shown that the link can carry a push in time. */
-    mayBeSlow?: boolean;
-  };
-export const LOST = "lost";
-export const SILENT = "silent";
 
 export interface ConnectionOptions {
   WebSocket: SocketClass;
@@ -258,7 +238,6 @@ export class Connection {
     if (!this.hasMadeRoom) {
       this.hasMadeRoom = true;
       await makeRoom(this.store, true);
-      if (epoch) await prepareForRestore(this.store);
     } else if (epoch && epoch !== session.carried.shortage.unsavedEpoch) {
       // The edits that are kept for a restore are wanted now, so a relay has its turn before they are shed.
       this.note(inbox.shift()!);
@@ -267,8 +246,7 @@ export class Connection {
     } else if (session.mayDiscard && this.store.canDiscard && inbox[0].kind !== "verdicts") {
       await this.store.discard(session.discard(), device(this.store.rows).epoch);
     } else if (session.economize(inbox[0])) {
-      const hasShed = await this.store.shed(shedApplied);
-      if (epoch && hasShed) session.carried.shortage.shedEpoch = epoch;
+      await this.store.shed(dropHistory);
     } else {
       if (!session.passOver(inbox[0])) throw error;
       this.note(inbox.shift()!);

@@ -1,9 +1,9 @@
 // Whose edits these are. The server learns it from the token; a device must know it offline too,
 // or one user's pending edits would be sent under another's name.
 
-import { isFull } from "../errors.js";
-import { decodeUtf8 } from "../platform.js";
-import { hashText } from "../store/chunk.js";
+import { isFull } from "../base/errors.js";
+import { decodeUtf8 } from "../base/platform.js";
+import { hashText } from "../base/hash.js";
 import { device, TOKENS } from "../store/layout.js";
 import { signIn } from "../store/readers.js";
 import { withRoom } from "../store/repair.js";

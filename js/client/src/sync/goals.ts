@@ -5,7 +5,7 @@
 // the call, and the call is done once its cursors have got there, on whichever connection.
 
 import { cursorOf, device } from "../store/layout.js";
-import type { Readable } from "../store/rows.js";
+import type { Readable } from "../store/buckets.js";
 import type { Erased } from "../wire/frames.js";
 
 /** By tab, the last barrier that it has asked for. */

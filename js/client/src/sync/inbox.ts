@@ -1,10 +1,10 @@
 // What a device holds so as not to be sent it: the starts of frames that are coming in parts, and the
 // runs that it has pushed. Both outlive a connection, but not the launch.
 
-import { patch } from "../wire/batch.js";
 import { ProtocolError, Writer } from "../wire/codec.js";
-import { fits, MAX_HOLDINGS, MAX_KEPT, MAX_SERVER_FRAME_BYTES } from "../wire/frames.js";
-import type { Begin, Change, DeviceFrame, Echo, Run } from "../wire/frames.js";
+import { fits } from "../wire/encode.js";
+import { MAX_HOLDINGS, MAX_KEPT, MAX_SERVER_FRAME_BYTES } from "../wire/frames.js";
+import type { Begin, Change, DeviceFrame, Echo, Run, Welcome } from "../wire/frames.js";
 
 /** How many runs are listed on a brief connection, where the list could crowd out all else. */
 const BRIEF_KEPT = 8;
@@ -79,11 +79,11 @@ export class Inbox {
   }
 
   /** This goes too for any run with the same edits, which the device cut differently before. */
-  decided({ space, launch, seq, edits }: Run, through: number): void {
+  decided({ space, writer, seq, edits }: Run, through: number): void {
     for (const kept of this.kept.values()) {
       const { run } = kept;
       const covered = run.seq + run.edits.length <= seq + edits.length;
-      if (run.space === space && run.launch === launch && covered) kept.through ??= through;
+      if (run.space === space && run.writer === writer && covered) kept.through ??= through;
     }
   }
 
@@ -95,13 +95,27 @@ export class Inbox {
   }
 
   /** Returns the change that an echo stands for, if the run is kept. */
-  echoed(echo: Echo, subject: string, author: string): Change | undefined {
-    const run = this.kept.get(echo.digest)?.run;
+  echoed(
+    { digest, ...echo }: Echo,
+    { subject, epoch }: Pick<Welcome, "subject" | "epoch">,
+    author: string,
+  ): Change | undefined {
+    const run = this.kept.get(digest)?.run;
     if (run?.space !== echo.space) return undefined;
-    this.kept.delete(echo.digest);
-    const [{ space, position, revision, time }, { launch, seq, version }] = [echo, run];
-    const writer = { subject, author, launch, seq, version };
-    const edits = patch(run.edits, echo.patches);
-    return { kind: "change", space, position, revision, time, ...writer, edits };
+    this.kept.delete(digest);
+    const { writer, seq, version, edits } = run;
+    return {
+      ...echo,
+      kind: "change",
+      skipped: 0,
+      epoch,
+      subject,
+      author,
+      writer,
+      seq,
+      version,
+      edits,
+      via: "",
+    };
   }
 }

@@ -1,37 +1,23 @@
-// What a space's feed does to the store: changes are applied as the server applied them, and
-// snapshots replace what was there. Both say which queued edits the server's cells now hold.
+// What a space's feed does to the store: the leader's decisions are installed, and downloads replace what was there.
 
-import { noteUnmade } from "../edit/heard.js";
-import { entry, extended } from "../data.js";
-import { ERASE, FORWARD, PURGE, readBefore, REFUSE, SEQ_SPAN, ticketOf } from "../lens/index.js";
-import type { Conflict, Op, Slot, StoredRecord, Translator } from "../lens/index.js";
-import { checkMarks } from "../store/applied.js";
-import { addConflicts } from "../store/conflicts.js";
+import { entry } from "../base/data.js";
+import { DROP, ERASE, install, prune, PUT, stepsOf, STRAY } from "../lens/index.js";
+import type { Key, Slot, StoredRecord, Translator } from "../lens/index.js";
+import { closeConflict, dropConflicts, openConflicts } from "../store/conflicts.js";
 import { discardPages, keep } from "../store/copies.js";
-import { beginDownload, getStaged, install, stagedAsOf } from "../store/download.js";
-import { stagePage, updateDownload } from "../store/download.js";
-import { entomb, hidePendingChildren } from "../store/erase.js";
-import { cursorOf, device, QUEUE, REJECTED, SPACES, type QueuedEdit } from "../store/layout.js";
-import { DOWNLOADED, ERASING, RESTORED, STAGED } from "../store/layout.js";
-import { dismiss } from "../store/queue.js";
+import { beginDownload, getStaged, install as installDownload } from "../store/download.js";
+import { stagedAsOf, stagePage, updateDownload } from "../store/download.js";
+import type { Erasure } from "../store/erase.js";
+import { cursorOf, device, QUEUE, SPACES, STAGED } from "../store/layout.js";
+import { noteArrival } from "../store/places.js";
+import { acknowledge, askAboutHeld } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
-import { noteAllVacated, noteVacated } from "../store/vacated.js";
-import { decodeEdit, decodeRecord, encodeRecord, firstKind } from "../wire/bodies.js";
+import { entryOf, type Change } from "../wire/change.js";
 import { ProtocolError } from "../wire/codec.js";
-import { changesIn, type Change, type ServerFrame, type Snapshot } from "../wire/frames.js";
+import { changesIn } from "../wire/decode.js";
+import type { ServerFrame, Snapshot } from "../wire/frames.js";
 import { compareKeys } from "../wire/pages.js";
-import {
-  forwarded,
-  mayHaveGone,
-  noteDownload,
-  noteMove,
-  noteRemoved,
-  noteReturned,
-  parentsInBackup,
-  refused,
-  showUnchanged,
-  watchDownload,
-} from "./arrivals.js";
+import { decodeHead, decodeRecord, encodeRecord } from "../wire/record.js";
 
 /** Who a connection speaks for. */
 export interface Speaker {
@@ -41,48 +27,28 @@ export interface Speaker {
   subject: string;
 }
 
-/** How many edits {@link changesAt} puts together. */
+/** How many edits {@link changesAt} puts together, and how many of their bytes. */
 const JOINT_EDITS = 128;
+const JOINT_BYTES = 256 << 10;
 
-/**
- * Returns the change at an index of some frames, and those after it that can be applied with it. A record
- * is read and written once for them all, so a device keeps up even if it has a long chain of merged writes.
- */
+const lastOf = ({ position, edits }: Change) => position + edits.length - 1;
+const sizeOf = ({ edits }: Change) => edits.reduce((sum, body) => sum + body.length, 0);
+
+/** Returns the change at an index of some frames, and those after it that can be installed with it. A record is read and written once for them all. */
 export function changesAt(frames: readonly ServerFrame[], index: number): Change[] {
   const changes = [frames[index] as Change];
-  for (let edits = changes[0].edits.length; ;) {
+  for (let [edits, bytes] = [changes[0].edits.length, sizeOf(changes[0])]; ;) {
     const [last, next] = [changes.at(-1)!, frames[index + changes.length]];
-    if (next?.kind !== "change" || next.space !== last.space || next.via || last.via) break;
-    if (next.position !== last.position + last.edits.length) break;
-    if ((edits += next.edits.length) > JOINT_EDITS) break;
+    if (
+      next?.kind !== "change" ||
+      next.space !== last.space ||
+      next.position - next.skipped !== lastOf(last) + 1
+    )
+      break;
+    if ((edits += next.edits.length) > JOINT_EDITS || (bytes += sizeOf(next)) > JOINT_BYTES) break;
     changes.push(next);
   }
   return changes;
-}
-
-/** Edits at or before the cursor are skipped: another process may have stored them already. */
-export function applyChanges(tx: Transaction, all: Change[], translator: Translator, by: Speaker) {
-  const { space } = all[0];
-  const cursor = cursorOf(tx, space);
-  const lastOf = ({ position, edits }: Change) => position + edits.length - 1;
-  if (all[0].position > cursor + 1) {
-    throw new ProtocolError(`the feed of ${space} jumps from ${cursor} to ${all[0].position}`);
-  }
-  const changes = all.filter((change) => lastOf(change) > cursor);
-  const last = changes.at(-1);
-  if (!last) return;
-
-  discardPages(tx, space);
-  const moved = last.via && !last.author && noteMove(tx, last, translator);
-  applyOps(tx, space, changes, translator, {
-    asOf: () => cursor,
-    get: (table, id) => tx.records.get(space, table, id),
-    put: (table, id, body) => tx.records.put(space, table, id, body),
-  });
-  tx.put(SPACES, space, { cursor: lastOf(last), time: last.time });
-  if (moved) showUnchanged(tx, moved, translator);
-  for (const change of changes)
-    if (change.author === device(tx).author) absorbChange(tx, change, translator, by);
 }
 
 /** The records of a space, or those of its download. */
@@ -94,156 +60,160 @@ interface Target {
   put(table: Slot, id: string, body: Uint8Array | undefined): void;
 }
 
-/** Applies those ops of some changes that the records lack, and keeps the conflicts that come of it. */
-function applyOps(
-  tx: Transaction,
-  space: string,
-  changes: Change[],
-  translator: Translator,
-  target: Target,
-): void {
-  const touched = new Map<Slot, Map<string, StoredRecord>>();
-  const conflicts: Conflict[] = [];
-  const purged: string[] = [];
-  for (const change of changes) {
-    const { version, subject, author, launch, revision } = change;
-    change.edits.forEach((body, i) => {
-      if (body.length === 0) return;
-      const { seen, time, ops } = decodeEdit(body);
-      const [position, seq] = [change.position + i, change.seq + i];
-      const at = time || change.time;
-      const from = { position, version, subject, author, launch, seq, time: at, seen, revision };
-      if (ops[0]?.kind === ERASE)
-        return tx.put(ERASING, space, { ops: [...(tx.get(ERASING, space)?.ops ?? []), ...ops] });
-      if (launch === RETRY_LAUNCH && author === device(tx).author)
-        dismissHeld(tx, space, subject, ops[0]);
-      ops.forEach((op, index) => {
-        if (position <= target.asOf(op.table, op.id)) return;
-        const table = entry(touched, op.table, () => new Map());
-        const record = entry(table, op.id, () => decodeRecord(target.get(op.table, op.id)));
-        if (op.kind === PURGE) noteVacated(tx, space, op, record);
-        // Only a record that is here can leave. So a move's purge of any other is an arrival that an erasure has emptied.
-        const isEmptied = author || (change.via && !record.born);
-        translator.apply(record, op, index, from, conflicts);
-        if (op.kind !== PURGE) return;
-        if (isEmptied) entomb(record, position);
-        else if (!change.via) purged.push(op.id);
-      });
+/** Takes the frames of one transaction. */
+export class Intake {
+  /** The caller carries these out, once all else is in its place. */
+  readonly erasures: Erasure[] = [];
+
+  constructor(
+    private readonly tx: Transaction,
+    private readonly translator: () => Translator,
+    private readonly by: Speaker,
+  ) {}
+
+  /** Edits at or before the cursor are skipped: another process may have stored them already. */
+  changes(all: Change[]): void {
+    const [{ tx }, { space, position, skipped }] = [this, all[0]];
+    const cursor = cursorOf(tx, space);
+    if (position - skipped > cursor + 1)
+      throw new ProtocolError(`the feed of ${space} jumps from ${cursor} to ${position}`);
+    const changes = all.filter((change) => lastOf(change) > cursor);
+    const last = changes.at(-1);
+    if (!last) return;
+    if (tx.get(SPACES, space)?.refetch)
+      throw new ProtocolError(`the records of ${space} must be downloaded again`);
+
+    discardPages(tx, space);
+    this.installAll(space, changes, {
+      asOf: () => cursor,
+      get: (table, id) => tx.records.get(space, table, id),
+      put: (table, id, body) => tx.records.put(space, table, id, body),
     });
+    const { downloaded = 0 } = tx.get(SPACES, space) ?? {};
+    tx.put(SPACES, space, {
+      cursor: lastOf(last),
+      epoch: device(tx).epoch,
+      time: last.time,
+      downloaded,
+    });
+    for (const change of changes)
+      if (change.author === device(tx).author) this.takeAsVerdicts(change);
   }
-  for (const [table, records] of touched) {
-    for (const [id, record] of records)
-      target.put(table, id, record.born ? encodeRecord(record) : undefined);
+
+  /** Takes a step of a download. `resume` is that of the last which this connection brought, or asked to follow. */
+  step(step: Snapshot, resume: string): void {
+    const [{ tx }, { space }] = [this, step];
+    keep(tx, space);
+    if (step.first) beginDownload(tx, step);
+    else if (tx.get(SPACES, space)!.download?.resume !== resume)
+      throw new ProtocolError(`a step of ${space} does not follow those that the device holds`);
+    if (step.pageBytes > 0) this.page(step);
+    for (const [key, conflict] of step.conflicts)
+      openConflicts(tx, space, key, decodeHead(getStaged(tx, space, key.table, key.id)).home, [
+        conflict,
+      ]);
+    // The records that no page covers are the present copy's, which another connection may have brought further.
+    const [known, erasures] = [cursorOf(tx, space), this.erasures.length];
+    const unsent = tx.get(STAGED, space)!.keep ? known : 0;
+    this.installAll(space, changesIn(step.log), {
+      asOf(table, id) {
+        if (step.through && compareKeys({ table, id }, step.through) > 0) return Infinity;
+        return Math.max(step.cursor, stagedAsOf(tx, space, table, id) ?? unsent);
+      },
+      get: (table, id) => getStaged(tx, space, table, id),
+      put: (table, id, body) => tx.records.stage(space, table, id, body),
+    });
+    if (step.log.length > 0) updateDownload(tx, space, { logged: true });
+    const erasedFields = [
+      ...(tx.get(SPACES, space)!.download!.erasedFields ?? []),
+      ...this.erasures.slice(erasures).flatMap(({ table, id }) => (id ? [] : table)),
+    ];
+    if (this.erasures.length > erasures) updateDownload(tx, space, { erased: true, erasedFields });
+    if (tx.records.isSpoiled(space)) updateDownload(tx, space, { spoiled: true });
+    if (step.resume) return updateDownload(tx, space, { resume: step.resume });
+    // A view never goes back, even if another process has got further meanwhile.
+    if (step.cursor < known) return discardPages(tx, space);
+    if (!installDownload(tx, step)) return;
+    askAboutHeld(tx, this.by.user);
+    this.erasures.push(...erasedFields.map((table) => ({ table, id: "", space })));
   }
-  addConflicts(tx, space, conflicts, translator);
-  hidePendingChildren(tx, space, purged);
-}
 
-/** The server applies a held edit under this launch, and as following the edit that it was. */
-const RETRY_LAUNCH = Number.MAX_SAFE_INTEGER;
-
-/** Anybody can claim this device's id, so the subject must match too, if the server checks tokens. */
-function dismissHeld(tx: Transaction, space: string, subject: string, op?: Op): void {
-  const [launch = 0, seq = 0] = op?.follows?.at(-1) ?? [];
-  if (seq >= SEQ_SPAN) return; // it was sent to another space, and may be only a part of that edit
-  for (const [key, edit] of tx.all(REJECTED)) {
-    if (edit.space !== space || edit.code !== "rule_undecided") continue;
-    if ((!subject || subject === edit.user) && edit.ticket === ticketOf({ launch, seq }))
-      dismiss(tx, key);
+  private page(step: Snapshot): void {
+    const [{ tx }, { space }] = [this, step];
+    const page = stagePage(tx, step);
+    if (!page) return;
+    dropConflicts(
+      tx,
+      space,
+      (key) => compareKeys(page.after, key) < 0 && compareKeys(key, page.through) <= 0,
+    );
+    for (const record of page.records) noteArrival(tx, space, record, decodeHead(record.body));
   }
-}
 
-/** Anybody can claim this device's id, so the subject must match too. */
-function absorbChange(tx: Transaction, change: Change, reader: Translator, by: Speaker): void {
-  const user = change.subject === by.subject ? by.user : change.subject;
-  const isAnybodys = change.subject === "" && by.subject === ""; // the server checks no tokens
-  const { space, via, launch, edits } = change;
-  const first = change.seq % SEQ_SPAN;
-  for (const [key, edit] of tx.all(QUEUE)) {
-    if (edit.launch !== launch || edit.space !== (via || space)) continue;
-    if (edit.seq >= first + edits.length) return; // the rest of a backlog is later still
-    const body = edits[edit.seq - first];
-    if (!body || (edit.user !== user && !isAnybodys)) continue;
-    // The log says whether it was applied here. If not, its verdict is still to come, or has come.
-    const kind = firstKind(body);
-    if (via) tx.put(QUEUE, key, { ...forwarded(edit, space, body), passed: true });
-    else if (kind === FORWARD) tx.put(QUEUE, key, absorbed(forwarded(edit, space, body), true));
-    else if (kind !== REFUSE) tx.delete(QUEUE, key);
-    else {
-      tx.put(QUEUE, key, { ...refused(edit), shownUntil: change.position + edit.seq - first });
-      // Only the verdict says whether an id was taken, and so whether the record that has it is another.
-      const cannotBeTaken = (op: Op) =>
-        readBefore(op) === undefined && !reader.shape(edit.version, op.table)?.conditions[0];
-      noteUnmade(tx, key, edit.ops.filter(cannotBeTaken));
+  /** Installs what the records lack of some changes. No value is decoded, unless it is in one of the device's conflicts. */
+  private installAll(space: string, changes: Change[], target: Target): void {
+    const [{ tx }, touched] = [this, new Map<Slot, Map<string, StoredRecord>>()];
+    const entries = changes.flatMap((change) =>
+      change.edits.flatMap((_, i) => entryOf(change, i) ?? []),
+    );
+    for (const step of entries.flatMap(stepsOf)) {
+      const [{ table, id }, { kind, closed = [] }] = [step.record, step.effect];
+      if (kind === ERASE)
+        this.erasures.push({ table, id, home: step.record.home || undefined, space });
+      if (!table || !id || step.stamp.position <= target.asOf(table, id)) continue;
+      const record = entry(
+        entry(touched, table, () => new Map()),
+        id,
+        () => decodeRecord(target.get(table, id), true),
+      );
+      // An erasure may name a record that has left, and whose id another has had here.
+      if (kind === ERASE && (step.record.home ?? "") !== record.home) continue;
+      const opened = install(record, step);
+      if (kind === PUT || kind === DROP)
+        dropConflicts(tx, space, (key: Key) => key.table === table && key.id === id);
+      for (const each of closed) closeConflict(tx, space, step.record, each);
+      if (opened.length > 0) openConflicts(tx, space, step.record, record.home, opened);
+    }
+    for (const [table, records] of touched) {
+      for (const [id, record] of records) {
+        prune(this.translator().nodes, record.cells);
+        target.put(table, id, record.born ? encodeRecord(record) : undefined);
+        noteArrival(tx, space, { table, id }, record);
+      }
     }
   }
-}
 
-/** Takes a step of a download. `resume` is that of the last which this connection brought, or asked to follow. */
-export function applyStep(
-  tx: Transaction,
-  step: Snapshot,
-  resume: string,
-  translator: Translator,
-  by: Speaker,
-): void {
-  const { space } = step;
-  keep(tx, space);
-  if (step.first) {
-    beginDownload(tx, step);
-  } else if (tx.get(SPACES, space)!.download?.resume !== resume) {
-    throw new ProtocolError(`a step of ${space} does not follow those that the device holds`);
-  }
-  if (step.pageBytes > 0) stagePage(tx, step);
-  // The records that no page covers are the present copy's, which another connection may have brought further.
-  const known = cursorOf(tx, space);
-  const unsent = tx.get(STAGED, space)!.keep ? known : 0;
-  applyOps(tx, space, changesIn(step.log), translator, {
-    asOf(table, id) {
-      if (step.through && compareKeys({ table, id }, step.through) > 0) return Infinity;
-      return Math.max(step.cursor, stagedAsOf(tx, space, table, id) ?? unsent);
-    },
-    get: (table, id) => getStaged(tx, space, table, id),
-    put: (table, id, body) => tx.records.stage(space, table, id, body),
-  });
-  if (step.log.length > 0) updateDownload(tx, space, { logged: true });
-  addConflicts(tx, space, step.conflicts, translator);
-  if (tx.records.isSpoiled(space)) updateDownload(tx, space, { spoiled: true });
-  if (step.resume) return updateDownload(tx, space, { resume: step.resume });
-  // A view never goes back, even if another process has got further meanwhile.
-  if (step.cursor < known) return discardPages(tx, space);
-  const hasOthers = known > 0 && tx.before.all(SPACES).size > 1;
-  const arrived = hasOthers || tx.before.all(QUEUE).size > 0 ? [...tx.records.arrivals(space)] : [];
-  const installed = watchDownload(tx, space, translator);
-  const parents = parentsInBackup(tx, step, translator);
-  if (!install(tx, step)) return;
-  installed();
-  noteAllVacated(tx, space);
-  tx.put(RESTORED, space, step.restored?.[0] ? { points: step.restored } : undefined);
-  tx.put(DOWNLOADED, space, { cursor: step.cursor });
-  if (hasOthers) noteRemoved(tx, space, arrived);
-  noteReturned(tx, space, [...arrived.map(([key]) => key), ...parents]);
-  // With one space and no edits, a device can know a record from nowhere else.
-  if (tx.before.all(SPACES).size > 1 || tx.before.all(QUEUE).size > 0)
-    noteDownload(tx, space, known, translator);
-
-  const marks = new Map(step.marks.map(({ launch, next }) => [launch, next]));
-  checkMarks(tx, space, by.user, marks, step.forgotten);
-  const shared = new Map(step.shared?.map((m) => [`${m.launch} ${m.subject}`, m.next]));
-  for (const [key, edit] of tx.all(QUEUE)) {
-    if (edit.space !== space) continue;
-    // A server that checks no tokens has one subject for all users.
-    const isSpeakers = edit.user === by.user || by.subject === "";
-    const next = isSpeakers ? marks.get(edit.launch) : shared.get(`${edit.launch} ${edit.user}`);
-    if (edit.seq >= (next ?? 0)) continue;
-    const { shownUntil = step.cursor } = edit;
-    tx.put(
-      QUEUE,
-      key,
-      extended(absorbed(edit, edit.away || mayHaveGone(tx, edit)), { shownUntil }),
-    );
+  /** An applied edit with the device's own stamp needs no other verdict. Anybody can claim this device's id, so the subject must match too. */
+  private takeAsVerdicts({
+    space,
+    via,
+    subject,
+    writer,
+    seq,
+    epoch,
+    position,
+    edits,
+    results,
+  }: Change): void {
+    const { tx, by } = this;
+    const user = subject === by.subject ? by.user : subject;
+    const isAnybodys = subject === "" && by.subject === ""; // the server checks no tokens
+    let unknown = edits.filter((_, i) => !results[i]?.code).length;
+    for (const [key, edit] of tx.all(QUEUE)) {
+      if (edit.writer !== writer || (edit.user !== user && !isAnybodys)) continue;
+      const index = edit.seq - seq;
+      if (index >= edits.length) break; // the rest of a backlog is later still
+      if (results[index]?.code) tx.put(QUEUE, key, { ...edit, refused: true });
+      if (index < 0 || results[index]?.code) continue;
+      unknown--;
+      if (edit.applied) continue;
+      const strayed = results[index]?.effects.some(({ opened }) =>
+        opened?.some(({ kind }) => kind === STRAY),
+      );
+      const at = edit.ops.map(() => ({ epoch, position: position + index }));
+      acknowledge(tx, key, { at, ...(via && { space }), ...(strayed && { strayed }) });
+    }
+    // The server may have released an edit that a rule held.
+    if (unknown > 0) askAboutHeld(tx, by.user);
   }
 }
-
-const absorbed = (edit: QueuedEdit, away: boolean): QueuedEdit =>
-  extended(edit, { absorbed: true, away });

@@ -10,25 +10,20 @@
 // is part of the lock's name, so every tab moves to a new lock, and the one that noticed goes first. Two
 // connections at once do no harm meanwhile.
 
-import { equal } from "../data.js";
-import { messageOf } from "../errors.js";
+import { equal } from "../base/data.js";
+import { messageOf } from "../base/errors.js";
 import { ALONE } from "../storage/storage.js";
 import { device, updateDevice } from "../store/layout.js";
-import type { Lenses } from "../store/lenses.js";
+import type { Lenses } from "../replica/lenses.js";
 import type { Store } from "../store/store.js";
 import { allowedBy, takeAllowed } from "./access.js";
-import {
-  Connection,
-  LOST,
-  type ConnectionOptions,
-  type Ending,
-  type SocketClass,
-} from "./connection.js";
+import { Connection, type ConnectionOptions } from "./connection.js";
 import type { Credentials } from "./credentials.js";
 import { Peers, type Report } from "./peers.js";
 import { Relay } from "./relay.js";
 import type { Route } from "./route.js";
 import { carry, Session, type Carried } from "./session.js";
+import { LOST, type Ending, type SocketClass } from "./socket.js";
 
 /** How long a token callback may take before it is asked again. */
 const TOKEN_TIMEOUT_MS = 30_000;
@@ -250,7 +245,7 @@ export class Link {
       const token = await this.fetchToken(signal);
       if (typeof token === "string" && allowedBy(token, store.rows, user).length > 0)
         await this.retryAllowed(token, user, signal).catch(() => {}); // the next connection tries again
-      if (this.carried?.pushes.user !== user) this.carried = carry(store.rows, user, lenses);
+      if (this.carried?.pushes.user !== user) this.carried = carry(store.rows, user);
       const session = new Session(store.rows, lenses, this.carried);
       let ending = typeof token === "string" ? await this.connect(token, session, signal) : token;
       if (ending.cause === "restored" && ending.epoch !== device(store.rows).epoch) {
@@ -293,7 +288,6 @@ export class Link {
     if (!this.relay?.isFor(user, epoch))
       this.relay = await Relay.open(store, user, epoch, [...lenses().catalog.versions.values()]);
     const { relay } = this;
-    if (this.carried!.shortage.shedEpoch === epoch) await relay.shed();
     const session = new Session(relay.store.rows, lenses, relay.carried);
     const onProgress = () => {
       if (relay.isDone || session.progress.blocked)

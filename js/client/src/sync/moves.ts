@@ -1,6 +1,6 @@
 // Asking for a record to move to another space. arrivals.ts has what a device does when one has.
 
-import { ShapeshiftError } from "../errors.js";
+import { ShapeshiftError } from "../base/errors.js";
 
 const RETRY_MS = 1000;
 /** How long the first node has to answer. Each later one has that much longer, in case it is the link that is slow. */
@@ -10,7 +10,7 @@ const PATIENCE_MS = 15_000;
 export async function askToMove(
   urls: string[],
   path: string,
-  to: string,
+  body: { to: string; cutOff?: boolean },
   token: () => Promise<string>,
 ): Promise<void> {
   for (let i = 0; ; i++) {
@@ -18,7 +18,7 @@ export async function askToMove(
     const headers = { Authorization: `Bearer ${await token()}` };
     const late = new AbortController();
     const timer = setTimeout(() => late.abort(), (i + 1) * PATIENCE_MS);
-    const request = { method: "POST", headers, body: JSON.stringify({ to }), signal: late.signal };
+    const request = { method: "POST", headers, body: JSON.stringify(body), signal: late.signal };
     const response = await fetch(url, request).catch(() => {});
     clearTimeout(timer);
     if (response && response.status < 500 && response.status !== 429) {

@@ -3,7 +3,7 @@
 // takes over needs nothing from the one that died.
 
 import type { Store } from "../store/store.js";
-import type { Transfer } from "../types.js";
+import type { Transfer } from "./progress.js";
 import type { Progress, Want } from "./session.js";
 
 /** How a user's connection stands. */

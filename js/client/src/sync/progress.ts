@@ -1,8 +1,15 @@
 // How far a long download has got, for an app that shows it. It outlives a connection.
 
-import { SPACES } from "../store/layout.js";
-import type { Readable } from "../store/rows.js";
-import type { Transfer } from "../types.js";
+import { cursorOf, SPACES } from "../store/layout.js";
+import type { Readable } from "../store/buckets.js";
+
+/** How far a long transfer has got. The totals are estimates, and may change. */
+export interface Transfer {
+  /** A record of a snapshot counts as one edit. */
+  readonly edits: { readonly done: number; readonly total: number };
+  /** As they cross the link, which is compressed. */
+  readonly bytes: { readonly done: number; readonly total: number };
+}
 
 export class Download {
   /** The spaces that are far behind: where each log ends, and how much was left at the last look. */
@@ -27,7 +34,7 @@ export class Download {
   ): Transfer | undefined {
     let left = 0;
     for (const [space, was] of this.behind) {
-      const { cursor = 0, download } = rows.get(SPACES, space) ?? {};
+      const [cursor, download] = [cursorOf(rows, space), rows.get(SPACES, space)?.download];
       const [paged, done] = [download !== undefined, isDone(space)];
       const ahead = download ? download.total - download.received : cursor && was.head - cursor;
       const now = { head: was.head, left: done ? 0 : Math.max(ahead, 0), paged };

@@ -1,27 +1,16 @@
-// The queue on its way to the server as pushes, and what their Verdicts do to it.
+// The queue on its way to the server, as pushes.
 
-import { opsUnheard } from "../edit/brought.js";
-import { noteUncreated, noteUnmade } from "../edit/heard.js";
-import { byId, type Translator } from "../lens/index.js";
-import { checkGap } from "../store/applied.js";
-import { device, QUEUE, REJECTED, type QueuedEdit } from "../store/layout.js";
-import {
-  acknowledge,
-  isPending,
-  reject,
-  rejectParts,
-  renumber,
-  undecided,
-} from "../store/queue.js";
-import type { Readable, Transaction } from "../store/rows.js";
-import type { Transfer } from "../types.js";
-import { encodeEdit } from "../wire/bodies.js";
+import type { Readable } from "../store/buckets.js";
+import { device, QUEUE, type QueuedEdit } from "../store/layout.js";
+import { isPending, undecided } from "../store/queue.js";
 import type { Writer } from "../wire/codec.js";
-import { DECIDED, encodeFrames, encodePush, GAP, INCOMPLETE, nameOf } from "../wire/frames.js";
-import { MAX_EDIT_BYTES, MAX_PUSH_RUNS } from "../wire/frames.js";
-import { MAX_KEPT, MAX_PUSHES, MAX_RUN_BYTES, NEEDS_BASES } from "../wire/frames.js";
-import type { DeviceFrame, Outcome, Run } from "../wire/frames.js";
+import { encodeEdit, MAX_EDIT_BYTES } from "../wire/edit.js";
+import { encodeFrames, encodePush, nameOf } from "../wire/encode.js";
+import { DECIDED, INCOMPLETE, MAX_KEPT, MAX_PUSH_RUNS, MAX_PUSHES } from "../wire/frames.js";
+import { MAX_RUN_BYTES, type DeviceFrame, type Outcome, type Run } from "../wire/frames.js";
 import type { Inbox } from "./inbox.js";
+import type { Transfer } from "./progress.js";
+import type { SentRun } from "./verdicts.js";
 import type { Window } from "./window.js";
 
 /**
@@ -37,23 +26,14 @@ const MAX_LOSSES = 8;
 /** Where a run ends. It leaves room for a directory of columns. */
 const RUN_BYTES = MAX_RUN_BYTES - 1024;
 
-/** A run, with the key that each of its edits has in the queue. */
-export interface SentRun extends Run {
-  keys: string[];
-}
-
 /** One push. */
 interface Flight {
   runs: SentRun[];
   edits: number;
   /** How many edits of the queue did not fit. */
   left: number;
-  /** It ends with edits that may have to go again under another launch, so nothing may overtake it. */
-  resent: boolean;
   frame: Uint8Array;
   digests: number[];
-  /** The catalog for which it leaves out bases, if it does. */
-  trim?: Translator;
   /** Set once it goes in parts. */
   name?: string;
   /** The bytes that a server is known to hold, and that server's node. */
@@ -83,16 +63,8 @@ export class Pushes {
    * shrink with it until one fits in a connection, so progress never depends on a server's memory.
    */
   private losses = 0;
-  /** The key of an edit that has met a gap: the numbers before it went with edits that are lost. */
-  private gapAt?: string;
   /** What has been decided of the present backlog. */
   private decided = { edits: 0, bytes: 0 };
-
-  /**
-   * The catalog for which a server has turned down a trimmed push. Until the device has another, the
-   * rest of the backlog goes with all its bases.
-   */
-  private refused?: Translator;
 
   /** The next push must be announced as the front of the queue. */
   private rewind = false;
@@ -104,8 +76,6 @@ export class Pushes {
   constructor(
     private readonly rows: Readable,
     readonly user: string,
-    private readonly lenses?: () => { reader: Translator },
-    private readonly shortage?: { starved: boolean },
   ) {
     this.restores = device(rows).restores;
   }
@@ -139,7 +109,7 @@ export class Pushes {
   }
 
   reconnect(): void {
-    [this.rewind, this.dropped, this.pongs, this.paused] = [!!this.gapAt, [], 0, false];
+    [this.rewind, this.dropped, this.pongs, this.paused] = [false, [], 0, false];
     this.restart();
     if (this.flights.length === 0) this.passedOver = "";
   }
@@ -163,8 +133,7 @@ export class Pushes {
     const { frame, runs, digests, holder } = flight;
     if (flight.sent === undefined)
       runs.slice(0, MAX_KEPT).forEach((run, i) => inbox.keep(run, digests[i]));
-    const skip = runs[0].keys[0] === this.gapAt;
-    if (this.rewind) message.raw(encodeFrames([{ kind: "rewind", skip }]));
+    if (this.rewind) message.raw(encodeFrames([{ kind: "rewind" }]));
     this.rewind = false;
     if (!flight.name && frame.length <= window.cut) {
       message.raw(frame);
@@ -208,11 +177,7 @@ export class Pushes {
    */
   answered(outcomes: readonly Outcome[]): void {
     const [[first], status] = [this.flights, outcomes.at(-1)?.status];
-    if (status === NEEDS_BASES) this.refused = first.trim;
-    else if (status === DECIDED && !first.left) this.refused = undefined;
     if (status === INCOMPLETE) this.losses = Math.min(this.losses + 2, MAX_LOSSES);
-    else if (status !== undefined)
-      this.gapAt = status === GAP ? first.runs[outcomes.length - 1].keys[0] : undefined;
     if (status !== DECIDED || outcomes.length < first.runs.length) {
       // If it has only asked for a wait, the server still has their bytes.
       if (status !== undefined) this.flights = [];
@@ -238,13 +203,12 @@ export class Pushes {
     const { rows } = this;
     const edits = ({ runs }: Flight) =>
       runs.flatMap(({ keys }) => keys.map((key) => rows.get(QUEUE, key)));
+    const isOutdated = ({ keys, writer }: SentRun) =>
+      keys.some(
+        (key) => rows.get(QUEUE, key)?.aside || (rows.get(QUEUE, key)?.writer ?? writer) !== writer,
+      );
     const { restores } = device(rows);
-    // A restore may have widened the gap, and only the server's answer says which applied edits it has lost.
-    if (restores !== this.restores) this.gapAt = undefined;
-    if (
-      restores !== this.restores ||
-      this.flights.some((f) => edits(f).some((edit) => edit?.aside))
-    ) {
+    if (restores !== this.restores || this.flights.some(({ runs }) => runs.some(isOutdated))) {
       this.flights = [];
     }
     this.flights = this.flights.filter((f) => {
@@ -262,12 +226,10 @@ export class Pushes {
    */
   private build(window: Window): Flight | undefined {
     const last = this.flights.at(-1);
-    if (this.flights.length === MAX_PUSHES || last?.left === 0 || last?.resent) return undefined;
+    if (this.flights.length === MAX_PUSHES || last?.left === 0) return undefined;
     const limit = Math.min(WINDOWS_PER_PUSH * window.size, MAX_PUSH_BYTES >> this.losses);
     const after = last?.runs.at(-1)!.keys.at(-1) ?? this.passedOver;
-    const reader = this.lenses?.().reader;
-    const trim = reader === this.refused ? undefined : reader;
-    const { runs, edits, left, resent } = cut(this.ready(), after, limit, trim);
+    const { runs, edits, left } = cut(undecided(this.rows, this.user), after, limit);
     if (edits === 0) {
       if (last) last.left = 0;
       else this.decided = { edits: 0, bytes: 0 };
@@ -277,85 +239,47 @@ export class Pushes {
       runs,
       edits,
       left,
-      resent,
-      trim,
-      ...encodePush(runs, !!trim),
+      ...encodePush(runs),
       acked: 0,
       checkpoints: [],
     });
     return this.flights.at(-1);
   }
-
-  /** Yields the pending edits up to one that waits to hear of those before it. With no room to record the news, none waits. */
-  private *ready(): Iterable<[string, QueuedEdit]> {
-    for (const [key, edit] of undecided(this.rows, this.user)) {
-      if (edit.waits && !this.passedOver && !this.shortage?.starved) return;
-      yield [key, edit.waits ? { ...edit, ops: opsUnheard(edit) } : edit];
-    }
-  }
 }
 
 /** Takes the edits whose keys follow `after`, up to so many bytes but at least one, and counts the rest. */
-function cut(
-  queue: Iterable<[string, QueuedEdit]>,
-  after: string,
-  limit: number,
-  trim?: Translator,
-) {
+function cut(queue: Iterable<[string, QueuedEdit]>, after: string, limit: number) {
   const runs: SentRun[] = [];
   let [edits, left, bytes, runBytes] = [0, 0, 0, 0];
-  let resent = false;
   for (const [key, edit] of queue) {
     if (key <= after) continue;
     if (left > 0) {
       left++;
       continue;
     }
-    const ops = edit.seen ? edit.ops.map(byId) : edit.ops; // `seen` says the rest
-    let body = encodeEdit({ ...edit, ops: trim ? trim.trim(ops) : ops });
+    let body = encodeEdit(edit);
     if (body.length > MAX_EDIT_BYTES) body = new Uint8Array();
     const size = body.length + 3; // with its length
     const joins = continues(runs.at(-1), edit) && runBytes + size <= RUN_BYTES;
     const full = edits === MAX_PUSH_EDITS || (!joins && runs.length === MAX_PUSH_RUNS);
-    if (full || (resent && !(joins && edit.resent)) || (edits > 0 && bytes + size > limit)) {
+    if (full || (edits > 0 && bytes + size > limit)) {
       left = 1;
       continue;
     }
-    const { space, launch, seq, version, fingerprint } = edit;
-    if (!joins) runs.push({ space, launch, seq, version, fingerprint, edits: [], keys: [] });
+    const { space, writer, seq, version, fingerprint } = edit;
+    if (!joins) runs.push({ space, writer, seq, version, fingerprint, edits: [], keys: [] });
     runs.at(-1)!.edits.push(body);
     runs.at(-1)!.keys.push(key);
-    resent = !!edit.resent;
     [edits, bytes, runBytes] = [edits + 1, bytes + size, (joins ? runBytes : 0) + size];
   }
-  return { runs, edits, left, resent };
+  return { runs, edits, left };
 }
 
 function continues(run: Run | undefined, edit: QueuedEdit): boolean {
   return (
     run?.space === edit.space &&
-    run.launch === edit.launch &&
+    run.writer === edit.writer &&
     run.seq + run.edits.length === edit.seq &&
     run.fingerprint === edit.fingerprint
   );
-}
-
-export const rejectionOf = (rejections: Outcome["rejections"], seq: number) =>
-  rejections.find((r) => r.seq <= seq && seq < r.seq + r.count);
-
-export function applyOutcome(tx: Transaction, run: SentRun, outcome: Outcome): void {
-  if (outcome.status === GAP) checkGap(tx, run.space, run.launch, outcome.next);
-  if (outcome.status !== DECIDED) return;
-  for (const [i, key] of run.keys.entries()) {
-    const edit = tx.get(QUEUE, key);
-    // The feed, or another process, may have dealt with it since it was sent.
-    if (!edit || edit.through !== undefined) continue;
-    const rejection = rejectionOf(outcome.rejections, run.seq + i);
-    if (rejection?.taken?.[0]) noteUncreated(tx, key, rejection.taken);
-    if (edit.resent && rejection?.code === "overtaken") renumber(tx, key);
-    else if (rejection?.parts) rejectParts(tx, key, rejection, outcome.through);
-    else if (rejection) reject(tx, key, rejection);
-    else acknowledge(tx, key, outcome.through);
-    if (rejection) noteUnmade(tx, key, tx.get(REJECTED, key)?.ops);
-  }
 }

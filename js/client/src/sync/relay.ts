@@ -3,22 +3,11 @@
 // The server takes no edit until the device names the new epoch. So the device makes a copy of its rows in memory, takes
 // up the restore there, and connects with that copy, which follows no space. It sends just what the store will send once
 // it has room, and the server decides each edit once. So it does no harm that all else which the copy learns is forgotten.
-//
-// There is one exception. A gap is what shows that the restore has lost edits which the device keeps, and once it is
-// skipped nothing does. So the relay stops at such a gap, until the storage has had to give those edits up.
 
 import type { Version } from "../lens/index.js";
 import type { OpenStorage } from "../storage/storage.js";
 import { changeEpoch } from "../store/copies.js";
-import {
-  applied,
-  device,
-  QUEUE,
-  REJECTED,
-  SPACES,
-  UNCHECKED,
-  type QueuedEdit,
-} from "../store/layout.js";
+import { device, QUEUE } from "../store/layout.js";
 import { undecided } from "../store/queue.js";
 import { Store } from "../store/store.js";
 import { carry, type Carried } from "./session.js";
@@ -39,15 +28,10 @@ export class Relay {
     const [{ revision }, rows] = [original, [...original.rows]];
     const storage: OpenStorage = {
       load: async () => ({ revision, rows }),
-      async commit(expected, writes) {
-        const isLost = ([bucket, key, edit]: (typeof writes)[0]) =>
-          bucket === QUEUE && (edit as QueuedEdit)?.aside && !store.rows.get(QUEUE, key);
-        if (writes.some(isLost)) throw new Error("it has no room for what a restore has lost");
-        return expected;
-      },
+      commit: async (expected) => expected,
       close: async () => {},
     };
-    const store: Store = await Store.open({ open: async () => storage });
+    const store = await Store.open({ open: async () => storage });
     store.rows.tab = original.rows.tab;
     await store.transact((tx) => changeEpoch(tx, epoch, known));
     return new Relay(original, store, user, revision);
@@ -59,24 +43,14 @@ export class Relay {
     return isSame && this.revision === this.original.revision;
   }
 
-  /** Gives up the kept edits that the original has given up. */
-  shed(): Promise<void> {
-    const { rows } = this.original;
-    return this.store.transact((tx) => {
-      for (const [space] of rows.all(SPACES))
-        if (!rows.get(UNCHECKED, space)) tx.clear(applied(space));
-    });
-  }
-
   get isDone(): boolean {
     return !!undecided(this.store.rows, this.user)[Symbol.iterator]().next().done;
   }
 
   /** Returns the keys of the stored edits that the restored cluster has applied. */
   applied(): string[] {
-    const { rows } = this.store;
-    const isApplied = (key: string) =>
-      rows.get(QUEUE, key)?.through !== undefined && !rows.get(REJECTED, key);
-    return [...this.original.rows.all(QUEUE).keys()].filter(isApplied);
+    return [...this.original.rows.all(QUEUE).keys()].filter(
+      (key) => this.store.rows.get(QUEUE, key)?.applied,
+    );
   }
 }

@@ -1,7 +1,7 @@
 // Where to connect next, and when.
 
 import { Brevity } from "./brevity.js";
-import { LOST, SILENT, type Ending } from "./connection.js";
+import { LOST, SILENT, type Ending } from "./socket.js";
 
 const FIRST_BACKOFF_MS = 250;
 const MAX_BACKOFF_MS = 10_000;

@@ -6,39 +6,28 @@
 // Nothing here needs to outlive the connection: the next one plans afresh from the store. What is
 // carried over only saves bytes. Pushes are sent by the channel, which lies under the session.
 
-import { settleRetry } from "../edit/brought.js";
 import { LEVEL } from "../expr/index.js";
-import type { Entry } from "../lens/index.js";
-import { keepApplied, shedApplied } from "../store/applied.js";
-import { erase, erasureQuestions, noteErased } from "../store/erase.js";
+import type { Lenses } from "../replica/lenses.js";
 import { changeEpoch, discardPages, keep } from "../store/copies.js";
-import {
-  ARRIVALS,
-  AMENDED,
-  CATALOG,
-  cursorOf,
-  DAMAGED,
-  device,
-  numbered,
-  QUEUE,
-  SPACES,
-  updateDevice,
-} from "../store/layout.js";
-import type { Lenses } from "../store/lenses.js";
-import { dropApplied, undecided } from "../store/queue.js";
+import { erase, erasuresIn } from "../store/erase.js";
+import { addToHistory, dropHistory, type DecidedEdit } from "../store/history.js";
+import { CATALOG, cursorOf, DAMAGED, device, numbered, QUEUE, SPACES } from "../store/layout.js";
+import { askAboutHeld, dropApplied, undecided } from "../store/queue.js";
 import { addReader, removeReader } from "../store/readers.js";
-import { Transaction, type Rows } from "../store/rows.js";
+import type { Rows, Transaction } from "../store/rows.js";
 import { ProtocolError } from "../wire/codec.js";
-import { DECIDED, GAP, MAX_FOLLOWS, PROTOCOL, UNPUBLISHED } from "../wire/frames.js";
-import type { DeviceFrame, Erased, Hello, Outcome, ServerFrame, Welcome } from "../wire/frames.js";
-import { earlyBarriers, neededBarrier, passBarrier, type Barrier } from "./arrivals.js";
+import { DECIDED, MAX_FOLLOWS, PROTOCOL, SDK, UNPUBLISHED } from "../wire/frames.js";
+import type { DeviceFrame, Hello, Outcome, ServerFrame, Welcome } from "../wire/frames.js";
+import { restoredTo } from "./batches.js";
 import { Goals, type Barriers } from "./goals.js";
 import { Inbox } from "./inbox.js";
-import { applyChanges, changesAt, applyStep, type Speaker } from "./intake.js";
+import { changesAt, Intake, type Speaker } from "./intake.js";
+import { recordEntry, recordWelcome } from "./news.js";
 import { Download } from "./progress.js";
-import { applyOutcome, Pushes } from "./push.js";
+import { Pushes } from "./push.js";
+import { Questions } from "./questions.js";
 import { Shortage } from "./shortage.js";
-import { Visits } from "./visits.js";
+import { applyOutcome, lastPosition } from "./verdicts.js";
 
 /** What one tab asks of the connection. */
 export interface Want {
@@ -70,14 +59,13 @@ export interface Carried {
   shortage: Shortage;
 }
 
-export function carry(rows: Rows, user: string, lenses?: () => Lenses): Carried {
-  const shortage = new Shortage(rows);
+export function carry(rows: Rows, user: string): Carried {
   return {
-    pushes: new Pushes(rows, user, lenses, shortage),
+    pushes: new Pushes(rows, user),
     inbox: new Inbox(),
     download: new Download(),
     goals: new Goals(),
-    shortage,
+    shortage: new Shortage(rows),
   };
 }
 
@@ -104,25 +92,13 @@ export class Session {
   private readonly syncs = new Map<number, Record<string, number>>();
   private wanted = new Set<string>();
   private lastSync = 0;
-  /** What the answer to one Sync will settle about records that have moved. */
-  private moves?: Barrier & { id: number };
-  /** The same for Syncs that wait for an early answer, by the spaces that each has listed. */
-  private readonly early = new Map<string, Barrier & { id: number }>();
-  private searched = "";
   private asked: Record<string, number> = {};
   private passed?: Barriers;
   /** What the tabs have been told of that. First the device asks what has been erased where it has no feed. */
   private told: Barriers = {};
-  private questions: Erased[] = [];
-  private questioning = false;
-  /** The one that has no answer yet, unless it is a visit's, for which no tab waits. */
-  private question?: Erased;
-  private readonly visits: Visits;
-  private hasAsked = false;
+  private readonly questions: Questions;
   private blocked = false;
   private toldCursors = false;
-  /** The key of the last waiting edit for whose sake a Sync has gone. */
-  private awaited?: string;
   /** The storage is too full to keep applied edits in case of a restore. */
   private frugal: boolean;
   /** It is too full for the feeds as well, so the connection only sends the queue. */
@@ -136,7 +112,7 @@ export class Session {
     const { user } = carried.pushes;
     this.speaker = { user, subject: user };
     this.restores = device(rows).restores;
-    this.visits = new Visits(rows, user);
+    this.questions = new Questions(rows, user, carried.goals, (space) => this.feeds.has(space));
     // In a browser, a large commit that is refused leaves garbage. So it does not try those again.
     this.frugal = this.mayDiscard = carried.shortage.reconnect();
   }
@@ -147,7 +123,18 @@ export class Session {
     const revision = this.rows.all(CATALOG).size;
     const digest = this.rows.get(CATALOG, numbered(revision))?.digest;
     const app = { protocol: PROTOCOL, version, fingerprint, level: LEVEL };
-    return { kind: "hello", ...app, token, author, cluster, epoch, revision, home, digest };
+    return {
+      kind: "hello",
+      ...app,
+      token,
+      author,
+      cluster,
+      epoch,
+      revision,
+      home,
+      digest,
+      sdk: SDK,
+    };
   }
 
   /** Reports whether this connection has nothing more to do, for lack of room. */
@@ -164,7 +151,7 @@ export class Session {
       this.carried.pushes.waiting ||
       behind ||
       this.syncs.size > 0 ||
-      this.questioning
+      this.questions.waiting
     );
   }
 
@@ -185,7 +172,7 @@ export class Session {
     this.wanted = new Set([...wants.values()].flatMap((want) => want.spaces));
     const wanted = new Set([
       ...this.wanted,
-      ...this.visits.next((space) => this.denied.has(space)),
+      ...this.questions.visits.next((space) => this.denied.has(space)),
     ]);
     if (this.starved) return this.planLeaves(new Set());
     const leaves = this.planLeaves(wanted);
@@ -194,7 +181,7 @@ export class Session {
     if (!this.toldCursors) goals.begin(this.rows, barriers());
     const frames = [...leaves, ...this.planFollows(wanted), ...this.planCursors()];
     if (this.welcomed) this.checkGoals();
-    frames.push(...this.planQuestion());
+    frames.push(...this.questions.plan());
     inbox.reached((space) => (wanted.has(space) ? cursorOf(this.rows, space) : Infinity));
     if (!this.waiting) inbox.settled();
     if (this.blocked && undecided(this.rows, pushes.user)[Symbol.iterator]().next().done)
@@ -204,71 +191,11 @@ export class Session {
     const allFollowed = ![...this.leaving.keys()].some((space) => wanted.has(space));
     const due = allFollowed && [...wants].some(([tab, want]) => want.barrier !== this.asked[tab]);
     if (due) this.asked = barriers();
-    if (leaves.length > 0) this.forgetBarriers();
-    const syncs = allFollowed ? this.planMoves() : [];
-    // An edit that waits is settled as frames are recorded. None may be coming, if the app has set aside the edits before it.
-    const [[front, edit] = []] = undecided(this.rows, pushes.user);
-    const waits = edit?.waits && front !== this.awaited && this.welcomed && allFollowed;
-    if (waits) this.awaited = front;
-    if (syncs.length === 0 && (due || leaves.length > 0 || waits)) syncs.push(this.nextSync());
-    return [...frames, ...syncs];
-  }
-
-  /** Returns the Syncs that would let the device show records which have moved. */
-  private planMoves(): DeviceFrame[] {
-    const [tx, followed] = [new Transaction(this.rows), [...this.feeds.keys()]];
-    const [{ user }, { reader }] = [this.speaker, this.lenses()];
-    const moves = !this.moves && neededBarrier(tx, user, followed, reader);
-    if (moves) this.moves = { ...moves, id: this.lastSync + 1 };
-    const syncs = this.planEarly(tx, followed);
-    return moves && syncs.length === 0 ? [this.nextSync()] : syncs;
-  }
-
-  /** The search is slow beside a backlog, so it is not repeated until something has happened that could change its result. */
-  private planEarly(tx: Transaction, followed: string[]): DeviceFrame[] {
-    const awaited = new Set([...this.early.values()].flatMap(({ arrivals }) => arrivals));
-    const due = [...tx.all(ARRIVALS)].filter(
-      ([key, { space, left }]) => !left && this.feeds.get(space)?.caughtUp && !awaited.has(key),
-    );
-    if (due.length === 0) return [];
-    const state = [
-      device(tx).lastDecided,
-      this.rows.all(QUEUE).size,
-      this.lastSync,
-      this.early.size,
-      followed,
-      due.map(([key]) => key),
-    ].join();
-    if (state === this.searched) return [];
-    this.searched = state;
-    const syncs: DeviceFrame[] = [];
-    for (const [name, barrier] of earlyBarriers(
-      tx,
-      this.speaker.user,
-      followed,
-      this.lenses().reader,
-      due,
-    )) {
-      if (this.early.has(name)) continue;
-      syncs.push(this.nextSync(barrier.level));
-      this.early.set(name, { ...barrier, id: this.lastSync });
+    if (due || leaves.length > 0) {
+      this.syncs.set(++this.lastSync, this.asked);
+      frames.push({ kind: "sync", id: this.lastSync });
     }
-    return syncs;
-  }
-
-  private nextSync(spaces?: string[]): DeviceFrame {
-    this.syncs.set(++this.lastSync, this.asked);
-    return { kind: "sync", id: this.lastSync, ...(spaces && { spaces }) };
-  }
-
-  private forgetBarriers(): void {
-    this.moves = undefined;
-    this.early.clear();
-  }
-
-  /** Returns the early barriers that an answer settles. */
-  private passedEarly({ id, early }: { id: number; early?: boolean }) {
-    return [...this.early].filter(([, each]) => (early ? each.id === id : each.id <= id));
+    return frames;
   }
 
   /**
@@ -278,6 +205,8 @@ export class Session {
   record(tx: Transaction, frames: readonly ServerFrame[], enough: () => boolean): number {
     this.checkEpoch(tx);
     const resumes = new Map<string, string>(); // of this batch's steps, which `note` has yet to see
+    const intake = new Intake(tx, () => this.lenses().server, this.speaker);
+    const decided: [string, DecidedEdit][] = [];
     let [taken, answered] = [0, 0];
     while (taken < frames.length && !(taken > 0 && enough())) {
       const frame = frames[taken++];
@@ -287,26 +216,25 @@ export class Session {
       }
       if (frame.kind === "snapshot") {
         const resume = resumes.get(frame.space) ?? this.feeds.get(frame.space)!.resume;
-        applyStep(tx, frame, resume, this.lenses().server, this.speaker);
+        intake.step(frame, resume);
         resumes.set(frame.space, frame.resume);
       } else if (frame.kind === "change") {
         const changes = changesAt(frames, taken - 1);
-        applyChanges(tx, changes, this.lenses().server, this.speaker);
+        intake.changes(changes);
         taken += changes.length - 1;
       } else if (frame.kind === "verdicts") {
-        this.recordVerdicts(tx, frame.outcomes, answered++);
+        decided.push(...this.recordVerdicts(tx, frame.outcomes, answered++));
+      } else if (frame.kind === "erased") {
+        intake.erasures.push(...erasuresIn(tx, frame));
       } else {
         this.recordFrame(tx, frame);
       }
     }
-    if (!this.starved) {
-      this.carried.shortage.record(tx);
-      settleRetry(tx, this.speaker.user, this.lenses, (space) => this.feeds.has(space));
-    }
-    dropApplied(tx);
-    if (!this.frugal) keepApplied(tx);
-    else if (!this.starved) shedApplied(tx); // or a frame that it skips would need room too
-    erase(tx, () => this.lenses().server.deletions.orders);
+    if (!this.starved) this.carried.shortage.record(tx);
+    decided.push(...dropApplied(tx));
+    if (!this.frugal) addToHistory(tx, decided);
+    else if (!this.starved) dropHistory(tx); // or a frame that it skips would need room too
+    erase(tx, intake.erasures);
     return taken;
   }
 
@@ -322,7 +250,6 @@ export class Session {
     if (!this.frugal) return (this.frugal = true);
     if (this.starved || frame.kind === "verdicts") return false;
     this.syncs.clear();
-    this.forgetBarriers();
     this.passed = undefined;
     return (this.starved = this.carried.shortage.starved = true);
   }
@@ -333,8 +260,7 @@ export class Session {
    */
   passOver(frame: ServerFrame): boolean {
     if (restoredTo(frame)) return true; // a relay sends the queue
-    if (frame.kind !== "verdicts" || frame.outcomes.some(({ status }) => status === GAP))
-      return false;
+    if (frame.kind !== "verdicts") return false;
     const { pushes, shortage } = this.carried;
     shortage.passOver(pushes.runs(0)!, frame.outcomes);
     pushes.passOver(frame.outcomes);
@@ -352,7 +278,6 @@ export class Session {
         return;
       case "snapshot":
         if (feed) feed.resume = frame.resume;
-        if (!frame.resume) this.forgetBarriers(); // it may hold edits that were decided after the barrier
         return;
       case "caughtUp":
         if (feed) feed.caughtUp = true;
@@ -360,7 +285,7 @@ export class Session {
         return;
       case "denied":
         if (this.feeds.delete(frame.space)) this.denied.set(frame.space, frame.reason);
-        return this.forgetBarriers();
+        return;
       case "verdicts":
         return this.noteVerdicts(frame.outcomes, frame.wait);
       case "behind":
@@ -368,65 +293,33 @@ export class Session {
         if (feed && !frame.moving) this.carried.goals.hear(frame.space, frame.head);
         return;
       case "erased":
-        if (this.question) this.carried.goals.noteAnswer(this.question);
-        [this.questioning, this.question] = [false, undefined];
-        this.visits.hear(frame);
+        this.questions.hear(frame);
         return this.tell();
       case "synced":
-        for (const [name] of this.passedEarly(frame)) this.early.delete(name);
-        if (frame.early) return;
         if (!this.starved && this.rows.all(QUEUE).size === 0) this.frugal = this.mayDiscard = false;
-        if (this.moves && this.moves.id <= frame.id) this.moves = undefined;
         this.notePassed(this.syncs.get(frame.id));
         for (const id of this.syncs.keys()) if (id <= frame.id) this.syncs.delete(id);
         for (const [space, id] of this.leaving) if (id <= frame.id) this.leaving.delete(space);
     }
   }
 
-  /** A server takes one question at a time. */
-  private planQuestion(): DeviceFrame[] {
-    if (this.questioning) return [];
-    this.question = this.questions.pop();
-    const question = this.question ?? this.visits.question((space) => this.feeds.has(space));
-    this.questioning = !!question;
-    return question ? [question] : [];
-  }
-
-  private get hasAnswers(): boolean {
-    return this.questions.length === 0 && !this.question;
-  }
-
   private checkGoals(): void {
     const { goals } = this.carried;
     const spaces = [...this.wanted].filter((space) => !this.denied.has(space));
     if (!goals.areMet(this.rows, spaces, !!this.passed)) return;
-    if (!this.hasAsked) this.askOfErasures();
-    if (
-      [...this.questions, ...(this.question ? [this.question] : [])].every((each) =>
-        goals.hasAnswer(each),
-      )
-    )
-      goals.reach();
-  }
-
-  private askOfErasures(): void {
-    this.questions = erasureQuestions(this.rows, (space) => this.feeds.has(space));
-    // They are asked from the end, so those that an earlier connection has answered go last.
-    const { goals } = this.carried;
-    this.questions.sort((a, b) => +goals.hasAnswer(b) - +goals.hasAnswer(a));
-    this.hasAsked = true;
-    this.visits.renew();
+    if (!this.questions.hasAsked) this.questions.ask();
+    if (this.questions.haveHadAnswers) goals.reach();
   }
 
   private notePassed(barriers?: Barriers): void {
     if (!barriers || barriers === this.passed) return;
     this.passed = barriers;
-    this.askOfErasures();
+    this.questions.ask();
     this.tell();
   }
 
   private tell(): void {
-    if (!this.passed || !this.hasAnswers) return;
+    if (!this.passed || !this.questions.areAnswered) return;
     this.told = this.passed;
     this.carried.goals.drop();
   }
@@ -434,11 +327,10 @@ export class Session {
   private recordFrame(tx: Transaction, frame: ServerFrame): void {
     switch (frame.kind) {
       case "welcome":
+        if (!this.frugal) askAboutHeld(tx, this.speaker.user);
         return this.starved && !device(tx).epoch ? undefined : recordWelcome(tx, frame);
       case "catalog":
         return this.starved ? undefined : recordEntry(tx, JSON.parse(frame.entry));
-      case "erased":
-        return noteErased(tx, frame);
       case "caughtUp":
         if (tx.get(DAMAGED, frame.space)?.behind) tx.delete(DAMAGED, frame.space);
         if (frame.cursor <= cursorOf(tx, frame.space)) return discardPages(tx, frame.space);
@@ -446,30 +338,24 @@ export class Session {
       case "echo":
         if (frame.position <= cursorOf(tx, frame.space)) return;
         throw new ProtocolError(`the run at ${frame.position} of ${frame.space} is no longer kept`);
-      case "synced":
-        for (const [, barrier] of this.passedEarly(frame))
-          passBarrier(tx, barrier, this.lenses().reader);
-        if (!frame.early && this.moves && this.moves.id <= frame.id)
-          passBarrier(tx, this.moves, this.lenses().reader);
-        return;
       case "close":
         if (frame.cause !== "restored") return;
         return changeEpoch(tx, frame.epoch, [...this.lenses().catalog.versions.values()]);
     }
   }
 
-  private recordVerdicts(tx: Transaction, outcomes: readonly Outcome[], ahead: number): void {
+  private recordVerdicts(tx: Transaction, outcomes: readonly Outcome[], ahead: number) {
     const runs = this.carried.pushes.runs(ahead);
     if (!runs || outcomes.length > runs.length) {
       throw new ProtocolError("there are verdicts on edits that were not sent");
     }
     // A first Welcome may have found no room, and a verdict means nothing without its epoch.
     if (this.welcome) recordWelcome(tx, this.welcome);
-    outcomes.forEach((outcome, i) => {
+    return outcomes.flatMap((outcome, i) => {
       // An applied edit waits for its feed only in a space that is kept, and a sign-out may have removed it.
       const { space } = runs[i];
       if (this.wanted.has(space) && !this.denied.has(space)) keep(tx, space);
-      applyOutcome(tx, runs[i], outcome);
+      return applyOutcome(tx, runs[i], outcome);
     });
   }
 
@@ -477,7 +363,7 @@ export class Session {
     const { pushes, inbox } = this.carried;
     const runs = pushes.runs(0)!;
     outcomes.forEach(
-      ({ status, through }, i) => status === DECIDED && inbox.decided(runs[i], through),
+      (outcome, i) => outcome.status === DECIDED && inbox.decided(runs[i], lastPosition(outcome)),
     );
     this.blocked = outcomes.at(-1)?.status === UNPUBLISHED;
     pushes.paused = this.blocked || wait > 0 || outcomes.length === 0;
@@ -509,7 +395,10 @@ export class Session {
         this.denied.set(space, `a device follows at most ${MAX_FOLLOWS} spaces`);
         continue;
       }
-      const { cursor = 0, time, download } = this.rows.get(SPACES, space) ?? {};
+      const [cursor, { time, download }] = [
+        cursorOf(this.rows, space),
+        this.rows.get(SPACES, space) ?? {},
+      ];
       const resume = download?.resume ?? "";
       this.feeds.set(space, { caughtUp: false, cursor, resume });
       frames.push({ kind: "follow", space, cursor, resume, tail: false, time });
@@ -524,8 +413,8 @@ export class Session {
   private planCursors(): DeviceFrame[] {
     if (this.toldCursors) return [];
     this.toldCursors = true;
-    const held = [...this.rows.all(SPACES)].filter(
-      ([space, { cursor }]) => cursor > 0 && !this.feeds.has(space),
+    const held: [string, { cursor: number; time?: number }][] = [...this.rows.all(SPACES)].filter(
+      ([space]) => cursorOf(this.rows, space) > 0 && !this.feeds.has(space),
     );
     for (const { space, read } of this.rows.all(QUEUE).values()) if (read) held.push([space, read]);
     return held.map(([space, { cursor, time = 0 }]) => ({
@@ -539,60 +428,4 @@ export class Session {
   private checkEpoch(rows: Rows | Transaction): void {
     if (device(rows).restores !== this.restores) throw new ProtocolError("the epoch has changed");
   }
-}
-
-/** Returns the new epoch, if a frame tells of a restore. */
-export const restoredTo = (frame: ServerFrame) =>
-  frame.kind === "close" && frame.cause === "restored" ? frame.epoch : 0;
-
-function recordWelcome(tx: Transaction, { cluster, epoch }: Welcome): void {
-  const known = device(tx);
-  if (known.epoch === 0) return updateDevice(tx, { cluster, epoch });
-  // Another tab, with another URL, may have been welcomed since this connection said Hello.
-  if (known.cluster !== cluster) throw new ProtocolError("the device has another cluster now");
-}
-
-function recordEntry(tx: Transaction, entry: Entry): void {
-  if (tx.get(CATALOG, numbered(entry.revision))) return;
-  if (entry.revision !== 1 && !tx.get(CATALOG, numbered(entry.revision - 1))) {
-    throw new ProtocolError(`catalog entry ${entry.revision} has come too soon`);
-  }
-  tx.put(CATALOG, numbered(entry.revision), entry);
-  if (entry.kind !== "amend" && entry.kind !== "rollback") return;
-  const cursors = [...tx.all(SPACES)].map(([space, { cursor }]) => [space, cursor]);
-  tx.put(AMENDED, numbered(entry.revision), { cursors: Object.fromEntries(cursors) });
-}
-
-/** How many frames one transaction takes at most, so that the app's own writes get their turn. */
-const MAX_BATCH_FRAMES = 1024;
-/** A longer change is cut up, so that a transaction can stop within it. */
-const MAX_CHANGE_EDITS = 128;
-
-/** Returns frames that mean the same as one, none of which takes long to record. */
-export function inPieces(frame: ServerFrame): ServerFrame[] {
-  if (frame.kind !== "change" || frame.edits.length <= MAX_CHANGE_EDITS) return [frame];
-  const pieces: ServerFrame[] = [];
-  for (let i = 0; i < frame.edits.length; i += MAX_CHANGE_EDITS) {
-    const edits = frame.edits.slice(i, i + MAX_CHANGE_EDITS);
-    pieces.push({ ...frame, position: frame.position + i, seq: frame.seq + i, edits });
-  }
-  return pieces;
-}
-
-/**
- * Returns how many of these frames can share a transaction, and so one fsync. A batch ends after a
- * frame that changes how later ones are recorded.
- */
-export function batchLength(frames: readonly ServerFrame[]): number {
-  const limit = Math.min(frames.length, MAX_BATCH_FRAMES);
-  for (let i = 0; i < limit; i++) {
-    const frame = frames[i];
-    const { kind } = frame;
-    if (kind === "synced" && i > 0) return i; // edits to the copy that has just gone are saved first
-    if (kind === "close" && i > 0) return i; // what comes before a restore must be kept as from before it
-    if (kind === "welcome" || kind === "denied") return i + 1;
-    if (frame.kind === "snapshot" && !frame.resume) return i + 1;
-    if (kind === "close" || (kind === "catalog" && frames[i + 1]?.kind !== kind)) return i + 1;
-  }
-  return limit;
 }

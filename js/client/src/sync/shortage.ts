@@ -1,37 +1,35 @@
 // What a device holds in memory so as to get its applied edits out of a full storage.
 //
 // An edit leaves the queue once the device has both its verdict and a copy of the space that holds it. To record either
-// alone writes the edit again, and a download does that to the whole queue at once. So verdicts that find no room are kept
+// alone writes the edit again. So verdicts that find no room are kept
 // here, and are recorded together with the copy. That transaction only deletes the edits.
 //
 // A browser that is over its quota refuses even that one, since it also writes the copy. Then nothing helps but to delete
 // first. The edits stay in the mirror, and so on show, and the server has them all.
 
 import {
-  cursorOf,
   DAMAGED,
   device,
   QUEUE,
   SPACES,
   WHOLE,
+  type Applied,
   type QueuedEdit,
 } from "../store/layout.js";
-import { acknowledge, isPending } from "../store/queue.js";
+import { acknowledge, isHeld, isPending } from "../store/queue.js";
 import type { Rows, Transaction } from "../store/rows.js";
-import { DECIDED, type Outcome } from "../wire/frames.js";
-import { rejectionOf, type SentRun } from "./push.js";
+import type { Outcome, Verdicts } from "../wire/frames.js";
+import { appliedBy, verdictsOn, type SentRun } from "./verdicts.js";
 
 export class Shortage {
   /** The last connection had to give up its feeds. */
   starved = false;
   /** The epoch of the last restore that has found no room (relay.ts). */
   unsavedEpoch = 0;
-  /** That of the last for which the storage has dropped the edits that it kept. The mirror may still have them. */
-  shedEpoch = 0;
 
   private restores = 0;
   /** By key, the applied edits whose verdicts have found no room. */
-  private readonly unrecorded = new Map<string, { launch: number; through: number }>();
+  private readonly unrecorded = new Map<string, { writer: number; verdict: Verdicts }>();
 
   constructor(private readonly rows: Rows) {}
 
@@ -45,18 +43,17 @@ export class Shortage {
 
   /** Takes outcomes that could not be made durable. */
   passOver(runs: readonly SentRun[], outcomes: readonly Outcome[]): void {
-    outcomes.forEach(({ status, through, rejections }, i) => {
-      const { launch, seq, keys } = runs[i];
-      for (const [j, key] of status === DECIDED ? keys.entries() : [])
-        if (!rejectionOf(rejections, seq + j)) this.unrecorded.set(key, { launch, through });
+    outcomes.forEach((outcome, i) => {
+      for (const [key, verdict] of verdictsOn(runs[i], outcome))
+        if (!verdict.code) this.unrecorded.set(key, { writer: runs[i].writer, verdict });
     });
   }
 
   /** Returns the keys of the applied edits to some spaces. */
   applied(isFollowed: (space: string) => boolean): string[] {
     return [...this.rows.all(QUEUE)].flatMap(([key, edit]) => {
-      const through = edit.through ?? this.through(key, edit);
-      return through === undefined || edit.away || !isFollowed(edit.space) ? [] : key;
+      const applied = edit.applied ?? this.unrecordedOf(key, edit);
+      return applied && !applied.space && isFollowed(edit.space) ? key : [];
     });
   }
 
@@ -65,9 +62,8 @@ export class Shortage {
     for (const key of this.unrecorded.keys()) {
       if (!this.rows.get(QUEUE, key)) this.unrecorded.delete(key);
       const edit = tx.get(QUEUE, key);
-      const through = edit && !edit.away ? this.through(key, edit) : undefined;
-      if (through !== undefined && (edit!.absorbed || cursorOf(tx, edit!.space) >= through))
-        acknowledge(tx, key, through);
+      const applied = edit && this.unrecordedOf(key, edit);
+      if (applied && isHeld(tx, edit, applied)) acknowledge(tx, key, applied);
     }
     if (tx.get(WHOLE, "")) return;
     for (const [space] of tx.all(SPACES))
@@ -75,8 +71,10 @@ export class Shortage {
     tx.put(WHOLE, "", {});
   }
 
-  private through(key: string, edit: QueuedEdit): number | undefined {
-    const verdict = this.unrecorded.get(key);
-    return verdict?.launch === edit.launch && isPending(edit) ? verdict.through : undefined;
+  private unrecordedOf(key: string, edit: QueuedEdit): Applied | undefined {
+    const known = this.unrecorded.get(key);
+    return known?.writer === edit.writer && isPending(edit)
+      ? appliedBy(known.verdict, edit.ops)
+      : undefined;
   }
 }

@@ -3,9 +3,9 @@
 // After each barrier the device asks where each had its last erasure. If that is past its copy, it follows the space
 // until it has got there. `synced()` does not wait for this, since the app has not asked for those spaces.
 
+import type { Readable } from "../store/buckets.js";
 import { SPACES } from "../store/layout.js";
 import { mayRead } from "../store/readers.js";
-import type { Readable } from "../store/rows.js";
 import type { Erased } from "../wire/frames.js";
 
 export class Visits {
@@ -27,7 +27,7 @@ export class Visits {
     for (const space of this.unasked) {
       this.unasked.delete(space);
       if (!hasFeed(space) && mayRead(this.rows, space, this.user))
-        return { kind: "erased", id: 0, space, keys: [], since: [] };
+        return { kind: "erased", id: 0, space, records: [] };
     }
     return undefined;
   }

@@ -6,14 +6,15 @@
 // only a cache. It is saved so that a launch need not run every record through the lenses again, and
 // one that is missing, damaged or made by other lenses is built anew.
 
-import { entry, valueAt } from "../data.js";
+import { entry, valueAt } from "../base/data.js";
+import { hashText } from "../base/hash.js";
 import { NO_RECORDS, type Fields, type Shape } from "../lens/index.js";
-import { decodeUtf8, encodeUtf8 } from "../platform.js";
-import { Chunk, encodeChunk, hashText, type NamedBytes } from "../store/chunk.js";
+import { decodeUtf8, encodeUtf8 } from "../base/platform.js";
+import { Chunk, encodeChunk, type NamedBytes } from "../store/chunk.js";
 import { indexes, QUERIED } from "../store/layout.js";
-import type { Lenses } from "../store/lenses.js";
+import type { Lenses } from "../replica/lenses.js";
 import type { Rows } from "../store/rows.js";
-import { decodeText } from "../wire/bodies.js";
+import { decodeText } from "../wire/record.js";
 import { decimalKeys } from "./decimals.js";
 import { instantKeys } from "./instants.js";
 

@@ -1,9 +1,22 @@
 // The records of one composite, as the app sees them. They are worked out again after any change to a
 // source, but each keeps its identity until its content changes.
 
-import { equal, freeze } from "../data.js";
-import { compose, rowsOf, type Row, type Shape } from "../lens/index.js";
-import type { SpaceView } from "./space-view.js";
+import { equal, freeze } from "../base/data.js";
+import { cellSets, compose, rowsOf } from "../lens/index.js";
+import type { Row, Shape, Slot, Source, StoredRecord, View } from "../lens/index.js";
+import type { Lenses } from "../replica/lenses.js";
+
+/** What a composite needs of its space's view. */
+interface SpaceView extends Source {
+  readonly lenses: Lenses;
+  ids(table: Slot): Iterable<string>;
+  record(table: Slot, id: string): StoredRecord;
+  document(shape: Shape, id: string): View | undefined;
+  deletedDocument(shape: Shape, id: string): View | undefined;
+}
+
+/** By the fields of a row, the row that gave them to the app last. */
+export const rowsByFields = new WeakMap<object, Row>();
 
 export class Composed {
   stale = true;
@@ -40,14 +53,17 @@ export class Composed {
       },
       record: ({ slot }, id) => view.record(slot, id),
       documentOf: (source, id, record) => view.lenses.reader.document(source, id, record, view),
-      marks: (written, slot) => view.lenses.reader.marks(written, slot),
+      sets: (cell, slot) => cellSets(view.lenses.reader.nodes, cell, slot),
     });
     for (const [id, row] of rows) {
       const [before, { fields }] = [this.rows.get(id)?.view.fields, row.view];
       // A later reference may have brought a deleted entity back.
       if (live && (live.rows.has(id) || !view.deletedDocument(row.source, row.record)))
         rows.delete(id);
-      else row.view.fields = before && equal(before, fields) ? before : freeze(fields);
+      else if (before !== fields) {
+        row.view.fields = before && equal(before, fields) ? before : freeze(fields);
+        rowsByFields.set(row.view.fields, row);
+      }
     }
     this.stale = false;
     return (this.rows = rows);

@@ -1,6 +1,6 @@
 // A decimal is stored as text, in which "9.5" would come after "10" and differ from "9.50".
 
-import { invalid } from "../errors.js";
+import { invalid } from "../base/errors.js";
 
 /** More digits than a decimal can have. */
 const WIDEST = 600;

@@ -1,41 +1,86 @@
-// Ops in words that people can read.
+// Ops and conflicts in words that people can read.
 
-import { valueAt } from "../data.js";
-import { DELETE, NOBODY, put } from "../lens/index.js";
-import type { Fields, Op, Shape, Translator, Value } from "../lens/index.js";
-import type { NamedOp } from "../types.js";
-import { FIRST_PENDING_POSITION, type SpaceView } from "./space-view.js";
+import { equal, put, valueAt, withLazy } from "../base/data.js";
+import { DELETED, GUESS, HIDDEN, kindOf, makeCell, NOBODY, rowsOf, STRAY } from "../lens/index.js";
+import type {
+  Fields,
+  Op,
+  Shape,
+  Side,
+  Slot,
+  SlotValue,
+  Translator,
+  Value,
+  View,
+} from "../lens/index.js";
+import { CHOSEN, at, rowId, strip } from "../lens/items/index.js";
+import { sideCells } from "../replica/lay.js";
+import { FIRST_PENDING_POSITION } from "../replica/pending.js";
+import type { StoredConflict } from "../store/layout.js";
+import type { SpaceView } from "./space-view.js";
+import type { ConflictSide, NamedOp } from "./types.js";
 
-const OP_NAMES = ["create", "update", "delete", "restore"] as const;
+type Described = Pick<Op, "table" | "id" | "create" | "writes" | "move">;
 
-/** Returns an op as its writer named it. */
-export function describe(translator: Translator, version: number, op: Op): NamedOp {
-  const values = new Map(op.sets.map(({ slot, value }) => [slot, value]));
-  return name(translator.writerOf(version, op)!, op, values);
+/** Returns an op as its writer named it. The move of an item is an update of its row, and a settlement is one that sets nothing. */
+export function describe(translator: Translator, version: number, op: Described): NamedOp {
+  const values = new Map(
+    op.writes.map(({ slot, value }) => [slot, strip(translator.nodes.get(slot)?.def.type, value)]),
+  );
+  return (
+    describeMove(translator, version, op) ?? name(translator.writerOf(version, op)!, op, values)
+  );
+}
+
+function describeMove(
+  translator: Translator,
+  version: number,
+  { table, id, move }: Described,
+): NamedOp | undefined {
+  const holdsRows = ({ source, fields }: Shape) =>
+    source?.kind === "items" && translator.marks(move!.slot, fields[0].slot);
+  const source = move && translator.shape(version, table)?.siblings.find(holdsRows)?.source;
+  if (!source) return undefined;
+  const row = rowId(id, (at(move.value, CHOSEN) as string | null) ?? move.item);
+  return {
+    op: "update",
+    collection: source.collection,
+    id: row,
+    set: { [source.parent!]: move.to.id },
+  };
 }
 
 /** Returns what an op would set in the view's version, or nothing if that has no such table. */
 export function translate(view: SpaceView, version: number, op: Op): NamedOp[] {
   const { reader } = view.lenses;
-  const stamp = { ...NOBODY, position: FIRST_PENDING_POSITION, version };
-  const cells = [
-    ...view.record(op.table, op.id).cells,
-    ...op.sets.map((s) => ({ ...stamp, ...s })),
+  const [record, stamp] = [
+    view.record(op.table, op.id),
+    { ...NOBODY, position: FIRST_PENDING_POSITION, version },
   ];
-  const shape = reader.showing(view.lenses.version, op.table, op.id, cells, op.sets[0]?.slot);
+  const cells = [
+    ...record.cells,
+    ...op.writes.map(({ slot, value, fill }) => makeCell(stamp, slot, value, fill)),
+  ];
+  const shape = reader.showing(
+    view.lenses.version,
+    op.table,
+    op.id,
+    cells,
+    op.writes.map(({ slot }) => slot),
+    view,
+  );
   if (!shape) return [];
-  const { fields } = reader.view(shape, op.id, cells, view);
-  const values = new Map(op.sets.map(({ slot, value }) => [slot, value]));
-  for (const { slot, keys } of shape.fields) {
-    const reached = op.sets.some((set) => reader.marks(set.slot, slot));
-    if (reached) values.set(slot, valueAt(fields, keys) as Value);
-  }
-  return [name(shape, op, values)];
+  const { fields } = reader.view(shape, op.id, { ...record, cells }, view);
+  const values = new Map(op.writes.map(({ slot, value }) => [slot, value]));
+  for (const { slot, keys } of shape.fields)
+    if (op.writes.some((write) => reader.marks(write.slot, slot)))
+      values.set(slot, valueAt(fields, keys) as Value);
+  return [describeMove(reader, view.lenses.version, op) ?? name(shape, op, values)];
 }
 
-function name(shape: Shape, { kind, id }: Op, values: Map<number, Value>): NamedOp {
-  const named: Fields = { op: OP_NAMES[kind - 1], collection: shape.name, id };
-  if (kind < DELETE) named.set = {};
+function name(shape: Shape, op: Described, values: Map<number, Value>): NamedOp {
+  const named: Fields = { op: kindOf(op), collection: shape.name, id: op.id };
+  if (!values.has(DELETED)) named.set = {};
   for (const [slot, value] of values) {
     const field = shape.bySlot.get(slot);
     // A list's link and order are the op's `parent` and `position`.
@@ -47,4 +92,142 @@ function name(shape: Shape, { kind, id }: Op, values: Map<number, Value>): Named
       );
   }
   return named as unknown as NamedOp;
+}
+
+/** A conflict as some version sees it. */
+export interface NamedConflict {
+  kind: "overwrite" | "delete";
+  collection: string;
+  id: string;
+  record?: string;
+  fields: string[];
+  lost: ConflictSide;
+  won: ConflictSide;
+  work?: NamedOp[];
+  rejected?: boolean;
+}
+
+/** Returns a conflict as the view's version sees it, or nothing if that has no such table. */
+export function describeConflict(
+  view: SpaceView,
+  conflict: StoredConflict,
+): NamedConflict | undefined {
+  const [{ reader, version }, { table, id, kind, item, lost, won }] = [view.lenses, conflict];
+  const record = view.record(table, id);
+  const slots = [...lost.sets, ...won.sets].map(({ slot }) => slot);
+  const shape = reader.showing(version, table, id, record.cells, slots, view);
+  if (!shape) return undefined;
+  const fields = shape.fields.filter(({ slot }) =>
+    slots.some((written) => reader.marks(written, slot)),
+  );
+  const holdsRows = shape.source?.kind === "items";
+  const isOmitted = (side: Side) => side.omitted || kind === GUESS;
+  const withSide = (side: Side) => ({
+    ...record,
+    cells: [...record.cells, ...sideCells(reader, record.cells, side.sets, !!item, side.stamp)],
+  });
+  const kept = (side: Side) => reader.view(shape, id, withSide(side), view);
+  // The leader keeps only the part that clashed, and the writer's version may have just the whole.
+  const asWritten = (side: Side, set: SlotValue): SlotValue => {
+    const slot = !item && wholeOf(reader, table, side.stamp.version, set.slot);
+    return slot ? { slot, value: reader.slotValue(slot, withSide(side).cells) } : set;
+  };
+  const nameSide = (side: Side, set: () => Fields): ConflictSide => {
+    const sets = side.sets.filter(({ slot }) => slot !== DELETED);
+    const isValue = ({ slot }: SlotValue) =>
+      !shape.list || (slot !== shape.list.order && slot !== shape.link!.slot);
+    const written = sets.find(isValue) ?? sets[0] ?? { slot: 0, value: null };
+    const write = reader.write(side.stamp, asWritten(side, written));
+    if (isOmitted(side)) return { ...write, value: null, set: {}, omitted: true };
+    // Many small conflicts may be about one large value, so it is put together only when it is asked for.
+    return sets.length > 0 || kind !== HIDDEN || item
+      ? withLazy(write, "set", set)
+      : { ...write, set: {} };
+  };
+  const pick = (side: Side) => () => {
+    const [{ fields: all }, set] = [kept(side), {}];
+    for (const { keys } of fields) put(set, keys, valueAt(all, keys));
+    return set;
+  };
+  const named: NamedConflict = {
+    kind: kind === HIDDEN && (!item || holdsRows) ? "delete" : "overwrite",
+    collection: shape.name,
+    id,
+    fields: fields.map(({ path }) => path),
+    lost: nameSide(lost, pick(lost)),
+    won: nameSide(won, pick(won)),
+    ...(kind === STRAY && { rejected: true }),
+  };
+  if (named.kind === "delete")
+    Object.assign(named, {
+      work: describeWork(reader, conflict, (set) => asWritten(lost, set)),
+      rejected: false,
+    });
+  if (!shape.source) return named;
+  if (!holdsRows)
+    return {
+      ...named,
+      record: id,
+      collection: shape.source.collection,
+      id: idInUnion(view, shape, id),
+    };
+  // A conflict over a whole array keeps the source's names, since no one row could say what was lost.
+  if (!item) return { ...named, record: id };
+  const row = contestedRow(shape, id, item, kept(lost), kept(won));
+  const sides = { lost: nameSide(lost, () => row.lost), won: nameSide(won, () => row.won) };
+  return {
+    ...named,
+    ...sides,
+    record: id,
+    collection: shape.source.collection,
+    id: row.id,
+    fields: isOmitted(lost) ? [] : row.fields,
+  };
+}
+
+/** Returns the slot of a version that a write to another sets, unless the version has that other. */
+function wholeOf(reader: Translator, table: Slot, version: number, slot: Slot): Slot | undefined {
+  const fields = reader.shape(version, table)?.siblings.flatMap((each) => each.fields) ?? [];
+  if (fields.some((field) => field.slot === slot)) return undefined;
+  return fields.find((field) => reader.marks(slot, field.slot))?.slot;
+}
+
+function describeWork(
+  reader: Translator,
+  conflict: StoredConflict,
+  asWritten: (set: SlotValue) => SlotValue,
+): NamedOp[] {
+  const [{ table, id }, { stamp, sets }] = [conflict.below ?? conflict, conflict.lost];
+  const writes = sets.filter(({ slot }) => slot !== DELETED).map(asWritten);
+  return reader.shape(stamp.version, table)
+    ? [describe(reader, stamp.version, { table, id, writes })]
+    : [];
+}
+
+/** The oldest record that has an id keeps it, and each of the others adds its source. */
+function idInUnion(view: SpaceView, source: Shape, id: string): string {
+  const born = ({ slot }: Shape) => view.record(slot, id).born || Infinity;
+  const isOlder = (other: Shape) =>
+    other.source?.collection === source.source!.collection && born(other) < born(source);
+  return view.lenses.shapes.some(isOlder) ? `${id}@${source.name.split(".")[1]}` : id;
+}
+
+/** Returns the row that a conflict is about, and the fields in which its two sides differ. */
+function contestedRow(source: Shape, record: string, item: string, ...sides: View[]) {
+  const [lost, won] = sides.map(
+    (side) => rowsOf(source, record, side).find((row) => row.item === item)?.view.fields,
+  );
+  const { parent, position } = source.source!;
+  const isPlace = (name: string) => !won && (name === parent || name === position);
+  const fields = Object.keys(lost ?? {}).filter(
+    (name) => name !== "id" && !isPlace(name) && !equal(lost![name], won?.[name] ?? null),
+  );
+  const pick = (row?: Fields) =>
+    Object.fromEntries(row ? fields.map((name) => [name, row[name]]) : []);
+  return {
+    id: ((lost ?? won)?.id as string | undefined) ?? rowId(record, item),
+    fields: fields.sort(),
+    lost: pick(lost),
+    won: pick(won),
+  };
 }

@@ -3,12 +3,12 @@
 // builds each table's hash index, and runs the live queries that have no limit. Nothing depends on it
 // but the screen's smoothness.
 
-import { Pace } from "../pace.js";
+import { Pace } from "../base/pace.js";
 import { CHUNK_BYTES } from "../store/chunk.js";
 import { chunks, indexes, QUERIED, SPACES, STAGED } from "../store/layout.js";
 import type { Transaction } from "../store/rows.js";
 import type { Store } from "../store/store.js";
-import type { Result } from "./result.js";
+import type { LiveQuery } from "./space-view.js";
 import type { Views } from "./views.js";
 
 /** So few records are left to the next query, and the index of so small a chunk is not saved. */
@@ -87,7 +87,7 @@ export class Indexer {
     return this.pace.run(steps, () => this.stopped);
   }
 
-  private slowQueries(): Result[] {
+  private slowQueries(): LiveQuery[] {
     const spaces = [...this.store.rows.all(SPACES).keys()];
     return spaces.flatMap((space) => [...this.views.space(space).live].filter(({ slow }) => slow));
   }

@@ -1,7 +1,7 @@
 // Timestamps are stored as they were written, so their text does not sort: 09:00:00.500Z would come
 // before 09:00:00Z, and 10:00:00+02:00 after it. Queries compare these keys instead.
 
-import { invalid } from "../errors.js";
+import { invalid } from "../base/errors.js";
 
 /** A date alone, which a query may use as a bound, stands for its midnight in UTC. */
 const TIMESTAMP = /^(\d{4}-\d\d-\d\d)(?:(T\d\d:\d\d:\d\d)(?:\.(\d*))?(Z|[+-]\d\d:\d\d))?$/;

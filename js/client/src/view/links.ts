@@ -1,7 +1,8 @@
 // Which records of one table may belong to which parent.
 
-import { entry, search } from "../data.js";
-import { hashText, type Chunk } from "../store/chunk.js";
+import { entry, search } from "../base/data.js";
+import { hashText } from "../base/hash.js";
+import type { Chunk } from "../store/chunk.js";
 import { HashIndex } from "../store/hashes.js";
 import type { Table } from "../store/table.js";
 import { LINK, type Columns } from "./columns.js";

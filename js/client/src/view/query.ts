@@ -1,10 +1,10 @@
 // A query, compiled. It never looks at a record itself, but at a row of the values that it needs, so
 // the same code runs over documents and over the columns of an index.
 
-import { equal, isPlain } from "../data.js";
-import { invalid } from "../errors.js";
+import { equal, isPlain } from "../base/data.js";
+import { invalid } from "../base/errors.js";
 import type { Fields, Shape } from "../lens/index.js";
-import type { Query } from "../types.js";
+import type { Query } from "./types.js";
 import { keyMaker, keyReader } from "./columns.js";
 
 /** The value of each of a plan's paths, for one record. The first is its id. */

@@ -2,7 +2,7 @@
 // the view can work out. One with a formula over other records, or a reference that cascades, may have
 // read anything, so it is read through a source that takes notes.
 
-import { entry } from "../data.js";
+import { entry } from "../base/data.js";
 import type { Shape, Slot, Source, StoredRecord } from "../lens/index.js";
 
 export class Readers {

@@ -1,13 +1,14 @@
 // The result of a query. It is found by one pass over the index, and from then on it stays up to
 // date by looking again only at the records that change.
 
-import { search } from "../data.js";
+import { search } from "../base/data.js";
 import { text } from "../lens/index.js";
 import type { Fields, Shape } from "../lens/index.js";
-import type { Query } from "../types.js";
+import type { Query } from "./types.js";
 import { isIndexed } from "./columns.js";
 import { lazyArray, sortOnDemand } from "./lazy.js";
 import { Plan, type Row } from "./query.js";
+import { hiddenIds, isLarge, isSound, scan } from "./scan.js";
 import type { SpaceView } from "./space-view.js";
 
 /** With more changed records than this, one sort is cheaper than placing each. */
@@ -50,7 +51,7 @@ export class Result {
   /** Reports whether the next `read` would make a document of every match, among many records. */
   get slow(): boolean {
     const { view, plan } = this;
-    if ((plan.end < Infinity && !plan.filter) || !view.isLarge(this.shape)) return false;
+    if ((plan.end < Infinity && !plan.filter) || !isLarge(view, this.shape)) return false;
     view.refresh();
     return !this.changed;
   }
@@ -119,9 +120,7 @@ export class Result {
   }
 
   private document(id: string): Fields | undefined {
-    const { view, shape } = this;
-    return (this.query.deleted ? view.deletedDocument(shape, id) : view.document(shape, id))
-      ?.fields;
+    return this.view.read(this.shape, id, this.query.deleted)?.fields;
   }
 
   /**
@@ -135,7 +134,7 @@ export class Result {
     if (length <= MAX_EAGER_DOCUMENTS || length === this.window.length) return undefined;
     let unmade = 0;
     matches.some((row) => !view.isMade(shape, row[0] as string) && ++unmade > MAX_EAGER_DOCUMENTS);
-    if (unmade <= MAX_EAGER_DOCUMENTS || !view.isSound(shape)) return undefined;
+    if (unmade <= MAX_EAGER_DOCUMENTS || !isSound(view, shape)) return undefined;
 
     const [sorted, made] = [sortOnDemand(matches, plan.compare), new Array<Fields>(length)];
     const get = (i: number) => (made[i] ??= this.documentOf(sorted(plan.start + i))!);
@@ -177,8 +176,8 @@ export class Result {
     if (shape.sources) rest = view.composed(shape, query.deleted).keys();
     else if (query.parent !== undefined) rest = view.childIds(shape, query.parent);
     else if (needsLists || !isIndexed(shape)) rest = view.ids(shape.slot);
-    else if (query.deleted) rest = view.hiddenIds(shape);
-    else rest = view.scan(shape, plan.paths, (row) => plan.test(row) && visit(row));
+    else if (query.deleted) rest = hiddenIds(view, shape);
+    else rest = scan(view, shape, plan.paths, (row) => plan.test(row) && visit(row));
     for (const id of rest) {
       const row = this.rowOf(id);
       if (row) visit(row);

@@ -1,11 +1,11 @@
 // The edits of a run or a change, as they travel: compressed once, by the device that made them.
 //
 // A backlog compresses a quarter better when like is next to like, so its bodies are first taken apart
-// into columns: one for the times, one for the ids and identities, one for the values of each slot, and one for all
-// the rest, which repeats almost exactly. docs/protocol.md has the layout.
+// into columns: one for the cursors and times, one for the ids, one for the values of each slot, and one for all
+// the rest, which repeats almost exactly.
 
-import { HAS_MEANT, skipBase } from "./bodies.js";
 import { ProtocolError, Reader, Writer } from "./codec.js";
+import { skipBase } from "./edit.js";
 import { pack, readPacked, unpack, writePacked } from "./packed.js";
 
 /** The most that a frame from a device may take, and a push once it is unpacked. */
@@ -13,7 +13,6 @@ const MAX_UNPACKED_BYTES = 2 << 20;
 /** The least that compresses better in columns, whose directory has a cost. */
 const MIN_COLUMN_BYTES = 1 << 10;
 
-const [IN_COLUMNS, PATCHED] = [1, 2];
 const [TIMES, SHAPES, IDS, VALUES] = [0, 1, 2, 3];
 const VALUE_COLUMNS = 16;
 const COLUMNS = VALUES + VALUE_COLUMNS;
@@ -26,45 +25,33 @@ export function writeEdits(w: Writer, bodies: readonly Uint8Array[]): Writer {
   w.number(bodies.length);
   if (rows.size >= MIN_COLUMN_BYTES) {
     const packed = pack(...toColumns(bodies));
-    if (packed.data.length < rows.size) return writePacked(w.number(IN_COLUMNS), packed);
+    if (packed.data.length < rows.size) return writePacked(w.flag(true), packed);
   }
-  return writePacked(w.number(0), pack(rows.finish()));
+  return writePacked(w.flag(false), pack(rows.finish()));
 }
 
 export function readEdits(r: Reader): Uint8Array[] {
-  const [count, flags, packed] = [r.number(), r.number(), readPacked(r)];
+  const [count, inColumns, packed] = [r.number(), r.flag(), readPacked(r)];
   if (count > packed.size) throw new ProtocolError("a count is too large");
   const data = new Reader(unpack(packed, Math.max(MAX_UNPACKED_BYTES, packed.data.length)));
-  const bodies =
-    flags & IN_COLUMNS
-      ? fromColumns(data, count)
-      : Array.from({ length: count }, () => data.bytes());
+  const bodies = inColumns
+    ? fromColumns(data, count)
+    : Array.from({ length: count }, () => data.bytes());
   data.done();
-  return flags & PATCHED ? patch(bodies, r.bytes()) : bodies;
-}
-
-/** Returns the bodies with those replaced that the server rejected or shortened. */
-export function patch(bodies: readonly Uint8Array[], patches: Uint8Array): Uint8Array[] {
-  const patched = [...bodies];
-  for (const r = new Reader(patches); r.more;) {
-    const index = r.number();
-    if (index >= bodies.length) throw new ProtocolError("a patch is for no edit");
-    patched[index] = r.bytes();
-  }
-  return patched;
+  return bodies;
 }
 
 /** Returns the data, and where each column ends. */
 function toColumns(bodies: readonly Uint8Array[]): [Uint8Array, number[]] {
   const to = Array.from({ length: COLUMNS }, () => new Writer());
-  const last = [0, 0];
+  const last = [0, 0, 0];
   for (const body of bodies) {
     if (body.length === 0) {
       to[SHAPES].number(0);
       continue;
     }
     const r = new Reader(body);
-    for (const i of [0, 1]) {
+    for (const i of last.keys()) {
       const n = r.number();
       to[TIMES].number(n >= last[i] ? n - last[i] : n - last[i] + NUMBERS);
       last[i] = n;
@@ -84,11 +71,11 @@ function fromColumns(data: Reader, count: number): Uint8Array[] {
   const lengths = Array.from({ length: COLUMNS }, () => data.number());
   const from = lengths.map((length) => new Reader(data.bytes(length)));
   const rows = new Writer();
-  const [to, last] = [Array<Writer>(COLUMNS).fill(rows), [0, 0]];
+  const [to, last] = [Array<Writer>(COLUMNS).fill(rows), [0, 0, 0]];
   const ends = Array.from({ length: count }, () => {
     const ops = from[SHAPES].number() - 1;
     if (ops < 0) return rows.size;
-    for (const i of [0, 1]) {
+    for (const i of last.keys()) {
       const [step, room] = [from[TIMES].number(), NUMBERS - last[i]];
       rows.number((last[i] = step < room ? last[i] + step : step - room));
     }
@@ -104,14 +91,12 @@ function fromColumns(data: Reader, count: number): Uint8Array[] {
 /** Copies one op, field by field. It serves both ways: for a row, every column is the same place. */
 function moveOp(from: Reader[], to: Writer[]): void {
   const [shapes, out] = [from[SHAPES], to[SHAPES]];
-  const kind = shapes.number();
-  out.number(kind).number(shapes.number()); // and table
+  out.number(shapes.number()).number(shapes.number()); // its flags and its table
   to[IDS].bytes(from[IDS].bytes());
-  if (kind > HAS_MEANT) to[IDS].bytes(from[IDS].bytes());
-  out.bytes(shapes.bytes()); // follows
-  const sets = shapes.number();
-  out.number(sets);
-  for (let i = 0; i < sets; i++) {
+  out.bytes(shapes.bytes()); // its details
+  const writes = shapes.number();
+  out.number(writes);
+  for (let i = 0; i < writes; i++) {
     const slot = shapes.number();
     out.number(slot);
     const column = VALUES + (slot % VALUE_COLUMNS);

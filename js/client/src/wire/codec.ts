@@ -1,8 +1,9 @@
-// The three things that every frame is made of: numbers, strings and values. docs/protocol.md is
-// the normative text, and the Go package wire is the other end.
+// The three things that every frame is made of: numbers, strings and values. The Go package wire
+// is the other end.
 
-import { put, type Fields, type Value } from "../lens/index.js";
-import { decodeUtf8, encodeUtf8 } from "../platform.js";
+import { define } from "../base/data.js";
+import { decodeUtf8, encodeUtf8 } from "../base/platform.js";
+import type { Value } from "../expr/index.js";
 
 /** Bytes or frames that break the protocol. */
 export class ProtocolError extends Error {
@@ -23,11 +24,25 @@ const shortTexts = Array.from({ length: SHORT_TEXT_BYTES + 1 }, (_, n) => Array<
 const float = new DataView(new ArrayBuffer(8));
 const floatBytes = new Uint8Array(float.buffer);
 
+/**
+ * Stands for a text, an array or an object that has not been decoded. Installing the log only copies values from
+ * one record's bytes to the next, and most are soon replaced, so it holds them in this form.
+ */
+class Encoded {
+  constructor(readonly bytes: Uint8Array) {}
+}
+
+/** Returns a value that a lazy reader gave, in its ordinary form. */
+export const decoded = (v: Value): Value =>
+  v instanceof Encoded ? new Reader(v.bytes).value() : v;
+
 /** Takes things off the front of some bytes, and throws ProtocolError if they are not there. */
 export class Reader {
   constructor(
     private readonly data: Uint8Array,
     private at = 0,
+    /** Its values are only for a `Writer`, or for `decoded`. */
+    private readonly lazy = false,
   ) {}
 
   /** How far into the data it is. */
@@ -100,7 +115,29 @@ export class Reader {
     return items;
   }
 
+  /** Calls `read` with each field of some details. What it leaves unread is from a later release. */
+  details(read: (tag: number, field: Reader) => unknown): void {
+    this.fields(this.bytes(), read);
+  }
+
+  /** The same, for details that have been taken already. */
+  fields(details: Uint8Array, read: (tag: number, field: Reader) => unknown): void {
+    if (details.length === 0) return;
+    for (const all = new Reader(details); all.more;)
+      read(all.number(), new Reader(all.bytes(), 0, this.lazy));
+  }
+
+  /** Returns all that is left, as text. */
+  restAsText(): string {
+    return decodeUtf8(this.rest());
+  }
+
   value(depth = 0): Value {
+    if (this.lazy && this.data[this.at] >= STRING) {
+      const start = this.at;
+      this.skipValue();
+      return new Encoded(this.since(start)) as never;
+    }
     if (depth > MAX_DEPTH) throw new ProtocolError("a value is nested too deep");
     const tag = this.number();
     switch (tag) {
@@ -118,11 +155,14 @@ export class Reader {
         return float.getFloat64(0, true);
       case STRING:
         return this.text();
-      case ARRAY:
-        return this.list(() => this.value(depth + 1));
+      case ARRAY: {
+        const items: Value[] = [];
+        for (let n = this.count(); n > 0; n--) items.push(this.value(depth + 1));
+        return items;
+      }
       case OBJECT: {
-        const object: Fields = {};
-        this.list(() => put(object, [this.text()], this.value(depth + 1)));
+        const object: Record<string, Value> = {};
+        for (let n = this.count(); n > 0; n--) define(object, this.text(), this.value(depth + 1));
         return object;
       }
     }
@@ -134,11 +174,19 @@ export class Reader {
     this.at += length;
   }
 
-  /** Only text is common and dear enough to be worth not decoding. */
-  skipValue(): void {
-    if (this.data[this.at] !== STRING) return void this.value();
-    this.at++;
-    this.skipText();
+  skipValue(depth = 0): void {
+    if (depth > MAX_DEPTH) throw new ProtocolError("a value is nested too deep");
+    const tag = this.number();
+    if (tag === STRING) this.skipText();
+    else if (tag === UINT || tag === NEGATIVE) this.number();
+    else if (tag === FLOAT) this.bytes(8);
+    else if (tag > OBJECT) throw new ProtocolError(`no value has tag ${tag}`);
+    else if (tag >= ARRAY) {
+      for (let n = this.count(); n > 0; n--) {
+        if (tag === OBJECT) this.skipText();
+        this.skipValue(depth + 1);
+      }
+    }
   }
 
   private longNumber(): number {
@@ -224,14 +272,37 @@ export class Writer {
     return this;
   }
 
+  /** Writes, as one string, whatever `write` does. */
+  sized(write: () => unknown): this {
+    const start = this.number(0).length;
+    write();
+    const size = this.length - start;
+    if (size < 128) this.data[start - 1] = size;
+    else {
+      const content = this.data.slice(start, this.length);
+      this.length = start - 1;
+      this.bytes(content);
+    }
+    return this;
+  }
+
+  /** Writes one field of some details. */
+  field(tag: number, write: () => unknown): this {
+    return this.number(tag).sized(write);
+  }
+
   value(v: Value): this {
     if (v === null) return this.number(NULL);
     if (typeof v === "boolean") return this.number(v ? TRUE : FALSE);
     if (typeof v === "string") return this.number(STRING).text(v);
+    if (v instanceof Encoded) return this.raw(v.bytes);
     if (Array.isArray(v)) return this.number(ARRAY).list(v, (w, item) => w.value(item));
     if (typeof v === "object") {
-      const keys = Object.keys(v).sort();
-      return this.number(OBJECT).list(keys, (w, key) => w.text(key).value((v as Fields)[key]));
+      const keys = Object.keys(v);
+      if (keys.some((key, i) => i > 0 && key < keys[i - 1])) keys.sort();
+      this.number(OBJECT).number(keys.length);
+      for (const key of keys) this.text(key).value((v as Record<string, Value>)[key]);
+      return this;
     }
     if (Number.isSafeInteger(v)) return this.number(v < 0 ? NEGATIVE : UINT).number(Math.abs(v));
     float.setFloat64(0, v, true);

@@ -1,20 +1,15 @@
 // Pages of records and segments of the log. A server stores them packed, with a checksum, and sends
-// them as they are. docs/protocol.md is the normative text.
+// them as they are.
 
-import { search } from "../data.js";
+import { search } from "../base/data.js";
 import { compareText } from "../expr/index.js";
-import type { Slot } from "../lens/index.js";
+import type { Key, Slot } from "../lens/index.js";
 import { ProtocolError, Reader } from "./codec.js";
+import { readKey } from "./names.js";
 import { readPacked, unpack, type Packed } from "./packed.js";
 
 /** Only a page with one enormous record comes near this. */
-const MAX_UNPACKED_BYTES = 1 << 30;
-
-/** Names a record within its space. */
-export interface Key {
-  table: Slot;
-  id: string;
-}
+export const MAX_UNPACKED_BYTES = 1 << 30;
 
 export interface KeyedRecord extends Key {
   /** For `decodeRecord`. */
@@ -91,8 +86,6 @@ export function spansOver<T extends Range>(spans: readonly T[], first: Key, last
   const end = search(spans, ({ after }) => compareKeys(after, last) >= 0);
   return spans.slice(start, end);
 }
-
-export const readKey = (r: Reader): Key => ({ table: r.number(), id: r.text() });
 
 const CRC_TABLE = Int32Array.from({ length: 256 }, (_, n) => {
   for (let bit = 0; bit < 8; bit++) n = n & 1 ? 0xedb88320 ^ (n >>> 1) : n >>> 1;

@@ -8,6 +8,7 @@ import { randomBytes, randomUUID } from "node:crypto";
 import { existsSync, readFileSync, renameSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { afterAll, beforeAll, describe, expect, test, vi } from "vitest";
+import { hashText } from "../../src/base/hash.js";
 import type { Storage } from "../../src/index.js";
 import { encrypted } from "../../src/storage/encrypted.js";
 import { expoSqlite } from "../../src/storage/expo-sqlite.js";
@@ -16,8 +17,7 @@ import { memory } from "../../src/storage/memory.js";
 import { Pages } from "../../src/storage/pages.js";
 import { sqlite } from "../../src/storage/sqlite.js";
 import { ALONE } from "../../src/storage/storage.js";
-import { hashText } from "../../src/store/chunk.js";
-import { numbered } from "../../src/store/layout.js";
+import { FORMAT, numbered } from "../../src/store/layout.js";
 import { Reserve } from "../../src/store/reserve.js";
 import { startCluster, type Cluster } from "../support/cluster.js";
 import { intercept, launch, scratchDir, until } from "../support/device.js";
@@ -213,33 +213,8 @@ test("an SDK that reads only bytes finds the format of an encrypted store", asyn
     objects.map(([bucket, key]) => [bucket, key, undefined]),
   );
   const read = await (await encrypted(plain, key).open()).load();
-  expect(read.rows).toContainEqual(["device", "", expect.objectContaining({ format: 4 })]);
+  expect(read.rows).toContainEqual(["device", "", expect.objectContaining({ format: FORMAT })]);
 });
-
-test.each([2, 3])(
-  "a store of format %d is read and renumbered, and a later one is left alone",
-  async (older) => {
-    const storage = memory();
-    const { db, inspections } = await launch(1, { storage });
-    await inspections.create({ title: "Pending" });
-    await db.close();
-    const raw = await storage.open();
-    const renumber = async (format: number) => {
-      const { revision, rows } = await raw.load();
-      const [, , device] = rows.find(([bucket]) => bucket === "device")!;
-      await raw.commit(revision, [["device", "", { ...device, format }]]);
-      return device;
-    };
-    await renumber(older);
-    const upgraded = (await launch(1, { storage })).db;
-    expect(upgraded.pending).toHaveLength(1);
-    await upgraded.close();
-    expect(await renumber(5)).toMatchObject({ format: 4 });
-    const later = await raw.load();
-    await expect(launch(1, { storage })).rejects.toMatchObject({ code: "upgrade_required" });
-    expect(await raw.load()).toEqual(later);
-  },
-);
 
 test("a tab whose commits have no guards cannot share an IndexedDB", async () => {
   const name = randomUUID();

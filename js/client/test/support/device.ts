@@ -32,6 +32,11 @@ export function until(db: Database, holds: () => unknown): Promise<void> {
   });
 }
 
+/** Has the server reject the transaction that this is called in, for as long as no record has this id. */
+export function doom(collection: { delete(id: string): unknown }, id = "missing"): void {
+  collection.delete(id);
+}
+
 export function scratchDir(): string {
   const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
   onTestFinished(() => rmSync(dir, { recursive: true, force: true }));

@@ -4,10 +4,10 @@ import { execFileSync } from "node:child_process";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
-import { entry } from "../../src/data.js";
+import { entry } from "../../src/base/data.js";
 import type { Bundle } from "../../src/lens/index.js";
 
-const ROOT = join(import.meta.dirname, "../../../..");
+export const ROOT = join(import.meta.dirname, "../../../..");
 
 export const BINARY = process.env.SHAPESHIFT_BIN ?? join(ROOT, "bin/shapeshift");
 export const MIGRATIONS = join(ROOT, "examples/fernhollow/migrations");

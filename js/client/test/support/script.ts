@@ -3,21 +3,24 @@
 import { onTestFinished, vi } from "vitest";
 import type { Socket } from "../../src/index.js";
 import {
+  DELETED,
+  makeCell,
+  MAX_OPS,
+  missingRecord,
   NOBODY,
-  CREATE,
+  START,
   Translator,
-  type Fields,
-  type Op,
-  type OpKind,
 } from "../../src/lens/index.js";
+import type { Fields, Op } from "../../src/lens/index.js";
 import { Inbox } from "../../src/sync/inbox.js";
-import { decodeRecord, encodeEdit, encodeRecord } from "../../src/wire/bodies.js";
-import type { Change, Close, DeviceFrame, Hello, Outcome } from "../../src/wire/frames.js";
+import { encodeEdit } from "../../src/wire/edit.js";
+import type { Change, Close, DeviceFrame, Hello } from "../../src/wire/frames.js";
 import type { Run, ServerFrame, Snapshot } from "../../src/wire/frames.js";
+import { compareKeys } from "../../src/wire/pages.js";
+import { encodeRecord } from "../../src/wire/record.js";
 import { SPACE } from "./device.js";
 import { fernhollow } from "./schemas.js";
 import { decodeDeviceFrames, encodePage, encodeServerFrames } from "./wire.js";
-import { compareKeys } from "../../src/wire/pages.js";
 
 /** Lets the device do all that it can in this much time. */
 export const pass = (ms = 0) => vi.advanceTimersByTimeAsync(ms);
@@ -29,6 +32,9 @@ export class Line implements Socket {
   closed = false;
   readonly openedAt = Date.now();
   readonly messages: DeviceFrame[][] = [];
+  private epoch = 1;
+  /** The runs of each push that has no verdicts. */
+  private unanswered: Run[][] = [];
   private readonly parts = new Inbox();
   private readonly listeners: [string, (event: { data: unknown }) => void][] = [];
 
@@ -41,6 +47,10 @@ export class Line implements Socket {
   send(message: Uint8Array): void {
     const frames = decodeDeviceFrames(message);
     this.messages.push(frames.flatMap((frame) => this.join(frame)));
+    for (const frame of this.messages.at(-1)!) {
+      if (frame.kind === "rewind") this.unanswered = [];
+      if (frame.kind === "push") this.unanswered.push(frame.runs);
+    }
     // A Ping by itself tests for silence, and is left for the test to answer.
     if (frames.length > 1 && frames.at(-1)!.kind === "ping") {
       setTimeout(() =>
@@ -84,7 +94,34 @@ export class Line implements Socket {
   }
 
   say(...frames: ServerFrame[]): Promise<void> {
-    return this.emit("message", encodeServerFrames(frames).buffer);
+    return this.emit(
+      "message",
+      encodeServerFrames(frames.map((frame) => this.complete(frame))).buffer,
+    );
+  }
+
+  /** Fills in what only the line knows: its epoch, and the edits that some verdicts are on. */
+  private complete(frame) {
+    if (frame.kind === "change") return { ...frame, epoch: this.epoch };
+    if (frame.kind !== "verdicts") return frame;
+    const runs = this.unanswered.shift()!;
+    const outcomes = frame.outcomes.map(
+      ({ status = 0, through = 0, rejections = [], space }, i) => {
+        const verdictOn = (_, n) => {
+          const position = through && through - runs[i].edits.length + 1 + n;
+          const seq = runs[i].seq + n;
+          return {
+            ...rejections.find((each) => each.seq <= seq && seq < each.seq + (each.count ?? 1)),
+            seq,
+            count: 1,
+            at: { epoch: this.epoch, position },
+            space,
+          };
+        };
+        return { status, verdicts: status ? [] : runs[i].edits.map(verdictOn) };
+      },
+    );
+    return { ...frame, outcomes };
   }
 
   /** Welcomes the device, and sends what it lacks of a schema's versions. */
@@ -94,6 +131,7 @@ export class Line implements Socket {
       const entry = JSON.stringify({ revision: number, kind: "publish", number, version });
       return { kind: "catalog", entry };
     });
+    this.epoch = epoch;
     const welcome = { kind: "welcome", cluster: 1, epoch, subject, expiresIn, node: 1 } as const;
     return this.say(welcome, ...entries.slice(this.hello.revision));
   }
@@ -140,28 +178,60 @@ export function scripted() {
 
 const version1 = () => new Translator(fernhollow(1).versions);
 
+export const [CREATE, UPDATE, DELETE, RESTORE] = ["create", "update", "delete", "restore"];
+
+/** An op with some values, in ascending order of slot. */
+export function opOn(kind: string, table: number, id: string, sets = []): Op {
+  const hides = kind === DELETE || kind === RESTORE;
+  const writes = hides
+    ? [{ slot: DELETED, value: kind === DELETE }]
+    : sets.toSorted((a, b) => a.slot - b.slot);
+  return { table, id, create: kind === CREATE, writes, seen: { cursor: START } };
+}
+
 /** An op on an inspection, in version 1's words. */
-export function op(kind: OpKind, id: string, set: Fields = {}): Op {
+export function op(kind: string, id: string, set: Fields = {}): Op {
   const { slot: table, fields } = version1().shape(1, "inspections")!;
   const sets = fields
     .filter((f) => f.path in set)
     .map((f) => ({ slot: f.slot, value: set[f.path] }));
-  return { kind, table, id, sets: sets.sort((a, b) => a.slot - b.slot) };
+  return opOn(kind, table, id, sets);
 }
 
 /** One edit for each op, by another device. */
 export function change(position: number, ops: Op[]): Change {
-  const edits = ops.map((each) => encodeEdit({ seen: 0, time: 0, ops: [each] }));
-  const writer = { subject: "", author: "office", launch: 7, seq: position, version: 1 };
-  return { kind: "change", space: SPACE, position, revision: 5, time: 0, ...writer, edits };
+  const edits = ops.map((each) => encodeEdit({ time: 0, ops: [each] }));
+  const writer = { subject: "", author: "office", writer: 7, seq: position, version: 1 };
+  const place = { space: SPACE, position, skipped: 0, epoch: 1, revision: 5, time: 0, via: "" };
+  return { kind: "change", ...place, ...writer, edits, results: [] };
+}
+
+/** An entry of the server's own. */
+export function effects(position: number, ...all): Change {
+  return {
+    ...change(position, []),
+    author: "",
+    writer: 0,
+    edits: [new Uint8Array()],
+    results: [{ effects: all }],
+  };
+}
+
+/** The record that a create makes at position 1. */
+export function recordOf({ writes }: Op) {
+  const stamp = { ...NOBODY, epoch: 1, position: 1, version: 1, author: "office" };
+  return {
+    ...missingRecord(),
+    born: MAX_OPS,
+    cells: writes.map(({ slot, value }) => makeCell(stamp, slot, value)),
+  };
 }
 
 /** A whole snapshot of inspections by id, unless `rest` says otherwise. */
 export function page(titles: Record<string, string>, rest: Partial<Snapshot>, asOf = 1): Snapshot {
   const records = Object.entries(titles).map(([id, title]) => {
-    const [record, create] = [decodeRecord(undefined), op(CREATE, id, { title })];
-    version1().apply(record, create, 0, { ...NOBODY, position: 1, version: 1, author: "office" });
-    return { table: create.table, id, body: encodeRecord(record) };
+    const create = op(CREATE, id, { title });
+    return { table: create.table, id, body: encodeRecord(recordOf(create)) };
   });
   // It covers from just before its first id through its last.
   const { table } = op(CREATE, "", {});
@@ -176,16 +246,15 @@ export function page(titles: Record<string, string>, rest: Partial<Snapshot>, as
     kind: "snapshot",
     space: SPACE,
     conflicts: [],
-    marks: [],
     ...content,
     ...whole,
     ...rest,
   };
 }
 
-export function verdicts(outcomes: Partial<Outcome>[], wait = 0): ServerFrame {
-  const decided = { status: 0, next: 0, through: 0, rejections: [] };
-  return { kind: "verdicts", outcomes: outcomes.map((each) => ({ ...decided, ...each })), wait };
+/** Each outcome has a `status`, the position of the run's last edit as `through`, and its `rejections` by number. */
+export function verdicts(outcomes: object[], wait = 0): ServerFrame {
+  return { kind: "verdicts", outcomes, wait };
 }
 
 export function close(cause: string, rest: Partial<Close> = {}): Close {

@@ -1,0 +1,201 @@
+package client
+
+import (
+	"cmp"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/client/replica"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A loader fills a client from the whole of its storage.
+type loader struct {
+	*Client
+	stored map[string][]byte
+	// known are the edits that the app may hold, by id. They keep their identity.
+	known map[uint64]*Edit
+}
+
+// load replaces all that the client holds in memory with what is stored. It gives a new device its id.
+func (c *Client) load(stored map[string][]byte, known map[uint64]*Edit) error {
+	c.identity = identity{Format: format, Author: rand.Text()[:20], Subjects: map[string]string{}}
+	if data, ok := stored[kindIdentity]; !ok {
+		c.saveIdentity()
+	} else if err := json.Unmarshal(data, &c.identity); err != nil {
+		return err
+	} else if c.identity.Format < format {
+		return fmt.Errorf("it has format %d, from release 0.1, which this client cannot convert yet; it has been left as it was", c.identity.Format)
+	} else if c.identity.Format > format {
+		return fmt.Errorf("it has format %d, from a later release, and this client reads format %d", c.identity.Format, format)
+	}
+	c.catalog, c.bundles, c.dismissed = schema.NewCatalog(), map[string]schema.Bundle{}, map[string]bool{}
+	c.edits, c.queue = map[stamp]*Edit{}, nil
+	l, keys := loader{c, stored, known}, slices.Sorted(maps.Keys(stored))
+	if err := l.each(keys, kindBundle, kindEntry); err != nil {
+		return err
+	}
+	translator, err := lens.New(c.readable(c.catalog))
+	if err != nil {
+		return err
+	}
+	c.translator, c.shown = translator, pending.New(translator)
+	c.shown.Author, c.shown.Subject = c.identity.Author, c.identity.Subjects[c.config.User]
+	c.shown.SetEpoch(c.identity.Epoch)
+	for _, s := range c.spaces {
+		s.held = held{replica: replica.New(translator, c.identity.Author)}
+	}
+	if err := cmp.Or(l.each(keys, kindSpace, kindRecord, kindStaged, kindEdit, kindDismissed, kindReserve), l.each(keys, kindConflict)); err != nil {
+		return err
+	}
+	for _, s := range c.spaces {
+		for _, record := range s.replica.All {
+			slices.SortStableFunc(record.Conflicts, func(a, b lens.Conflict) int { return cmp.Compare(a.Position(), b.Position()) })
+		}
+		s.showCopy()
+	}
+	c.showEdits()
+	return nil
+}
+
+// rewind takes the client back to what storage holds, after an event could not be saved. The app must not be shown that
+// event: if it were killed now, its view would go back. Applied verdicts stand, since they change no view.
+func (c *Client) rewind() error {
+	stored, err := c.config.Storage.Load()
+	if err != nil {
+		return err
+	}
+	known := map[uint64]*Edit{}
+	for _, e := range slices.Concat(c.editsWhere(anyEdit), c.forgotten) {
+		known[e.id] = e
+	}
+	for key, data := range c.repairs {
+		if stored[key] = data; data == nil {
+			delete(stored, key)
+		}
+	}
+	maps.Copy(stored, c.unsavedEntries)
+	c.unsaved = map[string][]byte{}
+	maps.Copy(c.unsaved, c.repairs)
+	if err := c.load(stored, known); err != nil {
+		c.close(fmt.Errorf("%w, since its storage cannot be read: %w", ErrClosed, err))
+		return err
+	}
+	c.shown.Absorbed() // they leave the show, and need no room for that
+	return nil
+}
+
+// each loads the keys of some kinds.
+func (l loader) each(keys []string, kinds ...string) error {
+	for _, key := range keys {
+		if kind, rest, _ := strings.Cut(key, "/"); slices.Contains(kinds, kind) {
+			if err := l.loadKey(kind, rest, l.stored[key]); err != nil {
+				return fmt.Errorf("%q: %w", key, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (l loader) loadKey(kind, rest string, data []byte) (err error) {
+	name, within, _ := strings.Cut(rest, "/")
+	switch kind {
+	case kindEntry:
+		var entry schema.Entry
+		if err = json.Unmarshal(data, &entry); err == nil {
+			l.catalog, err = l.catalog.Apply(entry)
+		}
+	case kindBundle:
+		var bundle schema.Bundle
+		err = json.Unmarshal(data, &bundle)
+		l.bundles[kind+"/"+rest] = bundle
+	case kindEdit:
+		return l.loadEdit(rest, data)
+	case kindSpace:
+		var at place
+		s := l.space(name)
+		if err = json.Unmarshal(data, &at); at.Left {
+			s.left = &wire.Cursor{Space: name, Position: at.Cursor, Time: at.Time}
+		} else {
+			s.followed, s.former = true, at.Former
+			s.replica.Cursor, s.replica.Time, s.replica.Downloaded = at.Cursor, at.Time, at.Downloaded
+		}
+	case kindRecord:
+		return loadRecord(l.space(name).replica, within, data)
+	case kindConflict:
+		var found wire.KeyedConflict
+		r := wire.NewReader(string(data))
+		found.Read(&r)
+		if record := l.space(name).replica.Record(found.Record.Table, found.Record.ID); record != nil {
+			record.Conflicts = append(record.Conflicts, found.Conflict)
+		}
+		return r.Done()
+	case kindStaged:
+		l.loadStep(l.space(name), kind+"/"+rest, data)
+	case kindDismissed:
+		l.dismissed[rest] = true
+	case kindReserve:
+		l.reserved = true
+	}
+	return err
+}
+
+func (l loader) loadEdit(number string, data []byte) error {
+	var stored storedEdit
+	var body wire.Edit
+	id, err := strconv.ParseUint(number, 16, 64)
+	if err = cmp.Or(err, json.Unmarshal(data, &stored), body.Decode(string(stored.Body))); err != nil {
+		return err
+	}
+	e, edit := l.known[id], pending.Edit{Space: stored.Space, Writer: stored.Writer, Seq: stored.Seq, Version: stored.Version, Time: body.Time, Ops: body.Ops}
+	if e == nil {
+		e = &Edit{Space: stored.Space, Version: stored.Version, client: l.Client, id: id, promise: newPromise()}
+	}
+	isAbsorbed := false
+	if data, ok := l.stored[numberedKey(kindVerdict, id)]; ok {
+		r := wire.NewReader(string(data))
+		isAbsorbed, edit.Verdict = r.Bool(), new(wire.Verdict)
+		if edit.Verdict.Read(&r); r.Done() != nil {
+			return r.Done()
+		}
+	} else if e.isApplied() {
+		edit.Verdict = e.edit.Verdict
+	}
+	e.edit, e.body, e.notes, e.isAbsorbed, e.isShown = edit, stored.Body, stored.notes, isAbsorbed, false
+	l.lastID = max(l.lastID, id)
+	if l.track(e); l.known[id] == nil && e.verdict() != nil {
+		e.promise.keep(*e.verdict())
+	}
+	if e.isApplied() && !isAbsorbed && edit.Verdict.At.Position == 0 {
+		l.placeSoon()
+	}
+	return nil
+}
+
+// loadStep drops a step that is damaged, and those after it, which the server will send again.
+func (l loader) loadStep(s *Space, key string, data []byte) {
+	frame, _, _ := wire.NextFrame(string(data))
+	step, ok := frame.(*wire.Snapshot)
+	if !ok || key != stagedKey(s.name, s.replica.Download.Steps) || s.replica.Download.Add(step) != nil {
+		l.unsaved[key] = nil
+	}
+}
+
+func loadRecord(into *replica.Replica, name string, data []byte) error {
+	slot, id, _ := strings.Cut(name, "/")
+	table, err := strconv.ParseUint(slot, 16, 32)
+	record := new(lens.Record)
+	if err = cmp.Or(err, wire.DecodeRecord(string(data), record)); err != nil {
+		return err
+	}
+	into.Put(lens.Key{Table: schema.Slot(table), ID: id}, record)
+	return nil
+}

@@ -1,0 +1,102 @@
+package client
+
+import (
+	"errors"
+
+	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A cluster that is restored from a backup loses the edits that it acknowledged after that. So a device keeps its latest
+// applied edits, and after a restore sends again, unasked, every edit that it has. The server skips the ops that it has,
+// and lets newer values stand.
+
+// historyBytes is how much of its applied edits a device keeps for each space that it follows.
+const historyBytes = 4 << 20
+
+// former describes a replica from before a restore, which stays on show until a download replaces it.
+type former struct {
+	// Cursor is zero if the cluster may use its position again.
+	Cursor lens.Cursor `json:"cursor"`
+	// Fingerprints are those of the versions that wrote the replica.
+	Fingerprints map[uint32]string `json:"fingerprints"`
+}
+
+// trimHistory forgets the oldest applied edits, until the rest take at most so many bytes.
+func (s *Space) trimHistory(bytes int) {
+	for len(s.history) > 0 && (s.historyBytes > bytes || bytes == 0) {
+		e := s.history[0]
+		s.history[0], s.history, s.historyBytes = nil, s.history[1:], s.historyBytes-len(e.body)
+		s.client.forget(e)
+	}
+}
+
+// dropHistory forgets all the applied edits, and reports whether there were any. They are only a precaution, so they make way
+// when the storage is full.
+func (c *Client) dropHistory() (had bool) {
+	for _, s := range c.spaces {
+		had = had || len(s.history) > 0
+		s.trimHistory(0)
+	}
+	return had
+}
+
+// AdoptCluster makes the device sync with the cluster that it has found at its URL, while its state is
+// [session.DifferentCluster]. Its records are replaced by that cluster's, and its pending edits are sent there.
+func (c *Client) AdoptCluster() error {
+	if c.Status().State != session.DifferentCluster {
+		return errors.New("the device has not met a different cluster")
+	}
+	c.Disconnect()
+	defer c.Connect()
+	return c.update(func() error {
+		c.identity.Cluster = 0
+		c.dropHistory() // those edits are another cluster's data
+		return c.startOver(0)
+	})
+}
+
+// startOver forgets all that the device believed about the cluster's history, and queues all its edits again. Its records stay
+// on show until downloads replace them, so the old lenses stay too. Epoch 0 says that positions may be used again.
+func (c *Client) startOver(epoch uint64) error {
+	fingerprints := c.keepFormerCatalog()
+	clear(c.unsavedEntries)
+	for revision := range c.catalog.Revision() {
+		c.unsaved[entryKey(revision+1)] = nil
+	}
+	for _, s := range c.spaces {
+		if s.replica.Cursor > 0 {
+			s.former = &former{s.cursor(), fingerprints}
+		}
+		if s.former != nil && epoch == 0 {
+			s.former.Cursor = lens.Cursor{}
+			c.shown.ForgetViews()
+		}
+		s.replica.Cursor, s.replica.Time, s.left, s.history, s.historyBytes = 0, 0, nil, nil, 0
+		c.dropStaged(s)
+		c.saveSpace(s)
+	}
+	c.identity.Epoch, c.restores, c.held = epoch, c.restores+1, nil
+	c.shown.SetEpoch(epoch)
+	c.saveIdentity()
+	for _, e := range c.editsWhere(func(e *Edit) bool { return e.edit.Verdict != nil || epoch == 0 }) {
+		c.untrack(e)
+		if e.isApplied() {
+			e.notes.Rejection = nil
+		} else {
+			e.notes.Rejection = e.verdict()
+		}
+		if e.edit.Resend(); epoch == 0 {
+			e.edit.DropPositions()
+		}
+		e.body, e.isAbsorbed = e.edit.Body(), false
+		c.track(e)
+		c.saveEdit(e)
+	}
+	if err := c.setCatalog(schema.NewCatalog()); err != nil {
+		return err
+	}
+	c.showEdits()
+	return nil
+}

@@ -1,0 +1,53 @@
+package api_test
+
+import (
+	"net/http"
+	"path/filepath"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
+)
+
+func TestARevocationOutlivesARestore(t *testing.T) {
+	t.Parallel()
+	for _, knownTo := range []string{"the backup", "a later backup beside it", "the old cluster", "an old data directory", "nothing that is left"} {
+		t.Run(knownTo, func(t *testing.T) {
+			t.Parallel()
+			key, backups, data, quiet := newKey(t), t.TempDir(), "", func(backup.Progress) {}
+			withKey := func(c *node.Config) { c.Verifier = must.Get(auth.NewVerifier(auth.Config{KeyFile: key + ".pub"})) }
+			old := start(t, withKey, func(c *node.Config) { data = c.Cluster.Dir })
+			restored := start(t, withKey, func(c *node.Config) { c.Migrations = nil })
+			for _, s := range []*server{old, restored} {
+				s.signer = must.Get(auth.NewSigner(key))
+				*s = *s.as(auth.Grant{Subject: "ops", Admin: true})
+			}
+			take := func(name string) *backup.Backup {
+				must.Get(backup.Take(t.Context(), old.client(), filepath.Join(backups, name), quiet))
+				return must.Get(backup.Open(filepath.Join(backups, name)))
+			}
+			stolen, b := restored.as(ana), take("monday")
+			old.do("POST", "/v1/admin/tokens/revoke", `{"subject": "ana"}`).has(`{}`)
+			switch knownTo {
+			case "the backup":
+				b = take("tuesday")
+			case "a later backup beside it":
+				take("tuesday")
+				b.LearnFromNeighbours()
+			case "the old cluster":
+				must.Do(t, b.LearnFromCluster(t.Context(), old.client()))
+			case "an old data directory":
+				must.Do(t, b.LearnFromDirectory(data))
+			}
+			must.Do(t, b.Restore(t.Context(), restored.client(), quiet))
+			if knownTo == "nothing that is left" && stolen.get(crew+"/log").status == http.StatusOK {
+				must.KnownBug(t, "the token works again")
+			}
+			stolen.get(crew + "/log").fails(model.NeedsAuth)
+			restored.as(ana).get(crew + "/log").has(`{}`)
+		})
+	}
+}

@@ -1,0 +1,182 @@
+package backup_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+func (s *site) backUpTo() string {
+	dir := s.t.TempDir()
+	must.Get(backup.Take(s.ctx, s.Client, dir, quiet))
+	return dir
+}
+
+// restoreTorn takes each shard from a backup of its own, which is what an unsafe recovery can leave. The last has the catalog.
+func (s *site) restoreTorn(dirs ...string) {
+	must.Get(s.BeginRestore(s.ctx, "torn", machine.BackupFormat, len(dirs)))
+	for part, dir := range dirs {
+		must.Do(s.t, s.RestorePart(s.ctx, "torn", part, filepath.Join(dir, fmt.Sprintf("shard-%04d.zst", part))))
+	}
+	must.Do(s.t, s.FinishRestore(s.ctx, model.RestoreEnd{Backup: "torn", Catalog: must.Get(backup.Open(dirs[len(dirs)-1])).Catalog}))
+}
+
+// oneOnEachShard returns a space of a name for each shard.
+func oneOnEachShard(shards int, name string) []string {
+	spaces := make([]string, shards)
+	for i := 0; slices.Contains(spaces, ""); i++ {
+		spaces[routing.Of(fmt.Sprint(i, ":", name), shards)] = fmt.Sprint(i, ":", name)
+	}
+	return spaces
+}
+
+// A job with a photo tours three spaces, and gains a word in each. Every shard is then put back to a moment of its own.
+func TestAJobIsInOneSpaceWhicheverHalvesOfItsMovesAreLost(t *testing.T) {
+	t.Parallel()
+	spaces, tour := oneOnEachShard(3, "crew"), []int{0, 1, 2, 0, 2}
+	old := start(t, local.Config{Shards: 3, Migrations: migrations})
+	old.write(spaces[0], "office", edit(1, "create", "x", fields{"title": "0", "photos": []any{fields{"url": "u"}}}))
+	moments := []string{old.backUpTo()}
+	for i, to := range tour[1:] {
+		must.Get(old.Move(old.ctx, spaces[tour[i]], "inspections", "x", 1, spaces[to]))
+		old.write(spaces[to], fmt.Sprint("office-", i), edit(1, "update", "x", fields{"title": fmt.Sprint(i + 1)}))
+		moments = append(moments, old.backUpTo())
+	}
+	// Each story has the moment of each shard, the space where the job last went, and its title as it was last saved there or left for there.
+	for _, story := range []string{"010 1 1", "100 1 0", "002 2 2", "102 2 2", "020 2 1", "120 2 1", "311 0 3", "223 0 2", "004 2 4", "402 2 3", "440 2 3"} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			s, want := start(t, local.Config{Shards: 2}), strings.Fields(story)
+			s.restoreTorn(moments[story[0]-'0'], moments[story[1]-'0'], moments[story[2]-'0'])
+			s.write(spaces[0], "ana", edit(1, "update", "x", fields{"notes": "late"}))
+			at := spaces[want[1][0]-'0']
+			s.hasJobOnlyIn(at, spaces, want[2])
+			for _, next := range append(slices.Clone(spaces), at) { // no route is stuck
+				if next != at {
+					must.Get(s.Move(s.ctx, at, "inspections", "x", 1, next))
+				}
+				at = next
+			}
+			s.hasJobOnlyIn(at, spaces, want[2])
+			s.backUp()
+		})
+	}
+}
+
+func (s *site) hasJobOnlyIn(at string, spaces []string, title string) {
+	s.t.Helper()
+	for _, name := range spaces {
+		jobs := must.Get(s.AllRecords(s.ctx, name, "inspections", 1))
+		if name != at && len(jobs) > 0 || name == at && (len(jobs) != 1 || jobs[0]["title"] != title || jobs[0]["notes"] != "late" || len(jobs[0]["photos"].([]any)) != 1) {
+			s.t.Fatalf("the job should be in %s with the title %s, and %s has %v", at, title, name, jobs)
+		}
+	}
+}
+
+func TestMovesGoOnAfterAnUnsafeRecovery(t *testing.T) {
+	t.Parallel()
+	spaces := oneOnEachShard(2, "crew")
+	s := start(t, local.Config{Nodes: 3, Shards: 2, Migrations: migrations})
+	s.write(spaces[0], "office", edit(1, "create", "x", fields{"title": "Pump", "photos": []any{fields{"url": "u"}}}))
+	must.Get(s.Move(s.ctx, spaces[0], "inspections", "x", 1, spaces[1]))
+	must.Do(t, s.AbandonNodes(s.ctx))
+	s.write(spaces[0], "ana", edit(1, "update", "x", fields{"notes": "late"}))
+	must.Get(s.Move(s.ctx, spaces[1], "inspections", "x", 1, spaces[0]))
+	s.hasJobOnlyIn(spaces[0], spaces, "Pump")
+}
+
+// The old space loses its receipt for Ana's edit, which the job has taken along. She had not heard the verdict.
+func TestAnEditThatItsRecordHasTakenAlongCountsOnce(t *testing.T) {
+	t.Parallel()
+	g := newGame(t, 0)
+	spaces := oneOnEachShard(4, "crew")
+	ana := g.tablets[0]
+	must.Do(t, ana.Follow(spaces[0]))
+	must.Get(ana.Space(spaces[0]).Create("jobs", "x", nil))
+	g.sync(ana)
+	before := g.backUpTo()
+	must.Get(ana.Space(spaces[0]).Increment("jobs", "x", "total", 5))
+	unheard := g.storages[0].(*client.Memory).Clone()
+	g.sync(ana)
+	must.Get(g.Move(g.ctx, spaces[0], "jobs", "x", 1, spaces[1]))
+	after := g.backUpTo()
+
+	g.site, g.storages[0] = start(t, local.Config{Shards: 1}), unheard
+	g.restoreTorn(before, after, after, after)
+	g.launch(0)
+	g.sync(g.tablets[0])
+	if jobs := must.Get(g.AllRecords(g.ctx, spaces[1], "jobs", 1)); jobs[0]["total"] != 5.0 {
+		t.Errorf("the new space has %v", jobs)
+	}
+}
+
+// The job's new space is copied before it applies a held edit, and the old space after it has heard of that. No move is torn,
+// so an ordinary backup can be like this.
+func TestAnEditReturnsThoughItsOldSpaceHasHeardThatItWasApplied(t *testing.T) {
+	t.Parallel()
+	g := newGame(t, 0)
+	spaces := oneOnEachShard(4, "crew")
+	ana := g.tablets[0]
+	must.Do(t, ana.Follow(spaces[0]))
+	must.Get(ana.Space(spaces[0]).Create("jobs", "x", nil))
+	g.sync(ana)
+	must.Do(t, g.setRules("broken"))
+	must.Get(ana.Space(spaces[0]).Update("jobs", "x", fields{"tag": "held", "risk": 1, "total": 5}))
+	g.sync(ana)
+	must.Get(g.Move(g.ctx, spaces[0], "jobs", "x", 1, spaces[1]))
+	before := g.backUpTo()
+	must.Do(t, g.setRules("open"))
+	for len(ana.Rejected()) > 0 {
+		g.sync(ana)
+	}
+	after := g.backUpTo()
+
+	g.site = start(t, local.Config{Shards: 1})
+	g.restoreTorn(after, before, after, after)
+	g.launch(0)
+	g.sync(g.tablets[0])
+	if jobs := must.Get(g.AllRecords(g.ctx, spaces[1], "jobs", 1)); jobs[0]["total"] != 5.0 {
+		t.Errorf("the new space has %v", jobs)
+	}
+}
+
+// One edit adds to two jobs in their new space. The first then moves on, and only the shard between loses all that.
+func TestAnEditToTwoRecordsIsWholeOrKeptAfterATornRecovery(t *testing.T) {
+	t.Parallel()
+	g := newGame(t, 0)
+	spaces := oneOnEachShard(4, "crew")
+	ana, both := g.tablets[0], []lens.NamedOp(nil)
+	must.Do(t, ana.Follow(spaces[0]))
+	for _, id := range []string{"x", "y"} {
+		must.Get(ana.Space(spaces[0]).Create("jobs", id, nil))
+		both = append(both, lens.NamedOp{Op: "update", Collection: "jobs", ID: id, Set: fields{"tag": id, "total": 5}})
+	}
+	g.sync(ana)
+	must.Get(ana.Space(spaces[0]).Edit(both...))
+	for _, id := range []string{"x", "y"} {
+		must.Get(g.Move(g.ctx, spaces[0], "jobs", id, 1, spaces[1]))
+	}
+	before := g.backUpTo()
+	g.sync(ana)
+	must.Get(g.Move(g.ctx, spaces[1], "jobs", "x", 1, spaces[2]))
+	after := g.backUpTo()
+
+	g.site = start(t, local.Config{Shards: 1})
+	g.restoreTorn(after, before, after, after)
+	g.launch(0)
+	g.sync(g.tablets[0])
+	if y := must.Get(g.AllRecords(g.ctx, spaces[1], "jobs", 1))[0]; y["total"] != 5.0 && len(g.tablets[0].Rejected()) == 0 {
+		must.KnownBug(t, "the edit counts as applied, and its second record is %v", y)
+	}
+}

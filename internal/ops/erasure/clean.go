@@ -1,0 +1,220 @@
+package erasure
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/upkeep"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// keptAtOnce is how many kept edits one transaction blanks. The space's writers wait for it.
+const keptAtOnce = 64
+
+// newFields returns the slots that the catalog has erased, and the space has not.
+func newFields(v *space.View) []schema.Slot {
+	erased := v.Translator().Catalog().Erased()
+	return erased[min(erase.ReadState(v).Fields, uint64(len(erased))):]
+}
+
+// clean makes the searches that are due. Each finds its work in a snapshot, and does it in short transactions that are safe to repeat.
+func (s *site) clean() error {
+	for {
+		var fields []schema.Slot
+		var due erase.Due
+		var head uint64
+		err := s.do(func(tx *lead.Tx) {
+			if fields = newFields(tx.View); len(fields) > 0 {
+				erase.Search(tx, 0)
+			}
+			due, head = erase.Searches(tx.View), tx.Head()
+		})
+		if err != nil || due.IsEmpty() {
+			return err
+		}
+		if isOutdated, err := s.addRelatives(due.After); err != nil {
+			return err
+		} else if isOutdated {
+			continue
+		}
+		if len(fields) > 0 {
+			head, err = s.revisePages(fields)
+		}
+		if err == nil && due.After == 0 { // the pages lose the erased records, and the log no longer needs its notes
+			err = s.fold(head)
+		}
+		if err == nil {
+			err = s.blankEdits(due.After, len(fields) > 0)
+		}
+		if err != nil {
+			return err
+		}
+		return s.do(func(tx *lead.Tx) {
+			if now := newFields(tx.View); len(now) >= len(fields) && slices.Equal(now[:len(fields)], fields) { // or else it has been done
+				announceFields(tx, fields)
+			}
+			if due.Done(tx); due.After == 0 {
+				erase.NoteRewrite(tx)
+			}
+		})
+	}
+}
+
+// announceFields comes last, so that nothing after it in the log or in a page has their values.
+func announceFields(tx *lead.Tx, fields []schema.Slot) {
+	if len(fields) == 0 {
+		return
+	}
+	move.EraseSlots(tx, fields)
+	var erased []erase.Erasure
+	for _, slot := range fields {
+		erased = append(erased, erase.Erasure{Address: lens.Address{Key: lens.Key{Table: slot}}})
+	}
+	erase.Announce(tx, "", erased)
+}
+
+// addRelatives marks the [relatives] after a position that are erased. It reports whether there were any.
+func (s *site) addRelatives(after uint64) (isNew bool, _ error) {
+	var found relatives
+	var subject string
+	err := s.read(func(v *space.View) {
+		gone := readTargets(v)
+		found, subject = survey(v, after, gone), gone.subject
+	})
+	for _, a := range found.farOrphans {
+		if err == nil {
+			_, err = s.send(s.ctx, &Order{Space: s.name, Record: a.Key, Home: cmp.Or(a.Home, s.name), Subject: subject, Reserve: true, OnlyUnborn: true})
+		}
+	}
+	if err != nil {
+		return false, err
+	} else if len(found.orphans) == 0 {
+		return s.watch(found.strangers)
+	}
+	_, err = s.mark(subject, nil, func(v *space.View) []lens.Address {
+		return slices.DeleteFunc(slices.Clone(found.orphans), func(a lens.Address) bool { return !isOrphanable(v, a) })
+	})
+	return true, err
+}
+
+// fold returns once the pages hold the log through a position.
+func (s *site) fold(through uint64) error {
+	for {
+		var folded uint64
+		if err := s.read(func(v *space.View) { folded = v.Folded() }); err != nil || folded >= through {
+			return err
+		} else if err := s.Upkeep.Fold(s.ctx, s.Leader, s.shard, s.name); err != nil && !errors.Is(err, upkeep.ErrOvertaken) {
+			return err
+		}
+	}
+}
+
+// revisePages takes some fields out of the records. A repair may meanwhile copy their values into the log, so it goes on until it
+// has found a moment at which no record has any. It returns the head at that moment.
+func (s *site) revisePages(fields []schema.Slot) (head uint64, _ error) {
+	for {
+		found, named := false, files.Mentions{}
+		err := s.read(func(v *space.View) {
+			head = v.Head()
+			for key := range v.Keys(lens.Key{}) {
+				record := v.Whole(key)
+				if before := encodeRecord(v, key, record); before != "" && v.Facts().Resolver.EraseSlots(key.Table, record, fields) {
+					found = true
+					named.AddLost(before, encodeRecord(v, key, record))
+				}
+			}
+		})
+		if err != nil || !found {
+			return head, err
+		} else if err := s.do(func(tx *lead.Tx) { files.Condemn(tx, named, "", "") }); err != nil {
+			return 0, err
+		} else if err := s.fold(head); err != nil {
+			return 0, err
+		}
+		err = s.Upkeep.Revise(s.ctx, s.Leader, s.shard, s.name, func(v *space.View) space.Reviser {
+			return func(key lens.Key, record *resolve.Record) bool {
+				return v.Facts().Resolver.EraseSlots(key.Table, record, fields)
+			}
+		})
+		if err != nil && !errors.Is(err, upkeep.ErrOvertaken) {
+			return 0, err
+		}
+	}
+}
+
+// blankEdits takes the erased values out of the kept edits and the log after a position. Any note may have those of a field.
+func (s *site) blankEdits(after uint64, dropsNotes bool) error {
+	var gone *targets
+	var kept, logged []uint64
+	var folded uint64
+	alter := func(change *wire.Change, notes *space.Notes) bool {
+		isAltered := gone.blankChange(change)
+		if (isAltered || dropsNotes) && len(*notes) > 0 && change.Last() <= folded { // only a fold needs them
+			*notes, isAltered = nil, true
+		}
+		return isAltered
+	}
+	err := s.read(func(v *space.View) {
+		if gone, folded = readTargets(v), v.Folded(); len(gone.records)+len(gone.fields) == 0 {
+			return
+		}
+		for edit := range decide.KeptAfter(v, after) {
+			if body, text := gone.blanked(v, edit); body != edit.Body || text != edit.Text {
+				kept = append(kept, edit.Position)
+			}
+		}
+		for change, notes := range v.Log(after) {
+			if alter(change, &notes) {
+				logged = append(logged, change.Position)
+			}
+		}
+	})
+	if err != nil || len(kept)+len(logged) == 0 {
+		return err
+	}
+	// The dooms are stored first, in case the node dies, and again last, in case a search has found the files still named.
+	condemn := func(tx *lead.Tx) {
+		for subject, lost := range gone.files {
+			files.Condemn(tx, lost, subject, "")
+		}
+		erase.NoteRewrite(tx)
+		tx.Seal()
+	}
+	err = s.do(condemn)
+	for some := range slices.Chunk(kept, keptAtOnce) {
+		if err != nil {
+			break
+		}
+		err = s.do(func(tx *lead.Tx) {
+			for _, position := range some {
+				if edit := decide.KeptAt(tx.View, position); edit != nil {
+					gone.blankKept(tx, edit)
+				}
+			}
+			erase.NoteRewrite(tx)
+		})
+	}
+	for len(logged) > 0 && err == nil {
+		var through uint64
+		err = s.do(func(tx *lead.Tx) {
+			through = tx.RewriteLog(logged[0]-1, 1, alter)
+			tx.DropMemos()
+			erase.NoteRewrite(tx)
+		})
+		logged = slices.DeleteFunc(logged, func(position uint64) bool { return position <= through })
+	}
+	if err != nil {
+		return err
+	}
+	return s.do(condemn)
+}

@@ -1,0 +1,81 @@
+package erasure
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// Reads are the reads that the package needs every store to have.
+var Reads = []query.Runner{readHolders, readGivers, readList}
+
+// listedAtOnce is about how many records a page of the list has.
+const listedAtOnce = 4096
+
+// A Place is where a page of the list begins: in a shard, after a position of one of its spaces.
+type Place struct {
+	Shard    uint32
+	Space    string
+	Position uint64
+}
+
+type listPage struct {
+	Erasures []model.Erasure
+	Next     *Place
+}
+
+var readList = query.Read[Place, listPage]{Name: "erasures", Run: func(r *space.Reader, from Place) (page listPage, _ error) {
+	catalog, last := r.Translator().Catalog(), from
+	for _, name := range slices.Sorted(r.SpacesWith(erase.StateRows)) {
+		if name < from.Space {
+			continue
+		} else if name > from.Space {
+			from.Position = 0
+		}
+		v := r.Space(name)
+		for e := range erase.After(v, from.Position) {
+			if len(page.Erasures) >= listedAtOnce && (name != last.Space || e.Position != last.Position) {
+				page.Next = &last
+				return page, nil
+			} else if last.Space, last.Position = name, e.Position; !e.IsRecord() || seatOf(v, e.Address).Pointer != "" {
+				continue
+			}
+			// Any backup that can hold the record has the version that began its table.
+			version := catalog.Version(e.Table.Version())
+			page.Erasures = append(page.Erasures, model.Erasure{
+				Version: version.Number, Space: name, Home: cmp.Or(e.Home, name), Collection: version.TableBySlot(e.Table).Name, ID: e.ID,
+				Subject: e.Subject, Time: time.UnixMilli(int64(e.Time)).UTC(), Spared: e.Spared,
+			})
+		}
+	}
+	return page, nil
+}}
+
+// List returns a page of the cluster's erasures, and the place of the next, if there is one. The fields come first, and then each
+// record once, from the space that has its seat.
+func (e *Eraser) List(ctx context.Context, from Place) (all []model.Erasure, next *Place, _ error) {
+	page, err := routing.Ask(ctx, e.Shards, from.Shard, readList, from)
+	if err == nil && from == (Place{}) {
+		err = e.Shards.Refresh(ctx)
+		for _, entry := range e.Shards.Translator().Catalog().Entries() {
+			if entry.Kind == schema.Erase {
+				all = append(all, model.Erasure{Version: entry.Number, Field: entry.Source, Subject: entry.By, Time: time.UnixMilli(entry.Time).UTC()})
+			}
+		}
+	}
+	if err == nil && page.Next == nil && int(from.Shard) == e.Shards.Count()-1 {
+		err = e.Shards.AwaitSplit(ctx)
+	}
+	if next = page.Next; next == nil && int(from.Shard)+1 < e.Shards.Count() {
+		next = &Place{Shard: from.Shard + 1}
+	}
+	return append(all, page.Erasures...), next, err
+}

@@ -1,0 +1,169 @@
+package upgrade
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
+	"github.com/shapeshift-sync/shapeshift/internal/release01"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+)
+
+// An upgrade of a data directory takes three steps. Each is safe to repeat, and only the second decides which release can use it.
+//
+//  1. It writes each replica to the folder exportFolder as a part of a backup, and last of all an [export].
+//  2. It changes the directory's label, after which release 0.1 refuses it.
+//  3. It moves the old log and state into the folder oldFolder.
+//
+// The new cluster deletes both folders once it has every shard, since they may hold values that are later erased.
+const (
+	exportFolder = "upgrade"
+	exportName   = "export.json"
+	oldFolder    = "release-0.1"
+)
+
+// An export describes the parts that one node has written.
+type export struct {
+	Epoch   uint64 `json:"epoch"`
+	Address string `json:"address"`
+	// Nodes are all those of the old cluster, and Shards is how many it had, as of a revision of its map.
+	Revision uint64   `json:"revision"`
+	Nodes    []string `json:"nodes"`
+	Shards   int      `json:"shards"`
+	// Positions has an entry for each group of which the node had a replica. Group 0 is the directory, and shard s is group s+1.
+	Positions map[int]release01.Position `json:"positions"`
+	// Lists are the directory's.
+	Lists map[string][][]byte `json:"lists,omitempty"`
+}
+
+// ErrUpgraded says that a directory needs no upgrade.
+var ErrUpgraded = errors.New("it is already of this release")
+
+// Directory upgrades the data directory of a stopped node of release 0.1. If it fails, that release can still use the directory.
+func Directory(ctx context.Context, dir string, progress func(Report)) error {
+	d, err := cluster.OpenDirectory(dir)
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	switch {
+	case d.IsUpgraded():
+	case d.Format() == cluster.DatedFormat:
+		return ErrUpgraded
+	case d.Format() != release01.DiskFormat:
+		return fmt.Errorf("%s has format %d, and only format %d, of release 0.1, can be upgraded", dir, d.Format(), release01.DiskFormat)
+	default:
+		epoch, err := exportNode(ctx, dir, d.Address(), progress)
+		if err != nil {
+			return errors.Join(fmt.Errorf("%s is unchanged: %w", dir, err), os.RemoveAll(filepath.Join(dir, exportFolder)))
+		} else if err := d.MarkUpgraded(epoch); err != nil {
+			return err
+		}
+	}
+	return setAside(dir)
+}
+
+func exportNode(ctx context.Context, dir, address string, progress func(Report)) (epoch uint64, err error) {
+	out := filepath.Join(dir, exportFolder)
+	if err := os.RemoveAll(out); err != nil {
+		return 0, err
+	}
+	node, err := release01.OpenNode(dir, filepath.Join(out, "old"))
+	if err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, node.Close()) }()
+	report := Report{OfShards: len(node.Shards())}
+	for _, shard := range node.Shards() {
+		err := backup.WriteDurably(backup.PartPath(out, int(shard)), func(part io.Writer) error {
+			return node.Read(shard, func(old release01.Shard) error {
+				return convertShard(ctx, old, node.Epoch, filepath.Join(out, "new"), part, &report)
+			})
+		})
+		if err != nil {
+			return 0, fmt.Errorf("shard %d: %w", shard, err)
+		}
+		report.Shards++
+		progress(report)
+	}
+	e := export{Epoch: node.Epoch, Address: address, Revision: node.Map.Revision, Shards: node.Map.Shards(), Positions: node.Positions, Lists: node.Lists}
+	for _, n := range node.Map.Nodes {
+		e.Nodes = append(e.Nodes, n.Address)
+	}
+	return node.Epoch, backup.WriteDurably(filepath.Join(out, exportName), func(w io.Writer) error { return json.NewEncoder(w).Encode(e) })
+}
+
+// setAside takes the third step. The folder has its name only once it is whole, since a new node then makes a log and a state of its own.
+func setAside(dir string) error {
+	old := filepath.Join(dir, oldFolder)
+	if _, err := os.Stat(old); err == nil {
+		return nil
+	} else if err := os.MkdirAll(old+partial, 0o700); err != nil {
+		return err
+	} else if err := moveFolders(dir, old+partial); err != nil {
+		return err
+	}
+	return rename(old+partial, old)
+}
+
+const partial = ".partial"
+
+func moveFolders(from, to string) error {
+	for _, folder := range release01.NodeFolders {
+		if err := rename(filepath.Join(from, folder), filepath.Join(to, folder)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
+// rename moves a folder durably.
+func rename(from, to string) error {
+	err := os.Rename(from, to)
+	for _, path := range []string{to, from} {
+		if err == nil {
+			var parent *os.File
+			if parent, err = os.Open(filepath.Dir(path)); err == nil {
+				err = errors.Join(parent.Sync(), parent.Close())
+			}
+		}
+	}
+	return err
+}
+
+// Undo gives a directory back to release 0.1, unless its node has joined the new cluster.
+func Undo(dir string) error {
+	d, err := cluster.OpenDirectory(dir)
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	if d.Format() == release01.DiskFormat {
+		return os.RemoveAll(filepath.Join(dir, exportFolder))
+	} else if !d.IsUpgraded() {
+		return fmt.Errorf("%s belongs to a cluster of this release, so it is too late to undo its upgrade: restore a backup with release 0.1", dir)
+	}
+	old := filepath.Join(dir, oldFolder)
+	if _, err := os.Stat(old); err == nil {
+		for _, folder := range release01.NodeFolders { // those of a node that has waited for its cluster
+			if err := os.RemoveAll(filepath.Join(dir, folder)); err != nil {
+				return err
+			}
+		}
+		if err := rename(old, old+partial); err != nil {
+			return err
+		}
+	}
+	if err := moveFolders(old+partial, dir); err != nil {
+		return err
+	} else if err := d.UnmarkUpgraded(); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(old+partial), os.RemoveAll(filepath.Join(dir, exportFolder)))
+}

@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/space"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// ErrRestored is the error of a restore that finished before. The cluster has served since, so it
+// may no longer be as the backup has it.
+var ErrRestored = errors.New("nothing was changed: this cluster was restored from this backup before, " +
+	"and keeps whatever was written since. To go back to the backup, restore into new data directories")
+
+// A Backup is a directory whose manifest is sound.
+type Backup struct {
+	Manifest
+	ID  string
+	dir string
+}
+
+// Open reads the manifest in dir.
+func Open(dir string) (*Backup, error) {
+	path := filepath.Join(dir, manifestName)
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no %s: it is not a backup, or the backup did not finish", dir, manifestName)
+	} else if err != nil {
+		return nil, err
+	}
+	b := &Backup{dir: dir}
+	if err := b.decode(data); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return b, nil
+}
+
+func (b *Backup) decode(data []byte) error {
+	var s sealed
+	if json.Unmarshal(data, &s) != nil || checksum(s.Manifest) != s.SHA256 {
+		return errors.New("it is damaged")
+	}
+	b.ID = s.SHA256
+	err := json.Unmarshal(s.Manifest, &b.Manifest)
+	if b.Format != space.BackupFormat {
+		return fmt.Errorf("it is of format %d, and this release reads format %d", b.Format, space.BackupFormat)
+	}
+	var catalog *schema.Catalog
+	if err == nil {
+		catalog, err = schema.Replay(b.Catalog)
+	}
+	if err == nil {
+		_, err = lens.New(catalog) // as a cluster does at the end of a restore
+	}
+	return err
+}
+
+// Verify decodes every part and reads every file, and compares them with the manifest. It needs no cluster.
+func (b *Backup) Verify(ctx context.Context, report func(Progress)) error {
+	if err := b.verifyFiles(ctx); err != nil {
+		return err
+	}
+	return eachPart(ctx, &b.Manifest, report, func(_ context.Context, part int) error {
+		file, err := os.Open(partPath(b.dir, part))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		found, err := inspect(file, func(space.Item) {})
+		if err == nil && found != b.Parts[part] {
+			err = errors.New("its checksum is not the manifest's")
+		}
+		if err != nil {
+			return fmt.Errorf("%s is damaged: %w", file.Name(), err)
+		}
+		return nil
+	})
+}
+
+// Restore fills an empty cluster, which serves nobody until all is in. Called again after a failure,
+// it sends only the parts that are missing, and after a success it fails with [ErrRestored]. Call
+// [Backup.Verify] first: a cluster that has begun on one backup takes no other.
+func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(Progress)) error {
+	var state model.Restore
+	err := persevere(ctx, func() (err error) {
+		state, err = client.BeginRestore(ctx, b.ID, b.Format, len(b.Parts))
+		return err
+	})
+	if err != nil {
+		return err
+	} else if state.Finished {
+		return ErrRestored
+	}
+	err = eachPart(ctx, &b.Manifest, report, func(ctx context.Context, part int) error {
+		if slices.Contains(state.Imported, part) {
+			return nil
+		}
+		return persevere(ctx, func() error { return client.RestorePart(ctx, b.ID, part, partPath(b.dir, part)) })
+	})
+	if err != nil {
+		return err
+	}
+	if err := b.restoreFiles(ctx, client); err != nil {
+		return err
+	}
+	end := model.RestoreEnd{Backup: b.ID, Catalog: b.Catalog, Revoked: b.Revoked}
+	return persevere(ctx, func() error { return client.FinishRestore(ctx, end) })
+}

@@ -1,0 +1,75 @@
+// Package lenstest makes the scripts that every implementation of the lens core must play alike.
+//
+// A script comes either from a vector in spec/vectors, whose answers a person worked out, or from
+// [Random], whose answers are those of the Go implementation.
+package lenstest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"github.com/shapeshift-sync/shapeshift/internal/release01/lens/story"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+)
+
+// Vectors compiles every story in spec/vectors/lenses and in the cookbook, under the root of the
+// repository.
+func Vectors(root string) (scripts []story.Script, err error) {
+	paths, _ := filepath.Glob(filepath.Join(root, "spec", "vectors", "lenses", "*.yaml"))
+	for _, path := range append(paths, filepath.Join(root, "docs", "cookbook.md")) {
+		more, err := compileFile(root, path)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		scripts = append(scripts, more...)
+	}
+	return scripts, nil
+}
+
+func compileFile(root, path string) (scripts []story.Script, err error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if filepath.Ext(path) == ".md" {
+		data = yamlBlocks(data)
+	}
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	decoder.KnownFields(true)
+	for {
+		var g story.Group
+		if err := decoder.Decode(&g); errors.Is(err, io.EOF) {
+			return scripts, nil
+		} else if err != nil {
+			return nil, err
+		}
+		g.About = strings.TrimSuffix(filepath.Base(path), filepath.Ext(path)) + ": " + g.About
+		more, err := g.Compile(func(path string) ([]migration.File, error) { return migration.Load(filepath.Join(root, path)) })
+		if err != nil {
+			return nil, err
+		}
+		scripts = append(scripts, more...)
+	}
+}
+
+// yamlBlocks turns a Markdown page into a stream of its YAML blocks, each on the lines where it was.
+func yamlBlocks(page []byte) (stream []byte) {
+	inside := false
+	for line := range bytes.Lines(page) {
+		switch opens := string(line) == "```yaml\n"; {
+		case opens:
+			inside, line = true, []byte("---\n")
+		case !inside || bytes.HasPrefix(line, []byte("```")):
+			inside, line = false, []byte("\n")
+		}
+		stream = append(stream, line...)
+	}
+	return stream
+}

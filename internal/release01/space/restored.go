@@ -1,0 +1,107 @@
+package space
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
+)
+
+// A space remembers where its log ended in each backup from which it was restored, and at each unsafe recovery. A position up to the first of those still means
+// what it did. That helps with an op that has no known identity to go by, such as a create: see identity.go.
+
+// maxRestores is how many restores a space remembers.
+const maxRestores = 64
+
+// restores says where a space's log ended each time that it was restored.
+type restores struct {
+	points numbers // in order
+	atHead bool    // there is one more, and the log has not grown since
+}
+
+func (s spaceKeys) readRestores(r *Reader) (all restores) {
+	r.decode(s.movesKey(movesRestores), all.points.read)
+	_, all.atHead = r.get(s.movesKey(movesRestored))
+	return all
+}
+
+// before returns the last point before a position, in a log that ends at head. It is 0 if there is none.
+func (all *restores) before(position, head uint64) uint64 {
+	if all.atHead && head < position {
+		return head
+	} else if i, _ := slices.BinarySearch(all.points, position); i > 0 {
+		return all.points[i-1]
+	}
+	return 0
+}
+
+// FirstRestorePoint returns where the log ended at the first restore that the space remembers, or 0.
+func (v *View) FirstRestorePoint() uint64 {
+	if all := v.readRestores(v.reader); len(all.points) > 0 {
+		return all.points[0]
+	} else if all.atHead {
+		return v.head
+	}
+	return 0
+}
+
+// after returns the first point after a position, or forEver.
+func (all *restores) after(position uint64) uint64 {
+	if i, _ := slices.BinarySearch(all.points, position+1); i < len(all.points) {
+		return all.points[i]
+	}
+	return forEver
+}
+
+// mayBeRestored reports whether the space may have lost a history. One that was not in the backup has no restore point.
+func (s *state) mayBeRestored() bool {
+	return s.machine.imported.backup != "" || s.restores.atHead || len(s.restores.points) > 0
+}
+
+// Restored returns what a restore imports for an item of a backup: the item, and for each space a note of the restore.
+func (item Item) Restored() []Item {
+	if item.Key[0] != kindHeader {
+		return []Item{item}
+	}
+	note := spaceKeys{0, item.Space()}.movesKey(movesRestored)[len(shardKey(0, 0))-1:]
+	return []Item{item, {string(note), string(wire.AppendUint(nil, 1))}}
+}
+
+// RecoveredCommand encodes the command that must come before any other in the epoch which an unsafe recovery has begun.
+// It takes effect once.
+func RecoveredCommand(epoch uint64) []byte { return wire.AppendUint([]byte{commandRecovered}, epoch) }
+
+func (m *machine) recovered(r *wire.Reader) error {
+	epoch, k := r.Uint(), shardKey(m.shard, kindEpoch)
+	var last uint64
+	if err := errors.Join(r.Done(), m.recall(k, func(r *wire.Reader) { last = r.Uint() }), m.commit()); err != nil || epoch == last {
+		return err
+	}
+	if m.remember(k, wire.AppendUint(nil, epoch)); m.imported.unfinished {
+		return m.setImported(importState{backup: m.imported.backup, unfinished: true, recovered: true})
+	}
+	return m.noteRestore()
+}
+
+// noteRestore gives each space a restore point. One that is frozen for a split gets it too, since its new shard may be filled
+// from here later. To get it in both shards does no harm, for the log does not grow in between.
+func (m *machine) noteRestore() error {
+	return m.read(func(r *Reader) error {
+		for name := range r.Spaces("") {
+			m.set(spaceKeys{m.shard, name}.movesKey(movesRestored), wire.AppendUint(nil, 1))
+			if s := m.spaces[name]; s != nil {
+				s.restores.atHead = true
+			}
+		}
+		return nil
+	})
+}
+
+// fixRestorePoint comes before the log grows.
+func (s *state) fixRestorePoint() {
+	if all := &s.restores; all.atHead {
+		all.points, all.atHead = append(all.points[max(len(all.points)+1-maxRestores, 0):], s.head), false
+		s.machine.set(s.movesKey(movesRestores), all.points.append(nil))
+		s.machine.delete(s.movesKey(movesRestored))
+	}
+}

@@ -1,0 +1,70 @@
+package decide
+
+import (
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// These write what an upgrade brings from an earlier release, in a space that has decided nothing yet.
+
+// AdoptWriter records that a writer's edits before the number next have been applied, apart from some rejections.
+func AdoptWriter(tx *lead.Tx, subject string, writer, next uint64, rejections []wire.Verdict, now uint64) {
+	rs := readReceipts(tx.View, subject, writer)
+	for i := range rejections {
+		rs.put(tx, isVerdict, &rejections[i])
+	}
+	if rs.next = next; len(rejections) > 0 {
+		s := readStanding(tx, subject)
+		s.rejected = tx.Head()
+		s.save(tx, subject)
+	}
+	rs.save(tx, now)
+}
+
+// AdoptOwner records which subject uses a program's name.
+func AdoptOwner(tx *lead.Tx, name, subject string) { tx.Put(programRows, ownerRow+name, subject) }
+
+// AdoptDigests records the digests of a program's edits from a number on.
+func AdoptDigests(tx *lead.Tx, subject string, writer, first uint64, digests []uint64) {
+	row := wire.AppendList(nil, digests, func(digest *uint64, b []byte) []byte { return appendDigest(b, *digest) })
+	tx.Put(programRows, digestRow+writerRow(subject, writer)+space.Number(first+uint64(len(digests))-1), wire.Freeze(row))
+}
+
+// AdoptKept keeps a rejected edit. One that is held is due to be decided again.
+func AdoptKept(tx *lead.Tx, kept *Kept) {
+	s := readStanding(tx, kept.Subject)
+	s.kept, s.rejected = s.kept+kept.size(), max(s.rejected, kept.Position)
+	if s.save(tx, kept.Subject); kept.IsHeld() {
+		hold(tx, kept, 0, lens.Key{})
+	}
+	kept.save(tx)
+}
+
+// Release 0.1 dropped the receipts of launches that had been idle for the retention. It kept two bounds for all of a device's.
+var forgottenRows = space.NewKind('I', "forgotten launches") // a subject, an author -> a position and a time
+
+func forgottenRow(subject, author string) string {
+	return wire.Freeze(wire.AppendString(wire.AppendString(nil, subject), author))
+}
+
+// AdoptForgotten records that each edit of a device's forgotten launches had seen less than a position, and was made by some time.
+func AdoptForgotten(tx *lead.Tx, subject, author string, through, made uint64) {
+	tx.Put(forgottenRows, forgottenRow(subject, author), wire.Freeze(wire.AppendUint(wire.AppendUint(nil, through), made)))
+}
+
+// mayBeForgotten reports whether the edit just decoded is within both bounds, so that it may have been applied before the upgrade.
+func (w *work) mayBeForgotten() (isWithin bool) {
+	var seen uint64
+	for i := range w.edit.Ops {
+		seen = max(seen, w.edit.Ops[i].Seen.Cursor.Position)
+	}
+	if seen < w.tx.Layout().Converted && w.run.Redo == nil && len(w.run.Drafts) == 0 {
+		w.tx.Decode(forgottenRows, forgottenRow(w.request.Subject, w.request.Author), func(r *wire.Reader) {
+			through, made := r.Uint(), r.Uint()
+			isWithin = seen < through && w.edit.Time <= made
+		})
+	}
+	return isWithin
+}

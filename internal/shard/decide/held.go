@@ -1,0 +1,235 @@
+package decide
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// An edit that the rules cannot judge is held. It is rejected, so that it blocks nothing, and kept with its token's claims. So is an edit
+// that needs a record which a held edit would create. Once the catalog has changed, or that record is no longer awaited, the edit is due.
+// It is then decided again under its own stamp, as of the position at which it was held. If that rejects it, nothing is logged.
+//
+// An admin's reapply is the same, but for any kept edit, and as of now. In both, each op keeps its key, and so counts only once.
+
+// HeldRows is the kind of row that a space has only while it holds edits.
+var HeldRows = space.NewKind('G', "held edits")
+
+// The rows of that kind.
+const (
+	heldRow    = "h" // a position -> the catalog's revision at which the edit was last tried, or 0, and the record that it awaits
+	creatorRow = "c" // a record, the position of a held edit that would create it -> nothing
+	waiterRow  = "w" // a record, the position of a held edit that awaits it -> nothing
+)
+
+func rowsAbout(kind string, record lens.Key) string {
+	return wire.Freeze(wire.AppendKey([]byte(kind), record))
+}
+
+// created returns the records that a kept edit would create.
+func (k *Kept) created() (records []lens.Key) {
+	var edit wire.Edit
+	if edit.Decode(k.Body) != nil {
+		return nil
+	}
+	for i := range edit.Ops {
+		if edit.Ops[i].Create {
+			records = append(records, edit.Ops[i].Key)
+		}
+	}
+	return records
+}
+
+// hasValues reports whether any op of a kept edit would do something.
+func (k *Kept) hasValues() bool {
+	var edit wire.Edit
+	return edit.Decode(k.Body) == nil && slices.ContainsFunc(edit.Ops, func(op lens.Op) bool { return !op.IsBare() })
+}
+
+// hold notes that an edit has been tried at a revision, and what it awaits, which may be zero.
+func hold(tx *lead.Tx, kept *Kept, tried uint64, awaited lens.Key) {
+	at := space.Number(kept.Position)
+	setWait(tx, kept.Position, tried, awaited)
+	for _, record := range kept.created() {
+		tx.Put(HeldRows, rowsAbout(creatorRow, record)+at, "")
+	}
+}
+
+func setWait(tx *lead.Tx, position, tried uint64, awaited lens.Key) {
+	at := space.Number(position)
+	endWait(tx, position)
+	if tx.Put(HeldRows, heldRow+at, wire.Freeze(wire.AppendKey(wire.AppendUint(nil, tried), awaited))); awaited.ID != "" {
+		tx.Put(HeldRows, rowsAbout(waiterRow, awaited)+at, "")
+	}
+}
+
+func endWait(tx *lead.Tx, position uint64) {
+	at := space.Number(position)
+	tx.Decode(HeldRows, heldRow+at, func(r *wire.Reader) {
+		if _, awaited := r.Uint(), wire.ReadKey(r); awaited.ID != "" {
+			tx.Delete(HeldRows, rowsAbout(waiterRow, awaited)+at)
+		}
+	})
+	tx.Delete(HeldRows, heldRow+at)
+}
+
+// unhold undoes hold, and reports whether that makes other edits due.
+func unhold(tx *lead.Tx, kept *Kept) (unblocks bool) {
+	endWait(tx, kept.Position)
+	for _, record := range kept.created() {
+		tx.Delete(HeldRows, rowsAbout(creatorRow, record)+space.Number(kept.Position))
+		unblocks = wake(tx, record) || unblocks
+	}
+	return unblocks
+}
+
+// wake makes the edits that await a record due, and reports whether there are any.
+func wake(tx *lead.Tx, record lens.Key) bool {
+	var waiters []uint64
+	for row := range tx.Rows(HeldRows, rowsAbout(waiterRow, record), "") {
+		waiters = append(waiters, lastNumber(row))
+	}
+	for _, position := range waiters {
+		setWait(tx, position, 0, lens.Key{})
+	}
+	return len(waiters) > 0
+}
+
+// holding remembers whether a space holds any edit.
+type holding struct{ isKnown, hasAny bool }
+
+func (w *work) holdsAny() bool {
+	if !w.holding.isKnown && w.tx.Translator().Catalog().Rules() != nil {
+		w.holding.isKnown = true
+		for range w.tx.Rows(HeldRows, heldRow, "") {
+			w.holding.hasAny = true
+			break
+		}
+	}
+	return w.holding.hasAny
+}
+
+// noteCreates wakes the held edits that await a record which the edit just applied has created.
+func (w *work) noteCreates() {
+	for i := range w.edit.Ops {
+		if op := &w.edit.Ops[i]; op.Create && w.holdsAny() && wake(w.tx, op.Key) {
+			w.hasUnblocked = true
+		}
+	}
+}
+
+// awaitsHeldCreate turns a rejection for want of a record into a hold, if an earlier held edit would create that record.
+func (w *work) awaitsHeldCreate(e *edit, problem *lens.Error) *lens.Error {
+	if problem.Code != lens.RecordMissing || !w.holdsAny() {
+		return problem
+	}
+	for row := range w.tx.Rows(HeldRows, rowsAbout(creatorRow, e.missing), "") {
+		if lastNumber(row) < cmp.Or(e.first, w.position()) {
+			return rejection(lens.RuleUndecided, "it depends on an earlier edit, which the rules cannot judge yet")
+		}
+	}
+	return problem
+}
+
+// Held ranges over the positions of the held edits after one, in order, and says of each whether it is due.
+func Held(v *space.View, after uint64) iter.Seq2[uint64, bool] {
+	return func(yield func(uint64, bool) bool) {
+		for row, stored := range v.Rows(HeldRows, heldRow, heldRow+space.Number(after+1)) {
+			if !yield(lastNumber(row), new(wire.NewReader(stored)).Uint() != v.Facts().Revision()) {
+				return
+			}
+		}
+	}
+}
+
+// Again returns the run that decides a kept edit again, in the space that keeps it: one that releases it, or else one by which an admin
+// applies it. Any first ops are put before its own, as part of it. A catalog must have the edit's version.
+func (k *Kept) Again(space string, t *lens.Translator, release bool, first ...lens.Op) Run {
+	run := Run{Redo: &Redo{Position: k.Position, Held: release}}
+	run.Space, run.Writer, run.Seq, run.Version = space, k.Writer, k.Seq, k.Version
+	run.Fingerprint, run.Edits = t.Catalog().Version(k.Version).Fingerprint, wire.MakeEdits(k.Body)
+	var edit wire.Edit
+	if k.Body == "" && k.Text != "" {
+		run.Edits, run.Drafts = wire.Edits{}, []Draft{{Text: k.Text}}
+	} else if edit.Decode(k.Body) == nil {
+		for i := range edit.Ops {
+			op := &edit.Ops[i]
+			op.Again = cmp.Or(op.Again, &lens.Again{Key: lens.OpKey{Writer: k.Writer, Seq: k.Seq, Index: uint32(i)}})
+			op.Again.Rejected = ""
+		}
+		for i := range first {
+			first[i].Again = &lens.Again{Key: lens.OpKey{Writer: k.Writer, Seq: k.Seq, Index: uint32(len(edit.Ops) + i)}}
+		}
+		if !release && k.hasValues() { // what an erasure has left of the edit
+			edit.Ops = slices.DeleteFunc(edit.Ops, func(op lens.Op) bool { return op.IsBare() })
+		}
+		edit.Ops = slices.Concat(first, edit.Ops)
+		run.Edits = wire.MakeEdits(wire.Freeze(edit.Append(nil)))
+	}
+	return run
+}
+
+// redo decides a kept edit again. In the space that keeps it, it also brings that up to date, with its receipt.
+func (w *work) redo(bodies wire.Edits) (outcome wire.Outcome) {
+	redo, e := w.run.Redo, edit{seq: w.run.Seq, body: new(wire.NewReader(bodies.Joined())).Text()}
+	if redo.Held {
+		e.first = redo.Position
+	}
+	kept := &Kept{}
+	if !w.isGuest() {
+		if kept = KeptAt(w.tx.View, redo.Position); kept == nil || kept.Reapplied != 0 || redo.Held && !kept.IsHeld() {
+			w.reply.Stop = NotKept
+			return outcome
+		} else if kept.Code == lens.RecordErased && redo.Decided == nil && !kept.hasValues() {
+			return wire.Outcome{Verdicts: []wire.Verdict{{Seq: e.seq, Count: 1, Code: kept.Code, Reason: kept.Reason}}}
+		}
+	}
+	if w.log.begin(w.run, kept.Via); redo.Decided != nil {
+		e.verdict = *redo.Decided
+	} else if w.reply.Stop = w.decideEdit(&e); w.reply.Stop != NotStopped {
+		return outcome
+	}
+	w.flush()
+	if outcome.Verdicts = []wire.Verdict{e.verdict}; e.verdict.Code != "" && !redo.Held {
+		return outcome // its first verdict stands
+	}
+	if w.isGuest() {
+		w.keepGuestReceipt(&e)
+	} else {
+		w.updateKept(kept, &e)
+	}
+	return outcome
+}
+
+// updateKept records the new verdict on a kept edit.
+func (w *work) updateKept(kept *Kept, e *edit) {
+	v := e.verdict
+	if v.Code == lens.RuleUndecided {
+		setWait(w.tx, kept.Position, w.tx.Facts().Revision(), e.missing)
+	} else if kept.IsHeld() {
+		w.hasUnblocked = unhold(w.tx, kept) || w.hasUnblocked
+		w.standing.kept, kept.Claims = w.standing.kept-min(uint64(len(kept.Claims)), w.standing.kept), ""
+	}
+	if v.Code == "" {
+		kept.Reapplied, kept.ReappliedIn = slices.MinFunc(append(v.Earlier, v.At), byPosition).Position, v.Space
+	} else {
+		kept.Code, kept.Reason = v.Code, v.Reason
+	}
+	kept.save(w.tx)
+	if kept.Via == "" {
+		rs := readReceipts(w.tx.View, kept.Subject, kept.Writer)
+		rs.replace(w.tx, &v)
+		rs.save(w.tx, w.now)
+	} else if v.Space == "" { // or else the space that decided it has the seat, and has done this
+		v.Space = w.tx.Name()
+		seat.PutReceipt(w.tx, w.edit.Ops[0].Address, &seat.Receipt{Subject: kept.Subject, Writer: kept.Writer, Verdict: v})
+	}
+}
+
+func byPosition(a, b lens.Cursor) int { return cmp.Compare(a.Position, b.Position) }

@@ -1,0 +1,141 @@
+package marks
+
+import (
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A write that the marks cannot answer usually needs only the head of its field. That is derived from the record's page and from the
+// steps on that field alone. The head of a busy field is kept, so the cost of a write does not grow with the number of writes before it.
+
+type fieldOf struct {
+	record uint32
+	field  schema.Slot
+}
+
+type head struct {
+	// Head is zero while only the bytes are kept.
+	resolve.Head
+	encoded string
+	through uint64 // the position up to which it has had its steps
+	steps   int    // how many it has had
+	bytes   int    // as counted in heads.bytes
+	isUsed  bool   // by the present work
+}
+
+type heads struct {
+	all   map[fieldOf]*head
+	used  []fieldOf
+	bytes int
+}
+
+const (
+	// A head outlasts its work if it has had keptHeadSteps. It is kept as bytes, unless it has over encodedHeadBytes, so that
+	// encoding it each time would cost more than the write.
+	keptHeadSteps, encodedHeadBytes = 4, 512
+	perHead                         = 160
+	maxHeadBytes                    = 64 << 20
+)
+
+// head returns the head of a field of a record that exists.
+func (s *Space) head(name fieldOf) *head {
+	n, field, resolver := name.record, name.field, s.layout.resolver
+	h := s.heads.all[name]
+	if h == nil {
+		if s.heads.all == nil {
+			s.heads.all = map[fieldOf]*head{}
+		}
+		h = &head{}
+		s.heads.all[name] = h
+	}
+	if !h.isUsed {
+		h.isUsed, s.heads.used = true, append(s.heads.used, name)
+	}
+	step := lens.Step{Key: s.keyOf(n)}
+	places, areOrdinary := s.tail.onField(h.through, s.records[n].lastStep, field)
+	if h.through == 0 || !areOrdinary {
+		p := s.page(step.Key)
+		record := p.WithoutConflicts(step.Key)
+		places, areOrdinary = s.tail.onField(p.AsOf, s.records[n].lastStep, field)
+		if h.steps += len(places) + s.tail.passed/passesPerStep + record.LedgerBytes()/ledgerBytesPerStep; !areOrdinary {
+			s.install(record, places, &step)
+			places = nil
+		}
+		h.Head, h.encoded = resolver.HeadOf(step.Key.Table, record, field), ""
+	} else if h.encoded != "" {
+		h.Head, h.encoded = resolver.DecodeHead(field, h.encoded), ""
+	}
+	for _, place := range places {
+		revision, _ := s.tail.read(place, &step)
+		h.Head = resolver.Follow(h.Head, &step, revision)
+	}
+	h.through = s.last
+	return h
+}
+
+// To follow one step on a field takes about as long as to read so much of a ledger, or to pass over so many steps on other fields.
+const ledgerBytesPerStep, passesPerStep = 400, 32
+
+// trim drops the heads that the present work has used, unless they would be slow to derive again.
+func (all *heads) trim() {
+	for _, name := range all.used {
+		h := all.all[name]
+		if h.isUsed = false; h.steps < keptHeadSteps || all.bytes > maxHeadBytes {
+			all.drop(name)
+			continue
+		}
+		// A large head is measured only now and then.
+		if all.bytes -= h.bytes; h.bytes < expansion*encodedHeadBytes || h.steps >= 2*keptHeadSteps+h.bytes/(expansion*encodedHeadBytes) {
+			encoded := h.Encode()
+			if h.steps, h.bytes = keptHeadSteps, perHead+expansion*len(encoded); len(encoded) < encodedHeadBytes {
+				h.Head, h.encoded, h.bytes = resolve.Head{}, encoded, perHead+len(encoded)
+			}
+		}
+		all.bytes += h.bytes
+	}
+	if all.used = all.used[:0]; len(all.all) == 0 {
+		*all = heads{}
+	}
+}
+
+func (all *heads) drop(name fieldOf) {
+	all.bytes -= all.all[name].bytes
+	delete(all.all, name)
+}
+
+// updateHeads gives the heads the steps that the tail is about to lose. It drops those that would need their pages.
+func (s *Space) updateHeads(folded uint64) {
+	for name, h := range s.heads.all {
+		if places, areOrdinary := s.tail.onField(h.through, s.records[name.record].lastStep, name.field); !areOrdinary {
+			s.heads.drop(name)
+		} else if len(places) > 0 && h.through < folded {
+			s.head(name)
+		} else if len(places) == 0 {
+			h.through = s.last
+		}
+	}
+}
+
+// A stagedHead is what a head becomes if the edit that is being tried is applied.
+type stagedHead struct {
+	*head
+	name fieldOf
+	next resolve.Head
+}
+
+// decideOnHeads resolves some of an op's writes, which are to different fields.
+func (v *view) decideOnHeads(n uint32, index int, writes []lens.Write) (_ lens.Effect, ok bool) {
+	op, before, first := *v.op, make([]resolve.Head, len(writes)), len(v.staged)
+	for i := range writes {
+		name := fieldOf{n, v.layout.slot(writes[i].Slot).Field}
+		h := v.head(name)
+		before[i], v.staged = h.Head, append(v.staged, stagedHead{head: h, name: name})
+	}
+	op.Writes, op.Needs, op.Parents = writes, lens.OpKey{}, nil
+	effect, after, ok := v.layout.resolver.DecideOnHeads(before, &op, v.stamp.Of(&op, index))
+	for i := range after {
+		v.staged[first+i].next = after[i]
+	}
+	return effect, ok
+}

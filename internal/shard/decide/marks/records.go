@@ -1,0 +1,125 @@
+package marks
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// decodedRecords are the records that have lately been read. Those that would be slow to read again outlast the work that read them.
+type decodedRecords struct {
+	all   map[uint32]*decodedRecord
+	fresh []uint32 // those that the present work has added
+	bytes int
+}
+
+type decodedRecord struct {
+	*resolve.Record
+	through uint64 // the position up to which it has had its steps
+	steps   int    // how many of those it would take to read it again
+	bytes   int
+}
+
+const (
+	// A record stays decoded if it has had keptSteps since its page, while all of a space's take less than maxDecodedBytes.
+	keptSteps       = 16
+	maxDecodedBytes = 64 << 20
+	// A decoded record takes about decodedBytes, and expansion times the size of its values.
+	decodedBytes, expansion = 8 << 10, 4
+)
+
+func (d *decodedRecords) put(n uint32, record *decodedRecord) {
+	if d.all == nil {
+		d.all = map[uint32]*decodedRecord{}
+	}
+	d.all[n], d.fresh, d.bytes = record, append(d.fresh, n), d.bytes+record.bytes
+}
+
+func (d *decodedRecords) trim() {
+	for _, n := range d.fresh {
+		if record := d.all[n]; record != nil && record.steps < keptSteps {
+			d.drop(n)
+		}
+	}
+	for n := range d.all { // in no order
+		if d.bytes <= maxDecodedBytes {
+			break
+		}
+		d.drop(n)
+	}
+	if d.fresh = d.fresh[:0]; len(d.all) == 0 {
+		*d = decodedRecords{}
+	}
+}
+
+func (d *decodedRecords) drop(n uint32) {
+	d.bytes -= d.all[n].bytes
+	delete(d.all, n)
+}
+
+// Record implements [resolve.Space]. It returns nil if there is none.
+func (s *Space) Record(table schema.Slot, id string) *resolve.Record {
+	return s.whole(s.find(lens.Key{Table: table, ID: id}))
+}
+
+func (s *Space) whole(n uint32) *resolve.Record {
+	if s.records[n].state == missing {
+		return nil
+	}
+	d, step := s.decoded.all[n], lens.Step{Key: s.keyOf(n)}
+	if d == nil {
+		d = s.open(n, step.Key)
+		s.decoded.put(n, d)
+	}
+	places := s.tail.after(d.through, s.records[n].lastStep)
+	s.install(d.Record, places, &step)
+	d.through, d.steps = s.last, d.steps+len(places)
+	return d.Record
+}
+
+// install makes the steps at some places on a record. step has the record's key, and is reused.
+func (s *Space) install(record *resolve.Record, places []uint32, step *lens.Step) {
+	for _, place := range places {
+		revision, note := s.tail.read(place, step)
+		resolve.Install(record, step, revision, note)
+	}
+}
+
+// open returns a record as its page has it.
+func (s *Space) open(n uint32, key lens.Key) *decodedRecord {
+	p := s.page(key)
+	return &decodedRecord{Record: p.Whole(key), through: p.AsOf, bytes: decodedBytes + expansion*int(s.records[n].size)}
+}
+
+// Children implements [resolve.Space].
+func (s *Space) Children(table, link schema.Slot, parent string) iter.Seq2[string, *resolve.Record] {
+	return func(yield func(string, *resolve.Record) bool) {
+		for _, n := range s.children(table, link, parent) {
+			if record := s.whole(n); record.Public().Text(link) == parent && !yield(s.keyOf(n).ID, record) {
+				return
+			}
+		}
+	}
+}
+
+// children returns, in order of id, some records of a table among which are all whose link holds parent.
+func (s *Space) children(table, link schema.Slot, parent string) (found []uint32) {
+	s.indexTable(table)
+	if s.layout.slot(link).isLink && parent != "" {
+		for e := s.records[s.number(lens.Key{Table: link, ID: parent})].firstEdge; e != 0; e = s.edges[e].next {
+			found = append(found, s.edges[e].child)
+		}
+	} else {
+		for n := range s.records {
+			if r := &s.records[n]; r.table == table && r.state >= live {
+				found = append(found, uint32(n))
+			}
+		}
+	}
+	slices.SortFunc(found, func(a, b uint32) int { return strings.Compare(s.keyOf(a).ID, s.keyOf(b).ID) })
+	return slices.Compact(found)
+}

@@ -1,0 +1,282 @@
+// Package marks is what a shard's leader remembers of one space, so that most edits are decided without reading a record.
+//
+// Each field that has been written has a mark, which says whether a write to it is contested. For an uncontested write, and for a plain
+// overwrite, [Space.Shortcut] gives exactly what the resolver would. For anything else it declines, and the resolver reads whole records
+// through [Space.Record]: a record's page, and then its own steps from the tail, which are kept here in a list for each record.
+//
+// All of it comes from the pages and the logged results, a page at a time and when first needed. No resolver runs for that, since
+// another release may have written the log. Whatever cannot be known that way counts as contested. journal/marks.md has the measurements.
+//
+// The large tables hold no pointers, so the garbage collector does not look at them. A number in them is an index, and 0 is none.
+package marks
+
+import (
+	"hash/maphash"
+	"slices"
+	"strings"
+	"unsafe"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// seed keys every hash. It is secret, since writers choose the ids and the values.
+var seed = maphash.MakeSeed()
+
+// A Space is the marks of one space. It can be used only in the work for which [Of] returned it, and until [Space.Done].
+type Space struct {
+	tx     *lead.Tx
+	layout *Layout
+	// last is the last position that it has taken in, and folded the one through which the tail has been dropped.
+	last, folded uint64
+
+	records []record
+	buckets []uint32 // a hash table of records, by key
+	ids     []byte
+	marks   []mark
+	edges   []edge
+	writers []writer
+	numbers map[writer]uint32
+	indexed []keyRange // the ranges whose pages have been read, in order
+
+	tail    tail
+	decoded decodedRecords
+	heads   heads
+	pages   []*space.Page // those that the present work has needed, in order
+
+	// These are about the edit that is being tried. edit counts those.
+	edit    uint32
+	effects []lens.Effect
+	slots   []schema.Slot
+	hard    []lens.Write
+	staged  []stagedHead
+}
+
+// A record is what is known of a key without reading it.
+type record struct {
+	// floor is the last position at which a field with no mark may have been written.
+	floor uint64
+	// birth is the op that created the record. Its writer is 0 if that is not known.
+	birth     author
+	birthOp   uint16
+	state     state
+	flags     flags
+	hash      uint32
+	table     schema.Slot
+	id        uint32 // its place in Space.ids
+	parent    uint32
+	firstMark uint32
+	// firstEdge is used only if the key is a link with an id, in place of a table. It begins the list of the records that have held that.
+	firstEdge uint32
+	lastStep  uint32
+	// size is at least that of its values, with those of the items in its lists.
+	size uint32
+	edit uint32 // the last edit that was tried on it
+}
+
+type state uint8
+
+const (
+	unread state = iota // it is only known as somebody's parent
+	missing
+	live
+	deleted
+)
+
+type flags uint8
+
+const (
+	onlyBorn  flags = 1 << iota // nothing but its birth has written the fields that have no mark
+	irregular                   // it has several parents, or a home elsewhere, so it gets no shortcut
+	suspect                     // it may need repair
+	measured                    // its size is exact
+	inList                      // its size counts towards its parent's
+)
+
+// An edge says that a record has held an id in a link. It may have been given another since.
+type edge struct{ child, next uint32 }
+
+type writer struct {
+	subject string
+	number  uint64
+}
+
+// An author is one edit of a writer.
+type author struct {
+	seq    uint64
+	writer uint32
+}
+
+type keyRange struct{ after, through lens.Key }
+
+// Of returns the marks of a transaction's space, up to date with its log.
+func Of(tx *lead.Tx, layout *Layout) *Space {
+	build := func() *Space {
+		return &Space{
+			last: tx.Folded(), folded: tx.Folded(), records: make([]record, 1), marks: make([]mark, 1), edges: make([]edge, 1),
+			writers: make([]writer, 1), numbers: map[writer]uint32{}, buckets: make([]uint32, 16),
+		}
+	}
+	s := lead.Memo(tx, build)
+	if s.last < tx.Folded() || s.isOutgrown() {
+		*s = *build()
+	}
+	if s.tx, s.layout = tx, layout; s.folded < tx.Folded() {
+		s.dropFolded()
+	}
+	s.CatchUp()
+	return s
+}
+
+// isOutgrown reports whether the tables are too large to be sure of 32-bit places in them.
+func (s *Space) isOutgrown() bool { return max(len(s.ids), len(s.tail.chunks)*chunkBytes) >= 3<<30 }
+
+// CatchUp takes in whatever has been appended to the log without being given to [Space.Add].
+func (s *Space) CatchUp() {
+	if s.last >= s.tx.Head() {
+		return
+	}
+	var entry wire.Entry
+	for change, notes := range s.tx.Log(s.last) {
+		s.tx.Unreadable(change.Each(nil, &entry, func(e *wire.Entry) error {
+			if e.Stamp.Position > s.last {
+				s.add(&Edit{Stamp: e.Stamp, Body: e.Body, Ops: e.Ops, Effects: e.Effects, Notes: notes, Index: e.Index}, change.Revision)
+			}
+			return nil
+		}))
+	}
+	s.last = s.tx.Head()
+}
+
+// Done ends the use of the marks by one piece of work.
+func (s *Space) Done() {
+	s.decoded.trim()
+	s.heads.trim()
+	s.tail.op, s.tail.step = nil, nil
+	s.tx, s.pages, s.effects, s.hard, s.staged = nil, nil, nil, nil, nil
+}
+
+// Bytes implements [lead.Sized].
+func (s *Space) Bytes() int {
+	const perWriter = 128
+	return cap(s.records)*int(unsafe.Sizeof(record{})) + cap(s.marks)*int(unsafe.Sizeof(mark{})) + cap(s.edges)*int(unsafe.Sizeof(edge{})) +
+		4*len(s.buckets) + cap(s.ids) + perWriter*(len(s.writers)+len(s.tail.sources)) + s.tail.bytes + s.decoded.bytes + s.heads.bytes
+}
+
+func (s *Space) keyOf(n uint32) lens.Key {
+	r := wire.NewReader(wire.Freeze(s.ids[s.records[n].id:]))
+	return lens.Key{Table: s.records[n].table, ID: r.Text()}
+}
+
+// number returns the record with a key, and adds one if there is none.
+func (s *Space) number(key lens.Key) uint32 {
+	hash, mask := uint32(maphash.String(seed, key.ID))+uint32(key.Table), uint32(len(s.buckets)-1)
+	i := hash & mask
+	for ; s.buckets[i] != 0; i = (i + 1) & mask {
+		if n := s.buckets[i]; s.records[n].hash == hash && s.keyOf(n) == key {
+			return n
+		}
+	}
+	n := uint32(len(s.records))
+	s.records, s.ids = append(s.records, record{hash: hash, table: key.Table, id: uint32(len(s.ids))}), wire.AppendString(s.ids, key.ID)
+	if s.buckets[i] = n; 2*len(s.records) > len(s.buckets) {
+		s.buckets, mask = make([]uint32, 2*len(s.buckets)), 2*mask+1
+		for each := uint32(1); each <= n; each++ {
+			for i = s.records[each].hash & mask; s.buckets[i] != 0; i = (i + 1) & mask {
+			}
+			s.buckets[i] = each
+		}
+	}
+	return n
+}
+
+// find returns the record with a key, once it is known whether that exists.
+func (s *Space) find(key lens.Key) uint32 { return s.read(s.number(key)) }
+
+func (s *Space) read(n uint32) uint32 {
+	if s.records[n].state == unread {
+		if key := s.keyOf(n); !s.isIndexed(key) {
+			s.index(s.page(key))
+		}
+		s.records[n].state = max(s.records[n].state, missing)
+	}
+	return n
+}
+
+// page returns the page that covers a key. Each is unpacked at most once in a piece of work.
+func (s *Space) page(key lens.Key) *space.Page {
+	i, _ := slices.BinarySearchFunc(s.pages, key, func(p *space.Page, k lens.Key) int { return p.Through.Compare(k) })
+	if i == len(s.pages) || !s.pages[i].Covers(key) {
+		s.pages = slices.Insert(s.pages, i, s.tx.Page(key))
+	}
+	return s.pages[i]
+}
+
+func (s *Space) rangeFor(key lens.Key) int {
+	i, _ := slices.BinarySearchFunc(s.indexed, key, func(r keyRange, k lens.Key) int { return r.through.Compare(k) })
+	return i
+}
+
+func (s *Space) isIndexed(key lens.Key) bool {
+	i := s.rangeFor(key)
+	return i < len(s.indexed) && s.indexed[i].after.Compare(key) < 0
+}
+
+// index takes in the records of a page that it does not know yet.
+func (s *Space) index(p *space.Page) {
+	var cells []lens.Cell
+	for i, stored := range p.Records() {
+		if n := s.number(stored.Key); s.records[n].state == unread {
+			plain := lens.Record{Cells: cells}
+			s.tx.Unreadable(wire.DecodeRecord(stored.Body, &plain))
+			whole, err := resolve.Open(plain, p.Ledgers()[i])
+			if s.tx.Unreadable(err); s.tx.Err() != nil {
+				return
+			}
+			s.reset(n, &plain, whole.LastChange())
+			if cells = plain.Cells; s.layout.amended != 0 {
+				s.records[n].flags |= suspect
+			}
+		}
+	}
+	// Folds cut pages afresh, so this range may overlap others. No key in any of them has changed unnoticed.
+	joined := keyRange{p.After, p.Through}
+	from, to := s.rangeFor(joined.after), s.rangeFor(joined.after)
+	for ; to < len(s.indexed) && s.indexed[to].after.Compare(p.Through) <= 0; to++ {
+		joined.after = slices.MinFunc([]lens.Key{joined.after, s.indexed[to].after}, lens.Key.Compare)
+		joined.through = slices.MaxFunc([]lens.Key{joined.through, s.indexed[to].through}, lens.Key.Compare)
+	}
+	s.indexed = slices.Replace(s.indexed, from, to, joined)
+}
+
+// indexTable reads all the pages of a table that it has not read yet.
+func (s *Space) indexTable(table schema.Slot) {
+	for next := space.Successor(lens.Key{Table: table}); next.Table == table && s.tx.Err() == nil; {
+		if !s.isIndexed(next) {
+			s.index(s.page(next))
+		} else {
+			next = space.Successor(s.indexed[s.rangeFor(next)].through)
+		}
+	}
+}
+
+// authorOf returns the edit whose key a stamp has.
+func (s *Space) authorOf(stamp *lens.Stamp) author {
+	w := writer{stamp.Subject, stamp.Op.Writer}
+	if last := uint32(len(s.writers) - 1); s.writers[last] == w {
+		return author{stamp.Op.Seq, last}
+	}
+	n, ok := s.numbers[w]
+	if !ok {
+		n, w.subject = uint32(len(s.writers)), strings.Clone(w.subject)
+		s.writers, s.numbers[w] = append(s.writers, w), n
+	}
+	return author{stamp.Op.Seq, n}
+}
+
+// Exists reports whether the space has a record, deleted or not.
+func (s *Space) Exists(key lens.Key) bool { return s.records[s.find(key)].state >= live }

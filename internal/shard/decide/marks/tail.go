@@ -1,0 +1,163 @@
+package marks
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A tail has the steps that the pages may lack. Each names the step before it on the same record, so reading a record costs nothing
+// for the edits of others. The bytes never change once they are written.
+type tail struct {
+	// chunks has the bytes, so that they need not be copied as the tail grows. A step's place is 1 more than its chunk's index times
+	// chunkBytes, plus its offset. A step that is longer than a chunk has one to itself.
+	chunks  [][]byte
+	bytes   int
+	sources []source
+	numbers map[source]int
+	last    int // the source of the last step
+
+	op, step []byte // scratch
+	edit     wire.Edit
+	found    []uint32
+	passed   int // how many steps on other fields the search for those has passed over
+}
+
+// A source is what the steps of one writer's run have in common.
+type source struct {
+	epoch, revision, writer uint64
+	version                 uint32
+	subject, author         string
+}
+
+func (t *tail) sourceOf(stamp *lens.Stamp, revision uint64) int {
+	from := source{stamp.Epoch, revision, stamp.Op.Writer, stamp.Version, stamp.Subject, stamp.Author}
+	if t.last < len(t.sources) && t.sources[t.last] == from {
+		return t.last
+	}
+	var ok bool
+	if t.last, ok = t.numbers[from]; !ok {
+		if t.numbers == nil {
+			t.numbers = map[source]int{}
+		}
+		from.subject, from.author = strings.Clone(from.subject), strings.Clone(from.author)
+		t.last = len(t.sources)
+		t.sources, t.numbers[from] = append(t.sources, from), t.last
+	}
+	return t.last
+}
+
+// A step is filed under the field that it writes, or else under one of these.
+const (
+	severalFields schema.Slot = 2
+	// anyField is for a step that is not ordinary: see [resolve.IsOrdinary].
+	anyField schema.Slot = 3
+)
+
+// fieldOf returns what a step is filed under.
+func (l *Layout) fieldOf(step *lens.Step, note string) schema.Slot {
+	if !resolve.IsOrdinary(step.Op, note) {
+		return anyField
+	} else if len(step.Op.Writes) != 1 {
+		return severalFields
+	}
+	return l.slot(step.Op.Writes[0].Slot).Field
+}
+
+// add appends a step that follows another, and returns its place. body is an edit that has only the step's op, or "".
+func (t *tail) add(previous uint32, step *lens.Step, field schema.Slot, revision uint64, body, note string) uint32 {
+	stamp := &step.Stamp
+	b := wire.AppendUint(wire.AppendUint(wire.AppendUint(t.step[:0], previous), stamp.Position), field)
+	b = wire.AppendUint(b, t.sourceOf(stamp, revision))
+	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, stamp.Op.Seq), stamp.Op.Index), step.Index), stamp.Time)
+	if step.Op != nil && body == "" {
+		t.op = wire.AppendOp(step.Op, t.op[:0])
+		body = wire.Freeze(t.op)
+	}
+	if b = wire.AppendBool(wire.AppendString(wire.AppendString(b, body), note), step.Effect != nil); step.Effect != nil {
+		b = wire.AppendEffect(step.Effect, b)
+	}
+	t.step = b
+	last := len(t.chunks) - 1
+	if last < 0 || len(t.chunks[last])+len(b) > chunkBytes {
+		last, t.chunks = last+1, append(t.chunks, make([]byte, 0, max(len(b), chunkBytes*min(len(t.chunks), 1)))) // most tails are short
+		t.bytes += cap(t.chunks[last])
+	}
+	place, room := uint32(last*chunkBytes+len(t.chunks[last])+1), cap(t.chunks[last])
+	t.chunks[last] = append(t.chunks[last], b...)
+	t.bytes += cap(t.chunks[last]) - room
+	return place
+}
+
+const chunkBytes = 32 << 10
+
+func (t *tail) at(place uint32) wire.Reader {
+	return wire.NewReader(wire.Freeze(t.chunks[(place-1)/chunkBytes][(place-1)%chunkBytes:]))
+}
+
+// after returns the places of the steps after a position, oldest first, in a list that ends at a place. They are valid until the next call.
+func (t *tail) after(position uint64, last uint32) []uint32 {
+	places, _ := t.onField(position, last, anyField)
+	return places
+}
+
+// onField is after, but leaves out the latest steps on other fields, back to any that is not ordinary. It reports whether none is.
+func (t *tail) onField(position uint64, last uint32, field schema.Slot) (_ []uint32, areOrdinary bool) {
+	areOrdinary = field != anyField
+	for t.found, t.passed = t.found[:0], 0; last != 0; {
+		r := t.at(last)
+		previous := r.Uint32()
+		if r.Uint() <= position {
+			break
+		}
+		filed := schema.Slot(r.Uint())
+		if areOrdinary = areOrdinary && filed != anyField; !areOrdinary || filed == field || filed == severalFields {
+			t.found = append(t.found, last)
+		} else {
+			t.passed++
+		}
+		last = previous
+	}
+	slices.Reverse(t.found)
+	return t.found, areOrdinary
+}
+
+// read decodes the step at a place. Its op is valid until the next call.
+func (t *tail) read(place uint32, step *lens.Step) (revision uint64, note string) {
+	r := t.at(place)
+	_, position, _, from := r.Uint(), r.Uint(), r.Uint(), &t.sources[r.Uint()]
+	key := lens.OpKey{Writer: from.writer, Seq: r.Uint(), Index: r.Uint32()}
+	step.Index, step.Op, step.Effect = int(r.Uint()), nil, nil
+	step.Stamp = lens.Stamp{Epoch: from.epoch, Position: position, Version: from.version, Subject: from.subject, Author: from.author, Op: key, Time: r.Uint()}
+	if body := r.Text(); body != "" {
+		_ = t.edit.Decode(body) // it has been decoded before
+		step.Op = &t.edit.Ops[0]
+	}
+	if note = r.Text(); r.Bool() {
+		step.Effect = new(lens.Effect)
+		wire.ReadEffect(step.Effect, &r)
+	}
+	return from.revision, note
+}
+
+// dropFolded drops the steps that every page holds.
+func (s *Space) dropFolded() {
+	s.updateHeads(s.tx.Folded())
+	old := s.tail
+	s.tail, s.folded = tail{}, s.tx.Folded()
+	var step lens.Step
+	for i := range s.records {
+		r := &s.records[i]
+		last := r.lastStep
+		r.lastStep = 0
+		for _, place := range old.after(s.folded, last) {
+			revision, note := old.read(place, &step)
+			r.lastStep = s.tail.add(r.lastStep, &step, s.layout.fieldOf(&step, note), revision, "", note)
+		}
+	}
+	s.decoded = decodedRecords{} // they may lack some of those
+}

@@ -1,0 +1,77 @@
+package decide_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
+)
+
+func text(field string, n, bytes int) string {
+	return fmt.Sprintf(`%q: "%d%s"`, field, n, strings.Repeat("x", bytes))
+}
+
+func TestRacingWritesNeverFillARecord(t *testing.T) {
+	r := newRig(t, quota.Quotas{Record: 4 << 10})
+	ana := r.tablet("ana")
+	ana.push(ana.edit(create("j", `"notes": "first"`)))
+	var crew []*tablet
+	for i := range 30 {
+		crew = append(crew, r.tablet(fmt.Sprint("technician ", i)))
+	}
+	for _, d := range crew {
+		var edits []*pending.Edit
+		for i := range 10 {
+			edits = append(edits, d.edit(update("j", text("title", int(d.writer)*10+i, 900)+","+text("address", i, 900))))
+		}
+		r.expect(strings.Contains(d.push(edits...), ":"), false)
+	}
+}
+
+func TestAFullRecordTakesOnlyWhatMakesRoom(t *testing.T) {
+	r := newRig(t, quota.Quotas{Record: 4 << 10})
+	ana := r.tablet("ana")
+	long := strings.Repeat("x", 2<<10)
+	r.expect(ana.push(ana.edit(create("j", ``)), ana.edit(photo("p", "j", long)), ana.edit(photo("q", "j", long)), ana.edit(photo("r", "j", "u"))), "1 2 3 4:quota_exceeded")
+	r.Fold(crew)
+	r.Lead(1)
+	refused := ana.edit(photo("s", "j", "u"))
+	r.expect(ana.push(refused, ana.edit(create("k", `"title": "another job"`))), "5:quota_exceeded 6")
+	r.expect(ana.push(ana.edit(`{"op": "delete", "collection": "jobs.photos", "id": "p"}`), ana.retry(refused)), "7 8")
+}
+
+func TestAFullSpaceRejectsWhatItCanKeepAndHasTheRestWait(t *testing.T) {
+	r := newRig(t, quota.Quotas{Space: 2 << 10, Rejected: 4 << 10})
+	ana := r.tablet("ana")
+	var edits []*pending.Edit
+	for i := range 5 {
+		edits = append(edits, ana.edit(create(fmt.Sprint(i), text("title", i, 1200))))
+	}
+	r.expect(ana.push(edits...), "1 2 3:quota_exceeded 4:quota_exceeded "+stopped(decide.Spent))
+	r.Do(crew, func(tx *lead.Tx) { r.expect(decide.ExpireKept(tx, 3, 10), true) })
+	r.expect(ana.push(edits...), "1 2 3:quota_exceeded 4:quota_exceeded 5:quota_exceeded")
+	r.expect(ana.push(ana.edit(update("0", `"title": null`)), ana.edit(remove("1"))), "6 7")
+}
+
+func TestARejectionWithNoRoomIsListedWithoutItsContent(t *testing.T) {
+	r := newRig(t, quota.Quotas{Rejected: 2 << 10})
+	ana := r.tablet("ana")
+	r.expect(ana.push(ana.edit(update("j", text("title", 0, 1000))), ana.edit(update("j", text("title", 1, 1000)))), "1:record_missing 2:record_missing")
+	r.expect([]bool{r.kept()[0].Body == "", r.kept()[1].Body == ""}, []bool{false, true})
+}
+
+func TestASubjectHasADailyQuota(t *testing.T) {
+	r := newRig(t, quota.Quotas{Subject: 32 << 10})
+	ana, bo := r.tablet("ana"), r.tablet("bo")
+	var edits []*pending.Edit
+	for i := range 4 {
+		edits = append(edits, ana.edit(create(fmt.Sprint(i), text("title", i, 20<<10))))
+	}
+	r.expect([]string{ana.push(edits[0]), ana.push(edits[1:]...)}, []string{"1", "2:quota_exceeded 3:quota_exceeded " + stopped(decide.Spent)})
+	r.expect(bo.push(bo.edit(create("b", ``))), "4")
+	r.expect(verdicts(r.send(decide.Request{Caller: ana.Caller, Unmetered: true, Runs: []decide.Run{r.run(edits[3])}})), "5")
+}

@@ -1,0 +1,198 @@
+package decide
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A receipt is a stored verdict. Nearly every edit is simply applied, and has no row of its own: its number is below its writer's next,
+// and is in no gap. Its position is remembered for as long as a device may not have heard it. Any other verdict has a row.
+var (
+	writerRows  = space.NewKind('C', "writers")  // a subject, a writer -> its progress
+	verdictRows = space.NewKind('D', "verdicts") // a subject, a writer, isVerdict or isGap, a last number -> a verdict
+)
+
+const (
+	isVerdict = "v"
+	isGap     = "g" // numbers that the writer has passed over; they may have been decided in another space
+)
+
+// recentSpans is how many stretches of consecutive positions a writer's row has. A device waits for at most [wire.MaxPushes] pushes,
+// and each is one stretch unless it goes to and fro between spaces.
+const recentSpans = 2 * wire.MaxPushes
+
+// receipts are those of one writer in its own space.
+type receipts struct {
+	view *space.View
+	row  string
+	// next is the number after the last that has a verdict.
+	next uint64
+	// time is when the last was given, in Unix milliseconds.
+	time    uint64
+	recent  []wire.Verdict // the latest plain ones, in order
+	hasRows bool
+	// by is the sender of the run whose verdicts are being added.
+	by sender
+}
+
+func writerRow(subject string, writer uint64) string {
+	return wire.Freeze(wire.AppendUint(wire.AppendString(make([]byte, 0, len(subject)+12), subject), writer))
+}
+
+func readReceipts(v *space.View, subject string, writer uint64) (rs receipts) {
+	rs = receipts{view: v, row: writerRow(subject, writer), next: 1}
+	v.Decode(writerRows, rs.row, func(r *wire.Reader) {
+		rs.next, rs.time, rs.hasRows = r.Uint(), r.Uint(), r.Bool()
+		count := r.Count()
+		rs.recent = make([]wire.Verdict, count, count+1)
+		var last wire.Verdict
+		for i := range rs.recent {
+			last.Seq, last.Count, last.At.Epoch, last.At.Position = last.Seq+r.Uint(), r.Uint(), last.At.Epoch+r.Uint(), last.At.Position+r.Uint()
+			rs.recent[i] = last
+		}
+	})
+	return rs
+}
+
+func (rs *receipts) save(tx *lead.Tx, now uint64) {
+	recent := rs.recent[max(len(rs.recent)-recentSpans, 0):]
+	for len(recent) > 0 && recent[0].At.Epoch > recent[len(recent)-1].At.Epoch { // an upgraded cluster's first may be any number
+		recent = recent[1:]
+	}
+	b := wire.AppendUint(wire.AppendUint(make([]byte, 0, 96), rs.next), now)
+	b = wire.AppendUint(wire.AppendBool(b, rs.hasRows), len(recent))
+	var last wire.Verdict
+	for _, v := range recent { // numbers, epochs and positions all rise
+		b = wire.AppendUint(wire.AppendUint(b, v.Seq-last.Seq), v.Count)
+		b, last = wire.AppendUint(wire.AppendUint(b, v.At.Epoch-last.At.Epoch), v.At.Position-last.At.Position), v
+	}
+	tx.Put(writerRows, rs.row, wire.Freeze(b))
+}
+
+func isPlain(v *wire.Verdict) bool {
+	return v.Code == "" && v.Space == "" && !v.Stray && v.Earlier == nil
+}
+
+// add stores new verdicts, which are in order. The caller saves the receipts.
+func (rs *receipts) add(tx *lead.Tx, verdicts []wire.Verdict) {
+	for _, v := range verdicts {
+		if v.Seq > rs.next {
+			rs.put(tx, isGap, &wire.Verdict{Seq: rs.next, Count: v.Seq - rs.next})
+		}
+		if isPlain(&v) && v.Seq >= rs.next {
+			rs.recent = wire.AddVerdict(rs.recent, v)
+		} else {
+			rs.put(tx, isVerdict, &v)
+		}
+		rs.next = max(rs.next, v.Seq+v.Count)
+	}
+}
+
+func (rs *receipts) put(tx *lead.Tx, kind string, v *wire.Verdict) {
+	rs.hasRows = true
+	b := v.Append(nil)
+	if v.Code == lens.Forbidden && v.At.Position == 0 && rs.by.Author != "" {
+		b = rs.by.append(b)
+	}
+	tx.Put(verdictRows, rs.row+kind+space.Number(v.Seq+v.Count-1), wire.Freeze(b))
+}
+
+// replace changes the verdict on one edit that was rejected. The caller saves the receipts.
+func (rs *receipts) replace(tx *lead.Tx, v *wire.Verdict) {
+	for _, old := range rs.rows(isVerdict, v.Seq, v.Seq+1) {
+		for _, rest := range [...]wire.Verdict{cut(old, 0, v.Seq), cut(old, v.Seq+1, old.Seq+old.Count)} {
+			if rest.Count > 0 {
+				rs.put(tx, isVerdict, &rest)
+			}
+		}
+	}
+	rs.put(tx, isVerdict, v)
+}
+
+// cut returns the part of a verdict that is about the numbers from one up to another. Its count is 0 if there is none.
+func cut(v wire.Verdict, from, to uint64) wire.Verdict {
+	from, to = max(from, v.Seq), min(to, v.Seq+v.Count)
+	v = v.Of(from)
+	v.Count = max(to, from) - from
+	return v
+}
+
+// rows returns the rows of a kind that are about any number from one up to another.
+func (rs *receipts) rows(kind string, from, to uint64) (found []wire.Verdict) {
+	if !rs.hasRows {
+		return nil
+	}
+	for _, stored := range rs.view.Rows(verdictRows, rs.row+kind, rs.row+kind+space.Number(from)) {
+		var v wire.Verdict
+		r := wire.NewReader(stored)
+		v.Read(&r)
+		if rs.view.Unreadable(r.Err()); v.Seq >= to {
+			break
+		}
+		found = append(found, v)
+	}
+	return found
+}
+
+// between returns, in order, the verdicts on those of the numbers from one up to another that have any.
+func (rs *receipts) between(from, to uint64) (found []wire.Verdict) {
+	if to = min(to, rs.next); from >= to {
+		return nil
+	}
+	// Of these, the first that covers a number decides.
+	verdicts, gaps := rs.rows(isVerdict, from, to), rs.rows(isGap, from, to)
+	recent := rs.recent
+	for seq := from; seq < to; seq++ {
+		if v := seek(&verdicts, seq); v != nil && v.Space != "" && v.Code == "" && v.At.Epoch != rs.view.Epoch() {
+			continue // the space that applied it may have been put back to before that, so only its own receipt counts
+		} else if v != nil {
+			found = wire.AddVerdict(found, v.Of(seq))
+		} else if v := seek(&recent, seq); v != nil {
+			found = wire.AddVerdict(found, v.Of(seq))
+		} else if seek(&gaps, seq) == nil {
+			found = wire.AddVerdict(found, wire.Verdict{Seq: seq, Count: 1})
+		}
+	}
+	return found
+}
+
+// seek drops the verdicts that end before a number, and returns the one that covers it, or nil.
+func seek(verdicts *[]wire.Verdict, seq uint64) *wire.Verdict {
+	for len(*verdicts) > 0 && (*verdicts)[0].Seq+(*verdicts)[0].Count <= seq {
+		*verdicts = (*verdicts)[1:]
+	}
+	if len(*verdicts) == 0 || (*verdicts)[0].Seq > seq {
+		return nil
+	}
+	return &(*verdicts)[0]
+}
+
+// Repeated returns the outcome of a device's run if every edit of it has a receipt in its own space.
+func Repeated(v *space.View, subject string, writer, seq, count uint64) (_ wire.Outcome, ok bool) {
+	rs := readReceipts(v, subject, writer)
+	found := rs.between(seq, seq+count)
+	for v := range slices.Values(found) {
+		if v.Space == "" { // a replica may not know yet that a new epoch has put any other in doubt
+			count -= v.Count
+		}
+	}
+	return wire.Outcome{Next: rs.next, Verdicts: found}, count == 0
+}
+
+// Next returns the number after the last of a writer's that has a receipt in its own space.
+func Next(v *space.View, subject string, writer uint64) uint64 {
+	return readReceipts(v, subject, writer).next
+}
+
+// HasWritten reports whether a subject has sent any edit to a space, or has had one rejected there.
+func HasWritten(v *space.View, subject string) bool {
+	for range v.Rows(writerRows, wire.Freeze(wire.AppendString(nil, subject)), "") {
+		return true
+	}
+	_, found := v.Get(standingRows, subject)
+	return found
+}

@@ -1,0 +1,249 @@
+package decide
+
+import (
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A Caller is who sends edits.
+type Caller struct {
+	Subject, Author string
+	// Claims are those of the token, for the rules. An Admin is bound only by the rules about values.
+	Claims value.Raw
+	Admin  bool
+}
+
+func (c *Caller) append(b []byte) []byte {
+	return wire.AppendBool(wire.AppendString(wire.AppendString(wire.AppendString(b, c.Subject), c.Author), c.Claims), c.Admin)
+}
+
+func (c *Caller) read(r *wire.Reader) { *c = Caller{r.Text(), r.Text(), value.Raw(r.Text()), r.Bool()} }
+
+// A Run is consecutive edits of one writer to one space, as they arrived, with what the receiving node knows of them.
+type Run struct {
+	wire.Run
+	// Forbidden says that the subject may not write to the space. Edits that were decided earlier keep their verdicts.
+	Forbidden bool
+	// Drafts, unless it is empty, stands for Edits. The run is then a program's, and its numbers may have no gaps.
+	Drafts []Draft
+	// Redo is nil unless the run is one kept edit, which is decided again: see [Kept.Again].
+	Redo *Redo
+}
+
+// A Redo says which kept edit a run decides again.
+type Redo struct {
+	// Position is where the run's space keeps it.
+	Position uint64
+	// Held says that it is released, and is decided as of that position. Otherwise an admin applies it again, as a new edit would be.
+	Held bool
+	// Decided is nil unless another space has decided it, and only the kept edit is left to bring up to date.
+	Decided *wire.Verdict
+}
+
+func (redo *Redo) append(b []byte) []byte {
+	return appendDecided(wire.AppendBool(wire.AppendUint(b, redo.Position), redo.Held), redo.Decided)
+}
+
+func (redo *Redo) read(r *wire.Reader) { *redo = Redo{r.Uint(), r.Bool(), readDecided(r)} }
+
+func appendDecided(b []byte, v *wire.Verdict) []byte {
+	if b = wire.AppendBool(b, v != nil); v != nil {
+		b = v.Append(b)
+	}
+	return b
+}
+
+func readDecided(r *wire.Reader) (v *wire.Verdict) {
+	if r.Bool() {
+		v = new(wire.Verdict)
+		v.Read(r)
+	}
+	return v
+}
+
+// A Draft is an edit of a program, such as an HTTP writer, which the leader turns into ops: see [Lowerer].
+type Draft struct {
+	// Text is the edit in the program's own terms. It is kept if the edit is rejected.
+	Text string
+	// Digest identifies the edit's content, so that one number cannot be used for two edits.
+	Digest uint64
+	// Decided is nil unless another space has decided the edit, and only its own is left to hear of that.
+	Decided *wire.Verdict
+}
+
+// Count returns the number of edits.
+func (run *Run) Count() int { return max(run.Edits.Count, len(run.Drafts)) }
+
+// Slice returns the edits from one index up to another as a run of their own.
+func (run *Run) Slice(from, to int) (Run, error) {
+	part := *run
+	if part.Seq += uint64(from); len(run.Drafts) > 0 {
+		part.Drafts = run.Drafts[from:to]
+		return part, nil
+	}
+	rest, err := run.Edits.After(from)
+	rows := wire.NewReader(rest.Joined())
+	for range to - from {
+		rows.Text()
+	}
+	part.Edits = wire.EditsOf(to-from, rest.Joined()[:len(rest.Joined())-len(rows.Rest())])
+	return part, err
+}
+
+func (run *Run) append(b []byte) []byte {
+	b = wire.AppendList(wire.AppendBool(run.Run.Append(b), run.Forbidden), run.Drafts, func(d *Draft, b []byte) []byte {
+		return appendDecided(appendDigest(wire.AppendString(b, d.Text), d.Digest), d.Decided)
+	})
+	if b = wire.AppendBool(b, run.Redo != nil); run.Redo != nil {
+		b = run.Redo.append(b)
+	}
+	return b
+}
+
+func (run *Run) read(r *wire.Reader) {
+	run.Run.Read(r)
+	run.Forbidden = r.Bool()
+	run.Drafts = wire.ReadList(r, func(d *Draft, r *wire.Reader) { *d = Draft{r.Text(), readDigest(r), readDecided(r)} })
+	if r.Bool() {
+		run.Redo = new(Redo)
+		run.Redo.read(r)
+	}
+	if run.Count() == 0 || run.Redo != nil && run.Count() > 1 || run.Seq == 0 || run.Seq > value.MaxSafeInt-uint64(run.Count()) || run.Writer == 0 {
+		r.Fail()
+	}
+}
+
+// A digest takes two numbers, since one holds only 53 bits.
+func appendDigest(b []byte, digest uint64) []byte {
+	return wire.AppendUint(wire.AppendUint(b, uint32(digest>>32)), uint32(digest))
+}
+
+func readDigest(r *wire.Reader) uint64 { return uint64(r.Uint32())<<32 | uint64(r.Uint32()) }
+
+// A Request asks a shard's leader for verdicts on runs of one author, in order.
+type Request struct {
+	Caller
+	// AppVersion is the version of the app that sends the edits. It must not be retired.
+	AppVersion uint32
+	// Unmetered says that the subject has no daily quota.
+	Unmetered bool
+	// OnlyNew is for an import. It rejects an edit that creates an id which is taken, and holds none, since its id may be
+	// taken by the time that the rules can judge it.
+	OnlyNew bool
+	Runs    []Run
+	// Visit is nil unless the request is one edit whose records the sender has looked for.
+	Visit *Visit
+}
+
+// A Visit takes an edit to the seat of its first op's record.
+type Visit struct {
+	// Space is where that seat was found, and Stay the position at which it had arrived there.
+	Space string
+	Stay  uint64
+	// Apart says that some record of the edit was found in yet another space.
+	Apart bool
+	// Allowed says that the edit may be applied where its records were found.
+	Allowed bool
+	// Overtaken says that the edit's own space, asked after the seat was found, had a verdict on a later number.
+	Overtaken bool
+	// Named is that of the [Search].
+	Named []lens.Address
+}
+
+// Encode returns the request for [Method].
+func (q *Request) Encode() []byte {
+	size := 256 + len(q.Claims)
+	for i := range q.Runs {
+		size += 256 + q.Runs[i].Edits.PackedSize()
+	}
+	b := wire.AppendUint(q.Caller.append(make([]byte, 0, size)), q.AppVersion)
+	b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, q.Unmetered), q.OnlyNew), q.Runs, (*Run).append)
+	if v := q.Visit; v != nil {
+		b = wire.AppendBool(wire.AppendUint(wire.AppendString(b, v.Space), v.Stay), v.Apart)
+		b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, v.Allowed), v.Overtaken), v.Named, wire.AppendAddress)
+	}
+	return b
+}
+
+func (q *Request) decode(encoded []byte) error {
+	r := wire.NewReader(wire.Freeze(encoded))
+	q.Caller.read(&r)
+	q.AppVersion, q.Unmetered, q.OnlyNew, q.Runs = r.Uint32(), r.Bool(), r.Bool(), wire.ReadList(&r, (*Run).read)
+	if r.More() {
+		q.Visit = &Visit{Space: r.Text(), Stay: r.Uint(), Apart: r.Bool(), Allowed: r.Bool(), Overtaken: r.Bool(), Named: wire.ReadList(&r, readAddress)}
+		if len(q.Runs) != 1 || q.Runs[0].Count() != 1 {
+			r.Fail()
+		}
+	}
+	return r.Done()
+}
+
+// A Stop is a reason for which a leader has not decided an edit, nor any after it. It is never a verdict.
+type Stop uint32
+
+// The reasons to stop.
+const (
+	NotStopped  Stop = iota
+	Behind           // the shard has not heard of the edit's version
+	Retired          // the app's version is retired
+	Spent            // the subject has no room for another rejected edit, or has sent twice its daily quota
+	Elsewhere        // some record of the edit has its seat in another space: see [Reply.Search]
+	Moving           // a record of the edit is frozen, or has moved since it was found
+	Gap              // a program has left out a number
+	NumberUsed       // a program has used the number before, for a different edit
+	WriterTaken      // another subject's program has this name
+	NotKept          // the edit to decide again has been applied already, or is no longer kept or held
+	Malformed        // a run cannot be unpacked
+	Quarantined      // the space is out of service
+	Restoring        // the shard is taking in a backup
+	ShardSplit       // the space has gone to another shard
+)
+
+// A Reply answers a [Request].
+type Reply struct {
+	// Outcomes are those of the first runs. If there is a Stop, the last lacks some of its verdicts, or all.
+	Outcomes []wire.Outcome
+	Stop     Stop
+	// Search is set if Stop is [Elsewhere].
+	Search Search
+	// Ops counts the ops that were decided beyond the first of each edit, which the sender could not see in packed edits.
+	Ops int
+}
+
+// A Search is what the carrier of an edit must find before the edit can be decided. Its addresses all name their homes.
+type Search struct {
+	// Named are the edit's records, beginning with that of its first op.
+	Named []lens.Address
+	// Births are the records that it creates below others.
+	Births []Birth
+}
+
+// A Birth is a create of a record below a parent.
+type Birth struct{ Child, Parent lens.Address }
+
+func readAddress(a *lens.Address, r *wire.Reader) { *a = wire.ReadAddress(r) }
+
+func (s *Search) append(b []byte) []byte {
+	return wire.AppendList(wire.AppendList(b, s.Named, wire.AppendAddress), s.Births, func(birth *Birth, b []byte) []byte {
+		return wire.AppendAddress(&birth.Parent, wire.AppendAddress(&birth.Child, b))
+	})
+}
+
+func (s *Search) read(r *wire.Reader) {
+	s.Named = wire.ReadList(r, readAddress)
+	s.Births = wire.ReadList(r, func(birth *Birth, r *wire.Reader) { *birth = Birth{wire.ReadAddress(r), wire.ReadAddress(r)} })
+}
+
+func (a *Reply) encode() []byte {
+	b := wire.AppendList(make([]byte, 0, 64), a.Outcomes, (*wire.Outcome).Append)
+	return a.Search.append(wire.AppendUint(wire.AppendUint(b, a.Stop), a.Ops))
+}
+
+// DecodeReply decodes the answer of [Method], and keeps the bytes.
+func DecodeReply(encoded []byte) (a Reply, _ error) {
+	r := wire.NewReader(wire.Freeze(encoded))
+	a.Outcomes, a.Stop, a.Ops = wire.ReadList(&r, (*wire.Outcome).Read), Stop(r.Uint32()), int(r.Uint32())
+	a.Search.read(&r)
+	return a, r.Done()
+}

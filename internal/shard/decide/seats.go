@@ -1,0 +1,232 @@
+package decide
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// addressesIn ranges over the addresses that an op spells out. The loop may change them.
+func addressesIn(op *lens.Op) iter.Seq[*lens.Address] {
+	return func(yield func(*lens.Address) bool) {
+		more := yield(&op.Address)
+		if more && op.Move != nil {
+			more = yield(&op.Move.To)
+		}
+		if more && op.Settle != nil && op.Settle.In.ID != "" {
+			more = yield(&op.Settle.In)
+		}
+		for i := 0; more && i < len(op.Parents); i++ {
+			more = yield(&op.Parents[i].Address)
+		}
+	}
+}
+
+// writtenBy ranges over the records whose values an op may change.
+func writtenBy(op *lens.Op) iter.Seq[lens.Key] {
+	return func(yield func(lens.Key) bool) {
+		for a := range addressesIn(&lens.Op{Address: op.Address, Move: op.Move, Settle: op.Settle}) {
+			if !yield(a.Key) {
+				return
+			}
+		}
+	}
+}
+
+// parentOf returns the parent that an op gives its record, or that the record's pending create did. Only a new record goes by a
+// reference that cascades, and then by its first: any other may name a record that the space does not have.
+func (w *work) parentOf(op *lens.Op) (parent lens.Parent, isSpelled bool) {
+	table := w.table(op.Table)
+	if table == nil || table.Link == nil && (len(table.Refs) == 0 || !op.Create && op.Needs.IsZero()) {
+		return parent, false
+	}
+	for _, link := range table.Parents() {
+		if i := slices.IndexFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot }); i >= 0 {
+			return op.Parents[i], true
+		}
+		parent.Slot, parent.Key = link.Slot, lens.Key{Table: link.Table, ID: op.Text(link.Slot)}
+		if parent.ID != "" || table.Link != nil {
+			break
+		}
+	}
+	return parent, false
+}
+
+// named returns the records that must be in one space for an op to be applied, beginning with its own.
+func (w *work) named(op *lens.Op) (all []lens.Address) {
+	for a := range addressesIn(&lens.Op{Address: op.Address, Move: op.Move, Settle: op.Settle}) {
+		all = append(all, *a)
+	}
+	if parent, _ := w.parentOf(op); parent.ID != "" {
+		all = append(all, parent.Address)
+	}
+	return all
+}
+
+// localize makes the edit's addresses relative to this space. It reports whether any has its home in another.
+func (w *work) localize(e *edit) (hasForeign bool, _ *lens.Error) {
+	changed := false
+	for i := range w.edit.Ops {
+		op := &w.edit.Ops[i]
+		if w.isGuest() {
+			if parent, isSpelled := w.parentOf(op); parent.ID != "" && !isSpelled {
+				op.Parents = append(slices.Clip(op.Parents), parent)
+			}
+		}
+		for a := range addressesIn(op) {
+			if a.Home == "" && !w.isGuest() {
+				continue
+			} else if a.Home != "" && wire.CheckSpace(a.Home) != nil {
+				return false, rejection(lens.Invalid, "op %d names a record whose home is no space", i+1)
+			}
+			local := seat.Rebase(*a, w.run.Space, w.tx.Name())
+			*a, changed, hasForeign = local, changed || local != *a, hasForeign || local.Home != ""
+		}
+	}
+	if changed {
+		w.rewrite(e)
+	}
+	return hasForeign, nil
+}
+
+func (w *work) seatOf(a lens.Address) seat.Seat { return w.seats.Read(w.tx.View, a.Key).Of(a.Home) }
+
+// anchor returns the record whose seat decides the edit: that of its first op. A program's ops depend on the space in which they
+// are made, so for a visitor it is the one that they began with in its own.
+func (w *work) anchor() (_ lens.Address, ok bool) {
+	if visit := w.request.Visit; visit != nil && len(w.run.Drafts) > 0 && len(visit.Named) > 0 {
+		return seat.Rebase(visit.Named[0], "", w.tx.Name()), true
+	} else if len(w.edit.Ops) == 0 {
+		return lens.Address{}, false
+	}
+	return w.edit.Ops[0].Address, true
+}
+
+// checkSeats finds out whether the edit is this space's to decide now, and whether its seats have a verdict on it or an objection to it.
+func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
+	hasForeign, problem := w.localize(e)
+	visit := w.request.Visit
+	if e.hasForeign = hasForeign; problem != nil || !hasForeign && visit == nil && w.seats.IsEmpty() {
+		return problem, NotStopped
+	}
+	first, _ := w.anchor()
+	anchor := w.seatOf(first)
+	if visit != nil && (!anchor.IsHere() || anchor.Stay != visit.Stay) {
+		return nil, Moving
+	}
+	if anchor.Stay != 0 || w.isGuest() { // any other seat has never had a guest of this space's writers
+		if w.findGuestReceipt(e, first); e.isRepeat {
+			return nil, NotStopped
+		}
+	}
+	isApart := false
+	for i := range w.edit.Ops {
+		for _, a := range w.named(&w.edit.Ops[i]) {
+			if s := w.seatOf(a); !s.IsHere() {
+				isApart = true
+			} else if s.Frozen != 0 {
+				return nil, Moving
+			}
+		}
+	}
+	switch {
+	case isApart && visit == nil:
+		if w.reply.Search = w.search(); !anchor.IsHere() && !anchor.Erased && !w.run.Forbidden {
+			files.Lend(w.tx, e.body)
+		}
+		return nil, Elsewhere
+	case isApart && !visit.Apart:
+		return nil, Moving
+	}
+	e.isOvertaken = e.isOvertaken || visit != nil && visit.Overtaken
+	return w.objection(e, isApart), NotStopped
+}
+
+func (w *work) findGuestReceipt(e *edit, anchor lens.Address) {
+	if w.run.Redo != nil {
+		return
+	}
+	if v, found := seat.Next(w.tx.View, anchor, w.request.Subject, w.run.Writer, e.seq); found && v.Seq == e.seq {
+		e.verdict, e.isRepeat = v, true
+	} else if found {
+		e.isOvertaken = true
+	}
+}
+
+// keepGuestReceipt puts the verdict on a guest on the seat of its first op's record.
+func (w *work) keepGuestReceipt(e *edit) {
+	if anchor, ok := w.anchor(); ok && w.isGuest() {
+		receipt := &seat.Receipt{Subject: w.request.Subject, Writer: w.run.Writer, Verdict: e.verdict}
+		if receipt.Code == lens.Invalid { // the reason may quote a value, and no erasure could follow it
+			receipt.Reason = "the edit does not fit its version; its kept copy says how"
+		}
+		seat.PutReceipt(w.tx, anchor, receipt)
+	}
+}
+
+// search describes the edit for a carrier who must find its records.
+func (w *work) search() Search {
+	search, seen := Search{}, map[lens.Address]bool{}
+	absolute := func(a lens.Address) lens.Address { return seat.Rebase(a, w.tx.Name(), "") }
+	for i := range w.edit.Ops {
+		op := &w.edit.Ops[i]
+		for _, a := range w.named(op) {
+			if !seen[a] {
+				seen[a], search.Named = true, append(search.Named, absolute(a))
+			}
+		}
+		if parent, _ := w.parentOf(op); op.Create && parent.ID != "" {
+			search.Births = append(search.Births, Birth{absolute(op.Address), absolute(parent.Address)})
+		}
+	}
+	return search
+}
+
+// objection returns why the seats of the edit's records do not let it be applied, or nil. It takes erased values out of the edit.
+func (w *work) objection(e *edit, isApart bool) *lens.Error {
+	var erased, taken *lens.Error
+	for i := range w.edit.Ops {
+		op := &w.edit.Ops[i]
+		named := w.named(op)
+		if at := slices.IndexFunc(named, func(a lens.Address) bool { return w.seatOf(a).Erased }); at >= 0 && !w.resolver.OnlyPlaces(op) {
+			erased = cmp.Or(erased, rejection(lens.RecordErased, "%s has been erased", w.name(named[at].Key)))
+			if parent, isSpelled := w.parentOf(op); parent.ID != "" && !isSpelled { // by which a new record is erased too
+				op.Parents = append(slices.Clip(op.Parents), parent)
+			}
+			*op = op.Bare()
+		}
+		// If the record is here, the resolver judges a create, once it knows whether the record has had that op.
+		if seats := w.seats.Read(w.tx.View, op.Key); op.Create && (seats.Of(op.Home).Moved || seats.BoundToOther(op.Home)) && !w.openMarks().Exists(op.Key) {
+			taken = cmp.Or(taken, rejection(lens.IDTaken, "%s is the id of a record that has moved to or from another space", w.name(op.Key)))
+		}
+	}
+	if before := e.body; erased != nil {
+		w.rewrite(e)
+		w.condemnFiles(before, e.body)
+	}
+	switch {
+	case w.request.Visit != nil && !w.request.Visit.Allowed:
+		return rejection(lens.Forbidden, "a record of this edit is in another space, which this writer is cut off from")
+	case erased == nil && isApart:
+		return rejection(lens.Parted, "the edit's records are in different spaces, so its ops must be retried one by one")
+	}
+	return cmp.Or(erased, taken)
+}
+
+// condemnFiles has the files erased that only the erased part of a late edit named.
+func (w *work) condemnFiles(before, after string) {
+	lost, via := files.Mentions{}, ""
+	if w.isGuest() {
+		via = w.run.Space
+	}
+	if lost.AddLost(before, after); !w.run.Forbidden {
+		files.Condemn(w.tx, lost, cmp.Or(w.request.Subject, files.Nobody), via)
+		w.written += uint64(len(lost) * quota.OpBytes)
+	}
+}

@@ -1,0 +1,44 @@
+package decide
+
+import (
+	"iter"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A sender is what the receipt of a trespass has besides its verdict, since no log entry or kept edit says that.
+type sender struct {
+	Author  string
+	Version uint32
+	Time    uint64 // Unix milliseconds
+}
+
+func (s *sender) append(b []byte) []byte {
+	return wire.AppendUint(wire.AppendUint(wire.AppendString(b, s.Author), s.Version), s.Time)
+}
+
+// A Trespass is consecutive edits that were rejected because their subject may not write to the space. They took no position.
+type Trespass struct {
+	Subject string
+	Writer  uint64
+	sender
+	wire.Verdict
+}
+
+// Trespasses ranges over a space's trespasses, each with a key, in order of key from the one after that given.
+func Trespasses(v *space.View, after string) iter.Seq2[string, *Trespass] {
+	return func(yield func(string, *Trespass) bool) {
+		for row, stored := range v.Rows(verdictRows, "", after+"\x00") {
+			key, r := wire.NewReader(row), wire.NewReader(stored)
+			found := Trespass{Subject: key.Text(), Writer: key.Uint()}
+			if found.Verdict.Read(&r); !r.More() {
+				continue
+			}
+			found.sender = sender{r.Text(), r.Uint32(), r.Uint()}
+			if v.Unreadable(r.Done()); v.Err() != nil || !yield(row, &found) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package lead
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+)
+
+// A Tx is a transaction at the leader. Several pieces of work may share one, and each sees what those before it have written.
+type Tx struct {
+	*space.Tx
+	memos *memos
+}
+
+// A Sized says about how much memory it holds. It is asked after every transaction, so it must be quick.
+type Sized interface{ Bytes() int }
+
+// memos is what the leader keeps in memory of one space, from one transaction to the next.
+type memos struct {
+	all   []Sized
+	bytes int // as they were last measured
+	// They are right for this state of the space alone.
+	basis   command.Basis
+	loading uint64
+}
+
+// Memo returns the space's memo of a type, and has build make one if there is none. Work may change it to match what it writes.
+//
+// A memo lasts for as long as every change to the space goes through this node's transactions, and those succeed. It is dropped when
+// any work fails, when a proposal does, when the catalog or the epoch changes, and when memory is short. Work that does not know
+// of a memo leaves it alone, so one that follows the log should note its head, and catch up from there.
+func Memo[T Sized](tx *Tx, build func() T) T {
+	for _, m := range tx.memos.all {
+		if memo, ok := m.(T); ok {
+			return memo
+		}
+	}
+	memo := build()
+	tx.memos.all = append(tx.memos.all, memo)
+	return memo
+}
+
+// DropMemo drops the space's memo of a type.
+func DropMemo[T Sized](tx *Tx) {
+	tx.memos.all = slices.DeleteFunc(tx.memos.all, func(m Sized) bool { _, ok := m.(T); return ok })
+}
+
+// DropMemos is for work that changes a space in a way which its log does not show.
+func (tx *Tx) DropMemos() { tx.memos.all = nil }
+
+func (m *memos) measure() {
+	const perMemo = 256
+	m.bytes = 0
+	for _, memo := range m.all {
+		m.bytes += perMemo + memo.Bytes()
+	}
+}
+
+// rest files a queue that has no work, and drops the memos that were used longest ago if there are too many. The caller holds l.mu.
+func (l *Leader) rest(q *queue) {
+	q.place, l.memoBytes = l.idle.PushFront(q), l.memoBytes+q.memos.bytes
+	if q.memos.bytes == 0 {
+		l.forget(q)
+	}
+	// The newest stays, or a space that is over the limit by itself would be read again for every edit.
+	for l.memoBytes > l.config.MemoBytes && l.idle.Len() > 1 {
+		l.forget(l.idle.Back().Value.(*queue))
+	}
+}
+
+// wake undoes rest.
+func (l *Leader) wake(q *queue) {
+	l.idle.Remove(q.place)
+	q.place, l.memoBytes = nil, l.memoBytes-q.memos.bytes
+}
+
+func (l *Leader) forget(q *queue) {
+	l.wake(q)
+	delete(l.queues, q.spaceID)
+}
+
+// Tidy drops the memos of shards that this node no longer leads. Call it every second or so.
+func (l *Leader) Tidy() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, q := range l.queues {
+		if q.place != nil && !l.Leads(q.shard) {
+			l.forget(q)
+		}
+	}
+}
+
+// MemoBytes returns the size of the memos of the spaces that are not at work.
+func (l *Leader) MemoBytes() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.memoBytes
+}

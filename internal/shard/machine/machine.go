@@ -1,0 +1,160 @@
+package machine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"unsafe"
+
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/store"
+)
+
+// A machine is one replica of one shard. It implements [cluster.Machine].
+type machine struct {
+	store   *Store
+	id      uint32
+	replica *space.Replica // nil until it is open
+	shard   *store.Shard
+}
+
+func (m *machine) Open() (applied uint64, err error) {
+	if m.shard, err = m.store.disk.Shard(m.id); err != nil {
+		return 0, err
+	}
+	m.replica = &space.Replica{Options: m.store.options, ID: m.id, Shard: m.shard}
+	if err := m.load(); err != nil {
+		return 0, errors.Join(err, m.Close())
+	}
+	m.store.open.Store(m.id, m.replica)
+	return m.shard.Applied(), nil
+}
+
+func (m *machine) Close() error {
+	if m.replica != nil {
+		m.store.open.CompareAndDelete(m.id, m.replica)
+		m.unload()
+		m.shard.Close()
+	}
+	return nil
+}
+
+// unload has reads fail, until the replica is loaded again.
+func (m *machine) unload() {
+	m.replica.SetFacts(nil)
+	m.store.Forget(m.id)
+	m.store.config.Observer.Skipped(m.id)
+}
+
+func (m *machine) Sync() error { return m.store.disk.Sync() }
+func (m *machine) Query(query []byte) ([]byte, error) {
+	return m.store.queries.Answer(m.replica, query)
+}
+func (m *machine) Snapshot() (cluster.Snapshot, error) { return m.shard.Transfer() }
+
+func (m *machine) Restore(r io.Reader) error {
+	if err := m.shard.Restore(r, m.unload); err != nil {
+		return err
+	}
+	return m.load()
+}
+
+func (m *machine) Apply(entries []cluster.Entry) error {
+	for i := range entries {
+		e := &entries[i]
+		refusal, err := m.execute(e.Index, e.Command)
+		switch {
+		case errors.Is(err, store.ErrInvalid):
+			m.store.config.Logger.Error("a command was refused", "shard", m.id, "entry", e.Index, "error", err)
+			refusal = command.Invalid
+		case errors.Is(err, store.ErrUnreadable): // this replica cannot go on, and another may
+			return store.Corrupt(err)
+		case err != nil:
+			return fmt.Errorf("shard %d, entry %d: %w", m.id, e.Index, err)
+		}
+		m.shard.Pass(e.Index)
+		e.Result = command.Result{Refusal: refusal, Revision: m.replica.Facts().Revision()}.Encode()
+	}
+	return nil
+}
+
+func (m *machine) execute(index uint64, encoded []byte) (command.Refusal, error) {
+	c, err := command.Decode(encoded)
+	if err != nil {
+		return 0, err
+	}
+	switch c := c.(type) {
+	case *command.Transaction:
+		return m.install(index, c)
+	case *command.Part:
+		if refusal := m.refusalFor(c.Space); refusal != command.NotRefused {
+			return refusal, nil
+		}
+		kept, err := m.shard.KeepPart(index, c)
+		return staleUnless(kept), err
+	case *command.Join:
+		return m.join(index, c)
+	case *command.Catalog:
+		return command.NotRefused, m.evolve(index, c)
+	case *command.Epochs:
+		return m.addEpochs(index, *c)
+	case *command.HandOver:
+		return m.handOver(index, c)
+	default:
+		return m.takeIn(index, c.(*command.Import))
+	}
+}
+
+func staleUnless(current bool) command.Refusal {
+	if current {
+		return command.NotRefused
+	}
+	return command.Stale
+}
+
+// refusalFor says why a space cannot be changed now, if it cannot.
+func (m *machine) refusalFor(name string) command.Refusal {
+	if f := m.replica.Facts(); f.Importing {
+		return command.Restoring
+	} else if f.Bounds.Reached(command.Frozen, name) {
+		return command.Moved
+	}
+	return command.NotRefused
+}
+
+func (m *machine) install(index uint64, t *command.Transaction) (command.Refusal, error) {
+	if refusal := m.refusalFor(t.Space); refusal != command.NotRefused {
+		return refusal, nil
+	} else if f := m.replica.Facts(); t.Catalog != f.Revision() || t.Epochs != uint64(len(f.Epochs)) {
+		return command.Stale, nil
+	} else if len(t.Entries) > 0 {
+		m.replica.NoteAppend(t.Space, index)
+	}
+	h, installed, err := m.shard.Install(index, t)
+	if !installed {
+		return command.Stale, err
+	}
+	loose := 0
+	for i := range t.Entries {
+		e := &t.Entries[i]
+		if m.store.config.Observer.Appended(m.id, t.Space, unsafe.Slice(unsafe.StringData(e.Frame), len(e.Frame))); e.Loose {
+			loose++
+		}
+	}
+	m.store.Note(m.id, t.Space, h, len(t.Entries), loose)
+	return command.NotRefused, nil
+}
+
+func (m *machine) join(index uint64, j *command.Join) (command.Refusal, error) {
+	whole, err := m.shard.Join(j)
+	if err != nil || whole == nil {
+		return command.Stale, err
+	}
+	c, err := command.Decode(whole)
+	if t, ok := c.(*command.Transaction); ok && err == nil && t.Space == j.Space {
+		return m.install(index, t)
+	}
+	return 0, fmt.Errorf("%w: its parts are no transaction of their space", store.ErrInvalid)
+}

@@ -1,0 +1,136 @@
+package move
+
+import (
+	"encoding/binary"
+	"iter"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// For the retention, a space keeps a copy of each seat as it left. A repair needs that if the destination has lost the seat.
+var departedRows = space.NewKind('O', "departed seats")
+
+// The rows of that kind.
+const (
+	copyRow      = "c" // an address -> a Traveller
+	departureRow = "d" // the position at which it left, an address -> nothing
+)
+
+func rowOf(a lens.Address) string { return wire.Freeze(wire.AppendAddress(&a, nil)) }
+
+func keepCopy(tx *lead.Tx, a lens.Address, left uint64, t *Traveller) {
+	tx.Put(departedRows, copyRow+rowOf(a), wire.Freeze(t.append(nil)))
+	tx.Put(departedRows, departureRow+space.Number(left)+rowOf(a), "")
+}
+
+// Departed returns a record as it was when it left a space, or nil if the space has no such copy.
+func Departed(v *space.View, a lens.Address) *lens.Record {
+	return Copy(v, a).Public()
+}
+
+// AllDeparted returns the records that have left a space, as they were then, up to about so many bytes.
+func AllDeparted(v *space.View, most int) *lens.State {
+	records := lens.NewState(v.Translator())
+	for key, record := range DepartedRecords(v) {
+		if record.Exists() {
+			records.Put(key, record.Public())
+		}
+		if most -= record.Weight() + record.LedgerBytes() + len(key.ID); most < 0 {
+			break
+		}
+	}
+	return records
+}
+
+// Forget drops the copy that a space has kept of a record which has left it. An erasure must call it.
+func Forget(tx *lead.Tx, a lens.Address) {
+	if _, found := tx.Get(departedRows, copyRow+rowOf(a)); found {
+		tx.Delete(departedRows, copyRow+rowOf(a))
+	}
+}
+
+// Copy returns that copy with its ledger, and it may be missing.
+func Copy(v *space.View, a lens.Address) *resolve.Record {
+	t := Traveller{Record: new(resolve.Record)}
+	v.Decode(departedRows, copyRow+rowOf(a), t.read)
+	return t.Record
+}
+
+// DepartedBytes ranges over the bytes of all such copies.
+func DepartedBytes(v *space.View) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for _, stored := range v.Rows(departedRows, copyRow, "") {
+			if !yield(stored) {
+				return
+			}
+		}
+	}
+}
+
+// DepartedRecords ranges over the records in all such copies.
+func DepartedRecords(v *space.View) iter.Seq2[lens.Key, *resolve.Record] {
+	return func(yield func(lens.Key, *resolve.Record) bool) {
+		for stored := range DepartedBytes(v) {
+			var t Traveller
+			r := wire.NewReader(stored)
+			t.read(&r)
+			if v.Unreadable(r.Done()); v.Err() != nil || !yield(t.Key, t.Record) {
+				return
+			}
+		}
+	}
+}
+
+// EraseSlots takes the values of some fields out of all such copies.
+func EraseSlots(tx *lead.Tx, slots []schema.Slot) {
+	for row, stored := range tx.Rows(departedRows, copyRow, "") {
+		var t Traveller
+		r := wire.NewReader(stored)
+		t.read(&r)
+		if tx.Unreadable(r.Done()); t.Record.Exists() && tx.Facts().Resolver.EraseSlots(t.Table, t.Record, slots) {
+			t.ledger = tx.Facts().Resolver.Pack(t.Table, t.Record)
+			tx.Put(departedRows, row, wire.Freeze(t.append(nil)))
+		}
+	}
+}
+
+// CutOff keeps those who may write only to this space from editing the records that left it at a position.
+func CutOff(tx *lead.Tx, left uint64) {
+	for row := range tx.Rows(departedRows, departureRow+space.Number(left), "") {
+		cutOff(tx, row)
+	}
+}
+
+// cutOff is CutOff for one row. It reports false if the seat has come back since.
+func cutOff(tx *lead.Tx, row string) (_ lens.Address, isGone bool) {
+	a := wire.ReadAddress(new(wire.NewReader(row[len(departureRow)+8:])))
+	s := seat.Read(tx.View, a.Key).Of(a.Home)
+	if isGone = !s.IsHere() && s.Left == leftAt(row); isGone && s.Follows {
+		s.Follows = false
+		seat.Put(tx, a.Key, s)
+	}
+	return a, isGone
+}
+
+func leftAt(row string) uint64 { return binary.BigEndian.Uint64([]byte(row[len(departureRow):][:8])) }
+
+// Expire cuts off at most so many of the seats that left at or before a position, and drops their copies. It reports whether none is left.
+func Expire(tx *lead.Tx, through uint64, most int) (isDone bool) {
+	for row := range tx.Rows(departedRows, departureRow, "") {
+		if leftAt(row) > through {
+			break
+		} else if most--; most < 0 {
+			return false
+		} else if a, isGone := cutOff(tx, row); isGone {
+			Forget(tx, a)
+		}
+		tx.Delete(departedRows, row)
+	}
+	return true
+}

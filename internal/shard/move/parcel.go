@@ -1,0 +1,118 @@
+package move
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// One move carries at most so many records, and so many bytes with their histories, conflicts and receipts. It is one message between nodes.
+const MaxRecords, MaxBytes = 1 << 16, 64 << 20
+
+// A Parcel is all that a move carries. Its addresses name their homes.
+type Parcel struct {
+	Move
+	From string
+	// Epoch and Revision are those of the source, and of its catalog, when the parcel was packed.
+	Epoch, Revision uint64
+	Travellers      []Traveller
+	// Staying are the parents of travellers that do not go with them.
+	Staying []lens.Address
+	// Bytes is about how large it is.
+	Bytes int
+}
+
+// A Traveller is one seat on its way.
+type Traveller struct {
+	lens.Address
+	Moved, Erased bool
+	// Record is missing if the seat has none.
+	Record   *resolve.Record
+	ledger   string
+	Receipts []*seat.Receipt
+}
+
+func newParcel(v *space.View, m Move) *Parcel {
+	return &Parcel{Move: m, From: v.Name(), Epoch: v.Epoch(), Revision: v.Facts().Revision()}
+}
+
+// HasRecords reports whether any of the seats has a record.
+func (p *Parcel) HasRecords() bool {
+	return slices.ContainsFunc(p.Travellers, func(t Traveller) bool { return t.Record.Exists() })
+}
+
+// Files returns the files that the records mention, with their histories and conflicts.
+func (p *Parcel) Files() files.Mentions {
+	mentions := files.Mentions{}
+	var scratch []byte
+	for i := range p.Travellers {
+		scratch = p.Travellers[i].append(scratch[:0])
+		mentions.Add(wire.Freeze(scratch))
+	}
+	return mentions
+}
+
+// fill adds a traveller for each address, and reports whether they fit in so many bytes.
+func (p *Parcel) fill(v *space.View, addresses []lens.Address, most int) (fits bool) {
+	family := newFamily(v, addresses)
+	var scratch []byte
+	for _, a := range addresses {
+		s := seat.Read(v, a.Key).Of(a.Home)
+		t := Traveller{Address: seat.Rebase(a, v.Name(), ""), Moved: s.Moved, Erased: s.Erased, Record: v.Whole(a.Key)}
+		if t.Record.Home != a.Home {
+			t.Record = new(resolve.Record)
+		}
+		family.leave(a.Key, t.Record)
+		t.ledger, t.Receipts = v.Facts().Resolver.Pack(a.Table, t.Record), slices.Collect(seat.Receipts(v, a))
+		scratch = t.append(scratch[:0])
+		if p.Travellers, p.Bytes = append(p.Travellers, t), p.Bytes+len(scratch); p.Bytes > most {
+			return false
+		}
+	}
+	p.Staying = family.staying
+	return true
+}
+
+func (t *Traveller) append(b []byte) []byte {
+	b = wire.AppendBool(wire.AppendBool(wire.AppendAddress(&t.Address, b), t.Moved), t.Erased)
+	b = wire.AppendString(wire.AppendEffect(&lens.Effect{Kind: lens.Put, Whole: &t.Record.Record}, b), t.ledger)
+	return wire.AppendList(b, t.Receipts, func(receipt **seat.Receipt, b []byte) []byte {
+		return (*receipt).Append(wire.AppendUint(wire.AppendString(b, (*receipt).Subject), (*receipt).Writer))
+	})
+}
+
+func (t *Traveller) read(r *wire.Reader) {
+	*t = Traveller{Address: wire.ReadAddress(r), Moved: r.Bool(), Erased: r.Bool(), Record: new(resolve.Record)}
+	var put lens.Effect
+	wire.ReadEffect(&put, r)
+	if t.ledger = r.Text(); put.Whole.Exists() {
+		var err error
+		if t.Record, err = resolve.Open(*put.Whole, t.ledger); err != nil {
+			r.Fail()
+		}
+	}
+	t.Receipts = wire.ReadList(r, func(receipt **seat.Receipt, r *wire.Reader) {
+		*receipt = &seat.Receipt{Subject: r.Text(), Writer: r.Uint()}
+		(*receipt).Read(r)
+	})
+}
+
+// Encode returns the bytes in which the parcel travels.
+func (p *Parcel) Encode() []byte {
+	b := wire.AppendUint(wire.AppendUint(wire.AppendString(p.append(make([]byte, 0, 256+p.Bytes)), p.From), p.Epoch), p.Revision)
+	return wire.AppendList(wire.AppendList(b, p.Travellers, (*Traveller).append), p.Staying, wire.AppendAddress)
+}
+
+// DecodeParcel keeps the bytes. [Accept] changes a parcel's records, so work that may run again decodes it each time.
+func DecodeParcel(encoded []byte) (*Parcel, error) {
+	p, r := &Parcel{Bytes: len(encoded)}, wire.NewReader(wire.Freeze(encoded))
+	p.read(&r)
+	p.From, p.Epoch, p.Revision = r.Text(), r.Uint(), r.Uint()
+	p.Travellers, p.Staying = wire.ReadList(&r, (*Traveller).read), ReadAddresses(&r)
+	return p, r.Done()
+}

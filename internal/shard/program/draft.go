@@ -1,0 +1,71 @@
+// Package program acts as the device of a writer that has none, such as a caller of the HTTP API.
+//
+// The node that takes a request puts each edit into a [Draft]. The space's leader then turns that into ops, against the records as
+// they are, in the transaction that decides it. So an edit needs no read before it, and nothing can come between the two.
+package program
+
+import (
+	"cmp"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// Writer returns the number under which a subject's program writes to a space. A program cannot know of a restore, and must
+// be able to repeat an edit across one. So unlike a device's, its number never changes.
+func Writer(subject, name, space string) uint64 {
+	return 1 + xxh3.Hash(wire.AppendString(wire.AppendString(wire.AppendString(nil, subject), name), space))%(value.MaxSafeInt-1)
+}
+
+// A Draft is an edit as its program sent it. A space keeps it if the edit is rejected.
+type Draft struct {
+	// Ops is JSON, which need not be sound. It is empty if it was too large to keep.
+	Ops  string
+	Keep *model.Keep
+	// Seen is what the program says it had read. Its epoch is 0 if it gave a bare position.
+	Seen lens.Cursor
+	// Refused is nil unless the edit cannot be read.
+	Refused *lens.Error
+	// AfterRejection says that an earlier edit of the request is known to have been rejected.
+	AfterRejection bool
+	// Follows are the creates, in earlier edits of the request, of ids that this edit mentions.
+	Follows []Create
+}
+
+// A Create is one op of an earlier edit.
+type Create struct {
+	lens.Name
+	Seq uint64
+}
+
+// Encode returns the draft as [decide.Draft.Text].
+func (d *Draft) Encode() string {
+	keep, refused := cmp.Or(d.Keep, new(model.Keep)), cmp.Or(d.Refused, new(lens.Error))
+	b := wire.AppendBool(wire.AppendCursor(&d.Seen, make([]byte, 0, 32+len(d.Ops))), d.AfterRejection)
+	for _, text := range [...]string{d.Ops, keep.Conflict, keep.Side, string(refused.Code), refused.Reason} {
+		b = wire.AppendString(b, text)
+	}
+	return wire.Freeze(wire.AppendList(b, d.Follows, func(c *Create, b []byte) []byte {
+		return wire.AppendUint(wire.AppendString(wire.AppendString(b, c.Collection), c.ID), c.Seq)
+	}))
+}
+
+// Decode reads what [Draft.Encode] wrote.
+func Decode(text string) (d Draft, _ error) {
+	r := wire.NewReader(text)
+	d.Seen, d.AfterRejection, d.Ops = wire.ReadCursor(&r), r.Bool(), r.Text()
+	if keep := (model.Keep{Conflict: r.Text(), Side: r.Text()}); keep != (model.Keep{}) {
+		d.Keep = &keep
+	}
+	if refused := (lens.Error{Code: lens.Code(r.Text()), Reason: r.Text()}); refused.Code != "" {
+		d.Refused = &refused
+	}
+	d.Follows = wire.ReadList(&r, func(c *Create, r *wire.Reader) {
+		*c = Create{lens.Name{Collection: r.Text(), ID: r.Text()}, r.Uint()}
+	})
+	return d, r.Done()
+}

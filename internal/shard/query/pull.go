@@ -1,0 +1,144 @@
+package query
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+const (
+	// pullBytes is about how much one pull returns.
+	pullBytes = 512 << 10
+	// shortHistoryBytes is how much of its history a device is sent, rather than pages, however small those are.
+	shortHistoryBytes = 256 << 10
+)
+
+// A Pull asks for the next part of what a device has missed in a space.
+type Pull struct {
+	Space           string
+	Subject, Author string
+	Payer           string // see [PaidFor]
+	Cursor          uint64 // a position of the present epoch, or 0
+	Resume          string // continues a snapshot
+	Snapshot        bool   // start a snapshot, even if the log would do
+	Tail            bool   // send nothing, and move the cursor to the head
+	// Lone says that the shard has one replica, so no fence would notice an older copy of its disk.
+	// Cursor is then checked against Time, as in [wire.Follow], and a snapshot ends with its own.
+	Lone bool
+	Time uint64
+	// Sliced asks for a download in small steps. The device's connections are too short to bring a page before a fold rewrites it.
+	Sliced bool
+}
+
+// Query encodes p for a shard. The answer is a [Pulled].
+func (p *Pull) Query() []byte {
+	b := wire.AppendString(append(make([]byte, 0, 128), queryPull), p.Space)
+	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, p.Subject), p.Author), p.Cursor)
+	b = wire.AppendBool(wire.AppendBool(wire.AppendString(b, p.Resume), p.Snapshot), p.Tail)
+	return wire.AppendBool(wire.AppendString(wire.AppendUint(wire.AppendBool(b, p.Lone), p.Time), p.Payer), p.Sliced)
+}
+
+func (p *Pull) read(r *wire.Reader) {
+	p.Space, p.Subject, p.Author, p.Cursor = r.Text(), r.Text(), r.Text(), r.Uint()
+	p.Resume, p.Snapshot, p.Tail = r.Text(), r.Bool(), r.Bool()
+	p.Lone, p.Time, p.Payer, p.Sliced = r.Bool(), r.Uint(), r.Text(), r.Bool()
+}
+
+// Pulled is the answer to a [Pull].
+type Pulled struct {
+	Frames   string // entries of the log, or steps of a download, ready for the device
+	Revision uint64 // of the catalog that the frames need
+	Head     uint64
+	Forked   bool // the device has seen another change at its cursor than the log holds
+	// Cursor and Resume are where the device stands once it has the frames.
+	Cursor uint64
+	Resume string
+	// Move is the position at which the space began a move that it has yet to finish, or 0. The other space may
+	// have taken edits to what is moving already.
+	Move uint64
+}
+
+// appendTo ends an answer that begins with its frames, which are then never copied: it appends the
+// other fields, and then the length of the frames.
+func (p *Pulled) appendTo(frames []byte) []byte {
+	b := wire.AppendBool(wire.AppendUint(wire.AppendUint(frames, p.Revision), p.Head), p.Forked)
+	b = wire.AppendUint(wire.AppendString(wire.AppendUint(b, p.Cursor), p.Resume), p.Move)
+	return binary.BigEndian.AppendUint32(b, uint32(len(frames)))
+}
+
+// DecodePulled decodes the answer to a pull, which it keeps.
+func DecodePulled(encoded []byte) (Pulled, error) {
+	end := len(encoded) - 4
+	if end < 0 || int(binary.BigEndian.Uint32(encoded[end:])) > end {
+		return Pulled{}, wire.ErrMalformed
+	}
+	frames := encoded[:binary.BigEndian.Uint32(encoded[end:])]
+	r := wire.NewReader(wire.Freeze(encoded[len(frames):end]))
+	p := Pulled{wire.Freeze(frames), r.Uint(), r.Uint(), r.Bool(), r.Uint(), r.Text(), r.Uint()}
+	return p, r.Done()
+}
+
+// gatherings holds buffers for answers whose size is not known beforehand. One that grew each time would be copied a dozen times.
+var gatherings = sync.Pool{New: func() any { return new([]byte) }}
+
+func (s *Server) pull(v *space.View, p *Pull) []byte {
+	forked, unsure := checkCursor(v, p)
+	answer := Pulled{Revision: v.Facts().Revision(), Head: v.Head(), Forked: forked, Cursor: p.Cursor, Move: move.Leaving(v).Number}
+	var frames []byte
+	switch whole := p.Snapshot || unsure || p.Cursor > v.Head() || p.Resume != ""; {
+	case p.Tail:
+		answer.Cursor = v.Head()
+	case forked:
+	case whole || !logSuits(v, p.Cursor):
+		frames = s.sendDownload(v, p, whole || p.Cursor == 0, &answer)
+	default:
+		gathered := gatherings.Get().(*[]byte)
+		defer gatherings.Put(gathered)
+		frames = (*gathered)[:0]
+		for e := range v.Entries(p.Cursor) {
+			if frames, answer.Cursor = append(frames, e.Frame...), e.Last; len(frames) >= pullBytes {
+				break
+			}
+		}
+		*gathered = answer.appendTo(frames)
+		return bytes.Clone(*gathered)
+	}
+	return answer.appendTo(frames)
+}
+
+// checkCursor compares the change at a device's cursor with the one that it has seen there. It is
+// unsure if the log no longer holds that change.
+func checkCursor(v *space.View, p *Pull) (forked, unsure bool) {
+	if !p.Lone || p.Time == 0 || p.Cursor == 0 {
+		return false, false
+	}
+	if p.Cursor <= v.Floor() {
+		return false, true
+	}
+	return v.TimeAt(p.Cursor) != p.Time, false
+}
+
+// logSuits reports whether the log reaches back to cursor, and its history since then is no larger
+// than the pages. The tail is sent either way.
+func logSuits(v *space.View, cursor uint64) bool {
+	l := v.Layout()
+	if cursor < max(l.Floor, l.Converted) || cursor >= l.Folded {
+		return cursor >= l.Folded
+	}
+	most := max(l.PageBytes, shortHistoryBytes)
+	if l.LogBytes <= most {
+		return true
+	}
+	// Counting reads no more than would otherwise be sent.
+	var missed uint64
+	for e := range v.Entries(cursor) {
+		if missed += uint64(len(e.Frame)); missed > most || e.Last >= l.Folded {
+			break
+		}
+	}
+	return missed <= most
+}

@@ -1,0 +1,183 @@
+// Package query is what a replica answers: named reads that run beside the data, and pulls, which bring a device up to date.
+// Replicas hold the same bytes, so any of them can answer, and a download can go on at another.
+package query
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// turnWait is how long a read waits for its subject's earlier ones, before the asker is told to come back.
+const turnWait = 5 * time.Second
+
+// The first byte of a query.
+const (
+	queryPull = iota + 1
+	queryRead
+)
+
+// A Read is a question that runs on a replica, beside the data. Q and A travel as JSON. An error
+// from Run reaches the asker only as text, so failures that it should act on belong in A.
+type Read[Q, A any] struct {
+	Name string
+	Run  func(*space.Reader, Q) (A, error)
+	// Stale says that a replica which is behind may answer.
+	Stale bool
+	// Only, if set, names the one space whose keys Run looks at. Such a read costs a busy shard less.
+	Only func(Q) string
+}
+
+// PaidFor, embedded in a question, names the subject whose budget is charged on the node where the read runs.
+type PaidFor struct{ Payer string }
+
+func (p PaidFor) payer() string { return p.Payer }
+
+// Verbatim, embedded in an answer, holds bytes that reach the asker as they are. It is for a part
+// that the asker only passes on, and so need not decode and encode again.
+type Verbatim struct {
+	Bytes []byte `json:"-"`
+	Size  int    `json:"-"` // of the whole answer, as it arrived
+}
+
+func (v *Verbatim) verbatim() *Verbatim { return v }
+
+// verbatimOf returns the Verbatim in an answer, or else an empty one.
+func verbatimOf(answer any) *Verbatim {
+	if a, ok := answer.(interface{ verbatim() *Verbatim }); ok {
+		return a.verbatim()
+	}
+	return new(Verbatim)
+}
+
+// A Runner is a [Read] of any types.
+type Runner interface {
+	name() string
+	run(s *Server, replica *space.Replica, question string) ([]byte, error)
+}
+
+// Query encodes a question for a shard.
+func (read Read[Q, A]) Query(question Q) ([]byte, error) {
+	encoded, err := json.Marshal(question)
+	return append(wire.AppendString([]byte{queryRead}, read.Name), encoded...), err
+}
+
+// Answer decodes what a shard said to a query: a line of JSON, and then any verbatim bytes.
+func (Read[Q, A]) Answer(encoded []byte) (answer A, err error) {
+	verbatimOf(&answer).Size = len(encoded)
+	encoded, verbatimOf(&answer).Bytes, _ = bytes.Cut(encoded, []byte("\n"))
+	err = json.Unmarshal(encoded, &answer)
+	return answer, err
+}
+
+func (read Read[Q, A]) name() string { return read.Name }
+
+func (read Read[Q, A]) run(s *Server, replica *space.Replica, encoded string) ([]byte, error) {
+	var question Q
+	if err := json.Unmarshal([]byte(encoded), &question); err != nil {
+		return nil, err
+	}
+	var payer, only string
+	if paid, ok := any(question).(interface{ payer() string }); ok {
+		payer = paid.payer()
+	}
+	if read.Only != nil {
+		only = read.Only(question)
+	}
+	return s.answer(replica, read.Only != nil, only, payer, func(r *space.Reader) ([]byte, error) {
+		answer, err := read.Run(r, question)
+		if err != nil {
+			return nil, err
+		}
+		line, err := json.Marshal(answer)
+		return slices.Concat(line, []byte("\n"), verbatimOf(&answer).Bytes), err
+	})
+}
+
+// A Server answers the queries that reach one node.
+type Server struct {
+	// PieceBytes is the constant of that name, unless a test sets it.
+	PieceBytes int
+
+	reads   map[string]Runner
+	budget  *budget.Node
+	opening uint64
+}
+
+// NewServer returns a server that has these reads and this package's own, and charges a budget for them. The number opening is
+// random, and new each time that the node's store is opened.
+func NewServer(reads []Runner, budget *budget.Node, opening uint64) *Server {
+	s := &Server{reads: map[string]Runner{}, budget: budget, opening: opening}
+	for _, read := range append([]Runner{Holds, CatalogAfter}, reads...) {
+		s.reads[read.name()] = read
+	}
+	return s
+}
+
+// Answer answers a query from a replica.
+func (s *Server) Answer(replica *space.Replica, query []byte) ([]byte, error) {
+	in := wire.NewReader(string(query))
+	switch kind := in.Uint(); kind {
+	case queryPull:
+		var pull Pull
+		if pull.read(&in); in.Done() != nil {
+			return nil, in.Done()
+		}
+		return s.answer(replica, true, pull.Space, pull.Payer, func(r *space.Reader) ([]byte, error) {
+			v := r.Space(pull.Space)
+			if v.Quarantined() {
+				return nil, space.ErrQuarantined
+			}
+			answer := s.pull(v, &pull)
+			if r.Meter() == nil {
+				return answer, nil
+			}
+			return answer, r.Meter().Answer(len(answer))
+		})
+	case queryRead:
+		name := in.Text()
+		if read := s.reads[name]; read != nil {
+			return read.run(s, replica, in.Rest())
+		}
+		return nil, fmt.Errorf("no read is named %q", name)
+	default:
+		return nil, fmt.Errorf("no query has kind %d", kind)
+	}
+}
+
+// answer runs f, on one space or on the whole shard, at a subject's expense. It fails if the subject has no time left.
+func (s *Server) answer(
+	replica *space.Replica, isOne bool, name, payer string, f func(*space.Reader) ([]byte, error),
+) (answer []byte, err error) {
+	var meter *budget.Meter
+	if payer != "" {
+		ctx, cancel := context.WithTimeout(context.Background(), turnWait)
+		defer cancel()
+		account := s.budget.Open(payer)
+		defer account.Close()
+		if meter, err = account.Meter(ctx); err != nil {
+			return nil, err
+		}
+		defer meter.Stop()
+	}
+	run := func(r *space.Reader) (err error) {
+		if meter != nil {
+			r.ChargeTo(meter)
+		}
+		answer, err = f(r)
+		return err
+	}
+	if isOne {
+		err = replica.ReadSpace(name, run)
+	} else {
+		err = replica.Read(run)
+	}
+	return answer, err
+}

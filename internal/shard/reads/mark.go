@@ -1,0 +1,79 @@
+package reads
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A Mark is a reader's place in one space. Its copy will equal the space once it has been sent
+// the collections in Scans and in Gaps, and the records that were changed after Position.
+type Mark struct {
+	Position, Time uint64
+	Outlook        uint64   // under which the copy was made
+	Scans          []string // the first has been sent through the id After
+	After          string
+	Gaps           []string
+	// Whole, while there are scans or gaps, is the last position at which there were none. It is 0 if the copy has
+	// not been whole under this outlook.
+	Whole uint64
+}
+
+// String returns the mark as a cursor.
+func (m Mark) String() string {
+	text := strconv.FormatUint(m.Position, 10) + "." + strconv.FormatUint(m.Time, 36) + "." + strconv.FormatUint(m.Outlook, 36)
+	if !m.isWhole() {
+		text += fmt.Sprintf(".%s.%x", strings.Join(m.Scans, ","), m.After)
+	}
+	if len(m.Gaps) > 0 || m.Whole != 0 {
+		text += "." + strings.Join(m.Gaps, ",")
+	}
+	if m.Whole != 0 {
+		text += "." + strconv.FormatUint(m.Whole, 10)
+	}
+	return text
+}
+
+// ParseMark reads what [Mark.String] wrote.
+func ParseMark(text string) (m Mark, ok bool) {
+	parts := append(strings.Split(text, "."), "", "", "", "", "", "")
+	m.Position, _ = strconv.ParseUint(parts[0], 10, 64)
+	m.Time, _ = strconv.ParseUint(parts[1], 36, 64)
+	m.Outlook, _ = strconv.ParseUint(parts[2], 36, 64)
+	if parts[3] != "" {
+		m.Scans = strings.Split(parts[3], ",")
+		_, _ = fmt.Sscanf(parts[4], "%x", &m.After)
+	}
+	if parts[5] != "" {
+		m.Gaps = strings.Split(parts[5], ",")
+	}
+	m.Whole, _ = strconv.ParseUint(parts[6], 10, 64)
+	return m, m.String() == text
+}
+
+func (m Mark) isWhole() bool { return len(m.Scans)+len(m.Gaps) == 0 }
+
+// problem names the collections that have gaps, if any have.
+func (m Mark) problem() *model.Problem {
+	if len(m.Gaps) == 0 {
+		return nil
+	}
+	return model.TooLarge.With("some or all of %s is too large to read; the rest of the space goes on", strings.Join(m.Gaps, " and "))
+}
+
+// outlook hashes all but the log on which a version's views depend. When it changes, every space is copied again.
+func outlook(catalog *schema.Catalog, version uint32, epoch uint64) uint64 {
+	text := fmt.Sprint(epoch, catalog.Version(version).Fingerprint)
+	for _, e := range catalog.Entries() {
+		harmless := e.Kind == schema.Publish && len(e.Version.Narrows) == 0 || e.Kind == schema.Retire || e.Kind == schema.SetRules
+		if !harmless {
+			text += fmt.Sprint(" ", e.Revision, e.Time)
+		}
+	}
+	return xxh3.HashString(text) | 1 // that of the zero Mark never matches
+}

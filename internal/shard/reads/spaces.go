@@ -1,0 +1,43 @@
+package reads
+
+import (
+	"iter"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+)
+
+// Spaces lists the spaces of a shard whose names follow AfterKey.
+var Spaces = query.Read[Question, model.Spaces]{Name: "spaces", Run: listSpaces}
+
+func listSpaces(r *space.Reader, q Question) (model.Spaces, error) {
+	return describeSpaces(r, r.Spaces(q.AfterKey), q.budget()), r.Covers(q.End)
+}
+
+func describeSpaces(r *space.Reader, names iter.Seq[string], room pageRoom) (page model.Spaces) {
+	for name := range names {
+		if room.spent() {
+			page.Next = &page.Spaces[len(page.Spaces)-1].Name
+			break
+		}
+		room.take(len(name))
+		v := r.Space(name)
+		page.Spaces = append(page.Spaces, model.Space{Name: name, Head: v.Head(), Floor: v.Floor(), Records: v.Count(), Quarantined: v.Quarantined()})
+	}
+	return page
+}
+
+// CountHeld counts, by space, the edits that wait for a rule to be mended. It stops once it has counted so many.
+var CountHeld = query.Read[int, map[string]int]{Name: "held edits", Run: func(r *space.Reader, most int) (map[string]int, error) {
+	held := map[string]int{}
+	for name := range r.SpacesWith(decide.HeldRows) {
+		for range decide.Held(r.Space(name), 0) {
+			if held[name], most = held[name]+1, most-1; most == 0 {
+				return held, nil
+			}
+		}
+	}
+	return held, nil
+}}

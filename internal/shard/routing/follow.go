@@ -1,0 +1,182 @@
+package routing
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// An edit whose records have left its space is carried in three steps:
+//
+//  1. Follow pointers to the seat of its first op's record, and note the position at which the seat arrived there.
+//  2. Then offer the edit to its own space again. If that has a receipt for it, that is the verdict.
+//  3. Have it decided at the seat, unless the seat has moved since. The receipt goes on the seat.
+//
+// A twin of the carrier can have the edit decided in its own space only while the seat is there. If that was before step 1, step 2 finds
+// the receipt. If it was after, step 3 finds that the seat has moved. So an edit is decided once.
+
+// A Place is where the seat of an address was found.
+type Place struct {
+	Space string
+	seat.Seat
+	// Exists says that the address has a record, deleted or not.
+	Exists bool
+	// IsCutOff says that some move on the way there has cut off the writers of the space that it left.
+	IsCutOff bool `json:"-"`
+}
+
+type seatQuestion struct {
+	Space string
+	// Addresses name their homes. They travel as bytes, since a rejected edit's ids need not be text.
+	Addresses []byte
+}
+
+var readSeats = query.Read[seatQuestion, []Place]{
+	Name: "seats",
+	Only: func(q seatQuestion) string { return q.Space },
+	Run: func(r *space.Reader, q seatQuestion) (places []Place, _ error) {
+		v, in := r.Space(q.Space), wire.NewReader(string(q.Addresses))
+		for in.More() {
+			a := seat.Rebase(wire.ReadAddress(&in), "", q.Space)
+			place := Place{Space: q.Space, Seat: seat.Read(v, a.Key).Of(a.Home)}
+			if place.IsHere() {
+				record := v.Record(a.Table, a.ID)
+				place.Exists = record.Exists() && record.Home == a.Home
+			}
+			places = append(places, place)
+		}
+		return places, in.Err()
+	},
+}
+
+// maxHops is how many pointers are followed before the search begins again. Only records that keep moving can have more.
+const maxHops = 1 << 10
+
+// Locate follows pointers from a space to the seats of some addresses, which name their homes.
+func (c *Client) Locate(ctx context.Context, account *budget.Account, from string, addresses ...lens.Address) ([]Place, error) {
+	places := make([]Place, len(addresses))
+	for i := range places {
+		places[i].Pointer = from
+	}
+	for range maxHops + len(addresses) {
+		next := slices.IndexFunc(places, func(p Place) bool { return !p.IsHere() })
+		if next < 0 {
+			return places, nil
+		}
+		q, asked := seatQuestion{Space: places[next].Pointer}, []int(nil)
+		for i := range places {
+			if places[i].Pointer == q.Space {
+				q.Addresses, asked = wire.AppendAddress(&addresses[i], q.Addresses), append(asked, i)
+			}
+		}
+		if err := account.Pace(ctx, budget.Query+budget.Ops(len(asked))); err != nil {
+			return nil, err
+		}
+		answers, err := AskAbout(ctx, c, q.Space, readSeats, q)
+		if err != nil {
+			return nil, err
+		}
+		for j, i := range asked {
+			answers[j].IsCutOff = places[i].IsCutOff || !answers[j].IsHere() && !answers[j].Follows
+			places[i] = answers[j]
+		}
+	}
+	return nil, fmt.Errorf("a record is still not found after %d spaces", maxHops)
+}
+
+// A finding is where an edit's records were found.
+type finding struct {
+	Place // of its first op's record
+	apart bool
+	// allowed says that the edit may be applied wherever its records are.
+	allowed bool
+}
+
+// follow takes the next step with an edit that its own space cannot decide by itself. The reply has no outcomes.
+func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Reply, error) {
+	if k.found == nil {
+		return k.find(ctx, search)
+	}
+	run, err := k.rest[0].Slice(0, 1)
+	if err != nil {
+		return decide.Reply{}, err
+	}
+	found := k.found
+	k.found = nil
+	reply, err := k.send(ctx, found.Space, []Run{run}, &decide.Visit{
+		Space: found.Space, Stay: found.Stay, Apart: found.apart, Overtaken: run.Redo == nil && run.IsOvertaken(run.Seq, k.begun.Next),
+		Allowed: found.allowed, Named: search.Named,
+	})
+	if err != nil || reply.Stop != decide.NotStopped {
+		return reply, err
+	} else if run.Redo == nil && len(run.Drafts) == 0 || found.Space == run.Space {
+		return decide.Reply{}, k.take(reply.Outcomes)
+	}
+	// The space that keeps the edit, or its program's numbers, is yet to hear what has become of it.
+	verdict := &reply.Outcomes[0].Verdicts[0]
+	if k.rest = slices.Clone(k.rest); run.Redo != nil {
+		k.rest[0].Redo = &decide.Redo{Position: run.Redo.Position, Held: run.Redo.Held, Decided: verdict}
+	} else {
+		k.rest[0].Drafts = slices.Clone(k.rest[0].Drafts)
+		k.rest[0].Drafts[0].Decided = verdict
+	}
+	return decide.Reply{}, nil
+}
+
+// find looks for an edit's records. If it creates one below a parent in another space, that seat is first taken there.
+// An address that has never been in the edit's space counts as cut off from it.
+func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply, error) {
+	run := &k.rest[0]
+	places, err := k.Locate(ctx, k.Account, run.Space, search.Named...)
+	if err != nil {
+		return decide.Reply{}, err
+	}
+	isForbidden := func(p Place) bool {
+		return p.Space != run.Space && p.IsCutOff && (k.CanWrite == nil || !k.CanWrite(p.Space))
+	}
+	found := &finding{places[0], slices.ContainsFunc(places, func(p Place) bool { return p.Space != places[0].Space }), !slices.ContainsFunc(places, isForbidden)}
+	if found.apart && found.allowed && !run.Forbidden {
+		if children, parent, from, to := apartFromParent(search, places); children != nil {
+			return decide.Reply{Stop: decide.Moving}, k.fetch(ctx, children, parent, from, to)
+		}
+	}
+	k.found = found
+	return decide.Reply{}, nil
+}
+
+// apartFromParent returns some records that an edit creates, whose seats are in one space while their parent's is in another.
+func apartFromParent(search *decide.Search, places []Place) (children []lens.Address, parent lens.Address, from, to string) {
+	placeOf, isSeen := map[lens.Address]Place{}, map[lens.Address]bool{}
+	for i, a := range search.Named {
+		placeOf[a] = places[i]
+	}
+	for _, birth := range search.Births {
+		child, above := placeOf[birth.Child], placeOf[birth.Parent]
+		isWanted := !isSeen[birth.Child] && !child.Exists && !child.Erased && !child.Moved && child.Space != above.Space
+		if isSeen[birth.Child] = true; isWanted && (children == nil || birth.Parent == parent && child.Space == from) {
+			children, parent, from, to = append(children, birth.Child), birth.Parent, child.Space, above.Space
+		}
+	}
+	return children, parent, from, to
+}
+
+// awaitMove waits a random time, which grows each time that one edit must wait again.
+func (k *carrier) awaitMove(ctx context.Context) error {
+	const first, doublings = 2 * time.Millisecond, 7
+	k.found, k.waits = nil, k.waits+1
+	if !pause.For(ctx, rand.N(first<<min(k.waits, doublings))) {
+		return fmt.Errorf("a record is moving to another space: %w", ctx.Err())
+	}
+	return nil
+}

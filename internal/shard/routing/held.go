@@ -1,0 +1,163 @@
+package routing
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A keptQuestion asks for the kept edit at a position, or for the first held edits after it that are due.
+type keptQuestion struct {
+	Space    string
+	Position uint64
+	Due      bool
+}
+
+type keptAnswer struct {
+	Revision       uint64 // of the shard's catalog
+	query.Verbatim        // the edits
+}
+
+var readKept = query.Read[keptQuestion, keptAnswer]{
+	Name: "kept edits",
+	Only: func(q keptQuestion) string { return q.Space },
+	Run: func(r *space.Reader, q keptQuestion) (answer keptAnswer, _ error) {
+		v, count := r.Space(q.Space), 0
+		add := func(position uint64) {
+			if kept := decide.KeptAt(v, position); kept != nil {
+				answer.Bytes, count = kept.Append(answer.Bytes), count+1
+			}
+		}
+		if answer.Revision = r.Facts().Revision(); !q.Due {
+			add(q.Position)
+			return answer, nil
+		}
+		for position, isDue := range decide.Held(v, q.Position) {
+			if isDue {
+				add(position)
+			}
+			if count == stretchRuns || len(answer.Bytes) >= stretchBytes {
+				break
+			}
+		}
+		return answer, nil
+	},
+}
+
+// kept returns some kept edits, once the node has the catalog of their shard.
+func (c *Client) kept(ctx context.Context, q keptQuestion) (all []*decide.Kept, _ error) {
+	answer, err := AskAbout(ctx, c, q.Space, readKept, q)
+	if err == nil && answer.Revision > c.Revision() {
+		err = c.Learn(ctx, c.Of(q.Space))
+	}
+	r := wire.NewReader(wire.Freeze(answer.Bytes))
+	for r.More() {
+		all = append(all, new(decide.Kept))
+		all[len(all)-1].Read(&r)
+	}
+	return all, errors.Join(err, r.Err())
+}
+
+// Reapply has the edit that a space keeps at a position decided again, for an admin who has these claims. The edit keeps its subject and
+// its author, and any first ops become part of it. If it is rejected again, its first verdict stands. It fails with [ErrNotKept] if there is nothing to apply.
+func (c *Client) Reapply(ctx context.Context, name string, position uint64, claims value.Raw, first ...lens.Op) (wire.Verdict, error) {
+	found, err := c.kept(ctx, keptQuestion{Space: name, Position: position})
+	if err != nil {
+		return wire.Verdict{}, err
+	} else if len(found) == 0 || found[0].Body == "" && found[0].Text == "" {
+		return wire.Verdict{}, ErrNotKept
+	}
+	kept, t := found[0], c.Translator()
+	outcomes, err := c.Submit(ctx, Submission{
+		Subject: kept.Subject, Author: kept.Author, Caller: t.Catalog().Head(), Runs: []Run{kept.Again(name, t, false, first...)},
+		Claims: claims, Admin: true, CanWrite: func(string) bool { return true },
+	})
+	if err != nil {
+		return wire.Verdict{}, err
+	}
+	return outcomes[0].Verdicts[0], nil
+}
+
+// readDue returns the spaces that hold an edit which is due.
+var readDue = query.Read[struct{}, dueSpaces]{Name: "spaces with held edits", Run: func(r *space.Reader, _ struct{}) (due dueSpaces, _ error) {
+	due.Revision = r.Facts().Revision()
+	for name := range r.SpacesWith(decide.HeldRows) {
+		for _, isDue := range decide.Held(r.Space(name), 0) {
+			if isDue {
+				due.Spaces = append(due.Spaces, name)
+				break
+			}
+		}
+	}
+	return due, nil
+}}
+
+type dueSpaces struct {
+	Revision uint64
+	Spaces   []string
+}
+
+// RetryHeld has the shards that this node leads decide their held edits again whenever those are due, until ctx ends.
+func (c *Client) RetryHeld(ctx context.Context, decider *decide.Decider, logger *slog.Logger) {
+	settled := map[shardInEpoch]uint64{} // the revision at which a shard had none that was due
+	for pause.For(ctx, catalogPoll) {
+		if c.Translator().Catalog().Rules() == nil {
+			continue
+		}
+		for shard := range uint32(c.Count()) {
+			if now := c.now(shard); !c.node.Leads(shard) {
+				delete(settled, now)
+			} else if decider.TakeUnblocked(shard) || settled[now] < c.Revision() {
+				revision, err := c.ReleaseHeld(ctx, shard)
+				if settled[now] = revision; err != nil && ctx.Err() == nil {
+					logger.Debug("held edits will be tried again", "shard", shard, "error", err)
+				}
+			}
+		}
+	}
+}
+
+// ReleaseHeld goes once through a shard's held edits. If none was due, it returns the revision at which that was so.
+func (c *Client) ReleaseHeld(ctx context.Context, shard uint32) (settled uint64, trouble error) {
+	step, cancel := context.WithTimeout(ctx, stepTimeout)
+	due, err := Ask(step, c, shard, readDue, struct{}{})
+	if cancel(); err != nil || len(due.Spaces) == 0 {
+		return due.Revision, err
+	}
+	for _, name := range due.Spaces {
+		for more := true; more; {
+			more, err = c.releaseSome(ctx, name)
+			trouble = errors.Join(trouble, err)
+		}
+	}
+	return 0, trouble
+}
+
+// releaseSome decides again the first edits that are due in a space, as long as they have one caller. It reports whether it has.
+func (c *Client) releaseSome(ctx context.Context, name string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	due, err := c.kept(ctx, keptQuestion{Space: name, Due: true})
+	if err != nil || len(due) == 0 {
+		return false, err
+	}
+	by, t := due[0].Caller, c.Translator()
+	if n := slices.IndexFunc(due, func(k *decide.Kept) bool { return k.Caller != by }); n > 0 {
+		due = due[:n]
+	}
+	s := Submission{Subject: by.Subject, Author: by.Author, Caller: t.Catalog().Head(), Claims: by.Claims, Admin: by.Admin}
+	for _, kept := range due {
+		s.Runs = append(s.Runs, kept.Again(name, t, true))
+	}
+	_, err = c.Submit(ctx, s)
+	return err == nil, err
+}

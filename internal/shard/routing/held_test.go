@@ -1,0 +1,111 @@
+package routing_test
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
+)
+
+const (
+	// broken cannot judge a job whose risk is 0.
+	broken = `{name: risk, collection: jobs, allow: "after.risk == null || 100 / after.risk > 1", on: [create, update]}`
+	mended = `{name: risk, collection: jobs, allow: "auth.sub == 'ana' && after.title != 'rude'", on: [create, update]}`
+)
+
+// release decides every held edit that is due.
+func (n *node) release() {
+	for shard := range uint32(n.Count()) {
+		for must.Get(n.ReleaseHeld(n.Context(), shard)) == 0 {
+		}
+	}
+}
+
+func TestHeldEditsAreReleasedInOrderOnceTheRuleIsMended(t *testing.T) {
+	n, ana := withJobs(t)
+	n.rules(broken)
+	edits := []*pending.Edit{
+		ana.edit(create("new", `"risk": 0, "count": 1`)), ana.edit(update("new", `"count": 3`)), ana.edit(update("k", `"count": 1`)),
+		ana.edit(update("j", `"risk": 0, "title": "rude"`)), ana.edit(update("nowhere", `"count": 1`)),
+	}
+	n.expect(ana.push(edits...), "rule_undecided rule_undecided ok rule_undecided record_missing")
+	n.rules(broken + `, {name: other, collection: jobs, valid: "title != ''"}`)
+	head := n.head(a)
+	n.release()
+	n.expect(n.head(a), head)
+	n.expect(ana.push(edits...), "rule_undecided rule_undecided ok rule_undecided record_missing")
+
+	n.rules(mended)
+	n.release()
+	n.expect(ana.push(edits...), "ok ok ok rule_refused record_missing")
+	n.expect(ana.push(ana.retry(edits[1].Retry()[0])), "ok")
+	n.expect([]string{n.field(a, "new", "count"), n.field(a, "j", "title")}, []string{"3", "<nil>"})
+	for _, kept := range n.kept(a) {
+		n.expect([]any{kept.IsHeld(), string(kept.Claims)}, []any{false, ""})
+	}
+}
+
+func TestAReleasedEditDoesNotUndoLaterWork(t *testing.T) {
+	n, ana := withJobs(t)
+	n.rules(broken)
+	n.expect(ana.push(ana.edit(update("j", `"risk": 0, "title": "early"`))), "rule_undecided")
+	bo := n.tablet("bo", a)
+	n.expect(bo.push(bo.edit(update("j", `"title": "late"`))), "ok")
+	n.rules(``)
+	n.release()
+	n.expect([]string{n.field(a, "j", "risk"), n.field(a, "j", "title")}, []string{"0", "late"})
+	n.do(a, func(tx *lead.Tx) { n.expect(len(tx.Conflicts(n.key("j"))), 1) })
+}
+
+func TestAnEditThatAwaitsAHeldCreateGoesOnOnceAnAdminAppliesThat(t *testing.T) {
+	n, ana := withJobs(t)
+	n.rules(`{name: risk, collection: jobs, on: create, allow: "100 / after.risk > 1"}`)
+	edits := []*pending.Edit{ana.edit(create("new", `"risk": 0`)), ana.edit(update("new", `"title": "waited"`))}
+	n.expect(ana.push(edits...), "rule_undecided rule_undecided")
+	n.expect(must.Get(n.Reapply(n.Context(), a, n.kept(a)[0].Position, "")).Code, lens.Code(""))
+	n.expect(n.decider.TakeUnblocked(n.Of(a)), true)
+	n.release()
+	n.expect([]string{ana.push(edits...), n.field(a, "new", "title")}, []string{"ok ok", "waited"})
+}
+
+func TestAHeldEditFollowsItsRecord(t *testing.T) {
+	n, ana := withJobs(t)
+	n.rules(broken)
+	n.moveJob("k", a, b)
+	edits := []*pending.Edit{ana.edit(update("j", `"risk": 0, "count": 1`)), ana.edit(update("k", `"risk": 0, "count": 2`))}
+	n.expect(ana.push(edits...), "rule_undecided rule_undecided@b")
+	n.moveJob("j", a, c)
+	n.rules(mended)
+	n.release()
+	n.expect(ana.push(edits...), "ok@c ok@b")
+	n.expect([]string{n.field(c, "j", "count"), n.field(b, "k", "count"), n.kept(a)[0].ReappliedIn}, []string{"1", "2", c})
+}
+
+func TestAnAdminsReapplyAndTheDevicesRetryCountOnce(t *testing.T) {
+	n, ana := withJobs(t)
+	n.rules(`{name: office, collection: jobs, fields: count, allow: "false"}, {name: small, collection: jobs, valid: count < 100}`)
+	small, large := ana.edit(update("j", `"count": 5`)), ana.edit(update("k", `"count": 500`))
+	n.expect(ana.push(small, large), "rule_refused rule_refused")
+	reapply := func(i int) (lens.Code, error) {
+		v, err := n.Reapply(n.Context(), a, n.kept(a)[i].Position, "")
+		return v.Code, err
+	}
+	n.expect([]lens.Code{must.Get(reapply(0)), must.Get(reapply(1))}, []lens.Code{"", lens.RuleRefused})
+	_, err := reapply(0)
+	n.expect(errors.Is(err, routing.ErrNotKept), true)
+	n.expect(ana.push(ana.retry(small.Retry()[0])), "ok")
+	n.expect([]string{n.field(a, "j", "count"), n.field(a, "k", "count")}, []string{"5", "0"})
+}
+
+// Ana's figure is valid by itself, and so is Bo's. Their sum is not.
+func TestRulesJudgeTheMergedResult(t *testing.T) {
+	n, ana := withJobs(t)
+	n.rules(`{name: small, collection: jobs, valid: count < 100}`)
+	bo := n.tablet("bo", a)
+	n.expect([]string{bo.push(bo.edit(update("j", `"count": 60`))), ana.push(ana.edit(update("j", `"count": 70`)))}, []string{"ok", "rule_refused"})
+	n.expect(n.field(a, "j", "count"), "60")
+}

@@ -1,0 +1,74 @@
+package seat
+
+import (
+	"iter"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// An edit that is decided outside the space to which it was sent is a guest. Its receipt goes on the seat of its first op's record,
+// and travels with that. So a late edit takes one commit, and whoever carries it again finds its verdict.
+var guestRows = space.NewKind('B', "receipts on seats") // an address, a subject, a writer, a number -> a verdict
+
+// A Receipt is the verdict on a guest. It always names the space that gave it.
+type Receipt struct {
+	Subject string
+	Writer  uint64
+	wire.Verdict
+}
+
+func receiptsOn(a lens.Address) []byte { return wire.AppendString(wire.AppendKey(nil, a.Key), a.Home) }
+
+func receiptsOf(a lens.Address, subject string, writer uint64) string {
+	return wire.Freeze(wire.AppendUint(wire.AppendString(receiptsOn(a), subject), writer))
+}
+
+// Next returns the first verdict on a seat that a writer has for a number or a later one.
+func Next(v *space.View, a lens.Address, subject string, writer, seq uint64) (verdict wire.Verdict, found bool) {
+	prefix := receiptsOf(a, subject, writer)
+	for _, stored := range v.Rows(guestRows, prefix, prefix+space.Number(seq)) {
+		r := wire.NewReader(stored)
+		verdict.Read(&r)
+		v.Unreadable(r.Done())
+		return verdict, true
+	}
+	return verdict, false
+}
+
+// HasGuest reports whether a seat has any receipt of a subject's.
+func HasGuest(v *space.View, a lens.Address, subject string) bool {
+	for range v.Rows(guestRows, wire.Freeze(wire.AppendString(receiptsOn(a), subject)), "") {
+		return true
+	}
+	return false
+}
+
+// PutReceipt stores a receipt on a seat.
+func PutReceipt(tx *lead.Tx, a lens.Address, receipt *Receipt) {
+	tx.Put(guestRows, receiptsOf(a, receipt.Subject, receipt.Writer)+space.Number(receipt.Seq), wire.Freeze(receipt.Verdict.Append(nil)))
+}
+
+// Receipts ranges over the receipts on a seat, which a move must take along.
+func Receipts(v *space.View, a lens.Address) iter.Seq[*Receipt] {
+	return func(yield func(*Receipt) bool) {
+		prefix := wire.Freeze(receiptsOn(a))
+		for row, stored := range v.Rows(guestRows, prefix, "") {
+			key, r := wire.NewReader(row[len(prefix):]), wire.NewReader(stored)
+			receipt := &Receipt{Subject: key.Text(), Writer: key.Uint()}
+			receipt.Read(&r)
+			if v.Unreadable(r.Done()); v.Err() != nil || !yield(receipt) {
+				return
+			}
+		}
+	}
+}
+
+// DeleteReceipts deletes the receipts on a seat that has left.
+func DeleteReceipts(tx *lead.Tx, a lens.Address) {
+	for row := range tx.Rows(guestRows, wire.Freeze(receiptsOn(a)), "") {
+		tx.Delete(guestRows, row)
+	}
+}

@@ -1,0 +1,131 @@
+package space
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// maxCommandBytes is the size of the parts in which a large transaction is proposed.
+const maxCommandBytes = 4 << 20
+
+// A Tx is a view that also writes, and reads its own writes. It may be of any size. Nothing that it writes is real until
+// its commands have been applied. It is for one goroutine, and must be closed.
+//
+// Any other space that it reads is as it was up to ten seconds ago, and nothing checks that it has stayed so.
+type Tx struct {
+	*View
+	size    int
+	urgent  bool
+	sealing bool // it is to seal the loose entries, however few they are
+	sealed  []command.Stretch
+}
+
+// Begin begins a transaction on a space as this replica has it now.
+func (r *Replica) Begin(name string) (*Tx, error) {
+	if name != Own {
+		if err := wire.CheckSpace(name); err != nil {
+			return nil, err
+		}
+	}
+	reader, err := r.newReader(func(reader *Reader) { reader.openSpace(name, r.Shard.LazyRows(name)) })
+	if err != nil {
+		return nil, err
+	}
+	if reader.facts.Bounds.Reached(command.Frozen, name) {
+		reader.Fail(ErrMoved)
+	}
+	if reader.Err() != nil {
+		return nil, reader.snapshot.Close()
+	}
+	return &Tx{View: reader.only}, nil
+}
+
+// Basis identifies the state on which the transaction began.
+func (tx *Tx) Basis() command.Basis {
+	return command.Basis{Revision: tx.Revision(), Catalog: tx.facts.Revision(), Epochs: uint64(len(tx.facts.Epochs))}
+}
+
+// Size returns about how many bytes the transaction has written.
+func (tx *Tx) Size() int { return tx.size }
+
+// Put writes a row. It keeps the value.
+func (tx *Tx) Put(kind Kind, key, value string) {
+	tx.write(command.Row{Key: kind.letter + key, Value: value})
+}
+
+// Delete deletes a row, if there is one.
+func (tx *Tx) Delete(kind Kind, key string) {
+	tx.write(command.Row{Key: kind.letter + key, Deleted: true})
+}
+
+func (tx *Tx) write(row command.Row) {
+	tx.size += len(row.Key) + len(row.Value)
+	tx.written.Write(row)
+}
+
+// SetQuarantined sets the space aside, or releases it.
+func (tx *Tx) SetQuarantined(quarantined bool) { tx.layout.Quarantined = quarantined }
+
+// SetUrgent keeps the transaction from waiting while its shard outpaces a copy of itself. It is for erasures.
+func (tx *Tx) SetUrgent() { tx.urgent = true }
+
+// Seal has the transaction seal the entries that were loose when it began, however few they are.
+func (tx *Tx) Seal() { tx.sealing = true }
+
+// Append appends a change to the log, with private notes in order of edit and op. It keeps nothing of either.
+//
+// It fills in the change's Space, Epoch, Revision and Skipped, and its Time and Position unless those are set. A position past the
+// next makes the log jump.
+func (tx *Tx) Append(change *wire.Change, notes ...Note) {
+	change.Revision = tx.facts.Revision()
+	tx.AppendAsOf(change, notes...)
+}
+
+// AppendAsOf is [Tx.Append] for a change that was decided under the revision of the catalog that it gives.
+func (tx *Tx) AppendAsOf(change *wire.Change, notes ...Note) {
+	change.Space, change.Epoch = tx.name, tx.Epoch()
+	if change.Position = cmp.Or(change.Position, tx.head+1); change.Position <= tx.head || change.Edits.Count == 0 || tx.name == Own {
+		tx.Fail(fmt.Errorf("%w: %d edits cannot be appended at %d, after %d", ErrFault, change.Edits.Count, change.Position, tx.head))
+		return
+	}
+	if change.Skipped = change.Position - tx.head - 1; change.Time == 0 {
+		change.Time = uint64(max(time.Now().UnixMilli(), 1))
+	}
+	logged := *change
+	logged.Edits = packLarge(logged.Edits)
+	const head = 128
+	frame := wire.Freeze(wire.AppendFrame(make([]byte, 0, head+logged.Edits.PackedSize()+len(logged.Results.Data)), &logged))
+	size, err := wire.UnpackedSize(frame)
+	tx.Fail(err)
+	e := command.Entry{Last: change.Last(), Frame: frame, Note: encodeNotes(notes)}
+	size += len(e.Note)
+	if e.End, e.Loose = tx.end+uint64(size), size < aloneBytes; !e.Loose {
+		tx.layout.LogBytes += storedSize(&e)
+	}
+	tx.head, tx.end, tx.size, tx.appended = e.Last, e.End, tx.size+len(e.Frame)+len(e.Note), append(tx.appended, e)
+}
+
+// Finish closes the transaction, and returns what to propose, in order. changes says whether that does more than check the basis.
+func (tx *Tx) Finish() (commands [][]byte, changes bool, _ error) {
+	if tx.rows.Loose >= uint64(cmp.Or(tx.replica.SegmentBytes, DefaultSegmentBytes)) || tx.sealing && tx.rows.Loose > 0 {
+		tx.seal()
+	}
+	t := command.Transaction{Space: tx.name, Basis: tx.Basis(), Urgent: tx.urgent, Sealed: tx.sealed, Entries: tx.appended}
+	for row := range tx.written.All {
+		t.Rows = append(t.Rows, row)
+	}
+	if tx.layout != tx.committed {
+		t.Layout = tx.layout.encode()
+	}
+	if err := tx.Close(); err != nil {
+		return nil, false, err
+	}
+	return t.Commands(maxCommandBytes, randomNumber), !t.IsEmpty(), nil
+}
+
+// Close lets go of the transaction's snapshot, and returns its first failure. It may be called again.
+func (tx *Tx) Close() error { return tx.snapshot.Close() }

@@ -1,0 +1,139 @@
+package upkeep
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+)
+
+const (
+	// A space is folded each time that its log has grown by one part in foldShare of its pages, both unpacked. That
+	// bounds both what a fold costs for each edit, and how much of the log a download has to carry.
+	foldShare = 4
+	// A small space waits for a tail of minFoldBytes, and a large one for no more than maxFoldBytes.
+	minFoldBytes = 64 << 10
+	maxFoldBytes = 16 << 20
+	// rewriteBytes is about how much of a fold one transaction carries. The shard's other proposals wait behind that much.
+	rewriteBytes = 512 << 10
+)
+
+// ErrOvertaken says that somebody else has written a space's pages while new ones were being computed.
+var ErrOvertaken = errors.New("the space's pages have been rewritten meanwhile")
+
+// interval returns by how many bytes a log should grow between two folds. Ledgers count, since a fold rewrites them. So a
+// record whose history grows is folded ever more seldom, and its cost for each edit stays the same.
+func (u *Upkeep) interval(l *space.Layout) uint64 {
+	interval := max((l.RecordBytes+l.LedgerBytes/space.LedgerDiscount)/foldShare, minFoldBytes)
+	return min(interval, maxFoldBytes, uint64(u.config.LogBytes))
+}
+
+// tailIntervals returns how long a space's tail is, in intervals. A fold falls due at about 1.
+func (u *Upkeep) tailIntervals(s *spaceState) float64 {
+	return float64(s.header.End-min(s.layout.FoldedEnd, s.header.End)) / float64(u.interval(&s.layout))
+}
+
+// hasDebt reports whether a fold would be due but for a storm. Each space waits for its own share of an interval, or spaces
+// that were filled together would all be folded together.
+func (u *Upkeep) hasDebt(s *spaceState) bool {
+	share := 0.75 + 0.5*float64(xxh3.HashStringSeed(s.name, s.layout.Folded))/math.MaxUint64
+	return s.layout.Newest > s.layout.Folded || u.tailIntervals(s) >= share
+}
+
+func (u *Upkeep) foldIsDue(s *spaceState) bool {
+	return u.hasDebt(s) && (!u.Load().Storm || u.tailIntervals(s) >= stormTail)
+}
+
+func (u *Upkeep) trimIsDue(s *spaceState) bool {
+	return s.layout.LogBytes > u.historyShare && s.layout.Floor < s.layout.Folded && s.layout != s.trimmed
+}
+
+// Fold folds a space's tail into its pages now, or the front of a very long one, and trims its history. The node must lead the shard.
+func (u *Upkeep) Fold(ctx context.Context, leader *lead.Leader, shard uint32, name string) error {
+	return install(ctx, leader, shard, name, func(v *space.View) iter.Seq[*space.Rewrite] { return v.Fold(u.config.RewriteBytes) }, u.trim)
+}
+
+// Revise has a reviser change the records that a space has folded: see [space.View.Revise]. The node must lead the shard.
+func (u *Upkeep) Revise(ctx context.Context, leader *lead.Leader, shard uint32, name string, reviser func(*space.View) space.Reviser) error {
+	rewrites := func(v *space.View) iter.Seq[*space.Rewrite] { return v.Revise(u.config.RewriteBytes, reviser(v)) }
+	return install(ctx, leader, shard, name, rewrites, (*lead.Tx).DropMemos)
+}
+
+// install computes rewrites from a snapshot, and gives each a transaction, in which it also calls then.
+func install(
+	ctx context.Context, leader *lead.Leader, shard uint32, name string, rewrites func(*space.View) iter.Seq[*space.Rewrite], then func(*lead.Tx),
+) error {
+	return leader.Replica(shard).ReadSpace(name, func(r *space.Reader) error {
+		for rewrite := range rewrites(r.Space(name)) {
+			installed := false
+			err := leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
+				if installed = tx.Facts().Loading == r.Facts().Loading && tx.Install(rewrite); installed {
+					then(tx)
+				}
+				return nil
+			})
+			if err != nil {
+				return err
+			} else if !installed {
+				return ErrOvertaken
+			}
+		}
+		return nil
+	})
+}
+
+func (u *Upkeep) trim(tx *lead.Tx) {
+	u.mu.Lock()
+	share := u.historyShare
+	u.mu.Unlock()
+	tx.Trim(uint64(u.config.LogBytes), share)
+}
+
+// shareHistory brings the node's logs an eighth below their budget once they are over it, by cutting the longest to one
+// length. A quiet space therefore keeps all of its history, however busy the others are. Each node trims the spaces that it leads, and
+// takes the others' leaders to do likewise. The caller holds u.mu.
+func (u *Upkeep) shareHistory() {
+	room := uint64(u.config.HistoryBytes - u.config.HistoryBytes/8)
+	if u.history <= room {
+		u.historyShare = math.MaxUint64
+	}
+	if u.history <= uint64(u.config.HistoryBytes) {
+		return
+	}
+	sizes := make([]uint64, 0, len(u.spaces))
+	for _, s := range u.spaces {
+		sizes = append(sizes, s.layout.LogBytes)
+	}
+	slices.Sort(sizes)
+	for i, size := range sizes {
+		if u.historyShare = room / uint64(len(sizes)-i); size > u.historyShare {
+			break
+		}
+		room -= size
+	}
+}
+
+// HistoryBytes returns how much of the disk the node's logs take.
+func (u *Upkeep) HistoryBytes() int64 {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return int64(u.history)
+}
+
+// FoldDebt returns how many edits wait for a fold that is due, or that a storm has put off, in the spaces that the node leads.
+func (u *Upkeep) FoldDebt() (edits int64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, s := range u.spaces {
+		if u.hasDebt(s) && u.mayWorkOn(s) {
+			edits += int64(s.header.Head - s.layout.Folded)
+		}
+	}
+	return edits
+}

@@ -1,0 +1,80 @@
+package upkeep
+
+import (
+	"context"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// Records' histories usually expire with the retention. In a very busy space they would long before that fill its quota, and make
+// every fold rewrite gigabytes. So once a space's ledgers are over a limit, its oldest history expires early. No value changes.
+// journal/leader-folds.md has the measurements.
+const (
+	// ledgerBytes is that limit, which is about two million edits. It is where folds can no longer grow rarer: see [Upkeep.interval].
+	ledgerBytes = maxFoldBytes * foldShare * space.LedgerDiscount
+	// A large space may have ledgersPerRecords times the size of its records.
+	ledgersPerRecords = 4
+)
+
+var expiredRow = space.NewKind('s', "expiry of histories")
+
+// expired says how far a space's histories have expired, and how many bytes its log had had by then.
+type expired struct{ through, end uint64 }
+
+func readExpired(v *space.View) (e expired) {
+	v.Decode(expiredRow, "", func(r *wire.Reader) { e = expired{r.Uint(), r.Uint()} })
+	return e
+}
+
+// HistoryFloor returns the position through which a space's records may have lost their histories.
+func HistoryFloor(v *space.View) uint64 { return readExpired(v).through }
+
+// ExpireHistories has the records that a space has folded forget their ops through a position. The node must lead the shard.
+func (u *Upkeep) ExpireHistories(ctx context.Context, leader *lead.Leader, shard uint32, name string, through uint64) error {
+	return u.dropHistories(ctx, leader, shard, name, through, (*resolve.Resolver).Expire)
+}
+
+// dropper is [resolve.Resolver.Expire] or [resolve.Resolver.Trim].
+type dropper func(*resolve.Resolver, schema.Slot, *resolve.Record, uint64) bool
+
+func (u *Upkeep) dropHistories(ctx context.Context, leader *lead.Leader, shard uint32, name string, through uint64, drop dropper) error {
+	err := leader.Do(ctx, shard, name, func(tx *lead.Tx) error {
+		floor := max(HistoryFloor(tx.View), through)
+		tx.Put(expiredRow, "", wire.Freeze(wire.AppendUint(wire.AppendUint(nil, floor), tx.Layout().FoldedEnd)))
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return u.Revise(ctx, leader, shard, name, func(v *space.View) space.Reviser {
+		return func(k lens.Key, r *resolve.Record) bool {
+			return r.Frozen == 0 && drop(v.Facts().Resolver, k.Table, r, through)
+		}
+	})
+}
+
+// shortenHistories expires the older half of a space's history, again and again until its ledgers are a quarter below their limit.
+// Some of a ledger never expires, so it does not try again until the log has grown by a good part of the limit.
+func (u *Upkeep) shortenHistories(ctx context.Context, leader *lead.Leader, shard uint32, name string) error {
+	for begun := false; ; begun = true {
+		var l space.Layout
+		var last expired
+		err := leader.Replica(shard).ReadSpace(name, func(r *space.Reader) error {
+			l, last = r.Space(name).Layout(), readExpired(r.Space(name))
+			return nil
+		})
+		limit := max(uint64(u.config.LedgerBytes), ledgersPerRecords*l.RecordBytes)
+		isDue := begun && l.LedgerBytes > limit-limit/4 || l.LedgerBytes > limit && l.FoldedEnd >= last.end+limit/8
+		if err != nil || !isDue || last.through+1 >= l.Folded {
+			return err
+		}
+		if err := u.dropHistories(ctx, leader, shard, name, last.through+(l.Folded-last.through)/2, (*resolve.Resolver).Trim); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package upkeep_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+const (
+	crew = "north:crew-12"
+	// interval is how much log a small space has between two folds.
+	interval = 64 << 10
+)
+
+// grow appends about so many bytes that do not pack, in entries that touch no record.
+func grow(s *shardtest.Shard, name string, bytes int) {
+	const entryBytes = 8 << 10
+	s.Do(name, func(tx *lead.Tx) {
+		for range bytes / entryBytes {
+			noise := make([]byte, entryBytes)
+			must.Get(rand.NewChaCha8([32]byte{byte(tx.Head())}).Read(noise))
+			tx.Append(new(wire.OwnChange()), space.Note{Text: string(noise)})
+		}
+	})
+}
+
+func layoutOf(s *shardtest.Shard, name string) (l space.Layout) {
+	s.View(name, func(v *space.View) { l = v.Layout() })
+	return l
+}
+
+func TestAStormPutsFoldsOffButNotForEver(t *testing.T) {
+	s := shardtest.New(t, nil, shardtest.Config{})
+	store := s.Leading().Store
+	expect := func(when string, folded uint64, hasDebt bool) {
+		t.Helper()
+		if s.Settle(); layoutOf(s, crew).Folded != folded || (store.FoldDebt() > 0) != hasDebt {
+			t.Errorf("%s it is folded through %d, and %d edits wait", when, layoutOf(s, crew).Folded, store.FoldDebt())
+		}
+	}
+	grow(s, crew, interval/2)
+	expect("with a short tail", 0, false)
+	grow(s, crew, interval)
+	store.Measure(time.Nanosecond)
+	expect("in a storm", 0, true)
+	grow(s, crew, interval)
+	expect("with twice the tail", 20, false)
+	grow(s, crew, interval*3/2)
+	expect("in the storm again", 20, true)
+	for store.Load().Storm {
+		store.Measure(time.Second)
+	}
+	expect("after the storm", 32, false)
+}
+
+func TestFoldsLagOnlyIfManyTailsAreLong(t *testing.T) {
+	s := shardtest.New(t, nil, shardtest.Config{})
+	store := s.Leading().Store
+	lag := func() float64 {
+		store.Measure(time.Hour)
+		return store.Load().FoldLag
+	}
+	s.Settle()
+	if grow(s, crew, 100*interval); lag() != 0 {
+		t.Errorf("one space gives a lag of %v", lag())
+	}
+	for i := range 30 {
+		grow(s, fmt.Sprint("south:", i), 6*interval)
+	}
+	if lag() < 1 {
+		t.Errorf("many spaces give a lag of %v", lag())
+	}
+	if s.Settle(); lag() != 0 {
+		t.Errorf("after their folds the lag is %v", lag())
+	}
+}
+
+func TestTheLongestLogsAreTrimmedToKeepTheNodesBudget(t *testing.T) {
+	const budget = 16 * interval
+	s := shardtest.New(t, nil, shardtest.Config{Replicas: 2, Store: machine.Config{HistoryBytes: budget}})
+	grow(s, "quiet:space", 2*interval)
+	for range 20 {
+		grow(s, crew, 2*interval)
+		grow(s, crew+"0", 2*interval)
+		s.Settle()
+	}
+	if used := s.Node(1).Store.HistoryBytes(); used > budget || used < budget/2 || layoutOf(s, "quiet:space").Floor != 0 {
+		t.Errorf("a follower's logs take %d bytes, and the quiet space has %+v", used, layoutOf(s, "quiet:space"))
+	}
+}
+
+func TestAFoldThatFailsIsTriedAgain(t *testing.T) {
+	s := shardtest.New(t, nil, shardtest.Config{})
+	grow(s, crew, 2*interval)
+	s.Intercept = func([]byte) ([]byte, error) { return nil, cluster.ErrNotLeader }
+	if worked, err := s.Leading().Store.Step(t.Context(), s.Leader); !worked || err == nil {
+		t.Fatalf("the step gives %t, %v", worked, err)
+	}
+	s.Intercept = nil
+	if s.Settle(); layoutOf(s, crew).Folded == 0 {
+		t.Error("the space has not been folded")
+	}
+}
+
+func TestARestartedLeaderFindsItsDebt(t *testing.T) {
+	s := shardtest.New(t, nil, shardtest.Config{})
+	grow(s, crew, 2*interval)
+	must.Do(t, s.Leading().Machine.Sync())
+	s.Crash(0)
+	if s.Settle(); layoutOf(s, crew).Folded == 0 {
+		t.Error("the space has not been folded")
+	}
+}

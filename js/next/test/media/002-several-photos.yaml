@@ -1,4 +1,0 @@
-version: 2
-steps:
-  - wrap: jobs.photo
-    into: photos

@@ -1,0 +1,245 @@
+// Package judge checks a space against what its authors meant.
+//
+// It is told each edit as its device made it, and the position in its verdict. At the end it is shown the records, and the
+// conflicts that each author is sent. It works out from the edits alone what must be true of those:
+//
+//   - The last write to a value stands, and so does the last change of each part of a value that a lens splits.
+//   - A write that was replaced by somebody who had not seen it is in an open conflict, which both authors are sent, and
+//     from which its value can be brought back. A write that had been seen is in none.
+//   - A sum counts each difference once.
+//   - A merged text has each word that one author added and nobody removed, and none that was never written.
+//     It has no word twice, and none that was removed, unless a conflict says so.
+//   - A delete hides its record, and work that it had not seen is in a conflict.
+//   - A rejected edit has no effect.
+//
+// It uses the lenses to read values, as any device does. It shares no code with the server's resolver.
+package judge
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// Config describes a space.
+type Config struct {
+	Space string
+	// First and Last are of the catalog as the first edit and the last found it.
+	First, Last *lens.Translator
+	// Fail is told of each violation, by the promise that it breaks.
+	Fail func(promise, format string, args ...any)
+}
+
+// A Judge is safe for concurrent use.
+type Judge struct {
+	Config
+
+	mu        sync.Mutex
+	edits     map[lens.Numbered]*edit
+	excluded  map[lens.Key]bool
+	conflicts map[lens.Key]map[lens.ConflictID]*conflict
+	ops       map[lens.OpKey]*op // of the applied edits
+	tally     Tally
+}
+
+type edit struct {
+	lens.Numbered
+	author, body string
+	version      uint32
+	position     uint64 // 0 if it is not known
+	rejected     bool
+}
+
+// A conflict is one that some of its authors have been sent.
+type conflict struct {
+	lens.Conflict
+	lostKnows, wonKnows bool
+}
+
+// A Tally says how much the rules have had to do.
+type Tally struct {
+	Edits, Conflicts int
+	// Values stood last. Replaced had to be in a conflict, and so had Hidden work.
+	Values, Replaced, Hidden int
+	// Parts are values whose parts different authors changed without seeing each other.
+	Parts, Sums, Words int
+	// Reported are words that a merge has kept too often, and that a conflict tells of.
+	Reported int
+	// Unjudged are fields that ended in a race, and whose lenses or merge settings no rule covers.
+	Unjudged int
+}
+
+// Add counts another space.
+func (t *Tally) Add(u Tally) {
+	*t = Tally{
+		t.Edits + u.Edits, t.Conflicts + u.Conflicts, t.Values + u.Values, t.Replaced + u.Replaced, t.Hidden + u.Hidden,
+		t.Parts + u.Parts, t.Sums + u.Sums, t.Words + u.Words, t.Reported + u.Reported, t.Unjudged + u.Unjudged,
+	}
+}
+
+func (t Tally) String() string {
+	return fmt.Sprintf("%d edits and %d conflicts: %d last values, %d replaced unseen, %d hidden by deletes, "+
+		"%d merges of parts, %d sums, %d merged words (%d left to conflicts); no rule covers %d raced fields",
+		t.Edits, t.Conflicts, t.Values, t.Replaced, t.Hidden, t.Parts, t.Sums, t.Words, t.Reported, t.Unjudged)
+}
+
+// New returns the judge of a space that has no records yet.
+func New(config Config) *Judge {
+	return &Judge{
+		Config: config, edits: map[lens.Numbered]*edit{}, excluded: map[lens.Key]bool{},
+		conflicts: map[lens.Key]map[lens.ConflictID]*conflict{}, ops: map[lens.OpKey]*op{},
+	}
+}
+
+// Made takes note of an edit, as its device will send it.
+func (j *Judge) Made(author string, number lens.Numbered, version uint32, body string) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.edits[number] = &edit{Numbered: number, author: author, version: version, body: strings.Clone(body)}
+}
+
+// Decided takes note of the verdict on an edit. The records of an edit that has none, or has no position, are not judged.
+func (j *Judge) Decided(number lens.Numbered, position uint64, rejected bool) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.edits[number].position, j.edits[number].rejected = position, rejected
+}
+
+// Exclude leaves out a record that somebody else writes to.
+func (j *Judge) Exclude(key lens.Key) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.excluded[lens.Key{Table: key.Table, ID: strings.Clone(key.ID)}] = true
+}
+
+// Authors returns everybody who has made an edit.
+func (j *Judge) Authors() []string {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	authors := map[string]bool{}
+	for _, e := range j.edits {
+		authors[e.author] = true
+	}
+	return slices.Sorted(maps.Keys(authors))
+}
+
+// Told takes note of the conflicts in an author's copy of the space, once all edits have their verdicts.
+func (j *Judge) Told(author string, copied *lens.State) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for key, r := range copied.All {
+		for _, c := range r.Conflicts {
+			if j.conflicts[key] == nil {
+				j.conflicts[key] = map[lens.ConflictID]*conflict{}
+			}
+			known := j.conflicts[key][c.ID()]
+			if known == nil {
+				known = &conflict{Conflict: c}
+				j.conflicts[key][c.ID()] = known
+			}
+			known.lostKnows, known.wonKnows = known.lostKnows || c.Lost.Author == author, known.wonKnows || c.Won.Author == author
+		}
+	}
+}
+
+// Judge holds the records, and the conflicts that it has been told of, to the edits. It may be called once.
+func (j *Judge) Judge(records *lens.State) Tally {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	lives := map[lens.Key][]*op{}
+	for _, e := range j.inOrder() {
+		if j.tally.Edits++; e.rejected {
+			continue
+		}
+		for _, o := range e.decode() {
+			j.ops[o.key], lives[o.Key] = o, append(lives[o.Key], o)
+			if e.position == 0 {
+				j.excluded[o.Key] = true
+			}
+		}
+	}
+	for key := range records.All {
+		if lives[key] == nil {
+			j.Fail("P3", "%s: it has the record %s, which no applied edit created", j.Space, key.ID)
+		}
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(lives), lens.Key.Compare) {
+		if !j.excluded[key] {
+			r := &record{Judge: j, key: key, life: lives[key], final: records.Record(key.Table, key.ID)}
+			r.judge()
+		}
+	}
+	return j.tally
+}
+
+func (j *Judge) inOrder() []*edit {
+	return slices.SortedFunc(maps.Values(j.edits), func(a, b *edit) int { return cmp.Compare(a.position, b.position) })
+}
+
+func (e *edit) decode() (ops []*op) {
+	var made wire.Edit
+	_ = made.Decode(e.body) // the generator has encoded it
+	for i := range made.Ops {
+		ops = append(ops, &op{Op: &made.Ops[i], edit: e, key: lens.OpKey{Writer: e.Writer, Seq: e.Seq, Index: uint32(i)}})
+	}
+	return ops
+}
+
+// Write writes a line of JSON for each op, in the order of the log and in its author's words.
+func (j *Judge) Write(out io.Writer) error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	type line struct {
+		Space    string `json:"space"`
+		Position uint64 `json:"position"`
+		Author   string `json:"author"`
+		Version  uint32 `json:"version"`
+		Rejected bool   `json:"rejected,omitempty"`
+		lens.NamedOp
+		Seen lens.Sight `json:"seen"`
+	}
+	lines := json.NewEncoder(out)
+	for _, e := range j.inOrder() {
+		for _, o := range e.decode() {
+			named := j.Last.Describe(e.version, o.Op)
+			named.Base = j.Last.Bases(e.version, o.Op)
+			if err := lines.Encode(line{j.Space, e.position, e.author, e.version, e.rejected, named, o.Seen}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// An op is one that has been applied.
+type op struct {
+	*lens.Op
+	*edit
+	key lens.OpKey
+}
+
+func (o *op) String() string { return fmt.Sprintf("the edit of %s at %d", o.author, o.position) }
+
+// saw reports whether the author of o had seen an earlier op, as far as some slots go. With no slots, it is of the whole record.
+func (o *op) saw(earlier *op, slots ...*lens.Slot) bool {
+	isMine := func(n lens.Numbered) bool { return n.Writer == earlier.Writer && n.Seq >= earlier.Seq }
+	if isMine(o.Numbered) || slices.ContainsFunc(o.Seen.Mine, isMine) {
+		return true
+	}
+	return earlier.position <= o.Seen.Cursor.Position && !slices.ContainsFunc(o.Seen.Except, func(x lens.Exception) bool {
+		return x.Cursor.Position < earlier.position && (slots == nil || slices.ContainsFunc(slots, isSlot(x.Slot)))
+	})
+}
+
+func isSlot(id schema.Slot) func(*lens.Slot) bool {
+	return func(s *lens.Slot) bool { return s.ID == id }
+}

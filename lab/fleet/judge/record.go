@@ -1,0 +1,156 @@
+package judge
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// A record is the judging of one record.
+type record struct {
+	*Judge
+	key   lens.Key
+	life  []*op // in the order of the log
+	final *lens.Record
+	// lost has its conflicts, by the op that lost.
+	lost map[lens.OpKey][]*conflict
+}
+
+// A change is what an author did to one slot.
+type change struct {
+	by          *op
+	slot        *lens.Slot
+	base, value value.Raw // the base is empty in a create
+}
+
+func (r *record) fail(promise, format string, args ...any) {
+	r.Fail(promise, "%s: %s: %s", r.Space, r.key.ID, fmt.Sprintf(format, args...))
+}
+
+func (r *record) judge() {
+	if !r.final.Exists() {
+		r.fail("P1", "%v created it, and it does not exist", r.life[0])
+		return
+	}
+	r.lost = map[lens.OpKey][]*conflict{}
+	for _, c := range r.conflicts[r.key] {
+		r.lost[c.Lost.Op] = append(r.lost[c.Lost.Op], c)
+		r.judgeConflict(c)
+	}
+	r.judgeDeletes()
+	fields := map[schema.Slot][]change{}
+	for _, o := range r.life {
+		for _, w := range o.Writes {
+			if s := r.Last.Slot(w.Slot); s != nil {
+				c, first := change{by: o, slot: s, value: w.Value}, s.Field()[0].ID
+				if w.Base != "" {
+					c.base = w.Base.Apply(w.Value)
+				}
+				fields[first] = append(fields[first], c)
+			}
+		}
+	}
+	for _, c := range r.final.Cells {
+		if s := r.Last.Slot(c.Slot); s != nil && fields[s.Field()[0].ID] == nil {
+			r.fail("P3", "it has a value of %s, which no applied edit wrote", s.Def.Name)
+		}
+	}
+	for _, first := range slices.Sorted(maps.Keys(fields)) {
+		r.judgeField(fields[first])
+	}
+}
+
+// judgeConflict requires a reason for a conflict, and that both its authors are told.
+func (r *record) judgeConflict(c *conflict) {
+	r.tally.Conflicts++
+	lost, won := r.ops[c.Lost.Op], r.ops[c.Won.Op]
+	switch {
+	case lost == nil || won == nil:
+		r.fail("P3", "a conflict at %d names an edit that was not applied", c.Position())
+	case !c.lostKnows || !c.wonKnows:
+		r.fail("P12", "only one author is told of the conflict between %v and %v", lost, won)
+	case lost == won:
+		r.fail("P12", "%v is in doubt, although its bases were what its author saw", lost)
+	case c.Kind == lens.Hidden && c.Item == "":
+		if won.Kind() != lens.Delete || lost.position < won.position && won.saw(lost) {
+			r.fail("P12", "%v is said to hide %v unseen, and does not", won, lost)
+		}
+	case !r.mayClash(lost, won):
+		r.fail("P12", "%v is said to have replaced %v unseen, and has not", won, lost)
+	}
+}
+
+// mayClash reports whether two ops wrote one field of the record, and the later had not seen the earlier.
+func (r *record) mayClash(a, b *op) bool {
+	if a.position > b.position {
+		a, b = b, a
+	}
+	return a.Key == r.key && b.Key == r.key && slices.ContainsFunc(b.Writes, func(w lens.Write) bool {
+		s := r.Last.Slot(w.Slot)
+		return s != nil && !b.saw(a, s.Field()...) &&
+			slices.ContainsFunc(s.Field(), func(other *lens.Slot) bool { return a.Find(other.ID) != nil })
+	})
+}
+
+// judgeDeletes requires a conflict for all work after a delete, and for the last before it if the delete had not seen that.
+func (r *record) judgeDeletes() {
+	var deleter, worker *op
+	for _, o := range r.life {
+		switch {
+		case o.Kind() == lens.Delete && deleter == nil:
+			if deleter = o; worker != nil && !o.saw(worker, r.slotsOf(worker)...) {
+				r.needHidden(worker, deleter)
+			}
+		case o.Kind() == lens.Delete || len(o.Writes) == 0:
+		case deleter != nil:
+			r.needHidden(o, deleter)
+		default:
+			worker = o
+		}
+	}
+	if deleter != nil && !r.final.Deleted() {
+		r.fail("P1", "%v deleted it, and it is not deleted", deleter)
+	} else if deleter == nil && r.final.Deleted() {
+		r.fail("P3", "it is deleted, which no applied edit did")
+	}
+}
+
+func (r *record) slotsOf(o *op) (slots []*lens.Slot) {
+	for _, w := range o.Writes {
+		slots = append(slots, r.Last.Slot(w.Slot))
+	}
+	return slots
+}
+
+func (r *record) needHidden(work, deleter *op) {
+	r.tally.Hidden++
+	if !slices.ContainsFunc(r.lost[work.key], func(c *conflict) bool { return c.Kind == lens.Hidden }) {
+		r.fail("P12", "%v hides %v, which it had not seen, and there is no conflict", deleter, work)
+	}
+}
+
+// read returns what a slot holds in the record, after some more cells.
+func (r *record) read(s *lens.Slot, more ...lens.Set) value.Raw {
+	cells := slices.Clip(r.final.Cells)
+	for _, set := range more {
+		cells = append(cells, lens.Cell{Set: set})
+	}
+	return encode(r.Last.FoldField(s, cells)[s.Index].Value)
+}
+
+// alone returns the values of a field that has had only one write.
+func (r *record) alone(s *lens.Slot, v value.Raw) lens.Values {
+	return r.Last.FoldField(s, []lens.Cell{{Set: lens.Set{Slot: s.ID, Value: v}}})
+}
+
+// encode is for what came from a value.
+func encode(v any) value.Raw {
+	raw, _ := value.Encode(v)
+	return raw
+}
+
+func show(v value.Raw) string { return fmt.Sprintf("%.200q", fmt.Sprint(v.Decode())) }

@@ -1,0 +1,113 @@
+package workload
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// changeTries bounds the search for a value that differs from the one on show.
+const changeTries = 8
+
+// ground completes the update or the delete just made, as a real device would: with its bases, and with what its author had seen.
+// It turns a share of the texts into corrections. created is the record's create, or nil if it is one of the first records.
+func (e *Editor) ground(h *Hand, created *creation, corrections float64) {
+	if h.Memory == nil {
+		return
+	}
+	op := &e.edit.Ops[0]
+	e.show(h, op, created)
+	if op.Kind() == lens.Update {
+		for i := range op.Writes {
+			e.base(h, op, &op.Writes[i], corrections)
+		}
+		op.Writes = slices.DeleteFunc(op.Writes, func(w lens.Write) bool { return w.Base == "" })
+	}
+	if created == nil { // the other is never visited again
+		h.tell(op)
+		h.lay(op)
+	}
+}
+
+// show makes e.record the op's record as the device shows it, and gives the op its cursor.
+func (e *Editor) show(h *Hand, op *lens.Op, created *creation) {
+	r := &e.record
+	r.Born, r.Cells = lens.MaxOps, r.Cells[:0]
+	if created != nil {
+		r.Cells = appendWrites(r.Cells, created.writes)
+		if created.index >= h.absorbed {
+			op.Needs, op.Seen.Cursor = created.key, created.cursor
+		}
+		return
+	}
+	r.Cells = appendWrites(r.Cells, e.firstWrites(h, op.Key))
+	r.Cells, op.Seen.Cursor.Position = h.Memory.appendCells(r.Cells, op.Key, op.Seen.Cursor.Position)
+	for _, p := range h.pendingOn(op.Key) {
+		r.Cells = append(r.Cells, lens.Cell{Stamp: lens.Stamp{Position: lens.PendingPosition}, Set: p.Set})
+	}
+}
+
+func appendWrites(cells []lens.Cell, writes []lens.Write) []lens.Cell {
+	for _, w := range writes {
+		cells = append(cells, lens.Cell{Stamp: lens.Stamp{Position: 1}, Set: w.Set})
+	}
+	return cells
+}
+
+// base gives a write the value on show as its base. A device writes only what differs from that, so the write
+// takes another value if it must. If none differs, it is left with no base.
+func (e *Editor) base(h *Hand, op *lens.Op, w *lens.Write, corrections float64) {
+	t := h.Model.translator
+	s := t.Slot(w.Slot)
+	shown := t.FoldField(s, t.Started(s, op.ID, &e.record, nil))[s.Index].Value
+	base, bare := encode(shown), encode(s.Bare(shown))
+	if s.Def.Type.Kind == schema.String && corrections > 0 && e.Rand.Float64() < corrections {
+		w.Value = e.correct(base, w.Value)
+	}
+	for try := 0; w.Value == bare; try++ {
+		if try == changeTries {
+			return
+		}
+		w.Value = value.Raw(h.Model.shapes[h.version].tables[op.Table].field(w.Slot).value(nil, e.spare))
+	}
+	if s.HasItems() {
+		given, notes := items.Give(s.Def.Type, shown, w.Value.Decode(), items.Save{Keys: s.Keys(), Seed: e.spare.Uint64()})
+		if w.Value = encode(given); len(notes.Guessed) > 0 {
+			w.Items = &lens.ItemNotes{Guessed: notes.Guessed}
+		}
+	}
+	w.Base = value.MakeDiff(base, w.Value)
+}
+
+// firstWrites makes one of a space's first records again.
+func (e *Editor) firstWrites(h *Hand, key lens.Key) []lens.Write {
+	if e.seeder == nil {
+		e.seeder = NewEditor()
+	}
+	m := h.Model
+	e.seeder.reset()
+	e.seeder.seedRecord(m, h.Memory.space, m.shapes[m.Seeder.Number].tables[key.Table], seededIndex(key.ID))
+	return e.seeder.writes
+}
+
+// correct returns the old text with one word changed to the word in that place of a fresh text, so that
+// it keeps its format. If that would change nothing, it returns the fresh text.
+func (e *Editor) correct(old, fresh value.Raw) value.Raw {
+	words, others := strings.Split(old.Text(), " "), strings.Split(fresh.Text(), " ")
+	i := e.Rand.IntN(min(len(words), len(others)))
+	if old.Text() == "" || words[i] == others[i] {
+		return fresh
+	}
+	words[i] = others[i]
+	return encode(strings.Join(words, " "))
+}
+
+// encode is for what came from a value, or is text.
+func encode(v any) value.Raw {
+	raw, _ := value.Encode(v)
+	return raw
+}

@@ -1,0 +1,217 @@
+package lens
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// PendingPosition is beyond every position of a log. A device numbers its pending edits from there.
+const PendingPosition = 1 << 40
+
+// Lay shows an op that has no verdict on top of the records. Its stamp has the op's index in its edit.
+//
+// An array shows item by item. A change to a sum or a set shows as a difference if differences is set, which the caller may
+// do only if the records cannot contain the op already. Anything else shows as it was written.
+func (o Overlay) Lay(op *Op, stamp Stamp, differences bool) {
+	t, r := o.Top.translator, o.Record(op.Table, op.ID).withOwnCells()
+	writes := op.Writes
+	if op.Create && r.Exists() {
+		writes = t.CreateAgain(r.Cells, writes)
+	} else if op.Create {
+		r.Home, r.Born = op.Home, stamp.Position*MaxOps+uint64(stamp.Op.Index)
+	}
+	for i := range writes {
+		c, w := Cell{Stamp: stamp, Set: writes[i].Set, Fill: writes[i].Fill}, &writes[i]
+		if s := t.Slot(w.Slot); t.ShowsByItem(w) || differences && t.ShowsAsDifference(w, stamp.Version) {
+			c.Value = t.laid(s, w, stamp.Version, r.Cells)
+		}
+		r.Cells = append(r.Cells, c)
+	}
+	if op.Settle != nil {
+		t.laySettlement(r, op.Settle, stamp)
+	} else if op.Move != nil {
+		o.layMove(r, op, stamp)
+	}
+	o.put(op.Key, r)
+}
+
+// withOwnCells is [Record.Clone], but shares the conflicts, which may be many.
+func (r *Record) withOwnCells() *Record {
+	clone := *cmp.Or(r, new(Record))
+	clone.Cells = slices.Clone(clone.Cells)
+	return &clone
+}
+
+func (o Overlay) put(key Key, r *Record) {
+	r.Cells = o.Top.translator.Prune(key.Table, r.Cells)
+	o.Top.Put(key, r)
+}
+
+// ShowsByItem reports whether a pending write lies on top of only those items, and fields of items, that it changes.
+func (t *Translator) ShowsByItem(w *Write) bool {
+	s := t.Slot(w.Slot)
+	return s != nil && w.Base != "" && s.hasItems && items.IsCut(s.Def.Type)
+}
+
+// ShowsAsDifference reports whether a pending write, by an app of some version, can show as a difference from a sum or a set.
+func (t *Translator) ShowsAsDifference(w *Write, version uint32) bool {
+	s := t.Slot(w.Slot)
+	if s == nil || w.Base == "" || w.Value == value.Null || t.ShowsByItem(w) {
+		return false
+	}
+	rule := t.MergeRule(s, version)
+	return rule != "" && rule != schema.MergeText
+}
+
+// laid returns the value of a slot once the difference that a write makes is laid on some cells.
+func (t *Translator) laid(s *Slot, w *Write, version uint32, cells []Cell) value.Raw {
+	present := t.FoldField(s, cells)[s.Index]
+	if present.Untranslated || s.IsStarted() && !t.IsWritten(s, cells) { // neither a failure nor a formula is merged with
+		return w.Value
+	}
+	base, v := w.Base.Apply(w.Value).Decode(), w.Value.Decode()
+	switch rule := t.MergeRule(s, version); {
+	case t.ShowsByItem(w):
+		v = items.Lay(s.Def.Type, base, v, present.Value)
+	case same(base, present.Value):
+	case rule != schema.MergeSum:
+		v = withMembers(base, v, present.Value, rule == schema.MergeList)
+	case present.Value != nil || !t.IsWritten(s, cells): // to add to a sum that has been cleared is to replace it
+		figure := func(v any) float64 { n, _ := v.(float64); return n }
+		v = figure(present.Value) + (figure(v) - figure(base))
+	}
+	if v != nil && !s.Holds(v) {
+		return w.Value
+	}
+	return encoded(v)
+}
+
+// withMembers makes in present the additions and removals by which v differs from base.
+func withMembers(base, v, present any, repeats bool) []any {
+	list := func(v any) []any { members, _ := v.([]any); return members }
+	surplus, has, result := map[value.Raw]int{}, map[value.Raw]bool{}, []any{}
+	for _, member := range list(v) {
+		surplus[encoded(member)]++
+	}
+	for _, member := range list(base) {
+		surplus[encoded(member)]--
+	}
+	for _, member := range list(present) {
+		if raw := encoded(member); surplus[raw] < 0 {
+			surplus[raw]++
+		} else {
+			has[raw], result = true, append(result, member)
+		}
+	}
+	for _, member := range list(v) {
+		if raw := encoded(member); surplus[raw] > 0 && (repeats || !has[raw]) {
+			surplus[raw], result = surplus[raw]-1, append(result, member)
+		}
+	}
+	return result
+}
+
+// layMove takes an item out of r and puts it into another record, with the values that other versions hold in it.
+func (o Overlay) layMove(r *Record, op *Op, stamp Stamp) {
+	t, m := o.Top.translator, op.Move
+	s, to := t.Slot(m.Slot), o.Record(m.To.Table, m.To.ID).withOwnCells()
+	if s == nil {
+		return
+	}
+	source, target := t.FoldField(s, t.Started(s, op.ID, r, o)), t.FoldField(s, t.Started(s, m.To.ID, to, o))
+	rest, item := items.Take(source[s.Index].Value, m.Item)
+	if item == nil {
+		return
+	}
+	for _, form := range s.field {
+		if !items.IsList(form.Def.Type) {
+			continue
+		} else if _, item := items.Take(source[form.Index].Value, m.Item); item != nil {
+			target[form.Index].Value = items.Insert(target[form.Index].Value, items.Moved(form.Def.Type, item, op.ID, m.To.ID), m.Order)
+		}
+	}
+	target.Put(s, target[s.Index].Value)
+	arrival := target.Cell(s.field...)
+	arrival.Stamp = stamp
+	r.Cells, to.Cells = append(r.Cells, Cell{Stamp: stamp, Set: Set{s.ID, encoded(rest)}}), append(to.Cells, arrival)
+	o.put(m.To.Key, to)
+}
+
+// laySettlement closes a conflict. It shows the lost side if that is asked for, and nobody has written over the winner since.
+func (t *Translator) laySettlement(r *Record, settle *Settlement, stamp Stamp) {
+	i := slices.IndexFunc(r.Conflicts, func(c Conflict) bool { return c.ID() == settle.Conflict })
+	if i < 0 {
+		return
+	}
+	c := r.Conflicts[i]
+	if r.Conflicts = slices.Concat(r.Conflicts[:i], r.Conflicts[i+1:]); !settle.Lost || c.Kind != Overwrite && c.Kind != Hidden {
+		return
+	}
+	if c.Kind == Hidden && c.Item == "" {
+		r.Cells = append(r.Cells, Cell{Stamp: stamp, Set: Set{DeletedSlot, False}})
+		return
+	}
+	isOvertaken := func(set Set) bool {
+		s := t.Slot(set.Slot)
+		if s == nil {
+			return false
+		}
+		present := t.FoldField(s, r.Cells)[s.Index].Value
+		if c.Item == "" {
+			return encoded(present) != set.Value
+		}
+		has := func(v any) bool { array, _ := v.([]any); return items.Index(array, c.Item) >= 0 }
+		return has(set.Value.Decode()) && !has(present) // the lost side is only a part of an item that has gone
+	}
+	if !slices.ContainsFunc(c.Won.Sets, isOvertaken) {
+		r.Cells = t.withSide(r.Cells, &c, &c.Lost, stamp)
+	}
+}
+
+// withSide returns the cells of a record, followed by those that show it as one side of a conflict would have it.
+func (t *Translator) withSide(cells []Cell, c *Conflict, side *Side, stamp Stamp) []Cell {
+	cells = slices.Clip(cells)
+	for _, set := range side.Sets {
+		if s := t.Slot(set.Slot); s != nil && c.Item != "" && s.hasItems {
+			set.Value = encoded(withPart(s.Def.Type, t.FoldField(s, cells)[s.Index].Value, set.Value.Decode()))
+		}
+		cells = append(cells, Cell{Stamp: stamp, Set: set})
+	}
+	return cells
+}
+
+// withPart returns a value with the items of another, which has only those of their fields that are in question.
+func withPart(t schema.Type, whole, part any) any {
+	entries, isObject := part.(map[string]any)
+	partial, isArray := part.([]any)
+	switch {
+	case items.IsList(t) && isArray:
+		array, _ := whole.([]any)
+		array = slices.Clone(array)
+		for _, item := range partial {
+			if i := items.Index(array, items.ID(item)); i >= 0 {
+				array[i] = withPart(*t.Of, array[i], item)
+			} else {
+				array = append(array, withPart(*t.Of, nil, item))
+			}
+		}
+		return array
+	case isObject && (t.Kind == schema.Object || items.IsCut(t)):
+		result := map[string]any{}
+		present, _ := whole.(map[string]any)
+		for name, v := range present {
+			result[name] = v
+		}
+		for name, v := range entries {
+			if result[name] = withPart(items.TypeAt(t, name), present[name], v); v == nil {
+				delete(result, name)
+			}
+		}
+		return result
+	}
+	return part
+}

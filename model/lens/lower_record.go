@@ -1,0 +1,399 @@
+package lens
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// A builder makes the op for one record.
+type builder struct {
+	*draft
+	shape *shape
+	kind  OpKind
+	name  *NamedOp
+	op    Op
+
+	given []given
+	lists []givenList
+	// repeats is set once the named op is found to repeat something that is on show.
+	repeats bool
+	// shown has the record's values, once they have been read. It stays nil if the author saw no record.
+	shown  Values
+	born   uint64
+	isRead bool
+}
+
+// given is a value that a named op has for a field.
+type given struct {
+	*field
+	value any
+}
+
+type givenList struct {
+	*shape
+	value any
+}
+
+func (d *draft) newBuilder(sh *shape, kind OpKind, n *NamedOp) *builder {
+	return &builder{draft: d, shape: sh, kind: kind, name: n, op: Op{Address: Address{Key: Key{sh.Slot, n.ID}}, Create: kind == Create && sh.Part == nil}}
+}
+
+func (b *builder) build() error {
+	sh := b.shape
+	if err := cmp.Or(b.object("", b.name.Set), b.place()); err != nil {
+		return err
+	}
+	switch {
+	case b.kind >= Delete && len(b.given)+len(b.lists) > 0:
+		return errors.New("only create and update can set fields")
+	case b.kind == Delete && sh.Part != nil: // the record belongs to another collection, so this only clears its fields
+		for _, f := range sh.fields {
+			b.given = append(b.given, given{f, f.cleared()})
+		}
+	case b.kind == Delete:
+		b.op.Writes = []Write{{Set: Set{DeletedSlot, True}, Base: value.MakeDiff(False, True)}}
+		b.noteUnseen(sh, b.op.ID, b.name.Base)
+	case b.kind == Restore:
+		b.op.Writes = []Write{{Set: Set{DeletedSlot, False}, Base: value.MakeDiff(True, False)}}
+	}
+	slices.SortStableFunc(b.given, func(x, y given) int { return cmp.Compare(x.ID, y.ID) })
+	// To say the same thing twice is harmless.
+	b.given = slices.CompactFunc(b.given, func(x, y given) bool { return x.field == y.field && equal(x.value, y.value) })
+	for i, g := range b.given {
+		if i > 0 && g.field == b.given[i-1].field {
+			return fmt.Errorf("%s is set twice", g.path)
+		} else if err := b.write(g); err != nil {
+			return fmt.Errorf("%s: %w", g.path, err)
+		}
+	}
+	for _, path := range slices.Sorted(maps.Keys(b.name.Increment)) {
+		if err := b.increment(path, b.name.Increment[path]); err != nil {
+			return err
+		}
+	}
+	if b.kind == Create {
+		sh.fill(&b.op)
+	}
+	slices.SortFunc(b.op.Writes, func(x, y Write) int { return cmp.Compare(x.Slot, y.Slot) })
+	b.noteWholeCopy()
+	if len(sh.siblings) > 1 { // validation cannot tell which of them was named
+		if problem := sh.checkOp(&b.op, nil); problem != "" {
+			return errors.New(problem)
+		}
+	}
+	return nil
+}
+
+func (b *builder) isForm() bool { return b.saw != nil || b.name.Base != nil }
+
+func (b *builder) noteWholeCopy() {
+	b.op.WholeCopy = b.repeats && b.kind == Update && !b.isForm() && !b.Program
+}
+
+// cleared returns a field's default, or else its zero if it is required, or else null.
+func (f *field) cleared() any {
+	if f.fallback == value.Null && f.Def.Required {
+		return f.Def.Type.Zero()
+	}
+	return f.Bare(f.fallback.Decode())
+}
+
+// read reports whether the author saw the record, and reads it the first time.
+func (b *builder) read() bool {
+	if src := b.seen(); !b.isRead && src != nil {
+		if r := src.Record(b.op.Table, b.op.ID); r.IsLive() || r.Exists() && !b.op.Create {
+			b.shown, b.born = b.Fold(b.op.Table, b.started(b.shape.formulas, subject{b.op.ID, r, src})), r.Born
+		}
+	}
+	b.isRead = true
+	return b.shown != nil
+}
+
+// write adds the write of one field, unless the field is to stay as its author saw it.
+func (b *builder) write(g given) error {
+	raw, err := value.Encode(g.value)
+	if err != nil {
+		return err
+	} else if g.hasItems && b.Space == nil && !b.op.Create {
+		return ErrNeedsRecords
+	}
+	var shown Value
+	isShown := (!b.Program || g.hasItems) && b.read()
+	if isShown {
+		shown = b.shown[g.Index]
+	}
+	if b.isSentBack(g, raw) {
+		return nil
+	}
+	w, base, isStale := Write{Set: Set{g.ID, raw}}, shown.Value, false
+	said, isSaid := lookUp(b.name.Base, g.path)
+	var doubtful []string
+	if isSaid = isSaid && (isShown || !b.op.Create || b.Program); isSaid {
+		saidRaw, err := value.Encode(said)
+		if err != nil {
+			return fmt.Errorf("the base: %w", err)
+		}
+		if isStale = !isShown || encoded(g.Bare(b.shape.display(g.field, base, b.born))) != saidRaw; isStale {
+			base, doubtful = b.recall(g.Slot, shown.Value, saidRaw.Decode())
+		}
+	}
+	if g.hasItems {
+		w.Value, w.Items = b.give(g.Slot, base, raw.Decode(), doubtful, b.op.Create && !isShown)
+	}
+	hasBase := isShown || isSaid
+	if hasBase && (w.Value == encoded(b.shape.display(g.field, base, b.born)) || w.Value == value.Null && base == nil && !g.Def.Required) {
+		// A required field shows a zero in place of nothing, so to write that zero can be a change.
+		standsIn := base == nil && g.Def.Required && !b.isForm() && !shown.Untranslated
+		clears := b.kind == Delete // a part loses even what shows as clear, which may be all that this version can show of a value
+		if !standsIn && !clears && !(b.asksForZeros() && (base == nil || !isShown)) {
+			if b.repeats = true; b.op.Create {
+				b.op.Writes = append(b.op.Writes, Write{Set: w.Set, Fill: true})
+			}
+			return nil
+		}
+		hasBase = isShown && !clears
+	}
+	if hasBase {
+		w.Base = value.MakeDiff(encoded(base), w.Value)
+		w.Increment = b.Program && isSaid && !b.AfterRejection && g.value != nil && b.MergeRule(g.Slot, b.Version) == schema.MergeSum
+	}
+	if isSaid {
+		b.sawOnlyBase(isStale, g.ID)
+	}
+	b.op.Writes = append(b.op.Writes, w)
+	return nil
+}
+
+// isSentBack reports whether a program that gives no base has only repeated what a field shows, although to write that would change
+// what another version shows, such as a finer figure or a text that a lens failed on. An op that sets nothing else does mean that.
+func (b *builder) isSentBack(g given, raw value.Raw) bool {
+	_, isSaid := lookUp(b.name.Base, g.path)
+	if !b.Program || isSaid || b.kind > Update || len(g.route) == 0 || g.hasItems || len(b.given) == 1 && !b.repeats || !b.read() ||
+		raw != encoded(g.Bare(b.shape.display(g.field, b.shown[g.Index].Value, b.born))) {
+		return false
+	}
+	after := slices.Clone(b.shown)
+	b.Apply(b.op.Table, after, &Cell{Set: Set{g.ID, raw}})
+	return slices.ContainsFunc(g.Field(), func(s *Slot) bool { return s != g.Slot && !after[s.Index].Equal(b.shown[s.Index]) })
+}
+
+// sawOnlyBase notes that only a base shows what the author had seen of a slot, unless a cursor can be trusted to say that.
+func (b *builder) sawOnlyBase(isStale bool, slot schema.Slot) {
+	of := Exception{Slot: slot, NoCursor: true}
+	if (b.Program && (b.Cursor == (Cursor{}) || b.name.byBase) || !b.Program && isStale) && !slices.Contains(b.op.Seen.Except, of) {
+		b.op.Seen.Except = append(b.op.Seen.Except, of)
+	}
+}
+
+// asksForZeros reports whether an op sets nothing but zeros that may stand in for values which its version cannot show. Its author
+// has then singled them out, and they are written.
+func (b *builder) asksForZeros() bool {
+	return !slices.ContainsFunc(b.given, func(g given) bool {
+		return !g.Def.Required || len(g.route) == 0 || !equal(g.value, g.Def.Type.Zero())
+	})
+}
+
+// recall gives hidden ids to the items of a base that no remembered view has, by matching it with what is on show now.
+// It also returns the ids that may be wrong: those that were guessed, and those of items that have since changed.
+func (b *builder) recall(s *Slot, shown, said any) (base any, doubtful []string) {
+	if !s.hasItems {
+		return said, nil
+	}
+	t := s.Def.Type
+	base, notes := items.Give(t, shown, said, items.Save{Keys: s.Keys(), Seed: b.nextSeed()})
+	if b.Program && items.IsList(t) && len(notes.Guessed) > 0 { // the leader knows what each item has held, and need not guess
+		array, _ := base.([]any)
+		for i, item := range array {
+			if _, guess := items.Take(shown, items.ID(item)); slices.Contains(notes.Guessed, items.ID(item)) && !items.Equal(*t.Of, item, guess) {
+				array[i] = items.Strip(*t.Of, item)
+				delete(array[i].(items.Item), items.IDKey)
+			}
+		}
+		base, _ = items.Give(t, shown, array, items.Save{Seed: b.nextSeed(), Exact: true})
+	}
+	if items.IsList(t) && !t.Keyed && s.Keys().At(t, nil) == "" {
+		for _, c := range items.Cut(t, shown, base) {
+			if c.Old != nil && c.New != nil && !items.Equal(*t.Of, c.Old, c.New) {
+				notes.Guessed = append(notes.Guessed, c.ID)
+			}
+		}
+	}
+	return base, notes.Guessed
+}
+
+// give returns a saved value with the hidden ids of its items. To change a doubtful item is a guess.
+func (b *builder) give(s *Slot, base, saved any, doubtful []string, creates bool) (value.Raw, *ItemNotes) {
+	t := s.Def.Type
+	v, notes := items.Give(t, base, saved, items.Save{Keys: s.Keys(), Seed: b.nextSeed(), Create: creates, Exact: b.name.Exact})
+	if items.IsList(t) && len(doubtful) > 0 {
+		changes := items.Cut(t, base, v)
+		doubtful = slices.DeleteFunc(doubtful, func(id string) bool {
+			return !slices.ContainsFunc(changes, func(c items.Change) bool { return c.ID == id })
+		})
+	}
+	guessed := slices.Compact(slices.Sorted(slices.Values(append(notes.Guessed, doubtful...))))
+	if len(guessed)+len(notes.Returned) == 0 {
+		return encoded(v), nil
+	}
+	return encoded(v), &ItemNotes{Guessed: guessed, Returned: notes.Returned}
+}
+
+// increment adds the write that adds a number to a sum.
+func (b *builder) increment(path string, by float64) error {
+	f := b.shape.field(path)
+	switch {
+	case f == nil:
+		return b.shape.lacks(path)
+	case b.MergeRule(f.Slot, b.Version) != schema.MergeSum:
+		return fmt.Errorf("%s cannot be incremented, since it does not have `merge: sum`", path)
+	case slices.ContainsFunc(b.given, func(g given) bool { return g.field == f }):
+		return fmt.Errorf("%s is both set and incremented", path)
+	}
+	var base any
+	if b.read() {
+		base = b.shown[f.Index].Value
+	}
+	figure, _ := base.(float64)
+	raw, err := value.Encode(figure + by)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	} else if by != 0 {
+		b.op.Writes = append(b.op.Writes, Write{Set: Set{f.ID, raw}, Base: value.MakeDiff(encoded(base), raw), Increment: true})
+	}
+	return nil
+}
+
+// noteUnseen compares all that the author of a delete says it saw of a record, since the delete hides all of it.
+func (b *builder) noteUnseen(sh *shape, id string, base map[string]any) {
+	src := b.now()
+	if base == nil || src == nil || b.Program && b.Cursor != (Cursor{}) && !b.name.byBase || !src.Record(sh.Slot, id).Exists() {
+		return
+	}
+	record := Key{sh.Slot, id}
+	if record == b.op.Key {
+		record = Key{}
+	}
+	doc, _ := b.view(sh, subject{id, src.Record(sh.Slot, id), src})
+	for _, f := range sh.fields {
+		shown, _ := lookUp(doc, f.path)
+		if said, isSaid := lookUp(base, f.path); isSaid && !equal(said, shown) {
+			b.op.Seen.Except = append(b.op.Seen.Except, Exception{Record: record, Slot: f.ID})
+		}
+	}
+	for _, list := range sh.lists {
+		said, isSaid := lookUp(base, list.List.Path)
+		wanted, err := list.asEntries(said)
+		if !isSaid || err != nil {
+			continue
+		}
+		known := map[string]map[string]any{}
+		for i, was := range b.seenEntries(&wholeList{shape: list, parent: id, base: wanted}) {
+			if was.now != nil && i < len(wanted) {
+				known[was.now.id] = wanted[i]
+			}
+		}
+		for _, e := range b.Translator.entries(list, id, src) {
+			if known[e.id] != nil {
+				b.noteUnseen(list, e.id, known[e.id])
+			} else if list.List.Form != schema.AsFirst || len(wanted) == 0 {
+				b.op.Seen.Except = append(b.op.Seen.Except, Exception{Record: Key{list.Slot, e.id}})
+			}
+		}
+	}
+}
+
+// place takes the link and the order. On a delete or a restore they only describe the record.
+func (b *builder) place() error {
+	sh, n := b.shape, b.name
+	switch {
+	case n.Parent != "" && sh.Link == nil:
+		return fmt.Errorf("records of %s have no parent", sh.Name)
+	case n.Position != "" && sh.List == nil:
+		return fmt.Errorf("%s is not a list, so its records have no position", sh.Name)
+	case b.kind >= Delete:
+		return nil
+	}
+	if n.Parent != "" {
+		b.given = append(b.given, given{sh.bySlot[sh.Link.Slot], n.Parent})
+	}
+	if n.Position != "" {
+		b.given = append(b.given, given{sh.bySlot[sh.List.Order], n.Position})
+	}
+	return nil
+}
+
+func (b *builder) object(prefix string, object map[string]any) error {
+	for _, key := range slices.Sorted(maps.Keys(object)) {
+		if err := b.member(prefix+key, object[key]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// member takes one path, which may name a field, a list or an object.
+func (b *builder) member(path string, v any) error {
+	sh := b.shape
+	if path == "id" || sh.Part != nil && sh.Part.Owner != "" && path == sh.Part.Owner {
+		if b.repeats = true; text(v) == b.op.ID {
+			return nil
+		} else if path == "id" {
+			return errors.New("id cannot be changed")
+		}
+		return fmt.Errorf("%s must be the same as id, since each record of %s has one of these", path, sh.whole.Name)
+	}
+	if f := sh.field(path); f != nil {
+		b.given = append(b.given, given{f, v})
+		return nil
+	}
+	if i := slices.IndexFunc(sh.lists, func(l *shape) bool { return l.List.Path == path }); i >= 0 {
+		b.lists = append(b.lists, givenList{sh.lists[i], v})
+		return nil
+	}
+	prefix := path + "."
+	if !slices.ContainsFunc(sh.paths(), func(p string) bool { return strings.HasPrefix(p, prefix) }) {
+		return sh.lacks(path)
+	}
+	switch v := v.(type) {
+	case map[string]any:
+		return b.object(prefix, v)
+	case nil: // each field goes back to its default, or null, and lists stay
+		for _, f := range sh.fields {
+			if strings.HasPrefix(f.path, prefix) {
+				b.given = append(b.given, given{f, f.Bare(f.fallback.Decode())})
+			}
+		}
+		return nil
+	}
+	return fmt.Errorf("%s must be an object, not %s", path, quote(v))
+}
+
+func (sh *shape) field(path string) *field {
+	if i := slices.IndexFunc(sh.fields, func(f *field) bool { return f.path == path }); i >= 0 {
+		return sh.fields[i]
+	}
+	return nil
+}
+
+func (sh *shape) lacks(path string) error {
+	return fmt.Errorf("there is no field %s; there are %s", quote(path), strings.Join(sh.paths(), ", "))
+}
+
+// paths returns the paths of the fields and lists of sh.
+func (sh *shape) paths() (paths []string) {
+	for _, f := range sh.fields {
+		paths = append(paths, f.path)
+	}
+	for _, list := range sh.lists {
+		paths = append(paths, list.List.Path)
+	}
+	return paths
+}

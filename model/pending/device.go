@@ -1,0 +1,228 @@
+// Package pending is what a device computes: its copies of spaces with its pending edits on top, what its user
+// had seen of those, and the ops that a save stands for.
+//
+// Say that Ana opens a form, a sync brings Bo's new status, and she saves a note. [Space.Get] has remembered the view that it gave
+// out, and [Space.Save] finds that again by the form's base. Her edit has one write, with the cursor from when she opened the form.
+//
+// The package does no I/O, reads no clock and merges nothing. Its caller owns the copies, the queue and storage, and tells
+// a [Device] of each change to them. Nothing here is safe for concurrent use. spec/device.md is the normative text.
+package pending
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A Device is one user's view of everything that a device holds.
+type Device struct {
+	// Subject and Author go into the stamps of pending writes.
+	Subject, Author string
+
+	t      *lens.Translator
+	epoch  uint64
+	spaces map[string]*Space
+
+	added   uint64                // how many edits have been
+	ops     map[lens.Key][]queued // in the order of their edits. An item's move is under both of its records.
+	applied []*Edit               // those that have been applied, and that some copy has yet to reach
+	reached []*Edit               // see [Device.Absorbed]
+	moved   map[lens.Key]bool     // the records of which some copy has come from another space, or is not in its home
+	stale   map[lens.Key]bool     // the records that must be laid again before they are read
+}
+
+// A Copy is what a device holds of one space.
+type Copy struct {
+	// Records is nil if the device holds nothing.
+	Records *lens.State
+	// Cursor is how far they are current. It is zero for records whose place in the cluster's history is unknown.
+	Cursor lens.Cursor
+	// Downloaded is the position at which they were last installed whole. The device has read every entry of the log since.
+	Downloaded uint64
+}
+
+// New returns a device with no copies and no edits.
+func New(t *lens.Translator) *Device {
+	return &Device{t: t, spaces: map[string]*Space{}, ops: map[lens.Key][]queued{}, moved: map[lens.Key]bool{}, stale: map[lens.Key]bool{}}
+}
+
+// Translator returns the translator that the device reads with.
+func (d *Device) Translator() *lens.Translator { return d.t }
+
+// SetTranslator moves the device to another catalog. The caller moves the copies.
+func (d *Device) SetTranslator(t *lens.Translator) {
+	d.t = t
+	for _, s := range d.spaces {
+		s.top.SetTranslator(t)
+	}
+	d.invalidateAll()
+}
+
+// SetEpoch says in which epoch the cluster is. A copy from another offers no conflicts, and gives way to any from this one.
+func (d *Device) SetEpoch(epoch uint64) {
+	d.epoch = epoch
+	d.invalidateAll()
+}
+
+// Space returns a space. One of which the device has no copy shows only pending edits.
+func (d *Device) Space(name string) *Space {
+	if d.spaces[name] == nil {
+		d.spaces[name] = &Space{device: d, name: name, top: lens.NewState(d.t), looks: map[lens.Key]*sight{}}
+	}
+	return d.spaces[name]
+}
+
+// SetCopy replaces the copy of a space. The caller may go on changing its records, if it then calls [Space.Advance].
+func (s *Space) SetCopy(c Copy) {
+	d := s.device
+	if s.copy = c; c.Records != nil {
+		for key, r := range c.Records.All {
+			if r.Arrived != 0 || r.Home != "" {
+				d.moved[key] = true
+			}
+		}
+	}
+	d.invalidateAll()
+	d.absorb(math.MaxUint64)
+}
+
+// Advance says that the copy has followed its log up to a cursor, which changed these records. The caller must first give
+// [Device.Decide] the verdict of any of its own edits that it met there.
+func (s *Space) Advance(to lens.Cursor, touched ...lens.Key) {
+	d, from, hasMoved := s.device, s.copy.Cursor.Position, false
+	s.copy.Cursor = to
+	for _, key := range touched {
+		if r := s.stored(key); r == nil {
+			hasMoved = true
+		} else if r.Arrived > from || r.Home != "" && !d.moved[key] {
+			hasMoved, d.moved[key] = true, true
+		}
+		d.invalidate(key)
+	}
+	if hasMoved { // pending children go where their parent does
+		d.invalidateAll()
+		d.absorb(math.MaxUint64)
+	} else {
+		d.absorb(to.Position)
+	}
+}
+
+// Add shows an edit on top of all that have been added before it. It may have a verdict already.
+func (d *Device) Add(e *Edit) {
+	d.added++
+	e.order = d.added
+	for i := range e.Ops {
+		q := queued{e, i}
+		keys := q.keys()
+		for _, key := range keys {
+			d.ops[key] = append(d.ops[key], q)
+		}
+		if slices.ContainsFunc(keys, func(key lens.Key) bool { return d.stale[key] }) {
+			d.invalidate(keys...)
+		} else {
+			d.lay(q) // so that a long queue is not laid again for each edit
+		}
+	}
+	if e.Verdict != nil {
+		d.Decide(e, *e.Verdict)
+	}
+}
+
+// Remove stops showing an edit, as when it is set aside. It does nothing to one that is not on show.
+func (d *Device) Remove(e *Edit) {
+	if e.order == 0 {
+		return
+	}
+	for i := range e.Ops {
+		for _, key := range (queued{e, i}).keys() {
+			d.stale[key] = true
+			if at := slices.IndexFunc(d.ops[key], func(q queued) bool { return q.Edit == e }); at == 0 && len(d.ops[key]) == 1 {
+				delete(d.ops, key)
+			} else if at == 0 {
+				d.ops[key] = d.ops[key][1:]
+			} else if at > 0 {
+				d.ops[key] = slices.Delete(d.ops[key], at, at+1)
+			}
+		}
+	}
+	e.order = 0
+}
+
+// Decide gives an edit its verdict. A rejected edit leaves the show at once, and an applied one when the copies have reached it.
+func (d *Device) Decide(e *Edit, v wire.Verdict) {
+	e.Verdict = &v
+	switch {
+	case e.order == 0:
+	case v.Code != "":
+		d.Remove(e)
+	case d.hasReached(e):
+		d.Remove(e)
+		d.reached = append(d.reached, e)
+	default:
+		for i := range e.Ops {
+			d.invalidate(queued{e, i}.keys()...)
+		}
+		if !e.isListed {
+			e.isListed, d.applied = true, append(d.applied, e)
+		}
+	}
+}
+
+// absorb takes off the show the applied edits that the copies have reached. It looks at none beyond a position.
+func (d *Device) absorb(position uint64) {
+	d.applied = slices.DeleteFunc(d.applied, func(e *Edit) bool {
+		if e.order != 0 && e.Verdict != nil && (e.Verdict.At.Position <= position || e.Verdict.Earlier != nil) && d.hasReached(e) {
+			d.Remove(e)
+			d.reached = append(d.reached, e)
+		}
+		e.isListed = e.order != 0 && e.Verdict != nil
+		return !e.isListed
+	})
+}
+
+// Absorbed returns the applied edits that the copies have reached since the last call. They are no longer on show.
+func (d *Device) Absorbed() (edits []*Edit) {
+	edits, d.reached = d.reached, nil
+	return edits
+}
+
+func (d *Device) hasReached(e *Edit) bool {
+	for i := range e.Ops {
+		if !d.hasVerdictOf(queued{e, i}) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasVerdictOf reports whether the copy that shows an applied op's record has reached the op, or no copy ever will.
+func (d *Device) hasVerdictOf(q queued) bool {
+	s, r := d.newest(q.address())
+	if s == nil {
+		if s = d.spaces[cmp.Or(q.Verdict.Space, q.Space)]; s == nil || s.copy.Records == nil {
+			return true
+		}
+	}
+	at, cursor := q.appliedAt(), s.cursorOf(r)
+	return at.Position != 0 && at.Position <= cursor.Position && (cursor.Epoch == d.epoch || cursor.Epoch == at.Epoch)
+}
+
+func (d *Device) invalidate(keys ...lens.Key) {
+	for _, key := range keys {
+		if d.moved[key] || d.ops[key] != nil {
+			d.stale[key] = true
+		}
+	}
+}
+
+func (d *Device) invalidateAll() {
+	for key := range d.ops {
+		d.stale[key] = true
+	}
+	for key := range d.moved {
+		d.stale[key] = true
+	}
+}

@@ -1,0 +1,122 @@
+package pending
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// An Edit is an atomic list of ops that a device has made. While it is on show, only its [Device] may change it.
+type Edit struct {
+	Space       string
+	Writer, Seq uint64
+	Version     uint32
+	Time        uint64 // in Unix milliseconds
+	Ops         []lens.Op
+	Verdict     *wire.Verdict // nil until it has one
+
+	order    uint64 // its place among the edits on show, or 0
+	isListed bool   // in Device.applied
+}
+
+// Body returns the bytes in which the edit is sent.
+func (e *Edit) Body() []byte { return (&wire.Edit{Time: e.Time, Ops: e.Ops}).Append(nil) }
+
+// Key returns the key of the op at an index.
+func (e *Edit) Key(index int) lens.OpKey {
+	if again := e.Ops[index].Again; again != nil {
+		return again.Key
+	}
+	return lens.OpKey{Writer: e.Writer, Seq: e.Seq, Index: uint32(index)}
+}
+
+// Retry returns the ops of the new edits that make a rejected one again. They keep their keys and cursors, so each takes effect
+// only once, and merges as it would have the first time. There is one edit, unless the records were in different spaces.
+func (e *Edit) Retry() [][]lens.Op {
+	ops := slices.Clone(e.Ops)
+	for i := range ops {
+		ops[i].Again = &lens.Again{Key: e.Key(i)}
+		if earlier := e.Ops[i].Again; earlier != nil {
+			ops[i].Again.Former = earlier.Former
+		}
+	}
+	if e.Verdict != nil && e.Verdict.Code == lens.Parted {
+		return slices.Collect(slices.Chunk(ops, 1))
+	}
+	return [][]lens.Op{ops}
+}
+
+// Resend takes back the verdict of an edit, because the cluster has been restored from a backup. The edit is to be sent again
+// under its own number, and its ops now say what became of them. It must not be on show.
+func (e *Edit) Resend() {
+	if e.Verdict == nil {
+		return
+	}
+	v, ops := e.Verdict, slices.Clone(e.Ops)
+	for i := range ops {
+		again, at := lens.Again{Key: e.Key(i)}, queued{e, i}.appliedAt()
+		if ops[i].Again != nil {
+			again = *ops[i].Again
+		}
+		if v.Code != "" && v.Code != lens.RuleUndecided {
+			again.Rejected = v.Code
+		} else if again.Rejected, again.First = "", cmp.Or(again.First, at); v.Code == "" && !v.Stray && at.Position != 0 && !slices.Contains(again.Former, at) {
+			again.Former = append(slices.Clip(again.Former), at)
+		}
+		ops[i].Again = &again
+	}
+	e.Ops, e.Verdict = ops, nil
+}
+
+// DropPositions takes the cursors and former positions out of an edit's ops, so that only their bases say what their author
+// had seen. It is for a cluster that may use those positions again. The edit must not be on show.
+func (e *Edit) DropPositions() {
+	e.Ops = slices.Clone(e.Ops)
+	for i := range e.Ops {
+		op := &e.Ops[i]
+		if op.Seen = (lens.Sight{Mine: op.Seen.Mine, Except: []lens.Exception{{NoCursor: true}}}); op.Again != nil {
+			op.Again = &lens.Again{Key: op.Again.Key, Rejected: op.Again.Rejected}
+		}
+	}
+}
+
+// queued is one op of an edit.
+type queued struct {
+	*Edit
+	index int
+}
+
+func (q queued) op() *lens.Op { return &q.Ops[q.index] }
+
+func (q queued) keys() []lens.Key {
+	if m := q.op().Move; m != nil {
+		return []lens.Key{q.op().Key, m.To.Key}
+	}
+	return []lens.Key{q.op().Key}
+}
+
+func (q queued) address() lens.Address { return absolute(q.op().Address, q.Space) }
+
+// appliedAt returns where the verdict says that the op was applied or held.
+func (q queued) appliedAt() lens.Cursor {
+	if q.index < len(q.Verdict.Earlier) {
+		return cmp.Or(q.Verdict.Earlier[q.index], q.Verdict.At)
+	}
+	return q.Verdict.At
+}
+
+// absolute returns an address that stands in some space, with its home spelled out.
+func absolute(a lens.Address, in string) lens.Address {
+	a.Home = cmp.Or(a.Home, in)
+	return a
+}
+
+// relative is the reverse of absolute.
+func relative(a lens.Address, in string) lens.Address {
+	if a.Home == in {
+		a.Home = ""
+	}
+	return a
+}

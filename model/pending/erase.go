@@ -1,0 +1,72 @@
+package pending
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// ErasedReason replaces the reason for which an edit was invalid, since that may have quoted an erased value.
+const ErasedReason = "erased"
+
+// Erase takes the values of some records and fields out of a device's edits, and forgets its views. The addresses have their
+// homes spelled out, and a field has its slot for a table and no id. The edits are all that the device keeps, oldest first,
+// whether or not they are on show.
+//
+// A record that is only pending goes with its parent. The ops stay, so each edit still gets its verdict. Erase returns the edits
+// that it has changed.
+func (d *Device) Erase(edits []*Edit, addresses []lens.Address) (changed []*Edit) {
+	erased := map[lens.Address]bool{}
+	for _, a := range addresses {
+		if a.ID == "" {
+			a.Home = ""
+		}
+		erased[a] = true
+	}
+	for _, e := range edits {
+		ops, isChanged := slices.Clone(e.Ops), false
+		for i := range ops {
+			q := queued{e, i}
+			if s, _ := d.newest(q.address()); s == nil && (q.op().Create || !q.op().Needs.IsZero()) &&
+				slices.ContainsFunc(d.createdBelow(q), func(p lens.Parent) bool { return erased[p.Address] }) {
+				erased[q.address()] = true
+			}
+			isChanged = d.blank(&ops[i], q, erased) || isChanged
+		}
+		if !isChanged {
+			continue
+		}
+		if e.Ops, changed = ops, append(changed, e); e.Verdict != nil && e.Verdict.Code == lens.Invalid {
+			verdict := *e.Verdict
+			verdict.Reason, e.Verdict = ErasedReason, &verdict
+		}
+	}
+	d.ForgetViews()
+	d.invalidateAll()
+	return changed
+}
+
+// blank takes the erased values out of a copy of an op, and reports whether there were any.
+func (d *Device) blank(op *lens.Op, q queued, erased map[lens.Address]bool) bool {
+	isGone, had := erased[q.address()], len(op.Writes)
+	if had == 1 && !op.Create { // an op that only makes room in a list has no value, and must not sink its edit
+		slot := d.t.Slot(op.Writes[0].Slot)
+		isGone = isGone && (slot == nil || !slot.IsOrder())
+	}
+	op.Writes = slices.DeleteFunc(slices.Clone(op.Writes), func(w lens.Write) bool {
+		return isGone && w.Slot != lens.DeletedSlot || erased[lens.Address{Key: lens.Key{Table: w.Slot}}]
+	})
+	if m := op.Move; m != nil && (isGone || erased[lens.Address{Key: lens.Key{Table: m.Slot}}]) {
+		bare := *m
+		bare.Value, _ = value.Encode(items.Item{items.IDKey: m.Item})
+		op.Move = &bare
+		return bare.Value != m.Value
+	}
+	if isGone && op.Create { // with no values it would be invalid, and would show
+		op.Create, op.Parents = false, d.parentsOf(q)
+		return true
+	}
+	return len(op.Writes) < had
+}

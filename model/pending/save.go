@@ -1,0 +1,182 @@
+package pending
+
+import (
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// Save gives a new edit, which has its writer, number, version and time, the valid ops that some named ops stand for.
+// The caller then stores it, and shows it with [Device.Add]. The error is a [*lens.Error].
+//
+// from has, by index, the view from which each named op was made. It may be short, and have nils. For an op that has none, the
+// newest remembered view that equals its Base is taken. Failing that, each slot that differs from the Base is sent with no cursor.
+// An op with neither a view nor a Base is made from what is on show now.
+//
+// Save returns, for each op that had a view, the view of the values that were saved. It remembers those too.
+func (s *Space) Save(e *Edit, named []lens.NamedOp, from ...*View) (saved []*View, _ error) {
+	t, seed := s.device.t, fnv.New64a()
+	fmt.Fprint(seed, e.Writer, e.Seq)
+	author, views := lens.Author{Version: e.Version, Space: s, Saw: make([]lens.Space, len(named)), Seed: seed.Sum64()}, make([]*View, len(named))
+	copy(views, from)
+	for i := range named {
+		if views[i] == nil && named[i].Base != nil {
+			views[i] = s.recall(e.Version, &named[i])
+		}
+		if views[i] != nil {
+			author.Saw[i] = views[i]
+		}
+	}
+	ops, origins, err := t.Lower(&author, named)
+	if err != nil {
+		return nil, err
+	} else if err := t.Validate(e.Version, ops); err != nil {
+		return nil, err
+	}
+	e.Space, e.Ops = s.name, ops
+	w, byOrigin := saving{s, map[lens.Key]sight{}}, make([][]queued, len(named))
+	for i, origin := range origins {
+		w.complete(queued{e, i}, views[origin])
+		byOrigin[origin] = append(byOrigin[origin], queued{e, i})
+	}
+	for i, v := range views {
+		if v != nil {
+			views[i] = v.after(byOrigin[i])
+			s.views.add(views[i])
+		}
+	}
+	return views, nil
+}
+
+// saving is a space with the earlier ops of the edit that is being made.
+type saving struct {
+	*Space
+	covered map[lens.Key]sight
+}
+
+func (w saving) sightOf(v *View, key lens.Key) sight {
+	look, isCovered := w.covered[key]
+	if !isCovered || v != nil && v.records[key].record != nil {
+		return w.Space.sightOf(v, key)
+	}
+	return look
+}
+
+// address returns a record's address as an op of this space spells it, and its pending create.
+func (w saving) address(v *View, key lens.Key) (lens.Address, lens.OpKey) {
+	look := w.sightOf(v, key)
+	return relative(lens.Address{Key: key, Home: look.home}, w.name), look.needs
+}
+
+// complete says in an op which record it means, what it needs, and what its author had seen in a view, which may be nil.
+func (w saving) complete(q queued, v *View) {
+	t, op := w.device.t, q.op()
+	look := w.sightOf(v, op.Key)
+	op.Seen.Cursor = look.cursor
+	if op.Address, op.Needs = w.address(v, op.Key); op.Create {
+		op.Needs = lens.OpKey{}
+	}
+	isNew := op.Create && !look.hasCopy && look.needs.IsZero()
+	if isNew {
+		op.Seen.Cursor = w.copy.Cursor
+	}
+	for link, id := range op.Links(t.LinksOf(q.Version, op.Table)) {
+		key, parent := lens.Key{Table: link.Table, ID: id}, lens.Parent{Slot: link.Slot}
+		if parent.Address, parent.Needs = w.address(v, key); parent.Home != "" || !parent.Needs.IsZero() {
+			op.Parents = append(op.Parents, parent)
+		}
+		if seen := w.sightOf(v, key).cursor; isNew && seen.Position < op.Seen.Cursor.Position { // it will be made where its parent is
+			op.Seen.Cursor = seen
+		}
+	}
+	look.cursor = op.Seen.Cursor
+	for _, parent := range look.parents {
+		if parent.Address = relative(parent.Address, w.name); !op.Create && op.Find(parent.Slot) == nil {
+			op.Parents = append(op.Parents, parent)
+		}
+	}
+
+	touches := func(slot schema.Slot) bool { return touches(t, op, slot) }
+	look.tell(op, q.Writer, op.Key, touches)
+	if m := op.Move; m != nil {
+		m.To, m.ToNeeds = w.address(v, m.To.Key)
+		to := w.sightOf(v, m.To.Key)
+		to.tell(op, q.Writer, m.To.Key, touches)
+	} else if op.Kind() == lens.Delete {
+		w.tellBelow(q, v)
+	}
+
+	for _, key := range q.keys() {
+		look := w.sightOf(nil, key)
+		if look.cover(t, q, key, true); op.Create {
+			look.parents = w.device.createdBelow(q)
+		}
+		w.covered[key] = look
+	}
+}
+
+// touches reports whether what an op's author had seen of a slot can matter to the op.
+func touches(t *lens.Translator, op *lens.Op, slot schema.Slot) bool {
+	connects := func(written schema.Slot) bool {
+		s := t.Slot(written)
+		return written == slot || s != nil && slices.Contains(s.Field(), t.Slot(slot))
+	}
+	return op.Kind() == lens.Delete || op.Settle != nil || op.Move != nil && connects(op.Move.Slot) ||
+		slices.ContainsFunc(op.Writes, func(w lens.Write) bool { return connects(w.Slot) })
+}
+
+// tellBelow adds to a delete what its author had seen of each record on show that any version puts below its own.
+// A pending delete of one of those has hidden all that has since arrived in it and below it.
+func (w saving) tellBelow(q queued, v *View) {
+	type descendant struct {
+		lens.Key
+		hidden []lens.Exception
+	}
+	op := q.op()
+	met := map[lens.Key]bool{op.Key: true}
+	for found := []descendant{{Key: op.Key}}; len(found) > 0; found = found[1:] {
+		for _, link := range w.device.t.Below(found[0].Table) {
+			children := maps.Collect(w.Children(link.Table, link.Slot, found[0].ID))
+			for _, id := range slices.Sorted(maps.Keys(children)) {
+				child := descendant{lens.Key{Table: link.Table, ID: id}, found[0].hidden}
+				if met[child.Key] || children[id].Text(link.Slot) != found[0].ID {
+					continue
+				}
+				look := w.sightOf(v, child.Key)
+				for _, x := range look.covers {
+					if x.Slot == lens.DeletedSlot && children[id].Deleted() {
+						child.hidden = withCover(child.hidden, lens.Exception{Cursor: x.Cursor, NoCursor: x.NoCursor})
+					}
+				}
+				look.covers = slices.Concat(look.covers, child.hidden)
+				look.tell(op, q.Writer, child.Key, func(schema.Slot) bool { return true })
+				met[child.Key], found = true, append(found, child)
+			}
+		}
+	}
+}
+
+// Keep gives a new edit the op that settles a conflict of a record on show, for the side that lost or else for the winner.
+// As with [Space.Save], the caller stores and adds the edit, and the error is a [*lens.Error], or else an [*Elsewhere].
+func (s *Space) Keep(e *Edit, record lens.Key, id lens.ConflictID, lost bool) error {
+	conflicts := s.Record(record.Table, record.ID).Clone().Conflicts
+	i := slices.IndexFunc(conflicts, func(c lens.Conflict) bool { return c.ID() == id })
+	if i < 0 || !s.isCurrent() {
+		return &lens.Error{Code: lens.ConflictClosed, Reason: "the conflict has been settled, or no longer exists"}
+	}
+	w, op := saving{s, map[lens.Key]sight{}}, lens.Op{Address: lens.Address{Key: record}, Settle: &lens.Settlement{Conflict: id, Lost: lost}}
+	if id.Kind == lens.Stray && lost {
+		if holder, ok := s.device.t.HolderOf(record, id.Item, s); ok {
+			op.Settle.In, _ = w.address(nil, holder)
+		} else if other := s.elsewhere(record, id.Item); other != nil {
+			return &Elsewhere{other.name, record, conflicts[i]}
+		}
+	}
+	e.Space, e.Ops = s.name, []lens.Op{op}
+	w.complete(queued{e, 0}, nil)
+	return s.device.t.Validate(e.Version, e.Ops)
+}

@@ -1,0 +1,254 @@
+package pending
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A Space is a [lens.Space] as it is on show: the newest copy of each record, with the pending ops on top.
+type Space struct {
+	device *Device
+	name   string
+	copy   Copy
+	// top has the records on which pending ops lie, and a missing one for each of which another space has a newer copy.
+	top   *lens.State
+	looks map[lens.Key]*sight // of the former
+	views views
+}
+
+// Copy returns what the device holds of the space.
+func (s *Space) Copy() Copy { return s.copy }
+
+func (s *Space) overlay() lens.Overlay {
+	if s.copy.Records == nil {
+		return lens.Overlay{Under: nothing{}, Top: s.top}
+	}
+	return lens.Overlay{Under: s.copy.Records, Top: s.top}
+}
+
+// Record implements [lens.Source]. The caller must not change or keep the record.
+func (s *Space) Record(table schema.Slot, id string) *lens.Record {
+	s.device.refresh()
+	return s.overlay().Record(table, id)
+}
+
+// Children implements [lens.Source].
+func (s *Space) Children(table, link schema.Slot, parent string) iter.Seq2[string, *lens.Record] {
+	s.device.refresh()
+	return s.overlay().Children(table, link, parent)
+}
+
+// Scan implements [lens.Space].
+func (s *Space) Scan(table schema.Slot, after string) iter.Seq2[string, *lens.Record] {
+	s.device.refresh()
+	return s.overlay().Scan(table, after)
+}
+
+// nothing is an empty space.
+type nothing struct{}
+
+func (nothing) Record(schema.Slot, string) *lens.Record { return nil }
+
+func (n nothing) Children(table, _ schema.Slot, _ string) iter.Seq2[string, *lens.Record] {
+	return n.Scan(table, "")
+}
+
+func (nothing) Scan(schema.Slot, string) iter.Seq2[string, *lens.Record] {
+	return func(func(string, *lens.Record) bool) {}
+}
+
+// stored returns the copy of a record, or nil.
+func (s *Space) stored(key lens.Key) *lens.Record { return s.overlay().Under.Record(key.Table, key.ID) }
+
+// cursorOf returns how far the copy of a record, which may be nil, is current.
+func (s *Space) cursorOf(r *lens.Record) lens.Cursor {
+	if r != nil && r.Frozen != 0 && s.copy.Cursor != (lens.Cursor{}) {
+		return lens.Cursor{Epoch: s.copy.Cursor.Epoch, Position: r.Frozen}
+	}
+	return s.copy.Cursor
+}
+
+func (s *Space) isCurrent() bool { return s.copy.Cursor.Epoch == s.device.epoch }
+
+// newest returns the newest copy of the record that has an address, and its space, or nils.
+func (d *Device) newest(a lens.Address) (in *Space, newest *lens.Record) {
+	holds := func(s *Space) bool {
+		r := s.stored(a.Key)
+		return r.Exists() && cmp.Or(r.Home, s.name) == a.Home
+	}
+	if home := d.spaces[a.Home]; !d.moved[a.Key] && home != nil && holds(home) {
+		return home, home.stored(a.Key)
+	} else if !d.moved[a.Key] {
+		return nil, nil
+	}
+	for _, s := range d.spaces {
+		if r := s.stored(a.Key); holds(s) && (in == nil || s.outranks(r, in, newest)) {
+			in, newest = s, r
+		}
+	}
+	return in, newest
+}
+
+// outranks reports whether a copy of a record is newer than that in another space. Positions rise along a record's life.
+func (s *Space) outranks(r *lens.Record, other *Space, theirs *lens.Record) bool {
+	if s.isCurrent() != other.isCurrent() {
+		return s.isCurrent()
+	}
+	return cmp.Or(cmp.Compare(r.Arrived, theirs.Arrived), cmp.Compare(s.name, other.name)) > 0
+}
+
+// maxAncestors bounds the search for the space of a pending record, since references may go round in a circle.
+const maxAncestors = 64
+
+// placeOf returns the space in which the record with an address shows, or nil. One that is only pending shows with its parent.
+func (d *Device) placeOf(a lens.Address, depth int) *Space {
+	if s, _ := d.newest(a); s != nil {
+		return s
+	}
+	for _, q := range d.ops[a.Key] {
+		if !q.op().Create || q.address() != a {
+			continue
+		}
+		for _, parent := range d.createdBelow(q) {
+			if depth >= maxAncestors {
+				break
+			} else if s := d.placeOf(parent.Address, depth+1); s != nil {
+				return s
+			}
+		}
+		return d.Space(q.Space)
+	}
+	return nil
+}
+
+// parentsOf returns all the parents that an op names, including those that it need not list.
+func (d *Device) parentsOf(q queued) []lens.Parent {
+	op := q.op()
+	parents := slices.Clip(op.Parents)
+	for link, id := range op.Links(d.t.LinksOf(q.Version, op.Table)) {
+		if !slices.ContainsFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot }) {
+			parents = append(parents, lens.Parent{Slot: link.Slot, Address: lens.Address{Key: lens.Key{Table: link.Table, ID: id}}})
+		}
+	}
+	return parents
+}
+
+// createdBelow returns the parents that a create names, with their homes spelled out.
+func (d *Device) createdBelow(q queued) (parents []lens.Parent) {
+	for _, parent := range d.parentsOf(q) {
+		parent.Address = absolute(parent.Address, q.Space)
+		parents = append(parents, parent)
+	}
+	return parents
+}
+
+// refresh lays the pending ops again on the records that have changed, and on those that trade items with them.
+func (d *Device) refresh() {
+	if len(d.stale) == 0 {
+		return
+	}
+	var ops []queued
+	for keys := slices.Collect(maps.Keys(d.stale)); len(keys) > 0; keys = keys[1:] {
+		d.uncover(keys[0])
+		for _, q := range d.ops[keys[0]] {
+			if q.op().Key == keys[0] {
+				ops = append(ops, q)
+			}
+			for _, other := range q.keys() {
+				if !d.stale[other] {
+					d.stale[other], keys = true, append(keys, other)
+				}
+			}
+		}
+	}
+	d.stale = map[lens.Key]bool{}
+	slices.SortFunc(ops, func(a, b queued) int { return cmp.Or(cmp.Compare(a.order, b.order), cmp.Compare(a.index, b.index)) })
+	for _, q := range ops {
+		d.lay(q)
+	}
+}
+
+// uncover takes the pending ops off a record, and hides each of its copies but the newest.
+func (d *Device) uncover(key lens.Key) {
+	for _, s := range d.spaces {
+		s.top.Put(key, nil)
+		delete(s.looks, key)
+		if r := s.stored(key); d.moved[key] && r.Exists() {
+			if newest, _ := d.newest(lens.Address{Key: key, Home: cmp.Or(r.Home, s.name)}); newest != s {
+				s.top.Put(key, new(lens.Record))
+			}
+		}
+	}
+}
+
+// lay shows one op on its record, unless the copy has it.
+func (d *Device) lay(q queued) {
+	op, address := q.op(), q.address()
+	s := cmp.Or(d.placeOf(address, 0), d.Space(q.Space))
+	r := s.stored(op.Key)
+	isAnother := r.Exists() && cmp.Or(r.Home, s.name) != address.Home
+	if isAnother || q.Verdict != nil && (q.Verdict.Code != "" || d.hasVerdictOf(q)) || op.Again != nil && wasDecided(op.Again, s.cursorOf(r)) {
+		return
+	}
+	differences := s.surelyLacks(q, r)
+	for _, key := range q.keys() {
+		look := s.lookAt(key)
+		look.cover(d.t, q, key, differences)
+		if op.Create {
+			look.home, look.parents = address.Home, d.createdBelow(q)
+		}
+		s.looks[key] = &look
+	}
+	s.overlay().Lay(op, d.stampOf(q), differences)
+}
+
+func (d *Device) stampOf(q queued) lens.Stamp {
+	return lens.Stamp{
+		Position: lens.PendingPosition + q.order, Version: q.Version, Subject: d.Subject, Author: d.Author, Time: q.Time,
+		Op: lens.OpKey{Writer: q.Writer, Seq: q.Seq, Index: uint32(q.index)},
+	}
+}
+
+// wasDecided reports whether an op that is sent again after a restore was rejected, or is in a copy from before the restore.
+func wasDecided(again *lens.Again, cursor lens.Cursor) bool {
+	return again.Rejected != "" || slices.ContainsFunc(again.Former, func(at lens.Cursor) bool {
+		return at.Epoch == cursor.Epoch && at.Position <= cursor.Position
+	})
+}
+
+// surelyLacks reports whether the copy of a record cannot contain an op on show, which may then show as a difference. Either its
+// verdict says so, or the device would have met the op in the log, since it has read every entry from the op's cursor on.
+func (s *Space) surelyLacks(q queued, r *lens.Record) bool {
+	if q.Verdict != nil {
+		return q.appliedAt().Position != 0
+	}
+	seen, installed := q.op().Seen.Cursor, s.copy.Downloaded
+	if r != nil {
+		installed = max(installed, r.Arrived)
+	}
+	return q.op().Again == nil && q.Space == s.name && (installed == 0 || seen.Epoch == s.copy.Cursor.Epoch && seen.Position >= installed)
+}
+
+// Conflicts ranges, in no order, over the open conflicts of the records on show. It leaves out those that a pending
+// edit settles, and those of a copy from before a restore.
+func (s *Space) Conflicts(yield func(lens.Key, *lens.Conflict) bool) {
+	if s.copy.Records == nil || !s.isCurrent() {
+		return
+	}
+	for key, r := range s.copy.Records.All {
+		if len(r.Conflicts) == 0 {
+			continue
+		}
+		shown := s.Record(key.Table, key.ID).Conflicts
+		for i := range shown {
+			if !yield(key, &shown[i]) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,120 @@
+package pending_test
+
+import (
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+const addFive = `{"op": "update", "collection": "jobs", "id": "j", "increment": {"count": 5}}`
+
+func TestSumsSetsAndArraysShowAsDifferences(t *testing.T) {
+	w := newWorld(t)
+	w.saveForm(w.job(), `{"count": 5, "tags": ["b"], "checks": [{"label": "Valve", "done": true}, {"label": "Seal"}]}`)
+	w.colleague(1, update(`{"count": 30, "tags": ["a", "c"], "checks": [{"label": "Meter"}, {"label": "Valve"}, {"label": "Seal"}]}`))
+	job := w.job()
+	w.shows([]any{job["count"], job["tags"], job["checks"]}, `[35, ["c", "b"], [{"label": "Meter"}, {"label": "Valve", "done": true}, {"label": "Seal"}]]`)
+	e := w.save(addFive)
+	w.wrote(e, `{"count": 40}`, `{"count": 35}`)
+	w.expect([]any{e.Ops[0].Writes[0].Increment, e.Ops[0].Seen}, []any{true, lens.Sight{Cursor: at(2)}})
+}
+
+func TestADifferenceNeverShowsTwice(t *testing.T) {
+	w := newWorld(t)
+	e := w.save(addFive)
+	w.colleague(1, update(`{"count": 35}`))
+	records := w.a.Copy().Records
+	w.a.SetCopy(pending.Copy{Records: records, Cursor: at(9), Downloaded: 9}) // the download may contain the edit
+	w.expect(w.job()["count"], 5.0)
+	w.expect(w.save(update(`{"count": 6}`)).Ops[0].Seen.Except, []lens.Exception{{Slot: w.slot(1, "count"), Cursor: at(1)}})
+
+	w.Decide(e, wire.Verdict{At: at(10)}) // it does not
+	w.expect([]any{w.job()["count"], len(w.Absorbed())}, []any{41.0, 0})
+	w.a.Advance(at(10))
+	w.expect([]any{w.job()["count"], w.Absorbed()}, []any{36.0, []*pending.Edit{e}})
+}
+
+func TestOnlyTheNewestCopyOfAMovedRecordShows(t *testing.T) {
+	w := newWorld(t)
+	e := w.save(addFive)
+	w.save(`{"op": "create", "collection": "jobs.visits", "id": "w", "parent": "j"}`)
+	key, b := w.key("j"), w.Space("b")
+	old := w.a.Copy().Records.Record(key.Table, key.ID)
+	arrived := old.Clone()
+	arrived.Home, arrived.Arrived, old.Frozen = "a", 20, 2
+	w.a.Advance(at(30), key)
+	w.expect(w.save(update(`{"note": "x"}`)).Ops[0].Seen.Cursor, at(2))
+	w.Decide(e, wire.Verdict{At: at(21), Space: "b"})
+	w.expect(w.job()["count"], 5.0) // the frozen copy has not reached the verdict, although its space has
+
+	b.SetCopy(pending.Copy{Records: lens.NewState(w.t), Cursor: at(3)})
+	b.Copy().Records.Put(key, arrived)
+	b.Advance(at(20), key)
+	job, _, _ := b.Get(1, "jobs", "j")
+	w.shows([]any{w.a.List(1, "jobs"), job["count"], job["note"], job["visits"]}, `[[], 5, "x", [{"id": "w", "who": null}]]`)
+	w.writer = 2
+	op := w.saveIn(b, parse[lens.NamedOp](update(`{"status": "done"}`))).Ops[0]
+	w.expect([]any{op.Home, op.Seen.Cursor}, []any{"a", at(20)})
+}
+
+// Positions are of one space's log, so they say nothing of a record that may be in another.
+func TestAnOpClaimsNoCursorThatItsRecordMayNotShare(t *testing.T) {
+	w := newWorld(t)
+	w.a.Copy().Records.Record(w.key("j").Table, "j").Frozen = 2
+	w.a.Advance(at(30), w.key("j"))
+	child := w.save(`{"op": "create", "collection": "jobs.visits", "id": "w", "parent": "j"}`)
+	w.a.Advance(at(40))
+	for op, want := range map[string]lens.Cursor{
+		`{"op": "update", "collection": "jobs.visits", "id": "w", "set": {"who": "Ana"}}`: at(2),
+		`{"op": "update", "collection": "jobs", "id": "gone", "set": {"note": "x"}}`:      {},
+		`{"op": "create", "collection": "jobs", "id": "new"}`:                             at(40),
+	} {
+		w.expect(w.save(op).Ops[0].Seen, lens.Sight{Cursor: want})
+	}
+
+	b, key := w.Space("b"), child.Ops[0].Key // the child is born where its parent has gone
+	b.SetCopy(pending.Copy{Records: lens.NewState(w.t), Cursor: at(3)})
+	b.Copy().Records.Put(key, &lens.Record{Home: "a", Born: 1})
+	b.Advance(at(4), key)
+	w.expect([]any{w.a.Record(key.Table, key.ID).Exists(), b.Record(key.Table, key.ID).Text(child.Ops[0].Writes[0].Slot)}, []any{false, "j"})
+}
+
+func TestAnOpDoesNotShowOnAnotherRecordWithItsID(t *testing.T) {
+	w := newWorld(t)
+	w.save(`{"op": "create", "collection": "jobs", "id": "k", "set": {"note": "mine"}}`)
+	w.a.Copy().Records.Put(w.key("k"), &lens.Record{Home: "b", Born: 1, Arrived: 2})
+	w.a.Advance(at(2), w.key("k"))
+	k, _, _ := w.a.Get(1, "jobs", "k")
+	w.expect(k["note"], nil)
+}
+
+func TestAnEditThatIsSentAgainShowsOnlyWhereItIsMissing(t *testing.T) {
+	w := newWorld(t)
+	backup := lens.NewState(w.t)
+	backup.Put(w.key("j"), w.a.Record(w.key("j").Table, "j").Clone())
+	applied, rejected := w.save(addFive), w.save(update(`{"note": "no"}`))
+	w.log(applied)
+	w.Decide(rejected, wire.Verdict{Code: lens.RuleRefused})
+	w.colleague(1, update(`{"count": 8}`))
+
+	w.SetEpoch(epoch + 1)
+	for _, e := range []*pending.Edit{applied, rejected} {
+		e.Resend()
+		w.Add(e)
+	}
+	w.expect(applied.Ops[0].Again, &lens.Again{Key: applied.Key(0), First: at(2), Former: []lens.Cursor{at(2)}})
+	w.expect(rejected.Ops[0].Again, &lens.Again{Key: rejected.Key(0), Rejected: lens.RuleRefused})
+	w.expect([]any{w.job()["count"], w.job()["note"]}, []any{8.0, nil})
+	w.a.SetCopy(pending.Copy{Records: backup, Cursor: lens.Cursor{Epoch: epoch + 1, Position: 1}, Downloaded: 1})
+	w.expect([]any{w.job()["count"], w.job()["note"]}, []any{5.0, nil})
+}
+
+func BenchmarkSaveOnTopOfABacklog(b *testing.B) {
+	w := newWorld(new(testing.T))
+	n := parse[lens.NamedOp](addFive)
+	for b.Loop() {
+		w.saveIn(w.a, n)
+	}
+}

@@ -1,0 +1,231 @@
+package array
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shapeshift-sync/shapeshift/model/expr"
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// An id that a device has given may not be the one that its item has. That happens if a colleague has added an item with the same key,
+// a whole copy has brought back a removed item, a convert has computed the item, or a settlement has added it. The book keeps such an id
+// as an alias, since the device's later edits may name it.
+
+// identify returns a base and a value whose items have the ids that the record knows them by.
+func (r *resolution) identify(t schema.Type, base, value any) (_, _ any) {
+	if r.book.hasAliases && !r.isDecided && (!r.isUndo || r.adopts) {
+		base, value = r.resolveAliases(t, nil, "", base, value)
+	}
+	if items.IsList(t) && r.adopts {
+		return r.adopt(t, base, value)
+	} else if !items.IsList(t) || r.isUndo {
+		return base, value
+	}
+	if r.by.Program && !r.isDecided {
+		found := r.recognise(t, base)
+		base, value = renamed(base, found), renamed(value, found)
+	}
+	var fresh []any
+	for _, item := range list(value) {
+		p := path{{key: items.ID(item)}}
+		if r.at(base, p) == nil && !r.returned[p.top()] && r.at(r.before[r.form], p) == nil && !r.hasGhost(p) {
+			fresh = append(fresh, item)
+		}
+	}
+	if len(fresh) == 0 {
+		return base, value
+	}
+	found := map[string]string{}
+	if r.merges() && !r.isDecided {
+		r.findTwins(t, base, value, fresh, found)
+	}
+	if r.revives {
+		r.findRemoved(t, value, slices.DeleteFunc(fresh, func(item any) bool { return found[items.ID(item)] != "" }), found)
+	}
+	for alias, id := range found {
+		r.noteAlias(path{{key: alias}}, id)
+	}
+	return base, renamed(value, found)
+}
+
+// recognise finds the items in a program's base that could not be matched with the present ones. Each is the only item, present or
+// removed, that has held all of its values. A change to any other is a stray.
+func (r *resolution) recognise(t schema.Type, base any) map[string]string {
+	unknown := slices.DeleteFunc(slices.Clone(list(base)), func(item any) bool {
+		return r.hasItem(r.before, r.form, path{{key: items.ID(item)}}) || r.book.get(r.keyOf(items.ID(item))).hasLeft()
+	})
+	if len(unknown) == 0 {
+		return nil
+	}
+	others := slices.DeleteFunc(slices.Concat(list(r.before[r.form]), r.ghosts(func(*node) bool { return true })), func(item any) bool {
+		return r.child(base, items.ID(item)) != nil || r.peek(r.form, path{{key: items.ID(item)}}) == nil
+	})
+	found := map[string]string{}
+	for _, item := range unknown {
+		differs := func(other any) bool {
+			past := r.peek(r.form, path{{key: items.ID(other)}}).past
+			return slices.ContainsFunc(items.Differing(*t.Of, item, other), func(name string) bool {
+				return name != items.IDKey && !items.IsCut(t.Of.Fields[name]) && !slices.Contains(past, hashOf(name, object(item)[name]))
+			})
+		}
+		if like := slices.DeleteFunc(slices.Clone(others), differs); len(like) == 1 {
+			found[items.ID(item)] = items.ID(like[0])
+			others = slices.DeleteFunc(others, func(other any) bool { return items.ID(other) == items.ID(like[0]) })
+		}
+	}
+	return found
+}
+
+// adopt gives a new id to the item of a stray that is out of reach, and is to be added. The item may still be somewhere else.
+func (r *resolution) adopt(t schema.Type, base, value any) (_, _ any) {
+	if len(list(value)) != 1 || r.hasItem(r.before, r.form, path{{key: items.ID(list(value)[0])}}) {
+		return base, value
+	}
+	given, _ := items.Give(t, nil, []any{items.Item{}}, items.Save{Seed: r.seed()})
+	id, fresh := items.ID(list(value)[0]), items.ID(list(given)[0])
+	r.noteAlias(path{{key: id}}, fresh)
+	return nil, renamed(value, map[string]string{id: fresh})
+}
+
+// seed returns a number from which the op may make ids.
+func (r *resolution) seed() uint64 {
+	return xxh3.HashString(fmt.Sprint("server", r.by.Op.Writer, r.by.Op.Seq, r.by.Op.Index))
+}
+
+func (r *resolution) noteAlias(p path, id string) {
+	e := r.book.entry(r.keyOf(p.top()))
+	if e.aliases == nil {
+		e.aliases = map[string]string{}
+	}
+	e.aliases[r.name(r.form, p)], r.book.hasAliases = id, true
+}
+
+// renamed returns an array in which some items have other ids.
+func renamed(array any, ids map[string]string) any {
+	if len(ids) == 0 || array == nil {
+		return array
+	}
+	return expr.MapItems(list(array), func(item any) any {
+		if id, ok := ids[items.ID(item)]; ok {
+			return with(item, items.IDKey, id)
+		}
+		return item
+	})
+}
+
+// resolveAliases replaces the aliases in an array or a map, at any depth.
+func (r *resolution) resolveAliases(t schema.Type, parent path, name string, base, value any) (_, _ any) {
+	found := map[string]string{}
+	for _, item := range slices.Concat(list(base), list(value)) {
+		p := parent.to(name, items.ID(item))
+		e := r.book.get(r.keyOf(p.top()))
+		if e == nil || e.aliases == nil || found[p.last().key] != "" || r.hasGhost(p) {
+			continue
+		}
+		id, shown := e.aliases[r.name(r.form, p)], item
+		// The device has shown the item twice, since its addition was pending. To remove one of the two removes nothing.
+		if alias := p.last().key; id != "" && r.at(r.before[r.form], p) == nil && r.child(base, alias) != nil && r.child(base, id) != nil {
+			if r.child(value, alias) == nil {
+				base = without(base, alias)
+				continue
+			} else if r.child(value, id) == nil {
+				base = without(base, id)
+			}
+		}
+		isLike := func(p path) bool {
+			other := r.at(r.before[r.form], p)
+			return other != nil && items.Content(*t.Of, object(other)) == items.Content(*t.Of, object(shown))
+		}
+		// An id from content may be both an alias and the id of another item, which once had that content.
+		if id != "" && r.child(base, id) == nil && r.child(value, id) == nil && (r.at(r.before[r.form], p) == nil || !isLike(p) && isLike(parent.to(name, id))) {
+			found[p.last().key], r.guessed[id], r.returned[id] = id, r.guessed[p.last().key], r.child(base, p.last().key) == nil
+		}
+	}
+	base, value = renamed(base, found), renamed(value, found)
+	for i, keys := 0, keysOf(base); len(parent)+1 < r.depth && i < len(keys); i++ {
+		p, old, new := parent.to(name, keys[i]), r.child(base, keys[i]), r.child(value, keys[i])
+		if new == nil || items.Equal(*t.Of, old, new) {
+			continue
+		} else if t.Of.Of != nil {
+			old, new = r.resolveAliases(*t.Of, p, "", old, new)
+		}
+		for field, inner := range t.Of.Fields {
+			if items.IsCut(inner) {
+				was, is := r.resolveAliases(inner, p, field, object(old)[field], object(new)[field])
+				old, new = with(old, field, was), with(new, field, is)
+			}
+		}
+		base, value = r.withChild(base, keys[i], old), r.withChild(value, keys[i], new)
+	}
+	return base, value
+}
+
+// findTwins finds the new items that a colleague has added too: those with the key, or the chosen id, of an item which the author
+// did not have on show. In a set that has no key, that is the whole content.
+func (r *resolution) findTwins(t schema.Type, base, value any, fresh []any, found map[string]string) {
+	key := r.slots[r.form].Keys().At(t, nil)
+	marks := func(item any) (all []string) {
+		if id, ok := object(item)["id"].(string); ok && r.isKeyed {
+			all = append(all, "id "+id)
+		} else if t.Keyed {
+			all = append(all, "id "+items.ID(item))
+		}
+		if v := object(item)[key]; v != nil && v != "" {
+			all = append(all, "key "+expr.ToJSON(items.Strip(t.Of.Fields[key], v)))
+		} else if r.rule == schema.MergeSet && !r.isKeyed {
+			all = append(all, "content "+items.Content(*t.Of, object(item)))
+		}
+		return all
+	}
+	unseen := map[string]string{}
+	for _, item := range slices.Backward(list(r.before[r.form])) {
+		if id := items.ID(item); r.child(base, id) == nil && r.child(value, id) == nil {
+			for _, mark := range marks(item) {
+				unseen[mark] = id
+			}
+		}
+	}
+	taken := map[string]bool{"": true}
+	for i := 0; len(unseen) > 0 && i < len(fresh); i++ {
+		for _, mark := range marks(fresh[i]) {
+			if id := unseen[mark]; !taken[id] {
+				found[items.ID(fresh[i])], taken[id] = id, true
+				break
+			}
+		}
+	}
+}
+
+// findRemoved finds the new items that are surely removed ones, which the value does not have under their own ids.
+func (r *resolution) findRemoved(t schema.Type, value any, fresh []any, found map[string]string) {
+	ghosts := r.ghosts(func(n *node) bool { return r.child(value, n.path.top()) == nil })
+	if len(ghosts) == 0 {
+		return
+	}
+	given, notes := items.Give(t, ghosts, bare(t, fresh), items.Save{Keys: r.slots[r.form].Keys()})
+	for i, item := range list(given) {
+		if id := items.ID(item); r.child(ghosts, id) != nil && !slices.Contains(notes.Guessed, id) {
+			found[items.ID(fresh[i])] = id
+		}
+	}
+}
+
+// ghosts returns some of the outermost items that are removed, in the author's form.
+func (r *resolution) ghosts(isWanted func(*node) bool) (all []any) {
+	for key, e := range r.book.entries() {
+		if n := e.nodes[""]; key.family == r.slots[0].ID && n != nil && n.ghost != nil && r.at(r.before[r.form], n.path) == nil && isWanted(n) {
+			all = append(all, list(r.load(n.ghost)[r.form])...)
+		}
+	}
+	return all
+}
+
+// bare returns a value without its hidden ids, and with only the ids that apps chose.
+func bare(t schema.Type, v any) any {
+	t.Keyed = false
+	return items.Strip(t, v)
+}

@@ -1,0 +1,353 @@
+package array
+
+import (
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// A Book is what the server remembers of the items in one field, besides their values. The zero Book is empty.
+// It is a value: a write returns a new one, which shares all that the write did not touch.
+//
+// An item that nobody has touched since the book was started has no entry.
+type Book struct {
+	buckets *[buckets]map[entryKey]*entry
+	// origin is the last write before the book was started. Its author stands for those of the items that have no entry.
+	origin    birth
+	isStarted bool
+	// wholes has, by family, the last write that replaced all its items at once.
+	wholes map[schema.Slot]whole
+	// hasAliases saves the search for them.
+	hasAliases bool
+}
+
+const (
+	// buckets divides the entries, so that a write copies few of them.
+	buckets = 64
+	// maxClaimants is how many devices keep a claim on one thing. Older ones are not told of its loss.
+	maxClaimants = 64
+	// maxPast is how many former values of its fields an item remembers.
+	maxPast = 64
+)
+
+// An entryKey names an outermost item.
+type entryKey struct {
+	family schema.Slot // its oldest form
+	id     string
+}
+
+// An entry is an outermost item, with the items inside it.
+type entry struct {
+	// born stands for the claims of the write that added the item, until something else touches it. nodes is nil until then.
+	born  birth
+	nodes map[string]*node // by [Family.name]
+	// strays wait for the item, or for one inside it.
+	strays []stray
+	// aliases lead from ids that a device may still use to those that the items have, by the name that each would have.
+	aliases map[string]string
+	// leftFor is the record to which the item has moved, if it has. Nothing may add the item here again, and only a settlement follows it.
+	leftFor lens.Address
+}
+
+type birth struct {
+	by   *field.Actor
+	slot schema.Slot
+}
+
+// A whole is a write to a slot from which a convert computes the items, if they could not be told apart or could not be computed.
+type whole struct {
+	by     *field.Actor
+	slot   schema.Slot
+	stands bool
+}
+
+// A node is one item, at any depth.
+type node struct {
+	slot   schema.Slot // the form that path is in
+	path   path
+	claims []claim // oldest first
+	// past has hashes of the values that the item's fields have held, oldest first.
+	past []uint64
+	// ghost is nil unless the item is removed. It then has each form as it would be if the item were all that it held.
+	ghost []savedForm
+	// among has the ids that were around a removed item, and its own.
+	among []string
+}
+
+type claimKind uint8
+
+// The kinds of claim.
+const (
+	wrote   claimKind = iota // a field
+	added                    // the item, or put it back or moved it here
+	removed                  // the item
+	placed                   // the item among the others
+	guessed                  // that an item in a deep copy was this one
+)
+
+// A claim is a change that still stands. It has no value, since it is dropped when the value changes.
+type claim struct {
+	by    *field.Actor
+	slot  schema.Slot // the form of field or shown
+	field string      // in a claim of kind wrote
+	shown any         // in one of kind removed: the item as its author had it, or nil
+	kind  claimKind
+	// vague says that the op may only have repeated what was there, or that several creates share the item.
+	vague bool
+	// atBirth says that the op added the item.
+	atBirth bool
+}
+
+// isWork reports whether a removal would hide something that the claim's author cares about.
+func (c *claim) isWork() bool { return c.kind == wrote || c.kind == added }
+
+// A stray is a change to an item that the record does not have. Its base and value are parts, in one form.
+type stray struct {
+	by          *field.Actor
+	slot        schema.Slot
+	path        path
+	base, value any
+	isGuess     bool
+	// to is where the change moves the item. Its id is empty for any other change.
+	to lens.Address
+}
+
+func (s *stray) conflict() lens.ConflictID {
+	return lens.ConflictID{Kind: lens.Stray, Lost: s.by.Op, Won: s.by.Op, Item: s.path.top()}
+}
+
+// IsStarted reports whether [Book.Start] has been called.
+func (b Book) IsStarted() bool { return b.isStarted }
+
+// Start returns the book of a field whose last cell has this author and slot. The author is nil if it has no cell.
+func (b Book) Start(by *field.Actor, slot schema.Slot) Book {
+	b.origin, b.isStarted = birth{by, slot}, true
+	return b
+}
+
+// Join returns the book of a field that a new lens has made of two.
+func (b Book) Join(other Book) Book {
+	if !b.isStarted {
+		return other
+	}
+	e := b.edit()
+	for key, entry := range other.entries() {
+		e.set(key, entry)
+	}
+	for family, w := range other.wholes {
+		e.setWhole(family, w)
+	}
+	e.hasAliases = e.hasAliases || other.hasAliases
+	return e.Book
+}
+
+// Work ranges over the ops whose work stands in items that are not removed. An op may come more than once.
+func (b Book) Work(yield func(*field.Actor) bool) {
+	for _, e := range b.entries() {
+		if !e.work(yield) {
+			return
+		}
+	}
+}
+
+func (e *entry) work(yield func(*field.Actor) bool) bool {
+	if e.born.by != nil {
+		return yield(e.born.by)
+	}
+	for _, n := range e.live("") {
+		for _, c := range n.claims {
+			if c.isWork() && !yield(c.by) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// Dismiss returns the book without the changes that wait under a conflict. If one moves an item, it also returns where to.
+func (b Book) Dismiss(id lens.ConflictID) (_ Book, to lens.Address) {
+	if id.Kind != lens.Stray || b.buckets == nil {
+		return b, to
+	}
+	editor := b.edit()
+	for key, e := range b.buckets[bucketOf(entryKey{id: id.Item})] {
+		for _, s := range e.strays {
+			if s.conflict() == id {
+				to = s.to
+				editor.entry(key).strays = slices.DeleteFunc(slices.Clone(e.strays), func(s stray) bool { return s.conflict() == id })
+			}
+		}
+	}
+	return editor.Book, to
+}
+
+func (e *entry) hasLeft() bool { return e != nil && e.leftFor.ID != "" }
+
+func bucketOf(key entryKey) uint64 { return xxh3.HashString(key.id) % buckets }
+
+func (b Book) get(key entryKey) *entry {
+	if b.buckets == nil {
+		return nil
+	}
+	return b.buckets[bucketOf(key)][key]
+}
+
+// entries ranges over all the entries, in order of key.
+func (b Book) entries() iter.Seq2[entryKey, *entry] {
+	var keys []entryKey
+	for i := 0; b.buckets != nil && i < buckets; i++ {
+		keys = slices.AppendSeq(keys, maps.Keys(b.buckets[i]))
+	}
+	slices.SortFunc(keys, func(a, b entryKey) int {
+		if a.family != b.family {
+			return int(a.family) - int(b.family)
+		}
+		return strings.Compare(a.id, b.id)
+	})
+	return func(yield func(entryKey, *entry) bool) {
+		for i := 0; i < len(keys) && yield(keys[i], b.get(keys[i])); i++ {
+		}
+	}
+}
+
+// below ranges, in order of name, over the node with a name and those inside it.
+func (e *entry) below(name string) iter.Seq2[string, *node] {
+	var names []string
+	for other := range e.nodes {
+		if strings.HasPrefix(other, name) {
+			names = append(names, other)
+		}
+	}
+	slices.Sort(names)
+	return func(yield func(string, *node) bool) {
+		for i := 0; i < len(names) && yield(names[i], e.nodes[names[i]]); i++ {
+		}
+	}
+}
+
+// live is [entry.below] without the items that are removed, or are inside one that is.
+func (e *entry) live(name string) iter.Seq2[string, *node] {
+	return func(yield func(string, *node) bool) {
+		var gone *string
+		for name, n := range e.below(name) {
+			if gone != nil && strings.HasPrefix(name, *gone) {
+				continue
+			} else if n.ghost != nil {
+				gone = &name
+			} else if !yield(name, n) {
+				return
+			}
+		}
+	}
+}
+
+// An editor changes a book, and copies each part of it before the first change.
+type editor struct {
+	Book
+	ownsBucket [buckets]bool
+	ownsEntry  map[*entry]bool
+	ownsNode   map[*node]bool
+}
+
+func (b Book) edit() *editor {
+	e := &editor{Book: b, ownsEntry: map[*entry]bool{}, ownsNode: map[*node]bool{}}
+	if e.buckets = new([buckets]map[entryKey]*entry); b.buckets != nil {
+		*e.buckets = *b.buckets
+	}
+	return e
+}
+
+// set stores an entry, or with nil deletes it.
+func (e *editor) set(key entryKey, to *entry) {
+	i := bucketOf(key)
+	if !e.ownsBucket[i] {
+		copied := make(map[entryKey]*entry, len(e.buckets[i])+1)
+		maps.Copy(copied, e.buckets[i])
+		e.buckets[i], e.ownsBucket[i] = copied, true
+	}
+	if e.buckets[i][key] = to; to == nil {
+		delete(e.buckets[i], key)
+	}
+}
+
+// entry returns an entry that may be changed. Its slices may only be replaced.
+func (e *editor) entry(key entryKey) *entry {
+	old := e.get(key)
+	if e.ownsEntry[old] {
+		return old
+	}
+	copied := &entry{}
+	if old != nil {
+		*copied = *old
+		copied.nodes, copied.aliases = maps.Clone(old.nodes), maps.Clone(old.aliases)
+	}
+	e.ownsEntry[copied] = true
+	e.set(key, copied)
+	return copied
+}
+
+// node returns a node that may be changed, in an entry that may be.
+func (e *editor) node(in *entry, name string) *node {
+	old := in.nodes[name]
+	if e.ownsNode[old] {
+		return old
+	}
+	copied := &node{}
+	if old != nil {
+		*copied = *old
+		copied.claims, copied.past = slices.Clone(old.claims), slices.Clone(old.past)
+	}
+	in.nodes[name], e.ownsNode[copied] = copied, true
+	return copied
+}
+
+func (e *editor) setWhole(family schema.Slot, w whole) {
+	wholes := map[schema.Slot]whole{}
+	maps.Copy(wholes, e.wholes)
+	wholes[family], e.wholes = w, wholes
+}
+
+// add adds a claim, in place of an earlier one that the same device has on the same thing.
+func (n *node) add(c claim) {
+	isLike := func(other claim) bool {
+		return other.kind == c.kind && (c.kind != wrote || other.slot == c.slot && other.field == c.field)
+	}
+	n.claims = slices.DeleteFunc(n.claims, func(other claim) bool {
+		return isLike(other) && !other.by.IsColleague(c.by) && !c.by.First.Before(other.by.First)
+	})
+	count := 0
+	for _, other := range n.claims {
+		if isLike(other) {
+			count++
+		}
+	}
+	if count >= maxClaimants {
+		i := slices.IndexFunc(n.claims, isLike)
+		n.claims = slices.Delete(n.claims, i, i+1)
+	}
+	n.claims = append(n.claims, c)
+}
+
+// drop takes away the claims of one kind.
+func (n *node) drop(kind claimKind) {
+	n.claims = slices.DeleteFunc(n.claims, func(c claim) bool { return c.kind == kind })
+}
+
+// hashOf identifies a value of a field. A collision can only cause a needless conflict.
+func hashOf(name string, v any) uint64 {
+	return xxh3.HashString(name+string(encode(v))) & value.MaxSafeInt
+}
+
+func (n *node) remember(name string, v any) {
+	if hash := hashOf(name, v); !slices.Contains(n.past, hash) {
+		n.past = append(n.past[max(len(n.past)+1-maxPast, 0):], hash)
+	}
+}

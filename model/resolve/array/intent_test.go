@@ -1,0 +1,380 @@
+package array_test
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// An edit is what the judge makes of one write.
+type edit struct {
+	*trial
+	lens.ItemNotes
+	by      *actor
+	job     string
+	version uint32
+	creates bool
+	// undoes says that the write brings back a conflict's lost side, and adopts that it may add the item of a stray.
+	undoes, adopts bool
+}
+
+// A waiting is a stray.
+type waiting struct {
+	edit       edit
+	parent, id string
+	old, new   any
+}
+
+func (e *edit) idOf(parent string, item any) string {
+	if parent != "" {
+		return parent + "/" + items.ID(item)
+	}
+	id := items.RowID(e.job, items.ID(item))
+	if e.truthOf(id) != nil {
+		return id
+	}
+	return cmp.Or(e.aliases[e.job+id], id)
+}
+
+// truthOf returns an item if the job has it, even out of sight.
+func (e *edit) truthOf(id string) *truth {
+	if x := e.truths[id]; x != nil && x.job == e.job {
+		return x
+	}
+	return nil
+}
+
+func (e *edit) owner(id string) owner { return owner{actor: e.by, change: change{e.by.key, id}} }
+
+// list makes the changes to the items of a job, or to the steps of one.
+func (e *edit) list(parent string, base, value any) {
+	before, after := itemsOf(object{"items": base}), itemsOf(object{"items": value})
+	l := listChange{edit: e, key: cmp.Or(parent, e.job)}
+	olds := map[string]any{}
+	for _, old := range before {
+		id := e.idOf(parent, old)
+		l.base, olds[id] = append(l.base, id), old
+		if slices.Contains(e.Guessed, items.ID(old)) && e.truthOf(id) != nil {
+			e.guess(id)
+		}
+	}
+	var born []string
+	for _, new := range after {
+		if parent == "" && e.by.isCopy && olds[e.idOf("", new)] == nil {
+			e.findRevived(new, l.base)
+		} else if parent == "" && e.adopts && e.truthOf(e.idOf("", new)) == nil {
+			i := slices.IndexFunc(e.after.lists[e.job], func(id string) bool { return e.truths[id] == nil })
+			law(i >= 0, "a kept stray does nothing", items.ID(new))
+			e.aliases[e.job+items.RowID(e.job, items.ID(new))], l.base = e.after.lists[e.job][i], nil
+		}
+		id := e.idOf(parent, new)
+		if l.value = append(l.value, id); e.change(parent, id, olds[id], new) {
+			born = append(born, id)
+		}
+	}
+	for _, id := range l.base {
+		if !slices.Contains(l.value, id) {
+			e.change(parent, id, olds[id], nil)
+		}
+	}
+	e.lists = append(e.lists, l)
+	for _, id := range born {
+		e.land(topOf(id))
+	}
+}
+
+// findRevived looks for the removed item that a whole copy has brought back under a new id.
+func (e *edit) findRevived(item any, base []string) {
+	id := e.idOf("", item)
+	for _, other := range e.after.lists[e.job] {
+		isLike := func(name string) bool {
+			return item.(object)[name] != nil && item.(object)[name] == e.after.items[other][name]
+		}
+		if x := e.truthOf(other); e.after.items[id] == nil && x != nil && !x.isLive && !e.entered[other] && !slices.Contains(base, other) && isLike("text") {
+			e.aliases[e.job+id] = other
+			return
+		}
+	}
+}
+
+// change makes the change to one item, and reports whether the item is born.
+func (e *edit) change(parent, id string, old, new any) (isBorn bool) {
+	x := e.truthOf(id)
+	isReturn := old == nil && (slices.Contains(e.Returned, items.ID(new)) || e.undoes || x != nil)
+	switch {
+	case old == nil && e.creates && e.truths[topOf(id)] != nil && e.now.hours != nil && e.truths[id] != nil:
+		e.made[change{e.by.key, id}] = true // an earlier create had the same item
+		return false
+	case isSame(old, new):
+		return false
+	case x == nil && old == nil && e.undoes && e.truths[id] != nil: // it has moved away
+		return false
+	case x == nil && new != nil && (old == nil && (!isReturn || e.undoes) || e.adopts):
+		e.bear(id, new)
+		return true
+	case x == nil && new == nil && e.undoes:
+		return false
+	case x == nil:
+		e.hasStrayed[e.by.key] = true
+		e.waiting[e.job] = append(e.waiting[e.job], &waiting{*e, parent, id, old, new})
+		e.must(due{law: "a change vanishes in silence", lost: e.by.author, won: e.by.key, item: id}, e.by.key)
+		return false
+	}
+	e.made[change{e.by.key, id}] = true
+	switch {
+	case new == nil:
+		e.remove(id, x, old)
+	case old == nil:
+		e.putBack(id, x, new)
+	default:
+		e.fields(id, x, old, new)
+		for _, remover := range x.owners["removed"] {
+			if e.may[[2]lens.OpKey{e.by.key, remover.key}] = true; !x.isLive && e.after.items[id] == nil && !(remover.first > e.by.first && e.couldSee(remover.actor, e.owner(id))) {
+				e.dues = append(e.dues, due{law: "a change to a removed item is silent", lost: e.by.author, won: remover.key, item: id})
+			}
+		}
+	}
+	return false
+}
+
+// isSame reports whether two items are the same. No steps are the same as null.
+func isSame(a, b any) bool {
+	return a != nil && b != nil && reflect.DeepEqual(facts(a), facts(b)) && items.ID(a) == items.ID(b) && slices.EqualFunc(stepsOf(a), stepsOf(b), isSame)
+}
+
+func facts(item any) object {
+	all := maps.Clone(item.(object))
+	maps.DeleteFunc(all, func(name string, v any) bool { return v == nil || name == "steps" || name == items.IDKey })
+	return all
+}
+
+func (e *edit) must(d due, lost lens.OpKey) {
+	e.dues, e.may[[2]lens.OpKey{lost, d.won}] = append(e.dues, d), true
+}
+
+// couldSee reports whether a change may have been on an author's screen, or is her own.
+// After a restore an op may act on other items than it first did, and whoever had seen the op counts as having seen that.
+func (t *trial) couldSee(by *actor, o owner) bool {
+	return by.author == o.author || by.known[o.change] || t.stamp.Epoch > 1 && (by.isVague || by.known[change{op: o.key}] && !t.hasStrayed[o.key])
+}
+
+// allow lets an op conflict with a change, unless its author had surely seen that.
+func (t *trial) allow(by *actor, o owner) {
+	isOwn := by.author == o.author && !by.isOdd && !o.isOdd && !by.isVague && !t.isRetried[o.key]
+	if !isOwn && (!by.isSure(o.change) || by.isCopy) {
+		t.may[[2]lens.OpKey{o.key, by.key}] = true
+	}
+}
+
+// intent returns the fact that a field stands for, its value, and a test of whether its author would still recognise it.
+func intent(name string, v any) (fact string, value any, holds func(any) bool) {
+	if name == "band" && v != nil {
+		return "grade", v.(string) + "0", func(grade any) bool { return bandOf(grade) == v }
+	}
+	return strings.Replace(name, "band", "grade", 1), v, func(other any) bool { return other == v }
+}
+
+func (e *edit) bear(id string, item any) {
+	x := &truth{job: e.job, isLive: true, facts: object{}, past: map[string][]any{}, owners: map[string][]owner{}, takenOut: map[string]any{}}
+	e.truths[id], e.made[change{e.by.key, id}], e.entered[id] = x, true, true
+	o := e.owner(id)
+	o.isShared = e.creates
+	x.owners["added"] = []owner{o}
+	for name, v := range facts(item) {
+		var fact string
+		fact, v, o.holds = intent(name, v)
+		x.facts[fact], x.owners[fact] = v, []owner{o}
+	}
+	for _, step := range stepsOf(item) {
+		e.bear(id+"/"+items.ID(step), step)
+	}
+}
+
+func (e *edit) fields(id string, x *truth, old, new any) {
+	was, is := facts(old), facts(new)
+	for _, name := range []string{"text", "done", "remark", "photo", "grade", "band"} {
+		if was[name] != is[name] {
+			e.write(id, x, name, was[name], is[name])
+		}
+	}
+	if !isSame(old, new) {
+		e.crossGuesses(id, x)
+	}
+	if !reflect.DeepEqual(stepsOf(old), stepsOf(new)) {
+		e.list(id, stepsOf(old), stepsOf(new))
+	}
+}
+
+func (e *edit) write(id string, x *truth, name string, shown, v any) {
+	by, mine := e.by, e.owner(id)
+	fact, next, holds := intent(name, v)
+	if mine.holds = holds; holds(x.facts[fact]) {
+		next = x.facts[fact]
+	} else if former := e.after.items[id][fact]; name == "band" && holds(former) && slices.Contains(x.past[fact], former) {
+		next = former // the lens may remember the grade of a band that returns
+	}
+	e.count("changes to fields")
+	_, _, wasShown := intent(name, shown)
+	var ended, later []owner
+	for _, o := range x.owners[fact] {
+		if !o.holds(next) && o.first > by.first && !(o.isShared && wasShown(x.facts[fact])) {
+			later = append(later, o)
+		} else if !o.holds(next) {
+			ended = append(ended, o)
+		}
+	}
+	for _, o := range later {
+		if e.may[[2]lens.OpKey{by.key, o.key}] = true; !e.couldSee(o.actor, mine) && o.change == x.lastOf(fact, o.author) {
+			e.dues = append(e.dues, due{"a late change is lost in silence", by.author, o.key, id, fact, holds, fact == "grade"})
+		}
+	}
+	if len(later) > 0 {
+		return
+	}
+	for _, o := range ended {
+		isCovered := e.isCalm && !by.isVague && !e.undoes && o.author != by.author && !by.isSure(o.change) && !wasShown(x.facts[fact]) && !o.isShared
+		isUndone := by.isCopy && o.author != by.author && !o.isShared && name == "done" && slices.Contains(x.past[fact], v)
+		if e.allow(by, o); e.adopts && o.author != by.author {
+			e.may[[2]lens.OpKey{o.key, by.key}] = true
+		}
+		if !e.couldSee(by, o) && !((o.isShared || by.isVague || e.adopts) && wasShown(x.facts[fact])) || isCovered || isUndone {
+			e.must(due{"a loss is silent", o.author, by.key, id, fact, o.holds, fact == "grade"}, o.key)
+		}
+	}
+	x.past[fact] = append(x.past[fact], x.facts[fact])
+	x.facts[fact], x.owners[fact] = next, append(slices.DeleteFunc(slices.Clone(x.owners[fact]), func(o owner) bool { return !o.holds(next) }), mine)
+}
+
+// lastOf returns an author's last change that stands in a fact.
+func (x *truth) lastOf(fact, author string) (last change) {
+	for _, o := range x.owners[fact] {
+		if o.author == author {
+			last = o.change
+		}
+	}
+	return last
+}
+
+// workOn returns the work that stands in an item and in its steps that are not removed.
+func (e *edit) workOn(id string) (work []owner) {
+	for _, other := range slices.Sorted(maps.Keys(e.truths)) {
+		if x := e.truths[other]; other == id || x.isLive && strings.HasPrefix(other, id+"/") {
+			for _, fact := range slices.Sorted(maps.Keys(x.owners)) {
+				if isWork(fact) {
+					work = append(work, x.owners[fact]...)
+				}
+			}
+		}
+	}
+	return work
+}
+
+func (e *edit) remove(id string, x *truth, shown any) {
+	e.left[id] = true
+	e.crossGuesses(id, x)
+	for _, o := range x.owners["added"] {
+		if o.first > e.by.first {
+			e.may[[2]lens.OpKey{e.by.key, o.key}] = true
+		}
+	}
+	if e.after.items[id] != nil && !e.entered[id] { // it has given way, or a stray has put it back. checkLists judges that
+		return
+	}
+	for _, o := range e.workOn(id) {
+		if e.allow(e.by, o); e.adopts || e.by.isVague || o.isShared {
+			e.may[[2]lens.OpKey{o.key, e.by.key}] = true
+		} else if !e.couldSee(e.by, o) || e.by.isCopy && o.author != e.by.author {
+			e.must(due{law: "a removal hides work in silence", lost: o.author, won: e.by.key, item: id, isLens: true}, o.key)
+		}
+	}
+	maps.DeleteFunc(x.takenOut, func(name string, _ any) bool { return strings.HasPrefix(name, e.by.author) })
+	others := slices.DeleteFunc(slices.Clone(x.owners["removed"]), func(o owner) bool { return o.author == e.by.author && o.first <= e.by.first })
+	x.isLive, x.owners["removed"], x.takenOut[fmt.Sprint(e.by.author, e.version)] = false, append(others, e.owner(id)), shown
+}
+
+func (e *edit) putBack(id string, x *truth, item any) {
+	e.entered[id], e.may[[2]lens.OpKey{e.by.key, e.by.key}] = true, true
+	if old := x.takenOut[fmt.Sprint(e.by.author, e.version)]; e.by.isCopy {
+		e.isSimple = false
+		e.fields(id, x, e.render(id), item)
+	} else if old != nil && !e.undoes {
+		e.fields(id, x, old, item)
+	}
+	isBlocked := false
+	for _, o := range x.owners["removed"] {
+		if e.allow(e.by, o); o.first > e.by.first {
+			isBlocked, e.may[[2]lens.OpKey{e.by.key, o.key}] = true, true
+		} else if e.adopts {
+			e.may[[2]lens.OpKey{o.key, e.by.key}] = true
+		}
+	}
+	if e.count("items put back"); isBlocked {
+		return
+	}
+	for _, o := range x.owners["removed"] {
+		if !e.adopts && !e.by.isVague && (!e.couldSee(e.by, o) || e.by.isCopy && o.author != e.by.author) {
+			e.must(due{law: "a removal is undone in silence", lost: o.author, won: e.by.key, item: id}, o.key)
+		}
+	}
+	x.isLive, x.owners["removed"], x.takenOut, x.owners["added"] = true, nil, map[string]any{}, append(x.owners["added"], e.owner(id))
+}
+
+// render returns an item as the author's version would show it.
+func (e *edit) render(id string) any {
+	x := e.truths[id]
+	item, steps := object{items.IDKey: id[strings.Index(id, "/")+1:], "band": bandOf(x.facts["grade"])}, []any{}
+	maps.Copy(item, x.facts)
+	maps.DeleteFunc(item, func(name string, _ any) bool {
+		return name != items.IDKey && !slices.Contains(fieldsOf(e.version, false), name)
+	})
+	for _, other := range slices.Sorted(maps.Keys(e.truths)) {
+		if strings.HasPrefix(other, id+"/") && e.truths[other].isLive {
+			steps = append(steps, e.render(other))
+		}
+	}
+	item["steps"] = steps
+	return item
+}
+
+// guess judges a guess. It must be told if the item has a value that its author cannot see, or work that she had not seen.
+func (e *edit) guess(id string) {
+	x, hides := e.truths[id], false
+	for _, o := range slices.Concat(e.workOn(id), x.owners["removed"]) {
+		if e.allow(e.by, o); !e.couldSee(e.by, o) && !o.isShared && !e.by.isVague && o.item == id && o.first <= e.by.first {
+			e.dues = append(e.dues, due{law: "a guess crosses work in silence", lost: o.author, won: e.by.key, item: id, fact: "guessed", isLens: true})
+		}
+	}
+	for _, o := range x.owners["placed"] {
+		e.allow(e.by, o)
+	}
+	for other, x := range e.truths {
+		if grade, _ := x.facts["grade"].(string); other == id || x.isLive && strings.HasPrefix(other, id+"/") {
+			hides = hides || e.version == 1 && x.facts["photo"] != nil || e.version > 1 && grade != "" && !strings.HasSuffix(grade, "0")
+		}
+	}
+	if e.count(fmt.Sprint("guesses about hidden values: ", hides)); hides {
+		e.may[[2]lens.OpKey{e.by.key, e.by.key}] = true
+		for _, o := range e.workOn(id) {
+			e.may[[2]lens.OpKey{o.key, e.by.key}] = true
+		}
+		law(e.isWrong || slices.ContainsFunc(e.opened(), func(c conflict) bool {
+			return (c.Won.Op == e.by.key || c.Lost.Op == e.by.key) && (c.Item == "" || items.RowID(c.record.ID, c.Item) == topOf(id))
+		}), "a guess about hidden values is silent", id)
+	}
+	x.owners["guessed"] = append(x.owners["guessed"], e.owner(id))
+	e.made[change{e.by.key, id}] = true
+}
+
+func (e *edit) crossGuesses(id string, x *truth) {
+	for _, o := range x.owners["guessed"] {
+		if e.allow(e.by, o); !e.couldSee(e.by, o) && !e.by.isVague && !e.adopts && o.first <= e.by.first {
+			e.dues = append(e.dues, due{law: "a change crosses a guess in silence", lost: o.author, won: e.by.key, item: id, fact: "guessed"})
+		}
+	}
+}

@@ -1,0 +1,284 @@
+package array
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// change makes the changes from old to new in an item of type t, and returns the item as the author's form then has it.
+func (r *resolution) change(st *site, t schema.Type, p path, old, new, item any) any {
+	st.touch(p)
+	if t.Of != nil { // the item is an entry of a map, and itself an array or a map
+		return r.holder(st, t, p, "", old, new, item)
+	}
+	if isWork(t, old, new) {
+		r.crossGuesses(st, p)
+	}
+	for _, name := range items.Differing(t, old, new) {
+		was, is, present := object(old)[name], object(new)[name], object(item)[name]
+		switch inner := t.Fields[name]; {
+		case items.IsCut(inner):
+			item = with(item, name, r.holder(st, inner, p, name, was, is, present))
+		case r.writeParts(st, p, name, was, is, present):
+		case r.write(st, fieldWrite{r.form, p, name, is, true}):
+			item = with(item, name, is)
+		}
+	}
+	return item
+}
+
+// isWork reports whether two forms of an item differ in more than an empty array for null, which a form may make of any item.
+func isWork(t schema.Type, old, new any) bool {
+	return slices.ContainsFunc(items.Differing(t, old, new), func(name string) bool {
+		return !items.IsCut(items.TypeAt(t, name)) || len(keysOf(object(old)[name]))+len(keysOf(object(new)[name])) > 0
+	}) || t.Kind == schema.Array && !items.Equal(t, old, new)
+}
+
+// write notes the write of one field, unless that would end a later claim.
+func (r *resolution) write(st *site, w fieldWrite) bool {
+	n, paths := r.node(w.form, w.path), r.paths(w.form, w.path)
+	var trial forms
+	isAllowed := true
+	for _, c := range n.claims {
+		if c.kind != wrote || !r.isLater(&c) || c.vague && r.shows(st, w.path.top(), paths, &c, false) {
+			continue
+		}
+		if trial == nil {
+			spines := r.spines(st.before, paths[r.form])
+			trial = r.put(spines, w.form, r.withField(spines[w.form], w.path, w.name, w.value))
+		}
+		if !r.ends(&c, paths, st.before, trial) {
+			continue
+		}
+		if isAllowed = false; !r.isMeant(&c) {
+			present := object(r.at(st.before[w.form], w.path))[w.name]
+			r.lose(r.by, c.by, w.form, w.path, map[string]any{w.name: w.value}, map[string]any{w.name: present})
+		}
+	}
+	if isAllowed {
+		st.writes = append(st.writes, w)
+	}
+	return isAllowed
+}
+
+// writeParts writes only the parts of a field that differ, if a lens cuts it into parts from which it can rebuild the base, the
+// value and the present value exactly. Ana changes the street in an address, and Bo's city stays.
+func (r *resolution) writeParts(st *site, p path, name string, was, is, present any) bool {
+	if !r.cutsParts || r.isDecided {
+		return false
+	}
+	t, paths := r.typeOf(r.form), r.paths(r.form, p)
+	var states [3]forms
+	values := [...]any{was, is, present}
+	for i, v := range values {
+		states[i] = r.alone(r.form, part(t, p, map[string]any{name: v}))
+	}
+	for _, h := range slices.Backward(r.routes[r.form]) {
+		form := h.to[0]
+		at := paths[form]
+		if !cutsParts(h.Hop) || at == nil {
+			continue
+		}
+		itemType, parts := *holderType(r.typeOf(form), at).Of, object(r.at(states[1][form], at))
+		names := items.Differing(itemType, r.at(states[0][form], at), parts)
+		isExact := len(names) > 0 && !slices.Contains(names, name)
+		for i, v := range values {
+			rebuilt := object(r.at(r.alone(form, states[i][form])[r.form], p))[name]
+			isExact = isExact && items.Equal(holderType(t, p).Of.Fields[name], rebuilt, v)
+		}
+		for _, differing := range items.Differing(itemType, r.at(states[2][form], at), r.at(st.before[form], at)) {
+			isExact = isExact && !slices.Contains(names, differing)
+		}
+		if !isExact || slices.ContainsFunc(names, func(name string) bool { return items.IsCut(itemType.Fields[name]) }) {
+			continue
+		}
+		for _, name := range names {
+			r.write(st, fieldWrite{form, at, name, parts[name], false})
+		}
+		return true
+	}
+	return false
+}
+
+// changeGhost makes changes in an item that is removed.
+func (r *resolution) changeGhost(t schema.Type, p path, old, new any) {
+	n := r.node(r.form, p)
+	st := &site{before: r.load(n.ghost), ghost: p}
+	item := r.at(st.before[r.form], p)
+	item = r.change(st, t, p, old, new, item)
+	value := r.replaceHolder(st.before[r.form], p, func(holder any) any { return r.withChild(holder, p.last().key, item) })
+	n.ghost = r.save(r.commit(st, value))
+}
+
+// hasGhost reports whether an item is removed, and the author's form has it.
+func (r *resolution) hasGhost(p path) bool {
+	n := r.peek(r.form, p)
+	return n != nil && n.ghost != nil && r.at(r.load(n.ghost)[r.form], p) != nil
+}
+
+// hideWork notes that the author's work is on an item which is removed. Of a return, only the later removals hide the work.
+func (r *resolution) hideWork(p path, isReturn bool) {
+	n := r.node(r.form, p)
+	for _, c := range n.claims {
+		if isLater := r.isLater(&c); c.kind == removed && (isLater && !r.isMeant(&c) || !isLater && !isReturn) {
+			r.losses = append(r.losses, loss{kind: lens.Hidden, lost: r.by, won: c.by, form: r.form, path: p, lostItem: r.at(r.load(n.ghost)[r.form], p)})
+		}
+	}
+}
+
+// remove makes a ghost of an item, unless a later op has put it there. shown is the item in the base, and among has the ids around it.
+// To remove an item that is removed already adds a claim.
+func (r *resolution) remove(st *site, p path, shown any, among []string) bool {
+	n, paths, isLive := r.node(r.form, p), r.paths(r.form, p), r.at(st.before[r.form], p) != nil
+	if !isLive {
+		st = &site{before: r.load(n.ghost), ghost: p}
+	}
+	isAllowed := true
+	for _, c := range n.claims {
+		if isLive && c.kind == added && !c.atBirth && r.isLater(&c) {
+			if isAllowed = false; !r.isMeant(&c) {
+				r.lose(r.by, c.by, r.form, p, nil, r.at(st.before[r.form], p))
+			}
+		}
+	}
+	if !isAllowed {
+		return false
+	}
+	for _, inner := range r.within(p) {
+		if st.gone == nil {
+			st.gone = map[*node]bool{}
+		}
+		st.gone[inner] = true
+		for _, c := range inner.claims {
+			if innerPaths := r.pathsOf(inner); !c.isWork() || innerPaths == nil || !r.isStale(&c) && r.saw(st, innerPaths, &c, true) {
+				continue
+			}
+			form := r.Family.form(c.slot)
+			if form < 0 || paths[form] == nil {
+				form = r.form
+			}
+			r.losses = append(r.losses, loss{kind: lens.Hidden, lost: c.by, won: r.by, form: form, path: paths[form], lostItem: r.at(st.before[form], paths[form])})
+		}
+	}
+	if isLive {
+		st.touch(p)
+		n.drop(removed)
+		n.ghost, n.among = r.save(r.spines(st.before, p)), among
+	}
+	n.add(claim{by: r.by, kind: removed, slot: r.slots[r.form].ID, shown: shown})
+	return true
+}
+
+// restore puts a removed item back, unless a later op has removed it. It returns the item as the author's form has it, or nil.
+// isTold says that the removers are told in another way.
+func (r *resolution) restore(st *site, p path, isTold bool) any {
+	n, paths := r.node(r.form, p), r.paths(r.form, p)
+	ghost := r.load(n.ghost)
+	item := r.at(ghost[r.form], p)
+	if slices.ContainsFunc(n.claims, func(c claim) bool { return c.kind == removed && r.isLater(&c) }) {
+		r.hideWork(p, true)
+		return nil
+	}
+	for _, c := range n.claims {
+		if c.kind == removed && !isTold && (r.isStale(&c) || !r.saw(st, paths, &c, false)) {
+			r.lose(c.by, r.by, r.form, p, nil, item)
+		}
+	}
+	r.losses = slices.DeleteFunc(r.losses, func(l loss) bool { return l.kind == lens.Hidden && l.lost == r.by && slices.Equal(l.path, p) })
+	st.touch(p)
+	if len(p) == 1 {
+		r.result.Restored = append(r.result.Restored, p.top())
+	}
+	st.grafts, n.ghost = append(st.grafts, graft{paths, ghost}), nil
+	n.drop(removed)
+	n.add(claim{by: r.by, kind: added})
+	return item
+}
+
+// add notes the birth of an item.
+func (r *resolution) add(st *site, p path, item any) {
+	paths := r.paths(r.form, p)
+	for i, form := range r.copies {
+		st.forgets = st.forgets || r.at(st.before[r.nForms+i], paths[form]) != nil
+	}
+	if r.arrived = append(r.arrived, p.top()); len(p) == 1 {
+		e := r.book.entry(r.keyOf(p.top()))
+		e.born, e.nodes, e.aliases, e.leftFor = birth{r.by, r.slots[r.form].ID}, nil, nil, lens.Address{}
+		return
+	}
+	e, name := r.entry(p.top()), r.name(r.form, p)
+	if e.nodes[name] != nil {
+		for old := range e.below(name) {
+			delete(e.nodes, old)
+		}
+	}
+	r.claimAll(e, r.form, p, item, claim{by: r.by, atBirth: true, vague: r.by.Create})
+}
+
+// stray keeps a change to an item that the record does not have.
+func (r *resolution) stray(p path, old, new any, to lens.Address) {
+	t, e := r.typeOf(r.form), r.book.entry(r.keyOf(p.top()))
+	e.strays = append(slices.Clip(e.strays), stray{r.by, r.slots[r.form].ID, p, part(t, p, old), part(t, p, new), r.guessed[p.last().key], to})
+	r.losses = append(r.losses, loss{kind: lens.Stray, lost: r.by, won: r.by, form: r.form, path: p, lostItem: new, wonItem: old})
+	r.result.Strayed = r.result.Strayed || r.by == r.By
+}
+
+// guess notes that an item was matched by a guess. That matters if the item has values which its author cannot see, or work
+// which its author had not seen. If the guess is that it was removed, the conflict can bring it back.
+func (r *resolution) guess(st *site, p path, isRemoval bool) {
+	n := r.node(r.form, p)
+	if r.at(st.before[r.form], p) == nil {
+		st = &site{before: r.load(n.ghost), ghost: p}
+	}
+	for _, inner := range r.within(p) {
+		for _, c := range inner.claims {
+			if paths := r.pathsOf(inner); (c.isWork() || c.kind == removed || c.kind == placed && isRemoval) && paths != nil && r.crosses(st, paths, &c) {
+				r.doubt(c.by, p)
+			}
+		}
+	}
+	if names := r.hiddenFields(st, p); len(names) > 0 {
+		owner := r.by
+		for _, c := range n.claims {
+			if c.kind == wrote && slices.Contains(names, c.field) {
+				owner = c.by
+			}
+		}
+		if r.doubt(owner, p); isRemoval {
+			r.losses = append(r.losses, loss{kind: lens.Hidden, lost: owner, won: r.by, form: r.form, path: p, lostItem: r.at(st.before[r.form], p)})
+		}
+	}
+	n.add(claim{by: r.by, kind: guessed})
+}
+
+// hiddenFields returns the names, in any form, of an item's values that the author's form does not determine.
+func (r *resolution) hiddenFields(st *site, p path) (names []string) {
+	if !r.remembers {
+		return nil
+	}
+	bare := r.alone(r.form, r.spine(st.before[r.form], p))
+	for form, at := range r.paths(r.form, p) {
+		item := r.at(st.before[form], at)
+		if item == nil {
+			continue
+		}
+		for _, name := range items.Differing(*holderType(r.typeOf(form), at).Of, item, r.at(bare[form], at)) {
+			if v := object(item)[name]; v != nil && v != "" && (name != "id" || len(at) > 1 || !r.typeOf(form).Keyed) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
+
+// crossGuesses notes the guesses at an item that the author of a change to it had not seen.
+func (r *resolution) crossGuesses(st *site, p path) {
+	for _, c := range r.node(r.form, p).claims {
+		if c.kind == guessed && r.crosses(st, r.paths(r.form, p), &c) {
+			r.doubt(c.by, p)
+		}
+	}
+}

@@ -1,0 +1,354 @@
+package array_test
+
+import (
+	"flag"
+	"fmt"
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/story"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+var (
+	seeds     = flag.Int("seeds", 60, "how many random histories to play")
+	firstSeed = flag.Uint64("first", 1, "the seed of the first; with -seeds 1, the history is printed")
+)
+
+// Inside items, band is a lossy form of grade, and version 1 cannot see photos. Version 3 has rows.
+const (
+	jobsV1 = `{create: jobs, fields: {hours: {type: int, merge: sum}, visits: {type: list, of: {who: string}},
+	  items: {type: array, of: {text: string, done: bool, remark: string, grade: string, steps: {type: array, of: {text: string, done: bool}}}}}}`
+	jobsV2    = `{convert: jobs.items, from: [grade], to: {band: string}, %s}, {add: jobs.items.photo, type: string}, {add: jobs.items.steps.photo, type: string}`
+	rightLens = `up: 'grade.substring(0, size(grade) - 1)', down: 'band + "0"'`
+	wrongLens = `up: 'grade.substring(1)', down: '"9" + band'`
+)
+
+// Anybody may create the job n, whose id the app chooses.
+var jobIDs = []string{"p", "q", "n"}
+
+// TestLaws plays random histories, and judges each edit by what its author saw and meant.
+func TestLaws(t *testing.T) {
+	counts := map[string]int{}
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+uint64(*seeds); seed++ {
+		group.Go(func() error {
+			own := map[string]int{}
+			if broken := play(t, seed, own); broken != nil {
+				t.Errorf("seed %d: %v", seed, broken)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for name, n := range own {
+				counts[name] += n
+			}
+			return nil
+		})
+	}
+	must.Get(0, group.Wait())
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		t.Logf("%8d %s", counts[name], name)
+	}
+}
+
+// These seeds once made a delete's conflicts depend on whether a record had been packed.
+func TestLawsOnSeedsThatHaveFailed(t *testing.T) {
+	for _, seed := range []uint64{4219, 6321} {
+		if broken := play(t, seed, map[string]int{}); broken != nil {
+			t.Errorf("seed %d: %v", seed, broken)
+		}
+	}
+}
+
+// Each of these seeds stands for a kind of failure that is open. It may be the judge's.
+func TestLawsOnSeedsThatStillFail(t *testing.T) {
+	for _, seed := range []uint64{2052, 2301, 2470, 2641, 3121, 5521, 5847, 7360, 10121, 11158} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if broken := play(t, seed, map[string]int{}); broken != nil {
+				must.KnownBug(t, "%v", broken)
+			}
+			t.Error("the seed passes, so take it off the list")
+		})
+	}
+}
+
+// A run is one history.
+type run struct {
+	*story.Space
+	*rand.Rand
+	*judge
+	log    func(...any)
+	people []*person
+	// replica has the records as a follower does that is restarted now and then. It derives its claims from the log.
+	replica   records
+	installed int
+
+	refusal lens.Code // of the edits that are marked as risky
+	held    []heldEdit
+	backups []backup
+	isWrong bool // the lens has yet to be amended
+	expired uint64
+	tokens  int
+}
+
+type heldEdit struct {
+	*pending.Edit
+	by *person
+	at uint64
+}
+
+type backup struct {
+	*story.Backup
+	events []*event
+	held   []heldEdit
+}
+
+type records struct {
+	all    map[lens.Key]*resolve.Record
+	public *lens.State
+}
+
+func (r records) Record(table schema.Slot, id string) *resolve.Record {
+	return r.all[lens.Key{Table: table, ID: id}]
+}
+
+func (r records) Children(table, link schema.Slot, parent string) iter.Seq2[string, *resolve.Record] {
+	return func(yield func(string, *resolve.Record) bool) {
+		for id := range r.public.Children(table, link, parent) {
+			if !yield(id, r.Record(table, id)) {
+				return
+			}
+		}
+	}
+}
+
+func pick[T any](r *run, from ...T) T { return from[r.IntN(len(from))] }
+
+func (r *run) chance(p float64) bool { return r.Float64() < p }
+
+type action struct {
+	weight float64
+	name   string
+	do     func(*person)
+}
+
+func play(t *testing.T, seed uint64, counts map[string]int) (broken any) {
+	defer func() {
+		if broken = recover(); broken != nil && *seeds == 1 {
+			t.Log(string(debug.Stack()))
+		}
+	}()
+	r := &run{Rand: rand.New(rand.NewPCG(seed, 0)), log: func(...any) {}, tokens: 10_000}
+	if *seeds == 1 {
+		r.log = t.Log
+	}
+	r.isWrong = r.chance(0.25)
+	r.Space = newSpace(jobsV1, fmt.Sprintf(jobsV2, map[bool]string{false: rightLens, true: wrongLens}[r.isWrong]))
+	if r.chance(0.7) {
+		r.extract(nil)
+	}
+	r.judge = newJudge(r.Space, counts)
+	r.rebuildReplica()
+	for _, name := range []string{"ana", "bo", "cy", "di"}[:2+r.IntN(3)] {
+		r.people = append(r.people, &person{run: r, Device: r.NewDevice(name), version: pick[uint32](r, 1, 2), risky: map[*pending.Edit]bool{}, retried: map[*pending.Edit]bool{}})
+	}
+	r.people[0].create("p")
+	r.people[0].create("q")
+	r.push(r.people[0], 2)
+	for _, p := range r.people {
+		p.pull()
+	}
+
+	actions, total := r.actions(), 0.0
+	for _, a := range actions {
+		total += a.weight
+	}
+	for range pick(r, 40, 120, 250) {
+		roll, p := r.Float64()*total, pick(r, r.people...)
+		a := actions[slices.IndexFunc(actions, func(a action) bool { roll -= a.weight; return roll < 0 })]
+		r.log("-", p.Name, a.name)
+		a.do(p)
+	}
+	r.settle()
+	return nil
+}
+
+// actions returns what may happen in this history. Each of the rarer things is left out of some.
+func (r *run) actions() []action {
+	rare := func(weight float64) float64 { return weight * pick(r, 0.0, 1, 1, 2) }
+	restores, expires, holds := rare(1)*pick(r, 0.0, 1), 0.0, r.chance(0.3)
+	if restores == 0 && !holds && !r.isWrong {
+		expires = rare(0.5) * pick(r, 0.0, 1)
+	}
+	r.isCalm = restores == 0 && expires == 0 && !holds
+	copies := 0.0
+	if r.isCalm && !r.isWrong {
+		copies = rare(3)
+	}
+	return []action{
+		{14, "draft", (*person).draft}, {5, "open", (*person).open}, {12, "form", (*person).saveForm},
+		{22, "push", func(p *person) { r.push(p, pick(r, 1, 2, 30)) }}, {pick(r, 4.0, 14, 30), "pull", (*person).pull},
+		{rare(4), "row", (*person).changeRow}, {rare(8), "move", (*person).move}, {copies, "copy", (*person).saveCopy},
+		{rare(2), "visit", (*person).visit}, {rare(0.7), "delete", (*person).deleteJob}, {rare(2), "create", func(p *person) { p.create("n") }},
+		{rare(6), "keep", (*person).keep}, {rare(3), "retry", (*person).retry}, {rare(3), "upgrade", (*person).upgrade},
+		{rare(0.3), "extract", r.extract}, {rare(1), "amend", r.amend}, {3, "restart", r.restartReplica},
+		{rare(3), "rule", func(*person) {
+			r.setRule(pick(r, "", "", lens.RuleRefused, map[bool]lens.Code{true: lens.RuleUndecided}[holds]))
+		}},
+		{2 * restores, "back up", r.backUp}, {restores, "restore", r.restore}, {expires, "expire", r.expire},
+	}
+}
+
+func (r *run) hasRows() bool { return r.Translator().Catalog().Latest() == rows }
+
+func (r *run) extract(*person) {
+	if !r.hasRows() {
+		publish(r.Space, checklist[2])
+	}
+}
+
+func (r *run) amend(*person) {
+	if r.isWrong {
+		r.isWrong = false
+		amend(r.Space, 2, fmt.Sprintf(jobsV2, rightLens))
+		r.checkRepaired()
+	}
+}
+
+func (r *run) setRule(refusal lens.Code) {
+	if r.refusal = refusal; refusal == lens.RuleUndecided {
+		return
+	}
+	for _, e := range r.held {
+		r.decide(e.by, e.Edit, e.at, func() wire.Verdict { return r.Release(e.by.Name, e.Edit) })
+	}
+	r.held = nil
+}
+
+func (r *run) backUp(*person) {
+	r.backups = append(r.backups, backup{r.BackUp(), slices.Clone(r.events), slices.Clone(r.held)})
+}
+
+func (r *run) restore(*person) {
+	if len(r.backups) > 0 {
+		b := pick(r, r.backups...)
+		r.Restore(b.Backup)
+		r.held = slices.Clone(b.held)
+		r.rebuildReplica()
+		r.rewind(b.events)
+		if r.count("restores"); !r.isWrong {
+			r.checkRepaired()
+		}
+	}
+}
+
+// expire lets the retention pass. Nobody may then settle an older conflict, since a server closes those too.
+func (r *run) expire(*person) {
+	for _, p := range r.people {
+		if slices.ContainsFunc(p.Edits, func(e *pending.Edit) bool {
+			return e.Ops[0].Settle != nil && (e.Verdict == nil || e.Verdict.Code != "")
+		}) {
+			return
+		}
+	}
+	r.catchUp()
+	r.expired = r.Head().Position
+	r.Expire(r.Head().Position)
+	for key, record := range r.replica.all {
+		r.Resolver().Expire(key.Table, record, r.Head().Position)
+	}
+	r.forget()
+}
+
+func (r *run) rebuildReplica() {
+	r.replica, r.installed = records{map[lens.Key]*resolve.Record{}, r.Public}, 0
+}
+
+func (r *run) catchUp() {
+	for ; r.installed < len(r.Log); r.installed++ {
+		r.Log[r.installed].Install(r.replica.all)
+	}
+}
+
+func (r *run) restartReplica(*person) {
+	r.catchUp()
+	for key, record := range r.replica.all {
+		ledger := r.Resolver().Pack(key.Table, record)
+		r.replica.all[key] = must.Get(resolve.Open(*record.Clone(), ledger))
+	}
+}
+
+func (r *run) push(p *person, count int) {
+	if p.Copy().Cursor.Epoch != r.Head().Epoch {
+		p.pull()
+	}
+	for e := p.Unsent(); e != nil && count > 0; e, count = p.Unsent(), count-1 {
+		var refusal lens.Code
+		if p.risky[e] {
+			refusal = r.refusal
+		}
+		logged := len(r.Log)
+		if v := r.decide(p, e, 0, func() wire.Verdict { return p.Send(e, refusal) }); v.Code == lens.RuleUndecided && len(r.Log) > logged {
+			r.held = append(r.held, heldEdit{e, p, v.At.Position})
+		}
+	}
+}
+
+// decide has the server decide an edit, compares that with what the replica would have decided, and has the judge look at it.
+func (r *run) decide(p *person, e *pending.Edit, held uint64, send func() wire.Verdict) wire.Verdict {
+	r.catchUp()
+	at, before := r.Head(), r.openConflicts()
+	stamp := lens.Stamp{Epoch: at.Epoch, Position: at.Position + 1, Version: e.Version, Author: p.Name, Op: lens.OpKey{Writer: e.Writer, Seq: e.Seq}}
+	expected := r.Resolver().Decide(r.replica, &resolve.Edit{Stamp: stamp, Ops: e.Ops, First: held})
+	v := send()
+	r.log("  ", p.Name, e.Key(0), "at", v.At, v.Code, v.Reason)
+	if r.Head() == at { // it had its verdict already
+		return v
+	}
+	if r.count("verdicts: " + string(v.Code)); v.Code != "" {
+		op := &e.Ops[0]
+		law(op.Create || !op.Needs.IsZero() || len(op.Parents) > 0 || op.Settle != nil || op.Move != nil || p.risky[e] || at.Epoch > 1, "an item gets an edit rejected", v)
+		return v
+	}
+	logged := r.Log[len(r.Log)-1]
+	law(expected.Rejection == nil && (len(expected.Effects) == 0 && len(logged.Read().Effects) == 0 ||
+		reflect.DeepEqual(wire.PackResults(wire.Result{Effects: expected.Effects}), logged.Results)), "a replica decides otherwise", expected.Effects, logged.Read().Effects)
+	if len(v.Earlier) == 0 {
+		r.observe(&event{op: &e.Ops[0], stamp: stamp.Of(&e.Ops[0], 0), held: held, before: before, effects: logged.Read().Effects, isWrong: r.isWrong, hadRows: r.hasRows()}, r.log)
+	}
+	return v
+}
+
+// settle ends the history. Everybody then sees what a new device does.
+func (r *run) settle() {
+	r.log("- everything settles")
+	r.setRule("")
+	r.amend(nil)
+	for _, p := range r.people {
+		r.push(p, len(p.Edits))
+	}
+	reader := r.NewDevice("reader")
+	for _, p := range r.people {
+		p.pull()
+		for version := range r.Translator().Catalog().Latest() {
+			law(reflect.DeepEqual(p.List(version+1, "jobs"), reader.List(version+1, "jobs")), "devices differ", p.Name, story.Show(p.List(version+1, "jobs")), story.Show(reader.List(version+1, "jobs")))
+		}
+		law(reflect.DeepEqual(conflictsOn(p.Device), conflictsOn(reader)), "conflicts differ", p.Name)
+	}
+}

@@ -1,0 +1,349 @@
+package array
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// neighbours is how many ids on each side of a removed item are kept, so that it can come back to its place.
+const neighbours = 3
+
+// A listing is the work on one array or map.
+type listing struct {
+	*resolution
+	site   *site
+	t      schema.Type
+	parent path
+	name   string // of the field that has it
+
+	present         any
+	earlier, wanted []string // the keys of present, and of the author's value
+	// changed has the items that differ from present. A removed one is nil.
+	changed map[string]any
+	// entering are the items to place that were not there, and reordered those that were.
+	entering, reordered []string
+	// isRelisted says that the author has added, removed or reordered.
+	isRelisted bool
+}
+
+// holder makes the changes from base to value in an array or a map, and returns it as the author's form then has it.
+func (r *resolution) holder(st *site, t schema.Type, parent path, name string, base, value, present any) any {
+	l := &listing{resolution: r, site: st, t: t, parent: parent, name: name, present: present,
+		earlier: keysOf(present), wanted: keysOf(value), changed: map[string]any{}}
+	for i := 0; len(r.guessed) > 0 && i < len(list(base)); i++ {
+		if id := items.ID(list(base)[i]); r.guessed[id] && (l.item(id) != nil || r.hasGhost(l.path(id))) {
+			r.guess(st, l.path(id), r.child(value, id) == nil)
+		}
+	}
+	if t.Kind == schema.Map {
+		for _, key := range items.Differing(t, base, value) {
+			l.make(key, object(base)[key], object(value)[key])
+		}
+		return l.build(slices.Concat(l.earlier, l.entering), value)
+	}
+	for _, c := range items.Cut(t, base, value) {
+		if c.Reordered && l.item(c.ID) != nil {
+			l.reordered, l.isRelisted = append(l.reordered, c.ID), true
+		}
+		l.make(c.ID, orNil(c.Old), orNil(c.New))
+	}
+	order := l.arrange()
+	if l.isPlain() && l.isRelisted && !slices.Equal(keysOf(base), l.earlier) {
+		order = l.overrule(order)
+	}
+	return l.build(order, value)
+}
+
+func orNil(item items.Item) any {
+	if item == nil {
+		return nil
+	}
+	return item
+}
+
+func (l *listing) path(key string) path { return l.parent.to(l.name, key) }
+
+// item returns an item as it now is, or nil.
+func (l *listing) item(key string) any {
+	if item, ok := l.changed[key]; ok {
+		return item
+	}
+	return l.child(l.present, key)
+}
+
+// isPlain reports whether the list of ids is one value, which this write may replace.
+func (l *listing) isPlain() bool {
+	return (len(l.parent) > 0 || !l.merges()) && !l.isUndo && !l.isDecided && l.site.ghost == nil
+}
+
+// make makes the change to one item. old is nil if the author adds it, and new is nil if the author removes it.
+func (l *listing) make(key string, old, new any) {
+	p, item := l.path(key), l.item(key)
+	isRemoved := item == nil && l.hasGhost(p)
+	switch {
+	case old == nil:
+		l.enter(p, new, item, isRemoved)
+	case new == nil && item == nil && !isRemoved:
+		if l.isRelisted = true; !l.isUndo {
+			l.stray(p, old, nil, lens.Address{})
+		}
+	case new == nil:
+		l.isRelisted = true
+		l.crossGuesses(l.site, p)
+		if l.remove(l.site, p, old, l.around(key)) {
+			l.changed[key] = nil
+		}
+	case items.Equal(*l.t.Of, old, new), item == nil && !isWork(*l.t.Of, old, new):
+	case item != nil:
+		l.changed[key] = l.change(l.site, *l.t.Of, p, old, new, item)
+	case isRemoved:
+		l.changeGhost(*l.t.Of, p, old, new)
+		l.hideWork(p, false)
+	case l.adopts:
+		l.enter(p, new, nil, false)
+	default:
+		l.stray(p, old, new, lens.Address{})
+	}
+}
+
+// enter handles an item that is not in the base. item is the present one, if the record has it all the same.
+func (l *listing) enter(p path, new, item any, isRemoved bool) {
+	key := p.last().key
+	hasLeft := l.book.get(l.keyOf(p.top())).hasLeft()
+	if l.recreates && items.IsList(l.t) && items.IsFromContent(key) && (item != nil || isRemoved || hasLeft) {
+		return // an earlier create had the same item
+	}
+	l.isRelisted = true
+	isReturn := l.returned[key] || l.isUndo || isRemoved && items.IsList(l.t)
+	switch {
+	case item != nil && isReturn:
+		l.reordered = append(l.reordered, key)
+		if old := l.takenOut(p, new, item); old != nil {
+			l.changed[key] = l.change(l.site, *l.t.Of, p, old, new, item)
+		}
+		l.node(l.form, p).add(claim{by: l.by, kind: added})
+	case item != nil: // a colleague has added the same item
+		var empty any
+		if l.t.Of.Kind == schema.Object {
+			empty = with(nil, items.IDKey, object(new)[items.IDKey])
+		}
+		l.changed[key] = l.change(l.site, *l.t.Of, p, empty, new, item)
+		l.node(l.form, p).add(claim{by: l.by, kind: added, atBirth: true})
+	case isRemoved && isReturn:
+		if old := l.takenOut(p, new, l.at(l.load(l.node(l.form, p).ghost)[l.form], p)); old != nil {
+			l.changeGhost(*l.t.Of, p, old, new)
+		}
+		l.bringBack(p, false)
+	case hasLeft && l.isUndo:
+	case l.returned[key] && !l.isUndo:
+		l.stray(p, nil, new, lens.Address{})
+	default:
+		l.add(l.site, p, new)
+		l.changed[key], l.entering = new, append(l.entering, key)
+	}
+}
+
+// takenOut returns the base of an item that is put back, or nil if it has none. An app may have changed the item while it was out
+// of the array, and the base is the item as its author removed it. Without one, a value that the item has never held is a conflict.
+func (l *listing) takenOut(p path, new, item any) any {
+	if l.isUndo {
+		return nil
+	} else if l.revives || l.isDecided { // the value is what its author wants, however old
+		return item
+	}
+	n := l.node(l.form, p)
+	for _, c := range n.claims {
+		if c.kind == removed && !c.by.IsColleague(l.by) && c.shown != nil && c.slot == l.slots[l.form].ID {
+			return c.shown
+		}
+	}
+	for _, name := range items.Differing(*l.t.Of, item, new) {
+		if v := object(new)[name]; !items.IsCut(items.TypeAt(*l.t.Of, name)) && !slices.Contains(n.past, hashOf(name, v)) {
+			l.lose(l.by, l.by, l.form, p, map[string]any{name: v}, map[string]any{name: object(item)[name]})
+		}
+	}
+	return nil
+}
+
+func (l *listing) bringBack(p path, isTold bool) {
+	key, among := p.last().key, l.node(l.form, p).among
+	if item := l.restore(l.site, p, isTold); item != nil {
+		l.changed[key], l.entering = item, append(l.entering, key)
+		if l.isUndo && len(l.wanted) == 1 && slices.Contains(among, key) { // the conflict has only this item
+			l.wanted = beside(l.earlier, key, among)
+		}
+	}
+}
+
+// beside returns an order with one more id, right after the last of its former predecessors, or else before its first successor.
+func beside(order []string, id string, among []string) []string {
+	own, at := slices.Index(among, id), len(order)
+	for _, successor := range slices.Backward(among[own+1:]) {
+		if i := slices.Index(order, successor); i >= 0 {
+			at = i
+		}
+	}
+	for _, predecessor := range among[:own] {
+		if i := slices.Index(order, predecessor); i >= 0 {
+			at = i + 1
+		}
+	}
+	return slices.Insert(slices.Clone(order), at, id)
+}
+
+func (l *listing) around(key string) []string {
+	i := l.index(list(l.present), key)
+	if i < 0 {
+		return nil
+	}
+	return slices.Clone(l.earlier[max(i-neighbours, 0):min(i+neighbours+1, len(l.earlier))])
+}
+
+// arrange returns the order once the items that the author has added, put back or reordered are placed.
+func (l *listing) arrange() []string {
+	order := l.earlier
+	if len(l.changed) > 0 {
+		order = slices.DeleteFunc(slices.Clone(order), func(id string) bool { item, ok := l.changed[id]; return ok && item == nil })
+	}
+	if len(l.reordered) > 0 && slices.Equal(among(order, l.wanted), among(l.wanted, order)) {
+		l.reordered = nil // the order is the author's already
+	}
+	l.reordered = slices.DeleteFunc(l.reordered, func(id string) bool { return !l.place(id) })
+	if len(l.reordered)+len(l.entering) == 0 {
+		return order
+	}
+	return items.Place(order, slices.Concat(l.reordered, l.entering), l.wanted)
+}
+
+// place claims the place of an item, unless a later op has chosen it.
+func (l *listing) place(id string) bool {
+	p := l.path(id)
+	n, paths, isAllowed := l.node(l.form, p), l.paths(l.form, p), true
+	for _, c := range n.claims {
+		if c.kind == placed && l.isLater(&c) {
+			if isAllowed = false; !l.isMeant(&c) {
+				l.losePlace(l.by, c.by, id, l.wanted)
+			}
+		}
+	}
+	if !isAllowed {
+		return false
+	}
+	for _, c := range n.claims {
+		if c.kind == placed && (l.isStale(&c) || !l.saw(l.site, paths, &c, false)) {
+			l.losePlace(c.by, l.by, id, l.earlier)
+		}
+	}
+	n.drop(placed)
+	n.add(claim{by: l.by, kind: placed})
+	return true
+}
+
+// losePlace notes that an item is not where an op had placed it.
+func (l *listing) losePlace(lost, won *field.Actor, id string, order []string) {
+	kind := lens.Overwrite
+	if l.isPlain() {
+		kind = lens.Relisted
+	}
+	l.loseList(kind, lost, won, func(now any) any {
+		return l.pick(items.Place(keysOf(now), among([]string{id}, keysOf(now)), order), now)
+	})
+}
+
+// loseList notes a loss that is about the list as a whole. as returns a list as the loser would have it.
+func (l *listing) loseList(kind lens.ConflictKind, lost, won *field.Actor, as func(now any) any) {
+	if l.site.ghost == nil {
+		l.losses = append(l.losses, loss{kind: kind, lost: lost, won: won, form: l.form, path: l.path(""), relist: as})
+	}
+}
+
+// pick returns the items with some ids, each from the first of some arrays that has it.
+func (l *listing) pick(ids []string, from ...any) any {
+	picked := make([]any, 0, len(ids))
+	for _, id := range ids {
+		for _, array := range from {
+			if item := l.child(array, id); item != nil {
+				picked = append(picked, item)
+				break
+			}
+		}
+	}
+	return picked
+}
+
+// overrule undoes the additions, removals and reorderings in a plain array that the author of another had not seen.
+func (l *listing) overrule(order []string) []string {
+	var rivals, later []*field.Actor
+	isOverruled := func(id string, kind claimKind) (found bool) {
+		p, isBlocked := l.path(id), false
+		for _, c := range l.node(l.form, p).claims {
+			switch {
+			case c.kind != kind || !c.by.IsColleague(l.by) || l.saw(l.site, l.paths(l.form, p), &c, false):
+			case !l.isLater(&c):
+				found, rivals = true, append(rivals, c.by)
+			case l.isMeant(&c):
+				isBlocked = true
+			default:
+				isBlocked, later = true, append(later, c.by)
+			}
+		}
+		return found && !isBlocked
+	}
+	isWanted := setOf(l.wanted)
+	for _, id := range order {
+		if !isWanted[id] && isOverruled(id, added) && l.remove(l.site, l.path(id), nil, l.around(id)) {
+			l.changed[id] = nil
+		}
+	}
+	isReordered, placing := !slices.Equal(among(order, l.wanted), among(l.wanted, order)), []string{}
+	for _, id := range l.wanted {
+		if p := l.path(id); l.item(id) == nil && l.hasGhost(p) && isOverruled(id, removed) {
+			l.bringBack(p, true)
+			placing = append(placing, id)
+		} else if l.item(id) != nil && isReordered && l.peek(l.form, p) != nil && isOverruled(id, placed) {
+			l.node(l.form, p).drop(placed)
+			l.node(l.form, p).add(claim{by: l.by, kind: placed})
+			placing = append(placing, id)
+		}
+	}
+	for _, rival := range rivals {
+		l.loseList(lens.Relisted, rival, l.by, func(now any) any { return l.pick(l.earlier, now, l.present) })
+	}
+	for _, rival := range later {
+		l.loseList(lens.Relisted, l.by, rival, func(now any) any { return l.pick(l.wanted, now) })
+	}
+	if len(rivals) > 0 && len(later) == 0 {
+		placing = l.wanted
+	}
+	isGone := func(id string) bool { return l.item(id) == nil }
+	return items.Place(slices.DeleteFunc(slices.Clone(order), isGone), slices.DeleteFunc(slices.Clone(placing), isGone), l.wanted)
+}
+
+// build returns the array or map with the items that have some keys. It is null if it is empty and the author has cleared it.
+func (l *listing) build(keys []string, value any) any {
+	array, entries := make([]any, 0, len(keys)), map[string]any{}
+	for i, key := range keys {
+		item, isChanged := l.changed[key]
+		if !isChanged && i < len(list(l.present)) && l.earlier[i] == key {
+			item = list(l.present)[i]
+		} else if !isChanged {
+			item = l.child(l.present, key)
+		}
+		if item != nil && l.t.Kind == schema.Map {
+			entries[key] = item
+		} else if item != nil {
+			array = append(array, item)
+		}
+	}
+	switch {
+	case len(array)+len(entries) == 0 && (value == nil || l.present == nil && len(l.wanted) > 0):
+		return nil
+	case l.t.Kind == schema.Map:
+		return entries
+	}
+	return array
+}

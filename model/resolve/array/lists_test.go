@@ -1,0 +1,118 @@
+package array_test
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// A listChange is what an author did to which items a list has, and to their order.
+type listChange struct {
+	edit        *edit
+	key         string // of the list in a snapshot
+	base, value []string
+}
+
+// flips returns the pairs of items that two lists have in different orders.
+func flips(a, b []string) (pairs [][2]string) {
+	for i, x := range a {
+		for _, y := range a[i+1:] {
+			if slices.Contains(b, x) && slices.Contains(b, y) && slices.Index(b, x) > slices.Index(b, y) {
+				pairs = append(pairs, [2]string{x, y})
+			}
+		}
+	}
+	return pairs
+}
+
+// checkLists checks which items have come and gone, and their order, and then takes both over from the server.
+func (t *trial) checkLists(by *actor) {
+	isRelisted := slices.ContainsFunc(t.opened(), func(c conflict) bool { return c.Kind == lens.Relisted })
+	for _, id := range slices.Sorted(maps.Keys(t.truths)) {
+		x, isShown := t.truths[id], t.after.items[id] != nil
+		if top := topOf(id); top != id && t.after.items[top] == nil || x.isLive == isShown {
+			continue
+		}
+		isUnknown := topOf(id) != id && t.now.items[topOf(id)] == nil // it changed out of sight
+		law(isRelisted || isUnknown || !t.isCalm && (t.entered[id] || t.left[id]), "an item comes or goes unasked", id, isShown)
+		t.count("items overruled")
+		e := &edit{trial: t, by: by, job: x.job}
+		if x.isLive = isShown; isShown {
+			for _, o := range x.owners["removed"] {
+				t.allow(by, o)
+			}
+			x.owners["removed"], x.takenOut, x.owners["added"] = nil, map[string]any{}, append(x.owners["added"], e.owner(id))
+		} else {
+			for _, o := range e.workOn(id) {
+				t.allow(by, o)
+			}
+			x.owners["removed"] = []owner{e.owner(id)}
+		}
+		t.made[change{by.key, id}] = true
+	}
+	for _, l := range t.lists {
+		t.checkList(l, isRelisted)
+	}
+	for key, was := range t.now.lists {
+		isWritten := slices.ContainsFunc(t.lists, func(l listChange) bool { return l.key == key })
+		law(isWritten || !t.isSimple || len(flips(was, t.after.lists[key])) == 0, "the order changes unasked", key)
+	}
+}
+
+func (t *trial) checkList(l listChange, isRelisted bool) {
+	by, was, is := l.edit.by, t.now.lists[l.key], t.after.lists[l.key]
+	var moved []string
+	for _, pair := range flips(l.base, l.value) {
+		moved = append(moved, pair[:]...)
+	}
+	for _, id := range l.value {
+		if !slices.Contains(l.base, id) {
+			moved = append(moved, id)
+		}
+	}
+	addsOrRemoves := !slices.Equal(slices.Sorted(slices.Values(l.base)), slices.Sorted(slices.Values(l.value)))
+	changesList := len(moved) > 0 || addsOrRemoves
+	for _, id := range slices.Concat(was, l.value) {
+		x := l.edit.truthOf(id)
+		if x == nil || !changesList {
+			continue
+		}
+		for _, o := range x.owners["placed"] {
+			if t.allow(by, o); o.first > by.first {
+				t.may[[2]lens.OpKey{by.key, o.key}] = true
+			}
+		}
+		if slices.Contains(moved, id) || isRelisted {
+			x.owners["placed"], t.made[change{by.key, id}] = append(x.owners["placed"], l.edit.owner(id)), true
+		}
+	}
+	isLate := by.first < t.stamp.Position
+	for _, id := range l.base {
+		isTold := slices.ContainsFunc(t.opened(), func(c conflict) bool { return c.Lost.Op == by.key })
+		law(slices.Contains(l.value, id) || !slices.Contains(is, id) || !t.isSimple || isLate && (isTold || !t.isCalm), "a removal does nothing", id)
+	}
+	if !t.isSimple || l.edit.undoes {
+		return
+	}
+	for _, pair := range flips(was, is) {
+		t.count("pairs reordered")
+		law(isRelisted || slices.Contains(moved, pair[0]) || slices.Contains(moved, pair[1]), "the order changes unasked", pair)
+	}
+	if len(was) > 0 && !isLate && !l.edit.creates && len(flips(was, l.base)) == 0 {
+		law(len(flips(is, l.value)) == 0, "the order is not its author's", is, l.value)
+	}
+	if t.isCalm && len(moved) > 0 && slices.Equal(was, is) {
+		law(!slices.ContainsFunc(t.opened(), func(c conflict) bool {
+			return c.Kind == lens.Overwrite && c.Item == "" && c.Lost.Sets[0].Slot != t.hours && l.key == l.edit.job
+		}), "an order that changed nothing is a conflict")
+	}
+	if isPlain := l.key != l.edit.job || !t.hadRows; !isPlain || !addsOrRemoves || isLate || by.isVague || l.edit.creates {
+		return
+	}
+	for _, id := range is {
+		adders := t.truths[id].owners["added"]
+		isStranger := len(adders) > 0 && !slices.ContainsFunc(adders, func(o owner) bool { return t.couldSee(by, o) || o.isShared })
+		law(slices.Contains(l.value, id) || !isStranger || !slices.Contains(was, id), "two plain lists are mixed", id)
+	}
+}

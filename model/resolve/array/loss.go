@@ -1,0 +1,199 @@
+package array
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// maxItemConflicts is about how many items two ops may conflict separately. Beyond that they have one conflict about the whole value.
+const maxItemConflicts = 16
+
+// A loss is something that one op did, and that the record does not show because of another.
+type loss struct {
+	kind      lens.ConflictKind
+	lost, won *field.Actor
+	form      int
+	path      path
+	// lostItem and wonItem are the item as each side would have it, with only the fields in question. One is nil if it lacks the item.
+	lostItem, wonItem any
+	// relist is set instead if the loss is about the list in which the path ends. It returns a list as the loser would have it.
+	relist func(now any) any
+	// outer is set instead if the loser wrote a slot outside the family.
+	outer *lens.Set
+}
+
+func (r *resolution) lose(lost, won *field.Actor, form int, p path, lostItem, wonItem any) {
+	r.losses = append(r.losses, loss{kind: lens.Overwrite, lost: lost, won: won, form: form, path: p, lostItem: lostItem, wonItem: wonItem})
+}
+
+func (r *resolution) doubt(other *field.Actor, p path) {
+	r.losses = append(r.losses, loss{kind: lens.Guess, lost: other, won: r.by, form: r.form, path: p})
+}
+
+// report turns the losses into conflicts: one for each pair of ops, kind and outermost item.
+func (r *resolution) report(after forms) {
+	type pair struct{ lost, won lens.OpKey }
+	type pairAndItem struct {
+		pair
+		id string
+	}
+	r.joinAuthors()
+	var pairs []pair
+	byPair, isTold := map[pair][]loss{}, map[pairAndItem]bool{}
+	for _, l := range r.losses {
+		if l.kind != lens.Guess && l.kind != lens.Stray && l.outer == nil {
+			isTold[pairAndItem{pair{l.lost.Op, l.won.Op}, l.path.top()}] = true
+			isTold[pairAndItem{pair{l.won.Op, l.lost.Op}, l.path.top()}] = true
+		}
+	}
+	for _, l := range r.losses {
+		p := pair{l.lost.Op, l.won.Op}
+		if l.kind == lens.Guess && isTold[pairAndItem{p, l.path.top()}] {
+			continue
+		} else if byPair[p] == nil {
+			pairs = append(pairs, p)
+		}
+		byPair[p] = append(byPair[p], l)
+	}
+	for _, p := range pairs {
+		r.reportPair(byPair[p], after)
+	}
+	r.losses = nil
+}
+
+// joinAuthors gives to one op all of a colleague's losses that one settlement undoes: the work in a removed item, the work that a guess
+// crosses, or a list with the items that it had. Otherwise each of the colleague's ops would have a conflict of its own.
+func (r *resolution) joinAuthors() {
+	type subject struct {
+		author, id string
+		kind       lens.ConflictKind
+	}
+	subjectOf := func(l *loss) subject {
+		if l.kind == lens.Relisted {
+			return subject{l.lost.Author, "", l.kind}
+		}
+		return subject{l.lost.Author, l.path.top(), l.kind}
+	}
+	last := map[subject]*field.Actor{}
+	for i := range r.losses {
+		if l := &r.losses[i]; l.won == r.by && l.kind != lens.Overwrite && l.kind != lens.Stray {
+			if other := last[subjectOf(l)]; other == nil || other.First.Before(l.lost.First) {
+				last[subjectOf(l)] = l.lost
+			}
+		}
+	}
+	for i := range r.losses {
+		if l := &r.losses[i]; l.won == r.by && l.kind != lens.Overwrite && l.kind != lens.Stray {
+			author, id := l.lost.Author, l.path.top()
+			l.lost = cmp.Or(last[subject{author, "", lens.Relisted}], last[subject{author, id, lens.Hidden}], last[subjectOf(l)])
+		}
+	}
+}
+
+func (r *resolution) reportPair(losses []loss, after forms) {
+	var ids []lens.ConflictID
+	groups, whole := map[lens.ConflictID][]loss{}, lens.ConflictID{Kind: lens.Guess}
+	ownItems, isRelisted := map[string]bool{}, false
+	for _, l := range losses {
+		if l.outer != nil {
+			r.open(lens.Conflict{Lost: lens.Side{Stamp: l.lost.Stamp, Sets: []lens.Set{*l.outer}},
+				Won: lens.Side{Stamp: l.won.Stamp, Sets: []lens.Set{r.set(r.form, after[r.form])}}})
+			losses = slices.DeleteFunc(losses, func(l loss) bool { return l.kind != lens.Stray })
+			break
+		}
+	}
+	for _, l := range losses {
+		if isRelisted = isRelisted || l.kind == lens.Relisted; l.kind != lens.Stray {
+			ownItems[l.path.top()] = true
+		}
+		if l.kind != lens.Guess && l.kind != lens.Stray {
+			whole.Kind = lens.Overwrite
+		}
+	}
+	if isRelisted {
+		whole.Kind = lens.Relisted
+	}
+	for _, l := range losses {
+		id := lens.ConflictID{Kind: l.kind, Item: l.path.top()}
+		isShown := l.kind != lens.Overwrite || l.relist != nil || r.at(after[l.form], l.path) != nil // a whole value has no removed items
+		if l.relist != nil || l.kind != lens.Stray && isShown && (isRelisted || len(ownItems) > maxItemConflicts) {
+			id = whole
+		}
+		if groups[id] == nil {
+			ids = append(ids, id)
+		}
+		groups[id] = append(groups[id], l)
+	}
+	for _, id := range ids {
+		r.reportGroup(id, groups[id], after)
+	}
+}
+
+// reportGroup opens one conflict. If it names no item, its sides are whole values.
+func (r *resolution) reportGroup(id lens.ConflictID, losses []loss, after forms) {
+	c := lens.Conflict{Kind: id.Kind, Item: id.Item, Lost: lens.Side{Stamp: losses[0].lost.Stamp}, Won: lens.Side{Stamp: losses[0].won.Stamp}}
+	if id.Kind == lens.Guess {
+		c.Lost.Omitted, c.Won.Omitted = true, true
+		r.open(c)
+		return
+	}
+	for form := range r.nForms {
+		t := r.typeOf(form)
+		var lost, won any
+		if id.Item == "" {
+			lost, won = after[form], after[form]
+		}
+		for _, l := range losses {
+			if l.form == form && l.relist != nil {
+				lost = r.replaceHolder(lost, l.path, l.relist)
+			}
+		}
+		for _, l := range losses {
+			switch {
+			case l.form != form || l.relist != nil || l.kind == lens.Guess:
+			case id.Item != "":
+				lost, won = union(t, lost, part(t, l.path, l.lostItem)), union(t, won, part(t, l.path, l.wonItem))
+			case l.lostItem == nil:
+				lost = r.replaceHolder(lost, l.path, func(holder any) any { return without(holder, l.path.last().key) })
+			case l.kind != lens.Hidden || r.at(lost, l.path) == nil:
+				lost = union(t, lost, part(t, l.path, l.lostItem))
+			}
+		}
+		if id.Item != "" && lost != nil || id.Item == "" && !items.Equal(t, lost, won) {
+			c.Lost.Sets, c.Won.Sets = append(c.Lost.Sets, r.set(form, lost)), append(c.Won.Sets, r.set(form, won))
+		}
+	}
+	if len(c.Lost.Sets) > 0 || slices.ContainsFunc(losses, func(l loss) bool { return l.kind == lens.Guess }) {
+		r.open(c)
+	}
+}
+
+func without(holder any, key string) any {
+	if object(holder) != nil {
+		return with(holder, key, nil)
+	}
+	rest, _ := items.Take(holder, key)
+	return rest
+}
+
+func (f *Family) set(form int, v any) lens.Set {
+	return lens.Set{Slot: f.slots[form].ID, Value: encode(v)}
+}
+
+// encode returns the bytes of something that is made of values.
+func encode(v any) value.Raw {
+	raw, _ := value.Encode(v)
+	return raw
+}
+
+func (s *session) open(c lens.Conflict) { s.result.Opened = append(s.result.Opened, c) }
+
+// HidesOutermost reports whether a conflict is about the removal of the item that it names, and not of one inside that.
+func HidesOutermost(c *lens.Conflict) bool {
+	return c.Kind == lens.Hidden && len(c.Won.Sets) > 0 && len(keysOf(c.Won.Sets[0].Value.Decode())) == 0
+}

@@ -1,0 +1,275 @@
+package array
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A step leads to an item of an array by its hidden id, or to an entry of a map by its key. This package calls both items.
+type step struct {
+	field string // of the object that holds the array or map, or "" if no object does
+	key   string
+}
+
+// A path leads from the value of one form to an item.
+type path []step
+
+func (p path) to(field, key string) path { return append(slices.Clip(p), step{field, key}) }
+
+func (p path) top() string { return p[0].key }
+
+func (p path) last() step { return p[len(p)-1] }
+
+func (p path) parent() path { return p[:len(p)-1] }
+
+// paths returns the path to the same item in each form. It is nil in a form that does not have the item's array.
+func (f *Family) paths(form int, p path) []path {
+	all := make([]path, f.nForms)
+	all[form] = p
+	for _, h := range f.routes[form] {
+		all[h.to[0]] = across(h, all[h.from[0]])
+	}
+	return all
+}
+
+func across(h hop, p path) path {
+	var names []string
+	for _, s := range p {
+		if s.field != "" {
+			names = append(names, s.field)
+		}
+	}
+	if len(names) == 0 {
+		return p
+	} else if names = items.Across(h.Lens, h.Up, names); names == nil {
+		return nil
+	}
+	p = slices.Clone(p)
+	for i := range p {
+		if p[i].field != "" {
+			p[i].field, names = names[0], names[1:]
+		}
+	}
+	return p
+}
+
+// name returns what an item is called among those inside its outermost one, whichever form the path is in.
+// That of the outermost item is empty, and each item's is a prefix of those inside it.
+func (f *Family) name(form int, p path) string {
+	if len(p) == 1 {
+		return ""
+	}
+	oldest, paths := form, f.paths(form, p)
+	for i := range paths {
+		if paths[i] != nil && f.slots[i].ID < f.slots[oldest].ID {
+			oldest = i
+		}
+	}
+	last := paths[oldest].last()
+	return f.name(form, p.parent()) + strconv.FormatUint(uint64(f.slots[oldest].ID), 36) + "." + last.field + strconv.Quote(last.key)
+}
+
+func list(v any) []any {
+	array, _ := v.([]any)
+	return array
+}
+
+func object(v any) map[string]any {
+	entries, _ := v.(map[string]any)
+	return entries
+}
+
+// with returns a copy of an object or a map with one entry set. Null takes the entry away.
+func with(v any, name string, entry any) map[string]any {
+	entries := maps.Clone(object(v))
+	if entries == nil {
+		entries = map[string]any{}
+	}
+	if entries[name] = entry; entry == nil {
+		delete(entries, name)
+	}
+	return entries
+}
+
+// keysOf returns the hidden ids of an array in their order, or the sorted keys of a map.
+func keysOf(v any) []string {
+	if entries, ok := v.(map[string]any); ok {
+		return slices.Sorted(maps.Keys(entries))
+	}
+	return items.IDs(v)
+}
+
+// A finder looks items up, and indexes each long array once.
+type finder map[*any]map[string]int
+
+// searched is the length up to which an array is searched and not indexed.
+const searched = 16
+
+func (f finder) index(array []any, id string) int {
+	if len(array) <= searched {
+		return items.Index(array, id)
+	}
+	indexes := f[&array[0]]
+	if len(indexes) != len(array) {
+		indexes = make(map[string]int, len(array))
+		for i, item := range array {
+			indexes[items.ID(item)] = i
+		}
+		f[&array[0]] = indexes
+	}
+	if i, ok := indexes[id]; ok {
+		return i
+	}
+	return -1
+}
+
+// child returns an item of an array or a map, or nil.
+func (f finder) child(v any, key string) any {
+	array, ok := v.([]any)
+	if !ok {
+		return object(v)[key]
+	} else if i := f.index(array, key); i >= 0 {
+		return array[i]
+	}
+	return nil
+}
+
+// at returns the item at the end of a path, or nil.
+func (f finder) at(v any, p path) any {
+	if p == nil {
+		return nil
+	}
+	for _, s := range p {
+		v = f.child(inside(v, s.field), s.key)
+	}
+	return v
+}
+
+// holder returns the array or map in which a path ends.
+func (f finder) holder(v any, p path) any {
+	if len(p) > 1 {
+		v = f.at(v, p.parent())
+	}
+	return inside(v, p.last().field)
+}
+
+func inside(v any, field string) any {
+	if field == "" {
+		return v
+	}
+	return object(v)[field]
+}
+
+func withInside(v any, field string, inner any) any {
+	if field == "" {
+		return inner
+	}
+	return with(v, field, inner)
+}
+
+// spine returns v without the other items of each array and map that a path goes through.
+func (f finder) spine(v any, p path) any {
+	if len(p) == 0 {
+		return v
+	}
+	holder := inside(v, p[0].field)
+	child := f.child(holder, p[0].key)
+	if child == nil {
+		return withInside(v, p[0].field, nil)
+	} else if child = f.spine(child, p[1:]); object(holder) != nil {
+		return withInside(v, p[0].field, map[string]any{p[0].key: child})
+	}
+	return withInside(v, p[0].field, []any{child})
+}
+
+// replaceHolder returns v with the array or map in which a path ends replaced. If the way there is missing, v stays as it is.
+func (f finder) replaceHolder(v any, p path, replace func(holder any) any) any {
+	holder := inside(v, p[0].field)
+	if len(p) == 1 {
+		return withInside(v, p[0].field, replace(holder))
+	}
+	child := f.child(holder, p[0].key)
+	if child == nil {
+		return v
+	}
+	return withInside(v, p[0].field, f.withChild(holder, p[0].key, f.replaceHolder(child, p[1:], replace)))
+}
+
+// withChild returns an array or a map in which an item that it has is replaced.
+func (f finder) withChild(holder any, key string, child any) any {
+	array, ok := holder.([]any)
+	if !ok {
+		return with(holder, key, child)
+	}
+	i, array := f.index(array, key), slices.Clone(array)
+	array[i] = child
+	return array
+}
+
+// withField returns v with one field of the item at a path set.
+func (f finder) withField(v any, p path, name string, to any) any {
+	return f.replaceHolder(v, p, func(holder any) any {
+		if item := f.child(holder, p.last().key); item != nil {
+			return f.withChild(holder, p.last().key, with(item, name, to))
+		}
+		return holder
+	})
+}
+
+// holderType returns the type of the array or map in which a path ends.
+func holderType(t schema.Type, p path) schema.Type {
+	for i, s := range p {
+		if i > 0 {
+			t = *t.Of
+		}
+		if s.field != "" {
+			t = t.Fields[s.field]
+		}
+	}
+	return t
+}
+
+// part returns a value of type t that has only the item at a path, inside items that have nothing but their ids.
+// With no item, the array or map at the end of the path is empty.
+func part(t schema.Type, p path, item any) any {
+	for ; len(p) > 0; p = p.parent() {
+		var holder any
+		switch isMap := holderType(t, p).Kind == schema.Map; {
+		case isMap:
+			holder = with(nil, p.last().key, item)
+		case item == nil:
+			holder = []any{}
+		default:
+			holder = []any{with(item, items.IDKey, p.last().key)}
+		}
+		item = withInside(nil, p.last().field, holder)
+	}
+	return item
+}
+
+// union returns a value with the items and fields of two parts. Those of the second win, and its nulls stay.
+func union(t schema.Type, a, b any) any {
+	switch {
+	case a == nil || b == nil || !items.IsCut(t) && t.Kind != schema.Object:
+		return b
+	case items.IsList(t):
+		result := slices.Clone(list(a))
+		for _, item := range list(b) {
+			if i := items.Index(result, items.ID(item)); i >= 0 {
+				result[i] = union(*t.Of, result[i], item)
+			} else {
+				result = append(result, item)
+			}
+		}
+		return result
+	}
+	result := maps.Clone(object(a))
+	for name, v := range object(b) {
+		result[name] = union(items.TypeAt(t, name), result[name], v)
+	}
+	return result
+}

@@ -1,0 +1,141 @@
+package array
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+)
+
+// A device gives one cursor for a whole array, which a pending write holds back. Ana ticks Valve, a sync brings Bo's remark on Seal,
+// and she changes that remark. The array's cursor has not reached Bo's op. But her record's has, and her base has his remark,
+// so she has seen it.
+
+// A sight says how to tell what an author had seen.
+type sight uint8
+
+const (
+	// byCursorOrBase is that of a write.
+	byCursorOrBase sight = iota
+	// byCursor is for changes whose base is not what their author had on show.
+	byCursor
+	// byRecord is that of a settlement, whose author had the conflict on show.
+	byRecord
+	// byBase is for a change that is made in another record than its cursors are of.
+	byBase
+)
+
+// view returns what an op's author had seen of the field.
+func (r *resolution) view(by *field.Actor) field.View {
+	return by.View(r.Lineage, func(x *lens.Exception) bool {
+		isOfField := x.Slot == 0 || slices.ContainsFunc(r.field.slots, func(s *lens.Slot) bool { return s.ID == x.Slot })
+		return x.Record == lens.Key{} && isOfField
+	})
+}
+
+func topOf(paths []path) string {
+	return slices.MaxFunc(paths, func(a, b path) int { return len(a) - len(b) }).top()
+}
+
+// crosses reports whether neither the author nor that of a claim had seen the other's op.
+func (r *resolution) crosses(st *site, paths []path, c *claim) bool {
+	return !r.saw(st, paths, c, false) && !(r.isLater(c) && r.isMeant(c))
+}
+
+// saw reports whether the author had seen a claim on the item that has these paths. hides says that the item is being removed.
+func (r *resolution) saw(st *site, paths []path, c *claim, hides bool) bool {
+	id := topOf(paths)
+	if r.sight == byBase {
+		return !c.by.IsColleague(r.by) || r.shows(st, id, paths, c, hides)
+	}
+	array := r.view(r.by)
+	if array.Saw(c.by) {
+		return true
+	} else if r.sight == byCursor {
+		return false
+	}
+	record := r.by.View(r.Lineage, func(x *lens.Exception) bool { return x.Record == lens.Key{} && x.Slot == 0 })
+	switch {
+	case r.sight == byRecord:
+		return record.Saw(c.by)
+	case c.vague && !r.by.Program || array.NoCursor || array.IsOwnProgram(c.by):
+		return r.shows(st, id, paths, c, hides)
+	}
+	return record.Saw(c.by) && (!c.by.IsColleague(r.by) || r.shows(st, id, paths, c, false))
+}
+
+type shownKey struct {
+	site   *site
+	id     string
+	isBare bool
+}
+
+// shows reports whether the base agrees with a claim. It agrees with one on a value that its form cannot show, unless isBare.
+func (r *resolution) shows(st *site, id string, paths []path, c *claim, isBare bool) bool {
+	p := paths[r.form]
+	switch c.kind {
+	case added:
+		return p == nil && !isBare || r.at(r.base, p) != nil
+	case removed:
+		return r.at(r.base, p) == nil
+	case guessed:
+		return true
+	case placed:
+		if p == nil {
+			return true
+		}
+		base, present := keysOf(r.finder.holder(r.base, p)), keysOf(r.finder.holder(st.before[r.form], p))
+		return slices.Equal(items.Place(present, []string{p.last().key}, base), items.Place(present, []string{p.last().key}, present)) ||
+			slices.Equal(among(base, present), among(present, base))
+	}
+	if p != nil && r.at(r.base, p) == nil {
+		return false
+	}
+	key, top := shownKey{st, id, isBare}, path{{key: id}}
+	if r.shown[key] == nil {
+		if r.shown == nil {
+			r.shown = map[shownKey]forms{}
+		}
+		if base := r.spine(r.base, top); isBare {
+			r.shown[key] = r.alone(r.form, base)
+		} else {
+			r.shown[key] = r.put(r.spines(st.before, top), r.form, base)
+		}
+	}
+	return !r.ends(c, paths, st.before, r.shown[key])
+}
+
+// among returns those of some ids that are also among others.
+func among(ids, others []string) []string {
+	has := setOf(others)
+	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return !has[id] })
+}
+
+func setOf(ids []string) map[string]bool {
+	set := make(map[string]bool, len(ids))
+	for _, id := range ids {
+		set[id] = true
+	}
+	return set
+}
+
+// undoes reports whether a whole copy ends a colleague's claim by going back to a value that the field has held.
+func (r *resolution) undoes(n *node, c *claim, value any) bool {
+	return r.isStale(c) && slices.Contains(n.past, hashOf(c.field, value))
+}
+
+// isStale reports whether the author's copy may be older than a claim, whatever its cursor says.
+func (r *resolution) isStale(c *claim) bool {
+	return r.by.WholeCopy && !c.vague && c.by.IsColleague(r.by)
+}
+
+// isLater reports whether a claim must not be ended, since the author's op is the earlier: it was held, a restore lost it, or it
+// settles an earlier conflict.
+func (r *resolution) isLater(c *claim) bool { return !r.isDecided && r.by.First.Before(c.by.First) }
+
+// isMeant reports whether the author of a later claim had seen this op, and so meant to replace it.
+func (r *resolution) isMeant(later *claim) bool {
+	view := r.view(later.by)
+	return !later.by.WholeCopy && view.Saw(r.by)
+}

@@ -1,0 +1,252 @@
+package array
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+)
+
+// A site is where changes are made: in the record's values, or in the ghost of a removed item.
+// The walk builds the new value of the author's form, and notes here what must be done besides.
+type site struct {
+	before forms
+	ghost  path // nil for the record's values
+
+	writes []fieldWrite
+	// grafts are the removed items that come back, with the values that the author cannot see.
+	grafts []graft
+	// forgets says that a memory may have an item by the key of a new one.
+	forgets bool
+	touched []string       // the outermost items
+	gone    map[*node]bool // the items that are removed, and those inside them
+}
+
+// A fieldWrite sets one field of one item. The walk has made it already if it is in the author's form.
+type fieldWrite struct {
+	form  int
+	path  path
+	name  string
+	value any
+	isOwn bool
+}
+
+type graft struct {
+	paths []path
+	ghost forms
+}
+
+func (st *site) isPlain() bool {
+	return len(st.grafts) == 0 && !st.forgets && !slices.ContainsFunc(st.writes, func(w fieldWrite) bool { return !w.isOwn })
+}
+
+func (st *site) touch(p path) {
+	if n := len(st.touched); n == 0 || st.touched[n-1] != p.top() {
+		st.touched = append(st.touched, p.top())
+	}
+}
+
+// commit gives the author's form its new value, carries that to the other forms, and settles the claims on fields.
+func (r *resolution) commit(st *site, value any) forms {
+	after := slices.Clone(st.before)
+	for _, g := range st.grafts {
+		for form, p := range g.paths {
+			if item := r.at(g.ghost[form], p); item != nil && form != r.form {
+				after[form] = r.replaceHolder(after[form], p, func(holder any) any { return r.withItem(form, p, holder, item) })
+			}
+		}
+	}
+	if len(st.grafts) > 0 || st.forgets {
+		r.memorize(after)
+	}
+	after = r.put(after, r.form, value)
+	for form := range r.nForms {
+		v, isChanged := after[form], false
+		for _, w := range st.writes {
+			if w.form == form && !w.isOwn {
+				v, isChanged = r.withField(v, w.path, w.name, w.value), true
+			}
+		}
+		if isChanged {
+			after = r.put(after, form, v)
+		}
+	}
+	for _, id := range st.touched {
+		r.endClaims(st, id, after)
+	}
+	for _, w := range st.writes {
+		n := r.node(w.form, w.path)
+		n.add(claim{by: r.by, kind: wrote, slot: r.slots[w.form].ID, field: w.name})
+		n.remember(w.name, object(r.at(st.before[w.form], w.path))[w.name])
+	}
+	return after
+}
+
+// withItem returns the array or map in which a path ends, with one more item.
+func (f *Family) withItem(form int, p path, holder, item any) any {
+	if items.IsList(holderType(f.typeOf(form), p)) {
+		return items.Insert(holder, object(item), nil)
+	}
+	return with(holder, p.last().key, item)
+}
+
+// endClaims drops the claims on the fields that have changed inside one outermost item, and notes those that were unseen.
+func (r *resolution) endClaims(st *site, id string, after forms) {
+	e, prefix := r.entry(id), ""
+	if st.ghost != nil {
+		prefix = r.name(r.form, st.ghost)
+	}
+	for name, n := range e.below(prefix) {
+		paths := r.pathsOf(n)
+		if st.gone[n] || paths == nil || n.ghost != nil && (st.ghost == nil || name != prefix) {
+			continue
+		}
+		stands := func(c claim) bool { return c.kind != wrote || !r.ends(&c, paths, st.before, after) }
+		if !slices.ContainsFunc(n.claims, func(c claim) bool { return !stands(c) }) {
+			continue
+		}
+		n = r.book.node(e, name)
+		n.claims = slices.DeleteFunc(n.claims, func(c claim) bool {
+			if stands(c) {
+				return false
+			}
+			form := r.Family.form(c.slot)
+			was, is := r.leaf(st.before, paths, &c), r.leaf(after, paths, &c)
+			if r.undoes(n, &c, is) || !r.saw(st, paths, &c, false) {
+				r.lose(c.by, r.by, form, paths[form], map[string]any{c.field: was}, map[string]any{c.field: is})
+			}
+			return true
+		})
+	}
+}
+
+// leaf returns the value of the field that a claim is on.
+func (r *resolution) leaf(state forms, paths []path, c *claim) any {
+	if form := r.Family.form(c.slot); form >= 0 {
+		return object(r.at(state[form], paths[form]))[c.field]
+	}
+	return nil
+}
+
+// ends reports whether the field that a claim is on differs between two states, the first of which has its item.
+func (r *resolution) ends(c *claim, paths []path, before, after forms) bool {
+	form := r.Family.form(c.slot)
+	if form < 0 || r.at(before[form], paths[form]) == nil {
+		return false
+	}
+	t := holderType(r.typeOf(form), paths[form]).Of.Fields[c.field]
+	return !items.Equal(t, r.leaf(before, paths, c), r.leaf(after, paths, c))
+}
+
+// spines returns each form with only the item at a path, inside the items that hold it.
+func (r *resolution) spines(state forms, p path) forms {
+	result := make(forms, len(r.slots))
+	for form, at := range r.paths(r.form, p) {
+		if at == nil { // the form has only what a lens makes of the item
+			at = p[:1]
+		}
+		result[form] = r.spine(state[form], at)
+	}
+	r.memorize(result)
+	return result
+}
+
+func (f *Family) keyOf(id string) entryKey { return entryKey{f.slots[0].ID, id} }
+
+func (f *Family) pathsOf(n *node) []path {
+	if form := f.form(n.slot); form >= 0 {
+		return f.paths(form, n.path)
+	}
+	return nil
+}
+
+// entry returns the entry of an outermost item, which may be changed. It first cuts the claims of the item's birth.
+func (r *resolution) entry(id string) *entry {
+	e, p := r.book.entry(r.keyOf(id)), path{{key: id}}
+	if e.nodes != nil {
+		return e
+	}
+	e.nodes = map[string]*node{}
+	born, isKnown := e.born, e.born.by != nil
+	if w := r.book.wholes[r.slots[0].ID]; !isKnown && w.by != nil {
+		born.by = w.by
+	} else if !isKnown {
+		born = r.book.origin
+	}
+	e.born = birth{}
+	first := max(r.Family.form(born.slot), 0)
+	if born.by == nil || r.at(r.before[first], p) == nil {
+		return e
+	}
+	like := claim{by: born.by, atBirth: true, vague: !isKnown || born.by.Create}
+	r.claimAll(e, first, p, r.at(r.before[first], p), like)
+	for form := 0; !isKnown && !born.by.Create && form < r.nForms; form++ { // nobody knows through which forms it was written
+		r.claimAll(e, form, p, r.at(r.before[form], p), like)
+	}
+	return e
+}
+
+// claimAll gives the author of an item a claim on it, on each of its fields, and on each item inside it.
+func (r *resolution) claimAll(e *entry, form int, p path, item any, like claim) {
+	n, t := r.nodeIn(e, form, p), *holderType(r.typeOf(form), p).Of
+	like.kind = added
+	n.add(like)
+	claimInside := func(name string, holder any) {
+		for _, key := range keysOf(holder) {
+			r.claimAll(e, form, p.to(name, key), r.child(holder, key), like)
+		}
+	}
+	if t.Of != nil {
+		claimInside("", item)
+		return
+	}
+	for _, name := range keysOf(object(item)) {
+		switch v := object(item)[name]; {
+		case v == nil || name == items.IDKey:
+		case items.IsCut(t.Fields[name]):
+			claimInside(name, v)
+		case !slices.ContainsFunc(n.claims, func(c claim) bool { return c.field == name && c.by == like.by }):
+			c := like
+			c.kind, c.slot, c.field = wrote, r.slots[form].ID, name
+			n.add(c)
+		}
+	}
+}
+
+// node returns the node of an item, which may be changed.
+func (r *resolution) node(form int, p path) *node { return r.nodeIn(r.entry(p.top()), form, p) }
+
+func (r *resolution) nodeIn(e *entry, form int, p path) *node {
+	n := r.book.node(e, r.name(form, p))
+	if n.path == nil {
+		n.slot, n.path = r.slots[form].ID, p
+	}
+	return n
+}
+
+// peek returns the node of an item if it has one, without cutting any claims.
+func (r *resolution) peek(form int, p path) *node {
+	if e := r.book.get(r.keyOf(p.top())); e != nil && e.nodes != nil {
+		return e.nodes[r.name(form, p)]
+	}
+	return nil
+}
+
+// within returns the node of an item, and then those of the items inside it that are not removed. They may be changed.
+func (r *resolution) within(p path) []*node {
+	all := []*node{r.node(r.form, p)}
+	if len(p) == r.depth {
+		return all
+	}
+	e, own, skipped := r.entry(p.top()), r.name(r.form, p), ""
+	for name, n := range e.below(own) {
+		switch {
+		case name == own || skipped != "" && strings.HasPrefix(name, skipped):
+		case n.ghost != nil:
+			skipped = name
+		default:
+			all = append(all, r.book.node(e, name))
+		}
+	}
+	return all
+}

@@ -1,0 +1,124 @@
+package array_test
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// land makes the changes that have waited for an item which has arrived, or for a step of it.
+func (e *edit) land(top string) {
+	for _, w := range slices.Clone(e.waiting[e.job]) {
+		late, by := w.edit, *w.edit.by
+		late.trial, late.by, by.first, by.isOdd = e.trial, &by, max(by.first, e.by.first), true
+		id := w.id
+		if topOf(id) != top || late.truthOf(id) == nil || !slices.Contains(e.waiting[e.job], w) {
+			continue
+		}
+		e.waiting[e.job] = slices.DeleteFunc(e.waiting[e.job], func(other *waiting) bool { return other == w })
+		e.isSimple = false
+		e.count("strays that landed")
+		if w.old != nil && slices.Contains(late.Guessed, items.ID(w.old)) {
+			late.guess(id)
+		}
+		late.Guessed = nil
+		if late.change(w.parent, id, w.old, w.new) {
+			e.land(top)
+		}
+	}
+}
+
+func (t *trial) move(by *actor, from, id, to string) {
+	if t.isSimple = false; t.truths[id] == nil || t.truths[id].job != from {
+		id = cmp.Or(t.aliases[from+id], id)
+	}
+	e, x := &edit{trial: t, by: by, job: to}, t.truths[id]
+	switch {
+	case from == to || x != nil && x.job == to || (x == nil || x.job != from) && e.truthOf(t.aliases[to+id]) != nil:
+	case x == nil || x.job != from:
+		t.moves[by.key] = to
+		e.must(due{law: "a move vanishes in silence", lost: by.author, won: by.key, item: id}, by.key)
+	default:
+		for other, x := range t.truths {
+			if topOf(other) == id {
+				x.job = to
+			}
+		}
+		for _, remover := range x.owners["removed"] {
+			t.may[[2]lens.OpKey{by.key, remover.key}] = true
+		}
+		t.count("moves")
+		delete(t.aliases, to+id)
+		t.leftFor[from+id], t.leftFor[to+id] = to, ""
+		t.made[change{by.key, id}], x.owners["added"] = true, append(x.owners["added"], e.owner(id))
+		e.land(id)
+	}
+}
+
+func (t *trial) settle(by *actor) {
+	settle, job := t.op.Settle, t.op.ID
+	i := slices.IndexFunc(t.before, func(c conflict) bool { return c.record.ID == job && c.ID() == settle.Conflict })
+	if by.isOdd = true; i < 0 {
+		return
+	}
+	c := t.before[i]
+	id := items.RowID(job, c.Item)
+	law(!slices.ContainsFunc(t.open, func(open conflict) bool { return open.record.ID == job && open.ID() == c.ID() }), "a settled conflict is open", c.ID())
+	t.waiting[job] = slices.DeleteFunc(t.waiting[job], func(w *waiting) bool {
+		return c.Kind == lens.Stray && w.edit.by.key == c.Lost.Op && topOf(w.id) == id
+	})
+	if !settle.Lost || c.Item == "" && c.Kind == lens.Hidden {
+		return
+	}
+	t.count("kept: " + kindNames[c.Kind])
+	e, to := &edit{trial: t, by: by, job: job, undoes: true}, t.moves[c.Lost.Op]
+	if c.Kind != lens.Stray {
+		by.first = max(t.firstIn(job, &c.Lost), t.firstIn(job, &c.Won))
+		t.firsts[by.key] = by.first
+	} else if holder := t.holderOf(cmp.Or(settle.In.ID, job), id); to != "" && holder != "" {
+		t.move(by, holder, id, to)
+		return
+	} else {
+		e.adopts, e.job = true, cmp.Or(holder, to, job)
+	}
+	for i, set := range c.Lost.Sets {
+		if s := t.server.Translator().Slot(set.Slot); s == nil || !s.HasItems() {
+			continue
+		}
+		sides := [2]any{c.Won.Sets[i].Value.Decode(), set.Value.Decode()}
+		if to != "" && c.Kind == lens.Stray {
+			sides[0] = nil
+		}
+		for _, side := range sides {
+			for _, item := range itemsOf(object{"items": side}) {
+				item.(object)[items.IDKey] = items.Rehome(items.ID(item), job, e.job)
+			}
+		}
+		e.version = set.Slot.Version()
+		e.list("", sides[0], sides[1])
+	}
+}
+
+// holderOf returns the job that has an item, if that is this one or the item has moved there from this one.
+func (t *trial) holderOf(job, id string) string {
+	for visited := map[string]bool{"": true}; !visited[job]; visited[job], job = true, t.leftFor[job+id] {
+		e := &edit{trial: t, job: job}
+		if e.truthOf(id) == nil {
+			id = cmp.Or(t.aliases[job+id], id)
+		}
+		if e.truthOf(id) != nil {
+			return job
+		}
+	}
+	return ""
+}
+
+// firstIn returns the first position of a conflict's side, as far as a job knows it.
+func (t *trial) firstIn(job string, side *lens.Side) uint64 {
+	if slices.ContainsFunc(t.events, func(e *event) bool { return e.stamp.Op == side.Op && e.op.ID == job }) {
+		return t.firsts[side.Op]
+	}
+	return side.Position
+}

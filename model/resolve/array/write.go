@@ -1,0 +1,240 @@
+package array
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+)
+
+// A Scene is one field of one record, and the op that acts on it.
+type Scene struct {
+	Book Book
+	// Now has the values of the field's slots.
+	Now     lens.Values
+	By      *field.Actor
+	Lineage field.Lineage
+	// Crowded asks for a cell that lets a reader drop the earlier ones.
+	Crowded bool
+}
+
+// A Write is an author's change to one slot.
+type Write struct {
+	Slot        *lens.Slot
+	Base, Value any
+	lens.ItemNotes
+	Purpose Purpose
+}
+
+// Purpose says what a write's base stands for.
+type Purpose uint8
+
+// The purposes of a write.
+const (
+	// Edit is an ordinary write, whose base was on show.
+	Edit Purpose = iota
+	// Replace is a write that came with no base. The present value stands for one.
+	Replace
+	// Recreate is a create that had not seen the record's own. Its base is null.
+	Recreate
+	// Undo brings back the lost side of a conflict. Its base is the winning side.
+	Undo
+	// Land makes the change of a stray. If the record does not have the item, it adds that as its author saw it.
+	Land
+)
+
+// A Result is what becomes of a scene.
+type Result struct {
+	Book Book
+	// Next has the values that a reader finds after the cell.
+	Next lens.Values
+	// Cell has the slots of the cell to log. It is empty if no value changes.
+	Cell []*lens.Slot
+	// AsWritten says that the cell is the write itself.
+	AsWritten bool
+	Opened    []lens.Conflict
+	Closed    []lens.ConflictID
+	// Strayed says that a change of the op found no item.
+	Strayed bool
+	// Restored are the outermost items that have been put back.
+	Restored []string
+}
+
+// A session is the work on one scene.
+type session struct {
+	*Scene
+	finder
+	book   *editor
+	result Result
+}
+
+func (s *Scene) start() *session { return &session{Scene: s, finder: finder{}, book: s.Book.edit()} }
+
+// Write resolves a write to a slot that the field [Field.Has].
+func (f *Field) Write(scene *Scene, w *Write) Result {
+	s, family := scene.start(), f.familyOf(w.Slot)
+	r := s.resolution(family, family.formsIn(s.Now), family.form(w.Slot.ID))
+	base := w.Base
+	r.take(w)
+	if r.overridesWhole() && !r.isUndo {
+		base, r.sight, r.revives = r.before[r.form], byCursor, true
+	}
+	after, isPlain := r.resolve(base, w.Value)
+	return s.finish(family, after, r.form, isPlain, w)
+}
+
+// A resolution is one author's change to one form of a family.
+type resolution struct {
+	*session
+	*Family
+	by     *field.Actor
+	before forms
+	form   int
+	base   any
+
+	guessed, returned map[string]bool
+	sight             sight
+	// isDecided says that every change is made, since the value has been resolved elsewhere, and isUndo that the changes settle a conflict.
+	isDecided, isUndo bool
+	// adopts says that a changed item which is missing is added, and revives that a new item may be a removed one.
+	adopts, revives bool
+	// recreates says that an item whose id comes from its content may have been born in another create.
+	recreates bool
+
+	losses  []loss
+	arrived []string // the outermost items in which something has been added
+	shown   map[shownKey]forms
+}
+
+func (s *session) resolution(f *Family, before forms, form int) *resolution {
+	return &resolution{session: s, Family: f, by: s.By, before: before, form: form, guessed: map[string]bool{}, returned: map[string]bool{}}
+}
+
+// take sets the resolution up for a write.
+func (r *resolution) take(w *Write) {
+	r.note(w.ItemNotes)
+	r.sight = map[Purpose]sight{Replace: byCursor, Undo: byRecord, Land: byBase}[w.Purpose]
+	r.isUndo, r.adopts, r.recreates, r.revives = w.Purpose == Undo || w.Purpose == Land, w.Purpose == Land, w.Purpose == Recreate, r.by.WholeCopy
+}
+
+func (r *resolution) note(notes lens.ItemNotes) {
+	for _, id := range notes.Guessed {
+		r.guessed[id] = true
+	}
+	for _, id := range notes.Returned {
+		r.returned[id] = true
+	}
+}
+
+// resolve makes the changes from a base to a value, and then those that have waited for an item which it adds.
+// isPlain says that a cell of the author's form gives the result.
+func (r *resolution) resolve(base, value any) (after forms, isPlain bool) {
+	t, live := r.typeOf(r.form), &site{before: r.before}
+	r.base, value = r.identify(t, base, value)
+	after = r.commit(live, r.holder(live, t, nil, "", r.base, value, r.before[r.form]))
+	r.report(after)
+	after, landed := r.landStrays(after)
+	return after, live.isPlain() && !landed
+}
+
+// landStrays makes the changes that have waited for the items which have arrived. Each counts as made now, and as no earlier
+// than its item.
+func (r *resolution) landStrays(state forms) (_ forms, landed bool) {
+	for _, id := range r.arrived {
+		for _, waiting := range r.book.get(r.keyOf(id)).strays {
+			form := r.Family.form(waiting.slot)
+			if waiting.to.ID != "" || form < 0 || !r.hasItem(state, form, waiting.path) {
+				continue
+			}
+			r.closeStray(r.keyOf(id), &waiting)
+			by := *waiting.by
+			by.Epoch, by.Position, by.First = r.by.Epoch, r.by.Position, field.Later(by.First, r.by.First)
+			late := r.resolution(r.Family, state, form)
+			key := waiting.path.last().key
+			late.by, late.guessed[key], late.returned[key] = &by, waiting.isGuess, true
+			state, _ = late.resolve(waiting.base, waiting.value)
+			landed = true
+		}
+	}
+	return state, landed
+}
+
+// hasItem reports whether the record has an item, even if that is removed.
+func (r *resolution) hasItem(state forms, form int, p path) bool {
+	for ; len(p) > 0 && r.at(state[form], p) == nil; p = p.parent() {
+		if n := r.peek(form, p); n != nil && n.ghost != nil {
+			return true
+		}
+	}
+	return len(p) > 0 && r.at(state[form], p) != nil
+}
+
+// closeStray forgets one change that has waited, and closes its conflict unless that has others.
+func (s *session) closeStray(key entryKey, done *stray) {
+	e := s.book.entry(key)
+	e.strays = slices.DeleteFunc(slices.Clone(e.strays), func(other stray) bool {
+		return other.by == done.by && slices.Equal(other.path, done.path)
+	})
+	if !slices.ContainsFunc(e.strays, func(other stray) bool { return other.by == done.by }) {
+		s.result.Closed = append(s.result.Closed, done.conflict())
+	}
+}
+
+// finish finds the smallest cell that gives a family its forms, and lets the other families follow.
+// It tries one form first. w is nil unless the cell may be a write as it came.
+func (s *session) finish(f *Family, after forms, form int, isPlain bool, w *Write) Result {
+	before, result := f.formsIn(s.Now), &s.result
+	isAsWritten := w != nil && w.Slot == f.slots[form] && items.Equal(f.typeOf(form), after[form], w.Value)
+	if isAsWritten {
+		after[form] = w.Value
+	}
+	switch fitting := f.fittingForm(before, after, form, isPlain); {
+	case !isAsWritten && f.agree(before, after):
+		result.Next = s.Now
+	case fitting >= 0 && (!s.Crowded || !f.remembers):
+		result.Next, result.Cell = slices.Clone(s.Now), f.slots[fitting:fitting+1]
+		result.Next.Put(f.slots[fitting], after[fitting])
+		result.AsWritten = isAsWritten && fitting == form
+	default:
+		f.memorize(after)
+		result.Next, result.Cell = slices.Clone(s.Now), f.slots
+		f.setIn(result.Next, after)
+		for _, h := range lens.RouteOf(f.slots...) {
+			h.Run(result.Next)
+		}
+	}
+	if len(result.Cell) > 0 {
+		s.follow(f.field, f, f.slots[form], byCursor)
+	}
+	result.Book = s.book.Book
+	return *result
+}
+
+func (f *Family) setIn(values lens.Values, all forms) {
+	for i, s := range f.slots {
+		values[s.Index] = lens.Value{Value: all[i]}
+	}
+}
+
+// fittingForm returns a form whose cell takes the family from one state to another, or -1.
+func (f *Family) fittingForm(before, after forms, first int, isKnown bool) int {
+	if isKnown || f.agree(f.put(before, first, after[first]), after) {
+		return first
+	}
+	for form := f.nForms - 1; form >= 0; form-- {
+		if form != first && f.agree(f.put(before, form, after[form]), after) {
+			return form
+		}
+	}
+	return -1
+}
+
+func (f *Family) agree(a, b forms) bool {
+	for form := range f.nForms {
+		if !items.Equal(f.typeOf(form), a[form], b[form]) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,204 @@
+package resolve
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/array"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// claims are all that is derived from the start of a record's history. They never change, so a record and its forks can share them.
+type claims struct {
+	// offset is the end of the entries that they cover, and cells are the record's pruned cells at that point.
+	offset int
+	cells  []lens.Cell
+	// birth is the record's create, or nil if it is older than any history.
+	birth  *field.Actor
+	fields []fieldClaims
+}
+
+// fieldClaims are the claims of one field, or of a part of one that a lens has since joined to others.
+type fieldClaims struct {
+	slot  schema.Slot // any of the field's
+	book  field.Book
+	items array.Book
+}
+
+// claimsOf derives whatever claims a record still lacks, and returns them.
+func (res *Resolver) claimsOf(table schema.Slot, r *Record) *claims {
+	if r.claims == nil && r.checkpoint != "" {
+		r.claims = decodeClaims(r.checkpoint)
+	} else if r.claims == nil {
+		r.claims = r.originalClaims()
+	}
+	if r.claims.offset == len(r.history) {
+		return r.claims
+	}
+	c := r.claims.scratch()
+	for _, raw := range r.entries(r.claims.offset) {
+		if raw.kind() == stepEntry {
+			res.follow(table, c, raw.decode())
+		}
+	}
+	c.offset, c.cells, r.claims = len(r.history), slices.Clip(c.cells), c
+	return c
+}
+
+// clone returns claims whose fields can be replaced, and to whose cells more can be appended.
+func (c *claims) clone() *claims {
+	return &claims{cells: slices.Clip(c.cells), birth: c.birth, fields: slices.Clone(c.fields)}
+}
+
+// scratch returns a copy of the claims for [Resolver.follow] to change.
+func (c *claims) scratch() *claims {
+	own := c.clone()
+	own.cells = append(make([]lens.Cell, 0, len(c.cells)+2), c.cells...)
+	return own
+}
+
+// originalClaims gives each original cell's op a claim on its value.
+func (r *Record) originalClaims() *claims { return r.claimsOn(r.start()) }
+
+// claimsOn is originalClaims for some of those cells.
+func (r *Record) claimsOn(cells []lens.Cell) *claims {
+	c := &claims{cells: cells}
+	for _, raw := range r.entries(0) {
+		if raw.kind() == birthEntry {
+			c.birth = raw.decode().actor()
+		}
+		break
+	}
+	by := c.birth
+	for i := range c.cells {
+		cell := &c.cells[i]
+		if c.birth != nil && c.birth.Stamp == cell.Stamp {
+			by = c.birth
+		} else if by == nil || by.Stamp != cell.Stamp {
+			by = &field.Actor{Stamp: cell.Stamp, First: field.RankOf(&cell.Stamp)}
+		}
+		var book field.Book
+		for set := range cell.All {
+			book = book.Imply(uint32(set.Slot), set.Value, by)
+		}
+		if !cell.Fill {
+			c.fields = append(c.fields, fieldClaims{slot: cell.Slot, book: book})
+		}
+	}
+	return c
+}
+
+// follow updates some claims, in place, with a logged step. The step is taken again, but its values and conflicts are those of the log.
+func (res *Resolver) follow(table schema.Slot, c *claims, e *entry) {
+	count := len(c.cells)
+	if !res.followPlain(c, e) {
+		s := res.stepOf(lens.Key{Table: table}, c, e)
+		s.logged, s.unclaimed = &e.effect, slices.Clone(e.effect.Cells)
+		s.run()
+	}
+	c.cells = res.t.Prune(table, e.appendCells(c.cells[:count]))
+}
+
+// followPlain is a shortcut through a step whose writes are all to plain slots, and stand as written. It reports whether it could be taken.
+func (res *Resolver) followPlain(c *claims, e *entry) bool {
+	op := e.op
+	if op == nil || op.Create || op.Again != nil || len(op.Writes) == 0 || e.note != "" || len(e.effect.Omitted) > 0 {
+		return false
+	}
+	fields := make([]*compiledField, 0, 8)
+	for _, w := range op.Writes {
+		f := res.field(fieldKey{slot: w.Slot, era: res.era(e.revision), version: e.stamp.Version})
+		if fields = append(fields, f); f == nil || w.Increment || len(f.formulas) > 0 || f.kind(0) != Plain || f != deletedField && len(f.slots[0].Field()) > 1 {
+			return false
+		}
+	}
+	by, record := e.actor(), lens.Record{Cells: c.cells}
+	for i, f := range fields {
+		own, old := c.take(f), value.Raw("")
+		if cell := record.Last(op.Writes[i].Slot); cell != nil {
+			old = cell.Value
+		}
+		own.book = f.Overwrite(own.book, old, op.Writes[i].Value, by)
+		c.fields = append(c.fields, own)
+	}
+	return true
+}
+
+// take removes the claims of a field from c, and returns them.
+func (c *claims) take(f *compiledField) fieldClaims {
+	taken, found := fieldClaims{slot: f.id(0)}, false
+	for i := 0; i < len(c.fields); i++ {
+		other := &c.fields[i]
+		if !f.has(other.slot) {
+			continue
+		} else if found {
+			taken.book, taken.items = taken.book.Join(other.book), taken.items.Join(other.items)
+		} else {
+			taken.book, taken.items, found = other.book, other.items, true
+		}
+		c.fields = slices.Delete(c.fields, i, i+1)
+		i--
+	}
+	return taken
+}
+
+// all ranges over the slot and the op of each claim, those on items included.
+func (c *claims) all(yield func(schema.Slot, *field.Actor) bool) {
+	for i := range c.fields {
+		f := &c.fields[i]
+		for slot, by := range f.book.Claims() {
+			if !yield(schema.Slot(slot), by) {
+				return
+			}
+		}
+		for by := range f.items.Work {
+			if !yield(f.slot, by) {
+				return
+			}
+		}
+	}
+}
+
+// Claims ranges over the slot and the op of each claim that stands in a record. An op may come more than once.
+func (res *Resolver) Claims(table schema.Slot, r *Record) iter.Seq2[schema.Slot, *lens.Stamp] {
+	return func(yield func(schema.Slot, *lens.Stamp) bool) {
+		for slot, by := range res.claimsOf(table, r).all {
+			if !yield(slot, &by.Stamp) {
+				return
+			}
+		}
+	}
+}
+
+func (c *claims) encode() string {
+	var e field.Encoder
+	e.Uint(uint64(c.offset), uint64(len(c.fields)))
+	if e.Bytes = wire.AppendBool(e.Bytes, c.birth != nil); c.birth != nil {
+		e.Actor(c.birth)
+	}
+	for _, f := range c.fields {
+		e.Uint(uint64(f.slot))
+		e.Book(f.book)
+		f.items.Encode(&e)
+	}
+	return wire.Freeze(wire.AppendCells(e.Bytes, c.cells))
+}
+
+func decodeClaims(checkpoint string) *claims {
+	d := field.Decoder{Reader: wire.NewReader(checkpoint)}
+	c := &claims{offset: int(d.Uint())}
+	count := d.Count()
+	if d.Bool() {
+		c.birth = d.Actor()
+	}
+	for range count {
+		c.fields = append(c.fields, fieldClaims{schema.Slot(d.Uint32()), d.Book(), array.DecodeBook(&d)})
+	}
+	c.cells = wire.ReadCells(&d.Reader, nil)
+	mustBeSound(d.Done())
+	return c
+}

@@ -1,0 +1,163 @@
+package resolve_test
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A court reads the server's whole log, and holds it to the deeds of a [crew].
+type court struct {
+	*crew
+	verdictBook
+	judges map[string]*jobJudge
+	// public is the space just before the op that is being judged.
+	public *lens.State
+}
+
+func (c *crew) judge() {
+	t := c.server.Translator()
+	court := &court{crew: c, judges: map[string]*jobJudge{}, public: lens.NewState(t)}
+	court.verdictBook = verdictBook{
+		told: map[[2]lens.OpKey]*lens.Conflict{}, hid: map[[2]lens.OpKey]*lens.Conflict{}, may: map[[2]lens.OpKey]bool{},
+		sideOf: court.lostSide, isCalm: c.isCalm,
+	}
+	court.readConflicts()
+	for _, d := range c.deeds {
+		d.isApplied = false
+	}
+	for i := range c.server.Log {
+		for step := range c.server.Log[i].Read().Steps() {
+			if step.Op != nil {
+				court.hear(step)
+			}
+			court.public.Install(step)
+		}
+	}
+	for id, j := range court.judges {
+		key := c.key(id)
+		r := c.server.Public.Record(key.Table, id)
+		law(r.Deleted() == (j.facts["deleted"] != ""), valuesAreRight, id, "is deleted:", r.Deleted())
+		for version := range uint32(len(jobFields)) {
+			doc, _ := t.View(version+1, key.Table, id, r, c.server.Public)
+			j.check(id, doc)
+		}
+	}
+	for pair, conflict := range court.told {
+		lost, won, side := c.deeds[pair[0]], c.deeds[pair[1]], court.lostSide(conflict)
+		// A retried change to a text is in doubt if its author has typed beside it since.
+		isOverWords := slices.ContainsFunc(side, func(c fieldChange) bool { return c.name == "notes" }) &&
+			(court.judges[won.id].mixesWords || lost.user == won.user && lost.key.Seq > won.key.Seq)
+		law(!c.isCalm || court.may[pair] || isOverWords, conflictsAreReal, pair, side)
+	}
+	for pair, conflict := range court.hid {
+		lost, won := c.deeds[pair[0]], c.deeds[pair[1]]
+		wasSeen := conflict.Lost.Position < conflict.Won.Position && won.screens[lost.id] != nil && won.screens[lost.id].sure[lost.key]
+		law(!c.isCalm || !wasSeen, conflictsAreReal, "a delete", pair)
+	}
+}
+
+// readConflicts finds every conflict that the log has ever had open, and gives each record its judge.
+func (c *court) readConflicts() {
+	state := lens.NewState(c.server.Translator())
+	for i := range c.server.Log {
+		for step := range c.server.Log[i].Read().Steps() {
+			id := step.Key.ID
+			notes := func() []string {
+				doc, _ := state.Translator().View(1, step.Key.Table, id, state.Record(step.Key.Table, id), state)
+				return members(doc["notes"])
+			}
+			if c.judges[id] == nil {
+				c.judges[id] = &jobJudge{facts: map[string]string{}, owners: map[string][]claimant{}}
+			}
+			if d := c.deeds[step.Stamp.Op]; d != nil && state.Record(step.Key.Table, id).Exists() {
+				for _, change := range d.changes {
+					shown, there := members(change.shown), notes()
+					if change.name == "notes" && !slices.Equal(without(shown, without(shown, there)), without(there, without(there, shown))) {
+						c.judges[id].mixesWords = true
+					}
+				}
+			}
+			r := state.Install(step)
+			if words := slices.Sorted(slices.Values(notes())); len(words) > len(slices.Compact(words)) {
+				c.judges[id].mixesWords = true
+			}
+			for _, conflict := range r.Conflicts {
+				if pair := [2]lens.OpKey{conflict.Lost.Op, conflict.Won.Op}; conflict.Kind == lens.Hidden {
+					c.hid[pair] = &conflict
+				} else {
+					c.told[pair] = &conflict
+				}
+			}
+		}
+	}
+}
+
+// lostSide returns the lost side of a conflict as changes from its winner.
+func (c *court) lostSide(conflict *lens.Conflict) (changes []fieldChange) {
+	if conflict.Kind == lens.Hidden {
+		return []fieldChange{{name: "deleted"}}
+	}
+	t, key := c.server.Translator(), c.key(c.deeds[conflict.Won.Op].id)
+	won := c.public.Record(key.Table, key.ID).Clone()
+	for _, set := range conflict.Won.Sets {
+		won.Cells = append(won.Cells, lens.Cell{Set: set})
+	}
+	for _, set := range conflict.Lost.Sets {
+		if set.Slot == lens.DeletedSlot {
+			changes = append(changes, fieldChange{name: "deleted", value: "yes"})
+		} else {
+			base := t.Values(key.ID, won, nil, []schema.Slot{set.Slot})[0]
+			changes = append(changes, fieldChange{t.NameWrite(&lens.Stamp{}, set).Field, base, set.Value.Decode()})
+		}
+	}
+	return changes
+}
+
+// hear judges one op.
+func (c *court) hear(step *lens.Step) {
+	d := c.deeds[step.Stamp.Op]
+	law(!d.isApplied, countsOnce, d.key)
+	d.isApplied, d.first = true, cmp.Or(c.firsts[step.Stamp.Position], step.Stamp.Position)
+	changes := d.changes
+	if d.settle != nil {
+		conflicts := c.public.Record(step.Key.Table, d.id).Conflicts
+		if i := slices.IndexFunc(conflicts, func(open lens.Conflict) bool { return open.ID() == d.settle.Conflict }); i >= 0 && d.settle.Lost {
+			changes, d.first = c.lostSide(&conflicts[i]), max(c.deeds[d.settle.Conflict.Lost].first, c.deeds[d.settle.Conflict.Won].first)
+		}
+	}
+	c.judges[d.id].apply(d, changes, &c.verdictBook)
+	if deletes := slices.Contains(changes, fieldChange{name: "deleted", value: "yes"}); len(changes) > 0 && !deletes {
+		c.hearWork(d, d.id)
+		c.hearWork(d, c.parents[d.id])
+	} else if deletes && d.settle == nil && c.judges[d.id].facts["deleted"] != "" {
+		c.hearDelete(d)
+	}
+}
+
+// hearWork requires a conflict if a record hides some work, unless whoever deleted it came later and had seen that.
+func (c *court) hearWork(d *deed, hider string) {
+	if j := c.judges[hider]; j != nil && j.facts["deleted"] != "" {
+		law(slices.ContainsFunc(j.owners["deleted"], func(o claimant) bool {
+			return c.hid[[2]lens.OpKey{d.key, o.key}] != nil || o.first > d.first && (o.user == d.user || o.screens[d.id] == nil || o.screens[d.id].any[d.key])
+		}), deletesAreTold, d.key, "is hidden by", hider)
+	}
+}
+
+// hearDelete requires a conflict with each colleague whose work a delete hides unseen.
+func (c *court) hearDelete(d *deed) {
+	for id, j := range c.judges {
+		if id != d.id && (c.parents[id] != d.id || j.facts["deleted"] != "") {
+			continue
+		}
+		for _, work := range j.workers() {
+			isTold := work.user == d.user || d.screens[id] != nil && d.screens[id].any[work.key]
+			for pair, conflict := range c.hid {
+				isTold = isTold || pair[1] == d.key && conflict.Lost.Author == work.user
+			}
+			law(isTold, deletesAreTold, d.key, "hides", work.key)
+		}
+	}
+}

@@ -1,0 +1,239 @@
+package resolve
+
+import (
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A Space gives the records against which an edit is decided.
+type Space interface {
+	// Record returns a record, or nil if it is missing.
+	Record(table schema.Slot, id string) *Record
+	// Children ranges over the records of a table that hold a parent's id in a link, deleted ones included. It may give others too.
+	Children(table, link schema.Slot, parent string) iter.Seq2[string, *Record]
+}
+
+// An Edit is a valid edit, with the place that it is to have in the log.
+type Edit struct {
+	// Stamp has the edit's writer and number in its Op.
+	Stamp lens.Stamp
+	Ops   []lens.Op
+	// First is the position at which the edit was held, or 0.
+	First uint64
+	// Judge, unless nil, is called after each op for each record that it has written. before is nil for a new record.
+	// src is the space with the edit's ops so far. An error rejects the edit.
+	Judge func(op int, key lens.Key, before, after *lens.Record, src lens.Source) *lens.Error
+	// FollowsRejection, unless nil, reports whether the base of a write may hold a value from a rejected edit.
+	// It is asked only about slots that still follow a formula.
+	FollowsRejection func(op int, slot schema.Slot) bool
+}
+
+// An Outcome is the decision on an edit.
+type Outcome struct {
+	// Rejection is nil if the edit is applied. Otherwise only Op and Missing are set.
+	Rejection *lens.Error
+	// Op is the index of the op that was rejected, and Missing the record whose absence was the cause, if one was.
+	Op      int
+	Missing lens.Key
+
+	// Effects are to be logged with the edit. There are none if it stands as it was written.
+	Effects []lens.Effect
+	// Notes has one for each op, to be given to [Install]. It is nil if all are empty.
+	Notes []string
+	// AppliedAt has, for each op that its record had already, the position at which it was applied, and 0 for the others.
+	// It is nil if there is no such op.
+	AppliedAt []uint64
+	// Stray says that a change found no item.
+	Stray bool
+	// Changed are the records as [Install] would leave them. They share memory with those of the space, so the caller must
+	// either put all of them in the place of those, or throw them away.
+	Changed []Changed
+}
+
+// Changed is a record that an edit has changed.
+type Changed struct {
+	Key    lens.Key
+	Record *Record
+}
+
+// A decision is the work on one edit. It is a [lens.Source] of the space with the edit's ops so far.
+type decision struct {
+	*Resolver
+	space Space
+	edit  *Edit
+	out   Outcome
+	// changed has the index of each record in out.Changed. adopted has those among them that have been given a parent.
+	changed map[lens.Key]int
+	adopted map[family][]string
+
+	// These are about the op that is being decided. The first step is on its own record.
+	index int
+	op    *lens.Op
+	by    *field.Actor
+	steps []*step
+}
+
+// A family is the records that hold one parent's id in one link.
+type family struct {
+	link   schema.Slot
+	parent string
+}
+
+// Decide decides an edit that has passed [lens.Translator.Validate]. It changes no record of the space, and keeps no memory of the edit.
+// Any record of the edit for which [Resolver.NeedsRepair] holds must have been repaired.
+func (res *Resolver) Decide(space Space, edit *Edit) Outcome {
+	d := &decision{Resolver: res, space: space, edit: edit}
+	stamp := edit.Stamp
+	stamp.Subject, stamp.Author = strings.Clone(stamp.Subject), strings.Clone(stamp.Author)
+	err := d.checkProgram()
+	for i := 0; err == nil && i < len(edit.Ops); i++ {
+		d.index, d.op, d.steps = i, new(wire.CloneOp(&edit.Ops[i])), d.steps[:0]
+		d.by = field.NewActor(d.op, stamp.Of(d.op, i))
+		err = d.decideOp()
+	}
+	if err != nil {
+		return Outcome{Rejection: err, Op: d.index, Missing: d.out.Missing}
+	}
+	return d.out
+}
+
+func (d *decision) decideOp() *lens.Error {
+	if d.isRepeated() || d.placesNothing() || d.deletesEntityInUse() {
+		d.out.Effects = append(d.out.Effects, lens.Effect{Kind: lens.Skip, Op: d.index})
+		return nil
+	} else if err := d.check(); err != nil {
+		return err
+	}
+	s := d.step(d.op.Key)
+	if first := field.RankOf(&lens.Stamp{Epoch: d.by.Epoch, Position: d.edit.First}); first.Position != 0 && first.Before(d.by.First) {
+		d.by.First, s.note.first = first, first
+	}
+	var err *lens.Error
+	switch {
+	case d.op.Move != nil:
+		err = d.moveItem(s)
+	case d.op.Settle != nil:
+		err = d.settle(s)
+	case s.record.Exists():
+		s.run()
+	}
+	if err != nil {
+		return err
+	}
+	d.reviveEntities(s)
+	d.reportHidden(s)
+	return d.commit()
+}
+
+// step returns the present op's step on a record, which it starts if there is none yet.
+func (d *decision) step(key lens.Key) *step {
+	if i := slices.IndexFunc(d.steps, func(s *step) bool { return s.key == key }); i >= 0 {
+		return d.steps[i]
+	}
+	r, before := d.record(key), &claims{}
+	if r.Public() != nil {
+		before = d.claimsOf(key.Table, r)
+	}
+	s := d.newStep(key, before, nil, d.by, d.revision)
+	if s.decision, s.record = d, r.fork(); len(d.steps) == 0 {
+		s.op = d.op
+	}
+	d.steps = append(d.steps, s)
+	return s
+}
+
+// commit installs the present op's steps, and has each judged.
+func (d *decision) commit() *lens.Error {
+	var befores []*lens.Record
+	for i, s := range d.steps {
+		befores = append(befores, d.record(s.key).Public())
+		if note := s.commit(d.index); note != "" {
+			if d.out.Notes == nil {
+				d.out.Notes = make([]string, len(d.edit.Ops))
+			}
+			d.out.Notes[d.index] += note
+		}
+		e := &s.effect
+		if e.Op = d.index; i > 0 {
+			e.Record.Key = s.key
+		}
+		if i > 0 || len(e.Omitted)+len(e.Overwrote)+len(e.Cells)+len(e.Opened)+len(e.Closed) > 0 {
+			d.out.Effects = append(d.out.Effects, *e)
+		}
+		d.put(s.key, s.record)
+	}
+	for i, s := range d.steps {
+		if d.edit.Judge != nil && (i == 0 || len(s.effect.Cells) > 0 && !s.revives()) {
+			if err := d.edit.Judge(d.index, s.key, befores[i], &s.record.Record, d); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d *decision) put(key lens.Key, r *Record) {
+	if i, ok := d.changed[key]; ok {
+		d.out.Changed[i].Record = r
+	} else {
+		d.out.Changed = append(d.out.Changed, Changed{key, r})
+	}
+	if len(d.edit.Ops) == 1 && d.edit.Judge == nil {
+		return // nothing reads the space again
+	} else if d.changed == nil {
+		d.changed, d.adopted = map[lens.Key]int{}, map[family][]string{}
+	}
+	if _, ok := d.changed[key]; !ok {
+		d.changed[key] = len(d.out.Changed) - 1
+	}
+	for i := range r.Cells {
+		if c := &r.Cells[i]; c.Stamp == d.by.Stamp && d.t.IsLink(c.Slot) {
+			f := family{c.Slot, c.Value.Text()}
+			d.adopted[f] = append(d.adopted[f], key.ID)
+		}
+	}
+}
+
+// record returns a record with the edit's ops so far, or nil.
+func (d *decision) record(key lens.Key) *Record {
+	if i, ok := d.changed[key]; ok {
+		return d.out.Changed[i].Record
+	}
+	return d.space.Record(key.Table, key.ID)
+}
+
+// children returns the ids of the records that hold a parent's id in a link, in order.
+func (d *decision) children(table, link schema.Slot, parent string) []string {
+	ids := slices.Clone(d.adopted[family{link, parent}])
+	for id := range d.space.Children(table, link, parent) {
+		ids = append(ids, id)
+	}
+	slices.Sort(ids)
+	return slices.DeleteFunc(slices.Compact(ids), func(id string) bool { return d.Record(table, id).Text(link) != parent })
+}
+
+// Record implements [lens.Source].
+func (d *decision) Record(table schema.Slot, id string) *lens.Record {
+	return d.record(lens.Key{Table: table, ID: id}).Public()
+}
+
+// Children implements [lens.Source].
+func (d *decision) Children(table, link schema.Slot, parent string) iter.Seq2[string, *lens.Record] {
+	return func(yield func(string, *lens.Record) bool) {
+		for _, id := range d.children(table, link, parent) {
+			if !yield(id, d.Record(table, id)) {
+				return
+			}
+		}
+	}
+}
+
+func (d *decision) followsRejection(slot schema.Slot) bool {
+	return d.edit.FollowsRejection != nil && d.edit.FollowsRejection(d.index, slot)
+}

@@ -1,0 +1,197 @@
+package field
+
+import (
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// rounds reports whether a hop leads to coarser units.
+func (h *hop) rounds() bool {
+	u := h.def.Units
+	return u != nil && (h.up && u.RoundsUp || !h.up && u.RoundsDown)
+}
+
+// narrows reports whether a sum has no finest form, because it has coarser units between finer ones: items, boxes, and items again.
+func (g *Graph) narrows(slot int) bool {
+	return !slices.ContainsFunc(g.slots[slot].forms, func(form int) bool {
+		return !slices.ContainsFunc(g.slots[form].route, func(h *hop) bool { return h.back.rounds() })
+	})
+}
+
+// carry gives one form of a sum a new figure, and adds the difference to each finer form, which so keeps its remainder.
+func (g *Graph) carry(state State, slot int, figure any) State {
+	next := slices.Clone(state)
+	next[slot] = lens.Value{Value: figure}
+	for _, h := range g.slots[slot].route {
+		rerun := slices.Clone(state)
+		h.run(rerun)
+		h.run(next)
+		for _, s := range h.to {
+			had, ok1 := state[s].Value.(float64)
+			gave, ok2 := rerun[s].Value.(float64)
+			gives, ok3 := next[s].Value.(float64)
+			sum := gives + (had - gave)
+			if ok1 && ok2 && ok3 && !h.rounds() && !next[s].Untranslated && g.holds(s, sum) {
+				next[s].Value = sum
+			}
+		}
+	}
+	return next
+}
+
+// isCleared reports whether somebody has emptied a sum. One that was never set has no such claim.
+func (r *resolution) isCleared(slot int) bool {
+	return r.now[slot].Value == nil && slices.ContainsFunc(r.book.claims, func(c claim) bool { return c.kind <= side && c.value == value.Null })
+}
+
+// isHiddenByClamp reports whether an addition that has met no other would not show, behind a lens that does more than change units.
+func (r *resolution) isHiddenByClamp(slot int, next State) bool {
+	distorts := func(h *hop) bool { return h.def.Kind != schema.Alter && (h.def.Units == nil || h.def.Units.Scale == 0) }
+	return slot == r.w.Slot && equal(r.now[slot].Value, r.w.Base) && equal(next[slot].Value, r.w.Base) && !equal(r.w.Value, r.w.Base) &&
+		slices.ContainsFunc(r.slots[slot].route, distorts) && !r.missesAny()
+}
+
+// A tally is the writes that one sum has had. It gives the figure that any author should have had on show.
+type tally struct {
+	slot      uint32 // the sum's oldest form
+	additions journal[addition]
+}
+
+// An addition is one write to a sum.
+type addition struct {
+	position uint64
+	before   []figure // each form of the sum, just before the write
+	writer   uint64
+	seq      uint64
+	// slot is what was written. total is the differences of this write and of its writer's earlier ones, in those units.
+	slot  uint32
+	total float64
+}
+
+func (a addition) key() uint64 { return a.writer }
+
+type figure struct {
+	slot  uint32
+	value any
+}
+
+// tallyOf returns the index of the tally of a sum, or -1.
+func (r *resolution) tallyOf(slot int) int {
+	id := r.slots[r.oldestForm(slot)].ID
+	return slices.IndexFunc(r.book.tallies, func(t tally) bool { return t.slot == id })
+}
+
+// tally notes the write in each sum that it has written or altered.
+func (r *resolution) tally(next State) {
+	for _, forms := range r.sums {
+		isWritten := slices.Contains(forms, r.w.Slot)
+		if !isWritten && r.agree(forms, r.now, next) {
+			continue
+		}
+		r.book.tallies = slices.Clone(r.book.tallies)
+		i := r.tallyOf(forms[0])
+		if i < 0 {
+			i, r.book.tallies = len(r.book.tallies), append(r.book.tallies, tally{slot: r.slots[forms[0]].ID})
+		}
+		additions, by := &r.book.tallies[i].additions, r.w.By
+		a := addition{position: by.Position, writer: by.Op.Writer, seq: by.Op.Seq, slot: r.slots[forms[0]].ID}
+		for _, s := range forms {
+			a.before = append(a.before, figure{r.slots[s].ID, r.now[s].Value})
+		}
+		if last, ok := additions.last(a.writer); ok {
+			a.slot, a.total = last.slot, last.total
+		}
+		switch {
+		case r.w.Keeps: // a device does not show what a pending settlement will do
+		case isWritten:
+			a.slot, a.total = r.slots[r.w.Slot].ID, a.total+r.difference()
+		default:
+			a.total += number(next[forms[0]].Value) - number(r.now[forms[0]].Value)
+		}
+		additions.add(a)
+	}
+}
+
+// difference returns what the write adds, in the units of its own slot. A slot that shows a sum as text has no difference.
+func (r *resolution) difference() float64 { return number(r.w.Value) - number(r.w.Base) }
+
+// isDoubtful reports whether an assignment to a sum rests on a figure that the ops which its author had seen do not explain.
+func (r *resolution) isDoubtful(c change) bool {
+	w := r.w
+	if c.rule != schema.MergeSum || w.Increment || w.Keeps || !r.isForm(w.Slot, c.slot) || isNear(r.now[w.Slot].Value, w.Base) {
+		return false
+	}
+	cursor, isKnown := w.View.position()
+	i := r.tallyOf(w.Slot)
+	if w.By.Create || !isKnown || i < 0 {
+		return true
+	}
+	additions := r.book.tallies[i].additions
+	shown, own := r.stateAt(additions.all(), cursor), 0.0
+	if w.BeforeBirth {
+		shown = r.initial
+	}
+	mine := lens.Numbered{Writer: w.By.Op.Writer, Seq: w.By.Op.Seq}
+	for _, pending := range append(slices.Clip(w.By.Seen.Mine), mine) {
+		slot, added := addedSince(additions, cursor, pending)
+		if s := r.Index(slot); s == w.Slot {
+			own += added
+		} else if s >= 0 && added != 0 {
+			shown = r.carry(shown, s, number(shown[s].Value)+added)
+		}
+	}
+	if !schema.MergeSum.Suits(r.slots[w.Slot].Type) { // only a figure that no pending write has altered can be checked
+		return !equal(shown[w.Slot].Value, w.Base) && len(additions.find(mine.Writer)) == 0
+	}
+	return !isNear(number(shown[w.Slot].Value)+own, w.Base)
+}
+
+// stateAt returns the state with the sum's figures as they were at a position.
+func (r *resolution) stateAt(additions []addition, position uint64) State {
+	i := sort.Search(len(additions), func(i int) bool { return additions[i].position > position })
+	if i == len(additions) {
+		return r.now
+	}
+	state, before := r.now, additions[i].before
+	for _, f := range before { // a form that is newer than the addition follows from the others
+		if s := r.Index(f.slot); s >= 0 && len(before) < len(r.slots[s].forms) {
+			state = r.put(state, s, f.value)
+		}
+	}
+	state = slices.Clone(state)
+	for _, f := range before {
+		if s := r.Index(f.slot); s >= 0 {
+			state[s] = lens.Value{Value: f.value}
+		}
+	}
+	return state
+}
+
+// addedSince returns what a writer's edits, up to some number, have added after a position, and the slot whose units that is in.
+func addedSince(additions journal[addition], position uint64, upTo lens.Numbered) (slot uint32, added float64) {
+	all, own := additions.all(), additions.find(upTo.Writer)
+	from := sort.Search(len(own), func(i int) bool { return all[own[i]].position > position })
+	to := sort.Search(len(own), func(i int) bool { return all[own[i]].seq > upTo.Seq })
+	if to <= from {
+		return 0, 0
+	} else if from > 0 {
+		added = -all[own[from-1]].total
+	}
+	return all[own[to-1]].slot, added + all[own[to-1]].total
+}
+
+// isNear compares two figures. Fractions may differ by the rounding of additions that were made in another order.
+func isNear(a, b any) bool {
+	x, y := number(a), number(b)
+	if text(a) != text(b) {
+		return false
+	} else if value.IsSafeInt(x) && value.IsSafeInt(y) {
+		return x == y
+	}
+	return math.Abs(x-y) <= 1e-9*max(1, math.Abs(x), math.Abs(y))
+}

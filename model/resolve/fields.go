@@ -1,0 +1,238 @@
+package resolve
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/array"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A fieldKey names a slot's field as one write finds it.
+type fieldKey struct {
+	slot    schema.Slot
+	era     *era
+	version uint32 // the writer's
+	// side is 0, or else it is 1 more than the index of the side of a partition that shows the record.
+	side int
+}
+
+// A compiledField is a field with the lenses and merge settings of one era. Its lenses' functions are the present ones.
+type compiledField struct {
+	*field.Graph
+	key fieldKey
+	t   *lens.Translator
+	// slots are in ascending order, and have the graph's indexes. The field of [lens.DeletedSlot] has none.
+	slots []*lens.Slot
+	// ups are its lenses, oldest first.
+	ups []*lens.Hop
+	// formulas are the indexes of the slots that follow a formula until they are written.
+	formulas []int
+	// sides are the collections into which a partition has cut the table, if they give the field different merge settings.
+	sides []*schema.Table
+	// items is nil unless the field is resolved item by item.
+	items *array.Field
+}
+
+var deletedField = &compiledField{Graph: field.NewGraph([]field.Slot{{ID: uint32(lens.DeletedSlot), Type: &schema.Type{Kind: schema.Bool}}}, nil)}
+
+// field returns a field, or nil if the catalog lacks the slot.
+func (res *Resolver) field(key fieldKey) *compiledField {
+	if key.slot == lens.DeletedSlot {
+		return deletedField
+	}
+	res.mu.RLock()
+	f := res.fields[key]
+	res.mu.RUnlock()
+	if f == nil && res.t.Slot(key.slot) != nil {
+		f = res.compile(key)
+		res.mu.Lock()
+		res.fields[key] = f
+		res.mu.Unlock()
+	}
+	return f
+}
+
+func (res *Resolver) compile(key fieldKey) *compiledField {
+	f := &compiledField{key: key, t: res.t}
+	f.connect(res.t.Slot(key.slot), max(key.era.latest, key.slot.Version()))
+	f.findSides()
+	initial := res.t.FoldField(f.slots[0], nil)
+	slots := make([]field.Slot, len(f.slots))
+	for i, s := range f.slots {
+		slots[i] = field.Slot{ID: uint32(s.ID), Type: &s.Def.Type, Initial: initial[s.Index], Rule: f.ruleOf(s), Memory: s.IsMemory(), Quiet: s.IsOrder()}
+		if s.HasFormula() {
+			f.formulas = append(f.formulas, i)
+		}
+	}
+	lenses := make([]field.Lens, len(f.ups))
+	for i, up := range f.ups {
+		lenses[i] = field.Lens{Def: up.Lens, Older: f.indexes(up.From), Newer: f.indexes(up.To), Up: f.runner(up), Down: f.runner(up.Back)}
+	}
+	f.Graph = field.NewGraph(slots, lenses)
+	f.items = array.Compile(res.t.Catalog(), f.slots, key.era.head)
+	return f
+}
+
+// connect finds the slots and the lenses that are joined to a slot, among those of the versions up to latest.
+func (f *compiledField) connect(first *lens.Slot, latest uint32) {
+	f.slots = []*lens.Slot{first}
+	for i := 0; i < len(f.slots); i++ {
+		for _, h := range f.slots[i].Route() {
+			up := h
+			if !h.Up {
+				up = h.Back
+			}
+			if up.To[0].ID.Version() > latest || !slices.Contains(h.From, f.slots[i]) || slices.Contains(f.ups, up) {
+				continue
+			}
+			f.ups = append(f.ups, up)
+			for _, s := range slices.Concat(h.From, h.To) {
+				if !slices.Contains(f.slots, s) {
+					f.slots = append(f.slots, s)
+				}
+			}
+		}
+	}
+	slices.SortFunc(f.slots, func(a, b *lens.Slot) int { return cmp.Compare(a.ID, b.ID) })
+	place := func(up *lens.Hop) schema.Slot {
+		v := f.t.Catalog().Version(up.To[0].ID.Version())
+		return schema.MakeSlot(v.Number, slices.IndexFunc(v.Lenses, func(l schema.Lens) bool { return slices.Contains(l.Introduces, up.To[0].ID) }))
+	}
+	slices.SortFunc(f.ups, func(a, b *lens.Hop) int { return cmp.Compare(place(a), place(b)) })
+}
+
+func (f *compiledField) findSides() {
+	head := f.t.Catalog().Version(f.key.era.head)
+	var first schema.MergeRule
+	differ := false
+	for i := 0; head != nil && i < len(head.Tables); i++ {
+		table, rule, shows := &head.Tables[i], schema.MergeRule(""), false
+		for _, column := range table.Fields {
+			if f.has(column.Slot) && len(table.Where) > 0 {
+				rule, shows = cmp.Or(rule, column.Merge), true
+			}
+		}
+		if shows && len(f.sides) == 0 {
+			first = rule
+		}
+		if shows {
+			f.sides, differ = append(f.sides, table), differ || rule != first
+		}
+	}
+	if !differ {
+		f.sides = nil
+	}
+}
+
+func (f *compiledField) ruleOf(s *lens.Slot) schema.MergeRule {
+	if f.key.side > 0 && f.key.side <= len(f.sides) {
+		for _, column := range f.sides[f.key.side-1].Fields {
+			if column.Slot == s.ID && !s.IsParent() {
+				return column.Merge
+			}
+		}
+	}
+	if t := f.key.era.translator; t != nil && f.sides == nil && t().Slot(s.ID) != nil {
+		return t().MergeRule(t().Slot(s.ID), f.key.version)
+	}
+	return ""
+}
+
+var scratch = sync.Pool{New: func() any { return new(lens.Values) }}
+
+// runner returns a function that runs a hop on the field's own state.
+func (f *compiledField) runner(h *lens.Hop) func(field.State) {
+	from, to, size := f.indexes(h.From), f.indexes(h.To), f.slots[len(f.slots)-1].Index+1
+	return func(state field.State) {
+		values := scratch.Get().(*lens.Values)
+		defer scratch.Put(values)
+		*values = slices.Grow((*values)[:0], size)[:size]
+		for i, s := range h.From {
+			(*values)[s.Index] = state[from[i]]
+		}
+		h.Run(*values)
+		for i, s := range h.To {
+			state[to[i]] = (*values)[s.Index]
+		}
+	}
+}
+
+func (f *compiledField) indexes(slots []*lens.Slot) []int {
+	indexes := make([]int, len(slots))
+	for i, s := range slots {
+		indexes[i] = slices.Index(f.slots, s)
+	}
+	return indexes
+}
+
+// index returns the index of a slot in the field's graph, or -1.
+func (f *compiledField) index(slot schema.Slot) int { return f.Index(uint32(slot)) }
+
+func (f *compiledField) id(index int) schema.Slot {
+	if f == deletedField {
+		return lens.DeletedSlot
+	}
+	return f.slots[index].ID
+}
+
+func (f *compiledField) has(slot schema.Slot) bool {
+	if f.slots == nil {
+		return slot == lens.DeletedSlot
+	}
+	return slices.ContainsFunc(f.slots, func(s *lens.Slot) bool { return s.ID == slot })
+}
+
+func (f *compiledField) kind(index int) Kind {
+	switch {
+	case f.IsDelicate(index) || f.sides != nil || f.items != nil: // a change may be waiting for an item that a write adds
+		return Delicate
+	case f.Merges(index):
+		return Merging
+	case len(f.slots) > 1:
+		return Lensed
+	}
+	return Plain
+}
+
+// fold returns the field's state after some cells of its record.
+func (f *compiledField) fold(cells []lens.Cell) field.State {
+	if len(f.slots) <= 1 {
+		if c := (&lens.Record{Cells: cells}).Last(f.id(0)); c == nil {
+			return f.Initial()
+		} else if f == deletedField || len(f.slots[0].Field()) == 1 && !f.slots[0].HasItems() {
+			return field.State{{Value: c.Value.Decode()}}
+		}
+	}
+	values, state := f.t.FoldField(f.slots[0], cells), make(field.State, len(f.slots))
+	for i, s := range f.slots {
+		state[i] = values[s.Index]
+	}
+	return state
+}
+
+// cell returns a cell with no stamp that gives some slots the values which they have in a state.
+func (f *compiledField) cell(state field.State, indexes []int) lens.Cell {
+	if len(indexes) == 1 {
+		return lens.Cell{Set: lens.Set{Slot: f.id(indexes[0]), Value: encode(state[indexes[0]].Value)}}
+	}
+	values, slots := make(lens.Values, f.slots[len(f.slots)-1].Index+1), make([]*lens.Slot, len(indexes))
+	for i, index := range indexes {
+		slots[i] = f.slots[index]
+		values[slots[i].Index] = state[index]
+	}
+	return values.Cell(slots...)
+}
+
+// count returns how many of a record's cells are the field's.
+func (f *compiledField) count(cells []lens.Cell) (n int) {
+	for i := range cells {
+		if f.has(cells[i].Slot) {
+			n++
+		}
+	}
+	return n
+}

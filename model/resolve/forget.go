@@ -1,0 +1,186 @@
+package resolve
+
+import (
+	"iter"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// Expire forgets a record's ops up to a position, as the retention passes, and reports whether there were any. No value changes.
+// Their claims give way to those that the cells imply, an amendment no longer repairs what they merged, and only the keys of
+// creates, retries and released ops stay. A record for which [Resolver.NeedsRepair] holds is left alone, since its repair needs them.
+func (res *Resolver) Expire(table schema.Slot, r *Record, position uint64) bool {
+	if min(r.oldest(stepEntry), r.oldest(trimmedEntry)) > position || res.NeedsRepair(table, r) {
+		return false
+	}
+	res.dropHistory(table, r, position)
+	return true
+}
+
+// Trim is [Resolver.Expire] for ops that are still within the retention, when a history takes too much room. It keeps their claims
+// on values until they expire, so a device that has not read them still finds its conflicts, and its figures are not doubted.
+func (res *Resolver) Trim(table schema.Slot, r *Record, position uint64) bool {
+	oldest := r.oldest(stepEntry)
+	if oldest > position || res.NeedsRepair(table, r) {
+		return false
+	}
+	kept, trimmed := res.claimsOf(table, r).clone(), min(oldest, r.oldest(trimmedEntry))
+	res.dropHistory(table, r, position)
+	r.append(&entry{kind: trimmedEntry, stamp: lens.Stamp{Position: trimmed}})
+	// Removed items go, since only a history says which files they need.
+	for _, f := range slices.Clone(kept.fields) {
+		if f.items.IsStarted() {
+			isPart := func(other fieldClaims) bool { return res.sameField(other.slot, f.slot) }
+			derived := slices.DeleteFunc(slices.Clone(res.claimsOf(table, r).fields), func(other fieldClaims) bool { return !isPart(other) })
+			kept.fields = append(slices.DeleteFunc(kept.fields, isPart), derived...)
+		}
+	}
+	kept.offset = len(r.history)
+	r.claims, r.checkpoint, r.unchecked = kept, kept.encode(), 0
+	return true
+}
+
+// oldest returns the position of the first entry of a kind, or the highest number if there is none.
+func (r *Record) oldest(kind entryKind) uint64 {
+	for _, raw := range r.entries(0) {
+		if raw.kind() == kind {
+			e, _ := raw.head()
+			return e.stamp.Position
+		}
+	}
+	return math.MaxUint64
+}
+
+// dropHistory drops the steps up to a position, and all that was derived.
+func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) {
+	res.prune(table, r)
+	start, resolved := r.start(), maps.Collect(r.Outlived())
+	r.rewrite(func(e *entry) bool {
+		if e.kind != stepEntry || e.stamp.Position > position {
+			return e.kind != outlivedEntry && e.kind != trimmedEntry
+		}
+		for _, slot := range e.resolvedSlots() {
+			if s := res.t.Slot(slot); s != nil && len(s.Field()) > 1 {
+				resolved[slot] = max(e.revision, r.sound)
+			}
+		}
+		start = res.t.Prune(table, e.cellsAfter(start))
+		first := decodeNote(e.note).first
+		*e = entry{kind: keyEntry, stamp: e.stamp, op: e.op, note: (&note{first: first}).encode()}
+		return e.op != nil && (e.op.Create || e.op.Again != nil || first.Position != 0)
+	})
+	for _, slot := range slices.Sorted(maps.Keys(resolved)) {
+		r.append(&entry{kind: outlivedEntry, revision: resolved[slot], effect: lens.Effect{Omitted: []schema.Slot{slot}}})
+	}
+	r.startWith(start)
+}
+
+// resolvedSlots returns the slots in which an entry's cells are not its writes.
+func (e *entry) resolvedSlots() []schema.Slot {
+	slots := slices.Clone(e.effect.Omitted)
+	for i := range e.effect.Cells {
+		slots = append(slots, e.effect.Cells[i].Slot)
+	}
+	return slots
+}
+
+// Outlived ranges over the slots with lenses in which expired ops were resolved, each with the last revision of the catalog that was used.
+// An amendment after that revision cannot repair them.
+func (r *Record) Outlived() iter.Seq2[schema.Slot, uint64] {
+	return func(yield func(schema.Slot, uint64) bool) {
+		for _, raw := range r.entries(0) {
+			if raw.kind() != outlivedEntry {
+				continue
+			} else if e := raw.decode(); !yield(e.effect.Omitted[0], e.revision) {
+				return
+			}
+		}
+	}
+}
+
+// ExpiredConflicts returns the conflicts that were opened at or before a position. Devices hold them, so to close them is an entry of the log.
+func ExpiredConflicts(r *lens.Record, position uint64) (ids []lens.ConflictID) {
+	for i := range r.Conflicts {
+		if c := &r.Conflicts[i]; openedAt(c) <= position {
+			ids = append(ids, c.ID())
+		}
+	}
+	return ids
+}
+
+// EraseSlots takes the values of some slots, which are whole fields, out of a record's cells, conflicts and ledger.
+// It reports whether there were any.
+func (res *Resolver) EraseSlots(table schema.Slot, r *Record, slots []schema.Slot) bool {
+	e := eraser{slots: slots}
+	res.prune(table, r)
+	start, before := e.cells(r.start()), r.ledger
+	r.Cells = e.cells(r.Cells)
+	r.rewrite(func(entry *entry) bool {
+		e.entry(entry)
+		return true
+	})
+	r.startWith(start)
+	conflicts := slices.Clone(r.Conflicts)
+	r.Conflicts = conflicts[:0]
+	for _, c := range conflicts {
+		had := len(c.Lost.Sets) + len(c.Won.Sets)
+		if c.Lost.Sets, c.Won.Sets = e.sets(c.Lost.Sets), e.sets(c.Won.Sets); had == 0 || len(c.Lost.Sets)+len(c.Won.Sets) > 0 {
+			r.Conflicts = append(r.Conflicts, c)
+		}
+	}
+	if !e.found {
+		r.ledger = before
+	}
+	return e.found
+}
+
+// rewrite replaces the history with the entries that a function keeps, which it may change. It drops all that was derived,
+// and the original cells that were pruned, so [Record.startWith] must follow.
+func (r *Record) rewrite(keep func(*entry) bool) {
+	old := Record{ledger: r.ledger}
+	r.ledger = ledger{last: old.last, sound: old.sound}
+	for _, raw := range old.entries(0) {
+		if e := raw.decode(); e.kind != shedEntry && keep(e) {
+			r.append(e)
+		}
+	}
+}
+
+// An eraser takes some slots out of lists, without changing those in place.
+type eraser struct {
+	slots []schema.Slot
+	found bool
+}
+
+func (e *eraser) has(slot schema.Slot) bool {
+	isErased := slices.Contains(e.slots, slot)
+	e.found = e.found || isErased
+	return isErased
+}
+
+func (e *eraser) cells(cells []lens.Cell) []lens.Cell {
+	return slices.DeleteFunc(slices.Clone(cells), func(c lens.Cell) bool { return e.has(c.Slot) })
+}
+
+func (e *eraser) sets(sets []lens.Set) []lens.Set {
+	return slices.DeleteFunc(slices.Clone(sets), func(set lens.Set) bool { return e.has(set.Slot) })
+}
+
+func (e *eraser) writes(writes []lens.Write) []lens.Write {
+	return slices.DeleteFunc(slices.Clone(writes), func(w lens.Write) bool { return e.has(w.Slot) })
+}
+
+func (e *eraser) entry(entry *entry) {
+	n := decodeNote(entry.note)
+	n.writes, n.starts, n.items = e.writes(n.writes), e.sets(n.starts), eraseItemNote(n.items, e.has)
+	entry.note, entry.effect.Cells = n.encode(), e.cells(entry.effect.Cells)
+	if op := entry.op; op != nil {
+		if op.Writes = e.writes(op.Writes); op.Move != nil && e.has(op.Move.Slot) {
+			op.Move = nil
+		}
+	}
+}

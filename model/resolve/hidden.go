@@ -1,0 +1,176 @@
+package resolve
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A delete and work that it had not seen are a conflict, whichever comes first. The work is applied, and stays out of sight
+// until the record is undeleted. The conflict is stored on the deleted record.
+
+var deletion = []lens.Set{{Slot: lens.DeletedSlot, Value: lens.True}}
+
+// reportHidden reports the work that the present op hides, and the deletes that hide its own. own is its step on its own record.
+func (d *decision) reportHidden(own *step) {
+	after := own.preview()
+	if d.op.Kind() == lens.Delete && after.Deleted() {
+		d.reportBuried(own)
+	} else if own.record.Deleted() && !after.Deleted() {
+		own.closeHidden()
+	}
+	for _, s := range slices.Clone(d.steps) {
+		r := s.preview()
+		if !r.Deleted() && len(d.parents[s.key.Table]) == 0 {
+			continue
+		}
+		work, isWork := s.work()
+		if !isWork {
+			continue
+		}
+		for _, worker := range append(s.carried, d.by) {
+			if r.Deleted() {
+				d.reportHiddenBy(s, worker, s.key, work)
+			}
+			for _, key := range d.deletedAbove(s.key, &r) {
+				if above := d.step(key); !above.revives() {
+					d.reportHiddenBy(above, worker, s.key, work)
+				}
+			}
+		}
+	}
+}
+
+// preview returns the cells that the step's record has after it.
+func (s *step) preview() (r lens.Record) {
+	if s.record.Exists() {
+		return lens.Record{Born: s.record.Born, Cells: s.claims.cells}
+	}
+	lens.Install(&r, &lens.Step{Op: s.op, Stamp: s.by.Stamp})
+	return r
+}
+
+// work returns what the step has written, and whether it is work. To delete a record or to reorder it is not.
+func (s *step) work() (sets []lens.Set, isWork bool) {
+	if s.op == nil || s.op.Move != nil || s.op.Settle != nil && isAboutItems(s.op.Settle.Conflict) {
+		return nil, len(s.effect.Cells) > 0
+	}
+	for _, w := range slices.Concat(s.op.Writes, s.note.writes) {
+		if w.Slot == lens.DeletedSlot {
+			isWork = w.Value != lens.True
+		} else if !w.Fill && !s.isOrder(w.Slot) {
+			sets = append(sets, w.Set)
+		}
+	}
+	return sets, isWork || s.op.Create || len(sets) > 0
+}
+
+// reportHiddenBy reports that an op's work on a record is hidden by each standing delete of the record of a step.
+func (d *decision) reportHiddenBy(deleted *step, worker *field.Actor, worked lens.Key, work []lens.Set) {
+	for _, f := range deleted.claims.fields {
+		for slot, deleter := range f.book.Claims() {
+			if schema.Slot(slot) != lens.DeletedSlot {
+				break
+			}
+			view := deleter.View(d.lineage, func(x *lens.Exception) bool { return x.Record == relative(worked, deleted.key) })
+			if !worker.First.Before(deleter.First) || !view.Saw(worker) || worker != d.by {
+				deleted.report(hidden(worker, deleter, relative(worked, deleted.key), work))
+			}
+		}
+	}
+}
+
+// relative returns a key as an op or a conflict on some record gives it, which is zero for that record itself.
+func relative(key, to lens.Key) lens.Key {
+	if key == to {
+		return lens.Key{}
+	}
+	return key
+}
+
+func hidden(worker, deleter *field.Actor, below lens.Key, work []lens.Set) lens.Conflict {
+	c := lens.Conflict{Kind: lens.Hidden, Below: below, Lost: lens.Side{Stamp: worker.Stamp}, Won: lens.Side{Stamp: deleter.Stamp, Sets: deletion}}
+	if c.Lost.Omitted = below != (lens.Key{}); !c.Lost.Omitted {
+		c.Lost.Sets = work
+	}
+	return c
+}
+
+// deletedAbove returns the deleted records that a record is below, nearest first. References may go round in a circle.
+func (d *decision) deletedAbove(key lens.Key, r *lens.Record) (deleted []lens.Key) {
+	if len(d.parents[key.Table]) == 0 {
+		return nil
+	}
+	visited := map[lens.Key]bool{key: true}
+	for queue := []lens.Key{key}; len(queue) > 0; queue = queue[1:] {
+		if queue[0] != key {
+			r = d.Record(queue[0].Table, queue[0].ID)
+		}
+		for _, link := range d.parents[queue[0].Table] {
+			parent := lens.Key{Table: link.Table, ID: r.Text(link.Slot)}
+			if parent.ID == "" || visited[parent] {
+				continue
+			}
+			if visited[parent], queue = true, append(queue, parent); d.Record(parent.Table, parent.ID).Deleted() {
+				deleted = append(deleted, parent)
+			}
+		}
+	}
+	return deleted
+}
+
+// reportBuried reports the work that a delete had not seen, on its record and on the live records below that.
+func (d *decision) reportBuried(own *step) {
+	visited := map[lens.Key]bool{own.key: true}
+	for queue := []lens.Key{own.key}; len(queue) > 0; queue = queue[1:] {
+		key := queue[0]
+		own.effect.Opened = append(own.effect.Opened, d.unseenWork(key, relative(key, own.key))...)
+		for _, link := range d.t.Below(key.Table) {
+			for _, id := range d.children(link.Table, link.Slot, key.ID) {
+				if child := (lens.Key{Table: link.Table, ID: id}); !visited[child] && !d.Record(link.Table, id).Deleted() {
+					visited[child], queue = true, append(queue, child)
+				}
+			}
+		}
+	}
+	seen := map[lens.ConflictID]bool{} // an item's move is one op on two records
+	own.effect.Opened = slices.DeleteFunc(own.effect.Opened, func(c lens.Conflict) bool {
+		isRepeated := seen[c.ID()]
+		seen[c.ID()] = true
+		return isRepeated
+	})
+}
+
+// unseenWork returns a conflict for each op that has a claim in a record, and that the present delete had not seen.
+func (d *decision) unseenWork(key, below lens.Key) (conflicts []lens.Conflict) {
+	r := d.record(key)
+	whole := d.by.View(d.lineage, func(x *lens.Exception) bool { return x.Record == below })
+	if whole.Saw(&field.Actor{Stamp: lens.Stamp{Epoch: d.by.Epoch, Position: r.last}}) {
+		return nil
+	}
+	places := map[lens.OpKey]int{} // an op may have several actors
+	for slot, by := range d.claimsOf(key.Table, r).all {
+		view := d.by.View(d.lineage, d.aboutField(below, slot))
+		if d.isOrder(slot) || slot == lens.DeletedSlot && r.Deleted() || view.Saw(by) || by.Program && by.Op.Writer == d.by.Op.Writer {
+			continue
+		} else if _, known := places[by.Op]; !known {
+			places[by.Op], conflicts = len(conflicts), append(conflicts, hidden(by, d.by, below, nil))
+		}
+		lost := &conflicts[places[by.Op]].Lost
+		if s := d.t.Slot(slot); s != nil && !lost.Omitted && !slices.ContainsFunc(lost.Sets, func(set lens.Set) bool { return set.Slot == slot }) {
+			lost.Sets = append(lost.Sets, lens.Set{Slot: slot, Value: encode(d.t.FoldField(s, r.Cells)[s.Index].Value)})
+		}
+	}
+	return conflicts
+}
+
+// closeHidden closes the conflicts over work that an undelete has brought back into sight.
+func (s *step) closeHidden() {
+	for i := range s.record.Conflicts {
+		if c := &s.record.Conflicts[i]; c.Kind == lens.Hidden && c.Item == "" && !slices.Contains(s.effect.Closed, c.ID()) {
+			s.effect.Closed = append(s.effect.Closed, c.ID())
+		}
+	}
+}

@@ -1,0 +1,272 @@
+package resolve
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+type entryKind uint8
+
+// The kinds of entry in a history.
+const (
+	// stepEntry is an op on the record, or an effect on it of an op on another.
+	stepEntry entryKind = iota
+	// birthEntry is the record's create, without its writes. Those are the record's original cells.
+	birthEntry
+	// keyEntry is what is left of a create or a retry that has expired, so that it still counts only once.
+	keyEntry
+	// shedEntry has original cells that have been pruned.
+	shedEntry
+	// outlivedEntry has, as its one omitted slot, a slot in which an op that has expired was resolved.
+	outlivedEntry
+	// trimmedEntry has the position of the oldest op that is in the checkpoint, and no longer in the history.
+	trimmedEntry
+)
+
+// An entry is one part of a history.
+type entry struct {
+	kind     entryKind
+	revision uint64
+	stamp    lens.Stamp
+	op       *lens.Op    // without its address; nil if the op is on another record
+	effect   lens.Effect // only Omitted, Cells and Closed
+	note     string
+	// places are, in a shedEntry, the indexes that its cells had among the original ones.
+	places []int
+}
+
+func (r *Record) append(e *entry) {
+	start := len(r.history)
+	if room := e.leastBytes(); cap(r.history)-start < room { // append alone would copy a long history five times over
+		r.history = slices.Grow(r.history, room+start/2+start/4)
+	}
+	b := append(r.history, 0, 0, 0, 0, byte(e.kind))
+	if e.kind == shedEntry {
+		b = wire.AppendList(b, e.places, func(i *int, b []byte) []byte { return wire.AppendUint(b, *i) })
+	} else {
+		b = wire.AppendString(wire.AppendStamp(wire.AppendUint(b, e.revision), &e.stamp), e.note)
+		if b = wire.AppendBool(b, e.op != nil); e.op != nil {
+			op := e.storedOp()
+			b = wire.AppendOp(&op, b)
+		}
+	}
+	if effect := &e.effect; len(effect.Cells)+len(effect.Omitted)+len(effect.Closed) > 0 {
+		b = wire.AppendList(wire.AppendList(b, effect.Omitted, appendSlot), effect.Closed, wire.AppendConflictID)
+		b = wire.AppendCells(b, effect.Cells)
+	}
+	binary.LittleEndian.PutUint32(b[start:], uint32(len(b)-start))
+	if r.history = b; e.kind == stepEntry {
+		if r.unchecked++; r.sound == 0 {
+			r.sound = e.revision
+		}
+	}
+}
+
+// leastBytes returns about how many bytes the entry takes, or fewer.
+func (e *entry) leastBytes() int {
+	bytes := 48 + len(e.stamp.Subject) + len(e.stamp.Author)
+	for i := 0; e.kind == stepEntry && e.op != nil && i < len(e.op.Writes); i++ {
+		bytes += len(e.op.Writes[i].Value) + len(e.op.Writes[i].Base)
+	}
+	for i := range e.effect.Cells {
+		bytes += len(e.effect.Cells[i].Value)
+	}
+	return bytes
+}
+
+// storedOp returns the entry's op without what the history has no use for.
+func (e *entry) storedOp() lens.Op {
+	op := *e.op
+	op.Address, op.Needs, op.Parents = lens.Address{}, lens.OpKey{}, nil
+	if e.kind != stepEntry {
+		op = lens.Op{Create: op.Create, Program: op.Program, Again: op.Again}
+	}
+	return op
+}
+
+func appendSlot(s *schema.Slot, b []byte) []byte { return wire.AppendUint(b, *s) }
+func readSlot(s *schema.Slot, r *wire.Reader)    { *s = schema.Slot(r.Uint32()) }
+
+const entryHeaderBytes = 5 // its length, and its kind
+
+// entries ranges over the entries that start at or after an offset, with their offsets. The bytes are not decoded.
+func (r *Record) entries(offset int) iter.Seq2[int, rawEntry] {
+	return func(yield func(int, rawEntry) bool) {
+		for history := r.history; offset < len(history); {
+			size := 0
+			if len(history)-offset >= entryHeaderBytes {
+				size = int(binary.LittleEndian.Uint32(history[offset:]))
+			}
+			if size < entryHeaderBytes || size > len(history)-offset {
+				mustBeSound(wire.ErrMalformed)
+			}
+			if !yield(offset, rawEntry(wire.Freeze(history[offset:offset+size]))) {
+				return
+			}
+			offset += size
+		}
+	}
+}
+
+// A rawEntry is the bytes of an entry.
+type rawEntry string
+
+func (raw rawEntry) kind() entryKind { return entryKind(raw[entryHeaderBytes-1]) }
+
+// head decodes the revision and the stamp, which a shedEntry lacks.
+func (raw rawEntry) head() (e entry, rest wire.Reader) {
+	rest = wire.NewReader(string(raw[entryHeaderBytes:]))
+	if e.kind = raw.kind(); e.kind != shedEntry {
+		e.revision, e.stamp = rest.Uint(), wire.ReadStamp(&rest)
+	}
+	return e, rest
+}
+
+func (raw rawEntry) decode() *entry {
+	e, in := raw.head()
+	if e.kind == shedEntry {
+		e.places = wire.ReadList(&in, func(i *int, in *wire.Reader) { *i = int(in.Uint32()) })
+	} else if e.note = in.Text(); in.Bool() {
+		e.op = new(lens.Op)
+		wire.ReadOp(e.op, &in)
+	}
+	if in.More() {
+		e.effect.Omitted = wire.ReadList(&in, readSlot)
+		e.effect.Closed = wire.ReadList(&in, func(id *lens.ConflictID, in *wire.Reader) { *id = wire.ReadConflictID(in) })
+		e.effect.Cells = wire.ReadCells(&in, nil)
+	}
+	mustBeSound(in.Done())
+	return &e
+}
+
+// actor returns the actor of an entry's op.
+func (e *entry) actor() *field.Actor {
+	op := e.op
+	if op == nil {
+		op = &lens.Op{}
+	}
+	by := field.NewActor(op, e.stamp)
+	if first := decodeNote(e.note).first; first.Position != 0 {
+		by.First = first
+	}
+	return by
+}
+
+// cellsAfter returns some cells followed by those that the entry added. It does not change them.
+func (e *entry) cellsAfter(cells []lens.Cell) []lens.Cell {
+	return e.appendCells(append(make([]lens.Cell, 0, len(cells)+2), cells...))
+}
+
+// appendCells appends the cells that the entry added.
+func (e *entry) appendCells(cells []lens.Cell) []lens.Cell {
+	r := lens.Record{Born: 1, Cells: cells}
+	lens.Install(&r, &lens.Step{Op: e.op, Effect: &lens.Effect{Omitted: e.effect.Omitted, Cells: e.effect.Cells}, Stamp: e.stamp})
+	return r.Cells
+}
+
+// start returns the cells that the record had before the first step of its history.
+func (r *Record) start() []lens.Cell {
+	var sheds []rawEntry
+	for _, raw := range r.entries(0) {
+		if raw.kind() == shedEntry {
+			sheds = append(sheds, raw)
+		}
+	}
+	cells := slices.Clone(r.Cells[:r.originals])
+	for _, raw := range slices.Backward(sheds) {
+		shed := raw.decode()
+		for i, place := range shed.places {
+			cells = slices.Insert(cells, place, shed.effect.Cells[i])
+		}
+	}
+	return cells
+}
+
+// A historyIndex finds ops and settlements in the start of a history. A record and its forks share it.
+type historyIndex struct {
+	offset int
+	ops    map[subjectKey]int // the offset of each op's entry
+	// keptLost says, of each conflict that an op has closed, whether its lost side was kept.
+	keptLost map[lens.ConflictID]bool
+}
+
+type subjectKey struct {
+	subject string
+	lens.OpKey
+}
+
+// indexed returns the index of the entries before a position. Those at that position may yet be rejected, so it leaves them out.
+func (r *Record) indexed(position uint64) *historyIndex {
+	if r.index == nil {
+		r.index = &historyIndex{ops: map[subjectKey]int{}, keptLost: map[lens.ConflictID]bool{}}
+	}
+	for offset, raw := range r.entries(r.index.offset) {
+		e := raw.decode()
+		if e.stamp.Position >= position {
+			break
+		}
+		r.index.add(e, offset)
+		r.index.offset = offset + len(raw)
+	}
+	return r.index
+}
+
+func (index *historyIndex) add(e *entry, offset int) {
+	if e.stamp.Op.IsZero() {
+		return
+	} else if e.op != nil {
+		index.ops[subjectKey{e.stamp.Subject, e.stamp.Op}] = offset
+	}
+	for _, id := range e.effect.Closed {
+		index.keptLost[id] = e.keepsLost()
+	}
+}
+
+// find returns the entry of an op that was applied to the record before a position, or nil.
+func (r *Record) find(subject string, key lens.OpKey, position uint64) *entry {
+	if offset, ok := r.indexed(position).ops[subjectKey{subject, key}]; ok {
+		for _, raw := range r.entries(offset) {
+			return raw.decode()
+		}
+	}
+	return nil
+}
+
+// wasCreatedBy reports whether the record has had a create with this key, whoever's subject that had.
+func (r *Record) wasCreatedBy(key lens.OpKey) bool {
+	for _, raw := range r.entries(0) {
+		if e, _ := raw.head(); e.stamp.Op == key {
+			return true
+		}
+	}
+	return false
+}
+
+// Sets ranges over the values that the record's ledger holds and its cells may not, such as files that a replay could need.
+func (r *Record) Sets(yield func(lens.Set) bool) {
+	for _, raw := range r.entries(0) {
+		e := raw.decode()
+		n := decodeNote(e.note)
+		sets := slices.Concat(n.starts, itemNoteSets(n.items))
+		for _, c := range e.cellsAfter(nil) {
+			sets = slices.AppendSeq(sets, c.All)
+		}
+		if e.op != nil {
+			n.writes = append(n.writes, e.op.Writes...)
+		}
+		for _, w := range n.writes {
+			sets = append(sets, w.Set)
+		}
+		for _, set := range sets {
+			if !yield(set) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,254 @@
+package resolve
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/array"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// moveItem decides the present op, which moves an item out of the record of a step.
+func (d *decision) moveItem(from *step) *lens.Error {
+	if err := d.need(d.op.Move.To, d.op.Move.ToNeeds); err != nil {
+		return err
+	} else if f := from.fieldOf(d.op.Move.Slot); f == nil || f.items == nil || !f.items.Has(d.t.Slot(d.op.Move.Slot)) {
+		return &lens.Error{Code: lens.Invalid, Reason: "only an item of an array can be moved"}
+	}
+	d.move(from, d.op.Move)
+	return nil
+}
+
+// move hands an item over to another record, with its claims and its conflicts. It does nothing if the item is there already.
+func (d *decision) move(from *step, move *lens.ItemMove) {
+	if to := move.To.Key; to == from.key || !d.holds(from.key, move.Slot, move.Item) && d.holds(to, move.Slot, items.Rehome(move.Item, from.key.ID, to.ID)) {
+		return
+	}
+	parcel := from.actFirst(&itemNote{slot: move.Slot, leaves: &lens.ItemMove{Item: move.Item, Value: move.Value, To: move.To}})
+	if parcel == nil {
+		return
+	}
+	to, catalog := d.step(move.To.Key), d.t.Catalog()
+	for _, c := range from.record.Conflicts {
+		if c.Item == parcel.ID() && c.Kind != lens.Stray && (len(c.Lost.Sets) == 0 || d.sameField(c.Lost.Sets[0].Slot, move.Slot)) {
+			from.close(c.ID())
+			to.report(array.Rehome(catalog, c, from.key.ID, to.key.ID))
+		}
+	}
+	to.actFirst(&itemNote{slot: move.Slot, arrives: parcel.Rehome(catalog, from.key.ID, to.key.ID), order: move.Order})
+	view := d.by.View(d.lineage, d.aboutField(lens.Key{}, move.Slot))
+	for worker := range parcel.Work {
+		if !view.Saw(worker) && !slices.Contains(to.carried, worker) {
+			to.carried = append(to.carried, worker)
+		}
+	}
+}
+
+// holds reports whether a record has an item, even if that is removed.
+func (d *decision) holds(key lens.Key, slot schema.Slot, id string) bool {
+	isHere, _ := d.find(key, slot, id)
+	return isHere
+}
+
+// find is [array.Field.Find] in a record that exists.
+func (d *decision) find(key lens.Key, slot schema.Slot, id string) (isHere bool, leftFor lens.Address) {
+	r := d.record(key)
+	s := d.newStep(key, d.claimsOf(key.Table, r), nil, d.by, d.revision)
+	s.decision, s.record = d, r
+	f := s.fieldOf(slot)
+	own := s.claims.take(f)
+	return f.items.Find(s.scene(f, &own, s.formulaStarts(f)), d.t.Slot(slot), id)
+}
+
+// holderOf returns the record that has the item of a stray, even as a removed one. It starts where the settlement's author saw the item,
+// or else at the op's own record, and follows the item's moves. The key is zero if the item never arrived, or has been forgotten.
+func (d *decision) holderOf(c *lens.Conflict) (lens.Key, *lens.Error) {
+	at, visited := d.op.Key, map[lens.Key]bool{}
+	if in := d.op.Settle.In; in.ID != "" && in.Table != at.Table {
+		return lens.Key{}, &lens.Error{Code: lens.Invalid, Reason: "an item can only be in a record of its own table"}
+	} else if in.ID != "" {
+		if err := d.need(in, lens.OpKey{}); err != nil {
+			return lens.Key{}, err
+		}
+		at = in.Key
+	}
+	for !visited[at] {
+		isHere, next := d.find(at, c.Lost.Sets[0].Slot, items.Rehome(c.Item, d.op.ID, at.ID))
+		if isHere {
+			return at, nil
+		} else if next.ID == "" {
+			break
+		} else if d.Record(next.Table, next.ID) == nil {
+			return lens.Key{}, &lens.Error{Code: lens.Parted, Reason: "the item has moved to " + d.name(next.Key) + ", which is no longer in this space"}
+		}
+		visited[at], at = true, next.Key
+	}
+	return lens.Key{}, nil
+}
+
+// keepElsewhere makes the change of a stray in the record where its item now is, if any. to is where the change moves the item, if it does.
+func (d *decision) keepElsewhere(c *lens.Conflict, in lens.Key, to lens.Address) *lens.Error {
+	lost, base := c.Lost.Sets[0], c.Won.Sets[0].Value
+	if to.ID != "" {
+		if err := d.need(to, lens.OpKey{}); err != nil {
+			return err
+		}
+	}
+	if to.ID != "" && in.ID == "" { // the item is nowhere, so it is added where it was to go
+		in, to, base = to.Key, lens.Address{}, encode([]any{})
+	}
+	there := array.Rehome(d.t.Catalog(), lens.Conflict{Item: c.Item, Lost: lens.Side{Sets: []lens.Set{lost, {Slot: lost.Slot, Value: base}}}}, d.op.ID, in.ID)
+	lost, base = there.Lost.Sets[0], there.Lost.Sets[1].Value
+	if to.ID == "" {
+		d.step(in).actFirst(&itemNote{slot: lost.Slot, lands: new(undoWrite(lost, base))})
+	} else if _, item := items.Take(lost.Value.Decode(), there.Item); item != nil {
+		d.move(d.step(in), &lens.ItemMove{Slot: lost.Slot, Item: there.Item, Value: encode(item), To: to})
+	}
+	return nil
+}
+
+func undoWrite(lost lens.Set, won value.Raw) lens.Write {
+	return lens.Write{Set: lost, Base: value.MakeDiff(won, lost.Value)}
+}
+
+// An itemNote is what a step does to an item, where that does not follow from its op's writes. It has one of leaves, arrives and lands.
+type itemNote struct {
+	by      *field.Actor // since the history of another record than the op's own does not have the op
+	slot    schema.Slot
+	leaves  *lens.ItemMove
+	arrives *array.Parcel
+	order   []string
+	lands   *lens.Write
+}
+
+// actFirst is [step.act] in a decision, and writes the step's note.
+func (s *step) actFirst(n *itemNote) *array.Parcel {
+	n.by = s.by
+	s.note.items = n.encode()
+	return s.act(n)
+}
+
+// act does what a note says. It returns the item that has left, if one has.
+func (s *step) act(n *itemNote) (parcel *array.Parcel) {
+	f, slot := s.fieldOf(n.slot), s.t.Slot(n.slot)
+	own := s.claims.take(f)
+	scene := s.scene(f, &own, s.formulaStarts(f))
+	var result array.Result
+	switch {
+	case n.leaves != nil:
+		result, parcel = f.items.Take(scene, slot, n.leaves)
+	case n.arrives != nil:
+		result = f.items.Put(scene, slot, n.arrives, n.order, s.isAmended(f))
+	default:
+		result = f.items.Write(scene, &array.Write{Slot: slot, Base: n.lands.Base.Apply(n.lands.Value).Decode(), Value: n.lands.Value.Decode(), Purpose: array.Land})
+	}
+	s.adopt(f, &own, nil, result)
+	s.claims.fields = append(s.claims.fields, own)
+	return parcel
+}
+
+// isAmended reports whether a lens of a field has been amended since the step was first taken.
+func (s *step) isAmended(f *compiledField) bool {
+	return slices.ContainsFunc(s.amendments, func(a amendment) bool { return a.revision > s.revision && slices.ContainsFunc(a.slots, f.has) })
+}
+
+// formulaStarts returns cells that stand for the formulas which a field still follows. A decision evaluates them, and notes their values.
+func (s *step) formulaStarts(f *compiledField) (starts []lens.Cell) {
+	for _, i := range f.formulas {
+		if formula := f.slots[i]; s.decision != nil && !s.t.IsWritten(formula, s.claims.cells) {
+			v := s.t.Values(s.key.ID, &s.record.Record, s.decision, []schema.Slot{formula.ID})[0]
+			s.note.starts = append(s.note.starts, lens.Set{Slot: formula.ID, Value: encode(v)})
+		}
+	}
+	for _, set := range s.note.starts {
+		starts = append(starts, lens.Cell{Set: set})
+	}
+	return starts
+}
+
+// The first number in the bytes of an [itemNote].
+const (
+	itemLeaves = iota
+	itemArrives
+	changeLands
+)
+
+func (n *itemNote) encode() string {
+	var e field.Encoder
+	e.Uint(uint64(n.slot))
+	e.Actor(n.by)
+	switch {
+	case n.leaves != nil:
+		e.Uint(itemLeaves)
+		e.Text(n.leaves.Item)
+		e.Bytes = wire.AppendString(wire.AppendKey(append(e.Bytes, n.leaves.Value...), n.leaves.To.Key), n.leaves.To.Home)
+	case n.arrives != nil:
+		e.Uint(itemArrives)
+		n.arrives.Encode(&e)
+		e.Bytes = wire.AppendList(e.Bytes, n.order, func(id *string, b []byte) []byte { return wire.AppendString(b, *id) })
+	default:
+		e.Uint(changeLands)
+		e.Bytes = wire.AppendString(append(e.Bytes, n.lands.Value...), n.lands.Base)
+	}
+	return wire.Freeze(e.Bytes)
+}
+
+func decodeItemNote(s string) *itemNote {
+	d := field.Decoder{Reader: wire.NewReader(s)}
+	n := &itemNote{slot: schema.Slot(d.Uint32()), by: d.Actor()}
+	switch d.Uint() {
+	case itemLeaves:
+		n.leaves = &lens.ItemMove{Item: d.Text(), Value: d.Value(), To: lens.Address{Key: wire.ReadKey(&d.Reader), Home: d.Text()}}
+	case itemArrives:
+		n.arrives = array.DecodeParcel(&d)
+		n.order = wire.ReadList(&d.Reader, func(id *string, in *wire.Reader) { *id = in.Text() })
+	default:
+		n.lands = &lens.Write{Set: lens.Set{Slot: n.slot, Value: d.Value()}, Base: value.Diff(d.Text())}
+	}
+	mustBeSound(d.Err())
+	return n
+}
+
+// MovedItems returns the items that have entered or left a record within its history, by their row ids. One is true if it has last entered.
+func (r *Record) MovedItems(key lens.Key) map[string]bool {
+	moved := map[string]bool{}
+	for _, raw := range r.entries(0) {
+		if raw.kind() != stepEntry {
+			continue
+		} else if note := decodeNote(raw.decode().note).items; note == "" {
+			continue
+		} else if n := decodeItemNote(note); n.leaves != nil {
+			moved[items.RowID(key.ID, n.leaves.Item)] = false
+		} else if n.arrives != nil {
+			moved[items.RowID(key.ID, n.arrives.ID())] = true
+		}
+	}
+	return moved
+}
+
+// eraseItemNote returns the items of a note, or nothing if they are of an erased slot.
+func eraseItemNote(note string, isErased func(schema.Slot) bool) string {
+	if note != "" && isErased(decodeItemNote(note).slot) {
+		return ""
+	}
+	return note
+}
+
+// itemNoteSets returns the values in the items of a note.
+func itemNoteSets(note string) []lens.Set {
+	if note == "" {
+		return nil
+	}
+	switch n := decodeItemNote(note); {
+	case n.leaves != nil:
+		return []lens.Set{{Slot: n.slot, Value: encode([]any{n.leaves.Value.Decode()})}}
+	case n.arrives != nil:
+		return slices.Collect(n.arrives.Sets)
+	default:
+		return []lens.Set{n.lands.Set}
+	}
+}

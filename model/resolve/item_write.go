@@ -1,0 +1,190 @@
+package resolve
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/array"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+)
+
+// This file and item_move.go connect the steps of a record with package array, which resolves a field item by item.
+
+// maxArrayCells is [maxCells] for a field with items, whose cells are each as large as the whole array.
+const maxArrayCells = 6
+
+// scene returns a field of the step's record as package array takes it. starts stand for the formulas that the step ends.
+func (s *step) scene(f *compiledField, own *fieldClaims, starts []lens.Cell) *array.Scene {
+	for i := len(s.claims.cells) - 1; i >= 0 && !own.items.IsStarted(); i-- {
+		if c := &s.claims.cells[i]; f.has(c.Slot) {
+			own.items = own.items.Start(s.actorOf(own, &c.Stamp), c.Slot)
+		}
+	}
+	if !own.items.IsStarted() {
+		own.items = own.items.Start(nil, 0)
+	}
+	return &array.Scene{
+		Book: own.items, Now: s.t.FoldField(f.slots[0], s.cellsAfter(starts)), By: s.by, Lineage: s.lineage,
+		Crowded: f.count(s.claims.cells) >= maxArrayCells,
+	}
+}
+
+// actorOf returns the actor of an op that has a cell in a field.
+func (s *step) actorOf(own *fieldClaims, stamp *lens.Stamp) *field.Actor {
+	for _, by := range own.book.Claims() {
+		if by.Stamp == *stamp {
+			return by
+		}
+	}
+	return &field.Actor{Stamp: *stamp, First: field.RankOf(stamp)}
+}
+
+// writeItems resolves a write to a field that has items, and updates own.
+func (s *step) writeItems(f *compiledField, own *fieldClaims, w *lens.Write) {
+	starts, _ := s.starts(f, w)
+	scene := s.scene(f, own, starts)
+	write := s.itemWrite(w, scene.Now)
+	if f.items.Has(write.Slot) {
+		s.adopt(f, own, w, f.items.Write(scene, write))
+		return
+	} else if result, ok := f.items.Merge(scene, write); ok {
+		s.adopt(f, own, w, result)
+		return
+	}
+
+	// The ids that the author's device derived are in the cell of the merge, and not in the logged one. So a logged write is merged again.
+	before, cells, blank, noted, logged := s.effect, s.claims.cells, s.blank, s.note.blank, s.logged
+	s.logged = nil
+	s.writeValue(f, own, w)
+	s.logged = logged
+	result := f.items.Follow(scene, write, s.t.FoldField(write.Slot, s.cellsAfter(starts)))
+	result.Opened = slices.DeleteFunc(result.Opened, func(c lens.Conflict) bool { // the write as a whole is in conflict with that op already
+		return slices.ContainsFunc(s.effect.Opened[len(before.Opened):], func(whole lens.Conflict) bool { return whole.Lost.Op == c.Lost.Op })
+	})
+	if logged != nil || len(result.Cell) > 0 {
+		s.effect.Omitted, s.effect.Cells, s.claims.cells, s.blank, s.note.blank = before.Omitted, before.Cells, cells, blank, noted
+	}
+	if logged != nil {
+		s.followCell(f, w)
+	} else if len(result.Cell) > 0 {
+		s.addCell(f, w, new(result.Next.Cell(result.Cell...)))
+	}
+	s.adoptClaims(own, result)
+}
+
+// itemWrite returns a write as package array takes it.
+func (s *step) itemWrite(w *lens.Write, now lens.Values) *array.Write {
+	write := &array.Write{Slot: s.t.Slot(w.Slot), Value: w.Value.Decode()}
+	if w.Items != nil {
+		write.ItemNotes = *w.Items
+	}
+	switch {
+	case w.Base != "":
+		write.Base = w.Base.Apply(w.Value).Decode()
+	case s.racesBirth():
+		write.Purpose = array.Recreate
+	default:
+		write.Base, write.Purpose = now[write.Slot.Index].Value, array.Replace
+	}
+	if s.op == nil || s.op.Settle != nil && s.op.Settle.Conflict.Kind == lens.Stray {
+		write.Purpose = array.Land
+	} else if s.op.Settle != nil {
+		write.Purpose = array.Undo
+	}
+	return write
+}
+
+// adopt takes over a result. w is nil unless its cell stands for a write.
+func (s *step) adopt(f *compiledField, own *fieldClaims, w *lens.Write, result array.Result) {
+	switch {
+	case s.logged != nil && w != nil && s.op != nil:
+		s.followCell(f, w)
+	case s.logged != nil:
+	case s.op == nil || w == nil:
+		if len(result.Cell) > 0 {
+			s.addCell(f, nil, new(result.Next.Cell(result.Cell...)))
+		}
+	case result.AsWritten:
+		s.addCell(f, w, &lens.Cell{Set: w.Set})
+	case len(result.Cell) > 0:
+		s.addCell(f, w, new(result.Next.Cell(result.Cell...)))
+	default:
+		s.addCell(f, w, nil)
+	}
+	s.adoptClaims(own, result)
+}
+
+// adoptClaims takes over all of a result but its cell.
+func (s *step) adoptClaims(own *fieldClaims, result array.Result) {
+	if own.items = result.Book; s.logged != nil {
+		return
+	}
+	for _, id := range result.Closed {
+		s.close(id)
+	}
+	s.readsConflicts = s.readsConflicts || len(result.Restored) > 0
+	for i := 0; len(result.Restored) > 0 && i < len(s.record.Conflicts); i++ {
+		if c := &s.record.Conflicts[i]; slices.Contains(result.Restored, c.Item) && array.HidesOutermost(c) {
+			s.close(c.ID())
+		}
+	}
+	for _, c := range result.Opened {
+		s.report(c)
+	}
+	if result.Strayed && s.decision != nil {
+		s.decision.out.Stray = true
+	}
+}
+
+// settleItem decides the present op, which settles a conflict about items. The step has closed that, and has its first position.
+func (d *decision) settleItem(s *step, c *lens.Conflict) *lens.Error {
+	settle := d.op.Settle
+	to := s.dismiss(settle.Conflict)
+	if !settle.Lost {
+		return nil
+	}
+	var writes []lens.Write
+	for i := 0; i < len(c.Lost.Sets) && i < len(c.Won.Sets); i++ {
+		writes = append(writes, undoWrite(c.Lost.Sets[i], c.Won.Sets[i].Value))
+	}
+	if c.Kind == lens.Stray && len(writes) > 0 {
+		d.by.First, s.note.first = field.NewActor(d.op, d.by.Stamp).First, field.Rank{} // the change is only now made
+		if in, err := d.holderOf(c); err != nil {
+			return err
+		} else if to.ID != "" || in.ID != "" && in != s.key {
+			return d.keepElsewhere(c, in, to)
+		}
+	}
+	s.note.writes = writes
+	s.writeAll(writes)
+	return nil
+}
+
+// dismiss forgets the changes that wait under a conflict. If one moves an item, it returns where to.
+func (s *step) dismiss(id lens.ConflictID) (to lens.Address) {
+	for i := range s.claims.fields {
+		var found lens.Address
+		if s.claims.fields[i].items, found = s.claims.fields[i].items.Dismiss(id); found.ID != "" {
+			to = found
+		}
+	}
+	return to
+}
+
+// replayItems takes again a step of a move or of a settlement about items, on any of their records, or one that only closes conflicts.
+func (s *step) replayItems() {
+	closed := s.effect.Closed
+	if s.logged != nil {
+		closed = s.logged.Closed
+	}
+	for i := 0; i < len(closed) && (s.op != nil || s.note.items == ""); i++ {
+		s.dismiss(closed[i])
+	}
+	if s.note.items != "" {
+		n := decodeItemNote(s.note.items)
+		s.by = n.by
+		s.act(n)
+	} else if s.op != nil {
+		s.writeAll(s.note.writes)
+	}
+}

@@ -1,0 +1,288 @@
+package resolve_test
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// This judge says what users may expect of the jobs in lifecycle_test.go. It knows the facts that people edit, and which ops were
+// on each screen. It uses no cell, claim, cursor or lens. From the server it takes the order of the ops, and the conflicts.
+
+const (
+	countsOnce      = "an op counts once"
+	lateIsTold      = "a late write that gives way is told"
+	copiesAreTold   = "a whole copy never undoes a colleague in silence"
+	doubtsAreTold   = "a doubtful sum is a conflict"
+	deletesAreTold  = "a delete never hides work in silence"
+	lostSideIsWhole = "a conflict can bring back what was lost"
+)
+
+var (
+	parts = []string{"street", "city", "post"}
+	units = map[string]int{"used": 1, "boxes": 12}
+)
+
+// An intent is a fact that a write changes. An empty value is an absent one.
+type intent struct {
+	fact, topic, value string
+	isCoarse           bool // its author cannot see the last character
+}
+
+// holds reports whether the author would still recognise a value.
+func (x intent) holds(v string) bool {
+	return v == x.value || x.isCoarse && v != "" && v[:len(v)-1] == x.value[:len(x.value)-1]
+}
+
+func topicsOf(field string) []string {
+	return map[string][]string{"address": parts, "zone": {"post"}, "boxes": {"used"}}[field]
+}
+
+func (c fieldChange) intents() (all []intent) {
+	switch c.name {
+	case "address":
+		for i, part := range parts {
+			if pieceOf(c.value, i) != pieceOf(c.shown, i) {
+				all = append(all, intent{fact: part, topic: part, value: pieceOf(c.value, i)})
+			}
+		}
+	case "zone":
+		return []intent{{"post", "post", text(c.value) + "0", true}}
+	case "crew", "notes":
+		for _, member := range without(members(c.value), members(c.shown)) {
+			all = append(all, intent{fact: c.name + " " + member, topic: c.name, value: member})
+		}
+		for _, member := range without(members(c.shown), members(c.value)) {
+			all = append(all, intent{fact: c.name + " " + member, topic: c.name})
+		}
+	case "used", "boxes":
+	default:
+		return []intent{{fact: c.name, topic: c.name, value: text(c.value)}}
+	}
+	return all
+}
+
+type opSet = map[lens.OpKey]bool
+
+// A screen is the ops that somebody had seen of one record.
+type screen struct {
+	sure, any opSet
+	// hidden has, for each topic with a pending write that hides what arrives under it, the most that could have been seen.
+	hidden map[string]opSet
+}
+
+// could reports whether an op may have been on screen. A pending change to a set may show as a difference, and then hides nothing.
+func (s *screen) could(topic string, key lens.OpKey) bool {
+	if under := s.hidden[topic]; under != nil && topic != "crew" {
+		return under[key]
+	}
+	return s.any[key]
+}
+
+// A deed is what an op meant.
+type deed struct {
+	key              lens.OpKey
+	user, id         string
+	changes          []fieldChange
+	screens          map[string]*screen // by id; a delete has those of the children too
+	isCreate, isCopy bool
+	isIncrement      bool
+	settle           *lens.Settlement
+	first            uint64
+	isApplied        bool
+}
+
+type claimant struct {
+	intent
+	*deed
+}
+
+type addition struct {
+	*deed
+	amount, index int
+}
+
+// A jobJudge follows one record.
+type jobJudge struct {
+	facts  map[string]string
+	total  int
+	owners map[string][]claimant
+	sums   []addition
+	past   []map[string]string
+	totals []int
+	// mixesWords says that the notes have had a word twice, or that an author saw their words in another order.
+	// A word is then no fact, so they are not judged.
+	mixesWords bool
+}
+
+// A verdictBook is the conflicts that the server has reported, and those that it was free to.
+type verdictBook struct {
+	told map[[2]lens.OpKey]*lens.Conflict
+	hid  map[[2]lens.OpKey]*lens.Conflict
+	may  map[[2]lens.OpKey]bool
+	// sideOf returns the writes that would bring back a conflict's lost side.
+	sideOf func(*lens.Conflict) []fieldChange
+	// isCalm says that there has been no restore and no wrong lens.
+	isCalm bool
+}
+
+func (b *verdictBook) isTold(lost, won *deed) bool {
+	return b.told[[2]lens.OpKey{lost.key, won.key}] != nil
+}
+func (b *verdictBook) allow(lost, won *deed) { b.may[[2]lens.OpKey{lost.key, won.key}] = true }
+
+func (j *jobJudge) apply(d *deed, changes []fieldChange, book *verdictBook) {
+	for _, c := range changes {
+		if units[c.name] != 0 {
+			j.add(d, c, book)
+		} else if c.name == "notes" && j.mixesWords {
+			continue
+		}
+		for _, x := range c.intents() {
+			j.set(claimant{x, d}, book)
+		}
+	}
+	j.past, j.totals = append(j.past, maps.Clone(j.facts)), append(j.totals, j.total)
+}
+
+func (j *jobJudge) add(d *deed, c fieldChange, book *verdictBook) {
+	unit, base, view := units[c.name], number(c.shown), d.screens[d.id]
+	figure := func(counts func(addition) bool) (total int) {
+		for _, a := range j.sums {
+			if counts(a) {
+				total += a.amount
+			}
+		}
+		return total / unit
+	}
+	// A pending change to a sum shows as a difference, or else as it was written. Its author may also count those of another form.
+	now, explained := j.total/unit, 0
+	for _, own := range []string{"", d.user} {
+		if figure(func(a addition) bool { return view.any[a.key] || a.user == own }) == base {
+			explained++
+		}
+		if figure(func(a addition) bool { return view.could("used", a.key) || a.user == own }) == base {
+			explained++
+		}
+	}
+	if d.settle != nil && now != base {
+		law(now == number(c.value) || book.isTold(d, d), doubtsAreTold, "a stale keep", d.key)
+		book.allow(d, d)
+		return
+	} else if d.settle == nil && !d.isIncrement && now != base && (d.isCreate || book.isCalm && explained == 0) {
+		law(book.isTold(d, d), doubtsAreTold, d.key, c, "when the figure was", now)
+	}
+	if d.isCreate || explained < 4 {
+		book.allow(d, d)
+	}
+	since := -1
+	for i, total := range j.totals {
+		if d.isCopy && total/unit == number(c.value) {
+			since = i
+		}
+	}
+	for i, a := range j.sums {
+		isLast := !slices.ContainsFunc(j.sums[i+1:], func(b addition) bool { return b.user == a.user })
+		if d.isCopy {
+			book.allow(a.deed, d)
+		}
+		law(since < 0 || !book.isCalm || a.index <= since || a.user == d.user || !isLast || now == number(c.value) || book.isTold(a.deed, d), copiesAreTold, d.key, c, a.key)
+	}
+	amount := (number(c.value) - base) * unit
+	j.sums, j.total = append(j.sums, addition{d, amount, len(j.past)}), j.total+amount
+}
+
+func (j *jobJudge) set(x claimant, book *verdictBook) {
+	next, view := x.value, x.screens[x.id]
+	if x.holds(j.facts[x.fact]) {
+		next = j.facts[x.fact]
+	}
+	var ended, kept []claimant
+	givesWay := false
+	for _, o := range j.owners[x.fact] {
+		if o.holds(next) {
+			kept = append(kept, o)
+		} else if ended = append(ended, o); o.first > x.first {
+			givesWay = true
+			book.allow(x.deed, o.deed)
+			isExcused := x.fact == "deleted" || o.user == x.user || o.screens[o.id].could(x.topic, x.key) || j.hasRewritten(o, x.fact) || o.value == ""
+			law(isExcused || book.isTold(x.deed, o.deed), lateIsTold, x.key, x.intent, "gave way to", o.key)
+		}
+	}
+	if givesWay {
+		return
+	}
+	for _, o := range ended {
+		if !view.sure[o.key] || x.isCopy {
+			book.allow(o.deed, x.deed)
+		}
+		if o.user == x.user || x.fact == "deleted" || j.hasRewritten(o, x.fact) {
+			continue
+		} else if x.isCopy && slices.ContainsFunc(j.past, func(facts map[string]string) bool { return x.holds(facts[x.fact]) }) && book.isCalm {
+			law(book.isTold(o.deed, x.deed), copiesAreTold, x.key, x.intent, "undid", o.key)
+		}
+		if o.value == "" || view.could(x.topic, o.key) {
+			continue
+		}
+		c := book.told[[2]lens.OpKey{o.key, x.key}]
+		law(c != nil, lossesAreTold, o.key, o.intent, "lost to", x.key)
+		law(!book.isCalm || slices.ContainsFunc(book.sideOf(c), func(undo fieldChange) bool {
+			return slices.ContainsFunc(undo.intents(), func(u intent) bool { return u.fact == x.fact && o.holds(u.value) })
+		}), lostSideIsWhole, o.key, o.intent, book.sideOf(c))
+	}
+	j.facts[x.fact], j.owners[x.fact] = next, append(kept, x)
+}
+
+// hasRewritten reports whether an owner has made the same change again. Only the later one is then told of its loss.
+// Of those who have removed a word or a member, only the last is.
+func (j *jobJudge) hasRewritten(o claimant, fact string) bool {
+	for i, other := range j.owners[fact] {
+		isLater := other.first > o.first || other.first == o.first && i > slices.Index(j.owners[fact], o)
+		if isLater && (other.user == o.user || o.value == "") {
+			return true
+		}
+	}
+	return false
+}
+
+// workers returns the deeds whose work stands.
+func (j *jobJudge) workers() (all []*deed) {
+	for fact, owners := range j.owners {
+		for _, o := range owners {
+			if fact != "deleted" || o.value == "" {
+				all = append(all, o.deed)
+			}
+		}
+	}
+	for _, a := range j.sums {
+		all = append(all, a.deed)
+	}
+	return all
+}
+
+// check compares a record with the facts.
+func (j *jobJudge) check(id string, doc map[string]any) {
+	for name, v := range doc {
+		var want []string
+		for fact, value := range j.facts {
+			if strings.HasPrefix(fact, name+" ") && value != "" {
+				want = append(want, value)
+			}
+		}
+		switch post := j.facts["post"]; name {
+		case "id", "parts":
+		case "crew", "notes":
+			law(sameMembers(members(v), want) || name == "notes" && j.mixesWords, valuesAreRight, id, name, "is", v, "and not", want)
+		case "used", "boxes":
+			law(number(v) == j.total/units[name], valuesAreRight, id, name, "is", v, "of", j.total)
+		case "address":
+			law(v == j.facts["street"]+"|"+j.facts["city"]+"|"+post, valuesAreRight, id, name, "is", v, "and not", j.facts)
+		case "zone":
+			law(v == post[:len(post)-1], valuesAreRight, id, name, "is", v, "of", post)
+		default:
+			law(text(v) == j.facts[name], valuesAreRight, id, name, "is", v, "and not", j.facts[name])
+		}
+	}
+}

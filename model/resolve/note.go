@@ -1,0 +1,79 @@
+package resolve
+
+import (
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A note is what a step has read from outside its op and its record's history. With it, the step can be taken again from the history alone.
+// Nearly every note is empty.
+type note struct {
+	// first is the op's first position, if the op does not say it: it was held, or it settles a conflict.
+	first field.Rank
+	// writes are those by which a settlement brings back the lost side.
+	writes []lens.Write
+	// starts are the values that formulas gave.
+	starts []lens.Set
+	// sides have, for a written slot, the side of a partition that showed the record.
+	sides []slotSide
+	// blank are the writes that gave no cell, where a later write to the same field gave one.
+	blank []schema.Slot
+	// items is for the code that resolves arrays.
+	items string
+}
+
+type slotSide struct {
+	slot schema.Slot
+	side int
+}
+
+func (n *note) encode() string {
+	if n.first.Position == 0 && len(n.writes)+len(n.starts)+len(n.sides)+len(n.blank)+len(n.items) == 0 {
+		return ""
+	}
+	b := wire.AppendList(n.first.Append(nil), n.writes, func(w *lens.Write, b []byte) []byte {
+		return wire.AppendString(wire.AppendSet(&w.Set, b), w.Base)
+	})
+	b = wire.AppendList(wire.AppendList(b, n.starts, wire.AppendSet), n.sides, func(s *slotSide, b []byte) []byte {
+		return wire.AppendUint(wire.AppendUint(b, s.slot), s.side)
+	})
+	return wire.Freeze(wire.AppendString(wire.AppendList(b, n.blank, appendSlot), n.items))
+}
+
+func decodeNote(s string) (n note) {
+	if s == "" {
+		return n
+	}
+	in := wire.NewReader(s)
+	n.first = field.ReadRank(&in)
+	n.writes = wire.ReadList(&in, func(w *lens.Write, in *wire.Reader) {
+		wire.ReadSet(&w.Set, in)
+		w.Base = value.Diff(in.Text())
+	})
+	n.starts = wire.ReadList(&in, wire.ReadSet)
+	n.sides = wire.ReadList(&in, func(s *slotSide, in *wire.Reader) { s.slot, s.side = schema.Slot(in.Uint32()), int(in.Uint32()) })
+	n.blank, n.items = wire.ReadList(&in, readSlot), in.Text()
+	mustBeSound(in.Err()) // a later release may add to the end
+	return n
+}
+
+// The note that is logged for an op has a part for each record that needs one. The key of the op's own record is zero.
+
+func appendPart(b []byte, key lens.Key, part string) []byte {
+	if part == "" {
+		return b
+	}
+	return wire.AppendString(wire.AppendKey(b, key), part)
+}
+
+func partOf(logged string, key lens.Key) string {
+	for in := wire.NewReader(logged); in.More(); {
+		if other, part := wire.ReadKey(&in), in.Text(); other == key {
+			return part
+		}
+	}
+	return ""
+}

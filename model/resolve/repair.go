@@ -1,0 +1,141 @@
+package resolve
+
+import (
+	"cmp"
+	"reflect"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// An amendment replaces a lens's functions. Plain cells then read correctly at once. But a write that was cut, merged or found
+// to conflict by the wrong lens was decided wrongly, so the record's history is decided again.
+
+// amendedSlots returns a slot of each lens that differs between two forms of a version.
+func amendedSlots(before, after *schema.Version) (slots []schema.Slot) {
+	for _, l := range after.Lenses {
+		if !slices.ContainsFunc(before.Lenses, func(old schema.Lens) bool { return reflect.DeepEqual(old, l) }) {
+			slots = append(slots, l.Introduces[0])
+		}
+	}
+	return slots
+}
+
+// LastAmendment returns the revision of the catalog's last amendment, or 0.
+func (res *Resolver) LastAmendment() uint64 {
+	if len(res.amendments) == 0 {
+		return 0
+	}
+	return res.amendments[len(res.amendments)-1].revision
+}
+
+// Amends reports whether any lens of a table has been amended.
+func (res *Resolver) Amends(table schema.Slot) bool {
+	return slices.ContainsFunc(res.amendments, func(a amendment) bool {
+		return slices.ContainsFunc(a.slots, func(slot schema.Slot) bool { return res.t.Slot(slot).Def.Table == table })
+	})
+}
+
+// NeedsRepair reports whether any op in a record's history was decided with a lens that has since been amended.
+// It reads the history only once for each amendment.
+func (res *Resolver) NeedsRepair(table schema.Slot, r *Record) bool {
+	if r.Public() == nil || r.sound == 0 || res.LastAmendment() <= r.sound {
+		return false
+	}
+	for _, raw := range r.entries(0) {
+		if raw.kind() == stepEntry && res.usesAmendedLens(table, raw, r.sound) {
+			return true
+		}
+	}
+	r.sound = res.revision
+	return false
+}
+
+// usesAmendedLens reports whether an entry writes to a field with a lens that was amended after the entry, and after a revision.
+func (res *Resolver) usesAmendedLens(table schema.Slot, raw rawEntry, after uint64) bool {
+	head, _ := raw.head() // most entries are older than the lens, so the rest need not be decoded
+	for _, a := range res.amendments {
+		for _, amended := range a.slots {
+			wasUsed := a.revision > max(after, head.revision) && amended.Version() <= res.era(head.revision).latest && res.t.Slot(amended).Def.Table == table
+			if wasUsed && slices.ContainsFunc(raw.decode().written(), func(slot schema.Slot) bool { return res.sameField(slot, amended) }) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// written returns the slots that an entry writes.
+func (e *entry) written() []schema.Slot {
+	written := slices.Clone(e.effect.Omitted)
+	for _, c := range e.cellsAfter(nil) {
+		written = append(written, c.Slot)
+	}
+	for _, w := range decodeNote(e.note).writes {
+		written = append(written, w.Slot)
+	}
+	return written
+}
+
+// A Repair is a record whose history has been decided again.
+type Repair struct {
+	// Effect is a [lens.Put] of the record, and Note is its ledger. They are to be logged as an entry of the server's own.
+	Effect lens.Effect
+	Note   string
+	// Visible says that the record's cells or conflicts have changed. If not, devices need not hear of the repair.
+	Visible bool
+}
+
+// Repair decides a record's history again with the present lenses, each op among the versions that were published in its time.
+// It does not change the record, and reads no other. Settled conflicts stay settled, and only overwrites are found anew.
+func (res *Resolver) Repair(key lens.Key, r *Record) Repair {
+	replayed := map[lens.OpKey]bool{}
+	for _, raw := range r.entries(0) {
+		if e, _ := raw.head(); e.kind == stepEntry {
+			replayed[e.stamp.Op] = true
+		}
+	}
+	isFoundAnew := func(id lens.ConflictID) bool {
+		return id.Kind == lens.Overwrite && (replayed[id.Lost] || replayed[id.Won])
+	}
+	fresh := &Record{Record: r.Record}
+	fresh.Cells, fresh.Conflicts = r.start(), slices.DeleteFunc(slices.Clone(r.Conflicts), func(c lens.Conflict) bool { return isFoundAnew(c.ID()) })
+	fresh.originals = len(fresh.Cells)
+	stays := slices.Clone(fresh.Conflicts)
+	for _, raw := range r.entries(0) {
+		if raw.kind() == stepEntry {
+			res.replay(key, fresh, raw.decode(), isFoundAnew)
+		} else if raw.kind() != shedEntry {
+			fresh.history = append(fresh.history, raw...)
+		}
+	}
+	fresh.Conflicts = append(stays, slices.DeleteFunc(fresh.Conflicts, func(c lens.Conflict) bool { return !isFoundAnew(c.ID()) })...)
+	slices.SortStableFunc(fresh.Conflicts, func(a, b lens.Conflict) int { return cmp.Compare(openedAt(&a), openedAt(&b)) })
+	fresh.sound, fresh.last = res.revision, r.last
+	note := res.Pack(key.Table, fresh)
+	return Repair{
+		Effect: lens.Effect{Kind: lens.Put, Record: lens.Address{Key: key}, Whole: &fresh.Record}, Note: note,
+		Visible: !sameLists(fresh.Cells, res.t.Prune(key.Table, slices.Clone(r.Cells))) || !sameLists(fresh.Conflicts, r.Conflicts),
+	}
+}
+
+func sameLists[T any](a, b []T) bool {
+	return slices.EqualFunc(a, b, func(a, b T) bool { return reflect.DeepEqual(a, b) })
+}
+
+func openedAt(c *lens.Conflict) uint64 { return max(c.Lost.Position, c.Won.Position) }
+
+// replay decides one entry again, on a record that has had those before it.
+func (res *Resolver) replay(key lens.Key, r *Record, e *entry, isFoundAnew func(lens.ConflictID) bool) {
+	s := res.stepOf(key, res.claimsOf(key.Table, r).clone(), e)
+	s.record, s.effect.Closed, s.note.blank = r, e.effect.Closed, nil
+	if e.op != nil && e.op.Settle != nil && e.op.Settle.Lost && !isAboutItems(e.op.Settle.Conflict) && isFoundAnew(e.op.Settle.Conflict) {
+		s.note.writes = nil // with the right lens, there may have been no conflict
+		if c := s.conflict(e.op.Settle.Conflict); c != nil && len(e.effect.Closed) > 0 {
+			s.note.writes = s.undo(c)
+		}
+	}
+	s.run()
+	s.commit(0)
+}

@@ -1,0 +1,171 @@
+package resolve
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A Lineage is the epochs from which the cluster descends, oldest first. The present one is last.
+type Lineage = field.Lineage
+
+// A Resolver decides edits by one catalog. It is safe for concurrent use, though a [Record] is not.
+type Resolver struct {
+	t        *lens.Translator
+	lineage  Lineage
+	revision uint64
+	eras     []*era // by revision
+	// amendments are in order of revision.
+	amendments []amendment
+	parents    map[schema.Slot][]schema.Link
+	entities   map[schema.Slot]bool // the tables that hold them
+
+	mu     sync.RWMutex
+	fields map[fieldKey]*compiledField
+}
+
+// An era is the revisions of the catalog that have the same versions, and so the same slots and merge settings.
+type era struct {
+	head, latest uint32
+	// translator has the era's merge settings. Its lenses may since have been amended.
+	translator func() *lens.Translator
+}
+
+// An amendment is a revision that replaced the functions of some lenses. It has a slot of each.
+type amendment struct {
+	revision uint64
+	slots    []schema.Slot
+}
+
+// New returns a resolver for a catalog, in a cluster with this lineage.
+func New(t *lens.Translator, lineage Lineage) *Resolver {
+	catalog := t.Catalog()
+	res := &Resolver{
+		t: t, lineage: lineage, revision: catalog.Revision(),
+		parents: map[schema.Slot][]schema.Link{}, entities: map[schema.Slot]bool{}, fields: map[fieldKey]*compiledField{},
+	}
+	res.findEras(catalog)
+	for _, v := range catalog.Versions() {
+		for i := range v.Tables {
+			table := v.Tables[i].Slot
+			if v.IsEntity(table) {
+				res.entities[table] = true
+			}
+			for _, link := range v.Tables[i].Parents() {
+				if !slices.Contains(res.parents[table], link) {
+					res.parents[table] = append(res.parents[table], link)
+				}
+			}
+		}
+	}
+	return res
+}
+
+func (res *Resolver) findEras(catalog *schema.Catalog) {
+	entries, published := catalog.Entries(), map[uint32]*schema.Version{}
+	var live []uint32
+	now := &era{}
+	res.eras = append(res.eras, now)
+	for i, e := range entries {
+		if e.Kind == schema.Publish {
+			live = append(live, e.Number)
+		} else if e.Kind == schema.Rollback {
+			live = slices.DeleteFunc(live, func(n uint32) bool { return catalog.IsAncestor(e.Number, n) })
+		}
+		if e.Kind == schema.Publish || e.Kind == schema.Rollback {
+			now = &era{head: live[len(live)-1], latest: max(now.latest, e.Number), translator: res.translatorAt(entries[:i+1])}
+		}
+		if before := published[e.Number]; e.Version != nil {
+			if published[e.Number] = e.Version; before != nil {
+				res.amendments = append(res.amendments, amendment{uint64(i + 1), amendedSlots(before, e.Version)})
+			}
+		}
+		res.eras = append(res.eras, now)
+	}
+	now.translator = res.Translator
+}
+
+// translatorAt returns a function that compiles the start of the catalog, once.
+func (res *Resolver) translatorAt(entries []schema.Entry) func() *lens.Translator {
+	return sync.OnceValue(func() *lens.Translator {
+		catalog, err := schema.Replay(entries)
+		if err != nil { // a later release may refuse an entry that an amendment has since replaced
+			return res.t
+		}
+		t, _ := lens.New(catalog)
+		return cmp.Or(t, res.t)
+	})
+}
+
+// Translator returns the translator of the resolver's catalog.
+func (res *Resolver) Translator() *lens.Translator { return res.t }
+
+// Parents returns the ways in which any version puts the records of a table below others.
+func (res *Resolver) Parents(table schema.Slot) []schema.Link { return res.parents[table] }
+
+// era returns the era of a revision.
+func (res *Resolver) era(revision uint64) *era { return res.eras[min(revision, res.revision)] }
+
+// Kind says how much of the resolver a write to a slot needs.
+type Kind uint8
+
+// The kinds of slot. Unless a slot is delicate, a write stands as it was written, with no effect and no note, if its author had seen
+// every claim on the field and its base is the present value.
+const (
+	// Plain is a slot with no lens and no merge setting. A write to it stands as written whatever its base, unless it is an increment.
+	Plain Kind = iota
+	// Lensed is a slot whose field has others.
+	Lensed
+	// Merging is a slot whose writes can be combined with the present value.
+	Merging
+	// Delicate is a slot in which any write may need a cell other than its own.
+	Delicate
+)
+
+// A Class describes a slot to a caller that decides the easy cases by itself.
+type Class struct {
+	// Field is the lowest of the slots that lenses connect with this one.
+	Field schema.Slot
+	Kind  Kind
+}
+
+// Class returns the class of a slot, which must be in the catalog, for a writer of any version.
+func (res *Resolver) Class(slot schema.Slot) Class {
+	if slot == lens.DeletedSlot {
+		return Class{slot, Plain}
+	}
+	class := Class{Field: res.t.Slot(slot).Field()[0].ID}
+	for _, v := range res.t.Catalog().Versions() {
+		if v.Number >= slot.Version() {
+			f := res.field(fieldKey{slot: slot, era: res.era(res.revision), version: v.Number})
+			class.Kind = max(class.Kind, f.kind(f.index(slot)))
+		}
+	}
+	return class
+}
+
+// HadSeen reports whether the author of an op, which has this stamp, had seen an earlier write to one of its record's slots.
+// It does not know the former positions of an op that was sent again after a restore, so it may miss that such a one was seen.
+func (res *Resolver) HadSeen(op *lens.Op, stamp lens.Stamp, slot schema.Slot, earlier *lens.Stamp) bool {
+	view := field.NewActor(op, stamp).View(res.lineage, aboutSlot(slot))
+	return view.Saw(&field.Actor{Stamp: *earlier})
+}
+
+// aboutSlot selects the exceptions that apply to a write to a slot of the op's own record.
+func aboutSlot(slot schema.Slot) func(*lens.Exception) bool {
+	return func(x *lens.Exception) bool { return x.Record == lens.Key{} && (x.Slot == 0 || x.Slot == slot) }
+}
+
+// aboutField selects the exceptions that apply to any slot of a field. The key is zero for the op's own record.
+func (res *Resolver) aboutField(key lens.Key, slot schema.Slot) func(*lens.Exception) bool {
+	return func(x *lens.Exception) bool { return x.Record == key && (x.Slot == 0 || res.sameField(x.Slot, slot)) }
+}
+
+func (res *Resolver) sameField(a, b schema.Slot) bool {
+	sa, sb := res.t.Slot(a), res.t.Slot(b)
+	return a == b || sa != nil && sb != nil && sa.Field()[0] == sb.Field()[0]
+}

@@ -1,0 +1,102 @@
+package resolve
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// settle closes the conflict that the present op names, and brings back its lost side if the op asks for that.
+func (d *decision) settle(s *step) *lens.Error {
+	settle := d.op.Settle
+	c := s.conflict(settle.Conflict)
+	if c == nil {
+		return d.settleAgain()
+	}
+	if s.close(settle.Conflict); settle.Lost {
+		d.by.First = field.Later(s.firstOf(&c.Lost.Stamp), s.firstOf(&c.Won.Stamp))
+		s.note.first = d.by.First
+	}
+	if isAboutItems(settle.Conflict) {
+		return d.settleItem(s, c)
+	} else if settle.Lost {
+		s.note.writes = s.undo(c)
+	}
+	if err := d.checkParents(s.note.writes); err != nil {
+		return err
+	}
+	s.run()
+	return nil
+}
+
+// settleAgain decides a settlement of a conflict that is not open. It does nothing if it asks for what has happened anyway.
+func (d *decision) settleAgain() *lens.Error {
+	settle, r := d.op.Settle, d.record(d.op.Key)
+	index := r.indexed(d.by.Position)
+	keptLost, isKnown := index.keptLost[settle.Conflict]
+	for _, raw := range r.entries(index.offset) { // an earlier op of this edit may have closed it
+		if e := raw.decode(); slices.Contains(e.effect.Closed, settle.Conflict) {
+			keptLost, isKnown = e.keepsLost(), true
+		}
+	}
+	switch {
+	case keptLost == settle.Lost:
+		return nil
+	case isKnown:
+		return &lens.Error{Code: lens.ConflictClosed, Reason: "somebody has already kept the other side of this conflict in " + d.name(d.op.Key)}
+	}
+	return &lens.Error{Code: lens.ConflictClosed, Reason: "this conflict in " + d.name(d.op.Key) + " no longer exists, so its lost side cannot be kept"}
+}
+
+// keepsLost reports whether the conflicts that an entry closes have had their lost sides brought back.
+// Those of an item that moves away are only handed over.
+func (e *entry) keepsLost() bool {
+	return e.op == nil || e.op.Move == nil && (e.op.Settle == nil || e.op.Settle.Lost)
+}
+
+// isAboutItems reports whether a conflict is about the items of an array.
+func isAboutItems(id lens.ConflictID) bool { return id.Item != "" || id.Kind > lens.Hidden }
+
+// conflict returns an open conflict of the step's record, or nil.
+func (s *step) conflict(id lens.ConflictID) *lens.Conflict {
+	for i := range slices.Backward(s.record.Conflicts) {
+		if c := &s.record.Conflicts[i]; c.ID() == id {
+			return c
+		}
+	}
+	return nil
+}
+
+// firstOf returns the first position of an op on the step's record.
+func (s *step) firstOf(stamp *lens.Stamp) field.Rank {
+	if e := s.record.find(stamp.Subject, stamp.Op, s.by.Position); e != nil {
+		return e.actor().First
+	}
+	return field.RankOf(stamp)
+}
+
+func undeletion() []lens.Write {
+	return []lens.Write{{Set: lens.Set{Slot: lens.DeletedSlot, Value: lens.False}, Base: value.MakeDiff(lens.True, lens.False)}}
+}
+
+// undo returns the writes that bring back the lost side of a conflict. Each has the winner's value as its base.
+func (s *step) undo(c *lens.Conflict) (writes []lens.Write) {
+	if c.Kind == lens.Hidden {
+		if writes = undeletion(); !c.Unapplied {
+			return writes
+		}
+	}
+	won := slices.Clone(s.claims.cells)
+	for _, set := range c.Won.Sets {
+		won = append(won, lens.Cell{Set: set})
+	}
+	for _, set := range c.Lost.Sets {
+		if f := s.fieldOf(set.Slot); f != nil {
+			base := encode(f.fold(won)[f.index(set.Slot)].Value)
+			writes = append(writes, lens.Write{Set: set, Base: value.MakeDiff(base, set.Value)})
+		}
+	}
+	return writes
+}

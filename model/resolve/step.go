@@ -1,0 +1,343 @@
+package resolve
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// maxCells is how many cells one field may have before the next is of the whole field, and so replaces them all.
+const maxCells = 16
+
+// A step is the work of one op on one record. It is taken in three ways:
+//
+//   - To decide a new op. Only then is there a decision, through which it may read other records.
+//   - To replay an op after an amendment. It has its record, and its note.
+//   - To derive claims from a logged op. It has its note and its logged effect, and no record. Its own effect is thrown away.
+type step struct {
+	*Resolver
+	key      lens.Key // it has no id while claims are derived
+	op       *lens.Op // nil if the op is on another record
+	by       *field.Actor
+	revision uint64
+
+	decision *decision
+	record   *Record
+	logged   *lens.Effect
+	// unclaimed are the logged cells that no write has yet been given.
+	unclaimed []lens.Cell
+
+	// claims are the step's own copy. Their cells include those of its writes so far.
+	claims *claims
+	effect lens.Effect
+	note   note
+	// carried are the ops whose work has arrived inside a moved item, and that the mover had not seen.
+	carried []*field.Actor
+	// blank are the writes so far that gave no cell.
+	blank []schema.Slot
+	// readsConflicts says that its effect depends on the conflicts that its record has open.
+	readsConflicts bool
+}
+
+func (res *Resolver) newStep(key lens.Key, before *claims, op *lens.Op, by *field.Actor, revision uint64) *step {
+	return &step{Resolver: res, key: key, op: op, by: by, revision: revision, claims: before.clone()}
+}
+
+// stepOf returns a step that takes an entry of a history again, and changes some claims in place.
+func (res *Resolver) stepOf(key lens.Key, own *claims, e *entry) *step {
+	return &step{Resolver: res, key: key, op: e.op, by: e.actor(), revision: e.revision, claims: own, note: decodeNote(e.note)}
+}
+
+// run takes the step.
+func (s *step) run() {
+	switch {
+	case s.revives():
+		s.writeAll(s.note.writes)
+	case s.op == nil || s.op.Move != nil || s.op.Settle != nil && isAboutItems(s.op.Settle.Conflict):
+		s.replayItems()
+	case s.op.Settle != nil:
+		s.writeAll(s.note.writes)
+	case s.op.Create:
+		s.createAgain()
+	default:
+		s.writeAll(s.op.Writes)
+	}
+}
+
+// revives reports whether the step undeletes an entity, for an op on a record that refers to it.
+func (s *step) revives() bool { return s.op == nil && len(s.note.writes) > 0 }
+
+// writesFromNote reports whether the step's writes are not in its op, as those of a settlement are not.
+func (s *step) writesFromNote() bool { return s.op == nil || s.op.Settle != nil }
+
+// createAgain makes a create of a record that exists. What its author left out is not written.
+func (s *step) createAgain() {
+	kept := s.t.CreateAgain(s.claims.cells, s.op.Writes)
+	for i := range s.op.Writes {
+		if w := &s.op.Writes[i]; !w.Fill {
+			s.write(w)
+		} else if !slices.ContainsFunc(kept, func(k lens.Write) bool { return k.Slot == w.Slot }) {
+			s.effect.Omitted = append(s.effect.Omitted, w.Slot)
+		}
+	}
+}
+
+func (s *step) writeAll(writes []lens.Write) {
+	for i := range writes {
+		s.write(&writes[i])
+	}
+}
+
+// write resolves one write.
+func (s *step) write(w *lens.Write) {
+	f := s.fieldOf(w.Slot)
+	if f == nil {
+		return
+	}
+	own := s.claims.take(f)
+	if f.items != nil {
+		s.writeItems(f, &own, w)
+	} else {
+		s.writeValue(f, &own, w)
+	}
+	s.claims.fields = append(s.claims.fields, own)
+}
+
+// fieldOf returns the field of a slot, with the merge settings that hold for this record, or nil if the catalog lacks it.
+func (s *step) fieldOf(slot schema.Slot) *compiledField {
+	key := fieldKey{slot: slot, era: s.era(s.revision), version: s.by.Version}
+	f := s.field(key)
+	if f == nil || f.sides == nil {
+		return f
+	}
+	i := slices.IndexFunc(s.note.sides, func(noted slotSide) bool { return noted.slot == slot })
+	if i >= 0 {
+		key.side = s.note.sides[i].side
+	} else if s.decision != nil {
+		key.side = 1 + slices.IndexFunc(f.sides, s.isShownIn)
+		s.note.sides = append(s.note.sides, slotSide{slot, key.side})
+	}
+	return s.field(key)
+}
+
+func (s *step) isShownIn(table *schema.Table) bool {
+	return !slices.ContainsFunc(table.Where, func(c schema.Condition) bool {
+		return s.t.Values(s.key.ID, &s.record.Record, s.decision, []schema.Slot{c.Slot})[0] != c.Is
+	})
+}
+
+// writeValue resolves a write to a field that is not cut into items.
+func (s *step) writeValue(f *compiledField, own *fieldClaims, w *lens.Write) {
+	starts, isNarrow := s.starts(f, w)
+	now := f.fold(s.cellsAfter(starts))
+	write := s.fieldWrite(f, w, now)
+	write.Crowded, write.Narrow = len(s.claims.cells) >= maxCells && f.count(s.claims.cells) >= maxCells, isNarrow
+	if s.logged != nil {
+		s.followCell(f, w)
+		write.Logged = f.fold(s.cellsAfter(starts))
+	}
+	result := f.Resolve(own.book, now, &write)
+	if own.book = result.Book; s.logged != nil {
+		return
+	}
+	if result.AsWritten {
+		s.addCell(f, w, &lens.Cell{Set: w.Set})
+	} else if len(result.Cell) > 0 {
+		s.addCell(f, w, new(f.cell(result.Next, result.Cell)))
+	} else {
+		s.addCell(f, w, nil)
+	}
+	for _, loss := range result.Losses {
+		side := func(of field.Side) lens.Side {
+			return lens.Side{Stamp: of.By.Stamp, Sets: []lens.Set{{Slot: f.id(of.Slot), Value: of.Value}}}
+		}
+		if f != deletedField || loss.Lost.Value == lens.True && !s.revives() { // an undelete that loses is hidden work
+			s.report(lens.Conflict{Lost: side(loss.Lost), Won: side(loss.Won)})
+		}
+	}
+}
+
+// fieldWrite returns a write as package field takes it.
+func (s *step) fieldWrite(f *compiledField, w *lens.Write, now field.State) field.Write {
+	write := field.Write{
+		Slot: f.index(w.Slot), Value: w.Value.Decode(), Increment: w.Increment, Keeps: s.writesFromNote(),
+		By: s.by, View: s.by.View(s.lineage, aboutSlot(w.Slot)),
+		SeenBy: func(later *field.Actor) bool {
+			view := later.View(s.lineage, s.aboutField(lens.Key{}, w.Slot))
+			return view.Saw(s.by)
+		},
+	}
+	write.BeforeBirth = s.claims.birth != nil && !s.by.Program && !write.View.Saw(s.claims.birth)
+	if w.Base != "" {
+		write.Base = w.Base.Apply(w.Value).Decode()
+	} else if !s.racesBirth() {
+		write.Base, write.Replaces = now[write.Slot].Value, s.by.Program
+	}
+	return write
+}
+
+// racesBirth reports whether the op is a device's create that had not seen the record's own. Its author saw every field empty.
+func (s *step) racesBirth() bool {
+	if !s.by.Create || s.by.Program || s.claims.birth == nil {
+		return false
+	}
+	view := s.by.View(s.lineage, aboutSlot(0))
+	return view.SawNothing() || !view.Saw(s.claims.birth)
+}
+
+// starts returns cells that stand for the formulas which a write ends. isNarrow says that the field has another, which must go on.
+//
+// A formula's value has no author and is never merged with, so the write's base stands for it. But the base of a write on top of a
+// rejected edit has that edit in it. The formula is then evaluated, and its value is noted.
+func (s *step) starts(f *compiledField, w *lens.Write) (starts []lens.Cell, isNarrow bool) {
+	slot := f.index(w.Slot)
+	for _, i := range f.formulas {
+		formula := f.slots[i]
+		if s.t.IsWritten(formula, s.claims.cells) {
+			continue
+		} else if !f.Reaches(slot, i) {
+			isNarrow = true
+			continue
+		} else if s.decision != nil && s.decision.followsRejection(w.Slot) {
+			v := s.t.Values(s.key.ID, &s.record.Record, s.decision, []schema.Slot{formula.ID})[0]
+			s.note.starts = append(s.note.starts, lens.Set{Slot: formula.ID, Value: encode(v)})
+		}
+		if noted := slices.IndexFunc(s.note.starts, func(set lens.Set) bool { return set.Slot == formula.ID }); noted >= 0 {
+			starts = append(starts, lens.Cell{Set: s.note.starts[noted]})
+		} else if w.Base != "" && f.count(s.claims.cells) == 0 {
+			starts = append(starts, lens.Cell{Set: lens.Set{Slot: w.Slot, Value: w.Base.Apply(w.Value)}})
+		} else if w.Base != "" {
+			starts = append(starts, f.cell(f.Plain(f.fold(s.claims.cells), slot, w.Base.Apply(w.Value).Decode()), []int{i}))
+		}
+	}
+	return starts, isNarrow
+}
+
+func (s *step) cellsAfter(starts []lens.Cell) []lens.Cell {
+	if len(starts) == 0 {
+		return s.claims.cells
+	}
+	return slices.Concat(starts, s.claims.cells)
+}
+
+// addCell gives a write its cell, which has no stamp, or none if that is nil. w is nil for a cell that no write stands for.
+func (s *step) addCell(f *compiledField, w *lens.Write, c *lens.Cell) {
+	isOwn := w != nil && !s.writesFromNote()
+	// A reader adds the cells of an effect after those of the writes, so a field's cells stay in order only if the later ones are there too.
+	isAsWritten := isOwn && c != nil && c.Wide == nil && c.Set == w.Set && f.count(s.effect.Cells) == 0
+	if isOwn && !isAsWritten {
+		s.effect.Omitted = append(s.effect.Omitted, w.Slot)
+	}
+	if c == nil {
+		s.blank = append(s.blank, w.Slot)
+		return
+	} else if !isAsWritten {
+		s.effect.Cells = append(s.effect.Cells, *c)
+		for _, slot := range s.blank {
+			if f.has(slot) && !slices.Contains(s.note.blank, slot) {
+				s.note.blank = append(s.note.blank, slot)
+			}
+		}
+	}
+	s.claims.cells = append(s.claims.cells, *c)
+	s.claims.cells[len(s.claims.cells)-1].Stamp = s.by.Stamp
+}
+
+// followCell adds the cell that was logged for a write, if there was one.
+func (s *step) followCell(f *compiledField, w *lens.Write) {
+	c := lens.Cell{Set: w.Set}
+	if s.writesFromNote() || slices.Contains(s.logged.Omitted, w.Slot) {
+		i := slices.IndexFunc(s.unclaimed, func(c lens.Cell) bool { return f.has(c.Slot) })
+		if i < 0 || slices.Contains(s.note.blank, w.Slot) {
+			return
+		}
+		c = s.unclaimed[i]
+		s.unclaimed = slices.Delete(s.unclaimed, i, i+1)
+	}
+	c.Stamp = s.by.Stamp
+	s.claims.cells = append(s.claims.cells, c)
+}
+
+// report opens a conflict, whose sides have their whole stamps. If the step has opened one with its id, it adds to that.
+func (s *step) report(c lens.Conflict) {
+	i := slices.IndexFunc(s.effect.Opened, func(other lens.Conflict) bool { return other.ID() == c.ID() })
+	if i < 0 {
+		s.effect.Opened = append(s.effect.Opened, c)
+		return
+	}
+	join := func(side, more *lens.Side) {
+		for _, set := range more.Sets {
+			side.Sets = append(slices.DeleteFunc(side.Sets, func(other lens.Set) bool { return other.Slot == set.Slot }), set)
+		}
+		side.Omitted = side.Omitted || more.Omitted
+	}
+	join(&s.effect.Opened[i].Lost, &c.Lost)
+	join(&s.effect.Opened[i].Won, &c.Won)
+}
+
+// close closes a conflict of the record.
+func (s *step) close(id lens.ConflictID) {
+	if !slices.Contains(s.effect.Closed, id) {
+		s.effect.Closed = append(s.effect.Closed, id)
+	}
+}
+
+// commit installs the step in its record, which must be a fork, and returns its note. Its effect is then as it is logged.
+func (s *step) commit(index int) string {
+	s.shorten()
+	r, part := s.record, s.note.encode()
+	if len(s.effect.Closed) > 0 {
+		r.Conflicts = slices.Clone(r.Conflicts)
+	}
+	partKey := s.key
+	if s.op != nil {
+		partKey = lens.Key{}
+	}
+	logged := string(appendPart(nil, partKey, part))
+	isBirth := !r.Exists()
+	Install(r, &lens.Step{Key: s.key, Op: s.op, Index: index, Effect: &s.effect, Stamp: s.by.Stamp}, s.revision, logged)
+	if !isBirth {
+		r.claims = nil
+		s.prune(s.key.Table, r)
+		s.claims.cells, s.claims.offset, r.claims = slices.Clip(r.Cells), len(r.history), s.claims
+	}
+	return logged
+}
+
+// shorten leaves out of the step's conflicts what an installer can work out.
+func (s *step) shorten() {
+	s.effect.Opened = slices.DeleteFunc(s.effect.Opened, func(c lens.Conflict) bool {
+		if !s.isPlainOverwrite(&c) {
+			return false
+		}
+		for _, set := range c.Lost.Sets {
+			s.effect.Overwrote = append(s.effect.Overwrote, set.Slot)
+		}
+		return true
+	})
+	slices.Sort(s.effect.Overwrote)
+	for i := range s.effect.Opened {
+		for _, side := range [...]*lens.Side{&s.effect.Opened[i].Lost, &s.effect.Opened[i].Won} {
+			if side.Stamp == s.by.Stamp {
+				side.Stamp = lens.Stamp{}
+			}
+		}
+	}
+}
+
+// isPlainOverwrite reports whether a conflict is only between some of the op's writes and the cells that they replace.
+func (s *step) isPlainOverwrite(c *lens.Conflict) bool {
+	if s.op == nil || c.Kind != lens.Overwrite || c.Item != "" || c.Won.Stamp != s.by.Stamp || len(c.Lost.Sets) != len(c.Won.Sets) {
+		return false
+	}
+	for i, lost := range c.Lost.Sets {
+		slot, replaced, won := s.t.Slot(lost.Slot), s.record.Last(lost.Slot), c.Won.Sets[i]
+		isWritten := slices.ContainsFunc(s.op.Writes, func(w lens.Write) bool { return w.Set == won }) && !slices.Contains(s.effect.Omitted, won.Slot)
+		if slot == nil || len(slot.Field()) > 1 || !isWritten || won.Slot != lost.Slot || replaced == nil || replaced.Stamp != c.Lost.Stamp || replaced.Set != lost {
+			return false
+		}
+	}
+	return len(c.Lost.Sets) > 0
+}
