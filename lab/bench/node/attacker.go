@@ -180,7 +180,7 @@ func (a *attacker) push(member int, runs ...wire.Run) {
 
 func runOf(space string, launch int, bodies ...string) wire.Run {
 	return wire.Run{
-		Space: space, Launch: uint64(launch), Seq: 1, Version: 1,
+		Space: space, Writer: uint64(launch), Seq: 1, Version: 1,
 		Fingerprint: fernhollow().Catalog().Version(1).Fingerprint, Edits: wire.MakeEdits(bodies...),
 	}
 }

@@ -253,7 +253,7 @@ var attacks = []struct {
 		run.Edits = run.Edits.Pack()
 		a.swarm(54, func(member, round int) {
 			if run := run; member < 48 {
-				run.Launch = uint64(1 + round)
+				run.Writer = uint64(1 + round)
 				a.push(member, run)
 			} else {
 				a.get(member, ownSpace+"/records/inspections/a/history?version=1&limit=1")
