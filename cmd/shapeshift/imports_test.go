@@ -14,13 +14,14 @@ const module = "github.com/shapeshift-sync/shapeshift/"
 // layers is the design, from the bottom. A package may import only those of lower layers. One that
 // is not listed belongs with the folder that it is in, and the two may import each other.
 var layers = [][]string{
+	{"internal/release01"},
 	{"model/value", "js/console", "internal/contain", "internal/must", "internal/pause", "internal/prefetch"},
 	{"model/expr", "internal/budget", "internal/edge/socket", "internal/edge/filestore"},
 	{"model/schema"},
 	{"model/threeway", "model/items"},
 	{"model/lens"},
 	{"model/wire", "model/rules"},
-	{"model/flow", "model/pending", "model/resolve", "lab/link", "lab/mutants", "lab/postgres"},
+	{"internal/ops/upgrade/cells", "model/flow", "model/pending", "model/resolve", "lab/link", "lab/mutants", "lab/postgres"},
 	{"client", "model/story", "internal/edge/api/model", "internal/edge/auth", "internal/edge/trail", "internal/edge/console"},
 	{"internal/replication", "internal/ops/local"},
 	{"internal/edge/ownership", "internal/edge/pieces", "internal/ops/admin", "internal/shard/command"},
@@ -40,7 +41,6 @@ var layers = [][]string{
 	{"internal/edge/presence", "internal/edge/revocation", "internal/ops/check", "internal/ops/importer", "internal/ops/sink"},
 	{"internal/edge/files"},
 	{"internal/ops/backup", "internal/ops/erasure"},
-	{"internal/release01"},
 	{"internal/edge/api", "internal/edge/gateway", "internal/ops/drafts", "internal/ops/upgrade"},
 	{"internal/node", "lab/history"},
 	{"lab/faults", "lab/fleet", "lab/released", "lab/simshard"},
@@ -87,10 +87,12 @@ func fault(from, imported string) string {
 	if ours, ok := strings.CutPrefix(imported, module); ok {
 		home, layer := place(from)
 		switch folder, importedLayer := place(ours); {
+		case from == "internal/release01" || from == "internal/release01/space": // they still read a Raft log with live code
 		case folder != home && importedLayer >= layer:
 			return "it is not in a lower layer"
-		case ours == "internal/release01" && from != "internal/ops/upgrade":
-			return "only the upgrade reads what release 0.1 stored"
+		case within(ours, "internal/release01") && !within(from, "internal/release01", "internal/ops/upgrade", "client"):
+			return "only an upgrade reads what release 0.1 stored"
+		case within(from, "client") && (ours == "internal/ops/upgrade/cells" || strings.HasPrefix(ours, "internal/release01/") && ours != "internal/release01/space"):
 		case ours == "internal/must" && !strings.HasSuffix(from, "test"):
 			return "that is only for tests"
 		case within(from, "client") && within(ours, "internal", "model/resolve", "model/expr/cel", "model/schema/migration"):

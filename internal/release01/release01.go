@@ -10,10 +10,8 @@ import (
 	"os"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/internal/release01/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/space"
-	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 )
 
 // The formats of its backups and of its data directories.
@@ -21,54 +19,6 @@ const (
 	BackupFormat = 18
 	DiskFormat   = 19
 )
-
-// What a shard of release 0.1 holds, under the names that it has there.
-type (
-	Translator   = lens.Translator
-	State        = lens.State
-	Record       = lens.Record
-	Cell         = lens.Cell
-	Set          = lens.Set
-	SlotState    = lens.SlotState
-	Stamp        = lens.Stamp
-	Origin       = lens.Origin
-	Op           = lens.Op
-	Conflict     = lens.Conflict
-	Untranslated = lens.Untranslated
-	Key          = wire.Key
-	Change       = wire.Change
-	Edit         = wire.Edit
-	View         = space.View
-	Kept         = space.Kept
-	Writer       = space.Writer
-	Tenure       = space.Tenure
-	Backup       = backup.Backup
-	Progress     = backup.Progress
-)
-
-// The kinds of op, and those of conflict that apps see.
-const (
-	Create  = lens.Create
-	Update  = lens.Update
-	Delete  = lens.Delete
-	Restore = lens.Restore
-	Purge   = lens.Purge
-	Arrive  = lens.Arrive
-	Forward = lens.Forward
-	Erase   = lens.Erase
-
-	Overwrite = lens.Overwrite
-	Refusal   = lens.Refusal
-)
-
-// PartlyApplied is the code of an edit of which only some ops were rejected.
-const PartlyApplied = lens.PartlyApplied
-
-// IsRejected reports whether a body in a log holds the place of a rejected edit.
-func IsRejected(body string) bool { return wire.Rejected(body) }
-
-// NewState returns an empty space in memory.
-func NewState(t *Translator) *State { return lens.NewState(t) }
 
 // A Shard is one shard with nothing left to apply. It is valid only during the call that is given it.
 type Shard struct {
@@ -85,22 +35,14 @@ func (s Shard) Obstacle(name string) string { return s.Space(name).Unexported(s.
 // Devices returns the last sighting of each device that the shard keeps.
 func (s Shard) Devices() []space.Sighting { return slices.Collect(s.Sightings(space.Sighting{})) }
 
-// OpenBackup reads the manifest of a backup.
-func OpenBackup(dir string) (*Backup, error) { return backup.Open(dir) }
-
 // ReadPart calls f with the shard in one part of a backup. It works in the directory scratch, which it makes and removes.
-func ReadPart(path string, shard uint32, scratch string, f func(Shard) error) (err error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
+func (b *Backup) ReadPart(shard uint32, scratch string, f func(Shard) error) (err error) {
 	store, err := openStore(scratch)
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, store.Close(), os.RemoveAll(scratch)) }()
-	return backup.Unpack(file, func(part io.Reader) error {
+	return b.unpack(int(shard), func(part io.Reader) error {
 		replica, _, err := store.Export(shard, part)
 		if err != nil {
 			return err

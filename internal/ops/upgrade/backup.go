@@ -2,6 +2,8 @@ package upgrade
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -22,13 +24,17 @@ func Backup(ctx context.Context, dir, out string, progress func(Report)) (*backu
 	old, err := release01.OpenBackup(dir)
 	if err != nil {
 		return nil, err
-	} else if err := old.Verify(ctx, func(release01.Progress) {}); err != nil {
+	}
+	manifest := backup.Manifest{
+		Epoch: old.Epoch, Began: old.Began, Finished: old.Finished, Parts: make([]backup.Part, len(old.Parts)), Lists: backup.Lists{Revoked: old.Revoked},
+	}
+	if err := errors.Join(json.Unmarshal(old.Catalog, &manifest.Catalog), json.Unmarshal(old.Files, &manifest.Files)); err != nil {
 		return nil, err
 	}
 	report := Report{OfShards: len(old.Parts)}
 	for shard := range old.Parts {
 		err := backup.WriteDurably(backup.PartPath(out, shard), func(part io.Writer) error {
-			return release01.ReadPart(backup.PartPath(dir, shard), uint32(shard), filepath.Join(out, "old"), func(s release01.Shard) error {
+			return old.ReadPart(uint32(shard), filepath.Join(out, "old"), func(s release01.Shard) error {
 				return convertShard(ctx, s, old.Epoch, filepath.Join(out, "new"), part, &report)
 			})
 		})
@@ -38,8 +44,5 @@ func Backup(ctx context.Context, dir, out string, progress func(Report)) (*backu
 		report.Shards++
 		progress(report)
 	}
-	return backup.Converted(old.ID, dir, out, backup.Manifest{
-		Epoch: old.Epoch, Began: old.Began, Finished: old.Finished, Parts: make([]backup.Part, len(old.Parts)),
-		Catalog: old.Catalog, Files: backup.Files(old.Files), Lists: backup.Lists{Revoked: old.Revoked},
-	})
+	return backup.Converted(old.ID, dir, out, manifest)
 }

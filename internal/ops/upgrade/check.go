@@ -7,7 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/shapeshift-sync/shapeshift/internal/release01"
+	oldlens "github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	oldschema "github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -16,7 +17,7 @@ import (
 // check compares the space, as it has been stored, with what release 0.1 reads: each record at every version, and each row of a
 // collection that is made from others. Its errors name records and never quote their values.
 func (c *converter) check(stored *space.View) error {
-	now := lens.NewState(c.t)
+	now := lens.NewState(c.New)
 	for key := range stored.Keys(lens.Key{}) {
 		now.Put(key, stored.Record(key.Table, key.ID))
 	}
@@ -29,7 +30,7 @@ func (c *converter) check(stored *space.View) error {
 
 // compare takes the versions at once, since it is most of an upgrade's work. It reports the first of them that differs.
 func (c *converter) compare(now *lens.State) error {
-	versions := c.t.Catalog().Versions()
+	versions := c.New.Catalog().Versions()
 	differences := make([]error, len(versions))
 	var all sync.WaitGroup
 	for i, v := range versions {
@@ -42,11 +43,11 @@ func (c *converter) compare(now *lens.State) error {
 func (c *converter) compareAt(v *schema.Version, now *lens.State) error {
 	for _, key := range c.keys {
 		if !c.readsAlike(v, key, now) {
-			return fmt.Errorf("%w: the record %q of %s, at version %d", ErrDiffers, key.ID, c.t.Catalog().Slot(key.Table).Name, v.Number)
+			return fmt.Errorf("%w: the record %q of %s, at version %d", ErrDiffers, key.ID, c.New.Catalog().Slot(key.Table).Name, v.Number)
 		}
 	}
 	for _, collection := range v.Collections() {
-		was, is := c.old.Rows(v.Number, collection, c.was), c.t.Rows(v.Number, collection, now)
+		was, is := c.Old.Rows(v.Number, collection, c.was), c.New.Rows(v.Number, collection, now)
 		for i := range max(len(was), len(is)) {
 			if i >= len(was) || i >= len(is) || !reflect.DeepEqual(was[i].Document, is[i].Document) {
 				return fmt.Errorf("%w: row %d of %s, at version %d", ErrDiffers, i+1, collection, v.Number)
@@ -57,7 +58,7 @@ func (c *converter) compareAt(v *schema.Version, now *lens.State) error {
 }
 
 func (c *converter) readsAlike(v *schema.Version, key lens.Key, now *lens.State) bool {
-	was, is := c.was.Record(key.Table, key.ID), now.Record(key.Table, key.ID)
+	was, is := c.oldRecord(key), now.Record(key.Table, key.ID)
 	if !is.Exists() || was.Deleted != is.Deleted() {
 		return false
 	}
@@ -66,11 +67,11 @@ func (c *converter) readsAlike(v *schema.Version, key lens.Key, now *lens.State)
 		if table.Slot != key.Table {
 			continue
 		}
-		before, failed := c.old.View(v.Number, table.Identity(), key.ID, was, c.was)
-		after, fails := c.t.View(v.Number, table.Identity(), key.ID, is, now)
-		isSameField := func(a release01.Untranslated, b lens.Untranslated) bool { return a.Field == b.Field }
+		before, failed := c.Old.View(v.Number, oldschema.Slot(table.Identity()), key.ID, was, c.was)
+		after, fails := c.New.View(v.Number, table.Identity(), key.ID, is, now)
+		isSameField := func(a oldlens.Untranslated, b lens.Untranslated) bool { return a.Field == b.Field }
 		if !reflect.DeepEqual(before, after) || !slices.EqualFunc(failed, fails, isSameField) ||
-			c.old.Visible(v.Number, table.Identity(), key.ID, was, c.was) != c.t.Visible(v.Number, table.Identity(), key.ID, is, now) {
+			c.Old.Visible(v.Number, oldschema.Slot(table.Identity()), key.ID, was, c.was) != c.New.Visible(v.Number, table.Identity(), key.ID, is, now) {
 			return false
 		}
 	}

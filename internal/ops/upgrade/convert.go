@@ -17,7 +17,11 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/shapeshift-sync/shapeshift/internal/ops/upgrade/cells"
 	"github.com/shapeshift-sync/shapeshift/internal/release01"
+	oldlens "github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	oldspace "github.com/shapeshift-sync/shapeshift/internal/release01/space"
+	oldwire "github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/census"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
@@ -45,17 +49,16 @@ type Report struct {
 
 // A converter converts one space, which it holds in memory.
 type converter struct {
-	old      *release01.Translator
-	t        *lens.Translator
+	cells.Converter
 	resolver *resolve.Resolver
 	name     string
-	// epoch is the old cluster's last, to which all that it stored now belongs. now is the time in Unix milliseconds.
-	epoch, now uint64
-	report     *Report
+	// now is the time in Unix milliseconds.
+	now    uint64
+	report *Report
 
-	view    *release01.View
-	tenures map[release01.Key][]release01.Tenure
-	was     *release01.State
+	view    *oldspace.View
+	tenures map[oldwire.Key][]oldspace.Tenure
+	was     *oldlens.State
 	keys    []lens.Key // in order
 	records map[lens.Key]*resolve.Record
 }
@@ -67,7 +70,11 @@ func convertShard(ctx context.Context, old release01.Shard, epoch uint64, scratc
 		return err
 	}
 	defer func() { err = errors.Join(err, shard.close(), os.RemoveAll(scratch)) }()
-	for _, entry := range old.Translator().Catalog().Entries() {
+	t, err := cells.Translator(old.Translator())
+	if err != nil {
+		return err
+	}
+	for _, entry := range t.Catalog().Entries() {
 		proposal, err := command.CatalogEntry(entry)
 		if err == nil {
 			_, err = shard.ProposeHere(ctx, 0, epoch, proposal)
@@ -80,7 +87,8 @@ func convertShard(ctx context.Context, old release01.Shard, epoch uint64, scratc
 		if obstacle := old.Obstacle(name); obstacle != "" {
 			return fmt.Errorf("space %s: %s: %w", name, obstacle, ErrUnsupported)
 		}
-		c := &converter{old: old.Translator(), name: name, epoch: epoch, now: uint64(time.Now().UnixMilli()), report: report, view: old.Space(name)}
+		program := func(subject, author string) uint64 { return writerOf(subject, author, 0, name) }
+		c := &converter{Converter: cells.Converter{Old: old.Translator(), Epoch: epoch, Program: program}, name: name, now: uint64(time.Now().UnixMilli()), report: report, view: old.Space(name)}
 		err := shard.leader.Do(ctx, 0, name, c.convert)
 		if err == nil {
 			err = shard.leader.Do(ctx, 0, name, func(tx *lead.Tx) error { tx.Seal(); return nil })
@@ -111,11 +119,11 @@ func convertShard(ctx context.Context, old release01.Shard, epoch uint64, scratc
 }
 
 func (c *converter) convert(tx *lead.Tx) error {
-	c.t, c.resolver, c.tenures = tx.Translator(), tx.Facts().Resolver, c.view.Tenures()
-	c.was, c.keys, c.records = release01.NewState(c.old), nil, map[lens.Key]*resolve.Record{}
+	c.New, c.resolver, c.tenures = tx.Translator(), tx.Facts().Resolver, c.view.Tenures()
+	c.was, c.keys, c.records = oldlens.NewState(c.Old), nil, map[lens.Key]*resolve.Record{}
 	for old, record := range c.view.Records() {
-		key := lens.Key(old)
-		c.was.Put(key.Table, key.ID, record)
+		key := cells.Key(old)
+		c.was.Put(old.Table, key.ID, record)
 		c.keys, c.records[key] = append(c.keys, key), c.record(key, record, c.homeAt(key, c.view.Head()+1))
 	}
 	c.conflicts()

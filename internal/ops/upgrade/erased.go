@@ -3,10 +3,12 @@ package upgrade
 import (
 	"fmt"
 
+	"github.com/shapeshift-sync/shapeshift/internal/ops/upgrade/cells"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // Both releases name an erased item by the start of the same hash of its id.
@@ -17,7 +19,7 @@ func (c *converter) erasures(tx *lead.Tx) {
 	for _, old := range c.view.Announced() {
 		var erased []erase.Erasure
 		for _, record := range old.Records {
-			key := lens.Key(record.Key)
+			key := cells.Key(record.Key)
 			home := homeOf(record.Identity)
 			if home == "" {
 				home = c.homeAt(key, min(record.Through, old.Position-1))
@@ -30,7 +32,7 @@ func (c *converter) erasures(tx *lead.Tx) {
 			}
 		}
 		for _, slot := range old.Slots {
-			erased = append(erased, erase.Erasure{Address: lens.Address{Key: lens.Key{Table: slot}}})
+			erased = append(erased, erase.Erasure{Address: lens.Address{Key: lens.Key{Table: schema.Slot(slot)}}})
 		}
 		for _, hash := range old.Files {
 			erased = append(erased, erase.Erasure{Address: lens.Address{Key: lens.Key{ID: hash}}})

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/internal/release01"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/upgrade/cells"
+	oldlens "github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	oldwire "github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -26,8 +28,8 @@ type replay struct {
 
 // A replayed is one record at some place in the log, in both forms.
 type replayed struct {
-	old   *release01.Record
-	cells []lens.Cell
+	old     *oldlens.Record
+	present []lens.Cell
 }
 
 // log calls emit with each change of the retained log, in the new form.
@@ -48,7 +50,7 @@ func (c *converter) log(emit func(*wire.Change)) error {
 	return nil
 }
 
-func (p *replay) change(old *release01.Change) (*wire.Change, error) {
+func (p *replay) change(old *oldwire.Change) (*wire.Change, error) {
 	change := &wire.Change{
 		Position: old.Position, Revision: old.Revision, Time: old.Time, Subject: old.Subject, Author: old.Author, Seq: old.Seq,
 		Writer: writerOf(old.Subject, old.Author, old.Launch, cmp.Or(old.Via, p.name)), Version: old.Version,
@@ -63,9 +65,9 @@ func (p *replay) change(old *release01.Change) (*wire.Change, error) {
 	var results wire.ResultWriter
 	bodies := make([]string, old.Edits.Count)
 	for i, body := range edits.All {
-		var edit release01.Edit
+		var edit oldwire.Edit
 		result := wire.Result{Index: i}
-		if release01.IsRejected(body) {
+		if oldwire.Rejected(body) {
 			result.Code = cmp.Or(p.codes[old.Position+uint64(i)], lens.Invalid)
 		} else if err := edit.Decode(body); err != nil {
 			return nil, err
@@ -81,19 +83,19 @@ func (p *replay) change(old *release01.Change) (*wire.Change, error) {
 }
 
 // edit replays an applied edit. It returns its ops, and adds their effects to a result.
-func (p *replay) edit(change *release01.Change, edit *release01.Edit, from *release01.Origin, result *wire.Result) (ops []lens.Op) {
+func (p *replay) edit(change *oldwire.Change, edit *oldwire.Edit, from *oldlens.Origin, result *wire.Result) (ops []lens.Op) {
 	var own []lens.Effect
 	for i := range edit.Ops {
 		old := &edit.Ops[i]
-		at := lens.Address{Key: lens.Key{Table: old.Table, ID: old.ID}}
+		at := lens.Address{Key: cells.KeyOf(old.Table, old.ID)}
 		at.Home = p.homeAt(at.Key, from.Position)
 		switch {
-		case old.Kind == release01.Forward:
-		case old.Kind == release01.Purge && change.Author != "": // it is what an erasure has left of an op
+		case old.Kind == oldlens.Forward:
+		case old.Kind == oldlens.Purge && change.Author != "": // it is what an erasure has left of an op
 			ops = append(ops, lens.Op{Address: at})
-		case change.IsPurge() && p.erased[at.Key] && p.view.IsErased(release01.Key(at.Key)):
+		case change.IsPurge() && p.erased[at.Key] && p.view.IsErased(cells.OldKey(at.Key)):
 			// An erasure dropped its record, put an empty one in its place, dropped that, and announced it. That is now one effect.
-		case old.Kind == release01.Purge, old.Kind == release01.Arrive, old.Kind == release01.Erase:
+		case old.Kind == oldlens.Purge, old.Kind == oldlens.Arrive, old.Kind == oldlens.Erase:
 			own = append(own, p.ownEffects(change.Via, old, i, at, from)...)
 		default:
 			op, effect := p.apply(old, i, at, from)
@@ -116,17 +118,17 @@ func (p *replay) edit(change *release01.Change, edit *release01.Edit, from *rele
 }
 
 // ownEffects replays an op that only a server writes.
-func (p *replay) ownEffects(via string, old *release01.Op, index int, at lens.Address, from *release01.Origin) []lens.Effect {
+func (p *replay) ownEffects(via string, old *oldlens.Op, index int, at lens.Address, from *oldlens.Origin) []lens.Effect {
 	switch {
-	case old.Kind == release01.Arrive:
-		r := &replayed{old: new(release01.Record)}
-		p.old.Update(r.old, old, index, from)
+	case old.Kind == oldlens.Arrive:
+		r := &replayed{old: new(oldlens.Record)}
+		p.Old.Update(r.old, old, index, from)
 		whole := p.record(at.Key, r.old, at.Home)
-		r.cells, p.records[at.Key] = slices.Clone(whole.Cells), r
+		r.present, p.records[at.Key] = slices.Clone(whole.Cells), r
 		return []lens.Effect{{Kind: lens.Put, Record: at, Whole: &whole.Record, Space: via}}
-	case old.Kind == release01.Purge:
-		p.records[at.Key] = &replayed{old: new(release01.Record)}
-		if !p.view.ErasedSince(release01.Key(at.Key), from.Position) {
+	case old.Kind == oldlens.Purge:
+		p.records[at.Key] = &replayed{old: new(oldlens.Record)}
+		if !p.view.ErasedSince(cells.OldKey(at.Key), from.Position) {
 			return []lens.Effect{{Kind: lens.Drop, Record: at, Space: via}}
 		} else if via != "" { // it is what an erasure has left of a move
 			return nil
@@ -141,12 +143,12 @@ func (p *replay) ownEffects(via string, old *release01.Op, index int, at lens.Ad
 // at returns a record as the replay has it. One that is older than the log starts with those of its present cells that are too.
 func (p *replay) at(key lens.Key, isWritten bool) *replayed {
 	if p.records[key] == nil {
-		r, now, floor := &replayed{old: new(release01.Record)}, p.was.Record(key.Table, key.ID), p.floor
+		r, now, floor := &replayed{old: new(oldlens.Record)}, p.oldRecord(key), p.floor
 		if now != nil && max(now.Born/lens.MaxOps, now.Arrived) <= floor {
 			r.old = now.Clone()
-			r.old.Cells = slices.DeleteFunc(r.old.Cells, func(c release01.Cell) bool { return c.Position > floor })
+			r.old.Cells = slices.DeleteFunc(r.old.Cells, func(c oldlens.Cell) bool { return c.Position > floor })
 			r.old.Deleted = now.Deleted && now.Deletion.Position <= floor
-			r.cells = p.record(key, r.old, "").Cells
+			r.present = p.record(key, r.old, "").Cells
 		} else if isWritten { // it has left since
 			r.old.Born = 1
 		}
@@ -156,72 +158,46 @@ func (p *replay) at(key lens.Key, isWritten bool) *replayed {
 }
 
 // apply replays a writer's op, and returns it with its effect.
-func (p *replay) apply(old *release01.Op, index int, at lens.Address, from *release01.Origin) (op lens.Op, effect lens.Effect) {
-	r := p.at(at.Key, old.Kind != release01.Create)
-	op, wasDeleted := p.op(old, at, from, r), r.old.Deleted
-	p.old.Update(r.old, old, index, from)
-	cells := r.cells
+func (p *replay) apply(old *oldlens.Op, index int, at lens.Address, from *oldlens.Origin) (op lens.Op, effect lens.Effect) {
+	r := p.at(at.Key, old.Kind != oldlens.Create)
+	op, wasDeleted := p.Op(old, at, from, r.old.Cells, r.present), r.old.Deleted
+	p.Old.Update(r.old, old, index, from)
+	present := r.present
 	for i, w := range op.Writes {
 		cell, isAsWritten := lens.Cell{Set: w.Set}, true
 		if w.Slot != lens.DeletedSlot {
 			after := p.cellsAfter(at.Key, r, w.Slot, from.Position)
-			isPlain := slices.ContainsFunc(after, func(c release01.Cell) bool {
-				return c.Position == from.Position && c.Slot == w.Slot && c.Value == old.Sets[i].Value && !c.IsContested()
+			isPlain := slices.ContainsFunc(after, func(c oldlens.Cell) bool {
+				return c.Position == from.Position && c.Slot == old.Sets[i].Slot && c.Value == old.Sets[i].Value && !c.IsContested()
 			})
-			cell, isAsWritten = p.fit(w.Set, !isPlain, after, cells)
+			cell, isAsWritten = p.Fit(w.Set, !isPlain, after, present)
 		}
 		if cell.Fill = isAsWritten && w.Fill; !isAsWritten {
 			effect.Omitted, effect.Cells = append(effect.Omitted, w.Slot), append(effect.Cells, cell)
 		}
-		cells = append(cells, cell)
+		present = append(present, cell)
 	}
 	if op.Create && wasDeleted && !r.old.Deleted {
-		effect.Cells = append(effect.Cells, lens.Cell{Set: deletion(false)})
+		effect.Cells = append(effect.Cells, lens.Cell{Set: cells.Deletion(false)})
 	}
-	r.cells = p.t.Prune(at.Table, cells)
+	r.present = p.New.Prune(at.Table, present)
 	return op, effect
 }
 
 // cellsAfter returns the old cells from which a field reads after a write. The replay of a record that is older than the log may
 // lack some. So after the field's last write they are those that the record has now, and a feed always ends with the right values.
-func (p *replay) cellsAfter(key lens.Key, r *replayed, slot schema.Slot, position uint64) []release01.Cell {
-	now, s := p.was.Record(key.Table, key.ID), p.t.Slot(slot)
+func (p *replay) cellsAfter(key lens.Key, r *replayed, slot schema.Slot, position uint64) []oldlens.Cell {
+	now, s := p.oldRecord(key), p.New.Slot(slot)
 	if now == nil || s == nil || now.Born != r.old.Born || now.Arrived != r.old.Arrived {
 		return r.old.Cells
 	}
 	for _, c := range slices.Backward(now.Cells) {
-		if other := p.t.Slot(c.Slot); other == nil || other.Field()[0] != s.Field()[0] {
+		if other := p.New.Slot(schema.Slot(c.Slot)); other == nil || other.Field()[0] != s.Field()[0] {
 			continue
-		} else if c.Position == position && c.Slot == slot {
+		} else if c.Position == position && other == s {
 			return now.Cells
 		}
 		break
 	}
 	return r.old.Cells
-}
-
-// op converts a writer's op on a record.
-func (c *converter) op(old *release01.Op, at lens.Address, from *release01.Origin, r *replayed) lens.Op {
-	op := lens.Op{Address: at, Create: old.Kind == release01.Create, Program: from.Launch == 0}
-	if from.Seen != 0 {
-		op.Seen.Cursor = lens.Cursor{Epoch: c.epoch, Position: from.Seen}
-	}
-	for e := range old.Follows.All {
-		if e.Launch != 0 && e.Seq != 0 && !old.Disputes(schema.Slot(e.Launch)) {
-			op.Seen.Mine = append(op.Seen.Mine, lens.Numbered{Writer: e.Launch, Seq: e.Seq})
-		}
-	}
-	if old.Kind == release01.Delete || old.Kind == release01.Restore {
-		op.Writes = []lens.Write{{Set: deletion(old.Kind == release01.Delete)}}
-		return op
-	}
-	for _, set := range old.Sets {
-		w := c.write(set, r.old.Cells, r.cells)
-		if w.Fill = op.Create && set.Value.Check() == nil && set.Base.Check(set.Value) == nil && set.IsFill(); w.Fill {
-			w.Base = ""
-		}
-		w.Increment = !op.Create && c.t.Catalog().Version(from.Version) != nil && c.isIncrement(&w, from.Version)
-		op.Writes = append(op.Writes, w)
-	}
-	return op
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // Bo adds "Seal replaced." in an edit that is rejected, and removes it again before he learns that. Ana has written the same words

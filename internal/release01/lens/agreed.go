@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/threeway"
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/threeway"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // Ana and Bo each add the hazard "gas", and the merge keeps it once. If Bo then takes his back, unaware of hers, the only

@@ -5,9 +5,9 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/schema/itemwise"
-	"github.com/shapeshift-sync/shapeshift/model/threeway"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema/itemwise"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/threeway"
 )
 
 // A write to converted items may have been made under a lens that has since been amended, even if it is logged after the

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/threeway"
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/threeway"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // Ana adds a part, changes its quantity, and then changes its bin. The first two edits are rejected. The third needs the part, so it

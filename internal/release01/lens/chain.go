@@ -3,7 +3,7 @@ package lens
 import (
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // Suppose that forty tablets each add a photo to one array while they are offline. Each write is merged with all those

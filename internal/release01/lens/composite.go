@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // A composite is a collection that is computed from other collections when it is read, such as the union of two: see

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // A contest is how the fold runs a cell that met, through a lens, writes that its author had not
@@ -12,7 +12,7 @@ import (
 // an old app, which saw the first address, wrote "14 Elm, Dover, 19901". Its base and its value give
 // the same postcode, so it did not change that part, and the fold writes 19904 back.
 //
-// Reading and pruning both treat a whole contest as a single step of a route. spec/lenses.md, section 8, has the
+// Reading and pruning both treat a whole contest as a single step of a route. lenses.md, section 8, has the
 // rules.
 type contest struct {
 	hop       // from is every slot that the contest reads, and to those whose values it may change

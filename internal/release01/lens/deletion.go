@@ -5,7 +5,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // A delete races with a write in one of two orders, and neither may pass in silence.

@@ -3,7 +3,7 @@ package lens
 import (
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // A create usually sets only the fields that it is given, and the others read as their defaults. That is not enough

@@ -6,10 +6,10 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/expr"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/schema/itemwise"
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/expr"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema/itemwise"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // A function is one direction of a lens. Each input is null or of its slot's type, and the outputs

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // The two sides of a partition share their ids, and so do the records on either side of a filter. To create a live id is to

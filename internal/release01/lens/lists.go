@@ -8,8 +8,8 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/expr"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/expr"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // This file lowers a write of a whole list to ops on its items. It does so against the list as its author saw it,

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // Several records may have one id, in turn or in different spaces. An edit's seen says which of them it is for, but a restore

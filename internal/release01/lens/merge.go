@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // This file decides how a write joins the cells of its record. There are three ways.

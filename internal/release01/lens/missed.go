@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // A device lowers an op on an item against the arrays that it has seen, so the merge finds what it has missed. A node lowers an

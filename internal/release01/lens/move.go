@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // A Renumbering gives the positions of one space's log a meaning in another, to which some records have moved.

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // An Overlay is a [Space] in which the records of Top take the place of those under it.

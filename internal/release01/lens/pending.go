@@ -5,8 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shapeshift-sync/shapeshift/model/expr"
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/expr"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // Suppose that Ana has a pending change to a line of order a, and hears that Bo has given the line to order b. To merge her write

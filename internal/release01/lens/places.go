@@ -3,7 +3,7 @@ package lens
 import (
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // A Place is one record of a collection, or the whole collection if it has no ID.

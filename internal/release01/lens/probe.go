@@ -3,7 +3,7 @@ package lens
 import (
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // A Crossing is one direction of one lens, for tools that try a lens on its own.

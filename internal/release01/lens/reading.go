@@ -1,6 +1,6 @@
 package lens
 
-import "github.com/shapeshift-sync/shapeshift/model/schema"
+import "github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 
 // A Reading gives the values of some slots of one table, for a caller that asks about many records.
 type Reading struct {

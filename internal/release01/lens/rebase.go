@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/threeway"
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/threeway"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // A field with no rule is written whole, but its author may mean only a piece of it. Ana adds a seal to an array, and then a

@@ -5,8 +5,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // OpKind says what an op does to its record.

@@ -3,9 +3,9 @@ package lens
 import (
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/expr"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/threeway"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/expr"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/threeway"
 )
 
 // An old app's items have no ids, so a lens gives its late change to the present item that is most alike. If Bo has removed a

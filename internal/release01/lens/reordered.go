@@ -6,10 +6,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/expr"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/threeway"
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/expr"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/threeway"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // After a restore, edits may come in another order than they were made in. Ana has seen Bo's tag and removed it, but the

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // An old app measures a part as 200 mm, and a wrong lens shows that as 200 cm. A new app moves the part to another job, and so

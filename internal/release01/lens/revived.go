@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // Bo removes a part, and Ana's late change of its colour brings it back as her version had shown it. Like a move, that copies the

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // A composite has no index of its ids, so to find any row may take a pass over all of its sources. Those can be far

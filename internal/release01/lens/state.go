@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // State is one space, in memory. It is an [Index] and a [Source]. Any number of readers may share

@@ -4,8 +4,8 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // The other spaces of a shard wait while it follows the items of an edit, so that work is counted, by figures on which

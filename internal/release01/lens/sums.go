@@ -5,8 +5,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // A sum differs from the other rules in two ways. An addition in coarse units must keep the remainder that its author cannot

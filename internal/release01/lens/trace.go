@@ -3,7 +3,7 @@ package lens
 import (
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // Dependencies say which records of a version can look different after an op on another. Deleting a

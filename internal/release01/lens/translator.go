@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // A Translator is a catalog, compiled for reading and writing. What it computes never changes, and it is safe for

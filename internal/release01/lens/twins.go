@@ -3,8 +3,8 @@ package lens
 import (
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/expr"
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/expr"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // Two apps each add a tool "bolt" to an array whose items merge by name, so there is one bolt. If Bo then takes his back, unaware of

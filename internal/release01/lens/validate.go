@@ -7,8 +7,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // maxQuotedRunes is how much of an offending value or name a reason repeats.

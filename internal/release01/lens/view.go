@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // Untranslated names a field that a version cannot show because a lens failed, and gives what was written.

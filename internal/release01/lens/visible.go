@@ -1,6 +1,6 @@
 package lens
 
-import "github.com/shapeshift-sync/shapeshift/model/schema"
+import "github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 
 // Visible reports whether a version shows r, which may be nil: it is live, it meets the table's
 // conditions, and nothing that it goes with is deleted. An item of a list also needs a document to

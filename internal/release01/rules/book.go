@@ -1,4 +1,4 @@
-// Package rules decides whether an edit obeys the catalog's rules. spec/rules.md is the normative text, and
+// Package rules decides whether an edit obeys the catalog's rules. rules.md is the normative text, and
 // js/client/src/rules is the same thing in TypeScript.
 //
 // A rule names the fields of one version, but it is compiled to slots. To judge an op of any version, a [Judge]
@@ -17,9 +17,9 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/internal/release01/expr"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
-	"github.com/shapeshift-sync/shapeshift/model/expr"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // A Book is the rules of a catalog, compiled. It never changes, and is safe for concurrent use.

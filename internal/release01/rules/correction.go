@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // A sum is 10, and may be at most 100. Offline, Ana mistypes 500, and on top of that she writes 12. Her first edit is refused, and

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // MaxExcerptBytes bounds an excerpt, by [lens.Record.Weight], and so what a small edit can cost to judge.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shapeshift-sync/shapeshift/internal/release01/expr"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
-	"github.com/shapeshift-sync/shapeshift/model/expr"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // Records is what a judge needs to know of a space.

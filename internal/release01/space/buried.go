@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // Suppose that a reading belongs to a patient and to a clinic, and that the patient is deleted, which hides the reading. If the

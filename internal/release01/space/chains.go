@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // Each write to a chain of merged writes costs every device in proportion to the chain's length, and each read in proportion

@@ -7,9 +7,9 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/rules"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // rowDigests is how many digests are stored together, and so how many more than its own a repeat

@@ -8,9 +8,9 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // An erasure takes a space through three commands. Each is safe to repeat, and any node can carry on after any.
@@ -27,7 +27,7 @@ import (
 // its conflicts, which may be all that names a child that was never created.
 //
 // An erased field is an entry in the catalog, after which every space goes through the same steps with no records.
-// journal/erasure.md has the alternatives.
+// erasure.md has the alternatives.
 const (
 	erasureAdd = iota + 1
 	erasureAnnounce

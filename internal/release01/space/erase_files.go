@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // An erasure can name any number of files, so each waits in a row of its own. An announcement takes a few thousand of

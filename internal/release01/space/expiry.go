@@ -14,8 +14,8 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 )
 
-// Deleted records, rejected edits and idle writers expire, so that a space does not grow for ever. docs/limits.md
-// states the rules, and journal/expiry.md says why they are safe.
+// Deleted records, rejected edits and idle writers expire, so that a space does not grow for ever. limits.md
+// states the rules, and expiry.md says why they are safe.
 //
 // Age is never read from a wall clock, which may be wrong by any amount. Each shard counts the time
 // for which it has been running, in ticks that go through its log. Now and then a space notes its

@@ -18,7 +18,7 @@ const (
 	// A space is folded each time that its log has grown by one part in foldShare of its pages. That
 	// bounds both what a fold costs for each edit, and how much of the log a download has to carry.
 	foldShare = 4
-	// A follower sends no downloads, so it waits for followerIntervals times as much. journal/storm-cost.md has the measurements.
+	// A follower sends no downloads, so it waits for followerIntervals times as much. storm-cost.md has the measurements.
 	followerIntervals = 3
 	// A small space waits for a log of minFoldWeight, and a large one for no more than maxFoldWeight.
 	minFoldWeight = 16 << 10

@@ -3,8 +3,8 @@ package space
 import (
 	"hash/maphash"
 
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A keyHash stands for an id, a writer or the key of a row. Two keys with one hash would get verdicts that

@@ -7,8 +7,8 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // Ana, offline, creates the tag "task-7", renames it and deletes it. The space has an alarm with that id, on the other side of

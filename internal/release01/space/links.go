@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // links are the slots of a catalog that hold a parent's id in any version. There are few.

@@ -15,9 +15,9 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/rules"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A machine is one replica of one shard. It implements [cluster.Machine].

@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A file outlives the value that named it. Once a photo has been replaced, or its record has moved away, only the log

@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A record moves, with the records below it, in three commands. The two spaces may be on different shards.
@@ -22,7 +22,7 @@ import (
 //     forward.go follows. After a refusal it only thaws them.
 //
 // Anybody may carry out the last two, any number of times. A space has one move under way at a time, and that
-// move waits for nothing but the two shards. journal/moves.md has the proof.
+// move waits for nothing but the two shards. moves.md has the proof.
 
 // One move carries at most lens.MaxOps records, and so many bytes. Each cell and each conflict counts for more than its
 // own, since the new space renumbers them while its shard's other edits wait.

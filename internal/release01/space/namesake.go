@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // Suppose that pump-7 moves away, and that another pump-7, its namesake, is then created here or moves in. An edit whose

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // Ana writes "very" in an edit that is held, and then another "very" beside it. Marks cannot tell such words apart. But the log has

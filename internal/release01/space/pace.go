@@ -13,7 +13,7 @@ import (
 )
 
 // Left alone, Pebble compacts in bursts that take half of a small machine, and every ack waits for
-// them. The same work spread thin goes unnoticed. journal/background-work.md has the measurements.
+// them. The same work spread thin goes unnoticed. background-work.md has the measurements.
 const (
 	// compactionBytesPerCore is how fast compactions write, each second, while edits are arriving and there is no pressure.
 	compactionBytesPerCore = 8 << 20

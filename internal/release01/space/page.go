@@ -21,7 +21,7 @@ import (
 // applied to a record exactly when the op's position is later than that of the record's page.
 
 // pageBytes is about how much a page holds, unpacked. Larger pages pack smaller, but reading one
-// record unpacks a whole page. journal/pages.md has the measurements.
+// record unpacks a whole page. pages.md has the measurements.
 const pageBytes = 128 << 10
 
 // A storedPage is a page whose checksum is right, in the store's own memory.

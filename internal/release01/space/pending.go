@@ -28,7 +28,7 @@ import (
 //   - [machine.readSpace] lays those of one space over the database. Devices catch up through this.
 //   - [state.get] looks among them for one key.
 //
-// journal/live-edits.md has the measurements.
+// live-edits.md has the measurements.
 
 const (
 	// A shard writes back once it holds maxPendingBytes, or has held anything for maxPendingAge, or has had nothing for quietTime.

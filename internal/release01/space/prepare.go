@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/rules"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // Rules read an excerpt of each record (see rules.go). An edit whose record has no excerpt yet costs about twice as

@@ -12,7 +12,7 @@ import (
 
 // A live edit passes through a dozen goroutines, and waits for a core at each. So we measure that wait directly, as
 // the lateness of a timer. Unlike the machine's idle time, it also shows a container's quota and a host that
-// takes cores away. journal/pressure.md has the measurements.
+// takes cores away. pressure.md has the measurements.
 const (
 	// The gauge wakes every gaugeInterval, and takes the mean of gaugeSamples wake-ups.
 	gaugeInterval = 20 * time.Millisecond

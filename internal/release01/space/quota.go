@@ -11,9 +11,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // Quotas limit what is stored, in bytes. They travel in each [Batch], so replicas whose own settings

@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A redaction takes erased values out of whatever holds values: an edit, a record, a conflict or a draft. Every part of

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // After a restore, a removal may come before the addition that it was meant to undo: see [lens.MayBeReordered]. So a space marks

@@ -6,14 +6,14 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/rules"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // Rules read records, and Apply must not: a record may lie in a page of megabytes, behind a long tail, and every other
 // space of the shard would wait. So Apply keeps a small row for each record, with the [rules.Excerpt] of it, and
-// updates that row whenever an edit writes one of its slots. journal/rules.md has the alternatives.
+// updates that row whenever an edit writes one of its slots. rules.md has the alternatives.
 //
 // Records that are older than the rules have no row, and a row is void once the rules read other fields. When a run needs
 // such rows, Apply decides none of it and names them. The proposer reads the records at the writer's expense, and proposes

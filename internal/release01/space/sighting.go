@@ -7,8 +7,8 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // sightingDisorder is how late a sighting can be and still be known for a late one. One that seems

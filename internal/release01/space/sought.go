@@ -3,8 +3,8 @@ package space
 import (
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A few HTTP edits can only be put into slots against the records that they name. If one of those has moved, the node

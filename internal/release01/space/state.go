@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // maxPresizedIDs bounds the memory that an index takes on the word of a stored count.

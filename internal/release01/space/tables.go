@@ -9,7 +9,7 @@ import (
 // No Pebble table (an sstable) has keys of two shards. This lets a damaged replica be deleted safely. To cut one
 // shard out of a table that others share, Pebble must read the table, and it handles damage there badly: it fails, or
 // retries for ever, or takes a bad block for the end of the table and drops the other shards' keys. A table that
-// belongs wholly to one shard is deleted without being read. journal/latent-damage.md has the story.
+// belongs wholly to one shard is deleted without being read. latent-damage.md has the story.
 
 // maxSplitShards is the most shards whose pages and sealed logs have tables of their own. That costs a flush three
 // more files for each, and their syncs.

@@ -3,8 +3,8 @@ package space
 import (
 	"sync"
 
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // A backlog arrives compressed, and is validated, applied and sealed within milliseconds. Each of those steps needs

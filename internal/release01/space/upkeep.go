@@ -50,7 +50,7 @@ const (
 //     folds get more of the CPU, up to half.
 //   - If folds still fall behind, [Load.FoldLag] has the gateway slow backlogs down.
 //
-// journal/overload.md has the measurements.
+// overload.md has the measurements.
 type upkeep struct {
 	config *Config
 	gauge  gauge
@@ -108,7 +108,7 @@ type tended struct {
 
 // A chore is one kind of work, with the spaces that are waiting for it. It takes them in sweeps, in
 // order of key, so that the tables that a sweep writes lie side by side, and no space is passed over.
-// journal/sweeps.md has the measurements.
+// sweeps.md has the measurements.
 type chore struct {
 	due         func(*tended) bool
 	work        func(*rewrite)

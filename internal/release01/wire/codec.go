@@ -1,5 +1,5 @@
 // Package wire is the device protocol, and the encoding of edits and records that it shares with
-// the disk. docs/protocol.md is the normative text.
+// the disk. protocol.md is the normative text.
 //
 // Everything is built from three things: numbers (base-128 varints of at most 2^53-1), strings (a
 // length and bytes) and values (package value). A change is encoded once, by the shard that applies
@@ -16,7 +16,7 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // ErrMalformed is returned for bytes that do not follow the encoding.

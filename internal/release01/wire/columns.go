@@ -3,7 +3,7 @@ package wire
 import (
 	"cmp"
 
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // A backlog compresses a quarter better when like is next to like, so its bodies are taken apart into

@@ -2,8 +2,8 @@ package wire
 
 import (
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
-	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 )
 
 // An Edit is an atomic list of ops on one space. Its version, writer and number are those of the

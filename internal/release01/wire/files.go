@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 )
 
-// Files travel on a WebSocket of their own, which docs/protocol.md describes. Each message is a line of
+// Files travel on a WebSocket of their own, which protocol.md describes. Each message is a line of
 // JSON and then any bytes. The server answers each request, in order.
 const (
 	FilesPath = "/v1/files"
