@@ -37,6 +37,7 @@ func newClusterCommand() *cobra.Command {
 		newClusterSplitCommand(r),
 		newClusterDestroyedCommand(r),
 		newClusterAbandonCommand(r),
+		newClusterSalvageCommand(r),
 		newClusterCertsCommand(),
 		newClusterFoundCommand(),
 		newClusterAdoptFilesCommand(r),

@@ -1,13 +1,14 @@
-//go:build unported
-
 package cli
 
 import (
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -16,17 +17,40 @@ import (
 func TestSalvagePrintsEachEditInItsWritersWords(t *testing.T) {
 	catalog := must.Get(migration.Catalog("../../../examples/fernhollow/migrations"))
 	translator := must.Get(lens.New(catalog))
-	op := lens.NamedOp{Op: "create", Collection: "inspections", ID: "pump-7", Set: map[string]any{"title": "Pump"}}
-	edit := wire.Edit{Ops: must.Get(translator.Resolve(1, []lens.NamedOp{op}))}
-	run := space.Run{Space: "north:crew-12", Seq: 4, Version: 1, Edits: wire.MakeEdits("", string(edit.Append(nil)))}
-	batch := space.Batch{Subject: "ana", Author: "tablet", Runs: []space.Run{run}}
-	content := wire.AppendString(nil, string(must.Get(space.CatalogCommand(catalog.Entries()[0]))))
+	body := func(verb, id string) string {
+		op := lens.NamedOp{Op: verb, Collection: "inspections", ID: id, Set: map[string]any{"title": "Pump"}}
+		return string((&wire.Edit{Ops: must.Get(translator.Resolve(1, []lens.NamedOp{op}))}).Append(nil))
+	}
+	shard := shardtest.New(t, catalog, shardtest.Config{Replicas: 1})
+	decide.New(decide.Config{Leader: shard.Leader})
+	var proposed []byte
+	shard.Intercept = func(proposal []byte) ([]byte, error) {
+		proposed = proposal
+		return shard.Propose(proposal)
+	}
+	request := decide.Request{Caller: decide.Caller{Subject: "ana", Author: "tablet"}, AppVersion: 1, Runs: []decide.Run{{Run: wire.Run{
+		Space: "north:crew-12", Writer: 7, Seq: 4, Version: 1, Fingerprint: catalog.Version(1).Fingerprint,
+		Edits: wire.MakeEdits("", body("create", "pump-7"), body("update", "pump-8")).Pack(),
+	}}}}
+	must.Get(shard.Leader.Call(t.Context(), shardtest.ID, decide.Method, request.Encode()))
+	inParts := must.Get(command.Decode(proposed)).(*command.Transaction).Commands(64, func() uint64 { return 1 })
 
-	var out strings.Builder
-	must.Do(t, salvage(&out, translator, wire.AppendString(content, string(batch.Command()))))
-	const want = `{"space":"north:crew-12","time":"1970-01-01T00:00:00Z","version":1,"subject":"ana","author":"tablet","seq":5,` +
-		`"ops":[{"op":"create","collection":"inspections","id":"pump-7","set":{"title":"Pump"}}]}` + "\n"
-	if out.String() != want {
-		t.Errorf("it printed %s", out.String())
+	const sender = `{"space":"north:crew-12","version":1,"subject":"ana","author":"tablet","launch":7,`
+	const want = sender + `"seq":5,"ops":[{"op":"create","collection":"inspections","id":"pump-7","set":{"title":"Pump"}}]}` + "\n" +
+		sender + `"seq":6,"rejected":"record_missing","ops":[{"op":"update","collection":"inspections","id":"pump-8","set":{"title":"Pump"}}]}` + "\n"
+	for name, commands := range map[string][][]byte{
+		"whole":    {must.Get(command.CatalogEntry(catalog.Entries()[0])), proposed},
+		"in parts": inParts,
+		"damaged":  {inParts[len(inParts)-1], proposed},
+	} {
+		var content []byte
+		for _, c := range commands {
+			content = wire.AppendString(content, string(c))
+		}
+		var out strings.Builder
+		err := salvage(&out, translator, content)
+		if regexp.MustCompile(`"time":"2[^"]+",`).ReplaceAllString(out.String(), "") != want || (err != nil) != (name == "damaged") {
+			t.Errorf("%s: it printed %s, and ended with %v", name, out.String(), err)
+		}
 	}
 }

@@ -1,6 +1,10 @@
 package command
 
-import "github.com/shapeshift-sync/shapeshift/model/wire"
+import (
+	"fmt"
+
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
 
 // A Transaction changes one space, provided that the space, the catalog and the lineage of epochs are still as they were when it
 // was computed. One that changes nothing only checks that, and leaves the space's revision as it is.
@@ -162,3 +166,27 @@ func (j *Join) Encode() []byte {
 }
 
 func (j *Join) read(r *wire.Reader) { *j = Join{r.Text(), r.Uint(), r.Uint32()} }
+
+// Transactions returns those in a stretch of a shard's log, with large ones joined from their parts. It goes on past a command that it
+// cannot read, and then also returns an error.
+func Transactions(commands [][]byte) (found []*Transaction, unread error) {
+	parts := map[Join]string{} // with a part's index as the count
+	for _, encoded := range commands {
+		c, err := Decode(encoded)
+		if j, ok := c.(*Join); ok && err == nil {
+			var whole []byte
+			for i := range min(j.Count, maxParts) {
+				whole = append(whole, parts[Join{j.Space, j.Attempt, i}]...)
+			}
+			c, err = Decode(whole)
+		}
+		if err != nil {
+			unread = fmt.Errorf("some entries of the log cannot be read: %w", err)
+		} else if p, ok := c.(*Part); ok {
+			parts[Join{p.Space, p.Attempt, p.Index}] = p.Data
+		} else if t, ok := c.(*Transaction); ok {
+			found = append(found, t)
+		}
+	}
+	return found, unread
+}
