@@ -10,8 +10,19 @@ None was timed against its alternative, unless a figure is given.
 
 A verdict now has a position, and numbers may have gaps. A row for each run would add one for every live edit, for ever.
 
-So a writer has one row, which is overwritten: its next number, and its last eight stretches of positions, which is twice what a device can be waiting for. Only a rejection or a gap gets a row of its own.
-An older edit that was simply applied comes back as applied, with no position.
+So a writer has one row, which is overwritten: its next number, and its latest stretches of positions. Only a rejection or a gap gets a row of its own.
+
+At first the row kept eight stretches, which we took for twice what a device can be waiting for, and an older edit came back as applied with no position. That guess was wrong. One push can go to and fro between spaces any number of times, and a device can be killed before it stores what it has heard.
+[The promise check](promises-on-the-second-core.md#faults-of-the-second-core) saw such an edit vanish from its device. After a restore it would also have returned with no first position, as a new edit: it would have undone later values, and passed `--set-aside`.
+
+| Option | Outcome |
+|---|---|
+| The device keeps such an edit on show until its next sync | It needs a rule in every SDK, and does nothing for restores |
+| Answer with the head of the log | It mends the view, but ranks the edit after values that had replaced it |
+| Search the log for the stamp | It is exact, but a repeat would read up to 90 days of log |
+| Keep every stretch for the retention, sixteen to a row | Chosen. A stretch takes four bytes or a few more, and only a repeat reads those rows |
+
+After the retention a writer keeps one position, that of its last expired edit, and every older edit gets that. So an applied verdict always has a position.
 
 A forbidden edit used to leave a "lockout" under its subject, which moved into the space if access returned. It now leaves an ordinary receipt in the space, and counts against the subject's daily quota.
 A space with no log is not listed, so that shows nobody anything.

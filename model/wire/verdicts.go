@@ -71,8 +71,8 @@ func (o *Outcome) Through() (position uint64) {
 // A Verdict is what became of Count edits, numbered from Seq, which have consecutive positions.
 type Verdict struct {
 	Seq, Count uint64
-	// At is where the first was decided. It is zero for edits that took no position, and for those whose position
-	// the server has forgotten. Such an applied edit is in every copy that is brought up to date after the verdict.
+	// At is where the first was decided. It is zero for rejected edits that took no position. For an edit that was applied longer ago
+	// than the retention, it may be a later place.
 	At lens.Cursor
 	// Code and Reason are empty unless the edits were rejected.
 	Code   lens.Code

@@ -277,14 +277,7 @@ func TestAPushOfManyRunsIsNotProposedAgain(t *testing.T) {
 	first := push(runs...).Outcomes
 	// The device learns at once what is known, and sends the rest in a push of its own.
 	again := push(append(runs, backlogRun(spaces[2], 1, 1))...)
-	same := func(a, b wire.Outcome) bool {
-		return a.Status == b.Status && slices.EqualFunc(slices.Collect(a.Each), slices.Collect(b.Each), func(a, b wire.Verdict) bool {
-			if b.At == (lens.Cursor{}) { // only a writer's last positions are remembered
-				b.At = a.At
-			}
-			return reflect.DeepEqual(a, b)
-		})
-	}
+	same := func(a, b wire.Outcome) bool { return a.Status == b.Status && reflect.DeepEqual(a.Verdicts, b.Verdicts) }
 	if len(first) != len(runs) || !slices.EqualFunc(first, again.Outcomes, same) || s.head(t, spaces[2]) != 0 {
 		t.Fatalf("the outcomes were %+v, and then %+v", first, again)
 	}

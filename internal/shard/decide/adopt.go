@@ -12,6 +12,7 @@ import (
 // AdoptWriter records that a writer's edits before the number next have been applied, apart from some rejections.
 func AdoptWriter(tx *lead.Tx, subject string, writer, next uint64, rejections []wire.Verdict, now uint64) {
 	rs := readReceipts(tx.View, subject, writer)
+	rs.expired = lens.Cursor{Epoch: tx.Epoch(), Position: tx.Head()}
 	for i := range rejections {
 		rs.put(tx, isVerdict, &rejections[i])
 	}

@@ -1,6 +1,7 @@
 package decide
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -10,10 +11,11 @@ import (
 )
 
 // A receipt is a stored verdict. Nearly every edit is simply applied, and has no row of its own: its number is below its writer's next,
-// and is in no gap. Its position is remembered for as long as a device may not have heard it. Any other verdict has a row.
+// and is in no gap. Its position is in a span, which is kept for the retention. Any other verdict has a row.
 var (
-	writerRows  = space.NewKind('C', "writers")  // a subject, a writer -> its progress
-	verdictRows = space.NewKind('D', "verdicts") // a subject, a writer, isVerdict or isGap, a last number -> a verdict
+	writerRows  = space.NewKind('C', "writers")            // a subject, a writer -> its progress
+	verdictRows = space.NewKind('D', "verdicts")           // a subject, a writer, isVerdict or isGap, a last number -> a verdict
+	spanRows    = space.NewKind('J', "positions of edits") // a subject, a writer, a last number -> spans
 )
 
 const (
@@ -21,9 +23,9 @@ const (
 	isGap     = "g" // numbers that the writer has passed over; they may have been decided in another space
 )
 
-// recentSpans is how many stretches of consecutive positions a writer's row has. A device waits for at most [wire.MaxPushes] pushes,
-// and each is one stretch unless it goes to and fro between spaces.
-const recentSpans = 2 * wire.MaxPushes
+// A span is a plain verdict, on edits with consecutive numbers and positions. A writer's row has its latest, and once those are
+// rowSpans, they get a row of their own. None is dropped, since the server cannot know which verdicts a device has heard and stored.
+const rowSpans = 16
 
 // receipts are those of one writer in its own space.
 type receipts struct {
@@ -32,8 +34,10 @@ type receipts struct {
 	// next is the number after the last that has a verdict.
 	next uint64
 	// time is when the last was given, in Unix milliseconds.
-	time    uint64
-	recent  []wire.Verdict // the latest plain ones, in order
+	time   uint64
+	recent []wire.Verdict // the latest spans, in order
+	// expired is a place at or after that of every applied edit whose span is gone. A copy that has reached it has those edits.
+	expired lens.Cursor
 	hasRows bool
 	// by is the sender of the run whose verdicts are being added.
 	by sender
@@ -47,30 +51,62 @@ func readReceipts(v *space.View, subject string, writer uint64) (rs receipts) {
 	rs = receipts{view: v, row: writerRow(subject, writer), next: 1}
 	v.Decode(writerRows, rs.row, func(r *wire.Reader) {
 		rs.next, rs.time, rs.hasRows = r.Uint(), r.Uint(), r.Bool()
-		count := r.Count()
-		rs.recent = make([]wire.Verdict, count, count+1)
-		var last wire.Verdict
-		for i := range rs.recent {
-			last.Seq, last.Count, last.At.Epoch, last.At.Position = last.Seq+r.Uint(), r.Uint(), last.At.Epoch+r.Uint(), last.At.Position+r.Uint()
-			rs.recent[i] = last
-		}
+		rs.expired, rs.recent = wire.ReadCursor(r), readSpans(r)
 	})
 	return rs
 }
 
 func (rs *receipts) save(tx *lead.Tx, now uint64) {
-	recent := rs.recent[max(len(rs.recent)-recentSpans, 0):]
-	for len(recent) > 0 && recent[0].At.Epoch > recent[len(recent)-1].At.Epoch { // an upgraded cluster's first may be any number
-		recent = recent[1:]
+	for ; len(rs.recent) >= rowSpans; rs.recent = rs.recent[rowSpans:] {
+		last := &rs.recent[rowSpans-1]
+		tx.Put(spanRows, rs.row+space.Number(last.Seq+last.Count-1), wire.Freeze(appendSpans(nil, rs.recent[:rowSpans])))
 	}
-	b := wire.AppendUint(wire.AppendUint(make([]byte, 0, 96), rs.next), now)
-	b = wire.AppendUint(wire.AppendBool(b, rs.hasRows), len(recent))
+	b := wire.AppendBool(wire.AppendUint(wire.AppendUint(make([]byte, 0, 128), rs.next), now), rs.hasRows)
+	tx.Put(writerRows, rs.row, wire.Freeze(appendSpans(wire.AppendCursor(&rs.expired, b), rs.recent)))
+}
+
+// appendSpans writes each span as its distance from the one before. Numbers and positions rise, but epochs need not.
+func appendSpans(b []byte, spans []wire.Verdict) []byte {
 	var last wire.Verdict
-	for _, v := range recent { // numbers, epochs and positions all rise
+	return wire.AppendList(b, spans, func(v *wire.Verdict, b []byte) []byte {
 		b = wire.AppendUint(wire.AppendUint(b, v.Seq-last.Seq), v.Count)
-		b, last = wire.AppendUint(wire.AppendUint(b, v.At.Epoch-last.At.Epoch), v.At.Position-last.At.Position), v
+		b, last = wire.AppendUint(wire.AppendUint(b, v.At.Epoch^last.At.Epoch), v.At.Position-last.At.Position), *v
+		return b
+	})
+}
+
+func readSpans(r *wire.Reader) []wire.Verdict {
+	var last wire.Verdict
+	return wire.ReadList(r, func(v *wire.Verdict, r *wire.Reader) {
+		last.Seq, last.Count, last.At.Epoch, last.At.Position = last.Seq+r.Uint(), r.Uint(), last.At.Epoch^r.Uint(), last.At.Position+r.Uint()
+		*v = last
+	})
+}
+
+// spilled ranges over the rows of spans, from the one that may cover a number.
+func (rs *receipts) spilled(from uint64) iter.Seq2[string, []wire.Verdict] {
+	return func(yield func(string, []wire.Verdict) bool) {
+		for row, stored := range rs.view.Rows(spanRows, rs.row, rs.row+space.Number(from)) {
+			r := wire.NewReader(stored)
+			spans := readSpans(&r)
+			if rs.view.Unreadable(r.Done()); rs.view.Err() != nil || !yield(row, spans) {
+				return
+			}
+		}
 	}
-	tx.Put(writerRows, rs.row, wire.Freeze(b))
+}
+
+// spans returns, in order, at least those that are about the numbers from one up to another.
+func (rs *receipts) spans(from, to uint64) (found []wire.Verdict) {
+	if len(rs.recent) > 0 && rs.recent[0].Seq <= from {
+		return rs.recent
+	}
+	for row, spans := range rs.spilled(from) {
+		if found = append(found, spans...); lastNumber(row)+1 >= to {
+			return found
+		}
+	}
+	return append(found, rs.recent...)
 }
 
 func isPlain(v *wire.Verdict) bool {
@@ -145,16 +181,16 @@ func (rs *receipts) between(from, to uint64) (found []wire.Verdict) {
 	}
 	// Of these, the first that covers a number decides.
 	verdicts, gaps := rs.rows(isVerdict, from, to), rs.rows(isGap, from, to)
-	recent := rs.recent
+	spans := rs.spans(from, to)
 	for seq := from; seq < to; seq++ {
 		if v := seek(&verdicts, seq); v != nil && v.Space != "" && v.Code == "" && v.At.Epoch != rs.view.Epoch() {
 			continue // the space that applied it may have been put back to before that, so only its own receipt counts
 		} else if v != nil {
 			found = wire.AddVerdict(found, v.Of(seq))
-		} else if v := seek(&recent, seq); v != nil {
+		} else if v := seek(&spans, seq); v != nil {
 			found = wire.AddVerdict(found, v.Of(seq))
 		} else if seek(&gaps, seq) == nil {
-			found = wire.AddVerdict(found, wire.Verdict{Seq: seq, Count: 1})
+			found = wire.AddVerdict(found, wire.Verdict{Seq: seq, Count: 1, At: rs.expired})
 		}
 	}
 	return found

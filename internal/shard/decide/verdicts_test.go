@@ -90,17 +90,29 @@ func TestARepeatGetsItsFirstVerdicts(t *testing.T) {
 	r.expect([]string{r.field("j", "count"), r.field("k", "count")}, []string{"4", "<nil>"})
 }
 
-func TestAnOldEditStaysAppliedOnceItsPositionIsForgotten(t *testing.T) {
+// A device shows an edit until its copy reaches the position in the verdict, and after a restore that position ranks the edit.
+func TestARepeatGetsItsPositionHoweverManyEditsHaveFollowed(t *testing.T) {
 	r := newRig(t, quota.Default)
 	ana, bo := r.tablet("ana"), r.tablet("bo")
-	first := ana.edit(create("j", `"count": 1`))
-	ana.push(first)
-	for i := range 20 {
+	var edits []*pending.Edit
+	var first []wire.Verdict
+	for i := range 50 {
+		if edits = append(edits, ana.edit(create(fmt.Sprint("a", i), ``))); i == 20 {
+			r.NewEpoch()
+		}
+		first = append(first, ana.sendRuns(r.run(edits[i])).Outcomes[0].Verdicts...)
 		bo.push(bo.edit(create(fmt.Sprint("b", i), ``)))
-		ana.push(ana.edit(create(fmt.Sprint("a", i), ``)))
 	}
-	r.expect(ana.push(first), "0")
-	r.expect(r.head(), uint64(41))
+	for from := range edits {
+		to := min(from+20, len(edits))
+		r.expect(ana.sendRuns(r.run(edits[from:to]...)).Outcomes[0].Verdicts, first[from:to])
+	}
+
+	// After the retention, an edit gets a position by which it had been applied, and never an earlier one.
+	r.Do(crew, func(tx *lead.Tx) { decide.ExpireReceipts(tx, 40, "", 10) })
+	r.expect([]string{ana.push(edits[:2]...), ana.push(edits[15:17]...)}, []string{"31 31", "31 33"})
+	r.Do(crew, func(tx *lead.Tx) { decide.ExpireReceipts(tx, 100, "", 10) })
+	r.expect([]any{ana.push(edits[0]), ana.push(edits[48:]...), r.head()}, []any{"99", "99 99", uint64(100)})
 }
 
 func TestANumberThatWasPassedOverIsOvertakenAndKept(t *testing.T) {
