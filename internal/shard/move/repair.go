@@ -14,9 +14,9 @@ import (
 // provided that none takes a transaction before the repair, and positions rise along a seat's life. So the highest position that any
 // space knows for an arrival says where the seat last went:
 //
-//  1. Each unfinished move is thawed. Its route is then not settled, so its seats are among those that are looked at.
-//  2. If the space where a seat last went has lost it, the space that sent it there sends its copy again: [Copies] and [Revive].
-//  3. Every other space that knows of the seat is made to point there, and drops any record that it has: [Yield].
+//  1. If the space where a seat last went has lost it, the space that sent it there sends its copy again: [Copies] and [Revive].
+//  2. Every other space that knows of the seat is made to point there, and drops any record that it has: [Yield].
+//  3. Each unfinished move is thawed. Reads wait until then, so none shows a record that was about to yield.
 //  4. The two ends of each route are made to agree: [Settle].
 //
 // Each step is safe to repeat, and the routes stay unsettled until the last.

@@ -227,13 +227,13 @@ func (r *repair) run() error {
 	if len(suspects) == 0 {
 		return nil
 	}
+	if err := r.mendSeats(suspects, spaces); err != nil {
+		return err
+	}
 	for name := range suspects {
 		if _, err := r.mend(mending{Space: name}); err != nil {
 			return err
 		}
-	}
-	if err := r.mendSeats(suspects, spaces); err != nil {
-		return err
 	}
 	for route, p := range survey {
 		for _, name := range [...]string{route.From, route.To} {
