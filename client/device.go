@@ -146,7 +146,7 @@ func (d *device) Change(change *wire.Change) error {
 		} else {
 			s.showCopy()
 		}
-		c.erase(s.name, news.Erased)
+		c.erase(s.name, news.Erased, func(key lens.Key) bool { return slices.Contains(news.Touched, key) })
 		return nil
 	})
 }
@@ -192,7 +192,7 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 		s.former = nil
 		c.recognise(s, news.Applied)
 		s.showCopy()
-		c.erase(s.name, news.Erased)
+		c.erase(s.name, news.Erased, func(key lens.Key) bool { return old.Record(key.Table, key.ID).Exists() })
 		c.trimDismissed()
 		return nil
 	})

@@ -12,12 +12,15 @@ import (
 )
 
 // erase forgets the values of the records and fields that one space has announced as erased, wherever the device has them.
-// A record may have a copy in a space that it has left.
-func (c *Client) erase(space string, announced []lens.Address) {
-	var erased []lens.Address
+// A record's copies in other spaces go only if the device had one in this. Otherwise they wait for their own spaces to tell,
+// since only those know all of its children.
+func (c *Client) erase(space string, announced []lens.Address, had func(lens.Key) bool) {
+	var erased, held []lens.Address
 	for _, a := range announced {
 		if a.Home = cmp.Or(a.Home, space); a.Table != 0 { // this client holds no files
-			erased = append(erased, a)
+			if erased = append(erased, a); a.ID == "" || had(a.Key) {
+				held = append(held, a)
+			}
 		}
 	}
 	if len(erased) == 0 {
@@ -25,7 +28,11 @@ func (c *Client) erase(space string, announced []lens.Address) {
 	}
 	c.erasing = true
 	for _, s := range c.spaces {
-		if news := s.replica.Forget(s.name, erased); len(news.Touched) > 0 {
+		gone := held
+		if s.name == space {
+			gone = erased
+		}
+		if news := s.replica.Forget(s.name, gone); len(news.Touched) > 0 {
 			c.saveNews(s, &news)
 			s.showCopy()
 		}
@@ -55,7 +62,8 @@ func (c *Client) askAboutErasures(ctx context.Context) error {
 			answer, err := c.session.Erased(ctx, name, some)
 			if err == nil {
 				err = c.update(func() error {
-					c.erase(name, slices.DeleteFunc(answer.Records, func(a lens.Address) bool { return !c.keepsValuesOf(a) }))
+					kept := slices.DeleteFunc(answer.Records, func(a lens.Address) bool { return !c.keepsValuesOf(a) })
+					c.erase(name, kept, func(lens.Key) bool { return false })
 					return nil
 				})
 			}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -171,5 +172,29 @@ func TestARejectedItemLeavesThePendingEditsThatFollowItsRecord(t *testing.T) {
 			r.sync(r.ana)
 			r.expect(southCrew, "tags", append([]string{"a"}, spaces...))
 		})
+	}
+}
+
+// The old space's erasure does not list a child that was born after the move.
+func TestAChildNeverOutlastsItsErasedParent(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew, southCrew)
+	operator, south := admin.New(r.url, ""), r.ana.Space(southCrew)
+	r.move("y", northCrew, southCrew)
+	r.sync(r.ana)
+	must.Get(south.Create("photos", "p", fields{"job": "y"}))
+	r.sync(r.ana)
+	r.ana.Disconnect()
+	must.Get(operator.EraseRecord(r.ctx, southCrew, inspections, "y", 1, model.Erase{}))
+	must.Get(operator.Quarantine(r.ctx, southCrew, true)) // so that its feed lags
+	must.Get(r.office.Space(northCrew).Update(inspections, "x", fields{"mark": "later"}))
+	r.await(r.ana, northCrew, "mark", "later")
+	if jobs, photos := south.List(inspections), south.List("photos"); len(photos) != len(jobs) {
+		t.Errorf("she has the photos %v of the jobs %v", photos, jobs)
+	}
+	r.ana.Disconnect()
+	must.Get(operator.Quarantine(r.ctx, southCrew, false))
+	if r.sync(r.ana); len(south.List(inspections))+len(south.List("photos")) > 0 {
+		t.Errorf("she still has %v and %v", south.List(inspections), south.List("photos"))
 	}
 }

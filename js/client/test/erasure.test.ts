@@ -6,6 +6,7 @@ import { join } from "node:path";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { sqlite } from "../src/storage/sqlite.js";
 import { shapeshift, startCluster } from "./support/cluster.js";
+import { crew } from "./support/crew.js";
 import { doom, launch, scratchDir, SPACE } from "./support/device.js";
 import { generate, MIGRATIONS } from "./support/schemas.js";
 
@@ -209,3 +210,54 @@ test("a device forgets what is erased in a space that it keeps and does not foll
   await db.synced();
   expect([inspections.count(), before.marks()]).toEqual([1, ["kept-name"]]);
 });
+
+const AWAY = "south:crew-1";
+
+/** Ana follows both spaces, with an app in which a job has photos. */
+async function crewWithPhotos() {
+  const photos = "{create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}";
+  const { cluster, bo, newApp } = await crew({}, photos);
+  const ana = await newApp();
+  await ana.db.follow(AWAY);
+  await ana.db.synced();
+  return { ana, bo, admin: (...args: string[]) => shapeshift(...args, "--url", cluster.url) };
+}
+
+test("a child never outlasts its erased parent, though a space that the parent has left tells of it first", async () => {
+  const { ana, bo, admin } = await crewWithPhotos();
+  const { db } = ana;
+  const { jobs, photos } = db.space(AWAY);
+  await ana.jobs.move("j", AWAY);
+  await photos.create({ job: "j" });
+  await db.synced();
+  db.disconnect();
+  await admin("erase", "record", AWAY, "jobs", "j", "--version", "2");
+  await admin("space", "quarantine", AWAY); // so that its feed lags
+  await bo.jobs.create({ id: "later" });
+  db.connect();
+  await new Promise((resolve) => ana.jobs.watchOne("later", (job) => job && resolve(job)));
+  expect(photos.count()).toBe(jobs.count());
+  await admin("space", "release", AWAY);
+  db.reconnect();
+  await db.synced();
+  expect([jobs.count(), photos.count()]).toEqual([0, 0]);
+});
+
+test.fails(
+  "an erased child does not show alone in the space that its parent has since left",
+  async () => {
+    const { ana, bo, admin } = await crewWithPhotos();
+    const { jobs, photos } = ana.db.space(SPACE);
+    await photos.create({ id: "p", job: "j" });
+    await ana.db.synced();
+    ana.db.disconnect();
+    await admin("erase", "record", SPACE, "photos", "p", "--version", "2");
+    await bo.jobs.move("j", AWAY);
+    await admin("space", "quarantine", SPACE); // so that its feed lags
+    ana.db.connect();
+    await new Promise((resolve) =>
+      ana.db.space(AWAY).jobs.watchOne("j", (job) => job && resolve(job)),
+    );
+    expect(photos.count()).toBe(jobs.count());
+  },
+);

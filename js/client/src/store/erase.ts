@@ -14,6 +14,7 @@ import type { Readable } from "./buckets.js";
 import { changeHistory } from "./history.js";
 import { CONFLICTS, FILES, nameOfAddress, noteErasure, QUEUE, REJECTED, SENT } from "./layout.js";
 import { SPACES, UPLOADS, type OwnOp, type WrittenEdit } from "./layout.js";
+import { placeOf } from "./places.js";
 import { filesIn, withoutValues } from "./queue.js";
 import type { Transaction } from "./rows.js";
 
@@ -125,6 +126,8 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
     for (const record of download ? [] : records) {
       const body = tx.records.peek(space, record);
       if (!body || (decodeHead(body).home || space) !== record.home) continue;
+      // The copy on show waits for its own space to tell, since only that knows all of its children.
+      if (space !== record.space && placeOf(tx, record) === space) continue;
       tx.records.put(space, record.table, record.id);
       spaces.add(space);
     }
