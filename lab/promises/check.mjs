@@ -73,6 +73,7 @@ export function check(events, judged = () => true) {
     reads: 0,
     cells: 0,
     conflicts: 0,
+    hidden: 0,
     faults: of("fault").length,
     moves: 0,
     late: 0,
@@ -304,7 +305,7 @@ export function check(events, judged = () => true) {
       !{
         rule_refused: refusable,
         record_erased: gone?.t0 < v.t,
-        record_deleted: maybeDeleted && f !== "alive",
+        record_deleted: maybeDeleted && !DEVICES.includes(e.a),
         record_missing: unborn,
       }[v.code]
     )
@@ -344,9 +345,18 @@ export function check(events, judged = () => true) {
     // A backup can hold an edit that is between two spaces. The restored cluster decides it, and knows of no later erasure.
     const undecided = (e) =>
       who === "backup" && e.verdict?.code === "record_erased" && e.verdict.t > t0;
-    const possible = (e) =>
-      e.t <= t &&
-      (applied(e) || undecided(e) || (e.a === own && !((e.verdict?.t ?? e.failed) < t - 1)));
+    const possible = (e) => e.t <= t && (applied(e) || undecided(e) || awaited(e));
+    // A wrong final read is never passed over as the repeat of an earlier one.
+    const misread = (promise, kind, detail, key) => {
+      bad(promise, kind, detail, `${key}${read.final}`);
+      if (read.final) bad("P1", "the final state is wrong", detail, key);
+    };
+    // An old app's pending address shows whole, with the parts that it only carried, until the device has the merged copy.
+    const carries = (job, f, got) =>
+      byJob
+        .get(`${job}/${own}`)
+        ?.some((e) => e.carried?.[f] === got && possible(e) && !(e.verdict?.t < t0));
+    const awaited = (e) => e.a === own && e.t <= t && !((e.verdict?.t ?? e.failed) < t - 1);
     const complain = (job, f, got, h, lo, raised) => {
       const miss = h[lo]?.e,
         older = h.findLastIndex(
@@ -355,23 +365,22 @@ export function check(events, judged = () => true) {
         stale = miss && (older >= 0 || got === firstOf(job, f));
       const detail = `${when}: ${job}.${f} is ${short(got)}; it should be ${miss ? `${name(miss)}, ${miss.verdict ? `acknowledged by ${time(miss.verdict.t)}` : "pending"},` : "its first value"} or later`,
         key = `${job}/${f}/${miss?.n}`;
-      if (isPart(f) && stale)
-        bad(
-          "P15",
-          `somebody else's write undid an acknowledged ${f.startsWith("part:") ? "item of an array" : "part of a split field"}`,
-          detail,
-          key,
-        );
-      else if (!stale)
-        bad(
+      if (!stale)
+        misread(
           f === "depth" ? "P10" : "P2",
           "a read shows a value that it cannot have",
           detail,
           `${key}${got}`,
         );
-      else if (read.final)
-        bad("P1", "an acknowledged edit is missing from the final state", detail, key);
-      else if (miss.a === own) bad("P6", "a device does not read its own edit", detail, key);
+      else if (miss.a === own) misread("P6", "a device does not read its own edit", detail, key);
+      else if (isPart(f))
+        misread(
+          "P15",
+          `somebody else's write undid an acknowledged ${f.startsWith("part:") ? "item of an array" : "part of a split field"}`,
+          detail,
+          key,
+        );
+      else if (read.final) bad("P1", "the final state is wrong", detail, key);
       else if (raised) bad("P2", "a device's view went back", detail, key);
       else if (miss.verdict.t < t0)
         bad(
@@ -411,11 +420,11 @@ export function check(events, judged = () => true) {
           lo = sum((e) => due(e, floor)),
           hi = sum(possible);
         if (!(got >= lo && got <= hi))
-          bad(
+          misread(
             "D43",
             "a sum has lost or repeated an addition",
             `${when}: ${k} is ${got}, and should be from ${lo} to ${hi}`,
-            k,
+            `${k}${own}`,
           );
         return;
       }
@@ -437,7 +446,12 @@ export function check(events, judged = () => true) {
               factors.some((x) => translate(f, h[i].value, h[i].e.v, v, x) === got)
         )
           break;
-      if (i === h.length) return complain(job, f, got, h, lo, lo > base);
+      if (i === h.length) {
+        // A device's last write lies on top until its verdict, even if the copy already has a later one.
+        const mine = h.findLast((x) => x.e.a === own && x.e.saved <= t);
+        if (carries(job, f, got) || (mine?.value === got && awaited(mine.e))) return;
+        return complain(job, f, got, h, lo, lo > base);
+      }
       if (second || i < 0 || !applied(h[i].e) || !(h[i].e.saved <= t)) return;
       // A value that is not unique may be that of a later write, so only the earliest match is taken as known.
       view?.floors.set(k, i);
@@ -450,8 +464,14 @@ export function check(events, judged = () => true) {
       erasures.get(id)?.t0 < t ||
       !surelyIn(id, space, t0, t) ||
       byJob.get(`${id}/${own}`)?.some((e) => e.t <= t && !(e.verdict?.t < t0));
+    // A device's own new child stays behind until its verdict, if the parent has left for where the device cannot see it.
+    const leftBehind = (id) => {
+      const [, child, job] = /^orphan (\S+) of (\S+)$/.exec(id) ?? [],
+        create = history.get(`${job}/caption:${child}`)?.[0].e;
+      return create && awaited(create) && !surelyIn(job, space, t0, t);
+    };
     for (const id of here.keys())
-      if (!jobs[id])
+      if (!jobs[id] && !leftBehind(id))
         bad(
           "P2",
           id.endsWith(" of ")
@@ -703,11 +723,11 @@ export function check(events, judged = () => true) {
     )
       bad("P12", "an overwritten value is not in its record's history", `${o.job}: ${pair}`);
   for (const e of edits.values()) {
-    // An edit that was stopped by a delete which still stands.
+    // An edit that was applied out of sight, below a delete which still stands.
     const job = jobs[e.writes[0][0]],
       last = history.get(`${job.id}/alive`)?.findLast((x) => applied(x.e));
     if (
-      e.verdict?.code !== "record_deleted" ||
+      !applied(e) ||
       job.mobile ||
       !last ||
       last.value ||
@@ -721,12 +741,13 @@ export function check(events, judged = () => true) {
       )
     )
       continue;
+    stats.hidden++;
     for (const { a, conflicts } of holders)
       if (
         ["the server", e.a, last.e.a].includes(a) &&
         !conflicts.some((x) => x.kind === "delete" && x.id === job.id && x.lost.subject === e.a)
       )
-        bad("P12", "work that a delete stopped is not reported", `${a}: ${name(e)}`);
+        bad("P12", "work that a delete hides is not reported", `${a}: ${name(e)}`);
   }
 
   for (const x of of("file"))
@@ -934,6 +955,23 @@ export function tamper(events, clean) {
       swap(space, (x) => void x.log[entry(x)].version++),
     ],
     ["a device is not told of conflicts", "P12", swap(final, (x) => void (x.conflicts = []))],
+    [
+      "nobody is told of work that a delete hides",
+      "P12",
+      (all) =>
+        clean.stats.hidden &&
+        all.map((x) =>
+          x.conflicts ? { ...x, conflicts: x.conflicts.filter((c) => c.kind !== "delete") } : x,
+        ),
+    ],
+    [
+      "a device shows a child without its parent",
+      "P2",
+      swap(
+        (x) => x.e === "read" && x.a === "d0",
+        (x) => void (x.delta[`${SPACES[0]}/orphan`] = { id: "orphan m0-p of m0" }),
+      ),
+    ],
     [
       "a shard stays down",
       "P14",

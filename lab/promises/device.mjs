@@ -4,7 +4,7 @@ import crypto from "node:crypto";
 import fs from "node:fs";
 import { pathToFileURL } from "node:url";
 import { now, rng, sdk, sleep } from "./lib.mjs";
-import { changes, choose, follows, world } from "./model.mjs";
+import { cellsOf, changes, choose, follows, world } from "./model.mjs";
 
 const o = JSON.parse(process.argv[2]),
   { a, v, seed } = o,
@@ -168,6 +168,7 @@ async function write(hot) {
     writes,
     ...("shared" in sets && { shown: rec.shared }),
     ...(form && { form: true }),
+    ...(patch.address && { carried: cellsOf(v, { address: patch.address }) }),
   });
   try {
     const done = await (form

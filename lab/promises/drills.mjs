@@ -458,9 +458,7 @@ const stories = {
         410,
       );
       await db.synced();
-      same([jobs.get(`lost${round}`), db.setAside.map((x) => x.reason)], [undefined, ["restored"]]);
-      await db.resend();
-      await db.synced();
+      same([jobs.get(`lost${round}`)?.id, db.setAside, db.rejected], [`lost${round}`, [], []]);
       same((await c.get(S, `lost${round}`)).id, `lost${round}`);
       await sleep(11000); // A repeat within ten seconds would be the same recovery.
     }

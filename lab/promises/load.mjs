@@ -8,7 +8,7 @@ import { createRequire } from "node:module";
 import { fileURLToPath } from "node:url";
 import { now, request, sleep, start, unsure } from "./lib.mjs";
 
-const PROTOCOL = 7; // As in docs/protocol.md.
+const PROTOCOL = 8; // As in spec/protocol.md.
 
 const BIG = Array.from({ length: 8 }, (_, i) => `big${i}:x`),
   noise = (n) => crypto.randomBytes(n).toString("base64").slice(0, n);
@@ -131,7 +131,7 @@ if (process.argv[1] === fileURLToPath(import.meta.url)) {
           1000,
         ]),
       );
-    // These devices speak just enough of docs/protocol.md to download a space, and throw the bytes away.
+    // These devices speak just enough of spec/protocol.md to download a space, and throw the bytes away.
     const WebSocket = createRequire(`${process.cwd()}/js/`)("ws");
     const num = (n) => {
       const b = [];
@@ -163,8 +163,12 @@ if (process.argv[1] === fileURLToPath(import.meta.url)) {
               0,
               "",
               0,
+              0,
+              "",
+              "",
+              0,
             ),
-            frame(2, BIG[i % BIG.length], 0, "", 0),
+            frame(2, BIG[i % BIG.length], 0, "", 0, 0),
           ]),
         ),
       );

@@ -31,7 +31,8 @@ export const MIGRATIONS = [
   `version: 6\nsteps:\n- {add: jobs.risk, type: string}\n`, // This is rolled back.
   `version: 7\nparent: 5\nsteps:\n- {restore: jobs.risk, from: 6}\n`,
 ];
-export const RULES = `version: 2\nrules:\n- {name: no-bad-notes, collection: jobs, valid: '!note.startsWith("BAD")'}\n`;
+export const RULES = `version: 2\nrules:\n- {name: no-bad-notes, collection: jobs, valid: '!note.startsWith("BAD")'}
+- {name: locked, collection: jobs, on: update, fields: [note], allow: 'before.priority != 0'}\n`;
 const UP = { open: "open", wip: "working", finished: "done" },
   DOWN = { open: "open", working: "wip", done: "finished", other: "other" };
 

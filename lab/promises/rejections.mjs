@@ -1,4 +1,4 @@
-// Late edits that are rejected, in whole or in part, and then repeated. The main workload keeps sums away from rejections, so these
+// Late edits that are rejected, and then repeated. The main workload keeps sums away from rejections, so these
 // cases run beside it, under the same faults. Each has spaces of its own, and knows exactly what it must end with.
 import { isDeepStrictEqual } from "node:util";
 import { rng, sdk, within } from "./lib.mjs";
@@ -36,6 +36,12 @@ export async function rejections({ c, w, log, seed, lane, running }) {
       same,
       jobs: db.space(spaces[0]).jobs,
       get: (space, id) => c.must(`/v1/spaces/${space}/records/jobs/${id}?version=2`),
+      move: (id, from, to) =>
+        c.must(`/v1/spaces/${from}/records/jobs/${id}/move?version=2`, { to }),
+      conflicts: async (space) =>
+        (await c.all(space, "conflicts?version=2", "conflicts")).map(
+          (x) => `${x.kind} of ${x.lost.subject}'s change to ${x.id}`,
+        ),
       async sync() {
         db.connect();
         same("P13", "a device did not finish syncing", await within(240000, db.synced()), true);
@@ -51,10 +57,10 @@ export async function rejections({ c, w, log, seed, lane, running }) {
         same("P3", "a good edit was rejected", verdicts[0].status, "applied");
       },
       // The author retries its rejected edits, an admin applies them, or both do, in either order.
-      async repeat(space) {
+      async repeat(space, by = r.shuffle(["author", "admin"]).slice(r.int(0, 1))) {
         const kept = await c.all(space, "rejections", "rejections");
         same("P16", "the server did not keep a rejected edit", kept.length, db.rejected.length);
-        for (const who of r.shuffle(["author", "admin"]).slice(r.int(0, 1))) {
+        for (const who of by) {
           told.push(`repeated by the ${who}`);
           if (who === "author") for (const e of db.rejected) await e.retry();
           else
@@ -84,78 +90,83 @@ export async function rejections({ c, w, log, seed, lane, running }) {
 
 const hundredMore = (id) => ({ op: "update", id, set: { count: 100 }, base: { count: 0 } });
 const cases = {
-  // Each edit adds to two jobs. One of them moves, and may be deleted in its new space.
-  async divided({ c, r, db, spaces, told, same, jobs, get, sync, office, repeat }) {
-    const [home] = spaces,
-      edits = [],
+  // Each edit adds to two jobs, of which one moves. That one then stays away, is deleted there, or comes back.
+  async parted(t) {
+    const { r, db, spaces, told, same, jobs, get, move, conflicts, sync, office, repeat } = t,
+      [home] = spaces,
+      edits = r.int(1, 3),
       hops = r.int(1, 2),
       away = spaces[hops],
-      deleted = r() < 0.7;
+      fate = r.pick(["stays away", "is deleted", "comes back"]),
+      last = fate === "comes back" ? home : away,
+      counts = async (space) => [
+        (await get(home, "a")).count,
+        jobs.get("a").count,
+        (await get(space, "b")).count,
+      ];
     let sum = 0;
-    for (let i = r.int(1, 3); i > 0; i--) {
+    for (let i = 0; i < edits; i++) {
       sum += r.int(1, 9);
-      edits.push(
-        await db.transact(home, (tx) => {
-          for (const id of ["a", "b"]) tx.jobs.update(id, { count: sum });
-        }),
-      );
+      await db.transact(home, (tx) => {
+        for (const id of ["a", "b"]) tx.jobs.update(id, { count: sum });
+      });
     }
-    told.push(`${edits.length} edits`, `${hops} moves`, deleted ? "deleted" : "not deleted");
-    for (let i = 0; i < hops; i++)
-      await c.must(`/v1/spaces/${spaces[i]}/records/jobs/b/move?version=2`, { to: spaces[i + 1] });
+    told.push(`${edits} edits`, `${hops} moves`, `the job ${fate}`);
+    for (let i = 0; i < hops; i++) await move("b", spaces[i], spaces[i + 1]);
     await office(home, hundredMore("a"));
     await office(away, hundredMore("b"));
-    if (deleted) await office(away, { op: "delete", id: "b" });
     await sync();
-    for (const e of edits) {
-      const { status, code } = await e.verdict;
-      same(
-        "P3",
-        "a divided edit has the wrong verdict",
-        code ?? status,
-        deleted ? "partly_applied" : "applied",
-      );
-    }
     same(
       "P3",
-      "a device does not keep just the rejected part of an edit",
-      db.rejected.map((e) => e.ops.map((op) => op.id)),
-      deleted ? edits.map(() => ["b"]) : [],
+      "a parted edit is not rejected and kept whole",
+      db.rejected.map((e) => [e.code, ...e.ops.map((op) => op.id)]),
+      Array.from({ length: edits }, () => ["parted", "a", "b"]),
     );
-    if (deleted) {
-      await office(away, { op: "restore", id: "b" });
-      same("P3", "a rejected part had an effect", (await get(away, "b")).count, 100);
-      await repeat(away);
+    same("P3", "a parted edit had an effect", await counts(away), [100, 100, 100]);
+    if (fate === "comes back") {
+      await move("b", away, home);
+      await repeat(home);
+    } else {
+      if (fate === "is deleted") await office(away, { op: "delete", id: "b" });
+      await repeat(home, ["author"]); // An admin can only apply an edit whole.
     }
     same(
+      "P12",
+      "the retry of a parted edit has the wrong conflicts",
+      [...new Set([...(await conflicts(home)), ...(await conflicts(away))])],
+      fate === "is deleted" ? ["delete of late's change to b"] : [],
+    );
+    if (fate === "is deleted") await office(away, { op: "restore", id: "b" });
+    same(
       "D49",
-      "a divided edit has lost or repeated an addition",
-      [(await get(home, "a")).count, jobs.get("a").count, (await get(away, "b")).count],
+      "a parted edit has lost or repeated an addition",
+      await counts(last),
       Array(3).fill(100 + sum),
     );
   },
-  // An edit adds to one job, and is rejected because it also changes a deleted one. Further additions were made on top of it.
-  async "on top"({ c, r, db, spaces, told, same, jobs, get, sync, office, repeat }) {
+  // An edit adds to one job, and is rejected because it also changes a locked one. Further additions were made on top of it.
+  async "on top"({ r, db, spaces, told, same, jobs, get, move, sync, office, repeat }) {
     const [home] = spaces,
       first = r.int(10, 40),
       later = r.int(1, 3),
-      moves = r() < 0.5;
+      moved = r.pick([[], ["a"], ["a", "b"]]),
+      where = moved.length ? spaces[1] : home,
+      isParted = moved.length === 1;
     await db.transact(home, (tx) => {
       tx.jobs.update("a", { count: first });
       tx.jobs.update("b", { note: "late" });
     });
     for (let i = 1; i <= later; i++) await jobs.update("a", { count: first + i });
-    told.push(`${first} and then ${later} ones`, moves ? "moved" : "not moved");
+    told.push(`${first} and then ${later} ones`, `[${moved}] moved`);
     await office(home, hundredMore("a"));
-    await office(home, { op: "delete", id: "b" });
-    const where = spaces[+moves];
-    if (moves) await c.must(`/v1/spaces/${home}/records/jobs/a/move?version=2`, { to: where });
+    await office(home, { op: "update", id: "b", set: { priority: 0 } });
+    for (const id of moved) await move(id, home, where);
     await sync();
     same(
       "P3",
       "edits on top of a rejected one have the wrong verdicts",
       db.rejected.map((e) => e.code),
-      ["record_deleted"],
+      [isParted ? "parted" : "rule_refused"],
     );
     same(
       "D43",
@@ -163,12 +174,13 @@ const cases = {
       (await get(where, "a")).count,
       100 + later,
     );
-    await office(home, { op: "restore", id: "b" });
-    await repeat(home);
+    if (isParted) await move("b", home, where);
+    await office(where, { op: "update", id: "b", set: { priority: 3 } });
+    await repeat(where);
     same(
       "D24",
       "a repeated edit did not take effect once",
-      [(await get(where, "a")).count, (await get(home, "b")).note],
+      [(await get(where, "a")).count, (await get(where, "b")).note],
       [100 + first + later, "late"],
     );
   },

@@ -130,6 +130,73 @@ const goApp = async (c, user, S, version) => {
   await device.open(version);
   return device;
 };
+// A node is restored from a backup that lacks an acknowledged edit and an erasure.
+async function restoreStory(S, ...flags) {
+  const one = await found(1),
+    x = one.nodes[0],
+    backup = `${one.dir}/backup`,
+    setsAside = flags.includes("--set-aside"),
+    db = await app(one, "ana", S),
+    { jobs } = db.space(S),
+    wipe = async () => {
+      await one.stop(x);
+      fs.rmSync(x.data, { recursive: true });
+      one.start(x);
+      await one.settled(30000);
+    };
+  await jobs.create({ id: "j", note: "before" });
+  await jobs.create({ id: "gone", note: "erase me" });
+  await db.synced();
+  await one.cli("backup", backup);
+  for (const p of [backup, `${backup}/manifest.json`, x.data]) same(fs.statSync(p).mode & 0o077, 0);
+  await jobs.update("j", { note: "lost" });
+  await one.cli("erase", "record", S, "jobs", "gone", "--version", "1");
+  await db.synced();
+  fs.writeFileSync(`${w.dir}/erasures`, await one.cli("erase", "list"));
+  const cursor = (await one.call(`/v1/spaces/${S}/records/jobs?version=1`)).headers[
+    "shapeshift-cursor"
+  ];
+  db.disconnect();
+  await jobs.update("j", { fax: "pending" });
+  await wipe();
+  await one.publish(1, 2);
+  db.connect();
+  await soon("different-cluster", () => db.status === "different-cluster");
+  same([db.pending.length, jobs.get("j").note], [1, "lost"]);
+  await assert.rejects(one.cli("restore", backup));
+  db.disconnect();
+  await wipe();
+  await one.cli("restore", backup, ...flags);
+  await one.cli("erase", "again", `${w.dir}/erasures`);
+  db.connect();
+  await db.synced();
+  same(
+    [
+      jobs.get("j").note,
+      jobs.get("j").fax,
+      jobs.get("gone"),
+      db.setAside.map((e) => e.reason),
+      db.details.restores,
+    ],
+    setsAside
+      ? ["before", "pending", undefined, ["restored"], 1]
+      : ["lost", "pending", undefined, [], 1],
+  );
+  same(
+    (await one.call(`/v1/spaces/${S}/changes?version=1&follow=false&after=${cursor}`)).status,
+    410,
+  );
+  await db.resend();
+  await db.synced();
+  same((await get(one, S)).note, "lost");
+  await db.close();
+  const part = `${backup}/shard-0000.zst`,
+    bytes = fs.readFileSync(part);
+  bytes[bytes.length >> 1] ^= 1;
+  fs.writeFileSync(part, bytes);
+  await assert.rejects(one.cli("restore", "--check", backup));
+  await one.destroy();
+}
 const c = await found(3);
 
 const stories = {
@@ -181,16 +248,28 @@ const stories = {
     await db.synced();
     db.disconnect();
     await jobs.update("j", { count: 12 });
-    await post(c, S, { op: "delete" });
+    await rules(c, `{name: r, collection: jobs, on: update, allow: "false"}`);
     db.connect();
     await db.synced();
+    db.disconnect(); // So it retries without having heard of the admin's repeat.
+    await rules(c, "");
+    await post(c, S, { op: "delete" });
     const [{ position }] = await c.all(S, "rejections", "rejections");
     for (let i = 0; i < 2; i++)
       await c.must(`/v1/admin/spaces/${S}/rejections/${position}/apply`, { restore: true });
-    await db.synced();
-    await db.rejected[0]?.retry();
+    await db.rejected[0].retry();
+    db.connect();
     await db.synced();
     same([jobs.get("j").count, (await get(c, S)).count], [12, 12]);
+    db.disconnect();
+    await jobs.update("j", { count: 15 });
+    await post(c, S, { op: "delete" });
+    db.connect();
+    await db.synced();
+    same([jobs.get("j"), db.rejected], [undefined, []]);
+    await db.conflicts.findLast((x) => x.kind === "delete").keep("lost");
+    await db.synced();
+    same([jobs.get("j").count, (await get(c, S)).count], [15, 15]);
     db.disconnect();
     await jobs.update("j", { note: "ana" });
     await post(c, S, { op: "update", set: { note: "office" } });
@@ -403,69 +482,8 @@ const stories = {
     c.heal();
     assert.ok(await c.settled(60000));
   },
-  async "D29 D58 D76 D77 D78 D91"(S) {
-    const one = await found(1),
-      x = one.nodes[0],
-      db = await app(one, "ana", S),
-      { jobs } = db.space(S),
-      wipe = async () => {
-        await one.stop(x);
-        fs.rmSync(x.data, { recursive: true });
-        one.start(x);
-        await one.settled(30000);
-      };
-    await jobs.create({ id: "j", note: "before" });
-    await jobs.create({ id: "gone", note: "erase me" });
-    await db.synced();
-    await one.cli("backup", `${w.dir}/backup`);
-    for (const p of [`${w.dir}/backup`, `${w.dir}/backup/manifest.json`, x.data])
-      same(fs.statSync(p).mode & 0o077, 0);
-    await jobs.update("j", { note: "lost" });
-    await one.cli("erase", "record", S, "jobs", "gone", "--version", "1");
-    await db.synced();
-    fs.writeFileSync(`${w.dir}/erasures`, await one.cli("erase", "list"));
-    const cursor = (await one.call(`/v1/spaces/${S}/records/jobs?version=1`)).headers[
-      "shapeshift-cursor"
-    ];
-    db.disconnect();
-    await jobs.update("j", { fax: "pending" });
-    await wipe();
-    await one.publish(1, 2);
-    db.connect();
-    await soon("different-cluster", () => db.status === "different-cluster");
-    same([db.pending.length, jobs.get("j").note], [1, "lost"]);
-    await assert.rejects(one.cli("restore", `${w.dir}/backup`));
-    db.disconnect();
-    await wipe();
-    await one.cli("restore", `${w.dir}/backup`);
-    await one.cli("erase", "again", `${w.dir}/erasures`);
-    db.connect();
-    await db.synced();
-    same(
-      [
-        jobs.get("j").note,
-        jobs.get("j").fax,
-        jobs.get("gone"),
-        db.setAside.map((e) => e.reason),
-        db.details.restores,
-      ],
-      ["before", "pending", undefined, ["restored"], 1],
-    );
-    same(
-      (await one.call(`/v1/spaces/${S}/changes?version=1&follow=false&after=${cursor}`)).status,
-      410,
-    );
-    await db.resend();
-    await db.synced();
-    same((await get(one, S)).note, "lost");
-    await db.close();
-    const part = `${w.dir}/backup/shard-0000.zst`,
-      bytes = fs.readFileSync(part);
-    bytes[bytes.length >> 1] ^= 1;
-    fs.writeFileSync(part, bytes);
-    await assert.rejects(one.cli("restore", "--check", `${w.dir}/backup`));
-    await one.destroy();
-  },
+  "D29 D58 D76 D77 D78 D91": (S) => restoreStory(S),
+  "D78 D94": (S) => restoreStory(S, "--set-aside"),
   async "D71 D72"(S) {
     const g = await found(1),
       x = g.nodes[0];
@@ -662,10 +680,12 @@ const stories = {
     db.connect();
     same(
       (await Promise.all(edits.map((e) => e.verdict))).map((v) => v.code ?? v.status),
-      ["applied", "forbidden"],
+      ["applied", "id_taken"],
     );
+    await c.must(`/v1/spaces/${S}/records/jobs/j/move?version=1`, { to: away, cutOff: true });
     const stranger = await post(c, S, { op: "update", set: { note: "eve" } }, w.token("eve", [S]));
-    same(stranger.body.verdicts[0].code, "record_missing");
+    same(stranger.body.verdicts[0].code, "forbidden");
+    same((await c.all(away, "rejections", "rejections")).at(-1).ops[0].set, { note: "eve" });
     same(
       [(await get(c, away)).note, (await get(c, away, "own")).photos[0].url],
       ["late", "theirs"],
