@@ -34,4 +34,16 @@ A restore runs the same repair. That began as a way to test it: a restore whose 
 A job tours three spaces, and eleven combinations of moments are restored. Those passed at the first try. Thinking through the random game found one more case: a source can lose its receipt for an edit which the record has taken along. If the device had not heard the verdict, the edit came again as a new one and a sum counted it twice.
 A record that has moved now looks for the key of any device's op from an earlier epoch.
 
-One case is left. An edit to two records can survive on one and be lost on the other, if they have since been moved apart and only one shard has kept its part. Its receipt may then say that it is applied. `cluster abandon` is allowed to lose edits, and this is one of them.
+## Half of an edit
+
+The random game then failed once in 48. An edit to two records had survived on one and been lost on the other, since they had been moved apart and only one shard had kept its part. The receipt had travelled with the first, so the device heard "applied".
+
+| Option | Why it lost |
+|---|---|
+| Have the repair find such edits | It would read the history of every record that has moved, and a record's history has only its own ops, so it could not supply the other half. Only the device has that |
+| Distrust a receipt from an earlier epoch, and decide the edit again | A device sends again edits that are older than the retention, whose keys the histories have dropped. A sum would count twice |
+| Reject it as `parted` | The user is told, but a rejected edit would have had an effect until somebody retried it. It would also reject whole edits after a restore that lost nothing |
+| Apply every returning edit in parts | An edit whose records are apart because a move was undone could then be half refused, where today it is refused whole |
+
+So a guest leaves its receipt on every seat that it writes, and after a recovery its carrier asks each. If one has the edit, it was once applied whole, and the rest is applied where it is missing. That costs a row for each further record of a late edit, and reads only in a cluster that has had a recovery.
+The game counts every op exactly again.

@@ -1218,4 +1218,4 @@ A second reader, who wrote neither the judge nor this change, read its code and 
 count once or not at all, if it was made before such a restore. Every third game has no torn restore, and stays exact.
 
 A second reader judged this **weaker than before**. It excuses a real bug, which is among [the known issues](../next/docs/known-issues.md) with an expected failure of its own, and it would also excuse the loss of both ops.
-The allowance must go when that bug is fixed.
+That bug has since been [fixed](half-lost-moves.md#half-of-an-edit), and the allowance is gone.

@@ -238,6 +238,14 @@ func (r *Record) find(subject string, key lens.OpKey, position uint64) *entry {
 	return nil
 }
 
+// Applied returns where the record had an op with a key, or zero if its history has no such op.
+func (r *Record) Applied(subject string, key lens.OpKey) lens.Cursor {
+	if e := r.find(subject, key, r.last+1); e != nil {
+		return lens.Cursor{Epoch: e.stamp.Epoch, Position: e.stamp.Position}
+	}
+	return lens.Cursor{}
+}
+
 // wasCreatedBy reports whether the record has had a create with this key, whoever's subject that had.
 func (r *Record) wasCreatedBy(key lens.OpKey) bool {
 	for _, raw := range r.entries(0) {

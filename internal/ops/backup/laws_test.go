@@ -54,9 +54,7 @@ type countedOp struct {
 	amount int64
 	// isOptional says that an admin has applied it, which its device may not know, and which a restore may have undone.
 	isOptional bool
-	// hasSibling says that its edit has another op, and isTorn that a torn restore may have kept only one of the two.
-	hasSibling, isTorn bool
-	story              string
+	story      string
 }
 
 // A game is devices, a dispatcher and an operator, who act at random while nodes are killed.
@@ -209,9 +207,7 @@ func (g *game) edit(c *client.Client) {
 		ops, made[tag] = append(ops, op), &countedOp{address: address{collection, fmt.Sprint(doc["home"]), id}, amount: amount, story: fmt.Sprint(op.Op, " ", len(ops), " in ", name)}
 	}
 	if _, err := space.Edit(ops...); err == nil { // a sync may have taken a record away meanwhile
-		for tag, op := range made {
-			g.ops[tag], op.hasSibling = op, len(made) > 1
-		}
+		maps.Copy(g.ops, made)
 	}
 }
 
@@ -258,9 +254,6 @@ func (g *game) restore(isTorn bool) {
 	must.Do(g.t, g.cluster.Kill())
 	g.site = start(g.t, local.Config{Nodes: 3, Shards: 4})
 	if isTorn {
-		for _, op := range g.ops {
-			op.isTorn = op.hasSibling
-		}
 		g.restoreTorn(pick(g, g.backups), pick(g, g.backups), g.backups[0], g.backups[1])
 	} else {
 		must.Do(g.t, must.Get(backup.Open(pick(g, g.backups))).Restore(g.ctx, g.Client, quiet))
@@ -318,7 +311,7 @@ func (g *game) check() {
 			}
 			story += fmt.Sprintf("\n%s (%s) adds %d; applied by an admin %v%s", tag, op.story, op.amount, op.isOptional, g.verdictsOn(tag))
 			for i := range len(possible) {
-				if op.isTorn || op.isOptional && isRejected[tag] {
+				if op.isOptional && isRejected[tag] {
 					possible = append(possible, possible[i]+op.amount)
 				} else if !isRejected[tag] {
 					possible[i] += op.amount

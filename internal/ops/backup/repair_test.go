@@ -151,32 +151,78 @@ func TestAnEditReturnsThoughItsOldSpaceHasHeardThatItWasApplied(t *testing.T) {
 	}
 }
 
-// One edit adds to two jobs in their new space. The first then moves on, and only the shard between loses all that.
-func TestAnEditToTwoRecordsIsWholeOrKeptAfterATornRecovery(t *testing.T) {
+// One edit adds to two jobs. One of them then moves on, and only the shard that had applied the edit loses all that.
+func TestAnEditToTwoRecordsIsWholeAfterATornRecovery(t *testing.T) {
 	t.Parallel()
-	g := newGame(t, 0)
-	spaces := oneOnEachShard(4, "crew")
-	ana, both := g.tablets[0], []lens.NamedOp(nil)
-	must.Do(t, ana.Follow(spaces[0]))
-	for _, id := range []string{"x", "y"} {
-		must.Get(ana.Space(spaces[0]).Create("jobs", id, nil))
-		both = append(both, lens.NamedOp{Op: "update", Collection: "jobs", ID: id, Set: fields{"tag": id, "total": 5}})
-	}
-	g.sync(ana)
-	must.Get(ana.Space(spaces[0]).Edit(both...))
-	for _, id := range []string{"x", "y"} {
-		must.Get(g.Move(g.ctx, spaces[0], "jobs", id, 1, spaces[1]))
-	}
-	before := g.backUpTo()
-	g.sync(ana)
-	must.Get(g.Move(g.ctx, spaces[1], "jobs", "x", 1, spaces[2]))
-	after := g.backUpTo()
+	for _, story := range []string{"guest x heard", "guest y heard", "guest x unheard", "home x heard", "home y unheard", "guest x reunited", "guest x intact"} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			g, spaces, words := newGame(t, 0), oneOnEachShard(4, "crew"), strings.Fields(story)
+			ana, both, decider := g.tablets[0], []lens.NamedOp(nil), slices.Index([]string{"home", "guest"}, words[0])
+			must.Do(t, ana.Follow(spaces[0]))
+			for _, id := range []string{"x", "y"} {
+				must.Get(ana.Space(spaces[0]).Create("jobs", id, nil))
+				both = append(both, lens.NamedOp{Op: "update", Collection: "jobs", ID: id, Set: fields{"tag": id, "total": 5}})
+			}
+			g.sync(ana)
+			must.Get(ana.Space(spaces[0]).Edit(both...))
+			unheard := g.storages[0].(*client.Memory).Clone()
+			for _, id := range []string{"x", "y"}[:2*decider] {
+				must.Get(g.Move(g.ctx, spaces[0], "jobs", id, 1, spaces[1]))
+			}
+			before := g.backUpTo()
+			g.sync(ana)
+			must.Get(g.Move(g.ctx, spaces[decider], "jobs", words[1], 1, spaces[2]))
+			moments := slices.Repeat([]string{g.backUpTo()}, 4)
+			if words[2] != "intact" {
+				moments[decider] = before
+			}
 
-	g.site = start(t, local.Config{Shards: 1})
-	g.restoreTorn(after, before, after, after)
-	g.launch(0)
-	g.sync(g.tablets[0])
-	if y := must.Get(g.AllRecords(g.ctx, spaces[1], "jobs", 1))[0]; y["total"] != 5.0 && len(g.tablets[0].Rejected()) == 0 {
-		must.KnownBug(t, "the edit counts as applied, and its second record is %v", y)
+			g.site = start(t, local.Config{Shards: 1})
+			if g.restoreTorn(moments...); words[2] == "reunited" {
+				must.Get(g.Move(g.ctx, spaces[2], "jobs", "x", 1, spaces[0]))
+				must.Get(g.Move(g.ctx, spaces[1], "jobs", "y", 1, spaces[0]))
+			}
+			copies := []client.Storage{g.storages[0], unheard}
+			if words[2] == "unheard" {
+				slices.Reverse(copies)
+			}
+			for _, g.storages[0] = range copies {
+				g.launch(0)
+				g.sync(g.tablets[0])
+				var totals []any
+				for _, name := range spaces {
+					for _, job := range must.Get(g.AllRecords(g.ctx, name, "jobs", 1)) {
+						totals = append(totals, job["total"])
+					}
+				}
+				if rejected := g.tablets[0].Rejected(); fmt.Sprint(totals) != "[5 5]" || len(rejected) > 0 {
+					t.Fatalf("the totals are %v, and %d edits are rejected", totals, len(rejected))
+				}
+			}
+		})
+	}
+}
+
+// A program's ops are made from the records as they were together, so it is told, and makes the rest again itself.
+func TestAProgramThatRepeatsATornEditIsTold(t *testing.T) {
+	t.Parallel()
+	spaces := oneOnEachShard(3, "crew")
+	old := start(t, local.Config{Shards: 3, Migrations: migrations})
+	for _, id := range []string{"x", "y"} {
+		old.write(spaces[0], id, edit(1, "create", id, fields{"title": "Pump"}))
+		must.Get(old.Move(old.ctx, spaces[0], "inspections", id, 1, spaces[1]))
+	}
+	before, both := old.backUpTo(), edit(1, "update", "x", fields{"notes": "late"})
+	both.Ops = append(both.Ops, edit(1, "update", "y", fields{"notes": "late"}).Ops...)
+	old.write(spaces[0], "office", both)
+	must.Get(old.Move(old.ctx, spaces[1], "inspections", "x", 1, spaces[2]))
+	after := old.backUpTo()
+	for moment, isTold := range map[string]bool{before: true, after: false} {
+		s := start(t, local.Config{Shards: 1})
+		s.restoreTorn(after, moment, after)
+		if verdicts := fmt.Sprint(s.write(spaces[0], "office", both)); strings.Contains(verdicts, "only some of its records") != isTold {
+			t.Errorf("with a torn edit %v, the repeat gets %s", isTold, verdicts)
+		}
 	}
 }

@@ -241,7 +241,8 @@ func (w *work) resolve(e *edit) resolve.Outcome {
 func (w *work) repair(areReadWhole bool) {
 	for i := 0; w.layout.HasAmendments() && i < len(w.edit.Ops); i++ {
 		op := &w.edit.Ops[i]
-		for key := range writtenBy(op) {
+		for a := range writtenBy(op) {
+			key := a.Key
 			if !areReadWhole && !w.layout.MeetsAmendment(op) || !w.marks.TakeSuspicion(key) {
 				continue
 			}

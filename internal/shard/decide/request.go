@@ -147,6 +147,8 @@ type Visit struct {
 	Allowed bool
 	// Overtaken says that the edit's own space, asked after the seat was found, had a verdict on a later number.
 	Overtaken bool
+	// IsPart says that the run has only those ops of a torn edit that this space has lost.
+	IsPart bool
 	// Named is that of the [Search].
 	Named []lens.Address
 }
@@ -160,7 +162,7 @@ func (q *Request) Encode() []byte {
 	b := wire.AppendUint(q.Caller.append(make([]byte, 0, size)), q.AppVersion)
 	b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, q.Unmetered), q.OnlyNew), q.Runs, (*Run).append)
 	if v := q.Visit; v != nil {
-		b = wire.AppendBool(wire.AppendUint(wire.AppendString(b, v.Space), v.Stay), v.Apart)
+		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(wire.AppendString(b, v.Space), v.Stay), v.Apart), v.IsPart)
 		b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, v.Allowed), v.Overtaken), v.Named, wire.AppendAddress)
 	}
 	return b
@@ -171,7 +173,9 @@ func (q *Request) decode(encoded []byte) error {
 	q.Caller.read(&r)
 	q.AppVersion, q.Unmetered, q.OnlyNew, q.Runs = r.Uint32(), r.Bool(), r.Bool(), wire.ReadList(&r, (*Run).read)
 	if r.More() {
-		q.Visit = &Visit{Space: r.Text(), Stay: r.Uint(), Apart: r.Bool(), Allowed: r.Bool(), Overtaken: r.Bool(), Named: wire.ReadList(&r, readAddress)}
+		q.Visit = &Visit{
+			Space: r.Text(), Stay: r.Uint(), Apart: r.Bool(), IsPart: r.Bool(), Allowed: r.Bool(), Overtaken: r.Bool(), Named: wire.ReadList(&r, readAddress),
+		}
 		if len(q.Runs) != 1 || q.Runs[0].Count() != 1 {
 			r.Fail()
 		}
@@ -217,6 +221,8 @@ type Search struct {
 	Named []lens.Address
 	// Births are the records that it creates below others.
 	Births []Birth
+	// Doubted are the records that it writes, if a recovery may have left it on only some of them.
+	Doubted []Target
 }
 
 // A Birth is a create of a record below a parent.
@@ -225,13 +231,14 @@ type Birth struct{ Child, Parent lens.Address }
 func readAddress(a *lens.Address, r *wire.Reader) { *a = wire.ReadAddress(r) }
 
 func (s *Search) append(b []byte) []byte {
+	b = wire.AppendList(b, s.Doubted, (*Target).append)
 	return wire.AppendList(wire.AppendList(b, s.Named, wire.AppendAddress), s.Births, func(birth *Birth, b []byte) []byte {
 		return wire.AppendAddress(&birth.Parent, wire.AppendAddress(&birth.Child, b))
 	})
 }
 
 func (s *Search) read(r *wire.Reader) {
-	s.Named = wire.ReadList(r, readAddress)
+	s.Doubted, s.Named = wire.ReadList(r, (*Target).read), wire.ReadList(r, readAddress)
 	s.Births = wire.ReadList(r, func(birth *Birth, r *wire.Reader) { *birth = Birth{wire.ReadAddress(r), wire.ReadAddress(r)} })
 }
 

@@ -71,8 +71,10 @@ func (w *work) decideAll(runs []Run, unpacked []wire.Edits) {
 	}
 }
 
-// isGuest reports whether the run's edit has followed its records here.
-func (w *work) isGuest() bool { return w.run.Space != w.tx.Name() }
+// isGuest reports whether the run's edit has followed its records here. A part counts as a guest even in its own space.
+func (w *work) isGuest() bool {
+	return w.run.Space != w.tx.Name() || w.request.Visit != nil && w.request.Visit.IsPart
+}
 
 func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 	run, rs := w.run, receipts{next: 1}
@@ -149,7 +151,7 @@ func (w *work) position() uint64 { return w.tx.Head() + uint64(w.log.count) + 1 
 
 // addToLog gives an edit the next position. If it was rejected it has a code, and otherwise it may have effects and a note for each op.
 func (w *work) addToLog(e *edit, code lens.Code, effects []lens.Effect, notes []string) {
-	if mover := w.request.Subject; w.isGuest() {
+	if mover := w.request.Subject; w.run.Space != w.tx.Name() {
 		if w.request.Unmetered {
 			mover = ""
 		}
@@ -187,7 +189,7 @@ func (w *work) flush() {
 		Time: w.now, Subject: w.request.Subject, Author: w.request.Author, Writer: s.run.Writer, Seq: s.run.Seq + uint64(s.first),
 		Version: s.run.Version, Edits: s.run.Edits, Results: s.results.Take(), Via: s.via,
 	}
-	if w.isGuest() && s.via == "" {
+	if s.run.Space != w.tx.Name() && s.via == "" {
 		change.Via = s.run.Space
 	}
 	if !s.isAsCame || s.count < s.run.Count() {

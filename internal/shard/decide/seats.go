@@ -29,10 +29,10 @@ func addressesIn(op *lens.Op) iter.Seq[*lens.Address] {
 }
 
 // writtenBy ranges over the records whose values an op may change.
-func writtenBy(op *lens.Op) iter.Seq[lens.Key] {
-	return func(yield func(lens.Key) bool) {
+func writtenBy(op *lens.Op) iter.Seq[lens.Address] {
+	return func(yield func(lens.Address) bool) {
 		for a := range addressesIn(&lens.Op{Address: op.Address, Move: op.Move, Settle: op.Settle}) {
-			if !yield(a.Key) {
+			if !yield(*a) {
 				return
 			}
 		}
@@ -59,10 +59,8 @@ func (w *work) parentOf(op *lens.Op) (parent lens.Parent, isSpelled bool) {
 }
 
 // named returns the records that must be in one space for an op to be applied, beginning with its own.
-func (w *work) named(op *lens.Op) (all []lens.Address) {
-	for a := range addressesIn(&lens.Op{Address: op.Address, Move: op.Move, Settle: op.Settle}) {
-		all = append(all, *a)
-	}
+func (w *work) named(op *lens.Op) []lens.Address {
+	all := slices.Collect(writtenBy(op))
 	if parent, _ := w.parentOf(op); parent.ID != "" {
 		all = append(all, parent.Address)
 	}
@@ -121,7 +119,9 @@ func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
 		return nil, Moving
 	}
 	if anchor.Stay != 0 || w.isGuest() { // any other seat has never had a guest of this space's writers
-		if w.findGuestReceipt(e, first); e.isRepeat {
+		if w.findGuestReceipt(e, first); e.isRepeat && visit == nil && w.mayBeTorn(e) != nil {
+			return nil, w.sendElsewhere(e)
+		} else if e.isRepeat {
 			return nil, NotStopped
 		}
 	}
@@ -137,10 +137,10 @@ func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
 	}
 	switch {
 	case isApart && visit == nil:
-		if w.reply.Search = w.search(); !anchor.IsHere() && !anchor.Erased && !w.run.Forbidden {
+		if !anchor.IsHere() && !anchor.Erased && !w.run.Forbidden {
 			files.Lend(w.tx, e.body)
 		}
-		return nil, Elsewhere
+		return nil, w.sendElsewhere(e)
 	case isApart && !visit.Apart:
 		return nil, Moving
 	}
@@ -159,15 +159,21 @@ func (w *work) findGuestReceipt(e *edit, anchor lens.Address) {
 	}
 }
 
-// keepGuestReceipt puts the verdict on a guest on the seat of its first op's record.
+// keepGuestReceipt puts the verdict on a guest on its seats.
 func (w *work) keepGuestReceipt(e *edit) {
 	if anchor, ok := w.anchor(); ok && w.isGuest() {
 		receipt := &seat.Receipt{Subject: w.request.Subject, Writer: w.run.Writer, Verdict: e.verdict}
 		if receipt.Code == lens.Invalid { // the reason may quote a value, and no erasure could follow it
 			receipt.Reason = "the edit does not fit its version; its kept copy says how"
 		}
-		seat.PutReceipt(w.tx, anchor, receipt)
+		w.putOnSeats(e, anchor, receipt)
 	}
+}
+
+func (w *work) sendElsewhere(e *edit) Stop {
+	w.reply.Search = w.search()
+	w.reply.Search.Doubted = w.mayBeTorn(e)
+	return Elsewhere
 }
 
 // search describes the edit for a carrier who must find its records.

@@ -101,6 +101,7 @@ type finding struct {
 	apart bool
 	// allowed says that the edit may be applied wherever its records are.
 	allowed bool
+	places  map[lens.Address]Place
 }
 
 // follow takes the next step with an edit that its own space cannot decide by itself. The reply has no outcomes.
@@ -114,24 +115,35 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 	}
 	found := k.found
 	k.found = nil
+	if verdict, stop, err := k.complete(ctx, run, found, search.Doubted); err != nil || stop != decide.NotStopped {
+		return decide.Reply{Stop: stop}, err
+	} else if verdict != nil {
+		return decide.Reply{}, k.bringHome(&run, verdict)
+	}
 	reply, err := k.send(ctx, found.Space, []Run{run}, &decide.Visit{
 		Space: found.Space, Stay: found.Stay, Apart: found.apart, Overtaken: run.Redo == nil && run.IsOvertaken(run.Seq, k.begun.Next),
 		Allowed: found.allowed, Named: search.Named,
 	})
 	if err != nil || reply.Stop != decide.NotStopped {
 		return reply, err
-	} else if run.Redo == nil && len(run.Drafts) == 0 || found.Space == run.Space {
+	} else if found.Space == run.Space {
 		return decide.Reply{}, k.take(reply.Outcomes)
 	}
-	// The space that keeps the edit, or its program's numbers, is yet to hear what has become of it.
-	verdict := &reply.Outcomes[0].Verdicts[0]
+	return decide.Reply{}, k.bringHome(&run, &reply.Outcomes[0].Verdicts[0])
+}
+
+// bringHome takes in a verdict from the edit's seats. A space that keeps the edit, or its program's numbers, is yet to hear of that.
+func (k *carrier) bringHome(run *Run, verdict *wire.Verdict) error {
+	if run.Redo == nil && len(run.Drafts) == 0 {
+		return k.take([]wire.Outcome{{Verdicts: []wire.Verdict{*verdict}}})
+	}
 	if k.rest = slices.Clone(k.rest); run.Redo != nil {
 		k.rest[0].Redo = &decide.Redo{Position: run.Redo.Position, Held: run.Redo.Held, Decided: verdict}
 	} else {
 		k.rest[0].Drafts = slices.Clone(k.rest[0].Drafts)
 		k.rest[0].Drafts[0].Decided = verdict
 	}
-	return decide.Reply{}, nil
+	return nil
 }
 
 // find looks for an edit's records. If it creates one below a parent in another space, that seat is first taken there.
@@ -145,9 +157,12 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 	isForbidden := func(p Place) bool {
 		return p.Space != run.Space && p.IsCutOff && (k.CanWrite == nil || !k.CanWrite(p.Space))
 	}
-	found := &finding{places[0], slices.ContainsFunc(places, func(p Place) bool { return p.Space != places[0].Space }), !slices.ContainsFunc(places, isForbidden)}
+	found := &finding{Place: places[0], allowed: !slices.ContainsFunc(places, isForbidden), places: map[lens.Address]Place{}}
+	for i, a := range search.Named {
+		found.places[a], found.apart = places[i], found.apart || places[i].Space != found.Space
+	}
 	if found.apart && found.allowed && !run.Forbidden {
-		if children, parent, from, to := apartFromParent(search, places); children != nil {
+		if children, parent, from, to := apartFromParent(search, found.places); children != nil {
 			return decide.Reply{Stop: decide.Moving}, k.fetch(ctx, children, parent, from, to)
 		}
 	}
@@ -156,11 +171,8 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 }
 
 // apartFromParent returns some records that an edit creates, whose seats are in one space while their parent's is in another.
-func apartFromParent(search *decide.Search, places []Place) (children []lens.Address, parent lens.Address, from, to string) {
-	placeOf, isSeen := map[lens.Address]Place{}, map[lens.Address]bool{}
-	for i, a := range search.Named {
-		placeOf[a] = places[i]
-	}
+func apartFromParent(search *decide.Search, placeOf map[lens.Address]Place) (children []lens.Address, parent lens.Address, from, to string) {
+	isSeen := map[lens.Address]bool{}
 	for _, birth := range search.Births {
 		child, above := placeOf[birth.Child], placeOf[birth.Parent]
 		isWanted := !isSeen[birth.Child] && !child.Exists && !child.Erased && !child.Moved && child.Space != above.Space

@@ -10,7 +10,8 @@ import (
 )
 
 // An edit that is decided outside the space to which it was sent is a guest. Its receipt goes on the seat of its first op's record,
-// and travels with that. So a late edit takes one commit, and whoever carries it again finds its verdict.
+// and travels with that. So a late edit takes one commit, and whoever carries it again finds its verdict. If it was applied, each other
+// record that it wrote has the receipt too, which tells after a recovery whether that record has kept the edit.
 var guestRows = space.NewKind('B', "receipts on seats") // an address, a subject, a writer, a number -> a verdict
 
 // A Receipt is the verdict on a guest. It always names the space that gave it.
