@@ -87,7 +87,6 @@ func fault(from, imported string) string {
 	if ours, ok := strings.CutPrefix(imported, module); ok {
 		home, layer := place(from)
 		switch folder, importedLayer := place(ours); {
-		case from == "internal/release01" || from == "internal/release01/space": // they still read a Raft log with live code
 		case folder != home && importedLayer >= layer:
 			return "it is not in a lower layer"
 		case within(ours, "internal/release01") && !within(from, "internal/release01", "internal/ops/upgrade", "client"):

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/shapeshift-sync/shapeshift/internal/release01/space"
 )
 
 // A Backup is a directory whose manifest is sound.
@@ -72,4 +74,20 @@ func (b *Backup) unpack(part int, read func(io.Reader) error) error {
 	}
 	defer unpacker.Close()
 	return read(unpacker)
+}
+
+// ReadPart calls f with the shard in one part of the backup. It works in the directory scratch, which it makes and removes.
+func (b *Backup) ReadPart(shard int, scratch string, f func(space.Replica) error) (err error) {
+	store, err := space.Open(scratch)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close(), os.RemoveAll(scratch)) }()
+	return b.unpack(shard, func(part io.Reader) error {
+		replica, err := store.Replica(uint32(shard), part)
+		if err != nil {
+			return err
+		}
+		return f(replica)
+	})
 }

@@ -230,7 +230,12 @@ func (index *historyIndex) add(e *entry, offset int) {
 
 // find returns the entry of an op that was applied to the record before a position, or nil.
 func (r *Record) find(subject string, key lens.OpKey, position uint64) *entry {
-	if offset, ok := r.indexed(position).ops[subjectKey{subject, key}]; ok {
+	ops := r.indexed(position).ops
+	offset, ok := ops[subjectKey{subject, key}]
+	if !ok {
+		offset, ok = ops[subjectKey{OpKey: ticketKey(key.Writer + key.Seq)}]
+	}
+	if ok {
 		for _, raw := range r.entries(offset) {
 			return raw.decode()
 		}

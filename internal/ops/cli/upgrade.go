@@ -57,9 +57,6 @@ func showConversion(out io.Writer) func(upgrade.Report) {
 			fmt.Fprintf(out, "converted and checked %d of %d shards: %d spaces, %d records, %d open conflicts, %d rejected edits\n",
 				r.Shards, r.OfShards, r.Spaces, r.Records, r.Conflicts, r.KeptEdits)
 		}
-		if r.Shards == r.OfShards && r.ConflictsWithoutRecords > 0 {
-			fmt.Fprintf(out, "%d conflicts are left out, since their records have expired or have taken them to other spaces\n", r.ConflictsWithoutRecords)
-		}
 	}
 }
 

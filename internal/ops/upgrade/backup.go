@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"path/filepath"
 
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/release01"
+	oldspace "github.com/shapeshift-sync/shapeshift/internal/release01/space"
 )
 
 // IsOldBackup reports whether a directory holds a backup of release 0.1.
@@ -31,18 +31,15 @@ func Backup(ctx context.Context, dir, out string, progress func(Report)) (*backu
 	if err := errors.Join(json.Unmarshal(old.Catalog, &manifest.Catalog), json.Unmarshal(old.Files, &manifest.Files)); err != nil {
 		return nil, err
 	}
-	report := Report{OfShards: len(old.Parts)}
-	for shard := range old.Parts {
-		err := backup.WriteDurably(backup.PartPath(out, shard), func(part io.Writer) error {
-			return old.ReadPart(uint32(shard), filepath.Join(out, "old"), func(s release01.Shard) error {
-				return convertShard(ctx, s, old.Epoch, filepath.Join(out, "new"), part, &report)
-			})
-		})
-		if err != nil {
-			return nil, fmt.Errorf("shard %d of the backup cannot be converted: %w", shard, err)
-		}
-		report.Shards++
-		progress(report)
+	shards := make([]int, len(old.Parts))
+	for i := range shards {
+		shards[i] = i
+	}
+	err = convertShards(ctx, shards, old.Epoch, out, progress, func(shard int, f func(oldspace.Replica) error) error {
+		return old.ReadPart(shard, filepath.Join(out, fmt.Sprint("old-", shard)), f)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the backup cannot be converted: %w", err)
 	}
 	return backup.Converted(old.ID, dir, out, manifest)
 }

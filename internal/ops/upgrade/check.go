@@ -1,12 +1,11 @@
 package upgrade
 
 import (
-	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
-	"sync"
 
+	"github.com/shapeshift-sync/shapeshift/internal/ops/upgrade/cells"
 	oldlens "github.com/shapeshift-sync/shapeshift/internal/release01/lens"
 	oldschema "github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -14,66 +13,44 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
-// check compares the space, as it has been stored, with what release 0.1 reads: each record at every version, and each row of a
-// collection that is made from others. Its errors name records and never quote their values.
+// check compares the space, as it has been stored, with what release 0.1 reads. Its errors name records and never quote their values.
 func (c *converter) check(stored *space.View) error {
+	if stored.Head() != c.view.Head() || stored.Count() != uint64(c.report.Records) {
+		return fmt.Errorf("%w: it would have %d records through position %d, and has %d through %d",
+			ErrDiffers, stored.Count(), stored.Head(), c.report.Records, c.view.Head())
+	} else if c.view.Bytes() > heldBytes {
+		return c.compare(stored)
+	}
 	now := lens.NewState(c.New)
 	for key := range stored.Keys(lens.Key{}) {
 		now.Put(key, stored.Record(key.Table, key.ID))
 	}
-	if stored.Head() != c.view.Head() || stored.Count() != uint64(len(c.keys)) {
-		return fmt.Errorf("%w: it would have %d records through position %d, and has %d through %d",
-			ErrDiffers, stored.Count(), stored.Head(), len(c.keys), c.view.Head())
-	}
 	return c.compare(now)
 }
 
-// compare takes the versions at once, since it is most of an upgrade's work. It reports the first of them that differs.
-func (c *converter) compare(now *lens.State) error {
-	versions := c.New.Catalog().Versions()
-	differences := make([]error, len(versions))
-	var all sync.WaitGroup
-	for i, v := range versions {
-		all.Go(func() { differences[i] = c.compareAt(v, now) })
-	}
-	all.Wait()
-	return cmp.Or(differences...)
-}
-
-func (c *converter) compareAt(v *schema.Version, now *lens.State) error {
-	for _, key := range c.keys {
-		if !c.readsAlike(v, key, now) {
-			return fmt.Errorf("%w: the record %q of %s, at version %d", ErrDiffers, key.ID, c.New.Catalog().Slot(key.Table).Name, v.Number)
-		}
-	}
-	for _, collection := range v.Collections() {
-		was, is := c.Old.Rows(v.Number, collection, c.was), c.New.Rows(v.Number, collection, now)
-		for i := range max(len(was), len(is)) {
-			if i >= len(was) || i >= len(is) || !reflect.DeepEqual(was[i].Document, is[i].Document) {
-				return fmt.Errorf("%w: row %d of %s, at version %d", ErrDiffers, i+1, collection, v.Number)
+// compare reads each record at every version.
+func (c *converter) compare(now lens.Source) error {
+	for old, was := range c.all {
+		key := cells.Key(old)
+		is := now.Record(key.Table, key.ID)
+		for _, v := range c.New.Catalog().Versions() {
+			for i := range v.Tables {
+				if table := &v.Tables[i]; !is.Exists() || was.Deleted != is.Deleted() || table.Slot == key.Table && !c.readsAlike(v.Number, table, key.ID, was, is, now) {
+					return fmt.Errorf("%w: the record %q of %s, at version %d", ErrDiffers, key.ID, c.New.Catalog().Slot(key.Table).Name, v.Number)
+				}
 			}
 		}
 	}
 	return nil
 }
 
-func (c *converter) readsAlike(v *schema.Version, key lens.Key, now *lens.State) bool {
-	was, is := c.oldRecord(key), now.Record(key.Table, key.ID)
-	if !is.Exists() || was.Deleted != is.Deleted() {
-		return false
-	}
-	for i := range v.Tables {
-		table := &v.Tables[i]
-		if table.Slot != key.Table {
-			continue
-		}
-		before, failed := c.Old.View(v.Number, oldschema.Slot(table.Identity()), key.ID, was, c.was)
-		after, fails := c.New.View(v.Number, table.Identity(), key.ID, is, now)
-		isSameField := func(a oldlens.Untranslated, b lens.Untranslated) bool { return a.Field == b.Field }
-		if !reflect.DeepEqual(before, after) || !slices.EqualFunc(failed, fails, isSameField) ||
-			c.Old.Visible(v.Number, oldschema.Slot(table.Identity()), key.ID, was, c.was) != c.New.Visible(v.Number, table.Identity(), key.ID, is, now) {
-			return false
-		}
-	}
-	return true
+func (c *converter) readsAlike(version uint32, table *schema.Table, id string, was *oldlens.Record, is *lens.Record, now lens.Source) bool {
+	shape, oldShape := table.Identity(), oldschema.Slot(table.Identity())
+	before, failed := c.Old.View(version, oldShape, id, was, c.was)
+	after, fails := c.New.View(version, shape, id, is, now)
+	isSameField := func(a oldlens.Untranslated, b lens.Untranslated) bool { return a.Field == b.Field }
+	isSameRow := func(a oldlens.Row, b lens.Row) bool { return a.ID == b.ID }
+	return reflect.DeepEqual(before, after) && slices.EqualFunc(failed, fails, isSameField) &&
+		c.Old.Visible(version, oldShape, id, was, c.was) == c.New.Visible(version, shape, id, is, now) &&
+		(table.Source == nil || slices.EqualFunc(c.Old.RowsIn(version, oldShape, id, was, c.was), c.New.RowsIn(version, shape, id, is, now), isSameRow))
 }

@@ -9,9 +9,12 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/release01"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/raftlog"
+	oldspace "github.com/shapeshift-sync/shapeshift/internal/release01/space"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 )
 
@@ -32,18 +35,26 @@ const (
 type export struct {
 	Epoch   uint64 `json:"epoch"`
 	Address string `json:"address"`
-	// Nodes are all those of the old cluster, and Shards is how many it had, as of a revision of its map.
-	Revision uint64   `json:"revision"`
-	Nodes    []string `json:"nodes"`
-	Shards   int      `json:"shards"`
+	// Map is the newest that the node had.
+	Map raftlog.Map `json:"map"`
 	// Positions has an entry for each group of which the node had a replica. Group 0 is the directory, and shard s is group s+1.
-	Positions map[int]release01.Position `json:"positions"`
+	Positions map[int]raftlog.Position `json:"positions"`
+	// Ends has, for each of those shards, the hash from which the replica had handed its spaces over in a split.
+	Ends []uint64 `json:"ends"`
 	// Lists are the directory's.
 	Lists map[string][][]byte `json:"lists,omitempty"`
 }
 
 // ErrUpgraded says that a directory needs no upgrade.
 var ErrUpgraded = errors.New("it is already of this release")
+
+// What an operator must do about a node that is not whole.
+const mendAdvice = "Run `shapeshift upgrade --undo` on the nodes that you have upgraded, and start all with release 0.1, which mends this one " +
+	"from the others. Upgrade them again once `shapeshift cluster status` says that the cluster is healthy. If no other node has the data, " +
+	"restore a backup with this release"
+
+var errRestoring = errors.New("a backup is being restored into it. Restore that backup with this release, into new data directories. " +
+	"If the restore had finished, this node has missed its end. " + mendAdvice)
 
 // Directory upgrades the data directory of a stopped node of release 0.1. If it fails, that release can still use the directory.
 func Directory(ctx context.Context, dir string, progress func(Report)) error {
@@ -60,6 +71,9 @@ func Directory(ctx context.Context, dir string, progress func(Report)) error {
 		return fmt.Errorf("%s has format %d, and only format %d, of release 0.1, can be upgraded", dir, d.Format(), release01.DiskFormat)
 	default:
 		epoch, err := exportNode(ctx, dir, d.Address(), progress)
+		if errors.Is(err, release01.ErrUnsound) {
+			err = fmt.Errorf("%w\n%s", err, mendAdvice)
+		}
 		if err != nil {
 			return errors.Join(fmt.Errorf("%s is unchanged: %w", dir, err), os.RemoveAll(filepath.Join(dir, exportFolder)))
 		} else if err := d.MarkUpgraded(epoch); err != nil {
@@ -79,22 +93,20 @@ func exportNode(ctx context.Context, dir, address string, progress func(Report))
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, node.Close()) }()
-	report := Report{OfShards: len(node.Shards())}
-	for _, shard := range node.Shards() {
-		err := backup.WriteDurably(backup.PartPath(out, int(shard)), func(part io.Writer) error {
-			return node.Read(shard, func(old release01.Shard) error {
-				return convertShard(ctx, old, node.Epoch, filepath.Join(out, "new"), part, &report)
-			})
-		})
-		if err != nil {
-			return 0, fmt.Errorf("shard %d: %w", shard, err)
-		}
-		report.Shards++
-		progress(report)
+	e := export{Epoch: node.Epoch, Address: address, Map: node.Map, Positions: map[int]raftlog.Position{}, Ends: make([]uint64, slices.Max(append(node.Shards(), 0))+1), Lists: node.Lists}
+	for group, log := range node.Log.Groups {
+		e.Positions[group] = log.End()
 	}
-	e := export{Epoch: node.Epoch, Address: address, Revision: node.Map.Revision, Shards: node.Map.Shards(), Positions: node.Positions, Lists: node.Lists}
-	for _, n := range node.Map.Nodes {
-		e.Nodes = append(e.Nodes, n.Address)
+	err = convertShards(ctx, node.Shards(), node.Epoch, out, progress, func(shard int, f func(oldspace.Replica) error) error {
+		return node.Read(shard, func(old oldspace.Replica) error {
+			if e.Ends[shard] = old.End(); old.IsImporting() && shard < node.Map.FirstShards {
+				return errRestoring
+			}
+			return f(old)
+		})
+	})
+	if err != nil {
+		return 0, err
 	}
 	return node.Epoch, backup.WriteDurably(filepath.Join(out, exportName), func(w io.Writer) error { return json.NewEncoder(w).Encode(e) })
 }

@@ -1,38 +1,43 @@
 package upgrade
 
 import (
-	"fmt"
+	"cmp"
 
+	"github.com/shapeshift-sync/shapeshift/internal/ops/erasure"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/upgrade/cells"
+	oldspace "github.com/shapeshift-sync/shapeshift/internal/release01/space"
+	oldwire "github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // Both releases name an erased item by the start of the same hash of its id.
 const oldHashDigits, hashDigits = 32, 16
 
 // erasures converts the space's part of the list of erasures. The old code has already taken their values out of all that it gives.
+// A record whose erasure is under way is left for [converter.resumeErasures].
 func (c *converter) erasures(tx *lead.Tx) {
+	open, _ := c.view.OpenErasures()
+	c.erasing = map[lens.Address]bool{}
+	for i := range open {
+		for _, a := range c.erasedBy(&open[i].Erasure) {
+			c.erasing[a] = true
+		}
+	}
 	for _, old := range c.view.Announced() {
 		var erased []erase.Erasure
-		for _, record := range old.Records {
-			key := cells.Key(record.Key)
-			home := homeOf(record.Identity)
-			if home == "" {
-				home = c.homeAt(key, min(record.Through, old.Position-1))
+		for _, a := range c.erasedBy(&old) {
+			if !c.erasing[a] {
+				erased = append(erased, erase.Erasure{Address: a})
 			}
-			erased = append(erased, erase.Erasure{Address: lens.Address{Key: key, Home: home}})
 		}
-		for _, hash := range c.view.ErasedItems(old.Root) {
-			if len(erased) > 0 && len(hash) == oldHashDigits {
-				erased[0].Items = append(erased[0].Items, hash[:hashDigits])
-			}
+		if len(erased) > 0 {
+			erased[0].Items = c.erasedItems(old.Root)
 		}
 		for _, slot := range old.Slots {
-			erased = append(erased, erase.Erasure{Address: lens.Address{Key: lens.Key{Table: schema.Slot(slot)}}})
+			erased = append(erased, erase.Erasure{Address: lens.Address{Key: cells.KeyOf(slot, "")}})
 		}
 		for _, hash := range old.Files {
 			erased = append(erased, erase.Erasure{Address: lens.Address{Key: lens.Key{ID: hash}}})
@@ -41,24 +46,43 @@ func (c *converter) erasures(tx *lead.Tx) {
 	}
 }
 
-// files converts the rows of the space's files. Their bytes keep their names in the file store, and an unused one's wait starts again.
-func (c *converter) files(tx *lead.Tx) error {
-	rows, trash := c.view.FileRows()
-	for _, old := range rows {
-		if len(old.Owed) > 0 || old.InTransit() {
-			return fmt.Errorf("the file %s has yet to follow a record to another space: %w", old.Hash, ErrUnsupported)
+func (c *converter) erasedBy(old *oldspace.Erasure) (all []lens.Address) {
+	for _, record := range old.Records {
+		a := lens.Address{Key: cells.Key(record.Key), Home: homeOf(record.Identity)}
+		isHere, announced := record.Through > c.view.Head(), cmp.Or(old.Position, c.view.Head())
+		for _, t := range append([]oldspace.Tenure{c.bornElsewhere[record.Key]}, c.tenures[record.Key]...) {
+			isMeant := t.Until == record.Through || isHere && t.Erased && max(t.Until, t.Arrived+1) <= announced
+			if record.Identity == 0 && isMeant {
+				a.Home = homeOf(t.Identity)
+			}
 		}
-		f := files.File{
-			Hash: old.Hash, Generation: old.Generation, Size: old.Size, Offered: old.Offered, Stored: old.Stored, Erased: old.Erased,
-			Mover: old.Mover, IsShared: len(old.Uploaders) > 1 || old.Entrusted != 0,
-		}
-		if len(old.Uploaders) > 0 {
-			f.Uploader = old.Uploaders[0]
-		}
-		files.Put(tx, f)
+		all = append(all, a)
 	}
-	for _, old := range trash {
-		files.PutTrash(tx, files.Trash{File: files.File{Hash: old.Hash, Generation: old.Generation}})
+	return all
+}
+
+func (c *converter) erasedItems(root oldwire.Key) (hashes []string) {
+	for _, hash := range c.view.ErasedItems(root) {
+		if len(hash) == oldHashDigits {
+			hashes = append(hashes, hash[:hashDigits])
+		}
 	}
-	return nil
+	return hashes
+}
+
+// resumeErasures leaves the erasures that were under way for the new leader to finish, in this space and in all others.
+func (c *converter) resumeErasures(tx *lead.Tx) {
+	open, lateFiles := c.view.OpenErasures()
+	for i := range open {
+		e := &open[i]
+		erasure.Resume(tx, e.Subject, c.erasedBy(&e.Erasure), c.erasedItems(e.Root))
+		for _, hash := range append(e.Waiting, e.Files...) {
+			files.Condemn(tx, files.Mentions{hash: true}, "", "")
+		}
+	}
+	for hash, subjects := range lateFiles {
+		for _, subject := range subjects {
+			files.Condemn(tx, files.Mentions{hash: true}, cmp.Or(subject, files.Nobody), "")
+		}
+	}
 }

@@ -7,8 +7,10 @@ import (
 	"errors"
 	"flag"
 	"io"
+	"maps"
 	"os"
 	"regexp"
+	"strings"
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
@@ -20,6 +22,7 @@ import (
 	oldwire "github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -44,34 +47,24 @@ func recorded(yield func(string, *converter) bool) {
 			both.Old = must.Get(oldlens.New(must.Get(oldschema.Replay(entries))))
 			both.New = must.Get(cells.Translator(both.Old))
 		}
-		c := newConverter(both, resolve.New(both.New, resolve.Lineage{1}))
+		c := &converter{Converter: both, resolver: resolve.New(both.New, resolve.Lineage{1}), conflicts: map[oldwire.Key][]oldlens.Conflict{}}
+		records := map[oldwire.Key]*oldlens.Record{}
 		for r := oldwire.NewReader(string(state.Records)); r.More(); {
 			key, record := oldwire.ReadKey(&r), new(oldlens.Record)
-			must.Get(0, oldwire.DecodeRecord(r.Text(), record))
-			c.add(key, record, "")
+			records[key] = must.Get(record, oldwire.DecodeRecord(r.Text(), record))
 		}
 		for r := oldwire.NewReader(string(state.Conflicts)); r.More(); {
 			var conflict oldlens.Conflict
 			oldwire.ReadConflict(&conflict, &r)
-			c.open(&conflict)
+			key := oldwire.Key{Table: conflict.Table, ID: conflict.ID}
+			c.conflicts[key] = append(c.conflicts[key], conflict)
 		}
+		c.all = maps.All(records)
+		c.hold()
 		if !yield(state.Name, c) {
 			return
 		}
 	}
-}
-
-// stored returns the converted records after a trip through their bytes.
-func stored(c *converter) *lens.State {
-	now := lens.NewState(c.New)
-	for key, r := range c.records {
-		ledger, stored := c.resolver.Pack(key.Table, r), new(lens.Record)
-		must.Get(0, wire.DecodeRecord(string(wire.AppendRecord(nil, &r.Record)), stored))
-		for range c.resolver.Claims(key.Table, must.Get(resolve.Open(*stored, ledger))) { // to derive them takes each step of the history
-		}
-		now.Put(key, stored)
-	}
-	return now
 }
 
 // knownStops are in docs/known-issues.md.
@@ -90,17 +83,31 @@ func TestEveryRecordedStateReadsAsItDid(t *testing.T) {
 	}
 }
 
+// stored returns the converted records after a trip through their bytes.
+func stored(c *converter) *lens.State {
+	now := lens.NewState(c.New)
+	for old, was := range c.all {
+		key, r := cells.Key(old), c.wholeRecord(old, was, "")
+		ledger, stored := c.resolver.Pack(key.Table, r), new(lens.Record)
+		must.Get(0, wire.DecodeRecord(string(wire.AppendRecord(nil, &r.Record)), stored))
+		for range c.resolver.Claims(key.Table, must.Get(resolve.Open(*stored, ledger))) { // to derive them takes each step of the history
+		}
+		now.Put(key, stored)
+	}
+	return now
+}
+
 func TestTheCheckFindsARecordThatWouldReadOtherwise(t *testing.T) {
-	for _, c := range recorded {
-		now := stored(c)
-		r := now.Record(c.keys[0].Table, c.keys[0].ID)
-		if len(r.Cells) == 0 {
+	for name, c := range recorded {
+		if !strings.HasPrefix(name, "words ") {
 			continue
 		}
-		r.Cells = nil
-		if !errors.Is(c.compare(now), ErrDiffers) {
-			t.Error("a record without its cells has passed the check")
+		now := stored(c)
+		for key := range c.all {
+			now.Record(schema.Slot(key.Table), key.ID).Cells = nil
 		}
-		break
+		if !errors.Is(c.compare(now), ErrDiffers) {
+			t.Errorf("%s: records without their cells have passed the check", name)
+		}
 	}
 }

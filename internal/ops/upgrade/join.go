@@ -18,8 +18,8 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/raftlog"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
-	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -106,20 +106,26 @@ func (p *Pending) advance(ctx context.Context, member *cluster.Node, shards *rou
 	if err != nil {
 		return err
 	}
-	exports, newest, err := members(exports)
+	exports, parts, err := members(exports)
 	if err != nil {
 		return err
 	}
 	id := fmt.Sprint("upgrade-", p.Epoch)
-	state, err := shards.BeginRestore(ctx, id, newest.Shards)
-	for shard := 0; shard < newest.Shards && err == nil; shard++ {
-		if !slices.Contains(state.Imported, shard) && best(exports, shard+1) == p.Address {
-			err = restorePart(ctx, shards, id, shard, backup.PartPath(filepath.Join(p.dir, exportFolder), shard))
+	state, err := shards.BeginRestore(ctx, id, parts)
+	var own []int
+	for shard := range parts {
+		if !slices.Contains(state.Imported, shard) && best(exports, shard+1).Address == p.Address {
+			own = append(own, shard)
 		}
+	}
+	if err == nil {
+		err = each(ctx, own, shardsAtOnce, "shard", func(ctx context.Context, shard int) error {
+			return restorePart(ctx, shards, id, shard, backup.PartPath(filepath.Join(p.dir, exportFolder), shard))
+		})
 	}
 	if err != nil {
 		return err
-	} else if best(exports, placement.Directory) != p.Address {
+	} else if best(exports, raftlog.Directory).Address != p.Address {
 		return errors.New("it is waiting for the other nodes to restore their shards")
 	}
 	return p.finish(ctx, member, shards, id)
@@ -144,8 +150,8 @@ func (p *Pending) exchange(ctx context.Context, member *cluster.Node) ([]export,
 	return append(exports, own), err
 }
 
-// best returns the node whose replica of a group had the highest term, and then index. Among equals, the groups are spread over the nodes.
-func best(exports []export, group int) (address string) {
+// best returns the export whose replica of a group had the highest term, and then index. Among equals, the groups are spread over the nodes.
+func best(exports []export, group int) export {
 	exports = slices.DeleteFunc(slices.Clone(exports), func(e export) bool {
 		_, has := e.Positions[group]
 		return !has
@@ -154,34 +160,41 @@ func best(exports []export, group int) (address string) {
 		return cmp.Or(cmp.Compare(a.Positions[group].Term, b.Positions[group].Term), cmp.Compare(a.Positions[group].Index, b.Positions[group].Index))
 	}
 	if len(exports) == 0 {
-		return ""
+		return export{}
 	}
 	highest := slices.MaxFunc(exports, order)
 	exports = slices.DeleteFunc(exports, func(e export) bool { return order(e, highest) < 0 })
-	return exports[group%len(exports)].Address
+	return exports[group%len(exports)]
 }
 
-// members returns the exports of the old cluster's nodes, in order of address, and one with its newest map. Any other node had left
+// members returns the exports of the old cluster's nodes, in order of address, and how many shards it had. Any other node had left
 // it, and may be listed at any time, so it must play no part in a choice on which all have to agree.
-func members(exports []export) (own []export, newest export, _ error) {
-	newest = slices.MaxFunc(exports, func(a, b export) int { return cmp.Compare(a.Revision, b.Revision) })
+func members(exports []export) (own []export, shards int, _ error) {
+	newest := slices.MaxFunc(exports, func(a, b export) int { return cmp.Compare(a.Map.Revision, b.Map.Revision) }).Map
 	var absent []string
-	for _, addr := range newest.Nodes {
-		if i := slices.IndexFunc(exports, func(e export) bool { return e.Address == addr }); i >= 0 {
+	for _, node := range newest.Nodes {
+		if i := slices.IndexFunc(exports, func(e export) bool { return e.Address == node.Address }); i >= 0 {
 			own = append(own, exports[i])
 		} else {
-			absent = append(absent, addr)
+			absent = append(absent, node.Address)
 		}
 	}
 	if absent != nil {
-		return nil, newest, fmt.Errorf("it is waiting for %s to be upgraded and started", strings.Join(absent, ", "))
+		return nil, 0, fmt.Errorf("it is waiting for %s to be upgraded and started", strings.Join(absent, ", "))
 	}
-	for group := range newest.Shards + 1 {
-		if best(own, group) == "" {
-			return nil, newest, fmt.Errorf("no node had a replica of group %d: restore a backup", group)
+	// A shard that is being split has everything until it hands its upper half over, and by then the new one has all of that.
+	shards = len(newest.Groups) - 1
+	if last := newest.Groups[shards]; last.Parent != raftlog.Directory {
+		if parent := best(own, last.Parent); parent.Address != "" && parent.Ends[last.Parent-1] > last.Start {
+			shards--
 		}
 	}
-	return own, newest, nil
+	for group := range shards + 1 {
+		if best(own, group).Address == "" {
+			return nil, 0, fmt.Errorf("no node had a replica of group %d: restore a backup", group)
+		}
+	}
+	return own, shards, nil
 }
 
 func restorePart(ctx context.Context, shards *routing.Client, id string, part int, path string) error {

@@ -67,6 +67,7 @@ func (p *replay) change(old *oldwire.Change) (*wire.Change, error) {
 	for i, body := range edits.All {
 		var edit oldwire.Edit
 		result := wire.Result{Index: i}
+		p.noteSource(old.Via, body)
 		if oldwire.Rejected(body) {
 			result.Code = cmp.Or(p.codes[old.Position+uint64(i)], lens.Invalid)
 		} else if err := edit.Decode(body); err != nil {
@@ -85,6 +86,7 @@ func (p *replay) change(old *oldwire.Change) (*wire.Change, error) {
 // edit replays an applied edit. It returns its ops, and adds their effects to a result.
 func (p *replay) edit(change *oldwire.Change, edit *oldwire.Edit, from *oldlens.Origin, result *wire.Result) (ops []lens.Op) {
 	var own []lens.Effect
+	p.noteFollowed(change, edit, from)
 	for i := range edit.Ops {
 		old := &edit.Ops[i]
 		at := lens.Address{Key: cells.KeyOf(old.Table, old.ID)}
@@ -128,7 +130,10 @@ func (p *replay) ownEffects(via string, old *oldlens.Op, index int, at lens.Addr
 		return []lens.Effect{{Kind: lens.Put, Record: at, Whole: &whole.Record, Space: via}}
 	case old.Kind == oldlens.Purge:
 		p.records[at.Key] = &replayed{old: new(oldlens.Record)}
-		if !p.view.ErasedSince(cells.OldKey(at.Key), from.Position) {
+		if via == "" && p.erasing[lens.Address{Key: at.Key, Home: p.homeNow(at.Key)}] { // it is announced again after the log
+			p.erased[at.Key] = true
+			return nil
+		} else if !p.view.ErasedSince(cells.OldKey(at.Key), from.Position) {
 			return []lens.Effect{{Kind: lens.Drop, Record: at, Space: via}}
 		} else if via != "" { // it is what an erasure has left of a move
 			return nil

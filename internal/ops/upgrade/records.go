@@ -1,6 +1,9 @@
 package upgrade
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/shapeshift-sync/shapeshift/internal/ops/upgrade/cells"
 	oldlens "github.com/shapeshift-sync/shapeshift/internal/release01/lens"
 	oldschema "github.com/shapeshift-sync/shapeshift/internal/release01/schema"
@@ -32,36 +35,39 @@ func (c *converter) oldRecord(key lens.Key) *oldlens.Record {
 	return c.was.Record(oldschema.Slot(key.Table), key.ID)
 }
 
-// conflicts opens, in its record, each conflict that release 0.1 lists. Its server never heard that one was settled.
-func (c *converter) conflicts() {
+// wholeRecord converts a record with its claims and its conflicts.
+func (c *converter) wholeRecord(old oldwire.Key, was *oldlens.Record, home string) *resolve.Record {
+	key := cells.Key(old)
+	r := c.record(key, was, home)
+	for i := range c.conflicts[old] {
+		// An older one is from an earlier stay in the space, and the record has brought a copy of it back.
+		if conflict := &c.conflicts[old][i]; conflict.Position() >= was.Born/lens.MaxOps && c.Open(conflict, was, &r.Record) {
+			c.report.Conflicts++
+		}
+	}
+	c.resolver.Attribute(key.Table, r, c.attributions(was, &r.Record))
+	c.report.Records++
+	return r
+}
+
+// gatherConflicts finds each conflict that release 0.1 lists. Its server never heard that one was settled.
+func (c *converter) gatherConflicts() {
+	c.conflicts = map[oldwire.Key][]oldlens.Conflict{}
 	reader := c.Old.NewConflictReader()
 	for stored := range c.view.Conflicts(0) {
 		for _, loss := range reader.Losses(stored) {
-			for each := range c.Old.Expand(loss, c.was) {
-				if !c.Old.Merged(&each) {
-					c.open(&each)
+			for conflict := range c.Old.Expand(loss, c.was) {
+				if lost := &conflict.Lost; conflict.Kind == oldlens.Refusal {
+					conflict.Work = slices.Clone(conflict.Work)
+					for i := range conflict.Work {
+						op := &conflict.Work[i]
+						c.skipRetried(cmp.Or(op.Repeats(), oldlens.Ticket(c.name, lost.Launch, lost.Seq, lost.Position)), op)
+					}
+				}
+				if key := (oldwire.Key{Table: conflict.Table, ID: conflict.ID}); !c.Old.Merged(&conflict) {
+					c.conflicts[key] = append(c.conflicts[key], conflict)
 				}
 			}
 		}
 	}
-}
-
-func (c *converter) open(old *oldlens.Conflict) {
-	r, was := c.records[cells.KeyOf(old.Table, old.ID)], c.was.Record(old.Table, old.ID)
-	if r == nil || old.Position() < was.Born/lens.MaxOps { // a record that has moved has taken its conflicts along
-		c.report.ConflictsWithoutRecords++
-	} else if c.Open(old, was, &r.Record) {
-		c.report.Conflicts++
-	}
-}
-
-func newConverter(both cells.Converter, resolver *resolve.Resolver) *converter {
-	return &converter{Converter: both, resolver: resolver, report: new(Report), was: oldlens.NewState(both.Old), records: map[lens.Key]*resolve.Record{}}
-}
-
-// add converts the next of the space's records.
-func (c *converter) add(old oldwire.Key, record *oldlens.Record, home string) {
-	key := cells.Key(old)
-	c.was.Put(old.Table, old.ID, record)
-	c.keys, c.records[key] = append(c.keys, key), c.record(key, record, home)
 }

@@ -44,7 +44,6 @@ func (d *decision) rewrite(seq uint64, f func(*View) []lens.Op) (written []lens.
 	}
 	var aimed *wire.Edit
 	d.space.err = cmp.Or(d.readSpace(d.run.Space, func(r *Reader) error {
-		r.essential = true
 		if ops := f(r.Space(d.run.Space)); ops != nil && len(ops) <= lens.MaxOps {
 			if body := (&wire.Edit{Ops: ops}).Append(nil); len(body) <= wire.MaxEditBytes {
 				aimed = new(wire.Edit)
@@ -117,7 +116,6 @@ func (d *decision) revive(ops []lens.Op, position uint64) (restores []lens.Op) {
 			}
 		}
 	}
-	d.noteAwaited(restores)
 	return restores
 }
 

@@ -18,7 +18,6 @@ func (v *View) bury(arrivals []lens.Op, carried map[wire.Key]*lens.Carried) map[
 	stays := func(k wire.Key) *lens.Record {
 		if _, read := staying[k]; !read && carried[k] == nil {
 			staying[k] = v.Record(k.Table, k.ID)
-			v.reader.fail(v.reader.Use(staying[k].Weight()))
 		}
 		return staying[k]
 	}

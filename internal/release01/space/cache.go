@@ -123,16 +123,6 @@ func (c *cache) put(item *cacheItem) {
 	}
 }
 
-func (c *cache) drop(unwanted func(cacheKey) bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for name, e := range c.byName {
-		if unwanted(name) {
-			c.remove(e)
-		}
-	}
-}
-
 func (c *cache) remove(e *list.Element) {
 	item := c.order.Remove(e).(*cacheItem)
 	delete(c.byName, item.name)

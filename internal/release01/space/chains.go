@@ -97,15 +97,6 @@ func findAsked(all []AskedRecord, at FullRecord) *AskedRecord {
 	return nil
 }
 
-// chainIn measures a record, which need not exist.
-func (v *View) chainIn(at FullRecord) (found AskedRecord) {
-	found.FullRecord = at
-	if record := v.Record(at.Table, at.ID); record != nil && len(record.Cells) > 0 {
-		found.Last, found.Size = record.Cells[len(record.Cells)-1].Position, v.reader.translator.SizeOf(record)
-	}
-	return found
-}
-
 // noteContests counts the writes of an edit that has been applied.
 func (d *decision) noteContests(ops []lens.Op, position uint64) {
 	c, t := &d.ledger.contests, d.translator.Load()

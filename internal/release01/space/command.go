@@ -1,10 +1,7 @@
 package space
 
 import (
-	"encoding/json"
-
 	"github.com/shapeshift-sync/shapeshift/internal/release01/rules"
-	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 )
 
@@ -146,21 +143,6 @@ func (b *Batch) flags() (flags uint64) {
 	return flags
 }
 
-// BatchIn returns the batch that a command holds, if it is one.
-func BatchIn(command []byte) (b Batch, ok bool) {
-	if len(command) == 0 || command[0] != commandBatch {
-		return b, false
-	}
-	r := wire.NewReader(wire.Freeze(command[1:]))
-	b.read(&r)
-	return b, r.Done() == nil
-}
-
-// IsHeavy reports whether a command takes long to apply, which the size of a compressed one does not show.
-func IsHeavy(command []byte) bool {
-	return len(command) > 1 && command[0] == commandBatch && command[1] != 0
-}
-
 func (b *Batch) read(r *wire.Reader) {
 	b.Heavy, b.Subject, b.Author = r.Bool(), r.Text(), r.Text()
 	b.Caller, b.Time = r.Uint32(), r.Uint()
@@ -228,13 +210,6 @@ func appendDigest(d *uint64, b []byte) []byte {
 
 func readDigest(d *uint64, r *wire.Reader) { *d = uint64(r.Uint32())<<32 | uint64(r.Uint32()) }
 
-// CatalogCommand encodes the command that appends a catalog entry to a shard's log. The shard
-// ignores any but the next. Its result is a [Result].
-func CatalogCommand(entry schema.Entry) ([]byte, error) {
-	encoded, err := json.Marshal(entry)
-	return append([]byte{commandCatalog}, encoded...), err
-}
-
 // A Refusal is a reason for a shard not to decide a run. It is never a verdict.
 type Refusal uint32
 
@@ -284,19 +259,4 @@ type Result struct {
 func (res *Result) append(b []byte) []byte {
 	b = wire.AppendList(wire.AppendUint(b, res.Revision), res.Outcomes, (*wire.Outcome).Append)
 	return wire.AppendString(wire.AppendList(wire.AppendUint(b, res.Refusal), res.Unread, appendKey), res.Reply)
-}
-
-// Err returns [ErrFault] if the shard could not apply the command at all.
-func (res *Result) Err() error {
-	if res.Refusal == Faulted {
-		return ErrFault
-	}
-	return nil
-}
-
-// DecodeResult decodes the result of a proposal, which it keeps.
-func DecodeResult(encoded []byte) (Result, error) {
-	r := wire.NewReader(wire.Freeze(encoded))
-	res := Result{r.Uint(), wire.ReadList(&r, (*wire.Outcome).Read), Refusal(r.Uint32()), wire.ReadList(&r, readKey), r.Text()}
-	return res, r.Done()
 }

@@ -76,13 +76,6 @@ func unpackConflicts(packed wire.Packed, arena *wire.Arena) (conflicts []foundCo
 	return conflicts, cmp.Or(err, r.Err())
 }
 
-func soundConflicts(packed wire.Packed) bool {
-	conflicts, err := unpackConflicts(packed, nil)
-	return err == nil && !slices.ContainsFunc(conflicts, func(found foundConflict) bool {
-		return decode(found.encoded, func(r *wire.Reader) { wire.ReadConflict(new(lens.Conflict), r) }) != nil
-	})
-}
-
 func (v *View) decodeConflict(found *foundConflict) (c lens.Conflict) {
 	v.reader.fail(decode(found.encoded, func(r *wire.Reader) { wire.ReadConflict(&c, r) }))
 	return c
@@ -162,18 +155,6 @@ func (v *View) touchedAfter(position uint64, wanted func(schema.Slot, string) bo
 	return ts
 }
 
-// storedConflicts ranges over the stored conflicts from a place on: all of them, or those that concern
-// an author.
-func (v *View) storedConflicts(from place, author string) iter.Seq[lens.Conflict] {
-	return func(yield func(lens.Conflict) bool) {
-		for found := range v.encodedConflicts(from, author) {
-			if c := v.decodeConflict(&found); v.reader.err != nil || !yield(c) {
-				return
-			}
-		}
-	}
-}
-
 // encodedConflicts is [View.storedConflicts] without the decoding, which is most of the work.
 func (v *View) encodedConflicts(from place, author string) iter.Seq[foundConflict] {
 	return func(yield func(foundConflict) bool) {
@@ -215,11 +196,6 @@ type foundConflict struct {
 
 // foundConflictBytes is about what a foundConflict takes in memory, besides its encoding.
 const foundConflictBytes = 192
-
-// isChained reports whether the kind of c, with which its encoding begins, is [lens.Chained].
-func (c *foundConflict) isChained() bool {
-	return strings.HasPrefix(c.encoded, string(rune(lens.Chained)))
-}
 
 func (c *foundConflict) append(b []byte) []byte {
 	b = appendAuthors(c.record.Append(wire.AppendUint(b, c.position)), c.authors)
@@ -278,7 +254,7 @@ func (s *sorter) sorted() []foundConflict {
 func (v *View) conflictsOf(ts touches, after uint64) iter.Seq[foundConflict] {
 	return func(yield func(foundConflict) bool) {
 		for from := (&place{position: after + 1}); from != nil && v.reader.err == nil; {
-			s := sorter{from: *from, maxBytes: v.reader.machine.store.config.rewriteBytes}
+			s := sorter{from: *from, maxBytes: rewriteBytes}
 			for page, own := range v.touchedPages(ts) {
 				v.mergePage(page, own, s.add)
 			}
@@ -328,7 +304,7 @@ func (w *rewrite) keepConflicts(conflicts iter.Seq[foundConflict], between func(
 }
 
 func (w *rewrite) expireConflicts() {
-	later := w.config.conflictRetentionEdits
+	later := uint64(conflictRetentionEdits)
 	if w.next.folded <= later {
 		return
 	}

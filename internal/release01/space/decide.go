@@ -43,7 +43,6 @@ func (m *machine) decideBatch(b *Batch) (result Result, err error) {
 	d.partsRoom, d.itemSteps = wire.MaxDeviceMessageBytes, 0
 	for i := range b.Runs {
 		run := &b.Runs[i]
-		m.save()
 		*d = decision{
 			machine: m, of: b, time: b.Time, run: run, writer: b.WriterOf(run), standing: standing, caller: b.Writer, came: b.Came,
 			partsRoom: d.partsRoom, itemSteps: d.itemSteps,
@@ -193,7 +192,6 @@ func (d *decision) decide(isFirst bool) (_ Refusal, err error) {
 	repeated := len(d.outcome.Rejections)
 	d.firstSeq, d.firstPosition = next, d.space.head+1
 	end, refusal := d.judge(next)
-	d.ruling.save()
 	if d.again != nil && end > next && !d.rejectedAgain && len(d.outcome.Rejections) == 0 {
 		d.markReapplied()
 	}
@@ -407,7 +405,6 @@ func (d *decision) judge(next uint64) (end uint64, refusal Refusal) {
 			d.noteRemade(kept, d.positionOf(seq))
 			d.noteOccupants(kept, d.positionOf(seq))
 			d.noteCreated(kept)
-			d.noteAwaited(kept)
 			d.space.note(kept, d.positionOf(seq))
 			d.noteContests(kept, d.positionOf(seq))
 			d.noteRepeated(kept)
@@ -468,7 +465,6 @@ func (m *machine) log(s *state, change *wire.Change) {
 	room := change.Edits.PackedSize() + len(s.name) + len(change.Subject) + len(change.Author) + 64
 	frame := change.AppendFrame(make([]byte, 0, room))
 	m.set(s.key(kindLog).number(s.head), frame)
-	m.appended = append(m.appended, appended{s, s.head, frame})
 }
 
 // keepReceipts stores what a repeat of the edits numbered from first will need. An applied edit

@@ -74,11 +74,6 @@ func (s *erasures) append(b []byte) []byte {
 }
 func (s *erasures) read(r *wire.Reader) { s.announced, s.slots = r.Uint(), int(r.Uint32()) }
 
-func (v *View) erasures() (s erasures) {
-	v.reader.decode(v.erasureKey(erasureSummary), s.read)
-	return s
-}
-
 // An Erasure is what one request erases in one space.
 type Erasure struct {
 	Root     wire.Key // the record that was asked for; zero if it erases only fields, files and items
@@ -216,47 +211,6 @@ func (s *state) markErased(record wire.Key, how uint64) {
 
 // addedRecords is the most that one command purges, while its shard's other edits wait.
 const addedRecords = 1024
-
-// Add encodes the first command, for what the plan has found. It is refused as [Changed] if that is out of date.
-func (p *ErasurePlan) Add(space, subject string, unixMilli uint64) []byte {
-	more := p.More
-	more.Subject, more.Time, more.Position, more.HasItems = subject, unixMilli, p.Head, len(p.Items) > 0
-	more.Records = more.Records[:min(len(more.Records), addedRecords)]
-	if len(p.Items) > addedRecords { // they go first, since a purge may take the last trace of them
-		more.Records = nil
-	}
-	b := wire.AppendList(wire.AppendBool(more.command(erasureAdd, space), p.Absent), p.Items[:min(len(p.Items), addedRecords)], appendText)
-	return wire.AppendBool(b, p.Reserves)
-}
-
-// Added takes out of the plan what [ErasurePlan.Add] has added, and reports whether there is more for it to add.
-func (p *ErasurePlan) Added() (more bool) {
-	if p.Items = p.Items[min(len(p.Items), addedRecords):]; len(p.Items) > 0 {
-		p.More = Erasure{Root: p.More.Root, Records: p.More.Records}
-		return true
-	}
-	p.More = Erasure{Root: p.More.Root, Records: p.More.Records[min(len(p.More.Records), addedRecords):]}
-	return !p.More.IsEmpty()
-}
-
-// Announce encodes the second command.
-func (p *ErasurePlan) Announce(space string, unixMilli uint64) []byte {
-	return wire.AppendBool(p.Waiting.append((&Erasure{Root: p.Open.Root, Time: unixMilli}).command(erasureAnnounce, space)), p.Partial)
-}
-
-// Close encodes the third command. It does nothing if the erasure has grown since it was read.
-func (e *Erasure) Close(space string) []byte {
-	return (&Erasure{Root: e.Root, Position: e.Position}).command(erasureClose, space)
-}
-
-// CloseRound is Close for an erasure that has more rounds to go.
-func (e *Erasure) CloseRound(space string) []byte {
-	return (&Erasure{Root: e.Root, Position: e.Position}).command(erasureCloseRound, space)
-}
-
-func (e *Erasure) command(step byte, space string) []byte {
-	return e.append(wire.AppendString([]byte{commandErase, step}, space))
-}
 
 func (m *machine) erase(r *wire.Reader) (result Result, err error) {
 	var given Erasure
@@ -716,37 +670,4 @@ func (d *decision) compactAgain(body string) {
 		more.Records = []ErasedRecord{{Key: recordOf(&edit.Ops[i]), Through: forEver}}
 	}
 	s.extendErasure(&more)
-}
-
-// checkErasure reads the value of an item of kindErasure, and reports whether the rest of its key is sound.
-func checkErasure(rest string, r *wire.Reader) bool {
-	const number, slot = 8, 4
-	switch what, size := rest[:min(1, len(rest))], len(rest)-1; what {
-	case string(erasureDone):
-		new(Erasure).read(r)
-		return size == number
-	case string(erasureFile):
-		key := wire.NewReader(rest[1:])
-		wire.ReadKey(&key)
-		return schema.IsHash(key.Rest())
-	case string(erasureGiven):
-		new(givenItems).read(r)
-		return size >= slot
-	case string(erasureHolders):
-		new(holders).read(r)
-		key := wire.NewReader(rest[min(1+slot, len(rest)):])
-		return key.Text() != "" && len(key.Rest()) >= 2*itemHashBytes
-	case string(erasureLateFile):
-		readSubjects(r)
-		return schema.IsHash(rest[1:])
-	case string(erasureOpen):
-		new(Erasure).read(r)
-		return size >= slot
-	case string(erasureSummary):
-		new(erasures).read(r)
-		return size == 0
-	case string(erasureID):
-		return r.Uint() != 0 && size >= slot
-	}
-	return false
 }

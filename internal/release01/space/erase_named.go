@@ -1,7 +1,6 @@
 package space
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
@@ -10,13 +9,6 @@ import (
 // The items of two records may have one id, at once or in turn. So the node that rejects an HTTP edit looks up the items that it
 // names, and the draft keeps which record had each. Such an op is erased with that record, or with the one to which the item
 // has since been given. An op whose item was not found goes by the id alone: see erase_items.go.
-
-// A FoundItem is where the item that an op names was when its edit came.
-type FoundItem struct {
-	Record   wire.Key
-	ID       string // in that record. The op's has a suffix if another record had an item with the same
-	Position uint64 // at which the record had its id in the space
-}
 
 // An itemNote is a [FoundItem] as a draft keeps it. It has only hashes of the item's ids, since those are erased too.
 type itemNote struct {
@@ -31,19 +23,6 @@ func (n *itemNote) append(b []byte) []byte {
 
 func (n *itemNote) read(r *wire.Reader) {
 	*n = itemNote{r.Text(), HeldItem{Record: wire.ReadKey(r), Hash: r.Text()}, r.Uint()}
-}
-
-// NoteItems returns the [Draft.Items] of an edit, given its items by their record's table and the id that the ops name.
-func NoteItems(found map[wire.Key]FoundItem) []byte {
-	var notes []itemNote
-	for _, named := range slices.SortedFunc(maps.Keys(found), wire.Key.Compare) {
-		item := found[named]
-		notes = append(notes, itemNote{hashOfItem(named.ID), HeldItem{Record: item.Record, Hash: hashOfItem(item.ID)}, item.Position})
-	}
-	if notes == nil {
-		return nil
-	}
-	return wire.AppendList(nil, notes, (*itemNote).append)
 }
 
 // itemNotes returns a draft's notes by their record's table and the hash of the id that the ops name.

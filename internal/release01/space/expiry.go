@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -22,8 +21,6 @@ import (
 // head against that count. Its horizon is the last head that it noted a whole retention ago.
 
 const (
-	// DefaultRetention is how long a deleted record can be restored, and an idle writer is remembered.
-	DefaultRetention = 90 * 24 * time.Hour
 	// Milestones is how many times in a retention a space notes its head, and has what is due expired.
 	Milestones = 30
 	// keptDeletes is how many of a space's latest deletes never expire, however old they are.
@@ -33,18 +30,6 @@ const (
 	// expiryRead is how many of those it costs to read a record from its page.
 	expiryRead = 8
 )
-
-// TickCommand encodes the command that moves a shard's running time on, if that still stands at from.
-func TickCommand(from, by time.Duration) []byte {
-	return wire.AppendUint(wire.AppendUint([]byte{commandTick}, from.Milliseconds()), by.Milliseconds())
-}
-
-// ExpireCommand encodes the command that expires some of what is due in a space. Its [Result] is
-// refused as [Unfinished] while there is more. now only dates the change that it may add to the log.
-func ExpireCommand(space string, retention time.Duration, now time.Time) []byte {
-	b := wire.AppendUint(wire.AppendString([]byte{commandExpire}, space), retention.Milliseconds())
-	return wire.AppendUint(b, max(now.UnixMilli(), 0))
-}
 
 func (m *machine) runningTime() (millis uint64, err error) {
 	err = m.recall(shardKey(m.shard, kindRunning), func(r *wire.Reader) { millis = r.Uint() })
@@ -117,39 +102,6 @@ func (a *aging) advance(running, retention, head uint64) (horizon uint64) {
 	return 0
 }
 
-// An ExpiryQuestion asks which of a shard's spaces after one should be sent an [ExpireCommand].
-type ExpiryQuestion struct {
-	Retention time.Duration
-	After     string
-}
-
-// An ExpiryAnswer has some of those spaces, and the shard's running time.
-type ExpiryAnswer struct {
-	Running time.Duration
-	Due     []string
-	Next    string // to go on after, or "" at the end
-}
-
-// Expiry is the read that finds them.
-var Expiry = Read[ExpiryQuestion, ExpiryAnswer]{Name: "expiry", Run: func(r *Reader, q ExpiryQuestion) (answer ExpiryAnswer, _ error) {
-	var running uint64
-	r.decode(shardKey(r.shard, kindRunning), func(r *wire.Reader) { running = r.Uint() })
-	answer.Running = time.Duration(running) * time.Millisecond
-	looked := 0
-	for name := range r.Spaces(q.After) {
-		var a aging
-		r.decode(spaceKeys{r.shard, name}.key(kindAging), a.read)
-		if a.unfinished || a.milestoneIsDue(running, uint64(q.Retention.Milliseconds())) {
-			answer.Due = append(answer.Due, name)
-		}
-		if looked++; looked == expiryStep {
-			answer.Next = name
-			break
-		}
-	}
-	return answer, nil
-}}
-
 // An expiry is the work of one [ExpireCommand]. It reads only what Apply has written, so it does the
 // same on every replica.
 type expiry struct {
@@ -218,7 +170,7 @@ func (e *expiry) expireRecords() bool {
 	var end key
 	e.reader.within(prefix, prefix.end(), func(it *pebble.Iterator) {
 		ok := it.Last()
-		for n := 1; ok && n < e.machine.store.config.keptDeletes; n++ {
+		for n := 1; ok && n < keptDeletes; n++ {
 			ok = it.Prev()
 		}
 		if ok {

@@ -1,114 +1,13 @@
 package space
 
 import (
-	"bufio"
 	"errors"
-	"fmt"
-	"io"
 	"iter"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 )
-
-// This file lets the upgrade to a later release read all that a replica holds, and nothing else uses it.
-
-// An Export is one replica of a [Config.Stepped] store, opened with no network.
-type Export struct{ m *machine }
-
-// Export opens a shard, after filling it from a part of a backup if there is one.
-func (s *Store) Export(shard uint32, part io.Reader) (_ Export, applied uint64, err error) {
-	if part != nil {
-		err = readTransfer(bufio.NewReader(part), func(k, stored []byte) error {
-			if len(k) < kindEnd || shardOf(k) != shard {
-				return wire.ErrMalformed
-			}
-			return s.db.Set(k, stored, pebble.NoSync)
-		})
-		if err != nil {
-			return Export{}, 0, err
-		}
-	}
-	m := s.Machine(shard).(*machine)
-	applied, err = m.Open()
-	return Export{m}, applied, err
-}
-
-// Apply applies entries of the shard's Raft log.
-func (e Export) Apply(entries []cluster.Entry) error { return e.m.Apply(entries) }
-
-// Close closes the replica.
-func (e Export) Close() error { return e.m.Close() }
-
-// Read runs f on the shard, once no erased value is left in it. f is also given the kinds of row that each space has.
-func (e Export) Read(f func(r *Reader, kinds map[string][]byte) error) error {
-	for isRedacted, worked := false, true; !isRedacted; {
-		err := e.m.read(func(r *Reader) error {
-			isRedacted = !slices.ContainsFunc(slices.Collect(r.Spaces("")), func(name string) bool {
-				v := r.Space(name)
-				return v.ErasedAfter(v.redacted)
-			})
-			return nil
-		})
-		if err == nil && !isRedacted && !worked {
-			err = errors.New("an erasure is under way")
-		} else if err == nil && !isRedacted {
-			worked, err = e.m.store.Step()
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return e.m.read(func(r *Reader) error {
-		if r.restoring {
-			return errors.New("a restore or a split is under way")
-		} else if r.shardBounds[Frozen] != r.shardBounds[Purged] {
-			return errors.New("a split is under way")
-		}
-		return f(r, r.kindsBySpace())
-	})
-}
-
-func (r *Reader) kindsBySpace() map[string][]byte {
-	kinds := map[string][]byte{}
-	for kind := range byte(0xff) {
-		prefix := shardKey(r.shard, kind)
-		for from := prefix; from != nil && kind != kindName && !slices.Contains(shardsOwnKinds, kind); {
-			var next key
-			for k := range r.scan(prefix, from) {
-				name := k.space()
-				kinds[name], next = append(kinds[name], kind), spaceKeys{r.shard, name}.key(kind).end()
-				break
-			}
-			from = next
-		}
-	}
-	return kinds
-}
-
-// Unexported names something in a space, which has rows of these kinds, that no export gives. It returns "" if there is nothing.
-func (v *View) Unexported(kinds []byte) string {
-	if slices.Contains(kinds, kindDelivery) {
-		return "a move, or an edit that follows one, is under way"
-	}
-	for range v.reader.scan(v.erasureKey(erasureOpen), nil) {
-		return "an erasure is under way"
-	}
-	for range v.reader.scan(v.movesKey(movesOrigin), nil) {
-		return "it has records whose creates followed a moved record through several spaces"
-	}
-	prefix, tenures := v.movesKey(movesAddress), v.Tenures()
-	for k := range v.reader.scan(prefix, nil) {
-		if record := k.recordKey(len(prefix)); tenures[record] == nil {
-			return fmt.Sprintf("the create of %q has followed a moved record out of it", record.ID)
-		}
-	}
-	return ""
-}
 
 // Records ranges over every record as of the head, in order of key. Each is the caller's to keep.
 func (v *View) Records() iter.Seq2[wire.Key, *lens.Record] {
@@ -184,95 +83,8 @@ func (v *View) Forgotten() (all []Forgotten) {
 // ErasedItems returns the hashes of the ids of the items that were erased with a record.
 func (v *View) ErasedItems(root wire.Key) []string { return v.itemsErasedWith(root) }
 
-// Retried reports whether any part of an op of a kept edit has been applied by a retry, and whether all of it has.
-func (v *View) Retried(kept *Kept, op *lens.Op) (some, all bool) {
-	d, ticket := &decision{machine: v.reader.machine}, kept.Ticket(v.name)
-	has := func(k mark) bool {
-		_, found := v.reader.get(v.markKey(k))
-		return found
-	}
-	if len(op.Sets) == 0 {
-		return has(opMark(op, ticket)), has(opMark(op, ticket))
-	}
-	all = true
-	for i := range op.Sets {
-		set := &op.Sets[i]
-		if set.Value.Check() != nil || set.Base.Check(set.Value) != nil { // so it can never have been applied
-			return false, false
-		}
-		done := has(d.setMark(op, set, ticket, markPlain)) || has(d.setMark(op, set, ticket, markAnyBase)) ||
-			set.Base != "" && has(d.setMark(op, set, ticket, markBased))
-		some, all = some || done, all && done
-	}
-	return some, all
-}
-
-// Tickets returns, by its ticket, the records that have any mark of each rejected edit.
-func (v *View) Tickets() map[uint64]map[wire.Key]bool {
-	all, prefix := map[uint64]map[wire.Key]bool{}, v.key(kindRepeated)
-	for k := range v.reader.scan(prefix, nil) {
-		if ticket := k.lastNumber(); ticket != 0 {
-			if all[ticket] == nil {
-				all[ticket] = map[wire.Key]bool{}
-			}
-			record := k.recordKey(len(prefix))
-			record.ID = new(wire.NewReader(record.ID)).Text()
-			all[ticket][record] = true
-		}
-	}
-	return all
-}
-
 // Via returns the space that has forwarded the edit, or "".
 func (k *Kept) Via() string { return k.via }
-
-// A Tenure is the time for which a record that has moved had its id in a space.
-type Tenure struct {
-	// Identity is the same in every space that has had the record. It is 0 if it is not known.
-	Identity uint64
-	// Until is the position at which it ended, or 0 if the record is still here.
-	Until uint64
-	// Arrived is the position before the record last arrived, or 0.
-	Arrived uint64
-	Erased  bool
-	// To is where the record went, if it has left and the space still knows. Reached is 0 unless late edits still follow it,
-	// and then the position at which it arrived there.
-	To      string
-	Reached uint64
-}
-
-// Tenures returns those of each id that has come or gone, in order.
-func (v *View) Tenures() map[wire.Key][]Tenure {
-	type departed struct {
-		wire.Key
-		position uint64
-	}
-	destinations, prefix := map[departed]string{}, v.movesKey(movesGone)
-	for k, stored := range v.reader.scan(prefix, nil) {
-		r := wire.NewReader(string(k[len(prefix):]))
-		to := r.Text()
-		destinations[departed{key(r.Rest()).recordKey(0), new(wire.NewReader(string(stored))).Uint()}] = to
-	}
-	all, prefix := map[wire.Key][]Tenure{}, v.movesKey(movesTenures)
-	for k, stored := range v.reader.scan(prefix, nil) {
-		var own tenures
-		record := k.recordKey(len(prefix))
-		v.reader.fail(decode(string(stored), own.read))
-		for _, t := range own {
-			out := Tenure{Identity: t.identity, Arrived: t.arrived, Erased: t.erased}
-			if t.until != forEver {
-				out.Until = t.until
-			}
-			if went := v.departureAt(t.until); !t.died && went.To != "" {
-				out.To, out.Reached = went.To, went.Arrived
-			} else if !t.died {
-				out.To = destinations[departed{record, t.until}]
-			}
-			all[record] = append(all[record], out)
-		}
-	}
-	return all
-}
 
 // Announced returns the erasures that the space has announced, in order.
 func (v *View) Announced() []Erasure { return v.erasuresIn(0, v.head) }
@@ -299,4 +111,68 @@ func (v *View) FileRows() (rows, trash []File) {
 		trash = append(trash, File{Hash: string(k[len(prefix) : len(k)-numberBytes]), Generation: k.lastNumber()})
 	}
 	return rows, trash
+}
+
+// A PendingErasure is one that is under way.
+type PendingErasure struct {
+	Erasure
+	// Waiting has the files that it has yet to announce.
+	Waiting []string
+}
+
+// OpenErasures returns those of the space. It also gives the files that late edits to erased records have named, with their subjects.
+func (v *View) OpenErasures() (all []PendingErasure, lateFiles map[string][]string) {
+	for _, stored := range v.reader.scan(v.erasureKey(erasureOpen), nil) {
+		var e PendingErasure
+		v.reader.fail(decode(string(stored), e.read))
+		for k := range v.reader.scan(v.waitingKey(e.Root), nil) {
+			e.Waiting = append(e.Waiting, string(k[len(k)-schema.HashDigits:]))
+		}
+		all = append(all, e)
+	}
+	lateFiles = map[string][]string{}
+	for k, stored := range v.reader.scan(v.erasureKey(erasureLateFile), nil) {
+		lateFiles[string(k[len(k)-schema.HashDigits:])] = readSubjects(new(wire.NewReader(string(stored))))
+	}
+	return all, lateFiles
+}
+
+// IsRetried reports whether a retry of the rejected edit with a ticket has applied one write of an op.
+func (v *View) IsRetried(ticket uint64, op *lens.Op, set *lens.Set) bool {
+	has := func(how byte) bool {
+		_, found := v.reader.get(v.markKey((&decision{machine: v.reader.machine}).setMark(op, set, ticket, how)))
+		return found
+	}
+	return set.Value.Check() == nil && set.Base.Check(set.Value) == nil && (has(markPlain) || has(markAnyBase) || set.Base != "" && has(markBased))
+}
+
+// Tickets returns, for each record, those of the rejected edits that have been retried on it.
+//
+// An edit that was only held leaves a mark with its ticket too. That is told apart by its digest, which names the device. A record that has
+// moved may have brought such a mark of a device that is unknown here, so one mark alone does not count if it has ever had a held edit.
+// A retry leaves only one if it has replaced one value, deleted or undeleted, and to do that again adds nothing.
+func (v *View) Tickets() map[wire.Key][]uint64 {
+	isHeld := map[uint64]bool{}
+	for k := range v.reader.scan(v.key(kindWriter), nil) {
+		w, err := readWriter(string(k[len(v.key(kindWriter)):]))
+		v.reader.fail(err)
+		isHeld[watchMark(wire.Key{}, w, markHeld, 0, 0).what] = true
+	}
+	for _, f := range v.Forgotten() {
+		isHeld[watchMark(wire.Key{}, Writer{Subject: f.Subject, Author: f.Author}, markHeld, 0, 0).what] = true
+	}
+	counts, prefix := map[mark]int{}, v.key(kindRepeated)
+	for k := range v.reader.scan(prefix, nil) {
+		record := k.recordKey(len(prefix))
+		if record.ID = new(wire.NewReader(record.ID)).Text(); !isHeld[k[:len(k)-numberBytes].lastNumber()] {
+			counts[mark{record: record, ticket: k.lastNumber()}]++
+		}
+	}
+	all := map[wire.Key][]uint64{}
+	for k, count := range counts {
+		if k.ticket != 0 && (count > 1 || counts[mark{record: k.record}] == 0 || v.identityOf(k.record) == 0) {
+			all[k.record] = append(all[k.record], k.ticket)
+		}
+	}
+	return all
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
@@ -155,19 +154,6 @@ type FileCommand struct {
 	To        string
 	Head      uint64
 	Retention uint64 // milliseconds
-}
-
-// Command encodes c for a proposal.
-func (c *FileCommand) Command() []byte {
-	b := wire.AppendString(wire.AppendUint([]byte{commandFiles}, c.Step), c.Space)
-	b = wire.AppendList(b, c.Files, func(f *File, b []byte) []byte {
-		return wire.AppendUint(wire.AppendUint(wire.AppendString(b, f.Hash), f.Generation), f.Size)
-	})
-	b = wire.AppendBool(wire.AppendString(wire.AppendString(b, c.Payer), c.To), c.Revive)
-	for _, n := range c.numbers() {
-		b = wire.AppendUint(b, min(*n, value.MaxSafeInt))
-	}
-	return b
 }
 
 func (c *FileCommand) numbers() []*uint64 {
@@ -331,37 +317,4 @@ func (c *fileChange) charge(payer string, bytes uint64) (Refusal, error) {
 	}
 	c.machine.setStanding(payer, &standing)
 	return NotRefused, nil
-}
-
-// checkFileItem reads an item of kindFile from a backup, given the part of its key after the space.
-func checkFileItem(rest string, r *wire.Reader) (sound bool) {
-	const number = 8
-	switch hash := rest[min(1, len(rest)):min(1+schema.HashDigits, len(rest))]; rest[:min(1, len(rest))] {
-	case fileTotalsKey:
-		new(fileTotals).read(r)
-		return rest == fileTotalsKey
-	case fileRowKey:
-		new(File).read(r)
-		return schema.IsHash(hash) && len(rest) == 1+len(hash)
-	case fileTrashKey:
-		return schema.IsHash(hash) && len(rest) == 1+len(hash)+number
-	}
-	return false
-}
-
-// File returns the row that an item from [ReadBackup] holds, if it is that of a file.
-func (item *Item) File() (row File, ok bool) {
-	if item.Key[0] == kindFile {
-		_, row.Hash, ok = strings.Cut(item.Key[1+hashBytes:], "\x00"+fileRowKey)
-	}
-	return row, ok && schema.IsHash(row.Hash) && decode(item.Value, row.read) == nil
-}
-
-// withoutIdleTime returns an item for another shard. That has a running time of its own, so a file's wait starts again.
-func (item Item) withoutIdleTime() Item {
-	if row, ok := item.File(); ok && row.IdleSince != 0 {
-		row.IdleSince = 0
-		item.Value = string(row.append(nil))
-	}
-	return item
 }

@@ -141,17 +141,6 @@ func (e *expiry) expireAddresses() bool {
 // job, in a space to which they have no right. To prevent that, a space notes when it first meets each subject that may
 // write to it, and forwards only through later departures.
 
-// MeetCommand encodes the command by which a space meets a subject that has read it, and may write to it.
-func MeetCommand(space, subject string, quotas Quotas, unixMilli uint64) []byte {
-	return wire.AppendUint((&Move{From: space, Subject: subject, Quotas: quotas}).append([]byte{commandMeet}), unixMilli)
-}
-
-// Knows reports whether the space has met a subject.
-func (v *View) Knows(subject string) bool {
-	_, found := v.reader.get(v.movesKey(movesKnown).rest(subject))
-	return found
-}
-
 func (m *machine) meet(r *wire.Reader) (Result, error) {
 	var who Move
 	who.read(r)

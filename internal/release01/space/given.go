@@ -100,44 +100,11 @@ func (s *state) noteReturns(ops []lens.Op) {
 	}
 }
 
-// maxGivenOn bounds a question. An item beyond it counts as if its record still had it.
-const maxGivenOn = 1 << 14
-
-// givenOn returns the items that the records which go with a root have given away, but for any whose id goes with them all the same.
-func (v *View) givenOn(root wire.Key, records []wire.Key) (given []HeldItem) {
-	erased := setOf(v.itemsErasedWith(root))
-	for _, record := range records {
-		for _, hash := range without(v.givenBy(record), v.hashesOfItems(record, v.Record(record.Table, record.ID))) {
-			if len(given) < maxGivenOn && !erased[hash] {
-				given = append(given, HeldItem{Record: record, Hash: hash})
-			}
-		}
-	}
-	return given
-}
-
 // gift begins the mark by which an earlier space remembers, for an erasure that it may have to finish alone, that an item was given away.
 const gift = "+"
 
 func giftMark(item HeldItem) string {
 	return gift + item.Hash + hashOfItem(string(key{}.record(item.Record)))
-}
-
-func itemOfGift(mark string) (hash string, isGift bool) {
-	rest, isGift := strings.CutPrefix(mark, gift)
-	return rest[:len(rest)/2], isGift
-}
-
-// giftsOf returns such marks for some records that are erased here.
-func (v *View) giftsOf(records []ErasedRecord) (marks []string) {
-	for _, record := range records {
-		if record.Through == forEver && v.reader.links.holdsItems[record.Table] {
-			for _, hash := range v.givenBy(record.Key) {
-				marks = append(marks, giftMark(HeldItem{Record: record.Key, Hash: hash}))
-			}
-		}
-	}
-	return marks
 }
 
 // gaveAway reports whether an erased record had given an item away, here or in any other space.

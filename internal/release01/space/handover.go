@@ -1,15 +1,10 @@
 package space
 
 import (
-	"bufio"
 	"encoding/binary"
-	"errors"
-	"io"
 	"slices"
-	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 )
 
 // A Stage is how far a shard has got in handing the upper part of its range to another. None is ever undone,
@@ -26,7 +21,7 @@ const (
 // Bounds has the hash at which each stage begins.
 type Bounds [Purged + 1]uint64
 
-var unbounded = Bounds{placement.Hashes, placement.Hashes, placement.Hashes}
+var unbounded = Bounds{hashes, hashes, hashes}
 
 func (b *Bounds) append(out []byte) []byte {
 	return wire.AppendUint(wire.AppendUint(wire.AppendUint(out, b[Frozen]), b[Closed]), b[Purged])
@@ -35,40 +30,7 @@ func (b *Bounds) append(out []byte) []byte {
 func (b *Bounds) read(r *wire.Reader) { *b = Bounds{r.Uint(), r.Uint(), r.Uint()} }
 
 func (b *Bounds) reached(stage Stage, space string) bool {
-	return b[stage] < placement.Hashes && uint64(Hash(space)) >= b[stage]
-}
-
-// ErrMoved is a shard's answer about a space that it is handing over, or has handed over. It is a delay.
-var ErrMoved = errors.New("the space is moving to a new shard")
-
-// Is reports whether err, which may have crossed the network as text, is target.
-func Is(err, target error) bool { return err != nil && strings.Contains(err.Error(), target.Error()) }
-
-// A Holding is what a shard says of itself.
-type Holding struct {
-	Applied  uint64
-	Bounds   Bounds
-	Imported bool // it has taken in a backup, or its part of another shard
-}
-
-// Holds reads that.
-var Holds = Read[struct{}, Holding]{Name: "holds", Run: func(r *Reader, _ struct{}) (Holding, error) {
-	var imported importState
-	r.decode(shardKey(r.shard, kindImport), imported.read)
-	return Holding{r.applied(), r.bounds, imported.backup != ""}, nil
-}}
-
-// Covers returns ErrMoved unless the shard answers for every hash of its range before end.
-func (r *Reader) Covers(end uint64) error {
-	if r.bounds[Closed] < end {
-		return ErrMoved
-	}
-	return nil
-}
-
-// HandOverCommand encodes the command that takes the spaces from a hash on through a stage.
-func HandOverCommand(stage Stage, from uint64) []byte {
-	return wire.AppendUint(wire.AppendUint([]byte{commandHandOver}, stage), from)
+	return b[stage] < hashes && uint64(Hash(space)) >= b[stage]
 }
 
 func (m *machine) handOver(encoded []byte) error {
@@ -119,23 +81,6 @@ func (m *machine) purge(from uint32) error {
 	}
 	return r.close()
 }
-
-// ReadHandover calls f with each item that a new shard needs, from what [Store.Backup] wrote of a shard that has
-// frozen the spaces from a hash on. Subjects' standings go too, since they hold some verdicts.
-func ReadHandover(r io.Reader, from uint64, f func(Item) error) error {
-	return readTransfer(bufio.NewReaderSize(r, transferBufferBytes), func(k, stored []byte) error {
-		item := Item{Key: string(k[len(shardKey(0, 0))-1:])}
-		if kind := item.Key[0]; kind != kindStanding && (slices.Contains(shardsOwnKinds, kind) || uint64(Hash(item.Space())) < from) {
-			return nil
-		}
-		item.Value = string(stored)
-		return f(item)
-	})
-}
-
-// Restart begins to fill a new shard from another, and drops what an earlier attempt left. Replicas store one space
-// in different ways, so two attempts must never mix: of two ids, the greater is taken to be the later.
-func (id Import) Restart() []byte { return id.command(importRestart) }
 
 func (m *machine) restartImport(attempt string) error {
 	if err := m.commit(); err != nil {

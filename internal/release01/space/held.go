@@ -19,13 +19,6 @@ import (
 // RetryLaunch is the launch under which a device's held edits are applied. No device may push under it.
 const RetryLaunch = lens.RetryLaunch
 
-// One answer of [ReadHeld] has at most so many edits, about so many bytes of them, and passes over so many rows.
-const (
-	heldEdits = 128
-	heldBytes = 512 << 10
-	heldRows  = 16 << 10
-)
-
 const awaitedReason = "it depends on an earlier edit, which the rules cannot judge yet"
 
 // awaits reports whether the edit just decoded names a record, as a parent too, that a held edit would create or restore.
@@ -53,15 +46,6 @@ func (d *decision) awaits(version *schema.Version) (found bool) {
 func (d *decision) isAwaited(record wire.Key) bool {
 	by := d.space.awaitedBy(record)
 	return by != 0 && (d.again == nil || by < d.again.Position)
-}
-
-// noteAwaited tells the leader if some ops that have just been applied have brought a record for which held edits may wait.
-func (d *decision) noteAwaited(ops []lens.Op) {
-	for i := 0; i < len(ops) && d.space.aging.watching; i++ {
-		if op := &ops[i]; (op.Kind == lens.Create || op.Kind == lens.Restore) && d.space.awaitedBy(recordOf(op)) != 0 {
-			d.unblocked.Store(true)
-		}
-	}
 }
 
 // A wait says when a held edit is next due: at any other revision, or once it need not wait for a record.
@@ -135,7 +119,6 @@ func (s *state) release(kept *Kept) {
 	for _, record := range broughtBy(kept) {
 		if s.awaitedBy(record) == kept.Position {
 			s.machine.forget(s.key(kindAwaited).record(record))
-			s.machine.unblocked.Store(true)
 		}
 	}
 }
@@ -371,130 +354,3 @@ func (d *decision) isOverruled() bool {
 		return held != 0 && d.space.countOf(pieceMark(recordOf(&op), d.writer, how, tooManyPieces)) >= held
 	})
 }
-
-// HasHadHeld reports whether a writer has had an edit to a record held. It takes far less work than [View.HeldSets].
-func (v *View) HasHadHeld(w Writer, record wire.Key) bool {
-	_, found := v.reader.get(v.markKey(watchMark(record, w, markHolds, 0, 0)))
-	return found
-}
-
-// HeldSets returns what a writer's held edits would write to each record.
-func (v *View) HeldSets(w Writer) map[wire.Key][]lens.Set {
-	all, prefix := map[wire.Key][]lens.Set{}, v.key(kindHeld)
-	for k := range v.reader.scan(prefix, prefix.clone()) {
-		var edit wire.Edit
-		if kept := v.KeptAt(k.lastNumber()); kept != nil && kept.Writer == w && edit.Decode(kept.Body) == nil {
-			for i := range edit.Ops {
-				op := &edit.Ops[i]
-				all[recordOf(op)] = append(all[recordOf(op)], lens.WithoutFills(op.Sets)...)
-			}
-		}
-	}
-	return all
-}
-
-// HeldQuestion asks for a shard's held edits that are due.
-type HeldQuestion struct {
-	After []byte // the Next of the last answer
-}
-
-// Held is the answer to a [HeldQuestion].
-type Held struct {
-	Revision uint64
-	Edits    []Retry // for each space, in the order of its log
-	Next     []byte  // nil at the end
-}
-
-// A Retry is a held edit as it should be proposed again.
-type Retry struct {
-	Space, Subject, Author string
-	Version                uint32
-	Position               uint64
-	Body                   []byte
-	Overtaken              Overtaken
-}
-
-// ReadHeld reads the held edits that are due.
-var ReadHeld = Read[HeldQuestion, Held]{Name: "held", Run: func(r *Reader, q HeldQuestion) (held Held, _ error) {
-	held.Revision = r.book.Revision()
-	prefix, rows, size := shardKey(r.shard, kindHeld), 0, 0
-	var v *View
-	for k, stored := range r.scan(prefix, append(prefix.clone(), q.After...)) {
-		if rows++; rows > heldRows || len(held.Edits) == heldEdits || size >= heldBytes {
-			held.Next = slices.Clone(k[len(prefix):])
-			break
-		}
-		var w wait
-		if r.fail(decode(string(stored), w.read)); r.bounds.reached(Closed, k.space()) || !r.isOver(spaceKeys{r.shard, k.space()}, &w) {
-			continue
-		}
-		if name := k.space(); v == nil || v.name != name {
-			v = r.Space(name)
-		}
-		if kept := v.KeptAt(k.lastNumber()); kept != nil {
-			next := Retry{v.name, kept.Subject, kept.Author, kept.Version, kept.Position, v.asRetried(kept), Overtaken{}}
-			room := overtakingBytes
-			next.Overtaken = v.overtaken(kept, wire.MaxEditBytes-len(next.Body), &room)
-			held.Edits, size = append(held.Edits, next), size+len(next.Body)+next.Overtaken.size()+(overtakingBytes-room)/overtakingDiscount
-		}
-	}
-	return held, nil
-}}
-
-// isOver is what [decision.isDue] will find.
-func (r *Reader) isOver(space spaceKeys, w *wait) bool {
-	if w.tried != r.book.Revision() || w.awaited.ID == "" {
-		return w.tried != r.book.Revision()
-	}
-	_, isAwaited := r.get(space.key(kindAwaited).record(w.awaited))
-	x, isHere := r.lookUp(space, w.awaited)
-	return !isAwaited || isHere && x.deletedAt == 0
-}
-
-// asRetried returns the body of a held edit as a new edit of its device.
-//
-// It keeps the cursor that its author had seen. So to everybody else it is an edit that was long on its way, and
-// whatever it overwrites is a conflict.
-func (v *View) asRetried(kept *Kept) []byte {
-	var edit wire.Edit
-	if edit.Decode(kept.Body) != nil {
-		return []byte(kept.Body) // it will be rejected, and so no longer held
-	}
-	edit.Time = cmp.Or(edit.Time, kept.Time)
-	for i := range edit.Ops {
-		op := &edit.Ops[i]
-		// Its author had seen the earlier edits of its own launch, which is no longer the edit's.
-		follows := slices.Collect(op.Follows.All)
-		for j, e := range follows {
-			if e.Launch == 0 && !e.IsCursor() {
-				follows[j].Launch, follows[j].Seq = kept.Launch, kept.numberIn(v.name, e.Seq)
-			}
-		}
-		if kept.Launch != 0 && len(follows) < lens.MaxFollows {
-			follows = append(follows, lens.Followed{Launch: kept.Launch, Seq: kept.numberIn(v.name, kept.Seq)})
-		}
-		op.Follows = lens.MakeFollows(follows...)
-	}
-	if body := edit.Append(nil); len(body) <= wire.MaxEditBytes {
-		return body
-	}
-	return []byte(kept.Body)
-}
-
-// CountHeld reads how many edits each space of a shard holds. It stops at so many in all.
-var CountHeld = Read[int, map[string]int]{Name: "held count", Run: func(r *Reader, most int) (map[string]int, error) {
-	counts := map[string]int{}
-	for k := range r.scan(shardKey(r.shard, kindHeld), nil) {
-		if most--; most < 0 {
-			break
-		}
-		if name := k.space(); !r.bounds.reached(Closed, name) {
-			counts[name]++
-		}
-	}
-	return counts, nil
-}}
-
-// TakeUnblocked reports whether a held edit in this node's replica of a shard may have become due since the last call,
-// although the catalog has not changed.
-func (s *Store) TakeUnblocked(shard uint32) bool { return s.replica(shard).unblocked.Swap(false) }

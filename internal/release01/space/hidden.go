@@ -30,7 +30,6 @@ func (d *decision) takesHidden(seq uint64) (reason string, taken []wire.Key, _ R
 	}
 	creates := slices.DeleteFunc(slices.Clone(d.edit.Ops), func(op lens.Op) bool { return !mayTake(op) })
 	d.space.err = cmp.Or(d.readSpace(d.run.Space, func(r *Reader) error {
-		r.essential = true
 		v, from := r.Space(d.run.Space), d.origin(seq)
 		for i := range creates {
 			if why := t.Takes(&creates[i], from, v); why != "" {

@@ -33,12 +33,6 @@ func (s *state) historyOf(record wire.Key) (h history) {
 	return h
 }
 
-func (v *View) historyOf(record wire.Key) (h history) {
-	h.tenures = v.tenuresOf(record)
-	v.reader.decode(v.staysKey(record), h.readStays)
-	return h
-}
-
 // addStays notes that some identities had an id at a position. It keeps as many as there are addresses.
 // Writers choose identities, so two records may have had the same one. It is then listed twice.
 func (s *state) addStays(record wire.Key, position uint64, identities ...uint64) {
@@ -95,7 +89,6 @@ func (h occupant) isCrowded() bool { return len(h.identities) > lens.MaxAliases 
 func (s *state) readOccupants(records []wire.Key) map[wire.Key]occupant {
 	found := map[wire.Key]occupant{}
 	s.err = cmp.Or(s.machine.readSpace(s.name, func(r *Reader) error {
-		r.essential = true
 		v := r.Space(s.name)
 		for _, record := range records {
 			if stored := v.Record(record.Table, record.ID); stored.Status() != lens.Missing {
@@ -591,12 +584,6 @@ func (d *decision) mayBeAnother(record wire.Key, t target, here occupant) bool {
 // noteReuse notes the position of an edit that gives a record the id of another.
 func (s *state) noteReuse(position uint64) {
 	s.machine.remember(s.movesKey(movesReused), wire.AppendUint(nil, position))
-}
-
-// Reused returns the position at which a record last took the id of another, or 0.
-func (v *View) Reused() (position uint64) {
-	v.reader.decode(v.movesKey(movesReused), func(r *wire.Reader) { position = r.Uint() })
-	return position
 }
 
 // occupantOf returns the record that has an id. Like [decision.takesHidden], it reads only for the first edit of a batch that is

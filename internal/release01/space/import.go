@@ -1,7 +1,6 @@
 package space
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
@@ -21,12 +20,6 @@ const (
 	importRestart
 )
 
-// ImportBytes is about how much one command should import.
-const ImportBytes = 1 << 20
-
-// ErrRestoring is the answer of a shard that is taking in a backup. It is a delay.
-var ErrRestoring = errors.New("the cluster is being restored from a backup")
-
 // An importState says which backup a shard has taken in, or is taking in.
 type importState struct {
 	backup     string
@@ -39,34 +32,6 @@ func (s *importState) append(b []byte) []byte {
 }
 
 func (s *importState) read(r *wire.Reader) { *s = importState{r.Text(), r.Bool(), r.Bool()} }
-
-// An Import is the id of a backup, which is not empty. Its methods encode the commands that take it
-// in. The result of each is a [Result], which is refused as [Occupied] if the shard holds other data.
-type Import string
-
-func (id Import) command(step byte) []byte { return wire.AppendString([]byte{commandImport, step}, id) }
-
-// Begin closes a shard.
-func (id Import) Begin() []byte { return id.command(importBegin) }
-
-// End opens it, once it has every item and the catalog.
-func (id Import) End() []byte { return id.command(importEnd) }
-
-// Items stores items that came from [ReadBackup]. The commands must be applied in order.
-func (id Import) Items(items []Item) (commands [][]byte) {
-	whole := id.command(importItems)
-	for _, item := range items {
-		if item = item.withoutIdleTime(); len(item.Value) <= ImportBytes {
-			whole = wire.AppendString(wire.AppendString(whole, item.Key), item.Value)
-			continue
-		}
-		for at := 0; at < len(item.Value); at += ImportBytes {
-			piece := wire.AppendUint(wire.AppendString(id.command(importPiece), item.Key), at)
-			commands = append(commands, append(piece, item.Value[at:min(at+ImportBytes, len(item.Value))]...))
-		}
-	}
-	return append(commands, whole)
-}
 
 func (m *machine) takeIn(command []byte) (Result, error) {
 	r := wire.NewReader(wire.Freeze(command))

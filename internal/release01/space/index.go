@@ -112,7 +112,7 @@ func (r *Reader) withIndexRows(s spaceKeys, prefix, from string, f func(*indexRo
 }
 
 func (rows *indexRows) next() {
-	for rows.more = false; rows.it.Valid() && rows.reader.step(); rows.it.Next() {
+	for rows.more = false; rows.it.Valid() && rows.reader.err == nil; rows.it.Next() {
 		entry, _, ok := readIndexRow(rows.it.Key()[rows.skip:])
 		if !ok {
 			rows.reader.fail(unreadable(wire.ErrMalformed))
@@ -178,7 +178,7 @@ func (r *Reader) index(s spaceKeys, prefix, from string) iter.Seq2[string, strin
 		blocks := s.key(kindIndexBlock)
 		for _, block := range r.scan(blocks, blocks.clone().rest(from)) {
 			for entry, value := range r.entriesIn(block) {
-				if entry >= from && (!strings.HasPrefix(entry, prefix) || !r.step() || !yield(entry, value)) {
+				if entry >= from && (!strings.HasPrefix(entry, prefix) || r.err != nil || !yield(entry, value)) {
 					return
 				}
 			}
@@ -244,7 +244,7 @@ func (r *Reader) lookUpAll(s spaceKeys, records []wire.Key) map[wire.Key]indexed
 //
 // A block may take in a row that is too new to be deleted. That does no harm, since the row goes on hiding the entry.
 func (w *rewrite) packIndex() {
-	limit, packedThrough := w.batch.Len()+w.config.rewriteBytes, ""
+	limit, packedThrough := w.batch.Len()+rewriteBytes, ""
 	w.reader.withIndexRows(w.spaceKeys, "", "", func(rows *indexRows) {
 		for rows.more && w.batch.Len() < limit && w.reader.err == nil {
 			packedThrough = w.packBlock(rows)
@@ -271,14 +271,14 @@ func (w *rewrite) packBlock(rows *indexRows) (through string) {
 	}
 	block, last := w.buffer[:0], make([]byte, 0, keyRoom)
 	// A block that has outgrown its size is cut in half. To cut it at that size would leave a sliver.
-	most := 2 * w.config.indexBlockBytes
-	if len(old) > w.config.indexBlockBytes {
+	most := 2 * indexBlockBytes
+	if len(old) > indexBlockBytes {
 		most = (len(old) + 1) / 2
 	}
 	rows.layOver(w.reader.entriesIn(old), through, func(entry, value string) bool {
 		if len(block) >= most {
 			w.set(prefix.clone().rest(wire.Freeze(last)), block)
-			block, last, most = block[:0], last[:0], w.config.indexBlockBytes
+			block, last, most = block[:0], last[:0], indexBlockBytes
 		}
 		shared := 0
 		for shared < min(len(last), len(entry)) && last[shared] == entry[shared] {
@@ -295,13 +295,4 @@ func (w *rewrite) packBlock(rows *indexRows) (through string) {
 		w.set(prefix.clone().rest(wire.Freeze(last)), block)
 	}
 	return through
-}
-
-// soundIndexEntry reports whether a replica could have held an entry.
-func soundIndexEntry(entry, value string) bool {
-	if strings.HasPrefix(entry, string(indexRecord)) {
-		r := wire.NewReader(entry[1:])
-		return r.Uint32() != 0 && decode(value, new(indexed).read) == nil
-	}
-	return strings.HasPrefix(entry, string(indexChild))
 }

@@ -2,7 +2,6 @@ package space
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
@@ -157,7 +156,6 @@ func (d *decision) followItems(seq uint64) (moves []lens.ItemMove, written []len
 	var ops []lens.Op
 	var fits bool
 	d.space.err = cmp.Or(d.readSpace(d.run.Space, func(r *Reader) error {
-		r.essential = true
 		ops, moves, fits = edit.Relocate(r.Space(d.run.Space))
 		return nil
 	}), d.space.err)
@@ -195,20 +193,4 @@ func (d *decision) outgrows(ops []lens.Op) bool {
 func (d *decision) mayFollow(record wire.Key) bool {
 	address := d.space.address(record)
 	return len(address) > 0 && address[len(address)-1] > d.edit.Seen
-}
-
-// Unrestated ranges over the records, each with one of its arrays, that have an item which an amendment would not repair.
-func (v *View) Unrestated() iter.Seq2[wire.Key, schema.Slot] {
-	return func(yield func(wire.Key, schema.Slot) bool) {
-		prefix := v.key(kindItems)
-		for k, stored := range v.reader.scan(prefix, nil) {
-			var all itemDepartures
-			v.reader.fail(decode(string(stored), all.read))
-			for _, d := range all {
-				if d.Unrestated && !yield(k.recordKey(len(prefix)), d.Array) {
-					return
-				}
-			}
-		}
-	}
 }

@@ -56,7 +56,6 @@ func (v *View) cargoItems(cargo []lens.Op, room int) (rows []itemsRow, bytes int
 		}
 		if size := len(row.append(nil)); bytes+size <= room {
 			rows, bytes = append(rows, row), bytes+size
-			v.reader.fail(v.reader.Use(size))
 		}
 	}
 	return rows, bytes

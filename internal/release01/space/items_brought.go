@@ -84,7 +84,6 @@ func (d *decision) restateParted(seq uint64, moves []lens.ItemMove) (_ []lens.It
 	var ops []lens.Op
 	var here []lens.Arrival
 	d.space.err = cmp.Or(d.readSpace(d.run.Space, func(r *Reader) error {
-		r.essential = true
 		v := r.Space(d.run.Space)
 		traced, err := lookUpWritten(wanted, func(s source, items []string) ([][]lens.Set, error) { return v.written(s.from, s.rows, items), nil })
 		routes := f.routes()
@@ -176,59 +175,6 @@ func (v *View) written(record wire.Key, rows schema.Slot, items []string) (writt
 		written = append(written, all[item])
 	}
 	return written
-}
-
-// A WrittenQuestion asks what had been written of some items of a record, which arrived in a space after a position.
-type WrittenQuestion struct {
-	Space  string
-	After  uint64
-	Record wire.Key
-	Rows   schema.Slot
-	Items  []string
-	PaidFor
-}
-
-// ReadWritten answers a [WrittenQuestion] for [Batch.Trace], or says where the record has gone next.
-var ReadWritten = Read[WrittenQuestion, Verbatim]{Name: "written", Run: func(r *Reader, q WrittenQuestion) (Verbatim, error) {
-	r.essential = true // an edit waits for it
-	v := r.Space(q.Space)
-	var address numbers
-	var next departure
-	var written [][]lens.Set
-	r.decode(v.addressKey(q.Record), address.read)
-	if i, _ := slices.BinarySearch(address, q.After+1); i < len(address) {
-		r.decode(v.departureKey(address[i]), next.read)
-	} else {
-		written = v.written(q.Record, q.Rows, q.Items)
-	}
-	answer := wire.AppendList(wire.AppendUint(wire.AppendString(nil, next.to), next.Base), written, appendWritten)
-	return Verbatim{Bytes: answer}, r.Use(len(answer))
-}}
-
-// Trace adds to a batch what it lacked when it was refused as [Untraced].
-func (b *Batch) Trace(lack Result, ask func(WrittenQuestion) (Verbatim, error)) error {
-	r := wire.NewReader(lack.Reply)
-	wanted := wire.ReadList(&r, (*untraced).read)
-	if err := r.Done(); err != nil {
-		return err
-	}
-	traced, err := lookUpWritten(wanted, func(s source, items []string) (written [][]lens.Set, _ error) {
-		for moves := 0; s.space != "" && moves < maxAddresses; moves++ {
-			answer, err := ask(WrittenQuestion{Space: s.space, After: s.after, Record: s.from, Rows: s.rows, Items: items})
-			if err != nil {
-				return nil, err
-			}
-			r := wire.NewReader(wire.Freeze(answer.Bytes))
-			if s.space, s.after, written = r.Text(), r.Uint(), wire.ReadList(&r, readWritten); r.Done() != nil {
-				return nil, r.Done()
-			}
-		}
-		return written, nil
-	})
-	// Those of the edits that have been decided are of no more use.
-	next := lack.Outcomes[len(lack.Outcomes)-1].Next
-	b.Brought = append(slices.DeleteFunc(slices.Clone(b.Brought), func(old brought) bool { return old.seq < next }), traced...)
-	return err
 }
 
 // broughtBy returns what the batch says of the items that one edit of its first run brings.

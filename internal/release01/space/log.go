@@ -112,28 +112,6 @@ func (v *View) unpackedSize(frame []byte) int {
 	return size
 }
 
-// TimeAt returns the time of the change that holds a position, or 0 if the log does not.
-func (v *View) TimeAt(position uint64) uint64 {
-	if position <= v.floor {
-		return 0
-	} else if position == v.sealed {
-		return v.sealedTime
-	}
-	for _, frame := range v.entries(position - 1) {
-		var alone wire.Change // of which nothing is kept, so that a large one need not be copied
-		if _, err := wire.DecodeChange(wire.Freeze(frame), &alone); err == nil {
-			return alone.Time
-		}
-		for _, change := range v.changesIn(frame) {
-			if change.Last() >= position {
-				return change.Time
-			}
-		}
-		break
-	}
-	return 0
-}
-
 // bodiesOf unpacks some edits of the log.
 func (v *View) bodiesOf(edits wire.Edits, arena *wire.Arena) wire.Edits {
 	bodies, err := edits.UnpackIn(arena)
@@ -184,7 +162,7 @@ func (w *rewrite) seal() {
 		if alone {
 			group.finish()
 		}
-		if group.add(last, frame, size); alone || group.size >= w.config.segmentBytes() {
+		if group.add(last, frame, size); alone || group.size >= segmentBytes {
 			if group.finish(); w.next.sealedBytes-w.sealedBytes >= sealStepBytes {
 				return
 			}
@@ -241,31 +219,4 @@ func (s *sealing) finish() {
 	s.set(s.key(kindSealed).number(s.next.sealed), entry)
 	s.set(s.key(kindFilter).number(s.next.sealed), makeFilter(touched))
 	s.lasts, s.frames, s.size = s.lasts[:0], s.frames[:0], 0
-}
-
-// trim drops the oldest history until it is within both limits, but never its last entry, by which
-// a cursor at the checkpoint can be checked.
-func (w *rewrite) trim(maxUnpacked, maxStored uint64) {
-	next := &w.next
-	within := func(less int) bool {
-		return next.foldedBytes-next.floorBytes < maxUnpacked+uint64(less) && next.historyBytes <= maxStored
-	}
-	if within(0) {
-		return
-	}
-	hasFiles := w.mayHaveAnyFile() // any entry may then name one by its bare hash
-	for last, frame := range w.entries(w.floor) {
-		size := w.unpackedSize(frame)
-		if last >= next.folded || within(size) {
-			return
-		}
-		if stored, _ := w.reader.get(w.key(kindFilter).number(last)); hasFiles || filter(stored).mayHave(namesFiles) {
-			for _, change := range w.changesIn(frame) {
-				w.keepMentions(&change.Edits, change.Position, change.Time)
-			}
-		}
-		w.delete(w.key(kindSealed).number(last))
-		w.delete(w.key(kindFilter).number(last))
-		next.floor, next.floorBytes, next.historyBytes = last, next.floorBytes+uint64(size), next.historyBytes-uint64(len(frame))
-	}
 }

@@ -37,22 +37,6 @@ func finding(has func(hash string) bool) fileFinder {
 	}
 }
 
-// mayHaveFile reports whether a space has a file, or may yet be offered it.
-func (v *View) mayHaveFile(hash string) bool {
-	if v.reader.links.files {
-		return true
-	}
-	var row File
-	v.reader.decode(v.fileKey(fileRowKey).rest(hash), row.read)
-	return row.Generation != 0
-}
-
-func (v *View) mayHaveAnyFile() bool {
-	var totals fileTotals
-	v.reader.decode(v.fileKey(fileTotalsKey), totals.read)
-	return totals.bytes > 0 || v.reader.links.files
-}
-
 func (s *state) mayHaveFile(hash string) bool {
 	if s.machine.links.Load().files {
 		return true
@@ -111,40 +95,6 @@ func (v *View) mentions() iter.Seq[mention] {
 				return
 			}
 		}
-	}
-}
-
-// eachLoggedBy gives f each edit in the log, and the hash of each file in those that have been trimmed, up to a time.
-func (v *View) eachLoggedBy(time uint64, f func(string)) {
-	prefix := v.key(kindMention)
-	for k, stored := range v.reader.scan(prefix, nil) {
-		if at, _ := readMention(new(wire.NewReader(string(stored)))); at != 0 && at <= time && isMention(string(k[len(prefix):])) {
-			f(string(k[len(prefix)+8:][:schema.HashDigits]))
-		}
-	}
-	for change := range v.Log(v.floor) {
-		if change.Time > time {
-			continue // the next may be by the clock of another node
-		}
-		for _, body := range change.Edits.All {
-			f(body)
-		}
-	}
-}
-
-// keepMentions stores those in a run of edits that begins at a position. Like a redaction, it looks beneath patches,
-// and passes over an edit that does not decode. Each row holds the time of the run, from which devices could see the file.
-func (w *rewrite) keepMentions(edits *wire.Edits, position, time uint64) {
-	if edits.Patches() != "" {
-		w.keepMentions(new(edits.Patched("")), position, time)
-	}
-	var edit wire.Edit
-	find := finding(w.mayHaveFile)
-	for i, body := range edits.All {
-		if find(body) == nil || edit.Decode(body) != nil {
-			continue
-		}
-		find.mentionsIn(edit.Ops, position+uint64(i), func(m mention) { w.set(w.mentionKey(m), m.value(max(time, 1))) })
 	}
 }
 
@@ -248,24 +198,6 @@ type lineage struct {
 
 func (s *state) keepLineage(l lineage) {
 	s.machine.set(l.record.Append(l.parent.Append(wire.AppendBool(wire.AppendUint(s.key(kindLineage), l.position), l.expired))), nil)
-}
-
-// readLineage reads the part of its key after the space.
-func readLineage(rest string) (l lineage, sound bool) {
-	r := wire.NewReader(rest)
-	l = lineage{r.Uint(), r.Bool(), wire.ReadKey(&r), wire.ReadKey(&r)}
-	return l, r.Done() == nil
-}
-
-func (v *View) lineages() (all []lineage) {
-	prefix := v.key(kindLineage)
-	for k := range v.reader.scan(prefix, nil) {
-		l, sound := readLineage(string(k[len(prefix):]))
-		if all = append(all, l); !sound {
-			v.reader.fail(unreadable(wire.ErrMalformed))
-		}
-	}
-	return all
 }
 
 // eachWrite gives f every value that some ops hold, with those of rejected ops and of records that have moved.

@@ -9,7 +9,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
-	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 )
 
 // A record moves, with the records below it, in three commands. The two spaces may be on different shards.
@@ -30,15 +29,6 @@ const (
 	maxMoveBytes                       = 4 << 20
 	movedCellBytes, movedConflictBytes = 64, 256
 )
-
-// A move of about a thousand records, or more, takes at least so many bytes to carry them and to list them.
-const stallingArriveBytes, stallingFinishBytes = 32 << 10, 4 << 10
-
-// Stalls reports whether a command is a step of a large move, which holds up its shard for tens of milliseconds.
-func Stalls(command []byte) bool {
-	return len(command) > stallingArriveBytes && command[0] == commandArrive ||
-		len(command) > stallingFinishBytes && command[0] == commandFinish
-}
 
 // maxAncestors is how many of a record's parents, and of theirs, are looked at to tell whether it is frozen.
 const maxAncestors = 64
@@ -95,12 +85,6 @@ func (mv *Move) append(b []byte) []byte {
 func (mv *Move) read(r *wire.Reader) {
 	mv.From, mv.To, mv.Subject, mv.Record = r.Text(), r.Text(), r.Text(), wire.ReadKey(r)
 	mv.Quotas.read(r)
-}
-
-// Begin encodes the command that begins a move. It is refused as [Changed] if the record is not there to be
-// moved, or has left since the position that the caller read. So a proposal that surfaces late moves nothing twice.
-func (mv *Move) Begin(read, unixMilli uint64) []byte {
-	return wire.AppendUint(wire.AppendUint(mv.append([]byte{commandBeginMove}), read), unixMilli)
 }
 
 // unavailable says why a space can take no command now, if it cannot.
@@ -228,7 +212,6 @@ func (v *View) loadOf(root wire.Key) load {
 			scratch = wire.AppendRecord(scratch[:0], record)
 			identities = append(identities, v.identityOf(k))
 			size += len(k.ID) + len(scratch) + movedCellBytes*len(record.Cells)
-			v.reader.fail(v.reader.Use(2 * len(scratch)))
 		}
 		return len(ops) <= lens.MaxOps && size <= maxMoveBytes
 	}
@@ -299,7 +282,6 @@ func (v *View) byParent(table, link schema.Slot) map[string][]string {
 	for id, record := range v.Scan(table, "") {
 		if parent := strings.Clone(record.Text(link)); parent != "" {
 			children[parent] = append(children[parent], id)
-			v.reader.fail(v.reader.Use(len(parent) + len(id)))
 		}
 	}
 	return children
@@ -353,17 +335,6 @@ func readRenumbering(r *wire.Reader) lens.Renumbering {
 
 // arrivedAt returns the position at which the records of a renumbering arrived.
 func arrivedAt(n *lens.Renumbering) uint64 { return n.Base + uint64(len(n.Old)) + 1 }
-
-// Arrive encodes the command that offers a move's records to their new space. Its [Result] has the reply. Even a
-// proposer that has found an obstacle must ask for that, since another proposer may have found none.
-func (d *Delivery) Arrive(found Obstacle, unixMilli uint64) []byte {
-	b := wire.AppendUint(wire.AppendUint(d.Move.append([]byte{commandArrive}), d.Position), d.Revision)
-	b = wire.AppendUint(wire.AppendUint(b, found), unixMilli)
-	if whole := d.load.append(b); len(whole) <= cluster.MaxCommandBytes && !d.marksAhead {
-		return whole
-	}
-	return new(load).append(b) // with no cargo the move is refused, which thaws the records
-}
 
 func (m *machine) arrive(r *wire.Reader) (Result, error) {
 	var mv Move
@@ -516,55 +487,10 @@ func (m *machine) finishMove(s *state, mv *Move, reply *Reply, now uint64) {
 	s.saveMoves()
 }
 
-// A WhereQuestion asks what a space knows of a record that somebody wants to move out of it, or into it.
-type WhereQuestion struct {
-	Space  string
-	Record wire.Key
-	Quotas Quotas
-}
-
-// Whereabouts is the answer to a [WhereQuestion].
-type Whereabouts struct {
-	Head                         uint64
-	Status                       lens.Status
-	Came                         uint64 // the position at which it arrived or was created
-	HasParent                    bool
-	Quarantined, Full, IsLeaving bool // of the space; IsLeaving says that it has a move under way
-	Departure
-}
-
 // A Departure is the last time that a record left a space. It is zero if the space knows of none.
 type Departure struct {
 	To            string
 	Left, Arrived uint64 // the positions in the two spaces
-}
-
-// Where reads that. While a backup holds moves back, it fails with [ErrHeld].
-var Where = Read[WhereQuestion, Whereabouts]{Name: "where", Run: func(r *Reader, q WhereQuestion) (Whereabouts, error) {
-	v := r.Space(q.Space)
-	record := v.Record(q.Record.Table, q.Record.ID)
-	var summary moves
-	r.decode(v.movesKey(movesSummary), summary.read)
-	var came uint64
-	if record != nil {
-		came = max(record.Arrived, record.Born/lens.MaxOps)
-	}
-	return Whereabouts{
-		Head: v.head, Came: came, Status: record.Status(), Departure: v.Departure(q.Record),
-		HasParent: slices.ContainsFunc(r.links.binding[q.Record.Table], func(link schema.Link) bool {
-			return v.Record(link.Table, record.Text(link.Slot)) != nil
-		}),
-		Quarantined: v.Quarantined(), Full: q.Quotas.Space != 0 && v.Bytes() >= q.Quotas.Space, IsLeaving: summary.leaving.ID != "",
-	}, r.machine.held()
-}}
-
-// Leaving returns the record that is frozen and the position at which its move began, or else zeros.
-func (v *View) Leaving() (root wire.Key, began uint64) {
-	var d Delivery
-	if !v.reader.decode(v.deliveryKey(Writer{}), d.read) || d.Move == nil {
-		return wire.Key{}, 0
-	}
-	return d.Move.Record, d.Position
 }
 
 // Departure returns the last departure of a record, whether or not it has come back since.

@@ -102,32 +102,6 @@ func (all tenures) erasedAt(position uint64, reserved bool) bool {
 	return reserved
 }
 
-// cameAfter reports whether only other records than one with some identity had had the id by a position.
-func (all tenures) cameAfter(identity, position uint64) bool {
-	for _, t := range all {
-		if t.identity == 0 || t.identity == identity {
-			break
-		} else if t.until > position {
-			return true
-		}
-	}
-	return false
-}
-
-func (all tenures) anyErased() bool {
-	return slices.ContainsFunc(all, func(t tenure) bool { return t.erased })
-}
-
-// erasedIdentities returns those of the records that have been erased.
-func (all tenures) erasedIdentities() (identities []uint64) {
-	for _, t := range all {
-		if t.erased && t.identity != 0 && !slices.Contains(identities, t.identity) {
-			identities = append(identities, t.identity)
-		}
-	}
-	return identities
-}
-
 func (t *tenure) mayBe(identity uint64) bool {
 	return t.identity == identity || t.identity == 0 && !t.died
 }
@@ -159,18 +133,8 @@ func (s *state) spared(record wire.Key) wire.Spared {
 	return s.tenuresOf(record).spared(!s.isErased(record))
 }
 
-func (v *View) spared(record wire.Key) wire.Spared {
-	return v.tenuresOf(record).spared(!v.IsErased(record))
-}
-
 // identityOf returns that of a record which is here, or 0 if it has never moved.
 func (v *View) identityOf(record wire.Key) uint64 { return v.tenuresOf(record).identityAt(forEver - 1) }
-
-// hasErased reports whether the record that had an id until a position, or for ever, has been erased.
-func (v *View) hasErased(record wire.Key, through uint64) bool {
-	isErased := func(t tenure) bool { return t.erased && t.until == through }
-	return v.IsErased(record) || through != forEver && slices.ContainsFunc(v.tenuresOf(record), isErased)
-}
 
 // setTenures keeps as many as there are addresses. The oldest then stands for all before it.
 func (s *state) setTenures(record wire.Key, all tenures) {

@@ -13,13 +13,6 @@ import (
 // reads no log, so it is given the result. The marks of words are left for a record that has moved, or whose writes are too many to follow.
 // Where those leave a doubt, the write is a conflict: see [decision.guessTexts].
 
-const (
-	// overtakingBytes bounds the text that is merged for one held edit. Each op on its records counts as touchBytes.
-	overtakingBytes = 64 << 20
-	// overtakingDiscount is how much less those bytes count, in an answer of [ReadHeld], than those that it holds.
-	overtakingDiscount = 64
-)
-
 // Overtaken holds the writes that take the place of a held edit's writes to texts.
 type Overtaken struct {
 	AsOf  uint64 // the head of the log from which they were worked out
@@ -44,13 +37,6 @@ func (o *Overtaken) read(r *wire.Reader) {
 		readDigest(&t.Of, r)
 		t.Base, t.Value = r.Value(), r.Value()
 	})
-}
-
-func (o *Overtaken) size() (bytes int) {
-	for _, t := range o.Texts {
-		bytes += len(t.Base) + len(t.Value)
-	}
-	return bytes
 }
 
 func digestOfWrite(op *lens.Op, set *lens.Set) uint64 {
@@ -88,61 +74,6 @@ func (d *decision) isOvertakenAgain() bool {
 	_ = edit.Decode(d.again.Body) // it was decoded before it was held
 	return slices.ContainsFunc(edit.Ops, func(op lens.Op) bool {
 		return d.space.countOf(overtookMark(d.run.Space, recordOf(&op), d.writer)) > d.run.Overtaken.AsOf
-	})
-}
-
-// overtaken works out a held edit's writes to texts anew. They may take so many bytes, and the work comes out of room.
-func (v *View) overtaken(kept *Kept, most int, room *int) Overtaken {
-	o := Overtaken{AsOf: v.head}
-	var edit wire.Edit
-	if edit.Decode(kept.Body) != nil || v.floor > kept.Position {
-		return o
-	}
-	for i := range edit.Ops {
-		op := &edit.Ops[i]
-		var last uint64
-		v.reader.decode(v.markKey(overtookMark(v.name, recordOf(op), kept.Writer)), func(r *wire.Reader) { last = r.Uint() })
-		for j := 0; j < len(op.Sets) && last > kept.Position; j++ {
-			isWhole := true
-			later := func(yield func(*lens.Op, *lens.Origin) bool) {
-				isWhole = v.eachOvertaking(kept, recordOf(op), room, yield)
-			}
-			if set, ok := v.reader.translator.Overtaken(&op.Sets[j], later, room); ok && isWhole {
-				text := OvertakenText{digestOfWrite(op, &op.Sets[j]), set.Base.Apply(set.Value), set.Value}
-				if most -= len(text.Base) + len(text.Value); most >= 0 {
-					o.Texts = append(o.Texts, text)
-				}
-			}
-		}
-	}
-	return o
-}
-
-// eachOvertaking yields the applied ops on a record that may have shown a held edit. It reports whether this log has them all.
-func (v *View) eachOvertaking(kept *Kept, record wire.Key, room *int, yield func(*lens.Op, *lens.Origin) bool) (isWhole bool) {
-	stretches, mark := v.historyAfter(kept.Position), fingerprint(record)
-	for i := range stretches {
-		for _, t := range v.touchesIn(&stretches[i], record, mark) {
-			if t.from.Position <= kept.Position {
-				continue
-			} else if *room -= touchBytes; *room < 0 || t.op.Kind == lens.Arrive || !v.reader.mayReplay(t) {
-				return false
-			} else if v.mayShow(t, kept) && !yield(&t.op, t.from) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// mayShow reports whether a later op in the log may have been made on top of a held edit.
-func (v *View) mayShow(t *touch, kept *Kept) bool {
-	if t.from.Subject != kept.Subject || t.from.Author != kept.Author || t.from.Seen >= kept.Position || t.op.Repeats() != 0 {
-		return false
-	}
-	// Another held edit follows itself, and may be the earlier of the two.
-	return t.from.Launch != RetryLaunch || slices.ContainsFunc(slices.Collect(t.op.Follows.All), func(e lens.Followed) bool {
-		return e.Launch == kept.Launch && e.Seq >= kept.numberIn(v.name, kept.Seq)
 	})
 }
 

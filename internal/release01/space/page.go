@@ -197,7 +197,7 @@ func (p *packer) replace(old *openPage, records []wire.KeyedRecord) {
 		p.size += sizeOf(&records[i])
 	}
 	// Half a page stays in hand, so that the last one is not a sliver.
-	for target := p.config.pageBytes; p.size >= target+target/2 && len(p.records) > 1; {
+	for target := pageBytes; p.size >= target+target/2 && len(p.records) > 1; {
 		n, size := 1, sizeOf(&p.records[0])
 		for ; n < len(p.records)-1 && size+sizeOf(&p.records[n]) <= target; n++ {
 			size += sizeOf(&p.records[n])

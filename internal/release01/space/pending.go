@@ -2,16 +2,13 @@ package space
 
 import (
 	"bytes"
-	"fmt"
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 
-	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 )
 
@@ -33,8 +30,6 @@ import (
 const (
 	// A shard writes back once it holds maxPendingBytes, or has held anything for maxPendingAge, or has had nothing for quietTime.
 	maxPendingBytes = 2 << 20
-	maxPendingAge   = 10 * time.Second
-	quietTime       = time.Second
 )
 
 // polledKinds are written back at once, so that the node's polls for work can use [machine.readStored].
@@ -48,9 +43,6 @@ type pending struct {
 	rows  []pendingRow
 	tags  []uint32         // for each row, a hash of its space's name
 	byKey hashTable[int32] // the index of each row, but for those of logs, which are never written twice
-	ripe  []ripeSpace      // spaces that can be sealed once the rows are written back
-	since time.Time        // when the first row came
-	stirs bool             // a row has come since the last call of writeBackIfDue
 	shown int              // the bytes of rows that have been copied for reads
 }
 
@@ -89,9 +81,6 @@ func canWait(batch *pebble.Batch) bool {
 
 // take copies the rows of a batch that can wait. The caller holds p.mu, as for the methods that follow.
 func (p *pending) take(batch *pebble.Batch) {
-	if p.stirs = true; len(p.rows) == 0 {
-		p.since = time.Now()
-	}
 	for r := batch.Reader(); ; {
 		op, k, value, more, _ := r.Next() // canWait has read it all
 		if !more {
@@ -156,25 +145,21 @@ func (p *pending) get(k key) (value string, found, decides bool) {
 	return string(p.bytes.at(p.rows[i].value)), !p.rows[i].deleted, true
 }
 
-// publish makes the batch that Apply has built visible, after all that is pending. Then the spaces in ripe can be sealed.
-func (m *machine) publish(ripe []ripeSpace) error {
+// publish makes the batch that Apply has built visible, after all that is pending.
+func (m *machine) publish() error {
 	p := &m.pending
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	m.changed.Add(int64(m.batch.Len()))
 	// An import brings the keys of other replicas as they are, and in pieces.
 	if m.imported.unfinished || !canWait(m.batch) {
 		m.writeBackLocked()
 		if err := m.batch.Commit(pebble.NoSync); err != nil {
 			return err
 		}
-		m.store.upkeep.written(ripe)
 		return nil
 	}
 	p.take(m.batch)
-	p.ripe = append(p.ripe, ripe...)
-	// With few live edits there is little to gain by waiting, so a seal is not kept waiting either.
-	if len(p.bytes) >= maxPendingBytes || len(ripe) > 0 && !m.store.Load().Busy {
+	if len(p.bytes) >= maxPendingBytes {
 		m.writeBackLocked()
 	}
 	return nil
@@ -196,25 +181,10 @@ func (m *machine) writeBackLocked() {
 	defer batch.Close()
 	p.appendTo(batch, p.rows)
 	if err := batch.Commit(pebble.NoSync); err != nil {
-		panic(fatal(fmt.Sprintf("shard %d: %v", m.shard, err))) // with no write-ahead log, Pebble has no reason to refuse
+		panic(err) // with no write-ahead log, Pebble has no reason to refuse
 	}
-	m.store.upkeep.written(p.ripe)
 	p.byKey.clear()
-	p.bytes, p.rows, p.tags, p.ripe, p.shown = p.bytes[:0], p.rows[:0], p.tags[:0], nil, 0
-}
-
-// writeBackIfDue is called at intervals. A shard that has gone quiet also lets go of its memory.
-func (m *machine) writeBackIfDue() {
-	p := &m.pending
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	quiet := !p.stirs
-	if p.stirs = false; quiet || time.Since(p.since) >= maxPendingAge {
-		m.writeBackLocked()
-	}
-	if quiet {
-		p.bytes, p.rows, p.tags, p.byKey = nil, nil, nil, hashTable[int32]{}
-	}
+	p.bytes, p.rows, p.tags, p.shown = p.bytes[:0], p.rows[:0], p.tags[:0], 0
 }
 
 // iterateSpace returns an iterator in which one space is as Apply has left it, and the batch that must be closed after it.
@@ -241,20 +211,6 @@ func (m *machine) iterateSpace(name string, options *pebble.IterOptions) (*pebbl
 	p.appendTo(overlay, rows)
 	iterator, err := overlay.NewIter(options)
 	return iterator, overlay, err
-}
-
-func (s *Store) keepWritingBack() {
-	for pause.For(s.ctx, quietTime) {
-		for _, m := range s.machines() {
-			m.writeBackIfDue()
-		}
-	}
-}
-
-func (s *Store) writeBack() {
-	for _, m := range s.machines() {
-		m.writeBack()
-	}
 }
 
 // machines returns those that are open.

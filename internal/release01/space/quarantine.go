@@ -6,16 +6,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 )
 
-// ErrQuarantined is the answer about a space that an operator has set aside. It is a delay: devices keep
-// their edits and their copies, and carry on when the space is released.
-var ErrQuarantined = errors.New("an operator has quarantined the space")
-
-// QuarantineCommand encodes the command that quarantines a space, or releases it. While it lasts, the shard
-// decides none of the space's edits and does no work on it, except for an admin's reads and for backups.
-func QuarantineCommand(space string, quarantined bool) []byte {
-	return wire.AppendBool(wire.AppendString([]byte{commandQuarantine}, space), quarantined)
-}
-
 func (m *machine) quarantine(encoded []byte) (Result, error) {
 	r := wire.NewReader(string(encoded))
 	keys, quarantined := spaceKeys{m.shard, r.Text()}, r.Bool()
@@ -37,7 +27,6 @@ func (m *machine) quarantine(encoded []byte) (Result, error) {
 		return Result{}, err
 	}
 	m.writeBack()
-	m.store.upkeep.released(spaceID{m, keys.name})
 	return Result{}, nil
 }
 

@@ -3,12 +3,8 @@ package space
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
-	"strings"
-
-	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
@@ -29,9 +25,6 @@ type Quotas struct {
 	Subject  uint64 // what one subject may write to one shard in a day
 	Rejected uint64 // the rejected edits that are kept for one subject in one space
 }
-
-// DefaultQuotas are each at least a hundred times what a technician or a crew needs.
-var DefaultQuotas = Quotas{Record: 16 << 20, Space: 4 << 30, Subject: 1 << 30, Rejected: 64 << 20}
 
 func (q *Quotas) append(b []byte) []byte {
 	for _, bytes := range []uint64{q.Record, q.Space, q.Subject, q.Rejected} {
@@ -61,8 +54,6 @@ const (
 	adoptionBytes = 256 << 10
 	// contestBytes is what an op that may lengthen a chain of merged writes counts for towards the next measurement.
 	contestBytes = 1 << 10
-	// Only a space that has one part in chainedShare of a record's quota can hold a chain that counts for all of it.
-	chainedShare = 256
 	// A measurement looks at a record only if it has had one part in measuredShare of a step since the last.
 	measuredShare = 1024
 )
@@ -276,119 +267,4 @@ func rootOf(catalog *schema.Catalog, op *lens.Op, parentOf func(schema.Slot, str
 		at = FullRecord{link.Table, parentOf(at.Table, at.ID, link.Slot)}
 	}
 	return at
-}
-
-// MeasureQuestion asks for a [Measurement].
-type MeasureQuestion struct {
-	Space  string
-	Quotas Quotas
-	PaidFor
-}
-
-// Measure reads what a batch needs after it has been refused as [Unmeasured].
-var Measure = Read[MeasureQuestion, Measurement]{Name: "measure", Run: func(r *Reader, q MeasureQuestion) (Measurement, error) {
-	r.essential = true // or a space that is costly to read could never be written again
-	return r.Space(q.Space).measure(&q.Quotas), nil
-}, Only: func(q MeasureQuestion) string { return q.Space }}
-
-func (v *View) measure(quotas *Quotas) Measurement {
-	l, bytes := v.ledger(), v.Bytes()
-	m := Measurement{Head: v.head, Written: l.written, RecordQuota: quotas.Record, SpaceFull: quotas.Space != 0 && bytes >= quotas.Space}
-	// Nearly every space is too small to hold a full record. Its conflicts, which can be far larger, are in none.
-	// But a log can pack a long chain into very little.
-	hasChains := l.contests.crowdedAt != 0 || len(l.contests.asked)+len(l.measured.LongChains) > 0
-	if bytes -= v.conflictBytes; quotas.Record == 0 || bytes < quotas.Record/chainedShare && !hasChains {
-		return m
-	}
-	least := quotas.step() / measuredShare
-	roots, contested := v.suspects(&l.measured, least)
-	for i := 0; bytes >= quotas.Record && i < len(roots); i++ {
-		if v.sizeOf(roots[i], quotas.Record) >= quotas.Record {
-			m.FullRecords = append(m.FullRecords, roots[i])
-		}
-	}
-	for _, at := range contested {
-		if found := v.chainIn(at); found.Size.Reaches(quotas.Record) {
-			m.LongChains = append(m.LongChains, found.LongChain)
-		}
-	}
-	for _, at := range l.contests.asked {
-		m.Asked = append(m.Asked, v.chainIn(at))
-	}
-	return m
-}
-
-// suspects returns the records that were full at the last measurement, or have had so many bytes since. It also
-// returns those that had a long chain, or may have had so many bytes added to one.
-func (v *View) suspects(last *Measurement, least uint64) (roots, contested []FullRecord) {
-	written, chained, parents := map[FullRecord]uint64{}, map[FullRecord]uint64{}, map[FullRecord]string{}
-	parentOf := func(table schema.Slot, id string, link schema.Slot) string {
-		item := FullRecord{table, id}
-		if _, ok := parents[item]; !ok {
-			parents[item] = strings.Clone(v.Record(table, id).Text(link))
-		}
-		return parents[item]
-	}
-	for _, root := range last.FullRecords {
-		written[root] = least
-	}
-	for _, c := range last.LongChains {
-		chained[c.FullRecord] = least
-	}
-	catalog := v.reader.translator.Catalog()
-	var time uint64
-	for change := range v.Log(last.Head) {
-		time = change.Time
-		if v.reader.fail(v.reader.Use(0)); v.reader.err != nil { // so that a long measurement counts as heavy
-			return nil, nil
-		}
-		for _, edit := range v.edits(change) {
-			for i := range edit.Ops {
-				op := &edit.Ops[i]
-				if op.Kind == lens.Erase { // it adds nothing, and may name a field or a file in place of a record
-					continue
-				}
-				root := rootOf(catalog, op, parentOf)
-				var bytes uint64
-				for _, set := range op.Sets {
-					bytes += uint64(len(set.Value) + len(set.Base))
-				}
-				if written[root] += bytes; v.reader.translator.MayContest(op) {
-					chained[FullRecord{op.Table, op.ID}] += bytes + contestBytes/4
-				}
-				if adopts(op, v.reader.links) {
-					written[root] += least
-				}
-			}
-		}
-	}
-	maps.DeleteFunc(written, func(_ FullRecord, bytes uint64) bool { return bytes < least })
-	// Those with fewer are sampled, or a chain could grow for ever by a few writes between each two measurements.
-	maps.DeleteFunc(chained, func(at FullRecord, bytes uint64) bool {
-		return bytes < least && bytes <= xxh3.HashStringSeed(at.ID, time+v.head)%least
-	})
-	return slices.Collect(maps.Keys(written)), slices.Collect(maps.Keys(chained))
-}
-
-// sizeOf returns the bytes of a live record's plain cells, and of its items'. It stops counting at enough.
-func (v *View) sizeOf(root FullRecord, enough uint64) (bytes uint64) {
-	catalog := v.reader.translator.Catalog()
-	var add func(table schema.Slot, id string, record *lens.Record)
-	add = func(table schema.Slot, id string, record *lens.Record) {
-		if record.Status() != lens.Live {
-			return
-		}
-		bytes += v.reader.translator.SizeOf(record).Plain
-		for list := range v.reader.links.native {
-			if link := listLink(catalog, list); link != nil && link.Table == table {
-				for itemID, item := range v.Children(list, link.Slot, id) {
-					if add(list, itemID, item); bytes >= enough {
-						return
-					}
-				}
-			}
-		}
-	}
-	add(root.Table, root.ID, v.Record(root.Table, root.ID))
-	return bytes
 }

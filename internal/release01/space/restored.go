@@ -35,16 +35,6 @@ func (all *restores) before(position, head uint64) uint64 {
 	return 0
 }
 
-// FirstRestorePoint returns where the log ended at the first restore that the space remembers, or 0.
-func (v *View) FirstRestorePoint() uint64 {
-	if all := v.readRestores(v.reader); len(all.points) > 0 {
-		return all.points[0]
-	} else if all.atHead {
-		return v.head
-	}
-	return 0
-}
-
 // after returns the first point after a position, or forEver.
 func (all *restores) after(position uint64) uint64 {
 	if i, _ := slices.BinarySearch(all.points, position+1); i < len(all.points) {
@@ -57,19 +47,6 @@ func (all *restores) after(position uint64) uint64 {
 func (s *state) mayBeRestored() bool {
 	return s.machine.imported.backup != "" || s.restores.atHead || len(s.restores.points) > 0
 }
-
-// Restored returns what a restore imports for an item of a backup: the item, and for each space a note of the restore.
-func (item Item) Restored() []Item {
-	if item.Key[0] != kindHeader {
-		return []Item{item}
-	}
-	note := spaceKeys{0, item.Space()}.movesKey(movesRestored)[len(shardKey(0, 0))-1:]
-	return []Item{item, {string(note), string(wire.AppendUint(nil, 1))}}
-}
-
-// RecoveredCommand encodes the command that must come before any other in the epoch which an unsafe recovery has begun.
-// It takes effect once.
-func RecoveredCommand(epoch uint64) []byte { return wire.AppendUint([]byte{commandRecovered}, epoch) }
 
 func (m *machine) recovered(r *wire.Reader) error {
 	epoch, k := r.Uint(), shardKey(m.shard, kindEpoch)

@@ -1,13 +1,6 @@
 package space
 
 import (
-	"context"
-	"encoding/binary"
-	"errors"
-	"maps"
-	"slices"
-
-	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 )
 
@@ -16,12 +9,6 @@ import (
 // position and every other edit, so cursors stay valid and other records keep their history. The store's tables still
 // hold the old bytes until they have been compacted. The space's header records the progress of both the rewrite and
 // the compaction, so a restart forgets neither.
-
-// compactionsPerDeadline is how often, within [Config.EraseWithin], the store compacts what has been redacted.
-const compactionsPerDeadline = 60
-
-// valueKinds are the kinds of key that can hold the values of fields.
-var valueKinds = []byte{kindDelivery, kindMention, kindExcerpt, kindConflicts, kindItems, kindKept, kindLog, kindRejections, kindSealed, kindPage}
 
 func (h *header) redactionIsDue() bool {
 	return h.redacted < h.erased && h.erased <= h.folded && !h.unfinished()
@@ -38,7 +25,7 @@ func (w *rewrite) redact() {
 	}
 }
 
-func (w *rewrite) hasRoom() bool { return w.batch.Len() < w.config.rewriteBytes }
+func (w *rewrite) hasRoom() bool { return w.batch.Len() < rewriteBytes }
 
 func (w *rewrite) redactLog(x *redaction) (finished bool) {
 	for last, entry := range w.entries(w.floor) {
@@ -118,94 +105,4 @@ func (w *rewrite) redactPages(x *redaction) (finished bool) {
 		pages.finish()
 	}
 	return true
-}
-
-// pendingRedaction returns the redaction that this replica has yet to make of the space.
-func (v *View) pendingRedaction() *redaction {
-	return newRedaction(v.reader.translator.Catalog(), v.erasuresIn(v.redacted, v.head)...)
-}
-
-func (s *Store) keepCompacting() {
-	for pause.For(s.ctx, s.config.EraseWithin/compactionsPerDeadline) {
-		if err := s.compactRedacted(s.ctx); err != nil && s.ctx.Err() == nil {
-			s.config.Logger.Error("erased values could not be compacted away, which will be tried again", "error", err)
-		}
-	}
-}
-
-// compactRedacted has the store rewrite the tables that may still hold what has been redacted, or handed over to
-// another shard, which could not erase it here.
-func (s *Store) compactRedacted(ctx context.Context) (err error) {
-	due := map[*machine]map[string]uint64{} // how far each space had been redacted
-	s.mu.Lock()
-	for _, m := range s.open {
-		due[m] = map[string]uint64{}
-	}
-	s.mu.Unlock()
-	s.upkeep.mu.Lock()
-	for _, t := range s.upkeep.spaces {
-		if t.compacted < t.redacted && due[t.machine] != nil {
-			due[t.machine][t.name] = t.redacted
-		}
-	}
-	s.upkeep.mu.Unlock()
-	for m, spaces := range due {
-		if failure := errors.Join(m.compactSpaces(ctx, spaces), m.compactHandedOver(ctx)); !errors.Is(failure, errClosed) {
-			err = errors.Join(err, failure)
-		}
-	}
-	return err
-}
-
-func (m *machine) compactSpaces(ctx context.Context, redacted map[string]uint64) error {
-	if len(redacted) == 0 {
-		return nil
-	}
-	m.store.unpacked.drop(func(name cacheKey) bool { return name.redacted < redacted[name.space] })
-	var prefixes []string
-	for name := range redacted {
-		prefixes = append(prefixes, string(spaceKeys{m.shard, name}.key(kindLog)[len(shardKey(0, 0)):]))
-	}
-	err := m.compact(ctx, func(kind key) (_, _ key) {
-		return kind.clone().rest(slices.Min(prefixes)), kind.rest(slices.Max(prefixes)).end()
-	})
-	for _, name := range slices.Sorted(maps.Keys(redacted)) {
-		if err != nil {
-			break
-		}
-		var after header
-		after, err = m.rewrite(name, func(w *rewrite) {
-			if w.redacted == redacted[name] {
-				w.next.compacted = w.redacted
-			}
-		})
-		u := m.store.upkeep
-		u.mu.Lock()
-		if t := u.spaces[spaceID{m, name}]; t != nil && err == nil {
-			u.update(t, after)
-		}
-		u.mu.Unlock()
-	}
-	return err
-}
-
-func (m *machine) compactHandedOver(ctx context.Context) (err error) {
-	if from := m.handedOver.Swap(nil); from != nil {
-		if err = m.compact(ctx, func(kind key) (_, _ key) { return binary.BigEndian.AppendUint32(kind.clone(), *from), kind.end() }); err != nil {
-			m.handedOver.CompareAndSwap(nil, from)
-		}
-	}
-	return err
-}
-
-// compact compacts one span of each kind of key that can hold values.
-func (m *machine) compact(ctx context.Context, span func(kind key) (start, end key)) error {
-	defer m.store.noteCompaction()
-	for _, kind := range valueKinds {
-		start, end := span(shardKey(m.shard, kind))
-		if err := m.store.db.Compact(ctx, start, end, false); err != nil {
-			return err
-		}
-	}
-	return nil
 }

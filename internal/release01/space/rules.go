@@ -2,7 +2,6 @@ package space
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/rules"
@@ -31,8 +30,7 @@ const (
 
 // One proposal brings at most so many excerpts, and about so many bytes of them.
 const (
-	maxUnread       = 1024
-	maxExcerptBytes = 256 << 10
+	maxUnread = 1024
 )
 
 // A Caller is the author of a batch, as the rules see it.
@@ -99,47 +97,6 @@ func appendKey(k *rules.Key, b []byte) []byte {
 	return wire.AppendString(wire.AppendUint(b, k.Table), k.ID)
 }
 func readKey(k *rules.Key, r *wire.Reader) { k.Table, k.ID = schema.Slot(r.Uint32()), r.Text() }
-
-// ExcerptQuestion asks for the excerpts that a shard has named in a [Result], with that result's revision.
-type ExcerptQuestion struct {
-	Space    string
-	Revision uint64
-	Records  []rules.Key
-	PaidFor
-}
-
-// ReadExcerpts reads what a batch needs after it has been refused as [Unread], or the first part of that.
-var ReadExcerpts = Read[ExcerptQuestion, Verbatim]{Name: "excerpts", Run: func(r *Reader, q ExcerptQuestion) (Verbatim, error) {
-	r.essential = true
-	v, size := r.Space(q.Space), 0
-	var found []Excerpt
-	slices.SortFunc(q.Records, func(a, b rules.Key) int { return wire.Key(a).Compare(wire.Key(b)) }) // page by page
-	// A reader's catalog can be ahead of its data, but not at a revision that a result has already shown.
-	for _, record := range q.Records {
-		if r.book.Revision() != q.Revision || size >= maxExcerptBytes {
-			break
-		}
-		whole := v.Record(record.Table, record.ID)
-		if err := r.Use(whole.Weight()); err != nil {
-			return Verbatim{}, err
-		}
-		x := v.excerptOf(record, whole)
-		found, size = append(found, x), size+len(x.row)
-	}
-	return Verbatim{Bytes: wire.AppendList(nil, found, (*Excerpt).append)}, nil
-}}
-
-func (v *View) excerptOf(k rules.Key, whole *lens.Record) Excerpt {
-	book := v.reader.book
-	return Excerpt{k, wire.Freeze((&excerptRow{book.Revision(), v.head, *book.ExcerptOf(k.Table, whole)}).append(nil))}
-}
-
-// TakeExcerpts adds an answer of [ReadExcerpts], about the space of its first run, to a batch.
-func (b *Batch) TakeExcerpts(answer Verbatim) error {
-	r := wire.NewReader(wire.Freeze(answer.Bytes))
-	b.Excerpts = wire.ReadList(&r, (*Excerpt).read)
-	return r.Done()
-}
 
 // A ruling is what the rules need while one run is decided. It implements [rules.Records].
 type ruling struct {
@@ -315,28 +272,4 @@ func (d *decision) changeUnjudged(record rules.Key, position uint64) {
 		delete(d.ruling.excerpts, record)
 		delete(d.ruling.written, record)
 	}
-}
-
-// save writes the excerpts that the run has changed, once it is in the log.
-func (g *ruling) save() {
-	if g == nil {
-		return
-	}
-	for record := range g.written {
-		if x := g.excerpts[record]; x == nil {
-			g.forgetExcerpt(record, g.head)
-		} else {
-			g.machine.remember(g.excerptKey(record), (&excerptRow{g.judge.Book.Revision(), g.head, *x}).append(nil))
-		}
-	}
-}
-
-// Misfits returns how many rules do not fit the newest catalog that any of the store's replicas has.
-func (s *Store) Misfits() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.newestBook == nil {
-		return 0
-	}
-	return len(s.newestBook.Misfits)
 }

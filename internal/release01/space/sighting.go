@@ -41,9 +41,6 @@ func (s *Sighting) Home(firstShards int) uint32 {
 	return uint32(xxh3.HashString(s.Author)) % Homes(firstShards)
 }
 
-// Tag returns a short hash of a space's name.
-func Tag(space string) uint32 { return uint32(xxh3.HashString(space)) }
-
 // Inherit adds the spaces of an earlier sighting of the device, since a connection may end before it follows any.
 func (s *Sighting) Inherit(earlier *Sighting) {
 	for _, tag := range earlier.Spaces {
@@ -67,11 +64,6 @@ func (s *Sighting) read(r *wire.Reader) {
 
 func (s *Sighting) key(shard uint32) key {
 	return shardKey(shard, kindDevice).text(s.Author).text(s.Subject)
-}
-
-// SightingsCommand encodes the command that records sightings of different devices. It is idempotent.
-func SightingsCommand(sightings []Sighting) []byte {
-	return wire.AppendList([]byte{commandSightings}, sightings, (*Sighting).append)
 }
 
 func (m *machine) sight(encoded []byte) error {

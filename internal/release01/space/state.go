@@ -56,8 +56,6 @@ type state struct {
 	writers hashTable[progress]
 
 	// These save looking the space up again whenever it has a change. Each is nil until its first.
-	tended    *tended
-	lastEntry *uint64 // in the machine's recent
 
 	aging    aging
 	moves    moves
@@ -91,7 +89,7 @@ func (m *machine) state(name string, edits int) (*state, error) {
 		s.weigh()
 	}
 	s.used = m.store.uses.Add(1)
-	if !s.whole && s.records <= maxWholeIDs && (s.lookups+uint64(edits))*m.store.config.lookupIDs >= s.records {
+	if !s.whole && s.records <= maxWholeIDs && (s.lookups+uint64(edits))*lookupIDs >= s.records {
 		defer s.weigh()
 		return s, m.readSpace(name, s.loadIndex)
 	}
@@ -284,7 +282,7 @@ func (s *state) get(k key) (string, bool) {
 // evict drops the states that were used longest ago, whatever their shards, once the store holds too
 // many ids. It passes over a shard that is applying. All that the others' states know is committed.
 func (s *Store) evict() {
-	if s.indexed.Load() <= s.config.IndexedIDs {
+	if s.indexed.Load() <= indexedIDs {
 		return
 	}
 	var states []*state
@@ -296,7 +294,7 @@ func (s *Store) evict() {
 	}
 	slices.SortFunc(states, func(a, b *state) int { return cmp.Compare(a.used, b.used) })
 	// The newest stays, or a space that is over the limit by itself would be loaded for every edit.
-	for ; len(states) > 1 && s.indexed.Load() > s.config.IndexedIDs-s.config.IndexedIDs/8; states = states[1:] {
+	for ; len(states) > 1 && s.indexed.Load() > indexedIDs-indexedIDs/8; states = states[1:] {
 		states[0].machine.unload(states[0])
 	}
 }

@@ -58,7 +58,6 @@ func (v *View) appendChanges(ts touches, changes []*wire.Change) touches {
 			}
 		}
 	}
-	v.reader.fail(v.reader.Use(bytes + len(all)*touchBytes))
 	return ts
 }
 
@@ -255,9 +254,6 @@ func (v *View) wholeTail() (all touches) {
 	return all.sort()
 }
 
-// longChainCells is how many cells make a record slow to write to.
-const longChainCells = 1024
-
 // merge replaces record with a stored body, which may be empty, and applies those of its touches
 // that are after asOf. It gives found, unless that is nil, each conflict that they cause, which found must not keep.
 func (v *View) merge(record *lens.Record, body string, asOf uint64, own touches, found func(*lens.Conflict)) {
@@ -269,10 +265,8 @@ func (v *View) merge(record *lens.Record, body string, asOf uint64, own touches,
 	}
 	chains := lens.Chains{}
 	for _, t := range own {
-		if t.from.Position <= asOf || !v.reader.mayReplay(t) {
+		if t.from.Position <= asOf || v.reader.err != nil {
 			continue
-		} else if len(record.Cells) > longChainCells {
-			v.reader.core.Yield() // a write to such a record may look at all its cells
 		}
 		if found == nil {
 			v.reader.translator.Update(record, &t.op, t.index, t.from)

@@ -19,31 +19,6 @@ type Vetted struct {
 	bodies map[wire.Edits]wire.Edits
 }
 
-// Lend keeps the bodies of some runs until done is called.
-func (v *Vetted) Lend(runs []Run) (done func()) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	if v.bodies == nil {
-		v.bodies = map[wire.Edits]wire.Edits{}
-	}
-	var lent []wire.Edits
-	for i := range runs {
-		if run := &runs[i]; run.Bodies.Count > 0 && run.Edits.PackedSize() < run.Edits.Size() {
-			v.bodies[run.Edits], lent = run.Bodies, append(lent, run.Edits)
-		}
-	}
-	if lent == nil {
-		return func() {}
-	}
-	return func() {
-		v.mu.Lock()
-		defer v.mu.Unlock()
-		for _, edits := range lent {
-			delete(v.bodies, edits)
-		}
-	}
-}
-
 func (v *Vetted) unpack(edits wire.Edits, arena *wire.Arena) (wire.Edits, error) {
 	if edits.PackedSize() < edits.Size() {
 		v.mu.Lock()
@@ -57,9 +32,6 @@ func (v *Vetted) unpack(edits wire.Edits, arena *wire.Arena) (wire.Edits, error)
 	}
 	return edits.UnpackIn(arena)
 }
-
-// Vetted returns the place for the bodies of what this node proposes.
-func (s *Store) Vetted() *Vetted { return &s.vetted }
 
 // A summary is all that sealing needs to know of a change's edits.
 type summary struct {

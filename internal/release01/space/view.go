@@ -2,7 +2,6 @@ package space
 
 import (
 	"iter"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,9 +35,6 @@ type View struct {
 // Space returns a view of the named space, which is empty if nobody has written to it.
 func (r *Reader) Space(name string) *View {
 	v := &View{spaceKeys: spaceKeys{r.shard, name}, reader: r}
-	if r.bounds.reached(Closed, name) {
-		r.fail(ErrMoved)
-	}
 	if !r.decode(v.key(kindHeader), v.header.read) {
 		return v
 	}
@@ -124,16 +120,6 @@ func (v *View) Children(table, link schema.Slot, parent string) iter.Seq2[string
 	}
 }
 
-// Next returns the number of the edit that a writer is to send next.
-func (v *View) Next(w Writer) uint64 {
-	for other, p := range v.writers(w.Author) {
-		if other == w {
-			return p.decided + 1
-		}
-	}
-	return 1
-}
-
 // writers ranges over the writers that an author has had in the space.
 func (v *View) writers(author string) iter.Seq2[Writer, progress] {
 	prefix := v.key(kindWriter)
@@ -148,14 +134,6 @@ func (v *View) writers(author string) iter.Seq2[Writer, progress] {
 			}
 		}
 	}
-}
-
-// childIDs is Children without the records.
-func (v *View) childIDs(table, link schema.Slot, parent string) iter.Seq[string] {
-	if v.reader.links.native[table] == link {
-		return v.reader.indexedIDs(v.spaceKeys, childrenOf(link, parent), "")
-	}
-	return slices.Values(v.unindexedChildren(table, link, parent))
 }
 
 // unindexedChildren is for a link that has no index on disk. One scan serves all the parents that a read goes on to ask about.

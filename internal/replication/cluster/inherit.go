@@ -1,36 +1,15 @@
 package cluster
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/shapeshift-sync/shapeshift/internal/replication/directory"
-	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
-	"github.com/shapeshift-sync/shapeshift/internal/replication/wal"
 )
 
 // An upgrade from [DiskFormat] to [DatedFormat] empties each data directory, and leaves a label that names the old cluster's epoch.
 // Seeds that all have such a label found a new cluster, which begins in that epoch. So its callers' cursors stay valid.
-
-// StoredIn returns the map, the cluster's epoch and the directory's state that the log of a node of [DiskFormat] holds.
-func StoredIn(log *wal.Log) (m *placement.Map, epoch uint64, state directory.State, err error) {
-	if m, err = storedMap(log); err != nil {
-		return nil, 0, state, err
-	} else if m == nil {
-		return nil, 0, state, errors.New("its log has no map of the cluster")
-	}
-	var set recoveries
-	for name, into := range map[string]any{recoveriesValue: &set, directoryValue: &state} {
-		if stored := log.Value(name); len(stored) > 0 {
-			err = errors.Join(err, json.Unmarshal(stored, into))
-		}
-	}
-	return m, m.Epoch ^ set.era(), state, err
-}
 
 // A Directory is the data directory of a stopped node, which nobody else can use until it is closed.
 type Directory struct {

@@ -103,9 +103,14 @@ func Freeze(tx *lead.Tx, m Move, addresses []lens.Address) (*Parcel, Obstacle) {
 	if len(addresses) > MaxRecords || !parcel.fill(tx.View, addresses, MaxBytes) {
 		return nil, TooLarge
 	}
-	link := readLink(tx.View, m.To)
-	announce(tx, m.Subject, link.Begun, effectsOn(tx.View, addresses, lens.Effect{Kind: lens.Freeze}))
-	m.Number = tx.Head()
+	announce(tx, m.Subject, readLink(tx.View, m.To).Begun, effectsOn(tx.View, addresses, lens.Effect{Kind: lens.Freeze}))
+	parcel.Number = tx.Head()
+	begin(tx, parcel.Move, addresses)
+	return parcel, None
+}
+
+// begin marks the seats of a move that has its number.
+func begin(tx *lead.Tx, m Move, addresses []lens.Address) {
 	for _, a := range addresses {
 		s := seat.Read(tx.View, a.Key).Of(a.Home)
 		s.Frozen, s.Bound = m.Number, s.Bound || MayHave(tx.View, a)
@@ -113,9 +118,9 @@ func Freeze(tx *lead.Tx, m Move, addresses []lens.Address) (*Parcel, Obstacle) {
 	}
 	tx.Put(LeavingRows, moveRow, wire.Freeze(m.append(nil)))
 	tx.Put(LeavingRows, seatsRow, wire.Freeze(wire.AppendList(nil, addresses, wire.AppendAddress)))
-	link.Begun, parcel.Number = m.Number, m.Number
+	link := readLink(tx.View, m.To)
+	link.Begun = m.Number
 	link.save(tx, m.To)
-	return parcel, None
 }
 
 // Pack returns the parcel of a space's unfinished move, or nil if there is none.
@@ -133,7 +138,7 @@ func Pack(v *space.View) *Parcel {
 // already. isNew says that the seats have arrived by this call.
 func Accept(tx *lead.Tx, parcel *Parcel, objection Obstacle) (reply Reply, isNew bool) {
 	link := readLink(tx.View, parcel.From)
-	if parcel.Number == link.Reply.Number {
+	if link.recallAdopted(tx, parcel); parcel.Number == link.Reply.Number {
 		return link.Reply, false
 	} else if parcel.Number < link.Reply.Number {
 		return Reply{Number: parcel.Number, Obstacle: Over}, false

@@ -52,7 +52,7 @@ func (c *Converter) Write(set oldlens.Set, old []oldlens.Cell, cells []lens.Cell
 			return raw
 		}
 		old = append(slices.Clip(old), oldlens.Cell{Set: oldlens.Set{Slot: oldschema.Slot(s.ID), Value: oldvalue.Raw(raw)}})
-		raw = encode(c.readField(s, old, cells).identified(s))
+		raw = Encode(c.readField(s, old, cells).identified(s))
 		cells = append(slices.Clip(cells), lens.Cell{Set: lens.Set{Slot: s.ID, Value: raw}})
 		return raw
 	}
@@ -123,7 +123,7 @@ func (f *fieldReading) cell(slots []*lens.Slot) lens.Cell {
 		if f.isReached(s) || !s.HasItems() {
 			v = f.identified(s)
 		}
-		if wide.Sets = append(wide.Sets, lens.Set{Slot: s.ID, Value: encode(v)}); !f.after[s].Untranslated {
+		if wide.Sets = append(wide.Sets, lens.Set{Slot: s.ID, Value: Encode(v)}); !f.after[s].Untranslated {
 			continue
 		}
 		failure := lens.Failure{Slot: s.ID}
@@ -139,8 +139,8 @@ func (f *fieldReading) cell(slots []*lens.Slot) lens.Cell {
 	return cell
 }
 
-// encode returns the bytes of a value that a fold gave, which always has them.
-func encode(v any) value.Raw {
+// Encode returns the bytes of a value that a fold gave, which always has them.
+func Encode(v any) value.Raw {
 	raw, _ := value.Encode(v)
 	return cmp.Or(raw, value.Null)
 }

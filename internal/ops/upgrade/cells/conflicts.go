@@ -116,8 +116,7 @@ func (c *Converter) narrowToItem(conflict *lens.Conflict, cells []lens.Cell) {
 				fields[name] = item[name]
 			}
 		}
-		raw, _ := value.Encode([]any{fields}) // they came from a fold
-		return raw
+		return Encode([]any{fields})
 	}
 	conflict.Item = items.ID(ours)
 	conflict.Lost.Sets, conflict.Won.Sets = []lens.Set{{Slot: s.ID, Value: only(ours)}}, []lens.Set{{Slot: s.ID, Value: only(theirs)}}
