@@ -102,6 +102,9 @@ func (o *devOptions) run(ctx context.Context, out, notes io.Writer) error {
 		}
 		look = (&folderWatch{keeper: keeper, folder: o.Migrations, gen: o.gen, notes: notes}).look
 	}
+	if err := upgradeNodes(ctx, notes, cluster); err != nil {
+		return err
+	}
 	err = startNodes(ctx, notes, cluster, isNew)
 	if err != nil && ctx.Err() == nil && keeper != nil && !isNew {
 		// The nodes may have refused a draft. If so, it is dealt with before any app finds them ready.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/upgrade"
 )
 
@@ -24,11 +26,14 @@ each, and start them all with the flags that they had. They serve once each has 
 It compares every record, at every version, with what release 0.1 reads. If anything differs, or cannot
 be converted, it says so and leaves the directory as it was. If it is interrupted, run it again.
 
-A backup needs no upgrade, since "shapeshift restore" converts it.`,
+"shapeshift restore" converts a backup by itself, and "shapeshift dev" its own directory.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			dir, out := args[0], cmd.OutOrStdout()
-			if undo {
+			if local.Exists(dir) {
+				fmt.Fprintf(out, "%s is a local cluster, which `shapeshift dev` upgrades as it starts.\n", dir)
+				return nil
+			} else if undo {
 				err := upgrade.Undo(dir)
 				if err == nil {
 					fmt.Fprintf(out, "Release 0.1 can use %s again.\n", dir)
@@ -50,7 +55,7 @@ A backup needs no upgrade, since "shapeshift restore" converts it.`,
 }
 
 func showConversion(out io.Writer) func(upgrade.Report) {
-	var shown time.Time
+	shown := time.Now()
 	return func(r upgrade.Report) {
 		if r.Shards == r.OfShards || time.Since(shown) >= progressEvery {
 			shown = time.Now()
@@ -75,4 +80,17 @@ func openBackup(cmd *cobra.Command, dir string) (b *backup.Backup, discard func(
 		discard()
 	}
 	return b, discard, err
+}
+
+// upgradeNodes upgrades the nodes of a local cluster that release 0.1 has left.
+func upgradeNodes(ctx context.Context, notes io.Writer, cluster *local.Cluster) error {
+	for _, n := range cluster.Only(isDown).Nodes {
+		if upgrade.IsDue(n.Dir) {
+			fmt.Fprintf(notes, "Upgrading %s from release 0.1.\n", n.Name)
+			if err := upgrade.Directory(ctx, n.Dir, func(upgrade.Report) {}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }

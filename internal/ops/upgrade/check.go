@@ -2,7 +2,6 @@ package upgrade
 
 import (
 	"fmt"
-	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/ops/upgrade/cells"
@@ -48,9 +47,12 @@ func (c *converter) readsAlike(version uint32, table *schema.Table, id string, w
 	shape, oldShape := table.Identity(), oldschema.Slot(table.Identity())
 	before, failed := c.Old.View(version, oldShape, id, was, c.was)
 	after, fails := c.New.View(version, shape, id, is, now)
-	isSameField := func(a oldlens.Untranslated, b lens.Untranslated) bool { return a.Field == b.Field }
-	isSameRow := func(a oldlens.Row, b lens.Row) bool { return a.ID == b.ID }
-	return reflect.DeepEqual(before, after) && slices.EqualFunc(failed, fails, isSameField) &&
-		c.Old.Visible(version, oldShape, id, was, c.was) == c.New.Visible(version, shape, id, is, now) &&
-		(table.Source == nil || slices.EqualFunc(c.Old.RowsIn(version, oldShape, id, was, c.was), c.New.RowsIn(version, shape, id, is, now), isSameRow))
+	if !cells.ReadsAlike(id, before, after) || c.Old.Visible(version, oldShape, id, was, c.was) != c.New.Visible(version, shape, id, is, now) {
+		return false
+	}
+	// A cell of a whole field has every version's value, and says which are untranslated. Inside an item it cannot, which is no reason to stop.
+	return slices.EqualFunc(failed, fails, func(a oldlens.Untranslated, b lens.Untranslated) bool { return a.Field == b.Field }) ||
+		slices.ContainsFunc(is.Cells, func(cell lens.Cell) bool {
+			return cell.Wide != nil && slices.ContainsFunc(c.New.Slot(cell.Slot).Field(), (*lens.Slot).HasItems)
+		})
 }

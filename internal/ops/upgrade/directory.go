@@ -56,6 +56,17 @@ const mendAdvice = "Run `shapeshift upgrade --undo` on the nodes that you have u
 var errRestoring = errors.New("a backup is being restored into it. Restore that backup with this release, into new data directories. " +
 	"If the restore had finished, this node has missed its end. " + mendAdvice)
 
+// IsDue reports whether a directory that is not in use is of release 0.1, or has an upgrade that was interrupted.
+func IsDue(dir string) bool {
+	d, err := cluster.OpenDirectory(dir)
+	if err != nil {
+		return false
+	}
+	defer d.Close()
+	_, err = os.Stat(filepath.Join(dir, oldFolder))
+	return d.Format() == release01.DiskFormat || d.IsUpgraded() && err != nil
+}
+
 // Directory upgrades the data directory of a stopped node of release 0.1. If it fails, that release can still use the directory.
 func Directory(ctx context.Context, dir string, progress func(Report)) error {
 	d, err := cluster.OpenDirectory(dir)

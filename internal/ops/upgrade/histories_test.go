@@ -9,7 +9,8 @@ import (
 	"io"
 	"maps"
 	"os"
-	"regexp"
+	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -67,14 +68,20 @@ func recorded(yield func(string, *converter) bool) {
 	}
 }
 
-// knownStops are in docs/known-issues.md.
-var knownStops = regexp.MustCompile(`^items (3|15),|^items: an item has come back to its record, and an old app adds`)
-
 func TestEveryRecordedStateReadsAsItDid(t *testing.T) {
 	count := 0
 	for name, c := range recorded {
-		if err := c.compare(stored(c)); err != nil && !knownStops.MatchString(name) {
+		now := stored(c)
+		if err := c.compare(now); err != nil {
 			t.Errorf("%s: %v", name, err)
+		}
+		for _, v := range c.New.Catalog().Versions() {
+			for _, collection := range v.Collections() {
+				was, is := c.Old.Rows(v.Number, collection, c.was), c.New.Rows(v.Number, collection, now)
+				if !slices.EqualFunc(was, is, func(a oldlens.Row, b lens.Row) bool { return reflect.DeepEqual(a.Document, b.Document) }) {
+					t.Errorf("%s: the rows of %s at version %d were %v, and are %v", name, collection, v.Number, was, is)
+				}
+			}
 		}
 		count++
 	}

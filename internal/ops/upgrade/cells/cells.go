@@ -2,7 +2,6 @@ package cells
 
 import (
 	"cmp"
-	"reflect"
 	"slices"
 
 	oldlens "github.com/shapeshift-sync/shapeshift/internal/release01/lens"
@@ -87,6 +86,7 @@ func (c *Converter) Fit(written lens.Set, isMerged bool, old []oldlens.Cell, cel
 // A fieldReading is one field as release 0.1 reads it after a write, and as this release does before it.
 type fieldReading struct {
 	t       *lens.Translator
+	record  string
 	written *lens.Slot
 	after   map[*lens.Slot]oldlens.SlotState
 	cells   []lens.Cell
@@ -94,7 +94,7 @@ type fieldReading struct {
 }
 
 func (c *Converter) readField(written *lens.Slot, old []oldlens.Cell, cells []lens.Cell) *fieldReading {
-	f := &fieldReading{t: c.New, written: written, after: map[*lens.Slot]oldlens.SlotState{}, cells: cells, before: c.New.FoldField(written, cells)}
+	f := &fieldReading{t: c.New, record: c.record, written: written, after: map[*lens.Slot]oldlens.SlotState{}, cells: cells, before: c.New.FoldField(written, cells)}
 	ids := make([]oldschema.Slot, len(written.Field()))
 	for i, s := range written.Field() {
 		ids[i] = oldschema.Slot(s.ID)
@@ -111,7 +111,7 @@ func (f *fieldReading) readsAlike(cell lens.Cell) bool {
 	values := f.t.FoldField(f.written, append(slices.Clip(f.cells), cell))
 	return !slices.ContainsFunc(f.written.Field(), func(s *lens.Slot) bool {
 		was, is := f.after[s], values[s.Index]
-		return f.isReached(s) && (was.Untranslated != is.Untranslated || !reflect.DeepEqual(was.Value, s.Bare(is.Value)))
+		return f.isReached(s) && (was.Untranslated != is.Untranslated || !ReadsAlike(f.record, was.Value, s.Bare(is.Value)))
 	})
 }
 
@@ -147,6 +147,7 @@ func Encode(v any) value.Raw {
 
 // Op converts a writer's op on a record that has some old cells, which have become some new ones.
 func (c *Converter) Op(old *oldlens.Op, at lens.Address, from *oldlens.Origin, was []oldlens.Cell, cells []lens.Cell) lens.Op {
+	c = c.In(at.ID)
 	op := lens.Op{Address: at, Create: old.Kind == oldlens.Create, Program: from.Launch == 0}
 	if from.Seen != 0 {
 		op.Seen.Cursor = lens.Cursor{Epoch: c.Epoch, Position: from.Seen}

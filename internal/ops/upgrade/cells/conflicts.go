@@ -17,6 +17,7 @@ import (
 // Open adds an old conflict to the record that an old one has become. All that one op has lost to another is one conflict, so it
 // reports whether this is a new one.
 func (c *Converter) Open(old *oldlens.Conflict, was *oldlens.Record, r *lens.Record) (isNew bool) {
+	c = c.In(old.ID)
 	side := func(cell *oldlens.Cell) lens.Side {
 		if cell.Value == "" {
 			return lens.Side{Stamp: c.Stamp(cell.Stamp), Omitted: true}

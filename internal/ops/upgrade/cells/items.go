@@ -45,9 +45,9 @@ func (f *fieldReading) ids(s *lens.Slot, list []any) []string {
 	}
 	if before, _ := f.before[s.Index].Value.([]any); !shown.Def.Type.Keyed && len(before) > 0 {
 		for i, at := range expr.Align(list, s.Bare(before).([]any), s.Keys().At(s.Def.Type, nil)) {
-			if at >= 0 && !taken[items.ID(before[at])] {
+			if at >= 0 && !taken[items.RowID(f.record, items.ID(before[at]))] {
 				ids[i] = items.ID(before[at])
-				taken[ids[i]] = true
+				taken[items.RowID(f.record, ids[i])] = true
 			}
 		}
 	}
@@ -55,15 +55,14 @@ func (f *fieldReading) ids(s *lens.Slot, list []any) []string {
 		if ids[i] != "" {
 			continue
 		}
-		object, _ := item.(items.Item)
-		id, _ := object["id"].(string)
+		id := shownID(item)
 		if id == "" || len(id) > items.MaxIDBytes {
 			id = derivedMark + strconv.Itoa(i)
 		}
-		for taken[id] {
+		for taken[items.RowID(f.record, id)] {
 			id += "+"
 		}
-		ids[i], taken[id] = id, true
+		ids[i], taken[items.RowID(f.record, id)] = id, true
 	}
 	return ids
 }
@@ -77,7 +76,8 @@ func withIDs(t schema.Type, list []any, ids []string) []any {
 			continue
 		}
 		object = maps.Clone(object)
-		if object[items.IDKey] = ids[i]; t.Keyed && object["id"] == ids[i] && strings.Contains(ids[i], derivedMark) {
+		shown, _ := object["id"].(string)
+		if object[items.IDKey] = ids[i]; t.Keyed && strings.HasPrefix(ids[i], shown) && strings.Contains(shown, derivedMark) {
 			delete(object, "id")
 		}
 		result[i] = object
@@ -112,4 +112,41 @@ func withNestedIDs(t schema.Type, v any, scope string) any {
 		return parts
 	}
 	return v
+}
+
+// ReadsAlike reports whether a value of a record is what release 0.1 read. That release could show an item with no id, or with the same
+// as another item of its array. Such an item now shows an id of its own.
+func ReadsAlike(record string, was, is any) bool {
+	switch was := was.(type) {
+	case map[string]any:
+		is, ok := is.(map[string]any)
+		return ok && maps.EqualFunc(was, is, func(a, b any) bool { return ReadsAlike(record, a, b) })
+	case []any:
+		is, ok := is.([]any)
+		return ok && slices.EqualFunc(was, is, func(a, b any) bool {
+			return ReadsAlike(record, a, b) || strings.Contains(shownID(b), derivedMark) && !hasOwnID(record, a, was) && ReadsAlike(record, withoutID(a), withoutID(b))
+		})
+	}
+	return was == is
+}
+
+func shownID(item any) string {
+	object, _ := item.(items.Item)
+	id, _ := object["id"].(string)
+	return id
+}
+
+func hasOwnID(record string, item any, list []any) bool {
+	isNamesake := func(other any) bool { return items.RowID(record, shownID(other)) == items.RowID(record, shownID(item)) }
+	return shownID(item) != "" && !slices.ContainsFunc(list[slices.IndexFunc(list, isNamesake)+1:], isNamesake)
+}
+
+func withoutID(item any) any {
+	object, ok := item.(items.Item)
+	if !ok {
+		return item
+	}
+	object = maps.Clone(object)
+	delete(object, "id")
+	return object
 }

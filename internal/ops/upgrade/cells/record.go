@@ -22,6 +22,14 @@ type Converter struct {
 	Epoch uint64
 	// Program, if set, returns the number of an HTTP writer. That of a device is its launch.
 	Program func(subject, author string) uint64
+
+	record string // the id of the one that is being converted
+}
+
+// In returns the converter for the writes of the record with an id.
+func (c Converter) In(record string) *Converter {
+	c.record = record
+	return &c
 }
 
 // Translator compiles an old catalog for this release.
@@ -82,6 +90,7 @@ func (c *Converter) Cells(key lens.Key, old *oldlens.Record) []lens.Cell {
 // A plain cell stays as it was written, so that an amendment still changes how it reads. From a field's first cell that cannot,
 // each of its cells is a step of the history, which an amendment replays. The others are original cells, and so imply their claims.
 func (c *Converter) History(key lens.Key, old *oldlens.Record) (originals []lens.Cell, steps []lens.Step) {
+	c = c.In(key.ID)
 	all, originals := make([]lens.Cell, 0, len(old.Cells)), make([]lens.Cell, 0, len(old.Cells))
 	var replayed []*lens.Slot
 	for i := range old.Cells {
