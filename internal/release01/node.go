@@ -81,8 +81,8 @@ func (n *Node) Shards() (shards []int) {
 // Read applies all of a shard's Raft log, committed or not, as the replica would have if it had been elected. It then calls f.
 func (n *Node) Read(shard int, f func(space.Replica) error) error {
 	replica, err := n.store.Replica(uint32(shard), nil)
-	defer replica.Close()
 	if err == nil {
+		defer replica.Close()
 		err = n.Log.Groups[shard+1].Replay(replica.Applied(), replica.Apply)
 	}
 	if err != nil {

@@ -32,10 +32,6 @@ type mark struct {
 // movedMarkBytes is what a mark counts for in the size of a move, besides the id that it travels with.
 const movedMarkBytes = 64
 
-func (k *mark) append(b []byte) []byte {
-	return wire.AppendUint(wire.AppendUint(appendDigest(&k.what, k.record.Append(b)), k.ticket), k.count)
-}
-
 func (k *mark) read(r *wire.Reader) {
 	k.record = wire.ReadKey(r)
 	readDigest(&k.what, r)

@@ -255,8 +255,3 @@ type Result struct {
 	Unread   []rules.Key
 	Reply    string // see [DecodeReply], [Batch.Trace], [Delivery.Pinned] and [Delivery.Laid]
 }
-
-func (res *Result) append(b []byte) []byte {
-	b = wire.AppendList(wire.AppendUint(b, res.Revision), res.Outcomes, (*wire.Outcome).Append)
-	return wire.AppendString(wire.AppendList(wire.AppendUint(b, res.Refusal), res.Unread, appendKey), res.Reply)
-}

@@ -2,8 +2,6 @@ package space
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 )
@@ -26,9 +24,6 @@ type Delivery struct {
 	// The rest is not stored. It comes from the read, and from the other spaces' answers.
 	Name     DeliveryName
 	Revision uint64 // of the catalog that it needs
-	load
-	heard      news
-	rejections [][]wire.Rejection // for each batch
 }
 
 func (d *Delivery) append(b []byte) []byte {
@@ -118,14 +113,6 @@ func (m *machine) finish(r *wire.Reader) (Result, error) {
 type news map[string]uint64
 
 func (n news) note(space string, position uint64) { n[space] = max(n[space], position) }
-
-func (n news) append(b []byte) []byte {
-	b = wire.AppendUint(b, len(n))
-	for _, space := range slices.Sorted(maps.Keys(n)) {
-		b = wire.AppendUint(wire.AppendString(b, space), n[space])
-	}
-	return b
-}
 
 func readNews(r *wire.Reader) news {
 	n := news{}

@@ -31,10 +31,6 @@ type WaitingFiles struct {
 	Others bool     // more are waiting
 }
 
-func (f *WaitingFiles) append(b []byte) []byte {
-	return wire.AppendList(wire.AppendList(wire.AppendList(b, f.Named, appendText), f.Late, appendText), f.Spared, appendText)
-}
-
 func (f *WaitingFiles) read(r *wire.Reader) {
 	f.Named, f.Late, f.Spared = wire.ReadList(r, readText), wire.ReadList(r, readText), wire.ReadList(r, readText)
 	if slices.ContainsFunc(f.Late, func(hash string) bool { return !schema.IsHash(hash) }) {

@@ -17,10 +17,6 @@ type itemNote struct {
 	position uint64
 }
 
-func (n *itemNote) append(b []byte) []byte {
-	return wire.AppendUint(wire.AppendString(n.Record.Append(wire.AppendString(b, n.named)), n.Hash), n.position)
-}
-
 func (n *itemNote) read(r *wire.Reader) {
 	*n = itemNote{r.Text(), HeldItem{Record: wire.ReadKey(r), Hash: r.Text()}, r.Uint()}
 }

@@ -62,11 +62,6 @@ func (u *untraced) append(b []byte) []byte {
 	return wire.AppendString(u.from.Append(wire.AppendUint(wire.AppendString(u.brought.append(b), u.space), u.after)), u.was)
 }
 
-func (u *untraced) read(r *wire.Reader) {
-	u.brought.read(r)
-	u.source, u.was = source{r.Text(), r.Uint(), wire.ReadKey(r), u.Slot}, r.Text()
-}
-
 // restateParted ends the edit just diverted with the restatements for the items that it brings to records which are here, and
 // reports whether there are any. It adds to the edit's moves the notes of the items that have none.
 func (d *decision) restateParted(seq uint64, moves []lens.ItemMove) (_ []lens.ItemMove, restated bool, _ Refusal) {

@@ -189,12 +189,6 @@ type load struct {
 	marksAhead bool // other marks have yet to be sent: see marks_ahead.go
 }
 
-// append leaves out marksAhead. Nothing may follow it.
-func (l *load) append(b []byte) []byte {
-	b = l.identities.append(wire.AppendList(b, l.marks, (*mark).append))
-	return append(wire.AppendList(b, l.items, (*itemsRow).append), l.cargo...)
-}
-
 func (l *load) read(r *wire.Reader) {
 	l.marks, l.identities, l.items, l.cargo = wire.ReadList(r, (*mark).read), readNumbers(r), wire.ReadList(r, (*itemsRow).read), r.Rest()
 }

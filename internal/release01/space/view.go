@@ -27,8 +27,6 @@ type View struct {
 	arena    *wire.Arena
 	sweeping bool // see [View.Sweep]
 
-	mustFinish bool // see [View.Replay]
-
 	unindexed map[schema.Slot]map[string][]string // the children of each parent, by a link that has no index
 }
 
