@@ -21,15 +21,14 @@ var (
 	punctuation = regexp.MustCompile(`[^\pL\pN _-]`)
 	// citation is a page that a comment or a message names.
 	citation = regexp.MustCompile(`\b(?:docs|journal|spec)/[\w-]+\.md\b`)
+	// expectedFailure is how Vitest and node:test mark one.
+	expectedFailure = regexp.MustCompile(`\b(?:test|it)\.fails\b|\{ todo\b`)
 )
 
 func TestLinksLeadSomewhere(t *testing.T) {
 	for _, page := range files(t, ".md") {
 		for _, target := range links(t, page) {
 			file, anchor, _ := strings.Cut(target, "#")
-			if released := strings.TrimPrefix(file, "next/"); !exists(file) {
-				file = released // next/ has only the pages that will change
-			}
 			if !exists(file) {
 				t.Errorf("%s links to %s, which does not exist", page, file)
 			} else if anchor != "" && path.Ext(file) == ".md" && !slices.Contains(anchors(t, file), anchor) {
@@ -42,7 +41,7 @@ func TestLinksLeadSomewhere(t *testing.T) {
 func TestCodeCitesPagesThatExist(t *testing.T) {
 	for _, file := range append(files(t, ".go", ".ts", ".tsx", ".js", ".mjs", ".yaml"), "Makefile") {
 		for _, page := range citation.FindAllString(read(t, file), -1) {
-			if isNext := strings.Contains(file, "next/"); !exists(page) && !(isNext && exists("next/"+page)) {
+			if !exists(page) {
 				t.Errorf("%s cites %s, which does not exist", file, page)
 			}
 		}
@@ -60,12 +59,12 @@ func TestTheJournalsIndexesAreComplete(t *testing.T) {
 	}
 }
 
-func TestTheReadmeListsEveryExpectedFailure(t *testing.T) {
-	listed := links(t, "README.md")
-	for _, file := range files(t, ".go", ".js") {
-		isKnown := path.Base(file) == "known_test.go" || path.Dir(file) == "lab/bugs" && strings.HasSuffix(file, ".test.js")
+func TestTheKnownIssuesListEveryExpectedFailure(t *testing.T) {
+	listed := links(t, "docs/known-issues.md")
+	for _, file := range files(t, ".go", ".js", ".mjs", ".ts", ".tsx") {
+		isKnown := strings.HasSuffix(file, "known_test.go") || strings.Contains(file, ".test.") && expectedFailure.MatchString(read(t, file))
 		if isKnown && !slices.Contains(listed, file) {
-			t.Errorf("the README's known issues do not list %s", file)
+			t.Errorf("docs/known-issues.md does not list %s", file)
 		}
 	}
 }

@@ -17,10 +17,10 @@ The shares are of one storm's profile, before the change. What each change saves
 | Share | Cause | Change |
 |---|---|---|
 | 9% | The gateway and all three replicas inflated each backlog, with a library that reads a byte at a time | Our own decoder (`97e6d0b`, since removed) worked on whole buffers. On the fleet's pushes it took 517 ns an edit, and the library 754 |
-| | The gateway is usually the leader, and did it twice | It [lends](../internal/shard/space/unpacking.go) the unpacked edits to its own replica while it proposes them |
+| | The gateway is usually the leader, and did it twice | It lends the unpacked edits to its own replica while it proposes them |
 | 2.5% | Sealing decoded every edit again, to list the records that it touches | Apply leaves that list in the cache: 4 bytes an op, where it used to leave the whole edit |
 | 2.7% | Segments were compressed with 1.25 MB of tables | Zstandard's fastest level, which has 256 KB. It took 5.2 ns a byte against 7.7, and segments are 1.8% larger |
-| 7% | Apply looked in six Go maps for each run, and each lookup follows four or five pointers | Ids, writers and small rows are in [flat tables](../internal/shard/space/hashed.go), by a hash of the key. A space's state points to its other entries |
+| 7% | Apply looked in six Go maps for each run, and each lookup follows four or five pointers | Ids, writers and small rows are in flat tables, by a hash of the key. A space's state points to its other entries |
 | 5% | A change's write to one device touched six objects | Two: the connection, which now contains its follows, its queue and its ring of writers; and the socket |
 | 7% | Allocation | Keys stay on the stack, apply reuses its memory, and a pull gathers its answer in a reused buffer |
 | 0.7% | Each push's goroutine outgrew its stack, deep in a call | It grows once, at the start |

@@ -35,6 +35,6 @@ A model that wrote neither the core nor these changes read each row against the 
 
 The rows follow from the design. Where a removal now stands against a late change, the change is told and can be kept. Three rows give a user less than before:
 
-- **"Another item does not inherit it" now expects that it does,** with a conflict. On real nodes `keep("lost")` leaves the hidden value on the wrong item. It is a known issue, with a test in [`untold.test.ts`](../js/next/test/untold.test.ts).
+- **"Another item does not inherit it" now expects that it does,** with a conflict. On real nodes `keep("lost")` leaves the hidden value on the wrong item. It is a known issue, with a test in [`untold.test.ts`](../js/client/test/untold.test.ts).
 - **An item that keeps its label is sure,** so a copy that replaces an item with one of the same label passes on its hidden values unreported. The design lists this among what cannot be told from a deliberate edit. The stories now change the label, so they no longer pin this case.
 - **"One that leaves no trace of the other"** tells nobody that two additions became one item. No value is lost, so that is sound.

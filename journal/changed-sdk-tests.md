@@ -84,7 +84,7 @@ These used a scripted server, or the inside of release 0.1.
 
 A model that wrote neither the core nor these changes read each row against the design's list of what users see change. It played the doubtful ones on real nodes.
 
-Most rows follow from the design, and keep the work. By three, a user is not told or cannot have her work back. Each is a known issue, with a test in [`untold.test.ts`](../js/next/test/untold.test.ts).
+Most rows follow from the design, and keep the work. By three, a user is not told or cannot have her work back. Each is a known issue, with a test in [`untold.test.ts`](../js/client/test/untold.test.ts).
 
 - **A conflict goes with its record to a space that is not followed.** A loser who is offline until after the move never sees it. Two cases were removed here, and the design's list does not name this change.
 - **`keep` settles for everybody.** So a winner who keeps his own side before the loser syncs hides the loss from her. The design chose that, but it also says that a winner cannot hide a conflict from the loser.

@@ -51,4 +51,4 @@ A model that wrote neither the core nor these changes read each row against the 
 Every row follows from the design, or gives a user more than before. In the two that the design did not foresee, the work is kept as a conflict's lost side or as a rejection.
 "It cannot merge, puts the old value back" now writes nothing, which is right, since its author changed nothing.
 
-One change is missing from the tables. `doubts.yaml` expects that **a delete of an entity is skipped, and nobody is told,** if it had not seen a cascading reference. The design says that a doubt is never silent. It is a known issue, with a test in [`untold.test.ts`](../js/next/test/untold.test.ts).
+One change is missing from the tables. `doubts.yaml` expects that **a delete of an entity is skipped, and nobody is told,** if it had not seen a cascading reference. The design says that a doubt is never silent. It is a known issue, with a test in [`untold.test.ts`](../js/client/test/untold.test.ts).

@@ -2,7 +2,7 @@
 
 ## The problem
 
-To find a conflict, the leader needs each record's [claims](../next/spec/server.md#6-claims-and-conflicts): the changes that still stand, and who made them.
+To find a conflict, the leader needs each record's [claims](../spec/server.md#6-claims-and-conflicts): the changes that still stand, and who made them.
 Whichever replica leads next must have exactly the same ones. Yet nearly all writes meet no other, and installing those has to cost almost nothing.
 
 ## The options

@@ -313,7 +313,7 @@ Two tests were themselves wrong, and were replaced:
 
 - **Which edit was in progress when a device was killed** (seed 1033). Suppose that edits 1 and 2 are rejected and 3 is applied. The feed gives 3 its verdict first. If edit 4 then dies unsaved, the newest pending edit is 2, which the rig recorded a second time.
   It now takes the newest pending edit only if its number is new. A saved edit that it missed would be in the log with no author, which fails P3.
-- **`operations.test.ts`** required a rejection to arrive before a later edit's verdict. P5 orders the decisions, and [not the news of them](../docs/protocol.md#reading). It now waits for `synced()`, and asserts the same rejection.
+- **`operations.test.ts`** required a rejection to arrive before a later edit's verdict. P5 orders the decisions, and [not the news of them](../spec/protocol.md#reading). It now waits for `synced()`, and asserts the same rejection.
 
 The other changes, including all those from `8aa8ce6` to `329173b`, were as strict as before. One was stricter: the test of a record with 68 fields of a million bytes now allows only one connection. Most were new format numbers in golden bytes, renamed arguments, or tests that went with a removed feature. The checks left three gaps on record:
 

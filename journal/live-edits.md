@@ -28,7 +28,7 @@ took 6 µs, nearly all of it cache misses, and compactions then paid for each ke
 | Derive a writer's progress from the log | Reasoned: saves one key of four, and backups, splits and expiry would all have to know |
 | Keep each space's tail in memory until it is sealed | Reasoned: a seal would then be stored ahead of the applied index, so each space would need its own. Commands span spaces, so a replay could give other verdicts |
 | Keep the shard's batch open until somebody reads | Reasoned [before](cache-misses.md): in a storm a device reads every 20 ms, so nothing would gather |
-| **Keep the shard's writes in memory, and let readers see them there** | [Built](../internal/shard/space/pending.go) |
+| **Keep the shard's writes in memory, and let readers see them there** | Built |
 
 A shard writes back every 10 s, in one sorted batch. A row that was written twice is stored only once, and a space's small changes share a key. Pebble always holds the whole shard as of some entry of Raft's log, so after a crash
 the replica applies the later entries again, just as it did before.
@@ -64,7 +64,7 @@ io_uring would save 3% of the benchmark and about 1% on a real node, and no pack
 ## The collector
 
 On a real node a mark phase took 380 to 550 ms, once in 6 to 13 s. We had guessed that half of that was the stacks of 15,000 idle goroutines. The profiles say a quarter, so we kept [one goroutine for each connection](sockets.md).
-The rest was pointers. Of 1.7 million objects, 570,000 were the ids of list items' parents, and 130,000 were small rows, each a string of its own. Both now lie [end to end in one block](../internal/shard/space/hashed.go) for each table.
+The rest was pointers. Of 1.7 million objects, 570,000 were the ids of list items' parents, and 130,000 were small rows, each a string of its own. Both now lie end to end in one block for each table.
 
 The node also used 3 GB of its 16. It now [lets the heap grow](../internal/ops/cli/memory.go) to five times what is live, within half of its memory and half of what the machine has available.
 That had a cost that we did not expect: an idle connection with TLS held 26.5 KB and not 22.5, because its objects were scattered among more garbage. A heap under 256 MiB therefore keeps Go's default.
@@ -105,8 +105,8 @@ since the gain is small beside what it adds to delivery.
 
 ## After a restart
 
-A replica that had just opened looked each edit's ids up on the disk, until it had done enough of that to justify reading a space's whole index. At full size, acks took about 10 s for a minute. The index has since been [packed into blocks](../internal/shard/space/index.go), and a
-replica now also [loads it in the background](../internal/shard/space/warm.go). With 5,000 records and the files in memory, a space's first 50 edits took 2.4 and 3.4 ms to apply when cold. They take 0.4 and 0.5 ms after 0.8 to 1.2 ms of loading. We have not run it at full size.
+A replica that had just opened looked each edit's ids up on the disk, until it had done enough of that to justify reading a space's whole index. At full size, acks took about 10 s for a minute. The index has since been packed into blocks, and a
+replica now also loads it in the background. With 5,000 records and the files in memory, a space's first 50 edits took 2.4 and 3.4 ms to apply when cold. They take 0.4 and 0.5 ms after 0.8 to 1.2 ms of loading. We have not run it at full size.
 
 ## What was not kept
 

@@ -7,7 +7,7 @@ and served none of its records. A single node whose `*.log` files were deleted o
 the documents said that it would stop. Both were found from outside, after [two earlier guards](latent-damage.md) had each
 closed one hole of the same kind.
 
-We first wrote [a test that knows nothing of the files](../internal/node/files_test.go). It deletes, empties, halves and puts back
+We first wrote a test that knows nothing of the files. It deletes, empties, halves and puts back
 an older copy of each file that it finds, starts the node, and compares the node's own replicas with a sound one's. On the old code it
 found both bugs: 0 of 55 records without the marker, and 25 of 55 on a single node without its newest log.
 

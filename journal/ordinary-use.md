@@ -93,7 +93,7 @@ A second model, which wrote neither the core nor the judge, made these runs. The
 [The judge was corrected](test-changes.md#the-judge-of-ordinary-use-follows-what-happens-out-of-sight) after each of the first six seeds, and their columns are from judging the same histories again. **Only seed 808 was played after the last correction,** so it is the fair one.
 Two of seed 505's 20 seasons did not start, because a port that the kernel had offered was taken. `--first-port` avoids that. The disk filled up near the end of that run.
 
-The 86 errors are these. [`ordinary.test.ts`](../js/next/test/ordinary.test.ts) has a story on real nodes for each of the first four rows, marked as expected to fail.
+The 86 errors are these. [`ordinary.test.ts`](../js/client/test/ordinary.test.ts) has a story on real nodes for each of the first four rows, marked as expected to fail.
 
 | Errors | What happens |
 |---|---|
@@ -128,7 +128,7 @@ resolve contested arrays on every read. There are two syncs for three saves, eac
 ## What it leaves out
 
 - **The judge can still be too strict,** since most new seeds have shown it a rare case. Read the trace before believing a finding.
-- It does not blame a conflict that the winner settles before the loser syncs, and every device follows both spaces, so a conflict never leaves with its job. [`untold.test.ts`](../js/next/test/untold.test.ts) has both cases.
+- It does not blame a conflict that the winner settles before the loser syncs, and every device follows both spaces, so a conflict never leaves with its job. [`untold.test.ts`](../js/client/test/untold.test.ts) has both cases.
 - Two devices of one crew never sync at once, and a `keep` is never made offline. Only the SDK keeps a side. The other two clients dismiss.
 - An order is not judged once two reorderings have met unawares. Nobody unticks, removes words or corrects a sum, and a conflict over a sum is only dismissed.
 - Nobody saves a stale whole copy by id, which 0.1 documents as undoing colleagues' work.

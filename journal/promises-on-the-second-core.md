@@ -19,7 +19,7 @@ and whether the reader had a write of its own to that cell or address. None was 
 
 ## Faults of the second core
 
-Each is among [the known issues](../next/docs/known-issues.md). None has a test yet.
+Each is among [the known issues](../docs/known-issues.md). None has a test yet.
 
 **An acknowledged edit vanishes from its own device until the device has caught up** (P15's "item of an array", and one sum of D43). A device added an item and 9 to a sum, and was killed before it heard the verdicts.
 It sent the edits again and got "applied". Then the item disappeared, and the sum fell from 142 to 133, for 0.6 s. Its store has both verdicts with position 0, although the log has the edits at 1096 and 1097.
@@ -49,7 +49,7 @@ The edit had to be rejected anyway, so only the code is wrong. The three cases t
 | P15, "part of a split field" | An old app's pending address hides a colleague's newer part, on that device alone | "A device merged at once" is now "A merge of text or parts may wait for the verdict". In one read it waited 0.7 s longer, for the copy |
 | P5 | A write was applied in a space that its device does not follow. Until its verdict came, it hid later values | "It shows the newest copy of each record, with its pending writes on top" |
 | D43, but for the fault above | A pending change to the sum of a record that has moved shows as the figure that was typed | A pending difference never shows twice, so it "shows as written" once the copy has been installed whole |
-| P2, four of five | A device's own new child shows while its parent is elsewhere | [Moves](../next/docs/moves.md) states this limit, and it is a known issue |
+| P2, four of five | A device's own new child shows while its parent is elsewhere | [Moves](../docs/moves.md) states this limit, and it is a known issue |
 
 **D43 is intended, but the user does read a wrong figure.** One device showed 18, then 23, then 8 for ten seconds, and then 44. No user document says so, and so it is now a known issue.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 [Hidden ids](hidden-ids.md) say which item a change is meant for. The server must still merge two changes to one array that were made in different versions,
-tell whoever loses something, and keep the fields that an old app cannot see. [The specification](../next/spec/arrays.md#5-resolving-a-write) has the rules. This entry has the choices behind them.
+tell whoever loses something, and keep the fields that an old app cannot see. [The specification](../spec/arrays.md#5-resolving-a-write) has the rules. This entry has the choices behind them.
 
 ## The options
 

@@ -17,7 +17,7 @@ These were modelled in JavaScript on random schemas, before any Go was written. 
 | The leader merges, and logs cells of one slot only | Round one value, join it with another, split that again and refine a part. No such cells hold the fine values at both ends |
 | The leader reads no record for any write that met no other | An address reset a finer value behind its unchanged city |
 | A text is cut into the parts that are most like the record's | It corrupted 22 of 1,500 histories. It now follows the record's cuts only if it has as many pieces |
-| **The leader cuts a write into changes, makes them, and logs the smallest cell that gives the result** | Built. [The specification](../next/spec/server.md) has the rules |
+| **The leader cuts a write into changes, makes them, and logs the smallest cell that gives the result** | Built. [The specification](../spec/server.md) has the rules |
 
 The price is that a logged cell may hold the output of a lens, which [storing as written](store-as-written.md) had avoided. So the leader keeps each record's ops for the retention,
 and decides them again if a lens is amended. An older merge cannot be repaired, and `migrate impact` lists its record.

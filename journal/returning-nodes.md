@@ -65,7 +65,7 @@ Every entry is still read once, for damage, when the store opens.
 ## 4. A first edit read every id of its space
 
 After a restart every space is edited at once. An id is now looked up alone, and a space's index is read whole only when its
-lookups, or the backlog in hand, would cost as much ([`state.go`](../internal/shard/space/state.go)). The price of a lookup, 128 scanned
+lookups, or the backlog in hand, would cost as much (`state.go`). The price of a lookup, 128 scanned
 ids, is an estimate.
 
 With 6 million records and every node killed, two nodes spent 1.4 and 2.7 s in apply in their first two busy seconds. With the

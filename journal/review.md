@@ -89,7 +89,7 @@ the collections from `changes`. 63 more had a log of 4 KB, two devices that stay
 In 11 of the 169 runs a writer could not read its own write. After an `embed`, a record whose link is null or names nothing is in no list, and its children were hidden with it, even those
 in a collection. That was as specified, so we first wrote it down as an exception to P6. [The audit](audit.md) would not have that: the version can represent the child, and the requirements say "always".
 
-Rejecting such a write would lose an offline edit whose parent was orphaned meanwhile. So the rule changed, in [the spec](../spec/lenses.md#44-views), both languages and the reference. Only a deleted
+Rejecting such a write would lose an offline edit whose parent was orphaned meanwhile. So the rule changed, in the spec, both languages and the reference. Only a deleted
 ancestor hides a record of a collection, and only an item of a list needs a place to stand. Go, TypeScript and the reference had all agreed on the wrong rule, so no comparison of them could have found it.
 
 ## Trials that found nothing

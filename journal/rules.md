@@ -39,7 +39,7 @@ ran side by side on eight cores each of a quiet machine, three times, at `8eac0e
 On a busy machine, at a later commit and with true bases, single runs gave 86, 128 and 257 µs for the last three rows.
 
 So the target is met once records have their excerpts, and **missed for each record's first edit after a rule begins to read a new field.** That edit pays for unpacking a page, and for a second proposal.
-It used to be paid whenever that first edit came, even months later. Now each shard's leader [prepares the excerpts](../internal/shard/space/prepare.go) in the background, 512 records at a step. It rests for as long as each step took, and stops during a storm.
+It used to be paid whenever that first edit came, even months later. Now each shard's leader prepares the excerpts in the background, 512 records at a step. It rests for as long as each step took, and stops during a storm.
 They are stored on the same terms as those that a batch brings, so no new argument about staleness was needed. The price is a row for every record of a ruled table, even one that is never edited again.
 
 These ran side by side at `87f383e`, once each, with 1.5 million records, while the host was taking some CPU:

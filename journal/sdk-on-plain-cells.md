@@ -5,7 +5,7 @@
 Release 0.1's SDK merged. Every device ran the server's rules on every write, so each bug in merging was there twice, and could not be fixed in an app that had shipped.
 It was slow too: 200 offline edits to an array of 150 items, against 20 of a colleague's, blocked the app for two minutes.
 
-The new one installs what the leader has decided, lays its own pending writes on top, and says what its user had seen. [The specification](../next/spec/device.md) has the rules.
+The new one installs what the leader has decided, lays its own pending writes on top, and says what its user had seen. [The specification](../spec/device.md) has the rules.
 This entry is about what those leave open.
 
 ## The layers

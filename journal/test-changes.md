@@ -111,7 +111,7 @@ A third reader, who wrote none of them, checked these at `ed8de51`. One is a lit
 ## The changes to law 9 since `343d60c`
 
 Law 9, in `model/lens/laws_test.go`, says that a write which met nothing unseen is what it would be without its base. It gained its exceptions one at a time, most after a failure.
-A reader who wrote none of them checked each, up to `8805572`. Four were weaker than they had to be, and were mended. [The specification](../spec/lenses.md#10-laws) lists the exceptions that remain.
+A reader who wrote none of them checked each, up to `8805572`. Four were weaker than they had to be, and were mended. The specification lists the exceptions that remain.
 
 | Change | Verdict | Why, and what was done |
 |---|---|---|
@@ -1217,5 +1217,5 @@ A second reader, who wrote neither the judge nor this change, read its code and 
 [That test](returning-edits.md) failed in one game of 48, where shards came from different backups and an edit was kept on one of its records and lost on the other. Its checker now lets each op of a two-op edit
 count once or not at all, if it was made before such a restore. Every third game has no torn restore, and stays exact.
 
-A second reader judged this **weaker than before**. It excuses a real bug, which is among [the known issues](../next/docs/known-issues.md) with an expected failure of its own, and it would also excuse the loss of both ops.
+A second reader judged this **weaker than before**. It excuses a real bug, which is among [the known issues](../docs/known-issues.md) with an expected failure of its own, and it would also excuse the loss of both ops.
 That bug has since been [fixed](half-lost-moves.md#half-of-an-edit), and the allowance is gone.

@@ -6,7 +6,7 @@ The P12s are conflicts over sums that had lost nothing. In the three that were r
 **Cause.** The first [fix for corrections](corrected-sum-goes-negative.md) guessed from amounts. It left out a write that exactly reversed a rejected one, and disputed any other that went against it.
 Neither a device nor a server can know whether an app meant a figure or a difference, since every client adds by writing a figure.
 
-**Fix.** That fix is undone, with all its marks. No write to a sum is left out or changed, so every difference counts once. A write on top is disputed only if [the rules refuse the figure that it was made from](../../spec/lenses.md#810-disputes),
+**Fix.** That fix is undone, with all its marks. No write to a sum is left out or changed, so every difference counts once. A write on top is disputed only if the rules refuse the figure that it was made from,
 and it goes from that towards what the record holds. That needs no memory of the rejection.
 
 **Test.** `TestAnAdditionCountsThoughItReversesOneThatWasRejectedForAnotherReason` and the random backlogs in `internal/shard/space/corrections_test.go`, and `js/client/test/corrections.test.ts`.

@@ -5,7 +5,7 @@ The egg got Ana's quantity, and there was no conflict. It was enough that the tw
 
 **Cause.** Two racing writes of one author become one cell. Together these two looked like a correction of the bun's name.
 
-**Fix.** They stay apart if one lengthens the array and the other shortens it, so that one item with no id has gone and another has come ([lenses.md](../../spec/lenses.md), section 8.2). The removal is then a conflict with the change. Go, TypeScript and the reference agree.
+**Fix.** They stay apart if one lengthens the array and the other shortens it, so that one item with no id has gone and another has come (lenses.md, section 8.2). The removal is then a conflict with the change. Go, TypeScript and the reference agree.
 
 In 8,000 random races of backlogs over items that were all alike, 150 had a wrong value with no conflict, and now 62 do. Those are [other faults](late-change-goes-to-a-more-alike-item.md), and two of them used to have a conflict over something else.
 Some 130 more that had been wrong with a conflict are now right. Four that had merged now have a conflict, and one of those hides an added item.

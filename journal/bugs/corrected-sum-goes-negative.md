@@ -4,7 +4,7 @@
 
 **Cause.** A write on top adds only its own difference, so that 10, a rejected 5 and then 1 make 11. Nothing tells "12" from "488 fewer", and the merge chose the second in silence.
 
-**Fix.** A shard asks the rules about the figure that a write on top was made from ([section 8.10](../../spec/lenses.md#810-disputes)). If they refuse it, and the write goes from it towards what the record holds, the write is disputed.
+**Fix.** A shard asks the rules about the figure that a write on top was made from (section 8.10). If they refuse it, and the write goes from it towards what the record holds, the write is disputed.
 It merges as before, and conflicts with the figure that was written, so `keep("lost")` gives 12. So it is for an undo, for a form that had shown 500, and for a correction that was rejected too and is retried alone.
 To reject the correction would have held up the rest of its edit behind one that may never be allowed.
 A first fix marked each rejected addition, and disputed or left out a write that went against it. That [lost a real addition](addition-is-taken-for-an-undo.md), and was blind after [a restore](resent-correction-is-silent.md) or [a move](correction-in-a-new-space-is-silent.md). It has been undone.

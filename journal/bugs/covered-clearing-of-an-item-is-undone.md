@@ -5,7 +5,7 @@ Her removal is rejected, her quantity fills the field, and Bo is not told.
 
 **Cause.** An item that is missing from her screen counts as one whose fields are all null, so his null passes for a value that she has seen. We ran the Go client, and the SDK has the same rule.
 
-**Fix.** To lower the cursor is not enough, since her base lacks the seal, and the merge takes his null for a field that nobody has set. So both clients also mark the write as [disputed](../../spec/lenses.md#810-disputes), which makes it a conflict.
+**Fix.** To lower the cursor is not enough, since her base lacks the seal, and the merge takes his null for a field that nobody has set. So both clients also mark the write as disputed, which makes it a conflict.
 They now look at the items for an old app too, through the lens that gives those their ids.
 
 The same was silent if his clearing had not reached her device at all. So a write on top of a pending edit also counts as disputed if it adds an item that an unseen write has, and fills a field which is null there.

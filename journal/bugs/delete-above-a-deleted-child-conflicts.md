@@ -2,7 +2,7 @@
 
 **How it showed.** The first audit, with `--seed 11901 --nodes 5`, had one violation: "P15 tablet-7.9#1004 is logged as having seen 6535, and saw 9427,9427". The audit is right.
 The tablet had changed a loan's borrower and hours when its cursor was 6461. That edit was still pending when it received the office's write to another field of the loan, at 6536, and the office's delete of the loan, at 6840.
-It then deleted the loan's work, and claimed to have seen only 6535. [The protocol](../../docs/protocol.md#writing) allows that only for a write that the edit replaces and that a pending edit had kept off the screen. Here the office's own delete had done that.
+It then deleted the loan's work, and claimed to have seen only 6535. [The protocol](../../spec/protocol.md#writing) allows that only for a write that the edit replaces and that a pending edit had kept off the screen. Here the office's own delete had done that.
 
 No data was lost or changed: the delete was applied, and the audit found nothing wrong with any read. But such a delete counts as racing with the later writes that its author did see. In a small case, a colleague is told that he has lost a note which the deleter had on her screen.
 The audit does not record conflicts, so we cannot say whether that run had such a one.

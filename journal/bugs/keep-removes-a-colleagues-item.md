@@ -6,7 +6,7 @@
 **Cause.** `keep` compared whole arrays. It wrote the winner's base over the record to see what each side would give, which dropped the items that the base lacked, and they came back under other ids. So they seemed to have been fought over.
 And if the winner had no base, every difference between the two sides counted, even an item that a third person had added or removed. A server's removal of a moved item is such a write.
 
-**Fix.** For an extracted array, `keep` and each side's `set` now compare the sides item by item, by the ids of their rows ([lenses.md](../../spec/lenses.md), section 7.1). Only an item that both have changed is written, and in it only the fields that clashed.
+**Fix.** For an extracted array, `keep` and each side's `set` now compare the sides item by item, by the ids of their rows (lenses.md, section 7.1). Only an item that both have changed is written, and in it only the fields that clashed.
 A winner with no base gets one in its conflicts, which tells the items that it has changed. A small base now goes to all of a write's conflicts, and not only the last two. Go has the same rule, for the `set` that HTTP and the console show.
 
 **Test.** In `js/client/test/items.test.ts`, the tests "to keep the side that …", and the random "to keep a side changes only lines that two people wrote".

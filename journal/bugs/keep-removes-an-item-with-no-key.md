@@ -6,7 +6,7 @@
 Over HTTP, the lost side's `set` lacks the bun too.
 Until a newer app writes, the id of such an item comes from its content, so the array that both sides were read over had the bun twice.
 
-**Fix.** The sides now get the ids that they had in the merge, in Go and in TypeScript ([lenses.md](../../spec/lenses.md), section 7.1). The array that they are read over has each item once, and a value takes its ids from its own base.
+**Fix.** The sides now get the ids that they had in the merge, in Go and in TypeScript (lenses.md, section 7.1). The array that they are read over has each item once, and a value takes its ids from its own base.
 A random test then found a second way in which `keep` changed the wrong item. The server follows an old app's change to a removed or moved item by a write with no base, and every difference from a stale loser counted as fought over. Such a write now has the array that it replaced as its base, in its conflicts.
 If the merge has paired two items that are mostly unlike, or the item may be in its array under another id, `keep` throws `invalid` and leaves the conflict.
 

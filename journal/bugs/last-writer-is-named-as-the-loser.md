@@ -7,7 +7,7 @@ And he was not told if he had added and removed the part while her first edit wa
 **Cause.** In an array that merges, her edit had no way to say that a pending one had hidden his removal, so the last writer was always told. A chained conflict is worked out when it is read, where the rule was missing.
 For an old app, the clients compared whole arrays, and only with the base of the first pending edit.
 
-**Fix.** Both clients mark a write as [disputed](../../spec/lenses.md#810-disputes) if it changes an item which they have had from the server, and which a covered write has removed. So the author can be the loser in every other case.
+**Fix.** Both clients mark a write as disputed if it changes an item which they have had from the server, and which a covered write has removed. So the author can be the loser in every other case.
 That no longer depends on a field's rule, and a chained conflict follows it too. For an old app the clients go by the items, as the list has them.
 
 **Test.** `TestOnlyItsAuthorIsToldOfAnItemThatComesAlong` and `TestOnlyItsAuthorIsToldOfAnItemThatComesAlongAfterALongHistory` in `model/lens/rebase_test.go`, `TestAnItemThatComesAlongTellsOnlyAColleagueWhoHadRemovedIt` in `client/covered_test.go`,

@@ -5,7 +5,7 @@ The field is filled and Bo is not told. So it was if a third person's write came
 
 **Cause.** The rule looked for the null only in the last cell. A cell that merges across versions holds only its author's side, and the null was in the one before it.
 
-**Fix.** The rule [looks behind such cells](../../spec/lenses.md#810-disputes), in four at most. It stops at one that has removed the item, so an applied removal and a new addition are still no conflict.
+**Fix.** The rule looks behind such cells, in four at most. It stops at one that has removed the item, so an applied removal and a new addition are still no conflict.
 
 **Test.** The last four stories of `spec/vectors/lenses/disputes.yaml`. Go, TypeScript and the reference also agreed on 1,200 random stories of this kind.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A write that would have been the 33rd to merge in a row through a lens replaced the whole value instead. The limit was there because each write's conflicts held a copy of all the cells under it.
 
-**Fix.** There is no limit. A write whose conflicts would be large has one *chained* conflict instead, which names no loser and shares its cells with the record's previous one. The losers are found when conflicts are read, in one pass over the chain, so an amendment still changes them. [The specification](../../spec/lenses.md#73-chains) has the rules. A device remembers the fold of a long chain, and runs lenses only for its last cells. It applies the changes that arrive together in one pass over the record.
+**Fix.** There is no limit. A write whose conflicts would be large has one *chained* conflict instead, which names no loser and shares its cells with the record's previous one. The losers are found when conflicts are read, in one pass over the chain, so an amendment still changes them. The specification has the rules. A device remembers the fold of a long chain, and runs lenses only for its last cells. It applies the changes that arrive together in one pass over the record.
 
 **Test.** `TestAFieldMergesAnyNumberOfTurnsInARow` in `model/lens/merging_test.go`; `model/lens/losers_test.go`; `internal/shard/space/chains_test.go`; `TestTheReferenceAgreesOnTheConflictsOfLongChains` in `lab/history/reference/chains_test.go`; `js/client/test/chains.test.ts`.
 

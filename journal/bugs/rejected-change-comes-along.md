@@ -5,7 +5,7 @@ The same was true of any array, map or JSON with no rule, of the parts of a spli
 
 **Cause.** The second write held the whole value that its author saw. Only a sum or a set used its base to leave the rest out. For a text, the server even dropped the base.
 
-**Fix.** If a write is on top of a pending edit, and the record's last cell does not hold its base, only its difference is made ([section 8.9](../../spec/lenses.md#89-rebasing)). A text merges as a sum does, so a shard no longer keeps each
+**Fix.** If a write is on top of a pending edit, and the record's last cell does not hold its base, only its difference is made (section 8.9). A text merges as a sum does, so a shard no longer keeps each
 writer's rejected numbers. A change to the very item that was rejected needs that item, so it brings it along as a conflict. A plain text or number has no pieces, and stands as written.
 A held edit used to be dropped from any field that its device had written since. It now merges with such an array, map or text, and gives way only in the parts that the later write changed.
 A list that no new app had written also took a rejected field from the base, when its first write raced with an old app's. It now takes only the ids.

@@ -7,7 +7,7 @@ Her change goes to his saw, and her retry adds none. There is one saw where ther
 
 **Fix.** While the change is pending there is no proof, so the device no longer acts on one. The retry shows at once, as it will probably turn out, and waits in the queue. Once the log has told what the change met,
 the device decides whether the retry adds the item, and sends it. That holds for an old app too, whose item [was doubled](old-apps-item-is-doubled.md) in this case. If the change is rejected, the retry is a plain addition.
-If the device cannot hear, because the record has moved or it no longer follows the space, the retry adds the item and is [a conflict](../../spec/lenses.md#810-disputes).
+If the device cannot hear, because the record has moved or it no longer follows the space, the retry adds the item and is a conflict.
 We had first tried to let the retry add such an item as usual. That doubles it whenever no colleague has added one, which is far more common.
 
 **Test.** "a retry adds its item if a colleague adds an equal one first", "an old app's retry adds no item twice while its change to the item is pending" and the four tests after it in `js/client/test/restores.test.ts`, and `js/client/test/retries.test.ts`.

@@ -5,7 +5,7 @@ Only the first was a conflict, and to keep the losing side of that leaves the se
 
 **Cause.** By reading, [such an addition overwrites the field](removal-overtakes-its-addition.md), which tells those who had written it. The second overwrites only its own author's first.
 
-**Fix.** An op can now mark a write as [disputed](../../spec/lenses.md#810-disputes). Such a write merges as usual, and is always a conflict: with the writes that its author had not seen, or else with the last one, even its author's own.
+**Fix.** An op can now mark a write as disputed. Such a write merges as usual, and is always a conflict: with the writes that its author had not seen, or else with the last one, even its author's own.
 The shard logs such an addition in that way, with the present value as its base. The record then still names the remover, who is told of each addition. So does an addition that an admin applies.
 It was also silent if the adder had written the field after the removal, and before sending the addition again. That is now a conflict with that write.
 

@@ -5,7 +5,7 @@ The change is sent and applied. The retry and every later edit stay on the devic
 
 **Cause.** Only a write to the storage ended the wait.
 
-**Fix.** A connection that cannot record a verdict, or has given up its feeds, sends such an edit at once and writes nothing. The edit adds all its items, and is [disputed](../../spec/lenses.md#810-disputes) if one had been left out.
+**Fix.** A connection that cannot record a verdict, or has given up its feeds, sends such an edit at once and writes nothing. The edit adds all its items, and is disputed if one had been left out.
 The server decides each edit once, so it does no harm if the device later works the edit out in another way.
 
 **Test.** "a retry does not wait for room to record …" in `js/client/test/restores.test.ts`.

@@ -10,7 +10,7 @@ import (
 const leastVectors = 800
 
 func TestVectors(t *testing.T) {
-	scripts, err := storytest.Vectors("../../..")
+	scripts, err := storytest.Vectors("../..")
 	if err != nil || len(scripts) < leastVectors {
 		t.Fatalf("loaded %d vectors: %v", len(scripts), err)
 	}

@@ -2,7 +2,7 @@
 // the other. "Theirs" is the one that was logged first, and "ours" the one that meets it.
 //
 // Each function takes values that are null or of one type, and says whether it has a result. A result
-// that may lack a part of one side's change has clashed, and is a conflict too. spec/lenses.md, section 8.5, is
+// that may lack a part of one side's change has clashed, and is a conflict too. spec/server.md, section 5, is
 // the normative text, and js/client/src/lens has the same functions. Package lens decides when to call them.
 package threeway
 

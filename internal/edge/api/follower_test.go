@@ -240,7 +240,7 @@ func (tr *trial) stir(values map[schema.Slot][]any) {
 func TestACopyThatFollowsChangesEqualsTheRecords(t *testing.T) {
 	t.Parallel()
 	recipes := map[string][]story.Script{}
-	for _, script := range must.Get(storytest.Vectors("../../../..")) {
+	for _, script := range must.Get(storytest.Vectors("../../..")) {
 		if words := strings.SplitN(script.Name, ": ", 3); words[0] == "cookbook" {
 			recipes[words[1]] = append(recipes[words[1]], script)
 		}

@@ -5,7 +5,7 @@ info:
   description: >
     Any node answers, and translates to the version that the caller names. Reads are linearizable
     for each space. Every error is an RFC 9457 problem document, and every request is safe to send
-    again. Devices use the WebSocket at /v1/sync instead, which docs/protocol.md defines.
+    again. Devices use the WebSocket at /v1/sync instead, which spec/protocol.md defines.
     People use the web console at /console/, whose files need no token and hold no data.
   license: { name: Apache-2.0 }
 security: [{ token: [] }]

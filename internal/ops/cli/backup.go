@@ -52,7 +52,7 @@ If the file store has lost or damaged a file, the backup is written without it, 
 			if err := printBackup(&r, cmd.OutOrStdout(), "Wrote", b); err != nil || b.Files.Lacking() == 0 {
 				return err
 			}
-			return fmt.Errorf("the backup lacks %d of the files that the file store should have; all the rest can be restored", b.Files.Lacking())
+			return fmt.Errorf("the backup lacks %s that the file store should have; all the rest can be restored", plural(uint64(b.Files.Lacking()), "file"))
 		}),
 	}
 	r.bind(cmd)

@@ -4,7 +4,7 @@
 // changes only the items that its author changed, and a failure stays within its item. It does that with a memory: the
 // array as the other side last wrote it. Each item is found again there, and keeps whatever its writer could not see.
 //
-// spec/lenses.md, section 5.7, is the normative text, and js/client/src/lens/itemwise.ts is the same thing in TypeScript.
+// spec/arrays.md, section 2, is the normative text.
 package itemwise
 
 import (
