@@ -1,9 +1,8 @@
 import { randomInt } from "node:crypto";
 import net from "node:net";
 
-// Below the ports that the kernel hands out by itself, so that none is taken behind our back.
-const LOWEST = 10_000;
-const HIGHEST = 30_000;
+// The default range is below the ports that the kernel hands out, so that none is taken while its node is down.
+const [LOWEST, HIGHEST] = (process.env.AUDIT_PORTS ?? "10000-30000").split("-").map(Number);
 
 const isFree = (port) =>
   new Promise((resolve) => {
@@ -14,7 +13,7 @@ const isFree = (port) =>
 /** The first of `count` free ports in a row. */
 export async function freePorts(count) {
   for (;;) {
-    const first = randomInt(LOWEST, HIGHEST);
+    const first = randomInt(LOWEST, HIGHEST - count);
     const free = await Promise.all(Array.from({ length: count }, (_, i) => isFree(first + i)));
     if (free.every(Boolean)) return first;
   }

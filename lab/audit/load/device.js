@@ -8,7 +8,7 @@ import { mint } from "../harness/surface.js";
 import { liftMarks, markOf, tagIn } from "../oracle/model.js";
 import { collectionsAt, homeOf, worksAt } from "../oracle/museum.js";
 import { recorder } from "./recorder.js";
-import { chooseOp } from "./workload.js";
+import { chooseOp, chooseTag } from "./workload.js";
 
 const EDIT_GAP_MS = 30;
 /** Short, so that tokens keep expiring in mid-sync. */
@@ -116,7 +116,7 @@ async function edit(tag) {
 async function work() {
   let syncing;
   for (let n = 1; ; n++) {
-    void edit(`${launch}#${n}`);
+    void edit(chooseTag(rng, launch, n));
     if (rng.chance(0.05)) read(rng.pick(spaces));
     if (rng.chance(0.1)) syncing ??= syncAndRead().then(() => (syncing = undefined));
     if (!hermit && rng.chance(0.01)) db.disconnect();

@@ -5,7 +5,7 @@ import { call } from "../harness/surface.js";
 import { liftMarks, markOf, tagIn } from "../oracle/model.js";
 import { collectionsAt, homeOf, worksAt } from "../oracle/museum.js";
 import { recorder } from "./recorder.js";
-import { WORKS, chooseOp } from "./workload.js";
+import { WORKS, chooseOp, chooseTag } from "./workload.js";
 
 const BATCH_EDITS = 24;
 const BATCH_GAP_MS = 60;
@@ -68,7 +68,8 @@ export class Office {
         body: { version, writer: this.name, edits },
       }));
       for (const { seq, ...verdict } of body.verdicts) {
-        this.record("verdict", { tag: `${this.name}#${seq}`, ...verdict });
+        const tag = tagIn(edits.find((edit) => edit.seq === seq).ops);
+this.record("verdict", { tag, ...verdict });
       }
     }
   }
@@ -76,7 +77,7 @@ export class Office {
   #number(op) {
     const { space, version } = this;
     const seq = ++this.#seq;
-    const tag = `${this.name}#${seq}`;
+    const tag = seq > WORKS.length ? chooseTag(this.rng, this.name, seq) : `${this.name}#${seq}`;
     this.record("edit", { tag, space, version, op });
     this.record("saved", { tag });
     const { id, title } = markOf(tag);

@@ -4,12 +4,13 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { now, parseLines, random, until } from "../harness/basics.js";
 import { Cluster } from "../harness/cluster.js";
 import { call, cli, inRepository, mint, mustRun } from "../harness/surface.js";
-import { liftMarks, tagIn } from "../oracle/model.js";
+import { DOOM, liftMarks } from "../oracle/model.js";
 import { VERSIONS, collectionsAt } from "../oracle/museum.js";
 import { FAULTS } from "./faults.js";
 import { Office } from "./office.js";
 import { recorder } from "./recorder.js";
 import { Tablet } from "./tablet.js";
+import { testimony } from "./witness.js";
 
 /** Longer than a message takes between two nodes. */
 const IN_FLIGHT_MS = 200;
@@ -78,7 +79,9 @@ export class Scenario {
     }
     await cluster.start();
     this.env = { SHAPESHIFT_URL: cluster.urls.join(), SHAPESHIFT_TOKEN: this.token };
-    for (const name of ["publish 1", "publish 2"]) await this.#change(name);
+    const rules = [{ name: "doom", collection: "exhibits", valid: `!title.endsWith("${DOOM}")` }];
+    writeFileSync(`${dir}/rules.yaml`, JSON.stringify({ version: 2, rules }));
+    for (const name of ["publish 1", "publish 2", "rules 2"]) await this.#change(name);
 
     this.offices = spaces.map((space, i) => new Office(this, `office-${i}`, space, 1 + (i % 2)));
     await Promise.all(this.offices.map((office) => office.stock()));
@@ -102,10 +105,8 @@ export class Scenario {
       { publish: this.#firstFile(version), amend: museum(version) }[action] ?? version;
     // The museum's lenses are meant to fail on some real values.
     const flags = action === "publish" ? ["--allow-loss"] : [];
-    await until(
-      `${name} succeeds`,
-      async () => (await cli(["migrate", action, subject, ...flags], this.env)).ok,
-    );
+    const command = action === "rules" ? ["rules", "publish", `${this.dir}/rules.yaml`] : ["migrate", action, subject, ...flags];
+    await until(`${name} succeeds`, async () => (await cli(command, this.env)).ok);
     this.record("catalog", { name, since });
     if (action === "publish") this.#published = version;
     if (action === "retire") this.#retired = true;
@@ -178,27 +179,15 @@ export class Scenario {
   }
 
   async #readLast() {
-    const { spaces, env } = this;
+    const { spaces } = this;
     this.tablets.push(...SUPPORTED.map((v) => new Tablet(this, `new-tablet-${v}`, v, spaces)));
     await Promise.all(this.tablets.map((tablet) => tablet.drain(true)));
     for (const space of spaces) {
       for (const v of SUPPORTED) await new Office(this, "office-last", space, v).read(true);
-      const log = parseLines(await mustRun(["log", space, "--json", "--bases"], env));
-      const applied = log.filter(({ status }) => status === "applied");
-      const entries = applied.map(({ ops, position, version, seen, revision }) => ({
-        tag: tagIn(ops),
-        position,
-        version,
-        seen,
-        revision,
-        based: ops.some((op) => op.base),
-        bases: Object.assign({}, ...ops.map((op) => op.base)),
-        written: ops.flatMap((op) => Object.keys(op.set ?? {})),
-      }));
-      this.record("log", { space, entries });
-      const migrations = log.filter(({ type }) => type === "migration");
-      this.record("migrations", { names: migrations.map((m) => `${m.action} ${m.version}`) });
-      await this.#exportRetired(space, applied.at(-1).position);
+      const { entries, conflicts, migrations } = await testimony(this, space);
+      this.record("log", { space, entries, conflicts });
+      this.record("migrations", { names: migrations });
+      await this.#exportRetired(space, entries.at(-1).position);
     }
   }
 

@@ -2,6 +2,7 @@
 // keep meeting in one field.
 import { isDeepStrictEqual } from "node:util";
 import { getPath } from "../harness/basics.js";
+import { DOOM } from "../oracle/model.js";
 import { DEFAULTS, fieldsOf, homeOf, worksAt } from "../oracle/museum.js";
 
 export const WORKS = ["w0", "w1", "w2", "w3", "w4", "w5"];
@@ -61,6 +62,9 @@ function itemsOf(view, home, work) {
     return work[home.list].map((item) => (typeof item === "string" ? { id: item } : item));
   return view[home.collection].filter((item) => !home.via || item[home.via] === work.id);
 }
+
+/** The tag of a client's nth edit. Some are refused, so that others are made on top of rejected ones. */
+export const chooseTag = (rng, launch, n) => `${launch}#${n}${rng.chance(0.04) ? DOOM : ""}`;
 
 /** An op on what `view` shows, or nothing. New records get the id `fresh`. */
 export function chooseOp(rng, version, view, fresh) {

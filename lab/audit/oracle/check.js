@@ -1,26 +1,24 @@
-// Checks the record of a run against promises P1 to P11, and P15; journal/audit.md lists them.
+// Checks the record of a run against promises P1 to P12, and P15; journal/audit.md lists them.
 //
 // The cluster's log is only a witness to the order of edits. That order is first tested against
 // what clients saw and when. Then the edits, as their clients wrote them down, are replayed in it
 // through the model, and every read must equal the model at a moment that the read could have seen.
-import { mayHaveMerged, placeSight, sightOf } from "./sight.js";
-import { JOINED, familyOf, marks } from "./family.js";
 import { digest } from "./history.js";
+import { checkMerges } from "./merges.js";
 import { Model, lines } from "./model.js";
-import { MM_PER_CM, erasOf, fieldsOf } from "./museum.js";
+import { MM_PER_CM, latestVersions } from "./museum.js";
 
 /** Returns `{violations, counts}`. Each violation is `{promise, detail}`. */
 export function check(clients) {
-  const run = { ...digest(clients), violations: [] };
+  const run = { ...digest(clients), violations: [], tally: { merges: 0, overwrites: 0 } };
   run.fail = (promise, detail) => run.violations.push({ promise, detail });
   run.events = (type) => run.others.filter((event) => event.type === type);
   run.change = (name) => run.events("catalog").find((event) => event.name === name);
-  run.eras = erasOf(run.events("catalog").map(({ name }) => name));
+  run.latest = latestVersions(run.events("catalog").map(({ name }) => name));
   run.logs = new Map(run.events("log").map((log) => [log.space, placeEdits(run, log)]));
 
   for (const edit of run.edits.values()) checkVerdicts(run, edit);
   for (const read of run.reads) placeRead(run, read);
-  for (const edit of run.edits.values()) placeSight(run, edit);
   markKnown(run);
   for (const [space, log] of run.logs) {
     const reads = run.reads.filter((read) => read.space === space);
@@ -28,8 +26,8 @@ export function check(clients) {
     checkOrder(run, log, timeline);
     for (const read of reads) checkFreshness(run, read, log, timeline);
     checkRejections(run, space, log, timeline);
+    checkMerges(run, log, run.events("log").find((each) => each.space === space).conflicts);
     checkContents(run, log, reads);
-    checkLeftOut(run, log, timeline);
     checkConvergence(run, reads);
   }
   checkMonotonic(run);
@@ -51,53 +49,7 @@ function placeEdits(run, { space, entries }) {
     else log.push(Object.assign(edit, place, { index: log.length + 1 }));
     if (edit && version !== edit.version) run.fail("P11", `${tag} is logged as version ${version}`);
   }
-  log.forEach(setAsideLeftOut);
   return log;
-}
-
-/** Moves to `leftOut` each value for a joined fact that an HTTP writer's update has among others, and the log lacks. */
-function setAsideLeftOut(edit) {
-  const { op, version, written } = edit;
-  edit.leftOut = [];
-  if (op.op !== "update" || edit.isDevice || Object.keys(op.set).length === 1) return;
-  edit.op = { ...op, set: { ...op.set } };
-  for (const [path, value] of Object.entries(op.set)) {
-    const fact = fieldsOf(version, op.kind)[path];
-    if (!JOINED.includes(fact) || written.includes(path)) continue;
-    edit.leftOut.push({ edit, fact, value });
-    delete edit.op.set[path];
-  }
-}
-
-/**
- * The server leaves out a value that is only sent back, by spec/lenses.md, section 8.7. At some moment between
- * the edit and its place in the log, after any earlier write to it by that writer, the record must have shown
- * the value, and have held more than the value says.
- */
-function checkLeftOut(run, log, timeline) {
-  const models = Object.values(MM_PER_CM).map((mmPerCm) => new Model(mmPerCm));
-  let open = log.flatMap((edit) => edit.leftOut);
-  const ids = new Set(open.flatMap(({ edit }) => [edit.op.id, edit.op.parent]));
-  for (const next of log.filter(({ op }) => ids.has(op.id))) {
-    open = open.filter(({ edit, fact, value }) => {
-      if (edit.op.id !== next.op.id || next.index <= timeline(edit.at)) return true;
-      if (next.index > edit.index || next.index <= lastOwnWrite(edit, fact)) return true;
-      const families = models.map((m) => m.records.get(edit.op.id)?.families[familyOf(fact)]);
-      return !families.some((family) => family?.hidesMore(fact, value));
-    });
-    for (const model of models) if (!model.objection(next)) model.apply(next, sightOf(run, next));
-  }
-  for (const { edit, fact } of open) run.fail("P1", `${edit.tag} is logged without its ${fact}`);
-}
-
-/** The index of the last edit before this one with which its author set a fact of its record, or 0. */
-function lastOwnWrite(edit, fact) {
-  const setsIt = ({ op, version }) =>
-    op.id === edit.op.id &&
-    Object.keys(op.set ?? {}).some((path) => marks(fieldsOf(version, op.kind)[path], fact));
-  let before = appliedBefore(edit);
-  while (before && !setsIt(before)) before = appliedBefore(before);
-  return before?.index ?? 0;
 }
 
 function checkVerdicts(run, { tag, verdicts, index, saved, forsaken }) {
@@ -221,9 +173,8 @@ function checkContents(run, log, reads) {
   let applied = 0;
   for (const read of reads.toSorted((a, b) => a.index - b.index)) {
     for (; applied < read.index; applied++) {
-      checkCorrections(run, log[applied], right);
       for (const model of [wrong, right])
-        if (!model.objection(log[applied])) model.apply(log[applied], sightOf(run, log[applied]));
+        if (!model.objection(log[applied])) model.apply(log[applied]);
     }
     const synced = read.since !== undefined;
     const mayBe = [right, wrong];
@@ -236,65 +187,24 @@ function checkContents(run, log, reads) {
   }
 }
 
-function checkCorrections(run, { tag, op, corrections = [] }, model) {
-  for (const { fact, present } of corrections) {
-    if (model.records.get(op.id)?.facts[fact] !== present)
-      run.fail("P15", `${tag} is logged with another base for its ${fact}, without grounds`);
-  }
-}
-
 /**
- * Returns how a read differs from the nearest of the states that it may show. The read does not show
- * how many of the device's own edits it held to be logged, so that is searched for. Each try replays
- * them all, so the search starts from the verdicts that the device had, and goes outward both ways.
+ * Returns how a read differs from the nearest of the states that it may show. A device shows its own edit
+ * as written until it has the result, and the read does not say how many results it had.
  */
 function explain(run, read, models) {
-  const log = run.logs.get(read.space);
+  const own = run.logs.get(read.space).slice(read.index, read.reach);
+  const counts = [read.index, ...own.filter((edit) => edit.merged).map((edit) => edit.index), read.reach];
   let nearest;
-  let candidates = overlaysOf(read).flatMap((overlay) => models.map((model) => [model, overlay]));
-  const attempt = (logged) => {
-    const differing = [];
-    for (const sight of mayHaveMerged(run, read, logged)) {
-      candidates = candidates.filter(([model, overlay]) => {
-        if (nearest?.length === 0) return false;
-        const differences = compare(read, model, overlay(), sight);
-        if (!(nearest?.length <= differences.length)) nearest = differences;
-        // How edits merge has no bearing on which of them a view has.
-        if (differences.some((line) => /^ +\w+ marks /.test(line))) return false;
-        differing.push(...differences);
-        return true;
-      });
+  for (const overlay of overlaysOf(read)) {
+    for (const [logged, model] of counts.flatMap((n) => models.map((each) => [n, each])).reverse()) {
+      const differences = compare(read, model, overlay(), logged);
+      if (differences.length === 0) return differences;
+      if (!(nearest?.length <= differences.length)) nearest = differences;
+      // How edits merge has no bearing on which of them a view has.
+      if (differences.some((line) => /^ +\w+ marks /.test(line))) break;
     }
-    return differing;
-  };
-
-  let told = read.index;
-  while (told < read.reach && log[told].verdicts[0]?.at <= read.at) told++;
-  const differing = attempt(told);
-  const searches = [+1, -1].map((step) => ({ step, logged: told, differing }));
-  // The search is slow, and cannot save a run that has failed already.
-  while (nearest.length > 0 && candidates.length > 0 && run.violations.length === 0) {
-    const search = searches.shift();
-    if (!search) break;
-    const logged = nextWorthTrying(log, read, search);
-    if (logged !== undefined) searches.push({ ...search, logged, differing: attempt(logged) });
   }
   return nearest;
-}
-
-/**
- * To count an edit as logged in place of pending, or the reverse, changes only its record. That can help
- * only if the edit has a base to merge by, and the record differed in the last try.
- */
-function nextWorthTrying(log, { index, reach }, { step, logged, differing }) {
-  for (logged += step; index <= logged && logged <= reach; logged += step) {
-    const { base = {}, op, version } = log[step > 0 ? logged - 1 : logged];
-    const id = `id:${JSON.stringify(op.id)}`;
-    const merges = (path) => ["notes", ...JOINED].includes(fieldsOf(version, op.kind)[path]);
-    if (Object.keys(base).some(merges) && differing.some((line) => line.includes(id)))
-      return logged;
-  }
-  return undefined;
 }
 
 /**
@@ -315,9 +225,9 @@ function overlaysOf({ line, index, reach, queued }) {
   return cuts.map(without);
 }
 
-function compare(read, base, overlay, sight) {
+function compare(read, base, overlay, logged) {
   const model = base.fork();
-  for (const edit of overlay) model.apply(edit, sight(edit));
+  for (const edit of overlay) { if (edit.index <= logged) model.apply(edit); else model.show(edit); }
   const parts = Object.keys(read.view);
   const got = lines(read.view, parts);
   const wanted = lines(model.view(read.version), parts);
@@ -386,7 +296,7 @@ function checkCatalogLog(run) {
   if (made !== logged) run.fail("P11", `the log's migrations are ${logged}, not ${made}`);
 }
 
-function count({ edits, reads, events }) {
+function count({ edits, reads, events, tally }) {
   const all = [...edits.values()];
   const having = (test) => all.filter(test).length;
   return {
@@ -397,6 +307,8 @@ function count({ edits, reads, events }) {
     "gone with a replaced storage": having(
       (edit) => edit.forsaken && !edit.index && !edit.verdicts[0],
     ),
+    "merges judged": tally.merges,
+    "unseen overwrites": tally.overwrites,
     "device reads": reads.filter((read) => read.isDevice).length,
     "HTTP reads": reads.filter((read) => !read.isDevice).length,
     faults: events("fault").length,

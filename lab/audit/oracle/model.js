@@ -1,6 +1,11 @@
+import { isDeepStrictEqual as same } from "node:util";
 import { setPath } from "../harness/basics.js";
-import { Family, JOINED, changedJson, familyOf } from "./family.js";
+import { WHOLES, isUntranslated, replaced } from "./facts.js";
+import { hasParts } from "./intent.js";
 import { KINDS, blankFacts, fieldsOf, homeOf, worksAt } from "./museum.js";
+
+/** A rule refuses each edit whose tag ends in this. */
+export const DOOM = "!";
 
 /**
  * One space, as it should be after some edits.
@@ -18,46 +23,33 @@ export class Model {
     return new Model(this.mmPerCm, new Map(this.records), new Map(this.marks));
   }
 
-  /** The code with which the edit must be rejected, if any. */
-  objection({ version, op, idle }) {
-    if (idle) return undefined;
-    const record = this.records.get(op.id);
-    if (!record && op.op !== "create") return "record_missing";
-    if (record?.deleted && op.op === "delete" && homeOf(version, op.kind).list) return undefined;
-    if (record?.deleted && op.op !== "restore") return "record_deleted";
-    if (!homeOf(version, op.kind).linked) return undefined;
-    const parent = this.records.get(op.parent);
-    if (!parent) return "record_missing";
-    return parent.deleted ? "record_deleted" : undefined;
+  /** The code with which the edit must be rejected, if any. A write to a deleted record is applied, out of sight. */
+  objection({ version, tag, op, idle }) {
+    const needs = [];
+    if (!idle && op.op !== "create") needs.push(op.id);
+    if (!idle && homeOf(version, op.kind).linked) needs.push(op.parent);
+    if (needs.some((id) => !this.records.has(id))) return "record_missing";
+    return tag.endsWith(DOOM) ? "rule_refused" : undefined;
   }
 
-  /**
-   * Applies it even if it is objectionable, as a device does with one that is pending. `by` is as
-   * `Family.write` has it, with the `base` of the op. Without that, nothing merges.
-   */
-  apply({ version, tag, op, idle }, by = {}) {
+  /** Applies an edit of the log. */
+  apply(edit) {
+    this.#change(edit, (facts, write) => decided(facts, write, edit, this.mmPerCm));
+  }
+
+  /** Shows an edit as written, even if it is objectionable, as a device does with one that is pending. */
+  show(edit) {
+    this.#change(edit, (facts, { fact, value }) => replaced(facts, fact, value, this.mmPerCm));
+  }
+
+  #change(edit, write) {
+    const { tag, op, idle } = edit;
     this.marks.set(tag.split("#")[0], tag);
-    if (idle) return;
     const before = this.records.get(op.id);
-    if (!before && op.op !== "create") return;
-    const facts = { ...(before?.facts ?? blankFacts(op.kind)) };
-    const families = { ...before?.families };
-    let notesBy = before?.notesBy;
-    const { id, kind, parent, set = {} } = op;
-    const fields = fieldsOf(version, kind);
-    const inOrderOfSlots = (a, b) => JOINED.indexOf(fields[a]) - JOINED.indexOf(fields[b]);
-    for (const path of Object.keys(set).sort(inOrderOfSlots)) {
-      const [fact, name] = [fields[path], familyOf(fields[path])];
-      const isRebased = fact === "notes" && isAdrift(set[path], by.base?.[path], notesBy, by);
-      facts[fact] = isRebased ? changedJson(by.base[path], facts[fact], set[path]) : set[path];
-      if (fact === "notes") notesBy = by;
-      if (!JOINED.includes(fact)) continue;
-      const family = families[name] ?? new Family(name, this.mmPerCm);
-      families[name] = family.write(fact, set[path], by.base?.[path], { ...by, version, kind });
-      for (const each of family.facts) facts[each] = families[name].state[each].value;
-    }
+    if (idle || (!before && op.op !== "create")) return;
+    const facts = writesOf(edit).reduce(write, before?.facts ?? blankFacts(op.kind));
     const deleted = { delete: true, restore: false }[op.op] ?? before?.deleted;
-    this.records.set(id, { id, kind, parent, facts, families, notesBy, deleted });
+    this.records.set(op.id, { id: op.id, kind: op.kind, parent: op.parent, facts, deleted });
   }
 
   /** Every collection of a version, and the marks. */
@@ -81,10 +73,30 @@ export class Model {
   }
 }
 
-/** Reports whether a write of JSON makes only its own change: it is on top of a pending edit, and has missed no write. */
-function isAdrift(value, base, last, by) {
-  if (base === undefined || value === null || typeof value !== "object") return false;
-  return (by.follows || by.rests) && (!last || last.position <= by.seen || by.saw(last));
+export function writesOf({ version, op, base }) {
+  const fields = fieldsOf(version, op.kind);
+  return Object.entries(op.set ?? {}).map(([path, value]) => ({ fact: fields[path], value, base: base?.[path] }));
+}
+
+/**
+ * The facts after a write has been applied. A value with parts may have merged, so it is taken from the
+ * edit's `result` in the change feed, which merges.js judges.
+ */
+function decided(facts, { fact, value }, { op, result = {}, isDevice }, mmPerCm) {
+  // To write what already shows keeps what other versions have behind it, unless a program singles it out.
+  const insists = op.op === "create" || (isDevice ? isUntranslated(facts, fact) : Object.keys(op.set).length === 1);
+  if (!hasParts(fact)) return same(facts[fact], value) && !insists ? facts : replaced(facts, fact, value, mmPerCm);
+
+  const after = { ...facts, ...result };
+  const { parts = [], between } = WHOLES.get(fact) ?? {};
+  const values = parts.map((part) => after[part]);
+  if (!between) {
+    // The rest of an array is hidden. It has every item if there is no first.
+    if (same([after[fact], values[0]], [facts[fact], facts[parts[0]]])) return facts;
+    if (parts.length > 0) values[1] = after[fact]?.slice(values[0] === null ? 0 : 1) ?? null;
+  }
+  const whole = replaced(facts, fact, after[fact], mmPerCm);
+  return parts.reduce((next, part, i) => (same(next[part], values[i]) ? next : replaced(next, part, values[i])), whole);
 }
 
 function document(version, home, { id, kind, parent, facts }) {

@@ -180,14 +180,10 @@ function stateOfRemark(text) {
 export const blankFacts = (kind) =>
   Object.fromEntries(FIELDS[kind].map(([fact]) => [fact, DEFAULTS[fact] ?? null]));
 
-/** The catalog after each of its changes, from before the first: its head, and its latest version. */
-export function erasOf(changes) {
-  const eras = [{ head: 1, latest: 1 }];
-  for (const [action, version] of changes.map((name) => name.split(" "))) {
-    const now = { ...eras.at(-1) };
-    if (action === "publish") now.head = now.latest = Number(version);
-    if (action === "rollback") now.head = version - 1;
-    eras.push(now);
-  }
-  return eras;
+/** The latest version after each change to the catalog, from before the first. */
+export function latestVersions(changes) {
+  const latest = [1];
+  for (const [action, version] of changes.map((name) => name.split(" ")))
+    latest.push(action === "publish" ? Number(version) : latest.at(-1));
+  return latest;
 }

@@ -1,10 +1,11 @@
 import { execFile, spawn } from "node:child_process";
-import { createPrivateKey, generateKeyPairSync, randomInt, sign } from "node:crypto";
+import { createPrivateKey, generateKeyPairSync, sign } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
 import net from "node:net";
 import { tmpdir } from "node:os";
 import { promisify } from "node:util";
+import { freePorts } from "../../harness/ports.js";
 import { Caller } from "./http.js";
 import { relay } from "./relay.js";
 import { HERE, now, ROOT, sleep } from "./util.js";
@@ -37,20 +38,7 @@ export function signToken(dir, sub, claims) {
   return `${body}.${sign(null, Buffer.from(body), key).toString("base64url")}`;
 }
 
-/** A port below the range of outgoing connections, so that none takes it while its node is down. */
-export async function freePort() {
-  for (;;) {
-    const port = randomInt(12_000, 32_000);
-    const server = net.createServer().listen(port, "127.0.0.1");
-    try {
-      await once(server, "listening");
-      await new Promise((resolve) => server.close(resolve));
-      return port;
-    } catch {
-      continue;
-    }
-  }
-}
+export const freePort = () => freePorts(1);
 
 /** Real nodes, each a process, whose traffic with each other passes through relays. */
 export class Cluster {

@@ -1,0 +1,95 @@
+// Judges what a write did to a value that has parts, by what its author saw and changed.
+//
+// Ana saw the maker "Ash / York / UK" and saved "Oak / York / UK". She meant to change the studio. So afterwards
+// the studio must be "Oak", and the town and the country must be as they were, whoever had changed them meanwhile.
+// That leaves one right result, unless a value can be cut into parts in several ways.
+import { isDeepStrictEqual as same } from "node:util";
+import { WHOLES } from "./facts.js";
+
+/** The facts that hold an array or JSON, whose contents a rejected edit may have changed on its device. */
+const CONTAINERS = ["notes", "curators", "materials"];
+
+export const hasParts = (fact) => WHOLES.has(fact) || CONTAINERS.includes(fact);
+
+/**
+ * Reports whether a record whose facts were `before` may have the facts `after`, once a write has been applied.
+ * The write has a `fact`, a `value`, the `base` that was on show, and the `latest` version of its time.
+ * It is `unopposed` if its author had seen what colleagues had written there.
+ */
+export function isMeant(write, before, after) {
+  const { fact, value, base, unopposed, latest } = write;
+  const present = before[fact];
+  if (CONTAINERS.includes(fact) && !same(base, present)) {
+    if (makesChange(base, value, present, after[fact])) return true;
+    if (unopposed) return false;
+  }
+  const whole = WHOLES.get(fact);
+  if (!whole || whole.since > latest) return same(after[fact], value);
+  return results(whole, write, before).some((result) =>
+    Object.entries(result).every(([each, wanted]) => !(each in after) || same(after[each], wanted)),
+  );
+}
+
+/** The values that a whole and its parts may have after a write. */
+function results(whole, { fact, value, base, formerParts = [] }, before) {
+  const named = (parts, joined = join(whole, parts)) =>
+    Object.fromEntries([[fact, joined], ...whole.parts.map((part, i) => [part, parts[i]])]);
+  const present = whole.parts.map((part) => before[part] ?? null);
+  if (same(base, before[fact])) {
+    return [named(cutLike(whole, value, present) ?? cut(whole, value), value)];
+  }
+
+  const readings = (text, ...models) =>
+    [cut(whole, text), ...models.map((parts) => cutLike(whole, text, parts))].filter(Boolean);
+  const merges = readings(base, present, ...formerParts).flatMap((was) =>
+    readings(value, present, was).map((is) =>
+      named(is.map((part, i) => (same(part, was[i]) ? present[i] : part))),
+    ),
+  );
+  const isClear =
+    same(present, cut(whole, before[fact])) &&
+    [base, value, before[fact]].every((each) => hasOneReading(whole, each));
+  // Otherwise the write may stay whole. Whoever loses a part by that must be told, which merges.js checks.
+  return isClear ? merges : [...merges, ...readings(value, present).map((is) => named(is, value))];
+}
+
+const cut = (whole, value) => (value === null ? whole.parts.map(() => null) : whole.cut(value)).map((part) => part ?? null);
+const join = (whole, parts) => (parts.every((part) => part === null) ? null : whole.join(...parts)[0]);
+
+/** Cuts a text where some parts are cut, if it has as many pieces. A part may hold the separator. */
+function cutLike(whole, text, parts) {
+  if (!whole.between || !text) return undefined;
+  const pieces = text.split(whole.between);
+  const sizes = parts.map((part) => (part ?? "").split(whole.between).length);
+  if (pieces.length !== sizes.reduce((a, b) => a + b)) return undefined;
+  const like = sizes.map((size) => pieces.splice(0, size).join(whole.between) || null);
+  return join(whole, like) === text ? like : undefined;
+}
+
+/** A text has several readings if a part holds the separator. An array always has, since its items shift. */
+const hasOneReading = (whole, value) =>
+  whole.between && !cut(whole, value).some((part) => part?.includes(whole.between));
+
+const isObject = (value) => value?.constructor === Object;
+const isArray = (value) => Array.isArray(value);
+
+/** Reports whether `result` is `present` with the change from `base` to `value`, and with nothing else of those two. */
+function makesChange(base, value, present, result) {
+  if (same(base, value)) return same(result, present);
+  const are = (test) => test(value) && test(result) && [base, present].every((v) => v === null || test(v));
+  if (are(isObject)) {
+    const sides = [base, value, present, result];
+    const keys = Object.keys(Object.assign({}, ...sides));
+    return keys.every((key) => makesChange(...sides.map((side) => side?.[key] ?? null)));
+  }
+  if (!are(isArray) || same(base, present)) return same(result, value);
+  return [...value, ...(present ?? []), ...result].every((item) => {
+    const [was, wanted, has, got] = [base, value, present, result].map(
+      (items) => (items ?? []).filter((other) => same(other, item)).length,
+    );
+    // Equal items that both sides added or removed may be the same ones.
+    const apart = Math.max(0, has + wanted - was);
+    const shared = wanted === was ? has : wanted > was ? Math.max(has, wanted) : Math.min(has, wanted);
+    return Math.min(apart, shared) <= got && got <= Math.max(apart, shared);
+  });
+}

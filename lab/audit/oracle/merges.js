@@ -1,0 +1,90 @@
+// Replays a space's log, and judges each edit by what its author had seen: P12 and P15.
+import { isDeepStrictEqual as same } from "node:util";
+import { WHOLES, reachOf } from "./facts.js";
+import { hasParts, isMeant } from "./intent.js";
+import { Model, writesOf } from "./model.js";
+import { MM_PER_CM } from "./museum.js";
+
+const show = JSON.stringify;
+
+/** Reports whether a device's storage held one of its own edits when it made another. */
+const holds = (edit, other) =>
+  other.client === edit.client && !(other.forsaken <= edit.restores) && other.at <= edit.at;
+
+/** How many edits of the log a device had on show, by the marks in its view. An office never says. */
+function sightOf(run, edit) {
+  const marked = (edit.marks ?? []).map((tag) => run.edits.get(tag));
+  return Math.max(0, ...marked.map((other) => (other && !holds(edit, other) && other.index) || 0));
+}
+
+/** Also sets `merged` on each edit whose result is not what was written. */
+export function checkMerges(run, log, conflicts) {
+  const model = new Model(MM_PER_CM.right);
+  const told = new Set(conflicts.map(({ lost, won }) => `${lost} ${won}`));
+  /** For each record, its applied edits so far, each with the facts that it left. */
+  const pasts = new Map();
+  for (const edit of log) {
+    edit.sight = sightOf(run, edit);
+    if (model.objection(edit) || edit.idle) continue;
+    const before = model.records.get(edit.op.id)?.facts;
+    const asWritten = model.fork();
+    asWritten.show(edit);
+    model.apply(edit);
+    const after = model.records.get(edit.op.id).facts;
+    edit.merged = !same(after, asWritten.records.get(edit.op.id).facts);
+    const past = pasts.get(edit.op.id) ?? [];
+    if (before) {
+      checkResult(run, edit, past, before, after);
+      for (const lost of overwritten(edit, past, before, after)) {
+        run.tally.overwrites++;
+        if (told.has(`${lost.edit.position} ${edit.position}`)) continue;
+        run.fail("P12", `${edit.tag} replaced the ${lost.fact} of ${lost.edit.tag} in silence: ${show([before[lost.fact], after[lost.fact], edit.base, edit.op.set])}`);
+      }
+    }
+    past.push({ edit, before, after });
+    pasts.set(edit.op.id, past);
+  }
+}
+
+const hadMissed = (edit, other) =>
+  other.index > edit.sight && (edit.isDevice ? !holds(edit, other) : other.client !== edit.client);
+
+/** The change feed says what an edit did. That must be what the model says, and what its author meant. */
+function checkResult(run, edit, past, before, after) {
+  for (const [fact, value] of Object.entries(edit.result ?? {})) {
+    if (!same(after[fact], value))
+      run.fail("P8", `${edit.tag} gave ${fact} ${show(value)}, not ${show(after[fact])}`);
+  }
+  for (const write of writesOf(edit).filter(({ fact }) => hasParts(fact))) {
+    const { fact, value, base = before[fact] } = write;
+    if (same(value, before[fact]) && same(after[fact], value)) continue;
+    const family = reachOf(fact);
+    const isRival = ({ edit: other }) =>
+      hadMissed(edit, other) && writesOf(other).some((each) => family.includes(each.fact));
+    const formerParts = past
+      .filter((step) => same(step.after[fact], base))
+      .map((step) => WHOLES.get(fact)?.parts.map((part) => step.after[part]));
+    const latest = run.latest[edit.revision];
+    const judged = { ...write, base, formerParts, latest, unopposed: !past.some(isRival) };
+    if (!same(base, before[fact])) run.tally.merges++;
+    // No version shows the rest of an array, so it may be null or empty.
+    const { otherCurators: _, otherMaterials: __, ...shown } = after;
+    if (isMeant(judged, before, shown)) continue;
+    const [was, is] = [before, after].map((facts) => show(family.map((each) => facts[each])));
+    run.fail("P15", `${edit.tag} changed ${fact} from ${show(base)} to ${show(value)}, which made ${was} into ${is}`);
+  }
+}
+
+/** The values that an edit has replaced, which colleagues had written, and which its author had not seen. */
+function* overwritten(edit, past, before, after) {
+  for (const write of writesOf(edit)) {
+    // A value that its author had on show is not lost in silence, whoever has written it again since.
+    if (same(write.base, before[write.fact])) continue;
+    for (const fact of reachOf(write.fact)) {
+      if (same(before[fact], after[fact]) || WHOLES.has(fact)) continue;
+      const last = past.findLast((step) => !same(step.before?.[fact], step.after[fact]));
+      const isItsOwn = last && writesOf(last.edit).some((each) => each.fact === fact);
+      if (isItsOwn && hadMissed(edit, last.edit)) yield { edit: last.edit, fact };
+    }
+  }
+}
