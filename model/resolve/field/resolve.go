@@ -160,6 +160,9 @@ func (r *resolution) makeAll(isWhole bool) State {
 		}
 		state = r.put(state, c.slot, merged)
 	}
+	if isWhole && r.slots[w.Slot].Type.Kind == schema.Array && isEmptyArray(w.Value) && isEmptyArray(state[w.Slot].Value) {
+		return r.put(state, w.Slot, w.Value) // its parts do not tell null from []
+	}
 	return state
 }
 

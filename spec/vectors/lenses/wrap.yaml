@@ -27,6 +27,13 @@ vectors:
     - v1 writes: {s: A}
     - v2 writes: {all: null}
     - v1 reads: {s: null}
+  an array of one is emptied or cleared as its writer said:
+    - v1 writes: {s: A}
+    - v2 writes: {all: []}
+    - v2 reads: {all: []}
+    - v2 writes: {all: [A]}
+    - v2 writes: {all: null}
+    - v2 reads: {all: null}
   writing the head keeps the tail:
     - v2 writes: {all: [A, B, C]}
     - v1 writes: {s: X}
