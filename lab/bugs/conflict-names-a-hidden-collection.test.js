@@ -2,9 +2,9 @@
 //
 // Ana and Bo each change two items of an extracted array in one edit. The app wants to show them those records.
 import assert from "node:assert";
-import { knownBug, World } from "./world.js";
+import { story, World } from "./world.js";
 
-knownBug("a conflict over two items names a collection that the app has", async () => {
+story("a conflict over two items names a collection that the app has", async () => {
   const w = await World.start([
     `{create: calls, fields: {guests: {type: array, of: {name: string, minutes: int}}}}`,
     `{extract: calls.guests, into: people, parent: call_id, key: name}`,

@@ -1,23 +1,33 @@
 // Promised: an edit is never corrupted, unless its author is told.
 //
 // A sum is 10, and no rule limits it. While Ana is offline she mistypes 500, in an edit that is rejected for another of its ops,
-// and corrects it to 12. An app that books 490 in and 488 out makes the same calls, and is promised -478 with no conflict (D43, P12).
+// and corrects it to 12. An app that books 490 in and 488 out makes the same calls, so a conflict must offer her figure.
 import assert from "node:assert";
-import { knownBug, show, SPACE, World } from "./world.js";
+import { SPACE, story, World } from "./world.js";
 
-knownBug("a correction of a figure that no rule refuses does not subtract unnoticed", async () => {
-  const w = await World.start([`{create: jobs, fields: {used: {type: int, merge: sum}}}`]);
+story("a correction of a figure that no rule refuses does not subtract unnoticed", async () => {
+  const w = await World.start([
+    `{create: jobs, fields: {title: string, used: {type: int, merge: sum}}}`,
+  ]);
   const create = (id) => ({ op: "create", collection: "jobs", id, set: { used: 10 } });
-  await w.post(1, [create("j"), create("gone")]);
+  await w.post(1, [create("j"), create("other")]);
   const ana = (await w.device(1)).off();
-  await w.post(1, { op: "delete", collection: "jobs", id: "gone" });
+  w.publishRules(1, { name: "sane", collection: "jobs", valid: `title != "?"` });
   await ana.db.transact(SPACE, ({ jobs }) => {
-    jobs.update("gone", { used: 11 });
+    jobs.update("other", { title: "?" });
     jobs.update("j", { used: 500 });
   });
   await ana.s.jobs.update("j", { used: 12 });
   await ana.sync();
-  const [{ used }, conflicts] = [await w.get(1, "jobs", "j"), await w.conflicts(1)];
-  const isTold = conflicts.some(({ lost }) => lost.value === 12);
-  assert.ok(used === 12 || isTold, `got ${show({ used, conflicts: conflicts.length })}`);
+  assert.deepEqual(
+    ana.db.rejected.map(({ code }) => code),
+    ["rule_refused"],
+  );
+  assert.deepEqual(
+    ana.db.conflicts.map(({ lost }) => lost.value),
+    [12],
+  );
+  await ana.db.conflicts[0].keep("lost");
+  await ana.sync();
+  assert.equal((await w.get(1, "jobs", "j")).used, 12);
 });

@@ -1,6 +1,6 @@
 // Promised (docs/erasure.md): a field that is removed, and that only retired versions show, can be erased. "Name it as some version had it."
 //
-// The command denies that the version has a field of an array's items.
+// The command refuses a field of an array's items, since the array is one value.
 import assert from "node:assert";
 import { knownBug, World } from "./world.js";
 

@@ -1,6 +1,6 @@
-// Only the server knows where items have gone. A device goes by their ids, their content and the notes of each array's writes.
+// An item that has gone to another record is not mistaken for one like it, nor shown in both.
 import assert from "node:assert";
-import { knownBug, show, World } from "./world.js";
+import { show, story, World } from "./world.js";
 
 async function start(key, lines) {
   const w = await World.start([
@@ -14,7 +14,7 @@ async function start(key, lines) {
 
 const idOf = (device, sku) => device.s.lines.list({ where: { sku } })[0].id;
 
-knownBug("to keep a side spares a later item that had the same key and has moved", async () => {
+story("to keep a side spares a later item that had the same key and has moved", async () => {
   const [w, ana, bo] = await start(", key: sku", [{ sku: "bun", qty: 1 }]);
   bo.off();
   await ana.s.orders.update("a", ({ lines }) => void (lines[0].qty = 2));
@@ -32,7 +32,7 @@ knownBug("to keep a side spares a later item that had the same key and has moved
   assert.equal(lines[0].qty, 70, `b has ${show(lines)}`);
 });
 
-knownBug("an old app shows an item with no key once, if that has left a busy order", async () => {
+story("an old app shows an item with no key once, if that has left a busy order", async () => {
   const [w, ana, bo] = await start("", []);
   await bo.s.lines.create({ id: "l", order_id: "a", sku: "bun", qty: 1 });
   await w.post(

@@ -1,6 +1,6 @@
-// Without the SDK, a side of a conflict is kept by an ordinary write. The list of conflicts does not say where an item is now.
+// A program may write the lost side of a conflict in an ordinary update, to the record that the conflict names.
 import assert from "node:assert";
-import { knownBug, show, World } from "./world.js";
+import { show, story, World } from "./world.js";
 
 /** Ana sets the quantity of order a's bun to 2, and then Bo makes some change to it, unaware. */
 async function race(members, a, b, change) {
@@ -27,17 +27,22 @@ async function keepLost(w, version) {
 
 const bun = { sku: "bun", qty: 1 };
 
-knownBug("an update with `lost.set` does not copy an item that the winner has moved", async () => {
+story("an update with `lost.set` does not copy an item that the winner has moved", async () => {
   const w = await race("", [bun], [], { qty: 3, order_id: "b" });
   await keepLost(w, 1);
   const lines = await w.list(2, "lines");
   assert.equal(lines.length, 1, `the lines are ${show(lines)}`);
 });
 
-knownBug("a conflict names an item whose id is shared as its collection does", async () => {
+story("a conflict names an item whose id is shared as its collection does", async () => {
   const w = await race("id: string, ", [{ id: "1", ...bun }], [{ id: "1", sku: "jam" }], {
     qty: 3,
   });
   const verdict = await keepLost(w, 2);
   assert.equal(verdict.status, "applied", show(verdict));
+  const quantities = (await w.list(2, "lines")).map(({ sku, qty }) => [sku, qty]);
+  assert.deepEqual(quantities, [
+    ["bun", 2],
+    ["jam", null],
+  ]);
 });

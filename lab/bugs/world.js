@@ -1,4 +1,5 @@
 // A real node and real devices, for the tests beside this file.
+import assert from "node:assert";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import fs from "node:fs";
@@ -17,18 +18,19 @@ const worlds = new Set();
 
 export const show = (value) => JSON.stringify(value);
 
-/** Declares a test that is expected to fail. It reports what became of it, and the run passes either way. */
-export function knownBug(name, play) {
-  test(name, { todo: true, timeout: 120_000 }, async (t) => {
+/** Declares a test, whose worlds are stopped when it ends. */
+export function story(name, play) {
+  test(name, { timeout: 120_000 }, (t) => {
     t.after(() => Promise.all([...worlds].map((world) => world.stop())));
-    try {
-      await play();
-      t.todo("the bug did not show");
-    } catch (error) {
-      const why =
-        error.code === "ERR_ASSERTION" ? "expected failure" : "the test could not be set up";
-      t.todo(`${why}: ${error.message}`);
-    }
+    return play(t);
+  });
+}
+
+/** Declares a test of an open bug. It fails unless one of its assertions does. */
+export function knownBug(name, play) {
+  story(name, async (t) => {
+    await assert.rejects(play, { code: "ERR_ASSERTION" });
+    t.todo("this bug is still open");
   });
 }
 
@@ -114,8 +116,10 @@ export class World {
     return this.cli("migrate", "publish", this.write(version, steps));
   }
 
-  amend(version, steps) {
-    return this.cli("migrate", "amend", this.write(version, steps));
+  publishRules(version, ...rules) {
+    const file = join(this.dir, "rules.yaml");
+    fs.writeFileSync(file, show({ version, rules }));
+    this.cli("rules", "publish", file);
   }
 
   async schema(version) {
@@ -188,25 +192,6 @@ export class World {
     return device;
   }
 
-  /** Starts a device with the Go client, offline. The result gives it a command of lab/promises/godevice, and returns the answer. */
-  async goDevice(version, spaces = [SPACE]) {
-    const binary = join(this.dir, "godevice");
-    execFileSync("go", ["build", "-o", binary, "../promises/godevice"], {
-      cwd: import.meta.dirname,
-    });
-    const device = (this.go = spawn(binary, { stdio: ["pipe", "pipe", "inherit"] }));
-    const answers = createInterface(device.stdout)[Symbol.asyncIterator]();
-    const options = { migrations: this.files, file: join(this.dir, "go.db"), spaces, space: SPACE };
-    const ask = async (command, more) => {
-      device.stdin.write(`${show({ do: command, urls: [this.url], ...options, ...more })}\n`);
-      const { answer, error } = JSON.parse((await answers.next()).value);
-      if (error) throw new Error(error);
-      return answer;
-    };
-    await ask("open", { version });
-    return ask;
-  }
-
   /** Brings every device online, and waits until each has everybody's edits. */
   async settle() {
     for (const device of [...this.devices, ...this.devices]) await device.sync();
@@ -215,7 +200,6 @@ export class World {
   async stop() {
     if (!worlds.delete(this)) return;
     await Promise.all(this.devices.map((device) => device.db.close()));
-    this.go?.kill();
     this.node.kill();
     await this.ended;
     fs.rmSync(this.dir, { recursive: true, force: true });

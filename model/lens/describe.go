@@ -246,6 +246,11 @@ func (t *Translator) composeConflict(sh *shape, of subject, c *Conflict, named N
 		return doc
 	}
 	lost, won := rowOf(&named.Lost), rowOf(&named.Won)
+	if src, ok := of.src.(Space); ok && !isDerived(id) { // another record's item may have the same id
+		if row, isMarked := t.row(sh.composite, named.ID+"@"+of.id, src); isMarked && row.Record == of.id {
+			named.ID = row.ID
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(lost)) {
 		if name == "id" || same(lost[name], won[name]) || won == nil && (name == sh.Source.Parent || name == sh.Source.Position) {
 			continue
