@@ -69,7 +69,7 @@ export class Office {
       }));
       for (const { seq, ...verdict } of body.verdicts) {
         const tag = tagIn(edits.find((edit) => edit.seq === seq).ops);
-this.record("verdict", { tag, ...verdict });
+        this.record("verdict", { tag, ...verdict });
       }
     }
   }
@@ -114,8 +114,8 @@ this.record("verdict", { tag, ...verdict });
       const { body } = await this.#ask((version) => ({
         path: `changes?version=${version}&follow=false${after}`,
       }));
-      for (const { cursor, ops } of parseLines(body)) {
-        tags.push(tagIn(ops));
+      for (const { cursor, ops, author } of parseLines(body)) {
+        if (author) tags.push(tagIn(ops)); // A repair has none.
         after = `&after=${cursor}`;
       }
       over = wasOver;

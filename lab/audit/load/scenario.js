@@ -105,7 +105,10 @@ export class Scenario {
       { publish: this.#firstFile(version), amend: museum(version) }[action] ?? version;
     // The museum's lenses are meant to fail on some real values.
     const flags = action === "publish" ? ["--allow-loss"] : [];
-    const command = action === "rules" ? ["rules", "publish", `${this.dir}/rules.yaml`] : ["migrate", action, subject, ...flags];
+    const command =
+      action === "rules"
+        ? ["rules", "publish", `${this.dir}/rules.yaml`]
+        : ["migrate", action, subject, ...flags];
     await until(`${name} succeeds`, async () => (await cli(command, this.env)).ok);
     this.record("catalog", { name, since });
     if (action === "publish") this.#published = version;

@@ -21,8 +21,16 @@ export async function testimony({ cluster, token, env }, space) {
     // An entry with no author is a repair, after the amendment.
     entries: log
       .filter(({ status, author }) => status === "applied" && author)
-      .map(({ ops, position, version, revision }) => ({ tag: tagIn(ops), position, version, revision, result: results.get(position) })),
-    migrations: log.filter(({ type }) => type === "migration").map((m) => `${m.action} ${m.version}`),
+      .map(({ ops, position, version, revision }) => ({
+        tag: tagIn(ops),
+        position,
+        version,
+        revision,
+        result: results.get(position),
+      })),
+    migrations: log
+      .filter(({ type }) => type === "migration")
+      .map((m) => `${m.action} ${m.version}`),
     conflicts: await conflictsOf(get),
   };
 }
@@ -33,7 +41,9 @@ async function resultsByPosition(get) {
   for (const version of VERSIONS) {
     const changes = parseLines(await get(`changes?version=${version}&retired=true&follow=false`));
     for (const { position, ops } of changes) {
-      const op = ops.find(({ collection, id }) => collection === worksAt(version) && !id.startsWith("mark-"));
+      const op = ops.find(
+        ({ collection, id }) => collection === worksAt(version) && !id.startsWith("mark-"),
+      );
       const facts = Object.entries(fieldsOf(version, "work"))
         .map(([path, fact]) => [fact, getPath(op?.set, path)])
         .filter(([, value]) => value !== undefined);
@@ -46,9 +56,15 @@ async function resultsByPosition(get) {
 /** The positions of the two sides of each open conflict. */
 async function conflictsOf(get) {
   const all = [];
-  for (let after = ""; after !== null; ) {
+  for (let after = ""; after !== null;) {
     const page = await get(`conflicts?version=${VERSIONS[1]}${after}`);
-    all.push(...page.conflicts.map(({ kind, lost, won }) => ({ kind, lost: lost.position, won: won.position })));
+    all.push(
+      ...page.conflicts.map(({ kind, lost, won }) => ({
+        kind,
+        lost: lost.position,
+        won: won.position,
+      })),
+    );
     after = page.next && `&after=${page.next}`;
   }
   return all;

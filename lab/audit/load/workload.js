@@ -2,6 +2,7 @@
 // keep meeting in one field.
 import { isDeepStrictEqual } from "node:util";
 import { getPath } from "../harness/basics.js";
+import { hasParts } from "../oracle/intent.js";
 import { DOOM } from "../oracle/model.js";
 import { DEFAULTS, fieldsOf, homeOf, worksAt } from "../oracle/museum.js";
 
@@ -50,6 +51,8 @@ function chooseSet(rng, version, kind, shown) {
   const set = {};
   for (let left = 1 + rng.below(3); left > 0; left--) {
     const [path, fact] = rng.pick(Object.entries(fieldsOf(version, kind)));
+    // No feed says how a write to a deleted record has merged.
+    if (shown.id === TRANSIENT && hasParts(fact)) continue;
     const nullable = fact !== "title" && !(fact in DEFAULTS);
     const value = nullable && rng.chance(0.12) ? null : (VALUES[fact] ?? word)(rng);
     if (!isDeepStrictEqual(value, getPath(shown, path))) set[path] = value;

@@ -193,10 +193,16 @@ function checkContents(run, log, reads) {
  */
 function explain(run, read, models) {
   const own = run.logs.get(read.space).slice(read.index, read.reach);
-  const counts = [read.index, ...own.filter((edit) => edit.merged).map((edit) => edit.index), read.reach];
+  const counts = [
+    read.index,
+    ...own.filter((edit) => edit.merged).map((edit) => edit.index),
+    read.reach,
+  ];
   let nearest;
   for (const overlay of overlaysOf(read)) {
-    for (const [logged, model] of counts.flatMap((n) => models.map((each) => [n, each])).reverse()) {
+    for (const [logged, model] of counts
+      .flatMap((n) => models.map((each) => [n, each]))
+      .reverse()) {
       const differences = compare(read, model, overlay(), logged);
       if (differences.length === 0) return differences;
       if (!(nearest?.length <= differences.length)) nearest = differences;
@@ -227,14 +233,19 @@ function overlaysOf({ line, index, reach, queued }) {
 
 function compare(read, base, overlay, logged) {
   const model = base.fork();
-  for (const edit of overlay) { if (edit.index <= logged) model.apply(edit); else model.show(edit); }
+  for (const edit of overlay) {
+    if (edit.index <= logged) model.apply(edit);
+    else model.show(edit);
+  }
   const parts = Object.keys(read.view);
   const got = lines(read.view, parts);
   const wanted = lines(model.view(read.version), parts);
-  return [
+  const differences = [
     ...[...got].filter((line) => !wanted.has(line)).map((line) => `    got ${line}`),
     ...[...wanted].filter((line) => !got.has(line)).map((line) => ` wanted ${line}`),
   ];
+  const recordOf = (line) => /\bid:"[^"]*"/.exec(line)?.[0] ?? "";
+  return differences.sort((a, b) => recordOf(a).localeCompare(recordOf(b)));
 }
 
 /** The last reads of a version agree in everything, the order of list items included. */

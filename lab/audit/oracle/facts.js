@@ -43,8 +43,10 @@ export function isUntranslated(facts, fact) {
 /** Each fact that some version has in parts, with how it is cut and joined, and the text `between` the parts. */
 export const WHOLES = new Map(
   LENSES.flatMap(({ since, older, newer, up, down, between }) => {
-    if (newer.length > 1) return [[older[0], { since, parts: newer, cut: up, join: down, between }]];
-    if (older.length > 1) return [[newer[0], { since, parts: older, cut: down, join: up, between }]];
+    if (newer.length > 1)
+      return [[older[0], { since, parts: newer, cut: up, join: down, between }]];
+    if (older.length > 1)
+      return [[newer[0], { since, parts: older, cut: down, join: up, between }]];
     return [];
   }),
 );

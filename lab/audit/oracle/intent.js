@@ -53,8 +53,10 @@ function results(whole, { fact, value, base, formerParts = [] }, before) {
   return isClear ? merges : [...merges, ...readings(value, present).map((is) => named(is, value))];
 }
 
-const cut = (whole, value) => (value === null ? whole.parts.map(() => null) : whole.cut(value)).map((part) => part ?? null);
-const join = (whole, parts) => (parts.every((part) => part === null) ? null : whole.join(...parts)[0]);
+const cut = (whole, value) =>
+  (value === null ? whole.parts.map(() => null) : whole.cut(value)).map((part) => part ?? null);
+const join = (whole, parts) =>
+  parts.every((part) => part === null) ? null : whole.join(...parts)[0];
 
 /** Cuts a text where some parts are cut, if it has as many pieces. A part may hold the separator. */
 function cutLike(whole, text, parts) {
@@ -76,7 +78,8 @@ const isArray = (value) => Array.isArray(value);
 /** Reports whether `result` is `present` with the change from `base` to `value`, and with nothing else of those two. */
 function makesChange(base, value, present, result) {
   if (same(base, value)) return same(result, present);
-  const are = (test) => test(value) && test(result) && [base, present].every((v) => v === null || test(v));
+  const are = (test) =>
+    test(value) && test(result) && [base, present].every((v) => v === null || test(v));
   if (are(isObject)) {
     const sides = [base, value, present, result];
     const keys = Object.keys(Object.assign({}, ...sides));
@@ -89,7 +92,8 @@ function makesChange(base, value, present, result) {
     );
     // Equal items that both sides added or removed may be the same ones.
     const apart = Math.max(0, has + wanted - was);
-    const shared = wanted === was ? has : wanted > was ? Math.max(has, wanted) : Math.min(has, wanted);
+    const shared =
+      wanted === was ? has : wanted > was ? Math.max(has, wanted) : Math.min(has, wanted);
     return Math.min(apart, shared) <= got && got <= Math.max(apart, shared);
   });
 }

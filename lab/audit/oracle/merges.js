@@ -35,10 +35,11 @@ export function checkMerges(run, log, conflicts) {
     const past = pasts.get(edit.op.id) ?? [];
     if (before) {
       checkResult(run, edit, past, before, after);
-      for (const lost of overwritten(edit, past, before, after)) {
+      for (const { fact, writers } of overwritten(edit, past, before, after)) {
         run.tally.overwrites++;
-        if (told.has(`${lost.edit.position} ${edit.position}`)) continue;
-        run.fail("P12", `${edit.tag} replaced the ${lost.fact} of ${lost.edit.tag} in silence: ${show([before[lost.fact], after[lost.fact], edit.base, edit.op.set])}`);
+        if (writers.some(({ position }) => told.has(`${position} ${edit.position}`))) continue;
+        const change = `${fact} ${show(before[fact])} with ${show(after[fact])}`;
+        run.fail("P12", `${edit.tag} replaced ${writers.at(-1).tag}'s ${change}, with no conflict`);
       }
     }
     past.push({ edit, before, after });
@@ -46,8 +47,20 @@ export function checkMerges(run, log, conflicts) {
   }
 }
 
-const hadMissed = (edit, other) =>
-  other.index > edit.sight && (edit.isDevice ? !holds(edit, other) : other.client !== edit.client);
+/** A pending write hides what arrives under it. So of some facts, an author may have seen only as much as when it made that. */
+function leastSight(run, edit, facts) {
+  let least = edit.sight;
+  for (let own = edit.previous; own; own = own.previous) {
+    const mayHide = own.space === edit.space && own.op.id === edit.op.id && !(own.index <= least);
+    if (mayHide && writesAny(own, facts)) least = Math.min(least, sightOf(run, own));
+  }
+  return least;
+}
+
+const writesAny = (edit, facts) => writesOf(edit).some(({ fact }) => facts.includes(fact));
+
+const hadMissed = (edit, other, sight = edit.sight) =>
+  other.index > sight && (edit.isDevice ? !holds(edit, other) : other.client !== edit.client);
 
 /** The change feed says what an edit did. That must be what the model says, and what its author meant. */
 function checkResult(run, edit, past, before, after) {
@@ -59,8 +72,8 @@ function checkResult(run, edit, past, before, after) {
     const { fact, value, base = before[fact] } = write;
     if (same(value, before[fact]) && same(after[fact], value)) continue;
     const family = reachOf(fact);
-    const isRival = ({ edit: other }) =>
-      hadMissed(edit, other) && writesOf(other).some((each) => family.includes(each.fact));
+    const sight = same(base, before[fact]) ? edit.sight : leastSight(run, edit, family);
+    const isRival = ({ edit: other }) => hadMissed(edit, other, sight) && writesAny(other, family);
     const formerParts = past
       .filter((step) => same(step.after[fact], base))
       .map((step) => WHOLES.get(fact)?.parts.map((part) => step.after[part]));
@@ -71,7 +84,10 @@ function checkResult(run, edit, past, before, after) {
     const { otherCurators: _, otherMaterials: __, ...shown } = after;
     if (isMeant(judged, before, shown)) continue;
     const [was, is] = [before, after].map((facts) => show(family.map((each) => facts[each])));
-    run.fail("P15", `${edit.tag} changed ${fact} from ${show(base)} to ${show(value)}, which made ${was} into ${is}`);
+    run.fail(
+      "P15",
+      `${edit.tag} changed ${fact} from ${show(base)} to ${show(value)}, which made ${was} into ${is}`,
+    );
   }
 }
 
@@ -82,9 +98,19 @@ function* overwritten(edit, past, before, after) {
     if (same(write.base, before[write.fact])) continue;
     for (const fact of reachOf(write.fact)) {
       if (same(before[fact], after[fact]) || WHOLES.has(fact)) continue;
-      const last = past.findLast((step) => !same(step.before?.[fact], step.after[fact]));
-      const isItsOwn = last && writesOf(last.edit).some((each) => each.fact === fact);
-      if (isItsOwn && hadMissed(edit, last.edit)) yield { edit: last.edit, fact };
+      const since = past.findLastIndex((step) => !same(step.before?.[fact], step.after[fact]));
+      const wroteIt = (other) =>
+        writesOf(other).some((w) => w.fact === fact && same(w.value, before[fact]));
+      const [first, ...later] = past.slice(since).map((step) => step.edit);
+      if (!wroteIt(first) || !hadMissed(edit, first)) continue;
+      // The conflict may name an edit in which that colleague wrote the value again.
+      yield {
+        fact,
+        writers: [
+          first,
+          ...later.filter((other) => other.client === first.client && wroteIt(other)),
+        ],
+      };
     }
   }
 }

@@ -75,7 +75,11 @@ export class Model {
 
 export function writesOf({ version, op, base }) {
   const fields = fieldsOf(version, op.kind);
-  return Object.entries(op.set ?? {}).map(([path, value]) => ({ fact: fields[path], value, base: base?.[path] }));
+  return Object.entries(op.set ?? {}).map(([path, value]) => ({
+    fact: fields[path],
+    value,
+    base: base?.[path],
+  }));
 }
 
 /**
@@ -84,8 +88,11 @@ export function writesOf({ version, op, base }) {
  */
 function decided(facts, { fact, value }, { op, result = {}, isDevice }, mmPerCm) {
   // To write what already shows keeps what other versions have behind it, unless a program singles it out.
-  const insists = op.op === "create" || (isDevice ? isUntranslated(facts, fact) : Object.keys(op.set).length === 1);
-  if (!hasParts(fact)) return same(facts[fact], value) && !insists ? facts : replaced(facts, fact, value, mmPerCm);
+  const insists =
+    op.op === "create" ||
+    (isDevice ? isUntranslated(facts, fact) : Object.keys(op.set).length === 1);
+  if (!hasParts(fact))
+    return same(facts[fact], value) && !insists ? facts : replaced(facts, fact, value, mmPerCm);
 
   const after = { ...facts, ...result };
   const { parts = [], between } = WHOLES.get(fact) ?? {};
@@ -96,7 +103,10 @@ function decided(facts, { fact, value }, { op, result = {}, isDevice }, mmPerCm)
     if (parts.length > 0) values[1] = after[fact]?.slice(values[0] === null ? 0 : 1) ?? null;
   }
   const whole = replaced(facts, fact, after[fact], mmPerCm);
-  return parts.reduce((next, part, i) => (same(next[part], values[i]) ? next : replaced(next, part, values[i])), whole);
+  return parts.reduce(
+    (next, part, i) => (same(next[part], values[i]) ? next : replaced(next, part, values[i])),
+    whole,
+  );
 }
 
 function document(version, home, { id, kind, parent, facts }) {

@@ -12,7 +12,13 @@ const launchOf = ({ tag }) => tag.split("#")[0];
 
 const TAMPERINGS = [
   ["P1", "an acknowledged edit is lost", (c) => entries(c).shift()],
-  ["P1", "values are left out of edits", (c) => entries(c).forEach((each) => (each.written = []))],
+  ["P15", "values are left out of edits", (c) => entries(c).forEach((each) => (each.result = {}))],
+  ["P12", "nobody is told of an overwrite", (c) => (all(c, "log")[0].conflicts = [])],
+  [
+    "P8",
+    "the change feed has a wrong value",
+    (c) => (entries(c).findLast(({ result }) => result.title).result.title = "?"),
+  ],
   ["P3", "an edit is applied twice", (c) => entries(c).push(entries(c)[0])],
   [
     "P3",

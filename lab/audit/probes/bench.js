@@ -79,6 +79,14 @@ export class Bench {
     return mustRun(args, { SHAPESHIFT_URL: this.url });
   }
 
+  publishRules(version, ...rules) {
+    return this.must(
+      "rules",
+      "publish",
+      this.file("rules.yaml", JSON.stringify({ version, rules })),
+    );
+  }
+
   get(path, options) {
     return call(`${this.url}/v1/spaces/${SPACE}/${path}`, options);
   }

@@ -33,8 +33,8 @@ async function restoreAnew(bench) {
 }
 
 /**
- * Leaves a restored cluster that has lost the edit "lost", a device that has dropped it and still
- * holds "pending", and a copy of that device which holds both.
+ * Leaves a restored cluster that has lost the edit "lost", a device that has its verdict and still
+ * holds "pending", and a copy of that device in which both are pending.
  */
 async function loseAnEdit(t, nodes) {
   const bench = await startWithDraft(t, { nodes });
@@ -70,37 +70,21 @@ async function syncedDevice(bench, name, version) {
 }
 
 for (const nodes of [1, 3]) {
-  test(`a lost edit that comes after later ones is overtaken, on ${nodes}`, async (t) => {
-    const bench = await loseAnEdit(t, nodes);
-    const tablet = await syncedDevice(bench, "tablet", 1);
-    assert.deepEqual(tablet.rejected, []);
-    await tablet.close();
-    const { rejections } = (await bench.get("rejections")).body;
-    assert.equal(rejections.length, 1);
-    assertShows(rejections[0], { seq: 2, code: "overtaken" });
-
-    const copy = await syncedDevice(bench, "copy", 4);
-    assert.deepEqual(await logged(bench), ["new", "kept", "pending"]);
-    assert.deepEqual([copy.pending, copy.rejected.map(textIn)], [[], ["lost"]]);
-    assert.equal(copy.rejected[0].code, "overtaken");
-    assert.ok(copy.rejected[0].reason);
-    assertShows(copy.space(SPACE).drafts.get("d"), { text: "pending" });
-
-    await copy.rejected[0].retry();
-    await copy.synced();
-    assert.deepEqual(await logged(bench), ["new", "kept", "pending", "lost"]);
-  });
-
-  test(`a lost edit that comes before later ones is applied again, on ${nodes}`, async (t) => {
-    const bench = await loseAnEdit(t, nodes);
-    for (const name of ["copy", "tablet"]) {
-      const db = await syncedDevice(bench, name, 1);
-      assert.deepEqual(await logged(bench), ["new", "kept", "lost", "pending"]);
-      assert.deepEqual([db.pending, db.rejected], [[], []]);
-      assertShows(db.space(SPACE).drafts.get("d"), { text: "pending" });
-      await db.close();
-    }
-  });
+  for (const names of [
+    ["tablet", "copy"],
+    ["copy", "tablet"],
+  ])
+    test(`a lost edit returns once and in order, from the ${names[0]}, on ${nodes}`, async (t) => {
+      const bench = await loseAnEdit(t, nodes);
+      for (const name of names) {
+        const db = await syncedDevice(bench, name, 1);
+        assert.deepEqual(await logged(bench), ["new", "kept", "lost", "pending"]);
+        assert.deepEqual([db.pending, db.rejected], [[], []]);
+        assertShows(db.space(SPACE).drafts.get("d"), { text: "pending" });
+        await db.close();
+      }
+      assert.deepEqual((await bench.get("rejections")).body.rejections, []);
+    });
 }
 
 test("a restore that has finished fails the second time, and changes nothing", async (t) => {
@@ -145,7 +129,11 @@ for (const [log, changes] of Object.entries({ shorter: 1, "as long": 3, longer: 
     const db = await syncedDevice(bench, "tablet", 1);
     const { records } = (await bench.get("records/drafts?version=1")).body;
     assertShows(records[0], { id: "d", text: "pending" });
-    assert.equal(records.length, 1 + changes);
+    const others = Array.from({ length: changes }, (_, i) => `other-${i}`);
+    assert.deepEqual(
+      records.map(({ id }) => id),
+      ["d", ...others, "x", "y", "z"],
+    );
     assert.deepEqual(db.space(SPACE).drafts.list(), records);
     assert.deepEqual([db.pending, db.rejected], [[], []]);
     assert.ok(db.details.restores > 0);

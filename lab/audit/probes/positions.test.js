@@ -1,4 +1,4 @@
-// A position for an item that is gone is dropped, and excuses nothing else.
+// A position for an item that is gone gets no edit rejected, and excuses nothing else.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { parseLines } from "../harness/basics.js";
@@ -32,17 +32,23 @@ for (const fate of ["deleted", "missing"]) {
     const { works } = db.space(SPACE);
     const edit = await works.update("w", ({ labels }) => void labels.splice(1, 0, { id: "new" }));
     assert.ok(ids(db.pending.at(-1).ops).includes("a"), "the insertion gives it a position");
-    // Either way, the edit that makes "a" is rejected.
-    if (fate === "missing") await bench.write(2, remove("exhibits", "x"));
+    // The edit that makes "a" is refused, or else is applied out of sight.
+    if (fate === "missing")
+      await bench.publishRules(2, {
+        name: "urns",
+        collection: "exhibits",
+        valid: 'title == "Urn"',
+      });
     else await bench.write(2, create("labels", "a", { exhibit_id: "w" }), remove("labels", "a"));
     db.connect();
     assert.deepEqual(await edit.verdict, { status: "applied" });
     await db.synced();
 
-    assert.deepEqual([db.pending.length, db.rejected.length], [0, 1]);
+    const told = [...db.rejected.map(({ code }) => code), ...db.conflicts.map(({ kind }) => kind)];
+    assert.deepEqual([db.pending, told], [[], [fate === "missing" ? "rule_refused" : "delete"]]);
     assert.deepEqual(ids(works.get("w").labels), ["new", "b"]);
     assert.deepEqual(works.get("w"), await bench.read(6, "works", "w"));
-    assert.ok(!(await lastLogged(bench)).ids.includes("a"));
+    assertProblem(await bench.get("records/labels/a?version=2"), 404);
   });
 }
 
@@ -63,17 +69,17 @@ test("positions that a back office gives to items that are gone", async (t) => {
   const alone = [place("gone", "a0"), place("never", "a2")];
 
   await t.test("the rest of the edit is applied and logged, even if there is none", async () => {
-    for (const [seq, ops, logged] of [
-      [1, mixed, ["q", "p"]],
-      [2, alone, []],
+    for (const [seq, ops] of [
+      [1, mixed],
+      [2, alone],
     ]) {
       assert.deepEqual((await send(seq, ops)).body.verdicts, [{ seq, status: "applied" }]);
-      assert.deepEqual(await lastLogged(bench), { status: "applied", ids: logged });
+      assert.deepEqual(await lastLogged(bench), { status: "applied", ids: ids(ops) });
       await shows(["q", "p"]);
     }
   });
 
-  await t.test("after a restart it is still a repeat, and what was logged is not", async () => {
+  await t.test("after a restart it is still a repeat, and a part of it is not", async () => {
     await bench.stop();
     await bench.dev();
     for (const [i, ops] of [mixed, alone].entries()) {
@@ -83,10 +89,10 @@ test("positions that a back office gives to items that are gone", async (t) => {
     await shows(["q", "p"]);
   });
 
-  await t.test("the item does not have the position when it comes back, or is made", async () => {
+  await t.test("a deleted item comes back with the position, and a new one has none", async () => {
     await bench.write(1, { op: "restore", collection: LOANS, id: "gone" });
     await bench.write(1, create(LOANS, "never", {}, "w"));
-    await shows(["q", "p", "gone", "never"]);
+    await shows(["gone", "q", "p", "never"]);
   });
 
   await t.test("a field, a parent or another op still gets the edit rejected", async () => {
@@ -97,7 +103,12 @@ test("positions that a back office gives to items that are gone", async (t) => {
     assert.equal(await code({ ...place("none", "a0"), set }), "record_missing");
     assert.equal(await code({ ...place("none", "a0"), parent: "w" }), "record_missing");
     assert.equal(await code(place("gone", "a0"), update(LOANS, "none", set)), "record_missing");
-    assert.equal(await code(remove("exhibits", "w"), place("p", "a0")), "record_deleted");
+    await bench.write(1, remove("exhibits", "w"));
+    assert.equal(
+      await code(update("exhibits", "w", { title: "Jug" }), place("p", "a0")),
+      "record_deleted",
+    );
+    await bench.write(1, { op: "restore", collection: "exhibits", id: "w" });
     await shows(["q", "p", "never"]);
   });
 });

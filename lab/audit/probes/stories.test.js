@@ -84,7 +84,7 @@ test("every version reads what the migrations say", async (t) => {
   };
 
   async function writeEverywhere(model, name, version, set) {
-    model.apply({ version, tag: "", op: { op: "create", kind: "work", id: name, set } });
+    model.show({ version, tag: "", op: { op: "create", kind: "work", id: name, set } });
     await bench.write(version, update(worksAt(version), `${name} by HTTP`, set));
     const change = (draft) =>
       Object.entries(set).forEach(([path, value]) => setPath(draft, path, value));
@@ -179,7 +179,7 @@ test("a rejected edit is kept across an upgrade, until it is retried", async (t)
   await old.synced();
   old.disconnect();
   await old.space(SPACE).exhibits.update("w", { curator: "Al" });
-  await bench.write(6, { op: "delete", collection: "works", id: "w" });
+  await bench.publishRules(6, { name: "frozen", collection: "works", valid: "curators == null" });
   await bench.must("migrate", "retire", 1);
   old.connect();
   await until("it is refused", () => old.status === "upgrade-required");
@@ -187,10 +187,29 @@ test("a rejected edit is kept across an upgrade, until it is retried", async (t)
 
   const upgraded = await bench.device("tablet", 6);
   await upgraded.synced();
-  assertShows(upgraded.rejected[0], { code: "record_deleted", version: 1 });
+  assertShows(upgraded.rejected[0], { code: "rule_refused", version: 1 });
   assert.deepEqual(upgraded.rejected[0].translate()[0].set, { curators: ["Al"] });
-  await upgraded.space(SPACE).works.restore("w");
+  await bench.publishRules(6);
   assert.deepEqual(await (await upgraded.rejected[0].retry()).verdict, { status: "applied" });
   assert.deepEqual(upgraded.rejected, []);
+  assertShows(await bench.read(4, "works", "w"), { title: "Urn", curators: ["Al"] });
+});
+
+test("an edit to a deleted record is kept across an upgrade, and its author can bring it back", async (t) => {
+  const bench = await Bench.start(t, { migrations: MUSEUM });
+  await bench.write(1, create("exhibits", "w", { title: "Urn" }));
+  const old = await bench.device("tablet", 1);
+  await old.synced();
+  old.disconnect();
+  await old.space(SPACE).exhibits.update("w", { curator: "Al" });
+  await old.close();
+  await bench.write(6, { op: "delete", collection: "works", id: "w" });
+
+  const upgraded = await bench.device("tablet", 6);
+  await upgraded.synced();
+  assert.deepEqual([upgraded.rejected, upgraded.space(SPACE).works.list()], [[], []]);
+  assertShows(upgraded.conflicts[0], { kind: "delete", outcome: "lost" });
+  await upgraded.conflicts[0].keep("lost");
+  await upgraded.synced();
   assertShows(await bench.read(4, "works", "w"), { title: "Urn", curators: ["Al"] });
 });
