@@ -42,7 +42,7 @@ function viewOf(version, ...edits) {
 }
 
 test("a pending edit shows until its verdict, and a rejected one never after", () => {
-  const valid = { ...doomed, tag: "tablet#1" };
+  const valid = { ...doomed, tag: "tablet#1", marks: [created.tag] };
   const read = (...shown) => ({
     type: "read",
     space,

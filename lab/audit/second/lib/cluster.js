@@ -2,7 +2,6 @@ import { execFile, spawn } from "node:child_process";
 import { createPrivateKey, generateKeyPairSync, sign } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
-import net from "node:net";
 import { tmpdir } from "node:os";
 import { promisify } from "node:util";
 import { freePorts } from "../../harness/ports.js";
