@@ -148,7 +148,7 @@ func Start(config Config) (*Node, error) {
 
 	leader := lead.New(lead.Config{Cluster: member, Replicas: state, MemoBytes: config.MemoBytes})
 	shards := routing.New(member, catalog, leader)
-	decider := decide.New(decide.Config{Leader: leader, Quotas: config.Quotas, Lower: program.Lower, SetAsideBefore: shards.SetAsideBefore})
+	decider := decide.New(decide.Config{Leader: leader, Quotas: config.Quotas, Lower: program.Lower, SetAside: shards.SetAside})
 	mover := routing.NewMover(shards, decider, config.Files.Quotas.Space)
 	census.Serve(leader)
 	n := &Node{Cluster: member, Leader: leader, Upkeep: state.Upkeep, Shards: shards, disk: disk, store: state, upgrading: upgrading, failed: make(chan error, 1)}

@@ -104,7 +104,7 @@ func (res *Resolver) Decide(space Space, edit *Edit) Outcome {
 }
 
 func (d *decision) decideOp() *lens.Error {
-	if d.isRepeated() || d.placesNothing() || d.deletesEntityInUse() {
+	if d.isRepeated() || d.placesNothing() {
 		d.out.Effects = append(d.out.Effects, lens.Effect{Kind: lens.Skip, Op: d.index})
 		return nil
 	} else if err := d.check(); err != nil {

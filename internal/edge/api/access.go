@@ -113,6 +113,9 @@ func (s *Server) revoke(c *call) error {
 		return err
 	}
 	s.Logger.Info("an operator revoked tokens", "subject", in.Subject, "by", c.grant.Subject)
+	if err := s.Files.Note(ctx, model.Lists{Revoked: model.Revoked{in.Subject: cutoff.Unix()}}); err != nil {
+		return err
+	}
 	return c.reply(model.Revocation{Subject: in.Subject, IssuedThrough: cutoff.UTC()})
 }
 

@@ -11,7 +11,10 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/ownership"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -47,7 +50,7 @@ func (s *Server) backupInfo(c *call) error {
 	entries := append([]schema.Entry{}, s.Shards.Translator().Catalog().Entries()...)
 	return c.reply(model.BackupInfo{
 		Format: machine.BackupFormat, Epoch: s.Cluster.Identity().Epoch, Shards: s.Shards.Count(), Catalog: entries, Revoked: revoked,
-		SetAsideBefore: restored.SetAsideBefore,
+		FileStore: s.Files.Directory(), LastSetAside: model.SetAside(restored.SetAside),
 	})
 }
 
@@ -62,10 +65,25 @@ func (s *Server) backupShard(c *call) error {
 	if err != nil {
 		return err
 	}
+	if shard == 0 {
+		_ = s.Files.Note(ctx, model.Lists{}) // without it, a restore only takes more care
+	}
 	s.Logger.Info("an operator is backing up a shard", "shard", shard, "by", c.grant.Subject)
 	return s.Shards.Copy(c.ctx, uint32(shard), index, func(page []byte) error {
 		return c.stream("application/zstd", page)
 	})
+}
+
+func (s *Server) restoreLists(c *call) error {
+	cluster, err := strconv.ParseUint(c.query.Get("cluster"), 10, 64)
+	if err != nil {
+		return model.BadRequest.With("give the cluster's id, as the first entry of its catalog has it")
+	}
+	notes, err := files.Noted(c.ctx, s.Files.Store, cluster)
+	if err != nil {
+		return err
+	}
+	return c.reply(model.Notes{Notes: notes})
 }
 
 func (s *Server) beginRestore(c *call) error {
@@ -144,9 +162,12 @@ func (s *Server) finishRestore(c *call) error {
 			"start its nodes on new data directories, and restore again")
 	}
 	if in.SetAside {
-		in.SetAsideBefore = epoch
+		in.LastSetAside = model.SetAside{Epoch: epoch, Time: uint64(time.Now().UnixMilli())}
 	}
-	if err := s.Shards.FinishRestore(ctx, in.Backup, t, in.SetAsideBefore, func() error { return s.Revocations.Adopt(ctx, in.Revoked) }); err != nil {
+	if in.RevokeAll && c.grant.HasToken() {
+		in.Revoked = auth.WithAllRevoked(in.Revoked, c.grant)
+	}
+	if err := s.Shards.FinishRestore(ctx, in.Backup, t, decide.SetAside(in.LastSetAside), func() error { return s.Revocations.Adopt(ctx, in.Revoked) }); err != nil {
 		return restoreProblem(err)
 	}
 	s.Logger.Info("the backup is restored", "backup", in.Backup, "by", c.grant.Subject)

@@ -81,7 +81,11 @@ func (s *Server) evolveOne(c *call, version uint32, done string, command command
 	if !changed {
 		result.Note = "already " + done
 	}
-	if strings.HasPrefix(done, "amended") {
+	if done == "erased" {
+		if err := s.Files.Note(c.ctx, model.Lists{Erased: s.Eraser.Fields()}); err != nil {
+			return err
+		}
+	} else if strings.HasPrefix(done, "amended") {
 		result.MayMissItems = check.MayHaveOutlived(s.Shards.Translator(), version, s.Retention)
 		if !s.awaitRepairs(c.ctx) {
 			result.Note += "; merged values are still being repaired, and the same command says when they have been"

@@ -209,9 +209,27 @@ func saveAfterHeld(t *testing.T, holder string, version int, held, save string) 
 	return admin.get(crew + "/records/jobs/j?version=6")
 }
 
-// A save of several fields has no base, and has the values that are on show, while an earlier edit is held. Where it is written,
-// the held edit gives way to it. What is only sent back is not written, so the held edit changes that.
-func TestAWholeSaveMeetsItsWritersHeldEdit(t *testing.T) {
+// The record still shows the old note while the first edit is held, so the second sets what it shows.
+func TestAnItemsValueThatIsSetByItselfUndoesAHeldEdit(t *testing.T) {
+	t.Parallel()
+	admin := start(t)
+	const steps = `{version: 6, steps: [{create: jobs, fields: {risk: int, parts: {type: array, of: {sku: string, note: string}}}},
+		{extract: jobs.parts, into: parts, parent: job, key: sku}]}`
+	admin.do("POST", "/v1/admin/catalog/publish", `{"files": [`+fileJSON("%s", steps)+`]}`).has(`{}`)
+	office := admin.member("office", nil).desk("office", "north:crew")
+	office.send(6, op("create", "jobs", "j", `{}`), op("create", "parts", "p", `{"job": "j", "sku": "seal", "note": "Worn"}`))
+	admin.publishRules(6, `{name: risk, collection: jobs, on: create, allow: 100 / after.risk > 0}`).has(`{}`)
+	office.look().send(6, op("update", "parts", "p", `{"note": "Bent"}`)+","+op("create", "jobs", "k", `{"risk": 0}`),
+		op("update", "parts", "p", `{"note": "Worn"}`)).verdicts("rule_undecided", "applied")
+	admin.awaitHeld(1)
+	admin.publishRules(6).has(`{}`)
+	admin.awaitHeld(0)
+	admin.get(crew + "/records/jobs/k?version=6").has(`{"risk": 0}`)
+	admin.get(crew + "/records/parts/p?version=6").has(`{"note": "Worn"}`)
+}
+
+// A save of several fields has no base, and puts back what the writer's held edit would change.
+func TestAWholeSaveUndoesItsWritersHeldEdit(t *testing.T) {
 	t.Parallel()
 	job, part := func(set string) string { return op("update", "jobs", "j", set) }, func(set string) string { return op("update", "parts", "p", set) }
 	for _, c := range []struct {
@@ -221,12 +239,12 @@ func TestAWholeSaveMeetsItsWritersHeldEdit(t *testing.T) {
 	}{
 		{"a field", "office", 7, job(`{"city": "York"}`), job(`{"city": "Leeds", "hours": 2}`), asItWas},
 		{"a field at another version", "office", 6, based("update", "jobs", "j", `{"address": "1 St, York"}`, asItWas), job(`{"street": "1 St", "city": "Leeds", "hours": 2}`), asItWas},
-		{"a field that a create sets", "office", 7, job(`{"hours": 3}`), op("create", "jobs", "j", `{"city": "Leeds", "hours": 2}`), `{"hours": "3"}`},
-		{"a converted field", "office", 7, job(`{"hours": 3}`), job(`{"city": "Leeds", "hours": 2}`), `{"hours": "3"}`},
-		{"an item", "office", 7, part(`{"note": "Bent"}`), part(wornSeal), `{"parts": [{"note": "Bent", "length": "2.0"}]}`},
-		{"a cleared field", "office", 7, job(`{"hours": null}`), job(`{"city": "Leeds", "hours": 2}`), `{"hours": null}`},
+		{"a field that a create sets", "office", 7, job(`{"hours": 3}`), op("create", "jobs", "j", `{"city": "Leeds", "hours": 2}`), `{"hours": "2"}`},
+		{"a converted field", "office", 7, job(`{"hours": 3}`), job(`{"city": "Leeds", "hours": 2}`), `{"hours": "2"}`},
+		{"an item", "office", 7, part(`{"note": "Bent"}`), part(wornSeal), asItWas},
+		{"a cleared field", "office", 7, job(`{"hours": null}`), job(`{"city": "Leeds", "hours": 2}`), `{"hours": "2"}`},
 		{"one field of two", "office", 7, job(`{"hours": 3, "city": "York"}`), job(`{"street": "1 St", "city": "Leeds"}`), `{"address": "1 St, Leeds", "hours": "3"}`},
-		{"two ops on an item", "office", 7, part(`{"note": "Bent"}`) + "," + part(`{"length": 3}`), part(wornSeal), `{"parts": [{"note": "Bent", "length": "3"}]}`},
+		{"two ops on an item", "office", 7, part(`{"note": "Bent"}`) + "," + part(`{"length": 3}`), part(wornSeal), asItWas},
 		{"other fields keep what is not shown", "office", 7, job(`{"risk": 5}`), job(`{"city": "Leeds", "hours": 2}`) + "," + part(wornSeal), asItWas},
 		{"a colleague's is not undone", "ana", 7, job(`{"hours": 3}`), job(`{"city": "Leeds", "hours": 2}`), `{"hours": "3"}`},
 	} {

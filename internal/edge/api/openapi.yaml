@@ -815,9 +815,11 @@ paths:
                     type: object
                     description: By subject, the last Unix second in which a token that is now revoked was issued.
                     additionalProperties: { type: integer }
-                  setAsideBefore: &setAsideBefore
-                    type: integer
-                    description: The epoch that began with the last restore which set lost edits aside, if there was one.
+                  fileStore: { type: string, description: "The path of the node's file store, if that is a directory." }
+                  lastSetAside: &lastSetAside
+                    type: object
+                    description: The epoch and the time of the last restore which set lost edits aside, if there was one.
+                    properties: { epoch: { type: integer }, time: { type: integer } }
         default: *problem
 
   /v1/admin/backup/{shard}:
@@ -854,6 +856,25 @@ paths:
         "200":
           description: The store is marked as this cluster's.
           content: { application/json: { schema: { type: object } } }
+        default: *problem
+
+  /v1/admin/restore/lists:
+    get:
+      operationId: getRestoreLists
+      summary: Read the revocations and erasures that a cluster has noted in this node's file store
+      parameters:
+        - { name: cluster, in: query, required: true, schema: { type: integer }, description: The id in the first entry of its catalog. }
+      responses:
+        "200":
+          description: There are no notes unless this has been that cluster's store.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  notes:
+                    type: array
+                    items: { type: object, properties: { revoked: *revoked, erased: { type: array, items: { type: object } } } }
         default: *problem
 
   /v1/admin/restore/begin:
@@ -941,7 +962,8 @@ paths:
                 catalog: *entries
                 revoked: *revoked
                 setAside: { type: boolean, description: Hand the edits that the backup lacks back to their devices. }
-                setAsideBefore: *setAsideBefore
+                lastSetAside: *lastSetAside
+                revokeAll: { type: boolean, description: Revoke every token that has been issued so far but the caller's. }
       responses: *restored
 
   /v1/admin/cluster:
@@ -1127,7 +1149,7 @@ components:
     Cursor: { type: string, description: A place in a space's log., example: 17.e1jtvqemy8fr.tmyc8g2kw }
     Next: { type: string, nullable: true, description: Pass it as `after`. Null on the last page. }
     Fields: { type: object, additionalProperties: true }
-    Code: { type: string, enum: [invalid, record_missing, record_deleted, record_erased, forbidden, too_large, overtaken, quota_exceeded, writer_forgotten, id_taken, rule_refused, rule_undecided, parted, conflict_closed, restored] }
+    Code: { type: string, enum: [invalid, record_missing, record_deleted, record_erased, forbidden, too_large, overtaken, quota_exceeded, writer_forgotten, id_taken, rule_refused, rule_undecided, parted, conflict_closed, record_in_use, restored] }
 
     Problem:
       type: object

@@ -1,12 +1,14 @@
 package api_test
 
 import (
-	"net/http"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
@@ -14,12 +16,12 @@ import (
 
 func TestARevocationOutlivesARestore(t *testing.T) {
 	t.Parallel()
-	for _, knownTo := range []string{"the backup", "a later backup beside it", "the old cluster", "an old data directory", "nothing that is left"} {
+	for _, knownTo := range []string{"the backup", "a later backup beside it", "the old cluster", "an old data directory", "its file store", "nothing that is left"} {
 		t.Run(knownTo, func(t *testing.T) {
 			t.Parallel()
 			key, backups, data, quiet := newKey(t), t.TempDir(), "", func(backup.Progress) {}
 			withKey := func(c *node.Config) { c.Verifier = must.Get(auth.NewVerifier(auth.Config{KeyFile: key + ".pub"})) }
-			old := start(t, withKey, func(c *node.Config) { data = c.Cluster.Dir })
+			old := start(t, withKey, func(c *node.Config) { data, c.Files.Store = c.Cluster.Dir, filestore.Dir{Path: t.TempDir()} })
 			restored := start(t, withKey, func(c *node.Config) { c.Migrations = nil })
 			for _, s := range []*server{old, restored} {
 				s.signer = must.Get(auth.NewSigner(key))
@@ -29,7 +31,7 @@ func TestARevocationOutlivesARestore(t *testing.T) {
 				must.Get(backup.Take(t.Context(), old.client(), filepath.Join(backups, name), quiet))
 				return must.Get(backup.Open(filepath.Join(backups, name)))
 			}
-			stolen, b := restored.as(ana), take("monday")
+			stolen, other, b := restored.as(ana), restored.as(auth.Grant{Subject: "bo", Admin: true}), take("monday")
 			old.do("POST", "/v1/admin/tokens/revoke", `{"subject": "ana"}`).has(`{}`)
 			switch knownTo {
 			case "the backup":
@@ -41,10 +43,17 @@ func TestARevocationOutlivesARestore(t *testing.T) {
 				must.Do(t, b.LearnFromCluster(t.Context(), old.client()))
 			case "an old data directory":
 				must.Do(t, b.LearnFromDirectory(data))
+			case "its file store":
+				must.Do(t, b.LearnFromFileStores(t.Context(), restored.client()))
+			}
+			if !strings.Contains(knownTo, "backup") {
+				b.ListsAsOf = b.ListsAsOf.Add(-6 * time.Minute)
 			}
 			must.Do(t, b.Restore(t.Context(), restored.client(), quiet))
-			if knownTo == "nothing that is left" && stolen.get(crew+"/log").status == http.StatusOK {
-				must.KnownBug(t, "the token works again")
+			if restored.get(crew + "/log").has(`{}`); knownTo == "nothing that is left" {
+				other.get(crew + "/log").fails(model.NeedsAuth)
+			} else {
+				other.get(crew + "/log").has(`{}`)
 			}
 			stolen.get(crew + "/log").fails(model.NeedsAuth)
 			restored.as(ana).get(crew + "/log").has(`{}`)

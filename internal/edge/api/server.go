@@ -201,6 +201,7 @@ func (s *Server) routes() []route {
 		{get, "/v1/admin/backup", operator, s.formed(s.backupInfo)},
 		{get, "/v1/admin/backup/{shard}", operator, s.formed(s.backupShard)},
 		{post, "/v1/admin/moves/hold", operator, s.formed(s.holdMoves)},
+		{get, "/v1/admin/restore/lists", operator, s.restoreLists},
 		{post, "/v1/admin/restore/begin", operator, s.formed(s.beginRestore)},
 		{post, "/v1/admin/restore/part", operator, s.formed(s.restorePart)},
 		{post, "/v1/admin/restore/finish", operator, s.formed(s.finishRestore)},

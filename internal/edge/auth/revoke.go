@@ -26,7 +26,7 @@ func (g *Grant) Revoked() error {
 	}
 	if g.revocations != nil {
 		// A token that claims to come from the future must not slip past the cutoff.
-		cutoff, ok := g.revocations.All()[g.Subject]
+		cutoff, ok := g.revocations.All().of(g)
 		if ok && (g.issued.Unix() <= cutoff || time.Until(g.issued) > clockSlack) {
 			// Some providers date a token minutes before they issue it, so a new one may be refused for that long.
 			return invalid(fmt.Sprintf("it has been revoked, with all whose iat is %s or earlier", time.Unix(cutoff, 0).UTC().Format(time.RFC3339)))
@@ -48,6 +48,33 @@ type Revocations struct {
 
 // Cutoffs has, by subject, the last Unix second in which a token that is now revoked was issued.
 type Cutoffs map[string]int64
+
+// everybody is the key of a cutoff that holds for all subjects, since none is empty.
+const everybody = ""
+
+// sparedKey is the key that has the cutoff for everybody which one token is spared. It is too long to be a subject.
+func (g *Grant) sparedKey() string {
+	return fmt.Sprintf("spared %d %-*s", g.issued.Unix(), MaxSubjectBytes, g.Subject)
+}
+
+func (all Cutoffs) of(g *Grant) (cutoff int64, ok bool) {
+	cutoff, ok = all[g.Subject]
+	if general, isSet := all[everybody]; isSet && g.issued.Unix() <= general && all[g.sparedKey()] != general {
+		return max(cutoff, general), true
+	}
+	return cutoff, ok
+}
+
+// HasToken is false on a node that has no auth.
+func (g *Grant) HasToken() bool { return g.revocations != nil }
+
+// WithAllRevoked returns some cutoffs with one more, which covers every token that has been issued so far but one.
+func WithAllRevoked(cutoffs Cutoffs, spared *Grant) Cutoffs {
+	all, now := Cutoffs{}, max(time.Now().Unix(), cutoffs[everybody])
+	maps.Copy(all, cutoffs)
+	all[everybody], all[spared.sparedKey()] = now, now
+	return all
+}
 
 // All returns the revocations, which the caller must not change.
 func (r *Revocations) All() Cutoffs {

@@ -30,6 +30,12 @@ func (c *Client) BackupInfo(ctx context.Context, format int) (model.BackupInfo, 
 	return info, err
 }
 
+// Notes returns the revocations and erasures that a cluster has noted in the node's file store.
+func (c *Client) Notes(ctx context.Context, cluster uint64) ([]model.Lists, error) {
+	found, err := Get[model.Notes](ctx, c, fmt.Sprint("/v1/admin/restore/lists?cluster=", cluster))
+	return found.Notes, err
+}
+
 // AdoptFiles makes the file store of the node that answers the cluster's.
 func (c *Client) AdoptFiles(ctx context.Context) error {
 	_, err := Post[struct{}](ctx, c, "/v1/admin/files/adopt", struct{}{})

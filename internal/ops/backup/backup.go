@@ -32,6 +32,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
@@ -60,8 +61,9 @@ type Manifest struct {
 	Catalog  []schema.Entry `json:"catalog"`
 	Files    Files          `json:"files"`
 	Lists
-	// SetAsideBefore is that of [model.BackupInfo].
-	SetAsideBefore uint64 `json:"setAsideBefore,omitempty"`
+	// These are those of [model.BackupInfo].
+	FileStore    string         `json:"fileStore,omitempty"`
+	LastSetAside model.SetAside `json:"lastSetAside,omitzero"`
 }
 
 // A Part is the file of one shard.
@@ -144,7 +146,7 @@ func Take(ctx context.Context, client *admin.Client, dir string, report func(Pro
 	} else if after.Shards != before.Shards {
 		return nil, errors.New("a shard was split meanwhile: take the backup again")
 	}
-	m.Catalog, m.SetAsideBefore, m.Finished = after.Catalog, after.SetAsideBefore, time.Now().UTC()
+	m.Catalog, m.FileStore, m.LastSetAside, m.Finished = after.Catalog, after.FileStore, after.LastSetAside, time.Now().UTC()
 	if m.Lists, err = listsOf(ctx, client, &after); err != nil {
 		return nil, err
 	}

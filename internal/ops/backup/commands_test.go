@@ -1,6 +1,7 @@
 package backup_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 )
 
 // run runs a command against the cluster, and checks that it says something, and whether it succeeds.
@@ -91,3 +93,68 @@ func TestAnUnsafeRecoveryMendsAMoveThatOneDiskHasLost(t *testing.T) {
 }
 
 func isOn(replicas []cluster.ReplicaStatus, n *local.Node) bool { return replicas[0].Address == n.Peer }
+
+func TestARestoreErasesWhatTheOldClusterHasNotedInItsFileStore(t *testing.T) {
+	t.Parallel()
+	for _, story := range []string{"where it was", "given to the new cluster", "named", "damaged", "lost"} {
+		t.Run(story, func(t *testing.T) {
+			t.Parallel()
+			store, moved, dir := filepath.Join(t.TempDir(), "files"), filepath.Join(t.TempDir(), "files"), filepath.Join(t.TempDir(), "monday")
+			old := start(t, local.Config{Shards: 2, Migrations: migrations, Args: []string{"--files", store}})
+			old.write(crew, "ana", edit(1, "create", "gone", fields{"title": "a", "photos": []any{fields{"url": "u"}}}), edit(2, "create", "kept", fields{"title": "b"}))
+			old.run(true, "Wrote backup", "backup", dir)
+			old.run(true, "is erased", "erase", "record", crew, "inspections", "gone", "--version", "1")
+			if must.Do(t, old.cluster.Kill()); story == "damaged" {
+				must.Do(t, os.Truncate(must.Get(filepath.Glob(store + "/lists/*/*"))[0], 1))
+			} else if story != "where it was" {
+				must.Do(t, os.Rename(store, moved))
+			}
+
+			config, args, says, left := local.Config{Shards: 1}, []string{"restore", dir}, "What was erased stays erased", 1
+			if story == "given to the new cluster" {
+				config.Args = []string{"--files", moved}
+			}
+			fresh := start(t, config)
+			switch story {
+			case "given to the new cluster":
+				must.Do(t, fresh.AdoptFiles(fresh.ctx))
+			case "named":
+				args = append(args, "--since", moved)
+			case "damaged":
+				fresh.run(false, "in the file store cannot be read", args...)
+				return
+			case "lost":
+				says, left = "Whatever was erased later is back", 2
+			}
+			if fresh.run(true, says, args...); len(must.Get(fresh.AllRecords(fresh.ctx, crew, "inspections", 1))) != left {
+				t.Errorf("there should be %d records", left)
+			}
+		})
+	}
+}
+
+// A standby cluster is older than the recovery, so its epoch is the lower number.
+func TestEditsAreSetAsideWhicheverClusterHasTheLaterEpoch(t *testing.T) {
+	t.Parallel()
+	for _, isInBackup := range []bool{true, false} {
+		t.Run(fmt.Sprint("the backup has the recovery: ", isInBackup), func(t *testing.T) {
+			old, storages, ana, _ := withRecord(t)
+			standby := start(t, local.Config{Shards: 1})
+			dir := old.backUpTo()
+			epochOf := func(s *site) uint64 { return must.Get(s.BackupInfo(s.ctx, machine.BackupFormat)).Epoch }
+			for epochOf(old) <= epochOf(standby) {
+				must.Do(t, old.AbandonNodes(old.ctx))
+			}
+			if old.write("north:other", "office", edit(1, "create", "b", fields{"title": "Hull"})); isInBackup {
+				dir = old.backUpTo()
+			}
+			old.sync(ana)
+			old.retitle(ana, "York")
+			standby.run(true, "Restored backup", "restore", dir, "--set-aside")
+			ana = standby.tablet(clones(storages, 0)[0])
+			if standby.sync(ana); len(ana.Aside()) != 1 || titles(ana)[0] != "Dover" {
+				t.Errorf("the device shows %v, with %d edits set aside", titles(ana), len(ana.Aside()))
+			}
+		})
+	}
+}

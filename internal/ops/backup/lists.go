@@ -11,21 +11,28 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/files"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/revocation"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // Lists are what a restore must not undo. They only grow, so a restore takes the union of every copy that it can find.
-type Lists struct {
-	Revoked model.Revoked   `json:"revoked,omitempty"`
-	Erased  []model.Erasure `json:"erased,omitempty"`
+type Lists model.Lists
+
+// recentLists is how old a copy of the lists may be, and still count as the last. It lets a cluster be moved by a backup and a restore
+// without signing anybody out.
+const recentLists = 5 * time.Minute
+
+// RevokesAll reports whether a restore is to revoke all tokens, because it cannot know which have been revoked.
+func (b *Backup) RevokesAll() bool {
+	return !b.KeepTokens && !b.HasAllRevoked && b.opened.Sub(b.ListsAsOf) > recentLists
 }
 
 func listsOf(ctx context.Context, client *admin.Client, info *model.BackupInfo) (Lists, error) {
 	erased, err := erasuresOf(ctx, client)
-	return Lists{info.Revoked, erased}, err
+	return Lists{Revoked: info.Revoked, Erased: erased}, err
 }
 
 func erasuresOf(ctx context.Context, client *admin.Client) (all []model.Erasure, _ error) {
@@ -58,20 +65,15 @@ func (b *Backup) Unerased(ctx context.Context, client *admin.Client) ([]model.Er
 }
 
 func (l *Lists) add(more Lists) {
-	if l.Erased = append(l.Erased, without(more.Erased, l.Erased)...); l.Revoked == nil {
+	if len(more.Erased) > 0 {
+		l.Erased = append(l.Erased, without(more.Erased, l.Erased)...)
+	}
+	if l.Revoked == nil {
 		l.Revoked = model.Revoked{}
 	}
 	for subject, cutoff := range more.Revoked {
 		l.Revoked[subject] = max(l.Revoked[subject], cutoff)
 	}
-}
-
-// clusterOf returns the permanent id of the cluster that has a catalog, or 0 if that is empty.
-func clusterOf(catalog []schema.Entry) uint64 {
-	if len(catalog) == 0 {
-		return 0
-	}
-	return catalog[0].Cluster
 }
 
 // learn adds lists that were current at some time.
@@ -89,48 +91,75 @@ func (b *Backup) LearnFromNeighbours() {
 	dir, _ := filepath.Abs(b.dir)
 	entries, _ := os.ReadDir(filepath.Dir(dir)) // they are only a source if they can be read
 	for _, entry := range entries {
-		if other, err := Open(filepath.Join(filepath.Dir(dir), entry.Name())); err == nil && clusterOf(other.Catalog) == clusterOf(b.Catalog) {
+		if other, err := Open(filepath.Join(filepath.Dir(dir), entry.Name())); err == nil && files.ClusterOf(other.Catalog) == files.ClusterOf(b.Catalog) {
 			b.learn(other.Lists, other.Finished)
 		}
 	}
 }
 
-// LearnFromDirectory adds the lists in a later backup, or in the data directory of one of the old cluster's nodes.
+// learnNotes adds what a file store holds.
+func (b *Backup) learnNotes(notes []model.Lists, err error) error {
+	var all Lists
+	for _, note := range notes {
+		b.add(Lists{Revoked: note.Revoked})
+		all.Erased = append(all.Erased, note.Erased...)
+	}
+	if b.add(all); len(notes) > 0 && err == nil {
+		b.HasAllRevoked, b.HasAllErased = true, true
+	}
+	return err
+}
+
+func (b *Backup) notesIn(dir string) ([]model.Lists, error) {
+	return files.Noted(context.Background(), filestore.Dir{Path: dir}, files.ClusterOf(b.Catalog))
+}
+
+// LearnFromFileStores adds the lists in the old cluster's file store, if the new cluster has that, or it is a directory on this machine.
+func (b *Backup) LearnFromFileStores(ctx context.Context, restored *admin.Client) error {
+	if _, err := os.ReadDir(b.FileStore); err == nil {
+		if err := b.learnNotes(b.notesIn(b.FileStore)); err != nil && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+	}
+	return b.learnNotes(restored.Notes(ctx, files.ClusterOf(b.Catalog)))
+}
+
+// LearnFromDirectory adds the lists in a later backup, in a file store, or in the data directory of one of the old cluster's nodes.
 func (b *Backup) LearnFromDirectory(dir string) error {
 	if _, err := os.Stat(filepath.Join(dir, manifestName)); err == nil {
 		other, err := Open(dir)
 		if err != nil {
 			return err
-		} else if clusterOf(other.Catalog) != clusterOf(b.Catalog) {
+		} else if files.ClusterOf(other.Catalog) != files.ClusterOf(b.Catalog) {
 			return fmt.Errorf("%s is a backup of another cluster", dir)
 		}
 		b.learn(other.Lists, other.Finished)
 		return nil
 	}
-	state, err := os.Stat(filepath.Join(dir, "state"))
-	if err != nil {
-		return fmt.Errorf("%s is neither a backup nor a node's data directory: %w", dir, err)
+	if notes, err := b.notesIn(dir); len(notes) > 0 {
+		return b.learnNotes(notes, err)
+	} else if _, err := os.Stat(filepath.Join(dir, "state")); err != nil {
+		return fmt.Errorf("%s is neither a backup nor a node's data directory, nor the cluster's file store: %w", dir, err)
 	}
 	revoked, err := revocation.Stored(dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	erasedAsOf := b.ErasedAsOf // a node has only some of those
-	b.learn(Lists{Revoked: revoked}, state.ModTime())
-	b.ErasedAsOf = erasedAsOf
-	return nil
+	b.add(Lists{Revoked: revoked})
+	b.HasAllRevoked = true
+	return b.learnNotes(b.notesIn(filepath.Join(dir, "files")))
 }
 
 // LearnFromCluster adds the lists of the old cluster, which is still running.
 func (b *Backup) LearnFromCluster(ctx context.Context, old *admin.Client) error {
-	asked := time.Now()
 	info, err := old.BackupInfo(ctx, machine.BackupFormat)
 	if err != nil {
 		return err
-	} else if clusterOf(info.Catalog) != clusterOf(b.Catalog) {
+	} else if files.ClusterOf(info.Catalog) != files.ClusterOf(b.Catalog) {
 		return errors.New("it is not the cluster that the backup was taken from")
 	}
 	lists, err := listsOf(ctx, old, &info)
-	b.learn(lists, asked)
+	b.add(lists)
+	b.HasAllRevoked, b.HasAllErased = true, err == nil
 	return err
 }

@@ -31,10 +31,15 @@ type Backup struct {
 	// ListsAsOf is when the newest of the copies of its [Lists] was made.
 	// ErasedAsOf is the same for those copies that have the erasures.
 	ListsAsOf, ErasedAsOf time.Time
+	// HasAllRevoked and HasAllErased say that the old cluster's own list has been read, and not only a copy from some time.
+	HasAllRevoked, HasAllErased bool
+	// KeepTokens lets tokens go on working, even if some may have been revoked since ListsAsOf.
+	KeepTokens bool
 	// SetAside has a restore hand the edits that the backup lacks back to their devices, instead of applying them again.
 	SetAside bool
 	// dir is the backup's directory. parts is the same, unless they have been converted from an earlier format.
 	dir, parts string
+	opened     time.Time
 }
 
 // Open reads the manifest in dir.
@@ -46,7 +51,7 @@ func Open(dir string) (*Backup, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	b := &Backup{dir: dir, parts: dir}
+	b := &Backup{dir: dir, parts: dir, opened: time.Now()}
 	if err := b.decode(data); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
@@ -54,7 +59,7 @@ func Open(dir string) (*Backup, error) {
 }
 
 // Converted returns the backup in dir, which is of an earlier format, once its parts have been converted into another directory.
-// It decodes those, and measures them for the manifest.
+// It decodes those, and measures them for the manifest. To restore it is an upgrade, which signs nobody out.
 func Converted(id, dir, parts string, m Manifest) (*Backup, error) {
 	m.Format = machine.BackupFormat
 	for part := range m.Parts {
@@ -67,7 +72,7 @@ func Converted(id, dir, parts string, m Manifest) (*Backup, error) {
 			return nil, fmt.Errorf("%s: %w", file.Name(), err)
 		}
 	}
-	return &Backup{Manifest: m, ID: id, ListsAsOf: m.Finished, ErasedAsOf: m.Finished, dir: dir, parts: parts}, nil
+	return &Backup{Manifest: m, ID: id, ListsAsOf: m.Finished, ErasedAsOf: m.Finished, KeepTokens: true, dir: dir, parts: parts}, nil
 }
 
 func (b *Backup) decode(data []byte) error {
@@ -138,6 +143,6 @@ func (b *Backup) Restore(ctx context.Context, client *admin.Client, report func(
 	if err := b.restoreFiles(ctx, client); err != nil {
 		return err
 	}
-	end := model.RestoreEnd{Backup: b.ID, Catalog: b.Catalog, Revoked: b.Revoked, SetAside: b.SetAside, SetAsideBefore: b.SetAsideBefore}
+	end := model.RestoreEnd{Backup: b.ID, Catalog: b.Catalog, Revoked: b.Revoked, SetAside: b.SetAside, LastSetAside: b.LastSetAside, RevokeAll: b.RevokesAll()}
 	return persevere(ctx, func() error { return client.FinishRestore(ctx, end) })
 }

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -61,7 +63,7 @@ If the file store has lost or damaged a file, the backup is written without it, 
 
 func newRestoreCommand() *cobra.Command {
 	var r remote
-	var checkOnly, setAside bool
+	var checkOnly, setAside, keepTokens bool
 	var since []string
 	cmd := &cobra.Command{
 		Use:   "restore DIR",
@@ -77,7 +79,9 @@ Devices then send again, by themselves, the edits that the backup lacks. If you 
 undo those edits, give --set-aside.
 
 Tokens stay revoked, and records and fields stay erased, if the backup knows of that, or any other
-backup of the cluster beside it, or whatever --since names.`,
+backup of the cluster beside it, or the old cluster's file store, or whatever --since names. If only
+backups are left, later erasures are undone, so at a terminal the command asks first. It then also
+revokes every token but yours, unless the last backup is less than five minutes old.`,
 		Args: cobra.ExactArgs(1),
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 			b, discard, err := openBackup(cmd, args[0])
@@ -94,7 +98,11 @@ backup of the cluster beside it, or whatever --since names.`,
 			if err := learnLists(cmd.Context(), b, client, since); err != nil {
 				return err
 			}
-			b.SetAside = setAside
+			if b.SetAside, b.KeepTokens = setAside, b.KeepTokens || keepTokens; !b.HasAllErased && isTerminal(cmd.ErrOrStderr()) && isTerminal(os.Stdin) {
+				if err := askToUndoErasures(cmd, b); err != nil {
+					return err
+				}
+			}
 			err = b.Restore(cmd.Context(), client, showProgress(cmd.ErrOrStderr(), "restored"))
 			if err == nil || errors.Is(err, backup.ErrRestored) { // the command may have been interrupted just after that
 				err = errors.Join(err, eraseSinceBackup(cmd, client, b))
@@ -102,17 +110,39 @@ backup of the cluster beside it, or whatever --since names.`,
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.ErrOrStderr(), "Tokens that were revoked until %s stay revoked. Repeat any later `shapeshift token revoke`.\n",
-				b.ListsAsOf.UTC().Format(time.RFC3339))
+			fmt.Fprintln(cmd.ErrOrStderr(), fateOfTokens(b))
 			return printBackup(&r, cmd.OutOrStdout(), "Restored", b)
 		}),
 	}
 	cmd.Flags().BoolVar(&checkOnly, "check", false, "only check the backup's files; this needs no cluster")
 	cmd.Flags().BoolVar(&setAside, "set-aside", false, "hand the edits that the backup lacks back to their apps, instead of applying them again")
+	cmd.Flags().BoolVar(&keepTokens, "keep-tokens", false, "let tokens go on working, even if nothing says which were revoked since the backup")
 	cmd.Flags().StringArrayVar(&since, "since", nil,
-		"the old cluster's URL, one of its data directories or a later backup, as a `source` of what was revoked or erased since; may be repeated")
+		"the old cluster's URL, its file store, one of its data directories or a later backup, as a `source` of what was revoked or erased since; may be repeated")
 	r.bind(cmd)
 	return cmd
+}
+
+// askToUndoErasures returns an error unless the operator agrees.
+func askToUndoErasures(cmd *cobra.Command, b *backup.Backup) error {
+	fmt.Fprintf(cmd.ErrOrStderr(), "Nothing says what was erased after %s, so that would come back. If anything is left of the old\n"+
+		"cluster, name it with --since. Restore all the same? [y/N] ", b.ErasedAsOf.UTC().Format(time.RFC3339))
+	answer, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n') // no answer is a no
+	if !slices.Contains([]string{"y", "yes"}, strings.ToLower(strings.TrimSpace(answer))) {
+		return errors.New("nothing was restored")
+	}
+	return nil
+}
+
+func fateOfTokens(b *backup.Backup) string {
+	switch until := b.ListsAsOf.UTC().Format(time.RFC3339); {
+	case b.HasAllRevoked:
+		return "Tokens that were revoked stay revoked."
+	case b.RevokesAll():
+		return "Nothing says which tokens were revoked after " + until + ", so all but yours are. Devices keep their edits, and sync once they have new ones."
+	default:
+		return "Tokens that were revoked until " + until + " stay revoked. Repeat any later `shapeshift token revoke`."
+	}
 }
 
 // eraseSinceBackup applies the erasures that the backup is known to lack.
@@ -122,6 +152,9 @@ func eraseSinceBackup(cmd *cobra.Command, client *admin.Client, b *backup.Backup
 		return err
 	} else if failures := EraseAgain(cmd.Context(), client, due); len(failures) > 0 {
 		return fmt.Errorf("the backup is restored, but these erasures are not in force; see to them, and run the command again:\n%w", errors.Join(failures...))
+	} else if b.HasAllErased {
+		fmt.Fprintln(cmd.ErrOrStderr(), "What was erased stays erased, so there is no need for `shapeshift erase again`.")
+		return nil
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "What was erased until %s stays erased. Whatever was erased later is back. Before you let devices in, run\n"+
 		"`shapeshift erase again FILE` with the latest list from `shapeshift erase list`.\n", b.ErasedAsOf.UTC().Format(time.RFC3339))
@@ -152,7 +185,7 @@ func learnLists(ctx context.Context, b *backup.Backup, client *admin.Client, sou
 			return fmt.Errorf("--since %s: %w", source, err)
 		}
 	}
-	return nil
+	return b.LearnFromFileStores(ctx, client)
 }
 
 func showProgress(out io.Writer, verb string) func(backup.Progress) {

@@ -125,8 +125,9 @@ func (e *Eraser) Erase(ctx context.Context, order Order) (spaces []string, _ err
 	case answer.IsNew:
 		spaces = append(spaces, order.Space)
 	}
+	noting := e.note(ctx, order)
 	marked, err := e.finishAll(ctx, order)
-	if err == nil && giver != "" {
+	if err = cmp.Or(err, noting); err == nil && giver != "" {
 		err = &Refusal{IsErased: true, Reason: "the earlier values of one of its items remain in the history of a record that had it before, " +
 			giver + ": only an erasure of that one removes them"}
 	}

@@ -10,12 +10,14 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // Reads are the reads that the package needs every store to have.
-var Reads = []query.Runner{readHolders, readGivers, readList}
+var Reads = []query.Runner{readHolders, readGivers, readList, readFamily}
 
 // listedAtOnce is about how many records a page of the list has.
 const listedAtOnce = 4096
@@ -33,7 +35,7 @@ type listPage struct {
 }
 
 var readList = query.Read[Place, listPage]{Name: "erasures", Run: func(r *space.Reader, from Place) (page listPage, _ error) {
-	catalog, last := r.Translator().Catalog(), from
+	last := from
 	for _, name := range slices.Sorted(r.SpacesWith(erase.StateRows)) {
 		if name < from.Space {
 			continue
@@ -48,16 +50,53 @@ var readList = query.Read[Place, listPage]{Name: "erasures", Run: func(r *space.
 			} else if last.Space, last.Position = name, e.Position; !e.IsRecord() || seatOf(v, e.Address).Pointer != "" {
 				continue
 			}
-			// Any backup that can hold the record has the version that began its table.
-			version := catalog.Version(e.Table.Version())
-			page.Erasures = append(page.Erasures, model.Erasure{
-				Version: version.Number, Space: name, Home: cmp.Or(e.Home, name), Collection: version.TableBySlot(e.Table).Name, ID: e.ID,
-				Subject: e.Subject, Time: time.UnixMilli(int64(e.Time)).UTC(), Spared: e.Spared,
-			})
+			page.Erasures = append(page.Erasures, listed(v, e))
 		}
 	}
 	return page, nil
 }}
+
+func listed(v *space.View, e *erase.Erasure) model.Erasure {
+	version := v.Translator().Catalog().Version(e.Table.Version()) // any backup that can hold the record has the version that began its table
+	return model.Erasure{
+		Version: version.Number, Space: v.Name(), Home: cmp.Or(e.Home, v.Name()), Collection: version.TableBySlot(e.Table).Name, ID: e.ID,
+		Subject: e.Subject, Time: time.UnixMilli(int64(e.Time)).UTC(), Spared: e.Spared,
+	}
+}
+
+// readFamily returns the erasure of an order's record, with those that were announced together with it.
+var readFamily = query.Read[Order, []model.Erasure]{Name: "one erasure", Run: func(r *space.Reader, order Order) (family []model.Erasure, _ error) {
+	v, root := r.Space(order.Space), seat.Rebase(lens.Address{Key: order.Record, Home: order.Home}, "", order.Space)
+	var first uint64
+	for e := range erase.After(v, 0) {
+		if e.Address == root {
+			first = e.Position
+		}
+		if first != 0 && e.IsRecord() && e.Position <= first+uint64(len(family)/erase.EntryEffects) {
+			family = append(family, listed(v, e))
+		}
+	}
+	return family, nil
+}}
+
+// note has the file store keep an erasure that has been made, for a restore.
+func (e *Eraser) note(ctx context.Context, order Order) error {
+	family, err := routing.AskAbout(ctx, e.Shards, order.Space, readFamily, order)
+	if err != nil {
+		return err
+	}
+	return e.Files.Note(ctx, model.Lists{Erased: family})
+}
+
+// Fields returns the erasures of fields that the node knows of.
+func (e *Eraser) Fields() (all []model.Erasure) {
+	for _, entry := range e.Shards.Translator().Catalog().Entries() {
+		if entry.Kind == schema.Erase {
+			all = append(all, model.Erasure{Version: entry.Number, Field: entry.Source, Subject: entry.By, Time: time.UnixMilli(entry.Time).UTC()})
+		}
+	}
+	return all
+}
 
 // List returns a page of the cluster's erasures, and the place of the next, if there is one. The fields come first, and then each
 // record once, from the space that has its seat.
@@ -65,11 +104,7 @@ func (e *Eraser) List(ctx context.Context, from Place) (all []model.Erasure, nex
 	page, err := routing.Ask(ctx, e.Shards, from.Shard, readList, from)
 	if err == nil && from == (Place{}) {
 		err = e.Shards.Refresh(ctx)
-		for _, entry := range e.Shards.Translator().Catalog().Entries() {
-			if entry.Kind == schema.Erase {
-				all = append(all, model.Erasure{Version: entry.Number, Field: entry.Source, Subject: entry.By, Time: time.UnixMilli(entry.Time).UTC()})
-			}
-		}
+		all = e.Fields()
 	}
 	if err == nil && page.Next == nil && int(from.Shard) == e.Shards.Count()-1 {
 		err = e.Shards.AwaitSplit(ctx)

@@ -20,6 +20,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/raftlog"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -222,7 +223,7 @@ func (p *Pending) finish(ctx context.Context, member *cluster.Node, shards *rout
 	if err != nil {
 		return err
 	}
-	return shards.FinishRestore(ctx, id, t, 0, func() error {
+	return shards.FinishRestore(ctx, id, t, decide.SetAside{}, func() error {
 		for _, name := range slices.Sorted(maps.Keys(p.Lists)) {
 			for i := 0; i < len(p.Lists[name]) && name != oldCatalogList && name != oldRestoreList; i++ {
 				if err := member.Append(ctx, name, uint64(i), p.Lists[name][i]); err != nil {

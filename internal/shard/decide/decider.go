@@ -37,8 +37,8 @@ type Config struct {
 	Quotas quota.Quotas
 	// Lower is needed only if programs write.
 	Lower Lowerer
-	// SetAsideBefore, unless it is nil, returns the epoch that began with the last restore whose operator had lost edits set aside, or 0.
-	SetAsideBefore func() (epoch uint64, isKnown bool)
+	// SetAside, unless it is nil, returns the last restore whose operator had lost edits set aside, or zero.
+	SetAside func() (_ SetAside, isKnown bool)
 }
 
 // A Decider decides the edits to the shards that its node leads. It is safe for concurrent use.

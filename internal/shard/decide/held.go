@@ -26,38 +26,67 @@ const (
 	heldRow    = "h" // a position -> the catalog's revision at which the edit was last tried, or 0, and the record that it awaits
 	creatorRow = "c" // a record, the position of a held edit that would create it -> nothing
 	waiterRow  = "w" // a record, the position of a held edit that awaits it -> nothing
+	changerRow = "p" // a record, a program, the position of its held edit that would change the record -> nothing
 )
 
 func rowsAbout(kind string, record lens.Key) string {
 	return wire.Freeze(wire.AppendKey([]byte(kind), record))
 }
 
-// created returns the records that a kept edit would create.
-func (k *Kept) created() (records []lens.Key) {
+// ops returns those of a kept edit, or none if it cannot be read.
+func (k *Kept) ops() []lens.Op {
 	var edit wire.Edit
 	if edit.Decode(k.Body) != nil {
 		return nil
 	}
-	for i := range edit.Ops {
-		if edit.Ops[i].Create {
-			records = append(records, edit.Ops[i].Key)
+	return edit.Ops
+}
+
+// rowsOf returns the rows that say what an op of a held edit would do.
+func (k *Kept) rowsOf(op *lens.Op) (rows []string) {
+	if op.Create {
+		rows = append(rows, rowsAbout(creatorRow, op.Key)+space.Number(k.Position))
+	}
+	if op.Program {
+		rows = append(rows, rowsAbout(changerRow, op.Key)+space.Number(k.Writer)+space.Number(k.Position))
+	}
+	return rows
+}
+
+// heldWrites returns what the run's program has written to a record in edits that are held, in order.
+func (w *work) heldWrites(record lens.Key) (all []HeldWrite) {
+	if !w.holdsAny() {
+		return nil
+	}
+	var positions []uint64
+	for row := range w.tx.Rows(HeldRows, rowsAbout(changerRow, record)+space.Number(w.run.Writer), "") {
+		positions = append(positions, lastNumber(row))
+	}
+	// Each has put back what those before it had written, so a program that saves one form over and over needs only the last few.
+	const most = 64
+	for _, position := range positions[max(len(positions)-most, 0):] {
+		kept := cmp.Or(KeptAt(w.tx.View, position), new(Kept))
+		for _, op := range kept.ops() {
+			for i := 0; op.Key == record && i < len(op.Writes); i++ {
+				all = append(all, HeldWrite{op.Writes[i], kept.Version})
+			}
 		}
 	}
-	return records
+	return all
 }
 
 // hasValues reports whether any op of a kept edit would do something.
 func (k *Kept) hasValues() bool {
-	var edit wire.Edit
-	return edit.Decode(k.Body) == nil && slices.ContainsFunc(edit.Ops, func(op lens.Op) bool { return !op.IsBare() })
+	return slices.ContainsFunc(k.ops(), func(op lens.Op) bool { return !op.IsBare() })
 }
 
 // hold notes that an edit has been tried at a revision, and what it awaits, which may be zero.
 func hold(tx *lead.Tx, kept *Kept, tried uint64, awaited lens.Key) {
-	at := space.Number(kept.Position)
 	setWait(tx, kept.Position, tried, awaited)
-	for _, record := range kept.created() {
-		tx.Put(HeldRows, rowsAbout(creatorRow, record)+at, "")
+	for _, op := range kept.ops() {
+		for _, row := range kept.rowsOf(&op) {
+			tx.Put(HeldRows, row, "")
+		}
 	}
 }
 
@@ -82,9 +111,11 @@ func endWait(tx *lead.Tx, position uint64) {
 // unhold undoes hold, and reports whether that makes other edits due.
 func unhold(tx *lead.Tx, kept *Kept) (unblocks bool) {
 	endWait(tx, kept.Position)
-	for _, record := range kept.created() {
-		tx.Delete(HeldRows, rowsAbout(creatorRow, record)+space.Number(kept.Position))
-		unblocks = wake(tx, record) || unblocks
+	for _, op := range kept.ops() {
+		for _, row := range kept.rowsOf(&op) {
+			tx.Delete(HeldRows, row)
+		}
+		unblocks = op.Create && wake(tx, op.Key) || unblocks
 	}
 	return unblocks
 }

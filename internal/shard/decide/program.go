@@ -54,6 +54,14 @@ type Lowering struct {
 	OnlyNew bool
 	// Rejected returns the code with which an earlier edit of the writer was rejected, or "".
 	Rejected func(seq uint64) lens.Code
+	// Held returns the writes to a record in the writer's held edits, in order.
+	Held func(lens.Key) []HeldWrite
+}
+
+// A HeldWrite is a write of a held edit, with that edit's version.
+type HeldWrite struct {
+	lens.Write
+	Version uint32
 }
 
 // lower gives a program's edit its body.
@@ -64,7 +72,7 @@ func (w *work) lower(e *edit) *lens.Error {
 	w.edit.Time = 0
 	w.place(e)
 	ops, err := w.config.Lower(&Lowering{
-		Seats: w.seats, Named: cmp.Or(w.request.Visit, &Visit{}).Named, OnlyNew: w.request.OnlyNew, Rejected: w.rejected,
+		Seats: w.seats, Named: cmp.Or(w.request.Visit, &Visit{}).Named, OnlyNew: w.request.OnlyNew, Rejected: w.rejected, Held: w.heldWrites,
 		Text: w.run.Drafts[e.index].Text, Stamp: w.stamp, Origin: w.run.Space, AfterRejection: w.afterRejection, Records: present{w}, View: w.tx.View,
 	})
 	if err == nil {

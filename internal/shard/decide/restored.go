@@ -2,6 +2,7 @@ package decide
 
 import (
 	"slices"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
@@ -12,19 +13,33 @@ func (w *work) hasReturned() bool {
 	return len(w.edit.Ops) > 0 && !slices.ContainsFunc(w.edit.Ops, func(op lens.Op) bool { return op.Again == nil || op.Again.First.Position == 0 })
 }
 
+// A SetAside is a restore that set lost edits aside: the epoch in which it finished, and the time, in Unix milliseconds.
+type SetAside struct{ Epoch, Time uint64 }
+
+// epochSlack is how far the name of an epoch may be ahead of its time. Each recovery adds up to a minute, and clocks differ.
+const epochSlack = uint64(time.Hour / time.Millisecond)
+
+// covers reports whether an epoch is from before the restore. The lineage says so of those that the cluster descends from. Any other
+// has been lost whole, and only its name can tell. In doubt its edits are set aside, which keeps them.
+func (s SetAside) covers(epoch uint64, lineage []uint64) bool {
+	if at := slices.Index(lineage, epoch); at >= 0 {
+		return at < slices.Index(lineage, s.Epoch)
+	}
+	return s.Epoch != 0 && epoch < s.Time+epochSlack
+}
+
 // setAside marks the ops of an edit that has returned, if the restore that lost it was to set such edits aside. The resolver then
 // rejects the edit, unless its records have those ops.
 func (w *work) setAside() (isSetAside bool, _ Stop) {
-	if w.run.Redo != nil || w.config.SetAsideBefore == nil || !w.hasReturned() {
+	if w.run.Redo != nil || w.config.SetAside == nil || !w.hasReturned() {
 		return false, NotStopped
 	}
-	before, isKnown := w.config.SetAsideBefore()
+	restore, isKnown := w.config.SetAside()
 	if !isKnown {
 		return false, Moving // which has the carrier wait a moment
 	}
-	for i := 0; before != 0 && i < len(w.edit.Ops); i++ {
-		again := w.edit.Ops[i].Again
-		if again.Rejected == "" && (again.First.Epoch < before || again.First.Epoch == w.tx.Epochs()[0]) { // the first may be any number
+	for i := range w.edit.Ops {
+		if again := w.edit.Ops[i].Again; again.Rejected == "" && restore.covers(again.First.Epoch, w.tx.Epochs()) {
 			again.Rejected, isSetAside = lens.Restored, true
 		}
 	}

@@ -71,8 +71,10 @@ func (l *lowering) lower() ([]lens.Op, error) {
 	}
 	if taken := l.checkTaken(named, ops, from); taken != nil {
 		return nil, taken
+	} else if err != nil {
+		return nil, err
 	}
-	return ops, err
+	return append(ops, l.putBack(author, named, ops)...), nil
 }
 
 // maxDepartedBytes bounds the search for an item among the records that have left a space.

@@ -14,6 +14,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/census"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -42,20 +43,20 @@ type Restore struct {
 	Imported []int  // those that are wholly in the shards
 	Finished bool
 	Epochs   []uint64 // the lineage of those parts
-	// SetAsideBefore is 0, or else an epoch. Edits that were lost from any before it are handed back to their devices, and not applied.
-	SetAsideBefore uint64
+	// SetAside is this restore or an earlier one, if that had lost edits handed back to their devices.
+	SetAside decide.SetAside
 
 	steps uint64
 }
 
 // A restoreStep has one of: the backup and its number of parts, a part with its lineage, or the end.
 type restoreStep struct {
-	Backup         string   `json:"backup,omitempty"`
-	Parts          int      `json:"parts,omitempty"`
-	Imported       []int    `json:"imported,omitempty"`
-	Epochs         []uint64 `json:"epochs,omitempty"`
-	Finished       bool     `json:"finished,omitempty"`
-	SetAsideBefore uint64   `json:"setAsideBefore,omitempty"`
+	Backup   string          `json:"backup,omitempty"`
+	Parts    int             `json:"parts,omitempty"`
+	Imported []int           `json:"imported,omitempty"`
+	Epochs   []uint64        `json:"epochs,omitempty"`
+	Finished bool            `json:"finished,omitempty"`
+	SetAside decide.SetAside `json:"setAside,omitzero"`
 }
 
 func (c *Client) restore(ctx context.Context) (r Restore, err error) {
@@ -73,7 +74,7 @@ func (c *Client) restore(ctx context.Context) (r Restore, err error) {
 			r.Epochs, step.Epochs = step.Epochs, r.Epochs
 		}
 		r.Epochs = machine.Lineage(r.Epochs, step.Epochs)
-		r.SetAsideBefore = max(r.SetAsideBefore, step.SetAsideBefore)
+		r.SetAside = step.SetAside
 		r.steps++
 	}
 	return r, err
@@ -108,13 +109,13 @@ func (c *Client) Restored(ctx context.Context) (Restore, error) {
 	return r, err
 }
 
-// SetAsideBefore is for [decide.Config]. It does not wait for the directory, but has that read.
-func (c *Client) SetAsideBefore() (epoch uint64, isKnown bool) {
+// SetAside is for [decide.Config]. It does not wait for the directory, but has that read.
+func (c *Client) SetAside() (_ decide.SetAside, isKnown bool) {
 	if r := c.restored.Load(); r != nil {
-		return r.SetAsideBefore, true
+		return r.SetAside, true
 	}
 	c.informing.DoChan(restoreList, func() (any, error) { return c.Restored(context.Background()) })
-	return 0, false
+	return decide.SetAside{}, false
 }
 
 // refuseWhileRestoring keeps migrations out of a catalog whose place is kept for a backup's.
@@ -179,7 +180,7 @@ func (c *Client) RestorePart(ctx context.Context, backup string, part int, from 
 
 // FinishRestore brings in the catalog, once every part is in, and opens the shards. It calls beforeOpening
 // only if the cluster is ready for that.
-func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens.Translator, setAsideBefore uint64, beforeOpening func() error) error {
+func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens.Translator, setAside decide.SetAside, beforeOpening func() error) error {
 	r, err := c.restore(ctx)
 	switch {
 	case err != nil:
@@ -201,7 +202,7 @@ func (c *Client) FinishRestore(ctx context.Context, backup string, catalog *lens
 	if err != nil {
 		return err
 	}
-	return c.record(ctx, restoreStep{Finished: true, SetAsideBefore: setAsideBefore}, func(Restore) bool { return false })
+	return c.record(ctx, restoreStep{Finished: true, SetAside: setAside}, func(Restore) bool { return false })
 }
 
 // restoreCatalog puts entries in the directory, and returns the commands that put them in a shard.

@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/scrub"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
@@ -174,7 +175,7 @@ func TestABackupIsRestoredIntoOtherShardsAndANewEpoch(t *testing.T) {
 	for i, part := range parts {
 		must.Do(t, into.RestorePart(t.Context(), "monday", i, part))
 	}
-	must.Do(t, into.FinishRestore(t.Context(), "monday", old[0].Shards.Translator(), 0, func() error { return nil }))
+	must.Do(t, into.FinishRestore(t.Context(), "monday", old[0].Shards.Translator(), decide.SetAside{}, func() error { return nil }))
 	c.writeDuring(t, fresh, 1, func() {})
 	c.verify(t, fresh)
 	want := []uint64{old[0].Cluster.Identity().Epoch, fresh[0].Cluster.Identity().Epoch}

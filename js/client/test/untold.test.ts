@@ -86,7 +86,7 @@ test.fails(
   },
 );
 
-test.fails("a user is told if her delete of an entity is skipped", async () => {
+test("a delete of an entity is rejected if it would hide a job that its user had not seen", async () => {
   const { ana, newApp } = await crew(
     { status: "open" },
     `{extract: jobs, key: status, into: statuses, reference: status_id}, {alter: jobs.status_id, on_delete: cascade}`,
@@ -99,6 +99,8 @@ test.fails("a user is told if her delete of an entity is skipped", async () => {
   await ana.jobs.create({ id: "k", status: "open" });
   await ana.db.synced();
   await reconnect(cy);
-  const news = cy.db.conflicts.length + cy.db.rejected.length;
-  expect([statuses.get("open") !== undefined, news]).not.toEqual([true, 0]);
+  expect([statuses.get("open")?.id, cy.db.rejected.map((edit) => edit.code)]).toEqual(["open", ["record_in_use"]]);
+  await statuses.delete("open");
+  await cy.db.synced();
+  expect([statuses.get("open"), cy.db.rejected.length]).toEqual([undefined, 1]);
 });

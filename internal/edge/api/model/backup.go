@@ -12,8 +12,27 @@ type BackupInfo struct {
 	Shards  int            `json:"shards"`
 	Catalog []schema.Entry `json:"catalog"`
 	Revoked Revoked        `json:"revoked,omitempty"`
-	// SetAsideBefore is 0 unless the cluster descends from a restore that set lost edits aside. It is then the epoch that began with that.
-	SetAsideBefore uint64 `json:"setAsideBefore,omitempty"`
+	// FileStore is the path of the node's file store, if that is a directory.
+	FileStore string `json:"fileStore,omitempty"`
+	// LastSetAside is zero unless the cluster descends from a restore that set lost edits aside.
+	LastSetAside SetAside `json:"lastSetAside,omitzero"`
+}
+
+// A SetAside is a restore that set lost edits aside: the epoch in which it finished, and the time, in Unix milliseconds.
+type SetAside struct {
+	Epoch uint64 `json:"epoch"`
+	Time  uint64 `json:"time"`
+}
+
+// Lists are what a restore must not undo.
+type Lists struct {
+	Revoked Revoked   `json:"revoked,omitempty"`
+	Erased  []Erasure `json:"erased,omitempty"`
+}
+
+// Notes are the additions to a cluster's lists that a file store holds.
+type Notes struct {
+	Notes []Lists `json:"notes,omitempty"`
 }
 
 // Revoked has, by subject, the last Unix second in which a token that is now revoked was issued.
@@ -34,9 +53,11 @@ type RestoreEnd struct {
 	Backup  string         `json:"backup"`
 	Catalog []schema.Entry `json:"catalog"`
 	Revoked Revoked        `json:"revoked,omitempty"`
-	// SetAside has the edits that the backup lacks handed back to their devices. SetAsideBefore is that of the backup.
-	SetAside       bool   `json:"setAside,omitempty"`
-	SetAsideBefore uint64 `json:"setAsideBefore,omitempty"`
+	// SetAside has the edits that the backup lacks handed back to their devices. LastSetAside is that of the backup.
+	SetAside     bool     `json:"setAside,omitempty"`
+	LastSetAside SetAside `json:"lastSetAside,omitzero"`
+	// RevokeAll revokes every token that has been issued so far, but for the caller's.
+	RevokeAll bool `json:"revokeAll,omitempty"`
 }
 
 // Hold is a request to hold moves back for a few seconds, or to let them go on, and also its answer.

@@ -166,6 +166,7 @@ export type Code =
   | "rule_undecided"
   | "parted"
   | "conflict_closed"
+  | "record_in_use"
   | (string & {});
 
 /** Returns how an op is spelled to an app. */

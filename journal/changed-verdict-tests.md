@@ -1,0 +1,9 @@
+# Tests whose expectations changed with the fixes to verdicts, restores and erasure
+
+| Test | Before | Now | Why |
+|---|---|---|---|
+| `AnOldEditStaysAppliedOnceItsPositionIsForgotten`, now `ARepeatGetsItsPosition...` | Position 0 after 20 later edits | The first position, and after the retention one at or after it | [The edit vanished from its device](verdicts.md) |
+| `APushOfManyRunsIsNotProposedAgain` | A repeat could lack its position | The verdicts are equal | The same |
+| `EachOpCountsOnce...` | Either op of an edit could be lost in a torn restore | Each counts exactly | [The edit is made whole](half-lost-moves.md#half-of-an-edit) |
+| `AWholeSaveMeetsItsWritersHeldEdit` | The held edit won in 5 of 10 cases | The two tests of release 0.1, unchanged | The later save stands again |
+| `ARevocationOutlivesARestore`, with nothing left | An expected failure | The token is refused if the backup is six minutes old | [Five minutes are allowed](outliving-a-restore.md) for a planned move |

@@ -1,0 +1,35 @@
+# Revocations and erasures that come after a backup
+
+## The problem
+
+A tablet is stolen on Tuesday, and its token is revoked. On Wednesday the cluster is lost, and Monday's backup is restored. The token worked again, and what had been erased on Tuesday was back, unless the operator gave `--since`. A warning said so, but a default must be safe.
+
+## What no design can do
+
+Take two histories that are the same up to the backup. In one, a record is then erased. If everything written after the backup is lost, the two leave the same bytes, so a restore does the same in both. It cannot withhold the record, since that would be every record.
+So the list must be written to something that survives, or the operator must decide. Tokens differ in one way: all of them can be revoked, at the price of a sign-in.
+
+## Options
+
+These were weighed on paper.
+
+| Option | Outcome |
+|---|---|
+| Always fail unless a flag says what to do | It breaks every script that follows the guide of 0.1, in the middle of a disaster |
+| Always revoke every token | A device with a fixed token stops syncing after a planned move to new machines. It does nothing for erasures |
+| Devices carry the lists back | The thief may be first to connect, and it needs a signed list in the frozen protocol |
+| The command keeps a list on the operator's machine | It misses calls over HTTP, and other operators |
+| Note each in the file store before confirming it | Chosen. A cluster's store is a bucket or a shared mount, which usually outlives its nodes. It costs one small object for each erasure or revocation |
+
+A backup leaves an empty note, so a restore can tell "nothing was revoked" from "this is not the store". Where there is no store, the first two options apply in the forms that break nothing: a question at a terminal, and revoking every token if the newest list is over five minutes old.
+
+## What is left
+
+- A token that is revoked within five minutes of the last backup works again, if the cluster and its store are lost and the restore begins in those same minutes. That is the price of planned moves.
+- A store cannot know that a later cluster has run on another. The operator must name that one.
+- The erasures are applied just after the cluster opens, so a device may be sent the values and then their erasure.
+
+## Setting edits aside
+
+`--set-aside` compared epochs as numbers. But a standby that was founded before the old cluster's last recovery has the lower one, so lost edits were applied. To take the time of the restore instead would not do either, since a recovery's epoch can be minutes ahead of its clock.
+The lineage now decides for the epochs that it has. An epoch that was lost whole is set aside unless it is over an hour later than the restore. That errs towards handing an edit back, which keeps it.
