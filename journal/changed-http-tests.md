@@ -52,7 +52,7 @@ A model that wrote neither the core nor these changes read each row against the 
 
 Most rows follow from the design, and keep the work. Two do not, and each is a known issue:
 
-- **`AWholeSaveMeets...` now expects a silent loss in 5 of its cases.** The office's 3 hours are held, it saves the form with 2, and the record ends with 3 and no conflict. The same figure, sent alone, stands. The test is in [`held_known_test.go`](../internal/edge/api/held_known_test.go).
+- **`AWholeSaveMeets...` now expects a silent loss in 5 of its cases.** The office's 3 hours are held, it saves the form with 2, and the record ends with 3 and no conflict. The same figure, sent alone, stands. That has since been [fixed](changed-verdict-tests.md).
 - **Two additions with one key are two items, with no conflict,** even with a cursor which shows that the writer had not seen the first. The design allows two items, but says "never a silent double". The test is in [`untold.test.ts`](../js/client/test/untold.test.ts).
 
 An import that ignores `known` now doubles an item that has moved, where it was refused. That follows from the design, since no record notes where an item went.

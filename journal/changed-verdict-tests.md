@@ -7,3 +7,4 @@
 | `EachOpCountsOnce...` | Either op of an edit could be lost in a torn restore | Each counts exactly | [The edit is made whole](half-lost-moves.md#half-of-an-edit) |
 | `AWholeSaveMeetsItsWritersHeldEdit` | The held edit won in 5 of 10 cases | The two tests of release 0.1, unchanged | The later save stands again |
 | `ARevocationOutlivesARestore`, with nothing left | An expected failure | The token is refused if the backup is six minutes old | [Five minutes are allowed](outliving-a-restore.md) for a planned move |
+| `ErasingAgainTakesNoChild...` and `...NoItem...` | The old file store was left where it was | It is deleted before the restore, and the assertions are the same | The restore would now apply those erasures itself |

@@ -21,7 +21,8 @@ These were weighed on paper.
 | The command keeps a list on the operator's machine | It misses calls over HTTP, and other operators |
 | Note each in the file store before confirming it | Chosen. A cluster's store is a bucket or a shared mount, which usually outlives its nodes. It costs one small object for each erasure or revocation |
 
-A backup leaves an empty note, so a restore can tell "nothing was revoked" from "this is not the store". Where there is no store, the first two options apply in the forms that break nothing: a question at a terminal, and revoking every token if the newest list is over five minutes old.
+A backup notes since when the lists are complete, so a restore can tell "nothing was revoked" from "this is not the store". At first an erasure failed if the store was full. It now deletes that note instead.
+Where there is no store, the first two options apply in the forms that break nothing: a question at a terminal, and revoking every token if the newest list is over five minutes old.
 
 ## What is left
 

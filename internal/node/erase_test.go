@@ -17,6 +17,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/backup"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local/localtest"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
@@ -228,6 +229,7 @@ func TestErasingAgainTakesNoChildThatTheListLacks(t *testing.T) {
 	first.check(os.WriteFile(list, []byte(must.Get(run(first, "erase", "list"))), 0o600))
 
 	second := start(t, local.Config{Shards: 1, Args: []string{"--erase-within", "4s"}})
+	must.Do(t, os.RemoveAll(must.Get(backup.Open(filepath.Join(dir, "backup"))).FileStore)) // or the restore would find the erasures there
 	must.Get(run(second, "restore", filepath.Join(dir, "backup")))
 	if out, err := run(second, "erase", "again", list); err == nil || !strings.Contains(out, `"spared"`) || !strings.Contains(out, "2 of 3") {
 		t.Fatalf("got %v: %s", err, out)
@@ -267,6 +269,7 @@ func TestErasingAgainTakesNoItemThatWasGivenAway(t *testing.T) {
 	first.check(os.WriteFile(list, []byte(must.Get(run(first, "erase", "list"))), 0o600))
 
 	second := start(t, local.Config{Shards: 1, Args: []string{"--erase-within", "4s"}})
+	must.Do(t, os.RemoveAll(must.Get(backup.Open(filepath.Join(dir, "backup"))).FileStore)) // or the restore would find the erasures there
 	must.Get(run(second, "restore", filepath.Join(dir, "backup")))
 	if out, err := run(second, "erase", "again", list); err == nil || !strings.Contains(out, `"spared"`) {
 		t.Fatalf("got %v: %s", err, out)

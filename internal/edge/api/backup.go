@@ -66,7 +66,7 @@ func (s *Server) backupShard(c *call) error {
 		return err
 	}
 	if shard == 0 {
-		_ = s.Files.Note(ctx, model.Lists{}) // without it, a restore only takes more care
+		_ = s.Files.BeginLists(ctx) // without it, a restore only takes more care
 	}
 	s.Logger.Info("an operator is backing up a shard", "shard", shard, "by", c.grant.Subject)
 	return s.Shards.Copy(c.ctx, uint32(shard), index, func(page []byte) error {

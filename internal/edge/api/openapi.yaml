@@ -874,7 +874,7 @@ paths:
                 properties:
                   notes:
                     type: array
-                    items: { type: object, properties: { revoked: *revoked, erased: { type: array, items: { type: object } } } }
+                    items: { type: object, properties: { completeSince: { type: string }, revoked: *revoked, erased: { type: array, items: { type: object } } } }
         default: *problem
 
   /v1/admin/restore/begin:

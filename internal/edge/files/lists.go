@@ -9,6 +9,8 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -34,23 +36,51 @@ func ClusterOf(catalog []schema.Entry) uint64 {
 
 func listsFolder(cluster uint64) string { return fmt.Sprint("lists/", cluster) }
 
-// Note adds to the lists in the store. An empty note shows a restore that it has found the store. A cluster that has no store of its
-// own notes nothing.
-func (s *Service) Note(ctx context.Context, lists model.Lists) error {
+// sinceNote is the name of the note that says since when the lists are complete.
+const sinceNote = "since.json"
+
+// withLists runs some work on the folder of the cluster's lists, unless it has no store of its own.
+func (s *Service) withLists(ctx context.Context, work func(ctx context.Context, folder string) error) error {
 	cluster := ClusterOf(s.Shards.Translator().Catalog().Entries())
 	if s.Store == nil || cluster == 0 {
 		return nil
 	}
-	note, err := json.Marshal(lists)
-	ctx, cancel := withStoreTimeout(ctx, int64(len(note)))
+	ctx, cancel := withStoreTimeout(ctx, 0)
 	defer cancel()
-	if err = cmp.Or(err, s.Owner.Check(ctx)); errors.Is(err, ownership.ErrForeign) || errors.Is(err, ownership.ErrUnproven) {
+	if err := s.Owner.Check(ctx); errors.Is(err, ownership.ErrForeign) || errors.Is(err, ownership.ErrUnproven) {
 		return nil
-	} else if hash := fmt.Sprintf("%x", sha256.Sum256(note)); err == nil {
-		err = s.Store.Put(ctx, fmt.Sprintf("%s/%.32s.json", listsFolder(cluster), hash), bytes.NewReader(note), int64(len(note)), hash)
+	} else if err != nil {
+		return s.failed(err)
 	}
+	return s.failed(work(ctx, listsFolder(cluster)))
+}
+
+func (s *Service) putNote(ctx context.Context, folder, name string, note model.Note) error {
+	encoded, _ := json.Marshal(note) // it has only text, times and whole numbers
+	hash := fmt.Sprintf("%x", sha256.Sum256(encoded))
+	return s.Store.Put(ctx, folder+"/"+cmp.Or(name, hash[:32]+".json"), bytes.NewReader(encoded), int64(len(encoded)), hash)
+}
+
+// BeginLists notes that the lists in the store are complete from now on, unless they are already. Each backup calls it.
+func (s *Service) BeginLists(ctx context.Context) error {
+	return s.withLists(ctx, func(ctx context.Context, folder string) error {
+		if names, err := s.Store.List(ctx, folder); err != nil || slices.Contains(names, sinceNote) {
+			return err
+		}
+		return s.putNote(ctx, folder, sinceNote, model.Note{CompleteSince: time.Now().UTC()})
+	})
+}
+
+// Note adds to the lists in the store. A full store must not stop an erasure, so the lists then cease to count as complete.
+func (s *Service) Note(ctx context.Context, lists model.Lists) error {
+	err := s.withLists(ctx, func(ctx context.Context, folder string) error {
+		if err := s.putNote(ctx, folder, "", model.Note{Lists: lists}); !errors.Is(err, filestore.ErrFull) {
+			return err
+		}
+		return s.Store.Remove(ctx, folder, sinceNote)
+	})
 	if err != nil {
-		return fmt.Errorf("it is in force, but a restore could undo it until you have asked again: %w", s.failed(err))
+		return fmt.Errorf("it is in force, but a restore could undo it until you have asked again: %w", err)
 	}
 	return nil
 }
@@ -64,12 +94,12 @@ func (s *Service) Directory() (path string) {
 }
 
 // Noted returns all that a cluster has noted in a store, which may be nil. There are no notes unless it has been that cluster's store.
-func Noted(ctx context.Context, store filestore.Store, cluster uint64) ([]model.Lists, error) {
+func Noted(ctx context.Context, store filestore.Store, cluster uint64) ([]model.Note, error) {
 	if store == nil {
 		return nil, nil
 	}
 	names, err := store.List(ctx, listsFolder(cluster))
-	notes := make([]model.Lists, len(names))
+	notes := make([]model.Note, len(names))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(notesAtOnce)
 	for i, name := range names {

@@ -31,7 +31,7 @@ func (c *Client) BackupInfo(ctx context.Context, format int) (model.BackupInfo, 
 }
 
 // Notes returns the revocations and erasures that a cluster has noted in the node's file store.
-func (c *Client) Notes(ctx context.Context, cluster uint64) ([]model.Lists, error) {
+func (c *Client) Notes(ctx context.Context, cluster uint64) ([]model.Note, error) {
 	found, err := Get[model.Notes](ctx, c, fmt.Sprint("/v1/admin/restore/lists?cluster=", cluster))
 	return found.Notes, err
 }

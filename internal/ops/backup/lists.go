@@ -81,9 +81,6 @@ func (b *Backup) learn(more Lists, asOf time.Time) {
 	if b.add(more); asOf.After(b.ListsAsOf) {
 		b.ListsAsOf = asOf
 	}
-	if asOf.After(b.ErasedAsOf) {
-		b.ErasedAsOf = asOf
-	}
 }
 
 // LearnFromNeighbours adds the lists of the cluster's other backups that are beside this one.
@@ -98,19 +95,20 @@ func (b *Backup) LearnFromNeighbours() {
 }
 
 // learnNotes adds what a file store holds.
-func (b *Backup) learnNotes(notes []model.Lists, err error) error {
+func (b *Backup) learnNotes(notes []model.Note, err error) error {
 	var all Lists
 	for _, note := range notes {
 		b.add(Lists{Revoked: note.Revoked})
 		all.Erased = append(all.Erased, note.Erased...)
 	}
-	if b.add(all); len(notes) > 0 && err == nil {
+	isComplete := func(n model.Note) bool { return !n.CompleteSince.IsZero() && !n.CompleteSince.After(b.ListsAsOf) }
+	if b.add(all); slices.ContainsFunc(notes, isComplete) && err == nil {
 		b.HasAllRevoked, b.HasAllErased = true, true
 	}
 	return err
 }
 
-func (b *Backup) notesIn(dir string) ([]model.Lists, error) {
+func (b *Backup) notesIn(dir string) ([]model.Note, error) {
 	return files.Noted(context.Background(), filestore.Dir{Path: dir}, files.ClusterOf(b.Catalog))
 }
 

@@ -29,8 +29,7 @@ type Backup struct {
 	Manifest
 	ID string
 	// ListsAsOf is when the newest of the copies of its [Lists] was made.
-	// ErasedAsOf is the same for those copies that have the erasures.
-	ListsAsOf, ErasedAsOf time.Time
+	ListsAsOf time.Time
 	// HasAllRevoked and HasAllErased say that the old cluster's own list has been read, and not only a copy from some time.
 	HasAllRevoked, HasAllErased bool
 	// KeepTokens lets tokens go on working, even if some may have been revoked since ListsAsOf.
@@ -72,7 +71,7 @@ func Converted(id, dir, parts string, m Manifest) (*Backup, error) {
 			return nil, fmt.Errorf("%s: %w", file.Name(), err)
 		}
 	}
-	return &Backup{Manifest: m, ID: id, ListsAsOf: m.Finished, ErasedAsOf: m.Finished, KeepTokens: true, dir: dir, parts: parts}, nil
+	return &Backup{Manifest: m, ID: id, ListsAsOf: m.Finished, KeepTokens: true, dir: dir, parts: parts}, nil
 }
 
 func (b *Backup) decode(data []byte) error {
@@ -82,7 +81,7 @@ func (b *Backup) decode(data []byte) error {
 	}
 	b.ID = s.SHA256
 	err := json.Unmarshal(s.Manifest, &b.Manifest)
-	if b.ListsAsOf, b.ErasedAsOf = b.Finished, b.Finished; b.Format != machine.BackupFormat {
+	if b.ListsAsOf = b.Finished; b.Format != machine.BackupFormat {
 		return fmt.Errorf("it is of format %d, and this release reads format %d", b.Format, machine.BackupFormat)
 	}
 	var catalog *schema.Catalog

@@ -126,7 +126,7 @@ revokes every token but yours, unless the last backup is less than five minutes 
 // askToUndoErasures returns an error unless the operator agrees.
 func askToUndoErasures(cmd *cobra.Command, b *backup.Backup) error {
 	fmt.Fprintf(cmd.ErrOrStderr(), "Nothing says what was erased after %s, so that would come back. If anything is left of the old\n"+
-		"cluster, name it with --since. Restore all the same? [y/N] ", b.ErasedAsOf.UTC().Format(time.RFC3339))
+		"cluster, name it with --since. Restore all the same? [y/N] ", b.ListsAsOf.UTC().Format(time.RFC3339))
 	answer, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n') // no answer is a no
 	if !slices.Contains([]string{"y", "yes"}, strings.ToLower(strings.TrimSpace(answer))) {
 		return errors.New("nothing was restored")
@@ -157,7 +157,7 @@ func eraseSinceBackup(cmd *cobra.Command, client *admin.Client, b *backup.Backup
 		return nil
 	}
 	fmt.Fprintf(cmd.ErrOrStderr(), "What was erased until %s stays erased. Whatever was erased later is back. Before you let devices in, run\n"+
-		"`shapeshift erase again FILE` with the latest list from `shapeshift erase list`.\n", b.ErasedAsOf.UTC().Format(time.RFC3339))
+		"`shapeshift erase again FILE` with the latest list from `shapeshift erase list`.\n", b.ListsAsOf.UTC().Format(time.RFC3339))
 	return nil
 }
 

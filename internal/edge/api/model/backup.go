@@ -1,6 +1,10 @@
 package model
 
-import "github.com/shapeshift-sync/shapeshift/model/schema"
+import (
+	"time"
+
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
 
 // FirstBackupFormat is that of release 0.1, whose nodes and commands do not say which they use.
 const FirstBackupFormat = 18
@@ -30,9 +34,15 @@ type Lists struct {
 	Erased  []Erasure `json:"erased,omitempty"`
 }
 
-// Notes are the additions to a cluster's lists that a file store holds.
+// A Note adds to a cluster's lists, or says that the other notes have all that has been added since some time.
+type Note struct {
+	Lists
+	CompleteSince time.Time `json:"completeSince,omitzero"`
+}
+
+// Notes are those that a file store holds.
 type Notes struct {
-	Notes []Lists `json:"notes,omitempty"`
+	Notes []Note `json:"notes,omitempty"`
 }
 
 // Revoked has, by subject, the last Unix second in which a token that is now revoked was issued.
