@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"sync"
 	"time"
@@ -139,6 +140,9 @@ func (e *Edit) Ops() (named []lens.NamedOp) {
 	}
 	return named
 }
+
+// Body returns the bytes in which the edit is sent.
+func (e *Edit) Body() []byte { return bytes.Clone(locked(e.client, &e.body)) }
 
 // Seen returns the last position of the log that the edit's author had seen, by the op that had seen least.
 func (e *Edit) Seen() (position uint64) {

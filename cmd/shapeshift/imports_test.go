@@ -21,7 +21,7 @@ var layers = [][]string{
 	{"model/threeway", "model/items"},
 	{"model/lens"},
 	{"model/wire", "model/rules"},
-	{"internal/ops/upgrade/cells", "model/flow", "model/pending", "model/resolve", "lab/link", "lab/mutants", "lab/postgres"},
+	{"internal/ops/upgrade/cells", "model/flow", "model/pending", "model/resolve", "lab/judge", "lab/link", "lab/mutants", "lab/postgres"},
 	{"client", "model/story", "internal/edge/api/model", "internal/edge/auth", "internal/edge/trail", "internal/edge/console"},
 	{"internal/replication", "internal/ops/local"},
 	{"internal/edge/ownership", "internal/edge/pieces", "internal/ops/admin", "internal/shard/command"},
@@ -43,7 +43,7 @@ var layers = [][]string{
 	{"internal/ops/backup", "internal/ops/erasure"},
 	{"internal/edge/api", "internal/edge/gateway", "internal/ops/drafts", "internal/ops/upgrade"},
 	{"internal/node", "lab/history"},
-	{"lab/faults", "lab/fleet", "lab/released", "lab/simshard"},
+	{"lab/faults", "lab/fleet", "lab/released"},
 	{"internal/ops/cli", "lab/sim"},
 	{"cmd", "examples", "lab/bench", "lab/faults/faultnode", "lab/harness", "lab/promises", "lab/surroundings"},
 }

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"reflect"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +18,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/lab/faults/rig"
 	"github.com/shapeshift-sync/shapeshift/lab/history"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 const (
@@ -38,10 +42,11 @@ type device struct {
 	spaces  []string
 	version uint32
 
-	client *client.Client
-	flash  *flash
-	link   atomic.Pointer[rig.Link]
-	conn   atomic.Pointer[net.Conn] // the latest
+	client    *client.Client
+	flash     *flash
+	link      atomic.Pointer[rig.Link]
+	conn      atomic.Pointer[net.Conn] // the latest
+	downloads sync.Map                 // a space -> the cursor of a download that has not been recorded
 
 	unseen map[string][]*history.Edit // by space, those that the witness has not seen
 	last   map[history.EditID]uint64  // by writer, the last number recorded
@@ -73,6 +78,11 @@ func (d *device) launch(stored *client.Memory, backupTime history.Time) (err err
 					EditID: d.idOf(e), Code: string(v.Code), Reason: v.Reason, Time: d.recorder.Now()}})
 			}
 		},
+	}
+	config.Network.Trace = func(_ bool, f wire.Frame) {
+		if step, ok := f.(*wire.Snapshot); ok && step.Resume == "" {
+			d.downloads.Store(strings.Clone(step.Space), step.Cursor)
+		}
 	}
 	if d.dice.oneIn(2) {
 		config.Network.Home = d.spaces[0]
@@ -181,13 +191,10 @@ func (d *device) edit(space string, ops []lens.NamedOp, expect lens.Code) error 
 	if len(d.unseen[space]) >= backlogEdits {
 		return nil
 	}
-	intent := &history.Edit{Version: d.version, Ops: history.Ops(ops), Start: d.recorder.Now(), Expect: string(expect)}
+	intent := &history.Edit{Version: d.version, Ops: slices.Clone(ops), Start: d.recorder.Now(), Expect: string(expect)}
 	before := d.client.Space(space).Cursor()
 	shown := d.recordsOf(space, ops)
 	edit, err := d.client.Space(space).Edit(ops...)
-	if edit != nil && d.config.Moves && edit.Seen() < before {
-		intent.Cursor = d.client.Space(space).Cursor()
-	}
 	var refusal *lens.Error
 	switch {
 	case expect == lens.TooLarge:
@@ -206,15 +213,9 @@ func (d *device) edit(space string, ops []lens.NamedOp, expect lens.Code) error 
 }
 
 func (d *device) made(edit *client.Edit, intent *history.Edit) {
-	intent.EditID, intent.Seen = d.idOf(edit), edit.Seen()
-	follows := edit.Follows()
-	for i, op := range edit.Ops() {
-		intent.Ops[i].Base, intent.Ops[i].OnTop = op.Base, history.IsOnTop(follows[i])
+	intent.EditID, intent.Body = d.idOf(edit), edit.Body()
+	for i, op := range madeOf(intent.Ops, edit) {
 		intent.Ops[i].Set = withoutLeftOut(intent.Ops[i].Set, op)
-		intent.Ops[i].Disputed = history.Disputed(follows[i])
-	}
-	if d.config.Moves {
-		intent.Over, intent.Reached = history.Over(intent, follows, d.spaces), history.Reached(follows[0])
 	}
 	d.recorder.Record(history.Event{Edit: intent})
 	d.last[intent.Writer()] = intent.Seq
@@ -263,7 +264,27 @@ func (d *device) read(read history.Read) {
 	}
 }
 
+// readOnce also pins the answer to a position of each other space, if a record may have moved there.
 func (d *device) readOnce(read history.Read) history.Read {
+	for {
+		read.Others = d.cursorsBeside(read.Space)
+		if read = d.readSpace(read); maps.Equal(read.Others, d.cursorsBeside(read.Space)) {
+			return read
+		}
+	}
+}
+
+func (d *device) cursorsBeside(space string) map[string]uint64 {
+	cursors := map[string]uint64{}
+	for _, other := range d.spaces {
+		if d.config.Moves && other != space {
+			cursors[other] = d.client.Space(other).Cursor()
+		}
+	}
+	return cursors
+}
+
+func (d *device) readSpace(read history.Read) history.Read {
 	space := d.client.Space(read.Space)
 	read.Cursor, read.CursorAfter, read.Records = space.Cursor(), 0, nil
 	if read.ID == "" {
@@ -273,6 +294,9 @@ func (d *device) readOnce(read history.Read) history.Read {
 	}
 	if after := space.Cursor(); after != read.Cursor {
 		read.CursorAfter = after
+	}
+	if at, ok := d.downloads.Load(read.Space); ok && at.(uint64) <= space.Cursor() && d.downloads.CompareAndDelete(read.Space, at) {
+		d.recorder.Record(history.Event{Download: &history.Download{Author: d.client.Author(), Time: d.recorder.Now()}})
 	}
 	read.Author, read.Version, read.End = d.client.Author(), d.version, d.recorder.Now()
 	return read

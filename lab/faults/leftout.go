@@ -23,6 +23,22 @@ func (d *device) recordsOf(space string, ops []lens.NamedOp) (records []map[stri
 	return records
 }
 
+// madeOf returns the op that a client has made of each that it was asked for. For one that it has left out, that is an empty update.
+func madeOf(asked []lens.NamedOp, edit *client.Edit) (made []lens.NamedOp) {
+	rest := edit.Ops()
+	for _, wanted := range asked {
+		at := slices.IndexFunc(rest, func(op lens.NamedOp) bool {
+			return op.ID == wanted.ID && op.Op == wanted.Op && (len(op.Set) == 0 || len(withoutLeftOut(wanted.Set, op)) > 0)
+		})
+		if at < 0 {
+			made = append(made, lens.NamedOp{Op: lens.Update.String(), Collection: wanted.Collection, ID: wanted.ID})
+		} else {
+			made, rest = append(made, rest[at]), slices.Delete(rest, at, at+1)
+		}
+	}
+	return made
+}
+
 // withoutLeftOut returns the values, by their paths, that an op still has as the client has made it.
 func withoutLeftOut(asked map[string]any, made lens.NamedOp) map[string]any {
 	kept := maps.Clone(asked)
@@ -36,7 +52,7 @@ func withoutLeftOut(asked map[string]any, made lens.NamedOp) map[string]any {
 // checkLeftOut fails if an edit lacks a value, or has it only as a fill, although the device did not show it just before or after.
 // It cannot judge if a change has arrived meanwhile, or if an earlier op of the edit has the same record.
 func (d *device) checkLeftOut(edit *client.Edit, asked []lens.NamedOp, before []map[string]any, cursor uint64) error {
-	for i, made := range edit.Ops() {
+	for i, made := range madeOf(asked, edit) {
 		kept := withoutLeftOut(asked[i].Set, made)
 		for path, v := range asked[i].Set {
 			base, hasBase := valueAt(made.Base, path)
@@ -46,7 +62,7 @@ func (d *device) checkLeftOut(edit *client.Edit, asked []lens.NamedOp, before []
 			shows := func(record map[string]any) bool {
 				held, _ := valueAt(record, path)
 				if record == nil {
-					return made.Collection != "jobs" // an item may be there, and hidden with its job
+					return true // it may be there, and hidden by a delete
 				}
 				return reflect.DeepEqual(held, v)
 			}

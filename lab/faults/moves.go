@@ -9,7 +9,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/local"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/lab/faults/rig"
 	"github.com/shapeshift-sync/shapeshift/lab/history"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -116,44 +116,48 @@ func (r *run) move(ctx context.Context, d dice, id, from, to string) (bool, erro
 func stepFaults() (all []fault) {
 	for _, step := range []struct {
 		name  string
-		marks func(o *office, mv *space.Move) [][]byte // that the step's command has
+		marks func(from *office, to string) [][]byte // that the step's transaction has
 	}{
-		{"begin", func(_ *office, mv *space.Move) [][]byte { return [][]byte{prefix(mv.Begin(0, 0), mv.From, mv.To)} }},
-		{"arrive", func(_ *office, mv *space.Move) [][]byte {
-			return [][]byte{prefix((&space.Delivery{Move: mv}).Arrive(space.NoObstacle, 0), mv.From, mv.To)}
+		{"begin", func(from *office, to string) [][]byte {
+			return [][]byte{transactionIn(from.space), rowMark("Mm", false), rowMark("N"+to, false)}
 		}},
-		{"finish", func(_ *office, mv *space.Move) [][]byte { return finishMarks(mv.From, space.Writer{}) }},
-		{"forward", func(_ *office, mv *space.Move) [][]byte {
-			return [][]byte{wire.AppendString(wire.AppendString(nil, mv.From), mv.From), wire.AppendString(nil, mv.To)}
+		{"arrive", func(from *office, to string) [][]byte { // the row that ties the two spaces, and a record's seat
+			return [][]byte{transactionIn(to), rowMark("N"+from.space, false), cameFrom(from.space)}
 		}},
-		{"verdict", func(o *office, mv *space.Move) [][]byte {
-			return finishMarks(mv.From, space.Writer{Subject: "operator", Author: o.writer})
+		{"finish", func(from *office, to string) [][]byte {
+			return [][]byte{transactionIn(from.space), rowMark("Mm", true), rowMark("N"+to, false)}
+		}},
+		{"forward", func(from *office, to string) [][]byte { // the entry of an edit that has followed its record
+			return [][]byte{transactionIn(to), wire.AppendString(nil, from.writer), wire.AppendString(nil, from.space)}
+		}},
+		{"verdict", func(from *office, to string) [][]byte { // the receipt of that edit, in the space to which it was sent
+			verdict := (&wire.Verdict{Space: to}).Append(nil)
+			return [][]byte{transactionIn(from.space), verdict[len(verdict)-len(to)-2:]}
 		}},
 	} {
 		for _, side := range []string{"old", "new"} {
 			all = append(all, fault{kind: "kill-" + side + "-at-" + step.name, inflict: func(n *nemesis, ctx context.Context) {
 				offices := shuffled(n.dice, n.offices)
-				mv := &space.Move{From: offices[0].space, To: offices[1].space}
-				n.killAt(ctx, map[string]string{"old": mv.From, "new": mv.To}[side], step.marks(offices[0], mv))
+				from, to := offices[0], offices[1].space
+				n.killAt(ctx, map[string]string{"old": from.space, "new": to}[side], step.marks(from, to))
 			}})
 		}
 	}
 	return all
 }
 
-// prefix returns the start of a command, whose first byte is followed by some short strings.
-func prefix(command []byte, fields ...string) []byte {
-	size := 1
-	for _, field := range fields {
-		size += 1 + len(field)
-	}
-	return command[:size]
+// transactionIn returns the bytes with which a transaction names its space.
+func transactionIn(space string) []byte {
+	return (&command.Transaction{Space: space}).Encode()[:2+len(space)]
 }
 
-func finishMarks(from string, w space.Writer) [][]byte {
-	name := space.DeliveryOf(from, w)
-	return [][]byte{prefix((&space.Delivery{Name: name}).Finish(space.Reply{}, 0), from, name.Writer)}
+// rowMark returns the bytes with which a transaction begins to write or delete a row. Package move has the rows' keys.
+func rowMark(key string, isDeleted bool) []byte {
+	return wire.AppendBool(wire.AppendString(nil, key), isDeleted)
 }
+
+// cameFrom returns the bytes of a seat whose home is a space, and that has no pointer since it has arrived.
+func cameFrom(space string) []byte { return wire.AppendString(wire.AppendString(nil, space), "") }
 
 // killAt has the leader of a space's shard die as it writes something that has all the marks. A node that
 // lacks a replica of some shard might never do so, and is killed at once.

@@ -82,7 +82,7 @@ func (o *office) draft() model.Edits {
 		}
 		request.Edits = append(request.Edits, model.Edit{Seq: o.seq, Version: request.Version, Ops: ops})
 		o.recorder.Record(history.Event{Edit: &history.Edit{
-			EditID: o.id(o.seq), Version: request.Version, Ops: history.Ops(ops), Start: o.recorder.Now()}})
+			EditID: o.id(o.seq), Version: request.Version, Ops: ops, Start: o.recorder.Now()}})
 	}
 	return request
 }

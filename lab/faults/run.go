@@ -215,9 +215,6 @@ func (r *run) start(ctx context.Context) (n *nemesis, err error) {
 		return nil, err
 	}
 	target := history.Target{URLs: r.cluster.URLs(), Token: r.adminToken, Interval: 200 * time.Millisecond}
-	if r.config.Moves {
-		target.Inspected = sharedRecords
-	}
 	r.witness = history.NewWitness(r.recorder, target, append(slices.Clone(r.spaces), lockedSpace))
 	if err = r.addClients(); err == nil && r.config.Moves {
 		err = r.seedRecords(ctx)

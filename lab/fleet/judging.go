@@ -3,14 +3,14 @@ package fleet
 import (
 	"context"
 	"errors"
-	"os"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
-	"github.com/shapeshift-sync/shapeshift/lab/fleet/judge"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/report"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/workload"
+	"github.com/shapeshift-sync/shapeshift/lab/history"
+	"github.com/shapeshift-sync/shapeshift/lab/judge"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -30,27 +30,26 @@ func (r *run) appointJudges() {
 }
 
 // judge checks what has become of each write to the judged spaces.
-func (r *run) judge(ctx context.Context, nextAPI func() *admin.Client) error {
+func (r *run) judge(ctx context.Context, nextAPI func() *admin.Client) (err error) {
+	var recorder *history.Recorder
+	if r.History != "" {
+		if recorder, err = history.Create(r.History); err != nil {
+			return err
+		}
+	}
+	for _, entry := range r.last.Entries() {
+		recorder.Record(history.Event{Catalog: &history.Catalog{Entry: entry}})
+	}
 	judged := slices.DeleteFunc(slices.Clone(r.spaces), func(s *space) bool { return s.judge == nil })
-	err := each(ctx, judged, checkingSpaces, func(_ context.Context, s *space) error { return r.judgeSpace(ctx, nextAPI, s) })
-	if len(judged) > 0 {
+	err = each(ctx, judged, checkingSpaces, func(_ context.Context, s *space) error { return r.judgeSpace(ctx, nextAPI, s, recorder) })
+	if len(judged) > 0 && !r.CheckLater {
 		r.say("judged %v", r.judged)
 	}
-	if r.History == "" {
-		return err
-	}
-	file, fileErr := os.Create(r.History)
-	if fileErr != nil {
-		return errors.Join(err, fileErr)
-	}
-	for _, s := range judged {
-		err = errors.Join(err, s.judge.Write(file))
-	}
-	return errors.Join(err, file.Close())
+	return errors.Join(err, recorder.Close())
 }
 
 // judgeSpace shows the judge what devices with nothing stored are sent: one has the records, and each author's has its conflicts.
-func (r *run) judgeSpace(ctx context.Context, nextAPI func() *admin.Client, s *space) error {
+func (r *run) judgeSpace(ctx context.Context, nextAPI func() *admin.Client, s *space, recorder *history.Recorder) error {
 	editor := workload.NewEditor()
 	for seq := range s.model.SeedEdits() {
 		edit := lens.Numbered{Writer: loaderWriter, Seq: seq + 1}
@@ -71,11 +70,16 @@ func (r *run) judgeSpace(ctx context.Context, nextAPI func() *admin.Client, s *s
 	if err != nil {
 		return err
 	}
-	tally := s.judge.Judge(records)
-	r.meter.update(func(p *report.Report) {
-		p.HistorySpaces, p.HistoryEdits = p.HistorySpaces+1, p.HistoryEdits+int64(tally.Edits)
-		r.judged.Add(tally)
-	})
+	if recorder != nil {
+		recorder.Record(history.Event{Case: s.judge.Case(records)})
+	}
+	if !r.CheckLater {
+		tally := s.judge.Judge(records)
+		r.meter.update(func(p *report.Report) {
+			p.HistorySpaces, p.HistoryEdits = p.HistorySpaces+1, p.HistoryEdits+int64(tally.Edits)
+			r.judged.Add(tally)
+		})
+	}
 	return each(ctx, r.last.Versions(), 1, func(ctx context.Context, v *schema.Version) error {
 		if r.last.Retired(v.Number) {
 			return nil

@@ -10,7 +10,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/shapeshift-sync/shapeshift/lab/fleet/judge"
+	"github.com/shapeshift-sync/shapeshift/lab/judge"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/ledger"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/workload"

@@ -15,7 +15,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -29,9 +28,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
-	"github.com/shapeshift-sync/shapeshift/lab/fleet/judge"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/report"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
+	"github.com/shapeshift-sync/shapeshift/lab/judge"
 )
 
 const (
@@ -67,7 +66,7 @@ type Options struct {
 	Loaders int
 	// History is the file in which to keep what the judge was told. The default is not to keep it.
 	History string
-	// CheckLater is refused, since only the run itself can judge.
+	// CheckLater leaves that file unjudged, so that workers which share a machine need not all judge at once.
 	CheckLater bool
 	// Progress gets a line every few seconds.
 	Progress io.Writer
@@ -151,9 +150,6 @@ func Load(ctx context.Context, s *scenario.Scenario, options Options) error {
 func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Report, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if options.CheckLater {
-		return nil, errors.New("--check-later is not supported: a run judges its spaces against the cluster, before it ends")
-	}
 	r, err := newRun(ctx, s, options)
 	if err != nil {
 		return nil, err

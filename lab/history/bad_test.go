@@ -1,5 +1,10 @@
 package history
 
+import (
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
 // Each of these spoils the story in one way.
 var badHistories = []struct {
 	breaks Promise
@@ -12,12 +17,10 @@ var badHistories = []struct {
 	}},
 	{Durable, "the log shrinks", func(s *story) { s.events["east audit"].Audit.Head = 1 }},
 	{Durable, "a position is used again", func(s *story) {
-		other := *s.events["offline logged"].Logged
-		other.Author = "cy"
-		s.add("other", Event{Logged: &other})
+		s.again("offline").Author = "cy"
 	}},
 	{Durable, "an edit is changed on its way", func(s *story) {
-		s.events["elsewhere logged"].Logged.Ops[0].Set = fields{"title": "Pimp"}
+		s.log["elsewhere"].ops[0].Writes[0].Set = setOf(1, "title", "Pomp")
 	}},
 
 	{Visible, "a read is stale", func(s *story) { r := s.events["first read"].Read; r.Start, r.End = 55, 58 }},
@@ -39,18 +42,16 @@ var badHistories = []struct {
 	}},
 
 	{OneVerdict, "an edit is applied twice", func(s *story) {
-		again := *s.events["elsewhere logged"].Logged
-		again.Position, s.events["offline logged"].Logged.Position, s.events["east audit"].Audit.Head = 2, 3, 3
-		s.add("again", Event{Logged: &again})
+		s.again("elsewhere").Position, s.log["offline"].Position, s.events["east audit"].Audit.Head = 2, 3, 3
 	}},
 	{OneVerdict, "a verdict changes", func(s *story) {
 		s.add("again", Event{Verdict: &Verdict{EditID: s.events["missing"].Edit.EditID, Time: 800}})
 	}},
-	{OneVerdict, "a rejection has no ground", func(s *story) { s.events["missing"].Edit.Ops[0].ID = "i1" }},
+	{OneVerdict, "a rejection has no ground", func(s *story) { s.rewrite("missing", Op{Op: "delete", Collection: "inspections", ID: "i1"}, 3) }},
 	{OneVerdict, "a rejection has the wrong code", func(s *story) { s.events["missing verdict"].Verdict.Code = "invalid" }},
 	{OneVerdict, "a rejection has no reason", func(s *story) { s.events["missing verdict"].Verdict.Reason = "" }},
 	{OneVerdict, "a rejected edit takes effect", func(s *story) {
-		s.events["missing logged"].Logged.Ops = s.events["missing"].Edit.Ops
+		s.log["missing"].Code = ""
 	}},
 	{OneVerdict, "a forbidden edit is applied", func(s *story) { s.events["city"].Edit.Expect = "forbidden" }},
 	{OneVerdict, "a device forgets a rejected edit", func(s *story) { s.events["bo settled"].Settled.Kept.Rejected = nil }},
@@ -65,12 +66,12 @@ var badHistories = []struct {
 	}},
 
 	{Ordered, "two edits swap places", func(s *story) {
-		s.events["elsewhere logged"].Logged.Position, s.events["offline logged"].Logged.Position = 2, 1
+		s.log["elsewhere"].Position, s.log["offline"].Position = 2, 1
 	}},
 	{Ordered, "an edit overtakes one in another space", func(s *story) { s.events["elsewhere verdict"].Verdict.Time = 90 }},
 	{Ordered, "an edit is passed over", func(s *story) {
 		s.drop("elsewhere verdict", "elsewhere logged")
-		s.events["offline logged"].Logged.Position, s.events["east audit"].Audit.Head = 1, 1
+		s.log["offline"].Position, s.events["east audit"].Audit.Head = 1, 1
 	}},
 
 	{OwnReads, "a pending edit does not show", func(s *story) { s.doc("own read")["address"] = "5 High St, Leeds" }},
@@ -95,8 +96,8 @@ var badHistories = []struct {
 		s.add("other", Event{Catalog: &other})
 	}},
 
-	{Log, "an edit is logged under another version", func(s *story) { s.events["offline logged"].Logged.Version = 2 }},
-	{Log, "an edit is ahead of its migration", func(s *story) { s.events["elsewhere logged"].Logged.Revision = 0 }},
+	{Log, "an edit is logged under another version", func(s *story) { s.log["offline"].Version = 2 }},
+	{Log, "an edit is ahead of its migration", func(s *story) { s.log["elsewhere"].Revision = 0 }},
 	{Log, "a shard lacks a catalog entry", func(s *story) { s.events["east audit"].Audit.Revision = 7 }},
 
 	{NoQuietOverwrite, "the loser is not told", func(s *story) { s.events["bo settled"].Settled.Kept.Conflicts = nil }},
@@ -104,13 +105,29 @@ var badHistories = []struct {
 	{NoQuietOverwrite, "the history has another value", func(s *story) {
 		s.events["north audit"].Audit.Conflicts[0].Value = "Hull"
 	}},
-	{NoQuietOverwrite, "a seen write is called a conflict", func(s *story) { s.events["address logged"].Logged.Seen = 2 }},
+	{NoQuietOverwrite, "a seen write is called a conflict", func(s *story) {
+		s.rewrite("address", s.events["address"].Edit.Ops[0], 2)
+		s.drop("own read")
+	}},
 	{NoQuietOverwrite, "a device claims to have seen what it overwrites", func(s *story) {
-		s.events["address"].Edit.Seen, s.events["address logged"].Logged.Seen, s.events["north audit"].Audit.Conflicts = 2, 2, nil
-		s.events["ana settled"].Settled.Kept.Conflicts, s.events["bo settled"].Settled.Kept.Conflicts = nil, nil
+		s.rewrite("address", s.events["address"].Edit.Ops[0], 2)
+		s.hushUp()
+	}},
+	{NoQuietOverwrite, "the leader finds no conflict", (*story).hushUp},
+	{Durable, "the leader leaves out a write", func(s *story) {
+		s.log["elsewhere"].Effects = []lens.Effect{{Omitted: []schema.Slot{setOf(1, "title", "").Slot}}}
+	}},
+	{Preserved, "the leader changes another field", func(s *story) {
+		s.log["offline"].Effects = []lens.Effect{{Cells: []lens.Cell{{Set: setOf(1, "title", "Gate")}}}}
 	}},
 
 	{Incomplete, "the witness missed a position", func(s *story) { s.drop("city logged") }},
 	{Incomplete, "the witness did not finish", func(s *story) { s.drop("east audit") }},
 	{Incomplete, "the catalog has a gap", func(s *story) { s.drop("publish 3") }},
+}
+
+// hushUp takes the story's conflict out of the log, and away from all who tell of it.
+func (s *story) hushUp() {
+	s.log["address"].Effects, s.events["north audit"].Audit.Conflicts = nil, nil
+	s.events["ana settled"].Settled.Kept.Conflicts, s.events["bo settled"].Settled.Kept.Conflicts = nil, nil
 }

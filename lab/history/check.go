@@ -11,6 +11,9 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/shapeshift-sync/shapeshift/lab/judge"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // A Promise is one of the things that Shapeshift promises. docs/testing.md states each in full.
@@ -63,13 +66,15 @@ type Report struct {
 	Edits    int `json:"edits"`
 	Rejected int `json:"rejected"`
 	Reads    int `json:"reads"`
-	// Conflicts counts the overwrites of unseen writes that the replay found.
+	// Conflicts counts those that were open at the end.
 	Conflicts int `json:"conflicts"`
 	Faults    int `json:"faults"`
 	// Moves counts those of records between spaces, and Forwarded the times that an edit followed one.
 	Moves     int `json:"moves,omitempty"`
 	Forwarded int `json:"forwarded,omitempty"`
 
+	// Judged says how much the judge's rules have had to do.
+	Judged judge.Tally `json:"judged"`
 	// Broken counts all violations, and Violations spells out the first few of each promise.
 	Broken     map[Promise]int `json:"broken"`
 	Violations []Violation     `json:"violations"`
@@ -102,6 +107,7 @@ func (r *Report) String() string {
 type checker struct {
 	*History
 	versions *versions
+	parents  map[string]string // by the id of a record; it leads to the name of its family
 
 	mu     sync.Mutex
 	report *Report // apart from the checker, so that keeping it does not keep the history
@@ -109,8 +115,8 @@ type checker struct {
 
 // Check checks h against every promise. It may be called once for a history.
 func Check(h *History) *Report {
-	c := &checker{History: h, report: &Report{Spaces: len(h.spaces), Faults: h.faults, Broken: map[Promise]int{}}}
-	if len(h.spaces) == 0 {
+	c := &checker{History: h, report: &Report{Spaces: len(h.spaces) + len(h.cases), Faults: h.faults, Broken: map[Promise]int{}}}
+	if c.report.Spaces == 0 {
 		c.fail(Incomplete, "it has no edits and no reads")
 	}
 	if !c.checkCatalog() {
@@ -121,26 +127,25 @@ func Check(h *History) *Report {
 	var whole, moving []*space
 	for _, name := range slices.Sorted(maps.Keys(h.spaces)) {
 		if s := h.spaces[name]; c.checkLog(s) {
-			if whole = append(whole, s); s.hasMoves() {
-				moving = append(moving, s)
-			}
+			whole = append(whole, s)
 		}
 	}
-	j := c.followMoves(moving)
 	for _, s := range whole {
 		c.checkVerdicts(s)
 	}
-	joined := j.joinFamilies()
-	for _, s := range slices.Concat(whole, joined) {
-		spaces.Go(func() error {
-			if !s.moved {
-				c.checkTiming(s)
-			}
-			if !slices.Contains(moving, s) {
-				c.replay(s)
-			}
-			return nil
-		})
+	c.findFamilies(whole)
+	for _, s := range whole {
+		c.dropReadsPastEnd(s)
+		spaces.Go(func() error { c.checkTiming(s); return nil })
+		if slices.ContainsFunc(s.log, func(p *place) bool { return p.isMove }) {
+			moving = append(moving, s)
+		} else {
+			spaces.Go(func() error { c.replay(s); return nil })
+		}
+	}
+	spaces.Go(func() error { c.replay(moving...); return nil })
+	for _, filed := range h.cases {
+		spaces.Go(func() error { c.checkCase(filed); return nil })
 	}
 	_ = spaces.Wait() // no check returns an error
 	for _, name := range slices.Sorted(maps.Keys(h.authors)) {
@@ -149,6 +154,31 @@ func Check(h *History) *Report {
 	c.checkRefusals()
 	slices.SortStableFunc(c.report.Violations, func(a, b Violation) int { return cmp.Compare(a.Promise, b.Promise) })
 	return c.report
+}
+
+// judging returns the settings of a judge whose findings go into the report.
+func (c *checker) judging(space string, first *lens.Translator) judge.Config {
+	promises := map[string]Promise{"P1": Durable, "P3": OneVerdict, "P4": Preserved, "P12": NoQuietOverwrite}
+	return judge.Config{Space: space, First: first, Last: c.versions.latest(), Fail: func(promise, format string, args ...any) {
+		c.fail(promises[promise], fmt.Sprintf(format, args...))
+	}}
+}
+
+func (c *checker) checkCase(filed *judge.Case) {
+	tally, err := filed.Judge(c.judging(filed.Space, c.versions.at(filed.First)))
+	if err != nil {
+		c.fail(Incomplete, fmt.Sprintf("%s is damaged: %v", filed.Space, err))
+	}
+	c.count(func(r *Report) {
+		r.Edits, r.Conflicts = r.Edits+tally.Edits, r.Conflicts+tally.Conflicts
+		r.Judged.Add(tally)
+	})
+}
+
+func (c *checker) count(add func(*Report)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	add(c.report)
 }
 
 // fail notes a violation. Each piece of evidence is an event, or a line of text.
@@ -173,7 +203,10 @@ func show(event any) string {
 	case string:
 		return e
 	case *edit:
-		kind = "edit"
+		if kind = "edit"; e != nil {
+			brief := *e
+			brief.Body, event = nil, &brief
+		}
 	case *place:
 		kind = "logged"
 	case *read:

@@ -5,7 +5,7 @@ import (
 	"reflect"
 	"slices"
 
-	"github.com/shapeshift-sync/shapeshift/lab/history/reference"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -13,11 +13,8 @@ import (
 type versions struct {
 	entries []schema.Entry
 	timed   map[uint64]stamped[Catalog] // by revision, for entries whose maker was recorded
-	// eras[r] translates as the catalog did at revision r. Each has every version that was ever
-	// published, since a migration must change no older view; only an amendment begins a new one.
-	eras []*reference.Translator
-	// heads[r] is the head and the latest version at revision r.
-	heads [][2]uint32
+	// compiled[r] is the catalog at revision r.
+	compiled []*lens.Translator
 }
 
 // checkCatalog puts the catalog together, and reports whether it is whole.
@@ -55,32 +52,33 @@ func sameEntry(a, b schema.Entry) bool {
 }
 
 func (v *versions) compile() error {
-	var all []*schema.Version
-	for _, e := range v.entries {
-		if e.Kind == schema.Publish {
-			all = append(all, e.Version)
+	for revision := range len(v.entries) + 1 {
+		catalog, err := schema.Replay(v.entries[:revision])
+		if err != nil {
+			return err
 		}
+		t, err := lens.New(catalog)
+		if err != nil {
+			return err
+		}
+		v.compiled = append(v.compiled, t)
 	}
-	era, err := reference.New(all)
-	v.eras, v.heads = append(v.eras, era), [][2]uint32{{}}
-	catalog := schema.NewCatalog()
-	for _, e := range v.entries {
-		if err == nil {
-			catalog, err = catalog.Apply(e)
-		}
-		if err == nil {
-			v.heads = append(v.heads, [2]uint32{catalog.Head(), catalog.Latest()})
-		}
-		if err == nil && e.Kind != schema.Publish && e.Version != nil {
-			era, err = era.Amended(e.Version)
-		}
-		v.eras = append(v.eras, era)
-	}
-	return err
+	return nil
 }
 
-// latest translates as the catalog did at the end.
-func (v *versions) latest() *reference.Translator { return v.eras[len(v.entries)] }
+// at returns the catalog at a revision, or at the end if it never had that.
+func (v *versions) at(revision uint64) *lens.Translator {
+	return v.compiled[min(revision, uint64(len(v.entries)))]
+}
+
+func (v *versions) latest() *lens.Translator { return v.compiled[len(v.entries)] }
+
+// isAmendedBy reports whether any lens had been amended by a revision.
+func (v *versions) isAmendedBy(revision uint64) bool {
+	return slices.ContainsFunc(v.entries, func(e schema.Entry) bool {
+		return e.Revision <= revision && e.Kind != schema.Publish && e.Version != nil
+	})
+}
 
 // revisionOf returns the revision of the entry of this kind for a version, or 0.
 func (v *versions) revisionOf(kind schema.EntryKind, number uint32) uint64 {

@@ -1,8 +1,9 @@
 package history
 
 import (
-	"bytes"
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -23,17 +24,24 @@ func (c *checker) checkLog(s *space) bool {
 			c.fail(Durable, "the log was once longer than it was at the end", p, s.audit)
 		case first == nil:
 			byPosition[p.Position] = p
-		case first.EditID != p.EditID || !bytes.Equal(first.Ops, p.Ops):
+		case first.frame != p.frame:
 			c.fail(Durable, "one position of the log has held two edits", first, p)
 		}
 	}
-	for position := uint64(1); position <= s.audit.Head; position++ {
-		if byPosition[position] == nil {
-			c.fail(Incomplete, fmt.Sprintf("no witness saw position %d of %s", position, s.name))
-			s.log = nil
-			return false
+	for _, position := range slices.Sorted(maps.Keys(byPosition)) {
+		p := byPosition[position]
+		if p.Position-p.skipped != uint64(len(s.log))+1 {
+			break
 		}
-		s.log = append(s.log, byPosition[position])
+		for range p.skipped { // they are decided together with the entry that follows them
+			s.log = append(s.log, &place{In: s.name, Position: uint64(len(s.log)) + 1, Revision: p.Revision, Time: p.Time, part: p.part})
+		}
+		s.log = append(s.log, p)
+	}
+	if uint64(len(s.log)) < s.audit.Head {
+		c.fail(Incomplete, fmt.Sprintf("no witness saw what follows position %d of %s", len(s.log), s.name))
+		s.log = nil
+		return false
 	}
 	c.checkPlaces(s)
 	if last := uint64(len(c.versions.entries)); s.audit.Revision != last {
@@ -46,7 +54,7 @@ func (c *checker) checkPlaces(s *space) {
 	var before *place
 	for _, p := range s.log {
 		published := c.versions.revisionOf(schema.Publish, p.Version)
-		if p.applied() && (published == 0 || published > p.Revision) {
+		if p.Author != "" && p.Code == "" && (published == 0 || published > p.Revision) {
 			c.fail(Log, "an edit is logged ahead of the migration that it needs", p)
 		}
 		if before != nil && before.Revision > p.Revision {
@@ -54,8 +62,7 @@ func (c *checker) checkPlaces(s *space) {
 		}
 		before = p
 
-		switch e := s.edits[p.EditID]; {
-		case p.Via != "" || p.isMove(): // see check_moves.go
+		switch e := cmp.Or(c.spaces[p.Space], s).edits[p.EditID]; {
 		case e == nil && c.authors[p.Author] != nil:
 			c.fail(OneVerdict, "the log holds an edit that its author never made", p)
 		case e == nil: // from a client outside the history, such as one that seeded the space
@@ -92,16 +99,13 @@ func (c *checker) checkVerdict(e *edit, v *Verdict, audit *Audit) {
 		return
 	case e.verdict != nil && (e.verdict.Code != v.Code || e.verdict.Reason != v.Reason):
 		c.fail(OneVerdict, "a verdict changed", e, e.verdict, v)
-	case e.partlyApplied != (v.Code == "partly_applied"):
-		c.fail(OneVerdict, "a verdict does not say that an edit was applied in part, or says so wrongly", e, v, e.place)
-	case e.partlyApplied:
 	case v.Code == "" && (e.place == nil || e.rejected()):
 		c.fail(Durable, "an acknowledged edit is not in the log", e, v, e.place,
 			fmt.Sprintf("the log ends at %d", audit.Head))
-	case v.Code != "" && (!e.rejected() || e.forbidden() && v.Code != e.Expect):
+	case v.Code != "" && (!e.rejected() || e.forbidden() && v.Code != e.Expect || e.place != nil && v.Code != string(e.place.Code)):
 		c.fail(OneVerdict, "a rejected edit is not logged as rejected", e, v, e.place)
 	}
-	if e.verdict == nil {
+	if e.told = append(e.told, v.Time); e.verdict == nil {
 		e.verdict = v
 	}
 }
@@ -110,7 +114,7 @@ func (c *checker) checkVerdict(e *edit, v *Verdict, audit *Audit) {
 func (c *checker) checkAuthor(a *author) {
 	edits := slices.DeleteFunc(slices.Clone(a.edits), func(e *edit) bool { return c.spaces[e.Space].bounds[e.part] == nil })
 	c.checkOrder(a, edits)
-	c.checkLateOrder(a, edits)
+	c.checkSeen(a)
 	if a.settled == nil {
 		return
 	}
@@ -128,7 +132,7 @@ func (c *checker) checkAuthor(a *author) {
 			c.fail(Window, "an edit did not outlast an upgrade", e, a.launches[len(a.launches)-1], a.settled.brief())
 		case e.place == nil:
 			c.fail(OneVerdict, "an edit never got a verdict, though its client has nothing pending", e, a.settled.brief())
-		case a.settled.Kept != nil && kept[e.EditID] != (e.rejected() || e.partlyApplied):
+		case a.settled.Kept != nil && kept[e.EditID] != e.rejected():
 			c.fail(OneVerdict, "the rejected edits that a device keeps are not those that were rejected",
 				e, e.place, a.settled.brief())
 		}

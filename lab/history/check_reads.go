@@ -3,24 +3,22 @@ package history
 import (
 	"encoding/json"
 	"fmt"
-	"iter"
 	"maps"
 	"reflect"
 	"slices"
 	"strings"
 
-	"github.com/shapeshift-sync/shapeshift/lab/history/reference"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // documents are the records of one collection, by id.
-type documents = map[string]reference.Document
+type documents = map[string]map[string]any
 
 // checkRead compares a read with the view at the replay's position. It is not done with one that
 // differs, but may be as of a later position.
 func (r *replay) checkRead(rd *read) (done bool) {
-	// A held app reads through lenses that the catalog may never have had.
-	if rd.Collection == "" || rd.Local && r.versions.latest().Version(rd.Version) == nil {
+	if rd.Collection == "" || r.mayBeHeld(rd) {
 		return true
 	}
 	got, err := r.decode(rd)
@@ -28,9 +26,11 @@ func (r *replay) checkRead(rd *read) (done bool) {
 		r.fail(Visible, "a read makes no sense: "+err.Error(), rd)
 		return true
 	}
-	eras := r.erasOf(rd)
-	for state := range r.statesOf(rd) {
-		if matches(got, state, eras, rd) {
+	eras, pending := r.erasOf(rd), r.pendingOf(rd)
+	rd.doubted = r.doubtedFields(rd, pending)
+	got = without(got, rd.doubted)
+	for shown := range waysToShow(pending) {
+		if slices.ContainsFunc(eras, func(t *lens.Translator) bool { return reflect.DeepEqual(got, r.view(t, rd, shown)) }) {
 			r.checkWindow(rd)
 			return true
 		}
@@ -38,26 +38,23 @@ func (r *replay) checkRead(rd *read) (done bool) {
 	if r.position < min(rd.CursorAfter, r.audit.Head) {
 		return false
 	}
-	r.explain(rd, got, eras[len(eras)-1])
+	r.explain(rd, got, eras[len(eras)-1], pending)
 	return true
 }
 
-// matches reports whether got is the view of state in any of the eras.
-func matches(got documents, state *reference.Space, eras []*reference.Translator, rd *read) bool {
-	return slices.ContainsFunc(eras, func(t *reference.Translator) bool {
-		return reflect.DeepEqual(got, view(state, t, rd))
-	})
-}
-
-func view(state *reference.Space, t *reference.Translator, rd *read) documents {
-	return state.Read(t, rd.Version, rd.Collection, rd.ID)
+// mayBeHeld reports whether an app may have read through lenses that the catalog never had: those in its own bundle, which lacks an
+// amendment, while it had yet to hear that its version is published.
+func (r *replay) mayBeHeld(rd *read) bool {
+	published := r.versions.revisionOf(schema.Publish, rd.Version)
+	oldest, _ := r.revisionsOf(rd)
+	return rd.Local && (published == 0 || oldest < published && r.versions.isAmendedBy(published))
 }
 
 func (r *replay) decode(rd *read) (documents, error) {
-	if v := r.versions.latest().Version(rd.Version); v == nil || v.Table(rd.Collection) == nil {
+	if v := r.versions.latest().Catalog().Version(rd.Version); v == nil || v.Table(rd.Collection) == nil {
 		return nil, fmt.Errorf("version %d has no %s", rd.Version, rd.Collection)
 	}
-	var records []reference.Document
+	var records []map[string]any
 	if err := json.Unmarshal(rd.Records, &records); err != nil {
 		return nil, err
 	}
@@ -73,9 +70,10 @@ func (r *replay) decode(rd *read) (documents, error) {
 }
 
 // erasOf returns the translators that a read may have gone through, oldest first.
-func (r *replay) erasOf(rd *read) []*reference.Translator {
+func (r *replay) erasOf(rd *read) []*lens.Translator {
 	oldest, newest := r.revisionsOf(rd)
-	return slices.Compact(slices.Clone(r.versions.eras[oldest : newest+1]))
+	published := r.versions.revisionOf(schema.Publish, rd.Version)
+	return r.versions.compiled[max(oldest, published) : max(newest, published)+1]
 }
 
 // revisionsOf returns the first and the last catalog that a read may have had. A device may be behind
@@ -91,78 +89,9 @@ func (r *replay) revisionsOf(rd *read) (oldest, newest uint64) {
 	return min(oldest, newest), newest
 }
 
-// statesOf returns the states that a read may show: the log so far, under the device's own edits
-// that it does not hold yet. Those that will be rejected show until their verdicts arrive, which
-// they do in order, so there is one state for each number of them that is gone. It may show any of its blind edits.
-func (r *replay) statesOf(rd *read) iter.Seq[*reference.Space] {
-	oldest, newest := r.revisionsOf(rd)
-	return func(yield func(*reference.Space) bool) {
-		for shown := range 1 << len(rd.blind) { // it has a bit for each
-			isLeftOut := func(e *edit) bool { i := slices.Index(rd.blind, e); return i >= 0 && shown&(1<<i) == 0 }
-			for pending := slices.DeleteFunc(r.pendingOf(rd), isLeftOut); ; {
-				for revision := oldest; revision <= newest; revision++ { // the catalog says how they merge
-					if !yield(r.overlay(pending, revision)) {
-						return
-					}
-				}
-				i := slices.IndexFunc(pending, (*edit).rejected)
-				if i < 0 {
-					break
-				}
-				pending = slices.Delete(pending, i, i+1)
-			}
-		}
-	}
-}
-
-func (r *replay) pendingOf(rd *read) (pending []*edit) {
-	a, table := r.authors[rd.Author], r.versions.latest().Version(rd.Version).Table(rd.Collection)
-	// No record shows anything of another in its own table.
-	mayShow := func(op reference.Op) bool { return rd.ID == "" || op.Table != table.Slot || op.ID == rd.ID }
-	for _, e := range slices.Concat(r.byAuthor[rd.Author][:rd.made], rd.onItsWay) {
-		switch v := e.verdict; {
-		case e.place != nil && e.place.Position <= r.position:
-		case e.place == nil && e.Unsure, a.forgot(e.Start, rd.launches):
-		case v != nil && v.Code != "" && !e.partlyApplied && v.Time < rd.Start && !a.forgot(v.Time, rd.launches):
-		case slices.ContainsFunc(r.opsOf(e), mayShow):
-			pending = append(pending, e)
-		}
-	}
-	return pending
-}
-
-// opsOf returns the ops of a pending edit. One that is invalid has none, and shows nothing.
-func (r *replay) opsOf(e *edit) []reference.Op {
-	ops, ok := r.pending[e]
-	if !ok {
-		ops, _ = r.resolve(e.Version, e.Ops)
-		r.pending[e] = ops
-	}
-	return ops
-}
-
-func (r *replay) overlay(pending []*edit, revision uint64) *reference.Space {
-	state, t := r.state.Layer(), r.versions.latest()
-	for i, e := range pending {
-		at := reference.Stamp{Position: r.position + uint64(i) + 1, Version: e.Version, Author: e.Author, Launch: e.Launch}
-		saw := func(s reference.Stamp) bool {
-			if s.Position <= r.position {
-				return !r.unseen(r.log[s.Position-1], e.Seen, e.Author, e)
-			}
-			earlier := pending[s.Position-r.position-1]
-			return earlier.Space == e.Space || earlier.made.wasShownTo(e)
-		}
-		state.Apply(t, r.opsOf(e), r.origin(at, e.Seen, revision, saw))
-	}
-	return state
-}
-
 // explain reports a wrong read under each promise that it breaks, with the first difference.
-func (r *replay) explain(rd *read, got documents, t *reference.Translator) {
-	pending := r.pendingOf(rd)
-	_, revision := r.revisionsOf(rd)
-	state := r.overlay(pending, revision)
-	want := view(state, t, rd)
+func (r *replay) explain(rd *read, got documents, t *lens.Translator, pending []shownEdit) {
+	want := r.view(t, rd, pending)
 	id := firstDifference(got, want)
 	field := firstDifference(got[id], want[id])
 	detail := fmt.Sprintf("%s of %q reads as %s, and should read as %s",
@@ -177,13 +106,14 @@ func (r *replay) explain(rd *read, got documents, t *reference.Translator) {
 	if places := r.touched[id]; len(places) > 0 {
 		last = places[len(places)-1]
 	}
-	if last != nil && got[id] != nil && want[id] != nil && !shows(t, last.Version, rd, field) {
+	if last != nil && got[id] != nil && want[id] != nil && !shows(r.versions.latest().Catalog(), last.Version, rd, field) {
 		r.fail(Preserved, "a field is wrong after a write by a version that cannot see it", evidence...)
 	}
-	if last != nil && last.Author == rd.Author || !reflect.DeepEqual(want[id], view(r.state, t, rd)[id]) {
+	if last != nil && last.Author == rd.Author || !reflect.DeepEqual(want[id], r.view(t, rd, nil)[id]) {
 		r.fail(OwnReads, "a device does not read its own edit", evidence...)
 	}
-	if matches(got, state, r.versions.eras, rd) {
+	ever := r.versions.compiled[r.versions.revisionOf(schema.Publish, rd.Version):]
+	if slices.ContainsFunc(ever, func(t *lens.Translator) bool { return reflect.DeepEqual(got, r.view(t, rd, pending)) }) {
 		r.fail(Rollback, "a read went through lenses that were not in force", evidence...)
 	}
 	if r.position == r.audit.Head && len(pending) == 0 && !rd.Local {
@@ -208,7 +138,7 @@ func (r *replay) explainFinal(rd *read, got documents, evidence []any) {
 }
 
 // shows reports whether a version shows every slot under a top-level field of what rd read.
-func shows(t *reference.Translator, version uint32, rd *read, name string) bool {
+func shows(t *schema.Catalog, version uint32, rd *read, name string) bool {
 	mine := t.Version(rd.Version).Table(rd.Collection)
 	theirs, found := t.Version(version).TableBySlot(mine.Slot), false
 	for _, field := range mine.Fields {

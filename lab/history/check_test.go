@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -9,9 +10,11 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
-	"github.com/shapeshift-sync/shapeshift/lab/history/reference"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 const (
@@ -21,7 +24,7 @@ const (
 
 type fields = map[string]any
 
-// A story is a hand-made history that keeps every promise, with a name for each event so that a
+// A story is a history that keeps every promise, with a name for each event so that a
 // test can spoil one.
 //
 // Ana is on version 1 and Bo on version 2. Each writes the address without seeing the other's
@@ -29,7 +32,17 @@ type fields = map[string]any
 type story struct {
 	names  []string
 	events map[string]*Event
+	// log has what becomes the frame of each logged event.
+	log map[string]*entry
 }
+
+type entry struct {
+	wire.Change
+	wire.Result
+	ops []lens.Op
+}
+
+var apps = must.Get(lens.New(must.Get(migration.Catalog(fernhollow + "migrations"))))
 
 func (s *story) add(name string, e Event) {
 	s.names, s.events[name] = append(s.names, name), &e
@@ -41,11 +54,45 @@ func (s *story) drop(names ...string) {
 
 // edit adds an edit made at one time, and its verdict and its place in the log at another.
 func (s *story) edit(name string, id EditID, version uint32, op Op, position, seen uint64, made, told Time) {
-	op.Collection = "inspections"
-	s.add(name, Event{Edit: &Edit{EditID: id, Version: version, Ops: []Op{op}, Start: made}})
+	op.Collection = cmp.Or(op.Collection, "inspections")
+	s.add(name, Event{Edit: &Edit{EditID: id, Version: version, Start: made}})
 	s.add(name+" verdict", Event{Verdict: &Verdict{EditID: id, Time: told}})
-	s.add(name+" logged", Event{Logged: &Logged{
-		EditID: id, Position: position, Version: version, Revision: 6, Seen: seen, Ops: []Op{op}, Time: 900}})
+	s.logged(name, wire.Change{Space: id.Space, Position: position, Author: id.Author, Writer: id.Launch, Seq: id.Seq, Version: version})
+	s.rewrite(name, op, seen)
+}
+
+// rewrite gives an edit another op, both on its device and in the log.
+func (s *story) rewrite(name string, op Op, seen uint64) {
+	e := s.events[name].Edit
+	ops := must.Get(apps.Resolve(e.Version, []Op{op}))
+	ops[0].Seen = lens.Sight{Cursor: lens.Cursor{Position: seen}}
+	e.Ops, e.Body, s.log[name].ops = []Op{op}, (&wire.Edit{Ops: ops}).Append(nil), ops
+}
+
+func (s *story) logged(name string, change wire.Change, effects ...lens.Effect) {
+	change.Revision = 6
+	s.add(name+" logged", Event{Logged: &Logged{Time: 900}})
+	s.log[name] = &entry{Change: change, Result: wire.Result{Effects: effects}}
+}
+
+// again logs an edit a second time.
+func (s *story) again(name string) *entry {
+	s.logged("again", s.log[name].Change)
+	s.log["again"].ops = s.log[name].ops
+	return s.log["again"]
+}
+
+func (e *entry) frame() []byte {
+	change, body := e.Change, ""
+	if e.ops != nil {
+		body = string((&wire.Edit{Ops: e.ops}).Append(nil))
+	}
+	change.Edits, change.Results = wire.MakeEdits(body), wire.PackResults(e.Result)
+	return wire.AppendFrame(nil, &change)
+}
+
+func setOf(version uint32, path string, v any) lens.Set {
+	return lens.Set{Slot: apps.Catalog().Version(version).Table("inspections").Field(path).Slot, Value: must.Get(value.Encode(v))}
 }
 
 func (s *story) read(name, author string, version uint32, cursor uint64, start Time, docs ...fields) {
@@ -74,7 +121,7 @@ func atVersion6(depth float64) fields {
 }
 
 func newStory(t *testing.T) *story {
-	s := &story{events: map[string]*Event{}}
+	s := &story{events: map[string]*Event{}, log: map[string]*entry{}}
 	for i, entry := range incident(t) {
 		made := &Catalog{Entry: entry, Start: 1, End: 2}
 		if i >= 6 {
@@ -82,23 +129,28 @@ func newStory(t *testing.T) *story {
 		}
 		s.add(fmt.Sprint(entry.Kind, " ", entry.Number), Event{Catalog: made})
 	}
-	ana := func(space string, seq uint64) EditID { return EditID{space, "ana", 7, seq} }
+	ana := func(space string, seq uint64) EditID { return EditID{space, "ana", uint64(10 * len(space)), seq} }
 	bo := func(seq uint64) EditID { return EditID{north, "bo", 8, seq} }
 	update := func(set fields) Op { return Op{Op: "update", ID: "i1", Set: set} }
 
 	s.add("ana launch", Event{Launch: &Launch{Author: "ana", Version: 1, Time: 5}})
+	s.add("bo launch", Event{Launch: &Launch{Author: "bo", Version: 2, Time: 5}})
 	valve := fields{"title": "Valve", "depth_cm": 250, "address": "5 High St, Leeds"}
 	s.edit("create", ana(north, 1), 1, Op{Op: "create", ID: "i1", Set: valve}, 1, 0, 10, 20)
 	s.read("first read", "", 1, 1, 30, atVersion1("5 High St, Leeds"))
 	s.edit("city", bo(1), 2, update(fields{"city": "York", "priority": 1}), 2, 1, 40, 50)
 	s.edit("address", ana(north, 2), 1, update(fields{"address": "9 Low Rd, Hull"}), 3, 1, 60, 120)
+	s.log["address"].Effects = []lens.Effect{{Opened: []lens.Conflict{{
+		Lost: lens.Side{Stamp: lens.Stamp{Position: 2, Version: 2, Author: "bo", Op: lens.OpKey{Writer: 8, Seq: 1}}, Sets: []lens.Set{setOf(2, "city", "York")}},
+		Won:  lens.Side{Sets: []lens.Set{setOf(2, "city", "Hull")}},
+	}}}}
 	s.read("own read", "ana", 1, 1, 70, atVersion1("9 Low Rd, Hull"))
 	s.events["own read"].Read.Local = true
 	s.edit("elsewhere", ana(east, 1), 1, Op{Op: "create", ID: "i2", Set: fields{"title": "Pump"}}, 1, 0, 80, 120)
 	s.read("second read", "", 2, 2, 100, atVersion2("5 High St", "York"))
 	s.edit("missing", bo(2), 2, Op{Op: "delete", ID: "i9"}, 4, 3, 130, 140)
 	s.events["missing verdict"].Verdict.Code, s.events["missing verdict"].Verdict.Reason = "record_missing", "no i9"
-	s.events["missing logged"].Logged.Ops = nil
+	s.log["missing"].Code = lens.RecordMissing
 	s.read("before amend", "", 6, 4, 200, atVersion6(25))
 	s.read("after amend", "", 6, 4, 350, atVersion6(2.5))
 	s.edit("offline", ana(east, 2), 1, Op{Op: "delete", ID: "i2"}, 2, 1, 450, 520)
@@ -110,9 +162,7 @@ func newStory(t *testing.T) *story {
 	s.add("bo settled", Event{Settled: &Settled{Author: "bo", Time: 600, Kept: &Kept{[]EditID{bo(2)}, []Conflict{conflict}}}})
 	s.read("ana final", "ana", 2, 4, 610, atVersion2("9 Low Rd", "Hull"))
 	s.read("bo final", "bo", 2, 4, 610, atVersion2("9 Low Rd", "Hull"))
-	inspected := []reference.Key{{Table: incident(t)[0].Version.Tables[0].Slot, ID: "i1"}}
-	s.add("north audit", Event{Audit: &Audit{Space: north, Head: 4, Revision: 8,
-		Inspected: inspected, Conflicts: []Conflict{conflict}}})
+	s.add("north audit", Event{Audit: &Audit{Space: north, Head: 4, Revision: 8, Version: 2, Conflicts: []Conflict{conflict}}})
 	s.add("east audit", Event{Audit: &Audit{Space: east, Head: 2, Revision: 8}})
 	return s
 }
@@ -136,6 +186,9 @@ func (s *story) check(t *testing.T, parts int) *Report {
 	must.Do(t, os.Mkdir(filepath.Join(dir, "node1"), 0o755))
 	witness, err := Create(filepath.Join(dir, "node1", "witness.jsonl"))
 	must.Do(t, err)
+	for name, e := range s.log {
+		s.events[name+" logged"].Logged.Frame = e.frame()
+	}
 	for _, name := range s.names {
 		if e := s.events[name]; parts > 1 && (e.Logged != nil || e.Audit != nil) {
 			witness.Record(*e)
@@ -179,31 +232,28 @@ func TestGoodHistoriesPass(t *testing.T) {
 	}
 }
 
-func TestOnlyThePositionOfAnItemThatIsGoneMayBeLeftOutOfTheLog(t *testing.T) {
-	placing := Op{Op: "update", Collection: "inspections.photos", ID: "gone", Position: "a0"}
-	captioning := placing
-	captioning.Set = fields{"caption": "Rust"}
-	deleting := Op{Op: "delete", Collection: "inspections", ID: "i2"}
+func TestTheLogMayLackOnlyWhatWouldChangeNothing(t *testing.T) {
+	title := func(v string) Op {
+		return Op{Op: "update", Collection: "inspections", ID: "i2", Set: fields{"title": v}}
+	}
+	deleting, empty := Op{Op: "delete", Collection: "inspections", ID: "i2"}, Op{Op: "update", Collection: "inspections", ID: "i2"}
 	for name, test := range map[string]struct {
-		made, logged []Op
-		ok           bool
+		asked  []Op
+		logged Op
+		ok     bool
 	}{
-		"it is dropped":            {[]Op{placing, deleting}, []Op{deleting}, true},
-		"it was all there was":     {[]Op{placing}, []Op{}, true},
-		"it is kept":               {[]Op{placing, deleting}, []Op{placing, deleting}, false},
-		"another op goes with it":  {[]Op{placing, deleting}, []Op{}, false},
-		"a field is dropped too":   {[]Op{captioning, deleting}, []Op{deleting}, false},
-		"it gets an edit rejected": {[]Op{placing, deleting}, nil, false},
-		"alone, it is rejected":    {[]Op{placing}, nil, false},
-		"alone, it is kept":        {[]Op{placing}, []Op{placing}, false},
-		"another op is dropped":    {[]Op{deleting}, []Op{}, false},
-		"an empty edit is applied": {[]Op{}, []Op{}, false},
-		"an invalid one is":        {[]Op{{Op: "update", Collection: "none", ID: "gone"}}, []Op{}, false},
+		"a value that is on show": {[]Op{title("Pump")}, empty, true},
+		"an op with only that":    {[]Op{title("Pump"), deleting}, deleting, true},
+		"a new value":             {[]Op{title("Gate")}, empty, false},
+		"an op with a new value":  {[]Op{title("Gate"), deleting}, deleting, false},
+		"a delete":                {[]Op{title("Gate"), deleting}, title("Gate"), false},
+		"a value that is undone":  {[]Op{title("Gate"), title("Pump")}, title("Gate"), false},
+		"an invalid op":           {[]Op{{Op: "update", Collection: "none", ID: "gone"}}, empty, false},
 	} {
 		s := newStory(t)
-		s.drop("offline verdict")
-		s.events["offline"].Edit.Ops, s.events["offline logged"].Logged.Ops = test.made, test.logged
-		if report := s.check(t, 1); (report.Broken[Durable]+report.Broken[OneVerdict] == 0) != test.ok {
+		s.rewrite("offline", test.logged, 1)
+		s.events["offline"].Edit.Ops = test.asked
+		if report := s.check(t, 1); report.OK() != test.ok {
 			t.Errorf("%s: %s", name, report)
 		}
 	}

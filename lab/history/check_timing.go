@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/anishathalye/porcupine"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 const never = Time(math.MaxInt64)
@@ -55,16 +57,18 @@ func (b *bounds) spread() uint64 {
 	return 0
 }
 
-// checkTiming checks that a space's edits and reads are linearizable, and that no device's view went back.
-func (c *checker) checkTiming(s *space) {
+func (c *checker) dropReadsPastEnd(s *space) {
 	s.reads = slices.DeleteFunc(s.reads, func(r *read) bool {
 		if r.Cursor > s.audit.Head {
 			c.fail(Durable, "a read saw more of the log than there was at the end", r, s.audit)
 		}
 		return r.Cursor > s.audit.Head
 	})
+}
+
+// checkTiming checks that a space's edits and reads are linearizable, and that no device's view went back.
+func (c *checker) checkTiming(s *space) {
 	c.checkCursors(s)
-	c.checkSeen(s)
 	s.boundByEdits()
 	for part, b := range s.bounds {
 		if p := b.spread(); p != 0 {
@@ -100,22 +104,18 @@ func (s *space) boundByEdits() {
 	}
 	for _, p := range s.log {
 		of(p.part).wasPresent(p.Position, sighting{p.Time, p})
-		if e := p.edit; p.Via != "" && e != nil && e.verdict != nil {
-			of(e.part).wasPresent(p.Position, sighting{e.verdict.Time, e.verdict})
+		if e := p.edit; e != nil {
+			of(e.part).wasAbsent(p.Position, sighting{e.Start, e})
+			if e.verdict != nil {
+				of(e.part).wasPresent(p.Position, sighting{e.verdict.Time, e.verdict})
+			}
 		}
 	}
 	for _, r := range s.reads {
 		of(r.part)
 	}
 	for _, e := range s.edits {
-		b := of(e.part)
-		if e.place == nil {
-			continue
-		}
-		b.wasAbsent(e.place.Position, sighting{e.Start, e})
-		if e.verdict != nil {
-			b.wasPresent(e.place.Position, sighting{e.verdict.Time, e.verdict})
-		}
+		of(e.part)
 	}
 }
 
@@ -184,55 +184,60 @@ func (c *checker) checkCursors(s *space) {
 	}
 }
 
-// checkSeen checks that no edit claims to have seen more of the log than its device showed when it next read. A device that
-// claimed too much would overwrite others' work with no conflict. The replay holds each read to the view at its cursor.
-func (c *checker) checkSeen(s *space) {
-	checked := map[string]int{} // by device, how many of its edits
-	for _, r := range s.reads {
-		for _, e := range s.byAuthor[r.Author][checked[r.Author]:r.made] {
-			seen := e.reached()
-			if e.place != nil {
-				seen = max(seen, e.place.Seen)
+// checkSeen checks that no edit claims to have seen more of the log than its device showed when it next read, nor any edit as
+// its own that is not. A device that claimed too much would overwrite others' work with no conflict.
+func (c *checker) checkSeen(a *author) {
+	reads, made := map[string][]*read{}, map[uint64]uint64{}
+	for i, e := range a.edits {
+		if reads[e.Space] == nil {
+			reads[e.Space] = slices.DeleteFunc(slices.Clone(c.spaces[e.Space].reads), func(r *read) bool { return r.Author != e.Author })
+		}
+		later := reads[e.Space]
+		for len(later) > 0 && later[0].made <= i {
+			later = later[1:]
+		}
+		reads[e.Space], made[e.Launch] = later, e.Seq
+		for _, op := range e.made() {
+			if len(later) > 0 && op.Seen.Cursor.Position > max(later[0].Cursor, later[0].CursorAfter) && !a.forgot(e.Start, later[0].launches) {
+				c.fail(NoQuietOverwrite, "an edit claims to have seen more than its device showed afterwards", e, e.place, later[0])
 			}
-			if seen > max(r.Cursor, r.CursorAfter) && !c.authors[r.Author].forgot(e.Start, r.launches) {
-				c.fail(NoQuietOverwrite, "an edit claims to have seen more than its device showed afterwards", e, e.place, r)
+			if slices.ContainsFunc(op.Seen.Mine, func(n lens.Numbered) bool { return n.Seq > made[n.Writer] }) {
+				c.fail(NoQuietOverwrite, "an edit claims to follow one that its device had not made", e, e.place)
 			}
 		}
-		checked[r.Author] = r.made
 	}
 }
 
-// checkOrder checks that a client's edits were decided in the order made. Within a space the log
+// checkOrder checks that a client's edits were decided in the order made, in whichever spaces that was. Within a space the log
 // shows it. Across spaces, no edit may have been absent after a later one was present.
 func (c *checker) checkOrder(a *author, edits []*edit) {
-	next := map[string]*edit{} // by space
-	var first *edit            // of the later edits, the one that was present first
-	present := sighting{time: never}
+	queues := map[string]map[string]*place{} // by queue and space, the first place of a later edit
 	for _, e := range slices.Backward(edits) {
 		// A push may still be on its way when the device that sent it goes back to an old copy.
 		if a.forgot(e.Start, len(a.launches)) || e.Unsure && e.place == nil || e.forbidden() {
 			continue
 		}
-		later, b := next[e.Space], c.spaces[e.Space].bounds[e.part]
-		isDevice := e.Launch != 0 // an HTTP writer has no one queue
-		switch {
-		case e.place == nil && later != nil:
-			c.fail(Ordered, "an edit was decided, and an earlier one never was", e, later.place)
-		case e.place == nil && first != nil && isDevice:
-			c.fail(Ordered, "an edit was decided, and an earlier one in another space never was", e, first.place)
-		case e.place == nil:
-		case later != nil && later.place.Position < e.place.Position:
-			c.fail(Ordered, "two edits are logged in the wrong order", e.place, later.place)
-		case isDevice && b.absent[e.place.Position].time > present.time && first.Space != e.Space:
-			c.fail(Ordered, "an edit was decided before an earlier one in another space",
-				e.place, first.place, "the second was seen to be decided:", present.event,
-				"and after that the first was not:", b.absent[e.place.Position].event)
+		queue, p := "", e.place // a device has one queue, and an HTTP writer has one for each space
+		if e.Launch == 0 {
+			queue = e.Space
 		}
-		if e.place != nil {
-			next[e.Space] = e
-			if s := b.present[e.place.Position]; s.time < present.time {
-				first, present = e, s
+		for name, later := range queues[queue] {
+			switch present := c.spaces[name].bounds[e.part].present[later.Position]; {
+			case p == nil:
+				c.fail(Ordered, "an edit was decided, and an earlier one never was", e, later)
+			case name == p.In && later.Position < p.Position:
+				c.fail(Ordered, "two edits are logged in the wrong order", p, later)
+			case name != p.In && c.spaces[p.In].bounds[e.part].absent[p.Position].time > present.time:
+				c.fail(Ordered, "an edit was decided before an earlier one in another space",
+					p, later, "the second was seen to be decided:", present.event,
+					"and after that the first was not:", c.spaces[p.In].bounds[e.part].absent[p.Position].event)
 			}
+		}
+		if queues[queue] == nil {
+			queues[queue] = map[string]*place{}
+		}
+		if p != nil {
+			queues[queue][p.In] = p
 		}
 	}
 }

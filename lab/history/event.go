@@ -7,13 +7,16 @@
 //
 // The checker does not search for an order of the edits. A [Witness] copies each space's log, and
 // the checker treats that copy as a claim: it must hold exactly the edits that clients made, in an
-// order that fits what they saw and when, and replaying it through package reference must give
-// every verdict, every read and every conflict that was recorded. A server that lies about its log
-// therefore fails as surely as one that loses an edit.
+// order that fits what they saw and when. To install it, as a device does, must give every read and
+// every conflict that was recorded. Package judge holds each of its decisions to what the authors meant.
+// A server that lies about its log therefore fails as surely as one that loses an edit.
 package history
 
 import (
-	"github.com/shapeshift-sync/shapeshift/lab/history/reference"
+	"cmp"
+
+	"github.com/shapeshift-sync/shapeshift/lab/judge"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -22,16 +25,19 @@ type Time int64
 
 // An Event is one line of a history. Exactly one field is set.
 type Event struct {
-	Edit    *Edit    `json:"edit,omitempty"`
-	Verdict *Verdict `json:"verdict,omitempty"`
-	Read    *Read    `json:"read,omitempty"`
-	Launch  *Launch  `json:"launch,omitempty"`
-	Refusal *Refusal `json:"refusal,omitempty"`
-	Settled *Settled `json:"settled,omitempty"`
-	Catalog *Catalog `json:"catalog,omitempty"`
-	Logged  *Logged  `json:"logged,omitempty"`
-	Audit   *Audit   `json:"audit,omitempty"`
-	Fault   *Fault   `json:"fault,omitempty"`
+	Edit     *Edit     `json:"edit,omitempty"`
+	Verdict  *Verdict  `json:"verdict,omitempty"`
+	Read     *Read     `json:"read,omitempty"`
+	Launch   *Launch   `json:"launch,omitempty"`
+	Download *Download `json:"download,omitempty"`
+	Refusal  *Refusal  `json:"refusal,omitempty"`
+	Settled  *Settled  `json:"settled,omitempty"`
+	Catalog  *Catalog  `json:"catalog,omitempty"`
+	Logged   *Logged   `json:"logged,omitempty"`
+	Audit    *Audit    `json:"audit,omitempty"`
+	Fault    *Fault    `json:"fault,omitempty"`
+	// Case is a whole space of a fleet, whose run has made every check but the judge's.
+	Case *judge.Case `json:"case,omitempty"`
 }
 
 // An EditID names an edit as the protocol does. An HTTP writer's launch is 0.
@@ -49,22 +55,16 @@ func (id EditID) Writer() EditID {
 }
 
 // An Op is an op as the HTTP interface spells it. Keys of Set may nest, or be dotted paths.
-type Op = reference.NamedOp
+type Op = lens.NamedOp
 
 // An Edit is an edit that a client made. One author's edits are recorded in the order it made them.
 type Edit struct {
 	EditID
 	Version uint32 `json:"version"`
-	Ops     []Op   `json:"ops"`
-	Seen    uint64 `json:"seen,omitempty"` // the last position that its client had seen
-	Start   Time   `json:"start"`          // before the edit could have left the client
-	// Cursor is set if the device had read further than Seen, but was withholding one of the records or had covered a write.
-	Cursor uint64 `json:"cursor,omitempty"`
-	// Reached is set if the edit says that its device had read further than Seen, and is for the records that were then on show.
-	Reached uint64 `json:"reached,omitempty"`
-	// Over has the device's earlier edits that this one names as having been on show, by the id of the record.
-	// Each stands for its launch's edits to its space up to that one. They matter only if records move.
-	Over map[string][]EditID `json:"over,omitempty"`
+	Ops     []Op   `json:"ops"` // as its user asked for them
+	// Body is the bytes that a device has made of those, with their bases and what it had seen.
+	Body  []byte `json:"body,omitempty"`
+	Start Time   `json:"start"` // before the edit could have left the client
 	// Unsure is set if the device died or failed while saving the edit, so that it may not exist.
 	Unsure bool `json:"unsure,omitempty"`
 	// Expect is the ground on which the client provoked a rejection, where the ops do not show it:
@@ -99,6 +99,8 @@ type Read struct {
 	// position up to it. Each is tried in turn, so such reads should be few.
 	CursorAfter uint64 `json:"cursorAfter,omitempty"`
 
+	// Others has the device's cursors in its other spaces, if records move. None of them moved during the read.
+	Others map[string]uint64 `json:"others,omitempty"`
 	// Local is set for a device's read that follows no sync of its own, and so may be stale.
 	// Otherwise Start is from before the request, or the sync, began.
 	Local bool `json:"local,omitempty"`
@@ -113,6 +115,12 @@ type Launch struct {
 	Time    Time   `json:"time"`
 	// Backup is when the copy was taken, if the device was put back to one.
 	Backup Time `json:"backup,omitempty"`
+}
+
+// A Download says that a device has been sent a whole space, in place of the edits that it had missed.
+type Download struct {
+	Author string `json:"author"`
+	Time   Time   `json:"time"` // after it had that, and before the first read of it ended
 }
 
 // A Refusal says that a client was told to upgrade.
@@ -137,7 +145,7 @@ type Kept struct {
 }
 
 // A Conflict says that the edit at position Won overwrote Value, which the one at Lost had written.
-// Or it says that Won deleted the record, and so hid that edit's work or had it rejected.
+// Or it says that Won deleted the record, and so hid that edit's work.
 type Conflict struct {
 	Space  string `json:"space"`
 	ID     string `json:"id"`
@@ -145,8 +153,17 @@ type Conflict struct {
 	Won    uint64 `json:"won"`
 	Value  any    `json:"value"`
 	Delete bool   `json:"delete,omitempty"`
-	// Omitted is set instead of Value, if that was too large to keep. The checker does not excuse it.
+	// Omitted is set instead of Value, if that is not given.
 	Omitted bool `json:"omitted,omitempty"`
+}
+
+// ConflictOf converts a conflict as the client and the HTTP interface report it.
+func ConflictOf(space string, c lens.NamedConflict) Conflict {
+	found := Conflict{Space: space, ID: cmp.Or(c.Record, c.ID), Lost: c.Lost.Position, Won: c.Won.Position, Delete: c.Kind == "delete"}
+	if !found.Delete {
+		found.Value, found.Omitted = c.Lost.Value, c.Lost.Omitted
+	}
+	return found
 }
 
 // Catalog is one catalog entry. Whoever made it gives the times around the command; a witness,
@@ -159,18 +176,9 @@ type Catalog struct {
 
 // Logged is one place in a space's log, as a witness was shown it.
 type Logged struct {
-	EditID
-	Position uint64 `json:"position"`
-	Version  uint32 `json:"version"`
-	Revision uint64 `json:"revision"` // of the shard's catalog when the edit was decided
-	Seen     uint64 `json:"seen,omitempty"`
-	Ops      []Op   `json:"ops,omitzero"` // nil if it was rejected
-	Time     Time   `json:"time"`         // after the witness was shown it
-	Subject  string `json:"subject,omitempty"`
-	// Via is the space that numbered the edit, if that is another. A move has MovedTo or MovedFrom, and no author.
-	Via       string `json:"via,omitempty"`
-	MovedTo   string `json:"movedTo,omitempty"`
-	MovedFrom string `json:"movedFrom,omitempty"`
+	// Frame is the entry as a device is sent it: a change of one edit.
+	Frame []byte `json:"frame,omitempty"`
+	Time  Time   `json:"time"` // after the witness was shown it
 }
 
 // An Audit is how a space stood once all edits had stopped.
@@ -179,10 +187,10 @@ type Audit struct {
 	Head  uint64 `json:"head"`
 	// Revision is the last catalog entry in the log of the space's shard.
 	Revision uint64 `json:"revision"`
-	// Conflicts are all that the server keeps for the records in Inspected.
-	Inspected []reference.Key `json:"inspected,omitempty"`
-	Conflicts []Conflict      `json:"conflicts,omitempty"`
-	Time      Time            `json:"time"`
+	// Conflicts are all that the server lists, as Version sees them.
+	Version   uint32     `json:"version"`
+	Conflicts []Conflict `json:"conflicts,omitempty"`
+	Time      Time       `json:"time"`
 }
 
 // A Fault is something done to the system. No check depends on it: it is there for the reader.

@@ -1,7 +1,9 @@
 package history
 
 import (
+	"cmp"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -10,6 +12,11 @@ import (
 	"strings"
 
 	"github.com/klauspost/compress/zstd"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/program"
+	"github.com/shapeshift-sync/shapeshift/lab/judge"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 // A History is the events of one run, filed by space and by author.
@@ -20,6 +27,7 @@ type History struct {
 	catalog  []stamped[Catalog]
 	refusals []stamped[Refusal]
 	faults   int
+	cases    []*judge.Case
 }
 
 // A stamped event knows which part's clock its times are from.
@@ -32,44 +40,43 @@ type stamped[E any] struct {
 type (
 	edit struct {
 		Edit
-		Ops json.RawMessage `json:"ops"`
-
+		Ops     json.RawMessage `json:"ops"`
 		part    int
-		place   *place   // in the log; nil if it is not there
+		place   *place   // in the log of the space that decided it; nil if it is in none
 		verdict *Verdict // the first that its client was told
-
-		forwarded        []*place // in the spaces to which it has followed its records
-		made             *edit    // in a family's log, the edit that this is a part of
-		refusedElsewhere bool     // no part of it was applied there or here
-		partlyApplied    bool     // some part was, and some other was rejected
+		told    []Time   // each time that it was
 	}
-
 	place struct {
-		Logged
-		Ops json.RawMessage `json:"ops,omitempty"`
+		EditID // as its client names it, and empty in an entry of the server's own
+		// In is the space whose log has it.
+		In       string    `json:"in"`
+		Position uint64    `json:"position"`
+		Version  uint32    `json:"version"`
+		Revision uint64    `json:"revision"` // of the shard's catalog when the edit was decided
+		Code     lens.Code `json:"code,omitempty"`
+		Time     Time      `json:"time"`
 
-		part int
-		edit *edit  // nil if no recorded client made it
-		in   string // the space whose log it is in, if records move there
+		frame   string // empty for a position that the log has jumped over
+		skipped uint64
+		writer  uint64
+		body    string
+		isMove  bool
+		part    int
+		edit    *edit // nil if no recorded client made it
 	}
-
 	read struct {
 		Read
-		Records json.RawMessage `json:"records"`
-
+		Records  json.RawMessage `json:"records"`
 		part     int
-		made     int // how many edits its device had made in the space
-		launches int // how many times its device had been launched
-		// onItsWay has, in the read of a family, the device's edits that its copy did not hold.
-		onItsWay []*edit
-		blind    []*edit // those of them that it sent to another space, in which it did not have the record
+		made     int      // how many edits its device had made, in all spaces
+		doubted  []string // the fields that are not compared
+		launches int      // how many times its device had been launched
 	}
 )
 
 type space struct {
 	name     string
 	edits    map[EditID]*edit
-	byAuthor map[string][]*edit // in the order made
 	verdicts []stamped[Verdict]
 	sighted  []*place // as recorded
 	log      []*place // by position, from 1 at index 0
@@ -77,17 +84,14 @@ type space struct {
 	audit    *Audit
 	bounds   map[int]*bounds // by part
 
-	// moved is set for a family's stays, joined into one space. told then has its conflicts, by who has told of them.
-	moved  bool
-	endsIn string // the space of the last stay
-	told   map[string][]Conflict
 }
 
 type author struct {
-	edits    []*edit // in the order made, in all spaces
-	launches []Launch
-	settled  *Settled
-	touches  map[string][]*edit // by family
+	edits     []*edit // in the order made, in all spaces
+	launches  []Launch
+	downloads []Time
+	settled   *Settled
+	touches   map[string][]int // by family, the indexes of its edits
 }
 
 // New returns an empty history.
@@ -135,9 +139,8 @@ func (h *History) loadFile(path string) error {
 // line is an [Event] as it is read.
 type line struct {
 	Event
-	Edit   *edit  `json:"edit"`
-	Logged *place `json:"logged"`
-	Read   *read  `json:"read"`
+	Edit *edit `json:"edit"`
+	Read *read `json:"read"`
 }
 
 // AddPart adds the events in r, whose times all come from one clock.
@@ -166,9 +169,9 @@ func (h *History) add(l *line, part int) error {
 		s := h.space(l.Verdict.Space)
 		s.verdicts = append(s.verdicts, stamped[Verdict]{*l.Verdict, part})
 	case l.Logged != nil:
-		s := h.space(l.Logged.Space)
-		l.Logged.part = part
-		s.sighted = append(s.sighted, l.Logged)
+		return h.addPlace(l.Logged, part)
+	case l.Case != nil:
+		h.cases = append(h.cases, l.Case)
 	case l.Read != nil:
 		h.addRead(l.Read, part)
 	case l.Audit != nil:
@@ -176,6 +179,9 @@ func (h *History) add(l *line, part int) error {
 	case l.Launch != nil:
 		a := h.author(l.Launch.Author)
 		a.launches = append(a.launches, *l.Launch)
+	case l.Download != nil:
+		a := h.author(l.Download.Author)
+		a.downloads = append(a.downloads, l.Download.Time)
 	case l.Settled != nil:
 		h.author(l.Settled.Author).settled = l.Settled
 	case l.Refusal != nil:
@@ -198,16 +204,57 @@ func (h *History) addEdit(e *edit, part int) error {
 	}
 	e.part = part
 	s.edits[e.EditID] = e
-	s.byAuthor[e.Author] = append(s.byAuthor[e.Author], e)
 	a.edits = append(a.edits, e)
 	return nil
 }
+
+func (h *History) addPlace(l *Logged, part int) error {
+	p, change := &place{frame: string(l.Frame), Time: l.Time, part: part}, new(wire.Change)
+	if _, err := wire.DecodeChange(p.frame, change); err != nil || change.Edits.Count != 1 {
+		return errors.New("an entry of the log is not a change of one edit")
+	}
+	p.In, p.Position, p.skipped, p.Version, p.Revision = change.Space, change.Position, change.Skipped, change.Version, change.Revision
+	if p.writer = change.Writer; !change.IsOwn() {
+		p.EditID = EditID{cmp.Or(change.Via, change.Space), change.Author, change.Writer, change.Seq}
+	}
+	if p.writer == program.Writer(change.Subject, p.Author, p.Space) {
+		p.Launch = 0
+	}
+	s := h.space(p.In)
+	s.sighted = append(s.sighted, p)
+	return change.Each(nil, new(wire.Entry), func(e *wire.Entry) error {
+		p.Code, p.body = e.Code, e.Body
+		p.isMove = change.Via != "" || slices.ContainsFunc(e.Effects, func(e lens.Effect) bool { return e.Space != "" || e.Kind == lens.Freeze })
+		return nil
+	})
+}
+
+// entry decodes a place again.
+func (p *place) entry() *wire.Entry {
+	var change wire.Change
+	e := new(wire.Entry)
+	if _, err := wire.DecodeChange(p.frame, &change); err == nil {
+		_ = change.Each(nil, e, func(*wire.Entry) error { return nil })
+	}
+	return e
+}
+
+// opsIn returns the ops of an edit's body, or none if it cannot be read.
+func opsIn(body string) []lens.Op {
+	var e wire.Edit
+	if e.Decode(body) != nil {
+		return nil
+	}
+	return e.Ops
+}
+
+func (e *edit) made() []lens.Op { return opsIn(wire.Freeze(e.Body)) }
 
 func (h *History) addRead(r *read, part int) {
 	s := h.space(r.Space)
 	r.part = part
 	if r.Author != "" {
-		r.made, r.launches = len(s.byAuthor[r.Author]), len(h.author(r.Author).launches)
+		r.made, r.launches = len(h.author(r.Author).edits), len(h.author(r.Author).launches)
 	}
 	s.reads = append(s.reads, r)
 }
@@ -220,7 +267,7 @@ func (h *History) space(name string) *space {
 }
 
 func newSpace(name string) *space {
-	return &space{name: name, edits: map[EditID]*edit{}, byAuthor: map[string][]*edit{}, bounds: map[int]*bounds{}}
+	return &space{name: name, edits: map[EditID]*edit{}, bounds: map[int]*bounds{}}
 }
 
 func (h *History) author(name string) *author {
@@ -240,14 +287,6 @@ func (a *author) forgot(t Time, n int) bool {
 	return false
 }
 
-// diverged reports whether the device made one of two edits after it had forgotten the other.
-func (a *author) diverged(e, f *edit) bool {
-	first, second := min(e.Start, f.Start), max(e.Start, f.Start)
-	return slices.ContainsFunc(a.launches, func(l Launch) bool {
-		return l.Backup != 0 && l.Backup < first && first < l.Time && l.Time < second
-	})
-}
-
 // mayLack reports whether the log may lack e although its device went on: the device either never
 // saved it, or went back to a copy without it.
 func (a *author) mayLack(e *edit) bool { return e.Unsure || a.forgot(e.Start, len(a.launches)) }
@@ -257,8 +296,4 @@ func (a *author) mayLack(e *edit) bool { return e.Unsure || a.forgot(e.Start, le
 func (e *edit) forbidden() bool { return e.Expect == "forbidden" && e.place == nil }
 
 // rejected reports whether e was, or would have been, rejected.
-func (e *edit) rejected() bool {
-	return e.forbidden() || e.place != nil && !e.place.applied() || e.refusedElsewhere
-}
-
-func (p *place) applied() bool { return len(p.Ops) > 0 }
+func (e *edit) rejected() bool { return e.forbidden() || e.place != nil && e.place.Code != "" }

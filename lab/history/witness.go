@@ -12,7 +12,6 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
-	"github.com/shapeshift-sync/shapeshift/lab/history/reference"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -24,8 +23,7 @@ const (
 	finishTimeout = 30 * time.Second
 	patience      = 2 * time.Minute
 	// finishingSpaces is how many spaces Finish reads at once.
-	finishingSpaces  = 8
-	defaultInspected = 4
+	finishingSpaces = 8
 )
 
 // A Target is a cluster to witness.
@@ -36,8 +34,6 @@ type Target struct {
 	Transport http.RoundTripper
 	// Interval is how long Follow waits once it has reached the end of a log. The default is 1 s.
 	Interval time.Duration
-	// Inspected is how many records of each space have their history read. The default is 4.
-	Inspected int
 }
 
 // A Witness records the server's side of a history, through the HTTP interface: each space's log,
@@ -115,7 +111,7 @@ func (w *Witness) copy(ctx context.Context, api *admin.Client, log *copiedLog) (
 	for {
 		// Each page overlaps the last by one edit, so that a log that was rewritten shows it.
 		start := w.recorder.Now()
-		page, err := api.LogWithBases(ctx, log.space, max(log.position, 1)-1)
+		page, err := api.LogWithFrames(ctx, log.space, max(log.position, 1)-1)
 		if admin.Is(err, model.BadRequest) && log.position > 0 {
 			log.position = 0 // the log has shrunk, so copy what it has become
 			continue
@@ -135,18 +131,11 @@ func (w *Witness) copy(ctx context.Context, api *admin.Client, log *copiedLog) (
 }
 
 func (w *Witness) note(space string, e model.Logged, at Time) {
-	id := EditID{Space: space, Author: e.Author, Launch: e.Launch, Seq: e.Seq}
-	logged := Logged{EditID: id, Position: e.Position, Version: e.Version, Revision: e.Revision,
-		Seen: e.Seen, Ops: Ops(e.Ops), Time: at, Subject: e.Subject, Via: e.Via, MovedTo: e.MovedTo, MovedFrom: e.MovedFrom}
-	if e.Status == model.Applied && len(e.Ops) == 0 {
-		logged.Ops = []Op{}
-	}
-	w.recorder.Record(Event{Logged: &logged})
+	w.recorder.Record(Event{Logged: &Logged{Frame: e.Frame, Time: at}})
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if e.Via == "" {
-		w.decided[id.Writer()] = id.Seq
-	}
+	writer := EditID{Space: cmp.Or(e.Via, space), Author: e.Author, Launch: e.Launch}
+	w.decided[writer] = max(w.decided[writer], e.Seq)
 }
 
 // Finish records the catalog, the rest of each log, and each space as every supported version
@@ -196,11 +185,18 @@ func (w *Witness) audit(ctx context.Context, api *admin.Client, catalog *schema.
 			} else if err != nil {
 				return err
 			}
-			audit.Revision = revision
-			if err := w.inspect(ctx, api, table.Slot, read, audit); err != nil {
-				return err
-			}
+			audit.Revision, audit.Version = revision, v.Number
 		}
+	}
+	for after := new(model.Cursor); after != nil; {
+		page, err := api.Conflicts(ctx, log.space, audit.Version, after.Position)
+		if err != nil {
+			return err
+		}
+		for _, c := range page.Conflicts {
+			audit.Conflicts = append(audit.Conflicts, ConflictOf(log.space, c.NamedConflict))
+		}
+		after = page.Next
 	}
 	audit.Time = w.recorder.Now()
 	w.recorder.Record(Event{Audit: audit})
@@ -221,23 +217,4 @@ func (w *Witness) readAll(ctx context.Context, api *admin.Client, read *Read) (r
 	read.End = w.recorder.Now()
 	w.recorder.Record(Event{Read: read})
 	return revision, nil
-}
-
-// inspect adds the conflicts in the histories of some records to an audit that has room for them.
-func (w *Witness) inspect(ctx context.Context, api *admin.Client, table schema.Slot, read *Read, audit *Audit) error {
-	for _, record := range read.Records[:min(len(read.Records), cmp.Or(w.target.Inspected, defaultInspected)-len(audit.Inspected))] {
-		id, _ := record["id"].(string)
-		audit.Inspected = append(audit.Inspected, reference.Key{Table: table, ID: id})
-		for after := new(model.Cursor); after != nil; {
-			page, err := api.History(ctx, read.Space, read.Collection, id, read.Version, after.Position)
-			if err != nil {
-				return err
-			}
-			for _, c := range page.Conflicts {
-				audit.Conflicts = append(audit.Conflicts, ConflictOf(read.Space, c))
-			}
-			after = page.Next
-		}
-	}
-	return nil
 }

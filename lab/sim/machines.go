@@ -26,10 +26,8 @@ type machines interface {
 }
 
 func (w *world) openMachines(disk vfs.FS) machines {
-	if w.Moves {
+	if w.Real {
 		return openShards(w, disk)
-	} else if w.Real {
-		return openInstallers(w, disk)
 	}
 	return &counters{world: w, disk: disk, open: map[uint32]*counter{}}
 }

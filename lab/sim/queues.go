@@ -4,22 +4,22 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-// queues watches every replica of the real shards as it applies edits. It checks that each tablet's are applied once
+// queues watches every replica of the real shards as it logs edits. It checks that each tablet's are decided once
 // (P3) and in order (P5), in whichever spaces that is.
 type queues struct {
+	machine.Unobserved
 	byAuthor map[string]*queue
 	err      error // the first violation
 }
 
 // A queue is the edits of one tablet.
 type queue struct {
-	owed    []int // for each, how many of its ops have yet to be applied
-	done    int   // how many owe none
-	applied map[logged]bool
+	made    int
+	decided map[logged]bool
 }
 
 type logged struct {
@@ -28,20 +28,20 @@ type logged struct {
 }
 
 // expect notes that a tablet has made its next edit.
-func (all *queues) expect(author string, ops int) {
+func (all *queues) expect(author string) {
 	if all.byAuthor == nil {
 		all.byAuthor = map[string]*queue{}
 	}
 	if all.byAuthor[author] == nil {
-		all.byAuthor[author] = &queue{applied: map[logged]bool{}}
+		all.byAuthor[author] = &queue{decided: map[logged]bool{}}
 	}
-	all.byAuthor[author].owed = append(all.byAuthor[author].owed, ops)
+	all.byAuthor[author].made++
 }
 
 // finished is for a tablet that has all its verdicts.
 func (all *queues) finished(author string) error {
-	if q := all.byAuthor[author]; all.err == nil && q.done < len(q.owed) {
-		return fmt.Errorf("edit %d of %s has a verdict, and has not been applied", q.done+1, author)
+	if q := all.byAuthor[author]; all.err == nil && len(q.decided) < q.made {
+		return fmt.Errorf("edit %d of %s has a verdict, and is in no log", len(q.decided)+1, author)
 	}
 	return all.err
 }
@@ -53,28 +53,11 @@ func (all *queues) Appended(_ uint32, _ string, frame []byte) {
 	var change wire.Change
 	sure(wire.DecodeChange(wire.Freeze(frame), &change))
 	q := all.byAuthor[change.Author]
-	if q == nil {
-		return
-	}
-	for i, body := range change.Edits.All {
-		var edit wire.Edit
-		at, index := logged{change.Space, change.Position + uint64(i)}, int(lens.Untag(change.Launch, change.Seq))+i-1
-		if q.applied[at] || edit.Decode(body) != nil { // another replica was first, or it was rejected
-			continue
+	for i := uint64(0); q != nil && i < uint64(change.Edits.Count); i++ {
+		at := logged{change.Space, change.Position + i}
+		if next := uint64(len(q.decided) + 1); !q.decided[at] && change.Seq+i != next {
+			all.err = cmp.Or(all.err, fmt.Errorf("%+v decides edit %d of %s, whose next is %d", at, change.Seq+i, change.Author, next))
 		}
-		q.applied[at] = true
-		for _, op := range edit.Ops {
-			if op.Kind == lens.Forward {
-				continue
-			} else if index != q.done {
-				all.err = cmp.Or(all.err, fmt.Errorf("%+v applies edit %d of %s, whose next is %d", at, index+1, change.Author, q.done+1))
-			} else if q.owed[index]--; q.owed[index] == 0 {
-				q.done++
-			}
-		}
+		q.decided[at] = true
 	}
 }
-
-func (*queues) Skipped(uint32)           {}
-func (*queues) Evolved(*lens.Translator) {}
-func (*queues) Corrupt(uint32)           {}

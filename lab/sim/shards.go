@@ -7,6 +7,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/machine"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -17,7 +21,10 @@ import (
 const (
 	crew = "north:crew-1"
 	// firstMigration is all the schema that the real shards have.
-	firstMigration = "{version: 1, steps: [{create: jobs, fields: {title: string}}]}"
+	firstMigration = `{version: 1, steps: [{create: tasks, fields: {title: string, notes: string,
+		hours: {type: int, merge: sum}, visits: {type: int, merge: sum}, photos: {type: list, of: string}}}]}`
+	// epoch is the only one that they are ever in.
+	epoch = 1
 )
 
 var translator = sync.OnceValue(func() *lens.Translator {
@@ -34,60 +41,75 @@ func sure[T any](v T, err error) T {
 	return v
 }
 
-// shards are real shards in a real store. A group's first command publishes the schema. Each later one is one device's
-// next edit, which creates a record.
+// shards are real shards in a real store. A group's first command publishes the schema, and its second gives it the epoch. Each later
+// one is a transaction such as a leader computes: it appends an edit that creates a record, and replaces a row that counts them.
 //
-// The store folds and compacts on goroutines of its own, but no verdict or read depends on when it does, and it makes
+// The store writes back and compacts on goroutines of its own, but no result or read depends on when it does, and it makes
 // nothing durable until it is told to. So a run replays all the same.
 type shards struct {
-	*space.Store
+	*machine.Store
 	world *world
 }
 
-// tally is a read of the edits in a shard's log, its records, and whether it has the first entry of the catalog.
-var tally = space.Read[struct{}, [3]uint64]{Name: "tally", Run: func(r *space.Reader, _ struct{}) (counts [3]uint64, _ error) {
-	view := r.Space(crew)
-	counts[0], counts[2] = view.Head(), min(r.Translator().Catalog().Revision(), 1)
-	for range view.Scan(create(0)[0].Table, "") {
-		counts[1]++
-	}
-	return counts, nil
-}}
+const countKind = '0'
 
-func create(number uint64) []lens.Op {
-	op := lens.NamedOp{Op: "create", Collection: "jobs", ID: fmt.Sprint("job-", number), Set: map[string]any{"title": "Inspect the pump"}}
-	return sure(translator().Resolve(1, []lens.NamedOp{op}))
-}
+var countRow = space.NewKind(countKind, "count of the simulator's edits")
+
+// installed is what a shard holds. Each of the first three counts its edits, and Opening counts the commands before those.
+type installed struct{ Head, Records, Counted, Opening uint64 }
+
+const openingCommands = 2
+
+var readInstalled = query.Read[struct{}, installed]{Name: "installed", Only: func(struct{}) string { return crew },
+	Run: func(r *space.Reader, _ struct{}) (installed, error) {
+		v := r.Space(crew)
+		found := installed{Head: v.Head(), Records: v.Count(), Opening: r.Facts().Revision() + uint64(len(r.Facts().Epochs))}
+		v.Decode(countRow, "", func(r *wire.Reader) { found.Counted = r.Uint() })
+		return found, nil
+	}}
 
 func openShards(w *world, disk vfs.FS) machines {
-	store, err := space.Open(space.Config{Dir: stateDir, FS: disk, CacheBytes: 1 << 20, Observer: &w.queues, Uncontained: true,
-		Reads: []space.Runner{tally, holdings, space.Where, space.ReadDelivery, space.ReadStays}})
+	store, err := machine.Open(machine.Config{Dir: stateDir, FS: disk, CacheBytes: 1 << 20, Observer: &w.queues, Uncontained: true,
+		Reads: append([]query.Runner{readInstalled, holdings}, routing.Reads...)})
 	w.check(err)
 	return shards{store, w}
 }
 
-func (s shards) command(_, number uint64) []byte {
-	if number == 1 {
-		command, err := space.CatalogCommand(translator().Catalog().Entries()[0])
-		s.world.check(err)
-		return command
+// shardOf returns the store's number for a group. The simulator writes to the directory's group too, which has no shard of its own.
+func shardOf(group uint32) uint32 { return uint32(uint16(group - 1)) }
+
+func (s shards) Machine(group uint32) cluster.Machine { return s.Store.Machine(shardOf(group)) }
+func (s shards) Discard(group uint32) error           { return s.Store.Discard(shardOf(group)) }
+
+func (shards) command(_, number uint64) []byte {
+	switch number {
+	case 1:
+		return sure(command.CatalogEntry(translator().Catalog().Entries()[0]))
+	case 2:
+		return (&command.Epochs{epoch}).Encode()
 	}
-	edit := wire.Edit{Ops: create(number)}
-	run := space.Run{Space: crew, Launch: 1, Seq: number - 1, Version: 1, Edits: wire.MakeEdits(string(edit.Append(nil)))}
-	return (&space.Batch{Subject: "sam", Author: "tablet", Caller: 1, Time: number, Runs: []space.Run{run}}).Command()
+	position := number - openingCommands
+	edit := wire.Edit{Ops: []lens.Op{{Address: lens.Address{Key: taskKey(fmt.Sprint("task-", number))}, Create: true}}}
+	frame := wire.AppendFrame(nil, &wire.Change{
+		Space: crew, Position: position, Epoch: epoch, Revision: 1, Time: number, Author: "tablet", Writer: 1, Seq: position, Version: 1,
+		Edits: wire.MakeEdits(string(edit.Append(nil))),
+	})
+	return (&command.Transaction{
+		Space: crew, Basis: command.Basis{Revision: position - 1, Catalog: 1, Epochs: 1},
+		Rows:    []command.Row{{Key: string(countKind), Value: string(wire.AppendUint(nil, position))}},
+		Entries: []command.Entry{{Last: position, End: position * uint64(len(frame)), Loose: true, Frame: string(frame)}},
+	}).Encode()
 }
 
 func (s shards) count(a *cluster.Applier, generation, group uint64) (uint64, error) {
-	query, err := tally.Query(struct{}{})
-	s.world.check(err)
-	answer, err := a.Query(generation, query)
+	answer, err := a.Query(generation, sure(readInstalled.Query(struct{}{})))
 	if err != nil {
 		return 0, err
 	}
-	counts, err := tally.Answer(answer)
+	found, err := readInstalled.Answer(answer)
 	s.world.check(err)
-	s.world.must(counts[0] == counts[1], "group %d has %d edits in its log, and %d records", group, counts[0], counts[1])
-	return counts[2] + counts[0], nil
+	s.world.must(found.Head == found.Records && found.Head == found.Counted, "group %d holds %+v", group, found)
+	return found.Opening + found.Head, nil
 }
 
 func (shards) spoil(uint64) {}

@@ -10,7 +10,7 @@
 //
 // world.go has time and the network; node.go is one node and its disk; directory.go plans the map; check.go has the
 // clients and all that is checked; faults.go is a random run, and ordeals.go its longer faults; machines.go has the state machines, and
-// refusals.go the commands that they cannot apply; moves.go moves records between real shards. The stories in
+// refusals.go the commands that they cannot apply; moves.go and client.go move records between real shards. The stories in
 // testdata are written by hand, and run on the same world.
 package sim
 
@@ -43,8 +43,6 @@ type Config struct {
 	Zones bool
 	// Real makes each shard a real one, on a real store.
 	Real bool
-	// Moves makes those shards of the kind that decides edits on every replica, and can move records.
-	Moves bool
 	// Trace, if set, is told of everything that happens.
 	Trace io.Writer
 }

@@ -304,6 +304,7 @@ paths:
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
+        - { name: frames, in: query, description: Adds each entry as a device is sent it., schema: { type: boolean } }
         - { name: bases, in: query, description: Adds the base of each op., schema: { type: boolean } }
       responses:
         "200":
@@ -1316,6 +1317,7 @@ components:
             ops: { type: array, items: { $ref: "#/components/schemas/Op" } }
             keep: { $ref: "#/components/schemas/Keep" }
             rejection: { $ref: "#/components/schemas/Rejection" }
+            frame: { type: string, format: byte }
     Translated:
       nullable: true
       allOf:

@@ -90,6 +90,16 @@ func (c *Client) LogWithBases(ctx context.Context, space string, after uint64) (
 	return Get[model.Log](ctx, c, fmt.Sprintf("%s?after=%d&bases=true", spacePath(space, "log"), after))
 }
 
+// LogWithFrames is Log, with each entry as a device is sent it.
+func (c *Client) LogWithFrames(ctx context.Context, space string, after uint64) (model.Log, error) {
+	return Get[model.Log](ctx, c, fmt.Sprintf("%s?after=%d&frames=true", spacePath(space, "log"), after))
+}
+
+// Conflicts reads a page of a space's open conflicts, as a version sees them.
+func (c *Client) Conflicts(ctx context.Context, space string, version uint32, after uint64) (model.Conflicts, error) {
+	return Get[model.Conflicts](ctx, c, fmt.Sprintf("%s?version=%d&after=%d", spacePath(space, "conflicts"), version, after))
+}
+
 // Rejections reads a page of a space's rejected edits. after is "" or the Next of the page before.
 func (c *Client) Rejections(ctx context.Context, space, after string) (model.Rejections, error) {
 	return Get[model.Rejections](ctx, c, spacePath(space, "rejections")+"?after="+url.QueryEscape(after))

@@ -24,7 +24,10 @@ func newFleetCommand() *cobra.Command {
 	return newGroup("fleet", "Simulate a fleet of devices, and check what they see",
 		newFleetRunCommand(),
 		newFleetLoadCommand(),
-		newFleetMergeCommand(), newFleetLinkCommand(),
+		newFleetMergeCommand(),
+		newFleetCheckCommand(),
+		newFleetFaultsCommand(),
+		newFleetLinkCommand(),
 	)
 }
 

@@ -35,6 +35,8 @@ const Method = "edits"
 type Config struct {
 	Leader *lead.Leader
 	Quotas quota.Quotas
+	// Now is [time.Now] by default.
+	Now func() time.Time
 	// Lower is needed only if programs write.
 	Lower Lowerer
 	// SetAside, unless it is nil, returns the last restore whose operator had lost edits set aside, or zero.
@@ -57,6 +59,9 @@ type Decider struct {
 
 // New returns a decider that answers [Method] at once.
 func New(config Config) *Decider {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	d := &Decider{config: config}
 	config.Leader.Handle(Method, d.answer)
 	return d
@@ -124,7 +129,7 @@ func (d *Decider) decide(ctx context.Context, shard uint32, q *Request, runs []R
 			return nil
 		}
 	}
-	now := time.Now()
+	now := d.config.Now()
 	var w work
 	err = d.config.Leader.Do(ctx, shard, name, func(tx *lead.Tx) (err error) {
 		w = work{Decider: d, tx: tx, request: q, now: uint64(max(now.UnixMilli(), 1)), today: d.meter.Add(now, shard, q.Subject, 0)}

@@ -21,6 +21,19 @@ type entry struct {
 
 func (e entry) position() uint64 { return e.Stamp.Position }
 
+// frame returns the entry as a change of its own.
+func (e entry) frame() []byte {
+	alone, result, body := *e.change, e.Result, e.Body
+	if result.Index > 0 {
+		alone.Position, alone.Seq, alone.Skipped, result.Index = e.position(), e.Stamp.Op.Seq, 0, 0
+	}
+	if result.Code != "" {
+		body = ""
+	}
+	alone.Edits, alone.Results = wire.MakeEdits(body), wire.PackResults(result)
+	return wire.AppendFrame(nil, &alone)
+}
+
 var errEnough = errors.New("the reader wants no more entries")
 
 // entries ranges over the log after a position, or over what is left of it. An entry is valid only until the next.
@@ -93,6 +106,10 @@ var Log = define("log", func(s *scene) (model.Log, *model.Problem) {
 		for i := 0; s.Bases && i < len(at.Ops); i++ {
 			logged.Ops[i].Base = s.t.Bases(at.change.Version, &at.Ops[i])
 			room.grow(weigh(logged.Ops[i].Base))
+		}
+		if s.Frames {
+			logged.Frame = at.frame()
+			room.grow(len(logged.Frame))
 		}
 		if room.take(weighOps(logged.Ops)); at.Code != "" {
 			if kept := decide.KeptAt(s.View, at.position()); kept != nil {

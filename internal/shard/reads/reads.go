@@ -50,6 +50,8 @@ type Question struct {
 	IDs []string `json:",omitempty"`
 	// Deleted asks for deleted records instead of live ones, and Bases for what each logged op's author saw.
 	Deleted, Bases bool
+	// Frames asks for each entry of the log as a device is sent it.
+	Frames bool
 	// Search, in lower case, limits a list of records to those that have it in their id or in any value.
 	Search string `json:",omitempty"`
 	// A page starts after a position in the log, or else after a key, and holds at most Limit items.

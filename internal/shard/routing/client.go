@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/shapeshift-sync/shapeshift/internal/pause"
-	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/internal/replication/placement"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
@@ -38,7 +37,10 @@ const (
 // wait through a failover until their context ends.
 type Client struct {
 	*Catalog
-	node   *cluster.Node
+	// Pause is [pause.For], by which an edit or a move waits to try again. The simulator replaces it.
+	Pause func(context.Context, time.Duration) bool
+
+	node   Node
 	leader *lead.Leader
 
 	informing singleflight.Group
@@ -48,8 +50,8 @@ type Client struct {
 }
 
 // New returns a client that keeps catalog up to date with what it hears.
-func New(node *cluster.Node, catalog *Catalog, leader *lead.Leader) *Client {
-	c := &Client{Catalog: catalog, node: node, leader: leader}
+func New(node Node, catalog *Catalog, leader *lead.Leader) *Client {
+	c := &Client{Catalog: catalog, Pause: pause.For, node: node, leader: leader}
 	quarantine.Handle(leader, c.setQuarantined)
 	return c
 }

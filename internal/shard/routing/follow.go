@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
-	"github.com/shapeshift-sync/shapeshift/internal/pause"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
@@ -187,7 +186,7 @@ func apartFromParent(search *decide.Search, placeOf map[lens.Address]Place) (chi
 func (k *carrier) awaitMove(ctx context.Context) error {
 	const first, doublings = 2 * time.Millisecond, 7
 	k.found, k.waits = nil, k.waits+1
-	if !pause.For(ctx, rand.N(first<<min(k.waits, doublings))) {
+	if !k.Pause(ctx, rand.N(first<<min(k.waits, doublings))) {
 		return fmt.Errorf("a record is moving to another space: %w", ctx.Err())
 	}
 	return nil

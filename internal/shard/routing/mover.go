@@ -117,7 +117,7 @@ func (m *Mover) isHeld(shard uint32) bool {
 // move carries out an order, after any move that its space has left unfinished.
 func (m *Mover) move(ctx context.Context, shard uint32, order moveOrder) (answer moveAnswer, _ error) {
 	for m.isHeld(shard) {
-		if !pause.For(ctx, movePoll) {
+		if !m.Pause(ctx, movePoll) {
 			return answer, ctx.Err()
 		}
 	}
@@ -221,7 +221,7 @@ func (m *Mover) carry(ctx context.Context, shard uint32, parcel *move.Parcel) (d
 	if err != nil {
 		return done, 0, err
 	} else if answer.IsBehind || answer.Obstacle == move.StillLeaving {
-		if err = m.inform(ctx, m.Of(parcel.To), parcel.Revision); err == nil && !pause.For(ctx, movePoll) {
+		if err = m.inform(ctx, m.Of(parcel.To), parcel.Revision); err == nil && !m.Pause(ctx, movePoll) {
 			err = ctx.Err()
 		}
 		return done, 0, err
@@ -281,7 +281,7 @@ func (m *Mover) Run(ctx context.Context, logger *slog.Logger) {
 			name := key.(string)
 			if _, isBusy := m.turns.Load(name); !isBusy {
 				running.Go(func() {
-					if err := m.finish(ctx, name); err != nil && ctx.Err() == nil {
+					if err := m.Finish(ctx, name); err != nil && ctx.Err() == nil {
 						logger.Debug("a move will be tried again", "space", name, "error", err)
 					}
 				})
@@ -311,8 +311,8 @@ func (m *Mover) search(ctx context.Context, shard uint32, hasSearched bool) bool
 	return err == nil
 }
 
-// finish carries a space's move to its end, if it has one.
-func (m *Mover) finish(ctx context.Context, name string) error {
+// Finish carries a space's move to its end, if it has one.
+func (m *Mover) Finish(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, carryTimeout)
 	defer cancel()
 	done, err := m.awaitTurn(ctx, name)

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"slices"
-
 	"github.com/shapeshift-sync/shapeshift/lab/faults/overlay"
 	"github.com/shapeshift-sync/shapeshift/lab/history"
 )
@@ -41,12 +39,7 @@ var bugs = []bug{
 	},
 	{
 		name: "no-deduplication", faults: []string{"kill-leader"}, breaks: history.OneVerdict,
-		changes: []overlay.Change{{
-			File: "internal/shard/space/decide.go",
-			Old:  "\tif end <= next {\n\t\treturn NotRefused, nil\n\t}\n",
-			New: "\tif end == next {\n\t\tnext, d.outcome.Rejections = d.run.Seq, nil\n\t}" +
-				" else if end < next {\n\t\treturn NotRefused, nil\n\t}\n",
-		}},
+		changes: overlay.NoDeduplication,
 	},
 	{
 		// Devices notice a gap, so this feed sends a change's places with nothing in them.
@@ -57,7 +50,7 @@ var bugs = []bug{
 			New: `var change wire.Change
 				_, err := wire.DecodeChange(u.Frame, &change)
 				if err == nil && u.First%50 == 0 && change.Author != c.hello.Author {
-					change.Edits = wire.MakeEdits(make([]string, change.Edits.Count)...)
+					change.Edits, change.Results = wire.MakeEdits(make([]string, change.Edits.Count)...), wire.Packed{}
 					u.Frame = encode(&change)
 				}
 				f.head = max(f.head, u.Head)`,
@@ -76,64 +69,42 @@ var bugs = []bug{
 		name: "reordered-shards", faults: []string{"slow-links"}, breaks: history.Ordered,
 		changes: []overlay.Change{{
 			File: "internal/shard/routing/submit.go",
-			Old:  "decided, err := c.decide(ctx, shard, &batch, &s)",
-			New: `if later := s; len(rest) > len(batch.Runs) {
-					later.Runs = rest[len(batch.Runs) : len(batch.Runs)+1]
-					_, _ = c.Submit(ctx, later)
+			Old:  "reply, err := k.send(ctx, k.rest[0].Space, k.rest[:n], nil)",
+			New: `if later := *k.Submission; len(k.rest) > n {
+					later.Runs = k.rest[n : n+1]
+					_, _ = k.Submit(ctx, later)
 				}
-				decided, err := c.decide(ctx, shard, &batch, &s)`,
+				reply, err := k.send(ctx, k.rest[0].Space, k.rest[:n], nil)`,
 		}},
 	},
 	{
-		name: "quiet-overwrite", faults: []string{"kill-leader"}, breaks: history.NoQuietOverwrite,
-		changes: []overlay.Change{{
-			File: "internal/shard/space/fold.go",
-			Old:  "slices.Values(conflicts.sorted())",
-			New:  "slices.Values(conflicts.sorted()[len(conflicts.found)/2:])",
-		}},
+		name: "quiet-overwrite", faults: killLeader, breaks: history.NoQuietOverwrite,
+		changes: in("model/resolve/step.go", "range result.Losses {", "range result.Losses[:min(len(result.Losses), int(s.by.Position%50))] {"),
 	},
 	{
-		// An edit on top of a pending one replaces what it should merge with.
+		// A write replaces what it should merge with.
 		name: "bases-dropped", faults: killLeader, breaks: history.Durable,
-		changes: in("internal/shard/space/decide.go", "altered := repeated ||",
-			"for i := range kept { if kept[i].Follows != \"\" { kept[i].DropBases(); repeated = true } }; altered := repeated ||"),
+		changes: in("model/resolve/step.go", "write.Base = w.Base.Apply(w.Value).Decode()", "write.Base, write.Replaces = now[write.Slot].Value, true"),
+	},
+	{
+		name: "quiet-delete", faults: killLeader, breaks: history.NoQuietOverwrite,
+		changes: in("model/resolve/hidden.go", "\t\td.reportBuried(own)\n", ""),
+	},
+	{
+		name: "no-repair", faults: killLeader, breaks: history.Durable,
+		changes: in("model/resolve/repair.go", "func (res *Resolver) NeedsRepair(",
+			"func (res *Resolver) NeedsRepair(schema.Slot, *Record) bool { return false }\nfunc (res *Resolver) neededRepair("),
 	},
 
 	// Moves.
-	{
-		name: "no-freeze", moves: true, faults: []string{"slow-links"}, breaks: history.Visible,
-		changes: in("internal/shard/space/forward.go", "&& s.isFrozen(&op):", "&& false:"),
-	},
+	{name: "no-freeze", moves: true, faults: []string{"slow-links"}, breaks: history.WorkIsKept, changes: overlay.NoFreeze},
 	{
 		name: "no-forwarding", moves: true, faults: killLeader, breaks: history.WorkIsKept,
-		changes: in("internal/shard/space/forward.go", "if s.moves.departed == 0 {", "if s.moves.departed >= 0 {"),
+		changes: in("internal/shard/decide/seats.go", "\t\t\t\tisApart = true\n", ""),
 	},
-	{
-		name: "children-left-behind", moves: true, faults: killLeader, breaks: history.WorkIsKept,
-		changes: in("internal/shard/space/move.go", "for i := 0; i < len(ops); i++ {", "for i := 0; i < 0; i++ {"),
-	},
-	{
-		name: "conflicts-left-behind", moves: true, faults: killLeader, breaks: history.NoQuietOverwrite,
-		changes: in("internal/shard/space/move.go", "c.Position() >= own.Born/lens.MaxOps {", "false {"),
-	},
-	{
-		name: "late-author-saw-all", moves: true, faults: killLeader, breaks: history.NoQuietOverwrite,
-		changes: in("internal/shard/space/forward.go", "= went.Position(d.edit.Seen)", "= arrivedAt(&went.Renumbering)"),
-	},
-	{
-		// Its author had heard that the record had left, and so had none of its cells.
-		name: "informed-author-saw-all", moves: true, faults: killLeader, breaks: history.NoQuietOverwrite,
-		changes: in("internal/shard/space/forward.go", "seen := went.Base //", "seen := arrivedAt(&went.Renumbering) //"),
-	},
-	{
-		name: "late-edits-side-by-side", moves: true, faults: killLeader, breaks: history.Ordered,
-		changes: slices.Concat(
-			in("internal/shard/space/forward.go", "route == 0 && f.hasParcels():", "false:"),
-			in("internal/shard/space/decide.go", "if d.forwarding.hasParcels() && (", "if false && ("),
-			in("internal/shard/space/forward.go", "n == 0 || f.parcels[n-1].position != position {", "n >= 0 {")),
-	},
-	{
-		name: "skip-keeps-cursor", moves: true, faults: []string{"slow-links"}, breaks: history.NoQuietOverwrite,
-		changes: in("internal/shard/space/way.go", "= went.Position(edits[i].Seen)", "= arrivedAt(&went.Renumbering)"),
-	},
+	{name: "children-left-behind", moves: true, faults: killLeader, breaks: history.WorkIsKept, changes: overlay.ChildrenLeftBehind},
+	{name: "conflicts-left-behind", moves: true, faults: killLeader, breaks: history.NoQuietOverwrite, changes: overlay.ConflictsLeftBehind},
+	{name: "late-author-saw-all", moves: true, faults: killLeader, breaks: history.NoQuietOverwrite, changes: overlay.LateAuthorSawAll},
+	{name: "no-guest-receipts", moves: true, faults: killLeader, breaks: history.OneVerdict, changes: overlay.NoGuestReceipts},
+	{name: "late-edits-overtaken", moves: true, faults: killLeader, breaks: history.Ordered, changes: overlay.LateEditsOvertaken},
 }

@@ -1,8 +1,6 @@
 package main
 
 import (
-	"slices"
-
 	"github.com/shapeshift-sync/shapeshift/lab/faults/overlay"
 )
 
@@ -22,31 +20,27 @@ func in(file, old, new string) []overlay.Change {
 	return []overlay.Change{{File: "internal/replication/" + file, Old: old, New: new}}
 }
 
-func inSpace(file, old, new string) []overlay.Change {
-	return []overlay.Change{{File: "internal/shard/space/" + file, Old: old, New: new}}
-}
-
 var bugs = []bug{
 	// These are the fault suite's planted bugs that lie in what is simulated.
 	{name: "ack-before-fsync", changes: in("replica/replica.go", "if promise && r.written > r.core.synced {", "if promise && false {")},
 	{name: "no-fence", changes: in("replica/state.go", "if r.changed(); r.fresh {", "if r.changed(); true {")},
 	{name: "stale-read", changes: in("replica/read.go", "if q.round > confirmed {", "if q.round > confirmed && false {")},
-	{name: "no-deduplication", real: true, changes: []overlay.Change{{
-		File: "internal/shard/space/decide.go",
-		Old:  "\tif end <= next {\n",
-		New:  "\tif end == next {\n\t\tnext = d.run.Seq\n\t} else if end < next {\n",
-	}}},
+	{name: "no-deduplication", moves: true, changes: overlay.NoDeduplication},
+	{name: "no-freeze", moves: true, changes: overlay.NoFreeze},
+	{name: "children-left-behind", moves: true, changes: overlay.ChildrenLeftBehind},
+	{name: "conflicts-left-behind", moves: true, changes: overlay.ConflictsLeftBehind},
+	{name: "late-author-saw-all", moves: true, changes: overlay.LateAuthorSawAll},
+	{name: "no-guest-receipts", moves: true, changes: overlay.NoGuestReceipts},
+	{name: "late-edits-overtaken", moves: true, changes: overlay.LateEditsOvertaken},
 
-	// Each of these takes away one thing that the proof in journal/moves.md rests on.
-	{name: "pinned-twice", moves: true, changes: inSpace("way.go", "if s == nil || d.IsPinned() {", "if s == nil {")},
-	{name: "lost-pin-ignored", moves: true, changes: inSpace("way.go", "d.setPin(stepIn(result))", "d.setPin(1)")},
-	{name: "no-trail", moves: true, changes: inSpace("way.go", "s.addAddress(record, skipped.left, skipped.to)", "")},
-	{name: "skip-keeps-cursor", moves: true, changes: inSpace("way.go", "= went.Position(edits[i].Seen)", "= arrivedAt(&went.Renumbering)")},
-	{name: "delivery-not-awaited", moves: true, changes: inSpace("decide.go", "if d.space.moves.departed != 0 {", "if false {")},
-	{name: "parcels-overtaken", moves: true, changes: slices.Concat(
-		inSpace("forward.go", "route == 0 && f.hasParcels():", "false:"),
-		inSpace("forward.go", "n == 0 || f.parcels[n-1].position != position {", "n >= 0 {"),
-		inSpace("decide.go", "if d.forwarding.hasParcels() && (", "if false && ("))},
+	// Each of these takes away one thing by which a transaction, an edit or a move counts once.
+	{name: "stale-transaction-installed", real: true, changes: overlay.InShard("machine/machine.go", "\th, installed, err := m.shard.Install(index, t)",
+		"\tif now, err := m.shard.Header(t.Space); err == nil {\n\t\tt.Revision = now.Revision\n\t}\n\th, installed, err := m.shard.Install(index, t)")},
+	{name: "receipts-left-behind", moves: true, changes: overlay.InShard("move/move.go", "seat.PutReceipt(tx, a, receipt)", "_ = receipt")},
+	{name: "own-space-not-asked-again", moves: true, changes: overlay.InShard("routing/follow.go",
+		"\tk.found = found\n\treturn decide.Reply{}, nil", "\tk.found = found\n\treturn k.follow(ctx, search)")},
+	{name: "stay-not-checked", moves: true, changes: overlay.InShard("decide/seats.go", " || anchor.Stay != visit.Stay", "")},
+	{name: "old-parcel-accepted", moves: true, changes: overlay.InShard("move/move.go", "} else if parcel.Number < link.Reply.Number {", "} else if false {")},
 
 	// Each of these takes away one rule of the fence, or one thing that its proof rests on.
 	{name: "no-floor", changes: in("replica/fence.go", "\t\tr.floor = floor\n\t\tr.admit()", "\t\tr.admit()")},

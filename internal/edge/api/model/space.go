@@ -83,6 +83,8 @@ type Logged struct {
 	Keep *Keep `json:"keep,omitempty"`
 	// Rejection has the reason and the content of a rejected edit, for as long as those are kept.
 	Rejection *Rejection `json:"rejection,omitempty"`
+	// Frame, if it was asked for, is the entry as a change of the device protocol. A rejected edit has no body in it.
+	Frame []byte `json:"frame,omitempty"`
 }
 
 // Log is a page of a space's log.

@@ -13,11 +13,11 @@ import (
 func (r *record) judgeField(writes []change) {
 	last := writes[len(writes)-1]
 	field := last.slot.Field()
-	isRaced := slices.ContainsFunc(writes, func(c change) bool { return !last.by.saw(c.by, field...) })
+	isRaced := last.by.isStale || slices.ContainsFunc(writes, func(c change) bool { return !last.by.saw(c.by, field...) })
 	if !isRaced { // whatever the field is, an author who had seen all of it gets what they wrote
 		r.needValue(last)
 	}
-	if len(writes) > 1 && !r.judgeRaces(field, writes) && isRaced {
+	if len(writes) > 1 && (r.watched[r.key].isRebased(last.field()) || !r.judgeRaces(field, writes)) && isRaced {
 		r.tally.Unjudged++
 	}
 }
@@ -40,10 +40,10 @@ func (r *record) judgeRaces(field []*lens.Slot, writes []change) bool {
 		}
 	}
 	switch {
-	case rule == schema.MergeSum && len(field) == 1:
+	case rule == schema.MergeSum:
 		return r.judgeSum(writes)
 	case rule == schema.MergeText && len(field) == 1:
-		r.judgeText(writes)
+		return r.judgeText(writes)
 	case rule != "":
 		return false
 	case len(hops) == 0:

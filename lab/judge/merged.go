@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -9,30 +10,42 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
-// judgeSum requires that each difference counts once. It reports false if somebody emptied the sum.
+// judgeSum requires that each difference counts once. It reports false if the edits alone do not give the figure.
 func (r *record) judgeSum(writes []change) bool {
-	figure := func(v value.Raw) float64 {
-		number, _ := v.Decode().(float64)
-		return number
-	}
 	s := writes[0].slot
-	total := figure(encode(s.Initial()))
+	total, isKnown := figure(encode(s.Initial())), true
 	for _, w := range writes {
-		switch {
-		case w.value == value.Null:
-			return false
-		case w.base == "":
-			total = figure(w.value)
-		default:
-			total += figure(w.value) - figure(w.base)
+		is, was := r.figureIn(s, w.slot, w.value), r.figureIn(s, w.slot, cmp.Or(w.base, value.Null))
+		if w.base == "" {
+			total, isKnown = 0, true
 		}
+		total, isKnown = total+is-was, isKnown && w.value != value.Null
+	}
+	if !isKnown || math.IsNaN(total) {
+		return false
 	}
 	r.tally.Sums++
-	if got := figure(r.read(s)); math.Abs(got-total) > 1e-9*max(1, math.Abs(total)) {
+	if got := figure(r.read(s)); !isNear(got, total) {
 		r.fail("P1", "the %d changes of %s add up to %v, and it reads %v", len(writes), s.Def.Name, total, got)
 	}
 	return true
 }
+
+// figureIn returns a figure of one slot in the unit of another, or NaN if that cannot hold it.
+func (r *record) figureIn(unit, s *lens.Slot, v value.Raw) float64 {
+	converted := r.inFormOf(unit, change{slot: s, value: v})
+	if !isNear(figure(r.inFormOf(s, change{slot: unit, value: converted})), figure(v)) {
+		return math.NaN()
+	}
+	return figure(converted)
+}
+
+func figure(v value.Raw) float64 {
+	number, _ := v.Decode().(float64)
+	return number
+}
+
+func isNear(a, b float64) bool { return math.Abs(a-b) <= 1e-9*max(1, math.Abs(b)) }
 
 // A wordLife is what authors have done with one word of a text.
 type wordLife struct {
@@ -42,8 +55,11 @@ type wordLife struct {
 	isRepeated bool // in some text, so that nobody can say which copy was meant
 }
 
-// judgeText follows each word that was added only once.
-func (r *record) judgeText(writes []change) {
+// judgeText follows each word that was added only once. It reports false if somebody has replaced or emptied the whole text.
+func (r *record) judgeText(writes []change) bool {
+	if slices.ContainsFunc(writes[1:], func(w change) bool { return w.base == "" || w.value == value.Null }) {
+		return false
+	}
 	words := map[string]*wordLife{}
 	for _, w := range writes {
 		was, is := countWords(w.base), countWords(w.value)
@@ -81,6 +97,7 @@ func (r *record) judgeText(writes []change) {
 			r.fail("P1", "%s has the word %q %d times, which was added once, and removed is %t", s.Def.Name, word, final[word], life.removed)
 		}
 	}
+	return true
 }
 
 // reportsWord reports whether a text is in a conflict that was won by an author who had a word. A merge says in that way that it may have
@@ -100,10 +117,8 @@ func (r *record) reportsWord(writes []change, word string) bool {
 
 func countWords(text value.Raw) map[string]int {
 	counts := map[string]int{}
-	if text != "" {
-		for word := range strings.FieldsSeq(text.Text()) {
-			counts[word]++
-		}
+	for _, word := range piecesOf(text) {
+		counts[word]++
 	}
 	return counts
 }

@@ -12,14 +12,15 @@
 //   - A delete hides its record, and work that it had not seen is in a conflict.
 //   - A rejected edit has no effect.
 //
+// A caller that has the log can also show it each record just before and after each op: see [Judge.Step]. That covers every write to
+// every kind of field, and not only what is left of them at the end.
+//
 // It uses the lenses to read values, as any device does. It shares no code with the server's resolver.
 package judge
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -47,7 +48,9 @@ type Judge struct {
 	edits     map[lens.Numbered]*edit
 	excluded  map[lens.Key]bool
 	conflicts map[lens.Key]map[lens.ConflictID]*conflict
-	ops       map[lens.OpKey]*op // of the applied edits
+	ops       map[lens.OpKey]*op     // of the applied edits
+	refused   map[authorship][]*edit // the rejected edits, if any step has been judged
+	watched   map[lens.Key]*watch
 	tally     Tally
 }
 
@@ -57,6 +60,7 @@ type edit struct {
 	version      uint32
 	position     uint64 // 0 if it is not known
 	rejected     bool
+	ops          []*op // nil until it is decoded
 }
 
 // A conflict is one that some of its authors have been sent.
@@ -96,7 +100,7 @@ func (t Tally) String() string {
 func New(config Config) *Judge {
 	return &Judge{
 		Config: config, edits: map[lens.Numbered]*edit{}, excluded: map[lens.Key]bool{},
-		conflicts: map[lens.Key]map[lens.ConflictID]*conflict{}, ops: map[lens.OpKey]*op{},
+		conflicts: map[lens.Key]map[lens.ConflictID]*conflict{}, ops: map[lens.OpKey]*op{}, watched: map[lens.Key]*watch{},
 	}
 }
 
@@ -138,17 +142,21 @@ func (j *Judge) Told(author string, copied *lens.State) {
 	defer j.mu.Unlock()
 	for key, r := range copied.All {
 		for _, c := range r.Conflicts {
-			if j.conflicts[key] == nil {
-				j.conflicts[key] = map[lens.ConflictID]*conflict{}
-			}
-			known := j.conflicts[key][c.ID()]
-			if known == nil {
-				known = &conflict{Conflict: c}
-				j.conflicts[key][c.ID()] = known
-			}
-			known.lostKnows, known.wonKnows = known.lostKnows || c.Lost.Author == author, known.wonKnows || c.Won.Author == author
+			j.tell(author, key, c)
 		}
 	}
+}
+
+func (j *Judge) tell(author string, key lens.Key, c lens.Conflict) {
+	if j.conflicts[key] == nil {
+		j.conflicts[key] = map[lens.ConflictID]*conflict{}
+	}
+	known := j.conflicts[key][c.ID()]
+	if known == nil {
+		known = &conflict{Conflict: c}
+		j.conflicts[key][c.ID()] = known
+	}
+	known.lostKnows, known.wonKnows = known.lostKnows || c.Lost.Author == author, known.wonKnows || c.Won.Author == author
 }
 
 // Judge holds the records, and the conflicts that it has been told of, to the edits. It may be called once.
@@ -174,7 +182,7 @@ func (j *Judge) Judge(records *lens.State) Tally {
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(lives), lens.Key.Compare) {
 		if !j.excluded[key] {
-			r := &record{Judge: j, key: key, life: lives[key], final: records.Record(key.Table, key.ID)}
+			r := &record{Judge: j, t: j.Last, key: key, life: lives[key], final: records.Record(key.Table, key.ID)}
 			r.judge()
 		}
 	}
@@ -185,39 +193,15 @@ func (j *Judge) inOrder() []*edit {
 	return slices.SortedFunc(maps.Values(j.edits), func(a, b *edit) int { return cmp.Compare(a.position, b.position) })
 }
 
-func (e *edit) decode() (ops []*op) {
-	var made wire.Edit
-	_ = made.Decode(e.body) // the generator has encoded it
-	for i := range made.Ops {
-		ops = append(ops, &op{Op: &made.Ops[i], edit: e, key: lens.OpKey{Writer: e.Writer, Seq: e.Seq, Index: uint32(i)}})
-	}
-	return ops
-}
-
-// Write writes a line of JSON for each op, in the order of the log and in its author's words.
-func (j *Judge) Write(out io.Writer) error {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	type line struct {
-		Space    string `json:"space"`
-		Position uint64 `json:"position"`
-		Author   string `json:"author"`
-		Version  uint32 `json:"version"`
-		Rejected bool   `json:"rejected,omitempty"`
-		lens.NamedOp
-		Seen lens.Sight `json:"seen"`
-	}
-	lines := json.NewEncoder(out)
-	for _, e := range j.inOrder() {
-		for _, o := range e.decode() {
-			named := j.Last.Describe(e.version, o.Op)
-			named.Base = j.Last.Bases(e.version, o.Op)
-			if err := lines.Encode(line{j.Space, e.position, e.author, e.version, e.rejected, named, o.Seen}); err != nil {
-				return err
-			}
+func (e *edit) decode() []*op {
+	if e.ops == nil {
+		var made wire.Edit
+		_ = made.Decode(e.body) // one that cannot be read is rejected
+		for i := range made.Ops {
+			e.ops = append(e.ops, &op{Op: &made.Ops[i], edit: e, key: lens.OpKey{Writer: e.Writer, Seq: e.Seq, Index: uint32(i)}})
 		}
 	}
-	return nil
+	return e.ops
 }
 
 // An op is one that has been applied.
@@ -225,6 +209,9 @@ type op struct {
 	*lens.Op
 	*edit
 	key lens.OpKey
+	// These are known only if its step was judged. isStale says that some base was not the record's value, and isDoubtful that its
+	// base for a sum was not the sum's figure either then or at its cursor.
+	isStale, isDoubtful bool
 }
 
 func (o *op) String() string { return fmt.Sprintf("the edit of %s at %d", o.author, o.position) }
@@ -236,7 +223,8 @@ func (o *op) saw(earlier *op, slots ...*lens.Slot) bool {
 		return true
 	}
 	return earlier.position <= o.Seen.Cursor.Position && !slices.ContainsFunc(o.Seen.Except, func(x lens.Exception) bool {
-		return x.Cursor.Position < earlier.position && (slots == nil || slices.ContainsFunc(slots, isSlot(x.Slot)))
+		return x.Cursor.Position < earlier.position && cmp.Or(x.Record, o.Key) == earlier.Key &&
+			(slots == nil || x.Slot == 0 || slices.ContainsFunc(slots, isSlot(x.Slot)))
 	})
 }
 

@@ -16,6 +16,8 @@ type record struct {
 	key   lens.Key
 	life  []*op // in the order of the log
 	final *lens.Record
+	// t has the lenses that it is read with.
+	t *lens.Translator
 	// lost has its conflicts, by the op that lost.
 	lost map[lens.OpKey][]*conflict
 }
@@ -24,7 +26,7 @@ type record struct {
 type change struct {
 	by          *op
 	slot        *lens.Slot
-	base, value value.Raw // the base is empty in a create
+	base, value value.Raw // the base is empty if the value replaces whatever is there
 }
 
 func (r *record) fail(promise, format string, args ...any) {
@@ -44,18 +46,12 @@ func (r *record) judge() {
 	r.judgeDeletes()
 	fields := map[schema.Slot][]change{}
 	for _, o := range r.life {
-		for _, w := range o.Writes {
-			if s := r.Last.Slot(w.Slot); s != nil {
-				c, first := change{by: o, slot: s, value: w.Value}, s.Field()[0].ID
-				if w.Base != "" {
-					c.base = w.Base.Apply(w.Value)
-				}
-				fields[first] = append(fields[first], c)
-			}
+		for _, c := range r.changesOf(o) {
+			fields[c.field()] = append(fields[c.field()], c)
 		}
 	}
 	for _, c := range r.final.Cells {
-		if s := r.Last.Slot(c.Slot); s != nil && fields[s.Field()[0].ID] == nil {
+		if s := r.t.Slot(c.Slot); s != nil && fields[s.Field()[0].ID] == nil {
 			r.fail("P3", "it has a value of %s, which no applied edit wrote", s.Def.Name)
 		}
 	}
@@ -63,6 +59,30 @@ func (r *record) judge() {
 		r.judgeField(fields[first])
 	}
 }
+
+// field names the slots that lenses connect with that of a change.
+func (c change) field() schema.Slot { return c.slot.Field()[0].ID }
+
+// changesOf returns what an op's author changed. Whoever creates a record that exists has not chosen its defaults, and a device that
+// did not know of the record began with nothing in any field.
+func (r *record) changesOf(o *op) (changes []change) {
+	isSecondCreate := o.Create && o != r.life[0]
+	for _, w := range o.Writes {
+		c := change{by: o, slot: r.t.Slot(w.Slot), value: w.Value}
+		if isSecondCreate && !o.Program && (w.Base == "" || !o.sawCreate(r.life[0])) {
+			c.base = value.Null
+		} else if w.Base != "" && o != r.life[0] {
+			c.base = w.Base.Apply(w.Value)
+		}
+		if c.slot != nil && !(isSecondCreate && w.Fill) {
+			changes = append(changes, c)
+		}
+	}
+	return changes
+}
+
+// sawCreate reports whether the author of o knew of a record, whichever of its fields were hidden from it.
+func (o *op) sawCreate(create *op) bool { return o.saw(create, []*lens.Slot{}...) }
 
 // judgeConflict requires a reason for a conflict, and that both its authors are told.
 func (r *record) judgeConflict(c *conflict) {
@@ -74,7 +94,9 @@ func (r *record) judgeConflict(c *conflict) {
 	case !c.lostKnows || !c.wonKnows:
 		r.fail("P12", "only one author is told of the conflict between %v and %v", lost, won)
 	case lost == won:
-		r.fail("P12", "%v is in doubt, although its bases were what its author saw", lost)
+		if !lost.isDoubtful {
+			r.fail("P12", "%v is in doubt, although its bases were what its author saw", lost)
+		}
 	case c.Kind == lens.Hidden && c.Item == "":
 		if won.Kind() != lens.Delete || lost.position < won.position && won.saw(lost) {
 			r.fail("P12", "%v is said to hide %v unseen, and does not", won, lost)
@@ -84,28 +106,34 @@ func (r *record) judgeConflict(c *conflict) {
 	}
 }
 
-// mayClash reports whether two ops wrote one field of the record, and the later had not seen the earlier.
+// mayClash reports whether two ops wrote one field of the record, and the later had not seen the earlier, or may be an old copy.
 func (r *record) mayClash(a, b *op) bool {
 	if a.position > b.position {
 		a, b = b, a
 	}
 	return a.Key == r.key && b.Key == r.key && slices.ContainsFunc(b.Writes, func(w lens.Write) bool {
-		s := r.Last.Slot(w.Slot)
-		return s != nil && !b.saw(a, s.Field()...) &&
+		s := r.t.Slot(w.Slot)
+		return s != nil && (!b.saw(a, s.Field()...) || b.WholeCopy && a.author != b.author) &&
 			slices.ContainsFunc(s.Field(), func(other *lens.Slot) bool { return a.Find(other.ID) != nil })
 	})
 }
 
-// judgeDeletes requires a conflict for all work after a delete, and for the last before it if the delete had not seen that.
+// judgeDeletes requires a conflict for all work after a delete that stands, and for the last before it if the delete had not seen that.
 func (r *record) judgeDeletes() {
 	var deleter, worker *op
-	for _, o := range r.life {
+	life := r.life
+	for i, o := range r.life {
+		if w := o.Find(lens.DeletedSlot); w != nil && w.Value != lens.True {
+			life = r.life[i+1:]
+		}
+	}
+	for _, o := range life {
 		switch {
 		case o.Kind() == lens.Delete && deleter == nil:
 			if deleter = o; worker != nil && !o.saw(worker, r.slotsOf(worker)...) {
 				r.needHidden(worker, deleter)
 			}
-		case o.Kind() == lens.Delete || len(o.Writes) == 0:
+		case !r.isWork(o):
 		case deleter != nil:
 			r.needHidden(o, deleter)
 		default:
@@ -119,9 +147,15 @@ func (r *record) judgeDeletes() {
 	}
 }
 
-func (r *record) slotsOf(o *op) (slots []*lens.Slot) {
-	for _, w := range o.Writes {
-		slots = append(slots, r.Last.Slot(w.Slot))
+// isWork reports whether an op creates its record, or changes more of it than its place in a list.
+func (r *record) isWork(o *op) bool {
+	return o.Create || slices.ContainsFunc(r.slotsOf(o), func(s *lens.Slot) bool { return !s.IsOrder() })
+}
+
+func (r *record) slotsOf(o *op) []*lens.Slot {
+	slots := []*lens.Slot{}
+	for _, c := range r.changesOf(o) {
+		slots = append(slots, c.slot)
 	}
 	return slots
 }
@@ -135,16 +169,20 @@ func (r *record) needHidden(work, deleter *op) {
 
 // read returns what a slot holds in the record, after some more cells.
 func (r *record) read(s *lens.Slot, more ...lens.Set) value.Raw {
+	return encode(r.fold(s, more)[s.Index].Value)
+}
+
+func (r *record) fold(s *lens.Slot, more []lens.Set) lens.Values {
 	cells := slices.Clip(r.final.Cells)
 	for _, set := range more {
 		cells = append(cells, lens.Cell{Set: set})
 	}
-	return encode(r.Last.FoldField(s, cells)[s.Index].Value)
+	return r.t.FoldField(s, cells)
 }
 
 // alone returns the values of a field that has had only one write.
 func (r *record) alone(s *lens.Slot, v value.Raw) lens.Values {
-	return r.Last.FoldField(s, []lens.Cell{{Set: lens.Set{Slot: s.ID, Value: v}}})
+	return r.t.FoldField(s, []lens.Cell{{Set: lens.Set{Slot: s.ID, Value: v}}})
 }
 
 // encode is for what came from a value.

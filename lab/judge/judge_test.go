@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
-	"github.com/shapeshift-sync/shapeshift/lab/fleet/judge"
+	"github.com/shapeshift-sync/shapeshift/lab/judge"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
@@ -29,7 +29,7 @@ type trial struct {
 }
 
 func newTrial() *trial {
-	catalog := must.Get(migration.Catalog("../../../examples/fernhollow/migrations", "../../../lab/scenarios/merging"))
+	catalog := must.Get(migration.Catalog("../../examples/fernhollow/migrations", "../../lab/scenarios/merging"))
 	return &trial{Space: story.NewSpace(must.Get(lens.New(catalog))), kept: map[string]func(lens.Conflict) bool{}}
 }
 

@@ -1,0 +1,35 @@
+package overlay
+
+// These are the bugs that both the fault suite and the simulator must catch.
+var (
+	// NoDeduplication decides a run again if it is its writer's latest.
+	NoDeduplication = InShard("decide/run.go", "\tknown := rs.between(",
+		"\tif len(run.Drafts) == 0 && rs.next == run.Seq+uint64(run.Count()) {\n\t\trs = receipts{view: rs.view, row: rs.row, next: run.Seq}\n\t}\n\tknown := rs.between(")
+	// NoFreeze applies edits to a record that is on its way out.
+	NoFreeze = InShard("decide/seats.go", "} else if s.Frozen != 0 {", "} else if false {")
+	// ChildrenLeftBehind moves a record alone.
+	ChildrenLeftBehind = InShard("routing/mover.go", "lens.Address{Key: key, Home: record.Home}), nil", "lens.Address{Key: key, Home: record.Home})[:1], nil")
+	// ConflictsLeftBehind has a record arrive without its conflicts.
+	ConflictsLeftBehind = InShard("move/move.go", "record.Frozen = a.Home, position, 0", "record.Frozen, record.Conflicts = a.Home, position, 0, nil")
+	// LateAuthorSawAll takes an edit that has followed its record to have seen the whole log of the new space.
+	LateAuthorSawAll = InShard("decide/edit.go", "\tops, rejected := w.edit.Ops, w.standing.rejected\n", `ops, rejected := w.edit.Ops, w.standing.rejected
+		for i := 0; w.isGuest() && i < len(ops); i++ {
+			ops[i].Seen = lens.Sight{Cursor: lens.Cursor{Epoch: w.stamp.Epoch, Position: w.stamp.Position - 1}}
+		}
+	`)
+	// NoGuestReceipts forgets the verdict on an edit that has followed its record.
+	NoGuestReceipts = InShard("decide/seats.go", "seat.PutReceipt(w.tx, anchor, receipt)", "_ = anchor")
+	// LateEditsOvertaken sends the edits behind one that must follow its record before it has.
+	LateEditsOvertaken = InShard("routing/submit.go", "\t\treply, err = k.follow(ctx, &reply.Search)\n", `if later, run := *k.Submission, k.rest[0]; k.found != nil && run.Edits.Count > 1 {
+			next, _ := run.Slice(1, 2)
+			later.Runs = []Run{next}
+			_, _ = k.Submit(ctx, later)
+		}
+		reply, err = k.follow(ctx, &reply.Search)
+	`)
+)
+
+// InShard returns a change to a file below internal/shard.
+func InShard(file, old, new string) []Change {
+	return []Change{{File: "internal/shard/" + file, Old: old, New: new}}
+}

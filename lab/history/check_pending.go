@@ -1,0 +1,142 @@
+package history
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// A shownEdit is one of a device's own that may lie on top of its copy during a read.
+type shownEdit struct {
+	*edit
+	ops []lens.Op
+	// mayBeGone says that the device may have had a verdict that takes it off the show, since it is rejected or the copy has it.
+	mayBeGone  bool
+	hasVerdict bool // surely, on the device
+}
+
+// pendingOf returns, in order, the edits of a read's device that may have been on show.
+func (r *replay) pendingOf(rd *read) (pending []shownEdit) {
+	a, t := r.authors[rd.Author], r.versions.latest()
+	if rd.Author == "" {
+		return nil
+	}
+	for _, i := range a.touches[r.nameOf(rd.ID)] {
+		if i >= rd.made {
+			break
+		}
+		e := a.edits[i]
+		// A read that follows a sync has every verdict.
+		isKnown := !rd.Local || slices.ContainsFunc(e.told, func(told Time) bool { return told < rd.Start && !a.forgot(told, rd.launches) })
+		if e.place == nil && e.Unsure || a.forgot(e.Start, rd.launches) || t.Catalog().Version(e.Version) == nil {
+			continue
+		}
+		shown := shownEdit{edit: e, ops: e.made(), hasVerdict: isKnown}
+		shown.mayBeGone = e.rejected() || e.place != nil && !slices.ContainsFunc(shown.ops, func(op lens.Op) bool { return !r.has(rd, e, &op) })
+		if !shown.mayBeGone || !isKnown {
+			pending = append(pending, shown)
+		}
+	}
+	return pending
+}
+
+// has reports whether the space's copy of an op's record has reached the op's edit, which has a place.
+func (r *replay) has(rd *read, e *edit, op *lens.Op) bool {
+	if record := r.record(op.Key); record != nil {
+		return e.place.Position <= cmp.Or(record.Frozen, r.position)
+	}
+	return e.place.Position <= r.position || !rd.Local
+}
+
+// maxDoubts is how many doubts about a read are tried in every combination.
+const maxDoubts = 10
+
+// waysToShow ranges over the edits that a device may have on show. Verdicts arrive in order, so it first takes away the earliest.
+func waysToShow(pending []shownEdit) iter.Seq[[]shownEdit] {
+	return func(yield func([]shownEdit) bool) {
+		for rest := slices.Clone(pending); yield(rest); {
+			first := slices.IndexFunc(rest, func(e shownEdit) bool { return e.mayBeGone })
+			if first < 0 {
+				eachCombination(nil, pending, maxDoubts, yield)
+				return
+			}
+			rest = slices.Delete(rest, first, first+1)
+		}
+	}
+}
+
+func eachCombination(shown, rest []shownEdit, doubts int, yield func([]shownEdit) bool) bool {
+	next := slices.IndexFunc(rest, func(e shownEdit) bool { return e.mayBeGone })
+	if next < 0 || doubts == 0 {
+		return yield(slices.Concat(shown, rest))
+	}
+	return eachCombination(slices.Concat(shown, rest[:next+1]), rest[next+1:], doubts-1, yield) &&
+		eachCombination(slices.Concat(shown, rest[:next]), rest[next+1:], doubts-1, yield)
+}
+
+// doubtedFields returns the sums and sets that a read's device has changed in an edit with no verdict, if it has since been sent the
+// record whole. It cannot tell whether that copy has the change, and so shows an earlier value.
+func (r *replay) doubtedFields(rd *read, pending []shownEdit) (names []string) {
+	t := r.versions.latest()
+	table := t.Catalog().Version(rd.Version).Table(rd.Collection)
+	for _, e := range pending {
+		isDownloaded := slices.ContainsFunc(r.authors[rd.Author].downloads, func(at Time) bool { return e.Start < at && at < rd.End })
+		for _, op := range e.ops {
+			hasMoved := slices.ContainsFunc(r.crossings[op.Key], func(c crossing) bool { return c.Position > op.Seen.Cursor.Position })
+			if e.hasVerdict || op.ID != rd.ID || !isDownloaded && !hasMoved {
+				continue
+			}
+			for _, field := range table.Fields {
+				if slices.ContainsFunc(op.Writes, func(w lens.Write) bool {
+					return t.ShowsAsDifference(&w, e.Version) && (w.Slot == field.Slot || t.Moves(w.Slot, field.Slot))
+				}) {
+					names = append(names, field.Path)
+				}
+			}
+		}
+	}
+	return names
+}
+
+// without returns some records without some fields.
+func without(records documents, fields []string) documents {
+	for _, record := range records {
+		maps.DeleteFunc(record, func(name string, _ any) bool { return slices.Contains(fields, name) })
+	}
+	return records
+}
+
+// view returns what a read should give: the log so far, without what its device has a newer copy of, and under some edits.
+func (r *replay) view(t *lens.Translator, rd *read, pending []shownEdit) documents {
+	shown := lens.Overlay{Under: r.state, Top: lens.NewState(t)}
+	for i, e := range pending {
+		for j := range e.ops {
+			op := &e.ops[j]
+			record := r.record(op.Key)
+			isMeant := record != nil && cmp.Or(record.Home, r.name) == cmp.Or(op.Home, e.Space) ||
+				record == nil && (e.Space == r.name || len(r.replays) > 1 && r.nameOf(op.ID) != op.ID) // a new child shows with its parent
+			if isMeant && t.Catalog().Version(e.Version) != nil {
+				key := lens.OpKey{Writer: e.Launch, Seq: e.Seq, Index: uint32(j)}
+				shown.Lay(op, lens.Stamp{Position: lens.PendingPosition + uint64(i) + 1, Version: e.Version, Author: e.Author, Op: key}, true)
+			}
+		}
+	}
+	var all []map[string]any
+	if rd.ID == "" {
+		all = t.List(rd.Version, rd.Collection, shown)
+	} else if doc, _ := t.Get(rd.Version, rd.Collection, rd.ID, shown); doc != nil {
+		all = append(all, doc)
+	}
+	found := documents{}
+	for _, doc := range all {
+		id, _ := doc["id"].(string)
+		key := lens.Key{Table: t.Catalog().Version(rd.Version).Table(rd.Collection).Slot, ID: id}
+		if r.record(key) == nil || !r.isOutranked(key, rd) {
+			found[id] = doc
+		}
+	}
+	return without(found, rd.doubted)
+}

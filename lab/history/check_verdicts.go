@@ -1,0 +1,163 @@
+package history
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// checkDecision checks that the edit at a place is logged as it was written if it was applied, and that it had no ground to be
+// rejected. If it was rejected, that must have been on a ground that it had.
+func (r *replay) checkDecision(p *place, logged []lens.Op) {
+	e, t := p.edit, r.versions.at(max(p.Revision, r.versions.revisionOf(schema.Publish, p.edit.Version)))
+	var named []Op
+	invalid := json.Unmarshal(e.Ops, &named)
+	asked, err := t.Resolve(e.Version, named)
+	invalid = cmp.Or(invalid, err)
+	if invalid == nil {
+		invalid = t.Validate(e.Version, asked)
+	}
+	ops := asked
+	if e.Launch != 0 {
+		ops = e.made()
+	}
+	var grounds, excuses []lens.Code
+	if e.Expect != "" {
+		grounds = []lens.Code{lens.Code(e.Expect)}
+	} else if invalid != nil {
+		grounds = []lens.Code{lens.Invalid}
+	} else {
+		grounds, excuses = r.groundsFor(t, p, ops)
+	}
+	id := append(named, Op{})[0].ID
+	switch {
+	case p.Code == "" && len(grounds) > 0:
+		r.fail(OneVerdict, fmt.Sprint("an edit was applied that should have been rejected as ", grounds[0]), r.story(id, e, p)...)
+	case p.Code == "" && (!r.hasAll(t, logged, asked) || e.Launch != 0 && !slices.EqualFunc(ops, logged, sameOp(e.Space, p.In))):
+		r.fail(Durable, "an edit is not logged as it was written", e, p)
+	case p.Code == "" || slices.Contains(grounds, p.Code) || slices.Contains(excuses, p.Code):
+	case slices.Contains(grounds, hasLeft):
+		r.fail(WorkIsKept, "an edit was rejected by a space that its record had left", e, p, e.verdict)
+	default:
+		r.fail(OneVerdict, fmt.Sprintf("an edit was rejected as %s, and the grounds for that are %v", p.Code, grounds), r.story(id, e, p, e.verdict)...)
+	}
+}
+
+// hasLeft stands among an edit's grounds if it should have followed a record to another space.
+const hasLeft lens.Code = "its record is in another space"
+
+// groundsFor returns the grounds on which a valid edit must be rejected, and those on which it may be because a record has moved.
+func (r *replay) groundsFor(t *lens.Translator, p *place, ops []lens.Op) (grounds, excuses []lens.Code) {
+	created, isAllDeleted := map[lens.Key]bool{}, p.Launch == 0
+	need := func(a lens.Address, create lens.OpKey) {
+		record := r.record(a.Key)
+		switch {
+		case created[a.Key]:
+		case !create.IsZero() && !r.applied[create]:
+			grounds = append(grounds, lens.RecordMissing)
+		case record != nil && (p.Launch == 0 || cmp.Or(record.Home, p.In) == cmp.Or(a.Home, p.Space)):
+		case record == nil && r.shouldFollow(p, a):
+			grounds = append(grounds, hasLeft)
+		default:
+			grounds = append(grounds, lens.RecordMissing)
+		}
+		if r.nameOf(a.ID) != r.nameOf(ops[0].ID) && (record == nil || r.record(ops[0].Key) == nil) && len(r.replays) > 1 ||
+			record != nil && p.Launch != 0 && cmp.Or(record.Home, p.In) != cmp.Or(a.Home, p.Space) {
+			excuses = append(excuses, lens.Parted)
+		}
+	}
+	for i := range ops {
+		op, record := &ops[i], r.record(ops[i].Key)
+		if !op.Create {
+			need(op.Address, op.Needs)
+		} else if r.hasMoved(op.Key, r.position) {
+			grounds = append(grounds, lens.IDTaken)
+		} else if record != nil && p.Launch != 0 && cmp.Or(record.Home, p.In) != cmp.Or(op.Home, p.Space) {
+			grounds = append(grounds, lens.IDTaken)
+		} else if record != nil && cmp.Or(record.Home, p.In) != p.Space {
+			excuses = append(excuses, lens.IDTaken)
+		}
+		isDeleted := record.Deleted() && op.Kind() != lens.Restore
+		for _, link := range t.LinksOf(p.edit.Version, op.Table) {
+			parent := lens.Parent{Address: lens.Address{Key: lens.Key{Table: link.Table, ID: op.Text(link.Slot)}}}
+			if at := slices.IndexFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot }); at >= 0 {
+				parent = op.Parents[at]
+			}
+			if parent.ID != "" {
+				need(parent.Address, parent.Needs)
+			}
+			isDeleted = isDeleted || r.state.Record(link.Table, cmp.Or(record.Text(link.Slot), parent.ID)).Deleted()
+		}
+		created[op.Key], isAllDeleted = created[op.Key] || op.Create, isAllDeleted && isDeleted
+	}
+	if slices.Contains(grounds, hasLeft) && slices.Contains(grounds, lens.RecordMissing) { // a missing record's seat is at its home
+		excuses = append(excuses, lens.Parted)
+	}
+	isForLists := !slices.ContainsFunc(ops, func(op lens.Op) bool {
+		return op.Kind() != lens.Delete || t.Catalog().Version(p.edit.Version).TableBySlot(op.Table).List == nil
+	})
+	if isAllDeleted && isForLists { // to remove an entry twice is no fault
+		excuses = append(excuses, lens.RecordDeleted)
+	} else if isAllDeleted {
+		grounds = append(grounds, lens.RecordDeleted)
+	}
+	return grounds, excuses
+}
+
+// hasAll reports whether the log has, in order, each op that a user asked for, with each value that the record did not show already.
+// An update that would write nothing may be left out, and a client may add ops that make room in a list.
+func (r *replay) hasAll(t *lens.Translator, logged, asked []lens.Op) bool {
+	shown := lens.Overlay{Under: r.state, Top: lens.NewState(t)}
+	does := func(op, wanted *lens.Op) bool {
+		return op.Key == wanted.Key && op.Create == wanted.Create && !slices.ContainsFunc(wanted.Writes, func(w lens.Write) bool {
+			if got := op.Find(w.Slot); got != nil {
+				return got.Value != w.Value && !w.Fill
+			}
+			return !w.Fill && !t.IsStructure(w.Slot) && !holds(t, shown.Record(op.Table, op.ID), w.Set)
+		})
+	}
+	for len(asked)+len(logged) > 0 {
+		switch {
+		case len(asked) > 0 && len(logged) > 0 && does(&logged[0], &asked[0]) && (len(asked[0].Writes) > 0 || len(logged[0].Writes) == 0 || asked[0].Create):
+			if asked = asked[1:]; len(asked) > 0 {
+				shown.Lay(&logged[0], lens.Stamp{Position: lens.PendingPosition}, false)
+			}
+			logged = logged[1:]
+		case len(asked) > 0 && does(&lens.Op{Address: asked[0].Address}, &asked[0]):
+			asked = asked[1:]
+		case len(logged) > 0 && !slices.ContainsFunc(logged[0].Writes, func(w lens.Write) bool { return !t.IsStructure(w.Slot) }):
+			logged = logged[1:]
+		default:
+			return false
+		}
+	}
+	return true
+}
+
+func holds(t *lens.Translator, record *lens.Record, set lens.Set) bool {
+	slot := t.Slot(set.Slot)
+	if slot == nil || record == nil {
+		return record != nil && record.Deleted() == (set.Value == lens.True)
+	}
+	return reflect.DeepEqual(t.FoldField(slot, record.Cells)[slot.Index].Value, set.Value.Decode())
+}
+
+// sameOp returns a test of whether an op that was sent to one space is another that a log has. Each spells homes from where it stands.
+func sameOp(sentTo, loggedIn string) func(made, logged lens.Op) bool {
+	spell := func(op lens.Op, in string) string {
+		op.Home, op.Parents = cmp.Or(op.Home, in), nil
+		return string(wire.AppendOp(&op, nil))
+	}
+	return func(made, logged lens.Op) bool {
+		if last := len(logged.Seen.Except) - 1; made.Create && last == len(made.Seen.Except) && logged.Seen.Except[last] == (lens.Exception{}) {
+			logged.Seen.Except = logged.Seen.Except[:last] // the leader has noted that its author had seen nothing of the record
+		}
+		return spell(made, sentTo) == spell(logged, loggedIn)
+	}
+}

@@ -1,0 +1,139 @@
+package judge
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// judgeAddition judges a write to a sum. Whoever finds it empty may mean the figure or the difference.
+func (s step) judgeAddition(f *fieldWatch, c change, present, result value.Raw) {
+	base := cmp.Or(c.base, present)
+	s.tally.Sums++
+	if c.value == value.Null {
+		s.needValue(c)
+	} else if want := figure(present) + figure(c.value) - figure(base); !isNear(figure(result), want) && (present != value.Null || result != c.value) {
+		s.fail("P1", "%v changed %s from %s to %s, and it has gone from %s to %s", s.by, c.slot.Def.Name, show(base), show(c.value), show(present), show(result))
+	}
+	if last := len(f.writes) - 1; last >= 0 && (c.base == "" || c.value == value.Null) && present != result && present != value.Null {
+		if lost := f.writes[last]; lost.base != lost.value && !s.by.saw(lost.by, c.slot) && !s.hasWon() {
+			s.fail("P12", "%v had not seen %v change %s, and has replaced its figure, and there is no conflict", s.by, lost.by, c.slot.Def.Name)
+		}
+	}
+	s.by.isDoubtful = s.by.isDoubtful || base != present && (s.by.Create || !s.wasOnShow(f, c))
+}
+
+// wasOnShow reports whether the base of a change to a sum is surely the figure at its author's cursor.
+func (s step) wasOnShow(f *fieldWatch, c change) bool {
+	for i := 1; i <= len(f.figures); i++ {
+		earlier, figures := f.writes[len(f.writes)-i].by, f.figures[len(f.figures)-i]
+		if earlier.position <= s.by.Seen.Cursor.Position {
+			return s.by.Seen.Except == nil && c.slot.Index < len(figures) && encode(figures[c.slot.Index].Value) == c.base &&
+				c.base != value.Null && len(c.slot.Field()) == 1
+		} else if s.by.saw(earlier) {
+			return false
+		}
+	}
+	return false
+}
+
+// judgeMerge judges a change whose author was not looking at the present value.
+func (s step) judgeMerge(f *fieldWatch, c change, present, result value.Raw) {
+	if !s.merges(c.slot) && !isCut(c.slot) {
+		if kind := c.slot.Def.Type.Kind; result != c.value && (kind == schema.Array || kind == schema.JSON) && s.followsRejection() {
+			f.isRebased = true
+		} else {
+			s.needValue(c)
+		}
+	}
+	complain := func(problem, text string) {
+		s.fail("P1", "%v changed %s from %s to %s, and it has gone from %s to %s, which %s %q",
+			s.by, c.slot.Def.Name, show(c.base), show(c.value), show(present), show(result), problem, text)
+	}
+	was, is := s.before.piecesIn(c.slot), s.piecesIn(c.slot)
+	for _, text := range piecesOf(c.value) {
+		if s.tally.Words++; !hasPiece(c.base, text) && !slices.Contains(is, text) {
+			complain("lacks", text)
+		}
+	}
+	for _, text := range piecesOf(result) {
+		if !hasPiece(c.value, text) && !slices.Contains(was, text) {
+			complain("has made up", text)
+		}
+	}
+	for _, text := range piecesOf(present) {
+		inBase, inValue := countPiece(c.base, text), countPiece(c.value, text)
+		switch {
+		case s.ruleOf(c.slot) == "" || s.hasWon():
+		case inBase == 0 && !hasPiece(result, text):
+			complain("has lost", text)
+		case inBase == 1 && inValue == 0 && s.ruleOf(c.slot) == schema.MergeText && s.isUnique(f, text) && hasPiece(result, text):
+			complain("still has", text)
+		}
+	}
+	if s.ruleOf(c.slot) == schema.MergeSet && c.slot.Def.Type.Kind == schema.Array {
+		for _, member := range slices.Concat(membersOf(c.value), membersOf(present)) {
+			has := func(v value.Raw) bool { return slices.Contains(membersOf(v), member) }
+			if has(result) != (!has(c.base) || has(c.value) && has(present)) {
+				complain("is wrong about the member", member)
+			}
+		}
+	}
+	if cuts := cutsOf(c.slot); len(cuts) == 1 && cuts[0].Lens.Text != nil {
+		s.judgeCut(cuts[0], c, present)
+	}
+}
+
+// hasWon reports whether the op is the winning side of any conflict.
+func (s step) hasWon() bool {
+	return slices.ContainsFunc(s.final.Conflicts, func(c lens.Conflict) bool { return c.Won.Op == s.by.key })
+}
+
+// isUnique reports whether a piece has only ever been added once to a field.
+func (s step) isUnique(f *fieldWatch, text string) bool {
+	added := 0
+	for _, c := range f.writes {
+		added += max(countPiece(c.value, text)-countPiece(c.base, text), 0)
+	}
+	return added == 1
+}
+
+// judgeCut requires that a write of a whole text has made the parts that it changed, and has left the others.
+func (s step) judgeCut(cut *lens.Hop, c change, present value.Raw) {
+	changed, isClear := s.partsOf(cut, c)
+	for _, whole := range []value.Raw{c.base, present} {
+		_, isAlsoClear := s.partsOf(cut, change{slot: c.slot, value: whole})
+		isClear = isClear && isAlsoClear
+	}
+	for _, part := range cut.To {
+		isClear = isClear && s.isClearPart(cut, part, s.before.read(part))
+	}
+	if !isClear {
+		return
+	}
+	s.tally.Parts++
+	for _, part := range cut.To {
+		if i := slices.IndexFunc(changed, func(c change) bool { return c.slot == part }); i < 0 {
+			s.needValue(change{by: s.by, slot: part, value: s.before.read(part)})
+		} else if s.ruleOf(part) == "" && !isCut(part) {
+			s.needValue(changed[i])
+		}
+	}
+}
+
+// followsRejection reports whether the op's author had had an edit to the record rejected.
+func (s step) followsRejection() bool {
+	if s.refused == nil {
+		s.refused = map[authorship][]*edit{}
+		for _, e := range s.edits {
+			for i := 0; e.rejected && i < len(e.decode()); i++ {
+				a := authorship{e.author, e.ops[i].Key}
+				s.refused[a] = append(s.refused[a], e)
+			}
+		}
+	}
+	return len(s.refused[authorship{s.by.author, s.key}]) > 0
+}
