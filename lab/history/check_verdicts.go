@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"math"
 	"reflect"
 	"slices"
 
@@ -31,7 +32,9 @@ func (r *replay) checkDecision(p *place, logged []lens.Op) {
 	if e.Expect != "" {
 		grounds = []lens.Code{lens.Code(e.Expect)}
 	} else if invalid != nil {
-		grounds = []lens.Code{lens.Invalid}
+		if grounds = []lens.Code{lens.Invalid}; len(named) > 1 && len(r.replays) > 1 { // its records are looked for first
+			excuses = []lens.Code{lens.Parted}
+		}
 	} else {
 		grounds, excuses = r.groundsFor(t, p, ops)
 	}
@@ -55,27 +58,30 @@ const hasLeft lens.Code = "its record is in another space"
 // groundsFor returns the grounds on which a valid edit must be rejected, and those on which it may be because a record has moved.
 func (r *replay) groundsFor(t *lens.Translator, p *place, ops []lens.Op) (grounds, excuses []lens.Code) {
 	created, isAllDeleted := map[lens.Key]bool{}, p.Launch == 0
-	need := func(a lens.Address, create lens.OpKey) {
+	need := func(a lens.Address, create lens.OpKey, isParent bool) {
 		record := r.record(a.Key)
+		isMeant := record != nil && r.means(p, a, record)
 		switch {
 		case created[a.Key]:
 		case !create.IsZero() && !r.applied[create]:
 			grounds = append(grounds, lens.RecordMissing)
-		case record != nil && (p.Launch == 0 || cmp.Or(record.Home, p.In) == cmp.Or(a.Home, p.Space)):
+		case isMeant:
 		case record == nil && r.shouldFollow(p, a):
 			grounds = append(grounds, hasLeft)
+		case record != nil && isParent: // a link holds only an id
+			excuses = append(excuses, lens.RecordMissing)
 		default:
 			grounds = append(grounds, lens.RecordMissing)
 		}
-		if r.nameOf(a.ID) != r.nameOf(ops[0].ID) && (record == nil || r.record(ops[0].Key) == nil) && len(r.replays) > 1 ||
-			record != nil && p.Launch != 0 && cmp.Or(record.Home, p.In) != cmp.Or(a.Home, p.Space) {
+		isOfAnotherFamily := r.nameOf(a.ID) != r.nameOf(ops[0].ID)
+		if len(r.replays) > 1 && (record != nil && !isMeant || isOfAnotherFamily && (record == nil || r.record(ops[0].Key) == nil)) {
 			excuses = append(excuses, lens.Parted)
 		}
 	}
 	for i := range ops {
 		op, record := &ops[i], r.record(ops[i].Key)
 		if !op.Create {
-			need(op.Address, op.Needs)
+			need(op.Address, op.Needs, false)
 		} else if r.hasMoved(op.Key, r.position) {
 			grounds = append(grounds, lens.IDTaken)
 		} else if record != nil && p.Launch != 0 && cmp.Or(record.Home, p.In) != cmp.Or(op.Home, p.Space) {
@@ -90,7 +96,7 @@ func (r *replay) groundsFor(t *lens.Translator, p *place, ops []lens.Op) (ground
 				parent = op.Parents[at]
 			}
 			if parent.ID != "" {
-				need(parent.Address, parent.Needs)
+				need(parent.Address, parent.Needs, true)
 			}
 			isDeleted = isDeleted || r.state.Record(link.Table, cmp.Or(record.Text(link.Slot), parent.ID)).Deleted()
 		}
@@ -108,6 +114,12 @@ func (r *replay) groundsFor(t *lens.Translator, p *place, ops []lens.Op) (ground
 		grounds = append(grounds, lens.RecordDeleted)
 	}
 	return grounds, excuses
+}
+
+// means reports whether an address in the edit at a place is that of a record with its id. A program gives only ids, which
+// mean what they do in the space that it wrote to.
+func (r *replay) means(p *place, a lens.Address, record *lens.Record) bool {
+	return cmp.Or(record.Home, p.In) == cmp.Or(a.Home, p.Space) || p.Launch == 0 && r.lastCrossing(a.Key, p.Space, math.MaxUint64).place != nil
 }
 
 // hasAll reports whether the log has, in order, each op that a user asked for, with each value that the record did not show already.

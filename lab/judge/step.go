@@ -161,7 +161,7 @@ func (s step) judgeChanges(f *fieldWatch, changes []change) {
 			f.figures = append(f.figures, s.t.FoldField(c.slot, s.final.Cells))
 		}
 		for _, text := range slices.Compact(piecesOf(c.value)) {
-			if !isSum && !c.slot.HasItems() && !hasPiece(c.base, text) && !hasPiece(present, text) && hasPiece(result, text) {
+			if !isSum && !c.slot.HasItems() && !c.slot.IsOrder() && !hasPiece(c.base, text) && !hasPiece(present, text) && hasPiece(result, text) {
 				f.standing = append(f.standing, piece{c, text})
 			}
 		}
@@ -186,8 +186,10 @@ func isCut(slot *lens.Slot) bool { return len(cutsOf(slot)) > 0 }
 func (s step) judgeStanding(p piece, changes []change) (stands bool) {
 	slot := s.t.Slot(p.slot.ID)
 	if stood := hasPiece(s.before.read(slot), p.text); !stood || hasPiece(s.read(slot), p.text) {
-		// One who writes it again, unknowingly, makes it theirs too, and may then take it back.
-		return stood && !slices.ContainsFunc(changes, func(c change) bool { return hasPiece(c.value, p.text) && !hasPiece(c.base, p.text) })
+		// One who writes it again makes it theirs too, and may then take it back.
+		return stood && !slices.ContainsFunc(changes, func(c change) bool {
+			return hasPiece(c.value, p.text) && (!hasPiece(c.base, p.text) || !s.merges(c.slot) && s.read(c.slot) == c.value)
+		})
 	} else if slices.Contains(s.piecesIn(slot), p.text) { // as when a set has a new first member
 		return false
 	}
@@ -199,8 +201,10 @@ func (s step) judgeStanding(p piece, changes []change) (stands bool) {
 		return false
 	}
 	s.tally.Replaced++
+	// If a lens drops the piece, no write at the other end can keep it, and it is enough that its author is told.
+	isDropped := !slices.ContainsFunc(changes, func(c change) bool { return hasPiece(s.before.read(c.slot), p.text) })
 	if !slices.ContainsFunc(s.final.Conflicts, func(c lens.Conflict) bool {
-		return c.Won.Op == s.by.key && slices.Contains(s.piecesIn(slot, c.Lost.Sets...), p.text)
+		return c.Won.Op == s.by.key && (isDropped && c.Lost.Op == p.by.key || slices.Contains(s.piecesIn(slot, c.Lost.Sets...), p.text))
 	}) {
 		s.fail("P12", "%v had not seen %v put %q in %s, and has made that %s from %s, and no conflict brings it back",
 			s.by, p.by, p.text, slot.Def.Name, show(s.read(slot)), show(s.before.read(slot)))

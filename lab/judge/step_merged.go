@@ -48,6 +48,7 @@ func (s step) judgeMerge(f *fieldWatch, c change, present, result value.Raw) {
 		} else {
 			s.needValue(c)
 		}
+		return
 	}
 	complain := func(problem, text string) {
 		s.fail("P1", "%v changed %s from %s to %s, and it has gone from %s to %s, which %s %q",
@@ -70,7 +71,7 @@ func (s step) judgeMerge(f *fieldWatch, c change, present, result value.Raw) {
 		case s.ruleOf(c.slot) == "" || s.hasWon():
 		case inBase == 0 && !hasPiece(result, text):
 			complain("has lost", text)
-		case inBase == 1 && inValue == 0 && s.ruleOf(c.slot) == schema.MergeText && s.isUnique(f, text) && hasPiece(result, text):
+		case inBase == 1 && inValue == 0 && s.ruleOf(c.slot) == schema.MergeText && hasPiece(result, text) && s.isUnique(f, text):
 			complain("still has", text)
 		}
 	}
@@ -92,11 +93,11 @@ func (s step) hasWon() bool {
 	return slices.ContainsFunc(s.final.Conflicts, func(c lens.Conflict) bool { return c.Won.Op == s.by.key })
 }
 
-// isUnique reports whether a piece has only ever been added once to a field.
+// isUnique reports whether a piece has only ever been written once to a field.
 func (s step) isUnique(f *fieldWatch, text string) bool {
 	added := 0
 	for _, c := range f.writes {
-		added += max(countPiece(c.value, text)-countPiece(c.base, text), 0)
+		added += countPiece(c.value, text)
 	}
 	return added == 1
 }
