@@ -173,7 +173,7 @@ func (s *step) fieldWrite(f *compiledField, w *lens.Write, now field.State) fiel
 	if w.Base != "" {
 		write.Base = w.Base.Apply(w.Value).Decode()
 	} else if !s.racesBirth() {
-		write.Base, write.Replaces = now[write.Slot].Value, s.by.Program
+		write.Base, write.Replaces = now[write.Slot].Value, true
 	}
 	return write
 }

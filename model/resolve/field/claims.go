@@ -83,7 +83,8 @@ func (r *resolution) updateBook() {
 	r.findUndoing()
 	var clashed []int
 	for _, c := range slices.Concat(r.made, r.undoing) {
-		isBlind := r.w.Replaces && c.rule == "" // its base is the present value, which its author need not have seen
+		// The base says nothing if it is simply the present value, or if the slot shows only a stand-in for that.
+		isBlind := (r.w.Replaces || r.now[c.slot].Untranslated) && c.rule == ""
 		if isBlind || r.clashes(c) || c.rule == "" && slices.ContainsFunc(r.undoing, func(u change) bool { return u.slot == c.slot }) {
 			clashed = append(clashed, r.slots[c.slot].forms...)
 		}
@@ -164,7 +165,7 @@ func (r *resolution) partsOf(c *claim) (parts []int) {
 				filled++
 			}
 		}
-		if h.fansOut && (filled > 1 || filled == 1 && h.wraps()) {
+		if h.fansOut && (filled > 1 || filled == 1 && (h.wraps() || r.isForm(slot, h.from[0]))) {
 			parts = append(parts, h.to...)
 		}
 	}

@@ -1,0 +1,80 @@
+package resolve_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
+	"github.com/shapeshift-sync/shapeshift/model/story"
+)
+
+// The fault suite found each of these stories.
+
+type values = map[string]any
+
+func newJobs() *story.Space {
+	catalog := schema.NewCatalog()
+	for _, source := range []string{
+		`{version: 1, steps: [{create: jobs, fields: {address: string, first: string, last: string, point: string,
+			hours: {type: int, merge: sum}}}]}`,
+		`{version: 2, steps: [{split: jobs.address, into: [street, city], separator: ", "},
+			{merge: jobs, from: [first, last], into: contact, separator: " "},
+			{convert: jobs, from: [point], to: {east: number, north: number},
+				up: {east: 'double(point.split(",")[0])', north: 'double(point.split(",")[1])'}, down: {point: 'string(east) + "," + string(north)'}}]}`,
+		`{version: 3, parent: 1, steps: [{split: jobs.point, into: [x, y], separator: ","}]}`,
+	} {
+		entry, _, err := migration.Publish(catalog, must.Get(migration.Parse("jobs.yaml", []byte(source))))
+		catalog = must.Get(catalog.Apply(must.Get(entry, err)))
+		if entry.Number == 2 {
+			entry, _, err = migration.Rollback(catalog, 2, nil)
+			catalog = must.Get(catalog.Apply(must.Get(entry, err)))
+		}
+	}
+	return story.NewSpace(must.Get(lens.New(catalog)))
+}
+
+func saveJob(d *story.Device, version uint32, op string, set values) {
+	must.Get(d.Edit(version, []lens.NamedOp{{Op: op, Collection: "jobs", ID: "j", Set: set}}, false))
+	d.Sync()
+}
+
+func needLoser(t *testing.T, s *story.Space, author string) {
+	t.Helper()
+	record := s.Public.Record(s.Translator().Catalog().Version(1).Table("jobs").Slot, "j")
+	if !slices.ContainsFunc(record.Conflicts, func(c lens.Conflict) bool { return c.Lost.Author == author }) {
+		t.Errorf("%s is not told, and the job is %v", author, s.Public.List(1, "jobs"))
+	}
+}
+
+func TestAWriteByADeviceThatLacksTheRecordIsAConflict(t *testing.T) {
+	for _, blind := range []values{{"last": "Jones"}, {"hours": 1}} {
+		s := newJobs()
+		ana, bo := s.NewDevice("ana"), s.NewDevice("bo")
+		saveJob(ana, 2, "create", values{"contact": "Sam Smith", "hours": 2})
+		saveJob(ana, 2, "update", values{"hours": 5})
+		saveJob(bo, 1, "update", blind)
+		needLoser(t, s, "ana")
+	}
+}
+
+func TestTheOnlyPartOfAValueIsStillItsAuthorsOnceAnotherIsAdded(t *testing.T) {
+	s := newJobs()
+	ana, cy := s.NewDevice("ana"), s.NewDevice("cy")
+	saveJob(ana, 1, "create", values{"address": "12 Elm"})
+	saveJob(s.NewDevice("bo"), 2, "update", values{"city": "Hull"})
+	saveJob(cy, 2, "create", values{"street": "5 Oak"})
+	needLoser(t, s, "ana")
+}
+
+func TestAWriteOverAValueThatItsVersionCannotShowIsAConflict(t *testing.T) {
+	s := newJobs()
+	ana := s.NewDevice("ana")
+	saveJob(ana, 1, "create", nil)
+	bo := s.NewDevice("bo")
+	saveJob(ana, 2, "update", values{"north": 53})
+	saveJob(bo, 1, "update", values{"point": "by the gate"})
+	needLoser(t, s, "ana")
+}
