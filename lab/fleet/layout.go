@@ -10,10 +10,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/shapeshift-sync/shapeshift/lab/judge"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/ledger"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/workload"
+	"github.com/shapeshift-sync/shapeshift/lab/judge"
 )
 
 // The streams of random numbers. Each depends on the seed and on what it is for, so the fleet is
