@@ -62,6 +62,8 @@ type Op struct {
 	// Program says that the writer serves many forms at once, as an HTTP writer may. It has seen its own
 	// earlier write only if its base or its cursor says so.
 	Program bool
+	// Provisional says that the op was made on a copy from release 0.1. Its homes and hidden ids may not be the server's.
+	Provisional bool
 	// Writes are in ascending order of slot. A delete or an undelete is one write to [DeletedSlot].
 	Writes []Write
 	Seen   Sight
@@ -130,6 +132,9 @@ type ItemNotes struct {
 	// Returned are the items that are not in the base, and that existed before this write.
 	Returned []string
 }
+
+// ConvertedHome starts the home of each record that release 0.1 has moved. Its identity in that release follows, in base 36.
+const ConvertedHome = "release-0.1:"
 
 // A Parent is a record that an op's record is below.
 type Parent struct {

@@ -87,6 +87,7 @@ const (
 	opCreate = 1 << iota
 	opWholeCopy
 	opProgram
+	opProvisional
 	opFlags
 )
 
@@ -98,7 +99,7 @@ func flag(isSet bool, bit int) int {
 }
 
 func appendOp(b []byte, op *lens.Op, shared lens.Cursor) []byte {
-	b = AppendKey(AppendUint(b, flag(op.Create, opCreate)|flag(op.WholeCopy, opWholeCopy)|flag(op.Program, opProgram)), op.Key)
+	b = AppendKey(AppendUint(b, flag(op.Create, opCreate)|flag(op.WholeCopy, opWholeCopy)|flag(op.Program, opProgram)|flag(op.Provisional, opProvisional)), op.Key)
 	b, start := begin(b)
 	b = AppendUint(end(appendOpDetails(b, op, shared), start), len(op.Writes))
 	for i := range op.Writes {
@@ -114,6 +115,7 @@ func (e *Edit) readOp(op *lens.Op, r *Reader, shared lens.Cursor) {
 		r.Fail()
 	}
 	op.Create, op.WholeCopy, op.Program = flags&opCreate != 0, flags&opWholeCopy != 0, flags&opProgram != 0
+	op.Provisional = flags&opProvisional != 0
 	op.Key, op.Seen.Cursor = ReadKey(r), shared
 	details, first := r.Text(), len(e.writes)
 	for n := r.Count(); n > 0 && !r.failed; n-- {

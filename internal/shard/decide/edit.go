@@ -112,6 +112,7 @@ func (w *work) decode(e *edit) *lens.Error {
 		return rejection(lens.Invalid, "the edit is malformed")
 	}
 	w.dropErasedFields(e)
+	w.findHomes(e)
 	return nil
 }
 
@@ -181,6 +182,7 @@ func (w *work) apply(e *edit) *lens.Error {
 	}
 	isJudged := w.isJudged()
 	w.repair(isJudged)
+	w.findItems(e)
 	w.doubtCreates(e)
 	w.place(e)
 	var out resolve.Outcome

@@ -8,7 +8,7 @@ import { DELETED, HIDDEN, idOfConflict, nameOfConflict, OVERWRITE, STRAY } from 
 import type { ConflictId, Settlement, SlotValue, Stamp } from "../lens/index.js";
 import { idsOf, same } from "../lens/items/index.js";
 import type { RowWrite } from "../storage/storage.js";
-import { hideConflict, lastingName } from "../store/conflicts.js";
+import { hideConflict, isHidden } from "../store/conflicts.js";
 import {
   ARRIVALS,
   BUNDLES,
@@ -48,7 +48,7 @@ export class Conflicts {
     const { rows } = this.store;
     const open = [...rows.all(CONFLICTS).values()].filter((row) => {
       const isThere = mayRead(rows, row.space, this.user) && placeOf(rows, row) === row.space;
-      return isThere && !rows.get(HIDDEN_CONFLICTS, lastingName(row)) && !this.isBeingSettled(row);
+      return isThere && !isHidden(rows, row) && !this.isBeingSettled(row);
     });
     const list = open
       .sort((a, b) => positionOf(a) - positionOf(b))

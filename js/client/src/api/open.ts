@@ -1,3 +1,4 @@
+import { convert } from "./convert.js";
 import { checkSpace, Database } from "./database.js";
 import { invalid, isFull } from "../base/errors.js";
 import type { KeepFiles } from "../files/types.js";
@@ -5,7 +6,15 @@ import type { Bundle } from "../lens/index.js";
 import { Pace } from "../base/pace.js";
 import { randomName } from "../base/random.js";
 import { keep } from "../store/copies.js";
-import { bundleKey, BUNDLES, checkFormat, DEVICE, initialize, SPACES } from "../store/layout.js";
+import {
+  bundleKey,
+  BUNDLES,
+  checkFormat,
+  DEVICE,
+  initialize,
+  isOfRelease01,
+  SPACES,
+} from "../store/layout.js";
 import { repair, withRoom } from "../store/repair.js";
 import type { Transaction } from "../store/rows.js";
 import { Store } from "../store/store.js";
@@ -34,6 +43,7 @@ export async function openWith<C extends SchemaTypes<C>>(
 
   const store = await Store.open(options.storage);
   try {
+    if (isOfRelease01(store.rows)) await convert(store, { version, versions });
     checkFormat(store.rows);
     if (keepFiles) store.emptyCache = () => keepFiles.emptyCache(store);
     const write = <T>(step: (tx: Transaction) => T) => withRoom(store, () => store.transact(step));

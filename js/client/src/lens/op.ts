@@ -138,6 +138,8 @@ export interface Op extends Address {
   create?: boolean;
   /** The app saved a copy of unknown age, so a write may undo a change that its user never saw. */
   wholeCopy?: boolean;
+  /** It was made on a copy from release 0.1, so its homes and hidden ids may not be the server's. */
+  provisional?: boolean;
   /** In ascending order of slot. A delete or an undelete is one write to `DELETED`. */
   writes: SlotWrite[];
   seen: Sight;

@@ -133,6 +133,8 @@ export interface Conflict {
   won: Side;
   /** The descendant on which the lost op was, if a delete hides work below the record. */
   below?: Key;
+  /** The hidden work was rejected by release 0.1, and has not been applied. */
+  unapplied?: boolean;
 }
 
 /** One of the two ops of a conflict. */

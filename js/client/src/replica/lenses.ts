@@ -119,7 +119,7 @@ export class Lenses {
   }
 
   /** Returns a translator that knows the names that an edit's writer used, unless damage has lost them. */
-  writer(edit: WrittenEdit): Translator | undefined {
+  writer(edit: Pick<WrittenEdit, "version" | "fingerprint">): Translator | undefined {
     if (this.canRead(edit)) return this.reader;
     const key = bundleKey(edit.version, edit.fingerprint);
     const versions = this.rows.get(BUNDLES, key)?.versions;

@@ -14,7 +14,8 @@ export type RowWrite = readonly [bucket: string, key: string, value: RowValue | 
 /** What `load` gives as the value of a row that is damaged. The SDK deletes it, and repairs the rest. */
 export const UNREADABLE = { unreadable: true };
 
-export const isUnreadable = (value: RowValue) => (value as typeof UNREADABLE).unreadable === true;
+export const isUnreadable = (value: RowValue) =>
+  (value as typeof UNREADABLE).unreadable === true && !("isFence" in value);
 
 /** Starts the name of each bucket that holds records from the server, which can be downloaded again. */
 export const CHUNKS_PREFIX = "chunks ";

@@ -2,8 +2,9 @@
 // listing them reads no record, and installing a write does not depend on how many its record has.
 
 import { idOfConflict, nameOfConflict, nameOfKey } from "../lens/index.js";
-import type { Conflict, ConflictId, Key } from "../lens/index.js";
+import type { Conflict, ConflictId, Key, Numbered } from "../lens/index.js";
 import { decodedConflict } from "../wire/record.js";
+import type { Readable } from "./buckets.js";
 import {
   CONFLICTS,
   COUNTERS,
@@ -21,8 +22,19 @@ const rowKey = (space: string, record: Key, id: ConflictId) =>
   JSON.stringify([space, nameOfKey(record), nameOfConflict(id)]);
 
 /** Names a conflict in the same way wherever its record goes. */
-export const lastingName = (conflict: StoredConflict) =>
+const lastingName = (conflict: StoredConflict) =>
   JSON.stringify([nameOfAddress(conflict), nameOfConflict(idOfConflict(conflict))]);
+
+type Made = { op: Numbered; time: number };
+
+/** Names a conflict by all that release 0.1 kept of one that was dismissed: the device's own edit, and when the other was made. */
+export const nameOfEdits = ({ op }: Made, { time }: Made) => `${op.writer} ${op.seq} ${time}`;
+
+export function isHidden(rows: Readable, conflict: StoredConflict): boolean {
+  const [lost, won] = [conflict.lost.stamp, conflict.won.stamp];
+  const names = [lastingName(conflict), nameOfEdits(lost, won), nameOfEdits(won, lost)];
+  return names.some((name) => rows.get(HIDDEN_CONFLICTS, name));
+}
 
 /** Keeps those of some conflicts that concern the device. `home` is as the record has it. */
 export function openConflicts(

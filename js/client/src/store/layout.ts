@@ -8,7 +8,7 @@ import { CHUNKS_PREFIX } from "../storage/storage.js";
 import type { Range } from "../wire/pages.js";
 import type { Bucket, Readable, Writable } from "./buckets.js";
 
-/** The number of this layout. An SDK refuses a store with another, rather than wiping it. */
+/** The number of this layout. An SDK converts a store with an earlier one, and refuses a later one rather than wiping it. */
 export const FORMAT = 5;
 
 export interface Device {
@@ -230,6 +230,13 @@ export const UPLOADS: Bucket<Upload> = "uploads";
 export const SENT: Bucket<{ space: string; user: string }> = "sent";
 /** By a random id, which also names its parts. */
 export const FILES: Bucket<StoredFile> = "files";
+/** By space, how far release 0.1 had read it. An op that has seen no more is provisional. */
+export const CONVERTED: Bucket<Cursor> = "converted";
+/**
+ * Its one row stops a tab of release 0.1 that is still open when the store is converted. That tab checks the format only as
+ * it opens. But it is not told what the conversion wrote, so it loads the store again, takes this row for damage, and writes no more.
+ */
+export const FENCE: Bucket<{ unreadable: true; isFence: true }> = "fence";
 export const COUNTERS: Bucket<{ last: number }> = "counters";
 
 /** The server's cells, in chunks by number. */
@@ -285,14 +292,23 @@ export function heldUpTo(rows: Readable, space: string): Cursor {
 /** A space's name has no blank, so this can be taken apart again. */
 export const nameOfAddress = ({ home, table, id }: Required<Address>) => `${home} ${table} ${id}`;
 
-/** Throws unless the store is new, or has this SDK's format. It must come before any write. */
+/** Reports whether a store has yet to be converted. Release 0.1 read the formats 2 to 4. */
+export function isOfRelease01(rows: Readable): boolean {
+  const format = rows.get(DEVICE, "")?.format;
+  if (format !== undefined) return format >= 2 && format <= 4;
+  // A damaged store may have lost the device's row. An old edit has its cursor outside its ops, and an old space has no epoch.
+  const edits = [...rows.all(QUEUE), ...rows.all(REJECTED)];
+  return (
+    edits.some(([, edit]) => Object.hasOwn(edit, "seen")) ||
+    [...rows.all(SPACES)].some(([, { cursor, epoch }]) => cursor >= 0 && epoch === undefined)
+  );
+}
+
+/** Throws unless the store is new, or has this SDK's format. It must come before any other write than the conversion. */
 export function checkFormat(rows: Readable): void {
-  // A damaged store may have lost the device's row. The edits of release 0.1 have a launch.
-  const isOld = () =>
-    [...rows.all(QUEUE), ...rows.all(REJECTED)].some(([, edit]) => "launch" in edit);
-  const format = rows.get(DEVICE, "")?.format ?? (isOld() ? FORMAT - 1 : FORMAT);
+  const format = rows.get(DEVICE, "")?.format ?? FORMAT;
   if (format === FORMAT) return;
-  const by = format < FORMAT ? "release 0.1" : "a later SDK";
+  const by = format < FORMAT ? "an SDK from before release 0.1" : "a later SDK";
   const problem = `the storage was written by ${by}, in format ${format}, and this SDK reads format ${FORMAT}`;
   throw new ShapeshiftError("upgrade_required", `${problem}. It has been left as it was`);
 }

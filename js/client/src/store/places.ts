@@ -23,10 +23,11 @@ export function noteArrival(
   space: string,
   { table, id }: Key,
   record: StoredRecord,
+  epoch = device(tx).epoch,
 ): void {
   // One that was born away from home has arrived all the same.
   if (!record.arrived && !record.home) return;
-  const [address, { epoch }] = [{ table, id, home: record.home || space }, device(tx)];
+  const address = { table, id, home: record.home || space };
   const known = tx.get(ARRIVALS, nameOfAddress(address));
   if (known?.epoch !== epoch || known.position < record.arrived)
     tx.put(ARRIVALS, nameOfAddress(address), {

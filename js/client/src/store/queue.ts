@@ -9,7 +9,16 @@ import { DELETED, type Cursor, type Op } from "../lens/index.js";
 import { decodeHead, decodeRecord } from "../wire/record.js";
 import type { Readable } from "./buckets.js";
 import type { DecidedEdit } from "./history.js";
-import { device, DISMISSED, noteErasure, numbered, QUEUE, REJECTED, SPACES } from "./layout.js";
+import {
+  CONVERTED,
+  device,
+  DISMISSED,
+  noteErasure,
+  numbered,
+  QUEUE,
+  REJECTED,
+  SPACES,
+} from "./layout.js";
 import { updateDevice, UPLOADS, WRITERS, type Applied, type Grounds } from "./layout.js";
 import type { QueuedEdit, StoredRejection, Upload, WrittenEdit } from "./layout.js";
 import { hasReached, placeOf } from "./places.js";
@@ -22,7 +31,7 @@ export const MAX_DISMISSED = 1000;
 export function enqueue(tx: Transaction, edit: QueuedEdit): string {
   const [edits, { author }] = [device(tx).edits + 1, device(tx)];
   updateDevice(tx, { edits });
-  tx.put(QUEUE, numbered(edits), extended(edit, { author }));
+  tx.put(QUEUE, numbered(edits), extended(edit, { author, ops: flagged(tx, edit) }));
   noteWriter(tx, edit);
   const { space, user } = edit;
   for (const [hash, ref] of filesIn(edit.ops)) {
@@ -34,6 +43,16 @@ export function enqueue(tx: Transaction, edit: QueuedEdit): string {
     tx.put(UPLOADS, key, first ? { ...upload, named: [first, count + 1] } : upload);
   }
   return numbered(edits);
+}
+
+/** Returns an edit's ops. Those that were made on a copy from release 0.1 are provisional. */
+function flagged(rows: Readable, { space, ops, made }: WrittenEdit): WrittenEdit["ops"] {
+  const copy = rows.get(CONVERTED, space);
+  if (!copy) return ops;
+  const isOld = ({ epoch, position }: Cursor) => epoch === copy.epoch && position <= copy.position;
+  return ops.map((op) =>
+    isOld(made) || isOld(op.seen.cursor) ? { ...op, provisional: true } : op,
+  );
 }
 
 /** Reports whether the server's copy of a record that an edit changes names a file already. */
@@ -139,9 +158,10 @@ export function withoutValues({
   needs,
   parents,
   again,
+  provisional,
 }: Op): Op {
   const deletion = writes.filter(({ slot }) => slot === DELETED);
-  return { table, id, home, create, writes: deletion, seen, needs, parents, again };
+  return { table, id, home, create, writes: deletion, seen, needs, parents, again, provisional };
 }
 
 /** Queues the edits that a rule holds once more, since the server's answer says whether it has released them. */

@@ -13,7 +13,7 @@ import { numbered, QUEUE, REJECTED, SPACES, spaceOfChunks, updateDevice } from "
 import type { Transaction } from "./rows.js";
 import type { Store } from "./store.js";
 
-function isDamaged([bucket, , value]: Row): boolean {
+export function isDamaged([bucket, , value]: Row): boolean {
   if (isUnreadable(value)) return true;
   return (bucket === QUEUE || bucket === REJECTED) && !(isPlain(value) && Array.isArray(value.ops));
 }

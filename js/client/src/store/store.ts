@@ -16,6 +16,7 @@ import type { OpenStorage, RowWrite, Storage, Tabs } from "../storage/storage.js
 import {
   BUNDLES,
   DEVICE,
+  FENCE,
   FILES,
   QUEUE,
   REJECTED,
@@ -291,7 +292,9 @@ export class Store {
   }
 
   private publish(revision: number, writes: readonly RowWrite[]): void {
-    const unheard = this.alone && writes.some(([bucket]) => spaceOfChunks(bucket));
+    const unheard = writes.some(
+      ([bucket]) => bucket === FENCE || (this.alone && spaceOfChunks(bucket)),
+    );
     this.tabs.post({
       type: "commit",
       revision,

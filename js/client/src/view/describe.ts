@@ -161,7 +161,7 @@ export function describeConflict(
   if (named.kind === "delete")
     Object.assign(named, {
       work: describeWork(reader, conflict, (set) => asWritten(lost, set)),
-      rejected: false,
+      rejected: !!conflict.unapplied,
     });
   if (!shape.source) return named;
   if (!holdsRows)

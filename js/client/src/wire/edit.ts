@@ -9,7 +9,7 @@ import { writeCursor, writeKey, writeOpKey } from "./names.js";
 /** The most that the body of one edit may take. */
 export const MAX_EDIT_BYTES = 1 << 20;
 
-const [CREATE, WHOLE_COPY] = [1, 2];
+const [CREATE, WHOLE_COPY, PROVISIONAL] = [1, 2, 8];
 /** The tags of an op's details. */
 const [HOME, CURSOR, MINE, EXCEPTION, NEEDS, PARENT] = [1, 2, 3, 4, 5, 6];
 const [MOVE, SETTLE, AGAIN, INCREMENT, FILL, ITEMS] = [7, 8, 9, 10, 11, 12];
@@ -28,7 +28,8 @@ export function encodeEdit({ time, ops }: { time: number; ops: readonly Op[] }):
 }
 
 function writeOp(w: Writer, op: Op, shared: Cursor): void {
-  writeKey(w.number((op.create ? CREATE : 0) | (op.wholeCopy ? WHOLE_COPY : 0)), op);
+  const flags = (op.create ? CREATE : 0) | (op.wholeCopy ? WHOLE_COPY : 0);
+  writeKey(w.number(flags | (op.provisional ? PROVISIONAL : 0)), op);
   w.sized(() => writeDetails(w, op, shared));
   w.list(op.writes, (_, { slot, value, base }) => writeBase(w.number(slot).value(value), base));
 }

@@ -9,7 +9,7 @@ import { readKey, readOpKey, writeOpKey } from "./names.js";
 /** The tags of the details of a record, of a cell, and of a conflict. */
 const [HOME, ARRIVED, FROZEN] = [1, 2, 3];
 const [FILL, SET, FAILURE] = [1, 2, 3];
-const [ITEM, BELOW] = [1, 2];
+const [ITEM, BELOW, UNAPPLIED] = [1, 2, 3];
 
 /** Catching up encodes thousands of records, and growing a new buffer for each would cost as much again. */
 const recordWriter = new Writer();
@@ -136,6 +136,7 @@ export function readConflict(r: Reader): Conflict {
   r.details((tag, field) => {
     if (tag === ITEM) conflict.item = field.restAsText();
     else if (tag === BELOW) conflict.below = readKey(field);
+    else if (tag === UNAPPLIED) conflict.unapplied = true;
   });
   return conflict;
 }

@@ -1,0 +1,146 @@
+package decide
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+	"github.com/shapeshift-sync/shapeshift/model/value"
+)
+
+// A device converts its store of release 0.1 offline, so it cannot know the homes, the hidden ids and the conflicts' ids that the
+// server's own conversion gave. It flags its ops as provisional, and the leader puts in the real names before it logs them.
+
+// findHomes gives each record that a provisional op names the home of the one that its author saw under that id.
+func (w *work) findHomes(e *edit) {
+	hasAny := false
+	for i := range w.edit.Ops {
+		op := &w.edit.Ops[i]
+		if !op.Provisional {
+			continue
+		}
+		hasAny = true
+		if parent, isSpelled := w.parentOf(op); parent.ID != "" && !isSpelled && w.homeSeen(op, parent.Key) != "" {
+			op.Parents = append(slices.Clip(op.Parents), parent)
+		}
+		for a := range addressesIn(op) {
+			if a.Home == "" {
+				a.Home = w.homeSeen(op, a.Key)
+			}
+		}
+		// In release 0.1 the positions of two spaces had nothing to do with each other, so only the bases say what was seen.
+		if w.isGuest() && isConverted(op.Home) {
+			op.Seen = lens.Sight{Mine: op.Seen.Mine, Except: []lens.Exception{{NoCursor: true}}}
+		}
+	}
+	if hasAny {
+		w.rewrite(e)
+	}
+}
+
+func isConverted(home string) bool { return strings.HasPrefix(home, lens.ConvertedHome) }
+
+// homeSeen returns the home of the record that had an id in the edit's space at an op's cursor, if release 0.1 ever moved it.
+func (w *work) homeSeen(op *lens.Op, key lens.Key) string {
+	if w.isGuest() {
+		for _, a := range w.request.Visit.Named {
+			if a.Key == key && isConverted(a.Home) {
+				return a.Home
+			}
+		}
+		return ""
+	}
+	seats, seen := w.seats.Read(w.tx.View, key), op.Seen.Cursor.Position
+	var next seat.Seat // the first to leave after the cursor
+	for _, s := range seats {
+		if isConverted(s.Home) && seen != 0 && s.Left > seen && (next.Left == 0 || s.Left < next.Left) {
+			next = s
+		}
+	}
+	if owner, _ := seats.Owner(); next.Left == 0 && isConverted(owner.Home) {
+		return owner.Home
+	}
+	return next.Home
+}
+
+// findItems gives provisional ops the ids that their items and conflicts have in the present records.
+func (w *work) findItems(e *edit) {
+	hasAny := false
+	for i := range w.edit.Ops {
+		op := &w.edit.Ops[i]
+		if !op.Provisional || !w.marks.Exists(op.Key) {
+			continue
+		}
+		hasAny = true
+		for j := range op.Writes {
+			w.rematchWrite(op.Key, &op.Writes[j])
+		}
+		if op.Move != nil {
+			w.rematchMove(op.Key, op.Move)
+		} else if op.Settle != nil {
+			op.Settle.Conflict = conflictMeant(w.marks.Record(op.Table, op.ID).Conflicts, op.Settle.Conflict)
+		}
+	}
+	if hasAny {
+		w.rewrite(e)
+	}
+}
+
+func (w *work) valueOf(key lens.Key, slot schema.Slot) any {
+	records := present{w}
+	return w.tx.Translator().Values(key.ID, records.Record(key.Table, key.ID), records, []schema.Slot{slot})[0]
+}
+
+func (w *work) rematchWrite(key lens.Key, write *lens.Write) {
+	s := w.tx.Translator().Slot(write.Slot)
+	if s == nil || !s.HasItems() || write.Base == "" {
+		return
+	}
+	base, v, guessed := items.Rematch(s.Def.Type, s.Keys(), w.valueOf(key, s.ID), write.Base.Apply(write.Value).Decode(), write.Value.Decode())
+	write.Value = encoded(v)
+	write.Base = value.MakeDiff(encoded(base), write.Value)
+	if write.Items != nil {
+		write.Items.Guessed = append(slices.Clip(write.Items.Guessed), guessed...)
+	} else if len(guessed) > 0 {
+		write.Items = &lens.ItemNotes{Guessed: guessed}
+	}
+}
+
+// rematchMove leaves the id of an item that can only be guessed, so that its move becomes a conflict.
+func (w *work) rematchMove(key lens.Key, move *lens.ItemMove) {
+	s := w.tx.Translator().Slot(move.Slot)
+	base, _, guessed := items.Rematch(s.Def.Type, s.Keys(), w.valueOf(key, s.ID), []any{move.Value.Decode()}, nil)
+	if len(guessed) > 0 {
+		return
+	}
+	item := base.([]any)[0]
+	if at := slices.Index(move.Order, items.Rehome(move.Item, key.ID, move.To.ID)); at >= 0 {
+		move.Order[at] = items.Rehome(items.ID(item), key.ID, move.To.ID)
+	}
+	move.Item, move.Value = items.ID(item), encoded(item)
+}
+
+// encoded returns the bytes of a value that differs from a decoded one only in its hidden ids.
+func encoded(v any) value.Raw {
+	raw, _ := value.Encode(v)
+	return raw
+}
+
+// conflictMeant returns the id of the open conflict between the same two edits. A device gives a program the writer 0.
+func conflictMeant(open []lens.Conflict, named lens.ConflictID) lens.ConflictID {
+	isSame := func(named, key lens.OpKey) bool {
+		return named.Seq == key.Seq && (named.Writer == 0 || named.Writer == key.Writer)
+	}
+	meant := named
+	for i := range open {
+		if id := open[i].ID(); id == named {
+			return id
+		} else if id.Kind == named.Kind && isSame(named.Lost, id.Lost) && isSame(named.Won, id.Won) {
+			meant = id
+		}
+	}
+	return meant
+}
