@@ -89,7 +89,12 @@ export class EditConverter {
   private convertOp(edit: old.Edit, index: number, { writer }: Numbered): OwnOp {
     const from = edit.ops[index];
     const [address, shown] = this.find(edit, from, identityIn(from));
-    const op: OwnOp = { ...address, writes: [], seen: this.sight(edit, from, shown, writer) };
+    const op: OwnOp = {
+      ...address,
+      provisional: true,
+      writes: [],
+      seen: this.sight(edit, from, shown, writer),
+    };
     if (from.kind === CREATE) op.create = true;
     else op.needs = shown.create?.key;
     if (edit.erased?.includes(index)) op.erased = true;
