@@ -114,7 +114,7 @@ func Open(config Config) (*Client, error) {
 		changed:        make(chan struct{}),
 	}
 	c.closed, c.close = context.WithCancelCause(context.Background())
-	stored, err := config.Storage.Load()
+	stored, err := c.loadConverted()
 	if err == nil {
 		err = c.load(stored, nil)
 	}
@@ -291,7 +291,7 @@ func (c *Client) update(change func() error) error {
 // settle commits an event, or takes it back.
 func (c *Client) settle() error {
 	for _, absorbed := range c.shown.Absorbed() {
-		if e := c.edits[stamp{absorbed.Writer, absorbed.Seq}]; e != nil && e.isApplied() && !e.isAbsorbed {
+		if e := c.edits[stamp{absorbed.Space, absorbed.Writer, absorbed.Seq}]; e != nil && e.isApplied() && !e.isAbsorbed {
 			c.absorb(e)
 		}
 	}

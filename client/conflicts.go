@@ -46,7 +46,7 @@ func (c *Client) Conflicts() (all []Conflict) {
 	for _, s := range c.spaces {
 		shown := s.shown()
 		for key, found := range shown.Conflicts {
-			if s.former != nil || c.dismissed[conflictName(key, found.ID())] {
+			if s.former != nil || c.dismissed[conflictName(key, found.ID())] || c.wasDismissed(found) {
 				continue
 			}
 			if named, ok := c.translator.TranslateConflict(key, shown.Record(key.Table, key.ID), found, c.version.Number, shown); ok {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"slices"
@@ -156,7 +157,7 @@ func (d *device) Change(change *wire.Change) error {
 func (c *Client) recognise(s *Space, applied []replica.Applied) {
 	for _, a := range applied {
 		for _, key := range [...]lens.OpKey{a.Op, a.First} {
-			e := c.edits[stamp{key.Writer, key.Seq}]
+			e := c.edits[stamp{cmp.Or(a.Via, s.name), key.Writer, key.Seq}]
 			if e != nil && c.identity.Subjects[e.notes.User] == a.Subject && (key == a.Op || e.isRejected()) {
 				v := wire.Verdict{At: lens.Cursor{Epoch: a.Epoch, Position: a.Position}, Stray: a.Stray}
 				if s.name != e.Space {
@@ -215,7 +216,7 @@ func (d *device) Outcome(run *wire.Run, outcome *wire.Outcome) error {
 	err := c.update(func() error {
 		isHandled = true
 		for v := range outcome.Each {
-			if e := c.edits[stamp{run.Writer, v.Seq}]; e != nil && outcome.Status == wire.Decided {
+			if e := c.edits[stamp{run.Space, run.Writer, v.Seq}]; e != nil && outcome.Status == wire.Decided {
 				c.held, rejects = slices.DeleteFunc(c.held, func(held *Edit) bool { return held == e }), rejects || v.Code != ""
 				c.decide(e, v)
 			}

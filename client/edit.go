@@ -44,14 +44,19 @@ type notes struct {
 	Fingerprint string `json:"fingerprint"`
 	// Aside is set while the edit is neither shown nor sent, because its version is not published.
 	Aside bool `json:"aside,omitempty"`
+	// InCopy says that release 0.1 had met the edit in the log, so it is not shown on top of that.
+	InCopy bool `json:"inCopy,omitempty"`
 	// Rejection is the verdict that it had before a restore, if that was one. It stands until the edit is decided again.
 	Rejection *Verdict `json:"rejection,omitempty"`
 }
 
-// A stamp names an edit as the log does.
-type stamp struct{ writer, seq uint64 }
+// A stamp names an edit as the log does. In release 0.1 a launch had one writer for all its spaces.
+type stamp struct {
+	space       string
+	writer, seq uint64
+}
 
-func (e *Edit) stamp() stamp { return stamp{e.edit.Writer, e.edit.Seq} }
+func (e *Edit) stamp() stamp { return stamp{e.Space, e.edit.Writer, e.edit.Seq} }
 
 // newEdit returns an edit with no ops, which is to follow so many other new ones.
 func (s *Space) newEdit(others int, version uint32, fingerprint string) *Edit {

@@ -42,7 +42,7 @@ func (c *Client) erase(space string, announced []lens.Address, had func(lens.Key
 		edits = append(edits, &e.edit)
 	}
 	for _, changed := range c.shown.Erase(edits, erased) {
-		e := c.edits[stamp{changed.Writer, changed.Seq}]
+		e := c.edits[stamp{changed.Space, changed.Writer, changed.Seq}]
 		if e.notes.Rejection != nil && e.notes.Rejection.Code == lens.Invalid {
 			e.notes.Rejection = &Verdict{lens.Invalid, pending.ErasedReason}
 		}

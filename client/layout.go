@@ -45,6 +45,8 @@ type place struct {
 	Downloaded uint64  `json:"downloaded,omitempty"`
 	Former     *former `json:"former,omitempty"`
 	Left       bool    `json:"left,omitempty"` // the space is no longer followed
+	// Converted is how far release 0.1 had read the space.
+	Converted lens.Cursor `json:"converted,omitzero"`
 }
 
 type storedEdit struct {
@@ -94,7 +96,7 @@ func (c *Client) unsaveEdit(e *Edit) {
 func (c *Client) saveSpace(s *Space) {
 	switch key := kindSpace + "/" + s.name; {
 	case s.followed:
-		c.saveJSON(key, place{Cursor: s.replica.Cursor, Time: s.replica.Time, Downloaded: s.replica.Downloaded, Former: s.former})
+		c.saveJSON(key, place{Cursor: s.replica.Cursor, Time: s.replica.Time, Downloaded: s.replica.Downloaded, Former: s.former, Converted: s.converted})
 	case s.left != nil:
 		c.saveJSON(key, place{Cursor: s.left.Position, Time: s.left.Time, Left: true})
 	default:

@@ -32,8 +32,6 @@ func (c *Client) load(stored map[string][]byte, known map[uint64]*Edit) error {
 		c.saveIdentity()
 	} else if err := json.Unmarshal(data, &c.identity); err != nil {
 		return err
-	} else if c.identity.Format < format {
-		return fmt.Errorf("it has format %d, from release 0.1, which this client cannot convert yet; it has been left as it was", c.identity.Format)
 	} else if c.identity.Format > format {
 		return fmt.Errorf("it has format %d, from a later release, and this client reads format %d", c.identity.Format, format)
 	}
@@ -125,7 +123,7 @@ func (l loader) loadKey(kind, rest string, data []byte) (err error) {
 		if err = json.Unmarshal(data, &at); at.Left {
 			s.left = &wire.Cursor{Space: name, Position: at.Cursor, Time: at.Time}
 		} else {
-			s.followed, s.former = true, at.Former
+			s.followed, s.former, s.converted = true, at.Former, at.Converted
 			s.replica.Cursor, s.replica.Time, s.replica.Downloaded = at.Cursor, at.Time, at.Downloaded
 		}
 	case kindRecord:

@@ -212,7 +212,7 @@ func (c *Client) dequeue(e *Edit) {
 }
 
 func (c *Client) belongsOnShow(e *Edit) bool {
-	return c.isSendable(e) && !e.isAbsorbed && (e.verdict() == nil || e.isApplied()) && c.canRead(e)
+	return c.isSendable(e) && !e.isAbsorbed && !e.notes.InCopy && (e.verdict() == nil || e.isApplied()) && c.canRead(e)
 }
 
 func (c *Client) show(e *Edit) {

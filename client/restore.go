@@ -66,7 +66,7 @@ func (c *Client) startOver(epoch uint64) error {
 		c.unsaved[entryKey(revision+1)] = nil
 	}
 	for _, s := range c.spaces {
-		if s.replica.Cursor > 0 {
+		if s.former == nil && s.cursor().Position > 0 {
 			s.former = &former{s.cursor(), fingerprints}
 		}
 		if s.former != nil && epoch == 0 {
@@ -90,7 +90,7 @@ func (c *Client) startOver(epoch uint64) error {
 		if e.edit.Resend(); epoch == 0 {
 			e.edit.DropPositions()
 		}
-		e.body, e.isAbsorbed = e.edit.Body(), false
+		e.body, e.isAbsorbed, e.notes.InCopy = e.edit.Body(), false, false
 		c.track(e)
 		c.saveEdit(e)
 	}

@@ -24,6 +24,9 @@ type Space struct {
 
 // held is what storage has of a space.
 type held struct {
+	// converted is how far release 0.1 had read the space. Its records stay on show until a download replaces them.
+	converted lens.Cursor
+
 	followed bool
 	replica  *replica.Replica
 	// former is nil unless the replica is from before a restore.
@@ -77,7 +80,9 @@ func (s *Space) write(build func(*pending.Edit) error) (edit *Edit, err error) {
 		e := s.newEdit(0, c.version.Number, c.version.Fingerprint)
 		if err := build(&e.edit); err != nil {
 			return err
-		} else if err := c.enqueue([]*Edit{e}, nil); err != nil {
+		}
+		s.flagProvisional(e.edit.Ops)
+		if err := c.enqueue([]*Edit{e}, nil); err != nil {
 			return err
 		}
 		edit = e
@@ -184,7 +189,7 @@ func (s *Space) cursor() lens.Cursor {
 	if s.former != nil {
 		return s.former.Cursor
 	} else if s.replica.Cursor == 0 {
-		return lens.Cursor{}
+		return s.converted
 	}
 	return lens.Cursor{Epoch: s.client.identity.Epoch, Position: s.replica.Cursor}
 }

@@ -51,7 +51,8 @@ type Applied struct {
 	lens.Stamp
 	// First is the key of the edit's first op. If that was retried, it is not the key in the stamp.
 	First lens.OpKey
-	Stray bool // as in a [wire.Verdict]
+	Stray bool   // as in a [wire.Verdict]
+	Via   string // as in a [wire.Change]
 }
 
 // New returns an empty replica for a device.
@@ -86,7 +87,7 @@ func (r *Replica) read(change *wire.Change, news *News, isWanted func(*lens.Step
 			}
 		}
 		if len(e.Ops) > 0 && change.Author == r.Author {
-			news.Applied = append(news.Applied, Applied{e.Stamp, e.Stamp.Of(&e.Ops[0], 0).Op, slices.ContainsFunc(e.Effects, opensStray)})
+			news.Applied = append(news.Applied, Applied{e.Stamp, e.Stamp.Of(&e.Ops[0], 0).Op, slices.ContainsFunc(e.Effects, opensStray), change.Via})
 		}
 		for step := range e.Steps() {
 			if step.Effect != nil && step.Effect.Kind == lens.Erase {

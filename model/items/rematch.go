@@ -63,7 +63,7 @@ func (r *rematcher) rematch(t schema.Type, route []string, present, base, value 
 
 // rematchList replaces, in place, the items of a base and a value.
 func (r *rematcher) rematchList(t schema.Type, route []string, present, base, value []any) {
-	pairs, unsure := pairWithPresent(t, r.keys.At(t, route), present, base)
+	pairs, unsure := pairWithPresent(t, r.keys.At(t, route), len(route) > 0, present, base)
 	touched, matched, taken := map[string]bool{}, map[string]bool{}, map[string]bool{}
 	for _, change := range Cut(t, base, value) {
 		touched[change.ID] = true
@@ -122,13 +122,18 @@ func renamed(item any, id string) Item {
 
 // pairWithPresent returns the index of the present item that each item of a base is, or a negative number, and those in doubt.
 // Equal content counts for more than an equal id, since an id that came from content may have passed to another item.
-func pairWithPresent(t schema.Type, key string, present, base []any) (pairs, unsure []int) {
+// The id of a nested item came from its place, and so says nothing by itself.
+func pairWithPresent(t schema.Type, key string, isNested bool, present, base []any) (pairs, unsure []int) {
 	pairs, used := slices.Repeat([]int{Unpaired}, len(base)), map[int]bool{}
 	content := func(item any) string {
 		fields, _ := item.(Item)
 		return Content(*t.Of, fields)
 	}
-	for _, name := range [...]func(any) string{func(item any) string { return content(item) + ID(item) }, content, ID} {
+	names := []func(any) string{func(item any) string { return content(item) + ID(item) }, content}
+	if !isNested {
+		names = append(names, ID)
+	}
+	for _, name := range names {
 		waiting := map[string][]int{}
 		for j, item := range present {
 			if !used[j] {

@@ -7,7 +7,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -89,9 +88,8 @@ func (w *work) findItems(e *edit) {
 	}
 }
 
-func (w *work) valueOf(key lens.Key, slot schema.Slot) any {
-	records := present{w}
-	return w.tx.Translator().Values(key.ID, records.Record(key.Table, key.ID), records, []schema.Slot{slot})[0]
+func (w *work) valueOf(key lens.Key, s *lens.Slot) any {
+	return w.tx.Translator().FoldField(s, w.marks.Record(key.Table, key.ID).Cells)[s.Index].Value
 }
 
 func (w *work) rematchWrite(key lens.Key, write *lens.Write) {
@@ -99,7 +97,7 @@ func (w *work) rematchWrite(key lens.Key, write *lens.Write) {
 	if s == nil || !s.HasItems() || write.Base == "" {
 		return
 	}
-	base, v, guessed := items.Rematch(s.Def.Type, s.Keys(), w.valueOf(key, s.ID), write.Base.Apply(write.Value).Decode(), write.Value.Decode())
+	base, v, guessed := items.Rematch(s.Def.Type, s.Keys(), w.valueOf(key, s), write.Base.Apply(write.Value).Decode(), write.Value.Decode())
 	write.Value = encoded(v)
 	write.Base = value.MakeDiff(encoded(base), write.Value)
 	if write.Items != nil {
@@ -112,7 +110,7 @@ func (w *work) rematchWrite(key lens.Key, write *lens.Write) {
 // rematchMove leaves the id of an item that can only be guessed, so that its move becomes a conflict.
 func (w *work) rematchMove(key lens.Key, move *lens.ItemMove) {
 	s := w.tx.Translator().Slot(move.Slot)
-	base, _, guessed := items.Rematch(s.Def.Type, s.Keys(), w.valueOf(key, s.ID), []any{move.Value.Decode()}, nil)
+	base, _, guessed := items.Rematch(s.Def.Type, s.Keys(), w.valueOf(key, s), []any{move.Value.Decode()}, nil)
 	if len(guessed) > 0 {
 		return
 	}

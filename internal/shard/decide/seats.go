@@ -152,7 +152,9 @@ func (w *work) findGuestReceipt(e *edit, anchor lens.Address) {
 	if w.run.Redo != nil {
 		return
 	}
-	if v, found := seat.Next(w.tx.View, anchor, w.request.Subject, w.run.Writer, e.seq); found && v.Seq == e.seq {
+	if v, found := seat.Next(w.tx.View, anchor, w.request.Subject, w.run.Writer, e.seq); found && v.Space == w.run.Space {
+		return // it was sent to another space, by a launch of release 0.1, which had one writer for all
+	} else if found && v.Seq == e.seq {
 		e.verdict, e.isRepeat = v, true
 	} else if found {
 		e.isOvertaken = true

@@ -201,6 +201,7 @@ export class Intake {
     let unknown = edits.filter((_, i) => !results[i]?.code).length;
     for (const [key, edit] of tx.all(QUEUE)) {
       if (edit.writer !== writer || (edit.user !== user && !isAnybodys)) continue;
+      if (edit.space !== (via || space)) continue; // a launch of release 0.1 had one writer for all its spaces
       const index = edit.seq - seq;
       if (index >= edits.length) break; // the rest of a backlog is later still
       if (results[index]?.code) tx.put(QUEUE, key, { ...edit, refused: true });

@@ -1,7 +1,7 @@
 // The device's own edits. Each keeps its launch as its writer, and its number, so the server knows any that it has decided already.
 // Each op keeps its index too, by which the server knows its retries.
 
-import { entry } from "../base/data.js";
+import { entry, equal } from "../base/data.js";
 import { randomNumber } from "../base/random.js";
 import { DELETED, keyOfOp, missingRecord, nameOfKey, START, text } from "../lens/index.js";
 import type { Address, Key, Numbered, OpKey, Sight, SlotNode } from "../lens/index.js";
@@ -49,7 +49,7 @@ export class EditConverter {
     // The later ops of any edit are made on top of its earlier ones.
     const before = new Map<Shown, Shown>();
     edit.ops.forEach((_, index) => {
-      const op = this.convertOp(edit, index, number);
+      const op = this.convertOp(edit, index, number, layer.ops.at(-1));
       // A move was a removal and an addition. All that is left of the second is any change to the item.
       if (layer.ops.at(-1)?.move && isFill(op.writes[0])) op.writes = [];
       if (layer.ops.at(-1)?.move && !op.writes[0] && index === edit.ops.length - 1) return;
@@ -86,8 +86,8 @@ export class EditConverter {
     return [address, shown];
   }
 
-  private convertOp(edit: old.Edit, index: number, { writer }: Numbered): OwnOp {
-    const from = edit.ops[index];
+  private convertOp(edit: old.Edit, index: number, { writer }: Numbered, last?: OwnOp): OwnOp {
+    const from = last?.move ? afterMove(edit.ops[index - 1], edit.ops[index]) : edit.ops[index];
     const [address, shown] = this.find(edit, from, identityIn(from));
     const op: OwnOp = {
       ...address,
@@ -144,11 +144,11 @@ export class EditConverter {
     const node = lenses.reader.nodes.get(source.slot);
     if (!node?.def.type.keyed || !source.base || !target.base) return false;
 
-    const rows = ({ id, sets: [set] }: old.Op) =>
-      [baseOf(set)!, set.value].map((array) => oldIds(array).map((item) => rowId(id, item)));
     const [[had, left], [before, after]] = [rows(from), rows(to)];
     const [row, ...others] = had.filter((each) => !left.includes(each));
     if (!after.includes(row) || before.includes(row) || others.length > 0) return false;
+    const rest = listOf(baseOf(source)).filter((_, i) => had[i] !== row);
+    if (!equal(rest, listOf(source.value))) return false;
 
     const value = listOf(this.identifier(node, from, shown).shown(baseOf(source)!))[
       had.indexOf(row)
@@ -211,6 +211,19 @@ export class EditConverter {
     }
     return { writer: ticket, seq: SEQ_SPAN };
   }
+}
+
+/** Returns the ids of the rows in the base and in the value of an op's one write. */
+const rows = ({ id, sets: [set] }: old.Op) =>
+  [baseOf(set)!, set.value].map((array) => oldIds(array).map((item) => rowId(id, item)));
+
+/** Returns the second op of a move, with the item in its base as it was before. */
+function afterMove(from: old.Op, to: old.Op): old.Op {
+  const [[had, left], [, after], [set]] = [rows(from), rows(to), to.sets];
+  const [index, base] = [had.findIndex((row) => !left.includes(row)), [...listOf(baseOf(set))]];
+  const place = after.indexOf(had[index]);
+  base.splice(place, 0, { ...listOf(baseOf(from.sets[0]))[index], id: oldIds(set.value)[place] });
+  return { ...to, sets: [{ ...set, base: [base] }] };
 }
 
 /** Returns the identity of an op's record, or of the parent in a slot, unless only a pending create had made that. */
