@@ -1,6 +1,7 @@
 // Checks that what release 0.1 stored opens, whole, in the checkout in the current directory. See README.md.
 //   node PATH/check.mjs [offline] [cluster] [backup] [single] [--opened] [--no-go] [--all] [--keep] [--expected FILE]
 import fs from "node:fs";
+import { allow } from "./allowed.mjs";
 import { near, takePorts } from "./drive.mjs";
 import { differences, isNothing, observe, RUNS } from "./observe.mjs";
 import story from "./story.mjs";
@@ -14,8 +15,6 @@ const expected = JSON.parse(
       : near("expected.json"),
   ),
 );
-const among = (some = [], all = []) =>
-  some.every((one) => all.some((other) => !differences(one, other).length));
 await takePorts(story.port);
 
 let compared = 0,
@@ -32,15 +31,13 @@ for (const run of named.length ? named : RUNS) {
     unseen.delete(name);
     if (!(name in wanted) && isNothing(got)) return;
     compared++;
-    // After a restore, 0.1 gives a pending edit needless conflicts with writes that it had seen. A release need not repeat those.
-    if (
-      name.endsWith(" conflicts") &&
-      ["backup", "single"].includes(run) &&
-      among(expected.cluster[name], got) &&
-      got.length <= wanted[name]?.length
-    )
-      return;
-    for (const difference of differences(wanted[name], got))
+    // After a restore, 0.1 gave a pending edit needless conflicts with writes that it had seen. This release must not.
+    const shown =
+      run !== "offline" && name.endsWith(" conflicts")
+        ? expected.cluster
+        : wanted;
+    if (!(name in shown) && isNothing(got)) return;
+    for (const difference of differences(...allow(name, shown[name], got)))
       found.add(`${name}${by ? ` (by ${by})` : ""}  ${difference}`);
   });
   if (args.includes("--opened"))

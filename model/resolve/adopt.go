@@ -18,6 +18,10 @@ func ticketKey(ticket uint64) lens.OpKey {
 	return lens.OpKey{Writer: TicketSeq + ticket%TicketSeq, Seq: TicketSeq}
 }
 
+// bySettlement stands for the subject of an op whose hidden work a settlement has kept. If release 0.1 had rejected that work, the
+// settlement has written it, and a retry must not. A conflict of that release names the first op of its edit, whichever did the work.
+const bySettlement = "\x00settlement"
+
 // AdoptTickets notes that the edits with some tickets had been applied to a record by a cursor, so that none is applied again.
 func AdoptTickets(r *Record, tickets []uint64, by lens.Cursor) {
 	for _, ticket := range slices.Compact(slices.Sorted(slices.Values(tickets))) {

@@ -18,6 +18,9 @@ func (d *decision) isRepeated() bool {
 		return false
 	}
 	e := r.find(d.by.Subject, d.by.Op, d.by.Position)
+	if key := d.by.Op; e == nil && (d.op.Provisional || key.Index == 0) {
+		e = r.find(bySettlement, lens.OpKey{Writer: key.Writer, Seq: key.Seq}, d.by.Position)
+	}
 	if e == nil {
 		return false
 	} else if d.out.AppliedAt == nil {

@@ -222,6 +222,9 @@ func (index *historyIndex) add(e *entry, offset int) {
 		return
 	} else if e.op != nil {
 		index.ops[subjectKey{e.stamp.Subject, e.stamp.Op}] = offset
+		if s := e.op.Settle; s != nil && s.Lost && s.Conflict.Kind == lens.Hidden && len(e.effect.Closed) > 0 {
+			index.ops[subjectKey{bySettlement, s.Conflict.Lost}] = offset
+		}
 	}
 	for _, id := range e.effect.Closed {
 		index.keptLost[id] = e.keepsLost()

@@ -30,8 +30,9 @@ func (w *work) findHomes(e *edit) {
 				a.Home = w.homeSeen(op, a.Key)
 			}
 		}
-		// In release 0.1 the positions of two spaces had nothing to do with each other, so only the bases say what was seen.
-		if w.isGuest() && isConverted(op.Home) {
+		// In release 0.1 the positions of two spaces had nothing to do with each other, and nor had those of two epochs. Only the bases
+		// then say what was seen.
+		if w.isGuest() && isConverted(op.Home) || !slices.Contains(w.tx.Epochs(), op.Seen.Cursor.Epoch) {
 			op.Seen = lens.Sight{Mine: op.Seen.Mine, Except: []lens.Exception{{NoCursor: true}}}
 		}
 	}

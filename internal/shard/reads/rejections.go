@@ -69,6 +69,10 @@ func (s *scene) describeKept(kept *decide.Kept, room *pageRoom) model.Rejection 
 	}
 	draft, _ := program.Decode(kept.Text) // a device's edit has none
 	ops, isDecoded := opsOf(kept)
+	hasValues := func(op lens.Op) bool { return len(op.Writes) > 0 || op.Move != nil }
+	if kept.Code == lens.RecordErased && isDecoded && !slices.ContainsFunc(ops, hasValues) {
+		return j // nothing of it is left
+	}
 	if j.Keep = keepOf(ops); isArray(draft.Ops) {
 		j.Ops = json.RawMessage(draft.Ops)
 	} else if isDecoded {

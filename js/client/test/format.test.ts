@@ -1,7 +1,6 @@
-// A store that another release has written is refused, and left as it was.
+// A store that a later release has written is refused, and left as it was.
 
 import { expect, test } from "vitest";
-import { open as openOld } from "../../client/src/index.js";
 import { open } from "../src/index.js";
 import { memory } from "../src/storage/memory.js";
 import { FORMAT } from "../src/store/layout.js";
@@ -26,19 +25,7 @@ async function mustRefuse(storage, words) {
   expect(await contentsOf(storage)).toEqual(before);
 }
 
-test.each([false, true])(
-  "release 0.1's store is refused (its device's row is lost: %s)",
-  async (isLost) => {
-    const storage = memory();
-    const old = await openOld({ schema: fernhollow(1), storage });
-    await old.space(SPACE).inspections.create({ title: "Unsent" });
-    await old.close();
-    if (isLost) await change(storage, ["device", "", undefined]);
-    await mustRefuse(storage, "release 0.1");
-  },
-);
-
-test("so is a later SDK's", async () => {
+test("a later SDK's store is refused", async () => {
   const storage = memory();
   await (await launch(1, { storage })).db.close();
   await change(storage, ["device", "", { format: FORMAT + 1 }]);

@@ -15,11 +15,15 @@ const CORE = join(import.meta.dirname, "../src/core.ts");
 /** The target is 60,000, which the core misses. This only keeps it from growing unnoticed. */
 const MAX_GZIPPED_BYTES = 104_000;
 
+/** Only an app that finds a store of release 0.1 loads this. */
+const CONVERTER = "../upgrade/index.js";
+
 test("the core bundles for a browser, within its size", async () => {
   const options = { bundle: true, minify: true, write: false, format: "esm" } as const;
   const { outputFiles, metafile } = await build({
     entryPoints: [CORE],
     metafile: true,
+    external: [CONVERTER],
     ...options,
   });
   const unexpected = Object.keys(metafile.inputs).filter((path) =>
@@ -29,12 +33,18 @@ test("the core bundles for a browser, within its size", async () => {
   expect(gzipSync(outputFiles[0].contents).length).toBeLessThan(MAX_GZIPPED_BYTES);
 });
 
-test("a browser needs to fetch no more code, not even for files", async () => {
+test("a browser needs to fetch no more code, not even for files, unless it has a store to convert", async () => {
   const { exports } = createRequire(CORE)("../package.json");
   const entryPoints = [join(CORE, "..", basename(exports["."].browser, ".js") + ".ts")];
   const options = { bundle: true, splitting: true, write: false, format: "esm" } as const;
-  const { outputFiles } = await build({ entryPoints, outdir: scratchDir(), ...options });
+  const { outputFiles } = await build({
+    entryPoints,
+    outdir: scratchDir(),
+    external: [CONVERTER],
+    ...options,
+  });
   expect(outputFiles.map(({ text }) => text.includes("/v1/files"))).toEqual([true]);
+  expect(outputFiles[0].text.match(/.{8}\.\.\/upgrade\/.*/g)).toEqual([`import("${CONVERTER}");`]);
 });
 
 const APP = `

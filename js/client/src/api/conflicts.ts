@@ -8,7 +8,7 @@ import { DELETED, HIDDEN, idOfConflict, nameOfConflict, OVERWRITE, STRAY } from 
 import type { ConflictId, Settlement, SlotValue, Stamp } from "../lens/index.js";
 import { idsOf, same } from "../lens/items/index.js";
 import type { RowWrite } from "../storage/storage.js";
-import { hideConflict, isHidden } from "../store/conflicts.js";
+import { dismissKept, hideConflict, isHidden } from "../store/conflicts.js";
 import {
   ARRIVALS,
   BUNDLES,
@@ -116,6 +116,11 @@ export class Conflicts {
   private async keep(row: StoredConflict, side: unknown): Promise<Edit> {
     if (side !== "lost" && side !== "won") throw invalid('keep "lost" or "won"');
     const space = placeOf(this.store.rows, row);
+    if (row.unapplied && side === "lost") {
+      const edit = await this.settle(row, space, true);
+      await this.store.transact((tx) => dismissKept(tx, row));
+      return edit;
+    }
     const there = side === "lost" && row.kind === STRAY && this.findItem(row, space);
     if (!there || there.view.name === space) return this.settle(row, space, side === "lost");
     // No settlement reaches another space, so the change is made there by an edit of its own.

@@ -11,8 +11,10 @@ import {
   device,
   HIDDEN_CONFLICTS,
   nameOfAddress,
+  REJECTED,
   type StoredConflict,
 } from "./layout.js";
+import { dismiss } from "./queue.js";
 import type { Transaction } from "./rows.js";
 
 /** How many conflicts the app can hide, before the first of those that are still open shows again. */
@@ -74,4 +76,12 @@ export function hideConflict(tx: Transaction, conflict: StoredConflict): void {
   if (tx.before.all(HIDDEN_CONFLICTS).size < MAX_HIDDEN) return;
   for (const [key, { number }] of tx.all(HIDDEN_CONFLICTS))
     if (number <= last - MAX_HIDDEN) tx.delete(HIDDEN_CONFLICTS, key);
+}
+
+/** Dismisses the edit that release 0.1 rejected for a delete, if to keep the lost side of its conflict writes all of it. */
+export function dismissKept(tx: Transaction, conflict: StoredConflict): void {
+  const { writer, seq } = conflict.lost.stamp.op;
+  const isWritten = (op: Key) => nameOfKey(op) === nameOfKey(conflict);
+  for (const [key, edit] of tx.all(REJECTED))
+    if (edit.writer === writer && edit.seq === seq && edit.ops.every(isWritten)) dismiss(tx, key);
 }
