@@ -8,7 +8,7 @@ import { applyDiff, keysOf, makeDiff } from "../lens/index.js";
 import type { SlotNode, SlotWrite, Type, Value } from "../lens/index.js";
 import { mapInside, shownIds } from "../lens/items/ids.js";
 import { CHOSEN, give, ID, idOf, idsOf, isList, listOf, strip } from "../lens/items/index.js";
-import type { Item } from "../lens/items/index.js";
+import { withMember, type Item } from "../lens/items/index.js";
 import * as old from "./frozen.js";
 import type { OldStore } from "./source.js";
 
@@ -101,8 +101,8 @@ export class Identifier {
   private give(others: Value, value: Value, rename: (id: string) => string | null) {
     const { type, node } = this;
     if (type.keyed && Array.isArray(value)) {
-      value = zip(listOf(value), oldIds(value).map(rename)).map(([{ [CHOSEN]: _, ...item }, id]) =>
-        id === null ? item : { ...item, [CHOSEN]: id },
+      value = zip(listOf(value), oldIds(value).map(rename)).map(([item, id]) =>
+        withMember({ ...item }, CHOSEN, id),
       );
     }
     return give(type, others, value, { keys: keysOf(node), seed: randomNumber() });
