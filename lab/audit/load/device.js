@@ -95,9 +95,12 @@ function baseOf(view, { op, kind, id, set }) {
 
 const follow = (tag, { verdict }) => verdict.then((given) => record("verdict", { tag, ...given }));
 
-async function edit(tag) {
+async function edit(n) {
   const space = rng.pick(spaces);
   const view = look(space);
+  // The first edit creates the launch's mark, which all the others need.
+  const isFirst = !view.marks.some((mark) => mark.startsWith(`${launch}#`));
+  const tag = isFirst ? `${launch}#${n}` : chooseTag(rng, launch, n);
   const op = chooseOp(rng, version, view, tag.replace("#", "-"));
   if (!op) return;
   record("edit", { tag, space, version, op, base: baseOf(view, op), marks: view.marks });
@@ -116,7 +119,7 @@ async function edit(tag) {
 async function work() {
   let syncing;
   for (let n = 1; ; n++) {
-    void edit(chooseTag(rng, launch, n));
+    void edit(n);
     if (rng.chance(0.05)) read(rng.pick(spaces));
     if (rng.chance(0.1)) syncing ??= syncAndRead().then(() => (syncing = undefined));
     if (!hermit && rng.chance(0.01)) db.disconnect();

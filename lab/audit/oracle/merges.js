@@ -1,6 +1,6 @@
 // Replays a space's log, and judges each edit by what its author had seen: P12 and P15.
 import { isDeepStrictEqual as same } from "node:util";
-import { WHOLES, reachOf } from "./facts.js";
+import { WHOLES, isUntranslated, reachOf } from "./facts.js";
 import { hasParts, isMeant } from "./intent.js";
 import { Model, writesOf } from "./model.js";
 import { MM_PER_CM } from "./museum.js";
@@ -97,8 +97,11 @@ function* overwritten(edit, past, before, after) {
     // A value that its author had on show is not lost in silence, whoever has written it again since.
     if (same(write.base, before[write.fact])) continue;
     for (const fact of reachOf(write.fact)) {
-      if (same(before[fact], after[fact]) || WHOLES.has(fact)) continue;
-      const since = past.findLastIndex((step) => !same(step.before?.[fact], step.after[fact]));
+      if (same(before[fact], after[fact]) || WHOLES.has(fact) || isUntranslated(before, fact))
+        continue;
+      const since = past.findLastIndex(
+        (step) => !same(step.before?.[fact], step.after[fact]) || isUntranslated(step.before, fact),
+      );
       const wroteIt = (other) =>
         writesOf(other).some((w) => w.fact === fact && same(w.value, before[fact]));
       const [first, ...later] = past.slice(since).map((step) => step.edit);

@@ -192,6 +192,11 @@ test("a device finds in its SQLite file just what it left there", async (t) => {
     db.conflicts.map(({ lost, won }) => ({ lost, won })),
   ];
   const raced = [];
+  await bench.publishRules(1, {
+    name: "no",
+    collection: "exhibits",
+    valid: 'curator != "refused"',
+  });
   let db = await bench.device("tablet", 1);
   for (let round = 0; round < 3; round++) {
     db.connect();
@@ -199,7 +204,9 @@ test("a device finds in its SQLite file just what it left there", async (t) => {
     db.disconnect();
     const { exhibits } = db.space(SPACE);
     const own = Array.from({ length: 500 }, (_, i) => idOf(round * 500 + i));
-    await Promise.all(own.map((id, i) => exhibits.update(id, { curator: texts[i % 6] })));
+    await Promise.all(
+      own.map((id, i) => exhibits.update(id, { curator: i === 2 ? "refused" : texts[i % 6] })),
+    );
     await bench.write(1, { op: "delete", collection: "exhibits", id: own[0] });
     await bench.write(1, update("exhibits", own[1], { curator: "office" }));
     const left = contents(db);

@@ -179,14 +179,15 @@ test("a log that no sound replica can take waits for abandon, and is then kept",
   await abandon(bench);
   await settled(bench);
   await assertHolds(bench, cold);
-  const isKept = () =>
-    filesIn(dirOf(bench, 0), /log\.abandoned/).some((path) =>
-      fs.readFileSync(path).includes(late.slice(1000, 1024)),
-    );
-  assert.ok(isKept(), "the last acknowledged text is in log.abandoned");
+  const isKept = async () => {
+    const files = filesIn(dirOf(bench, 0), /log\.abandoned/);
+    const edits = parseLines(await bench.must("cluster", "salvage", "--json", ...files));
+    return edits.some(({ ops }) => ops[0]?.set?.text === late);
+  };
+  assert.ok(await isKept(), "the last acknowledged text is in log.abandoned");
   await kill(bench, [0]);
   await bench.dev();
-  assert.ok(isKept(), "and still is after a restart");
+  assert.ok(await isKept(), "and still is after a restart");
   await ledger.drainTablets();
 });
 

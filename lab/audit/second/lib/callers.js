@@ -7,7 +7,7 @@ import { Caller } from "./http.js";
 import { dice, jsonLines, now, range, recorder, sha256, sleep } from "./util.js";
 import * as workload from "./workload.js";
 
-const { choose, DEVICES, firstSpace, plain, SECRET, SPACES, stampIn, TICKETS, valuesFor } =
+const { choose, DEVICES, firstSpace, isRough, plain, SECRET, SPACES, stampIn, TICKETS, valuesFor } =
   workload;
 const { dir, urls, seed, ...told } = JSON.parse(process.argv[2]);
 process.on("message", (message) => Object.assign(told, message));
@@ -90,14 +90,27 @@ async function reader(i) {
 
 async function follower(space) {
   const http = caller("follower");
+  const deleted = new Set();
   for (let after = "", last = false; !last; await sleep(500)) {
     last = told.finish;
     const path = `/v1/spaces/${space}/changes?version=2&follow=false${after}`;
     const { status, bytes, json } = await http.call(path, undefined, { timeoutMs: 60_000 });
     if (status !== 200) return record("feed-ended", { space, status, json });
-    for (const { cursor, position, ops, movedFrom } of jsonLines(bytes.toString())) {
+    for (const { cursor, position, ops, movedFrom, subject } of jsonLines(bytes.toString())) {
       after = `&after=${encodeURIComponent(cursor)}`;
-      record("change", { space, position, stamp: movedFrom ? undefined : stampIn(ops) });
+      const stamp = movedFrom ? undefined : stampIn(ops);
+      record("change", {
+        space,
+        position,
+        subject,
+        stamp,
+        deleted: stamp ? undefined : [...deleted],
+      });
+      for (const { op, id, collection } of ops) {
+        if (collection !== "tickets" || !isRough(id) || op === "update") continue;
+        if (op === "delete") deleted.add(id);
+        else deleted.delete(id);
+      }
     }
   }
 }

@@ -182,6 +182,7 @@ class Check {
       // The older copy that replaced its device knew nothing of it, so it may land after that copy's edits.
       edit.orphaned = mayBeLost && logged.some(({ landed }) => landed >= edit.forgotten.date);
       edit.unsure ||= edit.orphaned;
+      edit.decidedAt = verdict?.at;
       edit.ackedAt = verdict?.status === "applied" ? verdict.at : Infinity;
       this.expect(!mustArrive || edit.applied || edit.rejected, "P3", says("silently dropped"));
       this.expect(verdict?.status !== "applied" || edit.applied, "P1", says("acknowledged, lost"));
@@ -190,7 +191,9 @@ class Check {
       this.expect(!edit.breach || !edit.applied, "rules", says("applied against a rule"));
       this.expect(!edit.rejected || kept.length > 0, "P16", says("rejected, and not kept"));
       for (const { code, reason } of kept) {
-        const grounds = isRough(edit.id) ? ["record_deleted", edit.breach && "rule_refused"] : [];
+        // A device's edit to a deleted ticket is applied, out of sight.
+        const mayBeDeleted = isRough(edit.id) && edit.w >= DEVICES;
+        const grounds = [mayBeDeleted && "record_deleted", edit.breach && "rule_refused"];
         this.expect(grounds.includes(code) && reason, "P3", says(`no ground: ${code} ${reason}`));
       }
       for (const { version, subject } of [...logged, ...kept]) {
@@ -261,7 +264,14 @@ class Check {
    * view has an edit of a killed launch, or its reader's own that came to nothing, or that `mayLack` names.
    * It may, but must have all the others.
    */
-  compare({ id, view, version }, promise, where, device, mayLack = () => false) {
+  compare(
+    { id, view, version },
+    promise,
+    where,
+    device,
+    mayLack = () => false,
+    isTyped = () => false,
+  ) {
     const isCovered = ({ w, n }) => n <= view.stamps[w];
     const mayShow = (edit) =>
       isCovered(edit)
@@ -278,9 +288,34 @@ class Check {
     );
     for (const field of [...UNMERGED, ...MERGED]) {
       const wrong = difference(field, view, nearest(field, view, wanted, open));
-      this.expect(!wrong, `${promise} ${field}`, () => `${where()} at v${version}: ${wrong}`);
+      this.expect(
+        !wrong || isTyped(field),
+        `${promise} ${field}`,
+        () => `${where()} at v${version}: ${wrong}`,
+      );
     }
     return open.length === 0 ? wanted : undefined;
+  }
+
+  /**
+   * Whether a device shows a text or a whole exactly as it last wrote it, in an edit whose result it may not have yet.
+   * It has the result if it shows a colleague's later edit, or has synced `since` the verdict.
+   */
+  isTyped({ id, view, w, at }, field, since) {
+    const positionOf = (stamp) => this.logged(stamp)[0]?.position ?? 0;
+    const reached = Math.max(...view.stamps.map((n, i) => (i === w ? 0 : positionOf(`${i}/${n}`))));
+    const isPutBack = this.of("restored").some((r) => r.w === w && since < r.at && r.at < at);
+    const own = this.editsTo(id).filter(
+      (e) => e.w === w && e.at < at && e.typed?.[field] && !e.refused && !(e.forgotten?.at < at),
+    );
+    for (const edit of own.toReversed()) {
+      const position = positionOf(stampOf(edit));
+      const hasResult =
+        (position > 0 && position < reached) || (edit.decidedAt < since && !isPutBack);
+      if (!hasResult && equal(view[field], edit.typed[field])) return true;
+      if (edit.applied) break;
+    }
+    return false;
   }
 
   finalState() {
@@ -328,7 +363,9 @@ class Check {
       const mayLack = (edit) =>
         edit.w === w && edit.forgotten?.at < read.at && edit.forgotten.at > since;
       const promise = w === undefined ? "P2" : "P2 device";
-      const wanted = this.compare(read, promise, where, w, mayLack);
+      const wanted = this.compare(read, promise, where, w, mayLack, (field) =>
+        this.isTyped(read, field, since),
+      );
       if (began === undefined) continue;
       const pending = (writer) => writer === w;
       for (const edit of this.editsTo(id)) {
@@ -453,36 +490,16 @@ class Check {
           this.expect(named, "P12", `${id}: ${edit.reading} is put down to another subject`);
         }
       }
-      if (isRough(id)) {
-        if (this.editsTo(id).some((edit) => edit.unsure)) continue;
-        const wanted = outcome(this.editsTo(id).filter((edit) => edit.applied));
-        const lostValues = JSON.stringify(conflicts.map((conflict) => conflict.lost.value));
-        for (const word of [...wanted.notes, ...wanted.crew, ...wanted.parts]) {
-          const shows = [...view.notes, ...view.crew, ...view.parts].includes(word);
-          // Its author removed it in a rejected edit, and then wrote the field again without it.
-          const removed = this.editsTo(id).some((e) => [e.dropWord, e.dropMember].includes(word));
-          const told = shows || removed || new RegExp(`\\b${word}\\b`).test(lostValues);
-          this.expect(told, "P12", `${id}: ${word} is gone, and no conflict has it`);
-        }
-      } else {
-        // The array of parts has no rule until version 4, and nobody writes it before.
-        // A device that was put back to an old copy overwrites its own later part of the place, and its stamp. If
-        // an old app has written the whole place since, that part is in the old app's write, which is then the loser.
-        const overwroteClone = ({ space, won }) =>
-          conflicts.some(
-            (c) =>
-              c.space === space &&
-              c.won.position === won.position &&
-              c.fields.includes(won.subject.replace("user", "stamps.w")),
-          );
-        for (const conflict of conflicts) {
-          const { fields, lost, won } = conflict;
-          if (fields.includes("reading") || lost.subject === won.subject) continue;
-          if (this.removedAMovedWord(id, conflict)) continue;
-          if (lost.field === "place" && overwroteClone(conflict)) continue;
-          if (fields.every((field) => this.wasForgotten(lost.set?.[field], won))) continue;
-          this.expect(false, "P12 needless conflict", `${id}: ${fields}: ${show(won)}`);
-        }
+      for (const conflict of conflicts) {
+        const { fields, lost, won } = conflict;
+        // A device that was put back to an old copy overwrites its own later writes.
+        if (fields.includes("reading") || this.isBetweenClones(conflict)) continue;
+        const isDue = this.removedAMovedWord(id, conflict);
+        this.expect(
+          isDue,
+          "P12 needless conflict",
+          () => `${id}: ${fields}: ${show(won)} over ${show(lost)}`,
+        );
       }
     }
   }
@@ -507,15 +524,12 @@ class Check {
     });
   }
 
-  /**
-   * Whether a value is one that a device wrote, and may have forgotten by a later write, since it was put back to an
-   * old copy in between. To overwrite that is a conflict, even if somebody else's string was the last to hold it.
-   */
-  wasForgotten(value, { subject, deviceTime }) {
-    const edit = this.edits.get(/^w(\d+)n(\d+)$/.exec(value)?.slice(1).join("/"));
-    const isBetween = ({ w, at, date }) =>
-      w === edit.w && at > edit.at && date <= Date.parse(deviceTime);
-    return subject === `user${edit?.w}` && this.of("restored").some(isBetween);
+  /** Whether one device made both sides of a conflict, and was put back to an old copy in between. */
+  isBetweenClones({ lost, won }) {
+    const times = [lost, won].map(({ deviceTime }) => Date.parse(deviceTime));
+    const isBetween = ({ w, date }) =>
+      won.subject === `user${w}` && Math.min(...times) <= date && date <= Math.max(...times);
+    return lost.subject === won.subject && this.of("restored").some(isBetween);
   }
 
   files() {
@@ -537,13 +551,24 @@ class Check {
   }
 
   feeds() {
+    // The line of an edit to a deleted ticket has none of its values.
+    const isOutOfSight = ({ deleted, subject }, edit) =>
+      deleted?.includes(edit?.id) && subject === `user${edit.w}`;
     const ended = this.of("feed-ended");
     for (const end of ended) {
       this.expect(this.options.trim && end.status === 410, "feed", show(end));
     }
     for (const space of SPACES) {
       const { log } = this.of("space").find((each) => each.space === space);
-      const changes = this.of("change").filter((each) => each.space === space && each.stamp);
+      const stampAt = new Map(log.map(({ position, stamp }) => [position, stamp]));
+      const changes = this.of("change")
+        .filter((each) => each.space === space)
+        .map((each) =>
+          isOutOfSight(each, this.edits.get(stampAt.get(each.position)))
+            ? { ...each, stamp: stampAt.get(each.position) }
+            : each,
+        )
+        .filter((each) => each.stamp);
       // A trimmed log lacks the first of the changes, and a feed that it overtook lacks the last.
       const first = this.options.trim ? (log[0]?.position ?? Infinity) : 0;
       const last = ended.some((end) => end.space === space)
@@ -558,10 +583,15 @@ class Check {
       this.expect(!wrong, "feed", `${space}: ${wrong}`);
     }
     if (!this.options.trim) return;
+    const blanks = new Set(
+      this.of("change").filter(({ deleted, subject }) => deleted && subject?.startsWith("user")),
+    );
     const fed = groupBy(this.of("change"), (change) => change.stamp).get;
     for (const [stamp, edit] of this.edits) {
       if (edit.unsure) continue;
-      const [times, due] = [fed(stamp).length, edit.applied ? 1 : 0];
+      const isUnseen = edit.applied && fed(stamp).length === 0;
+      const blank = isUnseen && [...blanks].find((line) => isOutOfSight(line, edit));
+      const [times, due] = [fed(stamp).length + Number(blanks.delete(blank)), edit.applied ? 1 : 0];
       const isRight = ended.length > 0 ? times <= due : times === due;
       this.expect(isRight, "feed", `${stamp} came ${times} times`);
     }

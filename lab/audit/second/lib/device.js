@@ -75,6 +75,10 @@ async function save(space, shown) {
   if (wantsScan) edit.scan = await addFile();
   Object.assign(edit, head, { space });
   const values = valuesFor(version, shown, edit);
+  const { notes, place } = plain(version, { ...shown, ...values });
+  // What the device shows of a text, or of a whole that has parts, until it has the result.
+  if (edit.word || edit.dropWord) edit.typed = { notes };
+  if (edit.part && version === 1) edit.typed = { ...edit.typed, place };
   const step = { label: edit.label, scan: edit.scan ?? null };
   if (edit.label && version < 3) values.steps = [...shown.steps, step];
   record("edit", edit);

@@ -2,12 +2,14 @@
 // verdict and every read must be, whatever the nodes and the other owners are doing.
 
 import assert from "node:assert/strict";
-import { dice, range, sha256 } from "./util.js";
+import { dice, now, range, sha256 } from "./util.js";
 
 export const BOXES = [
   `{create: boxes, fields: {label: string, items: {type: list, of: {label: string}}}}`,
   `{extract: boxes.items, into: items, parent: box_id}`,
 ];
+/** The retention of a cluster whose deleted records are expiring. */
+export const RETENTION_MS = 5000;
 export const SHELVES = ["p:one", "p:two", "q:one", "r:one"];
 
 // Ids that are prefixes of each other, that are long, and that sort differently as UTF-8 and UTF-16.
@@ -52,7 +54,11 @@ export class Owner {
     const refusal = erased(r) ? "record_erased" : hidden(r) ? "record_deleted" : undefined;
     const set = { label: this.#label(r.box ? undefined : r), ...(r.box && { box_id: r.box.id }) };
     if (!refusal) r.label = set.label;
-    return { ops: [{ op, collection: r.box ? "items" : "boxes", id: r.id, set }], refusal };
+    const ops = [{ op, collection: r.box ? "items" : "boxes", id: r.id, set }];
+    const deletedAt = Math.min(
+      ...[r, r.box].map((each) => (each?.deleted ? each.deletedAt : Infinity)),
+    );
+    return { ops, refusal, deletedAt };
   }
 
   /** Chooses an edit, applies it to the model, and says on what ground it must be rejected. */
@@ -73,7 +79,7 @@ export class Owner {
       return edit;
     }
     if (roll < 52 && !erased(r) && !r.box?.deleted && !(r.deleted && this.expiring)) {
-      r.deleted = !r.deleted;
+      [r.deleted, r.deletedAt] = [!r.deleted, now()];
       return bare(r.deleted ? "delete" : "restore");
     }
     if (roll < 62 && item && ![item, box].some((each) => hidden(each) || erased(each))) {
@@ -92,11 +98,10 @@ export class Owner {
   async #send(space, edits) {
     const bodies = edits.map(({ ops }) => ({ ops }));
     const verdicts = await this.caller.write(space, 2, bodies);
-    edits.forEach(({ ops, refusal }, i) => {
+    edits.forEach(({ ops, refusal, deletedAt }, i) => {
       const { code } = verdicts[i];
-      // The id of an expired item stays behind when its box moves.
-      const mayBeUnknown = this.expiring && refusal && ops[0].collection === "items";
-      if (mayBeUnknown && code === "record_missing") return;
+      const mayHaveExpired = this.expiring && now() - deletedAt > RETENTION_MS;
+      if (mayHaveExpired && code === "record_missing") return;
       assert.equal(code, refusal, JSON.stringify({ space, ops, got: verdicts[i] }));
     });
     this.counts.edits += edits.length;

@@ -1,6 +1,7 @@
 // Dispatchers move a few jobs without pause, while devices edit whichever copy they are shown.
 // A device's nth edit to a job sets its stamp there to n, adds 1 to a sum, adds a step, and puts a word
 // in a text, from which it takes its word of three edits ago. So the stamps say what any read must show.
+// Other edits add a tie to each of two jobs, which a move may have parted by the time that they arrive.
 
 import assert from "node:assert/strict";
 import { randomBytes } from "node:crypto";
@@ -14,14 +15,15 @@ const JOBS = range(8).map((i) => `job${i}`);
 const USERS = ["ana", "bo", "cy", "di"];
 const STAMPS = USERS.map((user) => `${user}: {type: int, default: 0}`);
 const VERSIONS = [
-  `{create: jobs, fields: {${STAMPS}, cm: {type: int, merge: sum}, notes: {type: string, merge: text}, steps: {type: list, of: {label: string}}}},
+  `{create: jobs, fields: {${STAMPS}, cm: {type: int, merge: sum}, notes: {type: string, merge: text}, steps: {type: list, of: {label: string}}, ties: {type: list, of: string}}},
    {create: filler, fields: {text: string}}`,
   `{convert: jobs, from: [cm], to: {mm: int}, up: {mm: cm * 10}, down: {cm: mm / 10}}`,
 ];
 
 const words = (text) => (text ?? "").split(" ").filter(Boolean);
 
-function expectWhole(job, where) {
+/** A device may show a text as it has `typed` it, until it has the result. */
+function expectWhole(job, where, typed) {
   const made = (user) => range(job[user]).map((n) => `${user}_${n + 1}_`);
   assert.deepEqual(
     {
@@ -31,7 +33,10 @@ function expectWhole(job, where) {
     },
     {
       sum: USERS.reduce((sum, user) => sum + job[user], 0),
-      words: USERS.flatMap((user) => made(user).slice(-3)).sort(),
+      words: (job.notes === typed
+        ? words(typed)
+        : USERS.flatMap((user) => made(user).slice(-3))
+      ).sort(),
       steps: USERS.flatMap(made).sort(),
     },
     where,
@@ -40,8 +45,12 @@ function expectWhole(job, where) {
 
 /** A device that checks all that it shows, whenever that changes. */
 class Tablet {
-  /** The jobs of each edit that the device has made, in order. */
+  /** The job of each edit that the device has made, in order. */
   made = [];
+  /** The jobs of each tie, by its name. */
+  ties = new Map();
+  /** The last text that the device has given to each job. */
+  typed = new Map();
   #highest = new Map();
 
   constructor(user, spaces, launch, record) {
@@ -77,7 +86,7 @@ class Tablet {
   #check(job, where) {
     const own = this.editsTo(job.id).length;
     assert.ok(job[this.user] >= own, `P6: ${where} shows ${job[this.user]} of ${own} own edits`);
-    expectWhole(job, where);
+    expectWhole(job, where, this.typed.get(job.id));
     for (const user of USERS) {
       const before = this.#highest.get(job.id + user) ?? 0;
       assert.ok(job[user] >= before, `P2: ${where}: ${user} went from ${before} to ${job[user]}`);
@@ -97,17 +106,37 @@ class Tablet {
     }
     const { space, job } = random.pick(JOBS.flatMap((id) => this.copies(id))) ?? {};
     if (!job || db.pending.length > 40) return;
-    // Some edits change two jobs, which a move may have parted by the time that they arrive.
     const other = random.chance(0.3) && random.pick(db.space(space).jobs.list());
-    const both = other && other.id !== job.id ? [job, other] : [job];
-    const saved = db.transact(space, ({ jobs }) => {
-      for (const { id } of both) jobs.update(id, (draft) => this.#change(draft));
-    });
-    const shown = both.map((each) => ({ ...each, steps: each.steps.length }));
+    if (other && other.id !== job.id) return this.#tie(space, [job.id, other.id]);
+    const saved = db.space(space).jobs.update(job.id, (draft) => this.#change(draft));
+    const shown = { ...job, steps: job.steps.length };
     this.record("edit", { user, space, number: this.made.length + 1, shown });
     const { verdict } = await saved;
-    const number = this.made.push(both.map(({ id }) => id));
+    const number = this.made.push(job.id);
     verdict.then((got) => this.record("verdict", { user, number, got }));
+  }
+
+  #tie(space, ids) {
+    const name = `${this.user}_${this.ties.size}`;
+    this.ties.set(name, ids);
+    return this.db.transact(space, ({ jobs }) => {
+      for (const id of ids) jobs.update(id, ({ ties }) => void ties.push(name));
+    });
+  }
+
+  /** Each tie must be once in both of its jobs, or in neither if its edit is among the rejected. */
+  async expectTies(read) {
+    const parted = this.db.rejected.flatMap(({ code, ops }) => {
+      assert.equal(code, "parted");
+      return ops.map(({ set }) => set?.value);
+    });
+    for (const id of JOBS) {
+      const due = [...this.ties].filter(
+        ([name, ids]) => ids.includes(id) && !parted.includes(name),
+      );
+      const found = (await read(id)).ties.filter((name) => this.ties.has(name));
+      assert.deepEqual(found.sort(), due.map(([name]) => name).sort(), `P3: ${this.user} ${id}`);
+    }
   }
 
   #change(draft) {
@@ -116,6 +145,7 @@ class Tablet {
     const text = words(draft.notes).filter((word) => word !== `${user}_${n - 3}_`);
     text.splice(this.random.below(text.length + 1), 0, `${user}_${n}_`);
     draft.notes = text.join(" ");
+    this.typed.set(draft.id, draft.notes);
     if ("cm" in draft) draft.cm += 1;
     else draft.mm += 10;
     draft.steps.push({ label: `${user}_${n}_` });
@@ -123,7 +153,7 @@ class Tablet {
 
   /** The numbers of the device's edits to a job, counting from 1. */
   editsTo(id) {
-    return this.made.flatMap((ids, i) => (ids.includes(id) ? [i + 1] : []));
+    return this.made.flatMap((each, i) => (each === id ? [i + 1] : []));
   }
 }
 
@@ -199,10 +229,16 @@ function chase(name, { rough, names }) {
       ...steps,
     ]);
 
+    for (const tablet of tablets) {
+      await sync(tablet.db);
+      await tablet.expectTies(read);
+      for (const edit of tablet.db.rejected) await edit.retry();
+    }
     for (const _ of range(2)) await sync(...tablets.map(({ db }) => db));
     for (const tablet of tablets) {
       assert.ifError(tablet.failure);
       assert.deepEqual(tablet.db.rejected, []);
+      await tablet.expectTies(read);
       for (const id of JOBS) {
         const job = await read(id);
         assert.equal(job[tablet.user], tablet.editsTo(id).length);

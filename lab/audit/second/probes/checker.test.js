@@ -91,6 +91,32 @@ const subtler = [
     },
   ],
   [
+    "P2 device notes",
+    "a device that has synced still shows a text as it typed it",
+    (events) => {
+      const isTypedBy = (read) => (e) =>
+        e.w === read.w && e.id === read.id && e.typed?.notes && e.at < read.at;
+      const isDecided = ({ w, n }, at) =>
+        events.some((e) => e.type === "verdict" && e.w === w && e.n === n && e.at < at);
+      const typedIn = (read) => last(events, "edit", isTypedBy(read));
+      const read = last(
+        events,
+        "read",
+        (r) => r.began && typedIn(r) && isDecided(typedIn(r), r.began),
+      );
+      read.view.notes = typedIn(read).typed.notes = ["typed"];
+    },
+  ],
+  [
+    "feed",
+    "the feed leaves out the values of an edit to a live ticket",
+    (events) =>
+      Object.assign(
+        last(events, "change", ({ stamp }) => stamp),
+        { stamp: undefined, deleted: [] },
+      ),
+  ],
+  [
     "P2 absent",
     "a rough ticket is absent before anybody has deleted it",
     (events) => events.push({ type: "absent", id: "t6", began: 0, at: 1 }),

@@ -4,7 +4,7 @@
 import assert from "node:assert/strict";
 import fs from "node:fs";
 import { Cluster } from "../lib/cluster.js";
-import { BOXES, lines, Owner, SHELVES } from "../lib/owner.js";
+import { BOXES, lines, Owner, RETENTION_MS, SHELVES } from "../lib/owner.js";
 import { publishSteps, story, sync } from "../lib/story.js";
 import { during, faults, recording, SEED } from "../lib/turmoil.js";
 import { range, sleep } from "../lib/util.js";
@@ -119,6 +119,6 @@ churn(
 churn(
   "so do five nodes on which deleted records expire",
   5,
-  [...small, "--retention", "5s", "--indexed-ids", "3000"],
+  [...small, "--retention", `${RETENTION_MS}ms`, "--indexed-ids", "3000"],
   ["kill", "kill-all", "kill", "pause", "cut-off", "empty-disk", "terminate", "split-and-kill"],
 );

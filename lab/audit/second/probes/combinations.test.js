@@ -66,19 +66,23 @@ story("P16: a late photo follows its record through two moves and back", {}, asy
   assert.ok(await hasFile(s.admin, A, refs.y));
 });
 
-story("P16: the new space keeps the photo of a late edit that it rejects", {}, async (s) => {
-  await s.admin.edit(A, 1, create("x"));
-  const ana = await s.device("ana", 1, [A]);
-  ana.disconnect();
-  const ref = await photo(ana);
-  await ana.space(A).tickets.update("x", { photo: ref });
-  await s.move(A, "x", B);
-  await s.admin.edit(B, 1, remove("x"));
-  await sync(ana);
-  await uploaded(ana);
-  assert.equal((await s.list(B, "rejections")).length, 1);
-  assert.ok(await hasFile(s.admin, B, ref));
-});
+for (const [fate, list, meanwhile] of [
+  ["it rejects", "rejections", (s) => publishRules(s.cluster, { on: "update", allow: "false" })],
+  ["a delete hides", "conflicts", (s) => s.admin.edit(B, 1, remove("x"))],
+])
+  story(`P16: the new space keeps the photo of a late edit that ${fate}`, {}, async (s) => {
+    await s.admin.edit(A, 1, create("x"));
+    const ana = await s.device("ana", 1, [A]);
+    ana.disconnect();
+    const ref = await photo(ana);
+    await ana.space(A).tickets.update("x", { photo: ref });
+    await s.move(A, "x", B);
+    await meanwhile(s);
+    await sync(ana);
+    await uploaded(ana);
+    assert.equal((await s.list(B, list)).length, 1);
+    assert.ok(await hasFile(s.admin, B, ref));
+  });
 
 story("P16: a held edit and its photo follow a record that moves meanwhile", {}, async (s) => {
   await s.admin.edit(A, 1, create("x"));
@@ -206,9 +210,9 @@ story("a late edit cannot pull a file out of the new space by its hash", {}, asy
   for (const space of [A, C]) assert.equal(await hasFile(mallory, space, ref, 2), false);
 });
 
-story("a subject that never used the old space cannot write through it", {}, async (s) => {
+story("nobody can write through a space whose writers a move has cut off", {}, async (s) => {
   await s.admin.edit(A, 1, create("x"));
-  await s.move(A, "x", B);
+  await s.admin.ok(`${s.path(A, "x")}/move?version=1`, { to: B, cutOff: true });
   const mallory = s.cluster.caller("mallory", [A]);
   await mallory.call(`${s.path(A, "x")}?version=1`);
   await mallory.edit(A, 1, create("own"));
@@ -451,9 +455,7 @@ story(
     s.cluster.start(node);
     await s.cluster.must("restore", `${s.cluster.dir}/backup`);
     await sync(ana);
-    assert.deepEqual([ana.details.restores, ana.setAside.length], [1, 1]);
-    await ana.resend();
-    await sync(ana);
+    assert.deepEqual([ana.details.restores, ana.setAside.length], [1, 0]);
     const { used_cm, notes } = await s.read(B, "x");
     assert.deepEqual([used_cm, notes], [12, "one two"]);
     assert.ok(await hasFile(s.admin, B, ref));
@@ -479,8 +481,6 @@ story("after a restore, edits that the backup holds are not sent twice", {}, asy
   s.cluster.start(node);
   await s.cluster.must("cluster", "adopt-files");
   await s.cluster.must("restore", `${s.cluster.dir}/backup`);
-  await sync(ana);
-  await ana.resend();
   await sync(ana);
   assert.deepEqual([(await s.read(B, "x")).used_cm, ana.rejected.length], [3, 0]);
 });

@@ -105,8 +105,15 @@ story(
     const verdicts = await Promise.all(edits.map((edit) => edit.verdict));
     assert.deepEqual(verdicts.slice(0, 2), [{ status: "applied" }, { status: "applied" }]);
     assert.equal((await s.read(A, "x")).used_cm, 3);
-    const kept = JSON.stringify([await s.list(A, "rejections"), await s.read(B, "moved")]);
-    for (const words of [/late to moved/, /late to gone/]) assert.match(kept, words);
+    assert.deepEqual(
+      ana.rejected.map(({ code }) => code),
+      ["forbidden", "record_missing"],
+    );
+    for (const [space, words] of [
+      [B, /late to moved/],
+      [A, /late to gone/],
+    ])
+      assert.match(JSON.stringify(await s.list(space, "rejections")), words);
     assert.ok(await hasFile(s.admin, A, ref, 1));
     const fresh = await s.device("fresh", 1, [A]);
     assert.deepEqual(ana.space(A).tickets.list(), fresh.space(A).tickets.list());

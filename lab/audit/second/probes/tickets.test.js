@@ -11,6 +11,7 @@ import { story } from "../lib/story.js";
 import { range, sleep, within } from "../lib/util.js";
 
 const A = "a:crew";
+const PROTOCOL = 8;
 const BRIEF = 11;
 const ticketOf = (token) => token.slice(-24);
 const string = (text) => Buffer.concat([numberBytes(text.length), Buffer.from(text)]);
@@ -24,7 +25,12 @@ async function greeter(s) {
   const rest = sample.subarray(sample.indexOf(own) + own.length);
   return async (node, token, { ticket = false, subject } = {}) => {
     const socket = await bareSocket(s.t, s.cluster.urls[node]);
-    const fields = [numberBytes(3), string(token), rest, ...(subject ? [string(subject)] : [])];
+    const fields = [
+      numberBytes(PROTOCOL),
+      string(token),
+      rest,
+      ...(subject ? [string(subject)] : []),
+    ];
     const brief = frameOf(BRIEF, Buffer.of(+ticket));
     const [welcome, close] = [KINDS.welcome, KINDS.close].map((k) => once(socket, `frame ${k}`));
     socket.send(Buffer.concat([frameOf(KINDS.hello, Buffer.concat(fields)), brief]));
