@@ -1,0 +1,40 @@
+package decide
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// checkGuestsParents rejects an edit that has followed its records here, if it would attach one to a record of this space's own.
+// Its author cannot have meant that record, whose delete, move or erasure would then take the child along.
+func (w *work) checkGuestsParents() *lens.Error {
+	if w.run.Space == w.tx.Name() || w.request.Admin {
+		return nil
+	}
+	links := w.tx.Translator().Catalog().BindingLinks()
+	for i := range w.edit.Ops {
+		op := &w.edit.Ops[i]
+		for _, link := range links[op.Table] {
+			parent := lens.Key{Table: link.Table, ID: op.Text(link.Slot)}
+			if parent.ID != "" && w.isOutOfReach(parent) && w.marks.Record(op.Table, op.ID).Public().Text(link.Slot) != parent.ID {
+				return rejection(lens.Forbidden, "%s has moved to a space in which %s is another record", w.name(op.Key), w.name(parent))
+			}
+		}
+	}
+	return nil
+}
+
+// isOutOfReach reports whether the space has a record that is not known to have come from the edit's own.
+// An entity is the same in every space.
+func (w *work) isOutOfReach(key lens.Key) bool {
+	record := w.marks.Record(key.Table, key.ID).Public()
+	isEntity := func(v *schema.Version) bool { return v.IsEntity(key.Table) }
+	if !record.Exists() || slices.ContainsFunc(w.tx.Translator().Catalog().Versions(), isEntity) {
+		return false
+	}
+	address := seat.Rebase(lens.Address{Key: key, Home: record.Home}, w.tx.Name(), "")
+	return address.Home != w.run.Space && !slices.Contains(w.request.Visit.Named, address)
+}
