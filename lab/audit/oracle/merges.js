@@ -100,7 +100,10 @@ function* overwritten(edit, past, before, after) {
       if (same(before[fact], after[fact]) || WHOLES.has(fact) || isUntranslated(before, fact))
         continue;
       const since = past.findLastIndex(
-        (step) => !same(step.before?.[fact], step.after[fact]) || isUntranslated(step.before, fact),
+        (step) =>
+          !step.before ||
+          !same(step.before[fact], step.after[fact]) ||
+          isUntranslated(step.before, fact),
       );
       const wroteIt = (other) =>
         writesOf(other).some((w) => w.fact === fact && same(w.value, before[fact]));
