@@ -4,7 +4,7 @@ import { expect, test } from "vitest";
 import { open } from "../src/index.js";
 import { memory } from "../src/storage/memory.js";
 import { FORMAT } from "../src/store/layout.js";
-import { launch, SPACE } from "./support/device.js";
+import { launch } from "./support/device.js";
 import { fernhollow } from "./support/schemas.js";
 
 async function contentsOf(storage) {
