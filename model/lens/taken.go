@@ -75,9 +75,10 @@ func (sh *shape) fillsIn(set Set) bool {
 }
 
 // mayHaveLeft reports whether an author has missed a write on which a collection's conditions depend.
+// The record's own create is no such write: an author who has missed that never saw the record, whatever a cursor from before a restore says.
 func (t *Translator) mayHaveLeft(sh *shape, r *Record, saw func(*Stamp) bool) bool {
 	return slices.ContainsFunc(r.Cells, func(c Cell) bool {
-		return !saw(&c.Stamp) && slices.ContainsFunc(sh.conditions, func(condition schema.Condition) bool {
+		return c.Position > r.Born/MaxOps && !saw(&c.Stamp) && slices.ContainsFunc(sh.conditions, func(condition schema.Condition) bool {
 			return t.formulaOf(condition.Slot).watches(func(s *Slot) bool { return t.cellSets(&c, s) })
 		})
 	})
