@@ -30,10 +30,15 @@ func (d *decision) isRepeated() bool {
 	return true
 }
 
-// placesNothing reports whether the present op only gives a position to an entry of a list that is missing. A device writes such
-// ops to make room beside entries that its user never touched, so one is no reason to reject an edit.
-func (d *decision) placesNothing() bool {
-	return d.OnlyPlaces(d.op) && d.Record(d.op.Table, d.op.ID) == nil
+// isMoot reports whether the present op's record is missing, and that is no reason to reject the edit. Either it only gives a position
+// to an entry of a list, which a device does beside entries that its user never touched. Or it was applied, and has since been erased.
+func (d *decision) isMoot() bool {
+	return (d.OnlyPlaces(d.op) || d.op.IsBare() && WasApplied(d.op)) && d.Record(d.op.Table, d.op.ID) == nil
+}
+
+// WasApplied reports whether an op says that it was applied in a history which a restore may have lost.
+func WasApplied(op *lens.Op) bool {
+	return op.Again != nil && op.Again.Rejected == "" && len(op.Again.Former) > 0
 }
 
 // OnlyPlaces reports whether an op does nothing but give a position to an entry of a list.

@@ -104,7 +104,7 @@ func (res *Resolver) Decide(space Space, edit *Edit) Outcome {
 }
 
 func (d *decision) decideOp() *lens.Error {
-	if d.isRepeated() || d.placesNothing() {
+	if d.isRepeated() || d.isMoot() {
 		d.out.Effects = append(d.out.Effects, lens.Effect{Kind: lens.Skip, Op: d.index})
 		return nil
 	} else if err := d.check(); err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -199,11 +200,14 @@ func (w *work) search() Search {
 // objection returns why the seats of the edit's records do not let it be applied, or nil. It takes erased values out of the edit.
 func (w *work) objection(e *edit, isApart bool) *lens.Error {
 	var erased, taken *lens.Error
+	isBlanked := false
 	for i := range w.edit.Ops {
 		op := &w.edit.Ops[i]
 		named := w.named(op)
 		if at := slices.IndexFunc(named, func(a lens.Address) bool { return w.seatOf(a).Erased }); at >= 0 && !w.resolver.OnlyPlaces(op) {
-			erased = cmp.Or(erased, rejection(lens.RecordErased, "%s has been erased", w.name(named[at].Key)))
+			if isBlanked = true; !resolve.WasApplied(op) { // or else the erasure came after the edit, and spares the rest of it
+				erased = cmp.Or(erased, rejection(lens.RecordErased, "%s has been erased", w.name(named[at].Key)))
+			}
 			if parent, isSpelled := w.parentOf(op); parent.ID != "" && !isSpelled { // by which a new record is erased too
 				op.Parents = append(slices.Clip(op.Parents), parent)
 			}
@@ -214,17 +218,24 @@ func (w *work) objection(e *edit, isApart bool) *lens.Error {
 			taken = cmp.Or(taken, rejection(lens.IDTaken, "%s is the id of a record that has moved to or from another space", w.name(op.Key)))
 		}
 	}
-	if before := e.body; erased != nil {
+	if before := e.body; isBlanked {
 		w.rewrite(e)
 		w.condemnFiles(before, e.body)
 	}
 	switch {
 	case w.request.Visit != nil && !w.request.Visit.Allowed:
 		return rejection(lens.Forbidden, "a record of this edit is in another space, which this writer is cut off from")
-	case erased == nil && isApart:
+	case erased == nil && isApart && !w.lacksItsCreate():
 		return rejection(lens.Parted, "the edit's records are in different spaces, so its ops must be retried one by one")
 	}
 	return cmp.Or(erased, taken)
+}
+
+// lacksItsCreate reports whether the edit is one op on top of a create that has not been applied. The resolver rejects it for that,
+// wherever the parent of its record is.
+func (w *work) lacksItsCreate() bool {
+	op := &w.edit.Ops[0]
+	return len(w.edit.Ops) == 1 && !op.Needs.IsZero() && !w.openMarks().Exists(op.Key)
 }
 
 // condemnFiles has the files erased that only the erased part of a late edit named.

@@ -168,3 +168,12 @@ func TestACarrierFindsTheVerdictThatItsTwinGotMeanwhile(t *testing.T) {
 	ana.CanWrite = func(string) bool { meanwhile(); return true }
 	n.expect([]string{ana.push(e), n.field(b, "j", "count")}, []string{"ok", "1"})
 }
+
+// A retry sends a parted edit's ops one by one, so an edit of one op must never be parted for want of its create.
+func TestAChangeToAChildThatWasNeverCreatedIsNotPartedFromItsParent(t *testing.T) {
+	n, ana := withJobs(t)
+	n.moveJob("j", a, b)
+	photo := `{"op": "%s", "collection": "jobs.photos", "id": "p", "parent": "j", "set": {"url": %q}}`
+	ana.edit(fmt.Sprintf(photo, "create", "first"))
+	n.expect(ana.push(ana.edit(fmt.Sprintf(photo, "update", "second"))), "record_missing")
+}

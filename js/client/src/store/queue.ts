@@ -5,7 +5,7 @@
 // copy. The second happens in the transaction that moves the cursor, so a view never flickers back.
 
 import { extended } from "../base/data.js";
-import { DELETED, type Cursor, type Op } from "../lens/index.js";
+import { DELETED, nameOfKey, type Cursor, type Op } from "../lens/index.js";
 import { decodeHead, decodeRecord } from "../wire/record.js";
 import type { Readable } from "./buckets.js";
 import type { DecidedEdit } from "./history.js";
@@ -126,9 +126,9 @@ export function reject(
   if (code === "restored" && !queued.quiet)
     return void tx.put(QUEUE, key, { ...queued, aside: "restored" });
   const edit = asWritten(queued);
-  // The device may not know which of the ops are on erased records. The server keeps the others.
-  if (code === "record_erased") {
-    edit.ops = edit.ops.map(withoutValues);
+  // If it has several records, the device hears by other ways which of them is erased.
+  if (code === "record_erased" && new Set(edit.ops.map(nameOfKey)).size === 1) {
+    edit.ops = edit.ops.map((op) => ({ ...withoutValues(op), erased: true }));
     noteErasure(tx);
   }
   const held = code === "rule_undecided" && at.position ? at : undefined;

@@ -48,13 +48,14 @@ export async function crew(job: object, later = EXTRACT) {
       await Promise.all([ana, bo, cy].map(({ db }) => db.close()));
       const restored = await start();
       await shapeshift("restore", backup, "--url", restored.url);
-      return async (name: keyof typeof storages) => {
+      const reopen = async (name: keyof typeof storages) => {
         const device = await open(name, restored);
         await device.db.synced();
         return device;
       };
+      return Object.assign(reopen, { url: restored.url });
     };
   }
   const newApp = () => launch(2, { url: cluster.url, schema: generate(2, dir) });
-  return { cluster, ana, bo, cy, newApp, backUp };
+  return { cluster, ana, bo, cy, newApp, backUp, schemaOf: (v: number) => generate(v, dir) };
 }
