@@ -29,7 +29,7 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 .PHONY: release image test-image site
 .PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-s3 test-surroundings
 .PHONY: lint lint-go lint-js lint-examples lint-audit
-.PHONY: ordinary test-checks lint-checks lab-godevice
+.PHONY: ordinary lifecycle test-checks lint-checks lab-godevice
 .PHONY: promises promises-stories promises-3 promises-5 promises-hardware promises-clashes-3 promises-clashes-5
 .PHONY: promises-restores-3 promises-restores-5 promises-drills promises-events promises-outage godevice
 .PHONY: audit audit-second audit-third damage faultnode faults planted-bugs simulate fuzz bench bench-contain bench-sink bench-peers bench-tablet
@@ -152,7 +152,11 @@ NODES ?= 3
 ordinary: build lab-godevice $(SDK)
 	js/node_modules/.bin/tsx lab/checks/ordinary/main.ts --seed $(SEED) --saves $(SAVES) --nodes $(NODES) $(FLAGS)
 
-# The tests of its judge, and one short run.
+# Moves, late edits, retries, restores and erasure at once, on sums, while nodes are killed. FLAGS='--restores 6' makes it longer.
+lifecycle: build lab-godevice $(SDK)
+	js/node_modules/.bin/tsx lab/checks/lifecycle/main.ts --seed $(SEED) --nodes $(NODES) $(FLAGS)
+
+# The tests of their judges, and one short run of each.
 test-checks: build lab-godevice $(SDK)
 	js/node_modules/.bin/tsx --test --test-reporter=spec lab/checks/*/*.test.ts
 

@@ -58,8 +58,8 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
         x.fate === "BAD" && "rule_refused",
         (x.fate === "HELD" || edits.some((y) => y.fate === "HELD" && y.act.add === gone)) &&
           "rule_undecided",
-        (deletes || gone) && "record_deleted",
-        gone && "record_missing",
+        x.a === "h" && (deletes || gone) && "record_deleted",
+        x.a === "h" && gone && "record_missing",
       ];
     if (x.fate === "BAD" && !code)
       fail("D60", "an edit that breaks a rule was not rejected", name(x));
@@ -135,8 +135,20 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
         `a sum is wrong${conflicts.length ? ", with a conflict" : ""}`,
         `${end.total}, and not ${total}`,
       );
-    else if (conflicts.length)
-      fail("P12", "a sum that lost nothing has a conflict", show(conflicts[0]));
+    // A figure that was typed on top of a rejected or held edit may have been a correction, so a conflict offers it.
+    const typed = ({ v, before, act }) =>
+        kind === "length"
+          ? (before.cm + act.add) * (v === 1 ? 1 : 10)
+          : v < 3
+            ? before.units + act.add
+            : before.boxes + act.add / 12,
+      offers = ({ lost, won }, x) =>
+        lost.position === won.position &&
+        lost.subject.startsWith(`${x.a}-`) &&
+        lost.value === typed(x) &&
+        edits.some((y) => y.a === x.a && y.n <= x.before.marks[x.a] && (y.code || y.held)),
+      needless = conflicts.find((conflict) => !applied.some((x) => offers(conflict, x)));
+    if (needless) fail("P12", "a sum that lost nothing has a conflict", show(needless));
   }
 
   const first = {
@@ -203,9 +215,14 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
       edits.filter((x) => x.act.cell),
       (x) => x.act.cell,
     ),
-    promise = kind === "address" ? "D42" : "D44";
+    promise = kind === "address" ? "D42" : "D44",
+    // A change does not follow its item to another job. It waits in a conflict, if the item was not where its author saw it.
+    misled = (x, y) => y.act.to && y.act.item === x.act.item && (!saw(x, y) || !y.applied),
+    strayed = (x) =>
+      edits.some((y) => misled(x, y)) &&
+      conflicts.some((y) => y.rejected && names(y.lost, x.act.value));
   for (const [cell, all] of writes) {
-    const made = all.filter((x) => x.applied),
+    const made = all.filter((x) => x.applied && !strayed(x)),
       last = made.filter((x) => !made.some((y) => saw(y, x) && !(x.held && y.a !== x.a))),
       winner = all.find((x) => x.act.value === end.cells[cell]),
       { item } = all[0].act;

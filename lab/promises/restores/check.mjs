@@ -7,7 +7,6 @@ import {
   DEVICES,
   editsOf,
   HTTP_WRITERS,
-  isOwnJob,
   judge,
   mortal,
   plain,
@@ -39,7 +38,7 @@ export function check(record) {
     edits = new Map(of("edit").map((x) => [x.key, x])),
     saved = of("saved"),
     savedAt = new Map(saved.map((x) => [x.key, x.t])),
-    repeated = new Set([...of("resend"), ...of("retry")].flatMap((x) => x.keys)),
+    repeated = new Set(of("retry").flatMap((x) => x.keys)),
     firstLoss = of("wipe")[0]?.t ?? Infinity,
     mobile = (key) => edits.get(key).id.startsWith("mobile"),
     [{ views, conflicts }] = of("server");
@@ -56,13 +55,12 @@ export function check(record) {
       return x.a === e.a && x.space === e.space && x.id === e.id && x.t < e.t && e.t < t;
     });
   };
-  // The Go client and an HTTP writer keep no acknowledged edit, so a restore may lose one of theirs for good. It must have been
-  // made before the cluster was lost, not be known as applied when the backup began, and not be pending after the restore.
-  const sendsAgain = (key) => DEVICES.includes(edits.get(key).a),
-    appliedAt = new Map(),
-    pendingAt = new Map();
+  // An HTTP writer keeps no acknowledged edit, so a restore may lose one for good. It must have been
+  // made before the cluster was lost, and not be known as applied when the backup began.
+  const sendsAgain = (key) => !HTTP_WRITERS.includes(edits.get(key).a),
+    retries = (key) => DEVICES.includes(edits.get(key).a),
+    appliedAt = new Map();
   for (const x of record) {
-    for (const key of x.pending ?? []) pendingAt.set(key, x.since ?? x.t);
     for (const key of x.e === "saved" && x.applied ? [x.key] : (x.marks ?? []))
       if (!appliedAt.has(key) && !x.pending?.includes(key)) appliedAt.set(key, x.t);
   }
@@ -72,26 +70,20 @@ export function check(record) {
     emptied: of("emptied")[i].t,
     restored: of("restored")[i].t,
   }));
-  const mayBeLost = (key, t = Infinity) =>
-    !sendsAgain(key) &&
-    losses.some(
-      (x) =>
-        x.wipe < t &&
-        edits.get(key).t < x.emptied &&
-        !(appliedAt.get(key) < x.backup) &&
-        !(pendingAt.get(key) > x.restored),
-    );
+  const lostIn = (key) => (x) => edits.get(key).t < x.emptied && !(appliedAt.get(key) < x.backup),
+    mayBeLost = (key, t = Infinity) =>
+      !sendsAgain(key) && losses.some((x) => x.wipe < t && lostIn(key)(x));
 
   const deletes = (key) => {
     const { space, id } = edits.get(key);
     return of("edit").filter((e) => e.op === "delete" && e.space === space && e.id === id);
   };
-  // Two jobs compete for an id only after a restore, and once their author has given that id to the second.
-  const hasNamesake = (key, t) => {
-    const { space, id } = edits.get(key),
-      [, second] = of("edit").filter((e) => e.op === "create" && e.space === space && e.id === id);
-    return isOwnJob(id) && t > firstLoss && t > second?.t;
-  };
+  // An id is taken for ever once its job has moved, unless a restore undoes the move.
+  const isNamesake = (key) =>
+    edits.get(key).op === "create" && edits.get(key).initial >= SECOND_INITIAL;
+  for (const x of of("verdict"))
+    if (isNamesake(x.key) && x.code !== "id_taken" && x.t < firstLoss)
+      wrong("D92", "the id of a job that had moved was used again", x.key);
   for (const x of of("gap"))
     if (x.next > x.sent || x.t < firstLoss) wrong("D3", "a gap has no ground", JSON.stringify(x));
   for (const x of of("crash")) wrong("D20", "a process failed", `${x.a}: ${x.error}`);
@@ -102,9 +94,9 @@ export function check(record) {
     const fair =
       x.code === "id_taken"
         ? edits.get(x.key).op === "create" &&
-          (/^[pqd]\d/.test(edits.get(x.key).id) || hasNamesake(x.key, x.t))
+          (/^[pqd]\d/.test(edits.get(x.key).id) || isNamesake(x.key))
         : x.code === "record_deleted"
-          ? deletes(x.key).some((e) => e.t < x.t)
+          ? !sendsAgain(x.key) && deletes(x.key).some((e) => e.t < x.t)
           : x.code === "record_missing" && (x.t > firstLoss || orphaned(x.key));
     if (!fair) wrong("P3", `a rejection as ${x.code} has no ground`, `${x.key}: ${x.reason}`);
   }
@@ -115,6 +107,26 @@ export function check(record) {
     ...[...of("read"), ...of("final")].flatMap((x) => x.rejected.map(([key]) => key)),
     ...of("retry").flatMap((x) => x.keys),
   ]);
+  // A text or an old app's address shows as its device wrote it, until that has synced. A restore has the device send it again.
+  const wholes = of("edit").filter((e) => e.c === "jobs" && (e.values.notes || e.values.address)),
+    syncs = of("synced");
+  function asWritten(read, name, { notes, street, city }) {
+    const lostAt = losses.findLast((x) => x.wipe < read.t)?.emptied ?? 0,
+      since = syncs.findLast((x) => x.a === read.a && x.t < read.t && x.t > lostAt)?.since ?? 0;
+    return wholes.some((e) => {
+      if (e.a !== read.a || `jobs/${e.id}` !== name || e.t > read.t) return false;
+      const parts = e.values.address?.split(", ") ?? [];
+      return (
+        sendsAgain(e.key) &&
+        (!(savedAt.get(e.key) < since) || repeated.has(e.key)) &&
+        [
+          [notes, e.values.notes],
+          [street, parts[0]],
+          [city, parts[1]],
+        ].some(([shown, written]) => shown && shown === written)
+      );
+    });
+  }
   // At every moment, and after every kill, a device shows each edit that it has saved, or holds it in a queue.
   for (const x of of("read")) {
     const where = `${x.a} v${x.v} at ${x.t}`,
@@ -130,12 +142,14 @@ export function check(record) {
       x.pending.includes(key) || (edits.get(key)?.a === x.a && repeated.has(key));
     const early = (promise, detail) =>
       promise === "D1" && detail.split(": ")[1].split(",").every(ahead);
-    for (const [promise, kind, detail, space] of x.wrongs)
+    for (const [promise, kind, detail, fields, space] of x.wrongs)
       if (
+        !asWritten(x, detail.split(":")[0], fields) &&
         !early(promise, detail) &&
         !unsure.some((e) => detail.startsWith(`${recordOf(e.c, e.id)}:`))
       )
         wrong(promise, `on a device, ${kind}`, `${where}: ${space} ${detail}`);
+    if (x.setAside.length) wrong("D78", "a lost edit waits to be sent again", where);
     if (new Set(queued).size < queued.length) wrong("P3", "a device holds an edit twice", where);
     for (const { key } of saved.filter((y) => y.a === x.a && y.t < x.t && !held.has(y.key)))
       if (!mobile(key) && !mayBeLost(key, x.t))
@@ -170,14 +184,7 @@ export function check(record) {
     };
   for (const [key, code] of rejected)
     if (applied.has(key)) wrong("P3", "a rejected edit has an effect", `${key} ${code}`);
-    else if (
-      code !== "id_taken" &&
-      !(code === "record_deleted" && deletes(key).length) &&
-      sendsAgain(key) &&
-      !mobile(key) &&
-      !orphaned(key) &&
-      !bereft(key)
-    )
+    else if (code !== "id_taken" && retries(key) && !mobile(key) && !orphaned(key) && !bereft(key))
       wrong("D24", "a retry is still rejected", `${key} ${code}`);
   for (const { key } of of("failed"))
     if (applied.has(key)) wrong("D20", "a call that failed has an effect", key);
@@ -196,6 +203,7 @@ export function check(record) {
     for (const { id, customer_id } of orders.filter((x) => mortal(x.customer_id)))
       if (
         !customers.some((x) => x.id === customer_id) &&
+        !conflicts.some((x) => x.kind === "delete" && x.id === customer_id) &&
         byRecord.get(`customers/${customer_id}`)?.every(spares(id))
       )
         wrong("P12", "an unseen order has lost its customer", `${space} ${id}: ${customer_id}`);
@@ -264,6 +272,10 @@ export function check(record) {
           const rivals = list.filter((x) => x !== e && x.set?.[field]),
             knew = (x) =>
               x.saw?.[field] === value ||
+              // A conflict of a lost history does not come back once somebody has replaced its winner.
+              (edits.has(x.saw?.[field]) &&
+                edits.get(x.key).t > edits.get(e.key).t &&
+                losses.some(lostIn(x.saw[field]))) ||
               (author(x) === author(e) && (number(x) > number(e) || repeated.has(x.key)));
           if (!rivals.some(knew) && !losers.has(value))
             wrong("P12", `${c}.${field} was overwritten in silence`, `${space} ${name}: ${value}`);
@@ -277,12 +289,9 @@ export function check(record) {
     restores: of("wipe").length,
     launches: of("read").filter((x) => x.launch).length,
     "kills in a transaction": of("dies").filter((x) => x.inTransaction).length,
-    "edits in Go or over HTTP": saved.filter((x) => !sendsAgain(x.key)).length,
+    "edits over HTTP": saved.filter((x) => !sendsAgain(x.key)).length,
     "of those lost by a restore": lost.length,
-    "namesakes made on devices": saved.filter(({ key }) => {
-      const { op, initial } = edits.get(key);
-      return op === "create" && initial >= SECOND_INITIAL;
-    }).length,
+    "namesakes made on devices": saved.filter((x) => isNamesake(x.key)).length,
     repeated: repeated.size,
     rejected: rejected.size,
     conflicts: conflicts.length,

@@ -77,7 +77,7 @@ function ownJob(space, key) {
     }),
     hasLeft = (id) => SPACES.some((x) => db.space(x).jobs.get(id)) && !db.space(space).jobs.get(id),
     id = madeHere.get(space);
-  if (id && hasLeft(id) && !db.setAside.length) {
+  if (id && hasLeft(id)) {
     madeHere.delete(space);
     return create(id, SECOND_INITIAL + r.int(0, 90));
   }
@@ -110,12 +110,8 @@ async function write() {
   }
 }
 
-// Sends again what a restore has lost, and what was rejected because a restore had lost its record.
+// Retries what was rejected because a restore had lost its record.
 async function repeat() {
-  if (db.setAside.length) {
-    log("resend", { keys: db.setAside.map(keyOf) });
-    await db.resend();
-  }
   for (const edit of db.rejected.filter((x) => x.code === "record_missing")) {
     log("retry", { keys: [keyOf(edit)] });
     await edit.retry().catch((e) => log("unretried", { key: keyOf(edit), code: e.code }));
@@ -139,6 +135,13 @@ obey();
 process.send("up");
 setInterval(() => state.online && db.status === "offline" && db.connect(), 1000);
 setInterval(read, 900);
+(async () => {
+  for (; ; await sleep(1000)) {
+    const since = now();
+    await db.synced();
+    log("synced", { since });
+  }
+})();
 for (;;) {
   if (state.writing)
     await (busy =

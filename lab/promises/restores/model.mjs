@@ -62,7 +62,7 @@ const parts = (v, job) => {
   const [street, city] = v > 1 ? [job.street, job.city] : (job.address ?? "").split(", ");
   return { street, city };
 };
-// A device's own job is moved by the office, and the device then gives its id to another, which has a larger `initial`.
+// A device's own job is moved by the office, and the device then tries to give its id to another, which has a larger `initial`.
 export const isOwnJob = (id) => id.startsWith("mobile_");
 export const SECOND_INITIAL = 1000;
 export const mortal = (id) => /^c\d*[13]$/.test(id);
@@ -226,7 +226,8 @@ export function plain(v, c, rec) {
 const wrote = (e, { name, state }) =>
   (e.item === name && e.key === state) || e.passed.includes(`${name} ${state}`);
 
-// Lists what is wrong with one space as version `v` shows it, as [promise, kind, detail]. A detail begins with the record's name.
+// Lists what is wrong with one space as version `v` shows it, as [promise, kind, detail, fields]. A detail begins with the record's name.
+// The fields are those that are wrong, with the values on show.
 export function judge(v, view) {
   const wrongs = [],
     byRecord = editsOf(view),
@@ -236,10 +237,14 @@ export function judge(v, view) {
       const name = recordOf(c, stored.id),
         rec = plain(v, c, stored),
         edits = byRecord.get(name) ?? [],
-        wrong = (promise, kind, detail) => wrongs.push([promise, kind, `${name}: ${detail}`]),
+        wrong = (promise, kind, detail, field) =>
+          wrongs.push([promise, kind, `${name}: ${detail}`, field ? { [field]: rec[field] } : {}]),
+        // A restore can bring a job back to where its id has been used again. The two creates are then one record.
+        creates = c === "jobs" ? edits.filter((e) => e.op === "create") : [],
+        again = creates.length > 1 ? newJob(2) : {},
         expect = (promise, field, want) =>
           rec[field] === want ||
-          wrong(promise, `${c}.${field} is wrong`, `${rec[field]}, and not ${want}`),
+          wrong(promise, `${c}.${field} is wrong`, `${rec[field]}, and not ${want}`, field),
         sum = (field) => edits.reduce((n, e) => n + (e.add?.[field] ?? 0), 0),
         written = (field) => edits.flatMap((e) => e.set?.[field] ?? []),
         members = (field, has, want) => {
@@ -251,17 +256,31 @@ export function judge(v, view) {
               return i < 0 && !edits.some((e) => e.remove === x);
             });
           if (missing.length + surplus.length)
-            wrong("D43", `${c}.${field} is wrong`, `lacks [${missing}], and has [${surplus}]`);
+            wrong(
+              "D43",
+              `${c}.${field} is wrong`,
+              `lacks [${missing}], and has [${surplus}]`,
+              field,
+            );
         };
       if (shown.has(name)) wrong("P8", "a record is on both sides of a partition", "");
       shown.add(name);
       for (const field of new Set(edits.flatMap((e) => Object.keys(e.set ?? {}))))
-        if (field in rec && !written(field).includes(rec[field]))
-          wrong("P1", `${c}.${field} has none of its writes`, `${rec[field]}: ${written(field)}`);
+        if (field in rec && ![...written(field), again[field]].includes(rec[field]))
+          wrong(
+            "P1",
+            `${c}.${field} has none of its writes`,
+            `${rec[field]}: ${written(field)}`,
+            field,
+          );
       const unwritten = (field, want) => written(field).length || expect("P2", field, want);
       if (c === "jobs") {
         // Two jobs that have had one id differ in `initial`.
-        const strays = edits.filter((e) => e.initial && e.initial !== rec.initial);
+        const initials = [
+            rec.initial,
+            ...(creates.length > 1 ? creates.map((e) => e.initial) : []),
+          ],
+          strays = edits.filter((e) => e.initial && !initials.includes(e.initial));
         if (strays.length)
           wrong(
             "D49",
@@ -289,7 +308,8 @@ export function judge(v, view) {
         unwritten("name", "new");
         unwritten("street", "s");
         unwritten("city", "c");
-        if (v > 1) expect("D43", "spare", rec.initial + sum("spare"));
+        if (v > 1 && !initials.includes(rec.spare - sum("spare")))
+          expect("D43", "spare", rec.initial + sum("spare"));
         if (v > 1) unwritten("label", rec.name.toUpperCase());
         if (v > 2 && edits.length) expect("P2", "edits", edits.length);
       } else if (c === "customers") {
@@ -301,10 +321,12 @@ export function judge(v, view) {
         if (!orders.length && !edits.length) wrong("P2", "an entity comes from nothing", "");
       } else if (c !== "orders") {
         for (const a of AUTHORS) unwritten(`by_${a}`, null);
-        const sides = edits.flatMap((e) => e.side ?? []);
+        // The create of a record that was on show is an update, which a restore may leave for a record on the other side.
+        const sides = edits.flatMap((e) => e.side ?? []),
+          taken = edits.some((e) => e.side && !e.saw.value && e.side !== rec.kind);
         if (c !== "drugs" && !sides.includes(rec.kind))
           wrong("P2", "a record is on a side that nobody chose", rec.kind);
-        if (rec.id[0] === "p" && sides.some((side) => side !== rec.kind))
+        if (rec.id[0] === "p" && taken)
           wrong(
             "P1",
             "a create took a record from the other side",
@@ -323,6 +345,7 @@ export function judge(v, view) {
         "D1",
         "a record is missing beside the marks of its edits",
         `${name}: ${byRecord.get(name)?.map((e) => e.key)}`,
+        {},
       ]);
   return wrongs;
 }

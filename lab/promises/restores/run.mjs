@@ -108,8 +108,7 @@ const moves = (async () => {
     if (status === 200) log("moved", { path, to });
   }
 })();
-// A job moves, and another takes its id. Sometimes that moves too, and the first comes back.
-// No request is repeated, since after a restore the second create could overwrite the first job.
+// A job moves, and another with its id is created in a third space. Each then tries to go where the other has been, which only a restore allows.
 const namesakes = (async () => {
   const m = rng(`${opt.seed}/namesakes`),
     nap = () => sleep(m.int(300, 1500));
@@ -121,26 +120,25 @@ const namesakes = (async () => {
           .call(path, body, { patience: 0 })
           .then((x) => (log("office", { path, body, answer: x.body }), x.body)),
       move = (from, to) => call(`/v1/spaces/${from}/records/jobs/${id}/move?version=1`, { to }),
-      create = (initial, seen) =>
-        call(`/v1/spaces/${home}/edits`, {
+      create = (space, initial) =>
+        call(`/v1/spaces/${space}/edits`, {
           version: 1,
           writer: `office-${initial}`,
           edits: [
             {
               seq: 1,
-              seen,
               ops: [{ op: "create", collection: "jobs", id, set: newJob(1, initial) }],
             },
           ],
         });
-    await create(100 + 2 * n).then(nap);
-    const { left } = await move(home, second);
-    if (!left) continue;
-    await create(101 + 2 * n, left).then(nap);
-    if (m() < 0.3) await move(home, third).then(() => move(second, home));
+    await create(home, 100 + 2 * n).then(nap);
+    await move(home, second);
+    await create(third, 101 + 2 * n).then(nap);
+    await move(third, second);
+    if (m() < 0.3) await move(second, third).then(() => move(second, home));
   }
 })();
-// Each job that a device has made for the purpose is moved once, and its author then gives its id to another.
+// Each job that a device has made for the purpose is moved once, and its author then tries to give its id to another.
 const ownMoves = (async () => {
   const m = rng(`${opt.seed}/own`),
     moved = new Set(),

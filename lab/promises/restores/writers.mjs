@@ -1,5 +1,5 @@
 // The authors who do not use the TypeScript SDK: devices with the Go client, and HTTP writers. They make the same edits as
-// device.mjs and record them alike, but never send again what a restore has lost, and never retry.
+// device.mjs and record them alike, but never retry. An HTTP writer does not send again what a restore has lost.
 import fs from "node:fs";
 import { createInterface } from "node:readline";
 import { now, rng, sleep, start, within } from "../lib.mjs";
@@ -127,8 +127,10 @@ export function goDevice(a, setting) {
     if (online) await ask("connect");
   }
   const sync = async () => {
-    const { error } = await ask("sync");
+    const since = now(),
+      { error } = await ask("sync");
     if (error) throw new Error(`${a} did not sync: ${error}`);
+    log("synced", { since });
   };
   async function live() {
     await launch();
@@ -137,6 +139,7 @@ export function goDevice(a, setting) {
       if (r() < 0.12) online = r() < 0.7;
       await write();
       await sleep(r.int(0, 400));
+      if (online && r() < 0.05) await sync();
       if (r() < 0.3) await read();
       if (kills && r() < 0.04) await launch();
     }
@@ -195,7 +198,7 @@ export function httpWriter(a, setting) {
       shown = view[name].flatMap((x) => (list ? x[list] : x)).find((x) => x.id === op.id);
     if (op.op === "update")
       op.base = Object.fromEntries(Object.keys(op.set).map((f) => [f, shown[f]]));
-    // Without a cursor, an edit is for whichever record has the id now.
+    // Without a cursor, an edit is for whichever record a restore has left with the id.
     const cites = r() < 0.8 || [op.id, op.parent].some((id) => /^mobile[-_]/.test(id)),
       { status, code, reason } = await post(space, { ops, ...(cites && { seen }) });
     log("saved", { key, applied: status === "applied" });

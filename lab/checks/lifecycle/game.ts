@@ -1,0 +1,173 @@
+// One game: rounds of work on a cluster whose nodes are killed, which is backed up, lost and restored several times.
+
+import fs from "node:fs";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { Cluster, type ClusterOptions } from "../../harness/cluster.ts";
+import { GoDevice, GoProcess } from "../../harness/devices/go.ts";
+import { loadSdk, SdkDevice } from "../../harness/devices/sdk.ts";
+import { generateSchema } from "../../harness/product.ts";
+import { Random } from "../../harness/random.ts";
+import { until } from "../../harness/wait.ts";
+import { judgeEnding, type Ending, type Spaces } from "./judge.ts";
+import { Ledger } from "./ledger.ts";
+import { COLLECTIONS, Office, SPACES } from "./office.ts";
+import { Technician } from "./technician.ts";
+
+const MIGRATIONS = fileURLToPath(new URL("migrations", import.meta.url));
+const STEPS_PER_ROUND = 40;
+
+/** Those with one space are contractors. */
+const USERS = [
+  { user: "ana", client: "sdk", spaces: SPACES },
+  { user: "bo", client: "sdk", spaces: SPACES },
+  { user: "cy", client: "sdk", spaces: [SPACES[0]] },
+  { user: "di", client: "go", spaces: SPACES },
+  { user: "ed", client: "go", spaces: [SPACES[1]] },
+];
+
+export interface Setting extends ClusterOptions {
+  seed: string;
+  restores: number;
+}
+
+export async function play(setting: Setting): Promise<{ ledger: Ledger; ending: Ending }> {
+  const cluster = await Cluster.start(setting);
+  const go = new GoProcess(setting.product);
+  const game = new Game(setting, cluster);
+  try {
+    await game.begin(go);
+    const ending = await Promise.race([game.play(), cluster.crashed]);
+    judgeEnding(game.ledger, ending);
+    return { ledger: game.ledger, ending };
+  } finally {
+    await game.everybody(({ device }) => device.close());
+    go.close();
+    await cluster.close();
+  }
+}
+
+class Game {
+  readonly ledger = new Ledger();
+  private readonly technicians: Technician[] = [];
+  private readonly random: Random;
+  private readonly office: Office;
+  private backups = 0;
+
+  constructor(
+    private readonly setting: Setting,
+    private readonly cluster: Cluster,
+  ) {
+    this.random = new Random(`${setting.seed}/faults`);
+    this.office = new Office(cluster, new Random(`${setting.seed}/office`), this.ledger);
+  }
+
+  async begin(go: GoProcess): Promise<void> {
+    const [{ cluster, ledger, office }, { product, dir, seed }] = [this, this.setting];
+    await cluster.command("migrate", "publish", `${MIGRATIONS}/001.yaml`);
+    const schema = await generateSchema(product, MIGRATIONS, 1, dir);
+    const app = { version: 1, schema, migrations: MIGRATIONS, collections: COLLECTIONS, sums: [] };
+    const sdk = await loadSdk(product);
+    for (const { user, client, spaces } of USERS) {
+      const token = cluster.token(user, spaces);
+      const options = { user, spaces, app, token, urls: this.random.shuffle(cluster.proxyUrls) };
+      const device = await (client === "go"
+        ? GoDevice.open(go, options)
+        : SdkDevice.open(sdk, options));
+      const random = new Random(`${seed}/${user}`);
+      this.technicians.push(new Technician(device, options, random, ledger, office));
+    }
+    const noise = new Random(`${seed}/links`);
+    for (const { proxy } of cluster.nodes) proxy.breaks = () => noise.chance(0.005);
+    fs.mkdirSync(`${dir}/backups`);
+  }
+
+  everybody<T>(act: (technician: Technician) => Promise<T>): Promise<T[]> {
+    return Promise.all(this.technicians.map(act));
+  }
+
+  async play(): Promise<Ending> {
+    await this.everybody((each) => each.sync());
+    await this.round();
+    for (let i = 0; i < this.setting.restores; i++) {
+      this.ledger.lately.clear();
+      const backup = this.moment().then(() => this.backUp());
+      await this.round(backup);
+      const theft = this.random.pick(this.technicians).loseToken();
+      await Promise.all([theft, this.office.erase(this.random.pick(SPACES))]);
+      await this.round();
+      await this.restore(await backup);
+    }
+    await this.round();
+    return this.finish();
+  }
+
+  /** Lets a random part of a round pass. */
+  private moment(): Promise<void> {
+    return sleep(this.random.below(1000));
+  }
+
+  private async round(meanwhile?: Promise<unknown>): Promise<void> {
+    await Promise.all([
+      this.everybody((each) => each.work(STEPS_PER_ROUND)),
+      this.office.work(STEPS_PER_ROUND),
+      this.killANode(),
+      meanwhile,
+    ]);
+  }
+
+  private async killANode(): Promise<void> {
+    const node = this.random.pick(this.cluster.nodes);
+    await this.moment();
+    await this.cluster.stopNode(node, "SIGKILL");
+    await this.moment();
+    await this.cluster.startNode(node);
+    this.ledger.note("kills");
+  }
+
+  private async backUp(): Promise<string> {
+    const backup = `${this.setting.dir}/backups/${++this.backups}`;
+    await this.cluster.command("backup", backup);
+    this.ledger.note("backups", backup);
+    return backup;
+  }
+
+  /** A later backup beside the one that is restored has the erasures and the revocations. Some devices are already waiting. */
+  private async restore(backup: string): Promise<void> {
+    await this.backUp();
+    await this.cluster.wipe();
+    this.ledger.note("restores", backup);
+    for (const op of this.ledger.additions.values()) op.reapplied &&= "perhaps";
+    for (const job of this.ledger.lately) this.ledger.unmoved.add(job);
+    const restore = this.cluster.command("restore", backup);
+    const eager = this.technicians.filter(() => this.random.chance(0.4));
+    await Promise.all([
+      restore,
+      this.office.tryRevokedTokens(restore),
+      ...eager.map((each) => each.sync()),
+    ]);
+  }
+
+  private async finish(): Promise<Ending> {
+    const { office } = this;
+    await office.setRules("open");
+    // A retry may need another's: a parted edit's, then a job's create, then a note's.
+    for (let pass = 0; pass < 4; pass++) {
+      await until("held edits", async () => !(await office.holdsEdits()) || undefined);
+      await this.everybody((each) => each.sync());
+      await this.everybody((each) =>
+        each.retry((code) => code !== "rule_refused" || (pass === 0 && this.random.chance(0.5))),
+      );
+      await this.everybody((each) => each.sync());
+    }
+    const screens = await this.everybody((each) => each.sync());
+    const spaces: Spaces = {};
+    for (const space of SPACES) spaces[space] = await office.records(space);
+    const traces = [
+      await office.listed("log", "edits"),
+      await office.listed("conflicts"),
+      JSON.stringify(await this.everybody(({ device }) => device.conflicts())),
+    ];
+    return { spaces, screens, kept: await office.listed("rejections"), traces: traces.join("\n") };
+  }
+}

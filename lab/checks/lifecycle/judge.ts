@@ -1,0 +1,121 @@
+// Compares what the server and the devices show with what everybody meant.
+
+import { isDeepStrictEqual } from "node:util";
+import type { Records, Rejection, Row } from "../../harness/devices/device.ts";
+import {
+  addressOf,
+  RISKY,
+  tagsIn,
+  tagsOf,
+  timesCounted,
+  type Addition,
+  type Ledger,
+} from "./ledger.ts";
+
+/** This finding is among the known issues. */
+export const UNKEPT_AFTER_LOST_MOVE =
+  "the server has not kept an op on a job whose move a restore undid";
+
+export type Spaces = Record<string, Records>;
+
+/** What a device shows just after a sync. */
+export interface Screen {
+  user: string;
+  /** Its token may write to only one space. */
+  isContractor: boolean;
+  spaces: Spaces;
+  rejected: Rejection[];
+}
+
+export interface Ending {
+  spaces: Spaces;
+  /** The server's rejected edits, as text. */
+  kept: string;
+  /** Its logs and conflicts, and the devices' conflicts, as text. */
+  traces: string;
+  screens: Screen[];
+}
+
+function* rowsOf(spaces: Spaces): Iterable<[address: string, row: Row]> {
+  for (const records of Object.values(spaces))
+    for (const [collection, rows] of Object.entries(records))
+      for (const row of rows) yield [addressOf(collection, row), row];
+}
+
+const idOf = ({ address }: Addition) => address.split(" ")[1];
+const name = ({ tag, user, address }: Addition) => `${user}'s ${tag} on ${address}`;
+
+const codesOf = ({ rejected }: Screen) =>
+  new Map(rejected.flatMap(({ ops, code }) => tagsOf(ops).map((tag) => [tag, code])));
+
+/** Each sum must be made of its own record's ops, each at most once. Returns the sums by address. */
+function judgeSums(ledger: Ledger, who: string, spaces: Spaces): Map<string, number> {
+  const totals = new Map<string, number>();
+  for (const [address, { total, tag }] of rowsOf(spaces)) {
+    if (totals.has(address)) ledger.find("a record is in two spaces", `${address}, for ${who}`);
+    totals.set(address, total);
+    const once = ledger.on(address).filter((op) => timesCounted(op, total) === 1);
+    const doubled = ledger.on(address).filter((op) => timesCounted(op, total) === 2);
+    for (const op of doubled) ledger.find("an op counts twice", `${name(op)}, for ${who}`);
+    const isExplained = doubled.length > 0 || total === once.reduce((n, op) => n + op.amount, 0);
+    if (!isExplained || !ledger.on(address).some((op) => op.tag === tag))
+      ledger.find("a record has another's op", `${address} has ${total} and ${tag}, for ${who}`);
+  }
+  return totals;
+}
+
+/** After a sync, each of a device's ops is in its record or among its rejected edits. */
+export function judgeScreen(ledger: Ledger, screen: Screen): void {
+  const codes = codesOf(screen);
+  for (const [address, total] of judgeSums(ledger, screen.user, screen.spaces)) {
+    if (ledger.isErased(address)) continue;
+    for (const op of ledger.on(address))
+      if (op.user === screen.user && timesCounted(op, total) === 0 && !codes.has(op.tag))
+        ledger.find("a device lacks its own op", name(op));
+  }
+}
+
+/** By the end the rules allow everything, and all that is rejected has been retried, but for some edits that a rule had refused. */
+export function judgeEnding(ledger: Ledger, ending: Ending): void {
+  const totals = judgeSums(ledger, "the server", ending.spaces);
+  const counts = (op: Addition) => timesCounted(op, totals.get(op.address) ?? 0) > 0;
+  const isIn = (jobs: Set<string>, op: Addition) =>
+    ledger.family(op.address).some((x) => jobs.has(x));
+  const [kept, anywhere] = [ending.kept, JSON.stringify(ending)].map((x) => new Set(tagsIn(x)));
+
+  for (const screen of ending.screens) {
+    for (const [space, records] of Object.entries(screen.spaces))
+      if (!isDeepStrictEqual(records, ending.spaces[space]))
+        ledger.find("a device differs from the server", `${screen.user}, in ${space}`);
+
+    const grounds: Record<string, (op: Addition) => boolean> = {
+      rule_refused: (op) => ledger.on(op.address).some(({ tag }) => tag.endsWith(RISKY)),
+      record_erased: (op) => ledger.isErased(op.address),
+      id_taken: (op) => op.creates && ledger.moved.has(idOf(op)),
+      forbidden: (op) =>
+        screen.isContractor && (isIn(ledger.cutOff, op) || isIn(ledger.unmoved, op)),
+      record_missing: (op) =>
+        ledger
+          .family(op.address)
+          .some((each) => ledger.on(each).some((x) => x.creates && !counts(x))),
+    };
+    const codes = codesOf(screen);
+    for (const op of ledger.additions.values()) {
+      if (op.user !== screen.user) continue;
+      const code = codes.get(op.tag);
+      if (ledger.isErased(op.address)) {
+        if (anywhere.has(op.tag)) ledger.find("an erased value stays", name(op));
+      } else if (counts(op)) {
+        if (code && !op.reapplied) ledger.find("a rejected op counts", `${name(op)}, ${code}`);
+      } else if (!code || op.reapplied === "surely") {
+        ledger.find("an op is lost", name(op));
+      } else if (!op.edit.some((each) => grounds[code]?.(each))) {
+        ledger.find("a rejection has no ground", `${name(op)}, ${code}`);
+      } else if (!kept.has(op.tag)) {
+        const isKnown = code === "forbidden" && op.edit.some((each) => isIn(ledger.unmoved, each));
+        const kind = isKnown ? UNKEPT_AFTER_LOST_MOVE : "the server has not kept a rejected op";
+        ledger.find(kind, `${name(op)}, ${code}`);
+      }
+    }
+  }
+}

@@ -1,0 +1,55 @@
+// One short game on real nodes. Its ending is then spoiled in several ways, each of which the judge must see.
+
+import assert from "node:assert/strict";
+import fs from "node:fs";
+import { tmpdir } from "node:os";
+import { test } from "node:test";
+import { findProduct } from "../../harness/product.ts";
+import { play } from "./game.ts";
+import { judgeEnding, UNKEPT_AFTER_LOST_MOVE, type Ending } from "./judge.ts";
+import { addressOf, timesCounted } from "./ledger.ts";
+
+test("each op counts once through moves, retries, erasures, kills and a restore", async (t) => {
+  const dir = fs.mkdtempSync(`${tmpdir()}/lifecycle-`);
+  t.after(() => fs.rmSync(dir, { recursive: true }));
+  const setting = { product: findProduct(), dir, seed: "test", nodes: 3, restores: 1 };
+  const { ledger, ending } = await play(setting);
+  assert.deepEqual(
+    ledger.findings.filter((each) => !each.startsWith(UNKEPT_AFTER_LOST_MOVE)),
+    [],
+  );
+  for (const what of ["moves", "cut-offs", "parted", "retries", "revocations"])
+    assert.ok(ledger.activity[what] > 0, `there were no ${what}`);
+
+  const jobsOf = ({ spaces }: Ending) => Object.values(spaces).flatMap(({ jobs }) => jobs);
+  const recount = (times: number) => (copy: Ending) => {
+    for (const job of jobsOf(copy)) {
+      const op = ledger.on(addressOf("jobs", job)).find((each) => timesCounted(each, job.total));
+      job.total += times * op!.amount;
+    }
+  };
+  const everyTag = [...ledger.additions.keys()].join();
+  const ways: Record<string, (copy: Ending) => unknown> = {
+    "an op is lost": recount(-1),
+    "an op counts twice": recount(1),
+    "a record has another's op": (copy) => (jobsOf(copy)[0].tag = jobsOf(copy)[1].tag),
+    "a record is in two spaces": (copy) => (copy.spaces.other = { jobs: jobsOf(copy) }),
+    "a device differs from the server": (copy) => (jobsOf(copy)[0].never = 1),
+    "the server has not kept a rejected op": (copy) => (copy.kept = ""),
+    "a rejection has no ground": (copy) =>
+      copy.screens.flatMap(({ rejected }) => rejected).forEach((edit) => (edit.code = "parted")),
+    "an erased value stays": (copy) => {
+      ledger.erased.add(addressOf("jobs", jobsOf(copy)[0]));
+      copy.traces = everyTag;
+    },
+  };
+  for (const [kind, spoil] of Object.entries(ways)) {
+    const copy = structuredClone(ending);
+    spoil(copy);
+    judgeEnding(ledger, copy);
+    assert.ok(
+      ledger.findings.splice(0).some((each) => each.startsWith(`${kind}:`)),
+      kind,
+    );
+  }
+});
