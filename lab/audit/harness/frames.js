@@ -1,4 +1,4 @@
-// As much of docs/protocol.md as it takes to tell frames apart, and to send a device's again.
+// As much of spec/protocol.md as it takes to tell frames apart, and to send a device's again.
 import { once } from "node:events";
 import { inflateRawSync } from "node:zlib";
 import { WebSocket } from "./sdk.js";
@@ -19,7 +19,7 @@ export const KINDS = {
 };
 
 /** Takes numbers and strings off the front of some bytes. */
-function reader(bytes) {
+export function reader(bytes) {
   let at = 0;
   const number = () => {
     let n = 0;

@@ -78,6 +78,7 @@ const isArray = (value) => Array.isArray(value);
 /** Reports whether `result` is `present` with the change from `base` to `value`, and with nothing else of those two. */
 function makesChange(base, value, present, result) {
   if (same(base, value)) return same(result, present);
+  if (value === null && isArray(result)) return makesChange(base, [], present, result);
   const are = (test) =>
     test(value) && test(result) && [base, present].every((v) => v === null || test(v));
   if (are(isObject)) {

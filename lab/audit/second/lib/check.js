@@ -2,12 +2,20 @@
 
 import fs from "node:fs";
 import { isDeepStrictEqual as equal } from "node:util";
+import {
+  difference,
+  isAsTyped,
+  isBetween,
+  nearest,
+  outcome,
+  show,
+  sorted,
+  WRITES,
+} from "./outcome.js";
 import { range, readEvents } from "./util.js";
-import { DEVICES, FIRST_VALUES, isRough, SPACES, TICKETS, WRITERS } from "./workload.js";
+import { DEVICES, isRough, SPACES, TICKETS, WRITERS } from "./workload.js";
 
 const stampOf = ({ w, n }) => `${w}/${n}`;
-const sorted = (list) => list.toSorted();
-const show = (value) => JSON.stringify(value)?.slice(0, 300);
 
 function groupBy(items, key) {
   const groups = new Map();
@@ -16,76 +24,6 @@ function groupBy(items, key) {
     groups.get(key(item)).push(item);
   }
   return { get: (name) => groups.get(name) ?? [], entries: () => groups.entries() };
-}
-
-/** What a ticket holds after these edits, each writer's in order. No other order matters. */
-function outcome(edits) {
-  const start = { place: FIRST_VALUES.place.split("|"), used: 0, gauge: 0 };
-  const ticket = { ...start, secret: null, photo: null, parts: [], steps: [] };
-  const [notes, crew] = [new Set([FIRST_VALUES.notes]), new Set()];
-  for (const edit of edits) {
-    if (edit.word) notes.add(edit.word);
-    if (edit.member) crew.add(edit.member);
-    notes.delete(edit.dropWord);
-    crew.delete(edit.dropMember);
-    ticket.used += edit.delta ?? 0;
-    if (edit.part) ticket.place[edit.part[0]] = edit.part[1];
-    if (edit.sku) ticket.parts.push(edit.sku);
-    if (edit.label) ticket.steps.push(`${edit.label} ${edit.scan ?? null}`);
-    for (const field of ["secret", "gauge", "photo"]) ticket[field] = edit[field] ?? ticket[field];
-  }
-  return { ...ticket, notes: [...notes], crew: [...crew] };
-}
-
-/** How `view` differs from `wanted` in one field, or undefined if it does not. */
-function difference(field, view, wanted) {
-  const [got, want] = [view[field], wanted[field]];
-  if (got === undefined) return;
-  if (field === "place" || !Array.isArray(want)) {
-    return equal(got, want) ? undefined : `${field} is ${show(got)}, not ${show(want)}`;
-  }
-  if (equal(sorted(got), sorted(want))) return;
-  const missing = want.filter((item) => !got.includes(item));
-  const extra = got.filter((item, i) => !want.includes(item) || got.indexOf(item) !== i);
-  return `${field} lacks ${show(missing)} and has the extra ${show(extra)}`;
-}
-
-/** Returns `wanted`, changed in one field by those of some edits that the view seems to have. It may have any of them. */
-function nearest(field, view, wanted, open) {
-  const [got, want] = [view[field], wanted[field]];
-  if (got === undefined || open.length === 0) return wanted;
-  const [start, each] = [outcome([])[field], open.map((edit) => outcome([edit])[field])];
-  if (field === "used") {
-    const sums = each.reduce(
-      (all, n) => new Set([...all].flatMap((sum) => [sum, sum + n])),
-      new Set([want]),
-    );
-    return { used: sums.has(got) ? got : want };
-  }
-  const choose = (got, want, start, each) => (got !== start && each.includes(got) ? got : want);
-  if (field === "place") {
-    return {
-      place: want.map((part, i) =>
-        choose(
-          got[i],
-          part,
-          start[i],
-          each.map((place) => place[i]),
-        ),
-      ),
-    };
-  }
-  if (!Array.isArray(want)) return { [field]: choose(got, want, start, each) };
-  const removed = open.map((edit) => ({ notes: edit.dropWord, crew: edit.dropMember })[field]);
-  const added = each.flat().filter((item) => got.includes(item) && !start.includes(item));
-  return {
-    [field]: [
-      ...new Set([
-        ...want.filter((item) => got.includes(item) || !removed.includes(item)),
-        ...added,
-      ]),
-    ],
-  };
 }
 
 const UNMERGED = ["secret", "gauge", "photo", "steps"];
@@ -109,6 +47,8 @@ export function withLandings(entries) {
 class Check {
   violations = [];
   fallen = new Set();
+  /** By device, ticket and field, the last read in which that field was just what the stamps called for. */
+  lastExact = new Map();
 
   constructor(events) {
     this.events = events.toSorted((a, b) => a.at - b.at);
@@ -264,14 +204,8 @@ class Check {
    * view has an edit of a killed launch, or its reader's own that came to nothing, or that `mayLack` names.
    * It may, but must have all the others.
    */
-  compare(
-    { id, view, version },
-    promise,
-    where,
-    device,
-    mayLack = () => false,
-    isTyped = () => false,
-  ) {
+  compare(read, promise, where, device, mayLack = () => false, isWaiting = () => false) {
+    const { id, view, version } = read;
     const isCovered = ({ w, n }) => n <= view.stamps[w];
     const mayShow = (edit) =>
       isCovered(edit)
@@ -288,8 +222,9 @@ class Check {
     );
     for (const field of [...UNMERGED, ...MERGED]) {
       const wrong = difference(field, view, nearest(field, view, wanted, open));
+      if (!wrong) this.lastExact.set(`${device} ${id} ${field}`, read);
       this.expect(
-        !wrong || isTyped(field),
+        !wrong || isWaiting(field),
         `${promise} ${field}`,
         () => `${where()} at v${version}: ${wrong}`,
       );
@@ -298,24 +233,36 @@ class Check {
   }
 
   /**
-   * Whether a device shows a text or a whole exactly as it last wrote it, in an edit whose result it may not have yet.
-   * It has the result if it shows a colleague's later edit, or has synced `since` the verdict.
+   * A device's edits to a ticket, newest first, each with whether the device surely had its result by a read.
+   * It had if it shows a colleague's later edit, or has synced `since` the verdict.
    */
-  isTyped({ id, view, w, at }, field, since) {
+  ownEdits({ id, view, w, at }, since) {
     const positionOf = (stamp) => this.logged(stamp)[0]?.position ?? 0;
     const reached = Math.max(...view.stamps.map((n, i) => (i === w ? 0 : positionOf(`${i}/${n}`))));
     const isPutBack = this.of("restored").some((r) => r.w === w && since < r.at && r.at < at);
     const own = this.editsTo(id).filter(
-      (e) => e.w === w && e.at < at && e.typed?.[field] && !e.refused && !(e.forgotten?.at < at),
+      (e) => e.w === w && e.at < at && !e.refused && !(e.forgotten?.at < at),
     );
-    for (const edit of own.toReversed()) {
+    return own.toReversed().map((edit) => {
       const position = positionOf(stampOf(edit));
-      const hasResult =
-        (position > 0 && position < reached) || (edit.decidedAt < since && !isPutBack);
-      if (!hasResult && equal(view[field], edit.typed[field])) return true;
-      if (edit.applied) break;
-    }
-    return false;
+      return {
+        edit,
+        hasResult: (position > 0 && position < reached) || (edit.decidedAt < since && !isPutBack),
+      };
+    });
+  }
+
+  /** Whether a field of a device's read lacks only colleagues' changes, because it waits for the result of the device's own. */
+  awaitsResult(read, field, since) {
+    const { id, view, w } = read;
+    const own = this.ownEdits(read, since);
+    if (!WRITES[field]) return isAsTyped(field, view, own);
+    if (!own.some(({ edit, hasResult }) => WRITES[field](edit) && !hasResult)) return false;
+    const last = this.lastExact.get(`${w} ${id} ${field}`);
+    const isPutBack = this.of("restored").some(
+      (r) => r.w === w && last?.at < r.at && r.at < read.at,
+    );
+    return isBetween(field, this.editsTo(id), w, isPutBack ? undefined : last?.view, view);
   }
 
   finalState() {
@@ -363,8 +310,13 @@ class Check {
       const mayLack = (edit) =>
         edit.w === w && edit.forgotten?.at < read.at && edit.forgotten.at > since;
       const promise = w === undefined ? "P2" : "P2 device";
-      const wanted = this.compare(read, promise, where, w, mayLack, (field) =>
-        this.isTyped(read, field, since),
+      const wanted = this.compare(
+        read,
+        promise,
+        where,
+        w,
+        mayLack,
+        (field) => w !== undefined && this.awaitsResult(read, field, since),
       );
       if (began === undefined) continue;
       const pending = (writer) => writer === w;
@@ -527,9 +479,9 @@ class Check {
   /** Whether one device made both sides of a conflict, and was put back to an old copy in between. */
   isBetweenClones({ lost, won }) {
     const times = [lost, won].map(({ deviceTime }) => Date.parse(deviceTime));
-    const isBetween = ({ w, date }) =>
+    const parts = ({ w, date }) =>
       won.subject === `user${w}` && Math.min(...times) <= date && date <= Math.max(...times);
-    return lost.subject === won.subject && this.of("restored").some(isBetween);
+    return lost.subject === won.subject && this.of("restored").some(parts);
   }
 
   files() {

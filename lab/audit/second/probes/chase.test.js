@@ -22,17 +22,23 @@ const VERSIONS = [
 
 const words = (text) => (text ?? "").split(" ").filter(Boolean);
 
-/** A device may show a text as it has `typed` it, until it has the result. */
-function expectWhole(job, where, typed) {
+const sumOf = (job) => job.cm ?? job.mm / 10;
+
+/**
+ * Until a device has the result of its edit, it may show a text as it has `typed` it. Its sum may also lack colleagues'
+ * newest additions, but must be at `least` what it showed before with its own additions since.
+ */
+function expectWhole(job, where, { typed, least = Infinity } = {}) {
+  const sum = USERS.reduce((all, user) => all + job[user], 0);
   const made = (user) => range(job[user]).map((n) => `${user}_${n + 1}_`);
   assert.deepEqual(
     {
-      sum: job.cm ?? job.mm / 10,
+      sum: sumOf(job),
       words: words(job.notes).sort(),
       steps: job.steps.map(({ label }) => label).sort(),
     },
     {
-      sum: USERS.reduce((sum, user) => sum + job[user], 0),
+      sum: Math.min(sum, Math.max(sumOf(job), least)),
       words: (job.notes === typed
         ? words(typed)
         : USERS.flatMap((user) => made(user).slice(-3))
@@ -49,8 +55,10 @@ class Tablet {
   made = [];
   /** The jobs of each tie, by its name. */
   ties = new Map();
-  /** The last text that the device has given to each job. */
+  /** The last text that the device has given to each job, unless it has synced since. */
   typed = new Map();
+  /** How much of each job's sum was colleagues', when it last showed. */
+  #others = new Map();
   #highest = new Map();
 
   constructor(user, spaces, launch, record) {
@@ -86,7 +94,9 @@ class Tablet {
   #check(job, where) {
     const own = this.editsTo(job.id).length;
     assert.ok(job[this.user] >= own, `P6: ${where} shows ${job[this.user]} of ${own} own edits`);
-    expectWhole(job, where, this.typed.get(job.id));
+    const least = (this.#others.get(job.id) ?? 0) + job[this.user];
+    expectWhole(job, where, this.typed.has(job.id) ? { typed: this.typed.get(job.id), least } : {});
+    this.#others.set(job.id, sumOf(job) - job[this.user]);
     for (const user of USERS) {
       const before = this.#highest.get(job.id + user) ?? 0;
       assert.ok(job[user] >= before, `P2: ${where}: ${user} went from ${before} to ${job[user]}`);
@@ -100,6 +110,7 @@ class Tablet {
     if (this.failure) throw this.failure;
     if (random.chance(0.04)) db.disconnect();
     if (random.chance(0.08)) db.connect();
+    if (random.chance(0.1)) this.#noteSync();
     if (random.chance(0.02)) {
       this.record("relaunch", { user });
       return db.close().then(() => this.open());
@@ -114,6 +125,13 @@ class Tablet {
     const { verdict } = await saved;
     const number = this.made.push(job.id);
     verdict.then((got) => this.record("verdict", { user, number, got }));
+  }
+
+  #noteSync() {
+    const before = [...this.typed];
+    const forget = () =>
+      before.forEach(([id, text]) => this.typed.get(id) === text && this.typed.delete(id));
+    this.db.synced().then(forget, () => {}); // The app may be closed first.
   }
 
   #tie(space, ids) {
@@ -243,8 +261,12 @@ function chase(name, { rough, names }) {
         const job = await read(id);
         assert.equal(job[tablet.user], tablet.editsTo(id).length);
         assert.deepEqual(
-          tablet.copies(id).map((copy) => [copy.space, copy.job.notes, copy.job.steps]),
-          tablet.spaces.includes(at.get(id)) ? [[at.get(id), job.notes, job.steps]] : [],
+          tablet
+            .copies(id)
+            .map((copy) => [copy.space, sumOf(copy.job), copy.job.notes, copy.job.steps]),
+          tablet.spaces.includes(at.get(id))
+            ? [[at.get(id), sumOf(job), job.notes, job.steps]]
+            : [],
           `P7: ${tablet.user} ${id}`,
         );
       }

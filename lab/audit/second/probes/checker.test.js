@@ -117,6 +117,20 @@ const subtler = [
       ),
   ],
   [
+    "P2 device used",
+    "a device shows its pending addition twice",
+    (events) => {
+      const edit = last(events, "edit", ({ w, delta }) => w === 0 && delta === 20);
+      const read = last(
+        events,
+        "read",
+        ({ w, id, at }) => w === 0 && id === edit.id && at < edit.at,
+      );
+      const view = { stamps: read.view.stamps.with(0, edit.n), used: read.view.used + 40 };
+      events.push({ ...read, at: edit.at + 0.001, began: undefined, view });
+    },
+  ],
+  [
     "P2 absent",
     "a rough ticket is absent before anybody has deleted it",
     (events) => events.push({ type: "absent", id: "t6", began: 0, at: 1 }),

@@ -80,7 +80,8 @@ for (const [fate, list, meanwhile] of [
     await meanwhile(s);
     await sync(ana);
     await uploaded(ana);
-    assert.equal((await s.list(B, list)).length, 1);
+    const hers = (await s.list(B, list)).filter((each) => (each.lost ?? each).subject === "ana");
+    assert.equal(hers.length, 1);
     assert.ok(await hasFile(s.admin, B, ref));
   });
 

@@ -5,13 +5,20 @@ import assert from "node:assert/strict";
 import { generateKeyPairSync } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
-import { bareSocket, frameOf, KINDS, numberBytes, tap } from "../../harness/frames.js";
+import {
+  bareSocket,
+  frameOf,
+  framesOf,
+  KINDS,
+  numberBytes,
+  reader,
+  tap,
+} from "../../harness/frames.js";
 import { Caller } from "../lib/http.js";
 import { story } from "../lib/story.js";
 import { range, sleep, within } from "../lib/util.js";
 
 const A = "a:crew";
-const PROTOCOL = 8;
 const BRIEF = 11;
 const ticketOf = (token) => token.slice(-24);
 const string = (text) => Buffer.concat([numberBytes(text.length), Buffer.from(text)]);
@@ -22,15 +29,20 @@ async function greeter(s) {
   const own = s.cluster.token("sample", { spaces: { write: [A] } });
   await s.device("sample", 1, [A], { WebSocket: Socket, token: own });
   const [sample] = sentOf(KINDS.hello);
-  const rest = sample.subarray(sample.indexOf(own) + own.length);
+  const [{ fields: hello }] = framesOf(sample);
+  const r = reader(hello);
+  const [protocol, , start] = [r.number(), r.string(), r.at()];
+  const skip = (...kinds) => (kinds.forEach((kind) => r[kind]()), r.at());
+  // From the author to the digest, and then the pin and the subject.
+  const middle = hello.subarray(
+    start,
+    skip("string", "number", "string", "number", "number", "number", "number", "string", "number"),
+  );
+  const rest = hello.subarray(skip("number", "string"));
   return async (node, token, { ticket = false, subject } = {}) => {
     const socket = await bareSocket(s.t, s.cluster.urls[node]);
-    const fields = [
-      numberBytes(PROTOCOL),
-      string(token),
-      rest,
-      ...(subject ? [string(subject)] : []),
-    ];
+    const pin = [Buffer.of(subject ? 1 : 0), string(subject ?? "")];
+    const fields = [numberBytes(protocol), string(token), middle, ...pin, rest];
     const brief = frameOf(BRIEF, Buffer.of(+ticket));
     const [welcome, close] = [KINDS.welcome, KINDS.close].map((k) => once(socket, `frame ${k}`));
     socket.send(Buffer.concat([frameOf(KINDS.hello, Buffer.concat(fields)), brief]));

@@ -1,0 +1,128 @@
+// What a ticket must hold after some edits, and how a read differs from that.
+
+import { isDeepStrictEqual as equal } from "node:util";
+import { FIRST_VALUES } from "./workload.js";
+
+export const sorted = (list) => list.toSorted();
+export const show = (value) => JSON.stringify(value)?.slice(0, 300);
+
+/** What a ticket holds after these edits, each writer's in order. No other order matters. */
+export function outcome(edits) {
+  const start = { place: FIRST_VALUES.place.split("|"), used: 0, gauge: 0 };
+  const ticket = { ...start, secret: null, photo: null, parts: [], steps: [] };
+  const [notes, crew] = [new Set([FIRST_VALUES.notes]), new Set()];
+  for (const edit of edits) {
+    if (edit.word) notes.add(edit.word);
+    if (edit.member) crew.add(edit.member);
+    notes.delete(edit.dropWord);
+    crew.delete(edit.dropMember);
+    ticket.used += edit.delta ?? 0;
+    if (edit.part) ticket.place[edit.part[0]] = edit.part[1];
+    if (edit.sku) ticket.parts.push(edit.sku);
+    if (edit.label) ticket.steps.push(`${edit.label} ${edit.scan ?? null}`);
+    for (const field of ["secret", "gauge", "photo"]) ticket[field] = edit[field] ?? ticket[field];
+  }
+  return { ...ticket, notes: [...notes], crew: [...crew] };
+}
+
+/** How `view` differs from `wanted` in one field, or undefined if it does not. */
+export function difference(field, view, wanted) {
+  const [got, want] = [view[field], wanted[field]];
+  if (got === undefined) return;
+  if (field === "place" || !Array.isArray(want)) {
+    return equal(got, want) ? undefined : `${field} is ${show(got)}, not ${show(want)}`;
+  }
+  if (equal(sorted(got), sorted(want))) return;
+  const missing = want.filter((item) => !got.includes(item));
+  const extra = got.filter((item, i) => !want.includes(item) || got.indexOf(item) !== i);
+  return `${field} lacks ${show(missing)} and has the extra ${show(extra)}`;
+}
+
+/** Returns `wanted`, changed in one field by those of some edits that the view seems to have. It may have any of them. */
+export function nearest(field, view, wanted, open) {
+  const [got, want] = [view[field], wanted[field]];
+  if (got === undefined || open.length === 0) return wanted;
+  const [start, each] = [outcome([])[field], open.map((edit) => outcome([edit])[field])];
+  if (field === "used") {
+    const sums = each.reduce(
+      (all, n) => new Set([...all].flatMap((sum) => [sum, sum + n])),
+      new Set([want]),
+    );
+    return { used: sums.has(got) ? got : want };
+  }
+  const choose = (got, want, start, each) => (got !== start && each.includes(got) ? got : want);
+  if (field === "place") {
+    return {
+      place: want.map((part, i) =>
+        choose(
+          got[i],
+          part,
+          start[i],
+          each.map((place) => place[i]),
+        ),
+      ),
+    };
+  }
+  if (!Array.isArray(want)) return { [field]: choose(got, want, start, each) };
+  const removed = open.map((edit) => ({ notes: edit.dropWord, crew: edit.dropMember })[field]);
+  const added = each.flat().filter((item) => got.includes(item) && !start.includes(item));
+  return {
+    [field]: [
+      ...new Set([
+        ...want.filter((item) => got.includes(item) || !removed.includes(item)),
+        ...added,
+      ]),
+    ],
+  };
+}
+
+/**
+ * Whether a text or a whole is exactly as its device last wrote it, in an edit whose result it may not have yet.
+ * `own` has the device's edits, newest first. Its later writes to a part of the whole lie on top.
+ */
+export function isAsTyped(field, view, own) {
+  const parts = [];
+  for (const { edit, hasResult } of own) {
+    const typed = edit.typed?.[field];
+    if (field === "place" && edit.part) parts.push(edit.part);
+    if (!typed) continue;
+    const forms = [typed, ...parts.map((part) => typed.with(...part))];
+    if (!hasResult && forms.some((form) => equal(view[field], form))) return true;
+    if (edit.applied) break;
+  }
+  return false;
+}
+
+/** For the sum and the set, whether an edit changes it. */
+export const WRITES = {
+  used: (edit) => edit.delta,
+  crew: (edit) => edit.member ?? edit.dropMember,
+};
+
+/**
+ * Whether a sum or a set has all of a device's edits once, and each colleague's up to some moment from an `earlier` view to this one.
+ * A device keeps the figure that it showed while it cannot tell whether a copy of the record holds its edit.
+ */
+export function isBetween(field, edits, device, earlier, view) {
+  const choices = view.stamps.map((stamp, w) => {
+    const least = w === device ? Infinity : (earlier?.stamps[w] ?? 0);
+    let [going, stopped] = [[[]], []];
+    for (const edit of edits.filter((e) => e.w === w && e.n <= stamp && WRITES[field](e))) {
+      const isOpen =
+        edit.unsure || (w === device && !edit.refused && (!edit.applied || edit.forgotten));
+      if (!isOpen && !edit.applied) continue;
+      if (edit.n > least) stopped.push(...going);
+      going = [...going.map((list) => [...list, edit]), ...(isOpen ? going : [])];
+    }
+    return [...stopped, ...going].map((list) => outcome(list)[field]);
+  });
+  if (field === "used") {
+    const add = (sums, shares) => new Set([...sums].flatMap((sum) => shares.map((n) => sum + n)));
+    return choices.reduce(add, new Set([0])).has(view.used);
+  }
+  const shares = choices.map((_, w) =>
+    sorted(view.crew.filter((member) => member.startsWith(`w${w}n`))),
+  );
+  const isPossible = (share, w) => choices[w].some((members) => equal(sorted(members), share));
+  return shares.flat().length === view.crew.length && shares.every(isPossible);
+}
