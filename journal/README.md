@@ -59,6 +59,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [The tests of files and erasure that changed](changed-erasure-tests.md) | Which expectations about files and erasure differ from release 0.1, and why? |
 | [Revocations and erasures that come after a backup](outliving-a-restore.md) | How does a restore learn of them, and what does it do if it cannot? |
 | [The tests of verdicts that changed](changed-verdict-tests.md) | Which expectations changed with the fixes to verdicts, restores and erasure? |
+| [The audits' expectations that changed](changed-audits.md) | How do the audits judge the second core, and what did they find? |
 | [The tests of moves and restores that changed](changed-lifecycle-tests.md) | Which expectations about moves, restores and reused ids differ from release 0.1, and why? |
 
 ## Lenses and migrations
