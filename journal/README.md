@@ -30,6 +30,7 @@ Each entry describes the system as it was when the entry was written. One that a
 |---|---|
 | [Why patching did not converge](why-patching-failed.md) | Why did 800 fixes leave more bugs open than before? |
 | [Switching to the second core](the-switch.md) | Should the cores change places before or after the checkers were ported, and how fast was each then? |
+| [Changed tests of the screens and of `dev`](changed-screens.md) | Which expectations of the console, the example app and drafts changed with the core? |
 | [Repairing in the background](repairing-in-the-background.md) | How do merged values follow an amended lens, when devices no longer merge? |
 | [A protocol that can grow](growing-protocol.md) | How can frames and ops gain fields that last year's SDK has never heard of? |
 | [One command for everything](leader-transactions.md) | What is left for a replica to do once the leader decides, and what does a transaction cost? |

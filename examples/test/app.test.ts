@@ -65,13 +65,13 @@ test("rejections and conflicts are shown, and a bad migration is rolled back", a
   await ben.screen.getByText("was deleted").waitFor();
   await ben.is("Synced");
   await ana.setOnline(true);
-  await ana.holds("rejected", '"valve-9" was deleted');
   await ana.holds("conflict", "You overwrote", "What you worked on was deleted");
   await ben.holds("conflict", "62 psi replaced 61 psi");
   await cleo.holds("conflict", 'You deleted work you had not seennotes = "Seized"');
 
   await page.reload();
-  await ana.holds("rejected", "Seized");
+  await ana.holds("conflict", "You overwrote", "Seized");
+  await ana.holds("rejected");
   await ana.press("Foss Bank pump 7");
   await cleo.press("Upgrade to v6");
   await cleo.is("Held");
@@ -132,11 +132,14 @@ test("a rejected edit is retried, and a retired tablet delivers its edits once u
   const [ana, ben, cleo] = await crew(page);
   await ana.setOnline(false);
   await ana.type("Notes", "Seized");
-  await ben.press("Delete");
-  await cleo.screen.getByText("was deleted").waitFor();
+  await cleo.press("Approve");
+  await ben.shows({ Status: "done" });
   await ana.setOnline(true);
   await ana.holds("rejected", "Seized");
-  await ana.press("Restore it");
+  await page.reload();
+  await ana.holds("rejected", "Seized");
+  await cleo.screen.getByLabel("Status").selectOption("open");
+  await ben.shows({ Status: "open" });
   await ana.press("Retry");
   await cleo.shows({ Notes: "Seized" });
   await ana.holds("rejected");

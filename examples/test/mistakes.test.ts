@@ -70,9 +70,12 @@ test("a card speaks in its reader's units, and offers nothing that a colleague h
   await ben.type("Pressure", "71");
   await ana.holds("conflict", "It has changed since, to 71 psi");
   await cleo.press("Keep mine");
-  await ana.holds("conflict", "Settled: it is 72.52 psi again");
-  expect(await choices(ana)).toEqual(["Dismiss"]);
-  await ana.press("Dismiss");
+  await ana.holds("conflict");
+  // Ben's later figure stays, and Cleo's is now set against his.
+  await cleo.holds("conflict", "489.53 kPa replaced 500 kPa");
+  await cleo.press("Keep mine");
+  await ana.shows({ Pressure: "72.52" });
+  await ben.holds("conflict");
 
   await ana.setOnline(false);
   await ana.type("Notes", "Seized");
@@ -81,26 +84,19 @@ test("a card speaks in its reader's units, and offers nothing that a colleague h
   await ana.setOnline(true);
   await expect.poll(() => choices(ben), PATIENCE).toEqual(["Bring back", "Leave deleted"]);
   await ana.press("Bring back");
-  await ben.holds("conflict", "It has been brought back");
-  expect(await choices(ben)).toEqual(["Dismiss"]);
-  await ben.press("Dismiss");
   await ben.holds("conflict");
   await ben.type("Priority", "2");
   await cleo.shows({ Priority: "2", Notes: "Seized" });
 });
 
-// To keep the side that already stands writes nothing, so no other device can learn of the choice.
-test.fails(
-  "a conflict that is settled for the side that stands is settled for everybody",
-  async () => {
-    const [ana, , cleo] = await clash();
-    await ana.press("Keep mine");
-    await ana.holds("conflict");
-    await ana.type("Notes", "Checked");
-    await cleo.shows({ Notes: "Checked" });
-    expect(await cleo.screen.getByRole("button", { name: "Keep mine" }).count()).toBe(0);
-  },
-);
+test("a conflict that is settled for the side that stands is settled for everybody", async () => {
+  const [ana, , cleo] = await clash();
+  await ana.press("Keep mine");
+  await ana.holds("conflict");
+  await ana.type("Notes", "Checked");
+  await cleo.shows({ Notes: "Checked" });
+  expect(await cleo.screen.getByRole("button", { name: "Keep mine" }).count()).toBe(0);
+});
 
 test.fails("a tablet learns that an admin has applied its rejected edit", async () => {
   const { app, visit } = await start();

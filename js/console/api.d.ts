@@ -154,6 +154,7 @@ declare namespace Api {
     omitted?: boolean;
   };
   type Conflict = {
+    conflict: string;
     kind: "overwrite" | "delete";
     collection: string;
     id: string;

@@ -100,6 +100,11 @@ func (c *Client) Conflicts(ctx context.Context, space string, version uint32, af
 	return Get[model.Conflicts](ctx, c, fmt.Sprintf("%s?version=%d&after=%d", spacePath(space, "conflicts"), version, after))
 }
 
+// Change reads what the applied edit at a position did, as a version sees it.
+func (c *Client) Change(ctx context.Context, space string, position uint64, version uint32) (model.Change, error) {
+	return Get[model.Change](ctx, c, fmt.Sprintf("%s?after=%d&version=%d&follow=false&limit=1", spacePath(space, "changes"), position-1, version))
+}
+
 // Rejections reads a page of a space's rejected edits. after is "" or the Next of the page before.
 func (c *Client) Rejections(ctx context.Context, space, after string) (model.Rejections, error) {
 	return Get[model.Rejections](ctx, c, spacePath(space, "rejections")+"?after="+url.QueryEscape(after))

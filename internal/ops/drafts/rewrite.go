@@ -144,7 +144,11 @@ func (k *Keeper) readLogs(ctx context.Context) error {
 				return err
 			}
 			for _, logged := range page.Edits {
-				logged.Ops = slices.DeleteFunc(logged.Ops, erasesField)
+				if logged.Keep != nil && logged.Status == model.Applied {
+					if logged, err = settled(ctx, client, catalog, space.Name, logged); err != nil {
+						return err
+					}
+				}
 				if i := slices.IndexFunc(logged.Ops, isSpecial); i >= 0 {
 					return cannotRebuild("the log of %s has an op that no app can make, %q", space.Name, logged.Ops[i].Op)
 				}
@@ -161,8 +165,18 @@ func cannotRebuild(format string, args ...any) error {
 		"or start from a new --dir", fmt.Sprintf(format, args...))
 }
 
-// erasesField reports whether an op only announces what the catalog says: see [dropErased].
-func erasesField(op lens.NamedOp) bool { return op.Op == "erase" && op.ID == "" }
+// settled returns a settlement as the ordinary writes that it led to. Its conflict will have another key in the new cluster.
+func settled(ctx context.Context, client *admin.Client, catalog *schema.Catalog, space string, logged model.Logged) (model.Logged, error) {
+	if catalog.Retired(logged.Version) {
+		logged.Version = catalog.Head()
+	}
+	change, err := client.Change(ctx, space, logged.Position, logged.Version)
+	logged.Ops, logged.Seen = nil, logged.Position-1
+	for _, op := range change.Ops {
+		logged.Ops = append(logged.Ops, op.NamedOp)
+	}
+	return logged, err
+}
 
 // isSpecial reports whether an op can be neither made again nor left out.
 func isSpecial(op lens.NamedOp) bool {
@@ -255,7 +269,8 @@ func (k *Keeper) restoreCatalog(ctx context.Context, client *admin.Client) error
 	if err := client.AdoptFiles(ctx); err != nil { // from the cluster that this one replaces
 		return err
 	}
-	empty.Catalog = k.state.Unfinished
+	// The edits are made again under new keys, so they would count twice if devices sent theirs too.
+	empty.Catalog, empty.SetAside = k.state.Unfinished, true
 	return empty.Restore(ctx, client, quiet)
 }
 

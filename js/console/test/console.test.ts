@@ -112,14 +112,17 @@ test("a space shows its rejections, conflicts and untranslated values", async ()
   await shows(region("In every version"), "lat untranslated");
 });
 
-test("the edit that keeps a side names the cluster's epoch, so that it is applied after a restore too", async () => {
+test("the edit that keeps a side has no cursor, which a restore would outdate", async () => {
   await visit(`spaces/space?space=${SPACE}&version=5`);
   await tab("Conflicts");
   const verdicts = [{ status: "applied" }];
   await page.route("**/edits", (route) => route.fulfill({ json: { verdicts } }), { times: 1 });
   const request = page.waitForRequest("**/edits");
   await page.getByRole("button", { name: "Keep" }).first().click();
-  expect((await request).postDataJSON().edits[0].seen).toMatch(/^\d+\.e\w+$/);
+  const keep = { conflict: expect.any(String), side: "lost" };
+  expect((await request).postDataJSON().edits).toEqual([
+    { seq: 1, version: expect.any(Number), keep },
+  ]);
 });
 
 test("a record is found by its text in any space, and says why an edit was overwritten", async () => {
@@ -246,8 +249,13 @@ test("one press keeps either side of a conflict, or brings back a deleted record
   await tab("Conflicts");
   await shows(rowWith("Seized"), /v3 ben .*notes Seized Restore v5 cleo .*delete/);
   await rowWith("Weep at the flange").getByRole("button").first().click();
-  for (const work of ["Seized", "Flooded"]) await rowWith(work).getByRole("button").click();
-  await shows(page.getByRole("tabpanel"), /Kept.*Restored.*Applied again/);
+  await rowWith("Seized").getByRole("button", { name: "Restore" }).click();
+  await shows(page.getByRole("tabpanel"), /Kept.*Restored/);
+  expect(await page.getByRole("tabpanel").getByRole("row").getByRole("button").count()).toBe(0);
+  // A program is told at once that its record is deleted, so its edit is among the rejections.
+  await tab("Rejections");
+  await rowWith("Flooded").getByRole("button").click();
+  await shows(rowWith("Flooded"), "Applied again");
   const records = await Promise.all([RECORD, "kirkgate-9", "standedge-2"].map(read));
   expect(records.map(({ notes }) => notes)).toEqual(["Weep at the flange", "Seized", "Flooded"]);
 });
@@ -255,14 +263,22 @@ test("one press keeps either side of a conflict, or brings back a deleted record
 test("a conflict offers only what is left to do, and no press claims what it did not do", async () => {
   const rowWith = (text: string) => page.getByRole("row").filter({ hasText: text });
   const conflicts = `spaces/space?space=${SPACE}&version=5&tab=Conflicts`;
-  await stage.write("cleo", 5, { op: "delete", id: "standedge-2" });
+  const note = (notes: string) => ({ op: "update", id: "standedge-2", set: { notes } });
+  const { head } = await stage.api(`spaces/${SPACE}/log`);
+  await stage.write("ben", 3, note("Drained"));
+  await stage.write("cleo", 5, note("Dry"), head);
   await visit(conflicts);
-  await shows(rowWith("Weep at the flange"), "Settled for this side");
-  expect(await rowWith("Weep at the flange").getByRole("button").count()).toBe(0);
-  await shows(rowWith("Flooded"), /Already applied at #\d+ Restore v5/);
-  await rowWith("Flooded").getByRole("button").click();
-  await shows(rowWith("Flooded"), "Restored");
-  await stage.api(`spaces/${SPACE}/records/inspections/standedge-2?version=5`);
+  await shows(rowWith("Drained"), /Keep.*Keep/);
+  expect(await rowWith("Weep at the flange").count()).toBe(0);
+
+  // Another operator keeps the other side while this page is open.
+  const [{ conflict }] = (await stage.api(`spaces/${SPACE}/conflicts?version=5`)).conflicts;
+  const edits = [{ seq: 1, keep: { conflict, side: "won" } }];
+  await stage.api(`spaces/${SPACE}/edits`, { version: 5, writer: "operator", edits });
+  await rowWith("Drained").getByRole("button").first().click();
+  await shows(rowWith("Drained"), /other side/);
+  const job = await stage.api(`spaces/${SPACE}/records/inspections/standedge-2?version=5`);
+  expect(job.notes).toBe("Dry");
 
   // Another operator applies the edit, and the record is deleted again, while this page is open.
   await stage.write("cleo", 5, { op: "create", id: "weir-1", set: { title: "Weir" } });

@@ -45,7 +45,7 @@ test("lists and opens the records of every kind of collection", async () => {
   expect(complaints).toEqual([]);
 });
 
-test("does not offer to keep a side of a union's conflict in a namesake of its record", async () => {
+test("keeps a side of a union's conflict in its own record, and not in another with that id", async () => {
   const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
   const steps = [
     "{create: calls, fields: {note: string}}, {create: visits, fields: {note: string}}",
@@ -76,14 +76,20 @@ test("does not offer to keep a side of a union's conflict in a namesake of its r
   const query = `space=${SPACE}&version=2&collection=meetings&id=x`;
   await page.goto(`${cluster.url}/console/#/spaces/record?${query}`);
   await page.getByRole("row").filter({ hasText: "Buns" }).filter({ hasText: "Cakes" }).waitFor();
-  expect(await page.getByRole("button", { name: "Keep" }).count()).toBe(0);
+  await page.getByRole("button", { name: "Keep" }).first().click();
+  await page.getByText("Kept", { exact: true }).waitFor();
+  const noteIn = async (collection: string) => {
+    const url = `${cluster.url}/v1/spaces/${SPACE}/records/${collection}/x?version=1`;
+    return (await (await fetch(url)).json()).note;
+  };
+  expect([await noteIn("visits"), await noteIn("calls")]).toEqual(["Buns", "Tea"]);
 });
 
 test.each([
   [1, 0, "5 High St, York, LS2"],
-  [1, 1, "5 High St, Hull, LS2"],
+  [1, 1, "5 High St, Bath, LS2"],
   [2, 0, "5 High St, York, LS2"],
-  [2, 1, "5 High St, Hull, LS2"],
+  [2, 1, "5 High St, Bath, LS2"],
 ])("at version %d, to keep side %d leaves a part that had merged", async (version, side, want) => {
   const dir = mkdtempSync(join(tmpdir(), "shapeshift-"));
   const steps = [
@@ -113,7 +119,7 @@ test.each([
   await post("ana", 1, { op: "update", set: { address: "5 High St, York, LS1" }, base });
   await post("cy", 2, { op: "update", set: { postcode: "LS2" }, base: { postcode: "LS1" } });
   await post("bo", 1, { op: "update", set: { address: "5 High St, Hull, LS1" }, base });
-  // The winner can be kept only once the record no longer shows it.
+  // To keep the winner must not undo later work.
   if (side === 1) await post("di", 2, { op: "update", set: { city: "Bath" } }, "4");
 
   const page = await browser.newPage();

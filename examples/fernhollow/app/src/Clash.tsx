@@ -50,10 +50,9 @@ interface Card {
 function deletion(conflict: Conflict, live?: object): Card {
   const what = describe(conflict.work ?? []);
   if (live) return { what, since: "It has been brought back." };
-  // To keep the delete would make it again, if a colleague had just restored the inspection.
   const choices = {
     "Bring back": () => conflict.keep("lost"),
-    "Leave deleted": () => conflict.dismiss(),
+    "Leave deleted": () => conflict.keep("won"),
   };
   return { what, choices };
 }

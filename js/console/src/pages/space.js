@@ -144,7 +144,7 @@ function conflicts(space, version, catalog) {
         recordLink(space, conflict, version),
         ...sides({ space, catalog, version }, conflict),
       ]),
-    none: empty("No conflicts", "Nobody overwrote or deleted work that they had not seen."),
+    none: empty("No conflicts", "No work that was overwritten or deleted waits to be settled."),
   });
 }
 
