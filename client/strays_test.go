@@ -41,3 +41,34 @@ func TestAKeptChangeFollowsItsItemToAnotherSpace(t *testing.T) {
 		t.Errorf("the first space has the parts %v, and the conflicts are %+v", left, conflicts)
 	}
 }
+
+func TestAKeptChangeFollowsItsItemThroughTwoJobsToASpaceThatIsNotFollowed(t *testing.T) {
+	t.Parallel()
+	const south = "south:crew"
+	w := worldOf(t, "{create: jobs, fields: {parts: {type: array, of: {qty: int}}}}", "{extract: jobs.parts, into: parts, parent: job}")
+	ana, hers := w.open(w.config(2, client.NewMemory()))
+	config := w.config(2, client.NewMemory())
+	config.Spaces = append(config.Spaces, south)
+	office, theirs := w.open(config)
+	for _, id := range []string{"a", "b", "c"} {
+		must.Get(theirs.Create("jobs", id, nil))
+	}
+	must.Get(theirs.Create("parts", "p", fields{"job": "a", "qty": 1}))
+	w.sync(office, ana)
+
+	must.Get(hers.Update("parts", "p", fields{"qty": 2}))
+	must.Get(theirs.Update("parts", "p", fields{"job": "b"}))
+	must.Get(theirs.Update("parts", "p", fields{"job": "c"}))
+	w.sync(office)
+	office.Connect()
+	must.Do(t, theirs.Move(w.ctx, "jobs", "c", south))
+	w.sync(ana)
+	for range 2 { // the first keep brings the change to the job from which the item left the space
+		must.Get(ana.Keep(ana.Conflicts()[0], client.Lost))
+		w.sync(ana, office)
+	}
+	w.holds(office.Space(south), "parts", "p", fields{"job": "c", "qty": 2})
+	if conflicts := ana.Conflicts(); len(conflicts) > 0 {
+		t.Errorf("the conflicts are %+v", conflicts)
+	}
+}

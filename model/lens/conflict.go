@@ -9,7 +9,7 @@ const (
 	Overwrite ConflictKind = iota
 	// Hidden is work that a delete, or the removal of an item, hides although neither had seen the other.
 	Hidden
-	// Guess is a guess at an item that could matter. Its sides have no values.
+	// Guess is a guess at an item that could matter. Its lost side is the item as it was before the winning op.
 	Guess
 	// Stray is a change to an item that the record does not have.
 	Stray
@@ -33,6 +33,8 @@ type Conflict struct {
 	Lost, Won Side
 	// Below is the descendant on which the lost op was, if a delete hides work below the record. Otherwise it is zero.
 	Below Key
+	// LeftFor is the record to which the item of a stray had moved, if the server knew that. Its home is spelled out.
+	LeftFor Address
 	// Unapplied says that the work which a delete hides was rejected, as release 0.1 did. Keeping it then writes its Sets too.
 	Unapplied bool
 	// Extra is for later releases. Readers keep it and ignore it.

@@ -145,7 +145,7 @@ func (t *Translator) TranslateConflict(key Key, now *Record, c *Conflict, to uin
 }
 
 func (t *Translator) nameSide(sh *shape, of subject, fields []*field, c *Conflict, side *Side) ConflictSide {
-	named := ConflictSide{NamedWrite: t.NameWrite(&side.Stamp, Set{}), Set: map[string]any{}, Omitted: side.Omitted || c.Kind == Guess}
+	named := ConflictSide{NamedWrite: t.NameWrite(&side.Stamp, Set{}), Set: map[string]any{}, Omitted: side.Omitted}
 	sets := slices.DeleteFunc(slices.Clone(side.Sets), func(set Set) bool { return set.Slot == DeletedSlot })
 	if i := slices.IndexFunc(sets, func(set Set) bool { return !t.IsStructure(set.Slot) }); i >= 0 || len(sets) > 0 {
 		named.NamedWrite = t.NameWrite(&side.Stamp, t.asWritten(of, c, side, sets[max(i, 0)]))

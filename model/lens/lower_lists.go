@@ -47,7 +47,7 @@ func (b *builder) entries() (ops []entryOp, err error) {
 		if w.wanted, err = list.asEntries(list.value); err != nil {
 			return nil, err
 		}
-		if w.creates && !(w.needsPresentEntries() && b.Space != nil && b.seen().Record(b.op.Table, b.op.ID).IsLive()) {
+		if w.creates && !(b.Space != nil && b.seen().Record(b.op.Table, b.op.ID).IsLive()) {
 			for i, n := range b.createEntries(&w) {
 				ops = append(ops, entryOp{n, fmt.Sprint(path, ".", i)})
 			}
@@ -65,11 +65,6 @@ func (b *builder) entries() (ops []entryOp, err error) {
 		}
 	}
 	return ops, nil
-}
-
-// needsPresentEntries reports whether what a create's whole list means depends on the entries that its record may have already.
-func (w *wholeList) needsPresentEntries() bool {
-	return slices.ContainsFunc(w.wanted, isAnonymous) || len(w.wanted) == 0 && w.List.Form != ""
 }
 
 func isAnonymous(fields map[string]any) bool {

@@ -219,7 +219,7 @@ func (b *builder) recall(s *Slot, shown, said any) (base any, doubtful []string)
 		}
 		base, _ = items.Give(t, shown, array, items.Save{Seed: b.nextSeed(), Exact: true})
 	}
-	if items.IsList(t) && !t.Keyed && s.Keys().At(t, nil) == "" {
+	if !b.Program && items.IsList(t) && !t.Keyed && s.Keys().At(t, nil) == "" {
 		for _, c := range items.Cut(t, shown, base) {
 			if c.Old != nil && c.New != nil && !items.Equal(*t.Of, c.Old, c.New) {
 				notes.Guessed = append(notes.Guessed, c.ID)

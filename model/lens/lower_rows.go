@@ -210,6 +210,9 @@ func (d *draft) addToItem(c *composite, kind OpKind, n NamedOp) error {
 	if kind == Delete && missed != nil {
 		b.op.Seen.Except = missed
 	}
+	if kind == Create && d.OnlyNew { // it must not become one with an item that has its key
+		b.op.Seen.Except = []Exception{{Slot: f.ID, NoCursor: true}}
+	}
 	b.noteWholeCopy()
 	if d.push(b.op); parent == holder {
 		return nil

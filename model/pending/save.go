@@ -172,8 +172,8 @@ func (s *Space) Keep(e *Edit, record lens.Key, id lens.ConflictID, lost bool) er
 	if id.Kind == lens.Stray && lost {
 		if holder, ok := s.device.t.HolderOf(record, id.Item, s); ok {
 			op.Settle.In, _ = w.address(nil, holder)
-		} else if other := s.elsewhere(record, id.Item); other != nil {
-			return &Elsewhere{other.name, record, conflicts[i]}
+		} else if gone := s.elsewhere(record, conflicts[i]); gone != nil {
+			return gone
 		}
 	}
 	e.Space, e.Ops = s.name, []lens.Op{op}

@@ -24,6 +24,8 @@ type Edit struct {
 	// Stamp has the edit's writer and number in its Op.
 	Stamp lens.Stamp
 	Ops   []lens.Op
+	// Space is the name of the space that decides it, to which its addresses are relative.
+	Space string
 	// First is the position at which the edit was held, or 0.
 	First uint64
 	// Judge, unless nil, is called after each op for each record that it has written. before is nil for a new record.

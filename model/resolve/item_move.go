@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
@@ -28,7 +29,8 @@ func (d *decision) move(from *step, move *lens.ItemMove) {
 	if to := move.To.Key; to == from.key || !d.holds(from.key, move.Slot, move.Item) && d.holds(to, move.Slot, items.Rehome(move.Item, from.key.ID, to.ID)) {
 		return
 	}
-	parcel := from.actFirst(&itemNote{slot: move.Slot, leaves: &lens.ItemMove{Item: move.Item, Value: move.Value, To: move.To}})
+	noted := lens.Address{Key: move.To.Key, Home: cmp.Or(move.To.Home, d.edit.Space)} // the note may go to another space with its record
+	parcel := from.actFirst(&itemNote{slot: move.Slot, leaves: &lens.ItemMove{Item: move.Item, Value: move.Value, To: noted}})
 	if parcel == nil {
 		return
 	}
@@ -50,12 +52,11 @@ func (d *decision) move(from *step, move *lens.ItemMove) {
 
 // holds reports whether a record has an item, even if that is removed.
 func (d *decision) holds(key lens.Key, slot schema.Slot, id string) bool {
-	isHere, _ := d.find(key, slot, id)
-	return isHere
+	return d.find(key, slot, id).IsHere
 }
 
 // find is [array.Field.Find] in a record that exists.
-func (d *decision) find(key lens.Key, slot schema.Slot, id string) (isHere bool, leftFor lens.Address) {
+func (d *decision) find(key lens.Key, slot schema.Slot, id string) array.Trace {
 	r := d.record(key)
 	s := d.newStep(key, d.claimsOf(key.Table, r), nil, d.by, d.revision)
 	s.decision, s.record = d, r
@@ -64,35 +65,41 @@ func (d *decision) find(key lens.Key, slot schema.Slot, id string) (isHere bool,
 	return f.items.Find(s.scene(f, &own, s.formulaStarts(f)), d.t.Slot(slot), id)
 }
 
-// holderOf returns the record that has the item of a stray, even as a removed one. It starts where the settlement's author saw the item,
-// or else at the op's own record, and follows the item's moves. The key is zero if the item never arrived, or has been forgotten.
-func (d *decision) holderOf(c *lens.Conflict) (lens.Key, *lens.Error) {
-	at, visited := d.op.Key, map[lens.Key]bool{}
-	if in := d.op.Settle.In; in.ID != "" && in.Table != at.Table {
-		return lens.Key{}, &lens.Error{Code: lens.Invalid, Reason: "an item can only be in a record of its own table"}
+// holderOf returns the record that has the item of a stray, even as a removed one, and the item's id there. It follows the item's moves from
+// where the settlement's author saw it, and failing that from the op's own record. The key is zero if the item never arrived, or has been forgotten.
+//
+// If the moves lead out of the space, it returns the last record on the way, and an error.
+func (d *decision) holderOf(c *lens.Conflict) (_ lens.Key, item string, _ *lens.Error) {
+	starts, visited := []lens.Key{d.op.Key}, map[lens.Key]bool{{}: true}
+	if in := d.op.Settle.In; in.ID != "" && in.Table != d.op.Table {
+		return lens.Key{}, "", &lens.Error{Code: lens.Invalid, Reason: "an item can only be in a record of its own table"}
 	} else if in.ID != "" {
 		if err := d.need(in, lens.OpKey{}); err != nil {
-			return lens.Key{}, err
+			return lens.Key{}, "", err
 		}
-		at = in.Key
+		starts = []lens.Key{in.Key, d.op.Key}
 	}
-	for !visited[at] {
-		isHere, next := d.find(at, c.Lost.Sets[0].Slot, items.Rehome(c.Item, d.op.ID, at.ID))
-		if isHere {
-			return at, nil
-		} else if next.ID == "" {
-			break
-		} else if d.Record(next.Table, next.ID) == nil {
-			return lens.Key{}, &lens.Error{Code: lens.Parted, Reason: "the item has moved to " + d.name(next.Key) + ", which is no longer in this space"}
+	for _, at := range starts {
+		for item = items.Rehome(c.Item, d.op.ID, at.ID); !visited[at]; {
+			trace := d.find(at, c.Lost.Sets[0].Slot, item)
+			next := trace.LeftFor.Key
+			if trace.IsHere {
+				return at, trace.ID, nil
+			} else if next.ID != "" && d.Record(next.Table, next.ID) == nil {
+				return at, trace.ID, &lens.Error{Code: lens.Parted, Reason: "the item has moved to " + d.name(next) + ", which is no longer in this space"}
+			}
+			visited[at], at, item = true, next, items.Rehome(trace.ID, at.ID, next.ID)
 		}
-		visited[at], at = true, next.Key
 	}
-	return lens.Key{}, nil
+	return lens.Key{}, "", nil
 }
 
 // keepElsewhere makes the change of a stray in the record where its item now is, if any. to is where the change moves the item, if it does.
-func (d *decision) keepElsewhere(c *lens.Conflict, in lens.Key, to lens.Address) *lens.Error {
+func (d *decision) keepElsewhere(c *lens.Conflict, in lens.Key, id string, to lens.Address) *lens.Error {
 	lost, base := c.Lost.Sets[0], c.Won.Sets[0].Value
+	if to.Home == d.edit.Space {
+		to.Home = ""
+	}
 	if to.ID != "" {
 		if err := d.need(to, lens.OpKey{}); err != nil {
 			return err
@@ -102,6 +109,9 @@ func (d *decision) keepElsewhere(c *lens.Conflict, in lens.Key, to lens.Address)
 		in, to, base = to.Key, lens.Address{}, encode([]any{})
 	}
 	there := array.Rehome(d.t.Catalog(), lens.Conflict{Item: c.Item, Lost: lens.Side{Sets: []lens.Set{lost, {Slot: lost.Slot, Value: base}}}}, d.op.ID, in.ID)
+	if id != "" {
+		there = array.Rename(there, id)
+	}
 	lost, base = there.Lost.Sets[0], there.Lost.Sets[1].Value
 	if to.ID == "" {
 		d.step(in).actFirst(&itemNote{slot: lost.Slot, lands: new(undoWrite(lost, base))})

@@ -149,10 +149,12 @@ func (d *decision) settleItem(s *step, c *lens.Conflict) *lens.Error {
 	}
 	if c.Kind == lens.Stray && len(writes) > 0 {
 		d.by.First, s.note.first = field.NewActor(d.op, d.by.Stamp).First, field.Rank{} // the change is only now made
-		if in, err := d.holderOf(c); err != nil {
+		in, id, err := d.holderOf(c)
+		// A device's change strays again where its item left the space. That conflict names the record to which it can send the change.
+		if err != nil && (in.ID == "" || to.ID != "" || d.op.Program) {
 			return err
 		} else if to.ID != "" || in.ID != "" && in != s.key {
-			return d.keepElsewhere(c, in, to)
+			return d.keepElsewhere(c, in, id, to)
 		}
 	}
 	s.note.writes = writes

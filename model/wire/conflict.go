@@ -11,6 +11,7 @@ const (
 	conflictItem tag = iota + 1
 	conflictBelow
 	conflictUnapplied
+	conflictLeftFor
 )
 
 // AppendConflict appends c.
@@ -21,6 +22,9 @@ func AppendConflict(c *lens.Conflict, b []byte) []byte {
 	}
 	if c.Unapplied {
 		b = append(b, byte(conflictUnapplied), 0)
+	}
+	if c.LeftFor.ID != "" {
+		b = appendField(b, conflictLeftFor, &c.LeftFor, AppendAddress)
 	}
 	return end(append(b, c.Extra...), start)
 }
@@ -36,6 +40,8 @@ func ReadConflict(c *lens.Conflict, r *Reader) {
 			c.Below = ReadKey(r)
 		case conflictUnapplied:
 			c.Unapplied = true
+		case conflictLeftFor:
+			c.LeftFor = ReadAddress(r)
 		default:
 			return false
 		}

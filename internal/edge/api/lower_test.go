@@ -46,7 +46,26 @@ func TestWritesOfWholeLists(t *testing.T) {
 		s.job(a, "j", 2).has(`{"photos": [{"url": "new", "caption": null}, {"url": "a", "note": "Bent", "caption": "A"},
 			{"url": "b", "caption": "B"}, {"url": "theirs"}]}`)
 	})
-	run("so does one in the same request", func(s *server, a string) {
+	run("a second create removes what it leaves out, although all its items have ids", func(s *server, a string) {
+		office := s.desk("office", a)
+		office.send(1, create("j", `{"photos": [{"id": "p", "url": "a"}, {"id": "q", "url": "b"}]}`))
+		s.desk("ana", a).send(1, photo("theirs", "j", ""))
+		office.send(1, create("j", `{"photos": [{"id": "q", "url": "c"}]}`)).verdicts("applied")
+		s.job(a, "j", 1).has(`{"photos": [{"id": "q", "url": "c"}, {"url": "theirs"}]}`)
+		office.send(1, create("j", `{"photos": []}`)).verdicts("applied")
+		s.job(a, "j", 1).has(`{"photos": [{"url": "theirs"}]}`)
+	})
+	run("a new row is the item with its key that its writer had not seen", func(s *server, a string) {
+		ana := s.desk("ana", a)
+		ana.send(1, create("j", `{"parts": [{"name": "Valve"}]}`))
+		office := s.desk("office", a).look()
+		ana.send(1, update("j", `{"parts": [{"name": "Valve"}, {"name": "Seal"}]}`))
+		for _, name := range []string{"Seal", "Valve"} {
+			office.send(2, fmt.Sprintf(`{"op": "create", "collection": "parts", "id": %q, "set": {"job": "j", "name": %[1]q, "note": "New"}}`, name))
+		}
+		s.job(a, "j", 1).has(`{"parts": [{"name": "Valve"}, {"name": "Seal", "note": "New"}, {"name": "Valve", "note": "New"}]}`)
+	})
+	run("a second create finds them in the same request", func(s *server, a string) {
 		s.desk("office", a).send(2, create("j", `{"photos": [{"url": "a", "caption": "A"}]}`), create("j", `{"photos": [{"url": "new"}, {"url": "a"}]}`))
 		s.job(a, "j", 2).has(`{"photos": [{"url": "new", "caption": null}, {"url": "a", "caption": "A"}]}`)
 	})

@@ -233,7 +233,7 @@ func (w *work) resolve(e *edit) resolve.Outcome {
 	w.repair(true)
 	w.place(e)
 	ops, rejected := w.edit.Ops, w.standing.rejected
-	return w.resolver.Decide(w.marks, &resolve.Edit{Stamp: w.stamp, Ops: ops, First: e.first, FollowsRejection: func(op int, _ schema.Slot) bool {
+	return w.resolver.Decide(w.marks, &resolve.Edit{Stamp: w.stamp, Ops: ops, Space: w.tx.Name(), First: e.first, FollowsRejection: func(op int, _ schema.Slot) bool {
 		return ops[op].Seen.Cursor.Position < rejected
 	}})
 }

@@ -286,7 +286,7 @@ test("the loser of a race with a removal can bring back the item and its hidden 
   ]);
 });
 
-test("an item that may be another is a conflict, whose values are omitted", async () => {
+test("an item that may be another is a conflict, whose lost side is the item as it was", async () => {
   const { v1, v2, old, now, sync } = await pair(
     "{create: jobs, fields: {parts: {type: array, of: {kind: string, size: int, note: string}}}}",
     "{add: jobs.parts.tested, type: bool, default: false}",
@@ -297,8 +297,11 @@ test("an item that may be another is a conflict, whose values are omitted", asyn
   await old.jobs.update("j", { parts: [{ kind: "elbow bend", size: 9, note: "spare" }] });
   await sync();
   expect([v1.conflicts, v2.conflicts]).toMatchObject([[{ outcome: "won" }], [{ outcome: "lost" }]]);
-  expect(v2.conflicts[0].lost.omitted).toBe(true);
+  expect(v2.conflicts[0].lost.set).toEqual({ parts });
   expect(now.jobs.get("j")!.parts).toMatchObject([{ size: 9, tested: true }]);
+  await v2.conflicts[0].keep("lost");
+  await sync();
+  expect(now.jobs.get("j")!.parts).toEqual(parts);
 });
 
 test.each([

@@ -4,7 +4,7 @@ import { expect, test } from "vitest";
 import { crew, items, texts } from "./support/crew.js";
 import { doom, SPACE } from "./support/device.js";
 
-test.fails.each([
+test.each([
   ["an addition", ["a", "x", "b"], ["a", "x", "y", "b"]],
   ["a reordering", ["b", "a"], ["b", "a", "y"]],
 ])(
@@ -43,32 +43,29 @@ test.fails("a retried note does not conflict with its author's later note", asyn
   expect([words, ana.db.conflicts]).toEqual([["Meter.", "Pump.", "Seal.", "Valve."], []]);
 });
 
-test.fails(
-  "a program that ticks an item which a colleague has ticked gets no conflict",
-  async () => {
-    const { cluster, ana } = await crew({ steps: items("a", "b") });
-    const at = `${cluster.url}/v1/spaces/${SPACE}`;
-    const { cursor } = await (await fetch(`${at}/records/jobs?version=1`)).json();
-    await ana.jobs.update("j", (job) => void (job.steps[1].done = true));
-    await ana.db.synced();
-    const [base, set] = [items("a", "b"), [...items("a"), { text: "b", done: true }]];
-    const op = {
-      op: "update",
-      collection: "jobs",
-      id: "j",
-      set: { steps: set },
-      base: { steps: base },
-    };
-    const body = JSON.stringify({
-      version: 1,
-      writer: "office",
-      edits: [{ seq: 1, seen: cursor, ops: [op] }],
-    });
-    const { verdicts } = await (await fetch(`${at}/edits`, { method: "POST", body })).json();
-    await ana.db.synced();
-    expect([verdicts, ana.db.conflicts]).toMatchObject([[{ status: "applied" }], []]);
-  },
-);
+test("a program that ticks an item which a colleague has ticked gets no conflict", async () => {
+  const { cluster, ana } = await crew({ steps: items("a", "b") });
+  const at = `${cluster.url}/v1/spaces/${SPACE}`;
+  const { cursor } = await (await fetch(`${at}/records/jobs?version=1`)).json();
+  await ana.jobs.update("j", (job) => void (job.steps[1].done = true));
+  await ana.db.synced();
+  const [base, set] = [items("a", "b"), [...items("a"), { text: "b", done: true }]];
+  const op = {
+    op: "update",
+    collection: "jobs",
+    id: "j",
+    set: { steps: set },
+    base: { steps: base },
+  };
+  const body = JSON.stringify({
+    version: 1,
+    writer: "office",
+    edits: [{ seq: 1, seen: cursor, ops: [op] }],
+  });
+  const { verdicts } = await (await fetch(`${at}/edits`, { method: "POST", body })).json();
+  await ana.db.synced();
+  expect([verdicts, ana.db.conflicts]).toMatchObject([[{ status: "applied" }], []]);
+});
 
 test.fails("a figure that was typed before a restore adds to a sum with no conflict", async () => {
   const { ana, bo, backUp } = await crew({ hours: 10 });
@@ -83,69 +80,62 @@ test.fails("a figure that was typed before a restore adds to a sum with no confl
   expect([jobs.get("j").hours, db.conflicts]).toEqual([15, []]);
 });
 
-test.fails(
-  "a keep that returns from a restore does not silently undo a newer reordering",
-  async () => {
-    const { ana, bo, cy, backUp } = await crew({ steps: items("a", "b") });
-    const restore = await backUp();
-    for (const { db } of [bo, cy]) db.disconnect();
-    await cy.jobs.update("j", { steps: items("b", "a") });
-    await ana.jobs.update("j", { steps: items("a", "b", "x") });
-    await bo.jobs.update("j", { steps: items("a", "b", "y") });
-    await ana.db.synced();
-    bo.db.connect();
-    for (const { db } of [bo, ana]) await db.synced();
-    await ana.db.conflicts[0].keep("lost");
-    await ana.db.synced();
-    const reopen = await restore();
-    const { db, jobs } = await reopen("cy");
-    for (const name of ["bo", "ana"] as const) await reopen(name);
-    await db.synced();
-    const isTold = db.conflicts.some(({ outcome }) => outcome === "lost");
-    expect([jobs.get("j").steps[0].text, isTold]).not.toEqual(["a", false]);
-  },
-);
+test("a keep that returns from a restore does not silently undo a newer reordering", async () => {
+  const { ana, bo, cy, backUp } = await crew({ steps: items("a", "b") });
+  const restore = await backUp();
+  for (const { db } of [bo, cy]) db.disconnect();
+  await cy.jobs.update("j", { steps: items("b", "a") });
+  await ana.jobs.update("j", { steps: items("a", "b", "x") });
+  await bo.jobs.update("j", { steps: items("a", "b", "y") });
+  await ana.db.synced();
+  bo.db.connect();
+  for (const { db } of [bo, ana]) await db.synced();
+  await ana.db.conflicts[0].keep("lost");
+  await ana.db.synced();
+  const reopen = await restore();
+  const { db, jobs } = await reopen("cy");
+  for (const name of ["bo", "ana"] as const) await reopen(name);
+  await db.synced();
+  const isTold = db.conflicts.some(({ outcome }) => outcome === "lost");
+  expect([jobs.get("j").steps[0].text, isTold]).not.toEqual(["a", false]);
+});
 
-test.fails(
-  "a retried addition to a plain list leaves its author's later item in its place",
-  async () => {
-    const { ana, bo } = await crew({ steps: items("a", "b", "c") });
-    await ana.db.transact(SPACE, ({ jobs }) => {
-      doom(jobs);
-      jobs.update("j", { steps: items("a", "x", "b", "c") });
-    });
-    await ana.db.synced();
-    await bo.jobs.update("j", { steps: items("b", "c") });
-    for (const { db } of [bo, ana]) await db.synced();
-    await ana.jobs.create({ id: "missing" });
-    await ana.jobs.update("j", { steps: items("b", "c", "y") });
-    await ana.db.synced();
-    await ana.db.rejected[0].retry();
-    await ana.db.synced();
-    expect(texts(ana.jobs.get("j").steps).join(" ")).toMatch(/x b c y$/);
-  },
-);
+test("a retried addition to a plain list leaves its author's later item in its place", async () => {
+  const { ana, bo } = await crew({ steps: items("a", "b", "c") });
+  await ana.db.transact(SPACE, ({ jobs }) => {
+    doom(jobs);
+    jobs.update("j", { steps: items("a", "x", "b", "c") });
+  });
+  await ana.db.synced();
+  await bo.jobs.update("j", { steps: items("b", "c") });
+  for (const { db } of [bo, ana]) await db.synced();
+  await ana.jobs.create({ id: "missing" });
+  await ana.jobs.update("j", { steps: items("b", "c", "y") });
+  await ana.db.synced();
+  await ana.db.rejected[0].retry();
+  await ana.db.synced();
+  expect(texts(ana.jobs.get("j").steps).join(" ")).toMatch(/x b c y$/);
+});
 
-test.fails(
-  "a change to an item can be kept although the item's new job has left the space",
-  async () => {
-    const { ana, newApp } = await crew({ parts: items("a", "b") });
-    const { db, jobs } = await newApp();
-    await jobs.create({ id: "k" });
-    await db.synced();
-    ana.db.disconnect();
-    await ana.jobs.update("j", (job) => void (job.parts[0].done = true));
-    const { parts } = db.space(SPACE);
-    await parts.update(parts.list({ where: { text: "a" } })[0].id, { job_id: "k" });
-    await db.synced();
-    await jobs.move("k", "south:crew-1");
-    ana.db.connect();
-    await ana.db.synced();
-    await ana.db.conflicts[0].keep("lost");
-    await ana.db.synced();
-    expect(ana.db.rejected.map(({ code }) => code)).toEqual([]);
-  },
-);
+test("a change to an item can be kept although the item's new job has left the space", async () => {
+  const { cluster, ana, newApp } = await crew({ parts: items("a", "b") });
+  const { db, jobs } = await newApp();
+  await jobs.create({ id: "k" });
+  await db.synced();
+  ana.db.disconnect();
+  await ana.jobs.update("j", (job) => void (job.parts[0].done = true));
+  const { parts } = db.space(SPACE);
+  await parts.update(parts.list({ where: { text: "a" } })[0].id, { job_id: "k" });
+  await db.synced();
+  await jobs.move("k", "south:crew-1");
+  ana.db.connect();
+  await ana.db.synced();
+  await ana.db.conflicts[0].keep("lost");
+  await ana.db.synced();
+  expect([ana.db.rejected, ana.db.conflicts]).toEqual([[], []]);
+  const there = await fetch(`${cluster.url}/v1/spaces/south:crew-1/records/jobs/k?version=1`);
+  expect(await there.json()).toMatchObject({ parts: [{ text: "a", done: true }] });
+});
 
 test.fails(
   "keeping a tick on an item whose rewording was refused does not double the item",

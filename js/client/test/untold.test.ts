@@ -44,47 +44,41 @@ test.fails(
   },
 );
 
-test.fails(
-  "a program's addition of an item whose key a colleague has added unseen is no silent double",
-  async () => {
-    const { cluster, ana } = await crew(
-      { parts: [] },
-      "{extract: jobs.parts, into: parts, parent: job, key: text}",
-    );
-    const at = `${cluster.url}/v1/spaces/${SPACE}`;
-    const { cursor } = await (await fetch(`${at}/records/jobs?version=2`)).json();
-    await ana.jobs.update("j", { parts: items("seal") });
-    await ana.db.synced();
-    const ops = [{ op: "create", collection: "parts", id: "p", set: { job: "j", text: "seal" } }];
-    const body = JSON.stringify({
-      version: 2,
-      writer: "office",
-      edits: [{ seq: 1, seen: cursor, ops }],
-    });
-    await fetch(`${at}/edits`, { method: "POST", body });
-    await ana.db.synced();
-    expect([ana.jobs.get("j").parts.length, ana.db.conflicts.length]).not.toEqual([2, 0]);
-  },
-);
+test("a program's addition of an item whose key a colleague has added unseen is no silent double", async () => {
+  const { cluster, ana } = await crew(
+    { parts: [] },
+    "{extract: jobs.parts, into: parts, parent: job, key: text}",
+  );
+  const at = `${cluster.url}/v1/spaces/${SPACE}`;
+  const { cursor } = await (await fetch(`${at}/records/jobs?version=2`)).json();
+  await ana.jobs.update("j", { parts: items("seal") });
+  await ana.db.synced();
+  const ops = [{ op: "create", collection: "parts", id: "p", set: { job: "j", text: "seal" } }];
+  const body = JSON.stringify({
+    version: 2,
+    writer: "office",
+    edits: [{ seq: 1, seen: cursor, ops }],
+  });
+  await fetch(`${at}/edits`, { method: "POST", body });
+  await ana.db.synced();
+  expect([ana.jobs.get("j").parts.length, ana.db.conflicts.length]).not.toEqual([2, 0]);
+});
 
-test.fails(
-  "to keep the lost side of a wrong guess takes a hidden value off the wrong item",
-  async () => {
-    const { ana, newApp } = await crew(
-      { steps: items("valve", "seal") },
-      "{add: jobs.steps.signature, type: string}",
-    );
-    const cy = await newApp();
-    await cy.db.synced();
-    await cy.jobs.update("j", (job) => void (job.steps[1].signature = "Cy"));
-    for (const { db } of [cy, ana]) await db.synced();
-    await ana.jobs.update("j", { steps: items("valve", "meter") });
-    for (const { db } of [ana, cy]) await db.synced();
-    await cy.db.conflicts[0].keep("lost");
-    await cy.db.synced();
-    expect(texts(cy.jobs.get("j").steps.filter(({ signature }) => signature))).toEqual(["seal"]);
-  },
-);
+test("to keep the lost side of a wrong guess takes a hidden value off the wrong item", async () => {
+  const { ana, newApp } = await crew(
+    { steps: items("valve", "seal") },
+    "{add: jobs.steps.signature, type: string}",
+  );
+  const cy = await newApp();
+  await cy.db.synced();
+  await cy.jobs.update("j", (job) => void (job.steps[1].signature = "Cy"));
+  for (const { db } of [cy, ana]) await db.synced();
+  await ana.jobs.update("j", { steps: items("valve", "meter") });
+  for (const { db } of [ana, cy]) await db.synced();
+  await cy.db.conflicts[0].keep("lost");
+  await cy.db.synced();
+  expect(texts(cy.jobs.get("j").steps.filter(({ signature }) => signature))).toEqual(["seal"]);
+});
 
 test("a delete of an entity is rejected if it would hide a job that its user had not seen", async () => {
   const { ana, newApp } = await crew(

@@ -2,12 +2,14 @@ package array
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -28,6 +30,7 @@ func (r *resolution) identify(t schema.Type, base, value any) (_, _ any) {
 	if r.by.Program && !r.isDecided {
 		found := r.recognise(t, base)
 		base, value = renamed(base, found), renamed(value, found)
+		r.doubtMatches(t, base, value)
 	}
 	var fresh []any
 	for _, item := range list(value) {
@@ -42,6 +45,9 @@ func (r *resolution) identify(t schema.Type, base, value any) (_, _ any) {
 	found := map[string]string{}
 	if r.merges() && !r.isDecided {
 		r.findTwins(t, base, value, fresh, found)
+		for _, id := range found {
+			base, value = without(base, id), without(value, id)
+		}
 	}
 	if r.revives {
 		r.findRemoved(t, value, slices.DeleteFunc(fresh, func(item any) bool { return found[items.ID(item)] != "" }), found)
@@ -55,9 +61,7 @@ func (r *resolution) identify(t schema.Type, base, value any) (_, _ any) {
 // recognise finds the items in a program's base that could not be matched with the present ones. Each is the only item, present or
 // removed, that has held all of its values. A change to any other is a stray.
 func (r *resolution) recognise(t schema.Type, base any) map[string]string {
-	unknown := slices.DeleteFunc(slices.Clone(list(base)), func(item any) bool {
-		return r.hasItem(r.before, r.form, path{{key: items.ID(item)}}) || r.book.get(r.keyOf(items.ID(item))).hasLeft()
-	})
+	unknown := slices.DeleteFunc(slices.Clone(list(base)), func(item any) bool { return r.isKnown(items.ID(item)) })
 	if len(unknown) == 0 {
 		return nil
 	}
@@ -66,12 +70,7 @@ func (r *resolution) recognise(t schema.Type, base any) map[string]string {
 	})
 	found := map[string]string{}
 	for _, item := range unknown {
-		differs := func(other any) bool {
-			past := r.peek(r.form, path{{key: items.ID(other)}}).past
-			return slices.ContainsFunc(items.Differing(*t.Of, item, other), func(name string) bool {
-				return name != items.IDKey && !items.IsCut(t.Of.Fields[name]) && !slices.Contains(past, hashOf(name, object(item)[name]))
-			})
-		}
+		differs := func(other any) bool { return !r.hasHeld(*t.Of, other, item) }
 		if like := slices.DeleteFunc(slices.Clone(others), differs); len(like) == 1 {
 			found[items.ID(item)] = items.ID(like[0])
 			others = slices.DeleteFunc(others, func(other any) bool { return items.ID(other) == items.ID(like[0]) })
@@ -80,15 +79,40 @@ func (r *resolution) recognise(t schema.Type, base any) map[string]string {
 	return found
 }
 
+// hasHeld reports whether an outermost item has held each of the values that another has.
+func (r *resolution) hasHeld(t schema.Type, item, other any) bool {
+	n := r.peek(r.form, path{{key: items.ID(item)}})
+	return !slices.ContainsFunc(items.Differing(t, item, other), func(name string) bool {
+		return name != items.IDKey && !items.IsCut(t.Fields[name]) && (n == nil || !slices.Contains(n.past, hashOf(name, object(other)[name])))
+	})
+}
+
+// doubtMatches takes a program's change to an item as a guess, if only a label has matched its base with an item that was never like that.
+func (r *resolution) doubtMatches(t schema.Type, base, value any) {
+	if t.Keyed || r.slots[r.form].Keys().At(t, nil) != "" {
+		return
+	}
+	for _, c := range items.Cut(t, base, value) {
+		if item := r.child(r.before[r.form], c.ID); c.Old != nil && item != nil && !r.hasHeld(*t.Of, item, c.Old) {
+			r.guessed[c.ID] = true
+		}
+	}
+}
+
 // adopt gives a new id to the item of a stray that is out of reach, and is to be added. The item may still be somewhere else.
 func (r *resolution) adopt(t schema.Type, base, value any) (_, _ any) {
-	if len(list(value)) != 1 || r.hasItem(r.before, r.form, path{{key: items.ID(list(value)[0])}}) {
+	if len(list(value)) != 1 || r.isKnown(items.ID(list(value)[0])) {
 		return base, value
 	}
 	given, _ := items.Give(t, nil, []any{items.Item{}}, items.Save{Seed: r.seed()})
 	id, fresh := items.ID(list(value)[0]), items.ID(list(given)[0])
 	r.noteAlias(path{{key: id}}, fresh)
 	return nil, renamed(value, map[string]string{id: fresh})
+}
+
+// isKnown reports whether the record has an outermost item, even as a removed one, or knows where that went.
+func (r *resolution) isKnown(id string) bool {
+	return r.hasItem(r.before, r.form, path{{key: id}}) || r.book.get(r.keyOf(id)).hasLeft()
 }
 
 // seed returns a number from which the op may make ids.
@@ -119,33 +143,7 @@ func renamed(array any, ids map[string]string) any {
 
 // resolveAliases replaces the aliases in an array or a map, at any depth.
 func (r *resolution) resolveAliases(t schema.Type, parent path, name string, base, value any) (_, _ any) {
-	found := map[string]string{}
-	for _, item := range slices.Concat(list(base), list(value)) {
-		p := parent.to(name, items.ID(item))
-		e := r.book.get(r.keyOf(p.top()))
-		if e == nil || e.aliases == nil || found[p.last().key] != "" || r.hasGhost(p) {
-			continue
-		}
-		id, shown := e.aliases[r.name(r.form, p)], item
-		// The device has shown the item twice, since its addition was pending. To remove one of the two removes nothing.
-		if alias := p.last().key; id != "" && r.at(r.before[r.form], p) == nil && r.child(base, alias) != nil && r.child(base, id) != nil {
-			if r.child(value, alias) == nil {
-				base = without(base, alias)
-				continue
-			} else if r.child(value, id) == nil {
-				base = without(base, id)
-			}
-		}
-		isLike := func(p path) bool {
-			other := r.at(r.before[r.form], p)
-			return other != nil && items.Content(*t.Of, object(other)) == items.Content(*t.Of, object(shown))
-		}
-		// An id from content may be both an alias and the id of another item, which once had that content.
-		if id != "" && r.child(base, id) == nil && r.child(value, id) == nil && (r.at(r.before[r.form], p) == nil || !isLike(p) && isLike(parent.to(name, id))) {
-			found[p.last().key], r.guessed[id], r.returned[id] = id, r.guessed[p.last().key], r.child(base, p.last().key) == nil
-		}
-	}
-	base, value = renamed(base, found), renamed(value, found)
+	base, value = r.renameAliases(t, func(id string) path { return parent.to(name, id) }, base, value)
 	for i, keys := 0, keysOf(base); len(parent)+1 < r.depth && i < len(keys); i++ {
 		p, old, new := parent.to(name, keys[i]), r.child(base, keys[i]), r.child(value, keys[i])
 		if new == nil || items.Equal(*t.Of, old, new) {
@@ -162,6 +160,56 @@ func (r *resolution) resolveAliases(t schema.Type, parent path, name string, bas
 		base, value = r.withChild(base, keys[i], old), r.withChild(value, keys[i], new)
 	}
 	return base, value
+}
+
+// renameAliases replaces the aliases in one array. While an addition is pending, a device may show its item under several ids.
+// The one that its author has changed, or else kept, stands for the item. So to remove only one removes nothing.
+func (r *resolution) renameAliases(t schema.Type, pathOf func(string) path, base, value any) (_, _ any) {
+	names := map[string][]string{}
+	for _, item := range slices.Concat(list(base), list(value)) {
+		alias := items.ID(item)
+		p := pathOf(alias)
+		e := r.book.get(r.keyOf(p.top()))
+		if e == nil || e.aliases == nil || r.hasGhost(p) {
+			continue
+		}
+		id := e.aliases[r.name(r.form, p)]
+		isLike := func(p path) bool {
+			other := r.at(r.before[r.form], p)
+			return other != nil && items.Content(*t.Of, object(other)) == items.Content(*t.Of, object(item))
+		}
+		// An id from content may be both an alias and the id of another item, which once had that content.
+		isAlias := r.at(r.before[r.form], p) == nil || r.child(base, id) == nil && r.child(value, id) == nil && !isLike(p) && isLike(pathOf(id))
+		if id != "" && isAlias && !slices.Contains(names[id], alias) {
+			names[id] = append(names[id], alias)
+		}
+	}
+	const absent, dropped, kept, changed = 0, 1, 2, 3
+	fate := func(name string) int {
+		switch old, new := r.child(base, name), r.child(value, name); {
+		case old == nil && new == nil:
+			return absent
+		case new == nil:
+			return dropped
+		case old == nil || items.Equal(*t.Of, old, new):
+			return kept
+		}
+		return changed
+	}
+	found := map[string]string{}
+	for _, id := range slices.Sorted(maps.Keys(names)) {
+		all := append([]string{id}, names[id]...)
+		chosen := slices.MaxFunc(all, func(a, b string) int { return fate(a) - fate(b) })
+		for _, other := range all {
+			if other != chosen && fate(other) != changed { // a second change is a stray
+				base, value = without(base, other), without(value, other)
+			}
+		}
+		if chosen != id {
+			found[chosen], r.guessed[id], r.returned[id] = id, r.guessed[chosen], r.child(base, chosen) == nil
+		}
+	}
+	return renamed(base, found), renamed(value, found)
 }
 
 // findTwins finds the new items that a colleague has added too: those with the key, or the chosen id, of an item which the author
@@ -181,10 +229,13 @@ func (r *resolution) findTwins(t schema.Type, base, value any, fresh []any, foun
 		}
 		return all
 	}
-	unseen := map[string]string{}
+	unseen, isFresh := map[string]string{}, map[string]bool{}
+	for _, item := range fresh {
+		maps.Copy(isFresh, setOf(marks(item)))
+	}
 	for _, item := range slices.Backward(list(r.before[r.form])) {
-		if id := items.ID(item); r.child(base, id) == nil && r.child(value, id) == nil {
-			for _, mark := range marks(item) {
+		for _, mark := range marks(item) {
+			if id := items.ID(item); isFresh[mark] && r.wasUnseen(*t.Of, id, base, value) {
 				unseen[mark] = id
 			}
 		}
@@ -198,6 +249,25 @@ func (r *resolution) findTwins(t schema.Type, base, value any, fresh []any, foun
 			}
 		}
 	}
+}
+
+// wasUnseen reports whether the author did not have a present item on show. The base of a program may be the present value, so its cursor speaks.
+func (r *resolution) wasUnseen(t schema.Type, id string, base, value any) bool {
+	old, new, view := r.child(base, id), r.child(value, id), r.view(r.by)
+	if old == nil || new == nil || !r.by.Program || view.NoCursor || !items.Equal(t, old, new) {
+		return old == nil && new == nil
+	}
+	adders := r.addersOf(id)
+	return len(adders) > 0 && !slices.ContainsFunc(adders, func(by *field.Actor) bool { return view.Saw(by) || view.IsOwnProgram(by) })
+}
+
+func (r *resolution) addersOf(id string) (adders []*field.Actor) {
+	for _, c := range r.node(r.form, path{{key: id}}).claims {
+		if c.kind == added {
+			adders = append(adders, c.by)
+		}
+	}
+	return adders
 }
 
 // findRemoved finds the new items that are surely removed ones, which the value does not have under their own ids.

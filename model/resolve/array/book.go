@@ -49,6 +49,8 @@ type entry struct {
 	// born stands for the claims of the write that added the item, until something else touches it. nodes is nil until then.
 	born  birth
 	nodes map[string]*node // by [Family.name]
+	// places are by name too. An item that has been reordered before it arrives has one already.
+	places map[string]placement
 	// strays wait for the item, or for one inside it.
 	strays []stray
 	// aliases lead from ids that a device may still use to those that the items have, by the name that each would have.
@@ -287,7 +289,7 @@ func (e *editor) entry(key entryKey) *entry {
 	copied := &entry{}
 	if old != nil {
 		*copied = *old
-		copied.nodes, copied.aliases = maps.Clone(old.nodes), maps.Clone(old.aliases)
+		copied.nodes, copied.aliases, copied.places = maps.Clone(old.nodes), maps.Clone(old.aliases), maps.Clone(old.places)
 	}
 	e.ownsEntry[copied] = true
 	e.set(key, copied)

@@ -65,10 +65,12 @@ func (b Book) Encode(to *field.Encoder) {
 	for key := range b.entries() {
 		keys = append(keys, key)
 	}
+	wishes := map[*wish]int{}
 	writeEach(e, keys, func(key entryKey) {
 		e.Uint(uint64(key.family))
 		e.Text(key.id)
 		e.entry(b.get(key))
+		e.places(b.get(key).places, wishes)
 	})
 }
 
@@ -83,8 +85,10 @@ func DecodeBook(from *field.Decoder) Book {
 		family, slot := d.slot(), d.slot()
 		b.setWhole(family, whole{d.Actor(), slot, d.Bool()})
 	}
+	var wishes []*wish
 	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
 		key, e := entryKey{d.slot(), d.Text()}, d.entry()
+		e.places = d.places(&wishes)
 		b.set(key, e)
 		b.hasAliases = b.hasAliases || e.aliases != nil
 	}
@@ -166,6 +170,36 @@ func (d decoder) entry() *entry {
 		return stray{by: d.Actor(), slot: d.slot(), path: d.path(), base: d.value(), value: d.value(), isGuess: d.Bool(), to: d.address()}
 	})
 	return x
+}
+
+// places writes each wish once, and its number thereafter.
+func (e encoder) places(places map[string]placement, wishes map[*wish]int) {
+	writeEach(e, slices.Sorted(maps.Keys(places)), func(name string) {
+		p := places[name]
+		e.Text(name)
+		e.bool(p.isBirth)
+		if e.Uint(uint64(wishes[p.wish])); wishes[p.wish] == 0 {
+			wishes[p.wish] = len(wishes) + 1
+			e.Actor(p.by)
+			writeEach(e, p.wanted, e.Text)
+			writeEach(e, p.shown, e.Text)
+		}
+	})
+}
+
+func (d decoder) places(wishes *[]*wish) (places map[string]placement) {
+	for n := d.Count(); n > 0 && d.Err() == nil; n-- {
+		name, isBirth, number := d.Text(), d.Bool(), d.Uint()
+		if number == 0 || number > uint64(len(*wishes)) {
+			*wishes = append(*wishes, &wish{d.Actor(), readEach(d, d.Text), readEach(d, d.Text)})
+			number = uint64(len(*wishes))
+		}
+		if places == nil {
+			places = map[string]placement{}
+		}
+		places[name] = placement{(*wishes)[number-1], isBirth}
+	}
+	return places
 }
 
 func (e encoder) nodes(nodes map[string]*node) {

@@ -54,7 +54,7 @@ func (e *edit) owner(id string) owner { return owner{actor: e.by, change: change
 
 // list makes the changes to the items of a job, or to the steps of one.
 func (e *edit) list(parent string, base, value any) {
-	before, after := itemsOf(object{"items": base}), itemsOf(object{"items": value})
+	before, after := e.once(parent, itemsOf(object{"items": base}), itemsOf(object{"items": value}))
 	l := listChange{edit: e, key: cmp.Or(parent, e.job)}
 	olds := map[string]any{}
 	for _, old := range before {
@@ -106,8 +106,13 @@ func (e *edit) findRevived(item any, base []string) {
 // change makes the change to one item, and reports whether the item is born.
 func (e *edit) change(parent, id string, old, new any) (isBorn bool) {
 	x := e.truthOf(id)
-	isReturn := old == nil && (slices.Contains(e.Returned, items.ID(new)) || e.undoes || x != nil)
+	isReturn := old == nil && (slices.Contains(e.Returned, items.ID(new)) || e.undoes || x != nil || parent == "" && id != items.RowID(e.job, items.ID(new)))
+	isDoubted := e.creates && e.hasExpired && parent == "" && x == nil && slices.ContainsFunc(e.opened(), func(c conflict) bool {
+		return c.Kind == lens.Stray && items.RowID(c.record.ID, c.Item) == id
+	})
 	switch {
+	case isDoubted: // an earlier create may have had the item, and it may have moved since
+		return e.stray(parent, id, old, new)
 	case old == nil && e.creates && e.truths[topOf(id)] != nil && e.now.hours != nil && e.truths[id] != nil:
 		e.made[change{e.by.key, id}] = true // an earlier create had the same item
 		return false
@@ -121,10 +126,7 @@ func (e *edit) change(parent, id string, old, new any) (isBorn bool) {
 	case x == nil && new == nil && e.undoes:
 		return false
 	case x == nil:
-		e.hasStrayed[e.by.key] = true
-		e.waiting[e.job] = append(e.waiting[e.job], &waiting{*e, parent, id, old, new})
-		e.must(due{law: "a change vanishes in silence", lost: e.by.author, won: e.by.key, item: id}, e.by.key)
-		return false
+		return e.stray(parent, id, old, new)
 	}
 	e.made[change{e.by.key, id}] = true
 	switch {
@@ -135,11 +137,18 @@ func (e *edit) change(parent, id string, old, new any) (isBorn bool) {
 	default:
 		e.fields(id, x, old, new)
 		for _, remover := range x.owners["removed"] {
-			if e.may[[2]lens.OpKey{e.by.key, remover.key}] = true; !x.isLive && e.after.items[id] == nil && !(remover.first > e.by.first && e.couldSee(remover.actor, e.owner(id))) {
+			if e.may[[2]lens.OpKey{e.by.key, remover.key}] = true; !x.isLive && e.after.items[id] == nil && !e.awaitsReturn(id) && !(remover.first > e.by.first && e.couldSee(remover.actor, e.owner(id))) {
 				e.dues = append(e.dues, due{law: "a change to a removed item is silent", lost: e.by.author, won: remover.key, item: id})
 			}
 		}
 	}
+	return false
+}
+
+func (e *edit) stray(parent, id string, old, new any) (isBorn bool) {
+	w := &waiting{*e, parent, id, old, new}
+	w.edit.creates, e.hasStrayed[e.by.key], e.waiting[e.job] = false, true, append(e.waiting[e.job], w)
+	e.must(due{law: "a change vanishes in silence", lost: e.by.author, won: e.by.key, item: id}, e.by.key)
 	return false
 }
 
@@ -166,7 +175,8 @@ func (t *trial) couldSee(by *actor, o owner) bool {
 
 // allow lets an op conflict with a change, unless its author had surely seen that.
 func (t *trial) allow(by *actor, o owner) {
-	isOwn := by.author == o.author && !by.isOdd && !o.isOdd && !by.isVague && !t.isRetried[o.key]
+	_, wasPending := by.under[o.key] // a form may be older than another writer's edit, as in a second tab
+	isOwn := (by.key.Writer == o.key.Writer || by.author == o.author && (wasPending || by.known[change{op: o.key}])) && !by.isOdd && !o.isOdd && !by.isVague && !t.isRetried[o.key]
 	if !isOwn && (!by.isSure(o.change) || by.isCopy) {
 		t.may[[2]lens.OpKey{o.key, by.key}] = true
 	}
@@ -238,7 +248,7 @@ func (e *edit) write(id string, x *truth, name string, shown, v any) {
 		return
 	}
 	for _, o := range ended {
-		isCovered := e.isCalm && !by.isVague && !e.undoes && o.author != by.author && !by.isSure(o.change) && !wasShown(x.facts[fact]) && !o.isShared
+		isCovered := e.isCalm && !by.isVague && !e.undoes && o.author != by.author && !by.isSure(o.change) && !wasShown(x.facts[fact]) && !o.isShared && !e.hasGivenUp(o)
 		isUndone := by.isCopy && o.author != by.author && !o.isShared && name == "done" && slices.Contains(x.past[fact], v)
 		if e.allow(by, o); e.adopts && o.author != by.author {
 			e.may[[2]lens.OpKey{o.key, by.key}] = true
@@ -283,13 +293,13 @@ func (e *edit) remove(id string, x *truth, shown any) {
 			e.may[[2]lens.OpKey{e.by.key, o.key}] = true
 		}
 	}
-	if e.after.items[id] != nil && !e.entered[id] { // it has given way, or a stray has put it back. checkLists judges that
+	if e.after.items[id] != nil && !e.entered[id] && !e.awaitsReturn(id) { // it has given way, which checkLists judges
 		return
 	}
 	for _, o := range e.workOn(id) {
-		if e.allow(e.by, o); e.adopts || e.by.isVague || o.isShared {
+		if e.allow(e.by, o); e.adopts || e.by.isVague || o.isShared || e.awaitsReturn(id) {
 			e.may[[2]lens.OpKey{o.key, e.by.key}] = true
-		} else if !e.couldSee(e.by, o) || e.by.isCopy && o.author != e.by.author {
+		} else if !e.couldSee(e.by, o) || (e.by.isCopy || e.undoes && e.isCalm && o.first > e.by.first) && o.author != e.by.author {
 			e.must(due{law: "a removal hides work in silence", lost: o.author, won: e.by.key, item: id, isLens: true}, o.key)
 		}
 	}
@@ -302,7 +312,9 @@ func (e *edit) putBack(id string, x *truth, item any) {
 	e.entered[id], e.may[[2]lens.OpKey{e.by.key, e.by.key}] = true, true
 	if old := x.takenOut[fmt.Sprint(e.by.author, e.version)]; e.by.isCopy {
 		e.isSimple = false
-		e.fields(id, x, e.render(id), item)
+		present := e.render(id).(object)
+		present[items.IDKey] = items.ID(item) // the copy knows it by another
+		e.fields(id, x, present, item)
 	} else if old != nil && !e.undoes {
 		e.fields(id, x, old, item)
 	}
@@ -350,11 +362,11 @@ func (e *edit) guess(id string) {
 			e.dues = append(e.dues, due{law: "a guess crosses work in silence", lost: o.author, won: e.by.key, item: id, fact: "guessed", isLens: true})
 		}
 	}
-	for _, o := range x.owners["placed"] {
-		e.allow(e.by, o)
-	}
 	for other, x := range e.truths {
 		if grade, _ := x.facts["grade"].(string); other == id || x.isLive && strings.HasPrefix(other, id+"/") {
+			for _, o := range x.owners["placed"] {
+				e.allow(e.by, o)
+			}
 			hides = hides || e.version == 1 && x.facts["photo"] != nil || e.version > 1 && grade != "" && !strings.HasSuffix(grade, "0")
 		}
 	}
@@ -373,7 +385,11 @@ func (e *edit) guess(id string) {
 
 func (e *edit) crossGuesses(id string, x *truth) {
 	for _, o := range x.owners["guessed"] {
-		if e.allow(e.by, o); !e.couldSee(e.by, o) && !e.by.isVague && !e.adopts && o.first <= e.by.first {
+		// The guesser may since have seen this change, before a restore, and have saved the item again.
+		hasSeen := func(again owner) bool {
+			return again.author == o.author && again.first > e.by.first && e.couldSee(again.actor, e.owner(id))
+		}
+		if e.allow(e.by, o); !e.couldSee(e.by, o) && !e.by.isVague && !e.adopts && o.first <= e.by.first && !slices.ContainsFunc(x.owners["guessed"], hasSeen) {
 			e.dues = append(e.dues, due{law: "a change crosses a guess in silence", lost: o.author, won: e.by.key, item: id, fact: "guessed"})
 		}
 	}

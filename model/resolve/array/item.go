@@ -153,7 +153,9 @@ func (r *resolution) remove(st *site, p path, shown any, among []string) bool {
 		}
 		st.gone[inner] = true
 		for _, c := range inner.claims {
-			if innerPaths := r.pathsOf(inner); !c.isWork() || innerPaths == nil || !r.isStale(&c) && r.saw(st, innerPaths, &c, true) {
+			// Whoever replaces a plain list, or keeps an earlier one, has not chosen to remove this work, whatever her cursor says.
+			isIncidental := (shown == nil || r.isLater(&c)) && !c.vague && c.by.IsColleague(r.by)
+			if innerPaths := r.pathsOf(inner); !c.isWork() || innerPaths == nil || !isIncidental && !r.isStale(&c) && r.saw(st, innerPaths, &c, true) {
 				continue
 			}
 			form := r.Family.form(c.slot)
@@ -191,6 +193,7 @@ func (r *resolution) restore(st *site, p path, isTold bool) any {
 	st.touch(p)
 	if len(p) == 1 {
 		r.result.Restored = append(r.result.Restored, p.top())
+		r.result.Opened = slices.DeleteFunc(r.result.Opened, func(c lens.Conflict) bool { return c.Item == p.top() && HidesOutermost(&c) })
 	}
 	st.grafts, n.ghost = append(st.grafts, graft{paths, ghost}), nil
 	n.drop(removed)

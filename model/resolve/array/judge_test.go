@@ -95,10 +95,14 @@ type judge struct {
 	screens      map[lens.OpKey]screen
 	isRetried    map[lens.OpKey]bool
 	hasStrayed   map[lens.OpKey]bool
+	// givenUp has, for each keep, the winner of its conflict.
+	givenUp map[lens.OpKey]lens.OpKey
 	// overrulers are the ops that have replaced a plain list, and so may have removed items that they do not name.
 	overrulers map[lens.OpKey]bool
 	// isCalm says that no op is ever late and nothing expires, so no conflict may be needless.
 	isCalm bool
+	// hasExpired says that the retention has passed at least once.
+	hasExpired bool
 
 	events  []*event
 	made    changes
@@ -108,6 +112,7 @@ type judge struct {
 	waiting map[string][]*waiting // by job
 	moves   map[lens.OpKey]string // the destinations of those that were strays
 	leftFor map[string]string     // by job and item
+	wanted  map[[2]string]bool    // the pairs of items that an author has put in that order
 	totals  map[string]float64
 	work    map[string][]owner // the visits of each job
 	now     *snapshot
@@ -118,7 +123,7 @@ type judge struct {
 func newJudge(s *story.Space, counts map[string]int) *judge {
 	jobs := s.Translator().Catalog().Version(1).Table("jobs")
 	j := &judge{server: s, table: jobs.Slot, hours: jobs.Field("hours").Slot, counts: counts, screens: map[lens.OpKey]screen{},
-		isRetried: map[lens.OpKey]bool{}, overrulers: map[lens.OpKey]bool{}, hasStrayed: map[lens.OpKey]bool{}}
+		isRetried: map[lens.OpKey]bool{}, overrulers: map[lens.OpKey]bool{}, hasStrayed: map[lens.OpKey]bool{}, givenUp: map[lens.OpKey]lens.OpKey{}}
 	j.rewind(nil)
 	return j
 }
@@ -130,7 +135,7 @@ func (j *judge) rewind(events []*event) {
 	j.events, j.made, j.truths, j.aliases, j.firsts = slices.Clone(events), changes{}, map[string]*truth{}, map[string]string{}, map[lens.OpKey]uint64{}
 	j.waiting, j.moves, j.totals, j.work, j.now, j.unrepaired = map[string][]*waiting{}, map[lens.OpKey]string{}, map[string]float64{}, map[string][]owner{}, &snapshot{}, nil
 	counts := j.counts
-	j.leftFor = map[string]string{}
+	j.leftFor, j.wanted = map[string]string{}, map[[2]string]bool{}
 	j.counts = map[string]int{}
 	for _, e := range events {
 		j.try(e)
@@ -145,11 +150,13 @@ func (j *judge) forget() {
 			delete(j.truths, id)
 		}
 	}
+	j.hasExpired = true
 	clear(j.waiting)
 	clear(j.moves)
 	clear(j.leftFor)
 	clear(j.aliases)
 	clear(j.work)
+	clear(j.wanted)
 }
 
 func (j *judge) openConflicts() (all []conflict) {
@@ -228,7 +235,12 @@ func (j *judge) try(e *event) {
 	case op.Settle != nil:
 		t.settle(by)
 	case op.Move != nil:
-		t.move(by, op.ID, items.RowID(op.ID, op.Move.Item), op.Move.To.ID)
+		id, order := items.RowID(op.ID, op.Move.Item), slices.Clone(op.Move.Order)
+		for i := range order {
+			order[i] = items.RowID(op.Move.To.ID, order[i])
+		}
+		t.want(order, []string{id})
+		t.move(by, op.ID, id, op.Move.To.ID)
 	case w != nil:
 		edit := &edit{trial: t, by: by, job: op.ID, version: e.stamp.Version, creates: op.Create}
 		if w.Items != nil {

@@ -67,24 +67,12 @@ func TestLaws(t *testing.T) {
 	}
 }
 
-// These seeds once made a delete's conflicts depend on whether a record had been packed.
+// Each of these seeds once broke a law. journal/resolving-items.md has the causes.
 func TestLawsOnSeedsThatHaveFailed(t *testing.T) {
-	for _, seed := range []uint64{4219, 6321} {
+	for _, seed := range []uint64{2052, 2301, 2470, 2641, 3121, 3342, 4219, 5521, 5847, 6321, 7360, 10121, 11158} {
 		if broken := play(t, seed, map[string]int{}); broken != nil {
 			t.Errorf("seed %d: %v", seed, broken)
 		}
-	}
-}
-
-// Each of these seeds stands for a kind of failure that is open. It may be the judge's.
-func TestLawsOnSeedsThatStillFail(t *testing.T) {
-	for _, seed := range []uint64{2052, 2301, 2470, 2641, 3121, 5521, 5847, 7360, 10121, 11158} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if broken := play(t, seed, map[string]int{}); broken != nil {
-				must.KnownBug(t, "%v", broken)
-			}
-			t.Error("the seed passes, so take it off the list")
-		})
 	}
 }
 

@@ -26,6 +26,8 @@ type listing struct {
 	changed map[string]any
 	// entering are the items to place that were not there, and reordered those that were.
 	entering, reordered []string
+	// placed has the items whose place the author has chosen, even if they are absent or there already. One is true if it is new.
+	placed map[string]bool
 	// isRelisted says that the author has added, removed or reordered.
 	isRelisted bool
 }
@@ -33,7 +35,7 @@ type listing struct {
 // holder makes the changes from base to value in an array or a map, and returns it as the author's form then has it.
 func (r *resolution) holder(st *site, t schema.Type, parent path, name string, base, value, present any) any {
 	l := &listing{resolution: r, site: st, t: t, parent: parent, name: name, present: present,
-		earlier: keysOf(present), wanted: keysOf(value), changed: map[string]any{}}
+		earlier: keysOf(present), wanted: keysOf(value), changed: map[string]any{}, placed: map[string]bool{}}
 	for i := 0; len(r.guessed) > 0 && i < len(list(base)); i++ {
 		if id := items.ID(list(base)[i]); r.guessed[id] && (l.item(id) != nil || r.hasGhost(l.path(id))) {
 			r.guess(st, l.path(id), r.child(value, id) == nil)
@@ -46,6 +48,9 @@ func (r *resolution) holder(st *site, t schema.Type, parent path, name string, b
 		return l.build(slices.Concat(l.earlier, l.entering), value)
 	}
 	for _, c := range items.Cut(t, base, value) {
+		if c.Reordered {
+			l.placed[c.ID] = false
+		}
 		if c.Reordered && l.item(c.ID) != nil {
 			l.reordered, l.isRelisted = append(l.reordered, c.ID), true
 		}
@@ -55,8 +60,13 @@ func (r *resolution) holder(st *site, t schema.Type, parent path, name string, b
 	if l.isPlain() && l.isRelisted && !slices.Equal(keysOf(base), l.earlier) {
 		order = l.overrule(order)
 	}
+	if l.isRelisted || len(l.placed) > 0 {
+		order = l.arrangement().honour(order, l.placed, keysOf(base), l.wanted)
+	}
 	return l.build(order, value)
 }
+
+func (l *listing) arrangement() arrangement { return arrangement{l.resolution, l.path} }
 
 func orNil(item items.Item) any {
 	if item == nil {
@@ -77,7 +87,7 @@ func (l *listing) item(key string) any {
 
 // isPlain reports whether the list of ids is one value, which this write may replace.
 func (l *listing) isPlain() bool {
-	return (len(l.parent) > 0 || !l.merges()) && !l.isUndo && !l.isDecided && l.site.ghost == nil
+	return (len(l.parent) > 0 || !l.merges()) && !l.isUndo && !l.isPartial && !l.isDecided && l.site.ghost == nil
 }
 
 // make makes the change to one item. old is nil if the author adds it, and new is nil if the author removes it.
@@ -88,7 +98,7 @@ func (l *listing) make(key string, old, new any) {
 	case old == nil:
 		l.enter(p, new, item, isRemoved)
 	case new == nil && item == nil && !isRemoved:
-		if l.isRelisted = true; !l.isUndo {
+		if l.isRelisted = true; !l.isUndo || l.adopts && l.book.get(l.keyOf(p.top())).hasLeft() {
 			l.stray(p, old, nil, lens.Address{})
 		}
 	case new == nil:
@@ -103,7 +113,7 @@ func (l *listing) make(key string, old, new any) {
 	case isRemoved:
 		l.changeGhost(*l.t.Of, p, old, new)
 		l.hideWork(p, false)
-	case l.adopts:
+	case l.adopts && !l.book.get(l.keyOf(p.top())).hasLeft():
 		l.enter(p, new, nil, false)
 	default:
 		l.stray(p, old, new, lens.Address{})
@@ -114,14 +124,15 @@ func (l *listing) make(key string, old, new any) {
 func (l *listing) enter(p path, new, item any, isRemoved bool) {
 	key := p.last().key
 	hasLeft := l.book.get(l.keyOf(p.top())).hasLeft()
-	if l.recreates && items.IsList(l.t) && items.IsFromContent(key) && (item != nil || isRemoved || hasLeft) {
+	isShared := l.recreates && items.IsList(l.t) && items.IsFromContent(key)
+	if isShared && (item != nil || isRemoved || hasLeft) {
 		return // an earlier create had the same item
 	}
 	l.isRelisted = true
 	isReturn := l.returned[key] || l.isUndo || isRemoved && items.IsList(l.t)
 	switch {
 	case item != nil && isReturn:
-		l.reordered = append(l.reordered, key)
+		l.reordered, l.placed[key] = append(l.reordered, key), false
 		if old := l.takenOut(p, new, item); old != nil {
 			l.changed[key] = l.change(l.site, *l.t.Of, p, old, new, item)
 		}
@@ -138,13 +149,18 @@ func (l *listing) enter(p path, new, item any, isRemoved bool) {
 			l.changeGhost(*l.t.Of, p, old, new)
 		}
 		l.bringBack(p, false)
-	case hasLeft && l.isUndo:
-	case l.returned[key] && !l.isUndo:
+	case hasLeft && l.isUndo && !l.adopts:
+	case l.returned[key] && !l.isUndo, hasLeft && l.adopts, isShared && l.mayHaveForgottenMoves() && len(p) == 1:
 		l.stray(p, nil, new, lens.Address{})
 	default:
 		l.add(l.site, p, new)
-		l.changed[key], l.entering = new, append(l.entering, key)
+		l.changed[key], l.entering, l.placed[key] = new, append(l.entering, key), true
 	}
+}
+
+// mayHaveForgottenMoves reports whether an item of the record's create may be in another record, although the book does not say so.
+func (l *listing) mayHaveForgottenMoves() bool {
+	return l.isKeyed && l.book.origin.by != nil && !l.book.origin.by.Create
 }
 
 // takenOut returns the base of an item that is put back, or nil if it has none. An app may have changed the item while it was out
@@ -172,7 +188,7 @@ func (l *listing) takenOut(p path, new, item any) any {
 func (l *listing) bringBack(p path, isTold bool) {
 	key, among := p.last().key, l.node(l.form, p).among
 	if item := l.restore(l.site, p, isTold); item != nil {
-		l.changed[key], l.entering = item, append(l.entering, key)
+		l.changed[key], l.entering, l.placed[key] = item, append(l.entering, key), false
 		if l.isUndo && len(l.wanted) == 1 && slices.Contains(among, key) { // the conflict has only this item
 			l.wanted = beside(l.earlier, key, among)
 		}
@@ -212,34 +228,42 @@ func (l *listing) arrange() []string {
 	if len(l.reordered) > 0 && slices.Equal(among(order, l.wanted), among(l.wanted, order)) {
 		l.reordered = nil // the order is the author's already
 	}
-	l.reordered = slices.DeleteFunc(l.reordered, func(id string) bool { return !l.place(id) })
+	if len(l.reordered) > 0 {
+		undone := l.arrangement().undone(order, items.Place(order, l.reordered, l.wanted))
+		l.reordered = slices.DeleteFunc(l.reordered, func(id string) bool { return !l.place(id, undone[id]) })
+	}
 	if len(l.reordered)+len(l.entering) == 0 {
 		return order
 	}
 	return items.Place(order, slices.Concat(l.reordered, l.entering), l.wanted)
 }
 
-// place claims the place of an item, unless a later op has chosen it.
-func (l *listing) place(id string) bool {
-	p := l.path(id)
-	n, paths, isAllowed := l.node(l.form, p), l.paths(l.form, p), true
-	for _, c := range n.claims {
-		if c.kind == placed && l.isLater(&c) {
-			if isAllowed = false; !l.isMeant(&c) {
-				l.losePlace(l.by, c.by, id, l.wanted)
+// place claims the place of an item, unless a later op has chosen that, or has made one of the reorderings of other items that this undoes.
+func (l *listing) place(id string, undone []string) bool {
+	ended, isAllowed := append(undone, id), true
+	for _, other := range ended {
+		for _, c := range l.node(l.form, l.path(other)).claims {
+			if c.kind == placed && l.isLater(&c) {
+				if isAllowed = false; !l.isMeant(&c) {
+					l.losePlace(l.by, c.by, id, l.wanted)
+				}
 			}
 		}
 	}
 	if !isAllowed {
+		delete(l.placed, id)
 		return false
 	}
-	for _, c := range n.claims {
-		if c.kind == placed && (l.isStale(&c) || !l.saw(l.site, paths, &c, false)) {
-			l.losePlace(c.by, l.by, id, l.earlier)
+	for _, other := range ended {
+		n := l.node(l.form, l.path(other))
+		for _, c := range n.claims {
+			if c.kind == placed && (l.isStale(&c) || !l.saw(l.site, l.paths(l.form, l.path(other)), &c, false)) {
+				l.losePlace(c.by, l.by, id, l.earlier)
+			}
 		}
+		n.claims = slices.DeleteFunc(n.claims, func(c claim) bool { return c.kind == placed && c.by != l.by })
 	}
-	n.drop(placed)
-	n.add(claim{by: l.by, kind: placed})
+	l.node(l.form, l.path(id)).add(claim{by: l.by, kind: placed})
 	return true
 }
 
@@ -259,20 +283,6 @@ func (l *listing) loseList(kind lens.ConflictKind, lost, won *field.Actor, as fu
 	if l.site.ghost == nil {
 		l.losses = append(l.losses, loss{kind: kind, lost: lost, won: won, form: l.form, path: l.path(""), relist: as})
 	}
-}
-
-// pick returns the items with some ids, each from the first of some arrays that has it.
-func (l *listing) pick(ids []string, from ...any) any {
-	picked := make([]any, 0, len(ids))
-	for _, id := range ids {
-		for _, array := range from {
-			if item := l.child(array, id); item != nil {
-				picked = append(picked, item)
-				break
-			}
-		}
-	}
-	return picked
 }
 
 // overrule undoes the additions, removals and reorderings in a plain array that the author of another had not seen.
@@ -304,10 +314,10 @@ func (l *listing) overrule(order []string) []string {
 		if p := l.path(id); l.item(id) == nil && l.hasGhost(p) && isOverruled(id, removed) {
 			l.bringBack(p, true)
 			placing = append(placing, id)
-		} else if l.item(id) != nil && isReordered && l.peek(l.form, p) != nil && isOverruled(id, placed) {
+		} else if l.item(id) != nil && isReordered && l.peek(l.form, p) != nil && (isOverruled(id, placed) || isOverruled(id, added)) {
 			l.node(l.form, p).drop(placed)
 			l.node(l.form, p).add(claim{by: l.by, kind: placed})
-			placing = append(placing, id)
+			placing, l.placed[id] = append(placing, id), false
 		}
 	}
 	for _, rival := range rivals {
@@ -315,9 +325,6 @@ func (l *listing) overrule(order []string) []string {
 	}
 	for _, rival := range later {
 		l.loseList(lens.Relisted, l.by, rival, func(now any) any { return l.pick(l.wanted, now) })
-	}
-	if len(rivals) > 0 && len(later) == 0 {
-		placing = l.wanted
 	}
 	isGone := func(id string) bool { return l.item(id) == nil }
 	return items.Place(slices.DeleteFunc(slices.Clone(order), isGone), slices.DeleteFunc(slices.Clone(placing), isGone), l.wanted)

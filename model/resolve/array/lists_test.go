@@ -26,6 +26,35 @@ func flips(a, b []string) (pairs [][2]string) {
 	return pairs
 }
 
+// want notes that an author has put some items where a list has them.
+func (j *judge) want(list, placed []string) {
+	for i, x := range list {
+		for _, y := range list[i+1:] {
+			if slices.Contains(placed, x) || slices.Contains(placed, y) {
+				j.wanted[[2]string{x, y}] = true
+			}
+		}
+	}
+}
+
+// isWanted reports whether authors have put one item of a list before another, perhaps by way of those between them.
+func (j *judge) isWanted(first, second string, list []string) bool {
+	followers := []string{first}
+	for _, id := range list[slices.Index(list, first):] {
+		if slices.ContainsFunc(followers, func(other string) bool { return j.wanted[[2]string{other, id}] }) {
+			followers = append(followers, id)
+		}
+	}
+	return slices.Contains(followers, second)
+}
+
+// isSettled reports whether one of two items was added on its side of the other, and neither has been placed since.
+func (j *judge) isSettled(pair [2]string) bool {
+	return j.wanted[pair] && !slices.ContainsFunc(pair[:], func(id string) bool {
+		return len(j.truths[id].owners["placed"]) > 1 || len(j.truths[id].owners["added"]) > 1
+	})
+}
+
 // checkLists checks which items have come and gone, and their order, and then takes both over from the server.
 func (t *trial) checkLists(by *actor) {
 	isRelisted := slices.ContainsFunc(t.opened(), func(c conflict) bool { return c.Kind == lens.Relisted })
@@ -71,6 +100,7 @@ func (t *trial) checkList(l listChange, isRelisted bool) {
 			moved = append(moved, id)
 		}
 	}
+	t.want(l.value, moved)
 	addsOrRemoves := !slices.Equal(slices.Sorted(slices.Values(l.base)), slices.Sorted(slices.Values(l.value)))
 	changesList := len(moved) > 0 || addsOrRemoves
 	for _, id := range slices.Concat(was, l.value) {
@@ -95,12 +125,14 @@ func (t *trial) checkList(l listChange, isRelisted bool) {
 	if !t.isSimple || l.edit.undoes {
 		return
 	}
+	isMended := slices.ContainsFunc(flips(was, is), func(pair [2]string) bool { return t.isWanted(pair[1], pair[0], is) })
 	for _, pair := range flips(was, is) {
 		t.count("pairs reordered")
-		law(isRelisted || slices.Contains(moved, pair[0]) || slices.Contains(moved, pair[1]), "the order changes unasked", pair)
+		law(isRelisted || slices.Contains(moved, pair[0]) || slices.Contains(moved, pair[1]) || isMended && !t.isSettled(pair), "the order changes unasked", pair)
 	}
 	if len(was) > 0 && !isLate && !l.edit.creates && len(flips(was, l.base)) == 0 {
-		law(len(flips(is, l.value)) == 0, "the order is not its author's", is, l.value)
+		isUnasked := func(pair [2]string) bool { return !by.isOdd || !t.isWanted(pair[0], pair[1], is) } // others may have built on a retried op
+		law(!slices.ContainsFunc(flips(is, l.value), isUnasked), "the order is not its author's", is, l.value)
 	}
 	if t.isCalm && len(moved) > 0 && slices.Equal(was, is) {
 		law(!slices.ContainsFunc(t.opened(), func(c conflict) bool {

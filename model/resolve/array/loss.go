@@ -2,11 +2,14 @@ package array
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -138,9 +141,11 @@ func (r *resolution) reportPair(losses []loss, after forms) {
 func (r *resolution) reportGroup(id lens.ConflictID, losses []loss, after forms) {
 	c := lens.Conflict{Kind: id.Kind, Item: id.Item, Lost: lens.Side{Stamp: losses[0].lost.Stamp}, Won: lens.Side{Stamp: losses[0].won.Stamp}}
 	if id.Kind == lens.Guess {
-		c.Lost.Omitted, c.Won.Omitted = true, true
-		r.open(c)
+		r.reportGuess(c, after)
 		return
+	}
+	if id.Kind == lens.Stray {
+		c.LeftFor = r.book.get(r.keyOf(id.Item)).leftFor
 	}
 	for form := range r.nForms {
 		t := r.typeOf(form)
@@ -171,6 +176,43 @@ func (r *resolution) reportGroup(id lens.ConflictID, losses []loss, after forms)
 	if len(c.Lost.Sets) > 0 || slices.ContainsFunc(losses, func(l loss) bool { return l.kind == lens.Guess }) {
 		r.open(c)
 	}
+}
+
+// reportGuess opens a conflict whose lost side is the item as it was before the write, so that a wrong guess can be undone.
+// It has no values if the write has changed nothing on show.
+func (r *resolution) reportGuess(c lens.Conflict, after forms) {
+	for form := range r.nForms {
+		lost, won := r.before[form], after[form]
+		if p := (path{{key: c.Item}}); c.Item != "" {
+			lost, won = part(r.typeOf(form), p, r.at(lost, p)), part(r.typeOf(form), p, r.at(won, p))
+		}
+		set := r.set(form, withNulls(r.typeOf(form), lost, won))
+		isRepeated := slices.ContainsFunc(c.Lost.Sets, func(other lens.Set) bool { return other.Value == set.Value })
+		if !isRepeated && !items.Equal(r.typeOf(form), lost, won) {
+			c.Lost.Sets, c.Won.Sets = append(c.Lost.Sets, set), append(c.Won.Sets, r.set(form, won))
+		}
+	}
+	c.Lost.Omitted, c.Won.Omitted = c.Lost.Sets == nil, c.Lost.Sets == nil
+	r.open(c)
+}
+
+// withNulls returns a value whose items spell out as null each field that only those of another have, since a side leaves out what is not in question.
+func withNulls(t schema.Type, v, other any) any {
+	switch {
+	case v == nil || other == nil:
+	case items.IsList(t):
+		find := finder{}
+		return expr.MapItems(list(v), func(item any) any { return withNulls(*t.Of, item, find.child(other, items.ID(item))) })
+	case items.IsCut(t) || t.Kind == schema.Object:
+		spelled := maps.Clone(object(v))
+		for name, inner := range object(other) {
+			if t.Kind == schema.Object || spelled[name] != nil {
+				spelled[name] = withNulls(items.TypeAt(t, name), spelled[name], inner)
+			}
+		}
+		return spelled
+	}
+	return v
 }
 
 func without(holder any, key string) any {

@@ -35,15 +35,23 @@ func (p *Parcel) Sets(yield func(lens.Set) bool) {
 	}
 }
 
-// Find reports whether a record has an outermost item, even if that is removed. If not, it returns the record to which the item
-// has moved, as long as the book remembers that.
-func (f *Field) Find(scene *Scene, slot *lens.Slot, id string) (isHere bool, leftFor lens.Address) {
+// A Trace is what a record knows of an outermost item.
+type Trace struct {
+	// ID is the hidden id by which it knows the item.
+	ID string
+	// IsHere says that it has the item, even if that is removed. Otherwise LeftFor is where that has moved, as long as the book remembers.
+	IsHere  bool
+	LeftFor lens.Address
+}
+
+// Find looks for an outermost item.
+func (f *Field) Find(scene *Scene, slot *lens.Slot, id string) Trace {
 	r := f.resolutionIn(scene, slot)
-	id = r.unalias(id)
-	if isHere = r.hasItem(r.before, r.form, path{{key: id}}); !isHere && r.book.get(r.keyOf(id)) != nil {
-		leftFor = r.book.get(r.keyOf(id)).leftFor
+	trace := Trace{ID: r.unalias(id)}
+	if trace.IsHere = r.hasItem(r.before, r.form, path{{key: trace.ID}}); !trace.IsHere && r.book.get(r.keyOf(trace.ID)) != nil {
+		trace.LeftFor = r.book.get(r.keyOf(trace.ID)).leftFor
 	}
-	return isHere, leftFor
+	return trace
 }
 
 func (f *Field) resolutionIn(scene *Scene, slot *lens.Slot) *resolution {
@@ -126,15 +134,26 @@ func (p *Parcel) with(id string, change func(schema.Slot, items.Item) items.Item
 
 // Rehome returns a conflict about an item as it is in the record to which that has moved.
 func Rehome(catalog *schema.Catalog, c lens.Conflict, from, to string) lens.Conflict {
+	return withConflictItem(c, items.Rehome(c.Item, from, to), func(slot schema.Slot, item items.Item) items.Item {
+		return items.Moved(catalog.Slot(slot).Type, item, from, to)
+	})
+}
+
+// Rename returns a conflict whose item has another hidden id.
+func Rename(c lens.Conflict, id string) lens.Conflict {
+	return withConflictItem(c, id, func(_ schema.Slot, item items.Item) items.Item { return with(item, items.IDKey, id) })
+}
+
+func withConflictItem(c lens.Conflict, id string, change func(schema.Slot, items.Item) items.Item) lens.Conflict {
 	for _, side := range [...]*lens.Side{&c.Lost, &c.Won} {
 		side.Sets = slices.Clone(side.Sets)
 		for i, set := range side.Sets {
 			if _, item := items.Take(set.Value.Decode(), c.Item); item != nil {
-				side.Sets[i].Value = encode([]any{items.Moved(catalog.Slot(set.Slot).Type, item, from, to)})
+				side.Sets[i].Value = encode([]any{change(set.Slot, item)})
 			}
 		}
 	}
-	c.Item = items.Rehome(c.Item, from, to)
+	c.Item = id
 	return c
 }
 
@@ -158,8 +177,10 @@ func (f *Field) Put(scene *Scene, slot *lens.Slot, parcel *Parcel, order []strin
 		if id, ok := object(r.at(item[r.form], p))["id"].(string); ok && r.typeOf(r.form).Keyed && slices.Contains(items.ShownIDs(after[r.form]), id) {
 			item = r.put(item, r.form, r.withField(item[r.form], p, "id", id+"@"+parcel.from)) // as its row was called, since two items had that id
 		}
+		ids := keysOf(items.Insert(after[r.form], object(r.at(item[r.form], p)), order))
+		ids = arrangement{r, func(id string) path { return path{{key: id}} }}.honour(ids, map[string]bool{parcel.id: false}, nil, order)
 		for form := range r.nForms {
-			after[form] = items.Insert(after[form], object(r.at(item[form], p)), order)
+			after[form] = r.pick(ids, after[form], item[form])
 		}
 		r.memorize(after)
 	}

@@ -138,6 +138,20 @@ func (f finder) child(v any, key string) any {
 	return nil
 }
 
+// pick returns the items with some ids, each from the first of some arrays that has it.
+func (f finder) pick(ids []string, from ...any) any {
+	picked := make([]any, 0, len(ids))
+	for _, id := range ids {
+		for _, array := range from {
+			if item := f.child(array, id); item != nil {
+				picked = append(picked, item)
+				break
+			}
+		}
+	}
+	return picked
+}
+
 // at returns the item at the end of a path, or nil.
 func (f finder) at(v any, p path) any {
 	if p == nil {

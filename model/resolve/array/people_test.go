@@ -288,7 +288,9 @@ func (p *person) keep() {
 	if len(open) > 0 && !p.run.isWrong && p.Translator() == p.run.Translator() {
 		c := pick(p.run, open...)
 		s := p.screenOf(c.record.ID)
-		p.note(must.Get(p.Settle(p.version, c.record, c.ID(), p.run.chance(0.75))), s)
+		e := must.Get(p.Settle(p.version, c.record, c.ID(), p.run.chance(0.75)))
+		p.run.givenUp[e.Key(0)] = c.Won.Op
+		p.note(e, s)
 	}
 }
 

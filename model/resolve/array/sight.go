@@ -34,6 +34,11 @@ func (r *resolution) view(by *field.Actor) field.View {
 	})
 }
 
+// recordView returns what an op's author had read of the record, even if a pending write hid it.
+func (r *resolution) recordView(by *field.Actor) field.View {
+	return by.View(r.Lineage, func(x *lens.Exception) bool { return x.Record == lens.Key{} && x.Slot == 0 })
+}
+
 func topOf(paths []path) string {
 	return slices.MaxFunc(paths, func(a, b path) int { return len(a) - len(b) }).top()
 }
@@ -55,10 +60,12 @@ func (r *resolution) saw(st *site, paths []path, c *claim, hides bool) bool {
 	} else if r.sight == byCursor {
 		return false
 	}
-	record := r.by.View(r.Lineage, func(x *lens.Exception) bool { return x.Record == lens.Key{} && x.Slot == 0 })
+	record := r.recordView(r.by)
 	switch {
 	case r.sight == byRecord:
 		return record.Saw(c.by)
+	case c.by.Create && !c.by.IsColleague(r.by) && record.Saw(c.by):
+		return true
 	case c.vague && !r.by.Program || array.NoCursor || array.IsOwnProgram(c.by):
 		return r.shows(st, id, paths, c, hides)
 	}

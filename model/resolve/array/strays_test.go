@@ -8,6 +8,37 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
+// once returns a base and a value that have each item once, although a device may show one under two ids for a while.
+// Its user means the one that she has changed, or else one that she has left.
+func (e *edit) once(parent string, base, value []any) (_, _ []any) {
+	meant, isChanged := map[string]string{}, map[string]bool{}
+	for _, item := range slices.Concat(base, value) {
+		if _, old := items.Take(base, items.ID(item)); old != nil && !isSame(old, item) {
+			isChanged[items.ID(item)] = true
+		}
+		if id := e.idOf(parent, item); !isChanged[meant[id]] {
+			meant[id] = items.ID(item)
+		}
+	}
+	isOther := func(item any) bool { return meant[e.idOf(parent, item)] != items.ID(item) }
+	return slices.DeleteFunc(slices.Clone(base), isOther), slices.DeleteFunc(slices.Clone(value), isOther)
+}
+
+// awaitsReturn reports whether a stray is about to put an item back, which closes the conflicts over its removal.
+func (e *edit) awaitsReturn(id string) bool {
+	return slices.ContainsFunc(e.waiting[e.job], func(w *waiting) bool { return w.id == id && w.old == nil })
+}
+
+// hasGivenUp reports whether the author has a pending keep of a conflict that a change had won. She has then seen the change.
+func (e *edit) hasGivenUp(o owner) bool {
+	for key := range e.by.under {
+		if e.givenUp[key] == o.key {
+			return true
+		}
+	}
+	return false
+}
+
 // land makes the changes that have waited for an item which has arrived, or for a step of it.
 func (e *edit) land(top string) {
 	for _, w := range slices.Clone(e.waiting[e.job]) {
@@ -77,11 +108,12 @@ func (t *trial) settle(by *actor) {
 	if c.Kind != lens.Stray {
 		by.first = max(t.firstIn(job, &c.Lost), t.firstIn(job, &c.Won))
 		t.firsts[by.key] = by.first
-	} else if holder := t.holderOf(cmp.Or(settle.In.ID, job), id); to != "" && holder != "" {
-		t.move(by, holder, id, to)
+	} else if holder, there := t.holderOf(id, settle.In.ID, job); to != "" && holder != "" {
+		t.move(by, holder, there, to)
 		return
-	} else {
-		e.adopts, e.job = true, cmp.Or(holder, to, job)
+	} else if e.adopts, e.job = true, cmp.Or(holder, to, job); holder != "" && there != id && t.aliases[holder+id] == "" {
+		t.aliases[holder+id] = there
+		defer delete(t.aliases, holder+id)
 	}
 	for i, set := range c.Lost.Sets {
 		if s := t.server.Translator().Slot(set.Slot); s == nil || !s.HasItems() {
@@ -101,18 +133,27 @@ func (t *trial) settle(by *actor) {
 	}
 }
 
-// holderOf returns the job that has an item, if that is this one or the item has moved there from this one.
-func (t *trial) holderOf(job, id string) string {
+// holderOf returns the job that has an item, if that is one of these or the item has moved there from one, and its id there.
+func (t *trial) holderOf(id string, jobs ...string) (_, _ string) {
+	for _, job := range jobs {
+		if holder, there := t.follow(job, id); holder != "" {
+			return holder, there
+		}
+	}
+	return "", ""
+}
+
+func (t *trial) follow(job, id string) (_, _ string) {
 	for visited := map[string]bool{"": true}; !visited[job]; visited[job], job = true, t.leftFor[job+id] {
 		e := &edit{trial: t, job: job}
 		if e.truthOf(id) == nil {
 			id = cmp.Or(t.aliases[job+id], id)
 		}
 		if e.truthOf(id) != nil {
-			return job
+			return job, id
 		}
 	}
-	return ""
+	return "", ""
 }
 
 // firstIn returns the first position of a conflict's side, as far as a job knows it.

@@ -97,6 +97,8 @@ type resolution struct {
 	sight             sight
 	// isDecided says that every change is made, since the value has been resolved elsewhere, and isUndo that the changes settle a conflict.
 	isDecided, isUndo bool
+	// isPartial says that the base and the value have only the items in question, as those of a stray do.
+	isPartial bool
 	// adopts says that a changed item which is missing is added, and revives that a new item may be a removed one.
 	adopts, revives bool
 	// recreates says that an item whose id comes from its content may have been born in another create.
@@ -152,7 +154,7 @@ func (r *resolution) landStrays(state forms) (_ forms, landed bool) {
 			by.Epoch, by.Position, by.First = r.by.Epoch, r.by.Position, field.Later(by.First, r.by.First)
 			late := r.resolution(r.Family, state, form)
 			key := waiting.path.last().key
-			late.by, late.guessed[key], late.returned[key] = &by, waiting.isGuess, true
+			late.by, late.isPartial, late.guessed[key], late.returned[key] = &by, true, waiting.isGuess, true
 			state, _ = late.resolve(waiting.base, waiting.value)
 			landed = true
 		}

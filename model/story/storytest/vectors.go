@@ -18,14 +18,11 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/story"
 )
 
-// core is the folder, under the root of the repository, that has this core's spec and docs.
-const core = "next"
-
 // Vectors compiles every story in spec/vectors/lenses and in the cookbook, under the root of the
 // repository.
 func Vectors(root string) (scripts []story.Script, err error) {
-	paths, _ := filepath.Glob(filepath.Join(root, core, "spec", "vectors", "lenses", "*.yaml"))
-	for _, path := range append(paths, filepath.Join(root, core, "docs", "cookbook.md")) {
+	paths, _ := filepath.Glob(filepath.Join(root, "spec", "vectors", "lenses", "*.yaml"))
+	for _, path := range append(paths, filepath.Join(root, "docs", "cookbook.md")) {
 		more, err := compileFile(root, path)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)

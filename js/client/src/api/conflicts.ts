@@ -122,7 +122,7 @@ export class Conflicts {
       return edit;
     }
     const there = side === "lost" && row.kind === STRAY && this.findItem(row, space);
-    if (!there || there.view.name === space) return this.settle(row, space, side === "lost");
+    if (!there) return this.settle(row, space, side === "lost");
     // No settlement reaches another space, so the change is made there by an edit of its own.
     const { view, holder } = there;
     const edit = await this.editor.edit(view.name, (write) => write([redo(view, holder, row)]));
@@ -130,15 +130,17 @@ export class Conflicts {
     return edit;
   }
 
-  /** Returns where the item of a stray is on show. It looks first in the stray's own space. */
+  /** Returns the record that has the item of a stray, if that has left the stray's own space, and a space through which an edit reaches it. */
   private findItem(row: StoredConflict, own: string) {
     for (const space of new Set([own, ...this.store.rows.all(SPACES).keys()])) {
       const view = this.views.space(space);
       view.refresh();
-      const holder = holderOf(view, row);
-      if (holder !== undefined) return { view, holder };
+      const [{ table }, id] = [row, holderOf(view, row)];
+      if (id === undefined) continue;
+      return space !== own && { view, holder: { table, id, home: view.record(table, id).home } };
     }
-    return undefined;
+    const [view, holder] = [this.views.space(own), row.leftFor];
+    return holder && !view.record(holder.table, holder.id).born && { view, holder };
   }
 
   private settle(row: StoredConflict, space: string, lost: boolean): Promise<Edit> {

@@ -38,8 +38,11 @@ export interface Intent {
   /** The cursor of that form. */
   cursor?: Cursor;
   wholeCopy?: boolean;
-  /** Only the bases of the writes say what their author had seen. */
-  sawOnlyBases?: boolean;
+  /**
+   * The writes are the change of a stray, so only their bases say what their author had seen.
+   * `home` is that of their record, which may be deleted or not on show.
+   */
+  redo?: { home: string };
   /** The move of an item to the record with the id `to`. */
   move?: Omit<ItemMove, "to" | "toNeeds"> & { to: string; carries: SlotValue[] };
   /** `home` is that of the conflict's record, which the device may no longer show. */
@@ -51,7 +54,7 @@ const MAX_ANCESTORS = 64;
 
 /** Returns the op that is to come next in a layer. It throws if the server is sure to reject that, or to hide it. */
 export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
-  const { shape, id, create, shown, move, settle } = intent;
+  const { shape, id, create, shown, move, settle, redo } = intent;
   const writes = [...intent.writes].sort((a, b) => a.slot - b.slot);
   const problem = !move && !settle && checkOp(shape, { id, create, writes });
   if (problem) throw invalid(`${shape.name} "${id}": ${problem}`);
@@ -75,7 +78,7 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
     view.record(table, other).basis.create?.stamp.op;
 
   const op: OwnOp = {
-    ...addressOf(shape.slot, id, settle ?? look),
+    ...addressOf(shape.slot, id, settle ?? redo ?? look),
     writes,
     seen: sightOf(view, layer, intent, create && !look.born ? unborn(view, intent, basis) : basis),
   };
@@ -110,7 +113,7 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
     if (create && view.record(table, parent).born) op.under ??= address;
   }
   if (parents.length > 0) op.parents = parents;
-  if (!settle) mustBeLive(view, shape, op);
+  if (!settle && !redo) mustBeLive(view, shape, op);
   return op;
 }
 
@@ -156,7 +159,7 @@ function sightOf(view: SpaceView, layer: Layer, intent: Intent, basis: Basis): S
   sight.saw(basis, isDelete ? undefined : touched);
   for (const slot of shown?.stale ?? [])
     if (isDelete || touched.some((write) => write.slot === slot)) sight.sawOnlyBase(slot);
-  for (const { slot } of intent.sawOnlyBases ? writes : []) sight.sawOnlyBase(slot);
+  for (const { slot } of intent.redo ? writes : []) sight.sawOnlyBase(slot);
   if (move)
     sight.saw(view.record(shape.slot, move.to).basis, touched, { table: shape.slot, id: move.to });
   if (isDelete && shown) sawEntries(sight, shape, shown);

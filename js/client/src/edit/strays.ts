@@ -1,7 +1,7 @@
 // A stray is a change to an item that its record does not have. To keep one makes the change where the item now is.
 
 import { invalid } from "../base/errors.js";
-import { cellSets, makeDiff, type Cell } from "../lens/index.js";
+import { cellSets, makeDiff, type Address, type Cell, type SlotWrite } from "../lens/index.js";
 import { eachItem, idOf, isList, listOf, moved, rehome, same } from "../lens/items/index.js";
 import type { Item } from "../lens/items/index.js";
 import type { StoredConflict } from "../store/layout.js";
@@ -30,10 +30,10 @@ export function holderOf(
 }
 
 /**
- * Returns the change of a stray as a write to the record that has its item. The base has the item as the stray's author saw it,
- * and there is no cursor, so the write is a conflict if it replaces any other value.
+ * Returns the change of a stray as a write to the record that has its item. The base has only the item, as the stray's author
+ * saw it, and there is no cursor, so the write is a conflict if it replaces any other value.
  */
-export function redo(view: SpaceView, holder: string, stray: StoredConflict): Intent {
+export function redo(view: SpaceView, holder: Address, stray: StoredConflict): Intent {
   const [{ reader, shapes }, [lost], [won]] = [view.lenses, stray.lost.sets, stray.won.sets];
   const [form] = shapes.flatMap((shape) =>
     shape.fields.flatMap(({ slot, def: { type } }) =>
@@ -42,17 +42,16 @@ export function redo(view: SpaceView, holder: string, stray: StoredConflict): In
   );
   // The two sides of a move are the same.
   if (!form || same(reader.nodes.get(lost.slot)!.def.type, lost.value, won.value))
-    throw invalid(`the item is now in the space ${view.name}, where this change cannot be made`);
-  const { shape, slot, type } = form;
-  const present = listOf(reader.slotValue(slot, view.record(shape.slot, holder).cells));
-  const id = rehome(stray.item, stray.id, holder);
-  const [base, value] = [won, lost].map((set) => {
-    const [item] = listOf(reader.slotValue(slot, [set as Cell]));
-    return present.flatMap((each) =>
-      idOf(each) !== id ? [each] : item ? [moved(type, item as Item, stray.id, holder)] : [],
+    throw invalid(
+      `the item is now in "${holder.id}", in another space, where this change cannot be made`,
     );
-  });
-  // An item that was to be put back is there already.
-  const writes = value.length > base.length ? [] : [{ slot, value, base: makeDiff(base, value) }];
-  return { shape, id: holder, writes, sawOnlyBases: true };
+  const { shape, slot, type } = form;
+  const [base, value] = [won, lost].map((set) =>
+    listOf(reader.slotValue(slot, [set as Cell])).map((item) =>
+      moved(type, item as Item, stray.id, holder.id),
+    ),
+  );
+  const write: SlotWrite = { slot, value, base: makeDiff(base, value) };
+  if (base.length === 0) write.returned = value.map(idOf);
+  return { shape, id: holder.id, writes: [write], redo: { home: holder.home ?? view.name } };
 }

@@ -1,7 +1,8 @@
 // Cells, records and conflicts, and what a reader gets from them.
 
 import type { Slot, Value } from "./catalog.js";
-import { DELETED, nameOfOp, type ConflictId, type Key, type OpKey, type SlotValue } from "./op.js";
+import { DELETED, nameOfOp } from "./op.js";
+import type { Address, ConflictId, Key, OpKey, SlotValue } from "./op.js";
 
 /** Says which op made a write, and where that was applied. */
 export interface Stamp {
@@ -135,6 +136,8 @@ export interface Conflict {
   below?: Key;
   /** The hidden work was rejected by release 0.1, and has not been applied. */
   unapplied?: boolean;
+  /** The record to which the item of a stray had moved, with its home. */
+  leftFor?: Address;
 }
 
 /** One of the two ops of a conflict. */

@@ -1,7 +1,7 @@
 // Ops and conflicts in words that people can read.
 
 import { equal, put, valueAt, withLazy } from "../base/data.js";
-import { DELETED, GUESS, HIDDEN, kindOf, makeCell, NOBODY, rowsOf, STRAY } from "../lens/index.js";
+import { DELETED, HIDDEN, kindOf, makeCell, NOBODY, rowsOf, STRAY } from "../lens/index.js";
 import type {
   Fields,
   Op,
@@ -121,7 +121,6 @@ export function describeConflict(
     slots.some((written) => reader.marks(written, slot)),
   );
   const holdsRows = shape.source?.kind === "items";
-  const isOmitted = (side: Side) => side.omitted || kind === GUESS;
   const withSide = (side: Side) => ({
     ...record,
     cells: [...record.cells, ...sideCells(reader, record.cells, side.sets, !!item, side.stamp)],
@@ -138,7 +137,7 @@ export function describeConflict(
       !shape.list || (slot !== shape.list.order && slot !== shape.link!.slot);
     const written = sets.find(isValue) ?? sets[0] ?? { slot: 0, value: null };
     const write = reader.write(side.stamp, asWritten(side, written));
-    if (isOmitted(side)) return { ...write, value: null, set: {}, omitted: true };
+    if (side.omitted) return { ...write, value: null, set: {}, omitted: true };
     // Many small conflicts may be about one large value, so it is put together only when it is asked for.
     return sets.length > 0 || kind !== HIDDEN || item
       ? withLazy(write, "set", set)
@@ -181,7 +180,7 @@ export function describeConflict(
     record: id,
     collection: shape.source.collection,
     id: row.id,
-    fields: isOmitted(lost) ? [] : row.fields,
+    fields: lost.omitted ? [] : row.fields,
   };
 }
 

@@ -1,0 +1,187 @@
+package array
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/resolve/field"
+)
+
+// Ana adds x, Bo sees that and adds y after it, and a restore loses both. If Bo's edit returns first, there is no x for y to follow.
+// So the book keeps the order that each item's author wanted, and an op that comes late meets those wishes again.
+// The ops may then arrive in any order.
+
+// reach is how many items on each side of its own a wish is about.
+const reach = 16
+
+// A wish is the part of a list around the items that one op has placed. It never changes, and those items share it.
+type wish struct {
+	by *field.Actor
+	// wanted has the ids as the author left them, and shown those of them that she had before, as she had them.
+	wanted, shown []string
+}
+
+// A placement is the last addition, return, arrival or reordering of an item.
+type placement struct {
+	*wish
+	isBirth bool
+}
+
+// An arrangement is the work on the order of one list.
+type arrangement struct {
+	*resolution
+	pathOf func(id string) path
+}
+
+func (a arrangement) placementOf(id string) placement {
+	p := a.pathOf(id)
+	if e := a.book.get(a.keyOf(p.top())); e != nil && e.places != nil {
+		return e.places[a.name(a.form, p)]
+	}
+	return placement{}
+}
+
+// knew reports whether an op's author, if she had an item on show, had it where a placement put it.
+func (a arrangement) knew(by *field.Actor, p placement) bool {
+	return p.wish == nil || p.isBirth || a.follows(by, p.by)
+}
+
+// follows reports whether an op is another, or was made after that and knowing of it.
+func (a arrangement) follows(by, other *field.Actor) bool {
+	view := a.recordView(by)
+	return !by.First.Before(other.First) && view.Saw(other)
+}
+
+// supersedes reports whether a placement follows the present op.
+func (a arrangement) supersedes(p placement) bool {
+	return a.by.First.Before(p.by.First) && a.follows(p.by, a.by)
+}
+
+// honour notes the author's wish for the items that she has placed, each of which is true if it is new. It returns the order,
+// changed as far as is needed to meet the wishes that are due.
+func (a arrangement) honour(order []string, placed map[string]bool, shown, wanted []string) []string {
+	first, last := len(wanted), 0
+	for i, id := range wanted {
+		if _, ok := placed[id]; ok {
+			first, last = min(first, i), i
+		}
+	}
+	near := slices.Clone(wanted[max(min(first, last)-reach, 0):min(last+reach+1, len(wanted))])
+	own := &wish{a.by, near, among(shown, near)}
+	for id, isBirth := range placed {
+		if standing := a.placementOf(id); standing.wish == nil || !isBirth && !a.supersedes(standing) {
+			p := a.pathOf(id)
+			e := a.book.entry(a.keyOf(p.top()))
+			if e.places == nil {
+				e.places = map[string]placement{}
+			}
+			e.places[a.name(a.form, p)] = placement{own, isBirth}
+		}
+	}
+	return a.mend(order, placed)
+}
+
+// mend makes true the pairs that are due, as far as it can without breaking a pair that is true already.
+func (a arrangement) mend(order []string, involved map[string]bool) []string {
+	met, due := a.pairs(order)
+	if len(due) == 0 {
+		return order
+	}
+	isInvolved := make([]bool, len(order))
+	for i, id := range order {
+		_, isInvolved[i] = involved[id]
+	}
+	line := newLine(isInvolved)
+	for _, p := range append(met, due...) {
+		line.require(p)
+	}
+	mended := make([]string, len(order))
+	for at, i := range line.items {
+		mended[at] = order[i]
+	}
+	return mended
+}
+
+// pairs returns the wanted pairs that an order has, and those that it lacks and that are due. Only the op's own are due,
+// unless it comes out of its time, so that others may have built on it.
+// An author wants each item that she placed to stand as it did to the others, unless those have been placed without her knowledge.
+// The items that nobody has placed keep their order.
+func (a arrangement) pairs(order []string) (met, due []pair) {
+	placements, indexes, unplaced := make([]placement, len(order)), indexesOf(order), -1
+	for i, id := range order {
+		if placements[i] = a.placementOf(id); placements[i].wish != nil {
+			continue
+		} else if unplaced >= 0 {
+			met = append(met, pair{unplaced, i})
+		}
+		unplaced = i
+	}
+	isDone := map[*wish]bool{nil: true}
+	for _, p := range placements {
+		if isDone[p.wish] {
+			continue
+		}
+		isDone[p.wish] = true
+		var known []int
+		for _, id := range p.wanted {
+			if i, ok := indexes[id]; ok && a.knew(p.by, placements[i]) {
+				known = append(known, i)
+			}
+		}
+		for k, i := range known {
+			for _, j := range known[k+1 : min(k+1+reach, len(known))] {
+				switch {
+				case placements[i].wish != p.wish && placements[j].wish != p.wish:
+				case i < j:
+					met = append(met, pair{i, j})
+				case p.by == a.by || a.by.Repeats || a.by.IsLate():
+					due = append(due, pair{i, j})
+				}
+			}
+		}
+	}
+	return met, due
+}
+
+// undone returns the items whose reordering a new order takes back wholly, by each item that it had taken them past.
+// Ana drags Valve below Seal. To drag Seal below Valve undoes that, although it is another item that moves.
+func (a arrangement) undone(before, after []string) map[string][]string {
+	was, is, found := indexesOf(before), indexesOf(after), map[string][]string{}
+	type indexed struct{ wanted, shown map[string]int }
+	wishes := map[*wish]indexed{}
+	for _, id := range before {
+		p := a.placementOf(id)
+		if p.wish == nil || p.isBirth || a.supersedes(p) {
+			continue
+		}
+		w, ok := wishes[p.wish]
+		if !ok {
+			w = indexed{indexesOf(p.wanted), indexesOf(p.shown)}
+			wishes[p.wish] = w
+		}
+		var passed []string
+		from, wasShown := w.shown[id]
+		for i := 0; wasShown && i < len(p.shown); i++ {
+			other := p.shown[i]
+			at, isPresent := was[other]
+			if precedes := w.wanted[id] < w.wanted[other]; !isPresent || precedes == (from < i) || precedes != (was[id] < at) {
+				continue
+			} else if precedes == (is[id] < is[other]) {
+				passed = nil
+				break
+			}
+			passed = append(passed, other)
+		}
+		for _, other := range passed[:min(len(passed), reach)] {
+			found[other] = append(found[other], id)
+		}
+	}
+	return found
+}
+
+func indexesOf(ids []string) map[string]int {
+	indexes := make(map[string]int, len(ids))
+	for i, id := range ids {
+		indexes[id] = i
+	}
+	return indexes
+}

@@ -1,0 +1,84 @@
+package array_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+func TestWorkThatGoesWithAPlainList(t *testing.T) {
+	tell(t, "whoever has since ticked an item of the winning list is told of a keep", plain, func(w *world) {
+		ana, bo := w.tablet(1).edit(add(task("Vent"))), w.tablet(1).edit(add(task("Pipe")))
+		w.sync(ana, bo)
+		cy := w.tablet(1).edit(tick(3)).sync()
+		ana.keepAll()
+		w.expect(w.list("j"), cy.lost())("Valve, Seal, Meter, Vent", 1)
+		cy.keepOwn()
+		w.expect(w.list("j"))("Valve, Seal, Meter, Pipe+, Vent")
+	})
+	tell(t, "a removal that has waited for its item removes nothing else", plain, func(w *world) {
+		backup, ana := w.BackUp(), w.tablet(1).edit(add(task("Vent"))).sync()
+		bo := w.tablet(1).edit(remove(3)).sync()
+		cy := w.tablet(1).edit(add(task("Pipe"))).sync()
+		w.Restore(backup)
+		w.sync(bo, cy, ana)
+		w.expect(w.list("j"), w.told())("Valve, Seal, Meter, Pipe", "")
+	})
+}
+
+func TestItemsThatAreHardToFind(t *testing.T) {
+	tell(t, "a second create does not double an item whose move has expired, and can keep its own", three, func(w *world) {
+		ana, bo := w.tablet(1), w.tablet(1)
+		ana.create("monday", object{"items": tasks("Valve", "Seal")})
+		bo.create("monday", object{"items": tasks("Valve", "Seal", "Vent")})
+		ana.send("Seal", "monday", "k").sync()
+		w.Expire(w.Head().Position)
+		w.expect(bo.lost(), w.list("monday"))(2, "Valve")
+		bo.keepAll()
+		w.expect(w.list("monday"), w.list("k"), w.told())("Valve, Vent", "Seal", "")
+	})
+	tell(t, "a second keep finds the item that the first has added, although it has moved", three, func(w *world) {
+		ana := w.tablet(1)
+		ana.edit(add(task("Vent"))).risk()
+		ana.edit(tick(3), set(3, "remark", "worn")).sync().keep(ana.conflicts()[0], true)
+		ana.sync()
+		w.tablet(2).send("Vent", "j", "k").sync()
+		ana.keepAll()
+		w.expect(w.list("j"), w.list("k"))("Valve, Seal, Meter", `Vent+ "worn"`)
+	})
+	tell(t, "an item that is removed and put back before it arrives hides no work", three, func(w *world) {
+		ana := w.tablet(1)
+		draft, _ := ana.draftOf("j")
+		ana.draft("j", remove(1))
+		ana.draft("j", add(itemsOf(draft)[1]))
+		bo := w.tablet(2).row("j", "Seal", "photo", "a").send("Seal", "j", "k")
+		w.sync(bo, ana)
+		bo.send("Seal", "k", "j").sync()
+		w.expect(w.list("j"), w.told())("Valve, Meter, Seal [a]", "")
+	})
+}
+
+func TestAProgramsRows(t *testing.T) {
+	keyed := setting{[]string{checklist[0], checklist[1], strings.Replace(checklist[2], "parent: job", "parent: job, key: text", 1)}, three.items}
+	t.Run("a row with a key that it has not seen is that item", func(t *testing.T) {
+		w := newWorld(t, keyed, false)
+		program := w.tablet(2)
+		w.tablet(1).edit(add(task("Vent"))).sync()
+		must.Get(program.Post(rows, []lens.NamedOp{{Op: "create", Collection: "checks", ID: "v", Set: object{"job": "j", "text": "Vent", "photo": "a"}}}))
+		w.expect(w.list("j"), w.told())("Valve, Seal, Meter, Vent [a]", "")
+		must.Get(program.Post(rows, []lens.NamedOp{{Op: "update", Collection: "checks", ID: "v", Set: object{"photo": "b"}}}))
+		w.expect(w.list("j"))("Valve, Seal, Meter, Vent [b]")
+	})
+}
+
+// keepOwn keeps the tablet's side of each conflict that it has lost.
+func (t *tablet) keepOwn() {
+	for _, c := range t.sync().conflicts() {
+		if c.Lost.Author == t.Name {
+			t.keep(c, true)
+		}
+	}
+	t.sync()
+}
