@@ -9,7 +9,6 @@ The tests of `internal/edge/api` are part of the safety net. They run on the sec
 | `AnEditToAnItemMeetsWhatItsWriterHadMissed` | A second move won, with a conflict. So did a parent that was sent back with only a cursor | The item stays, and the conflict's lost side makes the move | A late change does not follow an item |
 | | A change to a removed item brought it back, with a conflict | The conflict's lost side brings it back | A change to a removed item stays out of sight |
 | | A cursor could stand for the base of a removed item | `record_missing`, and the edit is kept | With no base, the base is the present value |
-| | Two additions with one key were one item, with a conflict | Two items, and no conflict, since the present array is the base | An id comes from content only in a create |
 | | Removing an item from a whole array removed it from the record to which it had moved | It stays, with a conflict | A late change does not follow an item |
 | `AnEditHoldsNothingOfARejectedOneInItsRequest` | A sum had no conflict | A conflict offers the figure as sent | After a rejection, a write to a sum is no increment |
 | | With no cursor, a plain array was rebased unless the rejected edit was invalid | It is replaced, with a conflict | Edits no longer name those that they follow |
@@ -53,6 +52,5 @@ A model that wrote neither the core nor these changes read each row against the 
 Most rows follow from the design, and keep the work. Two do not, and each is a known issue:
 
 - **`AWholeSaveMeets...` now expects a silent loss in 5 of its cases.** The office's 3 hours are held, it saves the form with 2, and the record ends with 3 and no conflict. The same figure, sent alone, stands. That has since been [fixed](changed-verdict-tests.md).
-- **Two additions with one key are two items, with no conflict,** even with a cursor which shows that the writer had not seen the first. The design allows two items, but says "never a silent double". The test is in [`untold.test.ts`](../js/client/test/untold.test.ts).
 
 An import that ignores `known` now doubles an item that has moved, where it was refused. That follows from the design, since no record notes where an item went.

@@ -205,6 +205,15 @@ func (d *draft) replace(w *wholeList) (ops []NamedOp) {
 		return ops
 	}
 	found := pairEntries(w.wanted, seen)
+	for i, fields := range w.wanted { // another record's entry stands for the copy that an earlier write has made of it
+		if id, named := fields["id"].(string); named && found[i] < 0 {
+			if copied, set := d.copyIfTaken(w, id, fields); copied != id {
+				if at := slices.IndexFunc(seen, func(s seenEntry) bool { return s.now != nil && s.now.id == copied }); at >= 0 && !slices.Contains(found, at) {
+					found[i], w.wanted[i] = at, set
+				}
+			}
+		}
+	}
 	// Unplaced entries stand at the end, so positions are needed only if the order is not already right.
 	kept := slices.DeleteFunc(slices.Clone(found), func(at int) bool { return at < 0 })
 	inOrder := slices.IsSorted(kept) && slices.Equal(kept, found[:len(kept)])

@@ -312,14 +312,15 @@ func TestAnEditToAnItemMeetsWhatItsWriterHadMissed(t *testing.T) {
 		}
 	}
 
-	t.Run("two who add one key make two items", func(t *testing.T) {
+	t.Run("two who add one key make one item", func(t *testing.T) {
 		s, space := node.in(t), ownSpace(t)
 		ana := s.desk("ana", space)
 		ana.send(1, create("j", `{}`))
 		office := s.desk("office", space).look()
 		ana.send(1, update("j", `{"parts": [{"sku": "seal", "note": "Bent"}]}`))
 		office.send(2, op("create", "parts", "p", read))
-		s.job(space, "j", 1).has(`{"parts": [{"sku": "seal", "note": "Bent"}, {"sku": "seal", "note": "Worn"}]}`)
+		s.job(space, "j", 1).has(`{"parts": [{"sku": "seal", "note": "Worn"}]}`)
+		s.conflictsIn(space).has(`{"conflicts": [{}]}`)
 	})
 	for version, removal := range []string{
 		save(`{"parts": []}`, `{"parts": [{"sku": "seal", "note": "Worn"}]}`), based("delete", "parts", "p", `{}`, read),
