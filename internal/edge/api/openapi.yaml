@@ -714,6 +714,8 @@ paths:
       description: >
         Apply each line and store its cursor together. The stream may break at any time; resume it with the
         last cursor of each space. The feed repairs the copy by itself after an amendment, a restore or a trimmed log.
+      parameters:
+        - $ref: "#/components/parameters/end"
       requestBody:
         required: true
         content:
@@ -778,6 +780,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/version"
         - { name: space, in: query, description: The default is every space., schema: { type: string } }
+        - $ref: "#/components/parameters/end"
       responses:
         "200":
           description: One record to a line.
@@ -1121,6 +1124,11 @@ components:
       in: query
       description: The `next` of the page before, or the last cursor received.
       schema: { type: string }
+    end:
+      name: end
+      in: query
+      description: Asks that a complete stream of lines end with an empty one. The header `Shapeshift-End` then says that it will.
+      schema: { type: string, enum: [empty-line] }
     cursor: { name: cursor, in: query, description: Another name for `after`., schema: { type: string } }
     limit:
       name: limit

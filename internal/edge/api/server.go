@@ -254,6 +254,9 @@ func (s *Server) run(route route, c *call) (err error) {
 		return err
 	}
 	defer leave()
+	if err := c.checkQuery(route.path); err != nil {
+		return err
+	}
 	return route.handle(c)
 }
 

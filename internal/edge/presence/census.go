@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/json"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -17,6 +18,27 @@ import (
 
 // Reads are the reads that a census needs every store to have.
 var Reads = []query.Runner{count, list, absent}
+
+// latest ranges over the last sighting of each device after a place. A device has one for each of its users.
+func latest(r *space.Reader, after place) iter.Seq[census.Sighting] {
+	return func(yield func(census.Sighting) bool) {
+		var last census.Sighting
+		for s := range census.Sightings(r, census.Sighting{Author: after.Author, Subject: after.Subject}) {
+			if s.Author == after.Author {
+				continue
+			}
+			if s.Author != last.Author && last.Author != "" && !yield(last) {
+				return
+			}
+			if s.Author != last.Author || s.Time.After(last.Time) {
+				last = s
+			}
+		}
+		if last.Author != "" {
+			yield(last)
+		}
+	}
+}
 
 type cohorts map[uint32]model.Cohort
 
@@ -39,7 +61,7 @@ var count = query.Read[time.Time, cohorts]{Name: "census", Run: func(r *space.Re
 		return 0
 	}
 	all := cohorts{}
-	for s := range census.Sightings(r, census.Sighting{}) {
+	for s := range latest(r, place{}) {
 		age := now.Sub(s.Time)
 		all.add(model.Cohort{
 			Version: s.Version, Devices: 1, Refused: one(s.Refused != ""), LastSeen: s.Time,
@@ -83,7 +105,7 @@ type question struct {
 var list = query.Read[question, []model.Device]{Name: "devices", Run: listDevices}
 
 func listDevices(r *space.Reader, q question) (page []model.Device, _ error) {
-	for s := range census.Sightings(r, census.Sighting{Author: q.After.Author, Subject: q.After.Subject}) {
+	for s := range latest(r, q.After) {
 		if len(page) == q.Limit {
 			break
 		}

@@ -75,6 +75,19 @@ func TestEachDeviceCountsOnceThroughFailedProposals(t *testing.T) {
 	awaitCensus(t, n, "[1:6000/0 2:4000/4000]")
 }
 
+func TestADeviceWithTwoUsersCountsOnceOnItsLastVersion(t *testing.T) {
+	n, recorder := start(t, 0)
+	for i, users := range [][]string{{"ana", "eve"}, {"eve", "ana"}} {
+		author := fmt.Sprint("tablet-", i)
+		recorder.Saw(census.Sighting{Author: author, Subject: users[0], Version: 1, Time: time.Now().Add(-time.Minute)})
+		recorder.Saw(census.Sighting{Author: author, Subject: users[1], Version: 3, Time: time.Now()})
+	}
+	awaitCensus(t, n, "[3:2/2]")
+	if page, err := presence.Devices(t.Context(), n.Shards, 1, "", 10); err != nil || len(page.Devices) != 0 {
+		t.Errorf("version 1 lists %v, %v", page.Devices, err)
+	}
+}
+
 func TestARecorderThatStopsProposesWhatItHolds(t *testing.T) {
 	n, _ := start(t, 0)
 	recorder := presence.New(n.Cluster, (&flaky{leader: n.Leader}).store)

@@ -58,3 +58,17 @@ func TestAnImportFillsObjectsAndListsAndReportsWhatTheShardRejects(t *testing.T)
 		t.Errorf("got %s, and the bad rows %q", all, bad)
 	}
 }
+
+func TestAQueryRunsInTheDatabasesTimeZone(t *testing.T) {
+	t.Parallel()
+	o := newOffice(t, "")
+	im := importer.Import{Client: o.client, Version: 1, Collection: "jobs", Space: "north:a"}
+	source := importer.Query(t.Context(), o.url+"&timezone=Australia/Sydney",
+		"SELECT 1 AS id, booked, booked::date AS day, timestamptz '1880-01-01 00:00Z' AS old FROM (SELECT timestamptz '2026-06-30 23:00Z' AS booked) b")
+	must.Get(o.client.Publish(t.Context(), model.File{Name: "001.yaml", Source: must.Get(im.Propose(source))}))
+	must.Get(im.Run(t.Context(), source))
+	got := string(must.Get(json.Marshal(must.Get(o.client.AllRecords(t.Context(), "north:a", "jobs", 1)))))
+	if want := `[{"booked":"2026-06-30T23:00:00+00:00","day":"2026-07-01","id":"1","old":"1880-01-01T00:00:00+00:00"}]`; got != want {
+		t.Errorf("got %s", got)
+	}
+}

@@ -110,7 +110,6 @@ func TestARecordWithManyFieldsHasARow(t *testing.T) {
 	o.follow(o.sink(2))
 	o.agree("", 2)
 	o.write(space, 1, lens.NamedOp{Op: "update", Collection: "orders", ID: "full", Set: fields{"q0": nil, "q999": "Leaks"}})
-	o.needs("GET", "/v1/admin/erasures")
 	must.Get(o.client.EraseRecord(t.Context(), space, "orders", "gone", 1, model.Erase{}))
 	o.agree("", 2)
 	if got := o.selects("SELECT count(*) FROM v2._shapeshift_orders_5"); got != "2" {
@@ -193,7 +192,6 @@ func TestACollectionThatIsTooLargeToReadStopsNoOther(t *testing.T) {
 	if o.fallsShort(); o.selects(customerIDs) != "Wile" {
 		t.Errorf("with no erasure, the customers are %q", o.selects(customerIDs))
 	}
-	o.needs("GET", "/v1/admin/erasures")
 	must.Get(o.client.EraseRecord(t.Context(), "north:a", "orders", "erased", 1, model.Erase{}))
 	o.write("north:a", 1, create("orders", "later", nil))
 	if o.fallsShort(); o.selects(orderIDs) != "north:a/later" {
@@ -225,7 +223,6 @@ func TestARecordThatIsTooLargeToSendStopsNoOther(t *testing.T) {
 	}
 	// One edit changes the large record, so the space is copied again, and that must not pass over an erasure.
 	o.write("north:a", 1, lens.NamedOp{Op: "update", Collection: "orders.steps", ID: "0", Set: fields{"label": strings.Repeat("\x02", 950_000)}})
-	o.needs("GET", "/v1/admin/erasures")
 	must.Get(o.client.EraseRecord(t.Context(), "north:a", "orders", "a", 1, model.Erase{}))
 	if o.fallsShort(); o.selects(orderIDs) != "north:a/z" {
 		t.Errorf("after the erasure, the rows are %s", o.selects(orderIDs))

@@ -2,7 +2,6 @@ package sink_test
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -205,17 +204,6 @@ func (o *office) resend(c *wire.Change) error {
 	return err
 }
 
-// needs ends a test if the node does not serve an endpoint yet.
-func (o *office) needs(method, path string) {
-	o.Helper()
-	response, err := o.client.Do(o.Context(), method, path, nil)
-	if problem, ok := errors.AsType[*model.Problem](err); ok && problem.Code == model.NoRoute.Code {
-		o.Skipf("the rest needs %s %s", method, path)
-	} else if err == nil {
-		response.Body.Close()
-	}
-}
-
 func TestEveryTypeAndStepOfTheMigrationGuide(t *testing.T) {
 	t.Parallel()
 	o := newOffice(t, "")
@@ -386,7 +374,6 @@ func TestErasuresReachTheTablesAndAnImportDoesNotUndoThem(t *testing.T) {
 	}
 	o.follow(o.sink(1))
 	o.follow(o.sink(5))
-	o.needs("GET", "/v1/admin/erasures")
 	must.Get(o.client.Move(ctx, "north:a", "inspections", "i1", 1, "north:b"))
 	o.agree("", 1, 5)
 
