@@ -53,7 +53,7 @@ func (look *sight) cover(t *lens.Translator, q queued, record lens.Key, differen
 	hide := func(slot schema.Slot, more ...lens.Exception) {
 		more = append(more, lens.Exception{Cursor: op.Seen.Cursor})
 		for _, x := range op.Seen.Except {
-			if x.Record == record && (x.Slot == 0 || x.Slot == slot) {
+			if (x.Record == record || op.Move != nil && x.Record == lens.Key{}) && (x.Slot == 0 || x.Slot == slot) {
 				more = append(more, x)
 			}
 		}
@@ -72,7 +72,16 @@ func (look *sight) cover(t *lens.Translator, q queued, record lens.Key, differen
 		}
 	}
 	if op.Move != nil {
-		hide(op.Move.Slot)
+		hide(op.Move.Slot) // what hid the item's values in its old record goes with it
+	}
+	if s := op.Settle; s != nil && s.Lost && s.Conflict.Item != "" {
+		for _, slot := range t.Slots(op.Table) {
+			if slot.HasItems() && s.Conflict.Kind == lens.Hidden { // the conflict's copy of a removed item lacks what has been written to it since
+				hide(slot.ID, lens.Exception{})
+			} else if slot.HasItems() && s.Conflict.Kind == lens.Overwrite {
+				hide(slot.ID)
+			}
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"strings"
@@ -28,6 +29,8 @@ type Edit struct {
 	Space string
 	// First is the position at which the edit was held, or 0.
 	First uint64
+	// FirstEpoch is the epoch in which it was held, which a restore may since have ended. Zero stands for the present one.
+	FirstEpoch uint64
 	// Judge, unless nil, is called after each op for each record that it has written. before is nil for a new record.
 	// src is the space with the edit's ops so far. An error rejects the edit.
 	Judge func(op int, key lens.Key, before, after *lens.Record, src lens.Source) *lens.Error
@@ -113,7 +116,7 @@ func (d *decision) decideOp() *lens.Error {
 		return err
 	}
 	s := d.step(d.op.Key)
-	if first := field.RankOf(&lens.Stamp{Epoch: d.by.Epoch, Position: d.edit.First}); first.Position != 0 && first.Before(d.by.First) {
+	if first := field.RankOf(&lens.Stamp{Epoch: cmp.Or(d.edit.FirstEpoch, d.by.Epoch), Position: d.edit.First}); first.Position != 0 && first.Before(d.by.First) {
 		d.by.First, s.note.first = first, first
 	}
 	var err *lens.Error

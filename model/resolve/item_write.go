@@ -179,8 +179,10 @@ func (s *step) replayItems() {
 	if s.logged != nil {
 		closed = s.logged.Closed
 	}
-	for i := 0; i < len(closed) && (s.op != nil || s.note.items == ""); i++ {
-		s.dismiss(closed[i])
+	for _, id := range closed { // the others were closed because their changes were made, as they must be again
+		if s.op == nil && s.note.items == "" || s.op != nil && s.op.Settle != nil && s.op.Settle.Conflict == id {
+			s.dismiss(id)
+		}
 	}
 	if s.note.items != "" {
 		n := decodeItemNote(s.note.items)

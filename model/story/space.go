@@ -140,7 +140,7 @@ func (s *Space) Submit(author string, e *pending.Edit, refusal lens.Code) wire.V
 	if v := s.Receipt(e); v.Count > 0 {
 		return v
 	}
-	return s.decide(author, e, refusal, 0)
+	return s.decide(author, e, refusal, lens.Cursor{})
 }
 
 // Receipt returns the verdict of an edit, which is zero if it has none.
@@ -154,15 +154,15 @@ func (s *Space) Release(author string, e *pending.Edit) wire.Verdict {
 	if v.Code != lens.RuleUndecided {
 		return v
 	}
-	return s.decide(author, e, "", v.At.Position)
+	return s.decide(author, e, "", v.At)
 }
 
-func (s *Space) decide(author string, e *pending.Edit, refusal lens.Code, first uint64) wire.Verdict {
+func (s *Space) decide(author string, e *pending.Edit, refusal lens.Code, first lens.Cursor) wire.Verdict {
 	at := s.Head()
 	at.Position++
 	edit := resolve.Edit{
 		Stamp: lens.Stamp{Epoch: at.Epoch, Position: at.Position, Version: e.Version, Author: author, Op: lens.OpKey{Writer: e.Writer, Seq: e.Seq}, Time: e.Time},
-		Ops:   e.Ops, First: first,
+		Ops:   e.Ops, First: first.Position, FirstEpoch: first.Epoch,
 		FollowsRejection: func(op int, _ schema.Slot) bool { return s.hasRejected(e.Writer, e.Ops[op].Seen.Cursor) },
 	}
 	if refusal != "" {

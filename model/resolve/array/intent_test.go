@@ -132,11 +132,15 @@ func (e *edit) change(parent, id string, old, new any) (isBorn bool) {
 	switch {
 	case new == nil:
 		e.remove(id, x, old)
+	case old == nil && parent != "" && x.isLive && !e.undoes && !slices.Contains(e.Returned, items.ID(new)): // a kept stray has added the step already
+		e.fields(id, x, object{items.IDKey: items.ID(new)}, new)
+		x.owners["added"] = append(x.owners["added"], e.owner(id))
 	case old == nil:
 		e.putBack(id, x, new)
 	default:
+		removers := x.owners["removed"] // a stray may remove it once this change has added a step
 		e.fields(id, x, old, new)
-		for _, remover := range x.owners["removed"] {
+		for _, remover := range removers {
 			if e.may[[2]lens.OpKey{e.by.key, remover.key}] = true; !x.isLive && e.after.items[id] == nil && !e.awaitsReturn(id) && !(remover.first > e.by.first && e.couldSee(remover.actor, e.owner(id))) {
 				e.dues = append(e.dues, due{law: "a change to a removed item is silent", lost: e.by.author, won: remover.key, item: id})
 			}
@@ -287,7 +291,10 @@ func (e *edit) workOn(id string) (work []owner) {
 
 func (e *edit) remove(id string, x *truth, shown any) {
 	e.left[id] = true
-	e.crossGuesses(id, x)
+	dues := e.dues
+	if e.crossGuesses(id, x); e.awaitsReturn(id) {
+		e.dues = dues
+	}
 	for _, o := range x.owners["added"] {
 		if o.first > e.by.first {
 			e.may[[2]lens.OpKey{e.by.key, o.key}] = true

@@ -36,6 +36,8 @@ type screen struct {
 	under map[lens.OpKey]changes // what it had read when it made each pending edit
 	// isVague says that the judge cannot tell which view the device took, so that known may have too much.
 	isVague bool
+	// destination is that of the job to which the op moves an item.
+	destination *screen
 }
 
 func (s screen) isSure(c change) bool {
@@ -249,6 +251,9 @@ func (j *judge) try(e *event) {
 		var base any
 		if w.Base != "" {
 			base = w.Base.Apply(w.Value).Decode()
+		}
+		if edit.replacesOwnCreate(w) {
+			base, edit.creates = edit.renderAll(), false
 		}
 		edit.list("", base, w.Value.Decode())
 	}

@@ -98,7 +98,7 @@ type run struct {
 type heldEdit struct {
 	*pending.Edit
 	by *person
-	at uint64
+	at lens.Cursor
 }
 
 type backup struct {
@@ -292,18 +292,18 @@ func (r *run) push(p *person, count int) {
 			refusal = r.refusal
 		}
 		logged := len(r.Log)
-		if v := r.decide(p, e, 0, func() wire.Verdict { return p.Send(e, refusal) }); v.Code == lens.RuleUndecided && len(r.Log) > logged {
-			r.held = append(r.held, heldEdit{e, p, v.At.Position})
+		if v := r.decide(p, e, lens.Cursor{}, func() wire.Verdict { return p.Send(e, refusal) }); v.Code == lens.RuleUndecided && len(r.Log) > logged {
+			r.held = append(r.held, heldEdit{e, p, v.At})
 		}
 	}
 }
 
 // decide has the server decide an edit, compares that with what the replica would have decided, and has the judge look at it.
-func (r *run) decide(p *person, e *pending.Edit, held uint64, send func() wire.Verdict) wire.Verdict {
+func (r *run) decide(p *person, e *pending.Edit, held lens.Cursor, send func() wire.Verdict) wire.Verdict {
 	r.catchUp()
 	at, before := r.Head(), r.openConflicts()
 	stamp := lens.Stamp{Epoch: at.Epoch, Position: at.Position + 1, Version: e.Version, Author: p.Name, Op: lens.OpKey{Writer: e.Writer, Seq: e.Seq}}
-	expected := r.Resolver().Decide(r.replica, &resolve.Edit{Stamp: stamp, Ops: e.Ops, First: held})
+	expected := r.Resolver().Decide(r.replica, &resolve.Edit{Stamp: stamp, Ops: e.Ops, First: held.Position, FirstEpoch: held.Epoch})
 	v := send()
 	r.log("  ", p.Name, e.Key(0), "at", v.At, v.Code, v.Reason)
 	if r.Head() == at { // it had its verdict already
@@ -318,7 +318,7 @@ func (r *run) decide(p *person, e *pending.Edit, held uint64, send func() wire.V
 	law(expected.Rejection == nil && (len(expected.Effects) == 0 && len(logged.Read().Effects) == 0 ||
 		reflect.DeepEqual(wire.PackResults(wire.Result{Effects: expected.Effects}), logged.Results)), "a replica decides otherwise", expected.Effects, logged.Read().Effects)
 	if len(v.Earlier) == 0 {
-		r.observe(&event{op: &e.Ops[0], stamp: stamp.Of(&e.Ops[0], 0), held: held, before: before, effects: logged.Read().Effects, isWrong: r.isWrong, hadRows: r.hasRows()}, r.log)
+		r.observe(&event{op: &e.Ops[0], stamp: stamp.Of(&e.Ops[0], 0), held: held.Position, before: before, effects: logged.Read().Effects, isWrong: r.isWrong, hadRows: r.hasRows()}, r.log)
 	}
 	return v
 }

@@ -56,9 +56,12 @@ func (p *person) screenOf(job string) screen {
 			continue
 		}
 		if w := p.run.itemsWrite(op); w != nil || op.Move != nil || op.Settle != nil && op.Settle.Lost {
-			under := p.run.screens[e.Key(0)]
-			maps.Copy(s.under, under.under)
-			if s.under[e.Key(0)] = under.known; w != nil && w.Items != nil && len(w.Items.Returned) > 0 {
+			under, bringsBack := p.run.screens[e.Key(0)], op.Settle != nil && op.Settle.Conflict.Kind == lens.Hidden && op.Settle.Conflict.Item != ""
+			if maps.Copy(s.under, under.under); op.ID != job {
+				maps.Copy(s.under, under.destination.under)
+				s.isVague = s.isVague || under.destination.isVague
+			}
+			if s.under[e.Key(0)] = under.known; w != nil && w.Items != nil && len(w.Items.Returned) > 0 || bringsBack {
 				s.under[e.Key(0)] = nil
 			}
 			s.isVague = s.isVague || under.isVague
@@ -261,7 +264,9 @@ func (p *person) changeRow() {
 func (p *person) move() {
 	row, to := p.someRow(), pick(p.run, jobIDs...)
 	if doc, _, _ := p.Get(1, "jobs", to); row != nil && doc != nil && row["job"] != to {
-		p.apply(rows, lens.NamedOp{Op: "update", Collection: "checks", ID: row["id"].(string), Set: object{"job": to}}, false, p.screenOf(row["job"].(string)))
+		s := p.screenOf(row["job"].(string))
+		s.destination = new(p.screenOf(to))
+		p.apply(rows, lens.NamedOp{Op: "update", Collection: "checks", ID: row["id"].(string), Set: object{"job": to}}, false, s)
 	}
 }
 

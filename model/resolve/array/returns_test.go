@@ -82,3 +82,32 @@ func (t *tablet) keepOwn() {
 	}
 	t.sync()
 }
+
+func TestStraysInsideItems(t *testing.T) {
+	nested := setting{[]string{strings.Replace(checklist[0], "remark: string", "remark: string, steps: {type: array, of: {text: string, done: bool, remark: string}}", 1), checklist[1], checklist[2]}, three.items}
+	tell(t, "strays land once, although the first adds a step", nested, func(w *world) {
+		ana := w.tablet(1).edit(inside(1, add(task("Clean"))), set(1, "remark", "dry"), set(1, "remark", "worn"))
+		bo := w.tablet(2).send("Seal", "j", "k")
+		w.sync(bo, ana)
+		bo.send("Seal", "k", "j").sync()
+		w.expect(w.list("j"), w.told())(`Valve, Meter, Seal "worn" (Clean)`, "")
+	})
+}
+
+func TestWhatAPendingEditHides(t *testing.T) {
+	tell(t, "a pending keep hides what has since been written to its removed item", three, func(w *world) {
+		ana, cy := w.tablet(1).edit(tick(1)), w.tablet(1).edit(set(1, "remark", "by Cy"))
+		w.sync(w.tablet(1).edit(remove(1)), ana, cy, ana)
+		ana.keep(ana.conflicts()[0], true)
+		ana.row("j", "Seal", "remark", "by Ana").sync()
+		w.expect(cy.lost())(1)
+	})
+	tell(t, "a pending move takes along what a pending write hides", three, func(w *world) {
+		ana := w.tablet(2).row("j", "Seal", "remark", "refused")
+		ana.risk()
+		cy := w.tablet(1).edit(set(1, "remark", "by Cy")).sync()
+		ana.Pull()
+		ana.send("Seal", "j", "k").row("k", "Seal", "remark", "by Ana").sync()
+		w.expect(w.list("k"), cy.lost())(`Seal "by Ana"`, 1)
+	})
+}

@@ -2,26 +2,60 @@ package array_test
 
 import (
 	"cmp"
+	"reflect"
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
 // once returns a base and a value that have each item once, although a device may show one under two ids for a while.
-// Its user means the one that she has changed, or else one that she has left.
+// Its user means the one that she has changed, or else one that she has left. If she has changed both, one change is a stray.
 func (e *edit) once(parent string, base, value []any) (_, _ []any) {
-	meant, isChanged := map[string]string{}, map[string]bool{}
+	const changed = 4
+	meant, weights := map[string]string{}, map[string]int{"": -1}
 	for _, item := range slices.Concat(base, value) {
-		if _, old := items.Take(base, items.ID(item)); old != nil && !isSame(old, item) {
-			isChanged[items.ID(item)] = true
+		name, id := items.ID(item), e.idOf(parent, item)
+		_, old := items.Take(base, name)
+		_, new := items.Take(value, name)
+		if weights[name] = 0; new != nil && old != nil && !reflect.DeepEqual(old, new) {
+			weights[name] = changed
+		} else if new != nil {
+			weights[name] = 2
 		}
-		if id := e.idOf(parent, item); !isChanged[meant[id]] {
-			meant[id] = items.ID(item)
+		if strings.HasSuffix(id, name) { // it is no alias
+			weights[name]++
+		}
+		if weights[name] > weights[meant[id]] {
+			meant[id] = name
 		}
 	}
 	isOther := func(item any) bool { return meant[e.idOf(parent, item)] != items.ID(item) }
+	for _, item := range value {
+		if isOther(item) && weights[items.ID(item)] >= changed {
+			e.may[[2]lens.OpKey{e.by.key, e.by.key}] = true
+		}
+	}
 	return slices.DeleteFunc(slices.Clone(base), isOther), slices.DeleteFunc(slices.Clone(value), isOther)
+}
+
+// replacesOwnCreate reports whether a create has replaced a list, as it may if its device had made the record's first create too.
+func (e *edit) replacesOwnCreate(w *lens.Write) bool {
+	first := slices.IndexFunc(e.events, func(other *event) bool { return other.op.Create && other.op.Key == e.op.Key })
+	if !e.creates || w.Base != "" || e.events[first] == e.event || e.events[first].stamp.Author != e.by.author {
+		return false
+	}
+	return slices.ContainsFunc(e.now.lists[e.job], func(id string) bool { return !reflect.DeepEqual(e.now.items[id], e.after.items[id]) }) &&
+		!slices.ContainsFunc(e.opened(), func(c conflict) bool { return c.Kind == lens.Relisted })
+}
+
+func (e *edit) renderAll() (all []any) {
+	for _, id := range e.now.lists[e.job] {
+		item := e.render(id).(object)
+		item[items.IDKey], all = items.Rehome(id, e.job, e.job), append(all, item)
+	}
+	return all
 }
 
 // awaitsReturn reports whether a stray is about to put an item back, which closes the conflicts over its removal.

@@ -67,9 +67,13 @@ type session struct {
 	finder
 	book   *editor
 	result Result
+	// landing has the actors of the strays that have landed. What strays again waits for the next arrival.
+	landing map[*field.Actor]bool
 }
 
-func (s *Scene) start() *session { return &session{Scene: s, finder: finder{}, book: s.Book.edit()} }
+func (s *Scene) start() *session {
+	return &session{Scene: s, finder: finder{}, book: s.Book.edit(), landing: map[*field.Actor]bool{}}
+}
 
 // Write resolves a write to a slot that the field [Field.Has].
 func (f *Field) Write(scene *Scene, w *Write) Result {
@@ -143,15 +147,22 @@ func (r *resolution) resolve(base, value any) (after forms, isPlain bool) {
 // landStrays makes the changes that have waited for the items which have arrived. Each counts as made now, and as no earlier
 // than its item.
 func (r *resolution) landStrays(state forms) (_ forms, landed bool) {
+	canLand := func(s stray) bool {
+		form := r.Family.form(s.slot)
+		return s.to.ID == "" && form >= 0 && !r.landing[s.by] && r.hasItem(state, form, s.path)
+	}
 	for _, id := range r.arrived {
-		for _, waiting := range r.book.get(r.keyOf(id)).strays {
-			form := r.Family.form(waiting.slot)
-			if waiting.to.ID != "" || form < 0 || !r.hasItem(state, form, waiting.path) {
-				continue
+		for { // one that adds an item lands others itself
+			strays := r.book.get(r.keyOf(id)).strays
+			i := slices.IndexFunc(strays, canLand)
+			if i < 0 {
+				break
 			}
+			waiting, form := strays[i], r.Family.form(strays[i].slot)
 			r.closeStray(r.keyOf(id), &waiting)
 			by := *waiting.by
 			by.Epoch, by.Position, by.First = r.by.Epoch, r.by.Position, field.Later(by.First, r.by.First)
+			r.landing[&by] = true
 			late := r.resolution(r.Family, state, form)
 			key := waiting.path.last().key
 			late.by, late.isPartial, late.guessed[key], late.returned[key] = &by, true, waiting.isGuess, true

@@ -2,7 +2,7 @@
 // But a pending write hides whatever arrives under it, so the slots that it reaches keep the cursor of that write.
 
 import { entry, equal } from "../base/data.js";
-import { isSameCursor, kindOf, nameOfKey, START } from "../lens/index.js";
+import { HIDDEN, isSameCursor, kindOf, nameOfKey, START } from "../lens/index.js";
 import type { Cursor, Exception, Key, Sight, Slot, SlotWrite, Translator } from "../lens/index.js";
 import { idOf } from "../lens/items/index.js";
 import { UNKNOWN_EPOCH } from "../store/layout.js";
@@ -111,7 +111,10 @@ export class SightBuilder {
       const isOlder = op.seen.except || !isSameCursor(op.seen.cursor, this.cursor);
       if (!writes && kindOf(op) === "delete") this.sawOnlyBefore(op.seen.cursor, record);
       if (op.move) this.cover(laid, op.move.slot, wanted, record);
-      for (const { slot } of op.shows ?? []) this.cover(laid, slot, wanted, record);
+      // A conflict's copy of a removed item lacks what has been written to it since.
+      const { kind, item } = op.settle?.conflict ?? {};
+      const kept = kind === HIDDEN && item ? START : undefined;
+      for (const { slot } of op.shows ?? []) this.cover(laid, slot, wanted, record, kept);
       for (const write of op.writes) {
         if (write.returned) this.cover(laid, write.slot, wanted, record, START);
         else if (isOlder && this.hides(laid, write, writes))
@@ -177,7 +180,8 @@ export class SightBuilder {
     record?: Key,
     cursor = part.op.seen.cursor,
   ): void {
-    const inherited = part.op.seen.except?.filter((each) => !!each.record === part.arrives) ?? [];
+    // What hid an item's values in its old record goes with it.
+    const inherited = part.op.seen.except?.filter((each) => part.arrives || !each.record) ?? [];
     for (const slot of this.marks(written)) {
       if (wanted && !wanted.has(slot)) continue;
       this.except(record, slot, cursor);
