@@ -253,7 +253,7 @@ func (j *judge) try(e *event) {
 			base = w.Base.Apply(w.Value).Decode()
 		}
 		if edit.replacesOwnCreate(w) {
-			base, edit.creates = edit.renderAll(), false
+			base, edit.creates, j.totals[op.ID] = edit.renderAll(), false, 0
 		}
 		edit.list("", base, w.Value.Decode())
 	}
