@@ -59,6 +59,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [Pulling files](pulling-files.md) | How does a photo follow its record, when it may still be on a tablet? |
 | [The tests of files and erasure that changed](changed-erasure-tests.md) | Which expectations about files and erasure differ from release 0.1, and why? |
 | [Revocations and erasures that come after a backup](outliving-a-restore.md) | How does a restore learn of them, and what does it do if it cannot? |
+| [The first core's stories, told to the second](retold-stories.md) | Did the old shard's tests guard anything that the new core gets wrong? |
 | [The tests of verdicts that changed](changed-verdict-tests.md) | Which expectations changed with the fixes to verdicts, restores and erasure? |
 | [The audits' expectations that changed](changed-audits.md) | How do the audits judge the second core, and what did they find? |
 | [The tests of moves and restores that changed](changed-lifecycle-tests.md) | Which expectations about moves, restores and reused ids differ from release 0.1, and why? |

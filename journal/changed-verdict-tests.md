@@ -8,3 +8,4 @@
 | `AWholeSaveMeetsItsWritersHeldEdit` | The held edit won in 5 of 10 cases | The two tests of release 0.1, unchanged | The later save stands again |
 | `ARevocationOutlivesARestore`, with nothing left | An expected failure | The token is refused if the backup is six minutes old | [Five minutes are allowed](outliving-a-restore.md) for a planned move |
 | `ErasingAgainTakesNoChild...` and `...NoItem...` | The old file store was left where it was | It is deleted before the restore, and the assertions are the same | The restore would now apply those erasures itself |
+| `NamingAnotherSpacesRecordIsNoWayIn` | The record's space gave the verdict, and nobody kept the edit | The edit's own space gives it, and keeps the edit. The record's space is still untouched | A restore that undoes a move puts honest edits in this position |

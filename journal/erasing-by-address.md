@@ -60,4 +60,6 @@ The code is about 1,900 lines, which is less of a saving than was hoped. About a
 
 An item that has moved between records stays in its earlier holders' histories, as in 0.1. One way out was to expire the earlier holder's history, and trim the log, through the move. That would take a living record's history
 without asking, and still leave conflicts and devices' copies, so the erasure is refused as before. The holders are now found from the ledgers, which note each move of an item, and need no index.
-A ledger expires, so a gift that is older than the retention is missed. That is a known issue.
+A ledger expires, so at first a gift that was older than the retention was missed, and the erasure reported success. An expired move now leaves the item's id in both ledgers. Before a whole record or a departed copy expires, its space notes those ids, and the files that it has named.
+
+A rejected HTTP edit names an item by an id that may later be another's. The erasure used to guess from the present state whose it was, and could empty an edit to a living item. The leader now notes the item's hidden id when it rejects the edit.

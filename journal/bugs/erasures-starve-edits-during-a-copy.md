@@ -8,6 +8,6 @@
 At 32, which small edits to many pages can reach, `TestACopyOfAShardWhoseEditsOutpaceItKeepsNoErasedValues` failed: a pass lasted for over an hour. To keep erased values is worse than to delay an edit, so we did not keep the floor.
 Nor can the erasures' bytes simply be left out of the count. An erasure has its space folded at once, and one fold writes the pages of both the erasure and the edits before it.
 
-**Test.** `TestEditsHaveATurnDuringAPacedCopyThoughErasuresGoOn` in `internal/shard/space/known_test.go` is expected to fail.
+**Test.** None. Once erasures take all that the link can carry again, any edit would lengthen the time for which erased values stay. [The guide states that limit](../../docs/limits.md#erasures-during-a-copy-of-a-shard).
 
 **Cost.** None.

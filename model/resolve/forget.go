@@ -69,9 +69,9 @@ func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) 
 			}
 		}
 		start = res.t.Prune(table, e.cellsAfter(start))
-		first := decodeNote(e.note).first
-		*e = entry{kind: keyEntry, stamp: e.stamp, op: e.op, note: (&note{first: first}).encode()}
-		return e.op != nil && (e.op.Create || e.op.Again != nil || first.Position != 0)
+		n := decodeNote(e.note)
+		*e = entry{kind: keyEntry, stamp: e.stamp, op: e.op, note: (&note{first: n.first, items: expireItemNote(n.items)}).encode()}
+		return e.op != nil && (e.op.Create || e.op.Again != nil) || e.note != ""
 	})
 	for _, slot := range slices.Sorted(maps.Keys(resolved)) {
 		r.append(&entry{kind: outlivedEntry, revision: resolved[slot], effect: lens.Effect{Omitted: []schema.Slot{slot}}})

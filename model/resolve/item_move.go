@@ -133,6 +133,34 @@ type itemNote struct {
 	arrives *array.Parcel
 	order   []string
 	lands   *lens.Write
+	// expired is all that is left of a move once it has left the history.
+	expired *passage
+}
+
+// A passage is an item's entering or leaving a record.
+type passage struct {
+	item       string
+	hasEntered bool
+}
+
+// passage returns nil unless the note is about a move.
+func (n *itemNote) passage() *passage {
+	if n.leaves != nil {
+		return &passage{n.leaves.Item, false}
+	} else if n.arrives != nil {
+		return &passage{n.arrives.ID(), true}
+	}
+	return n.expired
+}
+
+// expireItemNote returns what stays of the items of a note. An erasure must be able to find every record that has had an item.
+func expireItemNote(note string) string {
+	if note == "" {
+		return ""
+	} else if n := decodeItemNote(note); n.passage() != nil {
+		return (&itemNote{by: &field.Actor{}, slot: n.slot, expired: n.passage()}).encode()
+	}
+	return ""
 }
 
 // actFirst is [step.act] in a decision, and writes the step's note.
@@ -185,6 +213,8 @@ const (
 	itemLeaves = iota
 	itemArrives
 	changeLands
+	itemHasLeft
+	itemHasEntered
 )
 
 func (n *itemNote) encode() string {
@@ -200,6 +230,9 @@ func (n *itemNote) encode() string {
 		e.Uint(itemArrives)
 		n.arrives.Encode(&e)
 		e.Bytes = wire.AppendList(e.Bytes, n.order, func(id *string, b []byte) []byte { return wire.AppendString(b, *id) })
+	case n.expired != nil:
+		e.Uint(map[bool]uint64{false: itemHasLeft, true: itemHasEntered}[n.expired.hasEntered])
+		e.Text(n.expired.item)
 	default:
 		e.Uint(changeLands)
 		e.Bytes = wire.AppendString(append(e.Bytes, n.lands.Value...), n.lands.Base)
@@ -210,7 +243,9 @@ func (n *itemNote) encode() string {
 func decodeItemNote(s string) *itemNote {
 	d := field.Decoder{Reader: wire.NewReader(s)}
 	n := &itemNote{slot: schema.Slot(d.Uint32()), by: d.Actor()}
-	switch d.Uint() {
+	switch kind := d.Uint(); kind {
+	case itemHasLeft, itemHasEntered:
+		n.expired = &passage{d.Text(), kind == itemHasEntered}
 	case itemLeaves:
 		n.leaves = &lens.ItemMove{Item: d.Text(), Value: d.Value(), To: lens.Address{Key: wire.ReadKey(&d.Reader), Home: d.Text()}}
 	case itemArrives:
@@ -223,18 +258,16 @@ func decodeItemNote(s string) *itemNote {
 	return n
 }
 
-// MovedItems returns the items that have entered or left a record within its history, by their row ids. One is true if it has last entered.
+// MovedItems returns the items that have entered or left a record, by their row ids. One is true if it has last entered.
 func (r *Record) MovedItems(key lens.Key) map[string]bool {
 	moved := map[string]bool{}
 	for _, raw := range r.entries(0) {
-		if raw.kind() != stepEntry {
+		if raw.kind() != stepEntry && raw.kind() != keyEntry {
 			continue
 		} else if note := decodeNote(raw.decode().note).items; note == "" {
 			continue
-		} else if n := decodeItemNote(note); n.leaves != nil {
-			moved[items.RowID(key.ID, n.leaves.Item)] = false
-		} else if n.arrives != nil {
-			moved[items.RowID(key.ID, n.arrives.ID())] = true
+		} else if p := decodeItemNote(note).passage(); p != nil {
+			moved[items.RowID(key.ID, p.item)] = p.hasEntered
 		}
 	}
 	return moved
@@ -258,6 +291,8 @@ func itemNoteSets(note string) []lens.Set {
 		return []lens.Set{{Slot: n.slot, Value: encode([]any{n.leaves.Value.Decode()})}}
 	case n.arrives != nil:
 		return slices.Collect(n.arrives.Sets)
+	case n.expired != nil:
+		return nil
 	default:
 		return []lens.Set{n.lands.Set}
 	}

@@ -1,17 +1,19 @@
 package api_test
 
 import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+	"unicode/utf8"
+
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
-	"net/http"
-	"slices"
-	"strings"
-	"testing"
-	"unicode/utf8"
 )
 
 func TestAnErasureWaitsForAMoveAndFollowsIt(t *testing.T) {
@@ -89,16 +91,38 @@ func TestOnlyThoseWhoHaveUsedASpaceAreToldWhatIsErasedThere(t *testing.T) {
 	}
 }
 
-func TestAnErasureTakesAnItemsEarlierValuesOnceItsHistoryHasExpired(t *testing.T) {
+// The log has the photo's values under its first job, long after the histories and the copies of moved records have expired.
+func TestAnErasureFindsAnItemsFormerHolderAfterTheRetention(t *testing.T) {
 	t.Parallel()
-	s, space := startWithPhotos(t), crews(t)[0]
-	office, _ := photographed(t, s, space, "first", "last")
-	office.send(2, op("update", "photos", "of-first", `{"caption": "secret"}`), give("of-first", "last")).verdicts("applied", "applied")
-	n, shard := s.node, s.node.Shards.Of(space)
-	must.Do(t, n.Fold(t.Context(), space))
-	must.Do(t, n.Upkeep.ExpireHistories(t.Context(), n.Leader, shard, space, 1<<40))
-	if s.eraseJob(space, "last", "").status == http.StatusOK && strings.Contains(string(s.get("/v1/spaces/"+space+"/log").body), "secret") {
-		must.KnownBug(t, "the erasure has succeeded, and the log has the caption")
+	for _, moves := range []string{"neither", "first", "last"} {
+		t.Run(moves+" has moved", func(t *testing.T) {
+			t.Parallel()
+			s, spaces := startWithPhotos(t, briefRetention), crews(t)
+			office, _ := photographed(t, s, spaces[0], "first", "last", "neither")
+			office.send(2, op("update", "photos", "of-first", `{"caption": "secret"}`), give("of-first", "last")).verdicts("applied", "applied")
+			s.moveJob(moves, spaces[0], spaces[1])
+			s.awaitRetention(spaces[:2]...)
+			s.eraseJob(spaces[0], "last", "").says(`jobs \"first\"`).fails(model.Refused)
+			s.eraseJob(spaces[0], "first", "").has(`{}`)
+			s.eraseJob(spaces[0], "last", "").has(`{}`)
+			for _, space := range spaces {
+				s.get("/v1/spaces/" + space + "/log").omits("secret")
+			}
+		})
+	}
+}
+
+func briefRetention(config *node.Config) { config.Retention = 3 * time.Second }
+
+// awaitRetention returns once all that some spaces have had so far has expired. A sweep has ended once the next has dropped an edit.
+func (s *server) awaitRetention(spaces ...string) {
+	for round := range 2 {
+		for _, space := range spaces {
+			s.submit(space, model.Edits{Version: 1, Writer: fmt.Sprint("clock-", round), Edits: []model.Edit{{Seq: 1, Ops: []lens.NamedOp{{Op: "tick"}}}}}).verdicts("invalid")
+		}
+		for _, space := range spaces {
+			s.keepsNo(space, "clock-")
+		}
 	}
 }
 
@@ -112,9 +136,9 @@ func TestAnErasureKeepsARejectedEditToAnEarlierItemOfItsRecordWithTheSameID(t *t
 	s.moveJob("leaves", spaces[0], spaces[1])
 	s.syncedDesk("bo", spaces[0]).send(1, op("update", "jobs", "erased", `{"photos": [{"id": "p"}]}`)).verdicts("applied")
 	s.eraseJob(spaces[0], "erased", "").has(`{}`)
-	if !strings.Contains(string(s.get("/v1/spaces/"+spaces[0]+"/rejections").body), "Work") {
-		must.KnownBug(t, "the edit is no longer kept")
-	}
+	s.get("/v1/spaces/" + spaces[0] + "/rejections").says("Work")
+	s.eraseJob(spaces[1], "leaves", "").has(`{}`)
+	s.get("/v1/spaces/" + spaces[0] + "/rejections").omits("Work")
 }
 
 func invalidWorkOn(photo string) string {
@@ -135,11 +159,7 @@ func TestAnErasureKeepsARejectedEditToAnotherRecordsItemWithTheSameID(t *testing
 			s.moveJob("leaves", spaces[0], spaces[1])
 			s.createJob(spaces[0], "erased", "p")
 			s.eraseJob(spaces[0], "erased", "").has(`{}`)
-			if kept := s.get("/v1/spaces/" + spaces[0] + "/rejections"); name == "alone" {
-				kept.says("Work on p")
-			} else if !strings.Contains(string(kept.body), "Work on p") {
-				must.KnownBug(t, "an edit that could not be turned into ops is no longer kept")
-			}
+			s.get("/v1/spaces/" + spaces[0] + "/rejections").says("Work on p")
 			s.eraseJob(spaces[1], "leaves", "").has(`{}`)
 			s.get("/v1/spaces/" + spaces[0] + "/rejections").omits("Work on p")
 		})

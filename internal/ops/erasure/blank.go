@@ -87,9 +87,10 @@ func (g *targets) blankBody(body string) string {
 	return wire.Freeze(edit.Append(nil))
 }
 
-// blanked returns the content of a kept edit without its erased values. A program's words go if its ops have lost any.
+// blanked returns the content of a kept edit without its erased values. If a program's ops have lost any, so may its words.
+// These then go whole, unless each is known to be about some item.
 func (g *targets) blanked(v *space.View, kept *decide.Kept) (body, text string) {
-	if body = g.blankBody(kept.Body); body == kept.Body {
+	if body = g.blankBody(kept.Body); body == kept.Body || isAllAboutItems(kept) {
 		text = g.blankDraft(v, kept)
 	}
 	if body != kept.Body || text != kept.Text {

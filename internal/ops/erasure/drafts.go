@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/program"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -88,12 +89,18 @@ func mentionsInDraft(v *space.View, kept *decide.Kept) (all []mention) {
 	return all
 }
 
+func isAllAboutItems(kept *decide.Kept) bool {
+	draft, _ := program.Decode(kept.Text)
+	return len(draft.Meant) > 0 && !slices.Contains(draft.Meant, "")
+}
+
 // blankDraft returns the text of a kept edit without its erased values.
 func (g *targets) blankDraft(v *space.View, kept *decide.Kept) string {
 	draft, ops := opsOfDraft(kept)
 	isAltered := false
-	for _, op := range ops {
-		isAltered = g.blankDraftOp(v, kept, op) || isAltered
+	meant := append(slices.Clip(draft.Meant), make([]string, len(ops))...)
+	for i, op := range ops {
+		isAltered = g.blankDraftOp(v, kept, op, meant[i]) || isAltered
 	}
 	if isAltered {
 		encoded, _ := json.Marshal(ops) // they were JSON
@@ -121,7 +128,7 @@ func (g *targets) hasErasedID(matches func(id string) bool) bool {
 	return false
 }
 
-func (g *targets) blankDraftOp(v *space.View, kept *decide.Kept, op draftOp) (isAltered bool) {
+func (g *targets) blankDraftOp(v *space.View, kept *decide.Kept, op draftOp, meant string) (isAltered bool) {
 	version := v.Translator().Catalog().Version(kept.Version)
 	tables := op.tables(version)
 	isGone := len(tables) == 0 && g.hasErasedID(func(id string) bool { return id == op.text("id") })
@@ -129,8 +136,8 @@ func (g *targets) blankDraftOp(v *space.View, kept *decide.Kept, op draftOp) (is
 	for _, table := range tables {
 		own, _ := op.keys(table)
 		isItem := table.Source != nil && table.Source.Kind == schema.Items
-		// A body says whose item it was. Without one, it is the erased record's unless another has an item with its id.
-		if isGone = isGone || g.keys[own]; isItem && !isGone && kept.Body == "" && g.items[hashOf(op.text("id"))] {
+		// If nothing says which item it meant, it is the erased record's unless another has an item with its id.
+		if isGone = isGone || g.keys[own] || g.items[meant]; isItem && !isGone && meant == "" && kept.Body == "" && g.items[erase.HashOf(op.text("id"))] {
 			shown, _ := v.Translator().Get(version.Number, op.text("collection"), op.text("id"), v)
 			isGone = shown == nil
 		}

@@ -3,8 +3,6 @@ package erasure
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -12,54 +10,23 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
-	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
 )
 
 // An array is one value, so an item goes with the record that has it last. Any record that had it before keeps it in its history.
 
-// itemsIn returns the items in some of a record's cells, by the row ids of their hidden ids. Each has the row id by which apps know it.
-func itemsIn(key lens.Key, cells []lens.Cell) map[string]string {
-	found := map[string]string{}
-	var walk func(any)
-	walk = func(v any) {
-		switch v := v.(type) {
-		case []any:
-			for _, item := range v {
-				walk(item)
-			}
-		case map[string]any:
-			if chosen, _ := v["id"].(string); items.ID(v) != "" {
-				row := items.RowID(key.ID, items.ID(v))
-				found[row] = items.RowID(key.ID, cmp.Or(chosen, found[row], row))
-			}
-			for _, field := range v {
-				walk(field)
-			}
-		}
-	}
-	for i := range cells {
-		for set := range cells[i].All {
-			walk(set.Value.Decode())
-		}
-	}
-	return found
-}
-
-// hashOf stands for a row id in the list of erasures, since an id can be made from a value.
-func hashOf(row string) string { return fmt.Sprintf("%.8x", sha256.Sum256([]byte(row))) }
-
-// heldItems returns the hashes of the ids by which apps know a record's items, with those that it has removed.
+// heldItems returns the hashes of the hidden and the shown row ids of a record's items, with those that it has removed.
 func heldItems(key lens.Key, record *resolve.Record) (hashes []string) {
 	cells, moved := slices.Clone(record.Cells), record.MovedItems(key)
 	for set := range record.Sets {
 		cells = append(cells, lens.Cell{Set: set})
 	}
-	for row, shown := range itemsIn(key, cells) {
+	for row, shown := range erase.ItemsIn(key, cells) {
 		if hasEntered, hasMoved := moved[row]; hasEntered || !hasMoved {
-			hashes = append(hashes, hashOf(shown))
+			hashes = append(hashes, erase.HashOf(shown), erase.HashOf(row))
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(hashes)))
@@ -69,7 +36,7 @@ func heldItems(key lens.Key, record *resolve.Record) (hashes []string) {
 func givenItems(key lens.Key, record *resolve.Record) (hashes []string) {
 	for row, hasEntered := range record.MovedItems(key) {
 		if !hasEntered {
-			hashes = append(hashes, hashOf(row))
+			hashes = append(hashes, erase.HashOf(row))
 		}
 	}
 	slices.Sort(hashes)
@@ -82,9 +49,9 @@ func sparedItem(v *space.View, a lens.Address, spared []string) string {
 		return ""
 	}
 	record := recordOf(v, a)
-	held, given := itemsIn(a.Key, v.Translator().Prune(a.Table, slices.Clone(record.Cells))), givenItems(a.Key, record)
+	held, given := erase.ItemsIn(a.Key, v.Translator().Prune(a.Table, slices.Clone(record.Cells))), givenItems(a.Key, record)
 	for _, row := range slices.Sorted(maps.Keys(held)) {
-		if slices.Contains(spared, hashOf(row)) && !slices.Contains(given, hashOf(row)) {
+		if slices.Contains(spared, erase.HashOf(row)) && !slices.Contains(given, erase.HashOf(row)) {
 			return held[row]
 		}
 	}
@@ -129,23 +96,38 @@ type givers struct {
 
 var readGivers = query.Read[gifts, givers]{Name: "givers", Run: func(r *space.Reader, g gifts) (found givers, _ error) {
 	v := r.Space(g.Space)
-	look := func(key lens.Key, record *resolve.Record, note string) {
+	gave := func(a lens.Address, row string) {
+		if !slices.Contains(g.Items, lens.Key{Table: a.Table, ID: row}) {
+			return
+		}
+		s, name := seatOf(v, a), describe(v, a.Key)+" in "+g.Space
+		if found.All = append(found.All, seat.Rebase(clone(a), g.Space, "")); !s.IsHere() {
+			name += ", from which it has moved"
+		}
+		if !s.Erased && !slices.Contains(g.Family, a.Key) {
+			found.Living = cmp.Or(found.Living, name)
+		}
+	}
+	look := func(key lens.Key, record *resolve.Record) {
 		for row, hasEntered := range record.MovedItems(key) {
-			if hasEntered || !slices.Contains(g.Items, lens.Key{Table: key.Table, ID: row}) {
-				continue
-			} else if found.All = append(found.All, lens.Address{Key: key, Home: cmp.Or(record.Home, g.Space)}); !slices.Contains(g.Family, key) {
-				found.Living = cmp.Or(found.Living, describe(v, key)+" in "+g.Space+note)
+			if !hasEntered {
+				gave(lens.Address{Key: key, Home: record.Home}, row)
 			}
 		}
 	}
 	for key := range v.Keys(lens.Key{}) {
-		look(key, v.Whole(key), "")
+		look(key, v.Whole(key))
 	}
 	for key, record := range move.DepartedRecords(v) {
-		look(key, record, ", from which it has moved")
+		look(key, record)
+	}
+	for a, row := range erase.FormerItems(v) {
+		gave(a, row)
 	}
 	for e := range erase.After(v, 0) {
-		if slices.ContainsFunc(g.Items, func(item lens.Key) bool { return item.Table == e.Table && slices.Contains(e.Spared, hashOf(item.ID)) }) {
+		if slices.ContainsFunc(g.Items, func(item lens.Key) bool {
+			return item.Table == e.Table && slices.Contains(e.Spared, erase.HashOf(item.ID))
+		}) {
 			found.All = append(found.All, lens.Address{Key: e.Key, Home: cmp.Or(e.Home, g.Space)})
 		}
 	}

@@ -142,6 +142,10 @@ func mark(tx *lead.Tx, subject string, family []lens.Address, items []string) bo
 		}
 		erased = append(erased, erase.Erasure{Address: a, Items: held, Spared: givenItems(a.Key, record)})
 		named.Add(encodeRecord(tx.View, a.Key, record))
+		for _, f := range slices.Collect(erase.FormerFiles(tx.View, a)) {
+			files.Condemn(tx, files.Mentions{f.Hash: false}, f.Sender, "")
+			f.Delete(tx)
+		}
 	}
 	if len(erased) == 0 {
 		return true

@@ -46,6 +46,8 @@ func (s *sweep) run() error {
 	deleted, conflicted, err := s.find()
 	if err != nil {
 		return err
+	} else if err := s.noteFormer(); err != nil {
+		return err
 	}
 	if err := s.announce(conflicted, s.closeConflicts); err != nil {
 		return err

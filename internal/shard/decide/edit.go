@@ -26,6 +26,8 @@ type edit struct {
 	// body is what is logged and kept. isRewritten says that it is not the one that came.
 	body        string
 	isRewritten bool
+	// lowering is nil unless it is a program's, and has been lowered.
+	lowering *Lowering
 	// isOvertaken says that a later number of its writer has a verdict.
 	isOvertaken bool
 	// hasForeign says that it names a record whose home is another space.
@@ -329,10 +331,10 @@ func (w *work) checkQuotas(out *resolve.Outcome) (problem *lens.Error) {
 	return problem
 }
 
-// spaceBytes returns the size of the space's records and their histories, which the tail will join. Conflicts do not count.
-func (w *work) spaceBytes() uint64 {
-	return w.tx.Bytes() - w.tx.Layout().ConflictBytes + uint64(w.log.bytes)
-}
+func (w *work) spaceBytes() uint64 { return quotaBytes(w.tx.View) + uint64(w.log.bytes) }
+
+// quotaBytes returns the size of a space's records, and of the tail that will join them. Histories and conflicts have bounds of their own.
+func quotaBytes(v *space.View) uint64 { return v.Layout().RecordBytes + v.TailBytes() }
 
 func shortReason(problem *lens.Error) string {
 	return strings.ToValidUTF8(problem.Reason[:min(len(problem.Reason), maxReasonBytes)], "")

@@ -198,8 +198,8 @@ func (w *work) reject(e *edit, problem *lens.Error) Stop {
 		Caller: Caller{Subject: w.request.Subject, Author: w.request.Author}, Writer: w.run.Writer, Seq: e.seq, Version: w.run.Version,
 		Time: w.now, Code: problem.Code, Reason: shortReason(problem), Body: e.body,
 	}
-	if len(w.run.Drafts) > 0 && problem.Code != lens.RecordErased {
-		kept.Text = w.run.Drafts[e.index].Text
+	if e.lowering != nil && problem.Code != lens.RecordErased {
+		kept.Text = e.lowering.KeptText()
 	}
 	if w.isGuest() {
 		kept.Via = w.run.Space

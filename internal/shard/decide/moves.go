@@ -25,7 +25,7 @@ func (d *Decider) JudgeMove(shard uint32, tx *lead.Tx, by Caller, record lens.Ke
 // IsFull reports whether a transaction's space has no room for records that a subject moves there.
 func (d *Decider) IsFull(shard uint32, tx *lead.Tx, subject string, metered bool) bool {
 	quotas := &d.config.Quotas
-	return quota.Reaches(tx.Bytes()-tx.Layout().ConflictBytes, quotas.Space) ||
+	return quota.Reaches(quotaBytes(tx.View), quotas.Space) ||
 		metered && quota.Reaches(d.meter.Add(time.Now(), shard, subject, 0), quotas.Subject)
 }
 

@@ -56,6 +56,8 @@ type Lowering struct {
 	Rejected func(seq uint64) lens.Code
 	// Held returns the writes to a record in the writer's held edits, in order.
 	Held func(lens.Key) []HeldWrite
+	// KeptText returns what is kept of the edit if it is rejected. That is Text, unless the [Lowerer] replaces this.
+	KeptText func() string
 }
 
 // A HeldWrite is a write of a held edit, with that edit's version.
@@ -71,10 +73,13 @@ func (w *work) lower(e *edit) *lens.Error {
 	}
 	w.edit.Time = 0
 	w.place(e)
-	ops, err := w.config.Lower(&Lowering{
+	text := w.run.Drafts[e.index].Text
+	e.lowering = &Lowering{
 		Seats: w.seats, Named: cmp.Or(w.request.Visit, &Visit{}).Named, OnlyNew: w.request.OnlyNew, Rejected: w.rejected, Held: w.heldWrites,
-		Text: w.run.Drafts[e.index].Text, Stamp: w.stamp, Origin: w.run.Space, AfterRejection: w.afterRejection, Records: present{w}, View: w.tx.View,
-	})
+		Text: text, Stamp: w.stamp, Origin: w.run.Space, AfterRejection: w.afterRejection, Records: present{w}, View: w.tx.View,
+		KeptText: func() string { return text },
+	}
+	ops, err := w.config.Lower(e.lowering)
 	if err == nil {
 		e.body = wire.Freeze((&wire.Edit{Ops: ops}).Append(nil))
 	}

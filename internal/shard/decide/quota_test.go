@@ -75,3 +75,38 @@ func TestASubjectHasADailyQuota(t *testing.T) {
 	r.expect(bo.push(bo.edit(create("b", ``))), "4")
 	r.expect(verdicts(r.send(decide.Request{Caller: ana.Caller, Unmetered: true, Runs: []decide.Run{r.run(edits[3])}})), "5")
 }
+
+func TestOverwritingFillsNeitherARecordNorItsSpace(t *testing.T) {
+	r := newRig(t, quota.Quotas{Record: 16 << 10, Space: 64 << 10})
+	ana := r.tablet("ana")
+	ana.push(ana.edit(create("j", ``)))
+	for i := range 200 {
+		if r.expect(ana.push(ana.edit(update("j", text("title", i, 1000)))), fmt.Sprint(i+2)); i%20 == 0 {
+			r.Fold(crew)
+		}
+	}
+}
+
+// An op of a few bytes can bring a large entry into a list.
+func TestARecordCannotPassItsQuotaByAdoptingEntries(t *testing.T) {
+	r := newRig(t, quota.Quotas{Record: 8 << 10})
+	ana := r.tablet("ana")
+	ana.push(ana.edit(create("j", ``)))
+	var edits []*pending.Edit
+	for i := range 10 {
+		ana.push(ana.edit(create(fmt.Sprint(i), ``), photo(fmt.Sprint(i), fmt.Sprint(i), strings.Repeat("x", 2<<10))))
+	}
+	for i := range 10 {
+		edits = append(edits, ana.edit(fmt.Sprintf(`{"op": "update", "collection": "jobs.photos", "id": "%d", "parent": "j"}`, i)))
+	}
+	r.expect(strings.Count(ana.push(edits...), "quota_exceeded"), 6)
+}
+
+func TestOneSubjectsRejectionsDoNotCrowdOutAnothers(t *testing.T) {
+	r := newRig(t, quota.Quotas{Rejected: 2 << 10})
+	for _, name := range []string{"mallory", "mallory", "ana"} {
+		d := r.tablet(name)
+		d.push(d.edit(update("missing", text("title", 0, 1000))))
+	}
+	r.expect([]bool{r.kept()[1].Body == "", r.kept()[2].Body == ""}, []bool{true, false})
+}

@@ -149,6 +149,8 @@ type Visit struct {
 	Overtaken bool
 	// IsPart says that the run has only those ops of a torn edit that this space has lost.
 	IsPart bool
+	// IsTurnedAway says that the seat's space has refused the edit, and has kept nothing of it. Space is then the edit's own, which is to keep it.
+	IsTurnedAway bool
 	// Named is that of the [Search].
 	Named []lens.Address
 }
@@ -163,6 +165,7 @@ func (q *Request) Encode() []byte {
 	b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, q.Unmetered), q.OnlyNew), q.Runs, (*Run).append)
 	if v := q.Visit; v != nil {
 		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(wire.AppendString(b, v.Space), v.Stay), v.Apart), v.IsPart)
+		b = wire.AppendBool(b, v.IsTurnedAway)
 		b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, v.Allowed), v.Overtaken), v.Named, wire.AppendAddress)
 	}
 	return b
@@ -174,7 +177,8 @@ func (q *Request) decode(encoded []byte) error {
 	q.AppVersion, q.Unmetered, q.OnlyNew, q.Runs = r.Uint32(), r.Bool(), r.Bool(), wire.ReadList(&r, (*Run).read)
 	if r.More() {
 		q.Visit = &Visit{
-			Space: r.Text(), Stay: r.Uint(), Apart: r.Bool(), IsPart: r.Bool(), Allowed: r.Bool(), Overtaken: r.Bool(), Named: wire.ReadList(&r, readAddress),
+			Space: r.Text(), Stay: r.Uint(), Apart: r.Bool(), IsPart: r.Bool(), IsTurnedAway: r.Bool(),
+			Allowed: r.Bool(), Overtaken: r.Bool(), Named: wire.ReadList(&r, readAddress),
 		}
 		if len(q.Runs) != 1 || q.Runs[0].Count() != 1 {
 			r.Fail()

@@ -77,6 +77,11 @@ func (w *work) localize(e *edit) (hasForeign bool, _ *lens.Error) {
 			if parent, isSpelled := w.parentOf(op); parent.ID != "" && !isSpelled {
 				op.Parents = append(slices.Clip(op.Parents), parent)
 			}
+			for _, parent := range w.referencesOf(op) {
+				if !slices.Contains(op.Parents, parent) {
+					op.Parents = append(slices.Clip(op.Parents), parent)
+				}
+			}
 		}
 		for a := range addressesIn(op) {
 			if a.Home == "" && !w.isGuest() {
@@ -113,6 +118,8 @@ func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
 	visit := w.request.Visit
 	if e.hasForeign = hasForeign; problem != nil || !hasForeign && visit == nil && w.seats.IsEmpty() {
 		return problem, NotStopped
+	} else if visit != nil && visit.IsTurnedAway {
+		return w.objection(e, true), NotStopped
 	}
 	first, _ := w.anchor()
 	anchor := w.seatOf(first)
@@ -128,6 +135,9 @@ func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
 	}
 	isApart := false
 	for i := range w.edit.Ops {
+		if w.refersToFrozen(&w.edit.Ops[i]) {
+			return nil, Moving
+		}
 		for _, a := range w.named(&w.edit.Ops[i]) {
 			if s := w.seatOf(a); !s.IsHere() {
 				isApart = true
@@ -228,7 +238,11 @@ func (w *work) objection(e *edit, isApart bool) *lens.Error {
 	case erased == nil && isApart && !w.lacksItsCreate():
 		return rejection(lens.Parted, "the edit's records are in different spaces, so its ops must be retried one by one")
 	}
-	return cmp.Or(erased, taken)
+	problem := cmp.Or(erased, taken)
+	for i := 0; i < len(w.edit.Ops) && problem == nil; i++ {
+		problem = w.checkReferences(&w.edit.Ops[i])
+	}
+	return problem
 }
 
 // lacksItsCreate reports whether the edit is one op on top of a create that has not been applied. The resolver rejects it for that,

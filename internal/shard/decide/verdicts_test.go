@@ -301,3 +301,28 @@ func TestAnOldCopyOfADeviceHasNotSeenItsLaterEdits(t *testing.T) {
 	ana.push(ana.edit(update("j", `"title": "third"`)))
 	r.expect(r.conflicts("j"), 1)
 }
+
+func TestTheCountOfAppliedEditsOutlivesFoldsAndTrimming(t *testing.T) {
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	for i := range 30 {
+		if ana.push(ana.edit(create(fmt.Sprint(i), text("title", i, 2000))), ana.edit(update("missing", `"risk": 1`))); i%10 == 5 {
+			r.Fold(crew)
+			r.Do(crew, func(tx *lead.Tx) { tx.Trim(1, 1) })
+		}
+	}
+	r.View(crew, func(v *space.View) {
+		r.expect([]any{v.Floor() > 0, v.Usage()}, []any{true, []space.Usage{{Version: 1, Edits: 30}}})
+	})
+}
+
+func TestNoEditGetsANumberThatCannotBeReadBack(t *testing.T) {
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	run := r.run(ana.edit(create("j", ``)))
+	run.Seq = 1<<53 - 2
+	r.expect([]string{verdicts(ana.sendRuns(run)), verdicts(ana.sendRuns(run))}, []string{"1", "1"})
+	run.Seq++
+	_, err := r.Leader.Call(t.Context(), shardtest.ID, decide.Method, (&decide.Request{Caller: ana.Caller, Runs: []decide.Run{run}}).Encode())
+	r.expect([]any{err != nil, r.head()}, []any{true, uint64(1)})
+}

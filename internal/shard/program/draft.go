@@ -34,6 +34,8 @@ type Draft struct {
 	AfterRejection bool
 	// Follows are the creates, in earlier edits of the request, of ids that this edit mentions.
 	Follows []Create
+	// Meant is empty until the edit is rejected. For each op on an item that then existed, it has a hash of the item's hidden row id.
+	Meant []string
 }
 
 // A Create is one op of an earlier edit.
@@ -49,6 +51,7 @@ func (d *Draft) Encode() string {
 	for _, text := range [...]string{d.Ops, keep.Conflict, keep.Side, string(refused.Code), refused.Reason} {
 		b = wire.AppendString(b, text)
 	}
+	b = wire.AppendList(b, d.Meant, func(hash *string, b []byte) []byte { return wire.AppendString(b, *hash) })
 	return wire.Freeze(wire.AppendList(b, d.Follows, func(c *Create, b []byte) []byte {
 		return wire.AppendUint(wire.AppendString(wire.AppendString(b, c.Collection), c.ID), c.Seq)
 	}))
@@ -64,6 +67,7 @@ func Decode(text string) (d Draft, _ error) {
 	if refused := (lens.Error{Code: lens.Code(r.Text()), Reason: r.Text()}); refused.Code != "" {
 		d.Refused = &refused
 	}
+	d.Meant = wire.ReadList(&r, func(hash *string, r *wire.Reader) { *hash = r.Text() })
 	d.Follows = wire.ReadList(&r, func(c *Create, r *wire.Reader) {
 		*c = Create{lens.Name{Collection: r.Text(), ID: r.Text()}, r.Uint()}
 	})

@@ -22,7 +22,7 @@ import (
 // Lower is the [decide.Lowerer] for drafts.
 func Lower(in *decide.Lowering) (ops []lens.Op, err error) {
 	l := lowering{Lowering: in, t: in.View.Translator()}
-	l.version = l.t.Catalog().Version(in.Stamp.Version)
+	l.version, in.KeptText = l.t.Catalog().Version(in.Stamp.Version), l.keptText
 	switch l.draft, err = Decode(in.Text); {
 	case err != nil:
 	case l.draft.Refused != nil:
@@ -84,10 +84,7 @@ const maxDepartedBytes = 16 << 20
 func (l *lowering) mayMeanDepartedItem(named []lens.NamedOp, err error) bool {
 	problem, _ := errors.AsType[*lens.Error](err)
 	return problem != nil && problem.Code == lens.RecordMissing && l.View.Name() == l.Origin && !l.Seats.IsEmpty() &&
-		slices.ContainsFunc(named, func(n lens.NamedOp) bool {
-			sources := l.version.Sources(n.Collection)
-			return len(sources) > 0 && sources[0].Source.Kind == schema.Items
-		})
+		slices.ContainsFunc(named, func(n lens.NamedOp) bool { return l.hasItems(n.Collection) })
 }
 
 // cursor returns what the writer had seen. A bare position is taken to be from the first epoch.

@@ -123,6 +123,13 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 		Space: found.Space, Stay: found.Stay, Apart: found.apart, Overtaken: run.Redo == nil && run.IsOvertaken(run.Seq, k.begun.Next),
 		Allowed: found.allowed, Named: search.Named,
 	})
+	if err == nil && reply.Stop == decide.NotStopped && !run.Forbidden && run.Redo == nil {
+		// Its author may have had the record, in a history that a restore has lost.
+		if v := reply.Outcomes[0].Verdicts[0]; v.Code == lens.Forbidden && v.At.Position == 0 {
+			found.Space = run.Space
+			reply, err = k.send(ctx, run.Space, []Run{run}, &decide.Visit{Space: run.Space, IsTurnedAway: true})
+		}
+	}
 	if err != nil || reply.Stop != decide.NotStopped {
 		return reply, err
 	} else if found.Space == run.Space {

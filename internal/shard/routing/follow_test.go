@@ -79,8 +79,14 @@ func TestNamingAnotherSpacesRecordIsNoWayIn(t *testing.T) {
 	n, ana := withJobs(t)
 	e := ana.edit(update("j", `"title": "not hers"`))
 	e.Ops[0].Home, ana.space = a, b
-	n.expect(ana.push(e), "forbidden@a")
-	n.expect([]any{n.head(a), len(n.kept(a))}, []any{uint64(1), 0})
+	n.expect(ana.push(e), "forbidden")
+	n.expect(ana.push(e), "forbidden")
+	n.expect([]any{n.head(a), len(n.kept(a)), len(n.kept(b))}, []any{uint64(1), 0, 1})
+
+	// A restore may have undone the job's move, so the edit can be applied once that has been repeated.
+	n.moveJob("j", a, b)
+	n.expect(codes(ana.submit(n.kept(b)[0].Again(b, n.Translator(), false))), "ok")
+	n.expect(n.field(b, "j", "title"), "not hers")
 }
 
 func TestAnIDNeverPassesToAnotherRecord(t *testing.T) {

@@ -24,7 +24,10 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
-const jobs = `{version: 1, steps: [{create: jobs, fields: {title: string, count: {type: int, merge: sum}, risk: int, photos: {type: list, of: {url: string}}}}]}`
+const jobs = `{version: 1, steps: [{create: jobs, fields: {title: string, count: {type: int, merge: sum}, risk: int, photos: {type: list, of: {url: string}},
+		parts: {type: array, of: {sku: string}}}},
+	{create: sites},
+	{create: readings, fields: {note: string, job: {type: ref, to: jobs, on_delete: cascade}, site: {type: ref, to: sites, on_delete: cascade}}}]}`
 
 // These spaces are in different groups, so that they need not share a shard.
 const a, b, c = "a:crew", "b:crew", "c:crew"

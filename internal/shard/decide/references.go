@@ -1,0 +1,58 @@
+package decide
+
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+// A reference that cascades makes its record a child, which must move and be erased with the parent. But it holds only an id, which
+// means whatever has that id in the record's space. So an op may not write one whose record is in another space, unless its own
+// record has come here with another parent, as it would have if the op had come before the move.
+
+// referencesOf returns the records to which an op writes references that cascade. Every space has an entity of any id, so those are left out.
+func (w *work) referencesOf(op *lens.Op) (parents []lens.Parent) {
+	table := w.table(op.Table)
+	if table == nil || len(table.Refs) == 0 {
+		return nil
+	}
+	for _, link := range table.Parents() {
+		id := op.Text(link.Slot)
+		if id == "" || w.tx.Translator().Catalog().Version(w.run.Version).IsEntity(link.Table) {
+			continue
+		} else if i := slices.IndexFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot && p.ID == id }); i >= 0 {
+			parents = append(parents, op.Parents[i])
+		} else {
+			parents = append(parents, lens.Parent{Slot: link.Slot, Address: lens.Address{Key: lens.Key{Table: link.Table, ID: id}}})
+		}
+	}
+	return parents
+}
+
+// refersToFrozen reports whether an op would put its record below one that is leaving without it.
+func (w *work) refersToFrozen(op *lens.Op) bool {
+	return slices.ContainsFunc(w.referencesOf(op), func(p lens.Parent) bool { return w.seatOf(p.Address).Frozen != 0 })
+}
+
+// checkReferences rejects an op that would leave its record behind a parent or with none, or put it below a stranger that has its parent's id.
+func (w *work) checkReferences(op *lens.Op) *lens.Error {
+	for _, parent := range w.referencesOf(op) {
+		theirs := w.seatOf(parent.Address)
+		if theirs.IsHere() {
+			continue
+		}
+		record := w.openMarks().Record(op.Table, op.ID).Public()
+		isHere := func(link schema.Link) bool {
+			key := lens.Key{Table: link.Table, ID: record.Text(link.Slot)}
+			if op.Find(link.Slot) != nil {
+				key.ID = op.Text(link.Slot)
+			}
+			return w.marks.Exists(key) || slices.ContainsFunc(w.edit.Ops, func(other lens.Op) bool { return other.Create && other.Key == key })
+		}
+		if record.Text(parent.Slot) != parent.ID && (theirs.Left != 0 || w.marks.Exists(parent.Key) || !slices.ContainsFunc(w.table(op.Table).Parents(), isHere)) {
+			return rejection(lens.RecordMissing, "%s cannot be put below %s, which is in another space", w.name(op.Key), w.name(parent.Key))
+		}
+	}
+	return nil
+}

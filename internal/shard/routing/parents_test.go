@@ -1,0 +1,110 @@
+package routing_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+func named(verb, collection, id, set string) string {
+	return fmt.Sprintf(`{"op": %q, "collection": %q, "id": %q, "set": {%s}}`, verb, collection, id, set)
+}
+
+func newPhoto(id, job string) string {
+	return fmt.Sprintf(`{"op": "create", "collection": "jobs.photos", "id": %q, "parent": %q, "set": {"url": "of %[2]s"}}`, id, job)
+}
+
+// withReading is withJobs, with the sites s and t, and a reading that is below both j and s.
+func withReading(t *testing.T) (*node, *tablet) {
+	n, office := withJobs(t)
+	office.push(office.edit(named("create", "sites", "s", ""), named("create", "sites", "t", ""), named("create", "readings", "r", `"job": "j", "site": "s"`)))
+	return n, n.tablet("bo", a)
+}
+
+// reading returns its job, its site and its note.
+func (n *node) reading(space string) (text string) {
+	n.do(space, func(tx *lead.Tx) {
+		doc, _ := tx.Translator().Get(1, "readings", "r", tx)
+		text = fmt.Sprintf("%v %v %v", doc["job"], doc["site"], doc["note"])
+	})
+	return text
+}
+
+func TestALateEditLeavesNoRecordWithoutItsParent(t *testing.T) {
+	for moved, want := range map[string][3]string{"k": {"record_missing", a, "j"}, "j": {"record_missing@b", b, "j"}, "j k": {"ok@b", b, "k"}} {
+		t.Run(moved, func(t *testing.T) {
+			n, bo := withReading(t)
+			for id := range strings.FieldsSeq(moved) {
+				n.moveJob(id, a, b)
+			}
+			n.expect(bo.push(bo.edit(named("update", "readings", "r", `"job": "k"`))), want[0])
+			n.expect(n.reading(want[1]), want[2]+" s <nil>")
+		})
+	}
+}
+
+// Had the edit come before the move, it would have been applied, and the reading would then have gone with its job.
+func TestALateEditMayChangeTheParentThatStayed(t *testing.T) {
+	n, bo := withReading(t)
+	n.moveJob("j", a, b)
+	n.expect(bo.push(bo.edit(named("update", "readings", "r", `"site": "t", "note": "Leak"`))), "ok@b")
+	n.expect(n.reading(b), "j t Leak")
+}
+
+func TestALateEditPutsNoRecordBelowANamesakeOfItsParent(t *testing.T) {
+	n, bo := withReading(t)
+	n.moveJob("j", a, b)
+	cy := n.tablet("cy", b)
+	cy.push(cy.edit(create("k", ""), named("create", "sites", "t", "")))
+	n.expect(bo.push(bo.edit(named("update", "readings", "r", `"site": "t"`)), bo.edit(named("update", "readings", "r", `"job": "k"`))), "record_missing@b record_missing@b")
+	n.expect(bo.push(bo.edit(named("create", "readings", "new", `"job": "j", "site": "t"`))), "record_missing@b")
+	n.expect(n.reading(b), "j s <nil>")
+}
+
+func TestALateEditMayLinkTwoRecordsThatMovedByDifferentWays(t *testing.T) {
+	n, bo := withReading(t)
+	n.moveJob("k", a, c)
+	n.moveJob("k", c, b)
+	n.moveJob("j", a, b)
+	n.expect(bo.push(bo.edit(named("update", "readings", "r", `"job": "k"`))), "ok@b")
+}
+
+func TestALateEditReachesNoPhotoOfTheNewSpaceByCreatingItsID(t *testing.T) {
+	n, ana := withJobs(t)
+	n.moveJob("j", a, b)
+	cy := n.tablet("cy", b)
+	cy.push(cy.edit(create("theirs", ""), newPhoto("p", "theirs")))
+	n.expect(ana.push(ana.edit(newPhoto("p", "j")), ana.edit(named("update", "jobs.photos", "p", `"url": "hers"`))), "id_taken@b record_missing@b")
+	n.expect(n.field(b, "theirs", "photos"), "[map[id:p url:of theirs]]")
+}
+
+func TestOnlyTheEditsToAFrozenRecordAndItsChildrenWait(t *testing.T) {
+	n, bo := withReading(t)
+	n.do(a, func(tx *lead.Tx) {
+		move.Freeze(tx, move.Move{To: b}, move.Below(tx.View, lens.Address{Key: n.key("j")}))
+	})
+	n.expect(bo.push(bo.edit(update("k", `"title": "Pump"`)), bo.edit(newPhoto("p", "k"))), "ok ok")
+	for _, op := range []string{update("j", `"title": "Pump"`), newPhoto("q", "j"), named("update", "readings", "r", `"note": "Leak"`)} {
+		n.waits(n.tablet("cy", a), op)
+	}
+}
+
+// A reading that came to refer to the job now would stay behind when that leaves.
+func TestNoRecordComesBelowAFrozenOne(t *testing.T) {
+	n, bo := withReading(t)
+	n.do(a, func(tx *lead.Tx) { move.Freeze(tx, move.Move{To: b}, []lens.Address{{Key: n.key("k")}}) })
+	n.waits(bo, named("update", "readings", "r", `"job": "k"`))
+}
+
+func (n *node) waits(d *tablet, op string) {
+	n.Helper()
+	request := decide.Request{Caller: decide.Caller{Subject: d.Subject, Author: d.Author}, AppVersion: 1, Runs: []routing.Run{d.run(d.edit(op))}}
+	n.expect(must.Get(decide.DecodeReply(must.Get(n.leader.Call(n.Context(), n.Of(a), decide.Method, request.Encode())))).Stop, decide.Moving)
+}
