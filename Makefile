@@ -250,8 +250,9 @@ FUZZ := model/wire:FuzzDecode:5500000 \
 	model/schema:FuzzApply:500000 model/schema/migration:FuzzPublish:300000 \
 	model/expr/cel:FuzzCompile:200000 internal/replication/peer:FuzzReaderSurvivesAnyFrames:1000000 \
 	internal/replication/wal:FuzzOpen:500000 internal/replication/replica:FuzzMessage:500000 internal/ops/backup:FuzzFiles:500000 \
-	internal/shard/space:FuzzCommands:200000 internal/shard/space:FuzzStored:500000 \
-	internal/shard/space:FuzzPull:500000 internal/shard/space:FuzzTransfer:500000 \
+	internal/shard/machine:FuzzCommands:200000 internal/shard/machine:FuzzStoredBytes:200000 \
+	internal/shard/machine:FuzzPull:500000 internal/shard/store:FuzzTransfer:200000 internal/shard/decide:FuzzMessages:500000 \
+	internal/shard/routing:FuzzParcel:200000 internal/shard/routing:FuzzEditBody:5000 \
 	internal/edge/gateway:FuzzConnection:200000 internal/edge/api:FuzzRequests:100000 internal/edge/api:FuzzEdits:30000
 
 # Where a node runs, its own work changes the coverage, and minimizing an input would never end.
@@ -262,7 +263,6 @@ fuzz:
 		go test ./$$1 -run '^$$' -fuzz "^$$2$$" -fuzztime $$3x -fuzzminimizetime 0 \
 			-gcflags=all=-d=libfuzzer=0 -gcflags=./...=-d=libfuzzer=1 $(FUZZFLAGS); \
 	done
-	go test ./internal/shard/space -run RandomSequences -sequences 200 -timeout 1h
 
 # Every target that needs no cluster, in about five minutes. lab/bench/README.md explains each figure.
 bench: export SHAPESHIFT_BIN := $(abspath $(BIN))

@@ -28,6 +28,11 @@ func madeOf(asked []lens.NamedOp, edit *client.Edit) (made []lens.NamedOp) {
 	rest := edit.Ops()
 	for _, wanted := range asked {
 		at := slices.IndexFunc(rest, func(op lens.NamedOp) bool {
+			for path, v := range wanted.Set {
+				if written, ok := valueAt(op.Set, path); ok && !reflect.DeepEqual(written, v) {
+					return false
+				}
+			}
 			return op.ID == wanted.ID && op.Op == wanted.Op && (len(op.Set) == 0 || len(withoutLeftOut(wanted.Set, op)) > 0)
 		})
 		if at < 0 {

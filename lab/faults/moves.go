@@ -91,7 +91,8 @@ func (r *run) dispatch(ctx, load context.Context, share int) error {
 	return nil
 }
 
-// move asks any nodes until one answers. A record that has been deleted stays where it is.
+// move asks any nodes until one answers. A record that has been deleted stays where it is. So does one with a child whose id
+// somebody has also used through the other space.
 func (r *run) move(ctx context.Context, d dice, id, from, to string) (bool, error) {
 	for ; ; sleep(ctx, writeInterval/10) {
 		start, version := r.recorder.Now(), pick(d, r.releases.supported(0))
@@ -103,6 +104,8 @@ func (r *run) move(ctx context.Context, d dice, id, from, to string) (bool, erro
 			}
 			return true, nil
 		case problem != nil && problem.Code == model.NoRecord.Code && problem.MovedTo == "":
+			return false, nil
+		case problem != nil && problem.Code == model.IDTaken.Code:
 			return false, nil
 		case problem != nil && problem.Code == model.UpgradeRequired.Code:
 		case ctx.Err() != nil || !isDelay(err):

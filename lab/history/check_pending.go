@@ -109,16 +109,41 @@ func without(records documents, fields []string) documents {
 	return records
 }
 
+// liesHere reports whether a pending op is for a record that shows in the space. It adds to homes, which has those of pending records.
+func (r *replay) liesHere(e *edit, op *lens.Op, homes map[lens.Key]string) bool {
+	isHere := func(a lens.Address) bool {
+		if record := r.record(a.Key); record != nil {
+			return cmp.Or(record.Home, r.name) == cmp.Or(a.Home, e.Space)
+		}
+		return homes[a.Key] == cmp.Or(a.Home, e.Space)
+	}
+	if !op.Create || r.record(op.Key) != nil {
+		return isHere(op.Address)
+	} else if e.Space == r.name || slices.ContainsFunc(parentsOf(r.versions.latest(), e, op), func(p lens.Parent) bool { return isHere(p.Address) }) {
+		homes[op.Key] = cmp.Or(op.Home, e.Space)
+		return true
+	}
+	return false
+}
+
+// parentsOf returns the parents that an op names.
+func parentsOf(t *lens.Translator, e *edit, op *lens.Op) []lens.Parent {
+	parents := slices.Clip(op.Parents)
+	for link, id := range op.Links(t.LinksOf(e.Version, op.Table)) {
+		if !slices.ContainsFunc(op.Parents, func(p lens.Parent) bool { return p.Slot == link.Slot }) {
+			parents = append(parents, lens.Parent{Slot: link.Slot, Address: lens.Address{Key: lens.Key{Table: link.Table, ID: id}}})
+		}
+	}
+	return parents
+}
+
 // view returns what a read should give: the log so far, without what its device has a newer copy of, and under some edits.
 func (r *replay) view(t *lens.Translator, rd *read, pending []shownEdit) documents {
-	shown := lens.Overlay{Under: r.state, Top: lens.NewState(t)}
+	shown, homes := lens.Overlay{Under: r.state, Top: lens.NewState(t)}, map[lens.Key]string{}
 	for i, e := range pending {
 		for j := range e.ops {
 			op := &e.ops[j]
-			record := r.record(op.Key)
-			isMeant := record != nil && cmp.Or(record.Home, r.name) == cmp.Or(op.Home, e.Space) ||
-				record == nil && (e.Space == r.name || len(r.replays) > 1 && r.nameOf(op.ID) != op.ID) // a new child shows with its parent
-			if isMeant && t.Catalog().Version(e.Version) != nil {
+			if r.liesHere(e.edit, op, homes) {
 				key := lens.OpKey{Writer: e.Launch, Seq: e.Seq, Index: uint32(j)}
 				shown.Lay(op, lens.Stamp{Position: lens.PendingPosition + uint64(i) + 1, Version: e.Version, Author: e.Author, Op: key}, true)
 			}

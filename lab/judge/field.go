@@ -42,6 +42,7 @@ func (r *record) judgeRaces(field []*lens.Slot, writes []change) bool {
 	switch {
 	case rule == schema.MergeSum:
 		return r.judgeSum(writes)
+	case r.watched[r.key] != nil && (rule != "" || len(hops) > 0): // its steps, which have been judged, say more
 	case rule == schema.MergeText && len(field) == 1:
 		return r.judgeText(writes)
 	case rule != "":

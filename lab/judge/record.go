@@ -69,7 +69,7 @@ func (r *record) changesOf(o *op) (changes []change) {
 	isSecondCreate := o.Create && o != r.life[0]
 	for _, w := range o.Writes {
 		c := change{by: o, slot: r.t.Slot(w.Slot), value: w.Value}
-		if isSecondCreate && !o.Program && !o.sawCreate(r.life[0]) {
+		if isSecondCreate && !o.Program && w.Base == "" && !o.sawCreate(r.life[0]) {
 			c.base = value.Null
 		} else if w.Base != "" && o != r.life[0] {
 			c.base = w.Base.Apply(w.Value)

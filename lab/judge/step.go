@@ -204,7 +204,8 @@ func (s step) judgeStanding(p piece, changes []change) (stands bool) {
 	// If a lens drops the piece, no write at the other end can keep it, and it is enough that its author is told.
 	isDropped := !slices.ContainsFunc(changes, func(c change) bool { return hasPiece(s.before.read(c.slot), p.text) })
 	if !slices.ContainsFunc(s.final.Conflicts, func(c lens.Conflict) bool {
-		return c.Won.Op == s.by.key && (isDropped && c.Lost.Op == p.by.key || slices.Contains(s.piecesIn(slot, c.Lost.Sets...), p.text))
+		won, lost := c.Won.Op == s.by.key, c.Lost.Op == p.by.key
+		return isDropped && won && lost || (won || lost) && slices.Contains(s.piecesIn(slot, c.Lost.Sets...), p.text)
 	}) {
 		s.fail("P12", "%v had not seen %v put %q in %s, and has made that %s from %s, and no conflict brings it back",
 			s.by, p.by, p.text, slot.Def.Name, show(s.read(slot)), show(s.before.read(slot)))

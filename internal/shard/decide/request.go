@@ -29,6 +29,9 @@ type Run struct {
 	Drafts []Draft
 	// Redo is nil unless the run is one kept edit, which is decided again: see [Kept.Again].
 	Redo *Redo
+	// Before, unless it is nil, is the verdict that another space has just given the edit before the run. The run's own space keeps
+	// it, so that a run which is sent again need not follow each of its edits again.
+	Before *wire.Verdict
 }
 
 // A Redo says which kept edit a run decides again.
@@ -78,6 +81,7 @@ func (run *Run) Count() int { return max(run.Edits.Count, len(run.Drafts)) }
 // Slice returns the edits from one index up to another as a run of their own.
 func (run *Run) Slice(from, to int) (Run, error) {
 	part := *run
+	part.Before = nil
 	if part.Seq += uint64(from); len(run.Drafts) > 0 {
 		part.Drafts = run.Drafts[from:to]
 		return part, nil
@@ -98,7 +102,7 @@ func (run *Run) append(b []byte) []byte {
 	if b = wire.AppendBool(b, run.Redo != nil); run.Redo != nil {
 		b = run.Redo.append(b)
 	}
-	return b
+	return appendDecided(b, run.Before)
 }
 
 func (run *Run) read(r *wire.Reader) {
@@ -108,6 +112,9 @@ func (run *Run) read(r *wire.Reader) {
 	if r.Bool() {
 		run.Redo = new(Redo)
 		run.Redo.read(r)
+	}
+	if run.Before = readDecided(r); run.Before != nil && (run.Before.Seq != run.Seq-1 || run.Before.Count != 1) {
+		r.Fail()
 	}
 	if run.Count() == 0 || run.Redo != nil && run.Count() > 1 || run.Seq == 0 || run.Seq > value.MaxSafeInt-uint64(run.Count()) || run.Writer == 0 {
 		r.Fail()

@@ -91,6 +91,9 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 		w.standing.rejected = max(w.standing.rejected, w.tx.Head()+1)
 	}
 	var fresh []wire.Verdict
+	if run.Before != nil && len(rs.between(run.Seq-1, run.Seq)) == 0 {
+		fresh = append(fresh, *run.Before)
+	}
 	w.log.begin(run, "")
 	rows := wire.NewReader(bodies.Joined())
 	for i := 0; i < run.Count() && w.tx.Err() == nil; i++ {

@@ -141,7 +141,13 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 // bringHome takes in a verdict from the edit's seats. A space that keeps the edit, or its program's numbers, is yet to hear of that.
 func (k *carrier) bringHome(run *Run, verdict *wire.Verdict) error {
 	if run.Redo == nil && len(run.Drafts) == 0 {
-		return k.take([]wire.Outcome{{Verdicts: []wire.Verdict{*verdict}}})
+		hasMore := k.rest[0].Count() > 1
+		err := k.take([]wire.Outcome{{Verdicts: []wire.Verdict{*verdict}}})
+		// A held edit's verdict will change, and an invalid one's may quote a value that no erasure could follow.
+		if hasMore && verdict.Code != lens.RuleUndecided && verdict.Code != lens.Invalid {
+			k.rest[0].Before = verdict
+		}
+		return err
 	}
 	if k.rest = slices.Clone(k.rest); run.Redo != nil {
 		k.rest[0].Redo = &decide.Redo{Position: run.Redo.Position, Held: run.Redo.Held, Decided: verdict}

@@ -183,3 +183,18 @@ func TestAChangeToAChildThatWasNeverCreatedIsNotPartedFromItsParent(t *testing.T
 	ana.edit(fmt.Sprintf(photo, "create", "first"))
 	n.expect(ana.push(ana.edit(fmt.Sprintf(photo, "update", "second"))), "record_missing")
 }
+
+// To follow an edit takes as long the second time as the first. So a long run would never end if each try were cut short.
+func TestARunThatIsSentAgainDoesNotFollowItsEditsAgain(t *testing.T) {
+	n, ana := withJobs(t)
+	n.moveJob("j", a, b)
+	var edits []*pending.Edit
+	for i := range 20 {
+		edits = append(edits, ana.edit(update("j", fmt.Sprintf(`"count": %d`, i+1))))
+	}
+	edits = append(edits, ana.edit(update("k", `"count": 1`)))
+	want := strings.Repeat("ok@b ", 20) + "ok"
+	n.expect(ana.push(edits...), want)
+	must.Do(t, n.Quarantine(n.Context(), b, true))
+	n.expect(ana.push(edits...), want)
+}
