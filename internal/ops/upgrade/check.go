@@ -50,6 +50,10 @@ func (c *converter) readsAlike(version uint32, table *schema.Table, id string, w
 	if !cells.ReadsAlike(id, before, after) || c.Old.Visible(version, oldShape, id, was, c.was) != c.New.Visible(version, shape, id, is, now) {
 		return false
 	}
+	isSameRow := func(a oldlens.Row, b lens.Row) bool { return a.ID == b.ID }
+	if table.Source != nil && !slices.EqualFunc(c.Old.RowsIn(version, oldShape, id, was, c.was), c.New.RowsIn(version, shape, id, is, now), isSameRow) {
+		return false
+	}
 	// A cell of a whole field has every version's value, and says which are untranslated. Inside an item it cannot, which is no reason to stop.
 	return slices.EqualFunc(failed, fails, func(a oldlens.Untranslated, b lens.Untranslated) bool { return a.Field == b.Field }) ||
 		slices.ContainsFunc(is.Cells, func(cell lens.Cell) bool {

@@ -25,13 +25,13 @@ type cache struct {
 //   - The filters of a tail: the positions at which the tail begins and ends.
 //   - The log's loose entries: none of those.
 type cacheKey struct {
-	loading                    uint64 // of the replica, whose content a restore replaces
-	space                      string
-	redacted                   uint64 // how far the space had been, since an erasure does change the past
-	after, position            uint64
-	record                     wire.Key
-	checksum                   uint32
-	replayed, summary, filters bool
+	loading          uint64 // of the replica, whose content a restore replaces
+	space            string
+	redacted         uint64 // how far the space had been, since an erasure does change the past
+	after, position  uint64
+	record           wire.Key
+	checksum         uint32
+	summary, filters bool
 }
 
 // clone returns a key that pins no buffer.

@@ -16,13 +16,13 @@ import (
 type View struct {
 	spaceKeys
 	header
-	reader      *Reader
-	head        uint64
-	tail, whole []stretch    // the tail, and all of the log, each read when first needed
-	pages       [8]*openPage // the last that were needed
-	scratch     lens.Record
-	edit        wire.Edit       // scratch too
-	found       []lens.Conflict // and so is this
+	reader  *Reader
+	head    uint64
+	tail    []stretch    // read when it is first needed
+	pages   [8]*openPage // the last that were needed
+	scratch lens.Record
+	edit    wire.Edit       // scratch too
+	found   []lens.Conflict // and so is this
 	// arena, if it is set, holds all that the view unpacks. Nothing that it returns can then be kept.
 	arena    *wire.Arena
 	sweeping bool // see [View.Sweep]

@@ -77,7 +77,7 @@ func withIDs(t schema.Type, list []any, ids []string) []any {
 		}
 		object = maps.Clone(object)
 		shown, _ := object["id"].(string)
-		if object[items.IDKey] = ids[i]; t.Keyed && strings.HasPrefix(ids[i], shown) && strings.Contains(shown, derivedMark) {
+		if object[items.IDKey] = ids[i]; t.Keyed && strings.Contains(shown, derivedMark) && (strings.HasPrefix(ids[i], shown) || slices.Contains(ids, shown)) {
 			delete(object, "id")
 		}
 		result[i] = object
