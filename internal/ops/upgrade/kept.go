@@ -38,7 +38,13 @@ func (c *converter) verdicts(tx *lead.Tx) {
 		}
 		all.At = lens.Cursor{Epoch: c.Epoch, Position: j.Position}
 		for i := uint64(0); i < j.Count && j.Position != 0; i++ {
-			if !reapplied[j.Position+i] { // which counts as applied
+			isReapplied, isKept := reapplied[j.Position+i]
+			if !isKept { // its content has expired, or is in another space
+				old := oldspace.Kept{Rejected: j}
+				old.Position, old.Seq = j.Position+i, j.Seq+i
+				decide.AdoptKept(tx, c.kept(&old, 0, firsts))
+			}
+			if !isReapplied { // which counts as applied
 				rejections[j.Writer] = wire.AddVerdict(rejections[j.Writer], all.Of(j.Seq+i))
 			}
 		}

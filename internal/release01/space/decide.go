@@ -192,6 +192,7 @@ func (d *decision) decide(isFirst bool) (_ Refusal, err error) {
 	repeated := len(d.outcome.Rejections)
 	d.firstSeq, d.firstPosition = next, d.space.head+1
 	end, refusal := d.judge(next)
+	d.ruling.save()
 	if d.again != nil && end > next && !d.rejectedAgain && len(d.outcome.Rejections) == 0 {
 		d.markReapplied()
 	}

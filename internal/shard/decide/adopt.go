@@ -37,7 +37,7 @@ func AdoptDigests(tx *lead.Tx, subject string, writer, first uint64, digests []u
 func AdoptKept(tx *lead.Tx, kept *Kept) {
 	s := readStanding(tx, kept.Subject)
 	s.kept, s.rejected = s.kept+kept.size(), max(s.rejected, kept.Position)
-	if s.save(tx, kept.Subject); kept.IsHeld() {
+	if s.save(tx, kept.Subject); kept.IsHeld() && kept.Body+kept.Text != "" {
 		hold(tx, kept, 0, lens.Key{})
 	}
 	kept.save(tx)
