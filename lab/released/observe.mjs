@@ -21,14 +21,14 @@ export const canonical = (v) =>
               .map((k) => [k, canonical(v[k])]),
           );
 
-const pick = (object, names) =>
+export const pick = (object, names) =>
   Object.fromEntries(names.split(" ").map((name) => [name, object[name]]));
 const sorted = (list) =>
   list
     .map((item) => JSON.stringify(canonical(item)))
     .sort()
     .map((text) => JSON.parse(text));
-const ops = (list) =>
+export const ops = (list) =>
   list?.map((op) => pick(op, "op collection id parent set"));
 
 /** Records by id. A long list becomes a count, a hash and its first record. */
@@ -48,7 +48,7 @@ function records(list) {
       };
 }
 
-function conflicts(list, times) {
+export function conflicts(list, times) {
   return sorted(
     (list ?? []).map((c) => {
       // How the write to an array's item is spelled depends on how arrays are stored, so only its `set` counts.
