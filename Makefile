@@ -27,12 +27,12 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 
 .PHONY: build demo app sdk packages postgres examples clean
 .PHONY: release image test-image site
-.PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-s3 test-surroundings
+.PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-upgrade test-s3 test-surroundings
 .PHONY: lint lint-go lint-js lint-examples lint-audit
 .PHONY: ordinary lifecycle test-checks lint-checks lab-godevice
 .PHONY: promises promises-stories promises-3 promises-5 promises-hardware promises-clashes-3 promises-clashes-5
 .PHONY: promises-restores-3 promises-restores-5 promises-drills promises-events promises-outage godevice
-.PHONY: audit audit-second audit-third damage faultnode faults planted-bugs simulate fuzz bench bench-contain bench-sink bench-peers bench-tablet
+.PHONY: audit audit-second audit-third damage faultnode faults planted-bugs simulate fuzz bench bench-upgrade bench-contain bench-sink bench-peers bench-tablet
 
 # One static binary. Go's own cache decides what to rebuild.
 build:
@@ -122,6 +122,24 @@ test-native: build $(SDK) $(SQLITE) $(EXPO_MODULES)
 test-s3:
 	go build -C lab/s3 -o ../../bin/versitygw github.com/versity/versitygw/cmd/versitygw
 	go test -tags s3 -count 1 -v ./internal/edge/files
+	go test -tags s3 -count 1 -v -run S3 ./lab/upgrade
+
+# The upgrade from release 0.1, against that release itself, which is built from this repository's history. A seed takes about a minute.
+RELEASE_01 := $(or $(TMPDIR),/tmp)/shapeshift-0.1-$(shell id -u)
+$(RELEASE_01)/$(BIN):
+	mkdir -p $(RELEASE_01) && git archive ef08afd4 | tar -x -C $(RELEASE_01)
+	go build -C $(RELEASE_01) -o $(BIN) ./cmd/shapeshift
+
+test-upgrade: export SHAPESHIFT_OLD_BIN := $(RELEASE_01)/$(BIN)
+test-upgrade: build $(RELEASE_01)/$(BIN)
+	cp internal/ops/upgrade/testdata/record.go $(RELEASE_01) && go run -C $(RELEASE_01) record.go 400 histories.zst
+	go test ./internal/ops/upgrade -run Recorded -histories $(RELEASE_01)/histories.zst
+	node --test --test-concurrency 1 lab/upgrade/*.test.mjs
+
+# Its downtime, with so many crews of 5,000 records. These need 15 GB.
+CREWS ?= 2000
+bench-upgrade: build $(RELEASE_01)/$(BIN)
+	lab/upgrade/downtime.sh $(RELEASE_01) $(RELEASE_01)/data $(CREWS) 11740; status=$$?; rm -rf $(RELEASE_01)/data; exit $$status
 
 # The commands behind nginx, and the sink behind PgBouncer. On Debian it installs them if they are missing.
 test-surroundings: export PATH := $(PATH):/usr/sbin
@@ -319,8 +337,8 @@ lint-audit: $(NODE_MODULES)
 	cd lab/promises && ../../js/node_modules/.bin/oxlint --deny-warnings -c ../../js/.oxlintrc.json
 
 lint-checks: $(NODE_MODULES)
-	js/node_modules/.bin/prettier --check lab/harness lab/checks "lab/released/*.mjs"
-	js/node_modules/.bin/oxlint --deny-warnings -c js/.oxlintrc.json lab/harness lab/checks lab/released
+	js/node_modules/.bin/prettier --check lab/harness lab/checks "lab/released/*.mjs" "lab/upgrade/*.mjs"
+	js/node_modules/.bin/oxlint --deny-warnings -c js/.oxlintrc.json lab/harness lab/checks lab/released lab/upgrade
 	js/node_modules/.bin/tsc -p lab/checks
 
 $(NODE_MODULES) $(EXAMPLE_MODULES) $(EXPO_MODULES) $(SITE_MODULES): %/node_modules/.package-lock.json: %/package-lock.json

@@ -48,7 +48,7 @@ function records(list) {
       };
 }
 
-export function conflicts(list, times) {
+function conflicts(list, times) {
   return sorted(
     (list ?? []).map((c) => {
       // How the write to an array's item is spelled depends on how arrays are stored, so only its `set` counts.

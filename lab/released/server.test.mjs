@@ -1,54 +1,16 @@
 // What an operator and an HTTP caller do with the upgraded fixture. The expected values are those of story.mjs, where it has them.
-// SHAPESHIFT_BIN is the release under test, and SHAPESHIFT_OLD_BIN is release 0.1.
+// SHAPESHIFT_BIN is the release under test.
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { spawn } from "node:child_process";
 import fs from "node:fs";
 import { before, test } from "node:test";
-import {
-  BIN,
-  near,
-  scratch,
-  sha256,
-  takePorts,
-  until,
-  World,
-} from "./drive.mjs";
-import { canonical, NODES } from "./observe.mjs";
+import { BIN, sha256, takePorts, until } from "./drive.mjs";
+import { A, B, op, read, unpack, upgraded } from "./fixture.mjs";
+import { NODES } from "./observe.mjs";
 import story from "./story.mjs";
-
-const OLD = process.env.SHAPESHIFT_OLD_BIN;
-const [A, B] = story.spaces;
-const op = (kind, id, set, base) => ({
-  op: kind,
-  collection: "inspections",
-  id,
-  set,
-  base,
-});
 
 before(() => takePorts(story.port));
 
-function unpack(t) {
-  const dir = scratch();
-  execFileSync("tar", ["-xf", near("fixture.tar.xz"), "-C", dir]);
-  const w = new World(
-    story,
-    dir,
-    JSON.parse(fs.readFileSync(`${dir}/notes.json`)),
-  );
-  t.after(() => w.stop());
-  return w;
-}
-
-async function upgraded(t) {
-  const w = unpack(t);
-  w.offline("upgrade", w.at("single"));
-  await w.start(["single"]);
-  return w;
-}
-
-const read = (w, id, version = 7, space = A) =>
-  w.must(`spaces/${space}/records/inspections/${id}?version=${version}`);
 const has = (record, fields) =>
   assert.deepEqual(record, { ...record, ...fields });
 const conflicts = (w) =>
@@ -113,48 +75,6 @@ test("the lost side of each old conflict can be kept", async (t) => {
     ["Cy's note", "for knob"],
   );
   assert.deepEqual(await conflicts(w), []);
-});
-
-test("an amendment repairs plain cells and merged ones, as it does in release 0.1", async (t) => {
-  const amend = async (w) => {
-    w.command(
-      "migrate",
-      "amend",
-      w.text(
-        "migrations/005.yaml",
-        story.migrations[5].replaceAll("7.0", "6.894757"),
-      ),
-    );
-    w.command(
-      "migrate",
-      "amend",
-      w.text(
-        "migrations/003.yaml",
-        story.migrations[3].replace(
-          "[street, city, postcode]",
-          "[street, postcode, city]",
-        ),
-      ),
-    );
-    const views = [];
-    for (const version of [2, 3, 7])
-      views.push(
-        await w.pages(
-          `spaces/${A}/records/inspections?version=${version}`,
-          "records",
-        ),
-      );
-    await w.stop();
-    return canonical(views);
-  };
-  const old = Object.assign(unpack(t), { bin: OLD });
-  await old.start(["single"]);
-  const expected = await amend(old);
-  assert.equal(
-    expected[0].find((r) => r.id === "merged").address,
-    "14 Elm St, LS9, LS1",
-  );
-  assert.deepEqual(await amend(await upgraded(t)), expected);
 });
 
 test("late edits meet old writes, follow old moves, and leave erased ids alone", async (t) => {
@@ -248,18 +168,14 @@ test("an upgraded node can be restarted and backed up, and the backup restored",
   assert.equal((await read(w, "late")).bolts, 113);
 });
 
-test("each release refuses the other's directory, and an undone upgrade leaves every file as it was", async (t) => {
+test("a node refuses a directory of release 0.1, and an undone upgrade leaves every file as it was", async (t) => {
   const w = unpack(t),
     dir = w.at("single"),
     original = files(dir);
   await assert.rejects(w.start(["single"]), /run `shapeshift upgrade /);
   assert.deepEqual(files(dir), original);
   w.offline("upgrade", dir);
-  await assert.rejects(
-    Object.assign(w, { bin: OLD }).start(["single"]),
-    /has format 20/,
-  );
-  Object.assign(w, { bin: BIN }).offline("upgrade", "--undo", dir);
+  w.offline("upgrade", "--undo", dir);
   assert.deepEqual(files(dir), original);
 });
 
@@ -281,77 +197,6 @@ test("an upgrade that is killed can be run again, and a damaged directory is lef
   const original = files(damaged);
   assert.throws(() => w.offline("upgrade", damaged), /is unchanged/);
   assert.deepEqual(files(damaged), original);
-});
-
-test("a busy cluster that is killed, one node before the others, keeps every acknowledged edit", async (t) => {
-  const w = Object.assign(unpack(t), { bin: OLD });
-  await w.start(NODES, "--found=false");
-  const spaces = Array.from({ length: 12 }, (_, i) => `busy-${i}:crew`),
-    acknowledged = [];
-  const writers = spaces.map(async (space) => {
-    for (let n = 0; n < 1000; n++) {
-      await w.write(
-        "office",
-        space,
-        7,
-        [op("create", `r${n}`, { title: "Busy" })],
-        { seen: 0 },
-      );
-      acknowledged.push(`${space} r${n}`);
-    }
-  });
-  const stopped = Promise.allSettled(writers);
-  await until("some edits", () => acknowledged.length > 100);
-  w.nodes[2].child.kill("SIGKILL");
-  const counts = () =>
-      spaces.map(
-        (space) =>
-          acknowledged.filter((key) => key.startsWith(`${space} `)).length,
-      ),
-    then = counts();
-  await until("edits that the third node lacks", () =>
-    counts().every((count, i) => count > then[i] + 5),
-  );
-  await w.stop(Array(3).fill("SIGKILL"));
-  await stopped;
-
-  w.bin = BIN;
-  for (const dir of NODES) w.offline("upgrade", w.at(dir));
-  await w.start(NODES, "--found=false");
-  const found = new Set();
-  for (const space of spaces)
-    for (const { id } of await w.pages(
-      `spaces/${space}/records/inspections?version=7`,
-      "records",
-    ))
-      found.add(`${space} ${id}`);
-  assert.deepEqual(
-    acknowledged.filter((key) => !found.has(key)),
-    [],
-  );
-});
-
-test("an edit that release 0.1 has applied again is not applied a third time, and a shard that it has split converts", async (t) => {
-  const w = Object.assign(unpack(t), { bin: OLD });
-  await w.start(["single"]);
-  const kept = (await w.pages(`spaces/${A}/rejections`, "rejections")).find(
-    (r) => r.ops?.[0].id === "refused",
-  );
-  w.command("space", "reapply", A, kept.position);
-  w.command("cluster", "split", 3); // it has the first crew
-  const records = async () =>
-    Promise.all(
-      story.spaces.map((space) =>
-        w.pages(`spaces/${space}/records/inspections?version=7`, "records"),
-      ),
-    );
-  const expected = canonical(await records());
-  await w.stop();
-  Object.assign(w, { bin: BIN }).offline("upgrade", w.at("single"));
-  await w.start(["single"]);
-  w.command("space", "reapply", A, kept.position);
-  assert.equal((await read(w, "refused")).bolts, 12);
-  assert.deepEqual(canonical(await records()), expected);
 });
 
 test("a node waits for those that have not been upgraded, tells callers so, and can still go back", async (t) => {

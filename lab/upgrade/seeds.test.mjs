@@ -4,17 +4,41 @@ import assert from "node:assert/strict";
 import { createHash } from "node:crypto";
 import fs from "node:fs";
 import { test } from "node:test";
-import { picture, sha256, sleep, takePorts, until } from "../released/drive.mjs";
+import {
+  picture,
+  sha256,
+  sleep,
+  takePorts,
+  until,
+} from "../released/drive.mjs";
 import { NODES } from "../released/observe.mjs";
-import { add, amend, copy, newWorld, OLD, op, PROMPT, publish, publishRules, recordAt, settle, snapshot, SPACES } from "./world.mjs";
+import {
+  add,
+  amend,
+  copy,
+  newWorld,
+  OLD,
+  op,
+  PROMPT,
+  publish,
+  publishRules,
+  recordAt,
+  settle,
+  snapshot,
+  SPACES,
+} from "./world.mjs";
 
 const PORT = Number(process.env.PORT ?? 11730);
-const [FIRST, LAST = FIRST] = (process.env.SEEDS ?? "1-5").split("-").map(Number);
+const [FIRST, LAST = FIRST] = (process.env.SEEDS ?? "1-5")
+  .split("-")
+  .map(Number);
 await takePorts(PORT);
 
 function dice(name) {
   let count = 0;
-  const roll = (sides) => createHash("sha256").update(`${name} ${count++}`).digest().readUInt32BE() % sides;
+  const roll = (sides) =>
+    createHash("sha256").update(`${name} ${count++}`).digest().readUInt32BE() %
+    sides;
   return Object.assign(roll, { of: (list) => list[roll(list.length)] });
 }
 
@@ -33,7 +57,8 @@ class Writer {
   async post(ids, route, body, as) {
     this.unanswered = { ids, route, body, as };
     const reply = await this.w.http(route, { body, as });
-    if (reply.status >= 500 || (body.edits && reply.status !== 200)) throw new Error(`${route}: ${reply.bytes}`);
+    if (reply.status >= 500 || (body.edits && reply.status !== 200))
+      throw new Error(`${route}: ${reply.bytes}`);
     this.unanswered = undefined;
     return reply;
   }
@@ -41,72 +66,185 @@ class Writer {
   edit({ space, cursor }, version, ...ops) {
     const seq = (this.numbers[space] = (this.numbers[space] ?? 0) + 1);
     const ids = ops.map((o) => o.set?.inspection_id ?? o.id);
-    return this.post(ids, `spaces/${space}/edits`, { version, writer: this.name, edits: [{ seq, seen: cursor, ops }] }, this.name);
+    return this.post(
+      ids,
+      `spaces/${space}/edits`,
+      { version, writer: this.name, edits: [{ seq, seen: cursor, ops }] },
+      this.name,
+    );
   }
 
   async create(id) {
     const { roll, w } = this;
-    const space = roll.of(SPACES), hash = sha256(picture(id));
-    const photo = roll(4) ? undefined : `sha256:${(w.notes.files[id] = hash)}:3000:image/jpeg`;
-    const parts = [{ sku: "seal", qty: 1 }, { sku: "bolt", qty: 2 }], readings = [{ kind: "flow", value: 1 }, { kind: "flow", value: 1 }];
+    const space = roll.of(SPACES),
+      hash = sha256(picture(id));
+    const photo = roll(4)
+      ? undefined
+      : `sha256:${(w.notes.files[id] = hash)}:3000:image/jpeg`;
+    const parts = [
+        { sku: "seal", qty: 1 },
+        { sku: "bolt", qty: 2 },
+      ],
+      readings = [
+        { kind: "flow", value: 1 },
+        { kind: "flow", value: 1 },
+      ];
     const visits = [{ id: `${id}-visit`, who: this.name }];
-    await this.edit({ space }, 1, op("create", id, { title: id, address: "1 Elm St, Leeds, LS1", notes: "it leaks", bolts: 0, tags: ["old"], photo, parts, readings, visits }));
+    await this.edit(
+      { space },
+      1,
+      op("create", id, {
+        title: id,
+        address: "1 Elm St, Leeds, LS1",
+        notes: "it leaks",
+        bolts: 0,
+        tags: ["old"],
+        photo,
+        parts,
+        readings,
+        visits,
+      }),
+    );
     this.records.push({ id, space, uploadTo: photo && space });
   }
 
   async step() {
     const { roll, w, views } = this;
-    const word = `${this.name}${this.count++}`, record = roll.of(this.records.slice(-25));
+    const word = `${this.name}${this.count++}`,
+      record = roll.of(this.records.slice(-25));
     if (!record || roll(20) === 0) return this.create(word);
-    const version = roll.of([1, 3, 5]), { id, space } = record;
-    const reply = await w.http(`spaces/${space}/records/inspections/${id}?version=${version}`);
-    if (reply.status === 200) views.push({ id, space, version, cursor: reply.cursor, shown: reply.json });
-    const view = roll.of(views.slice(-12)), choice = roll(100);
+    const version = roll.of([1, 3, 5]),
+      { id, space } = record;
+    const reply = await w.http(
+      `spaces/${space}/records/inspections/${id}?version=${version}`,
+    );
+    if (reply.status === 200)
+      views.push({
+        id,
+        space,
+        version,
+        cursor: reply.cursor,
+        shown: reply.json,
+      });
+    const view = roll.of(views.slice(-12)),
+      choice = roll(100);
     if (choice < 12) {
       const to = roll.of(SPACES);
-      if ((await this.post([id], recordAt(space, id, "/move"), { to })).status === 200) record.space = to;
+      if (
+        (await this.post([id], recordAt(space, id, "/move"), { to })).status ===
+        200
+      )
+        record.space = to;
     } else if (choice < 14) {
       await this.post([id], recordAt(space, id, "/erase"), {});
     } else if (choice < 18 && record.uploadTo) {
-      await this.post([id], `spaces/${record.uploadTo}/files/${w.notes.files[id]}/upload`, picture(id));
+      await this.post(
+        [id],
+        `spaces/${record.uploadTo}/files/${w.notes.files[id]}/upload`,
+        picture(id),
+      );
     } else if (view) {
       await this.change(view, word);
     }
   }
 
   change(view, word) {
-    const { roll } = this, { id, version, shown } = view;
-    const write = (set) => this.edit(view, version, add(id, 1, set, Object.fromEntries(Object.keys(set).map((name) => [name, shown[name]]))));
-    const inItem = (list, set, at = roll(2)) => list.map((item, i) => (i === at ? { ...item, ...set } : item));
-    const child = (collection, set) => this.edit(view, 4, { op: "create", collection, id: word, set: { inspection_id: id, ...set } });
+    const { roll } = this,
+      { id, version, shown } = view;
+    const write = (set) =>
+      this.edit(
+        view,
+        version,
+        add(
+          id,
+          1,
+          set,
+          Object.fromEntries(
+            Object.keys(set).map((name) => [name, shown[name]]),
+          ),
+        ),
+      );
+    const inItem = (list, set, at = roll(2)) =>
+      list.map((item, i) => (i === at ? { ...item, ...set } : item));
+    const child = (collection, set) =>
+      this.edit(view, 4, {
+        op: "create",
+        collection,
+        id: word,
+        set: { inspection_id: id, ...set },
+      });
     const changes = [
       () => write({ title: word }),
-      () => write({ notes: `${shown.notes} ${word}`, tags: [...shown.tags.slice(roll(2)), word] }),
-      () => write({ 1: { address: `${word}, Leeds, LS1`, pressure_psi: roll(99) }, 3: { city: word }, 5: { pressure_kpa: roll(700) } }[version]),
+      () =>
+        write({
+          notes: `${shown.notes} ${word}`,
+          tags: [...shown.tags.slice(roll(2)), word],
+        }),
+      () =>
+        write(
+          {
+            1: { address: `${word}, Leeds, LS1`, pressure_psi: roll(99) },
+            3: { city: word },
+            5: { pressure_kpa: roll(700) },
+          }[version],
+        ),
       () => child("visits", { who: word }),
       () => child("parts", { sku: word, qty: 1 }),
-      () => this.edit(view, 3, add(id, 1000, roll(2) ? { priority: 0 } : { status: "done" })),
+      () =>
+        this.edit(
+          view,
+          3,
+          add(id, 1000, roll(2) ? { priority: 0 } : { status: "done" }),
+        ),
       () => this.edit(view, 3, op(roll(3) ? "restore" : "delete", id)),
-      () => this.edit(view, 3, add(roll.of(this.views.filter((other) => other.space === view.space)).id, 1), op("update", id, { status: "done" })),
+      () =>
+        this.edit(
+          view,
+          3,
+          add(
+            roll.of(this.views.filter((other) => other.space === view.space))
+              .id,
+            1,
+          ),
+          op("update", id, { status: "done" }),
+        ),
     ];
     if (version < 4)
       changes.push(
-        () => write({ parts: inItem(shown.parts, { qty: roll(99) }), readings: inItem(shown.readings, { value: roll(99) }) }),
-        () => write({ parts: [...shown.parts.slice(roll(3)), { sku: word, qty: 1 }] }),
+        () =>
+          write({
+            parts: inItem(shown.parts, { qty: roll(99) }),
+            readings: inItem(shown.readings, { value: roll(99) }),
+          }),
+        () =>
+          write({
+            parts: [...shown.parts.slice(roll(3)), { sku: word, qty: 1 }],
+          }),
       );
     return roll.of(changes)();
   }
 }
 
-const work = (writers, steps) => writers.map(async (writer) => {
-  for (let i = 0; i < steps; i++) await writer.step();
-});
+const work = (writers, steps) =>
+  writers.map(async (writer) => {
+    for (let i = 0; i < steps; i++) await writer.step();
+  });
 
 /** Runs release 0.1 until it is killed, and returns the requests that have had no answer. */
 async function live(w, seed) {
-  const roll = dice(seed), records = [];
-  const writers = ["ana", "bo", "cy", "dee", "eve", "sue"].map((name) => new Writer(w, name, dice(`${seed} ${name}`), records));
-  const flags = ["--shards", 1 + roll(4), "--log-bytes", roll.of([20_000, 16 << 20]), "--retention", roll.of(["3s", "1h"])];
+  const roll = dice(seed),
+    records = [];
+  const writers = ["ana", "bo", "cy", "dee", "eve", "sue"].map(
+    (name) => new Writer(w, name, dice(`${seed} ${name}`), records),
+  );
+  const flags = [
+    "--shards",
+    1 + roll(4),
+    "--log-bytes",
+    roll.of([20_000, 16 << 20]),
+    "--retention",
+    roll.of(["3s", "1h"]),
+  ];
   await w.start(NODES, ...flags);
   publish(w);
   await Promise.all(work(writers, 40));
@@ -119,40 +257,71 @@ async function live(w, seed) {
   await Promise.all(work(writers, 40));
   amend(w, "6.9");
   await sleep(4000); // a short retention passes
-  const stopped = Promise.allSettled([...work(writers, 2000), sleep(roll(4000)).then(() => w.http("admin/cluster/split", { body: { shard: 0 } }))]);
+  const stopped = Promise.allSettled([
+    ...work(writers, 2000),
+    sleep(roll(4000)).then(() =>
+      w.http("admin/cluster/split", { body: { shard: 0 } }),
+    ),
+  ]);
   await sleep(1000 + roll(1000));
   w.nodes[1 + roll(2)].child.kill("SIGKILL");
   await sleep(roll.of([0, 100, 2500]));
   await w.stop(Array(3).fill("SIGKILL"));
-  for (const { reason } of await stopped) if (reason && !(reason instanceof TypeError)) throw reason; // which is how fetch fails
+  for (const { reason } of await stopped)
+    if (reason && !(reason instanceof TypeError)) throw reason; // which is how fetch fails
   return writers.flatMap((writer) => writer.unanswered ?? []);
 }
 
 async function repeat(w, requests) {
-  for (const { route, body, as } of requests) await w.http(route, { body, as });
+  for (const { route, body, as } of requests) {
+    const { status, bytes } = await w.http(route, { body, as });
+    assert.ok(body.edits ? status === 200 : status < 500, `${route}: ${bytes}`);
+  }
 }
 
 /** An unanswered request may or may not have been in the log that won, so of its records only the sums must agree. */
 const beside = (requests) => (all) => {
-  const isUnsure = (id, kinds = /./) => requests.some(({ ids, route, body }) => ids.includes(id) && kinds.test(route + JSON.stringify(body.edits)));
-  return Object.fromEntries(Object.entries(all).flatMap(([name, value]) => {
-    const [id] = name.split(" ");
-    if (!isUnsure(id) && !name.endsWith("rejections")) return [[name, value]];
-    return /v3 inspections/.test(name) && !isUnsure(id, /erase|delete|restore|status|priority/) ? [[name, value.bolts]] : [];
-  }));
+  const isUnsure = (id, kinds = /./) =>
+    requests.some(
+      ({ ids, route, body }) =>
+        ids.includes(id) && kinds.test(route + JSON.stringify(body.edits)),
+    );
+  return Object.fromEntries(
+    Object.entries(all).flatMap(([name, value]) => {
+      const [id] = name.split(" ");
+      if (!isUnsure(id) && !name.endsWith("rejections")) return [[name, value]];
+      return /v3 inspections/.test(name) &&
+        !isUnsure(id, /erase|delete|restore|status|priority/)
+        ? [[name, value.bolts]]
+        : [];
+    }),
+  );
 };
 
-const sums = (all) => Object.fromEntries(Object.entries(all).flatMap(([name, value]) => (/v3 inspections/.test(name) ? [[name, value.bolts]] : [])));
+const sums = (all) =>
+  Object.fromEntries(
+    Object.entries(all).flatMap(([name, value]) =>
+      /v3 inspections/.test(name) ? [[name, value.bolts]] : [],
+    ),
+  );
+
+const agree = (stage, found) =>
+  assert.ok(
+    found.length === 0,
+    `${stage}: ${found.length} differences\n${found.slice(0, 20).join("\n")}`,
+  );
 
 for (let seed = FIRST; seed <= LAST; seed++)
-  test(`seed ${seed}`, async (t) => {
-    const w = await newWorld(PORT), NEW = w.bin;
+  test(`seed ${seed}`, { timeout: 600_000 }, async (t) => {
+    const w = await newWorld(PORT),
+      NEW = w.bin;
     t.after(() => w.stop(Array(3).fill("SIGKILL")));
     const start = async (bin, from) => {
       await w.stop(Array(3).fill("SIGKILL"));
       copy(w.at(from), w.at("cluster"));
       w.bin = bin;
-      for (const dir of bin === OLD ? [] : NODES) w.offline("upgrade", w.at(dir));
+      for (const dir of bin === OLD ? [] : NODES)
+        w.offline("upgrade", w.at(dir));
       await w.start(NODES, ...(bin === OLD ? [] : PROMPT));
     };
     const unanswered = await live(Object.assign(w, { bin: OLD }), seed);
@@ -160,7 +329,10 @@ for (let seed = FIRST; seed <= LAST; seed++)
 
     await start(OLD, "killed");
     await repeat(w, unanswered);
-    await until("the end of a split", async () => (await w.must("admin/cluster")).settled);
+    await until(
+      "the end of a split",
+      async () => (await w.must("admin/cluster")).settled,
+    );
     await sleep(3000); // it looks for unfinished work once a second
     const expected = await snapshot(w);
     w.command("backup", w.at("last"));
@@ -170,21 +342,23 @@ for (let seed = FIRST; seed <= LAST; seed++)
     publishRules(w, true);
     await sleep(3000); // likewise for held edits
     const mended = await snapshot(w);
-    t.diagnostic(`${Object.keys(expected).length} values, and ${unanswered.length} requests without answers`);
+    t.diagnostic(
+      `${Object.keys(expected).length} values, and ${unanswered.length} requests without answers`,
+    );
 
     await start(NEW, "killed");
     await repeat(w, unanswered);
-    assert.deepEqual({ killed: await settle(w, expected, beside(unanswered)) }, { killed: [] });
+    agree("killed", await settle(w, expected, beside(unanswered)));
 
     await start(NEW, "stopped");
-    assert.deepEqual({ stopped: await settle(w, expected) }, { stopped: [] });
+    agree("stopped", await settle(w, expected));
     publishRules(w, true);
-    assert.deepEqual({ mended: await settle(w, mended, sums) }, { mended: [] });
+    agree("mended", await settle(w, mended, sums));
 
     await w.stop(Array(3).fill("SIGKILL"));
     await w.start(["restored"], ...PROMPT);
     w.command("restore", w.at("last"));
-    assert.deepEqual({ restored: await settle(w, expected) }, { restored: [] });
+    agree("restored", await settle(w, expected));
     await w.stop(["SIGKILL"]);
     fs.rmSync(w.dir, { recursive: true });
   });

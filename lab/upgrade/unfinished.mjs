@@ -4,46 +4,144 @@ import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { fileURLToPath } from "node:url";
 import { picture, sha256, sleep, until } from "../released/drive.mjs";
-import { add, copy, newWorld, OLD, op, publish, recordAt, snapshot, SPACES } from "./world.mjs";
+import {
+  add,
+  copy,
+  newWorld,
+  OLD,
+  op,
+  publish,
+  recordAt,
+  snapshot,
+  SPACES,
+} from "./world.mjs";
 
-export const FIXTURE = fileURLToPath(new URL("testdata/unfinished.tar.xz", import.meta.url));
+export const FIXTURE = fileURLToPath(
+  new URL("testdata/unfinished.tar.xz", import.meta.url),
+);
 const [A, B, C] = SPACES;
 
-const upload = (w, name) => w.must(`spaces/${A}/files/${sha256(picture(name))}/upload?type=image/jpeg`, { body: picture(name) });
-const move = (w, id, from, to) => w.must(recordAt(from, id, "/move"), { body: { to } });
-export const keptOn = async (w, id) => (await w.pages(`spaces/${A}/rejections`, "rejections")).find((kept) => kept.ops?.[0].id === id);
-export const parts = (seal, bolt) => [{ sku: "seal", qty: seal }, { sku: "bolt", qty: bolt }];
+const upload = (w, name) =>
+  w.must(`spaces/${A}/files/${sha256(picture(name))}/upload?type=image/jpeg`, {
+    body: picture(name),
+  });
+const move = (w, id, from, to) =>
+  w.must(recordAt(from, id, "/move"), { body: { to } });
+export const keptOn = async (w, id) =>
+  (await w.pages(`spaces/${A}/rejections`, "rejections")).find(
+    (kept) => kept.ops?.[0].id === id,
+  );
+export const parts = (seal, bolt) => [
+  { sku: "seal", qty: seal },
+  { sku: "bolt", qty: bolt },
+];
 
 /** A held edit and a retried one expire, and leave only their tickets. */
 async function outliveTheRetention(w) {
   publish(w);
-  await w.write("office", A, 3, [op("create", "old", { title: "Old", bolts: 0 })]);
-  await w.send("ana", A, 3, [add("old", 1, { priority: 0 }), add("old", 2, { status: "done" })]);
-  w.command("space", "reapply", A, (await w.pages(`spaces/${A}/rejections`, "rejections"))[1].position);
+  await w.write("office", A, 3, [
+    op("create", "old", { title: "Old", bolts: 0 }),
+  ]);
+  await w.send("ana", A, 3, [
+    add("old", 1, { priority: 0 }),
+    add("old", 2, { status: "done" }),
+  ]);
+  w.command(
+    "space",
+    "reapply",
+    A,
+    (await w.pages(`spaces/${A}/rejections`, "rejections"))[1].position,
+  );
   await until("expiry", async () => !(await keptOn(w, "old")));
 }
 
 async function prepare(w) {
-  const valve = (id, more) => op("create", id, { title: id, bolts: 0, visits: [{ id: `${id}-visit`, who: "Ana" }], ...more });
+  const valve = (id, more) =>
+    op("create", id, {
+      title: id,
+      bolts: 0,
+      visits: [{ id: `${id}-visit`, who: "Ana" }],
+      ...more,
+    });
   const { ref } = await upload(w, "secret");
-  for (const name of ["secret", "owed"]) w.notes.files[name] = sha256(picture(name));
+  for (const name of ["secret", "owed"])
+    w.notes.files[name] = sha256(picture(name));
   await w.write("office", A, 3, [
-    valve("job", { photo: ref.replace(w.notes.files.secret, w.notes.files.owed) }),
+    valve("job", {
+      photo: ref.replace(w.notes.files.secret, w.notes.files.owed),
+    }),
     valve("secret", { title: "SECRET-TITLE", photo: ref }),
-    valve("shared", { tags: ["old"], notes: "valve leaks", parts: parts(1, 1) }),
+    valve("shared", {
+      tags: ["old"],
+      notes: "valve leaks",
+      parts: parts(1, 1),
+    }),
     ...["retried", "stays", "went"].map((id) => valve(id)),
   ]);
   const seen = (w.notes.seen = (await w.http(recordAt(A, "job"))).cursor);
   const base = { tags: ["old"], notes: "valve leaks", parts: parts(1, 1) };
-  await w.write("ana", A, 3, [add("shared", 1, { tags: ["old", "gas"], notes: "valve leaks badly", parts: parts(5, 1) }, base)], { seen });
-  await w.write("bo", A, 3, [add("shared", 2, { tags: ["old", "rust"], notes: "rusty valve leaks", parts: parts(1, 7) }, base)], { seen });
+  await w.write(
+    "ana",
+    A,
+    3,
+    [
+      add(
+        "shared",
+        1,
+        {
+          tags: ["old", "gas"],
+          notes: "valve leaks badly",
+          parts: parts(5, 1),
+        },
+        base,
+      ),
+    ],
+    { seen },
+  );
+  await w.write(
+    "bo",
+    A,
+    3,
+    [
+      add(
+        "shared",
+        2,
+        {
+          tags: ["old", "rust"],
+          notes: "rusty valve leaks",
+          parts: parts(1, 7),
+        },
+        base,
+      ),
+    ],
+    { seen },
+  );
   await w.write("cy", A, 3, [add("stays", 1)]);
 
   await w.send("ana", A, 3, [add("retried", 4, { status: "done" })]);
   w.command("space", "reapply", A, (await keptOn(w, "retried")).position);
   for (const id of ["retried", "went", "secret"]) await move(w, id, A, B);
-  await w.write("cy", A, 4, [{ op: "create", collection: "visits", id: "late-visit", set: { inspection_id: "went", who: "Cy" } }], { seen });
-  const [code] = await w.send("cy", A, 3, [[add("stays", 8), add("went", 8, { status: "done" })]], { seen });
+  await w.write(
+    "cy",
+    A,
+    4,
+    [
+      {
+        op: "create",
+        collection: "visits",
+        id: "late-visit",
+        set: { inspection_id: "went", who: "Cy" },
+      },
+    ],
+    { seen },
+  );
+  const [code] = await w.send(
+    "cy",
+    A,
+    3,
+    [[add("stays", 8), add("went", 8, { status: "done" })]],
+    { seen },
+  );
   if (code !== "partly_applied") throw new Error(code);
   await w.write("office", A, 3, Array(200).fill(add("stays", 1))); // so that this space's positions are far higher than the other's
   w.notes.high = (await w.http(recordAt(A, "stays"))).cursor;
@@ -51,7 +149,14 @@ async function prepare(w) {
 }
 
 const lateEdit = (w, as, bolts) =>
-  w.must(`spaces/${A}/edits`, { as, body: { version: 3, writer: `${as}-late`, edits: [{ seq: 1, seen: w.notes.seen, ops: [add("job", bolts)] }] } });
+  w.must(`spaces/${A}/edits`, {
+    as,
+    body: {
+      version: 3,
+      writer: `${as}-late`,
+      edits: [{ seq: 1, seen: w.notes.seen, ops: [add("job", bolts)] }],
+    },
+  });
 
 /** The work through which the log is cut. */
 async function work(w) {
@@ -66,17 +171,27 @@ async function work(w) {
 /** What users do after the restart. They have had no answers, so they send their edits again. */
 export async function afterwards(w) {
   await upload(w, "owed");
-  for (const edit of [["ana", 10], ["bo", 100]])
-    await until("a verdict", async () => (await lateEdit(w, ...edit)).verdicts[0].status === "applied");
+  for (const edit of [
+    ["ana", 10],
+    ["bo", 100],
+  ])
+    await until(
+      "a verdict",
+      async () => (await lateEdit(w, ...edit)).verdicts[0].status === "applied",
+    );
 }
 
-const lastFile = (dir) => `${dir}/log/${fs.readdirSync(`${dir}/log`).findLast((name) => name.endsWith(".log"))}`;
+const lastFile = (dir) =>
+  `${dir}/log/${fs.readdirSync(`${dir}/log`).findLast((name) => name.endsWith(".log"))}`;
 
 /** Makes the directory "cut" from the node, as if that had been killed when the last file of its log had so many bytes. */
 export function cutAt(w, bytes) {
   copy(w.at("node"), w.at("cut"));
   fs.truncateSync(lastFile(w.at("cut")), bytes);
-  fs.writeFileSync(w.at("cut/log/END"), Buffer.from("00000000000000008c28b28a", "hex")); // an offset of 0, and its checksum
+  fs.writeFileSync(
+    w.at("cut/log/END"),
+    Buffer.from("00000000000000008c28b28a", "hex"),
+  ); // an offset of 0, and its checksum
 }
 
 async function record() {
@@ -93,7 +208,10 @@ async function record() {
   await work(w);
   await sleep(1000);
   await w.stop(["SIGKILL"]);
-  for (const folder of ["state", "files"]) fs.cpSync(w.at("before", folder), w.at("node", folder), { recursive: true });
+  for (const folder of ["state", "files"])
+    fs.cpSync(w.at("before", folder), w.at("node", folder), {
+      recursive: true,
+    });
   copy(w.at("before/state"), w.at("node/state"));
 
   const log = fs.readFileSync(lastFile(w.at("node")));

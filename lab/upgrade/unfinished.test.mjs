@@ -28,24 +28,40 @@ for (const [i, cut] of cuts.entries())
       await afterwards(w);
       assert.deepEqual(await settle(w, cut.final), []);
       for (const space of cut.final["secret erased"] ? SPACES : [])
-        assert.doesNotMatch(JSON.stringify(await w.pages(`spaces/${space}/log`, "edits")), /SECRET/);
+        assert.doesNotMatch(
+          JSON.stringify(await w.pages(`spaces/${space}/log`, "edits")),
+          /SECRET/,
+        );
       w.command("backup", w.at(`backup-${i}`)); // which waits until the spaces agree about every move
     });
 
 test("a clash with a value that release 0.1 had merged names the writer whose part it is", async (t) => {
   await upgrade(t);
-  const write = (as, set, base) => w.write(as, A, 3, [op("update", "shared", set, base)], { seen });
+  const write = (as, set, base) =>
+    w.write(as, A, 3, [op("update", "shared", set, base)], { seen });
   await write("bo", { parts: parts(9, 7) }, { parts: parts(1, 7) });
-  await write("dee", { tags: ["old", "rust"], notes: "valve leaks badly" });
-  await write("eve", { bolts: null }, { bolts: 0 });
-  const conflicts = await w.pages(`spaces/${A}/conflicts?version=3`, "conflicts");
-  assert.deepEqual(conflicts.map((c) => `${c.lost.subject} lost ${c.fields} to ${c.won.subject}`).toSorted(), [
-    "ana lost bolts to eve",
-    "ana lost parts to bo",
-    "ana lost tags to dee",
-    "bo lost bolts to eve",
-    "bo lost notes to dee",
-  ]);
+  await write(
+    "dee",
+    { tags: ["old", "rust"], notes: "valve leaks badly" },
+    { tags: ["old", "gas", "rust"], notes: "rusty valve leaks badly" },
+  );
+  await write("eve", { bolts: 50 });
+  const conflicts = await w.pages(
+    `spaces/${A}/conflicts?version=3`,
+    "conflicts",
+  );
+  assert.deepEqual(
+    conflicts
+      .map((c) => `${c.lost.subject} lost ${c.fields} to ${c.won.subject}`)
+      .toSorted(),
+    [
+      "ana lost bolts to eve",
+      "ana lost parts to bo",
+      "ana lost tags to dee",
+      "bo lost bolts to eve",
+      "bo lost notes to dee",
+    ],
+  );
 });
 
 test("an edit that was applied again before its record moved counts once", async (t) => {
@@ -56,13 +72,41 @@ test("an edit that was applied again before its record moved counts once", async
 
 test("a late edit finds a child whose create had followed its parent", async (t) => {
   await upgrade(t);
-  await w.write("cy", A, 4, [{ op: "update", collection: "visits", id: "late-visit", set: { minutes: 9 } }], { seen });
-  assert.equal((await w.must(`spaces/${B}/records/visits/late-visit?version=4`)).minutes, 9);
+  await w.write(
+    "cy",
+    A,
+    4,
+    [
+      {
+        op: "update",
+        collection: "visits",
+        id: "late-visit",
+        set: { minutes: 9 },
+      },
+    ],
+    { seen },
+  );
+  assert.equal(
+    (await w.must(`spaces/${B}/records/visits/late-visit?version=4`)).minutes,
+    9,
+  );
 });
 
 test("a cursor of the space that a record has left hides no conflict in its new one", async (t) => {
   await upgrade(t);
-  await w.write("cy", A, 3, [op("update", "went", { title: "Cy's title" }, { title: "went" })], { seen: high });
-  const conflicts = await w.pages(`spaces/${B}/conflicts?version=3`, "conflicts");
-  assert.deepEqual(conflicts.map((c) => c.lost.value), ["Sue's title"]);
+  await w.write(
+    "cy",
+    A,
+    3,
+    [op("update", "went", { title: "Cy's title" }, { title: "went" })],
+    { seen: high },
+  );
+  const conflicts = await w.pages(
+    `spaces/${B}/conflicts?version=3`,
+    "conflicts",
+  );
+  assert.deepEqual(
+    conflicts.map((c) => c.lost.value),
+    ["Sue's title"],
+  );
 });

@@ -2,7 +2,8 @@
 import fs from "node:fs";
 import net from "node:net";
 import { scratch, sha256, sleep, World } from "../released/drive.mjs";
-import { canonical, conflicts, differences, ops, pick } from "../released/observe.mjs";
+import { op } from "../released/fixture.mjs";
+import { canonical, differences, ops, pick } from "../released/observe.mjs";
 import story from "../released/story.mjs";
 
 /** The binary of release 0.1. */
@@ -11,26 +12,60 @@ export const SPACES = ["north:crew", "south:crew", "east:crew"];
 /** With this, a leader looks for unfinished erasures and files ten times a second. */
 export const PROMPT = ["--erase-within", "36s"];
 
-export const op = (kind, id, set, base) => ({ op: kind, collection: "inspections", id, set, base });
-export const add = (id, bolts, set, base) => op("update", id, { bolts, ...set }, { bolts: 0, ...base });
-export const recordAt = (space, id, action = "") => `spaces/${space}/records/inspections/${id}${action}?version=3`;
+export { op };
+export const add = (id, bolts, set, base) =>
+  op("update", id, { bolts, ...set }, { bolts: 0, ...base });
+export const recordAt = (space, id, action = "") =>
+  `spaces/${space}/records/inspections/${id}${action}?version=3`;
 
 /** The first rule refuses all but Sue's "done". The second cannot judge a priority of 0, unless it is mended. */
 export function publishRules(w, isMended = false) {
-  const rule = (name, field, allow) => ({ name, collection: "inspections", on: "update", fields: [field], allow });
+  const rule = (name, field, allow) => ({
+    name,
+    collection: "inspections",
+    on: "update",
+    fields: [field],
+    allow,
+  });
   const rules = [
-    rule("approval", "status", 'after.status != "done" || auth.role == "supervisor"'),
-    rule("urgency", "priority", isMended ? "after.priority >= 0" : "100 / after.priority > 0"),
+    rule(
+      "approval",
+      "status",
+      'after.status != "done" || auth.role == "supervisor"',
+    ),
+    rule(
+      "urgency",
+      "priority",
+      isMended ? "after.priority >= 0" : "100 / after.priority > 0",
+    ),
   ];
-  w.command("rules", "publish", w.text("rules.yaml", JSON.stringify({ version: 5, rules })));
+  w.command(
+    "rules",
+    "publish",
+    w.text("rules.yaml", JSON.stringify({ version: 5, rules })),
+  );
 }
 
 export function publish(w) {
-  w.command("migrate", "publish", ...[1, 2, 3, 4, 5].map((v) => w.text(`migrations/00${v}.yaml`, story.migrations[v])));
+  w.command(
+    "migrate",
+    "publish",
+    ...[1, 2, 3, 4, 5].map((v) =>
+      w.text(`migrations/00${v}.yaml`, story.migrations[v]),
+    ),
+  );
   publishRules(w);
 }
 
-export const amend = (w, factor) => w.command("migrate", "amend", w.text("migrations/005.yaml", story.migrations[5].replaceAll("7.0", factor)));
+export const amend = (w, factor) =>
+  w.command(
+    "migrate",
+    "amend",
+    w.text(
+      "migrations/005.yaml",
+      story.migrations[5].replaceAll("7.0", factor),
+    ),
+  );
 
 /** A world in an empty folder. A single node needs only one port, which the kernel picks. */
 export async function newWorld(port) {
@@ -53,25 +88,53 @@ export async function snapshot(w) {
     for (const version of [1, 3, 4, 5]) {
       for (const collection of story.collections[version])
         for (const deleted of [false, true])
-          for (const record of await w.pages(`spaces/${space}/records/${collection}?version=${version}&deleted=${deleted}`, "records"))
-            all[`${record.inspection_id ?? record.id} ${space} v${version} ${deleted ? "deleted " : ""}${collection} ${record.id}`] = record;
-      for (const conflict of conflicts(await w.pages(`spaces/${space}/conflicts?version=${version}`, "conflicts")))
-        (all[`${conflict.record?.id ?? conflict.id} ${space} v${version} conflicts`] ??= []).push(conflict);
+          for (const record of await w.pages(
+            `spaces/${space}/records/${collection}?version=${version}&deleted=${deleted}`,
+            "records",
+          ))
+            all[
+              `${record.inspection_id ?? record.id} ${space} v${version} ${deleted ? "deleted " : ""}${collection} ${record.id}`
+            ] = record;
     }
-    for (const kept of await w.pages(`spaces/${space}/rejections`, "rejections"))
+    // Release 0.1 also lists a conflict in the spaces that its record has left, and has one for each field of an op.
+    for (const { kind, id, record, lost, won } of await w.pages(
+      `spaces/${space}/conflicts?version=3`,
+      "conflicts",
+    ))
+      if (
+        ["", "deleted "].some(
+          (how) => all[`${id} ${space} v3 ${how}inspections ${id}`],
+        )
+      )
+        Object.assign(
+          (all[
+            `${record ?? id} ${space} ${kind} of ${lost.subject} ${lost.deviceTime} by ${won.subject} ${won.deviceTime}`
+          ] ??= {}),
+          kind === "overwrite" && lost.set,
+        );
+    for (const kept of await w.pages(
+      `spaces/${space}/rejections`,
+      "rejections",
+    ))
       if (!kept.reason.includes("when the cluster was upgraded"))
-        (all[`${kept.ops?.[0]?.id} ${space} rejections`] ??= []).push({ ...pick(kept, "subject version code rule"), reapplied: !!kept.reapplied, ops: ops(kept.ops) });
+        (all[`${kept.ops?.[0]?.id} ${space} rejections`] ??= []).push({
+          ...pick(kept, "subject version code rule"),
+          reapplied: !!kept.reapplied,
+          ops: ops(kept.ops),
+        });
     for (const [name, hash] of Object.entries(w.notes.files)) {
       const reply = await w.http(`spaces/${space}/files/${hash}`);
-      if (reply.status === 200) all[`${name} ${space} file`] = sha256(reply.bytes) === hash;
+      if (reply.status === 200)
+        all[`${name} ${space} file`] = sha256(reply.bytes) === hash;
     }
   }
-  for (const line of w.command("erase", "list").split("\n").filter(Boolean)) all[`${JSON.parse(line).id} erased`] = true;
+  for (const line of w.command("erase", "list").split("\n").filter(Boolean))
+    all[`${JSON.parse(line).id} erased`] = true;
   return canonical(all);
 }
 
 /** Waits until a cluster shows what is expected. If it never does, returns how it differs. */
-export async function settle(w, expected, narrow = (all) => all, seconds = 30) {
+export async function settle(w, expected, narrow = (all) => all, seconds = 15) {
   for (const end = performance.now() + seconds * 1000; ; await sleep(100)) {
     const found = differences(narrow(expected), narrow(await snapshot(w)));
     if (found.length === 0 || performance.now() > end) return found;

@@ -93,14 +93,14 @@ func (g *targets) blanked(v *space.View, kept *decide.Kept) (body, text string) 
 	if body = g.blankBody(kept.Body); body == kept.Body || isAllAboutItems(kept) {
 		text = g.blankDraft(v, kept)
 	}
-	if body != kept.Body || text != kept.Text {
+	if body != kept.Body || text != kept.Text || kept.HasOnlyReason() {
 		g.lostBy(kept.Subject).AddLost(kept.Body+kept.Text, body+text)
 	}
 	return body, text
 }
 
 func (g *targets) blankKept(tx *lead.Tx, kept *decide.Kept) {
-	if body, text := g.blanked(tx.View, kept); body != kept.Body || text != kept.Text {
+	if body, text := g.blanked(tx.View, kept); body != kept.Body || text != kept.Text || kept.HasOnlyReason() {
 		decide.Blank(tx, kept, body, text)
 	}
 }

@@ -169,7 +169,7 @@ func (s *site) blankEdits(after uint64, dropsNotes bool) error {
 			return
 		}
 		for edit := range decide.KeptAfter(v, after) {
-			if body, text := gone.blanked(v, edit); body != edit.Body || text != edit.Text {
+			if body, text := gone.blanked(v, edit); body != edit.Body || text != edit.Text || after == 0 && edit.HasOnlyReason() {
 				kept = append(kept, edit.Position)
 			}
 		}

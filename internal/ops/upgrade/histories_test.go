@@ -118,3 +118,20 @@ func TestTheCheckFindsARecordThatWouldReadOtherwise(t *testing.T) {
 		}
 	}
 }
+
+// This is expected to fail: see docs/known-issues.md.
+func TestMarksInsideMergedItemsStayAsTheyWere(t *testing.T) {
+	for name, c := range recorded {
+		if name != "items 15, after step 8" {
+			continue
+		}
+		now := stored(c)
+		for key, was := range c.all {
+			_, before := c.Old.View(1, key.Table, key.ID, was, c.was)
+			if _, after := c.New.View(1, schema.Slot(key.Table), key.ID, now.Record(schema.Slot(key.Table), key.ID), now); len(after) != len(before) {
+				t.Skipf("known issue: %d marks have become %d", len(before), len(after))
+			}
+		}
+	}
+	t.Error("the marks now stay: remove the known issue, and its exception in check.go")
+}

@@ -20,7 +20,7 @@ func homeOf(identity uint64) string {
 	if identity == 0 {
 		return ""
 	}
-	return "release-0.1:" + strconv.FormatUint(identity, 36)
+	return lens.ConvertedHome + strconv.FormatUint(identity, 36)
 }
 
 // homeAt returns the home of the record that an op at a position was on.

@@ -273,3 +273,17 @@ func (d *decision) changeUnjudged(record rules.Key, position uint64) {
 		delete(d.ruling.written, record)
 	}
 }
+
+// save writes the excerpts that the run has changed, once it is in the log.
+func (g *ruling) save() {
+	if g == nil {
+		return
+	}
+	for record := range g.written {
+		if x := g.excerpts[record]; x == nil {
+			g.forgetExcerpt(record, g.head)
+		} else {
+			g.machine.remember(g.excerptKey(record), (&excerptRow{g.judge.Book.Revision(), g.head, *x}).append(nil))
+		}
+	}
+}

@@ -9,6 +9,9 @@ import (
 
 // These write what an upgrade brings from an earlier release, in a space that has decided nothing yet.
 
+// partlyApplied is a code of release 0.1, for an edit whose records were in several spaces.
+const partlyApplied lens.Code = "partly_applied"
+
 // AdoptWriter records that a writer's edits before the number next have been applied, apart from some rejections.
 func AdoptWriter(tx *lead.Tx, subject string, writer, next uint64, rejections []wire.Verdict, now uint64) {
 	rs := readReceipts(tx.View, subject, writer)
@@ -37,7 +40,7 @@ func AdoptDigests(tx *lead.Tx, subject string, writer, first uint64, digests []u
 func AdoptKept(tx *lead.Tx, kept *Kept) {
 	s := readStanding(tx, kept.Subject)
 	s.kept, s.rejected = s.kept+kept.size(), max(s.rejected, kept.Position)
-	if s.save(tx, kept.Subject); kept.IsHeld() && kept.Body+kept.Text != "" {
+	if s.save(tx, kept.Subject); kept.IsHeld() {
 		hold(tx, kept, 0, lens.Key{})
 	}
 	kept.save(tx)
@@ -68,4 +71,20 @@ func (w *work) mayBeForgotten() (isWithin bool) {
 		})
 	}
 	return isWithin
+}
+
+// dropForeignCursor takes its cursor from an op that has followed a move of release 0.1, and reports whether it did. That release
+// renumbered a record as it moved, so a position in the space that it left says nothing of what was seen. Only a base can.
+func (w *work) dropForeignCursor(op *lens.Op) bool {
+	if !w.isGuest() || !isConverted(op.Home) || op.Seen.Cursor.Position == 0 ||
+		w.seatOf(op.Address).Stay > w.tx.Layout().Converted && op.Seen.Cursor.Position <= w.tx.Head() {
+		return false
+	}
+	op.Seen = lens.Sight{Mine: op.Seen.Mine}
+	for _, write := range op.Writes {
+		if write.Base != "" {
+			op.Seen.Except = append(op.Seen.Except, lens.Exception{Slot: write.Slot, NoCursor: true})
+		}
+	}
+	return true
 }

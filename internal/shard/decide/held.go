@@ -82,6 +82,9 @@ func (k *Kept) hasValues() bool {
 
 // hold notes that an edit has been tried at a revision, and what it awaits, which may be zero.
 func hold(tx *lead.Tx, kept *Kept, tried uint64, awaited lens.Key) {
+	if kept.Body+kept.Text == "" { // it had expired before an upgrade
+		return
+	}
 	setWait(tx, kept.Position, tried, awaited)
 	for _, op := range kept.ops() {
 		for _, row := range kept.rowsOf(&op) {

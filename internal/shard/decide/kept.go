@@ -130,6 +130,15 @@ func KeptAfter(v *space.View, position uint64) iter.Seq[*Kept] {
 // ErasedReason replaces the reason for which an edit was rejected, since that may have quoted an erased value.
 const ErasedReason = "erased"
 
+// HasOnlyReason reports whether the edit has no content by which to tell whose value its reason may quote.
+func (k *Kept) HasOnlyReason() bool {
+	return k.Body+k.Text == "" && k.Reason != ErasedReason && k.mayQuote()
+}
+
+func (k *Kept) mayQuote() bool {
+	return k.Code == lens.Invalid || k.Code == lens.RuleUndecided || k.Code == partlyApplied
+}
+
 // Blank replaces the content of a kept edit, as an erasure must.
 func Blank(tx *lead.Tx, kept *Kept, body, text string) {
 	s := readStanding(tx, kept.Subject)
@@ -141,7 +150,7 @@ func Blank(tx *lead.Tx, kept *Kept, body, text string) {
 	}
 	s.kept += kept.size()
 	s.save(tx, kept.Subject)
-	if kept.Code == lens.Invalid || kept.Code == lens.RuleUndecided { // no other reason quotes a value
+	if kept.mayQuote() {
 		kept.Reason = ErasedReason
 		blankReceipt(tx, kept)
 	}

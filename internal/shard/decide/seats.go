@@ -92,6 +92,7 @@ func (w *work) localize(e *edit) (hasForeign bool, _ *lens.Error) {
 			local := seat.Rebase(*a, w.run.Space, w.tx.Name())
 			*a, changed, hasForeign = local, changed || local != *a, hasForeign || local.Home != ""
 		}
+		changed = w.dropForeignCursor(op) || changed
 	}
 	if changed {
 		w.rewrite(e)

@@ -73,9 +73,13 @@ func (all Seats) Has(home string) bool {
 	return slices.ContainsFunc(all, func(s Seat) bool { return s.Home == home })
 }
 
-// BoundToOther reports whether the id belongs to an address with another home.
+// BoundToOther reports whether the id belongs to an address with another home. Release 0.1 freed the id of a record that left,
+// so among the records that it has moved, one may still take the place of another.
 func (all Seats) BoundToOther(home string) bool {
-	return slices.ContainsFunc(all, func(s Seat) bool { return s.Bound && s.Home != home })
+	isConverted := func(home string) bool { return strings.HasPrefix(home, lens.ConvertedHome) }
+	return slices.ContainsFunc(all, func(s Seat) bool {
+		return s.Bound && s.Home != home && (s.IsHere() || !isConverted(s.Home) || !isConverted(home))
+	})
 }
 
 func (all *Seats) read(r *wire.Reader) { *all = wire.ReadList(r, (*Seat).read) }
@@ -113,6 +117,9 @@ func Spaces(r *space.Reader) iter.Seq[string] { return r.SpacesWith(seatRows) }
 func Put(tx *lead.Tx, key lens.Key, s Seat) {
 	index := IndexOf(tx)
 	all := append(slices.DeleteFunc(index.Read(tx.View, key), func(old Seat) bool { return old.Home == s.Home }), s)
+	for i := 0; i < len(all)-1 && s.Bound; i++ {
+		all[i].Bound = false
+	}
 	tx.Put(seatRows, rowOf(key), wire.Freeze(wire.AppendList(nil, all, (*Seat).append)))
 	index.add(key)
 }

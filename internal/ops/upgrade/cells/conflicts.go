@@ -25,6 +25,8 @@ func (c *Converter) Open(old *oldlens.Conflict, was *oldlens.Record, r *lens.Rec
 		set := oldlens.Set{Slot: cell.Slot, Value: cell.Value}
 		if kept := c.Old.WriteToKeep(was, old, cell); len(kept) > 0 {
 			set = kept[0]
+		} else { // the record has this side already
+			set.Value = c.oldValue(cell.Slot, was)
 		}
 		return lens.Side{Stamp: c.Stamp(cell.Stamp), Sets: []lens.Set{c.Write(set, was.Cells, r.Cells).Set}}
 	}
@@ -43,6 +45,10 @@ func (c *Converter) Open(old *oldlens.Conflict, was *oldlens.Record, r *lens.Rec
 	join(&r.Conflicts[i].Lost, &conflict.Lost)
 	join(&r.Conflicts[i].Won, &conflict.Won)
 	return false
+}
+
+func (c *Converter) oldValue(slot oldschema.Slot, r *oldlens.Record) oldvalue.Raw {
+	return oldvalue.Raw(Encode(c.Old.States([]oldschema.Slot{slot}, r.Cells)[0].Value))
 }
 
 // join adds to a side what the same op wrote to other slots.
@@ -71,7 +77,7 @@ func (c *Converter) hidden(old *oldlens.Conflict, was *oldlens.Record, cells []l
 		}
 		for _, set := range op.Sets {
 			if c.New.Slot(schema.Slot(set.Slot)) != nil && conflict.Unapplied {
-				set.Value, _ = oldvalue.Encode(c.Old.States([]oldschema.Slot{set.Slot}, merged.Cells)[0].Value) // it came from a fold
+				set.Value = c.oldValue(set.Slot, merged)
 			}
 			join(&conflict.Lost, &lens.Side{Sets: []lens.Set{c.Write(oldlens.Set{Slot: set.Slot, Value: set.Value}, was.Cells, cells).Set}})
 		}

@@ -1,0 +1,132 @@
+// Runs release 0.1 itself on the fixture of lab/released, beside this release.
+import assert from "node:assert/strict";
+import { before, test } from "node:test";
+import { BIN, takePorts, until } from "../released/drive.mjs";
+import { A, op, read, unpack, upgraded } from "../released/fixture.mjs";
+import { canonical, NODES } from "../released/observe.mjs";
+import story from "../released/story.mjs";
+import { OLD } from "./world.mjs";
+
+before(() => takePorts(story.port));
+
+test("release 0.1 refuses a directory that has been upgraded", async (t) => {
+  const w = unpack(t);
+  w.offline("upgrade", w.at("single"));
+  await assert.rejects(
+    Object.assign(w, { bin: OLD }).start(["single"]),
+    /has format 20/,
+  );
+});
+
+test("an amendment repairs plain cells and merged ones, as it does in release 0.1", async (t) => {
+  const amend = async (w) => {
+    w.command(
+      "migrate",
+      "amend",
+      w.text(
+        "migrations/005.yaml",
+        story.migrations[5].replaceAll("7.0", "6.894757"),
+      ),
+    );
+    w.command(
+      "migrate",
+      "amend",
+      w.text(
+        "migrations/003.yaml",
+        story.migrations[3].replace(
+          "[street, city, postcode]",
+          "[street, postcode, city]",
+        ),
+      ),
+    );
+    const views = [];
+    for (const version of [2, 3, 7])
+      views.push(
+        await w.pages(
+          `spaces/${A}/records/inspections?version=${version}`,
+          "records",
+        ),
+      );
+    await w.stop();
+    return canonical(views);
+  };
+  const old = Object.assign(unpack(t), { bin: OLD });
+  await old.start(["single"]);
+  const expected = await amend(old);
+  assert.equal(
+    expected[0].find((r) => r.id === "merged").address,
+    "14 Elm St, LS9, LS1",
+  );
+  assert.deepEqual(await amend(await upgraded(t)), expected);
+});
+
+test("a busy cluster that is killed, one node before the others, keeps every acknowledged edit", async (t) => {
+  const w = Object.assign(unpack(t), { bin: OLD });
+  await w.start(NODES, "--found=false");
+  const spaces = Array.from({ length: 12 }, (_, i) => `busy-${i}:crew`),
+    acknowledged = [];
+  const writers = spaces.map(async (space) => {
+    for (let n = 0; n < 1000; n++) {
+      await w.write(
+        "office",
+        space,
+        7,
+        [op("create", `r${n}`, { title: "Busy" })],
+        { seen: 0 },
+      );
+      acknowledged.push(`${space} r${n}`);
+    }
+  });
+  const stopped = Promise.allSettled(writers);
+  await until("some edits", () => acknowledged.length > 100);
+  w.nodes[2].child.kill("SIGKILL");
+  const counts = () =>
+      spaces.map(
+        (space) =>
+          acknowledged.filter((key) => key.startsWith(`${space} `)).length,
+      ),
+    then = counts();
+  await until("edits that the third node lacks", () =>
+    counts().every((count, i) => count > then[i] + 5),
+  );
+  await w.stop(Array(3).fill("SIGKILL"));
+  await stopped;
+
+  w.bin = BIN;
+  for (const dir of NODES) w.offline("upgrade", w.at(dir));
+  await w.start(NODES, "--found=false");
+  const found = new Set();
+  for (const space of spaces)
+    for (const { id } of await w.pages(
+      `spaces/${space}/records/inspections?version=7`,
+      "records",
+    ))
+      found.add(`${space} ${id}`);
+  assert.deepEqual(
+    acknowledged.filter((key) => !found.has(key)),
+    [],
+  );
+});
+
+test("an edit that release 0.1 has applied again is not applied a third time, and a shard that it has split converts", async (t) => {
+  const w = Object.assign(unpack(t), { bin: OLD });
+  await w.start(["single"]);
+  const kept = (await w.pages(`spaces/${A}/rejections`, "rejections")).find(
+    (r) => r.ops?.[0].id === "refused",
+  );
+  w.command("space", "reapply", A, kept.position);
+  w.command("cluster", "split", 3); // it has the first crew
+  const records = async () =>
+    Promise.all(
+      story.spaces.map((space) =>
+        w.pages(`spaces/${space}/records/inspections?version=7`, "records"),
+      ),
+    );
+  const expected = canonical(await records());
+  await w.stop();
+  Object.assign(w, { bin: BIN }).offline("upgrade", w.at("single"));
+  await w.start(["single"]);
+  w.command("space", "reapply", A, kept.position);
+  assert.equal((await read(w, "refused")).bolts, 12);
+  assert.deepEqual(canonical(await records()), expected);
+});
