@@ -1,9 +1,16 @@
 // The cost of seeing edits through lenses. Run with: npx tsx bench/lens.ts
 
-import { makeCell } from "../src/lens/conflict.js";
-import { NOBODY, Catalog, Translator, UPDATE } from "../src/lens/index.js";
+import {
+  Catalog,
+  install,
+  missingRecord,
+  NOBODY,
+  prune,
+  stepsOf,
+  Translator,
+} from "../src/lens/index.js";
 import type { Lens, StoredRecord, Value, Version } from "../src/lens/index.js";
-import { vectors } from "../test/lens-scripts.js";
+import { scripts } from "../test/support/scripts.js";
 
 const EDITS_PER_RUN = 500_000;
 const RUNS = 5;
@@ -20,16 +27,28 @@ function measure(
   const [reader] = translator.shapes(versions.length);
   const ops = Array.from({ length: 1000 }, (_, i) =>
     Object.entries(writes).map(([path, value]) => [
-      { slot: writer.fields.find((field) => field.path === path)!.slot, value: value(i) },
+      {
+        slot: writer.fields.find((field) => field.path === path)!.slot,
+        value: value(i),
+        fill: false,
+      },
     ]),
   ).flat();
   const rates = Array.from({ length: 1 + RUNS }, () => {
     const start = performance.now();
     for (let i = 0; i < EDITS_PER_RUN; i++) {
-      const op = { kind: UPDATE, table: writer.slot, id: "r", sets: ops[i % ops.length] } as const;
-      translator.apply(record, op, 0, { ...NOBODY, position: i + 1, version: 1, author: "ana" });
+      const op = {
+        home: "",
+        table: writer.slot,
+        id: "r",
+        create: false,
+        writes: ops[i % ops.length],
+      };
+      const stamp = { ...NOBODY, position: i + 1, version: 1, author: "ana" };
+      install(record, stepsOf({ stamp, ops: [op], effects: [] })[0]);
+      prune(translator.nodes, record.cells);
       // Only a status that falls back is marked.
-      const { untranslated } = translator.view(reader, "r", record.cells);
+      const { untranslated } = translator.view(reader, "r", record);
       if (untranslated.some(({ field }) => field !== "status")) throw new Error(name);
     }
     return Math.round(EDITS_PER_RUN / (performance.now() - start));
@@ -67,16 +86,24 @@ function chain(length: number): Version[] {
   });
 }
 
-const empty = (): StoredRecord => ({ born: 1, deleted: false, cells: [] });
+const empty = (): StoredRecord => ({ ...missingRecord(), born: 1 });
 const notes = { notes: (i: number) => `Visit ${i}` };
 measure("a field with no lens, 1 version", chain(1), empty(), notes);
 measure("a field with no lens, 52 versions", chain(52), empty(), notes);
 measure("one field through 5 converts", chain(6), empty(), { n: (i) => i + 0.5 });
 
-const { steps } = vectors().find(({ name }) => name.startsWith("fernhollow: five versions"))!;
+const { steps } = scripts().find(({ name }) => name.startsWith("fernhollow: five versions"))!;
 const catalog = new Catalog(steps.filter((step) => step.entry).map((step) => step.entry));
-const { sets } = steps.find((step) => step.ops)!.ops[0];
-const cells = sets!.map(({ slot, value }) => makeCell({ ...NOBODY, version: 1 }, slot, value));
+const { set } = steps.find((step) => step.named).named[0];
+const [inspections] = new Translator(catalog.versions.values()).shapes(1);
+const cells = inspections.fields
+  .filter(({ path }) => path in set)
+  .map(({ path, slot }) => ({
+    stamp: { ...NOBODY, version: 1 },
+    slot,
+    value: set[path],
+    fill: false,
+  }));
 measure(
   "Fernhollow, v1 to v5 through all 5 lenses",
   [...catalog.versions.values()],

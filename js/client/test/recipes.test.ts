@@ -6,7 +6,7 @@ import { entry, put } from "../src/base/data.js";
 import { memory } from "../src/storage/memory.js";
 import { startCluster, type Cluster } from "./support/cluster.js";
 import { backUp, launch } from "./support/device.js";
-import { scripts } from "./support/player.js";
+import { scripts } from "./support/scripts.js";
 
 const CHOSEN = new RegExp(process.env.STORIES ?? "^cookbook");
 

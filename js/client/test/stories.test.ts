@@ -1,7 +1,8 @@
 // The SDK reads what Go reads, in every story and on random histories. STORY_EDITS and STORY_SEED make those longer, or different.
 
 import { describe, expect, test } from "vitest";
-import { Player, scripts } from "./support/player.js";
+import { Player } from "./support/player.js";
+import { scripts } from "./support/scripts.js";
 
 const { STORY_EDITS = 1500, STORY_SEED = 1 } = process.env;
 

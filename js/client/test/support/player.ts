@@ -1,7 +1,6 @@
 // Plays the scripts that Go makes from the stories. The server's log goes through the SDK's own intake and store, and
 // each question is answered by its views.
 
-import { execFileSync } from "node:child_process";
 import { compareText } from "../../src/expr/index.js";
 import { Catalog, DELETED } from "../../src/lens/index.js";
 import { CONFLICTS, CATALOG, initialize, numbered } from "../../src/store/layout.js";
@@ -12,21 +11,10 @@ import { describeConflict } from "../../src/view/describe.js";
 import { Views } from "../../src/view/views.js";
 import { decodeFrames } from "../../src/wire/decode.js";
 import { compareKeys } from "../../src/wire/pages.js";
-import { ROOT } from "./schemas.js";
 
 const SPACE = "story";
 /** A device keeps only the conflicts in which it made a side, so this one is the author of every edit. */
 const AUTHOR = "everybody";
-
-/** Returns the stories or, with flags, random histories. */
-export function scripts(...flags) {
-  const args = ["run", "./model/story/storytest/scripts", ...flags];
-  const lines = execFileSync("go", args, { cwd: ROOT, encoding: "utf8", maxBuffer: 1 << 29 });
-  return lines
-    .trimEnd()
-    .split("\n")
-    .map((line) => JSON.parse(line));
-}
 
 const label = ({ version, field }) => `v${version} ${field}`;
 const openedAt = ({ lost, won }) => Math.max(lost.stamp.position, won.stamp.position);
@@ -53,7 +41,7 @@ export class Player {
     if (step.do === "restore") this.startAfresh();
     if (!step.log && step.named) this.lastEdit = 0;
     for (const frame of step.log ?? []) {
-      const [change] = decodeFrames(Uint8Array.from(Buffer.from(frame, "base64")));
+      const [change] = decodeFrames(Uint8Array.from(frame));
       const lenses = () => this.view(this.entries[0].number).lenses.server;
       const intake = (tx) => new Intake(tx, lenses, { user: "", subject: "" });
       this.commit((tx) => intake(tx).changes([{ ...change, space: SPACE, author: AUTHOR }]));
