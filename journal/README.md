@@ -29,6 +29,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | | The question |
 |---|---|
 | [Why patching did not converge](why-patching-failed.md) | Why did 800 fixes leave more bugs open than before? |
+| [Formats before release 0.1](formats-before-0.1.md) | What did the fixes to the first core change in formats and protocols? |
 | [Switching to the second core](the-switch.md) | Should the cores change places before or after the checkers were ported, and how fast was each then? |
 | [Changed tests of the screens and of `dev`](changed-screens.md) | Which expectations of the console, the example app and drafts changed with the core? |
 | [Repairing in the background](repairing-in-the-background.md) | How do merged values follow an amended lens, when devices no longer merge? |

@@ -93,7 +93,10 @@ test("a delete of an entity is rejected if it would hide a job that its user had
   await ana.jobs.create({ id: "k", status: "open" });
   await ana.db.synced();
   await reconnect(cy);
-  expect([statuses.get("open")?.id, cy.db.rejected.map((edit) => edit.code)]).toEqual(["open", ["record_in_use"]]);
+  expect([statuses.get("open")?.id, cy.db.rejected.map((edit) => edit.code)]).toEqual([
+    "open",
+    ["record_in_use"],
+  ]);
   await statuses.delete("open");
   await cy.db.synced();
   expect([statuses.get("open"), cy.db.rejected.length]).toEqual([undefined, 1]);
