@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -35,7 +36,7 @@ type site struct {
 }
 
 func start(t testing.TB, config local.Config) *site {
-	config.Binary = localtest.Binary(t)
+	config.Binary = cmp.Or(config.Binary, localtest.Binary(t))
 	return operate(t, localtest.Start(t, config))
 }
 

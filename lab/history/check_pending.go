@@ -36,7 +36,8 @@ func (r *replay) pendingOf(rd *read) (pending []shownEdit) {
 		}
 		shown := shownEdit{edit: e, ops: e.made(), hasVerdict: isKnown}
 		shown.mayBeGone = e.rejected() || e.place != nil && !slices.ContainsFunc(shown.ops, func(op lens.Op) bool { return !r.has(rd, e, &op) })
-		if !shown.mayBeGone || !isKnown {
+		mayLie := func(op lens.Op) bool { return r.record(op.Key) == nil || r.liesHere(e, &op, nil) }
+		if (!shown.mayBeGone || !isKnown) && slices.ContainsFunc(shown.ops, mayLie) {
 			pending = append(pending, shown)
 		}
 	}
@@ -115,9 +116,11 @@ func (r *replay) liesHere(e *edit, op *lens.Op, homes map[lens.Key]string) bool 
 		if record := r.record(a.Key); record != nil {
 			return cmp.Or(record.Home, r.name) == cmp.Or(a.Home, e.Space)
 		}
-		return homes[a.Key] == cmp.Or(a.Home, e.Space)
+		return homes[a.Key] == cmp.Or(a.Home, e.Space) || homes[a.Key] == "" && e.Space == r.name
 	}
-	if !op.Create || r.record(op.Key) != nil {
+	if r.record(op.Key) == nil && e.rejected() && len(r.replays) > 1 && r.nameOf(op.ID) != op.ID {
+		return true // it may or may not show, and two pending children with one id show as one
+	} else if !op.Create || r.record(op.Key) != nil {
 		return isHere(op.Address)
 	} else if e.Space == r.name || slices.ContainsFunc(parentsOf(r.versions.latest(), e, op), func(p lens.Parent) bool { return isHere(p.Address) }) {
 		homes[op.Key] = cmp.Or(op.Home, e.Space)
@@ -140,6 +143,11 @@ func parentsOf(t *lens.Translator, e *edit, op *lens.Op) []lens.Parent {
 // view returns what a read should give: the log so far, without what its device has a newer copy of, and under some edits.
 func (r *replay) view(t *lens.Translator, rd *read, pending []shownEdit) documents {
 	shown, homes := lens.Overlay{Under: r.state, Top: lens.NewState(t)}, map[lens.Key]string{}
+	for _, e := range pending { // an op that was made before a create of its record shows once that does
+		for j := range e.ops {
+			r.liesHere(e.edit, &e.ops[j], homes)
+		}
+	}
 	for i, e := range pending {
 		for j := range e.ops {
 			op := &e.ops[j]

@@ -18,6 +18,7 @@ type trial struct {
 	replays map[string]*replay
 	touched map[string][]*place // by record id, the applied edits
 	applied map[lens.OpKey]bool // the creates
+	claimed map[lens.Key]string // the home that creates have given an id, even if they were rejected
 	moves
 }
 
@@ -32,7 +33,8 @@ type replay struct {
 
 // replay checks every verdict, decision, read and conflict of some spaces.
 func (c *checker) replay(spaces ...*space) {
-	t := &trial{checker: c, replays: map[string]*replay{}, touched: map[string][]*place{}, applied: map[lens.OpKey]bool{}, moves: findMoves(spaces)}
+	t := &trial{checker: c, replays: map[string]*replay{}, touched: map[string][]*place{}, applied: map[lens.OpKey]bool{}}
+	t.claimed, t.moves = map[lens.Key]string{}, findMoves(spaces)
 	var names []string
 	var head uint64
 	for _, s := range spaces {

@@ -73,8 +73,10 @@ func (r *replay) groundsFor(t *lens.Translator, p *place, ops []lens.Op) (ground
 		default:
 			grounds = append(grounds, lens.RecordMissing)
 		}
+		// When a program's edit set out, the record may not yet have been in its space.
+		mayBeUnknown := p.Launch == 0 && p.In != p.Space && record != nil && cmp.Or(record.Home, p.In) != p.Space
 		isOfAnotherFamily := r.nameOf(a.ID) != r.nameOf(ops[0].ID)
-		if len(r.replays) > 1 && (record != nil && !isMeant || isOfAnotherFamily && (record == nil || r.record(ops[0].Key) == nil)) {
+		if len(r.replays) > 1 && (record != nil && !isMeant || isOfAnotherFamily && (record == nil || r.record(ops[0].Key) == nil || mayBeUnknown)) {
 			excuses = append(excuses, lens.Parted)
 		}
 	}
@@ -86,8 +88,13 @@ func (r *replay) groundsFor(t *lens.Translator, p *place, ops []lens.Op) (ground
 			grounds = append(grounds, lens.IDTaken)
 		} else if record != nil && p.Launch != 0 && cmp.Or(record.Home, p.In) != cmp.Or(op.Home, p.Space) {
 			grounds = append(grounds, lens.IDTaken)
-		} else if record != nil && cmp.Or(record.Home, p.In) != p.Space {
+		} else if record != nil && cmp.Or(record.Home, p.In) != p.Space || r.claimed[op.Key] != "" && r.claimed[op.Key] != cmp.Or(op.Home, p.Space) {
 			excuses = append(excuses, lens.IDTaken)
+		}
+		if home := cmp.Or(op.Home, p.Space); op.Create && cmp.Or(r.claimed[op.Key], home) == home {
+			r.claimed[op.Key] = home
+		} else if op.Create {
+			r.claimed[op.Key] = "several"
 		}
 		isDeleted := record.Deleted() && op.Kind() != lens.Restore
 		for _, link := range t.LinksOf(p.edit.Version, op.Table) {
@@ -102,7 +109,7 @@ func (r *replay) groundsFor(t *lens.Translator, p *place, ops []lens.Op) (ground
 		}
 		created[op.Key], isAllDeleted = created[op.Key] || op.Create, isAllDeleted && isDeleted
 	}
-	if slices.Contains(grounds, hasLeft) && slices.Contains(grounds, lens.RecordMissing) { // a missing record's seat is at its home
+	if len(r.replays) > 1 && len(grounds) > 1 && slices.Contains(grounds, lens.RecordMissing) { // a missing record's seat is at its home
 		excuses = append(excuses, lens.Parted)
 	}
 	isForLists := !slices.ContainsFunc(ops, func(op lens.Op) bool {

@@ -89,7 +89,7 @@ func (r *record) judgeValue(writes []change) {
 	for _, w := range writes {
 		standing = slices.DeleteFunc(standing, func(old change) bool {
 			stays, agrees := r.inFormOf(old.slot, w) == old.value, r.inFormOf(w.slot, old) == w.value
-			if !stays && !agrees && !w.by.saw(old.by, w.slot) {
+			if !stays && !agrees && !w.slot.IsOrder() && !w.by.saw(old.by, w.slot) {
 				r.needConflict(old, w)
 			}
 			return !stays || !agrees

@@ -113,6 +113,9 @@ func (r *record) mayClash(a, b *op) bool {
 	}
 	return a.Key == r.key && b.Key == r.key && slices.ContainsFunc(b.Writes, func(w lens.Write) bool {
 		s := r.t.Slot(w.Slot)
+		if w.Slot == lens.DeletedSlot {
+			return a.Find(w.Slot) != nil && !b.saw(a)
+		}
 		return s != nil && (!b.saw(a, s.Field()...) || b.WholeCopy && a.author != b.author) &&
 			slices.ContainsFunc(s.Field(), func(other *lens.Slot) bool { return a.Find(other.ID) != nil })
 	})

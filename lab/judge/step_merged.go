@@ -71,7 +71,7 @@ func (s step) judgeMerge(f *fieldWatch, c change, present, result value.Raw) {
 		case s.ruleOf(c.slot) == "" || s.hasWon():
 		case inBase == 0 && !hasPiece(result, text):
 			complain("has lost", text)
-		case inBase == 1 && inValue == 0 && s.ruleOf(c.slot) == schema.MergeText && hasPiece(result, text) && s.isUnique(f, text):
+		case inBase == 1 && inValue == 0 && s.ruleOf(c.slot) == schema.MergeText && hasPiece(result, text) && s.isUnique(f, text) && !s.followsRejection():
 			complain("still has", text)
 		}
 	}

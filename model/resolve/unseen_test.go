@@ -1,6 +1,8 @@
 package resolve_test
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -18,9 +20,10 @@ type values = map[string]any
 func newJobs() *story.Space {
 	catalog := schema.NewCatalog()
 	for _, source := range []string{
-		`{version: 1, steps: [{create: jobs, fields: {address: string, first: string, last: string, point: string,
+		`{version: 1, steps: [{create: jobs, fields: {address: string, first: string, last: string, point: string, remark: string,
 			hours: {type: int, merge: sum}}}]}`,
 		`{version: 2, steps: [{split: jobs.address, into: [street, city], separator: ", "},
+			{split: jobs.remark, into: [note, signature], separator: "; "}, {alter: jobs.note, merge: text},
 			{merge: jobs, from: [first, last], into: contact, separator: " "},
 			{convert: jobs, from: [point], to: {east: number, north: number},
 				up: {east: 'double(point.split(",")[0])', north: 'double(point.split(",")[1])'}, down: {point: 'string(east) + "," + string(north)'}}]}`,
@@ -77,4 +80,15 @@ func TestAWriteOverAValueThatItsVersionCannotShowIsAConflict(t *testing.T) {
 	saveJob(ana, 2, "update", values{"north": 53})
 	saveJob(bo, 1, "update", values{"point": "by the gate"})
 	needLoser(t, s, "ana")
+}
+
+func TestTheWordsOfAPartAreStillThoseOfWhoeverWroteTheWhole(t *testing.T) {
+	for _, between := range []values{{"note": "seal leaks badly"}, {"signature": "Bo"}} {
+		s := newJobs()
+		ana, cy := s.NewDevice("ana"), s.NewDevice("cy")
+		saveJob(ana, 1, "create", values{"remark": "seal leaks; Ana"})
+		saveJob(s.NewDevice("bo"), 2, "update", between)
+		saveJob(cy, 1, "update", values{"remark": fmt.Sprint("fine; ", cmp.Or(between["signature"], "Ana"))})
+		needLoser(t, s, "ana")
+	}
 }

@@ -184,7 +184,7 @@ func (r *resolution) clashes(c change) bool {
 // It reports whether the change had to bring some of that along.
 func (r *resolution) rebase(c *change) (carried bool) {
 	t, now := r.slots[c.slot].Type, r.now[c.slot]
-	if !isComposite(t) || now.Untranslated || !r.clashes(*c) || equal(c.base, c.value) || r.missesAny() {
+	if !isComposite(t) || r.w.By.Create && c.base == nil || now.Untranslated || !r.clashes(*c) || equal(c.base, c.value) || r.missesAny() {
 		return false
 	}
 	merged, trouble := threeway.Changes(c.base, now.Value, c.value)

@@ -12,6 +12,13 @@ func (r *resolution) refine(c *change) {
 	id, isWhole := r.slots[c.slot].ID, func(old claim) bool {
 		return old.kind <= side && old.value != value.Null && r.isForm(c.slot, r.Index(old.slot))
 	}
+	if count := len(text(r.now[c.slot].Value)); count > 0 && len(r.slots) > 1 { // whoever wrote a whole wrote the words of its parts
+		for _, old := range r.book.claims {
+			if old.kind < side && !isWhole(old) && slices.ContainsFunc(r.partsOf(&old), func(part int) bool { return r.isForm(c.slot, part) }) {
+				r.book.claims = append(slices.Clip(r.book.claims), claim{by: old.by, slot: id, kind: words, to: int32(count), original: old.original})
+			}
+		}
+	}
 	first := 0
 	for first < len(r.book.claims) && (r.book.claims[first].kind > side || !isWhole(r.book.claims[first])) {
 		first++
@@ -26,7 +33,7 @@ func (r *resolution) refine(c *change) {
 			continue
 		}
 		refined = append(refined, claim{by: old.by, slot: id, kind: share, original: old.original})
-		if count := len(text(r.now[c.slot].Value)); count > 0 && old.kind == exact {
+		if count := len(text(r.now[c.slot].Value)); count > 0 && old.kind != side {
 			refined = append(refined, claim{by: old.by, slot: id, kind: words, to: int32(count), original: old.original})
 		}
 		for _, piece := range membersOf(r.now[c.slot].Value) {
