@@ -922,5 +922,74 @@ const stories = {
     }
     await one.destroy();
   },
+  async D92(S) {
+    const [away, third] = ["other:d92", "third:d92"],
+      code = async (space, op) => (await post(c, space, op)).body.verdicts[0].code;
+    await post(c, S, { op: "create", set: { note: "first" } });
+    await post(c, third, { op: "create", set: { note: "second" } });
+    await move(c, S, away);
+    const clash = await c.call(`/v1/spaces/${third}/records/jobs/j/move?version=1`, { to: S });
+    same(
+      [await code(S, { op: "create", set: { note: "x" } }), clash.body.code],
+      ["id_taken", "id_taken"],
+    );
+    await move(c, away, S);
+    same([(await get(c, S)).note, (await get(c, third)).note], ["first", "second"]);
+  },
+  async D95(S) {
+    // Ana mistypes a sum, and corrects it before she hears that the mistake is rejected.
+    const one = await found(1),
+      db = await app(one, "ana", S),
+      { jobs } = db.space(S);
+    await rules(one, `{name: r, collection: jobs, valid: "count < 100"}`);
+    for (const id of ["j", "k"]) await jobs.create({ id, count: 10 });
+    await db.synced();
+    db.disconnect();
+    for (const id of ["j", "k"]) await jobs.update(id, { count: 500 });
+    await jobs.update("j", { count: 12 });
+    await jobs.increment("k", "count", 2);
+    db.connect();
+    await db.synced();
+    same(
+      db.conflicts.map((x) => [x.id, x.lost.value]),
+      [["j", 12]],
+    );
+    await db.conflicts[0].keep("lost");
+    await db.synced();
+    same([(await get(one, S)).count, (await get(one, S, "k")).count], [12, 12]);
+    await db.close();
+    await one.destroy();
+  },
+  async "D25 D44"(S) {
+    // An old app changes an item that has meanwhile been given to another job.
+    const one = await foundWith(
+        `{create: jobs, fields: {tools: {type: array, of: {name: string, state: string}}}}`,
+        `{extract: jobs.tools, into: tools, parent: job, key: name}`,
+      ),
+      [ana, bo] = [await app(one, "ana", S), await app(one, "bo", S, { v: 2 })],
+      { jobs } = ana.space(S),
+      { tools } = bo.space(S);
+    await jobs.create({ id: "j", tools: [{ name: "drill", state: "new" }] });
+    await jobs.create({ id: "k" });
+    for (const db of [ana, bo]) await db.synced();
+    ana.disconnect();
+    await jobs.update("j", (job) => void (job.tools[0].state = "broken"));
+    await tools.update(tools.list()[0].id, { job: "k" });
+    await bo.synced();
+    ana.connect();
+    await ana.synced();
+    await ana.conflicts[0].keep("lost");
+    for (const db of [ana, bo]) await db.synced();
+    same(
+      tools.list().map((x) => [x.job, x.state]),
+      [["k", "broken"]],
+    );
+    same(
+      [ana.conflicts, bo.conflicts, await one.all(S, "conflicts?version=1", "conflicts")],
+      [[], [], []],
+    );
+    for (const db of [ana, bo]) await db.close();
+    await one.destroy();
+  },
 };
 await tell(stories);

@@ -4,6 +4,7 @@ import fs from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { Cluster, type ClusterOptions } from "../../harness/cluster.ts";
+import type { App } from "../../harness/devices/device.ts";
 import { GoDevice, GoProcess } from "../../harness/devices/go.ts";
 import { loadSdk, SdkDevice } from "../../harness/devices/sdk.ts";
 import { generateSchema } from "../../harness/product.ts";
@@ -47,6 +48,12 @@ export async function play(setting: Setting): Promise<{ ledger: Ledger; ending: 
   }
 }
 
+export async function publishApp({ product, dir }: ClusterOptions, cluster: Cluster): Promise<App> {
+  await cluster.command("migrate", "publish", `${MIGRATIONS}/001.yaml`);
+  const schema = await generateSchema(product, MIGRATIONS, 1, dir);
+  return { version: 1, schema, migrations: MIGRATIONS, collections: COLLECTIONS, sums: ["total"] };
+}
+
 class Game {
   readonly ledger = new Ledger();
   private readonly technicians: Technician[] = [];
@@ -64,9 +71,7 @@ class Game {
 
   async begin(go: GoProcess): Promise<void> {
     const [{ cluster, ledger, office }, { product, dir, seed }] = [this, this.setting];
-    await cluster.command("migrate", "publish", `${MIGRATIONS}/001.yaml`);
-    const schema = await generateSchema(product, MIGRATIONS, 1, dir);
-    const app = { version: 1, schema, migrations: MIGRATIONS, collections: COLLECTIONS, sums: [] };
+    const app = await publishApp(this.setting, cluster);
     const sdk = await loadSdk(product);
     for (const { user, client, spaces } of USERS) {
       const token = cluster.token(user, spaces);
