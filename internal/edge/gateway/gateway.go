@@ -93,6 +93,7 @@ type Gateway struct {
 	catalog   catalogFrames
 	uploads   *uploads
 	tickets   *tickets
+	unheard   *unheard
 
 	mu        sync.Mutex
 	conns     map[*conn]struct{}
@@ -117,6 +118,7 @@ func New(config Config) *Gateway {
 		admission: &admission{window: newWindow(config.Load), queue: queueBudget(config.Budget)},
 		pacers:    newPacers(config.FanOut, config.Load), uploads: newUploads(config.Cluster, config.Budget), conns: map[*conn]struct{}{},
 		tickets:  newTickets(config.Cluster),
+		unheard:  newUnheard(),
 		deciders: make(deciders), stopped: make(chan struct{}),
 	}
 }

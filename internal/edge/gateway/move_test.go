@@ -1,11 +1,14 @@
 package gateway_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -24,5 +27,27 @@ func TestASyncWaitsForAMoveThatIsUnderWay(t *testing.T) {
 	d.send(&wire.Follow{Space: crew}, &wire.Sync{ID: 1})
 	if await[*wire.Synced](d); d.cursors[crew] != 3 {
 		t.Errorf("the device has synced at position %d, before the record has left", d.cursors[crew])
+	}
+}
+
+// To carry the edits again would take as long as it did before, so a device whose connections are shorter would never hear (P13).
+func TestVerdictsOnLateEditsWaitForADeviceWhoseLinkHasDropped(t *testing.T) {
+	t.Parallel()
+	const away, count = "north:away", 300
+	s := startNodes(t, 1, nil)[0]
+	d := s.dial(t, hello("ana:north", 1))
+	d.push(run(crew, 1, 1, create("a", "moving")))
+	key := lens.Key{Table: s.Shards.Translator().Catalog().Version(1).Table("inspections").Slot, ID: "a"}
+	moved := must.Get(s.Shards.Move(t.Context(), routing.Move{From: crew, To: away, Record: key, Seen: 1}, nil))
+	late := pushOf(run(crew, 2, 1, slices.Repeat([]string{create("a", "late")}, count)...))
+	d.send(late)
+	awaitText(t, "true", func() string { return fmt.Sprint(s.head(t, away) > moved.Arrived) })
+	must.Do(t, d.socket.CloseNow())
+	awaitText(t, "0 0", func() string { return fmt.Sprint(s.Gateway.Connections()) })
+
+	must.Do(t, s.Shards.Quarantine(t.Context(), away, true)) // so nothing can be carried there
+	d = s.dial(t, hello("ana:north", 1), late)
+	if got := await[*wire.Verdicts](d).Outcomes; len(got) != 1 || got[0].Verdicts[0].Space != away {
+		t.Errorf("the outcomes are %+v", got)
 	}
 }

@@ -204,6 +204,9 @@ func (c *conn) decide(p *push) *wire.Verdicts {
 	if err == nil {
 		verdicts.Outcomes, err = c.submit(p)
 	}
+	if c.ctx.Err() != nil {
+		g.unheard.keep(c.epoch, &p.Submission, verdicts.Outcomes)
+	}
 	switch last := len(verdicts.Outcomes) - 1; {
 	case errors.Is(err, routing.ErrRetired):
 		c.close(upgradeRequired("version %d is retired", c.hello.Version))
@@ -278,11 +281,13 @@ const manyRuns = 8
 
 var errPartlyDecided = errors.New("an earlier connection has had only a part of the push decided")
 
-// repeated returns what is known already of a push of many runs. To propose those again one after another could take
+// repeated returns what is known already of a push of many runs, or of late edits. To propose those again one after another could take
 // longer than the device's connections last, and it would then never get a verdict (P13).
 func (c *conn) repeated(p *push) []wire.Outcome {
-	if len(p.Runs) <= manyRuns || p.grant.Revoked() != nil {
+	if p.grant.Revoked() != nil {
 		return nil
+	} else if outcomes := c.gateway.unheard.find(c.epoch, &p.Submission); len(outcomes) > 0 || len(p.Runs) <= manyRuns {
+		return outcomes
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), shardTimeout)
 	defer cancel()
