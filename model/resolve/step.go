@@ -190,7 +190,7 @@ func (s *step) racesBirth() bool {
 // starts returns cells that stand for the formulas which a write ends. isNarrow says that the field has another, which must go on.
 //
 // A formula's value has no author and is never merged with, so the write's base stands for it. But the base of a write on top of a
-// rejected edit has that edit in it. The formula is then evaluated, and its value is noted.
+// rejected or lost edit has that edit in it. The formula is then evaluated, and its value is noted.
 func (s *step) starts(f *compiledField, w *lens.Write) (starts []lens.Cell, isNarrow bool) {
 	slot := f.index(w.Slot)
 	for _, i := range f.formulas {
@@ -200,7 +200,7 @@ func (s *step) starts(f *compiledField, w *lens.Write) (starts []lens.Cell, isNa
 		} else if !f.Reaches(slot, i) {
 			isNarrow = true
 			continue
-		} else if s.decision != nil && s.decision.followsRejection(w.Slot) {
+		} else if s.decision != nil && s.decision.mayRestOnAbsentEdit(w.Slot) {
 			v := s.t.Values(s.key.ID, &s.record.Record, s.decision, []schema.Slot{formula.ID})[0]
 			s.note.starts = append(s.note.starts, lens.Set{Slot: formula.ID, Value: encode(v)})
 		}

@@ -123,3 +123,39 @@ test("an applied edit returns after a restore, though one of its records has bee
   const { jobs, db } = await reopen("ana");
   expect([jobs.get("j").hours, jobs.get("gone"), db.rejected]).toEqual([15, undefined, []]);
 });
+
+test("a second job with one id conflicts with its author's first, which a restore has brought back", async () => {
+  const { ana, backUp } = await crew({ status: "first" });
+  const restore = await backUp();
+  await ana.jobs.move("j", "south:crew-1");
+  ana.db.disconnect();
+  await ana.jobs.create({ id: "j", status: "second" });
+  const { db } = await (await restore())("ana");
+  expect(db.conflicts.map(({ lost, won }) => [lost.value, won.value])).toEqual([
+    ["first", "second"],
+  ]);
+});
+
+test("a sum that starts from a formula counts each lost edit once, in whatever order they return", async () => {
+  const { cluster, schemaOf, backUp } = await crew(
+    { hours: 78 },
+    "{add: jobs.spare, type: int, from: hours, merge: sum}",
+  );
+  const restore = await backUp();
+  const apps = [0, 1].map(() => ({ schema: schemaOf(2), storage: memory() }));
+  for (const [i, spare] of [86, 88].entries()) {
+    const { db, jobs } = await launch(2, { url: cluster.url, ...apps[i] });
+    await db.synced();
+    await jobs.update("j", { spare });
+    await db.synced();
+    await db.close();
+  }
+  const { url } = await restore();
+  const shown = [];
+  for (const app of apps.toReversed()) {
+    const { db, jobs } = await launch(2, { url, ...app });
+    await db.synced();
+    shown.push(jobs.get("j").spare);
+  }
+  expect(shown).toEqual([80, 88]);
+});

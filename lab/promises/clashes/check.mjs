@@ -220,7 +220,7 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
     misled = (x, y) => y.act.to && y.act.item === x.act.item && (!saw(x, y) || !y.applied),
     strayed = (x) =>
       edits.some((y) => misled(x, y)) &&
-      conflicts.some((y) => y.rejected && names(y.lost, x.act.value));
+      conflicts.some((y) => y.rejected && names(y.lost.value, x.act.value));
   for (const [cell, all] of writes) {
     const made = all.filter((x) => x.applied && !strayed(x)),
       last = made.filter((x) => !made.some((y) => saw(y, x) && !(x.held && y.a !== x.a))),

@@ -294,7 +294,7 @@ export function judge(v, view) {
           edits.flatMap((e) => e.tag ?? []),
         );
         members("notes", rec.notes.split(/\s+/).filter(Boolean), [
-          "start",
+          ...(again.notes && /start.*start/.test(rec.notes) ? ["start", "start"] : ["start"]),
           ...edits.flatMap((e) => e.word ?? []),
         ]);
         for (const list of ["visits", "tools"]) {

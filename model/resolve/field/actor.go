@@ -84,7 +84,7 @@ func (v *View) IsOwnProgram(other *Actor) bool {
 func (v *View) made(other *Actor) bool {
 	mine, theirs := v.by.Op, other.Op
 	if mine.Writer == theirs.Writer && v.by.Subject == other.Subject {
-		return theirs.Seq == mine.Seq || theirs.Seq < mine.Seq && !v.by.Program
+		return theirs.Seq == mine.Seq || theirs.Seq < mine.Seq && !v.by.Program && !(v.by.Create && v.SawNothing())
 	}
 	return slices.ContainsFunc(v.by.Seen.Mine, func(n lens.Numbered) bool { return n.Writer == theirs.Writer && theirs.Seq <= n.Seq })
 }
