@@ -46,6 +46,8 @@ Each entry describes the system as it was when the entry was written. One that a
 | [The server resolves an array item by item](resolving-items.md) | How do two changes to one checklist merge across versions, and what does a tick cost? |
 | [The stories about items that changed](changed-item-stories.md) | Which expectations about arrays differ from release 0.1, and why? |
 | [The fleet's judge](fleet-judge.md) | How is a storm checked by what its authors meant, and how did the second core fare in its first? |
+| [The promise check's expectations that changed](changed-promise-check.md) | How does it judge the second core, and what did it find? |
+| [The promise check of release 0.1](promises-of-release-01.md) | Which promises did the first core keep? |
 | [The promise check on the second core](promises-on-the-second-core.md) | Which of its violations are intended, which are faults, and was any edit lost? |
 | [How a device knows what its user had seen](device-views.md) | How does a save of plain data say which writes were on show? |
 | [The SDK on the second core](sdk-on-plain-cells.md) | What is left of a device once it merges nothing, and what does a long absence cost it? |
