@@ -66,10 +66,11 @@ func (d *decision) find(key lens.Key, slot schema.Slot, id string) array.Trace {
 }
 
 // holderOf returns the record that has the item of a stray, even as a removed one, and the item's id there. It follows the item's moves from
-// where the settlement's author saw it, and failing that from the op's own record. The key is zero if the item never arrived, or has been forgotten.
+// where the settlement's author saw it, and failing that from the op's own record, or from the one to which the stray moves it.
+// The key is zero if the item never arrived, or has been forgotten.
 //
 // If the moves lead out of the space, it returns the last record on the way, and an error.
-func (d *decision) holderOf(c *lens.Conflict) (_ lens.Key, item string, _ *lens.Error) {
+func (d *decision) holderOf(c *lens.Conflict, to lens.Key) (_ lens.Key, item string, _ *lens.Error) {
 	starts, visited := []lens.Key{d.op.Key}, map[lens.Key]bool{{}: true}
 	if in := d.op.Settle.In; in.ID != "" && in.Table != d.op.Table {
 		return lens.Key{}, "", &lens.Error{Code: lens.Invalid, Reason: "an item can only be in a record of its own table"}
@@ -78,6 +79,9 @@ func (d *decision) holderOf(c *lens.Conflict) (_ lens.Key, item string, _ *lens.
 			return lens.Key{}, "", err
 		}
 		starts = []lens.Key{in.Key, d.op.Key}
+	}
+	if to.ID != "" && d.Record(to.Table, to.ID) != nil {
+		starts = append(starts, to)
 	}
 	for _, at := range starts {
 		for item = items.Rehome(c.Item, d.op.ID, at.ID); !visited[at]; {

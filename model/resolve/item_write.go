@@ -148,8 +148,7 @@ func (d *decision) settleItem(s *step, c *lens.Conflict) *lens.Error {
 		writes = append(writes, undoWrite(c.Lost.Sets[i], c.Won.Sets[i].Value))
 	}
 	if c.Kind == lens.Stray && len(writes) > 0 {
-		d.by.First, s.note.first = field.NewActor(d.op, d.by.Stamp).First, field.Rank{} // the change is only now made
-		in, id, err := d.holderOf(c)
+		in, id, err := d.holderOf(c, to.Key)
 		// A device's change strays again where its item left the space. That conflict names the record to which it can send the change.
 		if err != nil && (in.ID == "" || to.ID != "" || d.op.Program) {
 			return err

@@ -15,7 +15,7 @@ func (d *decision) settle(s *step) *lens.Error {
 	if c == nil {
 		return d.settleAgain()
 	}
-	if s.close(settle.Conflict); settle.Lost {
+	if s.close(settle.Conflict); settle.Lost && c.Kind != lens.Stray { // the change of a stray is only now made
 		d.by.First = field.Later(s.firstOf(&c.Lost.Stamp), s.firstOf(&c.Won.Stamp))
 		s.note.first = d.by.First
 	}

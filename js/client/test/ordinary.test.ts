@@ -137,23 +137,52 @@ test("a change to an item can be kept although the item's new job has left the s
   expect(await there.json()).toMatchObject({ parts: [{ text: "a", done: true }] });
 });
 
-test.fails(
-  "keeping a tick on an item whose rewording was refused does not double the item",
-  async () => {
-    const { ana } = await crew({ steps: items("a", "b", "c") });
-    ana.db.disconnect();
-    await ana.db.transact(SPACE, ({ jobs }) => {
-      doom(jobs);
-      jobs.update("j", { steps: items("c", "a", "reworded") });
-    });
-    await ana.jobs.update("j", (job) => void (job.steps[2].done = true));
-    ana.db.connect();
-    await ana.db.synced();
-    await ana.db.conflicts[0]?.keep("lost");
-    await ana.db.synced();
-    expect(texts(ana.jobs.get("j").steps)).toHaveLength(3);
-  },
-);
+test("a kept tick on an item that a refused save has replaced is there once after the retry", async () => {
+  const { ana } = await crew({ steps: items("a", "b", "c") });
+  ana.db.disconnect();
+  await ana.db.transact(SPACE, ({ jobs }) => {
+    doom(jobs);
+    // Nothing says whether this rewords "b", or removes it and adds another item.
+    jobs.update("j", { steps: items("c", "a", "new") });
+  });
+  await ana.jobs.update("j", (job) => void (job.steps[2].done = true));
+  ana.db.connect();
+  await ana.db.synced();
+  await ana.db.conflicts[0].keep("lost");
+  await ana.db.synced();
+  const ticked = { text: "new", done: true };
+  expect(ana.jobs.get("j").steps).toEqual([...items("a", "b", "c"), ticked]);
+  await ana.jobs.create({ id: "missing" });
+  await ana.db.rejected[0].retry();
+  await ana.db.synced();
+  expect([ana.jobs.get("j").steps, ana.db.conflicts]).toEqual([[...items("c", "a"), ticked], []]);
+});
+
+test("an item's move cannot be kept while the item is in another space, and can once it is back", async () => {
+  const { newApp } = await crew({ parts: items("a") });
+  const [ana, bo] = [await newApp(), await newApp()];
+  for (const id of ["k", "l"]) await bo.jobs.create({ id });
+  for (const { db } of [bo, ana]) await db.synced();
+  ana.db.disconnect();
+  const give = ({ db }: typeof ana, job_id: string) => {
+    const { parts } = db.space(SPACE);
+    return parts.update(parts.list()[0].id, { job_id });
+  };
+  await give(ana, "l");
+  await give(bo, "k");
+  await bo.db.synced();
+  await bo.jobs.move("k", "south:crew-1");
+  ana.db.connect();
+  await ana.db.synced();
+  await expect(ana.db.conflicts[0].keep("lost")).rejects.toThrow(/"k", in another space/);
+  await bo.db.follow("south:crew-1");
+  await bo.db.synced();
+  await bo.db.space("south:crew-1").jobs.move("k", SPACE);
+  await ana.db.synced();
+  await ana.db.conflicts[0].keep("lost");
+  await ana.db.synced();
+  expect(ana.db.space(SPACE).parts.list()).toMatchObject([{ text: "a", job_id: "l" }]);
+});
 
 test.fails("a keep does not silently undo a colleague's keep of another conflict", async () => {
   const { ana, bo, cy } = await crew({ status: "open" });

@@ -107,7 +107,7 @@ func (r *resolution) adopt(t schema.Type, base, value any) (_, _ any) {
 	given, _ := items.Give(t, nil, []any{items.Item{}}, items.Save{Seed: r.seed()})
 	id, fresh := items.ID(list(value)[0]), items.ID(list(given)[0])
 	r.noteAlias(path{{key: id}}, fresh)
-	return nil, renamed(value, map[string]string{id: fresh})
+	return renamed(base, map[string]string{id: fresh}), renamed(value, map[string]string{id: fresh})
 }
 
 // isKnown reports whether the record has an outermost item, even as a removed one, or knows where that went.

@@ -101,6 +101,11 @@ func (e *edit) findRevived(item any, base []string) {
 			return
 		}
 	}
+	for _, other := range base { // the device took it for a new item, and a colleague has removed it unseen
+		if x := e.truthOf(other); e.after.items[id] == nil && e.truthOf(id) == nil && x != nil && !x.isLive && x.facts["text"] == item.(object)["text"] {
+			e.aliases[e.job+id] = other
+		}
+	}
 }
 
 // change makes the change to one item, and reports whether the item is born.

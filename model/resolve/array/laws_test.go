@@ -69,7 +69,7 @@ func TestLaws(t *testing.T) {
 
 // Each of these seeds once broke a law. journal/resolving-items.md has the causes.
 func TestLawsOnSeedsThatHaveFailed(t *testing.T) {
-	for _, seed := range []uint64{2052, 2301, 2470, 2641, 3121, 3342, 4219, 5521, 5847, 6321, 7360, 10121, 11158} {
+	for _, seed := range []uint64{2052, 2301, 2470, 2641, 3121, 3342, 4219, 5521, 5847, 6321, 7360, 10121, 11158, 11886, 13693, 16270, 18298, 18329, 19251, 22263, 28783} {
 		if broken := play(t, seed, map[string]int{}); broken != nil {
 			t.Errorf("seed %d: %v", seed, broken)
 		}

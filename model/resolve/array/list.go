@@ -115,6 +115,7 @@ func (l *listing) make(key string, old, new any) {
 		l.hideWork(p, false)
 	case l.adopts && !l.book.get(l.keyOf(p.top())).hasLeft():
 		l.enter(p, new, nil, false)
+		l.rememberShown(p, old, new)
 	default:
 		l.stray(p, old, new, lens.Address{})
 	}
@@ -155,6 +156,15 @@ func (l *listing) enter(p path, new, item any, isRemoved bool) {
 	default:
 		l.add(l.site, p, new)
 		l.changed[key], l.entering, l.placed[key] = new, append(l.entering, key), true
+	}
+}
+
+// rememberShown notes that an item which a stray has added has held the values that the stray's author saw. So the item's own addition,
+// if that is retried, has nothing new to offer.
+func (l *listing) rememberShown(p path, old, new any) {
+	l.claimAll(l.entry(p.top()), l.form, p, new, claim{by: l.by, atBirth: true})
+	for _, name := range items.Differing(*l.t.Of, old, new) {
+		l.node(l.form, p).remember(name, object(old)[name])
 	}
 }
 

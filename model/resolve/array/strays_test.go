@@ -88,6 +88,9 @@ func (e *edit) land(top string) {
 		if w.old != nil && slices.Contains(late.Guessed, items.ID(w.old)) {
 			late.guess(id)
 		}
+		for _, remover := range e.truths[top].owners["removed"] {
+			e.may[[2]lens.OpKey{by.key, remover.key}] = true
+		}
 		late.Guessed = nil
 		if late.change(w.parent, id, w.old, w.new) {
 			e.land(top)
@@ -142,7 +145,7 @@ func (t *trial) settle(by *actor) {
 	if c.Kind != lens.Stray {
 		by.first = max(t.firstIn(job, &c.Lost), t.firstIn(job, &c.Won))
 		t.firsts[by.key] = by.first
-	} else if holder, there := t.holderOf(id, settle.In.ID, job); to != "" && holder != "" {
+	} else if holder, there := t.holderOf(id, settle.In.ID, job, to); to != "" && holder != "" {
 		t.move(by, holder, there, to)
 		return
 	} else if e.adopts, e.job = true, cmp.Or(holder, to, job); holder != "" && there != id && t.aliases[holder+id] == "" {
