@@ -19,16 +19,6 @@ type Node struct {
 	Value any // a constant's bool, float64, string or *Pattern
 }
 
-// Constant returns the node for a bool, float64, string or *Pattern.
-func Constant(value any) *Node {
-	return &Node{Value: value}
-}
-
-// Call returns the node that applies op to args.
-func Call(op string, args ...*Node) *Node {
-	return &Node{Op: op, Args: args}
-}
-
 // Level returns the lowest level that can run the tree. Every operation so far is of level 1, so
 // one that this package does not know must be of a later level.
 func (n *Node) Level() int {
@@ -53,49 +43,11 @@ func (n *Node) Inputs() []int {
 	return slices.Compact(inputs)
 }
 
-// KeysOf returns the constant keys that the tree looks up in an input which is a map, in order and without repeats.
-func (n *Node) KeysOf(input int) (keys []string) {
-	n.walk(func(n *Node) {
-		if n.Op != "index" || n.Args[0].Op != "input" {
-			return
-		}
-		index, _ := n.Args[0].reference()
-		if key, ok := n.Args[1].Value.(string); ok && index == input {
-			keys = append(keys, key)
-		}
-	})
-	slices.Sort(keys)
-	return slices.Compact(keys)
-}
-
 // TestsNull reports whether the tree asks anywhere if a value is null. Only such an expression has
 // something to say when all its inputs are.
 func (n *Node) TestsNull() (tests bool) {
 	n.walk(func(n *Node) { tests = tests || n.Op == "isNull" || n.Op == "orElse" })
 	return tests
-}
-
-// Input returns the node that reads input i.
-func Input(i int) *Node { return Call("input", Constant(float64(i))) }
-
-// Local returns the node that reads what binder i has bound, counting from the outermost.
-func Local(i int) *Node { return Call("local", Constant(float64(i))) }
-
-// Inside returns a copy of n that can stand inside so many binders, with other nodes for its inputs.
-func (n *Node) Inside(binders int, input func(i int) *Node) *Node {
-	switch index, _ := n.reference(); n.Op {
-	case "":
-		return n
-	case "input":
-		return input(index)
-	case "local":
-		return Local(binders + index)
-	}
-	moved := Call(n.Op)
-	for _, arg := range n.Args {
-		moved.Args = append(moved.Args, arg.Inside(binders, input))
-	}
-	return moved
 }
 
 func (n *Node) walk(visit func(*Node)) {

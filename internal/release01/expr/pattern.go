@@ -3,10 +3,7 @@ package expr
 import (
 	"encoding/json"
 	"errors"
-	"fmt"
-	"regexp/syntax"
 	"slices"
-	"unicode"
 )
 
 const (
@@ -44,68 +41,6 @@ type patternCode struct {
 	Start   int      `json:"start"`
 	Code    []int    `json:"code"`
 	Classes [][]rune `json:"classes"` // each a sorted list of inclusive ranges: low, high, low, ...
-}
-
-// ParsePattern compiles a regular expression in RE2 syntax.
-func ParsePattern(source string) (*Pattern, error) {
-	parsed, err := syntax.Parse(source, syntax.Perl)
-	if err != nil {
-		return nil, err
-	}
-	code := patternCode{Source: source, Names: parsed.CapNames(), Classes: [][]rune{}}
-	program, err := syntax.Compile(parsed.Simplify())
-	if err != nil {
-		return nil, err
-	}
-	if len(program.Inst) > maxInstructions || len(code.Names) > maxGroups {
-		return nil, fmt.Errorf("pattern is too large: more than %d instructions or %d groups",
-			maxInstructions, maxGroups-1)
-	}
-	code.Start = program.Start
-	for _, inst := range program.Inst {
-		op, arg := code.translate(inst)
-		code.Code = append(code.Code, op, int(inst.Out), arg)
-	}
-	return newPattern(code), nil
-}
-
-func (c *patternCode) translate(inst syntax.Inst) (op, arg int) {
-	switch inst.Op {
-	case syntax.InstFail:
-		return opFail, 0
-	case syntax.InstMatch:
-		return opAccept, 0
-	case syntax.InstAlt, syntax.InstAltMatch:
-		return opBranch, int(inst.Arg)
-	case syntax.InstCapture:
-		return opSave, int(inst.Arg)
-	case syntax.InstEmptyWidth:
-		return opAssert, int(inst.Arg)
-	case syntax.InstNop:
-		return opAssert, 0
-	}
-	class := ranges(inst)
-	number := slices.IndexFunc(c.Classes, func(c []rune) bool { return slices.Equal(c, class) })
-	if number < 0 {
-		number, c.Classes = len(c.Classes), append(c.Classes, class)
-	}
-	return opClass, number
-}
-
-// ranges returns the code points that inst consumes, with case folding spelled out.
-func ranges(inst syntax.Inst) []rune {
-	if len(inst.Rune) != 1 {
-		return append([]rune{}, inst.Rune...)
-	}
-	first := inst.Rune[0]
-	class := []rune{first, first}
-	if syntax.Flags(inst.Arg)&syntax.FoldCase != 0 {
-		for c := unicode.SimpleFold(first); c != first; c = unicode.SimpleFold(c) {
-			class = append(class, c, c)
-		}
-	}
-	slices.Sort(class)
-	return class
 }
 
 func newPattern(code patternCode) *Pattern {
@@ -170,11 +105,6 @@ func (p *Pattern) Names() []string { return p.code.Names }
 // with -1 for a group that took no part. It returns nil if there is no match within Budget.
 func (p *Pattern) Match(text string) []int {
 	return p.within(text, func(m *matcher) []int { return m.matchAt(0, true) })
-}
-
-// Find is Match for the leftmost match anywhere in text.
-func (p *Pattern) Find(text string) []int {
-	return p.within(text, func(m *matcher) []int { return m.find(0) })
 }
 
 // within runs a search on a budget of its own.

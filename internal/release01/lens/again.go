@@ -1,8 +1,6 @@
 package lens
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
@@ -52,49 +50,6 @@ func (op *Op) SetRepeats(ticket uint64) {
 	if len(follows) < MaxFollows {
 		op.Follows = MakeFollows(append(follows, Followed{Launch: ticket})...)
 	}
-}
-
-// Again returns the ops of a rejected edit as they should be when they are made again, as a new edit.
-//
-// ticket is 0 if nobody can tell whether the edit was applied. A write that may be added to a sum then loses its
-// base, so that it replaces the present value and cannot count twice.
-func (t *Translator) Again(ops []Op, version uint32, ticket uint64) []Op {
-	again := make([]Op, len(ops))
-	for i, op := range ops {
-		repeats, cursor := cmp.Or(op.Repeats(), ticket), op.Cursor()
-		if op.Follows, op.Sets = "", slices.Clone(op.Sets); repeats != 0 {
-			op.Follows = MakeFollows(Followed{Launch: repeats})
-		}
-		if cursor != 0 {
-			op.Follows += MakeFollows(AtCursor(cursor))
-		}
-		for j, set := range op.Sets {
-			if ops[i].Disputes(set.Slot) {
-				op.Dispute(set.Slot)
-			}
-			if tag := set.Value.Tag(); repeats == 0 && (tag >= value.TagUint && tag <= value.TagFloat || t.setsSum(set.Slot, version)) && !op.fills(&set) {
-				op.Sets[j].Base = ""
-			}
-		}
-		again[i] = op
-	}
-	return again
-}
-
-// setsSum reports whether a write to a slot would now set a sum, directly or through lenses.
-func (t *Translator) setsSum(id schema.Slot, version uint32) bool {
-	return slices.Contains(t.rulesSetBy(id, version), Sum)
-}
-
-// rulesSetBy returns the present rule of each field that a write to a slot sets, directly or through lenses.
-func (t *Translator) rulesSetBy(id schema.Slot, version uint32) (found []Rule) {
-	s, now := t.slot(id), &Origin{Stamp: Stamp{Version: version}, Revision: math.MaxUint64}
-	for i := 0; s != nil && i < len(s.graph.slots); i++ {
-		if other := s.graph.slots[i]; s.sets(other) {
-			found = append(found, t.rule(other, now))
-		}
-	}
-	return found
 }
 
 // Successors returns a slot, and those that later versions have for the same field.

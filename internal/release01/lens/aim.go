@@ -280,17 +280,6 @@ func (d *draft) fillsFirstAgain(list *shape, op Op, from *Origin) (_ Op, ok bool
 	return op, ok
 }
 
-// Ground returns the update that [Translator.Aim] would put before an op, which has no sets if there is none. A device
-// applies it too, to show a pending edit as it will be stored.
-func (t *Translator) Ground(op *Op, from *Origin, space Space) Op {
-	if !slices.ContainsFunc(op.Sets, func(set Set) bool { return t.needsGround(op, &set, from) || t.finerStart(&set, from) != nil }) {
-		return Op{}
-	}
-	d := &draft{Translator: t, version: from.Version, under: space}
-	_ = d.look() // it has a space
-	return d.ground(op, from)
-}
-
 // ground returns an op that writes what the formulas give, to each slot for which the base of another op says otherwise, or lacks a remainder.
 func (d *draft) ground(op *Op, from *Origin) Op {
 	ground, of := Op{Kind: Update, Table: op.Table, ID: op.ID}, subject{op.ID, d.Record(op.Table, op.ID), d}

@@ -38,31 +38,6 @@ func (t *Translator) MayMerge(op *Op) bool {
 	return slices.ContainsFunc(op.Sets, func(set Set) bool { return set.Base != "" && (t.usesBase(set.Slot) || t.slot(set.Slot).hasPieces()) })
 }
 
-// MergeSlack returns how many bytes the op at an index of its edit may have to read to merge, beyond a few times its own size.
-func (t *Translator) MergeSlack(op *Op, index int) (bytes int) {
-	for _, set := range op.Sets {
-		if set.Base == "" {
-			continue
-		}
-		if s := t.slot(set.Slot); s != nil && (s.mayBeBulky() || s.hasPieces() && op.followsPending()) {
-			bytes += slackOf(index)
-		}
-	}
-	return bytes
-}
-
-// Trim drops the bases that the catalog has no use for, and reports whether there were any.
-func (t *Translator) Trim(ops []Op) (trimmed bool) {
-	for _, op := range ops {
-		for i := range op.Sets {
-			if set := &op.Sets[i]; set.Base != "" && !t.needsBase(&op, set) {
-				set.Base, trimmed = "", true
-			}
-		}
-	}
-	return trimmed
-}
-
 // LacksBases reports whether an update among ops has no base where the catalog could use one, or, if
 // later is set, where a later catalog could.
 func (t *Translator) LacksBases(ops []Op, later bool) bool {
@@ -107,57 +82,8 @@ func (t *Translator) MayLengthen(op *Op, sawAll bool) bool {
 // mayBeBulky reports whether some version merges s as a text or as an array.
 func (s *slot) mayBeBulky() bool { return s.origin.ruled && !schema.MergeSum.Suits(&s.def.Type) }
 
-// Lighten drops the bases that an edit which is too large can spare: those that the catalog has no use for, and those of fields that it clears.
-func (t *Translator) Lighten(ops []Op) {
-	for _, op := range ops {
-		for i := range op.Sets {
-			if set := &op.Sets[i]; (set.Clears() || !t.usesBase(set.Slot)) && !op.fills(set) {
-				set.Base = ""
-			}
-		}
-	}
-}
-
 // Clears reports whether set writes null, an empty text or an empty array.
 func (set *Set) Clears() bool {
 	const emptyText = 2 // bytes, and likewise an empty array
 	return set.Value == value.Null || set.Value.Tag() >= value.TagString && len(set.Value) <= emptyText
-}
-
-// FirstUnseen returns the position of the earliest write in r that a set would overwrite, and that an HTTP writer
-// with no cursor may not have seen. It returns 0 if there is none.
-//
-// There is none if the base accounts for the record as it is, which means that to write the base would change no
-// field of any version. It is not enough that the set's own slot holds the base, since a lens may hide a change.
-func (t *Translator) FirstUnseen(r *Record, op *Op, set *Set, writer *Stamp) (position uint64) {
-	s := t.slot(set.Slot)
-	if s == nil || set.Base != "" && t.accountsFor(r.Cells, s, set) {
-		return 0
-	}
-	isStale := t.isStale(r.Cells, op, set, &Origin{Stamp: *writer})
-	for i := range r.Cells {
-		c := &r.Cells[i]
-		own := !isStale && c.Launch == 0 && c.Subject == writer.Subject && c.Author == writer.Author
-		if !s.sets(t.slot(c.Slot)) || own && (c.Merge == nil || c.tracked()) && (c.Slot == s.id || set.Base == "") {
-			continue
-		}
-		if position == 0 {
-			position = c.Position
-		}
-		if c.Merge != nil && c.Merge.With.Position != 0 {
-			position = min(position, c.Merge.With.Position)
-		}
-	}
-	return position
-}
-
-func (t *Translator) accountsFor(cells []Cell, s *slot, set *Set) bool {
-	base := Cell{Set: Set{Slot: set.Slot, Value: set.Base.Apply(set.Value)}}
-	if base.Value != value.Null && !s.def.Type.Holds(base.Value) {
-		return false
-	}
-	marked := slices.DeleteFunc(slices.Clone(s.graph.slots), func(other *slot) bool { return !s.sets(other) })
-	return slices.EqualFunc(t.statesOf(marked, cells), t.statesOf(marked, append(slices.Clip(cells), base)), func(was, is state) bool {
-		return was.untranslated == is.untranslated && sameButForRounding(was.value, is.value)
-	})
 }

@@ -169,26 +169,6 @@ type Size struct {
 	Bulky     uint64 // the largest value that a further write could be merged with
 }
 
-// SizeOf returns the size of a record.
-func (t *Translator) SizeOf(r *Record) (size Size) {
-	waiting := map[schema.Slot]bool{}
-	for i := range slices.Backward(r.Cells) {
-		c := &r.Cells[i]
-		if !c.contested() || c.tracked() {
-			size.Plain += uint64(cellWeight + len(c.Value) + len(c.Base))
-		} else {
-			waiting[c.Slot] = true
-			size.contest(&c.Set)
-		}
-		if s := t.slot(c.Slot); s == nil || len(s.route) > 0 || waiting[c.Slot] {
-			size.Largest = max(size.Largest, uint64(len(c.Value)))
-		} else if s.mayBeBulky() || s.hasPieces() {
-			size.Bulky = max(size.Bulky, uint64(len(c.Value)))
-		}
-	}
-	return size
-}
-
 func (s *Size) contest(set *Set) {
 	s.Cells, s.Contested = s.Cells+1, s.Contested+uint64(len(set.Value)+len(set.Base))
 	s.Added += uint64(max(len(set.Value)-len(set.Base.Apply(set.Value)), 0))

@@ -63,18 +63,6 @@ func (c *Conflict) Clash() Clash {
 	return Clash{c.Table, c.Lost.Slot, c.Won.Slot, c.ID, c.Lost.Position, c.Won.Position}
 }
 
-// SaysAllOf reports whether an overwrite makes an earlier one of the same [Clash] needless. It does not if another value was
-// lost there, as when an edit removes a colleague's word and then replaces the text that is left.
-func (c *Conflict) SaysAllOf(earlier *Conflict) bool {
-	return c.Kind == Overwrite && len(c.Before) == 0 && len(earlier.Before) == 0 && c.Lost.Value == earlier.Lost.Value
-}
-
-// Repeats reports whether an overwrite has the two sides of an earlier one of the same [Clash], and only gives another reason.
-// A write may be in doubt about an item, or bring one along, and also be in a race. Each is stored, since either may be hidden.
-func (c *Conflict) Repeats(earlier *Conflict) bool {
-	return c.Kind == Overwrite && c.Lost.Value == earlier.Lost.Value && c.Won.Value == earlier.Won.Value
-}
-
 // Concerns reports whether the device with this id may have made one of the two edits. A chained conflict must be whole.
 func (c *Conflict) Concerns(author string) bool {
 	return c.Kind == Deletion || c.Kind == Chained && c.mayHaveLost(author) || slices.Contains(c.Authors(), author)
@@ -265,17 +253,6 @@ func (c *Cell) stamps() []Stamp {
 	return []Stamp{c.Stamp}
 }
 
-// Writes returns the stamps of all the writes that c names, its shares among them, but for its notes. One may come twice.
-func (c *Cell) Writes() []Stamp {
-	writes := c.writers()
-	for _, share := range c.Shares.All() {
-		if !share.isNote() {
-			writes = append(writes, share.Stamp)
-		}
-	}
-	return writes
-}
-
 // writers is stamps, with the earlier ones too.
 func (c *Cell) writers() []Stamp {
 	if c.Merge == nil {
@@ -462,15 +439,6 @@ func (w *write) lastReader(cells []Cell) []int {
 		}
 	}
 	return nil
-}
-
-// Unmerged returns the overwrites that a sequence of conflicts stands for and that have not merged, and its other conflicts.
-func (t *Translator) Unmerged(conflicts ...Conflict) (shown []Conflict) {
-	reader := t.NewConflictReader()
-	for _, c := range conflicts {
-		shown = append(shown, slices.DeleteFunc(reader.Losses(c), func(c Conflict) bool { return t.Merged(&c) })...)
-	}
-	return shown
 }
 
 // Merged reports whether an overwrite turned out to lose nothing, under the lenses of t. Every one is

@@ -122,12 +122,6 @@ func (d *decision) checkAncestors(table *schema.Table, op *Op, id string) (Code,
 // maxAncestors bounds the work of following references, which may form a chain of any length.
 const maxAncestors = 64
 
-// MayChain reports whether the records of a table may have any number of ancestors, as folders within folders do.
-func (t *Translator) MayChain(version uint32, table schema.Slot) bool {
-	v := t.version(version)
-	return v != nil && v.chained[table]
-}
-
 // chainedTables returns the tables from which parents can be followed without end.
 func chainedTables(v *schema.Version) map[schema.Slot]bool {
 	chained := map[schema.Slot]bool{}

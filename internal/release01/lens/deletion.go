@@ -141,19 +141,6 @@ func (b *burial) visit(k key, r *Record) bool {
 	return true
 }
 
-// Below ranges over the table and the id of each record that some version puts just below another, even if it is deleted.
-func (t *Translator) Below(table schema.Slot, id string, src Source) iter.Seq2[schema.Slot, string] {
-	return func(yield func(schema.Slot, string) bool) {
-		for _, link := range t.below[table] {
-			for child, r := range src.Children(link.table, link.slot, id) {
-				if r.Text(link.slot) == id && !yield(link.table, child) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // childrenOf returns the live records whose link slot holds parent, in order of id.
 func childrenOf(src Source, table, link schema.Slot, parent string) (found []subject) {
 	for id, r := range src.Children(table, link, parent) {

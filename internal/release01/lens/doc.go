@@ -22,6 +22,5 @@
 // that fails makes a field untranslated; it never rejects an edit or hides a record.
 //
 // The package does no I/O and reads no clock. It leaves out the order of edits, repeats and access,
-// which belong to the log. lenses.md is the normative text, and js/client/src/lens is the same
-// thing in TypeScript.
+// which belong to the log.
 package lens

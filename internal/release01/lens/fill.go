@@ -76,21 +76,6 @@ func (s *slot) nullShows() bool {
 	})
 }
 
-// FillRequired gives a zero to each field that a create must set and does not.
-func (t *Translator) FillRequired(version uint32, n *NamedOp) {
-	sh := t.shapeNamed(version, n.Collection)
-	if sh == nil || n.Op != Create.String() {
-		return
-	}
-	for _, f := range sh.fields {
-		_, given := lookUp(n.Set, f.path)
-		filled := slices.ContainsFunc(sh.fills, func(set Set) bool { return set.Slot == f.id })
-		if !given && !filled && f.def.Required && f.def.Default == nil {
-			n.Set = set(n.Set, f.path, f.def.Type.Zero())
-		}
-	}
-}
-
 // fill adds to a create what it has to write for the fields that it leaves out.
 func (sh *shape) fill(op *Op) {
 	given := op.Sets

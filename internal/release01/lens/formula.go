@@ -125,13 +125,6 @@ func (t *Translator) addFormula(from *schema.Formula) (err error) {
 	return nil
 }
 
-// Computes reports whether a version shows anything of a stored table through a formula.
-func (t *Translator) Computes(version uint32, stored schema.Slot) bool {
-	return slices.ContainsFunc(t.shapesOf(version, stored), func(sh *shape) bool {
-		return len(sh.formulas)+len(sh.conditions) > 0 || sh.Source != nil
-	})
-}
-
 // started returns the cells of a record, after one for each of these formulas that has a value.
 func (t *Translator) started(formulas []*formula, of subject) []Cell {
 	cells, count := of.Cells, 0

@@ -38,82 +38,8 @@ func Uncreated(space string, table schema.Slot, id string) Followed {
 	return Heard(space, 1+uint64(crc32.ChecksumIEEE([]byte(id))), uint64(table))
 }
 
-// checkShown refuses a create or a delete of a record that a collection does not show, if the draft has the records.
-func (d *draft) checkShown(sh *shape, kind OpKind, id string) error {
-	if kind != Create && kind != Delete || !sh.hides() || d.look() != nil {
-		return nil
-	} else if r := d.Record(sh.Slot, id); r.Status() == Missing || r.Deleted && !d.blind || d.meets(sh, subject{id, r, d}) {
-		return nil // a device leaves a deleted record to the server, which knows what the author had seen
-	} else if kind == Delete {
-		return &Error{RecordMissing, fmt.Sprintf("%s does not show a record %s", sh.Name, quote(id))}
-	}
-	return &Error{IDTaken, takenReason(sh, id)}
-}
-
-func (d *draft) isHidden(sh *shape, id string) bool {
-	r := d.Record(sh.Slot, id)
-	return r.Status() == Live && !d.meets(sh, subject{id, r, d})
-}
-
 func takenReason(sh *shape, id string) string {
 	return fmt.Sprintf("%s is the id of a record that %s does not show: choose another", quote(id), sh.Name)
-}
-
-// Taken returns the records that some ops cannot create, since records which their collections do not show have their ids.
-func (t *Translator) Taken(version uint32, named []NamedOp, src Source) (taken []Name) {
-	for _, n := range named {
-		if sh := t.shapeNamed(version, n.Collection); sh != nil && sh.hides() && n.Op == Create.String() {
-			if r := src.Record(sh.Slot, n.ID); r.Status() != Missing && !t.meets(sh, subject{n.ID, r, src}) {
-				taken = append(taken, Name{n.Collection, n.ID})
-			}
-		}
-	}
-	return taken
-}
-
-// ReachesTaken returns a record that an edit changes, or puts another below, if that is taken in one of its table's collections. It has the
-// edit's ops as they were named and as they were resolved. An edit that names the record in another collection knows what it is.
-func (t *Translator) ReachesTaken(version uint32, named []NamedOp, ops []Op, isTaken func(Name) bool) (_ Name, found bool) {
-	known := map[key]bool{}
-	for _, n := range named {
-		sh, id := t.shapeNamed(version, n.Collection), n.ID
-		if sh != nil && sh.List != nil {
-			sh, id = sh.parent, n.Parent
-		}
-		if sh != nil && sh.Part == nil && !isTaken(Name{sh.Name, id}) {
-			known[key{sh.Slot, id}] = true
-		}
-	}
-	for _, op := range ops {
-		reached := []key{{op.Table, op.ID}}
-		for _, link := range t.shape(version, op.Table).Parents() {
-			parent, _ := op.find(link.Slot)
-			reached = append(reached, key{link.Table, parent.Text()})
-		}
-		for _, record := range reached {
-			for _, sh := range t.shapesOf(version, record.table) {
-				if name := (Name{sh.Name, record.id}); !known[record] && isTaken(name) {
-					return name, true
-				}
-			}
-		}
-	}
-	return Name{}, false
-}
-
-// Sibling returns another collection of a version that has a record, if the table that is named does not. The record may be deleted.
-func (t *Translator) Sibling(version uint32, table *schema.Table, id string, src Source) string {
-	own, of := t.shape(version, table.Identity()), subject{id, src.Record(table.Slot, id), src}
-	if of.Status() == Missing || t.meets(own, of) {
-		return ""
-	}
-	for _, sh := range own.siblings {
-		isWhole := sh.Part == nil && (sh.Source == nil || sh.Source.Kind != schema.Items)
-		if isWhole && sh.Collection() != own.Collection() && t.meets(sh, of) {
-			return sh.Collection()
-		}
-	}
-	return ""
 }
 
 // MayTake reports whether [Translator.Takes] must look at the record of an op.

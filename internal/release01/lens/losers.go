@@ -2,8 +2,6 @@ package lens
 
 import (
 	"slices"
-
-	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
 
 // A write of a long chain may have missed thousands of others, and asking [Translator.Merged] of each pair would take far too
@@ -286,34 +284,5 @@ func (p *pass) statesAfter(cells ...Cell) []state {
 	return slices.Clone(f.states)
 }
 
-// Summarized returns a record that reads as r does, and may be nil, for a caller that will read it many times. If r has a long
-// chain, the result has one more cell, which holds the fold of the others. It must not be stored.
-func (t *Translator) Summarized(r *Record) *Record {
-	if r == nil || len(r.Cells) <= longChain {
-		return r
-	}
-	s := t.slot(r.Cells[0].Slot)
-	if s == nil {
-		return r
-	}
-	p, summarized := pass{Translator: t, all: s.graph.newReading(s.graph.slots...).shape}, r.Clone()
-	summary := (&point{states: p.statesAfter(r.Cells...)}).cell()
-	summary.Position = r.Cells[len(r.Cells)-1].Position // cells are in order
-	summarized.Cells = append(summarized.Cells, summary)
-	return summarized
-}
-
 // isSummary reports whether c stands for all the cells before it.
 func (c Cell) isSummary() bool { return c.Merge != nil && c.Merge.states != nil }
-
-// Summaries returns a function that gives the [Translator.Summarized] records of a source, and works out each only once.
-// It is for [Translator.TranslateConflict], which reads a record some twenty times. The source must not change meanwhile.
-func (t *Translator) Summaries(src Source) func(table schema.Slot, id string) *Record {
-	known := map[key]*Record{}
-	return func(table schema.Slot, id string) *Record {
-		if _, ok := known[key{table, id}]; !ok {
-			known[key{table, id}] = t.Summarized(src.Record(table, id))
-		}
-		return known[key{table, id}]
-	}
-}

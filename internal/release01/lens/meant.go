@@ -43,10 +43,6 @@ const LeastIdentity = 3
 // MaxAliases is how many later identities a record keeps.
 const MaxAliases = 32
 
-// NewIdentity makes an identity from a hash. It need only differ from those of records with the same id.
-// It is below those that [Record.Identity] makes from positions.
-func NewIdentity(hash uint64) uint64 { return max(hash%seqSpan, LeastIdentity) }
-
 func (m Meant) find(key uint64) (_ Named, found bool) {
 	for e := range Follows(m).All {
 		if e.Launch == key {
@@ -72,26 +68,10 @@ func (m Meant) Parent(link schema.Slot) Named {
 	return n
 }
 
-// WithRecord names the op's own record, unless it is named already.
-func (m Meant) WithRecord(n Named) Meant { return m.WithParent(meantRecord, n) }
-
-// WithParent is WithRecord for a parent.
-func (m Meant) WithParent(link schema.Slot, n Named) Meant {
-	if n.Identity == 0 {
-		return m
-	}
-	return m.with(uint64(link), n)
-}
-
 // Before reports whether the op is from before a restore, and returns how far its author had read then, or 0.
 func (m Meant) Before() (position uint64, restored bool) {
 	n, restored := m.find(meantPosition)
 	return n.Identity, restored
-}
-
-// WithBefore says that, unless an earlier restore has.
-func (m Meant) WithBefore(position uint64) Meant {
-	return m.with(meantPosition, Named{Identity: position})
 }
 
 // Shared reports whether the op is an HTTP writer's, whose cursor is from a history that the cluster has lost. It is then only
@@ -101,22 +81,11 @@ func (m Meant) Shared() (position uint64, isLost bool) {
 	return n.Identity, isLost
 }
 
-// WithShared says that.
-func (m Meant) WithShared(position uint64) Meant {
-	return m.with(meantShared, Named{Identity: position})
-}
-
 // MovedIn reports whether a record that the op names had come from another space, or had taken the id of one that had left.
 func (m Meant) MovedIn() bool {
 	_, found := m.find(meantMovedIn)
 	return found
 }
-
-// WithMovedIn says that.
-func (m Meant) WithMovedIn() Meant { return m.with(meantMovedIn, Named{}) }
-
-// epochTag is short, and is never 0. It tells the histories of a cluster apart, but for a start on an old disk.
-func epochTag(epoch uint64) uint64 { return 1 + epoch%(1<<20) }
 
 // SeveralEpochs is a tag that matches any.
 const SeveralEpochs = 1<<20 + 1
@@ -128,37 +97,14 @@ const TagSpan = 1 << 21
 // [SeveralEpochs] if there have been more than two.
 func (m Meant) MadeIn() uint64 { return m.Parent(meantMade).Identity }
 
-// WithMadeIn says that, given the epoch.
-func (m Meant) WithMadeIn(epoch uint64) Meant {
-	return m.with(meantMade, Named{Identity: epochTag(epoch)})
-}
-
 // MadeAt returns a position of the epoch [Meant.MadeIn] by which the create had made its record, or 0.
 func (m Meant) MadeAt() uint64 { return m.Parent(meantMadeAt).Identity }
-
-// WithMadeAt says that.
-func (m Meant) WithMadeAt(position uint64) Meant {
-	return m.with(meantMadeAt, Named{Identity: position})
-}
 
 // ReadIn returns the tag of the epoch to which [Meant.Before] belongs, or 0 if that is not known.
 func (m Meant) ReadIn() uint64 { return m.Parent(meantEpoch).Identity }
 
-// WithReadIn says that, given the epoch, unless the op is from before an earlier restore.
-func (m Meant) WithReadIn(epoch uint64) Meant {
-	if _, restored := m.Before(); restored || epoch == 0 {
-		return m
-	}
-	return m.with(meantEpoch, Named{Identity: epochTag(epoch)})
-}
-
 // Began returns the last restore point of the history in which a create was made, or 0 if it had none.
 func (m Meant) Began() uint64 { return m.Parent(meantBegan).Identity }
-
-// WithBegan says that.
-func (m Meant) WithBegan(position uint64) Meant {
-	return m.WithParent(meantBegan, Named{Identity: position})
-}
 
 // WithRemade gives a create its record's [Record.Remade], if the list has room.
 func (m Meant) WithRemade(position uint64) Meant {
@@ -174,19 +120,6 @@ func (m Meant) IsSuccessor() bool { return m.Parent(meantRemade).Identity == Suc
 // MarshalJSON writes the list as the TypeScript SDK holds it.
 func (m Meant) MarshalJSON() ([]byte, error) { return Follows(m).MarshalJSON() }
 
-// ByID returns ops that name no identity but those which their creates give.
-func ByID(ops []Op) []Op {
-	ops = slices.Clone(ops)
-	for i := range ops {
-		op := &ops[i]
-		named := op.Meant.Record()
-		if op.Meant = ""; op.Kind == Create {
-			op.Meant = op.Meant.WithRecord(named)
-		}
-	}
-	return ops
-}
-
 // Identity tells a record of a space from any other that has had its id, there or elsewhere. If its create gave it none, that
 // is made from where and when it was created. It is 0 for a missing record.
 func (r *Record) Identity(space string) uint64 {
@@ -194,11 +127,6 @@ func (r *Record) Identity(space string) uint64 {
 		return 0
 	}
 	return cmp.Or(r.Origin, tagOf(space)*seqSpan+r.Born%seqSpan)
-}
-
-// Is reports whether a record of a space has an identity, as its first or as an alias.
-func (r *Record) Is(space string, identity uint64) bool {
-	return r.Status() != Missing && (r.Identity(space) == identity || slices.Contains(r.Aliases, identity))
 }
 
 // identify comes before a create is applied. An HTTP writer's later ops name no identity, so its create adds no alias.
@@ -212,18 +140,6 @@ func (r *Record) identify(op *Op, from *Origin) {
 	}
 }
 
-// IsCrowded reports whether a record may have forgotten an alias.
-func (r *Record) IsCrowded() bool { return r != nil && len(r.Aliases) == MaxAliases }
-
-// MayBeRemade reports whether an op from before a restore may be for r, as a record made in place of the one that it names.
-func (r *Record) MayBeRemade(m Meant) bool {
-	if r == nil || r.Remade == 0 || r.Remade == Successor || r.Arrived != 0 || m.MovedIn() {
-		return false
-	}
-	before, _ := m.Before()
-	return r.Remade%seqSpan <= before || AreOtherEpochs(r.Remade/seqSpan, m.ReadIn())
-}
-
 // AreOtherEpochs reports whether two tags are known and differ. The positions of two such histories say nothing about each other.
 func AreOtherEpochs(a, b uint64) bool { return a != 0 && b != 0 && a != b }
 
@@ -232,19 +148,6 @@ func RemadeAfter(epoch, position uint64) uint64 { return epoch*seqSpan + min(pos
 
 // Successor is the [Record.Remade] of a record whose id another has had in its space. Nobody has read so far.
 const Successor = 1 << 50
-
-// TakesCreate reports whether the server will give r a create that names another record, unless a restore has brought r back.
-// A create from before a restore goes to r if the space has had no other with the id. One of a new record does unless either has
-// taken the id of a record that had left, which may be the other.
-func (r *Record) TakesCreate(m Meant) bool {
-	switch _, restored := m.Before(); {
-	case !restored:
-		return m.Record().New
-	case m.Record().New:
-		return r.Remade != Successor && !m.IsSuccessor()
-	}
-	return r.Remade != Successor && r.Arrived == 0
-}
 
 // noteRemade comes before a create is applied.
 func (r *Record) noteRemade(op *Op) {

@@ -54,17 +54,6 @@ type era struct {
 	texts        map[schema.Slot]*schema.TextLens // of those that split or merge, by the lowest such slot
 }
 
-// AsPublished returns a translator that merges as if its catalog had published some of its versions, and done nothing else.
-func (t *Translator) AsPublished(versions []*schema.Version) *Translator {
-	var entries []schema.Entry
-	for _, v := range versions {
-		entries = append(entries, schema.Entry{Kind: schema.Publish, Number: v.Number, Version: v})
-	}
-	other := *t
-	other.eras = erasOf(t.catalog, entries)
-	return &other
-}
-
 func erasOf(c *schema.Catalog, entries []schema.Entry) []era {
 	eras, live := []era{{}}, []uint32{}
 	for _, e := range entries {

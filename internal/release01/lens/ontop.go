@@ -81,20 +81,6 @@ func (w *write) contestNothing(cells []Cell, diff value.Diff) bool {
 	return true
 }
 
-// AfterRestore returns a device's ops as they should be once the cluster has been restored from a backup. Their bases may show
-// writes that it has lost, as they may show a rejected edit, so each update says that it is on top of its launch's first edit.
-func AfterRestore(ops []Op) []Op {
-	ops = slices.Clone(ops)
-	for i := range ops {
-		op := &ops[i]
-		follows := slices.Collect(op.Follows.All)
-		if op.Kind == Update && !op.followsPending() && len(follows) < MaxFollows {
-			op.Follows = MakeFollows(append(follows, Followed{Seq: 1, Shown: true})...)
-		}
-	}
-	return ops
-}
-
 // FigureUnder returns the base of a write to a sum, if the write is on top and both of its figures are numbers.
 func (t *Translator) FigureUnder(op *Op, set *Set, from *Origin) (base value.Raw, ok bool) {
 	s := t.slot(set.Slot)

@@ -75,13 +75,6 @@ type Carried struct {
 	Conflicts []Conflict
 }
 
-// DropBases makes op replace the values in its slots, and merge with nothing.
-func (op *Op) DropBases() {
-	for i := range op.Sets {
-		op.Sets[i].Base = ""
-	}
-}
-
 // Parents ranges over those of some links in which op sets an id, each with that id.
 func (op *Op) Parents(links []schema.Link) iter.Seq2[schema.Link, string] {
 	return func(yield func(schema.Link, string) bool) {

@@ -45,11 +45,6 @@ type Departure struct {
 	Gone uint32
 }
 
-// Supersedes reports whether a record that has d needs an older departure no longer.
-func (d Departure) Supersedes(old Departure) bool {
-	return d.Array == 0 && d.Topic() == old.Topic()
-}
-
 // Topic returns what d shares with each departure that it supersedes. Two items that leave under one id arrive under different ones.
 func (d Departure) Topic() Departure {
 	if d.To, d.Position, d.Of = "", 0, 0; !d.isPrivate() {
@@ -99,19 +94,6 @@ func (t *Translator) ExtractsItems() bool { return len(t.extracted) > 0 }
 // IsOfErasedArray reports whether a departure or a tally is about an array that has been erased, and so must not be kept.
 func (t *Translator) IsOfErasedArray(d Departure) bool {
 	return slices.Contains(t.catalog.Erased(), cmp.Or(d.Array, d.Of))
-}
-
-// ItemIDs returns the ids of the items that a record, deleted or not, has in the arrays which any version shows as records.
-// They lack the suffix that a row gains when another record has an item with its id.
-func (t *Translator) ItemIDs(table schema.Slot, id string, r *Record) (ids []string) {
-	for _, s := range t.extracted {
-		if r != nil && s.def.Table == table {
-			for _, item := range keyed(t.statesOf([]*slot{s}, r.Cells)[0].value) {
-				ids = append(ids, rowID(id, item))
-			}
-		}
-	}
-	return ids
 }
 
 // AddedItems returns the ids that an op's writes to such arrays have and their bases lack. It passes over arrays with no ids.

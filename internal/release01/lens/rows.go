@@ -21,9 +21,6 @@ type Sweeper interface {
 	Keeping(bytes int)
 }
 
-// A draft gets these methods from its overlay, and would silently lose one if its translator had a method of the same name.
-var _ Sweeper = (*draft)(nil)
-
 func sweep(src Space, table schema.Slot) iter.Seq2[string, *Record] {
 	if sweeper, ok := src.(Sweeper); ok {
 		return sweeper.Sweep(table)
@@ -40,62 +37,6 @@ func keeping(src Space, bytes int) {
 // Rows returns the records of a composite, in order of id.
 func (t *Translator) Rows(version uint32, collection string, src Space) []Row {
 	return t.sortedRows(version, collection, src, &selection{wants: func(string) bool { return true }})
-}
-
-// RowsAmong returns those records of a composite that have one of some ids, in order of id. It also returns those of the ids
-// that several items share, and so no record has.
-func (t *Translator) RowsAmong(version uint32, collection string, ids []string, src Space) (rows []Row, shared []string) {
-	ids = slices.Sorted(slices.Values(ids))
-	s := &selection{wants: func(id string) bool {
-		i, _ := slices.BinarySearch(ids, id)
-		return i < len(ids) && strings.HasPrefix(ids[i], id)
-	}}
-	rows = slices.DeleteFunc(t.sortedRows(version, collection, src, s), func(row Row) bool {
-		_, found := slices.BinarySearch(ids, row.ID)
-		return !found
-	})
-	return rows, slices.DeleteFunc(ids, func(id string) bool { return s.uses[id] < 2 })
-}
-
-// CreatesOverItem reports whether an op creates an item of an extracted array that its record has already, and so updates that.
-func (t *Translator) CreatesOverItem(version uint32, n *NamedOp, src Space) bool {
-	c := t.composite(version, n.Collection)
-	if c == nil || c.kind != schema.Items || n.Op != Create.String() {
-		return false
-	}
-	sh := c.sources[0]
-	parent := cmp.Or(text(n.Set[sh.Source.Parent]), n.Parent)
-	rows := t.rowsOf(sh, subject{parent, src.Record(sh.Slot, parent), src})
-	return slices.ContainsFunc(rows, func(row Row) bool { return row.ID == n.ID || row.ID+"@"+parent == n.ID })
-}
-
-// RowsAfter returns the first records of a composite whose ids follow one, in order of id. If it stops short of the
-// end, since they take more than some bytes, it also returns the id through which it has them all.
-func (t *Translator) RowsAfter(version uint32, collection, after string, bytes int, src Space) (rows []Row, through *string) {
-	return t.rowsAfter(version, collection, src, &selection{after: after, room: bytes})
-}
-
-// DeletedRowsAfter is like RowsAfter, for the records that are deleted or hidden with a parent. An item that has been
-// taken out of its array is not among them, since nothing can restore it.
-func (t *Translator) DeletedRowsAfter(version uint32, collection, after string, bytes int, src Space) (rows []Row, through *string) {
-	return t.rowsAfter(version, collection, src, &selection{after: after, room: bytes, deleted: true})
-}
-
-// DeletedRow returns one of the records that DeletedRowsAfter does.
-func (t *Translator) DeletedRow(version uint32, collection, id string, src Space) (Row, bool) {
-	s := &selection{deleted: true, wants: func(prefix string) bool { return strings.HasPrefix(id, prefix) }}
-	for _, row := range t.sortedRows(version, collection, src, s) {
-		if row.ID == id && row.deleted {
-			return row, true
-		}
-	}
-	return Row{}, false
-}
-
-func (t *Translator) rowsAfter(version uint32, collection string, src Space, s *selection) (rows []Row, through *string) {
-	s.wants = func(id string) bool { return id > s.after || strings.HasPrefix(s.after, id) }
-	rows = t.sortedRows(version, collection, src, s)
-	return slices.DeleteFunc(rows, func(row Row) bool { return row.ID <= s.after || !s.has(row.ID) || row.deleted != s.deleted }), s.through
 }
 
 func (t *Translator) sortedRows(version uint32, collection string, src Space, s *selection) []Row {

@@ -32,9 +32,6 @@ func NewState(t *Translator) *State {
 	return s
 }
 
-// Translator returns the translator that s reads and prunes with.
-func (s *State) Translator() *Translator { return s.translator }
-
 // SetTranslator moves s to another catalog. No record changes.
 func (s *State) SetTranslator(t *Translator) {
 	s.translator, s.children = t, map[family]map[string]*Record{}
@@ -88,14 +85,6 @@ func (s *State) families(r *Record) iter.Seq[family] {
 	}
 }
 
-// Apply applies an edit that has been decided as applied, and returns its conflicts.
-func (s *State) Apply(ops []Op, from *Origin) (conflicts []Conflict) {
-	for i := range ops {
-		conflicts = s.ApplyOp(&ops[i], i, from, conflicts)
-	}
-	return conflicts
-}
-
 // ApplyOp applies the op with this index in its edit, and appends its conflicts.
 func (s *State) ApplyOp(op *Op, index int, from *Origin, conflicts []Conflict) []Conflict {
 	switch op.Kind {
@@ -132,35 +121,10 @@ func (s *State) ApplyOp(op *Op, index int, from *Origin, conflicts []Conflict) [
 	return conflicts
 }
 
-// Edit validates, decides and applies an edit, as a server would. Its error is an [*Error].
-func (s *State) Edit(ops []Op, from *Origin) ([]Conflict, error) {
-	if err := s.translator.Validate(from.Version, ops); err != nil {
-		return nil, err
-	}
-	kept, code, reason := Decide(s.translator.catalog.Version(from.Version), ops, s)
-	if code != "" {
-		return nil, &Error{code, reason}
-	}
-	return s.Apply(kept, from), nil
-}
-
-// Get is [Translator.Get], in s.
-func (s *State) Get(version uint32, collection, id string) (map[string]any, []Untranslated) {
-	return s.translator.Get(version, collection, id, s)
-}
-
-// List is [Translator.List], in s.
-func (s *State) List(version uint32, collection string) []map[string]any {
-	return s.translator.List(version, collection, s)
-}
-
 // Scan implements [Space].
 func (s *State) Scan(table schema.Slot, after string) iter.Seq2[string, *Record] {
 	return inOrder(s.tables[table], after)
 }
-
-// Tables ranges over the tables that have held a record, in no order.
-func (s *State) Tables() iter.Seq[schema.Slot] { return maps.Keys(s.tables) }
 
 // Records ranges over the records of a table, deleted ones included, in no order.
 func (s *State) Records(table schema.Slot) iter.Seq2[string, *Record] {

@@ -3,7 +3,6 @@ package lens
 import (
 	"crypto/sha256"
 	"fmt"
-	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -313,41 +312,6 @@ func (t *Translator) WithoutPieces(set Set, isNoted func(Piece) bool) (_ Set, ch
 		return set, false
 	}
 	return Set{set.Slot, raw, value.MakeDiff(base, raw)}, true
-}
-
-// Overtaken returns a held write to a text as it would be if it had been made after some later writes of its device. Its base is what
-// those make of its base, and its value what they make of its value. That is exact however often a word repeats, which pieces are not.
-//
-// It takes the work from room, in bytes. It reports false if that runs out, or if a later write to the text cannot be followed.
-func (t *Translator) Overtaken(held *Set, later iter.Seq2[*Op, *Origin], room *int) (_ Set, ok bool) {
-	s, base, ours, isText := t.sidesOf(held)
-	if !isText || s.hasPieces() {
-		return Set{}, false
-	}
-	sides := [...]Record{{Born: 1, Cells: []Cell{{Set: Set{Slot: s.id, Value: base}}}}, {Born: 1, Cells: []Cell{{Set: Set{Slot: s.id, Value: ours}}}}}
-	isWritten := false
-	for op, from := range later {
-		for i, set := range op.Sets {
-			if other := t.slot(set.Slot); other == nil || other.origin != s.origin {
-				continue
-			}
-			for n := range sides {
-				cells := sides[n].Cells
-				if *room -= len(set.Value) + len(cells[len(cells)-1].Value) + len(cells)*stampBytes; *room < 0 {
-					return Set{}, false
-				}
-				t.Update(&sides[n], &Op{Kind: Update, Table: op.Table, ID: op.ID, Sets: op.Sets[i : i+1], Follows: op.Follows}, 0, from)
-			}
-			isWritten = true
-		}
-	}
-	if !isWritten {
-		return *held, true
-	}
-	was, is := t.stateOf(s, sides[0].Cells), t.stateOf(s, sides[1].Cells)
-	base, _ = value.Encode(was.value) // they came from a fold
-	ours, _ = value.Encode(is.value)
-	return Set{s.id, ours, value.MakeDiff(base, ours)}, !was.untranslated && !is.untranslated
 }
 
 // MergesWords reports whether a write has a base, and its field merges as a text.

@@ -107,16 +107,6 @@ func (t *Translator) shapesOf(version uint32, stored schema.Slot) []*shape {
 	return nil
 }
 
-// shapeNamed returns the table that has this name in a version, or nil.
-func (t *Translator) shapeNamed(version uint32, name string) *shape {
-	if v := t.catalog.Version(version); v != nil {
-		if table := v.Table(name); table != nil {
-			return t.shape(version, table.Identity())
-		}
-	}
-	return nil
-}
-
 // addSlots adds the slots and the lenses that v introduces to the graphs of their tables.
 func (t *Translator) addSlots(v *schema.Version, graphs graphs) error {
 	slots := make([]*slot, len(v.Slots))

@@ -129,28 +129,6 @@ func put(object map[string]any, keys []string, v any) {
 	object[keys[len(keys)-1]] = v
 }
 
-// Document returns a record as a version sees it, with its lists, or nil unless it is visible.
-func (t *Translator) Document(
-	version uint32, table schema.Slot, id string, r *Record, src Source,
-) (map[string]any, []Untranslated) {
-	if !t.Visible(version, table, id, r, src) {
-		return nil, nil
-	}
-	return t.document(t.shape(version, table), subject{id, r, src})
-}
-
-// DeletedDocument returns a record as a version would see it once it was restored. It returns nil
-// unless the record is deleted, or hidden by one that is.
-func (t *Translator) DeletedDocument(
-	version uint32, table schema.Slot, id string, r *Record, src Source,
-) (map[string]any, []Untranslated) {
-	sh, of := t.shape(version, table), subject{id, r, src}
-	if sh == nil || !t.isDeleted(sh, of) {
-		return nil, nil
-	}
-	return t.document(sh, of)
-}
-
 // isDeleted reports whether a record would be in a collection, but for its own delete or a parent's.
 func (t *Translator) isDeleted(sh *shape, of subject) bool {
 	r := of.Record

@@ -151,20 +151,6 @@ func compile(t *lens.Translator) (*Book, error) {
 	return b, nil
 }
 
-// After returns the book of a catalog after some more entries, which may be none. It trusts no earlier excerpt.
-func After(catalog *schema.Catalog, entries ...schema.Entry) (_ *Book, err error) {
-	for _, entry := range entries {
-		if catalog, err = catalog.Apply(entry); err != nil {
-			return nil, err
-		}
-	}
-	t, err := lens.New(catalog)
-	if err != nil {
-		return nil, err
-	}
-	return compile(t)
-}
-
 // Empty reports whether there are no rules.
 func (b *Book) Empty() bool { return len(b.tables) == 0 }
 
@@ -189,11 +175,6 @@ func (b *Book) Limit(stored, slot schema.Slot) int {
 		return MaxExcerptBytes
 	}
 	return 0
-}
-
-// Excerpted returns the stored tables whose records have excerpts, in order.
-func (b *Book) Excerpted() []schema.Slot {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.tables)), func(slot schema.Slot) bool { return len(b.tables[slot].slots) == 0 })
 }
 
 func (b *Book) add(from *schema.Rule) (err error) {

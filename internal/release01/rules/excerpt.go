@@ -1,8 +1,6 @@
 package rules
 
 import (
-	"slices"
-
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/schema"
 )
@@ -25,17 +23,6 @@ type Excerpt struct {
 	Stale bool
 
 	values []lens.Value // of the table's slots, once they have been needed
-}
-
-// ExcerptOf returns the excerpt of a record of a stored table, which may be nil.
-func (b *Book) ExcerptOf(stored schema.Slot, record *lens.Record) *Excerpt {
-	x, tb := &Excerpt{Record: *record.Clone()}, b.tables[stored]
-	x.Deleted, x.Deletion = false, lens.Stamp{} // the index knows
-	x.Cells = slices.DeleteFunc(x.Cells, func(c lens.Cell) bool { return tb == nil || tb.index(c.Slot) < 0 })
-	if x.Weight() > MaxExcerptBytes {
-		return &Excerpt{Oversized: true}
-	}
-	return x
 }
 
 // Needs calls need for each existing record whose excerpt it may take to judge an op. It may name one twice.

@@ -114,21 +114,6 @@ func (j *Judge) Edit(ops []lens.Op, from *lens.Origin) Verdict {
 	return j.verdict
 }
 
-// Move judges the move of a live record to another space. To its old space that is a delete, so the rules on deletes
-// hold for it, unless the record's collection has any on moves.
-func (j *Judge) Move(record Key) Verdict {
-	j.verdict, j.touched = Verdict{}, nil
-	tb := j.Book.tables[record.Table]
-	if tb == nil {
-		return j.verdict
-	}
-	c := change{table: tb, before: j.current(tb, record.ID), after: version{id: record.ID}}
-	c.moves = slices.ContainsFunc(tb.rules, func(r *rule) bool { return slices.Contains(r.On, schema.OnMove) && j.shows(r, tb, c.before) })
-	c.after.parent = c.before.parent
-	j.judge(&c)
-	return j.verdict
-}
-
 // Written ranges, in no order, over the excerpts that the last edit would change.
 func (j *Judge) Written() iter.Seq2[Key, *Excerpt] {
 	return func(yield func(Key, *Excerpt) bool) {
@@ -432,15 +417,6 @@ func (j *Judge) fail(r *rule, c *change, action schema.Action, code lens.Code, w
 		reason += ": " + why
 	}
 	j.verdict = Verdict{Code: code, Rule: r.Name, Reason: reason}
-}
-
-// Named returns the name of the rule in a rejection's reason, or "".
-func Named(code lens.Code, reason string) string {
-	if rest, ok := strings.CutPrefix(reason, "rule "); ok && (code == lens.RuleRefused || code == lens.RuleUndecided) {
-		name, _, _ := strings.Cut(rest, " ")
-		return name
-	}
-	return ""
 }
 
 var nouns = map[schema.Action]string{schema.OnCreate: "creation", schema.OnUpdate: "update", schema.OnDelete: "deletion", schema.OnMove: "move"}

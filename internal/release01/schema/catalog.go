@@ -58,25 +58,6 @@ func Replay(entries []Entry) (c *Catalog, err error) {
 	return c, nil
 }
 
-// Cluster returns the permanent id of the cluster that c belongs to, or 0 while c is empty. The id is
-// drawn when the first version is published. It lives here because a catalog must be present before any
-// edit is, and because a backup carries the catalog and a restore keeps it.
-func (c *Catalog) Cluster() uint64 {
-	if len(c.entries) == 0 {
-		return 0
-	}
-	return c.entries[0].Cluster
-}
-
-// FirstEpoch returns the epoch in which the first version was published, or 0. A cluster that is still in that epoch
-// has never been restored, so each position in its logs has only ever meant one edit.
-func (c *Catalog) FirstEpoch() uint64 {
-	if len(c.entries) == 0 {
-		return 0
-	}
-	return c.entries[0].Epoch
-}
-
 // Apply returns the catalog that follows from e, and leaves c as it was. It trusts nothing in e,
 // which the caller must not change afterwards.
 func (c *Catalog) Apply(e Entry) (*Catalog, error) {

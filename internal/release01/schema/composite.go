@@ -51,16 +51,6 @@ func (t *Table) Collection() string {
 	return t.Name
 }
 
-// Collections returns the names of all that an app can list: neither lists nor sources.
-func (v *Version) Collections() (names []string) {
-	for i := range v.Tables {
-		if t := &v.Tables[i]; t.List == nil && !slices.Contains(names, t.Collection()) {
-			names = append(names, t.Collection())
-		}
-	}
-	return names
-}
-
 // Sources returns the sources of a composite, in order, or nil if v has none of that name.
 func (v *Version) Sources(collection string) (sources []*Table) {
 	for i := range v.Tables {

@@ -107,18 +107,6 @@ func (h *History) adoptFor(v *Version) error {
 	return nil
 }
 
-// IsForeign reports whether a slot comes through a lens of another branch, which the new version has not adopted.
-func (h *History) IsForeign(slot Slot) bool { return h.foreign[slot] != 0 }
-
-// CanShow returns an error if the new version may not show slot. In both cases it would see one
-// value through two fields, so that a write to one moved the other, or a write would not travel.
-func (h *History) CanShow(slot Slot) error {
-	if n, ok := h.consumed[slot]; ok {
-		return fmt.Errorf("a lens of version %d consumed it", n)
-	}
-	return h.canKeep(slot)
-}
-
 // canKeep is CanShow for a slot that has never been hidden. Where two collections split a table's
 // records, a lens of one consumes the slot and the other goes on showing it, as on a fork.
 func (h *History) canKeep(slot Slot) error {

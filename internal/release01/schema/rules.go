@@ -34,9 +34,6 @@ const (
 	OnMove Action = "move"
 )
 
-// Actions lists those of ops.
-var Actions = []Action{OnCreate, OnUpdate, OnDelete}
-
 // A Rule is a test that some ops on one collection or list must pass.
 type Rule struct {
 	Name    string   `json:"name"`

@@ -2,7 +2,6 @@ package schema
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/expr"
@@ -106,12 +105,6 @@ type SlotDef struct {
 	Default  any    `json:"default,omitempty"`
 }
 
-// MemorySuffix ends the name of a slot in which a convert keeps a copy of its other side.
-const MemorySuffix = " (was)"
-
-// Nullable reports whether the slot may hold null.
-func (d *SlotDef) Nullable() bool { return !d.Required && d.Default == nil }
-
 // Kind is the outermost part of a type.
 type Kind string
 
@@ -209,16 +202,6 @@ func (t *Table) Parents() (parents []Link) {
 		}
 	}
 	return parents
-}
-
-// Field returns the field at this path, or nil.
-func (t *Table) Field(path string) *Field {
-	for i := range t.Fields {
-		if t.Fields[i].Path == path {
-			return &t.Fields[i]
-		}
-	}
-	return nil
 }
 
 // A Field shows one slot at a path within a record. Dots in the path make objects.
@@ -344,15 +327,6 @@ type ItemsLens struct {
 	Start *expr.Node `json:"start,omitempty"`
 }
 
-// Expressions returns all the expressions of l.
-func (l *Lens) Expressions() []*expr.Node {
-	all := slices.Concat(l.Up, l.Down)
-	if l.Items != nil && l.Items.Start != nil {
-		all = append(all, l.Items.Start)
-	}
-	return all
-}
-
 // A TextLens relates one string to its parts, by a separator or else by a pattern.
 type TextLens struct {
 	Separator string        `json:"separator,omitempty"`
@@ -387,14 +361,6 @@ func (l *EnumLens) Key(older string) string {
 		}
 		return r
 	}, strings.Trim(older, " \t\n\v\f\r"))
-}
-
-// Lists reports whether some case has an older value among its spellings.
-func (l *EnumLens) Lists(older string) bool {
-	key := l.Key(older)
-	return slices.ContainsFunc(l.Cases, func(c EnumCase) bool {
-		return slices.ContainsFunc(c.Spellings, func(spelling string) bool { return l.Key(spelling) == key })
-	})
 }
 
 // An EnumCase is one value of the newer enum, and the older values that it stands for.

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/shapeshift-sync/shapeshift/internal/release01/value"
 	"github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 )
@@ -19,13 +17,6 @@ const sightingDisorder = 10 * time.Minute
 // newDevicesPerDay is how many devices one subject may add to one shard's part of the census in a day.
 const newDevicesPerDay = 256
 
-// MaxHomes is how many shards hold sightings. Spread over every shard, each would be a proposal
-// of its own. Changing it would count devices twice.
-const MaxHomes = 4
-
-// Homes returns how many hold them in a cluster that began with so many shards.
-func Homes(firstShards int) uint32 { return uint32(min(firstShards, MaxHomes)) }
-
 // A Sighting is a device as a gateway saw it. A shard keeps the last of each author and subject.
 type Sighting struct {
 	Author, Subject string
@@ -34,11 +25,6 @@ type Sighting struct {
 	Refused         string    // why it was turned away, if it was
 	// Spaces has the [Tag] of each space that it has followed, the latest first. Its offline edits may name their files.
 	Spaces []uint32
-}
-
-// Home returns the shard that holds a device's sighting.
-func (s *Sighting) Home(firstShards int) uint32 {
-	return uint32(xxh3.HashString(s.Author)) % Homes(firstShards)
 }
 
 // Inherit adds the spaces of an earlier sighting of the device, since a connection may end before it follows any.

@@ -63,9 +63,6 @@ func (e Edits) Unpack() (Edits, error) { return e.UnpackIn(nil) }
 // UnpackIn is Unpack for a caller who needs the bodies only until it releases an arena.
 func (e Edits) UnpackIn(arena *Arena) (Edits, error) { return e.unpack(Packed.AppendUnpacked, arena) }
 
-// Vet is Unpack for edits that have come from a device. It also fails if they were packed so as to be slow to unpack.
-func (e Edits) Vet() (Edits, error) { return e.unpack(Packed.vet, nil) }
-
 func (e Edits) unpack(open func(Packed, []byte, int) ([]byte, error), arena *Arena) (Edits, error) {
 	rows, err := e.packed.Data, error(nil)
 	if e.packed.Codec != Plain {
@@ -95,12 +92,6 @@ func (e Edits) unpack(open func(Packed, []byte, int) ([]byte, error), arena *Are
 	return EditsOf(e.Count, rows), r.Done()
 }
 
-// Check returns an error unless there are exactly Count bodies.
-func (e Edits) Check() error {
-	_, err := e.Unpack()
-	return err
-}
-
 // All ranges over the bodies, with their indexes. It unpacks them each time, and they stay valid afterwards.
 // If they are damaged it yields bodies that do not decode, and never an empty one, which would mean a verdict.
 func (e Edits) All(yield func(i int, body string) bool) {
@@ -122,16 +113,6 @@ func (e Edits) All(yield func(i int, body string) bool) {
 
 // Joined returns the bodies of edits that have been unpacked, each as a string.
 func (e Edits) Joined() string { return e.packed.Data }
-
-// After returns the edits without the first few, unpacked.
-func (e Edits) After(skipped int) (Edits, error) {
-	plain, err := e.Unpack()
-	r := NewReader(plain.packed.Data)
-	for range skipped {
-		r.Text()
-	}
-	return EditsOf(e.Count-skipped, r.Rest()), err
-}
 
 // Size returns a bound on the bytes of the edits once they are unpacked. It does not unpack them.
 func (e Edits) Size() int {

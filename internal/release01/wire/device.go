@@ -1,7 +1,5 @@
 package wire
 
-import "hash/crc32"
-
 // Hello is the first frame from a device. Others may follow without waiting for [Welcome].
 type Hello struct {
 	Protocol    uint32
@@ -61,17 +59,6 @@ type Brief struct {
 	Ticket bool // the Hello has [TicketOf] a token, and not the token
 }
 
-// IsPreamble reports whether a message starts with a [Brief] or a [Holding].
-func IsPreamble(message string) bool {
-	return message != "" && (message[0] == kindBrief || message[0] == kindHolding)
-}
-
-// TicketBytes is the length of a ticket. That much of a JWT's signature cannot be guessed.
-const TicketBytes = 24
-
-// TicketOf returns the end of a token, which stands for it once a server has been offered the whole.
-func TicketOf(token string) string { return token[max(len(token)-TicketBytes, 0):] }
-
 func (*Brief) kind() byte               { return kindBrief }
 func (f *Brief) append(b []byte) []byte { return AppendBool(b, f.Ticket) }
 func (f *Brief) read(r *Reader)         { f.Ticket = r.Bool() }
@@ -86,10 +73,6 @@ type Follow struct {
 	// after a lone node was put back to an older copy.
 	Time uint64
 }
-
-// BeforeFirstChange is the time of position 0, which the snapshot of a space with no log ends with. It tells a device
-// whose empty copy is right, and which can go on from the log, from one that has no copy.
-const BeforeFirstChange = 1
 
 func (*Follow) kind() byte { return kindFollow }
 
@@ -190,20 +173,6 @@ type Run struct {
 	Version     uint32
 	Fingerprint string
 	Edits       Edits
-}
-
-// Digest tells a run from the device's others, and from one with the same numbers but other bytes. It is the CRC-32
-// of the run's fields, followed by the last 16 bits of the sum of its launch and its number. So the runs of one launch
-// differ for certain, and those of two launches, which are random, in 48 bits. It leaves out the fingerprint and any
-// patches, so a [Change] that was made from the run has the same.
-func (run *Run) Digest() uint64 {
-	buffer := scratch.Get().(*[]byte)
-	defer scratch.Put(buffer)
-	b := AppendString((*buffer)[:0], run.Space)
-	b = AppendUint(AppendUint(AppendUint(b, run.Launch), run.Seq), run.Version)
-	unpatched := run.Edits.Patched("")
-	*buffer = unpatched.Append(b)
-	return uint64(crc32.ChecksumIEEE(*buffer))<<16 | uint64(uint16(run.Launch+run.Seq))
 }
 
 func (run *Run) append(b []byte) []byte {

@@ -35,24 +35,6 @@ func (e *Edit) Append(b []byte) []byte {
 	return AppendList(AppendUint(AppendUint(b, e.Seen), e.Time), ops, appendOp)
 }
 
-// Fitted returns the body of e. If that would be too large to send, it first drops the bases that e can spare.
-// It keeps the others, even if the edit must then be rejected: without them it would replace what its author did not change.
-func (e *Edit) Fitted(t *lens.Translator) []byte {
-	if body := e.Append(nil); len(body) <= MaxEditBytes {
-		return body
-	}
-	t.Lighten(e.Ops)
-	return e.Append(nil)
-}
-
-// Trimmed returns a body without the bases that t has no use for, and reports whether it had any. It decodes into e.
-func (e *Edit) Trimmed(body string, t *lens.Translator) (_ string, trimmed bool) {
-	if t == nil || e.Decode(body) != nil || !t.Trim(e.Ops) {
-		return body, false
-	}
-	return Freeze(e.Append(make([]byte, 0, len(body)))), true
-}
-
 // hasMeant is added to the kind of an op whose id is followed by a [lens.Meant].
 const hasMeant = 16
 
@@ -86,12 +68,6 @@ func (e *Edit) Decode(body string) error {
 		e.Ops, e.sets = []lens.Op{refusal}, nil
 	}
 	return r.Done()
-}
-
-// DecodeHead sets only Seen and Time, from a body that is known to be sound.
-func (e *Edit) DecodeHead(body string) {
-	r := NewReader(body)
-	e.Seen, e.Time = r.Uint(), r.Uint()
 }
 
 // readOps reads ops whose kinds go up to last.

@@ -15,21 +15,15 @@ const Protocol = 7
 // device may deliver its edits. It may follow no space, since it would show other values than everybody else.
 const PushOnlyProtocol = 3
 
-// Path is where a node accepts devices.
-const Path = "/v1/sync"
-
 // Limits that both ends know.
 const (
 	MaxEditBytes          = 1 << 20  // the body of one edit
-	MaxPushEdits          = 8192     // edits in one push
 	MaxRunBytes           = 64 << 10 // the bodies of a run that is stored and forwarded as it came, unless it has only one
-	MaxPushes             = 4        // pushes on one connection that have no verdicts yet
 	MaxPushRuns           = 1024     // runs in one push
 	MaxDeviceMessageBytes = 2 << 20  // a WebSocket message or a frame from a device, and a push once it is unpacked
 	MaxServerMessageBytes = 64 << 20 // a WebSocket message or a frame to a device
 	MaxFollows            = 256      // spaces followed on one connection
 	MaxSpaceBytes         = 128      // the name of a space
-	MaxAuthorBytes        = 128      // the id of a device or of an HTTP writer
 )
 
 // A Frame is one unit of the protocol. A WebSocket message holds one or more.
@@ -135,11 +129,6 @@ func (f *Change) AppendFrame(b []byte) []byte {
 	return setLength(f.append(append(b, kindChange, 0)), len(b)+2, 1)
 }
 
-// AppendFrame is like [Change.AppendFrame].
-func (f *ShortChange) AppendFrame(b []byte) []byte {
-	return setLength(f.append(append(b, kindShortChange, 0)), len(b)+2, 1)
-}
-
 // NextFrame decodes the frame at the front of message, and returns what follows it.
 func NextFrame(message string) (f Frame, rest string, err error) {
 	outer := NewReader(message)
@@ -165,18 +154,6 @@ func CutFrame(message string) (frame, rest string, err error) {
 	r.Uint()
 	r.Text()
 	return message[:len(message)-len(r.rest)], r.rest, r.Err()
-}
-
-// IsChange reports whether an encoded frame is a [Change].
-func IsChange(frame string) bool { return frame != "" && frame[0] == kindChange }
-
-// NextDeviceFrame is NextFrame for a server. It does not decode the frames that only a server sends,
-// whose lists have no limits.
-func NextDeviceFrame(message string) (f Frame, rest string, err error) {
-	if message != "" && message[0] >= kindWelcome {
-		return nil, "", fmt.Errorf("%w: a device may not send a frame of kind %d", ErrMalformed, message[0])
-	}
-	return NextFrame(message)
 }
 
 // DecodeChange is NextFrame for a frame that must be a change. It allocates nothing.

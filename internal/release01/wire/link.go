@@ -1,11 +1,5 @@
 package wire
 
-import (
-	"crypto/sha256"
-	"encoding/binary"
-	"hash/crc32"
-)
-
 // The frames in this file go both ways, and lie below all the others: they measure the link, and carry
 // frames that are too large for it. Package flow has the rules for using them.
 
@@ -29,18 +23,6 @@ func (f *Pong) read(r *Reader)         { f.At = r.Uint() }
 // A Name identifies a frame by its content. The sender chooses how to work out the first 12 bytes. The last four
 // are the frame's CRC-32, with which the receiver checks that it has joined the right parts.
 type Name [16]byte
-
-// NameOf returns the name of an encoded frame. It starts with the frame's SHA-256, because a server's frames hold
-// what other people wrote, and nobody must be able to make two with one name.
-func NameOf(frame string) Name {
-	sum := sha256.Sum256(bytesOf(frame))
-	return Name(binary.LittleEndian.AppendUint32(sum[:12], crc32.ChecksumIEEE(bytesOf(frame))))
-}
-
-// Fits reports whether a frame has the checksum that the name ends with.
-func (n Name) Fits(frame string) bool {
-	return binary.LittleEndian.Uint32(n[12:]) == crc32.ChecksumIEEE(bytesOf(frame))
-}
 
 func (n *Name) append(b []byte) []byte { return append(AppendUint(b, len(n)), n[:]...) }
 
@@ -92,9 +74,6 @@ func (f *Holding) read(r *Reader) {
 	f.Name.read(r)
 	f.Bytes = r.Uint()
 }
-
-// MaxHoldings is how many unfinished frames a device may tell a server of.
-const MaxHoldings = 16
 
 // Drop tells a server that it need no longer keep a push that came in parts. Until then it keeps even a
 // whole one, so that a device which misses the verdicts can ask again without sending it again.

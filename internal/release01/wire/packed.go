@@ -126,34 +126,6 @@ func readUnpacked(r *Reader) string {
 	return data
 }
 
-// Each block of DEFLATE makes its reader build Huffman tables, and can be written in minBlockBytes. So a hostile
-// stream of tiny blocks would cost every replica far more than its size says. An honest one has a block or
-// two for each column, and then one for every 16 KB or more.
-const (
-	minBlockBytes = 10
-	freeBlocks    = 48
-	bytesPerBlock = 4 << 10
-)
-
-// vet is AppendUnpacked for bytes from a device, which also fails if they have too many blocks. To count them takes a
-// reader of its own, so it is done once, by the node that they arrive at.
-func (p Packed) vet(b []byte, limit int) ([]byte, error) {
-	blocks := freeBlocks + p.Size/bytesPerBlock
-	if p.Codec != Deflate || p.Size > limit || len(p.Data) <= blocks*minBlockBytes {
-		return p.AppendUnpacked(b, limit)
-	}
-	r, out := &inflater{source: *strings.NewReader(p.Data)}, slices.Grow(b, p.Size)[:len(b)+p.Size]
-	r.Reader = flate.NewReaderOpts(&r.source, flate.WithEobCallback(func(flate.InflateCheckpoint) {
-		if blocks--; blocks < 0 {
-			r.source.Reset("")
-		}
-	}))
-	if !r.fill(out[len(b):]) || blocks < 0 {
-		return b, fmt.Errorf("%w: packed bytes have too many blocks, or do not unpack to their stated size", ErrMalformed)
-	}
-	return out, nil
-}
-
 // scratch holds buffers for bytes on their way to or from being packed.
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 

@@ -103,9 +103,6 @@ func DecodePage(encoded string) (p Page, err error) {
 	return p, r.Done()
 }
 
-// Unpack returns the records, in order of key.
-func (p *Page) Unpack() ([]KeyedRecord, error) { return p.UnpackIn(nil) }
-
 // UnpackIn is Unpack for a caller who needs the records only until it releases an arena.
 func (p *Page) UnpackIn(arena *Arena) ([]KeyedRecord, error) {
 	data, err := p.Records.UnpackIn(arena, MaxUnpackedBytes)
@@ -170,10 +167,6 @@ func UnpackedSize(frame string) (int, error) {
 	return 0, cmp.Or(err, ErrMalformed)
 }
 
-// EachChange calls f with every change in frames, each of which is a [Change] or a [Segment]. It
-// stops at the first error.
-func EachChange(frames string, f func(*Change) error) error { return EachChangeIn(nil, frames, f) }
-
 // EachChangeIn is EachChange for a caller who needs the changes only until it releases an arena.
 func EachChangeIn(arena *Arena, frames string, f func(*Change) error) error {
 	for frames != "" {
@@ -192,9 +185,6 @@ func EachChangeIn(arena *Arena, frames string, f func(*Change) error) error {
 	}
 	return nil
 }
-
-// EachChange unpacks the segment, and calls f with each of its changes. It stops at the first error.
-func (f *Segment) EachChange(each func(*Change) error) error { return f.eachChange(nil, each) }
 
 func (f *Segment) eachChange(arena *Arena, each func(*Change) error) error {
 	frames, err := f.Frames.UnpackIn(arena, MaxUnpackedBytes)

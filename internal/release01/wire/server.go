@@ -2,7 +2,6 @@ package wire
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/release01/lens"
 )
@@ -102,9 +101,6 @@ type ShortChange struct {
 	Position, Time, Seq uint64
 	Edits               Edits
 }
-
-// RememberedChanges is the size of the ring that a [ShortChange] refers to.
-const RememberedChanges = 32
 
 func (*ShortChange) kind() byte { return kindShortChange }
 
@@ -289,9 +285,6 @@ func (f *CaughtUp) read(r *Reader) {
 	f.Space, f.Cursor, f.Moving = r.Text(), r.Uint(), r.More() && r.Bool()
 }
 
-// MaxErasedKeys is how many records a device may ask about in one [Erased].
-const MaxErasedKeys = 32
-
 // Erased goes both ways. A device that keeps edits or conflicts of a space which it does not follow lists their
 // records. The server answers, under the same ID, with those that have been erased, and with each erased field as
 // a key that has its slot for a table and no id.
@@ -336,17 +329,8 @@ func (f *Erased) read(r *Reader) {
 // positions in ascending order. An edit is spared if an odd number of them are after what its author had seen.
 type Spared []uint64
 
-// Has reports whether an edit is spared. One whose author had seen nothing never is.
-func (s Spared) Has(seen uint64) bool {
-	i, _ := slices.BinarySearch(s, seen+1)
-	return seen != 0 && (len(s)-i)%2 == 1
-}
-
 // FarPosition is later than any in a log, and twice it is still a safe integer.
 const FarPosition = 1 << 50
-
-// InUse reports whether the id has outlived the erased record. Whatever has the id now is then to be left alone.
-func (s Spared) InUse() bool { return len(s) > 0 && s[len(s)-1] == FarPosition }
 
 // Follows returns the positions as an op of kind [lens.Erase] has them.
 func (s Spared) Follows() (f lens.Follows) {
@@ -354,14 +338,6 @@ func (s Spared) Follows() (f lens.Follows) {
 		f += lens.MakeFollows(lens.Followed{Seq: position})
 	}
 	return f
-}
-
-// SparedBy returns those of such an op.
-func SparedBy(op *lens.Op) (s Spared) {
-	for e := range op.Follows.All {
-		s = append(s, e.Seq)
-	}
-	return s
 }
 
 // Verdicts answers a [Push], with an outcome for each of its first runs. Runs that have none are
@@ -404,16 +380,6 @@ func (f *Verdicts) read(r *Reader) {
 	}
 }
 
-// For leaves out what a device that speaks an earlier protocol could not read.
-func (f *Verdicts) For(protocol uint32) *Verdicts {
-	for j := range f.rejections {
-		if protocol < Protocol {
-			j.Taken = nil
-		}
-	}
-	return f
-}
-
 func (f *Verdicts) rejections(yield func(*Rejection) bool) {
 	for _, o := range f.Outcomes {
 		for i := range o.Rejections {
@@ -448,12 +414,6 @@ type Outcome struct {
 	Through    uint64 // the space's log holds the run's applied edits at or before this position
 	Rejections []Rejection
 }
-
-// Append appends o.
-func (o *Outcome) Append(b []byte) []byte { return o.append(b, (*Rejection).Append) }
-
-// Read reads what Append wrote.
-func (o *Outcome) Read(r *Reader) { o.read(r, (*Rejection).Read) }
 
 func (o *Outcome) append(b []byte, rejection func(*Rejection, []byte) []byte) []byte {
 	b = AppendUint(AppendUint(AppendUint(b, o.Status), o.Next), o.Through)
@@ -568,18 +528,6 @@ func (f *Synced) read(r *Reader) {
 
 // Cause says why a server is closing a connection. None of them is a verdict.
 type Cause string
-
-// The causes.
-const (
-	Busy             Cause = "busy"              // try again after Wait
-	Moved            Cause = "moved"             // connect to URL, with no Home
-	NeedsAuth        Cause = "needs_auth"        // the token is missing, wrong or expired
-	Held             Cause = "held"              // the app's version is unpublished, or not the published one
-	UpgradeRequired  Cause = "upgrade_required"  // the app's version is retired, or its SDK is too old
-	Restored         Cause = "restored"          // the device's cursors are from before Epoch began
-	DifferentCluster Cause = "different_cluster" // the device's data is not from this cluster
-	Malformed        Cause = "malformed"         // the device broke the protocol
-)
 
 // Close is the last frame from a server.
 type Close struct {

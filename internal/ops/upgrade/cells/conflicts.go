@@ -37,7 +37,12 @@ func (c *Converter) Open(old *oldlens.Conflict, was *oldlens.Record, r *lens.Rec
 	} else {
 		conflict = c.hidden(old, was, r.Cells)
 	}
-	i := slices.IndexFunc(r.Conflicts, func(other lens.Conflict) bool { return other.ID() == conflict.ID() })
+	hasID := func(other lens.Conflict) bool { return other.ID() == conflict.ID() }
+	i := slices.IndexFunc(r.Conflicts, hasID)
+	// Two edits can have one key: those of a program to two spaces that the record has been in, or two devices' held edits.
+	for ; i >= 0 && (r.Conflicts[i].Lost.Position != conflict.Lost.Position || r.Conflicts[i].Won.Position != conflict.Won.Position); i = slices.IndexFunc(r.Conflicts, hasID) {
+		conflict.Lost.Op.Index++
+	}
 	if i < 0 {
 		r.Conflicts = append(r.Conflicts, conflict)
 		return true
