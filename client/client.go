@@ -295,6 +295,11 @@ func (c *Client) settle() error {
 			c.absorb(e)
 		}
 	}
+	for _, revised := range c.shown.Revised() {
+		if e := c.edits[stamp{revised.Space, revised.Writer, revised.Seq}]; e != nil {
+			c.saveEdit(e)
+		}
+	}
 	err := c.commit()
 	if err == nil {
 		return nil

@@ -135,6 +135,7 @@ func (d *device) onFeed(name string, handle func(*Client, *Space) error) error {
 
 func (d *device) Change(change *wire.Change) error {
 	return d.onFeed(change.Space, func(c *Client, s *Space) error {
+		c.doubtMoved(s, change)
 		news, err := s.replica.Advance(change)
 		if err != nil {
 			return err
@@ -188,6 +189,7 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 		if err != nil {
 			return err
 		}
+		c.doubt(func(key lens.Key, in string) bool { return in == s.name || s.replica.Record(key.Table, key.ID) != nil }) // the old records are still on show
 		c.saveState(s.name, old.State, false)
 		c.saveState(s.name, s.replica.State, true)
 		s.former = nil

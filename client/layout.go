@@ -7,6 +7,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/client/replica"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -40,11 +41,10 @@ type identity struct {
 
 // A place is how far the device has got in a space.
 type place struct {
-	Cursor     uint64  `json:"cursor"`
-	Time       uint64  `json:"time,omitempty"`
-	Downloaded uint64  `json:"downloaded,omitempty"`
-	Former     *former `json:"former,omitempty"`
-	Left       bool    `json:"left,omitempty"` // the space is no longer followed
+	Cursor uint64  `json:"cursor"`
+	Time   uint64  `json:"time,omitempty"`
+	Former *former `json:"former,omitempty"`
+	Left   bool    `json:"left,omitempty"` // the space is no longer followed
 	// Converted is how far release 0.1 had read the space.
 	Converted lens.Cursor `json:"converted,omitzero"`
 }
@@ -56,6 +56,7 @@ type storedEdit struct {
 	Version uint32 `json:"version"`
 	Body    []byte `json:"body"`
 	notes
+	Showed map[int]pending.Figures `json:"showed,omitempty"`
 }
 
 func numberedKey(kind string, n uint64) string { return fmt.Sprintf("%s/%016x", kind, n) }
@@ -75,7 +76,7 @@ func (c *Client) saveJSON(key string, v any) {
 func (c *Client) saveIdentity() { c.saveJSON(kindIdentity, c.identity) }
 
 func (c *Client) saveEdit(e *Edit) {
-	c.saveJSON(numberedKey(kindEdit, e.id), storedEdit{e.Space, e.edit.Writer, e.edit.Seq, e.Version, e.body, e.notes})
+	c.saveJSON(numberedKey(kindEdit, e.id), storedEdit{e.Space, e.edit.Writer, e.edit.Seq, e.Version, e.body, e.notes, e.edit.Showed})
 	c.saveVerdict(e)
 }
 
@@ -96,7 +97,7 @@ func (c *Client) unsaveEdit(e *Edit) {
 func (c *Client) saveSpace(s *Space) {
 	switch key := kindSpace + "/" + s.name; {
 	case s.followed:
-		c.saveJSON(key, place{Cursor: s.replica.Cursor, Time: s.replica.Time, Downloaded: s.replica.Downloaded, Former: s.former, Converted: s.converted})
+		c.saveJSON(key, place{Cursor: s.replica.Cursor, Time: s.replica.Time, Former: s.former, Converted: s.converted})
 	case s.left != nil:
 		c.saveJSON(key, place{Cursor: s.left.Position, Time: s.left.Time, Left: true})
 	default:

@@ -124,7 +124,7 @@ func (l loader) loadKey(kind, rest string, data []byte) (err error) {
 			s.left = &wire.Cursor{Space: name, Position: at.Cursor, Time: at.Time}
 		} else {
 			s.followed, s.former, s.converted = true, at.Former, at.Converted
-			s.replica.Cursor, s.replica.Time, s.replica.Downloaded = at.Cursor, at.Time, at.Downloaded
+			s.replica.Cursor, s.replica.Time = at.Cursor, at.Time
 		}
 	case kindRecord:
 		return loadRecord(l.space(name).replica, within, data)
@@ -153,7 +153,7 @@ func (l loader) loadEdit(number string, data []byte) error {
 	if err = cmp.Or(err, json.Unmarshal(data, &stored), body.Decode(string(stored.Body))); err != nil {
 		return err
 	}
-	e, edit := l.known[id], pending.Edit{Space: stored.Space, Writer: stored.Writer, Seq: stored.Seq, Version: stored.Version, Time: body.Time, Ops: body.Ops}
+	e, edit := l.known[id], pending.Edit{Space: stored.Space, Writer: stored.Writer, Seq: stored.Seq, Version: stored.Version, Time: body.Time, Ops: body.Ops, Showed: stored.Showed}
 	if e == nil {
 		e = &Edit{Space: stored.Space, Version: stored.Version, client: l.Client, id: id, promise: newPromise()}
 	}

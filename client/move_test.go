@@ -119,11 +119,9 @@ func TestAPendingChildLeavesWithItsParent(t *testing.T) {
 	if photos, moved := here.List("photos"), office.Space("south:crew").List("photos"); len(photos) > 0 || len(moved) != 1 {
 		t.Errorf("the old space shows %v, and the new one %v", photos, moved)
 	}
-	t.Run("before its verdict", func(t *testing.T) {
-		if len(waiting) > 0 {
-			must.KnownBug(t, "the old space still shows %v", waiting)
-		}
-	})
+	if len(waiting) > 0 {
+		t.Errorf("before the verdict, the old space still showed %v", waiting)
+	}
 }
 
 func TestARecordThatMovesUnchangedShowsWithoutABarrier(t *testing.T) {

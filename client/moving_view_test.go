@@ -198,3 +198,47 @@ func TestAChildNeverOutlastsItsErasedParent(t *testing.T) {
 		t.Errorf("she still has %v and %v", south.List(inspections), south.List("photos"))
 	}
 }
+
+func TestASumKeepsItsFigureWhileItsRecordMoves(t *testing.T) {
+	t.Parallel()
+	const south, blocked = "south:crew", "north:blocked"
+	w := worldOf(t, "{create: jobs, fields: {hours: {type: int, merge: sum}}}")
+	config, operator := w.config(1, client.NewMemory()), admin.New(w.url, "")
+	config.Spaces = append(config.Spaces, south)
+	ana, here := w.open(config)
+	office, dispatcher := w.open(w.config(1, client.NewMemory()))
+	must.Get(here.Create("jobs", "j", fields{"hours": 3}))
+	must.Get(ana.Space(blocked).Create("jobs", "z", nil))
+	w.sync(ana, office)
+	must.Get(operator.Quarantine(w.ctx, blocked, true))
+	must.Get(ana.Space(blocked).Delete("jobs", "z"))
+	must.Get(here.Update("jobs", "j", fields{"hours": 8}))
+	must.Get(dispatcher.Increment("jobs", "j", "hours", 10))
+	office.Connect()
+	must.Do(t, office.Sync(w.ctx))
+	await := func(s *client.Space, holds func(fields) bool) {
+		for changed := ana.Changed(); ; changed = ana.Changed() {
+			if job, _ := s.Get("jobs", "j"); holds(job) {
+				return
+			}
+			<-changed
+		}
+	}
+	ana.Connect()
+	await(here, func(job fields) bool { return job["hours"] == 18.0 })
+	form, _ := here.Get("jobs", "j")
+	must.Do(t, dispatcher.Move(w.ctx, "jobs", "j", south))
+	await(ana.Space(south), func(job fields) bool { return job != nil })
+	w.holds(ana.Space(south), "jobs", "j", fields{"hours": 18})
+	must.Get(ana.Space(south).Edit(lens.NamedOp{Op: "update", Collection: "jobs", ID: "j", Base: form, Set: fields{"hours": 20}}))
+	must.Get(ana.Space(south).Increment("jobs", "j", "hours", 100))
+	ana.Close()
+
+	ana, _ = w.open(config)
+	w.holds(ana.Space(south), "jobs", "j", fields{"hours": 120})
+	must.Get(operator.Quarantine(w.ctx, blocked, false))
+	w.sync(ana)
+	if w.holds(ana.Space(south), "jobs", "j", fields{"hours": 120}); len(ana.Conflicts()) > 0 {
+		t.Errorf("the form from before the move has conflicts: %v", ana.Conflicts())
+	}
+}

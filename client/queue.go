@@ -60,7 +60,9 @@ func (c *Client) Retry(e *Edit) (again *Edit, err error) {
 		var parts []*Edit
 		for i, ops := range e.edit.Retry() {
 			parts = append(parts, c.space(e.Space).newEdit(i, e.Version, e.notes.Fingerprint))
-			parts[i].edit.Ops = ops
+			if parts[i].edit.Ops = ops; e.edit.Showed != nil {
+				parts[i].edit.AssumeHeld()
+			}
 		}
 		if err := c.enqueue(parts, e); err != nil {
 			return err

@@ -166,6 +166,7 @@ func (c *Client) Leave(name string) error {
 		if !s.followed {
 			return nil
 		}
+		c.doubt(func(_ lens.Key, in string) bool { return in == name })
 		c.erasing = true // it will hear of no erasure there, so no old copy may stay in the file
 		c.dropStaged(s)
 		c.saveState(name, s.replica.State, false)
@@ -198,7 +199,7 @@ func (s *Space) cursor() lens.Cursor {
 func (s *Space) showCopy() {
 	var shown pending.Copy
 	if s.followed {
-		shown = pending.Copy{Records: s.readableCells(), Cursor: s.cursor(), Downloaded: s.replica.Downloaded}
+		shown = pending.Copy{Records: s.readableCells(), Cursor: s.cursor()}
 	}
 	s.shown().SetCopy(shown)
 }

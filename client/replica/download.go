@@ -131,7 +131,7 @@ func (r *Replica) Install(last *wire.Snapshot) (news News, err error) {
 			return News{}, err
 		}
 	}
-	r.State, r.Cursor, r.Time, r.Downloaded = fresh.State, last.Cursor, last.Time, last.Cursor
+	r.State, r.Cursor, r.Time = fresh.State, last.Cursor, last.Time
 	return News{Applied: news.Applied, Erased: news.Erased}, nil
 }
 

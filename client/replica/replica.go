@@ -20,8 +20,6 @@ type Replica struct {
 	Author string
 	Cursor uint64
 	Time   uint64 // of the change at the cursor: see [wire.Follow]
-	// Downloaded is the position of the last download. Every entry since has been read.
-	Downloaded uint64
 	// Download is the one that is on its way, if its Resume is not empty.
 	Download Download
 }

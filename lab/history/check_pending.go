@@ -153,7 +153,7 @@ func (r *replay) view(t *lens.Translator, rd *read, pending []shownEdit) documen
 			op := &e.ops[j]
 			if r.liesHere(e.edit, op, homes) {
 				key := lens.OpKey{Writer: e.Launch, Seq: e.Seq, Index: uint32(j)}
-				shown.Lay(op, lens.Stamp{Position: lens.PendingPosition + uint64(i) + 1, Version: e.Version, Author: e.Author, Op: key}, true)
+				shown.Lay(op, lens.Stamp{Position: lens.PendingPosition + uint64(i) + 1, Version: e.Version, Author: e.Author, Op: key})
 			}
 		}
 	}

@@ -146,7 +146,14 @@ func (r *replay) hasAll(t *lens.Translator, logged, asked []lens.Op) bool {
 		switch {
 		case len(asked) > 0 && len(logged) > 0 && does(&logged[0], &asked[0]) && (len(asked[0].Writes) > 0 || len(logged[0].Writes) == 0 || asked[0].Create):
 			if asked = asked[1:]; len(asked) > 0 {
-				shown.Lay(&logged[0], lens.Stamp{Position: lens.PendingPosition}, false)
+				op := logged[0]
+				op.Writes = slices.Clone(op.Writes)
+				for i := range op.Writes {
+					if t.ShowsAsDifference(&op.Writes[i], 0) { // its author saw the value that it has
+						op.Writes[i].Base = ""
+					}
+				}
+				shown.Lay(&op, lens.Stamp{Position: lens.PendingPosition})
 			}
 			logged = logged[1:]
 		case len(asked) > 0 && does(&lens.Op{Address: asked[0].Address}, &asked[0]):

@@ -14,9 +14,9 @@ const PendingPosition = 1 << 40
 
 // Lay shows an op that has no verdict on top of the records. Its stamp has the op's index in its edit.
 //
-// An array shows item by item. A change to a sum or a set shows as a difference if differences is set, which the caller may
-// do only if the records cannot contain the op already. Anything else shows as it was written.
-func (o Overlay) Lay(op *Op, stamp Stamp, differences bool) {
+// An array shows item by item. A change to a sum or a set shows as a difference, so the records must not contain the op
+// already. Anything else shows as it was written.
+func (o Overlay) Lay(op *Op, stamp Stamp) {
 	t, r := o.Top.translator, o.Record(op.Table, op.ID).withOwnCells()
 	writes := op.Writes
 	if op.Create && r.Exists() {
@@ -26,7 +26,7 @@ func (o Overlay) Lay(op *Op, stamp Stamp, differences bool) {
 	}
 	for i := range writes {
 		c, w := Cell{Stamp: stamp, Set: writes[i].Set, Fill: writes[i].Fill}, &writes[i]
-		if s := t.Slot(w.Slot); t.ShowsByItem(w) || differences && t.ShowsAsDifference(w, stamp.Version) {
+		if s := t.Slot(w.Slot); t.ShowsByItem(w) || t.ShowsAsDifference(w, stamp.Version) {
 			c.Value = t.laid(s, w, stamp.Version, r.Cells)
 		}
 		r.Cells = append(r.Cells, c)
@@ -65,6 +65,13 @@ func (t *Translator) ShowsAsDifference(w *Write, version uint32) bool {
 	}
 	rule := t.MergeRule(s, version)
 	return rule != "" && rule != schema.MergeText
+}
+
+// Reversal returns the cell that takes a write's difference from a sum or a set out of some cells.
+func (t *Translator) Reversal(w *Write, version uint32, cells []Cell) Cell {
+	base := w.Base.Apply(w.Value)
+	reverse := Write{Set: Set{w.Slot, base}, Base: value.MakeDiff(w.Value, base)}
+	return Cell{Set: Set{w.Slot, t.laid(t.Slot(w.Slot), &reverse, version, cells)}}
 }
 
 // laid returns the value of a slot once the difference that a write makes is laid on some cells.

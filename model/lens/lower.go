@@ -111,7 +111,7 @@ func (d *draft) now() Space {
 		d.overlay = Overlay{d.Space, NewState(d.Translator)}
 	}
 	for ; d.laid < len(d.ops); d.laid++ {
-		d.overlay.Lay(&d.ops[d.laid], Stamp{Position: draftPosition, Version: d.Version, Op: OpKey{Index: uint32(d.laid)}}, true)
+		d.overlay.Lay(&d.ops[d.laid], Stamp{Position: draftPosition, Version: d.Version, Op: OpKey{Index: uint32(d.laid)}})
 	}
 	return d.overlay
 }

@@ -30,6 +30,7 @@ type Device struct {
 	ops     map[lens.Key][]queued // in the order of their edits. An item's move is under both of its records.
 	applied []*Edit               // those that have been applied, and that some copy has yet to reach
 	reached []*Edit               // see [Device.Absorbed]
+	revised []*Edit               // see [Device.Revised]
 	moved   map[lens.Key]bool     // the records of which some copy has come from another space, or is not in its home
 	stale   map[lens.Key]bool     // the records that must be laid again before they are read
 }
@@ -40,8 +41,6 @@ type Copy struct {
 	Records *lens.State
 	// Cursor is how far they are current. It is zero for records whose place in the cluster's history is unknown.
 	Cursor lens.Cursor
-	// Downloaded is the position at which they were last installed whole. The device has read every entry of the log since.
-	Downloaded uint64
 }
 
 // New returns a device with no copies and no edits.
@@ -157,10 +156,10 @@ func (d *Device) Decide(e *Edit, v wire.Verdict) {
 	switch {
 	case e.order == 0:
 	case v.Code != "":
+		d.takeOutOfFigures(e)
 		d.Remove(e)
 	case d.hasReached(e):
-		d.Remove(e)
-		d.reached = append(d.reached, e)
+		d.reach(e)
 	default:
 		for i := range e.Ops {
 			d.invalidate(queued{e, i}.keys()...)
@@ -169,18 +168,26 @@ func (d *Device) Decide(e *Edit, v wire.Verdict) {
 			e.isListed, d.applied = true, append(d.applied, e)
 		}
 	}
+	if v.Code != "" && e.Showed != nil {
+		e.Showed, d.revised = nil, append(d.revised, e)
+	}
 }
 
 // absorb takes off the show the applied edits that the copies have reached. It looks at none beyond a position.
 func (d *Device) absorb(position uint64) {
 	d.applied = slices.DeleteFunc(d.applied, func(e *Edit) bool {
 		if e.order != 0 && e.Verdict != nil && (e.Verdict.At.Position <= position || e.Verdict.Earlier != nil) && d.hasReached(e) {
-			d.Remove(e)
-			d.reached = append(d.reached, e)
+			d.reach(e)
 		}
 		e.isListed = e.order != 0 && e.Verdict != nil
 		return !e.isListed
 	})
+}
+
+func (d *Device) reach(e *Edit) {
+	d.endDoubtsUnder(e)
+	d.Remove(e)
+	d.reached = append(d.reached, e)
 }
 
 // Absorbed returns the applied edits that the copies have reached since the last call. They are no longer on show.

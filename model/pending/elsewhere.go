@@ -27,7 +27,7 @@ func (e *Elsewhere) Error() string {
 // elsewhere looks for the item of a stray that the space does not show. It returns nil unless that has left the space.
 func (s *Space) elsewhere(record lens.Key, c lens.Conflict) *Elsewhere {
 	for _, name := range slices.Sorted(maps.Keys(s.device.spaces)) {
-		if other := s.device.spaces[name]; other != s {
+		if other := s.device.spaces[name]; other != s && name != away {
 			if holder, ok := s.device.t.HolderOf(record, c.Item, other); ok {
 				return &Elsewhere{name, lens.Address{Key: holder, Home: other.sightOf(nil, holder).home}, record, c}
 			}

@@ -1,17 +1,19 @@
 package pending
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
 // ErasedReason replaces the reason for which an edit was invalid, since that may have quoted an erased value.
 const ErasedReason = "erased"
 
-// Erase takes the values of some records and fields out of a device's edits, and forgets its views. The addresses have their
+// Erase takes the values of some records and fields out of a device's edits, and forgets the views of them. The addresses have their
 // homes spelled out, and a field has its slot for a table and no id. The edits are all that the device keeps, oldest first,
 // whether or not they are on show.
 //
@@ -34,6 +36,7 @@ func (d *Device) Erase(edits []*Edit, addresses []lens.Address) (changed []*Edit
 				erased[q.address()] = true
 			}
 			isChanged = d.blank(&ops[i], q, erased) || isChanged
+			maps.DeleteFunc(e.Showed[i].Values, func(slot schema.Slot, _ []byte) bool { return ops[i].Find(slot) == nil })
 		}
 		if !isChanged {
 			continue
@@ -43,7 +46,7 @@ func (d *Device) Erase(edits []*Edit, addresses []lens.Address) (changed []*Edit
 			verdict.Reason, e.Verdict = ErasedReason, &verdict
 		}
 	}
-	d.ForgetViews()
+	d.forgetViewsOf(erased)
 	d.invalidateAll()
 	return changed
 }

@@ -112,7 +112,7 @@ func (w saving) complete(q queued, v *View) {
 
 	for _, key := range q.keys() {
 		look := w.sightOf(nil, key)
-		if look.cover(t, q, key, true); op.Create {
+		if look.cover(t, q, key); op.Create {
 			look.parents = w.device.createdBelow(q)
 		}
 		w.covered[key] = look

@@ -39,7 +39,7 @@ func (s *Space) lookAt(key lens.Key) sight {
 }
 
 // cover notes that an op lies on one of its records.
-func (look *sight) cover(t *lens.Translator, q queued, record lens.Key, differences bool) {
+func (look *sight) cover(t *lens.Translator, q queued, record lens.Key) {
 	op, key := q.op(), q.Key(q.index)
 	look.mine = withMine(withMine(look.mine, op.Seen.Mine...), lens.Numbered{Writer: key.Writer, Seq: key.Seq})
 	if op.Create {
@@ -50,8 +50,11 @@ func (look *sight) cover(t *lens.Translator, q queued, record lens.Key, differen
 	if record == op.Key {
 		record = lens.Key{}
 	}
-	hide := func(slot schema.Slot, more ...lens.Exception) {
-		more = append(more, lens.Exception{Cursor: op.Seen.Cursor})
+	hide := func(slot schema.Slot, cursors ...lens.Cursor) {
+		var more []lens.Exception
+		for _, cursor := range cursors {
+			more = append(more, lens.Exception{Cursor: cursor})
+		}
 		for _, x := range op.Seen.Except {
 			if (x.Record == record || op.Move != nil && x.Record == lens.Key{}) && (x.Slot == 0 || x.Slot == slot) {
 				more = append(more, x)
@@ -63,23 +66,26 @@ func (look *sight) cover(t *lens.Translator, q queued, record lens.Key, differen
 			}
 		}
 	}
+	figures, isDoubted := q.Showed[q.index]
 	for i := range op.Writes {
 		switch w := &op.Writes[i]; {
 		case w.Items != nil && len(w.Items.Returned) > 0: // the device has no copy of such an item
-			hide(w.Slot, lens.Exception{})
-		case !differences || !t.ShowsAsDifference(w, q.Version):
-			hide(w.Slot)
+			hide(w.Slot, lens.Cursor{}, op.Seen.Cursor)
+		case !t.ShowsAsDifference(w, q.Version), isDoubted && t.MergeRule(t.Slot(w.Slot), q.Version) != schema.MergeSum:
+			hide(w.Slot, op.Seen.Cursor)
+		case figures.Values != nil:
+			hide(w.Slot, figures.Cursor)
 		}
 	}
 	if op.Move != nil {
-		hide(op.Move.Slot) // what hid the item's values in its old record goes with it
+		hide(op.Move.Slot, op.Seen.Cursor) // what hid the item's values in its old record goes with it
 	}
 	if s := op.Settle; s != nil && s.Lost && s.Conflict.Item != "" {
 		for _, slot := range t.Slots(op.Table) {
 			if slot.HasItems() && s.Conflict.Kind == lens.Hidden { // the conflict's copy of a removed item lacks what has been written to it since
-				hide(slot.ID, lens.Exception{})
+				hide(slot.ID, lens.Cursor{}, op.Seen.Cursor)
 			} else if slot.HasItems() && s.Conflict.Kind == lens.Overwrite {
-				hide(slot.ID)
+				hide(slot.ID, op.Seen.Cursor)
 			}
 		}
 	}

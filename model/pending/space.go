@@ -105,6 +105,9 @@ func (s *Space) outranks(r *lens.Record, other *Space, theirs *lens.Record) bool
 // maxAncestors bounds the search for the space of a pending record, since references may go round in a circle.
 const maxAncestors = 64
 
+// away names the space, which nobody reads, of the pending records whose parents have left the device.
+const away = ""
+
 // placeOf returns the space in which the record with an address shows, or nil. One that is only pending shows with its parent.
 func (d *Device) placeOf(a lens.Address, depth int) *Space {
 	if s, _ := d.newest(a); s != nil {
@@ -114,12 +117,16 @@ func (d *Device) placeOf(a lens.Address, depth int) *Space {
 		if !q.op().Create || q.address() != a {
 			continue
 		}
-		for _, parent := range d.createdBelow(q) {
+		parents := d.createdBelow(q)
+		for _, parent := range parents {
 			if depth >= maxAncestors {
 				break
 			} else if s := d.placeOf(parent.Address, depth+1); s != nil {
 				return s
 			}
+		}
+		if len(parents) > 0 && depth < maxAncestors && q.op().Seen.Cursor.Position > 0 { // it has a cursor only if its parents were on show
+			return d.Space(away)
 		}
 		return d.Space(q.Space)
 	}
@@ -195,16 +202,15 @@ func (d *Device) lay(q queued) {
 	if isAnother || q.Verdict != nil && (q.Verdict.Code != "" || d.hasVerdictOf(q)) || op.Again != nil && wasDecided(op.Again, s.cursorOf(r)) {
 		return
 	}
-	differences := s.surelyLacks(q, r)
 	for _, key := range q.keys() {
 		look := s.lookAt(key)
-		look.cover(d.t, q, key, differences)
+		look.cover(d.t, q, key)
 		if op.Create {
 			look.home, look.parents = address.Home, d.createdBelow(q)
 		}
 		s.looks[key] = &look
 	}
-	s.overlay().Lay(op, d.stampOf(q), differences)
+	s.overlay().Lay(d.asShown(q), d.stampOf(q))
 }
 
 func (d *Device) stampOf(q queued) lens.Stamp {
@@ -219,19 +225,6 @@ func wasDecided(again *lens.Again, cursor lens.Cursor) bool {
 	return again.Rejected != "" || slices.ContainsFunc(again.Former, func(at lens.Cursor) bool {
 		return at.Epoch == cursor.Epoch && at.Position <= cursor.Position
 	})
-}
-
-// surelyLacks reports whether the copy of a record cannot contain an op on show, which may then show as a difference. Either its
-// verdict says so, or the device would have met the op in the log, since it has read every entry from the op's cursor on.
-func (s *Space) surelyLacks(q queued, r *lens.Record) bool {
-	if q.Verdict != nil {
-		return q.appliedAt().Position != 0
-	}
-	seen, installed := q.op().Seen.Cursor, s.copy.Downloaded
-	if r != nil {
-		installed = max(installed, r.Arrived)
-	}
-	return q.op().Again == nil && q.Space == s.name && (installed == 0 || seen.Epoch == s.copy.Cursor.Epoch && seen.Position >= installed)
 }
 
 // Conflicts ranges, in no order, over the open conflicts of the records on show. It leaves out those that a pending

@@ -21,19 +21,48 @@ func TestSumsSetsAndArraysShowAsDifferences(t *testing.T) {
 	w.expect([]any{e.Ops[0].Writes[0].Increment, e.Ops[0].Seen}, []any{true, lens.Sight{Cursor: at(2)}})
 }
 
-func TestADifferenceNeverShowsTwice(t *testing.T) {
+func everything(lens.Key, string) bool { return true }
+
+// download replaces the copy with one in which the job has some count.
+func (w *world) download(position uint64, count string, edits ...*pending.Edit) {
+	w.Doubt(edits, everything)
+	w.colleague(1, update(`{"count": `+count+`}`))
+	w.position = position
+	w.a.SetCopy(pending.Copy{Records: w.a.Copy().Records, Cursor: at(position)})
+}
+
+func TestASumKeepsItsFigureWhileADownloadMayHoldItsAddition(t *testing.T) {
 	w := newWorld(t)
 	e := w.save(addFive)
-	w.colleague(1, update(`{"count": 35}`))
-	records := w.a.Copy().Records
-	w.a.SetCopy(pending.Copy{Records: records, Cursor: at(9), Downloaded: 9}) // the download may contain the edit
-	w.expect(w.job()["count"], 5.0)
-	w.expect(w.save(update(`{"count": 6}`)).Ops[0].Seen.Except, []lens.Exception{{Slot: w.slot(1, "count"), Cursor: at(1)}})
+	w.colleague(1, update(`{"count": 30}`))
+	w.download(9, "47", e)
+	w.expect(w.job()["count"], 35.0)
+	later := w.save(update(`{"count": 36}`))
+	w.expect(later.Ops[0].Seen.Except, []lens.Exception{{Slot: w.slot(1, "count"), Cursor: at(2)}})
+	w.download(12, "48", e, later)
+	w.expect([]any{w.job()["count"], later.Showed[0].Cursor}, []any{36.0, at(2)})
 
-	w.Decide(e, wire.Verdict{At: at(10)}) // it does not
-	w.expect([]any{w.job()["count"], len(w.Absorbed())}, []any{41.0, 0})
-	w.a.Advance(at(10))
-	w.expect([]any{w.job()["count"], w.Absorbed()}, []any{36.0, []*pending.Edit{e}})
+	w.Decide(e, wire.Verdict{At: at(5)})
+	w.Decide(later, wire.Verdict{At: at(10)})
+	w.expect([]any{w.job()["count"], w.Absorbed()}, []any{48.0, []*pending.Edit{e, later}})
+}
+
+func TestAKeptFigureLosesARejectedAddition(t *testing.T) {
+	w := newWorld(t)
+	first, second := w.save(addFive), w.save(update(`{"count": 7}`))
+	w.colleague(1, update(`{"count": 30}`))
+	w.download(9, "40", first, second)
+	w.Decide(first, wire.Verdict{Code: lens.RuleRefused})
+	w.expect(w.job()["count"], 32.0)
+}
+
+func TestALaterEditInTheLogEndsTheDoubtAboutAnEarlierOne(t *testing.T) {
+	w := newWorld(t)
+	w.download(9, "35", w.save(addFive))
+	later := w.save(update(`{"note": "x"}`))
+	w.expect(w.job()["count"], 5.0)
+	w.log(later)
+	w.expect(w.job()["count"], 35.0)
 }
 
 func TestOnlyTheNewestCopyOfAMovedRecordShows(t *testing.T) {
@@ -107,8 +136,9 @@ func TestAnEditThatIsSentAgainShowsOnlyWhereItIsMissing(t *testing.T) {
 	w.expect(applied.Ops[0].Again, &lens.Again{Key: applied.Key(0), First: at(2), Former: []lens.Cursor{at(2)}})
 	w.expect(rejected.Ops[0].Again, &lens.Again{Key: rejected.Key(0), Rejected: lens.RuleRefused})
 	w.expect([]any{w.job()["count"], w.job()["note"]}, []any{8.0, nil})
-	w.a.SetCopy(pending.Copy{Records: backup, Cursor: lens.Cursor{Epoch: epoch + 1, Position: 1}, Downloaded: 1})
-	w.expect([]any{w.job()["count"], w.job()["note"]}, []any{5.0, nil})
+	w.Doubt([]*pending.Edit{applied, rejected}, everything)
+	w.a.SetCopy(pending.Copy{Records: backup, Cursor: lens.Cursor{Epoch: epoch + 1, Position: 1}})
+	w.expect([]any{w.job()["count"], w.job()["note"]}, []any{8.0, nil})
 }
 
 func BenchmarkSaveOnTopOfABacklog(b *testing.B) {

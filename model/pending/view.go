@@ -191,8 +191,31 @@ func (v *View) showsAs(other *View) bool {
 		maps.EqualFunc(v.records, other.records, func(a, b captured) bool { return slices.Equal(a.record.Cells, b.record.Cells) })
 }
 
-// recall returns the newest view that shows a record as an op's base says, or nil.
+// recall returns the newest view that shows a record as an op's base says, or nil. It may be from a space that the record has left.
 func (s *Space) recall(version uint32, n *lens.NamedOp) *View {
+	if v := s.recallHere(version, n); v != nil {
+		return v
+	}
+	for _, name := range slices.Sorted(maps.Keys(s.device.spaces)) {
+		if v := s.device.spaces[name].recallHere(version, n); v != nil && s.hasRecordsOf(v) {
+			here := *v
+			here.space = s
+			return &here
+		}
+	}
+	return nil
+}
+
+func (s *Space) hasRecordsOf(v *View) bool {
+	for key, c := range v.records {
+		if c.record.Exists() && s.sightOf(nil, key).home != c.sight.home {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Space) recallHere(version uint32, n *lens.NamedOp) *View {
 	for _, v := range slices.Backward(s.views.of(lens.Name{Collection: n.Collection, ID: n.ID})) {
 		if v.version == version && s.device.t.Agrees(version, n, v) {
 			return v
@@ -201,10 +224,30 @@ func (s *Space) recall(version uint32, n *lens.NamedOp) *View {
 	return nil
 }
 
-// ForgetViews forgets the views that have been given out, as a device must when their values are erased or their cursors void.
+// ForgetViews forgets the views that have been given out, as a device must when their cursors are void.
 func (d *Device) ForgetViews() {
 	for _, s := range d.spaces {
 		s.views = views{}
+	}
+}
+
+// forgetViewsOf forgets the views that hold any value of some erased records and fields.
+func (d *Device) forgetViewsOf(erased map[lens.Address]bool) {
+	isErased := func(c lens.Cell) bool { return erased[lens.Address{Key: lens.Key{Table: c.Slot}}] }
+	holds := func(v *View) bool {
+		for key, c := range v.records {
+			if erased[lens.Address{Key: key, Home: c.sight.home}] || slices.ContainsFunc(c.record.Cells, isErased) {
+				return true
+			}
+		}
+		return false
+	}
+	for _, s := range d.spaces {
+		for _, some := range [...]map[lens.Name][]*View{s.views.newer, s.views.older} {
+			for name, recent := range some {
+				some[name] = slices.DeleteFunc(recent, holds)
+			}
+		}
 	}
 }
 
@@ -216,10 +259,10 @@ func (v *View) after(ops []queued) *View {
 	for _, q := range ops {
 		stamp := d.stampOf(q)
 		stamp.Position += d.added + 1
-		shown.Lay(q.op(), stamp, true)
+		shown.Lay(q.op(), stamp)
 		for _, key := range q.keys() {
 			look := v.space.sightOf(&next, key)
-			look.cover(d.t, q, key, true)
+			look.cover(d.t, q, key)
 			next.records[key] = captured{shown.Record(key.Table, key.ID), look}
 		}
 	}

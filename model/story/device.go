@@ -82,8 +82,9 @@ func (d *Device) download() {
 		d.device.Remove(e)
 		e.Resend()
 	}
+	d.device.Doubt(d.Edits, func(lens.Key, string) bool { return true })
 	d.device.SetEpoch(head.Epoch)
-	d.SetCopy(pending.Copy{Records: records, Cursor: head, Downloaded: head.Position})
+	d.SetCopy(pending.Copy{Records: records, Cursor: head})
 	for _, e := range d.Edits {
 		d.device.Add(e)
 	}

@@ -25,12 +25,12 @@ func (l *lowering) putBack(author lens.Author, named []lens.NamedOp, ops []lens.
 	}
 	later := lens.Overlay{Under: l.Records, Top: lens.NewState(l.t)}
 	for i := range ops {
-		later.Lay(&ops[i], lens.Stamp{Position: lens.PendingPosition, Version: author.Version}, true)
+		later.Lay(&ops[i], lens.Stamp{Position: lens.PendingPosition, Version: author.Version})
 	}
 	for key, writes := range held {
 		for i := 0; i < len(writes) && later.Record(key.Table, key.ID).Exists(); i++ {
 			op := lens.Op{Address: lens.Address{Key: key}, Writes: []lens.Write{writes[i].Write}}
-			later.Lay(&op, lens.Stamp{Position: lens.PendingPosition, Version: writes[i].Version}, true)
+			later.Lay(&op, lens.Stamp{Position: lens.PendingPosition, Version: writes[i].Version})
 		}
 	}
 	author.Space, author.Seed, author.OnlyNew = later, author.Seed+1, false

@@ -7,7 +7,7 @@ import { expect, onTestFinished, test, vi } from "vitest";
 import { sqlite } from "../src/storage/sqlite.js";
 import { shapeshift, startCluster } from "./support/cluster.js";
 import { crew } from "./support/crew.js";
-import { doom, launch, scratchDir, SPACE } from "./support/device.js";
+import { doom, launch, scratchDir, SPACE, until } from "./support/device.js";
 import { generate, MIGRATIONS } from "./support/schemas.js";
 
 async function start(migrations: string) {
@@ -261,3 +261,22 @@ test.fails(
     expect(photos.count()).toBe(jobs.count());
   },
 );
+
+test("a new child of an erased record is rejected as erased, although the device hears of that first", async () => {
+  const { cluster, erase, device } = await start(MIGRATIONS);
+  const [{ db, inspections, photos }, blocked] = [await device(5), "north:blocked"];
+  const operate = (verb: string) => shapeshift("space", verb, blocked, "--url", cluster.url);
+  await inspections.create({ id: "x", title: "Pump" });
+  await db.space(blocked).inspections.create({ id: "z", title: "Other" });
+  await db.synced();
+  await operate("quarantine");
+  await db.space(blocked).inspections.delete("z");
+  await photos.create({ inspection_id: "x", url: "gone-anew" });
+  await erase("record", SPACE, "inspections", "x", "--version", "5");
+  await until(db, () => !inspections.get("x"));
+  await operate("release");
+  db.disconnect();
+  db.connect();
+  await db.synced();
+  expect(db.rejected.map(({ code }) => code)).toEqual(["record_erased"]);
+});

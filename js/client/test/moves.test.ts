@@ -254,7 +254,7 @@ test("a delete does not conflict with the device's own photo, which is following
 
 // Ana's sum has a base that an amendment has since changed. Its difference is added, and a conflict offers her figure.
 test.each([[["south:crew"]], [["west:crew", "north:crew"]]])(
-  "a pending figure shows as typed, and is then in doubt, once its job has gone to %j",
+  "a pending figure stays as the amendment left it, and is then in doubt, once its job has gone to %j",
   async (way) => {
     const sum = (factor: string) => `{version: 2, steps: [{convert: jobs, from: [n],
       to: {m: {type: number, merge: sum}}, up: {m: n * ${factor}}, down: {n: m / ${factor}}}]}`;
@@ -285,7 +285,7 @@ test.each([[["south:crew"]], [["west:crew", "north:crew"]]])(
     const { jobs } = ana.db.space(end);
     ana.db.connect();
     await new Promise((moved) => jobs.watchOne("x", (job) => job?.title === "Moved" && moved(job)));
-    expect(jobs.get("x").m).toBe(11);
+    expect(jobs.get("x").m).toBe(-79);
     await quarantine(blocked, false, own);
     ana.db.reconnect();
     await ana.db.synced();

@@ -44,7 +44,7 @@ test("every story and random history gets the verdicts that Go gives", () => {
       for (const part of applied ? layer.parts : []) {
         const key = part.op.table + part.op.id;
         records.set(key, records.get(key) ?? missingRecord());
-        layOp(book.lenses, records.get(key), part, true);
+        layOp(book.lenses, records.get(key), part);
       }
     }
   }

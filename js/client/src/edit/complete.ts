@@ -110,7 +110,7 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
     if (!parent) continue;
     const [address, needs] = [addressOf(table, parent), needsOf(table, parent)];
     if (!written || needs || address.home) parents.push({ slot, ...address, needs });
-    if (create && view.record(table, parent).born) op.under ??= address;
+    if (create && view.record(table, parent).born) op.under ??= { slot, ...address };
   }
   if (parents.length > 0) op.parents = parents;
   if (!settle && !redo) mustBeLive(view, shape, op);

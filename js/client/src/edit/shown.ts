@@ -13,6 +13,7 @@ import { randomNumber } from "../base/random.js";
 import { holds, keysOf, listValue } from "../lens/index.js";
 import type { Fields, Key, Shape, Slot, Value, View } from "../lens/index.js";
 import { give } from "../lens/items/index.js";
+import type { Basis } from "../replica/sight.js";
 import { mayBeCopyOf } from "../view/recall.js";
 import type { SpaceView } from "../view/space-view.js";
 import type { Document } from "../view/table-cache.js";
@@ -37,9 +38,18 @@ export function findShown(
   present: Document,
   shown: object,
 ): Document & Shown {
-  const known = view.recall.of(shown);
+  // The form may have been opened in a space that the record has since left.
+  const others = [...view.all.values()].filter((other) => other !== view);
+  const homeOf = ({ basis }: Document) => (basis as Basis | undefined)?.home;
+  const isSame = (other?: Document) =>
+    other?.id === present.id && homeOf(other) === homeOf(present);
+  const known = view.recall.of(shown) ?? others.map(({ recall }) => recall.of(shown)).find(isSame);
   if (known?.collection === shape.name) return known;
-  const recent = [present, ...view.recall.earlierOf(shape.name, present.id)];
+  const recent = [
+    present,
+    ...view.recall.earlierOf(shape.name, present.id),
+    ...others.flatMap((other) => other.given(shape.name, present.id)).filter(isSame),
+  ];
   return (
     recent.find(({ fields }) => mayBeCopyOf(shown, fields)) ?? {
       ...present,

@@ -44,15 +44,10 @@ export function isDifference(
 }
 
 /**
- * Lays an op on a record, in place. An array shows item by item. A change to a sum or a set shows as a difference if
- * `differences` is set, which the caller may do only if the record cannot contain the op already. Anything else shows as it was written.
+ * Lays an op on a record, in place. An array shows item by item. A change to a sum or a set shows as a difference,
+ * unless the op keeps its figures. Anything else shows as it was written.
  */
-export function layOp(
-  reader: Translator,
-  record: StoredRecord,
-  part: PendingOp,
-  differences: boolean,
-): void {
+export function layOp(reader: Translator, record: StoredRecord, part: PendingOp): void {
   const { op, stamp } = part;
   const { cells } = record;
   const writes =
@@ -60,10 +55,13 @@ export function layOp(
   if (op.create) record.born ||= stamp.position * MAX_OPS + part.index;
   for (const write of writes) {
     const node = reader.nodes.get(write.slot);
-    const isLaid =
-      node &&
-      write.base &&
-      (isCut(node.def.type) || (differences && isDifference(reader, write, stamp.version)));
+    const differs = node && isDifference(reader, write, stamp.version);
+    if (differs && op.showed) {
+      const kept = op.showed.values.find(({ slot }) => slot === write.slot);
+      if (kept) cells.push(makeCell(stamp, kept.slot, kept.value));
+      continue;
+    }
+    const isLaid = node && write.base && (differs || isCut(node.def.type));
     cells.push(
       makeCell(
         stamp,
@@ -80,11 +78,11 @@ export function layOp(
 }
 
 /** Returns the value of a slot once the difference that a write makes is laid on some cells. */
-function laid(
+export function laid(
   reader: Translator,
   node: SlotNode,
   write: SlotWrite,
-  { version }: Stamp,
+  { version }: Pick<Stamp, "version">,
   cells: Cell[],
 ): Value {
   const isWritten = reader.isWritten(node.slot, cells);

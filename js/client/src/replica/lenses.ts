@@ -37,7 +37,7 @@ export class Lenses {
 
   constructor(
     private readonly rows: Rows,
-    private readonly bundle: Bundle,
+    readonly bundle: Bundle,
     /** The fingerprints of the versions that wrote the cells, if those are not the catalog's. */
     former?: Record<number, string>,
   ) {

@@ -2,6 +2,7 @@
 //
 // It caches nothing but the order of those ops. Whoever caches records is told which may have changed.
 
+import { equal } from "../base/data.js";
 import { missingRecord, START } from "../lens/index.js";
 import type { Address, Bundle, Cursor, Key, Slot, StoredRecord } from "../lens/index.js";
 import type { RowWrite } from "../storage/storage.js";
@@ -86,7 +87,13 @@ export class Replica {
   }
 
   /** Returns a record as a space shows it, given its table there. It is missing if its newest copy is elsewhere. */
-  look(space: string, table: Slot, id: string, stored = this.stored(space, table)): Look {
+  look(
+    space: string,
+    table: Slot,
+    id: string,
+    stored = this.stored(space, table),
+    afterEach?: (part: PendingOp, soFar: Look) => void,
+  ): Look {
     const pinned = this.pins.size > 0 && this.pins.get(`${space} ${table} ${id}`);
     if (pinned) return pinned;
     const lenses = this.lenses.of(space);
@@ -103,7 +110,10 @@ export class Replica {
         ? { ...this.cursor(space), position: record.frozen }
         : undefined;
     const look = Object.assign(record, { home, basis: { home, cursor } });
-    if (record.born || here) for (const part of parts ?? []) this.lay(space, look, part);
+    for (const part of record.born || here ? (parts ?? []) : []) {
+      this.lay(space, look, part);
+      afterEach?.(part, look);
+    }
     return look;
   }
 
@@ -206,7 +216,7 @@ export class Replica {
       if (space) this.watcher.onCopy(space);
       else if (bucket === QUEUE && !restack) restack = !this.updateEdit(key);
       else if (bucket === ARRIVALS) this.noteMoved(key);
-      else if (bucket === SPACES) this.noteCursor(key);
+      else if (bucket === SPACES) this.noteCursor();
     }
     if (restack) this.restack();
   }
@@ -246,8 +256,8 @@ export class Replica {
   /** Lays an op on a record, in place, unless it is for another or the record has it. It reports whether it did. */
   private lay(space: string, look: Look, part: PendingOp): boolean {
     const { layer, op, index } = part;
-    const { applied, made } = layer;
-    const { epoch, cursor = 0, downloaded = 0 } = this.rows.get(SPACES, space) ?? {};
+    const { applied } = layer;
+    const { epoch, cursor = 0 } = this.rows.get(SPACES, space) ?? {};
     const isLogged = look.basis.cursor !== START;
     // The id of a record that has moved is taken for ever.
     if (part.address.home !== look.home || (op.create && look.arrived)) return false;
@@ -262,12 +272,8 @@ export class Replica {
     const isFormer = isLogged && epoch !== device(this.rows).epoch;
     if (isFormer && op.again?.former?.some((at) => at.epoch === epoch && at.position <= cursor))
       return false;
-    // Without a verdict, the device knows that a copy lacks an edit only if it has read every entry since that was made.
-    const hasReadAll =
-      !op.again && epoch === made.epoch && Math.max(downloaded, look.arrived) <= made.position;
-    const differences = applied ? !isFormer : hasReadAll && space === layer.space;
-    look.basis = withOp(look.basis, part, differences, !!op.create && !look.born);
-    layOp(this.lenses.of(space).reader, look, part, differences);
+    look.basis = withOp(look.basis, part, !op.showed, !!op.create && !look.born);
+    layOp(this.lenses.of(space).reader, look, part);
     return true;
   }
 
@@ -288,14 +294,16 @@ export class Replica {
     this.watcher.onRecord({ table: Number(table), id: id.join(" ") });
   }
 
-  /** A download changes how pending ops show, even on the records that it leaves as they were. */
-  private noteCursor(space: string): void {
-    const copy = this.rows.get(SPACES, space);
-    if (copy && copy.downloaded !== copy.cursor) return;
-    for (const { address } of this.pending.all()) this.watcher.onRecord(address);
+  /** A copy may reach an applied op, and leave its record as it was. */
+  private noteCursor(): void {
+    const { lastDecided } = device(this.rows);
+    for (const [key, { applied, parts }] of this.queued) {
+      if (key > lastDecided) break;
+      for (const { address } of applied ? parts : []) this.watcher.onRecord(address);
+    }
   }
 
-  /** Returns false if the edit should be on show, but not on top. */
+  /** Returns false if the edit should be on show but not on top, or shows differently. */
   private updateEdit(key: string): boolean {
     const [edit, layer] = [this.rows.get(QUEUE, key), this.queued.get(key)];
     if (!edit || !this.belongs(edit)) {
@@ -304,6 +312,8 @@ export class Replica {
     } else if (!layer) {
       if (key <= this.lastKey || this.unsaved.size > 0) return false;
       this.queued.set((this.lastKey = key), this.show(edit));
+    } else if (layer.ops.some((op, i) => !equal(op.showed, edit.ops[i].showed))) {
+      return false;
     } else if (layer.applied !== edit.applied) {
       layer.applied = edit.applied;
       for (const { address } of layer.parts) this.watcher.onRecord(address);

@@ -73,7 +73,8 @@ function isRepeated({ op, stamp }: PendingOp, later: PendingOp): boolean {
     !op.shows &&
     kindOf(op) === kindOf(later.op) &&
     op.writes.every(isAlike) &&
-    equal(op.seen, later.op.seen)
+    equal(op.seen, later.op.seen) &&
+    equal(op.showed?.cursor, later.op.showed?.cursor)
   );
 }
 
@@ -117,7 +118,9 @@ export class SightBuilder {
       for (const { slot } of op.shows ?? []) this.cover(laid, slot, wanted, record, kept);
       for (const write of op.writes) {
         if (write.returned) this.cover(laid, write.slot, wanted, record, START);
-        else if (isOlder && this.hides(laid, write, writes))
+        else if (op.showed && this.isAddition(laid, write)) {
+          if (op.showed.cursor) this.cover(laid, write.slot, wanted, record, op.showed.cursor);
+        } else if (isOlder && this.hides(laid, write, writes))
           this.cover(laid, write.slot, wanted, record);
       }
     }
@@ -156,6 +159,10 @@ export class SightBuilder {
 
   private marks(slot: Slot): Slot[] {
     return [...(this.reader.nodes.get(slot)?.marks ?? [slot])];
+  }
+
+  private isAddition({ part }: Laid, write: SlotWrite): boolean {
+    return typeof write.value === "number" && isDifference(this.reader, write, part.stamp.version);
   }
 
   /** A difference from a set hides only a colleague's change to the same members. */

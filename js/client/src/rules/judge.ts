@@ -73,7 +73,7 @@ export class Judge {
       const created = before.created || !before.exists;
       const live = kind === "restore" || (kind !== "delete" && (before.live || !before.exists));
       const after = { ...before, cells: [...before.cells], exists: true, live, created };
-      layOp(this.book.lenses, after, part, true);
+      layOp(this.book.lenses, after, part);
       this.touched.set(`${table}/${id}`, after);
       const written = (op.move ? [op.move] : op.writes)
         .map(({ slot }) => slot)

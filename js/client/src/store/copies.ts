@@ -2,6 +2,7 @@
 
 import { START, type Cursor, type Key, type Op, type Version } from "../lens/index.js";
 import { dropConflicts } from "./conflicts.js";
+import { NO_FIGURES, withFigures } from "./figures.js";
 import { addToHistory, afterRestore, takeHistory, type DecidedEdit } from "./history.js";
 import {
   BUNDLES,
@@ -29,7 +30,7 @@ import { asWritten, dropApplied, isPending } from "./queue.js";
 import type { Transaction } from "./rows.js";
 
 export function keep(tx: Transaction, space: string): void {
-  if (!tx.get(SPACES, space)) tx.put(SPACES, space, { cursor: 0, epoch: 0, downloaded: 0 });
+  if (!tx.get(SPACES, space)) tx.put(SPACES, space, { cursor: 0, epoch: 0 });
 }
 
 /** Frees the server's records. Pending and rejected edits stay. */
@@ -63,9 +64,9 @@ export function discardPages(tx: Transaction, space: string): void {
 
 /** Makes the next connection download all of a space. */
 export function rewind(tx: Transaction, space: string): void {
-  const { cursor, epoch, downloaded } = tx.get(SPACES, space)!;
+  const { cursor, epoch } = tx.get(SPACES, space)!;
   tx.records.discard(space);
-  tx.put(SPACES, space, { cursor, epoch, downloaded, refetch: true });
+  tx.put(SPACES, space, { cursor, epoch, refetch: true });
 }
 
 /**
@@ -107,6 +108,7 @@ export function changeEpoch(
 function requeue(tx: Transaction, ended: number, adopts: boolean): void {
   const decided = takeHistory(tx);
   if (adopts) decided.clear();
+  for (const [key, edit] of decided) decided.set(key, withFigures(edit, NO_FIGURES)); // the old copies hold them
   for (const [key, edit] of adopts ? [] : tx.all(REJECTED))
     decided.set(key, { ...asWritten(edit), code: edit.code, held: edit.held });
   for (const [key, { applied, quiet, ...edit }] of tx.all(QUEUE)) {

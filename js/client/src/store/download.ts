@@ -112,6 +112,6 @@ export function install(tx: Transaction, { space, cursor, time }: Snapshot): boo
   }
   tx.delete(DAMAGED, space);
   tx.delete(FORMER, space);
-  tx.put(SPACES, space, { cursor, epoch: device(tx).epoch, time, downloaded: cursor });
+  tx.put(SPACES, space, { cursor, epoch: device(tx).epoch, time });
   return true;
 }

@@ -84,10 +84,10 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
         [op, ...above, ...(op.move ? [op.move.to] : [])].some(isErased) ||
         (op.move && !stays(op.move));
       if (goes && op.create) names.add(nameOfAddress({ home: edit.space, ...op }));
-      if (goes && !op.places) return { ...withoutValues(op), erased: true };
-      return fields.size > 0
-        ? { ...op, writes: op.writes.filter(stays), shows: op.shows?.filter(stays) }
-        : op;
+      if (goes && !op.places) return { ...withoutValues(op), parents: parentsOf(op), erased: true };
+      if (fields.size === 0) return op;
+      const showed = op.showed && { ...op.showed, values: op.showed.values.filter(stays) };
+      return { ...op, writes: op.writes.filter(stays), shows: op.shows?.filter(stays), showed };
     });
     return { ...edit, ops };
   };
@@ -135,6 +135,12 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
       tx.records.rewrite(space, fields.size > 0 && ((body) => withoutFields(body, stays)));
   }
   noteErasure(tx);
+}
+
+/** Returns the parents that an op must name once it has no values, so that the server can tell why it lacks them. */
+function parentsOf({ parents, under }: OwnOp) {
+  const isNamed = !under || parents?.some(({ slot }) => slot === under.slot);
+  return isNamed ? parents : [...(parents ?? []), under];
 }
 
 /** The slots of a wide cell are one field, which is erased as a whole. */

@@ -3,7 +3,7 @@
 
 import { ShapeshiftError } from "../base/errors.js";
 import type { Address, Bundle, Code, Conflict, Cursor, Entry, Numbered } from "../lens/index.js";
-import type { Op, SlotValue } from "../lens/index.js";
+import type { Op, Parent, SlotValue } from "../lens/index.js";
 import { CHUNKS_PREFIX } from "../storage/storage.js";
 import type { Range } from "../wire/pages.js";
 import type { Bucket, Readable, Writable } from "./buckets.js";
@@ -35,7 +35,7 @@ export interface Device {
 /** An op, with notes that only its device needs. They are never sent. */
 export interface OwnOp extends Op {
   /** In a create, the parent that was on show. The new record shows wherever that one does. */
-  under?: Address;
+  under?: Parent;
   /** In a settlement, the side that the record shows until the verdict. An array has only the conflict's item. */
   shows?: SlotValue[];
   /** In the move of an item, that item as each form of its array had it. */
@@ -44,6 +44,15 @@ export interface OwnOp extends Op {
   places?: boolean;
   /** Its record has been erased. It is still sent, with no values, but is shown nowhere. */
   erased?: boolean;
+  /** It is set once the copy of its record may hold the op, whose differences from sums and sets could then show twice. */
+  showed?: Figures;
+}
+
+/** What some sums and sets showed just after an op. The op does not show in any other that it changes. */
+export interface Figures {
+  values: SlotValue[];
+  /** How far they were current. */
+  cursor?: Cursor;
 }
 
 /** An edit as it was made. */
@@ -123,8 +132,6 @@ export interface SpaceCopy {
   epoch: number;
   /** Of the change at the cursor. By it a lone node can tell that it has since lost that change. */
   time?: number;
-  /** The position of the last download. The device has read every change since. */
-  downloaded: number;
   /** The next connection downloads all of the space. The present records stay on show until then. */
   refetch?: boolean;
   download?: Download;

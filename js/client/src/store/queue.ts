@@ -8,6 +8,7 @@ import { extended } from "../base/data.js";
 import { DELETED, nameOfKey, type Cursor, type Op } from "../lens/index.js";
 import { decodeHead, decodeRecord } from "../wire/record.js";
 import type { Readable } from "./buckets.js";
+import { withFigures } from "./figures.js";
 import type { DecidedEdit } from "./history.js";
 import {
   CONVERTED,
@@ -122,7 +123,7 @@ export function reject(
   { code, reason }: Grounds,
   at: Cursor,
 ): DecidedEdit | undefined {
-  const queued = tx.get(QUEUE, key)!;
+  const queued = withFigures(tx.get(QUEUE, key)!, undefined);
   if (code === "restored" && !queued.quiet)
     return void tx.put(QUEUE, key, { ...queued, aside: "restored" });
   const edit = asWritten(queued);
@@ -218,7 +219,10 @@ export function dropApplied(tx: Transaction): [string, DecidedEdit][] {
     if (key > lastDecided) break;
     if (!edit.applied || !isHeld(tx, edit, edit.applied)) continue;
     tx.delete(QUEUE, key);
-    dropped.push([key, extended(asWritten(edit), { applied: edit.applied })]);
+    dropped.push([
+      key,
+      extended(asWritten(withFigures(edit, undefined)), { applied: edit.applied }),
+    ]);
   }
   return dropped;
 }

@@ -1,14 +1,15 @@
 // What a space's feed does to the store: the leader's decisions are installed, and downloads replace what was there.
 
 import { entry } from "../base/data.js";
-import { DROP, ERASE, install, prune, PUT, stepsOf, STRAY } from "../lens/index.js";
+import { DROP, ERASE, install, nameOfKey, prune, PUT, stepsOf, STRAY } from "../lens/index.js";
 import type { Key, Slot, StoredRecord, Translator } from "../lens/index.js";
 import { closeConflict, dropConflicts, openConflicts } from "../store/conflicts.js";
 import { discardPages, keep } from "../store/copies.js";
 import { beginDownload, getStaged, install as installDownload } from "../store/download.js";
 import { stagedAsOf, stagePage, updateDownload } from "../store/download.js";
 import type { Erasure } from "../store/erase.js";
-import { cursorOf, device, QUEUE, SPACES, STAGED } from "../store/layout.js";
+import { NO_FIGURES, withFigures } from "../store/figures.js";
+import { cursorOf, device, QUEUE, REJECTED, SPACES, STAGED } from "../store/layout.js";
 import { noteArrival } from "../store/places.js";
 import { acknowledge, askAboutHeld } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
@@ -64,12 +65,18 @@ interface Target {
 export class Intake {
   /** The caller carries these out, once all else is in its place. */
   readonly erasures: Erasure[] = [];
+  /** The spaces, and by `nameOfKey` the records, whose copies have come or gone whole. */
+  readonly replaced = { spaces: new Set<string>(), records: new Set<string>() };
 
   constructor(
     private readonly tx: Transaction,
     private readonly translator: () => Translator,
     private readonly by: Speaker,
   ) {}
+
+  get hasReplaced(): boolean {
+    return this.replaced.spaces.size + this.replaced.records.size > 0;
+  }
 
   /** Edits at or before the cursor are skipped: another process may have stored them already. */
   changes(all: Change[]): void {
@@ -89,12 +96,10 @@ export class Intake {
       get: (table, id) => tx.records.get(space, table, id),
       put: (table, id, body) => tx.records.put(space, table, id, body),
     });
-    const { downloaded = 0 } = tx.get(SPACES, space) ?? {};
     tx.put(SPACES, space, {
       cursor: lastOf(last),
       epoch: device(tx).epoch,
       time: last.time,
-      downloaded,
     });
     for (const change of changes)
       if (change.author === device(tx).author) this.takeAsVerdicts(change);
@@ -134,6 +139,7 @@ export class Intake {
     // A view never goes back, even if another process has got further meanwhile.
     if (step.cursor < known) return discardPages(tx, space);
     if (!installDownload(tx, step)) return;
+    this.replaced.spaces.add(space);
     askAboutHeld(tx, this.by.user);
     this.erasures.push(...erasedFields.map((table) => ({ table, id: "", space })));
   }
@@ -147,7 +153,11 @@ export class Intake {
       space,
       (key) => compareKeys(page.after, key) < 0 && compareKeys(key, page.through) <= 0,
     );
-    for (const record of page.records) noteArrival(tx, space, record, decodeHead(record.body));
+    for (const record of page.records) {
+      const head = decodeHead(record.body);
+      noteArrival(tx, space, record, head);
+      if (head.arrived) this.replaced.records.add(nameOfKey(record)); // any older copy is hidden at once
+    }
   }
 
   /** Installs what the records lack of some changes. No value is decoded, unless it is in one of the device's conflicts. */
@@ -168,7 +178,10 @@ export class Intake {
       );
       // An erasure may name a record that has left, and whose id another has had here.
       if (kind === ERASE && (step.record.home ?? "") !== record.home) continue;
+      const { born, arrived } = record;
       const opened = install(record, step);
+      if ((kind === PUT || kind === DROP) && (born !== record.born || arrived !== record.arrived))
+        this.replaced.records.add(nameOfKey(step.record));
       if (kind === PUT || kind === DROP)
         dropConflicts(tx, space, (key: Key) => key.table === table && key.id === id);
       for (const each of closed) closeConflict(tx, space, step.record, each);
@@ -214,7 +227,11 @@ export class Intake {
       const at = edit.ops.map(() => ({ epoch, position: position + index }));
       acknowledge(tx, key, { at, ...(via && { space }), ...(strayed && { strayed }) });
     }
-    // The server may have released an edit that a rule held.
-    if (unknown > 0) askAboutHeld(tx, by.user);
+    if (unknown <= 0) return;
+    // An admin may have applied a rejected edit, or the server may have released one that a rule held.
+    for (const [key, edit] of tx.all(REJECTED))
+      if (edit.writer === writer && edits[edit.seq - seq] && !results[edit.seq - seq]?.code)
+        tx.put(REJECTED, key, withFigures(edit, NO_FIGURES));
+    askAboutHeld(tx, by.user);
   }
 }

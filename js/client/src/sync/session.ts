@@ -7,11 +7,14 @@
 // carried over only saves bytes. Pushes are sent by the channel, which lies under the session.
 
 import { LEVEL } from "../expr/index.js";
+import { nameOfKey } from "../lens/index.js";
+import { doubt, reviseDoubts } from "../replica/doubts.js";
 import type { Lenses } from "../replica/lenses.js";
 import { changeEpoch, discardPages, keep } from "../store/copies.js";
 import { erase, erasuresIn } from "../store/erase.js";
 import { addToHistory, dropHistory, type DecidedEdit } from "../store/history.js";
 import { CATALOG, cursorOf, DAMAGED, device, numbered, QUEUE, SPACES } from "../store/layout.js";
+import { placeOf } from "../store/places.js";
 import { askAboutHeld, dropApplied, undecided } from "../store/queue.js";
 import { addReader, removeReader } from "../store/readers.js";
 import type { Rows, Transaction } from "../store/rows.js";
@@ -209,6 +212,8 @@ export class Session {
     const decided: [string, DecidedEdit][] = [];
     let [taken, answered] = [0, 0];
     while (taken < frames.length && !(taken > 0 && enough())) {
+      // Figures are taken from what was on show before the transaction, so no rejection may share one with a new doubt.
+      if (frames[taken].kind === "verdicts" ? intake.hasReplaced : decided.length > 0) break;
       const frame = frames[taken++];
       if ("space" in frame && frame.kind !== "erased") {
         if (this.starved || !this.feeds.has(frame.space)) continue;
@@ -231,7 +236,11 @@ export class Session {
       }
     }
     if (!this.starved) this.carried.shortage.record(tx);
+    const { spaces, records } = intake.replaced;
+    if (intake.hasReplaced)
+      doubt(tx, this.lenses(), (at) => records.has(nameOfKey(at)) || spaces.has(placeOf(tx, at)));
     decided.push(...dropApplied(tx));
+    reviseDoubts(tx, this.lenses, decided);
     if (!this.frugal) addToHistory(tx, decided);
     else if (!this.starved) dropHistory(tx); // or a frame that it skips would need room too
     erase(tx, intake.erasures);

@@ -62,7 +62,7 @@ export class EditConverter {
         shown.record = { ...record, cells: [...record.cells] };
         shown.edits = new Map(edits).set(number.writer, number.seq);
         shown.cells = [...cells, ...(part.arrives ? [] : edit.ops[index].sets)];
-        layOp(this.store.lenses.reader, shown.record, part, true);
+        layOp(this.store.lenses.reader, shown.record, part);
         old.prune(this.store.translator.nodes, shown.cells);
       }
     });
@@ -179,7 +179,7 @@ export class EditConverter {
       const needs = parent.create?.key;
       if (!isWritten || needs || address.home)
         (op.parents ??= []).push({ slot, ...address, needs });
-      if (op.create && parent.record.born) op.under ??= address;
+      if (op.create && parent.record.born) op.under ??= { slot, ...address };
     }
   }
 

@@ -58,7 +58,7 @@ export function upgrade(tx: Transaction, bundle: Bundle, frugal: boolean): void 
 function convertSpace(tx: Transaction, store: OldStore, space: string, frugal: boolean): void {
   const { epoch, position } = store.cursor(space);
   tx.records.clear(space);
-  tx.put(SPACES, space, { cursor: position, epoch, downloaded: 0, refetch: true });
+  tx.put(SPACES, space, { cursor: position, epoch, refetch: true });
   tx.put(CONVERTED, space, { epoch, position });
   if (frugal || store.damaged.has(space)) tx.put(DAMAGED, space, {});
   for (const stored of (!frugal && store.records.get(space)?.values()) || []) {

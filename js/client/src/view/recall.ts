@@ -39,6 +39,15 @@ export class Recall {
     return this.earlier.get(`${collection} ${id}`) ?? [];
   }
 
+  /** Forgets some of the earlier documents. One that the app still holds can be found by its identity, since the app has its values anyway. */
+  drop(goes: (document: Document) => boolean): void {
+    for (const [name, documents] of this.earlier)
+      this.earlier.set(
+        name,
+        documents.filter((document) => !goes(document)),
+      );
+  }
+
   clear(): void {
     this.byFields = new WeakMap();
     this.earlier.clear();

@@ -8,7 +8,7 @@
 // Most records are never shown: a query finds its few in the index (columns.ts). Of those that are,
 // the cells are decoded to make the document and then dropped.
 
-import { entry, equal, freeze } from "../base/data.js";
+import { entry, equal, freeze, valueAt } from "../base/data.js";
 import { isDeleted, text } from "../lens/index.js";
 import type { Child, Cursor, Shape, Slot, Source, View } from "../lens/index.js";
 import type { Lenses } from "../replica/lenses.js";
@@ -50,6 +50,8 @@ export class SpaceView implements Source {
   constructor(
     readonly name: string,
     readonly replica: Replica,
+    /** The views of all the spaces that have been read. */
+    readonly all: ReadonlyMap<string, SpaceView>,
   ) {
     this.lenses = replica.lenses.of(name);
   }
@@ -205,15 +207,38 @@ export class SpaceView implements Source {
     this.behindStore = true;
   }
 
-  /** Lets go of every earlier value, as after an erasure. Documents that are still right keep their identity. */
-  forget(): void {
+  /** Returns the documents of a record that the app has lately been given, the latest first. */
+  given(collection: string, id: string): readonly Document[] {
+    const last = this.caches.get(collection)?.documents.get(id)?.view;
+    return [...(last ? [last] : []), ...this.recall.earlierOf(collection, id)];
+  }
+
+  /** Lets go of the earlier values that may have been erased, or of them all. Documents that are still right keep their identity. */
+  forget(what: "erased" | "all"): void {
     this.refresh();
     for (const [name, { documents }] of this.caches) {
       const shape = this.shape(name)!;
       for (const [id, { view }] of documents)
         if (view && !this.peek(shape.slot, id).born) documents.delete(id);
     }
-    this.recall.clear();
+    if (what === "all") this.recall.clear();
+    else
+      this.recall.drop((earlier) => this.mayHoldErased(this.shape(earlier.collection)!, earlier));
+  }
+
+  /** Reports whether an earlier document has a value from a record or a field of which nothing is left. */
+  private mayHoldErased(shape: Shape, { id, fields, lists = [] }: View): boolean {
+    const record = this.peek(shape.slot, id);
+    if (!record.born) return true;
+    const { reader } = this.lenses;
+    const present = reader.view(shape, id, record, this).fields;
+    const isGone = ({ slot, keys }: Shape["fields"][number]) =>
+      !reader.isWritten(slot, record.cells) &&
+      !equal(valueAt(fields, keys), valueAt(present, keys));
+    return (
+      shape.fields.some(isGone) ||
+      lists.some((entries, i) => entries.some((each) => this.mayHoldErased(shape.lists[i], each)))
+    );
   }
 
   setLenses(lenses: Lenses): void {

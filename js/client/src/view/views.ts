@@ -28,15 +28,16 @@ export class Views implements Watcher {
   }
 
   space(name: string): SpaceView {
-    return entry(this.spaces, name, () => new SpaceView(name, this.replica));
+    return entry(this.spaces, name, () => new SpaceView(name, this.replica, this.spaces));
   }
 
   /** Takes in writes that have reached the rows, and who the user now is. */
   update(writes: readonly RowWrite[], user: string): void {
-    const forgets = user !== this.user || writes.some(([, key]) => key === "erasures");
+    const forgets =
+      user !== this.user ? "all" : writes.some(([, key]) => key === "erasures") && "erased";
     this.user = user;
     this.replica.update(writes, user);
-    if (forgets) for (const view of this.spaces.values()) view.forget();
+    if (forgets) for (const view of this.spaces.values()) view.forget(forgets);
   }
 
   onRecord({ table, id }: Key): void {

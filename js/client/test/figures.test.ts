@@ -1,0 +1,133 @@
+// A pending change to a sum, while the copy of its record may or may not hold it. The server is scripted.
+
+import { expect, test } from "vitest";
+import { DROP, ERASE, PUT } from "../src/lens/index.js";
+import { memory } from "../src/storage/memory.js";
+import { encodeRecord } from "../src/wire/record.js";
+import { launch, SPACE, tokenFor } from "./support/device.js";
+import { connected, job, JOBS, logged, step } from "./support/jobs.js";
+import { inline } from "./support/schemas.js";
+import { CREATE, effects, recordOf, scripted, UPDATE, verdicts } from "./support/script.js";
+import { encodePage } from "./support/wire.js";
+
+const OTHER = "south:depot";
+
+/** The job had 3 hours. Ana has added 5, and a colleague's 10 have come since. */
+async function adding() {
+  const [schema, storage, server] = [inline(JOBS), memory(), scripted()];
+  const { db, jobs, line } = await connected(server, schema, storage, "ana");
+  const hours = (n: number, kind = UPDATE) => job(schema, kind, "a", "hours", n);
+  await line.say(logged(schema, 1, [hours(3, CREATE)]));
+  await jobs.update("a", { hours: 8 });
+  await line.say(logged(schema, 2, [hours(13)]));
+  expect(jobs.get("a").hours).toBe(18);
+  const record = { table: hours(0).table, id: "a" };
+  const download = (n: number) => {
+    const page = encodePage({ ...record, id: "" }, record, 9, [
+      { ...record, body: encodeRecord(recordOf(hours(n))) },
+    ]);
+    return step({ page, pageBytes: page.length, cursor: 9 });
+  };
+  const arrive = (n: number, space: string, skipped: number) => {
+    const whole = { ...recordOf(hours(n)), home: space === SPACE ? "" : SPACE, arrived: 9 };
+    return { ...effects(9, { kind: PUT, record, whole }), space, skipped };
+  };
+  const leave = effects(3, { kind: DROP, record, space: OTHER });
+  return { db, jobs, line, schema, storage, server, record, hours, download, arrive, leave };
+}
+
+test.each(["is downloaded", "comes back"])(
+  "a sum keeps its figure if its job %s before the verdict",
+  async (how) => {
+    const { jobs, line, download, arrive, leave } = await adding();
+    for (const frame of how === "comes back" ? [leave, arrive(44, SPACE, 5)] : [download(44)])
+      await line.say(frame);
+    expect(jobs.get("a").hours).toBe(18);
+    await line.say(verdicts([{ through: 5 }]));
+    expect(jobs.get("a").hours).toBe(44);
+  },
+);
+
+test("it keeps its figure through a download by another user of the device", async () => {
+  const { db, schema, storage, server, download } = await adding();
+  await db.close();
+  const bo = await connected(server, schema, storage, "bo");
+  await bo.line.say(download(44));
+  expect(bo.jobs.get("a").hours).toBe(44);
+  await bo.db.close();
+  const { jobs } = await launch(1, { schema, storage, token: tokenFor("ana") });
+  expect(jobs.get("a").hours).toBe(18);
+});
+
+test.each(["before", "after"])(
+  "a kept figure lacks an addition that is rejected just %s the download",
+  async (when) => {
+    const { jobs, line, download } = await adding();
+    await jobs.increment("a", "hours", 100);
+    const rejection = verdicts([
+      { through: 5, rejections: [{ seq: 1, code: "rule_refused", reason: "no" }] },
+    ]);
+    await line.say(...(when === "after" ? [download(44), rejection] : [rejection, download(44)]));
+    expect(jobs.get("a").hours).toBe(113);
+  },
+);
+
+test("a later edit in the log ends the doubt about an earlier one", async () => {
+  const { jobs, line, schema, hours, download } = await adding();
+  const [run] = line.runs;
+  await line.say(download(44));
+  await jobs.increment("a", "hours", 1);
+  expect(jobs.get("a").hours).toBe(19);
+  const { edits } = logged(schema, 10, [hours(45)]);
+  await line.say(line.echo({ ...run, seq: 2, edits }, 10, "ana"));
+  expect(jobs.get("a").hours).toBe(45);
+});
+
+test.each([
+  ["shows as a difference", false, 18],
+  ["adds nothing once an admin has applied the edit", true, 18],
+])("a retry %s", async (_, isApplied, figure) => {
+  const { db, jobs, line, schema, hours } = await adding();
+  const [run] = line.runs;
+  await line.say(verdicts([{ rejections: [{ seq: 1, code: "rule_refused", reason: "no" }] }]));
+  if (isApplied)
+    await line.say(line.echo({ ...run, edits: logged(schema, 3, [hours(18)]).edits }, 3, "ana"));
+  await db.rejected[0].retry();
+  expect(jobs.get("a").hours).toBe(figure);
+});
+
+async function lastSight(storage) {
+  const { rows } = await (await storage.open()).load();
+  return rows.findLast(([bucket]) => bucket === "queue")[2].ops[0].seen;
+}
+
+test("a figure that is typed over a kept one says how far that was current", async () => {
+  const { jobs, line, storage, download } = await adding();
+  await line.say(download(44));
+  await jobs.update("a", { hours: 20 });
+  expect((await lastSight(storage)).except).toMatchObject([{ cursor: { position: 2 } }]);
+});
+
+test.each(
+  ["another job is erased", "its job moves"].flatMap((event) => [
+    [event, "itself"],
+    [event, "a copy"],
+  ]),
+)("a form keeps its cursor if %s, and it is saved from %s", async (event, from) => {
+  const { db, jobs, line, schema, storage, record, hours, arrive, leave } = await adding();
+  await line.say(verdicts([{ through: 2 }]));
+  await db.follow(OTHER);
+  const form = from === "itself" ? jobs.get("a") : structuredClone(jobs.get("a"));
+  const moves = event === "its job moves";
+  await line.say(moves ? leave : logged(schema, 3, [hours(38)]));
+  jobs.get("a");
+  await line.say(
+    moves ? arrive(38, OTHER, 8) : effects(4, { kind: ERASE, record: { ...record, id: "b" } }),
+  );
+  const there = db.space(moves ? OTHER : SPACE).jobs;
+  await there.update(form, { ...form, hours: 17 });
+  expect([there.get("a").hours, await lastSight(storage)]).toEqual([
+    42,
+    { cursor: { epoch: 1, position: 2 } },
+  ]);
+});
