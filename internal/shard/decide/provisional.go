@@ -7,6 +7,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -77,6 +78,7 @@ func (w *work) findItems(e *edit) {
 		hasAny = true
 		for j := range op.Writes {
 			w.rematchWrite(op.Key, &op.Writes[j])
+			w.trustBase(op, &op.Writes[j])
 		}
 		if op.Move != nil {
 			w.rematchMove(op.Key, op.Move)
@@ -86,6 +88,19 @@ func (w *work) findItems(e *edit) {
 	}
 	if hasAny {
 		w.rewrite(e)
+	}
+}
+
+// trustBase makes the assignment of a sum an increment. Release 0.1 kept too little history to say what total its author had seen,
+// so its base would always be in doubt. It still is if it may include an edit that has been rejected.
+func (w *work) trustBase(op *lens.Op, write *lens.Write) {
+	t := w.tx.Translator()
+	s := t.Slot(write.Slot)
+	if s == nil || write.Base == "" || op.Create || op.WholeCopy || op.Seen.Cursor.Position < w.standing.rejected {
+		return
+	}
+	if t.MergeRule(s, w.run.Version) == schema.MergeSum && write.Value != value.Null {
+		write.Increment = true
 	}
 }
 

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Shows how frozen.js was made. Run it in js/, and give it a checkout of release 0.1 (commit ef08afd4).
-# The result never changes: test/upgrade.test.ts has its checksum.
+# The result never changes: lab/released/stores has its checksum.
 set -eu
 out=$PWD/client/src/upgrade/frozen.js esbuild=$PWD/node_modules/.bin/esbuild
 cd "$1/js/client/src"
