@@ -89,7 +89,7 @@ test:
 test-go test-js: export SHAPESHIFT_BIN := $(abspath $(BIN))
 
 # lint-go runs all of vet.
-test-go: build $(SDK) $(POSTGRES)
+test-go: build $(SDK) $(SQLITE) $(POSTGRES)
 	go test -vet=off ./...
 
 # The last line compiles an app against the types that `shapeshift gen` writes.
@@ -337,7 +337,7 @@ lint-audit: $(NODE_MODULES)
 	cd lab/promises && ../../js/node_modules/.bin/oxlint --deny-warnings -c ../../js/.oxlintrc.json
 
 lint-checks: $(NODE_MODULES)
-	js/node_modules/.bin/prettier --check lab/harness lab/checks "lab/released/*.mjs" "lab/upgrade/*.mjs"
+	js/node_modules/.bin/prettier --check lab/harness lab/checks "lab/released/**/*.mjs" "lab/upgrade/*.mjs"
 	js/node_modules/.bin/oxlint --deny-warnings -c js/.oxlintrc.json lab/harness lab/checks lab/released lab/upgrade
 	js/node_modules/.bin/tsc -p lab/checks
 

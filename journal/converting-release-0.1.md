@@ -71,5 +71,5 @@ These are left behind on purpose, or are approximate:
 - Tombstones of expired ids, the rules' excerpts, the day's quotas, the clocks of expiry, and the traces by which expired edits kept files.
 - The copies of departed records that a repair after `cluster abandon` would use. Release 0.1 had none.
 
-Nothing here converts a device's store, or tells a device its records' addresses. A `dev` directory, an S3 store and the sink's tables have not been tried.
+Devices' stores have [an entry of their own](converting-devices.md). A `dev` directory, an S3 store and the sink's tables have not been tried.
 The old packages are not yet moved under `internal/release01` and frozen. That package also reads the Raft log with the live `internal/replication`.

@@ -418,7 +418,7 @@ export class World {
   }
 
   /** One launch of the Go device, which makes `edits`, syncs if asked to, and returns what it shows. */
-  go({ edits = [], sync = false } = {}) {
+  go({ edits = [], sync = false, ...more } = {}) {
     const { user, version, spaces } = this.story.goDevice;
     const order = {
       file: this.at("devices", "go.db"),
@@ -430,6 +430,7 @@ export class World {
       collections: this.story.collections[version],
       edits,
       sync,
+      ...more,
     };
     return JSON.parse(
       execFileSync((goDevice ??= buildGoDevice()), {

@@ -25,3 +25,9 @@ func TestServersAndDevicesShowAllThatTheReleaseShowed(t *testing.T) {
 func TestAnUpgradedServerGoesOnWorking(t *testing.T) {
 	node(t, "--test", "lab/released/server.test.mjs")
 }
+
+func TestEveryKindOfStoreOpens(t *testing.T) {
+	node(t, "--test", "lab/released/stores/stores.test.mjs")
+}
+
+func TestLongQueuesKeepTheirMeaning(t *testing.T) { node(t, "lab/released/random/main.mjs") }

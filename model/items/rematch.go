@@ -3,6 +3,7 @@ package items
 import (
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -79,7 +80,9 @@ func (r *rematcher) rematchList(t schema.Type, route []string, present, base, va
 	// apart returns the id of an item that is none of those which have been matched.
 	apart := func(id string) string {
 		for isUsed := matched[id]; isUsed; isUsed = taken[id] {
-			id += "+"
+			if id += "+"; len(id) > MaxIDBytes {
+				id = "~" + strconv.Itoa(len(taken))
+			}
 		}
 		taken[id] = true
 		return id

@@ -92,11 +92,11 @@ func (w *work) findItems(e *edit) {
 }
 
 // trustBase makes the assignment of a sum an increment. Release 0.1 kept too little history to say what total its author had seen,
-// so its base would always be in doubt. It still is if it may include an edit that has been rejected.
+// so its base would always be in doubt. It still is if it may include an edit that has been rejected since the upgrade.
 func (w *work) trustBase(op *lens.Op, write *lens.Write) {
 	t := w.tx.Translator()
 	s := t.Slot(write.Slot)
-	if s == nil || write.Base == "" || op.Create || op.WholeCopy || op.Seen.Cursor.Position < w.standing.rejected {
+	if s == nil || write.Base == "" || op.Create || op.WholeCopy || w.standing.rejected > w.tx.Layout().Converted {
 		return
 	}
 	if t.MergeRule(s, w.run.Version) == schema.MergeSum && write.Value != value.Null {

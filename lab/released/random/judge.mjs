@@ -26,7 +26,8 @@ const valuesOf = (jobs) =>
   );
 
 /** Returns the labels of the items in which the two sides of a conflict differ. */
-function labelsOf({ lost, won }) {
+function labelsOf({ lost, won, rejected }) {
+  if (rejected && lost.value?.[0]) return [lost.value[0].label]; // a move that found no item shows alike on both sides
   const [[a], [b]] = [lost, won].map(({ set }) => itemsOf([set ?? {}]));
   return Object.keys({ ...a, ...b }).filter(
     (label) => differences(canonical(a[label]), canonical(b[label]))[0],

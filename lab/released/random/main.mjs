@@ -4,6 +4,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
+import { createRequire } from "node:module";
 import { parseArgs } from "node:util";
 import { near, scratch, takePorts, World } from "../drive.mjs";
 import { canonical, differences } from "../observe.mjs";
@@ -261,6 +262,24 @@ async function upgrade(dir) {
   return problems.length;
 }
 
+/** Leaves out the 1 MiB of noise with which the SDK pads each store. No device here has any other file. */
+function save(dir, archive) {
+  const sqlite = createRequire(near("../../js/package.json"))("better-sqlite3");
+  for (const user of work.USERS.filter((user) => user !== "gus"))
+    sqlite(`${dir}/devices/${user}.db`)
+      .exec("DELETE FROM shapeshift_files; VACUUM")
+      .close();
+  execFileSync("tar", [
+    "--owner=0",
+    "--group=0",
+    "-cJf",
+    archive,
+    "-C",
+    dir,
+    ".",
+  ]);
+}
+
 if (args.fill) {
   await fill(args.fill, Number(args.seed ?? 1));
   process.exit();
@@ -275,15 +294,6 @@ if (args.release) {
     env,
     stdio: "inherit",
   });
-  if (args.save)
-    execFileSync("tar", [
-      "--owner=0",
-      "--group=0",
-      "-cJf",
-      archive,
-      "-C",
-      dir,
-      ".",
-    ]);
+  if (args.save) save(dir, archive);
 } else execFileSync("tar", ["-xf", archive, "-C", dir]);
 process.exit((await upgrade(dir)) ? 1 : 0);

@@ -11,10 +11,12 @@ export function launch(sdk, storage, { smallReserve, ...options }) {
 /** A device pads its store with 1 MiB of noise, which no archive can compress. This keeps only the start of it. */
 const withSmallReserve = (storage) => ({
   async open() {
-    const { files, ...opened } = await storage.open();
+    const opened = await storage.open();
+    const { files } = opened;
     const put = (key, part) =>
       files.put(key, part?.length >= 1 << 20 ? part.slice(0, 16) : part);
-    return { ...opened, files: files && { get: files.get, put } };
+    if (files) opened.files = { get: (key) => files.get(key), put };
+    return opened;
   },
 });
 

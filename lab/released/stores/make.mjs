@@ -22,6 +22,7 @@ world.offline(
   "--out",
   world.at("v2.mjs"),
 );
+fs.mkdirSync(world.at("devices"));
 await world.start(["node"]);
 world.command("migrate", "publish", ...files);
 const op = (op, id, set) => ({ op, collection: "inspections", id, set });
@@ -90,6 +91,31 @@ for (const [user, storage] of Object.entries({ expo, own })) {
   await db.close();
 }
 world.text("own.json", app.toJson(own.state));
+
+// The Go client has two conflicts, and has dismissed one. One launch then retries an edit, and writes to two spaces.
+await write(op("create", "gus", { title: "Valve", bolts: 10, parts: parts() }));
+const edit = (space, ...ops) => ({ space, ops });
+world.go({ sync: true });
+await write(
+  op("update", "gus", { title: "Theirs" }),
+  op("update", "gus", { fax: "Theirs" }),
+);
+const mine = [{ title: "Mine" }, { fax: "Mine" }].map((set) =>
+  edit(app.SPACE, op("update", "gus", set)),
+);
+const early = edit(
+  app.SPACE,
+  op("update", "gus", { bolts: 12 }),
+  op("delete", "later"),
+);
+world.go({ edits: [...mine, early], sync: true });
+await write(op("create", "later", { title: "Later" }), {
+  ...op("update", "gus", { bolts: 110 }),
+  base: { bolts: 10 },
+});
+world.go({ sync: true });
+const elsewhere = edit("south:crew-9", op("create", "gus", { title: "South" }));
+shown.gus = world.go({ dismiss: "fax", retry: true, edits: [elsewhere] });
 world.text("shown.json", JSON.stringify(shown, null, 1));
 
 // The office then changes the very item that each device has changed, which gives it another id on the server.

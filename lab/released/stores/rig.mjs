@@ -58,7 +58,7 @@ export const expoStorage = (sdk, file) =>
 export async function startBrowser(world) {
   const site = http.createServer(({ url }, reply) => {
     const file = url === "/app.mjs" ? near("stores/app.mjs") : world.at(url);
-    const isScript = /js$/.test(url) && fs.existsSync(file);
+    const isScript = url.endsWith("js") && fs.existsSync(file);
     reply.setHeader("content-type", isScript ? "text/javascript" : "text/html");
     reply.end(isScript ? fs.readFileSync(file) : "");
   });

@@ -125,6 +125,29 @@ for (const user of ["expo", "own"])
     );
   });
 
+test("so does the Go client's", async (t) => {
+  const { world, shown, record } = await setUp(t);
+  const summary = ({ records, pending, conflicts }) => ({
+    records,
+    pending: pending?.map(({ space, ops }) => [
+      space,
+      ops.map(({ set }) => set),
+    ]),
+    conflicts: conflicts.map(({ lost, won }) => [lost.set, won.set]),
+  });
+  const offline = summary(world.go());
+  assert.deepEqual(offline, summary(shown.gus));
+  assert.deepEqual([offline.pending.length, offline.conflicts.length], [2, 1]);
+  const synced = summary(world.go({ sync: true }));
+  const unseenCreate = [{ title: "Later" }, {}]; // the retry deletes a record that was made after its first attempt
+  assert.deepEqual(
+    [synced.pending, synced.conflicts],
+    [undefined, [...offline.conflicts, unseenCreate]],
+  );
+  assert.equal((await record("gus")).bolts, 112);
+  await world.must("spaces/south:crew-9/records/inspections/gus?version=2");
+});
+
 const openIn = (page, options) =>
   page.evaluate(async (options) => {
     globalThis.db = await globalThis.launch(options);

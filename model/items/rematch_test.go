@@ -1,0 +1,42 @@
+package items_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
+)
+
+func TestRematch(t *testing.T) {
+	var list schema.Type
+	const spelled = `{"kind": "array", "of": {"kind": "object", "fields": {"text": {"kind": "string"}, "done": {"kind": "bool"}}}}`
+	if err := json.Unmarshal([]byte(spelled), &list); err != nil {
+		t.Fatal(err)
+	}
+	item := func(id, text string, done bool) any { return items.Item{items.IDKey: id, "text": text, "done": done} }
+	for name, c := range map[string]struct {
+		present, base, value []any
+		want                 string
+	}{
+		"an item that a colleague has changed is found": {
+			[]any{item("s", "Seal", true)}, []any{item("a", "Seal", false)}, []any{item("a", "New seal", false)}, "[s] [s] []",
+		},
+		"a newcomer in the place of a removed item is not": {
+			[]any{item("v", "Valve", false)}, []any{item("a", "Seal", false)}, []any{item("a", "Seal", true)}, "[a] [a] []",
+		},
+		"equal content counts for more than an equal id": {
+			[]any{item("b", "Seal", false), item("a", "", false)}, []any{item("a", "Seal", false), item("c", "", false)},
+			[]any{item("a", "Seal", false), item("c", "Valve", false)}, "[b a] [b a] []",
+		},
+		"a new item stays apart from the one that has its id": {
+			[]any{item("b", "Seal", false)}, []any{item("a", "Seal", false)}, []any{item("a", "Seal", false), item("b", "", false)}, "[b] [b b+] []",
+		},
+	} {
+		base, value, guessed := items.Rematch(list, nil, c.present, c.base, c.value)
+		if got := fmt.Sprint(items.IDs(base), items.IDs(value), guessed); got != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
+	}
+}
