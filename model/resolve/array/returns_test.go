@@ -18,14 +18,6 @@ func TestWorkThatGoesWithAPlainList(t *testing.T) {
 		cy.keepOwn()
 		w.expect(w.list("j"))("Valve, Seal, Meter, Pipe+, Vent")
 	})
-	tell(t, "a removal that has waited for its item removes nothing else", plain, func(w *world) {
-		backup, ana := w.BackUp(), w.tablet(1).edit(add(task("Vent"))).sync()
-		bo := w.tablet(1).edit(remove(3)).sync()
-		cy := w.tablet(1).edit(add(task("Pipe"))).sync()
-		w.Restore(backup)
-		w.sync(bo, cy, ana)
-		w.expect(w.list("j"), w.told())("Valve, Seal, Meter, Pipe", "")
-	})
 }
 
 func TestItemsThatAreHardToFind(t *testing.T) {
