@@ -24,9 +24,13 @@ func (d *decision) moveItem(from *step) *lens.Error {
 	return nil
 }
 
-// move hands an item over to another record, with its claims and its conflicts. It does nothing if the item is there already.
+// move hands an item over to another record, with its claims and its conflicts. It changes nothing if the item is there already.
 func (d *decision) move(from *step, move *lens.ItemMove) {
-	if to := move.To.Key; to == from.key || !d.holds(from.key, move.Slot, move.Item) && d.holds(to, move.Slot, items.Rehome(move.Item, from.key.ID, to.ID)) {
+	if there := items.Rehome(move.Item, from.key.ID, move.To.ID); move.To.Key == from.key || !d.holds(from.key, move.Slot, move.Item) && d.holds(move.To.Key, move.Slot, there) {
+		f, scene := d.sceneIn(move.To.Key, move.Slot)
+		for _, c := range f.Hides(scene, d.t.Slot(move.Slot), there) {
+			d.step(move.To.Key).report(c)
+		}
 		return
 	}
 	noted := lens.Address{Key: move.To.Key, Home: cmp.Or(move.To.Home, d.edit.Space)} // the note may go to another space with its record
@@ -57,12 +61,18 @@ func (d *decision) holds(key lens.Key, slot schema.Slot, id string) bool {
 
 // find is [array.Field.Find] in a record that exists.
 func (d *decision) find(key lens.Key, slot schema.Slot, id string) array.Trace {
+	f, scene := d.sceneIn(key, slot)
+	return f.Find(scene, d.t.Slot(slot), id)
+}
+
+// sceneIn returns a field of a record that exists, to be looked at and not changed.
+func (d *decision) sceneIn(key lens.Key, slot schema.Slot) (*array.Field, *array.Scene) {
 	r := d.record(key)
 	s := d.newStep(key, d.claimsOf(key.Table, r), nil, d.by, d.revision)
 	s.decision, s.record = d, r
 	f := s.fieldOf(slot)
 	own := s.claims.take(f)
-	return f.items.Find(s.scene(f, &own, s.formulaStarts(f)), d.t.Slot(slot), id)
+	return f.items, s.scene(f, &own, s.formulaStarts(f))
 }
 
 // holderOf returns the record that has the item of a stray, even as a removed one, and the item's id there. It follows the item's moves from

@@ -239,7 +239,7 @@ func (e *edit) write(id string, x *truth, name string, shown, v any) {
 		next = former // the lens may remember the grade of a band that returns
 	}
 	e.count("changes to fields")
-	_, _, wasShown := intent(name, shown)
+	_, shownFact, wasShown := intent(name, shown)
 	var ended, later []owner
 	for _, o := range x.owners[fact] {
 		if !o.holds(next) && o.first > by.first && !(o.isShared && wasShown(x.facts[fact])) {
@@ -257,7 +257,7 @@ func (e *edit) write(id string, x *truth, name string, shown, v any) {
 		return
 	}
 	for _, o := range ended {
-		isCovered := e.isCalm && !by.isVague && !e.undoes && o.author != by.author && !by.isSure(o.change) && !wasShown(x.facts[fact]) && !o.isShared && !e.hasGivenUp(o)
+		isCovered := e.isCalm && !by.isVague && !e.undoes && o.author != by.author && !by.isSure(o.change) && !wasShown(x.facts[fact]) && !o.holds(shownFact) && !o.isShared && !e.hasGivenUp(o)
 		isUndone := by.isCopy && o.author != by.author && !o.isShared && name == "done" && slices.Contains(x.past[fact], v)
 		if e.allow(by, o); e.adopts && o.author != by.author {
 			e.may[[2]lens.OpKey{o.key, by.key}] = true

@@ -54,6 +54,16 @@ func (f *Field) Find(scene *Scene, slot *lens.Slot, id string) Trace {
 	return trace
 }
 
+// Hides returns the conflicts of a move to the record that has its item already, if the item has since been removed there.
+func (f *Field) Hides(scene *Scene, slot *lens.Slot, id string) []lens.Conflict {
+	r := f.resolutionIn(scene, slot)
+	if p := (path{{key: r.unalias(id)}}); r.hasGhost(p) {
+		r.hideWork(p, false)
+		r.report(r.before)
+	}
+	return r.result.Opened
+}
+
 func (f *Field) resolutionIn(scene *Scene, slot *lens.Slot) *resolution {
 	family := f.familyOf(slot)
 	return scene.start().resolution(family, family.formsIn(scene.Now), family.form(slot.ID))

@@ -31,6 +31,14 @@ func TestItemsThatAreHardToFind(t *testing.T) {
 		bo.keepAll()
 		w.expect(w.list("monday"), w.list("k"), w.told())("Valve, Vent", "Seal", "")
 	})
+	tell(t, "a move to where the item has been moved and removed is a conflict", three, func(w *world) {
+		ana, bo := w.tablet(2).send("Seal", "j", "k"), w.tablet(2).send("Seal", "j", "k")
+		ana.draft("k", remove(0))
+		w.sync(ana, bo)
+		w.expect(w.list("k"), bo.lost())("", 1)
+		bo.keepAll()
+		w.expect(w.list("k"), w.told())("Seal", "")
+	})
 	tell(t, "a second keep finds the item that the first has added, although it has moved", three, func(w *world) {
 		ana := w.tablet(1)
 		ana.edit(add(task("Vent"))).risk()

@@ -88,8 +88,11 @@ func (e *edit) land(top string) {
 		if w.old != nil && slices.Contains(late.Guessed, items.ID(w.old)) {
 			late.guess(id)
 		}
-		for _, remover := range e.truths[top].owners["removed"] {
+		for _, remover := range e.truths[top].owners["removed"] { // a change to a step is work on its item
 			e.may[[2]lens.OpKey{by.key, remover.key}] = true
+		}
+		for _, guesser := range e.truths[top].owners["guessed"] {
+			e.allow(&by, guesser)
 		}
 		late.Guessed = nil
 		if late.change(w.parent, id, w.old, w.new) {
@@ -105,6 +108,11 @@ func (t *trial) move(by *actor, from, id, to string) {
 	e, x := &edit{trial: t, by: by, job: to}, t.truths[id]
 	switch {
 	case from == to || x != nil && x.job == to || (x == nil || x.job != from) && e.truthOf(t.aliases[to+id]) != nil:
+		for _, remover := range cmp.Or(e.truthOf(id), e.truthOf(t.aliases[to+id])).owners["removed"] {
+			if t.may[[2]lens.OpKey{by.key, remover.key}] = true; remover.first <= by.first {
+				t.dues = append(t.dues, due{law: "a move of a removed item is silent", lost: by.author, won: remover.key})
+			}
+		}
 	case x == nil || x.job != from:
 		t.moves[by.key] = to
 		e.must(due{law: "a move vanishes in silence", lost: by.author, won: by.key, item: id}, by.key)
