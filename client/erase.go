@@ -27,21 +27,29 @@ func (c *Client) erase(space string, announced []lens.Address, had func(lens.Key
 		return
 	}
 	c.erasing = true
+	var inside lens.Redactor
+	if slices.ContainsFunc(erased, func(a lens.Address) bool { return a.ID == "" }) {
+		inside.Fields = c.catalog.ErasedItemFields()
+	}
 	for _, s := range c.spaces {
 		gone := held
 		if s.name == space {
 			gone = erased
 		}
-		if news := s.replica.Forget(s.name, gone); len(news.Touched) > 0 {
+		news := s.replica.Forget(s.name, gone)
+		if news.Touched = append(news.Touched, s.replica.Redact(&inside)...); len(news.Touched) > 0 {
 			c.saveNews(s, &news)
 			s.showCopy()
 		}
 	}
-	var edits []*pending.Edit
+	var edits, redacted []*pending.Edit
 	for _, e := range c.editsWhere(anyEdit) {
 		edits = append(edits, &e.edit)
+		if ops := redactedOps(&inside, e); ops != nil {
+			e.edit.Ops, redacted = ops, append(redacted, &e.edit)
+		}
 	}
-	for _, changed := range c.shown.Erase(edits, erased) {
+	for _, changed := range append(c.shown.Erase(edits, erased), redacted...) {
 		e := c.edits[stamp{changed.Space, changed.Writer, changed.Seq}]
 		if e.notes.Rejection != nil && e.notes.Rejection.Code == lens.Invalid {
 			e.notes.Rejection = &Verdict{lens.Invalid, pending.ErasedReason}
@@ -53,6 +61,18 @@ func (c *Client) erase(space string, announced []lens.Address, had func(lens.Key
 		e.body = body
 		c.saveEdit(e)
 	}
+}
+
+// redactedOps returns the ops of an edit without the erased fields of their items, or nil if they have none.
+func redactedOps(x *lens.Redactor, e *Edit) []lens.Op {
+	ops, before := slices.Clone(e.edit.Ops), x.Count
+	for i := range ops {
+		x.Op(&ops[i])
+	}
+	if x.Count == before {
+		return nil
+	}
+	return ops
 }
 
 // askAboutErasures forgets what has been erased in the spaces of which the device keeps edits, and has no feed.
@@ -106,6 +126,7 @@ func (c *Client) unwatched() map[string]map[lens.Address]bool {
 // keepsValuesOf reports whether any edit still has a value of an erased field. An answer names every such field each time.
 func (c *Client) keepsValuesOf(a lens.Address) bool {
 	return a.ID != "" || len(c.editsWhere(func(e *Edit) bool {
-		return slices.ContainsFunc(e.edit.Ops, func(op lens.Op) bool { return op.Find(a.Table) != nil })
+		return slices.ContainsFunc(e.edit.Ops, func(op lens.Op) bool { return op.Find(a.Table) != nil }) ||
+			redactedOps(&lens.Redactor{Fields: c.catalog.ErasedItemFields()}, e) != nil
 	})) > 0
 }

@@ -149,6 +149,16 @@ func (r *Replica) Forget(space string, erased []lens.Address) (news News) {
 	return news
 }
 
+// Redact takes the erased fields of items out of every record.
+func (r *Replica) Redact(x *lens.Redactor) (touched []lens.Key) {
+	for key, record := range r.All {
+		if x.Record(record) {
+			touched = append(touched, key)
+		}
+	}
+	return touched
+}
+
 func (r *Replica) erase(erased lens.Address, news *News) {
 	news.Erased = append(news.Erased, erased)
 	if erased.ID != "" {

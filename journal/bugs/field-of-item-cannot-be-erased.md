@@ -4,7 +4,7 @@
 
 **Cause.** A field of a union or of an entity was looked for only under the name of its source. A field of an array's items has no slot: the array is one value, and an erasure removes whole values.
 
-**Fix.** None yet. That is for a field of an array's items; one of a union or of an entity can now be named as an app knows it. For items, the command now says that the array can be erased only as a whole, and so does the page on erasure. To do more, the server and both clients would have to rewrite every stored value of the array and every base, which is a difference from a value. A removal's lens also remembers the field in a slot of its own, and an item's id may be derived from the very content that would go. The one way to do that which we built was for [an item that has moved](moved-item-outlives-erasure.md), and it made devices differ from the server.
+**In the first core,** there was no fix. That is for a field of an array's items; one of a union or of an entity can now be named as an app knows it. For items, the command now says that the array can be erased only as a whole, and so does the page on erasure. To do more, the server and both clients would have to rewrite every stored value of the array and every base, which is a difference from a value. A removal's lens also remembers the field in a slot of its own, and an item's id may be derived from the very content that would go. The one way to do that which we built was for [an item that has moved](moved-item-outlives-erasure.md), and it made devices differ from the server.
 
 We then tried it on a field, in the lenses alone. The trial took the caption out of every value and base of a history of eight edits by three versions, and compared what the newest version shows, which has no captions. It ran 1,000 random histories of each kind:
 
@@ -17,6 +17,9 @@ So the captions decide which photos there are, and under which ids, and a pendin
 
 The page on erasure had promised that any field could be named as some version had it, so its new sentence is no fix, and the bug stays open. But the command refuses before it changes anything, and says why. A rewrite that loses a photo could not be undone.
 
-**Test.** `lab/bugs/field-of-item-cannot-be-erased.test.js`, which is expected to fail. `TestWhatAnErasureOfFieldsNames` and `TestAnErasureSaysThatAFieldIsInsideAnArray` in `model/schema/migration` show the parts that are fixed.
+**Fix.** In the second core an item's id is stored with it, and no reader merges, so a value can lose a field without changing which items there are. The catalog's entry lists the field's path in each form and memory of the array.
+It also counts the table's own slot as erased. So all that already happens for an erased field happens for this too, and only the last step differs: values are rewritten, and not dropped.
 
-**Cost.** None.
+**Test.** `TestAnErasedFieldOfItemsLeavesNoValueAndChangesNoOther` in `internal/edge/api`, and one in the SDK's `erasure.test.ts`.
+
+**Cost.** One more rule for every SDK. An id that was derived from an item's content stays, and is a 32-bit hash of that.

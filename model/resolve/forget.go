@@ -112,10 +112,13 @@ func ExpiredConflicts(r *lens.Record, position uint64) (ids []lens.ConflictID) {
 	return ids
 }
 
-// EraseSlots takes the values of some slots, which are whole fields, out of a record's cells, conflicts and ledger.
-// It reports whether there were any.
+// EraseSlots takes the values of some slots, which are whole fields, out of a record's cells, conflicts and ledger. The table's own
+// slot stands for the erased fields of its arrays' items. It reports whether there were any.
 func (res *Resolver) EraseSlots(table schema.Slot, r *Record, slots []schema.Slot) bool {
 	e := eraser{slots: slots}
+	if slices.Contains(slots, table) {
+		e.Fields = res.t.Catalog().ErasedItemFields()
+	}
 	res.prune(table, r)
 	start, before := e.cells(r.start()), r.ledger
 	r.Cells = e.cells(r.Cells)
@@ -132,7 +135,7 @@ func (res *Resolver) EraseSlots(table schema.Slot, r *Record, slots []schema.Slo
 			r.Conflicts = append(r.Conflicts, c)
 		}
 	}
-	if !e.found {
+	if e.found = e.found || e.Count > 0; !e.found {
 		r.ledger = before
 	}
 	return e.found
@@ -152,6 +155,7 @@ func (r *Record) rewrite(keep func(*entry) bool) {
 
 // An eraser takes some slots out of lists, without changing those in place.
 type eraser struct {
+	lens.Redactor
 	slots []schema.Slot
 	found bool
 }
@@ -163,22 +167,26 @@ func (e *eraser) has(slot schema.Slot) bool {
 }
 
 func (e *eraser) cells(cells []lens.Cell) []lens.Cell {
-	return slices.DeleteFunc(slices.Clone(cells), func(c lens.Cell) bool { return e.has(c.Slot) })
+	e.Cells(&cells)
+	return slices.DeleteFunc(cells, func(c lens.Cell) bool { return e.has(c.Slot) })
 }
 
 func (e *eraser) sets(sets []lens.Set) []lens.Set {
-	return slices.DeleteFunc(slices.Clone(sets), func(set lens.Set) bool { return e.has(set.Slot) })
+	e.Sets(&sets)
+	return slices.DeleteFunc(sets, func(set lens.Set) bool { return e.has(set.Slot) })
 }
 
 func (e *eraser) writes(writes []lens.Write) []lens.Write {
-	return slices.DeleteFunc(slices.Clone(writes), func(w lens.Write) bool { return e.has(w.Slot) })
+	e.Writes(&writes)
+	return slices.DeleteFunc(writes, func(w lens.Write) bool { return e.has(w.Slot) })
 }
 
 func (e *eraser) entry(entry *entry) {
 	n := decodeNote(entry.note)
-	n.writes, n.starts, n.items = e.writes(n.writes), e.sets(n.starts), eraseItemNote(n.items, e.has)
+	n.writes, n.starts, n.items = e.writes(n.writes), e.sets(n.starts), e.itemNote(n.items)
 	entry.note, entry.effect.Cells = n.encode(), e.cells(entry.effect.Cells)
 	if op := entry.op; op != nil {
+		e.Op(op)
 		if op.Writes = e.writes(op.Writes); op.Move != nil && e.has(op.Move.Slot) {
 			op.Move = nil
 		}

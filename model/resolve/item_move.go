@@ -287,12 +287,20 @@ func (r *Record) MovedItems(key lens.Key) map[string]bool {
 	return moved
 }
 
-// eraseItemNote returns the items of a note, or nothing if they are of an erased slot.
-func eraseItemNote(note string, isErased func(schema.Slot) bool) string {
-	if note != "" && isErased(decodeItemNote(note).slot) {
+// itemNote returns the items of a note without their erased fields, or nothing if they are of an erased slot.
+func (e *eraser) itemNote(note string) string {
+	if note == "" {
 		return ""
 	}
-	return note
+	n := decodeItemNote(note)
+	if e.Move(n.slot, &n.leaves); e.has(n.slot) {
+		return ""
+	} else if n.arrives != nil {
+		n.arrives.Redact(&e.Redactor)
+	} else if n.lands != nil {
+		e.Write(n.lands)
+	}
+	return n.encode()
 }
 
 // itemNoteSets returns the values in the items of a note.

@@ -36,6 +36,8 @@ type Catalog struct {
 	versions map[uint32]standing
 	rules    *Rules
 	erased   []Slot
+
+	erasedItemFields []ItemField
 }
 
 // A standing is a version, with its latest lenses, and what has become of it.
@@ -106,6 +108,8 @@ func (c *Catalog) Apply(e Entry) (*Catalog, error) {
 		err = next.setRules(e.Number, e.Rules)
 	case e.Kind == Erase && e.Version == nil && len(e.Slots) > 0:
 		err = next.erase(e.Slots)
+	case e.Kind == Erase && e.Version == nil && len(e.ItemFields) > 0:
+		err = next.eraseItemFields(e.ItemFields)
 	default:
 		err = fmt.Errorf("malformed entry of kind %q", e.Kind)
 	}

@@ -21,6 +21,8 @@ type Entry struct {
 	Version  *Version  `json:"version,omitempty"`
 	Rules    *Rules    `json:"rules,omitempty"`
 	Slots    []Slot    `json:"slots,omitempty"`
+	// ItemFields take the place of Slots in the erasure of a field that is inside an array or a map.
+	ItemFields []ItemField `json:"itemFields,omitempty"`
 	// Cluster is set only in the first entry: see [Catalog.Cluster].
 	Cluster uint64 `json:"cluster,omitempty"`
 	// Epoch is set only in the first entry: see [Catalog.FirstEpoch].

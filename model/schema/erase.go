@@ -7,7 +7,7 @@ import (
 	"strings"
 )
 
-// Erased returns the slots whose values have been erased, in the order of their erasure.
+// Erased returns the slots whose values have been erased, in the order of their erasure. That of a table stands for an [ItemField].
 func (c *Catalog) Erased() []Slot { return slices.Clip(c.erased) }
 
 // SlotsOf returns the slots that can hold the values of a field, which version n has at a path such as
@@ -171,22 +171,6 @@ func (c *Catalog) tiedTo(first ...Slot) (slots []Slot) {
 	return slots
 }
 
-// Around returns the name of the array or the map inside which a path lies at version n, or "".
-func (c *Catalog) Around(n uint32, path string) string {
-	for _, table := range c.Version(n).Tables {
-		for _, field := range table.Fields {
-			name := table.Collection() + "." + field.Path
-			if table.Source != nil && table.Source.Kind == Items {
-				name = table.Collection()
-			}
-			if strings.HasPrefix(path, name+".") && c.Slot(field.Slot).Type.Of != nil {
-				return name
-			}
-		}
-	}
-	return ""
-}
-
 // arranges reports whether any version links or orders records by a slot.
 func (c *Catalog) arranges(slot Slot) bool {
 	for _, v := range c.Versions() {
@@ -219,6 +203,7 @@ func (c *Catalog) checkErased() error {
 	if len(c.erased) == 0 {
 		return nil
 	}
+	gone := slices.DeleteFunc(slices.Clone(c.erased), func(s Slot) bool { return c.Slot(s).Table == s })
 	needs := map[Slot][]Slot{} // the slots from which each can get its value
 	for _, v := range c.Versions() {
 		for _, lens := range v.Lenses {
@@ -230,6 +215,9 @@ func (c *Catalog) checkErased() error {
 		for _, formula := range v.Formulas {
 			for _, input := range formula.Inputs {
 				needs[formula.Slot] = append(needs[formula.Slot], input.Slot, input.Via, input.Key)
+				if c.hasErasedInside(input.Slot) {
+					gone = append(gone, formula.Slot)
+				}
 			}
 		}
 	}
@@ -242,7 +230,7 @@ func (c *Catalog) checkErased() error {
 				}
 			}
 		}
-		return slices.ContainsFunc(found, func(s Slot) bool { return slices.Contains(c.erased, s) })
+		return c.hasErasedInside(slot) || slices.ContainsFunc(found, func(s Slot) bool { return slices.Contains(gone, s) })
 	}
 	var problems []error
 	for _, v := range c.Versions() {

@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"context"
 	"flag"
 	"fmt"
 	"maps"
@@ -12,7 +11,6 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/client"
-	"github.com/shapeshift-sync/shapeshift/client/session"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
@@ -81,13 +79,8 @@ func (s *photoStory) step() {
 // giveLate has a device give a photo away while it is offline. Both jobs may go to another space before it syncs.
 func (s *photoStory) giveLate(p *trackedPhoto, job string) {
 	space := s.homes[job]
-	device := must.Get(client.Open(client.Config{
-		Network: session.Network{URLs: []string{s.url}, Token: func(context.Context) (string, error) { return s.token, nil }},
-		Bundle:  s.node.Shards.Translator().Catalog().Bundle(2), Storage: client.NewMemory(), Spaces: []string{space},
-	}))
+	device := s.tablet(2, client.NewMemory(), space)
 	defer device.Close()
-	must.Do(s.t, device.Sync(s.t.Context()))
-	device.Disconnect()
 	must.Get(device.Space(space).Update("photos", p.id, map[string]any{"job": job}))
 	to := s.spaces[s.dice.IntN(len(s.spaces))]
 	for _, each := range []string{p.holder(), job} {

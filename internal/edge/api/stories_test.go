@@ -6,7 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/shapeshift-sync/shapeshift/client"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/filestore"
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
@@ -129,4 +131,20 @@ func TestAnErasureFindsARecordsFilesHoweverLongAgoTheyWereNamed(t *testing.T) {
 			got.fails(model.Erased)
 		}
 	}
+}
+
+func TestTheGoClientCanCutOffTheWritersOfAJobThatItMoves(t *testing.T) {
+	t.Parallel()
+	s, spaces := start(t), crews(t)
+	s.desk("office", spaces[0]).send(1, create("x", `{"title": "Pump"}`))
+	office := s.tablet(1, client.NewMemory(), spaces[0])
+	contractor := s.as(auth.Grant{Subject: "ana", Write: spaces[:1]}).tablet(1, client.NewMemory(), spaces[0])
+	late := must.Get(contractor.Space(spaces[0]).Update("inspections", "x", map[string]any{"title": "Late"}))
+	office.Connect()
+	must.Do(t, office.Space(spaces[0]).Move(t.Context(), "inspections", "x", spaces[1], client.CutOff))
+	if contractor.Connect(); must.Get(late.Wait(t.Context())).Code != "forbidden" {
+		t.Error("the late edit is not forbidden")
+	}
+	s.job(spaces[1], "x", 1).has(`{"title": "Pump"}`)
+	s.get("/v1/spaces/" + spaces[1] + "/rejections").says("Late")
 }

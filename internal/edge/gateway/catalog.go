@@ -131,7 +131,7 @@ func (cf *catalogFrames) of(catalog *schema.Catalog) []sentEntry {
 			before = cf.entries[n-1].digest
 		}
 		sent.Digest = 1 + xxh3.HashStringSeed(marshal(withoutUnits(sent)), before)%value.MaxSafeInt
-		sent.Slots = entry.Slots // outside the digest, which devices that were never sent these still hold
+		sent.Slots, sent.ItemFields = entry.Slots, entry.ItemFields // outside the digest, which devices that were never sent these still hold
 		cf.entries = append(cf.entries, sentEntry{encode(&wire.Catalog{Entry: marshal(sent)}), sent.Digest})
 	}
 	return cf.entries[:catalog.Revision()]

@@ -186,6 +186,9 @@ func (k *Keeper) wanted(present *schema.Catalog, files []migration.File, sources
 		v := wanted.Version(e.Number)
 		if (e.Kind == schema.Rollback || e.Kind == schema.Retire) && v != nil && v.Fingerprint == present.Version(e.Number).Fingerprint {
 			e.Revision, e.Version = wanted.Revision()+1, nil
+		} else if len(e.ItemFields) > 0 && v != nil {
+			e.Revision = wanted.Revision() + 1
+			e.ItemFields, _ = wanted.ItemFieldsOf(e.Number, e.Source)
 		} else if e.Kind == schema.Erase && v != nil { // as far as the files still have its slots, and no longer show them
 			e.Revision, e.Slots = wanted.Revision()+1, counterparts(e.Slots, present, wanted)
 		} else {
@@ -193,7 +196,7 @@ func (k *Keeper) wanted(present *schema.Catalog, files []migration.File, sources
 		}
 		if next, err := wanted.Apply(e); err == nil {
 			wanted = next
-		} else if len(e.Slots) > 0 && !revives(present.Entries()[:i], wanted) {
+		} else if len(e.Slots)+len(e.ItemFields) > 0 && !revives(present.Entries()[:i], wanted) {
 			return nil, err
 		}
 	}

@@ -84,7 +84,12 @@ func dropErased(c *schema.Catalog, edits []edit) {
 			if t == nil {
 				continue
 			}
-			isErased := func(path string, _ any) bool {
+			isErased := func(path string, v any) bool {
+				for _, f := range c.ErasedItemFields() {
+					if t.Field(path) != nil && t.Field(path).Slot == f.Slot {
+						schema.Remove(v, f.Path)
+					}
+				}
 				return t.Field(path) != nil && slices.Contains(c.Erased(), t.Field(path).Slot)
 			}
 			op.Set, op.Base = flatten(t, "", op.Set), flatten(t, "", op.Base)

@@ -21,6 +21,7 @@ type targets struct {
 	// keys are those of the records that the space's own ids mean, which is how effects and programs name them.
 	keys   map[lens.Key]bool
 	fields []schema.Slot
+	inside lens.Redactor
 	// items are the hashes of the ids of those records' items.
 	items   map[string]bool
 	subject string // who asked last
@@ -30,7 +31,7 @@ type targets struct {
 
 func readTargets(v *space.View) *targets {
 	g := &targets{records: map[lens.Address]bool{}, keys: map[lens.Key]bool{}, items: map[string]bool{}, files: map[string]files.Mentions{"": {}}}
-	g.fields = v.Translator().Catalog().Erased()
+	g.fields, g.inside.Fields = v.Translator().Catalog().Erased(), v.Translator().Catalog().ErasedItemFields()
 	for e := range erase.After(v, 0) {
 		if !e.IsRecord() {
 			continue
@@ -63,7 +64,7 @@ func (g *targets) blankOp(op *lens.Op) bool {
 		return true
 	}
 	op.Writes = slices.DeleteFunc(op.Writes, func(w lens.Write) bool { return slices.Contains(g.fields, w.Slot) })
-	return len(op.Writes) < had
+	return g.inside.Op(op) || len(op.Writes) < had
 }
 
 // blankBody returns an edit that was not applied without its erased values. One that cannot be read goes whole if it has an erased id.
@@ -181,6 +182,7 @@ func (g *targets) blankEffect(e *lens.Effect) (isAltered bool) {
 	}
 	without := func(r *lens.Record) *lens.Record {
 		r = r.Clone()
+		isAltered = g.inside.Record(r) || isAltered
 		for _, slot := range g.fields {
 			closed, isChanged := r.EraseSlot(slot)
 			isAltered = isAltered || isChanged || len(closed) > 0

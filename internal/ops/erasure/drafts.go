@@ -132,7 +132,7 @@ func (g *targets) blankDraftOp(v *space.View, kept *decide.Kept, op draftOp, mea
 	version := v.Translator().Catalog().Version(kept.Version)
 	tables := op.tables(version)
 	isGone := len(tables) == 0 && g.hasErasedID(func(id string) bool { return id == op.text("id") })
-	var paths []string
+	var paths []erasedPath
 	for _, table := range tables {
 		own, _ := op.keys(table)
 		isItem := table.Source != nil && table.Source.Kind == schema.Items
@@ -143,7 +143,14 @@ func (g *targets) blankDraftOp(v *space.View, kept *decide.Kept, op draftOp, mea
 		}
 		for _, field := range table.Fields {
 			if slices.Contains(g.fields, field.Slot) {
-				isGone, paths = isGone || isItem, append(paths, field.Path)
+				isGone, paths = isGone || isItem, append(paths, erasedPath{field: field.Path})
+			}
+			for _, f := range g.inside.Fields {
+				if f.Slot == field.Slot && isItem {
+					paths = append(paths, erasedPath{f.Path[1], f.Path[2:]})
+				} else if f.Slot == field.Slot {
+					paths = append(paths, erasedPath{field.Path, f.Path})
+				}
 			}
 		}
 	}
@@ -161,18 +168,35 @@ func (g *targets) blankDraftOp(v *space.View, kept *decide.Kept, op draftOp, mea
 	return isAltered
 }
 
+// An erasedPath is the dotted path of a field. If only a field of its items is erased, inside leads to that.
+type erasedPath struct {
+	field  string
+	inside []string
+}
+
+// withoutInside returns the value of a field without the erased fields of its items, or as it is if it has none.
+func withoutInside(encoded json.RawMessage, field string, paths []erasedPath) json.RawMessage {
+	for _, p := range paths {
+		var v any
+		if p.field == field && json.Unmarshal(encoded, &v) == nil && schema.Remove(v, p.inside) {
+			encoded, _ = json.Marshal(v) // it was JSON
+		}
+	}
+	return encoded
+}
+
 // withoutPaths returns an object without the members at some paths, or as it is if it has none. Its keys may nest or hold dots.
-func withoutPaths(object json.RawMessage, prefix string, paths []string) json.RawMessage {
+func withoutPaths(object json.RawMessage, prefix string, paths []erasedPath) json.RawMessage {
 	var members draftOp
 	if len(paths) == 0 || json.Unmarshal(object, &members) != nil {
 		return object
 	}
 	isAltered := false
 	for name, member := range members {
-		if slices.ContainsFunc(paths, func(path string) bool { return strings.HasPrefix(prefix+name+".", path+".") }) {
+		if slices.ContainsFunc(paths, func(p erasedPath) bool { return len(p.inside) == 0 && strings.HasPrefix(prefix+name+".", p.field+".") }) {
 			delete(members, name)
 		} else {
-			members[name] = withoutPaths(member, prefix+name+".", paths)
+			members[name] = withoutPaths(withoutInside(member, prefix+name, paths), prefix+name+".", paths)
 		}
 		isAltered = isAltered || len(members[name]) != len(member)
 	}

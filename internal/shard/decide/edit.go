@@ -125,7 +125,8 @@ func (w *work) rewrite(e *edit) { e.body, e.isRewritten = wire.Freeze(w.edit.App
 func (w *work) dropErasedFields(e *edit) {
 	erased, dropped := w.tx.Translator().Catalog().Erased(), false
 	for i := 0; len(erased) > 0 && i < len(w.edit.Ops); i++ {
-		op := &w.edit.Ops[i]
+		op, redactor := &w.edit.Ops[i], lens.Redactor{Fields: w.tx.Translator().Catalog().ErasedItemFields()}
+		dropped = redactor.Op(op) || dropped
 		kept := slices.DeleteFunc(op.Writes, func(write lens.Write) bool { return slices.Contains(erased, write.Slot) })
 		if op.Writes, dropped = kept, dropped || len(kept) < len(op.Writes); op.Move != nil && slices.Contains(erased, op.Move.Slot) {
 			op.Move, dropped = nil, true

@@ -150,5 +150,8 @@ func (s *scene) withoutErased(record *lens.Record) *lens.Record {
 			record.EraseSlot(slot)
 		}
 	}
+	if record != nil {
+		(&lens.Redactor{Fields: s.t.Catalog().ErasedItemFields()}).Record(record)
+	}
 	return record
 }

@@ -1,7 +1,7 @@
 // What a device's own files hold once a record or a field has been erased.
 
 import { randomBytes } from "node:crypto";
-import { readdirSync, readFileSync } from "node:fs";
+import { readdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { expect, onTestFinished, test, vi } from "vitest";
 import { sqlite } from "../src/storage/sqlite.js";
@@ -127,6 +127,44 @@ test("an erased field leaves a device, and the rest of its old edits is applied"
   expect(ana.db.rejected).toEqual([]);
   expect(bo.inspections.list()).toEqual(await cluster.records(SPACE, 5));
   expect(JSON.parse(await erase("list"))).toMatchObject({ field: "inspections.fax", version: 1 });
+});
+
+test("an erased field of an array's items leaves a device, and the items stay as they are", async () => {
+  const dir = scratchDir();
+  const steps = [
+    "{create: jobs, fields: {photos: {type: array, of: {url: string, caption: string}}}}",
+    "{remove: jobs.photos.caption}",
+  ];
+  steps.forEach((step, i) =>
+    writeFileSync(join(dir, `${i + 1}.yaml`), `{version: ${i + 1}, steps: [${step}]}`),
+  );
+  const { cluster, erase, device } = await start(dir);
+  const [old, bo] = [await device(1), await device(2)];
+  await old.jobs.create({ id: "x", photos: [{ url: "kept-link", caption: "gone-sent" }] });
+  await old.db.synced();
+  await bo.db.synced();
+  old.db.disconnect();
+  await old.jobs.update("x", ({ photos }: any) => {
+    photos[0].caption = "gone-late";
+    photos.push({ url: "kept-late", caption: "gone-also" });
+  });
+  await old.db.close();
+  expect(bo.marks()).toEqual(["gone-sent", "kept-link"]);
+
+  await cluster.migrate("retire", "1");
+  await erase("field", "jobs.photos.caption", "--version", "1");
+  const ana = await device(2, old.dir);
+  for (const { db, jobs, marks } of [ana, bo]) {
+    await vi.waitFor(
+      async () => {
+        await db.synced();
+        expect(marks()).toEqual(["kept-late", "kept-link"]);
+      },
+      { timeout: 60_000 },
+    );
+    expect(jobs.get("x").photos).toEqual([{ url: "kept-link" }, { url: "kept-late" }]);
+    expect([db.rejected, db.conflicts]).toEqual([[], []]);
+  }
 });
 
 test("the photos of an erased record leave the devices that took them and cached them", async () => {

@@ -156,3 +156,22 @@ test("to bring back a record shows another user's late change to it", async () =
   db.setToken(token);
   expect([inspections.get("a").notes, db.rejected.length]).toEqual(["Leaks", 0]);
 });
+
+test("a move can cut off the old space's writers, whose edits are then kept", async () => {
+  const [spaces, url] = [["north:contractor"], cluster.url];
+  const office = await launch(1, { url, spaces, token: await sign("office", "*") });
+  const ana = await launch(1, { url, spaces, token: await sign("ana", spaces[0]) });
+  for (const id of ["taken", "lent"]) await ana.inspections.create({ id, title: "Pump" });
+  await ana.db.synced();
+  ana.db.disconnect();
+  for (const id of ["taken", "lent"]) {
+    await ana.inspections.update(id, { title: "Late" });
+    await office.inspections.move(id, "south:crew", { cutOff: id === "taken" });
+  }
+  ana.db.connect();
+  await ana.db.synced();
+  expect(ana.db.rejected).toMatchObject([{ code: "forbidden", ops: [{ id: "taken" }] }]);
+  const cy = await launch(1, { url, spaces: ["south:crew"], token: await sign("cy", "south:*") });
+  await cy.db.synced();
+  expect(["taken", "lent"].map((id) => cy.inspections.get(id).title)).toEqual(["Pump", "Late"]);
+});

@@ -136,15 +136,24 @@ func Erase(c *schema.Catalog, n uint32, path string) (e schema.Entry, changed bo
 		return e, false, fmt.Errorf("version %d is not published", n)
 	}
 	slots := c.SlotsOf(n, path)
-	if whole := c.Around(n, path); len(slots) == 0 && whole != "" {
-		return e, false, fmt.Errorf("%.80q is inside %s, which is stored as one value, and so can be erased only as a whole", path, whole)
-	} else if len(slots) == 0 {
-		return e, false, fmt.Errorf("version %d has no field %.80q: name it with its collection, as in inspections.phone", n, path)
+	if len(slots) == 0 {
+		return eraseItemField(c, n, path)
 	}
 	if slots = slices.DeleteFunc(slots, func(slot schema.Slot) bool { return slices.Contains(c.Erased(), slot) }); len(slots) == 0 {
 		return e, false, nil
 	}
 	return checked(c, schema.Entry{Kind: schema.Erase, Number: n, Slots: slots, Source: path})
+}
+
+func eraseItemField(c *schema.Catalog, n uint32, path string) (e schema.Entry, changed bool, _ error) {
+	fields, err := c.ItemFieldsOf(n, path)
+	if err == nil && len(fields) == 0 {
+		err = fmt.Errorf("version %d has no field %.80q: name it with its collection, as in inspections.phone", n, path)
+	}
+	if fields = slices.DeleteFunc(fields, func(f schema.ItemField) bool { return slices.ContainsFunc(c.ErasedItemFields(), f.Equal) }); len(fields) == 0 {
+		return e, false, err
+	}
+	return checked(c, schema.Entry{Kind: schema.Erase, Number: n, ItemFields: fields, Source: path})
 }
 
 func (f File) entry(c *schema.Catalog, kind schema.EntryKind, v *schema.Version) (schema.Entry, bool, error) {

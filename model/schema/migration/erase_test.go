@@ -1,10 +1,13 @@
 package migration_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -75,12 +78,22 @@ func TestWhatAnErasureOfFieldsNames(t *testing.T) {
 	}
 }
 
-func TestAnErasureSaysThatAFieldIsInsideAnArray(t *testing.T) {
-	catalog := publishSteps(t, `{create: jobs, fields: {photos: {type: array, of: {url: string, caption: string}}}}`,
-		`{extract: jobs.photos, into: photos, parent: job, key: url}`, `{remove: photos.caption}`)
-	for n, path := range map[uint32]string{1: "jobs.photos.caption", 2: "photos.caption"} {
-		if _, _, err := migration.Erase(catalog, n, path); err == nil || !strings.Contains(err.Error(), "only as a whole") {
-			t.Errorf("%s: got %v", path, err)
+func TestAFieldOfItemsIsErasedOnlyIfNothingInUseHasItsValues(t *testing.T) {
+	const remove = `{remove: jobs.photos.caption}`
+	for steps, want := range map[string]string{
+		remove: "",
+		`{add: jobs.photos.size, type: int}, ` + remove:                                                                             "",
+		`{add: jobs.photos.link, type: string, from: url}, ` + remove:                                                               "",
+		`{add: jobs.photos.title, type: string, from: caption}, ` + remove:                                                          "only as a whole",
+		`{rename: jobs.photos.caption, to: label}`:                                                                                  "version 2 is not retired",
+		`{split: jobs.photos.caption, into: [who, where], separator: ", "}, {remove: jobs.photos.who}`:                              "version 2 is not retired",
+		`{split: jobs.photos.caption, into: [who, where], separator: ", "}, {remove: jobs.photos.who}, {remove: jobs.photos.where}`: "",
+		`{add: jobs.count, type: int, from: size(photos)}, ` + remove:                                                               "version 2 is not retired",
+	} {
+		catalog := publishSteps(t, `{create: jobs, fields: {photos: {type: array, of: {url: string, caption: string}}}}`, steps)
+		catalog = must.Get(catalog.Apply(schema.Entry{Revision: 3, Kind: schema.Retire, Number: 1}))
+		if _, _, err := migration.Erase(catalog, 1, "jobs.photos.caption"); (err == nil) != (want == "") || !strings.Contains(fmt.Sprint(err), want) {
+			t.Errorf("after %s: got %v", steps, err)
 		}
 	}
 }

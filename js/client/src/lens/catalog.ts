@@ -213,6 +213,8 @@ export interface Entry {
   version?: Version;
   /** They replace all earlier rules, and name the fields of one version. */
   rules?: { version: number; list: Rule[] };
+  /** The fields of items that an erasure names. In a path, "" leads to each part of an array or a map. */
+  itemFields?: { slot: number; path: string[] }[];
   /** Stands for this entry and all before it. Only the server makes or compares one. */
   digest?: number;
 }

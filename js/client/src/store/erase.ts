@@ -1,13 +1,6 @@
 // Forgetting what the server has erased: records, fields and files.
 
-import {
-  DELETED,
-  nameOfKey,
-  type Address,
-  type Cell,
-  type Side,
-  type SlotValue,
-} from "../lens/index.js";
+import { DELETED, nameOfKey, type Address, type Side, type SlotValue } from "../lens/index.js";
 import { MAX_ERASED_RECORDS, type Erased } from "../wire/frames.js";
 import { decodeHead, decodeRecord, encodeRecord } from "../wire/record.js";
 import type { Readable } from "./buckets.js";
@@ -16,6 +9,7 @@ import { CONFLICTS, FILES, nameOfAddress, noteErasure, QUEUE, REJECTED, SENT } f
 import { SPACES, UPLOADS, type OwnOp, type WrittenEdit } from "./layout.js";
 import { placeOf } from "./places.js";
 import { filesIn, withoutValues } from "./queue.js";
+import { redactor } from "./redact.js";
 import type { Transaction } from "./rows.js";
 
 /** What has been erased in a space: a record, a field if there is no id, or a file if there is no table. */
@@ -23,13 +17,14 @@ export interface Erasure extends Address {
   space: string;
 }
 
-/** Yields the record and the slot of each value in the conflicts, and in the edits that are rejected or set aside. */
-function* keptValues(rows: Readable): Iterable<[space: string, record: Address, slot: number]> {
+/** Yields each value, with its record, in the conflicts and in the edits that are rejected or set aside. */
+function* keptValues(rows: Readable): Iterable<[space: string, record: Address, set: SlotValue]> {
   const edits = [...rows.all(REJECTED), ...[...rows.all(QUEUE)].filter(([, edit]) => edit.aside)];
   for (const [, { space, ops }] of edits)
-    for (const op of ops) for (const { slot } of valuesOf(op)) yield [space, op, slot];
+    for (const op of ops)
+      for (const set of [...valuesOf(op), ...(op.carries ?? [])]) yield [space, op, set];
   for (const [, c] of rows.all(CONFLICTS))
-    for (const { slot } of [...c.lost.sets, ...c.won.sets]) yield [c.space, c, slot];
+    for (const set of [...c.lost.sets, ...c.won.sets]) yield [c.space, c, set];
 }
 
 const valuesOf = ({ writes, move, shows = [] }: OwnOp): SlotValue[] =>
@@ -57,8 +52,11 @@ export function erasureQuestions(rows: Readable, hasFeed: (space: string) => boo
 /** Returns what the answer to one calls for. Every answer names all the erased fields, so most call for nothing. */
 export function erasuresIn(rows: Readable, { space, records }: Erased): Erasure[] {
   const erased = new Set(records.map(nameOfKey));
-  for (const [within, record, slot] of records.length > 0 ? keptValues(rows) : [])
-    if (within === space && (erased.has(nameOfKey(record)) || erased.has(`${slot} `)))
+  const { finds } = redactor(rows);
+  const isErased = (record: Address, set: SlotValue) =>
+    erased.has(nameOfKey(record)) || erased.has(`${set.slot} `) || finds(set);
+  for (const [within, record, set] of records.length > 0 ? keptValues(rows) : [])
+    if (within === space && isErased(record, set))
       return records.map((address) => ({ ...address, space }));
   return [];
 }
@@ -72,6 +70,7 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
   const names = new Set(records.map(nameOfAddress));
   const fields = new Set(erasures.flatMap(({ table, id }) => (id ? [] : table)));
   const stays = ({ slot }: SlotValue) => !fields.has(slot);
+  const inside = redactor(tx);
 
   const redact = <T extends WrittenEdit>(edit: T): T => {
     const isErased = ({ table, id, home = edit.space }: Address) =>
@@ -87,7 +86,8 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
       if (goes && !op.places) return { ...withoutValues(op), parents: parentsOf(op), erased: true };
       if (fields.size === 0) return op;
       const showed = op.showed && { ...op.showed, values: op.showed.values.filter(stays) };
-      return { ...op, writes: op.writes.filter(stays), shows: op.shows?.filter(stays), showed };
+      const [writes, shows] = [op.writes.filter(stays), op.shows?.filter(stays)];
+      return inside.op({ ...op, writes, shows, showed });
     });
     return { ...edit, ops };
   };
@@ -110,7 +110,7 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
   }
   for (const [key, conflict] of tx.all(CONFLICTS)) {
     const { lost, won } = conflict;
-    const side = (of: Side) => ({ ...of, sets: of.sets.filter(stays) });
+    const side = (of: Side) => ({ ...of, sets: of.sets.filter(stays).map(inside.set) });
     const sets = [...lost.sets, ...won.sets];
     const goes = names.has(nameOfAddress(conflict)) || (sets.length > 0 && !sets.some(stays));
     tx.put(CONFLICTS, key, goes ? undefined : { ...conflict, lost: side(lost), won: side(won) });
@@ -120,6 +120,10 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
     erasures.flatMap(({ table, id }) => (table ? [] : id)),
   );
 
+  const withoutFields = (body: Uint8Array) => {
+    const record = decodeRecord(body, true); // the slots of a wide cell are one field, which is erased as a whole
+    return encodeRecord({ ...record, cells: record.cells.filter(stays).map(inside.cell) });
+  };
   const spaces = new Set(erasures.map(({ space }) => space));
   for (const [space, { download }] of tx.all(SPACES)) {
     // A space that the record has left may still have an older copy. A download replaces that by itself.
@@ -131,8 +135,7 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
       tx.records.put(space, record.table, record.id);
       spaces.add(space);
     }
-    if (spaces.has(space))
-      tx.records.rewrite(space, fields.size > 0 && ((body) => withoutFields(body, stays)));
+    if (spaces.has(space)) tx.records.rewrite(space, fields.size > 0 && withoutFields);
   }
   noteErasure(tx);
 }
@@ -141,12 +144,6 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
 function parentsOf({ parents, under }: OwnOp) {
   const isNamed = !under || parents?.some(({ slot }) => slot === under.slot);
   return isNamed ? parents : [...(parents ?? []), under];
-}
-
-/** The slots of a wide cell are one field, which is erased as a whole. */
-function withoutFields(body: Uint8Array, stays: (cell: Cell) => boolean): Uint8Array {
-  const record = decodeRecord(body, true);
-  return encodeRecord({ ...record, cells: record.cells.filter(stays) });
 }
 
 function eraseFiles(tx: Transaction, hashes: string[]): void {
