@@ -9,3 +9,5 @@
 | `ARevocationOutlivesARestore`, with nothing left | An expected failure | The token is refused if the backup is six minutes old | [Five minutes are allowed](outliving-a-restore.md) for a planned move |
 | `ErasingAgainTakesNoChild...` and `...NoItem...` | The old file store was left where it was | It is deleted before the restore, and the assertions are the same | The restore would now apply those erasures itself |
 | `NamingAnotherSpacesRecordIsNoWayIn` | The record's space gave the verdict, and nobody kept the edit | The edit's own space gives it, and keeps the edit. The record's space is still untouched | A restore that undoes a move puts honest edits in this position |
+| Two stories of entities in `doubts.yaml` | The delete counted as applied, and was left out | It is rejected as `record_in_use`. The records are as before | Its user was not told |
+| `AnErasureSaysThatAFieldIsInsideAnArray` | The erasure was refused | It is refused only while something has the values | [Such a field can be erased](bugs/field-of-item-cannot-be-erased.md) |

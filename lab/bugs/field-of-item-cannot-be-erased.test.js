@@ -1,10 +1,8 @@
 // Promised (docs/erasure.md): a field that is removed, and that only retired versions show, can be erased. "Name it as some version had it."
-//
-// The command refuses a field of an array's items, since the array is one value.
 import assert from "node:assert";
-import { knownBug, World } from "./world.js";
+import { story, World } from "./world.js";
 
-knownBug("a field of an array's items can be erased", async () => {
+story("a field of an array's items can be erased", async () => {
   const w = await World.start([
     `{create: jobs, fields: {photos: {type: array, of: {url: string, caption: string}}}}`,
     `{extract: jobs.photos, into: photos, parent: job, key: url}`,

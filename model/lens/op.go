@@ -204,7 +204,7 @@ const (
 	Parted Code = "parted"
 	// ConflictClosed rejects a settlement if the other side was kept first, or the conflict no longer exists.
 	ConflictClosed Code = "conflict_closed"
-	// RecordInUse rejects the delete of an entity that would hide a record which its author had not seen.
+	// RecordInUse rejects the delete of an entity to which a record has come to refer, unseen by its author.
 	RecordInUse Code = "record_in_use"
 	// Restored returns an edit that a restore lost, if the operator asked for such edits to be set aside.
 	Restored Code = "restored"

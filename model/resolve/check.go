@@ -58,7 +58,7 @@ func (d *decision) check() *lens.Error {
 	case op.Again != nil && op.Again.Rejected != "":
 		return &lens.Error{Code: op.Again.Rejected, Reason: "this edit was rejected before the server was restored from a backup"}
 	case d.deletesEntityInUse():
-		return &lens.Error{Code: lens.RecordInUse, Reason: d.name(op.Key) + " is not deleted, since that would hide a record which has meanwhile come to refer to it"}
+		return &lens.Error{Code: lens.RecordInUse, Reason: d.name(op.Key) + " is not deleted, since a record has meanwhile come to refer to it"}
 	case !op.Create || !op.Needs.IsZero():
 		if err := d.need(op.Address, op.Needs); err != nil {
 			return err

@@ -39,13 +39,18 @@ func (d *decision) reviveEntities(own *step) {
 	}
 }
 
+// DeletesEntity reports whether an op is the delete of an entity, which depends on the records that refer to that.
+func (res *Resolver) DeletesEntity(op *lens.Op) bool {
+	return res.entities[op.Table] && op.Kind() == lens.Delete
+}
+
 // deletesEntityInUse reports whether the present op is a device's delete of an entity, to which a record has come to refer unseen.
 func (d *decision) deletesEntityInUse() bool {
 	op := d.op
-	if !d.entities[op.Table] || op.Kind() != lens.Delete || op.Program {
+	if !d.DeletesEntity(op) || op.Program {
 		return false
 	}
-	for _, link := range d.t.Below(op.Table) {
+	for _, link := range d.referrers[op.Table] {
 		for _, id := range d.children(link.Table, link.Slot, op.ID) {
 			key := lens.Key{Table: link.Table, ID: id}
 			r, view := d.record(key), d.by.View(d.lineage, d.aboutField(key, link.Slot))

@@ -23,6 +23,8 @@ type Resolver struct {
 	amendments []amendment
 	parents    map[schema.Slot][]schema.Link
 	entities   map[schema.Slot]bool // the tables that hold them
+	// referrers has, for each table, the references to it in any version, each with the table that it is in.
+	referrers map[schema.Slot][]schema.Link
 
 	mu     sync.RWMutex
 	fields map[fieldKey]*compiledField
@@ -45,7 +47,7 @@ type amendment struct {
 func New(t *lens.Translator, lineage Lineage) *Resolver {
 	catalog := t.Catalog()
 	res := &Resolver{
-		t: t, lineage: lineage, revision: catalog.Revision(),
+		t: t, lineage: lineage, revision: catalog.Revision(), referrers: map[schema.Slot][]schema.Link{},
 		parents: map[schema.Slot][]schema.Link{}, entities: map[schema.Slot]bool{}, fields: map[fieldKey]*compiledField{},
 	}
 	res.findEras(catalog)
@@ -54,6 +56,11 @@ func New(t *lens.Translator, lineage Lineage) *Resolver {
 			table := v.Tables[i].Slot
 			if v.IsEntity(table) {
 				res.entities[table] = true
+			}
+			for _, ref := range v.Tables[i].Refs {
+				if from := (schema.Link{Table: table, Slot: ref.Slot}); !slices.Contains(res.referrers[ref.Table], from) {
+					res.referrers[ref.Table] = append(res.referrers[ref.Table], from)
+				}
 			}
 			for _, link := range v.Tables[i].Parents() {
 				if !slices.Contains(res.parents[table], link) {

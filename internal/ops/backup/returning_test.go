@@ -127,3 +127,31 @@ func TestACreateDoesNotSilentlyReplaceARecordThatARestoreHasBroughtBack(t *testi
 		}
 	}
 }
+
+func TestAnEditThatWasHeldBeforeTheBackupUndoesNoLostEditThatCameAfterIt(t *testing.T) {
+	t.Parallel()
+	g := newGame(t, 0)
+	ana, bo, name := g.tablets[0], g.tablets[1], lawSpaces[0]
+	must.Get(ana.Space(name).Create("jobs", "x", fields{"risk": 0}))
+	g.sync(ana)
+	must.Do(t, g.setRules("broken"))
+	must.Get(ana.Space(name).Update("jobs", "x", fields{"tag": "held", "risk": 1}))
+	g.sync(ana)
+	b := g.site.backUp()
+	g.sync(bo)
+	must.Get(bo.Space(name).Update("jobs", "x", fields{"tag": "later"}))
+	g.sync(bo)
+
+	g.site = start(t, local.Config{Shards: 1})
+	must.Do(t, b.Restore(g.ctx, g.Client, quiet))
+	for i := range 2 {
+		g.launch(i)
+		g.sync(g.tablets[i])
+	}
+	for must.Do(t, g.setRules("open")); len(g.tablets[0].Rejected()) > 0; {
+		g.sync(g.tablets[0])
+	}
+	if job := must.Get(g.AllRecords(g.ctx, name, "jobs", 1))[0]; job["tag"] != "later" || job["risk"] != 1.0 {
+		t.Errorf("the job is %v", job)
+	}
+}

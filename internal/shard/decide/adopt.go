@@ -38,6 +38,7 @@ func AdoptDigests(tx *lead.Tx, subject string, writer, first uint64, digests []u
 
 // AdoptKept keeps a rejected edit. One that is held is due to be decided again.
 func AdoptKept(tx *lead.Tx, kept *Kept) {
+	kept.Epoch = tx.Epoch()
 	s := readStanding(tx, kept.Subject)
 	s.kept, s.rejected = s.kept+kept.size(), max(s.rejected, kept.Position)
 	if s.save(tx, kept.Subject); kept.IsHeld() {

@@ -32,8 +32,8 @@ type edit struct {
 	isOvertaken bool
 	// hasForeign says that it names a record whose home is another space.
 	hasForeign bool
-	// first is the position at which it was held, or 0.
-	first uint64
+	// first is the position at which it was held, or 0, and firstEpoch the epoch.
+	first, firstEpoch uint64
 	// missing is the record for want of which it was rejected, if one was.
 	missing lens.Key
 
@@ -190,6 +190,9 @@ func (w *work) apply(e *edit) *lens.Error {
 	w.place(e)
 	var out resolve.Outcome
 	isShortcut := !w.noShortcuts && !w.isGuest()
+	for i := 0; isShortcut && i < len(ops); i++ {
+		isShortcut = !w.resolver.DeletesEntity(&ops[i])
+	}
 	if isShortcut {
 		out.Effects, isShortcut = m.Shortcut(ops, &w.stamp, w.standing.rejected)
 	}
@@ -236,7 +239,7 @@ func (w *work) resolve(e *edit) resolve.Outcome {
 	w.repair(true)
 	w.place(e)
 	ops, rejected := w.edit.Ops, w.standing.rejected
-	return w.resolver.Decide(w.marks, &resolve.Edit{Stamp: w.stamp, Ops: ops, Space: w.tx.Name(), First: e.first, FollowsRejection: func(op int, _ schema.Slot) bool {
+	return w.resolver.Decide(w.marks, &resolve.Edit{Stamp: w.stamp, Ops: ops, Space: w.tx.Name(), First: e.first, FirstEpoch: e.firstEpoch, FollowsRejection: func(op int, _ schema.Slot) bool {
 		return ops[op].Seen.Cursor.Position < rejected
 	}})
 }

@@ -54,7 +54,8 @@ func (s standing) save(tx *lead.Tx, subject string) {
 
 // A Kept edit is one that was rejected.
 type Kept struct {
-	Position uint64
+	// These say where it was rejected.
+	Position, Epoch uint64
 	// Caller has claims only while the edit is held.
 	Caller
 	Writer, Seq uint64
@@ -86,7 +87,7 @@ func (k *Kept) save(tx *lead.Tx) {
 
 // Append appends the edit.
 func (k *Kept) Append(b []byte) []byte {
-	b = k.Caller.append(wire.AppendUint(b, k.Position))
+	b = k.Caller.append(wire.AppendUint(wire.AppendUint(b, k.Position), k.Epoch))
 	b = wire.AppendUint(wire.AppendUint(wire.AppendUint(wire.AppendUint(b, k.Writer), k.Seq), k.Version), k.Time)
 	for _, text := range [...]string{string(k.Code), k.Reason, k.Body, k.Text, k.Via} {
 		b = wire.AppendString(b, text)
@@ -96,7 +97,7 @@ func (k *Kept) Append(b []byte) []byte {
 
 // Read reads what Append wrote.
 func (k *Kept) Read(r *wire.Reader) {
-	k.Position = r.Uint()
+	k.Position, k.Epoch = r.Uint(), r.Uint()
 	k.Caller.read(r)
 	k.Writer, k.Seq, k.Version, k.Time = r.Uint(), r.Uint(), r.Uint32(), r.Uint()
 	k.Code, k.Reason, k.Body, k.Text, k.Via = lens.Code(r.Text()), r.Text(), r.Text(), r.Text(), r.Text()
@@ -223,7 +224,7 @@ func (w *work) reject(e *edit, problem *lens.Error) Stop {
 		kept.Body, kept.Text = "", ""
 	}
 	w.place(e)
-	kept.Position = w.stamp.Position
+	kept.Position, kept.Epoch = w.stamp.Position, w.stamp.Epoch
 	if w.openMarks().Skip(kept.Position); kept.IsHeld() {
 		w.holding = holding{}
 		hold(w.tx, &kept, w.tx.Facts().Revision(), e.missing)

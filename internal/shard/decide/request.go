@@ -36,8 +36,8 @@ type Run struct {
 
 // A Redo says which kept edit a run decides again.
 type Redo struct {
-	// Position is where the run's space keeps it.
-	Position uint64
+	// Position is where the run's space keeps it, and Epoch that in which it was rejected.
+	Position, Epoch uint64
 	// Held says that it is released, and is decided as of that position. Otherwise an admin applies it again, as a new edit would be.
 	Held bool
 	// Decided is nil unless another space has decided it, and only the kept edit is left to bring up to date.
@@ -45,10 +45,10 @@ type Redo struct {
 }
 
 func (redo *Redo) append(b []byte) []byte {
-	return appendDecided(wire.AppendBool(wire.AppendUint(b, redo.Position), redo.Held), redo.Decided)
+	return appendDecided(wire.AppendBool(wire.AppendUint(wire.AppendUint(b, redo.Position), redo.Epoch), redo.Held), redo.Decided)
 }
 
-func (redo *Redo) read(r *wire.Reader) { *redo = Redo{r.Uint(), r.Bool(), readDecided(r)} }
+func (redo *Redo) read(r *wire.Reader) { *redo = Redo{r.Uint(), r.Uint(), r.Bool(), readDecided(r)} }
 
 func appendDecided(b []byte, v *wire.Verdict) []byte {
 	if b = wire.AppendBool(b, v != nil); v != nil {

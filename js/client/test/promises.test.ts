@@ -6,25 +6,22 @@ import { shapeshift } from "./support/cluster.js";
 import { crew } from "./support/crew.js";
 import { launch, SPACE } from "./support/device.js";
 
-test.fails(
-  "a job does not lose an entity in silence to a delete that had not seen it",
-  async () => {
-    const { ana, newApp } = await crew(
-      { status: "open" },
-      "{extract: jobs, key: status, into: statuses, reference: status_id}",
-    );
-    const cy = await newApp();
-    await cy.db.synced();
-    cy.db.disconnect();
-    const { statuses } = cy.db.space(SPACE);
-    await statuses.delete("open");
-    await ana.jobs.create({ id: "k", status: "open" });
-    await ana.db.synced();
-    cy.db.connect();
-    await cy.db.synced();
-    expect([statuses.get("open"), cy.db.conflicts.length]).not.toEqual([undefined, 0]);
-  },
-);
+test("a job does not lose an entity in silence to a delete that had not seen it", async () => {
+  const { ana, newApp } = await crew(
+    { status: "open" },
+    "{extract: jobs, key: status, into: statuses, reference: status_id}",
+  );
+  const cy = await newApp();
+  await cy.db.synced();
+  cy.db.disconnect();
+  const { statuses } = cy.db.space(SPACE);
+  await statuses.delete("open");
+  await ana.jobs.create({ id: "k", status: "open" });
+  await ana.db.synced();
+  cy.db.connect();
+  await cy.db.synced();
+  expect([statuses.get("open"), cy.db.conflicts.length]).not.toEqual([undefined, 0]);
+});
 
 test("a create from before a restore does not take a newer record from the other side of a partition", async () => {
   const { cluster, ana, schemaOf, backUp } = await crew(

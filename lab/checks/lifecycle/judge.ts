@@ -12,10 +12,6 @@ import {
   type Ledger,
 } from "./ledger.ts";
 
-/** This finding is among the known issues. */
-export const UNKEPT_AFTER_LOST_MOVE =
-  "the server has not kept an op on a job whose move a restore undid";
-
 export type Spaces = Record<string, Records>;
 
 /** What a device shows just after a sync. */
@@ -112,9 +108,7 @@ export function judgeEnding(ledger: Ledger, ending: Ending): void {
       } else if (!op.edit.some((each) => grounds[code]?.(each))) {
         ledger.find("a rejection has no ground", `${name(op)}, ${code}`);
       } else if (!kept.has(op.tag)) {
-        const isKnown = code === "forbidden" && op.edit.some((each) => isIn(ledger.unmoved, each));
-        const kind = isKnown ? UNKEPT_AFTER_LOST_MOVE : "the server has not kept a rejected op";
-        ledger.find(kind, `${name(op)}, ${code}`);
+        ledger.find("the server has not kept a rejected op", `${name(op)}, ${code}`);
       }
     }
   }

@@ -6,7 +6,7 @@ import { tmpdir } from "node:os";
 import { test } from "node:test";
 import { findProduct } from "../../harness/product.ts";
 import { play } from "./game.ts";
-import { judgeEnding, UNKEPT_AFTER_LOST_MOVE, type Ending } from "./judge.ts";
+import { judgeEnding, type Ending } from "./judge.ts";
 import { addressOf, timesCounted } from "./ledger.ts";
 
 test("each op counts once through moves, retries, erasures, kills and a restore", async (t) => {
@@ -14,10 +14,7 @@ test("each op counts once through moves, retries, erasures, kills and a restore"
   t.after(() => fs.rmSync(dir, { recursive: true }));
   const setting = { product: findProduct(), dir, seed: "test", nodes: 3, restores: 1 };
   const { ledger, ending } = await play(setting);
-  assert.deepEqual(
-    ledger.findings.filter((each) => !each.startsWith(UNKEPT_AFTER_LOST_MOVE)),
-    [],
-  );
+  assert.deepEqual(ledger.findings, []);
   for (const what of ["moves", "cut-offs", "parted", "retries", "revocations"])
     assert.ok(ledger.activity[what] > 0, `there were no ${what}`);
 

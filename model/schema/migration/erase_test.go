@@ -82,13 +82,13 @@ func TestAFieldOfItemsIsErasedOnlyIfNothingInUseHasItsValues(t *testing.T) {
 	const remove = `{remove: jobs.photos.caption}`
 	for steps, want := range map[string]string{
 		remove: "",
-		`{add: jobs.photos.size, type: int}, ` + remove:                                                                             "",
-		`{add: jobs.photos.link, type: string, from: url}, ` + remove:                                                               "",
-		`{add: jobs.photos.title, type: string, from: caption}, ` + remove:                                                          "only as a whole",
-		`{rename: jobs.photos.caption, to: label}`:                                                                                  "version 2 is not retired",
-		`{split: jobs.photos.caption, into: [who, where], separator: ", "}, {remove: jobs.photos.who}`:                              "version 2 is not retired",
-		`{split: jobs.photos.caption, into: [who, where], separator: ", "}, {remove: jobs.photos.who}, {remove: jobs.photos.where}`: "",
-		`{add: jobs.count, type: int, from: size(photos)}, ` + remove:                                                               "version 2 is not retired",
+		`{add: jobs.photos.size, type: int}, ` + remove:                                                                       "",
+		`{add: jobs.photos.link, type: string, from: url}, ` + remove:                                                         "",
+		`{add: jobs.photos.title, type: string, from: caption}, ` + remove:                                                    "only as a whole",
+		`{rename: jobs.photos.caption, to: label}`:                                                                            "version 2 is not retired",
+		`{convert: jobs.photos, from: [caption], to: {where: string}, up: caption, down: where}`:                              "version 2 is not retired",
+		`{convert: jobs.photos, from: [caption], to: {where: string}, up: caption, down: where}, {remove: jobs.photos.where}`: "",
+		`{add: jobs.count, type: int, from: size(photos)}, ` + remove:                                                         "version 2 is not retired",
 	} {
 		catalog := publishSteps(t, `{create: jobs, fields: {photos: {type: array, of: {url: string, caption: string}}}}`, steps)
 		catalog = must.Get(catalog.Apply(schema.Entry{Revision: 3, Kind: schema.Retire, Number: 1}))

@@ -331,6 +331,7 @@ vectors:
     - back up
     - restore
     - bo v3 deletes customers/Wile
+    - rejected: record_in_use
     - v3 lists orders: [a, b]
     - cy v3 deletes customers/Wile
     - open conflicts: []
@@ -348,9 +349,10 @@ vectors:
     - ana v1 creates orders/b: {customer: Wile}
     - open conflicts: []
     - v1 reads orders/a: {note: late}
-  a delete that had not seen an order is left out:
+  a delete that had not seen an order is rejected:
     - bo goes offline
     - v1 creates orders/b: {customer: Wile}
     - bo v3 deletes customers/Wile
+    - rejected: record_in_use
     - open conflicts: []
     - v3 lists orders: [a, b]

@@ -121,7 +121,7 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
   );
 
   const withoutFields = (body: Uint8Array) => {
-    const record = decodeRecord(body, true); // the slots of a wide cell are one field, which is erased as a whole
+    const record = decodeRecord(body); // the slots of a wide cell are one field, which is erased as a whole
     return encodeRecord({ ...record, cells: record.cells.filter(stays).map(inside.cell) });
   };
   const spaces = new Set(erasures.map(({ space }) => space));

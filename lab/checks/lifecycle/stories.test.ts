@@ -1,4 +1,4 @@
-// What the game finds that is still open, reduced to a few steps.
+// What the game has found, reduced to a few steps.
 
 import assert from "node:assert/strict";
 import fs from "node:fs";
@@ -13,7 +13,6 @@ import { publishApp } from "./game.ts";
 
 test(
   "the server keeps a contractor's edit to a job whose move a restore undid",
-  { todo: true },
   async (t) => {
     const setting = {
       product: findProduct(),
