@@ -119,6 +119,9 @@ func (r *replay) liesHere(e *edit, op *lens.Op, homes map[lens.Key]string) bool 
 		return homes[a.Key] == cmp.Or(a.Home, e.Space) || homes[a.Key] == "" && e.Space == r.name
 	}
 	if r.record(op.Key) == nil && e.rejected() && len(r.replays) > 1 && r.nameOf(op.ID) != op.ID {
+		if op.Create {
+			homes[op.Key] = cmp.Or(op.Home, e.Space)
+		}
 		return true // it may or may not show, and two pending children with one id show as one
 	} else if !op.Create || r.record(op.Key) != nil {
 		return isHere(op.Address)

@@ -92,7 +92,7 @@ func (r *record) judgeValue(writes []change) {
 			if !stays && !agrees && !w.slot.IsOrder() && !w.by.saw(old.by, w.slot) {
 				r.needConflict(old, w)
 			}
-			return !stays || !agrees
+			return !stays || !agrees || old.by.Writer == w.by.Writer
 		})
 		standing = append(standing, w)
 	}

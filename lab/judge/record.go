@@ -107,6 +107,7 @@ func (r *record) judgeConflict(c *conflict) {
 }
 
 // mayClash reports whether two ops wrote one field of the record, and the later had not seen the earlier, or may be an old copy.
+// A program may not have been able to see its own write to another form of the field.
 func (r *record) mayClash(a, b *op) bool {
 	if a.position > b.position {
 		a, b = b, a
@@ -116,7 +117,7 @@ func (r *record) mayClash(a, b *op) bool {
 		if w.Slot == lens.DeletedSlot {
 			return a.Find(w.Slot) != nil && !b.saw(a)
 		}
-		return s != nil && (!b.saw(a, s.Field()...) || b.WholeCopy && a.author != b.author) &&
+		return s != nil && (!b.saw(a, s.Field()...) || b.WholeCopy && a.author != b.author || b.Program && a.Find(w.Slot) == nil) &&
 			slices.ContainsFunc(s.Field(), func(other *lens.Slot) bool { return a.Find(other.ID) != nil })
 	})
 }
