@@ -90,6 +90,9 @@ type Client struct {
 	unsaved map[string][]byte // writes that no commit has taken yet
 	// repairs are those of them that undo the commit of a new edit, which may have been made although it failed.
 	repairs map[string][]byte
+	// takesNothing says that the storage has refused even to drop the history, and has taken no commit since. To try that for each
+	// new edit would read the whole storage each time.
+	takesNothing bool
 	// unsavedEntries are the entries of the catalog that have found no room.
 	unsavedEntries map[string][]byte
 	reserved       bool    // the storage is known to hold the reserve

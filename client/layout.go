@@ -187,7 +187,7 @@ func (c *Client) commitBesideReserve() error {
 	if err := c.config.Storage.Commit(c.unsaved); err != nil {
 		return fmt.Errorf("save to the device's storage: %w", err)
 	}
-	c.unsaved, c.repairs = map[string][]byte{}, nil
+	c.unsaved, c.repairs, c.takesNothing = map[string][]byte{}, nil, false
 	// The commit stands even if this fails, and the next one tries again.
 	if storage, ok := c.config.Storage.(Compactor); ok && c.erasing {
 		c.erasing = storage.Compact() != nil

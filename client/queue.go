@@ -131,11 +131,11 @@ func (c *Client) enqueue(edits []*Edit, instead *Edit) error {
 		}
 	}
 	err := c.commitEdits(edits, instead)
-	if err != nil && c.dropHistory() {
+	if err != nil && !c.takesNothing && c.dropHistory() {
 		if c.commit() == nil {
 			err = c.commitEdits(edits, instead)
 		} else {
-			err = errors.Join(err, c.rewind())
+			err, c.takesNothing = errors.Join(err, c.rewind()), true
 		}
 	}
 	if err != nil {

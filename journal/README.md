@@ -161,6 +161,8 @@ Each entry describes the system as it was when the entry was written. One that a
 
 | | The question |
 |---|---|
+| [Judging the fault suite](judging-the-fault-suite.md) | How is a history judged without restating the specification, and what did that find? |
+| [The fault suite's expectations that changed](changed-fault-suite.md) | Which checks of the fault suite, the simulator and the node differ from release 0.1, and why? |
 | [Fault testing](fault-testing.md) | How are millions of edits held to the promises, and what did that find? |
 | [Changes to the fault tests](test-changes.md) | Did any change make a fault test weaker? |
 | [The reviews](review.md) | What did people who had not written the code find in it? |

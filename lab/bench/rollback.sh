@@ -1,6 +1,6 @@
 #!/bin/bash
-# Runs lab/scenarios/rollback-checked.yaml on three local nodes, and then replays every space through the
-# reference translator. Arguments go to `fleet run`. It needs jq. journal/rollback.md has the results.
+# Runs lab/scenarios/rollback-checked.yaml on three local nodes, and then has the judge check every
+# space. Arguments go to `fleet run`. It needs jq. journal/rollback.md has the results.
 #
 #   lab/bench/rollback.sh                           # 10 million edits under the bad version
 #   lab/bench/rollback.sh --set waves.0.edits=32    # 100,000, with all else the same
@@ -43,6 +43,6 @@ echo "== At the end"
 kill "$cluster"
 "$shapeshift" fleet merge "$dir"/part-*.json --report "$dir/report.json" || failed=1
 
-echo "== The reference translator"
+echo "== The judge"
 printf '%s\n' "$dir"/part-*.jsonl.zst | xargs -P "$checkers" -n 1 "$shapeshift" fleet check
 exit "$failed"

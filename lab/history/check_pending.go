@@ -14,7 +14,10 @@ type shownEdit struct {
 	*edit
 	ops []lens.Op
 	// mayBeGone says that the device may have had a verdict that takes it off the show, since it is rejected or the copy has it.
-	mayBeGone  bool
+	mayBeGone bool
+	// isStray says that it is rejected, and is for a child that the copy lacks. Two pending children with one id show as one,
+	// whichever spaces they were sent to.
+	isStray    bool
 	hasVerdict bool // surely, on the device
 }
 
@@ -36,6 +39,8 @@ func (r *replay) pendingOf(rd *read) (pending []shownEdit) {
 		}
 		shown := shownEdit{edit: e, ops: e.made(), hasVerdict: isKnown}
 		shown.mayBeGone = e.rejected() || e.place != nil && !slices.ContainsFunc(shown.ops, func(op lens.Op) bool { return !r.has(rd, e, &op) })
+		shown.isStray = e.rejected() && len(r.replays) > 1 && len(shown.ops) == 1 &&
+			r.record(shown.ops[0].Key) == nil && r.nameOf(shown.ops[0].ID) != shown.ops[0].ID
 		mayLie := func(op lens.Op) bool { return r.record(op.Key) == nil || r.liesHere(e, &op, nil) }
 		if (!shown.mayBeGone || !isKnown) && slices.ContainsFunc(shown.ops, mayLie) {
 			pending = append(pending, shown)
@@ -58,15 +63,24 @@ const maxDoubts = 10
 // waysToShow ranges over the edits that a device may have on show. Verdicts arrive in order, so it first takes away the earliest.
 func waysToShow(pending []shownEdit) iter.Seq[[]shownEdit] {
 	return func(yield func([]shownEdit) bool) {
-		for rest := slices.Clone(pending); yield(rest); {
-			first := slices.IndexFunc(rest, func(e shownEdit) bool { return e.mayBeGone })
-			if first < 0 {
-				eachCombination(nil, pending, maxDoubts, yield)
-				return
-			}
-			rest = slices.Delete(rest, first, first+1)
+		plain := slices.Clone(pending)
+		for i := range plain {
+			plain[i].isStray = false
 		}
+		_ = eachSuffix(plain, yield) && eachSuffix(pending, yield) &&
+			eachCombination(nil, plain, maxDoubts, yield) && eachCombination(nil, pending, maxDoubts, yield)
 	}
+}
+
+func eachSuffix(edits []shownEdit, yield func([]shownEdit) bool) bool {
+	for rest := slices.Clone(edits); yield(rest); {
+		first := slices.IndexFunc(rest, func(e shownEdit) bool { return e.mayBeGone })
+		if first < 0 {
+			return true
+		}
+		rest = slices.Delete(rest, first, first+1)
+	}
+	return false
 }
 
 func eachCombination(shown, rest []shownEdit, doubts int, yield func([]shownEdit) bool) bool {
@@ -118,12 +132,7 @@ func (r *replay) liesHere(e *edit, op *lens.Op, homes map[lens.Key]string) bool 
 		}
 		return homes[a.Key] == cmp.Or(a.Home, e.Space) || homes[a.Key] == "" && e.Space == r.name
 	}
-	if r.record(op.Key) == nil && e.rejected() && len(r.replays) > 1 && r.nameOf(op.ID) != op.ID {
-		if op.Create {
-			homes[op.Key] = cmp.Or(op.Home, e.Space)
-		}
-		return true // it may or may not show, and two pending children with one id show as one
-	} else if !op.Create || r.record(op.Key) != nil {
+	if !op.Create || r.record(op.Key) != nil {
 		return isHere(op.Address)
 	} else if e.Space == r.name || slices.ContainsFunc(parentsOf(r.versions.latest(), e, op), func(p lens.Parent) bool { return isHere(p.Address) }) {
 		homes[op.Key] = cmp.Or(op.Home, e.Space)
@@ -148,13 +157,15 @@ func (r *replay) view(t *lens.Translator, rd *read, pending []shownEdit) documen
 	shown, homes := lens.Overlay{Under: r.state, Top: lens.NewState(t)}, map[lens.Key]string{}
 	for _, e := range pending { // an op that was made before a create of its record shows once that does
 		for j := range e.ops {
-			r.liesHere(e.edit, &e.ops[j], homes)
+			if op := &e.ops[j]; !r.liesHere(e.edit, op, homes) && e.isStray && op.Create {
+				homes[op.Key] = cmp.Or(op.Home, e.Space)
+			}
 		}
 	}
 	for i, e := range pending {
 		for j := range e.ops {
 			op := &e.ops[j]
-			if r.liesHere(e.edit, op, homes) {
+			if r.liesHere(e.edit, op, homes) || e.isStray {
 				key := lens.OpKey{Writer: e.Launch, Seq: e.Seq, Index: uint32(j)}
 				shown.Lay(op, lens.Stamp{Position: lens.PendingPosition + uint64(i) + 1, Version: e.Version, Author: e.Author, Op: key})
 			}

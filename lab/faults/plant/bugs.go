@@ -49,7 +49,7 @@ var bugs = []bug{
 			Old:  "f.head = max(f.head, u.Head)",
 			New: `var change wire.Change
 				_, err := wire.DecodeChange(u.Frame, &change)
-				if err == nil && u.First%50 == 0 && change.Author != c.hello.Author {
+				if err == nil && change.Position%50 == 0 && change.Author != c.hello.Author {
 					change.Edits, change.Results = wire.MakeEdits(make([]string, change.Edits.Count)...), wire.Packed{}
 					u.Frame = encode(&change)
 				}
@@ -73,6 +73,7 @@ var bugs = []bug{
 			New: `if later := *k.Submission; len(k.rest) > n {
 					later.Runs = k.rest[n : n+1]
 					_, _ = k.Submit(ctx, later)
+					k.Pause(ctx, 30*movePoll)
 				}
 				reply, err := k.send(ctx, k.rest[0].Space, k.rest[:n], nil)`,
 		}},

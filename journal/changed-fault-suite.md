@@ -1,0 +1,16 @@
+# Changed expectations in the fault suite, the simulator and the node's tests
+
+| Where | Before | Now | Why |
+|---|---|---|---|
+| Merges and conflicts | Equal to the reference translator's | Held to [the judge](judging-the-fault-suite.md) | The reference restated the old specification. Its tests, and the two that compared it with the fold, went with it |
+| A device's edit in the log | Equal in its names and values | Equal byte for byte, but for homes, parents and the leader's doubt on a create | The log has edits as they were written |
+| The server's conflicts | The histories of four records | The listing of every record | It is cheaper and covers more |
+| An edit to a deleted record | Rejected | A device's is applied, with a conflict | The design |
+| An edit over two spaces | Partly applied | `parted`, which the simulator's steps now assert | The design |
+| A moved record on a device | It could be withheld, and blind edits could show or not | Exactly the newest copy, with every applied edit | Nothing is withheld now |
+| A pending sum or set, after a move or a download | Compared | Not compared until its verdict | The device shows an earlier true value, and the checker does not know which |
+| A value that a device leaves out of an edit to a record which it does not show | Excused for children | Excused for jobs too | A device now compares with a deleted record's values |
+| A move that fails as `id_taken` | Failed the run | The record stays | An id is taken in a space for ever. That a rejected create can take one is a known issue |
+| Planted: `informed-author-saw-all`, `skip-keeps-cursor`, `pinned-twice`, `lost-pin-ignored`, `no-trail`, `delivery-not-awaited` | Planted | Replaced by bugs in seats, receipts, parcels, deletes and repairs | Their code is gone |
+| Planted: `no-freeze` | Caught as P2 | Caught as P16 | The log now shows the freeze |
+| Six tests in `internal/node` of a command on which every replica panics | It was refused | They have no counterpart there. `TestWorkThatFailsOrPanicsLeavesNothingAndHarmsNoOther` and `TestAPanicInAHandlerFailsOneCall` cover a panic at the leader | Replicas run no logic, and the shard's machine no longer refuses commands |
