@@ -107,7 +107,7 @@ func (r *record) judgeConflict(c *conflict) {
 }
 
 // mayClash reports whether two ops wrote one field of the record, and the later had not seen the earlier, or may be an old copy.
-// A program may not have been able to see its own write to another form of the field.
+// A program may not have been able to see its own write to another form of the field, nor a device its own to a record that it lacked.
 func (r *record) mayClash(a, b *op) bool {
 	if a.position > b.position {
 		a, b = b, a
@@ -117,7 +117,8 @@ func (r *record) mayClash(a, b *op) bool {
 		if w.Slot == lens.DeletedSlot {
 			return a.Find(w.Slot) != nil && !b.saw(a)
 		}
-		return s != nil && (!b.saw(a, s.Field()...) || b.WholeCopy && a.author != b.author || b.Program && a.Find(w.Slot) == nil) &&
+		return s != nil && (!b.saw(a, s.Field()...) || b.WholeCopy && a.author != b.author ||
+			b.Program && a.Find(w.Slot) == nil || b.Create && w.Base == "" && a.Writer == b.Writer) &&
 			slices.ContainsFunc(s.Field(), func(other *lens.Slot) bool { return a.Find(other.ID) != nil })
 	})
 }

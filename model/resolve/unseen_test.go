@@ -20,7 +20,7 @@ type values = map[string]any
 func newJobs() *story.Space {
 	catalog := schema.NewCatalog()
 	for _, source := range []string{
-		`{version: 1, steps: [{create: jobs, fields: {address: string, first: string, last: string, point: string, remark: string,
+		`{version: 1, steps: [{create: jobs, fields: {title: string, address: string, first: string, last: string, point: string, remark: string,
 			hours: {type: int, merge: sum}}}]}`,
 		`{version: 2, steps: [{split: jobs.address, into: [street, city], separator: ", "},
 			{split: jobs.remark, into: [note, signature], separator: "; "}, {alter: jobs.note, merge: text},
@@ -90,5 +90,20 @@ func TestTheWordsOfAPartAreStillThoseOfWhoeverWroteTheWhole(t *testing.T) {
 		saveJob(s.NewDevice("bo"), 2, "update", between)
 		saveJob(cy, 1, "update", values{"remark": fmt.Sprint("fine; ", cmp.Or(between["signature"], "Ana"))})
 		needLoser(t, s, "ana")
+	}
+}
+
+func TestACreateHasSeenItsAuthorsPendingCreate(t *testing.T) {
+	s := newJobs()
+	ana := s.NewDevice("ana")
+	saveJob(s.NewDevice("bo"), 1, "create", nil)
+	for _, op := range []string{"update", "create"} {
+		must.Get(ana.Edit(1, []lens.NamedOp{{Op: op, Collection: "jobs", ID: "j", Set: values{"title": "Pump"}}}, false))
+	}
+	saveJob(ana, 1, "create", values{"title": "Valve"})
+	for _, record := range s.Public.All {
+		if len(record.Conflicts) > 0 {
+			t.Errorf("she has the conflicts %v", record.Conflicts)
+		}
 	}
 }

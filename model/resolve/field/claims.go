@@ -54,6 +54,8 @@ func (r *resolution) misses(c *claim) bool {
 		return true
 	case w.View.Saw(c.by):
 		return false
+	case w.By.Create && c.by.Op.Writer == w.By.Op.Writer && !w.Replaces && equal(r.now[w.Slot].Value, w.Base): // its own edit was on show
+		return false
 	case !w.View.NoCursor && !w.View.IsOwnProgram(c.by):
 		return true
 	case c.kind == words: // only the base says what was seen, and a write can remove no word that is not in it
