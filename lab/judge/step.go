@@ -21,7 +21,7 @@ type fieldWatch struct {
 	standing []piece
 	// figures are what a sum held after each of its writes.
 	figures []lens.Values
-	// isRebased says that some array or JSON was written on top of a rejected edit, whose part of it was left out.
+	// isRebased says that some write was made on another base than its own, so the edits alone do not give the value.
 	isRebased bool
 }
 
@@ -98,7 +98,7 @@ func (j *Judge) Replaced(t *lens.Translator, key lens.Key, before, after *lens.R
 	s := step{record: j.watch(t, key, after), before: j.watch(t, key, before)}
 	s.needUnchanged(func(slot *lens.Slot) bool { return !isAmended || len(slot.Field()) == 1 }, "the server")
 	for _, f := range j.watched[key].fields {
-		if f.figures != nil {
+		if f.figures != nil && !f.isRebased {
 			s.judgeSum(s.inPresentSlots(f.writes))
 		}
 		for _, c := range f.writes {

@@ -12,6 +12,9 @@ import (
 // judgeAddition judges a write to a sum. Whoever finds it empty may mean the figure or the difference.
 func (s step) judgeAddition(f *fieldWatch, c change, present, result value.Raw) {
 	base := cmp.Or(c.base, present)
+	if c.base == "" && s.by.Create && result != c.value && s.hasWon() { // a create that had no figure on show may add its own, and says so
+		base, f.isRebased = value.Null, true
+	}
 	s.tally.Sums++
 	if c.value == value.Null {
 		s.needValue(c)
