@@ -19,6 +19,8 @@ type Figures struct {
 	Values map[schema.Slot][]byte `json:"values,omitempty"`
 	// Cursor is how far they were current.
 	Cursor lens.Cursor `json:"cursor,omitzero"`
+	// PassedIn, unless it is 0, is the epoch whose copies have reached a later op on the record. None of this one shows on those.
+	PassedIn uint64 `json:"passedIn,omitempty"`
 }
 
 func (e *Edit) keepFigures(index int, figures Figures) {
@@ -26,6 +28,10 @@ func (e *Edit) keepFigures(index int, figures Figures) {
 		e.Showed = map[int]Figures{}
 	}
 	e.Showed[index] = figures
+}
+
+func (q queued) isPassedIn(epoch uint64) bool {
+	return epoch != 0 && q.Showed[q.index].PassedIn == epoch
 }
 
 // AssumeHeld says that the copies may hold all of an edit, which then leaves their sums and sets alone. It must not be on show.
@@ -66,7 +72,7 @@ func (d *Device) Doubt(edits []*Edit, isReplaced func(record lens.Key, in string
 			q := queued{e, i}
 			if s, _ := d.newest(q.address()); !isReplaced(q.op().Key, cmp.Or(s, d.Space(away)).name) {
 				continue
-			} else if show.lay(q); len(d.differences(q)) == 0 {
+			} else if show.lay(q); len(d.differences(q)) == 0 || q.isPassedIn(d.epoch) {
 				continue
 			}
 			if e.Verdict == nil {
@@ -87,7 +93,7 @@ func (d *Device) figuresAfter(q queued) Figures {
 	if kept, ok := q.Showed[q.index]; ok && s == nil {
 		return kept
 	}
-	figures := Figures{map[schema.Slot][]byte{}, q.op().Seen.Cursor}
+	figures := Figures{Values: map[schema.Slot][]byte{}, Cursor: q.op().Seen.Cursor}
 	for _, w := range d.differences(q) {
 		if figures.Values[w.Slot] = []byte(w.Value); s != nil {
 			figures.Values[w.Slot] = d.figure(w.Slot, s.overlay().Record(key.Table, key.ID))
@@ -133,8 +139,8 @@ func (d *Device) endDoubtsUnder(e *Edit) {
 		for _, q := range d.ops[e.Ops[i].Key] {
 			if q.Edit == e {
 				break
-			} else if q.Showed[q.index].Values != nil && q.address() == (queued{e, i}).address() {
-				d.revise(q, Figures{})
+			} else if !q.isPassedIn(d.epoch) && q.Verdict == nil && q.address() == (queued{e, i}).address() {
+				d.revise(q, Figures{PassedIn: d.epoch})
 			}
 		}
 	}

@@ -199,7 +199,8 @@ func (d *Device) lay(q queued) {
 	s := cmp.Or(d.placeOf(address, 0), d.Space(q.Space))
 	r := s.stored(op.Key)
 	isAnother := r.Exists() && cmp.Or(r.Home, s.name) != address.Home
-	if isAnother || q.Verdict != nil && (q.Verdict.Code != "" || d.hasVerdictOf(q)) || op.Again != nil && wasDecided(op.Again, s.cursorOf(r)) {
+	if isAnother || q.isPassedIn(s.cursorOf(r).Epoch) ||
+		q.Verdict != nil && (q.Verdict.Code != "" || d.hasVerdictOf(q)) || op.Again != nil && wasDecided(op.Again, s.cursorOf(r)) {
 		return
 	}
 	for _, key := range q.keys() {

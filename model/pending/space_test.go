@@ -65,6 +65,15 @@ func TestALaterEditInTheLogEndsTheDoubtAboutAnEarlierOne(t *testing.T) {
 	w.expect(w.job()["count"], 35.0)
 }
 
+func TestAnEditThatADownloadHasPassedOverDoesNotCoverALaterOne(t *testing.T) {
+	w := newWorld(t)
+	w.download(9, "0", w.save(update(`{"note": "begun"}`)))
+	later := w.save(update(`{"note": "done"}`))
+	w.colleague(1, update(`{"note": "done"}`))
+	w.Decide(later, wire.Verdict{At: at(10)})
+	w.expect(w.job()["note"], "done")
+}
+
 func TestOnlyTheNewestCopyOfAMovedRecordShows(t *testing.T) {
 	w := newWorld(t)
 	e := w.save(addFive)

@@ -83,6 +83,17 @@ test("a later edit in the log ends the doubt about an earlier one", async () => 
   expect(jobs.get("a").hours).toBe(45);
 });
 
+test("an edit that a download has passed over does not cover a later one", async () => {
+  const { jobs, line, schema, download } = await adding();
+  const [run] = line.runs;
+  await jobs.update("a", { status: "begun" });
+  await line.say(download(44));
+  await jobs.update("a", { status: "done" });
+  const { edits } = logged(schema, 10, [job(schema, UPDATE, "a", "status", "done")]);
+  await line.say(line.echo({ ...run, seq: 3, edits }, 10, "ana"));
+  expect(jobs.get("a").status).toBe("done");
+});
+
 test.each([
   ["shows as a difference", false, 18],
   ["adds nothing once an admin has applied the edit", true, 18],

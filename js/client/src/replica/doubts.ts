@@ -6,7 +6,7 @@ import { entry } from "../base/data.js";
 import { makeCell, makeDiff, NOBODY, type Address, type Bundle } from "../lens/index.js";
 import type { Cursor, SlotValue } from "../lens/index.js";
 import { NO_FIGURES } from "../store/figures.js";
-import { nameOfAddress, QUEUE, REJECTED } from "../store/layout.js";
+import { device, nameOfAddress, QUEUE, REJECTED } from "../store/layout.js";
 import type { Figures, OwnOp, QueuedEdit, WrittenEdit } from "../store/layout.js";
 import { placeOf } from "../store/places.js";
 import { isPending } from "../store/queue.js";
@@ -28,6 +28,8 @@ const differencesOf = (lenses: Lenses, edit: WrittenEdit, { writes }: OwnOp) =>
   writes.filter((write) =>
     lenses.canRead(edit) ? isDifference(lenses.reader, write, edit.version) : write.base,
   );
+
+const isPassed = (tx: Transaction, op: OwnOp) => op.showed?.passedIn === device(tx).epoch;
 
 /** Stores an edit again if a function gives any of its ops other figures. */
 function refigure(
@@ -55,7 +57,7 @@ export function doubt(
     const [, edit] = row;
     if (!isPending(edit) || edit.quiet) continue;
     refigure(tx, QUEUE, row, (op) => {
-      if (!isDoubted(edit, op)) return undefined;
+      if (!isDoubted(edit, op) || isPassed(tx, op)) return undefined;
       const show = entry(shows, edit.user, () => new EarlierShow(tx, lenses.bundle, edit.user));
       // An op that is not on show last showed what it wrote.
       const written = differencesOf(lenses, edit, op).map(({ slot, value }) => ({ slot, value }));
@@ -111,6 +113,7 @@ export function reviseDoubts(
   left: readonly [string, QueuedEdit][],
 ): void {
   // A user's edits are decided in order, so a copy that holds one holds the earlier ones on its record.
+  const passed: Figures = { ...NO_FIGURES, passedIn: device(tx).epoch };
   const lastHeld = new Map<string, string>();
   const nameOf = (edit: WrittenEdit, op: OwnOp) =>
     JSON.stringify([edit.user, nameOfAddress(addressOf(edit, op))]);
@@ -124,7 +127,7 @@ export function reviseDoubts(
       tx,
       QUEUE,
       row,
-      (op) => op.showed && key < (lastHeld.get(nameOf(edit, op)) ?? "") && NO_FIGURES,
+      (op) => key < (lastHeld.get(nameOf(edit, op)) ?? "") && !isPassed(tx, op) && passed,
     );
   }
 

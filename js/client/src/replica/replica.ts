@@ -267,6 +267,7 @@ export class Replica {
       hasReached(this.rows, space, applied.at[index], look.frozen)
     )
       return false;
+    if (epoch !== undefined && op.showed?.passedIn === epoch && !part.arrives) return false;
     if (part.arrives && !this.hasItemFor(space, part)) return false;
     // A copy from before a restore holds the edits that are being sent again.
     const isFormer = isLogged && epoch !== device(this.rows).epoch;

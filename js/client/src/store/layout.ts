@@ -53,6 +53,8 @@ export interface Figures {
   values: SlotValue[];
   /** How far they were current. */
   cursor?: Cursor;
+  /** The epoch whose copies have reached a later op on the record. None of this one shows on those. */
+  passedIn?: number;
 }
 
 /** An edit as it was made. */
