@@ -96,16 +96,41 @@ func (res *Resolver) Decide(space Space, edit *Edit) Outcome {
 	d := &decision{Resolver: res, space: space, edit: edit}
 	stamp := edit.Stamp
 	stamp.Subject, stamp.Author = strings.Clone(stamp.Subject), strings.Clone(stamp.Author)
-	err := d.checkProgram()
+	err, size := d.checkProgram(), 0
 	for i := 0; err == nil && i < len(edit.Ops); i++ {
 		d.index, d.op, d.steps = i, new(wire.CloneOp(&edit.Ops[i])), d.steps[:0]
 		d.by = field.NewActor(d.op, stamp.Of(d.op, i))
+		before := len(d.out.Effects)
 		err = d.decideOp()
+		if size += valueBytes(d.out.Effects[before:]); size > maxResultBytes && i > 0 && err == nil {
+			err = &lens.Error{Code: lens.TooLarge, Reason: "the edit's ops merge into too many large values; send them as several edits"}
+		}
 	}
 	if err != nil {
 		return Outcome{Rejection: err, Op: d.index, Missing: d.out.Missing}
 	}
 	return d.out
+}
+
+// maxResultBytes bounds the result of an edit with several ops. Each merge logs its whole value, however small the change,
+// so thousands of them in one edit could take all of a node's memory.
+const maxResultBytes = 32 << 20
+
+// valueBytes returns the size of the values that some effects hold.
+func valueBytes(effects []lens.Effect) (bytes int) {
+	for _, e := range effects {
+		for i := range e.Cells {
+			for set := range e.Cells[i].All {
+				bytes += len(set.Value)
+			}
+		}
+		for _, c := range e.Opened {
+			for _, set := range slices.Concat(c.Lost.Sets, c.Won.Sets) {
+				bytes += len(set.Value)
+			}
+		}
+	}
+	return bytes
 }
 
 func (d *decision) decideOp() *lens.Error {

@@ -123,6 +123,9 @@ func (d *decision) deletedAbove(key lens.Key, r *lens.Record) (deleted []lens.Ke
 
 // reportBuried reports the work that a delete had not seen, on its record and on the live records below that.
 func (d *decision) reportBuried(own *step) {
+	if d.isSuperseded() {
+		return
+	}
 	visited := map[lens.Key]bool{own.key: true}
 	for queue := []lens.Key{own.key}; len(queue) > 0; queue = queue[1:] {
 		key := queue[0]
@@ -141,6 +144,17 @@ func (d *decision) reportBuried(own *step) {
 		seen[c.ID()] = true
 		return isRepeated
 	})
+}
+
+// isSuperseded reports whether a later op of the edit deletes or undeletes the present op's record.
+// Only the last need look at the records below it, of which there may be very many.
+func (d *decision) isSuperseded() bool {
+	for i := d.index + 1; i < len(d.edit.Ops); i++ {
+		if later := &d.edit.Ops[i]; later.Key == d.op.Key && later.Find(lens.DeletedSlot) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // unseenWork returns a conflict for each op that has a claim in a record, and that the present delete had not seen.

@@ -213,6 +213,7 @@ const (
 	Quarantined      // the space is out of service
 	Restoring        // the shard is taking in a backup
 	ShardSplit       // the space has gone to another shard
+	Full             // the transaction has as many results as it should hold, and another can decide the rest
 )
 
 // A Reply answers a [Request].

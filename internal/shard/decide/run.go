@@ -12,6 +12,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
+// maxResultBytes ends a transaction. Small edits that merge into large values have large results.
+const maxResultBytes = 8 << 20
+
 // A work is one computation of the verdicts on some runs of one author, in one space.
 type work struct {
 	*Decider
@@ -26,6 +29,8 @@ type work struct {
 	hasUnblocked   bool
 	// applied counts its edits, and resolved those of them that took the full steps.
 	applied, resolved uint64
+	// resultBytes is the size of the results that it has logged.
+	resultBytes int
 
 	seats    *seat.Index
 	marks    *marks.Space // nil until an edit needs them
@@ -107,6 +112,9 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 		} else if len(run.Drafts) > 0 && run.Drafts[i].Decided != nil {
 			w.flush()
 			e.verdict = *run.Drafts[i].Decided
+		} else if w.resultBytes > maxResultBytes {
+			w.reply.Stop = Full
+			break
 		} else if w.reply.Stop = w.decideEdit(&e); w.reply.Stop != NotStopped {
 			break
 		}
@@ -165,7 +173,9 @@ func (w *work) addToLog(e *edit, code lens.Code, effects []lens.Effect, notes []
 		s.first, s.isAsCame = e.index, e.index == 0
 	}
 	if code != "" || len(effects) > 0 {
+		before := s.results.Len()
 		s.results.Add(&wire.Result{Index: s.count, Code: code, Effects: effects})
+		w.resultBytes += s.results.Len() - before
 	}
 	for op, text := range notes {
 		if text != "" {

@@ -180,7 +180,7 @@ func (k *carrier) take(outcomes []wire.Outcome) (err error) {
 func (k *carrier) heed(ctx context.Context, stop decide.Stop) (wire.Status, error) {
 	var err error
 	switch stop {
-	case decide.NotStopped, decide.Behind, decide.ShardSplit:
+	case decide.NotStopped, decide.Behind, decide.ShardSplit, decide.Full:
 	case decide.Moving:
 		err = k.awaitMove(ctx)
 	case decide.Gap:
