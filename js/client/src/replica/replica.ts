@@ -264,6 +264,8 @@ export class Replica {
     if (
       applied &&
       epoch !== undefined &&
+      // A new child may have followed its parent to another space, whose positions are not this one's.
+      (isLogged || (applied.space ?? layer.space) === space) &&
       hasReached(this.rows, space, applied.at[index], look.frozen)
     )
       return false;
