@@ -56,7 +56,7 @@ The design's summary of what users see does not have these, but its rules do.
 
 ## Excuses that were removed
 
-- The second run looked for needless conflicts only on tickets that were never deleted and broke no rule. It now looks on all.
+- The second run looked for needless conflicts only on tickets that were never deleted and broke no rule. It now looks on all. There it allows a conflict between a delete and an undelete, and a doubt about a sum whose writer has had an addition to it rejected.
 - It excused any conflict between two edits of one user. It now excuses one only if that device was put back to an old copy between the two.
 - It excused a conflict that named a bystander, whose old app had written the whole place.
 
@@ -73,6 +73,12 @@ The design's summary of what users see does not have these, but its rules do.
 | A conflict over an item whose id two records shared named an id that its collection did not have | `lab/bugs` |
 | After a download, a device's edit with no verdict covered its later edits that had theirs, so a field went back | The second run, with `--trim` |
 | A backlog to moved records never got a verdict over short connections | `combinations` |
+| A device's new child vanished from a stale copy of its parent, once its verdict came from the parent's new space | `chase` |
+| One edit of 4,096 small merges into a large text took 3.8 GiB. It is now `too_large` | `hostile` |
+| Each of an edit's 2,000 deletes of one record walked its 100,000 children | `hostile` |
+
+Two more are [still open](../docs/known-issues.md): needless doubts about sums when the log is tiny, and strangers' forbidden edits among a space's rejections.
+To list only the subjects who had written to the space was tried, and withdrawn: it also hid the edits of a colleague who may only read.
 
 One wrong guess is worth keeping. When 411 edits of one launch were rejected as `record_missing`, it looked like a lost record. But the rule had refused the create of the launch's mark, and each later edit created that mark again.
 A create on top of a pending create needs that one, although it has every field. Each edit was kept, and its device told, so the workload now spares a launch's first edit.

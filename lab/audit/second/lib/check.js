@@ -446,7 +446,12 @@ class Check {
         const { fields, lost, won } = conflict;
         // A device that was put back to an old copy overwrites its own later writes.
         if (fields.includes("reading") || this.isBetweenClones(conflict)) continue;
-        const isDue = this.removedAMovedWord(id, conflict);
+        // An undelete that had not seen a delete conflicts with that, in no field.
+        const isOverADelete = isRough(id) && fields.length === 0 && !won.field && !lost.field;
+        const isDue =
+          isOverADelete ||
+          this.doubtsACorrection(id, conflict) ||
+          this.removedAMovedWord(id, conflict);
         this.expect(
           isDue,
           "P12 needless conflict",
@@ -474,6 +479,13 @@ class Check {
         theirs.includes(word) && isBefore(theirs, word) !== isBefore(sawNotes, word);
       return sawNotes.some(swapped) && (!ours.includes(dropWord) || equal(ours, theirs));
     });
+  }
+
+  /** Whether a conflict offers a figure that its device may have typed over an addition which was then rejected. */
+  doubtsACorrection(id, { fields, lost, won }) {
+    if (!equal(fields, ["used_cm"]) || lost.position !== won.position) return false;
+    const own = this.editsTo(id).filter(({ w, delta }) => won.subject === `user${w}` && delta);
+    return own.some((edit, i) => edit.rejected && i < own.length - 1);
   }
 
   /** Whether one device made both sides of a conflict, and was put back to an old copy in between. */
