@@ -77,7 +77,7 @@ The design's summary of what users see does not have these, but its rules do.
 | One edit of 4,096 small merges into a large text took 3.8 GiB. It is now `too_large` | `hostile` |
 | Each of an edit's 2,000 deletes of one record walked its 100,000 children | `hostile` |
 
-Two more are [still open](../docs/known-issues.md): needless doubts about sums when the log is tiny, and strangers' forbidden edits among a space's rejections.
+Three more are [still open](../docs/known-issues.md): a moving record whose view goes back, needless doubts about sums when the log is tiny, and strangers' forbidden edits among a space's rejections.
 To list only the subjects who had written to the space was tried, and withdrawn: it also hid the edits of a colleague who may only read.
 
 One wrong guess is worth keeping. When 411 edits of one launch were rejected as `record_missing`, it looked like a lost record. But the rule had refused the create of the launch's mark, and each later edit created that mark again.
