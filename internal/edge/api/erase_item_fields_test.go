@@ -72,7 +72,7 @@ func TestAnErasedFieldOfItemsLeavesNoValueAndChangesNoOther(t *testing.T) {
 		t.Errorf("the server has %v, and the device %v, but both should have %v", after, upgraded.Space(spaces[0]).List("shots"), before)
 	}
 	must.Do(t, upgraded.Close())
-	if stored := fmt.Sprintf("%s", any(storage)); strings.Contains(stored, "gone-") || !strings.Contains(stored, "kept-late.") {
+	if stored := fmt.Sprintf("%s", must.Get(storage.Load())); strings.Contains(stored, "gone-") || !strings.Contains(stored, "kept-late.") {
 		t.Errorf("the device holds %q", regexp.MustCompile(`(gone|kept)-\w+`).FindAllString(stored, -1))
 	}
 }
