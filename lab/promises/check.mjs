@@ -416,9 +416,16 @@ export function check(events, judged = () => true) {
         return;
       }
       if (f === "count") {
+        // A device cannot tell whether a copy that came whole has its pending addition. It then keeps its figure, which never falls.
         const sum = (test) => h.reduce((s, x) => s + (test(x.e) ? x.value : 0), 0),
-          lo = sum((e) => due(e, floor)),
+          waits = h.some(({ e }) => e.a === own && e.t <= t && !(e.verdict?.t < t0)),
+          lo = Math.max(
+            sum((e) => due(e, waits ? read.floor : floor)),
+            view?.floors.get(k) ?? 0,
+          ),
           hi = sum(possible);
+        if (got >= lo && got <= hi)
+          view?.floors.set(k, got - sum((e) => awaited(e) && !(e.saved <= t)));
         if (!(got >= lo && got <= hi))
           misread(
             "D43",

@@ -156,3 +156,27 @@ test("a sum that starts from a formula counts each lost edit once, in whatever o
   }
   expect(shown).toEqual([80, 88]);
 });
+
+test.fails(
+  "a job and its child stay together on a device that has yet to download one space after a restore",
+  async () => {
+    const { cluster, schemaOf, backUp } = await crew(
+      {},
+      "{create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}",
+    );
+    const [restore, away] = [await backUp(), "south:crew-1"];
+    const app = { schema: schemaOf(2), storage: memory(), spaces: [SPACE, away] };
+    const before = await launch(2, { url: cluster.url, ...app });
+    await before.db.synced();
+    await before.jobs.move("j", away);
+    await before.db.space(away).photos.create({ job: "j" });
+    await before.db.synced();
+    await before.db.close();
+
+    const { url } = await restore();
+    await shapeshift("space", "quarantine", away, "--url", url); // so that its download lags
+    const { db, jobs } = await launch(2, { url, ...app });
+    await new Promise((resolve) => jobs.watchOne("j", (job) => job && resolve(job)));
+    expect(db.space(away).photos.count()).toBe(db.space(away).jobs.count());
+  },
+);

@@ -110,9 +110,13 @@ export function check(record) {
   // A text or an old app's address shows as its device wrote it, until that has synced. A restore has the device send it again.
   const wholes = of("edit").filter((e) => e.c === "jobs" && (e.values.notes || e.values.address)),
     syncs = of("synced");
+  // Returns when a device's last sync before a read began, or 0 if it has finished none since the cluster was lost.
+  function lastSync(read) {
+    const lostAt = losses.findLast((x) => x.wipe < read.t)?.emptied ?? 0;
+    return syncs.findLast((x) => x.a === read.a && x.t < read.t && x.t > lostAt)?.since ?? 0;
+  }
   function asWritten(read, name, { notes, street, city }) {
-    const lostAt = losses.findLast((x) => x.wipe < read.t)?.emptied ?? 0,
-      since = syncs.findLast((x) => x.a === read.a && x.t < read.t && x.t > lostAt)?.since ?? 0;
+    const since = lastSync(read);
     return wholes.some((e) => {
       if (e.a !== read.a || `jobs/${e.id}` !== name || e.t > read.t) return false;
       const parts = e.values.address?.split(", ") ?? [];
@@ -131,6 +135,7 @@ export function check(record) {
   for (const x of of("read")) {
     const where = `${x.a} v${x.v} at ${x.t}`,
       queued = [...x.pending, ...x.setAside, ...x.rejected.map(([key]) => key)],
+      isRecovering = x.t > firstLoss && !HTTP_WRITERS.includes(x.a) && !lastSync(x),
       held = new Set([...queued, ...x.marks]);
     // An edit shows at once, and is listed as pending only once it is saved.
     const unsaved = x.marks.filter((key) => savedAt.get(key) > x.t);
@@ -148,7 +153,11 @@ export function check(record) {
         !early(promise, detail) &&
         !unsure.some((e) => detail.startsWith(`${recordOf(e.c, e.id)}:`))
       )
-        wrong(promise, `on a device, ${kind}`, `${where}: ${space} ${detail}`);
+        wrong(
+          promise,
+          `on a device${isRecovering ? " that has not synced since a restore" : ""}, ${kind}`,
+          `${where}: ${space} ${detail}`,
+        );
     if (x.setAside.length) wrong("D78", "a lost edit waits to be sent again", where);
     if (new Set(queued).size < queued.length) wrong("P3", "a device holds an edit twice", where);
     for (const { key } of saved.filter((y) => y.a === x.a && y.t < x.t && !held.has(y.key)))
