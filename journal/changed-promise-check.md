@@ -15,6 +15,8 @@ The same tester made the fixes below, so nobody else has checked those.
 | Main run | A plain value never hides a later one | A device's own last write may, until its verdict | Pending writes lie on top of the newest copy |
 | Main run | No child shows without its parent | A device's own may, until its verdict, if the parent has moved | **This excuses a known issue,** which `docs/moves.md` states as a limit |
 | Main run | A wrong final read could pass for the repeat of an earlier one | It is always P1. A missing edit of the reader's own is always P6 | Stricter |
+| Main run | A device's sum has every addition whose author's later edits it shows | While it has an unsynced addition of its own, only those of its last sync. But no device's sum may ever fall, which is new | A copy that came whole may hold the pending addition |
+| Main run | A restored backup has what was erased later | It must not | Erasures outlive a restore |
 | Clashes | A sum that is right has no conflict | One is allowed if it offers exactly the figure that was typed on top of its author's rejected or held edit. Story D95 requires it | A correction cannot be told from a subtraction |
 | Clashes | A late change follows its item to another job | It may wait in a conflict that has its value, if the item had been moved unseen. Story D44 keeps it | It is a conflict |
 | Clashes | A device's change to a removed item may be rejected | It may not | Stricter |
@@ -43,11 +45,12 @@ Random amounts would need a search to say which op was lost. Powers of two would
 | A job's values are replaced in silence | After a restore, a device's second create of an id met its first, and counted as having seen it | Fixed |
 | A sum reads 96, and not 88 | It still followed a formula, so the base of the first edit to return stood for its value. That base held a lost edit | Fixed |
 | A create takes a record across a partition | A birth was compared with a cursor of another epoch | Fixed |
+| A device's acknowledged edit is hidden, or its sum reads null | An earlier late edit still lacked its verdict, and lay on top | Fixed in both clients |
 | An edit of one op is `parted` at every retry | Its record's create had been rejected, and the parent had moved | Fixed |
 
 The others are among [the known issues](../docs/known-issues.md).
 
-Five of these eight need a restore. The core no longer compares positions to tell records apart, but three places still took a cursor or a base from a lost history at its word.
+Five of these nine need a restore. The core no longer compares positions to tell records apart, but three places still took a cursor or a base from a lost history at its word.
 
 The first guess at the child without its parent was that the erasure had the wrong home for a child that a late edit had created. The record showed otherwise: the children that stayed were just those missing from one old space's list.
 For the sync that never ended, we also thought of answering a push in slices, and of shrinking pushes on the device. The first cannot divide a run, and the second gives up the resumption of uploads. Neither was built.

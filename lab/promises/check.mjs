@@ -342,7 +342,8 @@ export function check(events, judged = () => true) {
     const factors = [...(t0 < amend.t ? [100] : []), ...(t > amend.t0 ? [10] : [])],
       when = `${who} at v${v}, ${time(t0)} to ${time(t)}, ${space}`;
     const due = (e, f) => (e.a === own ? e.saved <= t : e.n <= (f[e.a] ?? 0)) && applied(e);
-    // A backup can hold an edit that is between two spaces. The restored cluster decides it, and knows of no later erasure.
+    // A backup can hold an edit that is between two spaces. The restored cluster may decide it before it repeats the later erasures.
+    const [erasedFrom, erasedBy] = who === "backup" ? [Infinity, Infinity] : [t0, t];
     const undecided = (e) =>
       who === "backup" && e.verdict?.code === "record_erased" && e.verdict.t > t0;
     const possible = (e) => e.t <= t && (applied(e) || undecided(e) || awaited(e));
@@ -405,8 +406,12 @@ export function check(events, judged = () => true) {
         !(shows[h[0]?.e.a] > (read.floor[h[0]?.e.a] ?? 0))
       )
         return;
-      if (gone?.t0 < t) {
-        if (got !== null && gone.t < t0 && !h.some((x) => x.e.a === own && !(x.e.verdict?.t < t0)))
+      if (gone?.t0 < erasedBy) {
+        if (
+          got !== null &&
+          gone.t < erasedFrom &&
+          !h.some((x) => x.e.a === own && !(x.e.verdict?.t < t0))
+        )
           bad(
             "P18",
             "an erased child is shown",
@@ -497,7 +502,7 @@ export function check(events, judged = () => true) {
         const id = job.id,
           rec = here.get(id),
           gone = erasures.get(id);
-        if (rec && gone?.t < t0) {
+        if (rec && gone?.t < erasedFrom) {
           bad("P18", "an erased record is shown", `${when}: ${id}`, `${who}${id}`);
           continue;
         }
@@ -511,7 +516,7 @@ export function check(events, judged = () => true) {
         if (!rec) {
           // A device may withhold a record that has moved, until a sync that began after the move and after its own edits to it.
           const excused = own && (job.mobile ? withheld(id) : t0 === -Infinity);
-          if (excused || gone?.t0 < t || !surelyIn(id, space, t0, t)) continue;
+          if (excused || gone?.t0 < erasedBy || !surelyIn(id, space, t0, t)) continue;
           if (job.mortal) cell(id, describe(id, "alive"), !!read.deleted, second);
           else if (!read.deleted)
             bad(read.final ? "P1" : "P2", "a record is missing", `${when}: ${id}`, `${who}${id}`);
