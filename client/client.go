@@ -72,8 +72,9 @@ type Client struct {
 	translator *lens.Translator         // those, and the bundles
 	bundles    map[string]schema.Bundle // of every app that has made an edit here, by bundleKey
 	spaces     map[string]*Space
-	shown      *pending.Device // what the user sees
-	dismissed  map[string]bool // by conflictName
+	shown      *pending.Device    // what the user sees
+	dismissed  map[string]bool    // by conflictName
+	notices    map[string]*notice // likewise
 
 	edits       map[stamp]*Edit // all that the device keeps, of every user
 	queue       []*Edit         // those that have no verdict, in the order made

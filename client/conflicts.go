@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -13,10 +14,13 @@ import (
 )
 
 // A Conflict says that two edits collided, because one author had not seen the other's. This device made one of the two.
-// It stays open, for everybody, until somebody settles it with [Client.Keep].
+// It stays open, for everybody, until somebody settles it with [Client.Keep]. Its loser is told even if that was
+// somebody else who kept the winner, or if the record has left the space.
 type Conflict struct {
 	Space string
 	lens.NamedConflict
+	// Settled says that somebody else has kept the winner, so the lost side can no longer be kept.
+	Settled bool `json:"settled,omitempty"`
 
 	record lens.Key
 	id     lens.ConflictID
@@ -43,15 +47,23 @@ func conflictName(record lens.Key, id lens.ConflictID) string {
 func (c *Client) Conflicts() (all []Conflict) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	notices := maps.Clone(c.notices)
 	for _, s := range c.spaces {
 		shown := s.shown()
 		for key, found := range shown.Conflicts {
+			delete(notices, conflictName(key, found.ID()))
 			if s.former != nil || c.dismissed[conflictName(key, found.ID())] || c.wasDismissed(found) {
 				continue
 			}
 			if named, ok := c.translator.TranslateConflict(key, shown.Record(key.Table, key.ID), found, c.version.Number, shown); ok {
-				all = append(all, Conflict{s.name, named, key, found.ID(), found.Position()})
+				all = append(all, Conflict{s.name, named, false, key, found.ID(), found.Position()})
 			}
+		}
+	}
+	for _, n := range notices {
+		shown, key := c.shown.Space(n.space), n.Record.Key
+		if named, ok := c.translator.TranslateConflict(key, shown.Record(key.Table, key.ID), &n.Conflict, c.version.Number, shown); ok {
+			all = append(all, Conflict{n.space, named, n.Settled, key, n.ID(), n.Position()})
 		}
 	}
 	slices.SortStableFunc(all, func(a, b Conflict) int {
@@ -65,9 +77,15 @@ func (c *Client) Conflicts() (all []Conflict) {
 //
 // Like any edit it works offline. It is rejected as [lens.ConflictClosed] if somebody has kept the other side first.
 func (c *Client) Keep(conflict Conflict, side Side) (*Edit, error) {
-	s := c.Space(conflict.Space)
+	s, name := c.Space(conflict.Space), conflictName(conflict.record, conflict.id)
 	settle := func(lost bool) (*Edit, error) {
-		return s.write(func(e *pending.Edit) error { return s.shown().Keep(e, conflict.record, conflict.id, lost) })
+		return s.write(func(e *pending.Edit) error {
+			err := s.shown().Keep(e, conflict.record, conflict.id, lost)
+			if problem, ok := errors.AsType[*lens.Error](err); ok && problem.Code == lens.ConflictClosed && c.notices[name] != nil {
+				return s.shown().KeepNoticed(e, c.notices[name].Record, &c.notices[name].Conflict, lost)
+			}
+			return err
+		})
 	}
 	edit, err := settle(bool(side))
 	if stray, ok := errors.AsType[*pending.Elsewhere](err); ok {
@@ -75,6 +93,9 @@ func (c *Client) Keep(conflict Conflict, side Side) (*Edit, error) {
 		if edit, err = there.write(func(e *pending.Edit) error { return there.shown().Redo(e, stray) }); err == nil {
 			_, err = settle(false)
 		}
+	}
+	if err == nil {
+		_ = c.update(func() error { c.endNotice(name); return nil }) // the edit is safe, and a notice that stays can be dismissed
 	}
 	return edit, err
 }
@@ -84,6 +105,7 @@ func (c *Client) DismissConflict(conflict Conflict) error {
 	return c.update(func() error {
 		name := conflictName(conflict.record, conflict.id)
 		c.dismissed[name], c.unsaved[kindDismissed+"/"+name] = true, []byte{1}
+		c.setNotice(name, nil)
 		return nil
 	})
 }

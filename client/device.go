@@ -142,6 +142,7 @@ func (d *device) Change(change *wire.Change) error {
 		}
 		c.dropStaged(s) // the server chose the log after all
 		c.saveNews(s, &news)
+		c.takeNotices(s.name, &news)
 		c.recognise(s, news.Applied)
 		if s.shown().Copy().Records == s.replica.State {
 			s.shown().Advance(s.cursor(), news.Touched...)
@@ -193,6 +194,7 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 		c.saveState(s.name, old.State, false)
 		c.saveState(s.name, s.replica.State, true)
 		s.former = nil
+		c.takeNotices(s.name, &news)
 		c.recognise(s, news.Applied)
 		s.showCopy()
 		c.erase(s.name, news.Erased, func(key lens.Key) bool { return old.Record(key.Table, key.ID).Exists() })

@@ -31,6 +31,7 @@ func (c *Client) erase(space string, announced []lens.Address, had func(lens.Key
 	if slices.ContainsFunc(erased, func(a lens.Address) bool { return a.ID == "" }) {
 		inside.Fields = c.catalog.ErasedItemFields()
 	}
+	c.eraseNotices(erased)
 	for _, s := range c.spaces {
 		gone := held
 		if s.name == space {

@@ -25,6 +25,7 @@ const (
 	kindSpace     = "space"     // /space: a place, as JSON
 	kindRecord    = "record"    // /space/table/id: a record's body
 	kindConflict  = "conflict"  // /space/name: a conflict with the key of its record, as on the wire
+	kindNotice    = "notice"    // /name: the space that gave a notice, and its address and conflict as on the wire
 	kindDismissed = "dismissed" // /name: a conflict that has been dismissed
 	kindStaged    = "staged"    // /space/number: a step of an unfinished download, as on the wire
 	kindReserve   = "~reserve"  // /number: a part of the reserve. It sorts after all else

@@ -36,7 +36,7 @@ func (c *Client) load(stored map[string][]byte, known map[uint64]*Edit) error {
 		return fmt.Errorf("it has format %d, from a later release, and this client reads format %d", c.identity.Format, format)
 	}
 	c.catalog, c.bundles, c.dismissed = schema.NewCatalog(), map[string]schema.Bundle{}, map[string]bool{}
-	c.edits, c.queue = map[stamp]*Edit{}, nil
+	c.edits, c.queue, c.notices = map[stamp]*Edit{}, nil, map[string]*notice{}
 	l, keys := loader{c, stored, known}, slices.Sorted(maps.Keys(stored))
 	if err := l.each(keys, kindBundle, kindEntry); err != nil {
 		return err
@@ -51,7 +51,7 @@ func (c *Client) load(stored map[string][]byte, known map[uint64]*Edit) error {
 	for _, s := range c.spaces {
 		s.held = held{replica: replica.New(translator, c.identity.Author)}
 	}
-	if err := cmp.Or(l.each(keys, kindSpace, kindRecord, kindStaged, kindEdit, kindDismissed, kindReserve), l.each(keys, kindConflict)); err != nil {
+	if err := cmp.Or(l.each(keys, kindSpace, kindRecord, kindStaged, kindEdit, kindDismissed, kindNotice, kindReserve), l.each(keys, kindConflict)); err != nil {
 		return err
 	}
 	for _, s := range c.spaces {
@@ -138,6 +138,8 @@ func (l loader) loadKey(kind, rest string, data []byte) (err error) {
 		return r.Done()
 	case kindStaged:
 		l.loadStep(l.space(name), kind+"/"+rest, data)
+	case kindNotice:
+		return l.loadNotice(rest, data)
 	case kindDismissed:
 		l.dismissed[rest] = true
 	case kindReserve:

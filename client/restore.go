@@ -75,6 +75,7 @@ func (c *Client) startOver(epoch uint64) error {
 		}
 		s.replica.Cursor, s.replica.Time, s.left, s.history, s.historyBytes = 0, 0, nil, nil, 0
 		c.dropStaged(s)
+		c.dropNotices(s.name)
 		c.saveSpace(s)
 	}
 	c.identity.Epoch, c.restores, c.held = epoch, c.restores+1, nil

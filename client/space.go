@@ -169,6 +169,7 @@ func (c *Client) Leave(name string) error {
 		c.doubt(func(_ lens.Key, in string) bool { return in == name })
 		c.erasing = true // it will hear of no erasure there, so no old copy may stay in the file
 		c.dropStaged(s)
+		c.dropNotices(name)
 		c.saveState(name, s.replica.State, false)
 		s.trimHistory(0)
 		left := &wire.Cursor{Space: name, Position: s.replica.Cursor, Time: s.replica.Time}

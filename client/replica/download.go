@@ -102,7 +102,7 @@ func (d *Download) pageOf(key lens.Key) *page {
 	return d.ranges[i].page
 }
 
-// Install replaces the records with those of a download that has taken its last step. Its news has only what is erased and
+// Install replaces the records with those of a download that has taken its last step. Its news has only notices, what is erased and
 // the device's own edits, since any record may have changed. After an error only the download is gone.
 func (r *Replica) Install(last *wire.Snapshot) (news News, err error) {
 	d, fresh := r.Download, New(r.Translator(), r.Author)
@@ -132,7 +132,7 @@ func (r *Replica) Install(last *wire.Snapshot) (news News, err error) {
 		}
 	}
 	r.State, r.Cursor, r.Time = fresh.State, last.Cursor, last.Time
-	return News{Applied: news.Applied, Erased: news.Erased}, nil
+	return News{Applied: news.Applied, Erased: news.Erased, Notices: news.Notices, Ended: news.Ended}, nil
 }
 
 func (s span) has(key lens.Key) bool { return s.after.Compare(key) < 0 && key.Compare(s.through) <= 0 }

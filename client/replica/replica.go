@@ -5,6 +5,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -30,6 +31,8 @@ type News struct {
 	Touched []lens.Key
 	// Conflicts are those that have been opened, changed or closed, in order.
 	Conflicts []ConflictNews
+	// Notices are the device's own. Ended are the conflicts that it had lost in records which have moved here, and that have closed with none.
+	Notices, Ended []Notice
 	// Applied are the device's own edits.
 	Applied []Applied
 	// Erased are records, fields and files, as an effect of kind [lens.Erase] names them.
@@ -42,6 +45,12 @@ type ConflictNews struct {
 	ID     lens.ConflictID
 	// Open is nil if the replica no longer has the conflict.
 	Open *lens.Conflict
+}
+
+// A Notice is a conflict that the device has lost, and that its space no longer has.
+type Notice struct {
+	Record lens.Address
+	lens.Conflict
 }
 
 // Applied says that the log has applied an edit of the device.
@@ -88,6 +97,9 @@ func (r *Replica) read(change *wire.Change, news *News, isWanted func(*lens.Step
 			news.Applied = append(news.Applied, Applied{e.Stamp, e.Stamp.Of(&e.Ops[0], 0).Op, slices.ContainsFunc(e.Effects, opensStray), change.Via})
 		}
 		for step := range e.Steps() {
+			if step.Effect != nil && len(step.Effect.Notices)+len(step.Effect.Closed) > 0 {
+				r.takeNotices(step, news)
+			}
 			if step.Effect != nil && step.Effect.Kind == lens.Erase {
 				r.erase(step.Effect.Record, news)
 			} else if isWanted(step) {
@@ -96,6 +108,27 @@ func (r *Replica) read(change *wire.Change, news *News, isWanted func(*lens.Step
 		}
 		return nil
 	})
+}
+
+// takeNotices comes before a step is installed, while the record may still have the values that a notice lacks.
+func (r *Replica) takeNotices(step *lens.Step, news *News) {
+	e, address, record := step.Effect, step.Effect.Record, cmp.Or(r.Record(step.Key.Table, step.Key.ID), new(lens.Record))
+	if step.Op != nil {
+		address = step.Op.Address
+	}
+	for _, notice := range e.Notices {
+		if notice.Lost.Author != r.Author {
+			continue
+		} else if i := slices.IndexFunc(record.Conflicts, func(c lens.Conflict) bool { return c.ID() == notice.ID() }); i >= 0 {
+			notice.Lost, notice.Won = record.Conflicts[i].Lost, record.Conflicts[i].Won
+		}
+		news.Notices = append(news.Notices, Notice{address, notice})
+	}
+	for i := 0; record.Arrived != 0 && len(e.Notices) == 0 && i < len(record.Conflicts); i++ {
+		if c := &record.Conflicts[i]; c.Lost.Author == r.Author && slices.Contains(e.Closed, c.ID()) {
+			news.Ended = append(news.Ended, Notice{lens.Address{Key: step.Key}, *c})
+		}
+	}
 }
 
 func opensStray(e lens.Effect) bool {

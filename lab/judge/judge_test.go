@@ -231,10 +231,8 @@ func TestAWordStaysRemovedThoughAColleagueHasWrittenMuchAroundIt(t *testing.T) {
 		ana.Sync()
 		edit(bo, 1, "update", "pump", set{"notes": "all fine"})
 		bo.Sync()
-		if found, tally := r.judge(); len(found) > 0 || count == 100 && tally.Reported > 0 {
+		if found, tally := r.judge(); len(found) > 0 || tally.Reported > 0 {
 			t.Errorf("with %d words in each gap: %q, in %v", count, found, tally)
-		} else if tally.Reported > 0 {
-			must.KnownBug(t, "with %d words in each gap, a removed word stays, and a conflict says so", count)
 		}
 	}
 }

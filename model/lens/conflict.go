@@ -1,5 +1,7 @@
 package lens
 
+import "github.com/shapeshift-sync/shapeshift/model/value"
+
 // ConflictKind says what went wrong. Devices show a kind that they do not know as an overwrite.
 type ConflictKind uint8
 
@@ -37,6 +39,8 @@ type Conflict struct {
 	LeftFor Address
 	// Unapplied says that the work which a delete hides was rejected, as release 0.1 did. Keeping it then writes its Sets too.
 	Unapplied bool
+	// Settled says, in a notice, that somebody else has kept the winner. Without it, the conflict is open in another space.
+	Settled bool
 	// Extra is for later releases. Readers keep it and ignore it.
 	Extra string
 }
@@ -60,4 +64,21 @@ func (c *Conflict) Position() uint64 { return max(c.Lost.Position, c.Won.Positio
 // Concerns reports whether a device made either side.
 func (c *Conflict) Concerns(author string) bool {
 	return c.Lost.Author == author || c.Won.Author == author
+}
+
+// Notice returns what tells the loser of a conflict that its space no longer has. It names the slots, and has none of their values,
+// so no erasure need look for it.
+func (c *Conflict) Notice(settled bool) Conflict {
+	bare := func(side Side) Side {
+		sets := side.Sets
+		side.Sets = nil
+		for _, set := range sets {
+			if set.Slot != DeletedSlot {
+				set.Value, side.Omitted = value.Null, true
+			}
+			side.Sets = append(side.Sets, set)
+		}
+		return side
+	}
+	return Conflict{Kind: c.Kind, Item: c.Item, Lost: bare(c.Lost), Won: bare(c.Won), Below: c.Below, Unapplied: c.Unapplied, Settled: settled}
 }

@@ -177,7 +177,7 @@ func (t *Translator) asWritten(of subject, c *Conflict, side *Side, set Set) Set
 func (t *Translator) describeWork(key Key, of subject, c *Conflict) NamedOp {
 	work := Op{Address: Address{Key: cmp.Or(c.Below, key)}}
 	for _, set := range c.Lost.Sets {
-		if set.Slot != DeletedSlot {
+		if set.Slot != DeletedSlot && !c.Lost.Omitted {
 			work.Writes = append(work.Writes, Write{Set: set})
 		}
 	}

@@ -45,6 +45,9 @@ type Effect struct {
 	Opened []Conflict
 	Closed []ConflictID
 
+	// Notices are for the losers of conflicts that the space is about to lose. They change no record: see [Conflict.Notice].
+	Notices []Conflict
+
 	// Whole is the record of a Put.
 	Whole *Record
 	// Space is where the record of a Put has come from, or that of a Drop has gone. It is empty if it has not moved.

@@ -180,3 +180,10 @@ func (s *Space) Keep(e *Edit, record lens.Key, id lens.ConflictID, lost bool) er
 	w.complete(queued{e, 0}, nil)
 	return s.device.t.Validate(e.Version, e.Ops)
 }
+
+// KeepNoticed is [Space.Keep] for a conflict of which the device has only a notice. The address has its home spelled out.
+func (s *Space) KeepNoticed(e *Edit, record lens.Address, c *lens.Conflict, lost bool) error {
+	seen := lens.Sight{Cursor: lens.Cursor{Epoch: s.device.epoch, Position: c.Position()}}
+	e.Space, e.Ops = s.name, []lens.Op{{Address: relative(record, s.name), Seen: seen, Settle: &lens.Settlement{Conflict: c.ID(), Lost: lost}}}
+	return s.device.t.Validate(e.Version, e.Ops)
+}

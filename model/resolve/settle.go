@@ -16,8 +16,14 @@ func (d *decision) settle(s *step) *lens.Error {
 		return d.settleAgain()
 	}
 	if s.close(settle.Conflict); settle.Lost && c.Kind != lens.Stray { // the change of a stray is only now made
-		d.by.First = field.Later(s.firstOf(&c.Lost.Stamp), s.firstOf(&c.Won.Stamp))
+		lost, won := s.loggedActor(&c.Lost.Stamp), s.loggedActor(&c.Won.Stamp)
+		d.by.First = field.Later(lost.First, won.First)
+		if !isAboutItems(settle.Conflict) {
+			d.by.First = field.Later(lost.Made(), won.Made())
+		}
 		s.note.first = d.by.First
+	} else if c.Lost.Author != d.by.Author || c.Lost.Subject != d.by.Subject {
+		s.effect.Notices = append(s.effect.Notices, c.Notice(true))
 	}
 	if isAboutItems(settle.Conflict) {
 		return d.settleItem(s, c)
@@ -69,12 +75,12 @@ func (s *step) conflict(id lens.ConflictID) *lens.Conflict {
 	return nil
 }
 
-// firstOf returns the first position of an op on the step's record.
-func (s *step) firstOf(stamp *lens.Stamp) field.Rank {
+// loggedActor returns the actor of an op on the step's record.
+func (s *step) loggedActor(stamp *lens.Stamp) *field.Actor {
 	if e := s.record.find(stamp.Subject, stamp.Op, s.by.Position); e != nil {
-		return e.actor().First
+		return e.actor()
 	}
-	return field.RankOf(stamp)
+	return field.NewActor(&lens.Op{}, *stamp)
 }
 
 func undeletion() []lens.Write {

@@ -290,7 +290,7 @@ type hunk struct {
 }
 
 // maxDiffSteps bounds the search for the fewest changes. Texts that differ by more words than this
-// are taken to differ everywhere but at their ends.
+// are lined up by their [sharedWords], or else taken to differ everywhere but at their ends.
 const maxDiffSteps = 512
 
 // diffWords returns the hunks that turn a into b, in order. Only real words are lined up. If spaces
@@ -324,7 +324,19 @@ func diffWords(a []string, b string) (hunks []hunk) {
 	for _, at := range atB {
 		wordsB = append(wordsB, firstWord(b[at:]))
 	}
-	for _, m := range matches(wordsA, wordsB) {
+	found := matches(wordsA, wordsB)
+	if found == nil && len(wordsA) > 0 && len(wordsA)+len(wordsB) > maxDiffSteps {
+		atA, atB = sharedWords(a, atA, b, y, endY)
+		wordsA, wordsB = nil, nil
+		for _, at := range atA {
+			wordsA = append(wordsA, a[at])
+		}
+		for _, at := range atB {
+			wordsB = append(wordsB, firstWord(b[at:]))
+		}
+		found = matches(wordsA, wordsB)
+	}
+	for _, m := range found {
 		gap(atA[m[0]], atB[m[1]])
 		x, y = atA[m[0]]+1, atB[m[1]]+len(wordsB[m[1]])
 	}
@@ -333,6 +345,31 @@ func diffWords(a []string, b string) (hunks []hunk) {
 		hunks[i].settle(a, limit, b, starts[i])
 	}
 	return hunks
+}
+
+// sharedWords narrows two texts that differ too much to the words by which they can still be lined up. Those are the ones at some
+// indexes of a that b[from:to] has too, but not more often. It returns their indexes in a, and where they start in b.
+func sharedWords(a []string, indexes []int, b string, from, to int) (inA, inB []int) {
+	type counts struct{ a, b int }
+	tally := make(map[string]*counts, len(indexes))
+	for _, i := range indexes {
+		if tally[a[i]] == nil {
+			tally[a[i]] = new(counts)
+		}
+		tally[a[i]].a++
+	}
+	for at := from; at < to; {
+		word := firstWord(b[at:])
+		if n := tally[word]; n != nil {
+			if n.b++; n.b <= n.a {
+				inB = append(inB, at)
+			}
+		}
+		at += len(word)
+	}
+	isUseless := func(word string) bool { return tally[word].b == 0 || tally[word].b > tally[word].a }
+	return slices.DeleteFunc(indexes, func(i int) bool { return isUseless(a[i]) }),
+		slices.DeleteFunc(inB, func(at int) bool { return isUseless(firstWord(b[at:])) })
 }
 
 // settle moves a hunk that only removes or only adds as far on as it can, up to a word of a. Its text starts at b[y].

@@ -12,6 +12,7 @@ const (
 	conflictBelow
 	conflictUnapplied
 	conflictLeftFor
+	conflictSettled
 )
 
 // AppendConflict appends c.
@@ -25,6 +26,9 @@ func AppendConflict(c *lens.Conflict, b []byte) []byte {
 	}
 	if c.LeftFor.ID != "" {
 		b = appendField(b, conflictLeftFor, &c.LeftFor, AppendAddress)
+	}
+	if c.Settled {
+		b = append(b, byte(conflictSettled), 0)
 	}
 	return end(append(b, c.Extra...), start)
 }
@@ -40,6 +44,8 @@ func ReadConflict(c *lens.Conflict, r *Reader) {
 			c.Below = ReadKey(r)
 		case conflictUnapplied:
 			c.Unapplied = true
+		case conflictSettled:
+			c.Settled = true
 		case conflictLeftFor:
 			c.LeftFor = ReadAddress(r)
 		default:

@@ -100,6 +100,7 @@ const (
 	effectWhole
 	effectWholeConflict
 	effectSpace
+	effectNotice
 )
 
 // AppendEffect appends one effect.
@@ -121,7 +122,7 @@ func AppendEffect(e *lens.Effect, b []byte) []byte {
 		b = appendField(b, effectWhole, e.Whole, func(r *lens.Record, b []byte) []byte { return AppendRecord(b, r) })
 		b = appendFields(b, effectWholeConflict, e.Whole.Conflicts, AppendConflict)
 	}
-	return end(append(appendTextField(b, effectSpace, e.Space), e.Extra...), start)
+	return end(append(appendFields(appendTextField(b, effectSpace, e.Space), effectNotice, e.Notices, AppendConflict), e.Extra...), start)
 }
 
 // ReadEffect reads what [AppendEffect] wrote.
@@ -151,6 +152,8 @@ func ReadEffect(e *lens.Effect, r *Reader) {
 			} else {
 				e.Whole.Conflicts = appendRead(e.Whole.Conflicts, r, ReadConflict)
 			}
+		case effectNotice:
+			e.Notices = appendRead(e.Notices, r, ReadConflict)
 		case effectSpace:
 			e.Space = r.Rest()
 		default:

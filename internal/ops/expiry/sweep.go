@@ -9,6 +9,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
@@ -55,7 +56,8 @@ func (s *sweep) run() error {
 	if err := s.announce(deleted, s.drop); err != nil {
 		return err
 	}
-	for _, expire := range [...]func(tx *lead.Tx, through uint64, most int) bool{decide.ExpireKept, move.Expire} {
+	notices := func(tx *lead.Tx, _ uint64, most int) bool { return notice.Expire(tx, s.conflictsThrough, most) }
+	for _, expire := range [...]func(tx *lead.Tx, through uint64, most int) bool{decide.ExpireKept, move.Expire, notices} {
 		for isDone := false; !isDone; {
 			if err := s.do(func(tx *lead.Tx) { isDone = expire(tx, s.horizon, stepRecords) }); err != nil {
 				return err

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -212,6 +213,11 @@ func (w *work) apply(e *edit) *lens.Error {
 	})
 	if w.applied++; !isShortcut {
 		w.resolved++
+	}
+	for i := range out.Effects {
+		if effect := &out.Effects[i]; effect.Notices != nil {
+			notice.Keep(w.tx, w.stamp.Position, ops[effect.Op].Address, effect.Notices)
+		}
 	}
 	w.noteCreates()
 	w.written, w.reply.Ops = w.written+uint64(len(e.body)+len(ops)*quota.OpBytes), w.reply.Ops+len(ops)-1

@@ -18,6 +18,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/files"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -294,7 +295,13 @@ func depart(tx *lead.Tx, m Move, addresses []lens.Address, arrived uint64) (left
 	for i, a := range addresses {
 		isOwn[i] = MayHave(tx.View, a)
 	}
-	announce(tx, m.Subject, 0, effectsOn(tx.View, addresses, lens.Effect{Kind: lens.Drop, Space: m.To}))
+	drops := effectsOn(tx.View, addresses, lens.Effect{Kind: lens.Drop, Space: m.To})
+	for i := range drops {
+		for _, c := range tx.Conflicts(drops[i].Record.Key) {
+			drops[i].Notices = append(drops[i].Notices, c.Notice(false))
+		}
+	}
+	announce(tx, m.Subject, 0, drops)
 	if left = tx.Head(); m.Joins != 0 {
 		left = m.Joins
 	}
@@ -331,5 +338,8 @@ func announce(tx *lead.Tx, subject string, after uint64, effects []lens.Effect) 
 		change := wire.OwnChange(part...)
 		change.Position, change.Subject = max(tx.Head(), after)+1, subject
 		tx.Append(&change)
+		for i := range part {
+			notice.Keep(tx, tx.Head(), part[i].Record, part[i].Notices)
+		}
 	}
 }

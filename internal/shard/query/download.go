@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -34,21 +35,22 @@ const (
 //     that concern it.
 //  2. Every range of its new copy is then right at some position from exact on. It is sent the log
 //     after exact, and applies each step to the ranges that lack it, until it has reached the goal.
-//  3. It is told of every erasure since its cursor. The log may no longer have those, and the device may have the values outside its copy.
+//  3. It is sent its notices, and told of every erasure, since its cursor. The log may no longer have those, and the device may have the values outside its copy.
 //
 // The goal is fixed once the pages have been sent, so the download ends however busy the space is.
 // If the log is being trimmed, it is sent between the pages too, for the ranges that have gone so far. So
 // exact stays in the log whenever the link is faster than the writers. If the log is trimmed past it all the
 // same, step 1 comes again, for the pages that have changed since.
 type download struct {
-	cursor uint64   // the device's, without which the rest means nothing
-	since  uint64   // the device lacks the pages that are as of a later position
-	after  lens.Key // it has been sent those through this key
-	exact  uint64   // the earliest fold that any of them came from, and then how far the log has been sent
-	goal   uint64   // no page is as of a later position
-	sent   uint64   // bytes of pages and of the log
-	logged uint64   // how far the log has been sent between the pages. No later page may be from before that
-	told   uint64   // the position through which it has been told of erasures
+	cursor  uint64   // the device's, without which the rest means nothing
+	since   uint64   // the device lacks the pages that are as of a later position
+	after   lens.Key // it has been sent those through this key
+	exact   uint64   // the earliest fold that any of them came from, and then how far the log has been sent
+	goal    uint64   // no page is as of a later position
+	sent    uint64   // bytes of pages and of the log
+	logged  uint64   // how far the log has been sent between the pages. No later page may be from before that
+	told    uint64   // the position through which it has been told of erasures
+	noticed uint64   // and that through which it has been sent its notices
 
 	// Of the page that follows after, the device has offset bytes, if that and its conflicts still have this checksum.
 	// Past the page's end, offset counts the further parts of the conflicts.
@@ -57,7 +59,7 @@ type download struct {
 
 // numbers lists what a token holds, between its scope and its key.
 func (d *download) numbers() []*uint64 {
-	return []*uint64{&d.cursor, &d.since, &d.exact, &d.goal, &d.sent, &d.logged, &d.told, &d.offset, &d.checksum}
+	return []*uint64{&d.cursor, &d.since, &d.exact, &d.goal, &d.sent, &d.logged, &d.told, &d.noticed, &d.offset, &d.checksum}
 }
 
 func (d *download) token(scope string) string {
@@ -116,7 +118,7 @@ func (server *Server) sendDownload(v *space.View, pull *Pull, whole bool, answer
 		} else if s.exact < s.goal {
 			s.sendLog()
 		}
-		if s.after == wire.LastKey && s.exact >= max(s.goal, s.Floor) && !s.sendErasures() {
+		if s.after == wire.LastKey && s.exact >= max(s.goal, s.Floor) && !s.sendNotices() && !s.sendErasures() {
 			s.finish()
 			answer.Cursor = s.exact
 			return s.frames
@@ -142,7 +144,7 @@ func (s *sender) add(step *wire.Snapshot) {
 
 func (s *sender) begin(whole bool) {
 	if s.download = (download{cursor: s.pull.Cursor, exact: s.Folded, goal: s.view.Head()}); !whole {
-		s.since, s.told = s.cursor, s.cursor
+		s.since, s.told, s.noticed = s.cursor, s.cursor, s.cursor
 	}
 	s.send(&wire.Snapshot{First: true, Keep: !whole, Total: s.Records})
 }
@@ -201,6 +203,18 @@ func (s *sender) isOwn(frame string) bool {
 	var change wire.Change
 	_, err := wire.DecodeChange(frame, &change)
 	return err == nil && change.Author == s.pull.Author
+}
+
+// sendNotices sends the next few that the device may have missed, and reports whether there were any.
+func (s *sender) sendNotices() bool {
+	effects, last := notice.Between(s.view, s.pull.Author, s.noticed, s.exact)
+	if len(effects) > 0 {
+		change := wire.OwnChange(effects...)
+		change.Space, change.Position, s.noticed = s.view.Name(), last, last
+		change.Epoch, change.Revision = s.view.Epoch(), s.view.Facts().Revision()
+		s.send(&wire.Snapshot{Log: wire.Freeze(wire.AppendFrame(nil, &change)), Cursor: last})
+	}
+	return len(effects) > 0
 }
 
 // sendErasures sends the next few that the device may have missed, and reports whether there were any.

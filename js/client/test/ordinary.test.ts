@@ -23,7 +23,7 @@ test.each([
   },
 );
 
-test.fails("a retried note does not conflict with its author's later note", async () => {
+test("a retried note does not conflict with its author's later note", async () => {
   const { ana, bo } = await crew({ notes: "Valve." });
   const append = (words: string) => (job) => void (job.notes += words);
   await ana.db.transact(SPACE, ({ jobs }) => {
@@ -67,7 +67,7 @@ test("a program that ticks an item which a colleague has ticked gets no conflict
   expect([verdicts, ana.db.conflicts]).toMatchObject([[{ status: "applied" }], []]);
 });
 
-test.fails("a figure that was typed before a restore adds to a sum with no conflict", async () => {
+test("a figure that was typed before a restore adds to a sum with no conflict", async () => {
   const { ana, bo, backUp } = await crew({ hours: 10 });
   const restore = await backUp();
   ana.db.disconnect();
@@ -184,7 +184,7 @@ test("an item's move cannot be kept while the item is in another space, and can 
   expect(ana.db.space(SPACE).parts.list()).toMatchObject([{ text: "a", job_id: "l" }]);
 });
 
-test.fails("a keep does not silently undo a colleague's keep of another conflict", async () => {
+test("a keep does not silently undo a colleague's keep of another conflict", async () => {
   const { ana, bo, cy } = await crew({ status: "open" });
   const devices = Object.entries({ ana, bo, cy });
   for (const [status, { db, jobs }] of devices) {
@@ -204,4 +204,22 @@ test.fails("a keep does not silently undo a colleague's keep of another conflict
   await bo.db.synced();
   const isTold = bo.db.conflicts.some(({ outcome }) => outcome === "lost");
   expect([bo.jobs.get("j").status, isTold]).not.toEqual(["ana", false]);
+});
+
+test("a retry does not bring back a tag that its author has since removed", async () => {
+  const { newApp } = await crew({}, "{add: jobs.tags, type: array, of: string, merge: set}");
+  const { db, jobs } = await newApp();
+  await db.synced();
+  db.disconnect();
+  await db.transact(SPACE, (tx) => {
+    doom(tx.jobs);
+    tx.jobs.update("j", { tags: ["gas", "urgent"] });
+  });
+  await jobs.update("j", { tags: ["gas"] });
+  await jobs.create({ id: "missing" });
+  db.connect();
+  await db.synced();
+  await db.rejected[0].retry();
+  await db.synced();
+  expect([jobs.get("j").tags, db.conflicts]).toEqual([["gas"], []]);
 });

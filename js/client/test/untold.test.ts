@@ -1,6 +1,7 @@
 // Cases in which a user is not told of what became of her work, or cannot have it back.
 
-import { expect, test } from "vitest";
+import { randomBytes } from "node:crypto";
+import { describe, expect, test } from "vitest";
 import { crew, items, texts } from "./support/crew.js";
 import { SPACE } from "./support/device.js";
 
@@ -21,28 +22,85 @@ async function reconnect({ db }: Device) {
   await db.synced();
 }
 
-test.fails(
-  "a loser is told even if the winner has kept his own side before she syncs",
-  async () => {
+const SOUTH = "south:crew-1";
+
+/** Has the log outgrow the space, so that Ana is sent its pages in place of what she has missed. */
+async function outgrowLog({ db, jobs }: Device) {
+  await jobs.create({ id: "busy" });
+  for (let i = 0; i < 40; i++)
+    await jobs.update("busy", { status: randomBytes(30_000).toString("base64") });
+  await jobs.update("busy", { status: "" });
+  await db.synced();
+}
+
+describe.each(["reads the log", "downloads afresh"])("a loser who %s is told", (how) => {
+  async function comeBack(ana: Device, bo: Device) {
+    if (how === "downloads afresh") {
+      await outgrowLog(bo);
+      await ana.db.leave(SPACE);
+      await ana.db.follow(SPACE);
+    }
+    await reconnect(ana);
+    const values = how === "reads the log" && { lost: { value: "unsafe" }, won: { value: "done" } };
+    expect(ana.db.conflicts).toMatchObject([
+      { id: "j", fields: ["status"], outcome: "lost", ...values },
+    ]);
+    return ana.db.conflicts[0];
+  }
+
+  test("even if the winner has kept his own side", async () => {
     const { ana, bo } = await crew({ status: "open" });
     await overwrite(ana, bo);
     await bo.db.conflicts[0].keep("won");
     await bo.db.synced();
-    await reconnect(ana);
-    expect([ana.jobs.get("j").status, ana.db.conflicts.length]).toEqual(["done", 1]);
-  },
-);
+    const notice = await comeBack(ana, bo);
+    expect([ana.jobs.get("j").status, notice.settled, bo.db.conflicts]).toEqual(["done", true, []]);
+    await notice.dismiss();
+    await ana.db.leave(SPACE);
+    await ana.db.follow(SPACE);
+    await ana.db.synced();
+    expect(ana.db.conflicts).toEqual([]);
+  });
 
-test.fails(
-  "a loser is told even if the job has since moved to a space that she does not follow",
-  async () => {
+  test("even if the job has moved to a space that she does not follow", async () => {
     const { ana, bo } = await crew({ status: "open" });
     await overwrite(ana, bo);
-    await bo.jobs.move("j", "south:crew-1");
-    await reconnect(ana);
-    expect([ana.jobs.get("j"), ana.db.conflicts.length]).toEqual([undefined, 1]);
-  },
-);
+    await bo.db.follow(SOUTH);
+    await bo.jobs.move("j", SOUTH);
+    const notice = await comeBack(ana, bo);
+    expect([ana.jobs.get("j"), notice.settled, notice.space]).toEqual([
+      undefined,
+      undefined,
+      SPACE,
+    ]);
+    await notice.keep("lost");
+    for (const { db } of [ana, bo]) await db.synced();
+    expect([bo.db.space(SOUTH).jobs.get("j").status, ana.db.conflicts]).toEqual(["unsafe", []]);
+  });
+});
+
+test("a loser who follows the job has its conflict once, and none when her side is kept", async () => {
+  const { ana, bo } = await crew({ status: "open" });
+  for (const { db } of [ana, bo]) await db.follow(SOUTH);
+  await overwrite(ana, bo);
+  await bo.jobs.move("j", SOUTH);
+  await reconnect(ana);
+  expect(ana.db.conflicts).toMatchObject([{ space: SOUTH }]);
+  await bo.db.conflicts[0].keep("lost");
+  for (const { db } of [bo, ana]) await db.synced();
+  expect(ana.db.conflicts).toEqual([]);
+});
+
+test.fails("a loser is told even if she loses only after the job has left her space", async () => {
+  const { ana, bo } = await crew({ status: "open" });
+  bo.db.disconnect();
+  await bo.jobs.update("j", { status: "done" });
+  await ana.jobs.update("j", { status: "unsafe" });
+  await ana.jobs.move("j", SOUTH);
+  await reconnect(bo);
+  await ana.db.synced();
+  expect(ana.db.conflicts).toHaveLength(1);
+});
 
 test("a program's addition of an item whose key a colleague has added unseen is no silent double", async () => {
   const { cluster, ana } = await crew(

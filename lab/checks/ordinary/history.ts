@@ -121,6 +121,8 @@ export interface ShownConflict {
   topic?: Topic;
   lost?: string;
   won?: string;
+  /** Somebody else has kept the winner, so it can only be dismissed. */
+  settled?: boolean;
   /** The times of the two sides, which tell it from other conflicts between these users. */
   times: string;
   /** The markers in the value that lost. */
@@ -149,7 +151,16 @@ export interface Keep {
   conflicts: ShownConflict[];
 }
 
+/** A user has synced after her status was overwritten, and its conflict was then taken out of her space. */
+export interface Absence {
+  type: "absence";
+  user: string;
+  cause: "the winner kept his side" | "the job moved";
+  isTold: boolean;
+}
+
 export type Event =
+  | Absence
   | Save
   | Sync
   | Keep

@@ -56,6 +56,8 @@ export interface Conflict {
   fields: readonly string[];
   lost: Side;
   won: Side;
+  /** Somebody else has kept the winner. */
+  settled?: boolean;
 }
 
 /** A conflict as the Go client and the HTTP API give it. */

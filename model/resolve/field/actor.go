@@ -10,6 +10,8 @@ import (
 type Actor struct {
 	lens.Stamp
 	First Rank
+	// Kept is zero unless the op keeps the lost side of a conflict. First is then the conflict's rank, and this is the op's own.
+	Kept Rank
 	// Former are the places at which it was applied in histories that a restore has lost.
 	Former []lens.Cursor
 	Seen   lens.Sight
@@ -28,7 +30,18 @@ func NewActor(op *lens.Op, stamp lens.Stamp) *Actor {
 			a.First = lost
 		}
 	}
+	if op.Settle != nil && op.Settle.Lost {
+		a.Kept = a.First
+	}
 	return a
+}
+
+// Made returns when the op's author last decided on its changes. Other late ops give way to it by that.
+func (a *Actor) Made() Rank {
+	if a.Kept.Position != 0 {
+		return Later(a.First, a.Kept)
+	}
+	return a.First
 }
 
 // IsLate reports whether the op ranks before the position at which it is applied.

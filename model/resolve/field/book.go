@@ -52,6 +52,8 @@ type claim struct {
 	original bool
 	// slid says that a merge put text into the part which its writer did not type there.
 	slid bool
+	// onRejected says, of a share in a text, that its writer may have typed on top of a rejected change.
+	onRejected bool
 }
 
 // A removal is the last op that took a word or a member out of a slot.

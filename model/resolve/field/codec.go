@@ -48,7 +48,7 @@ func (e *Encoder) Actor(a *Actor) {
 		late = a.First
 	}
 	e.Uint(0)
-	e.Bytes = late.Append(e.Bytes)
+	e.Bytes = a.Kept.Append(late.Append(e.Bytes))
 	e.Bytes = wire.AppendOp(&op, wire.AppendStamp(e.Bytes, &a.Stamp))
 }
 
@@ -61,9 +61,10 @@ func (d *Decoder) Actor() *Actor {
 	} else if n > 0 {
 		return d.actors[n-1]
 	}
-	late, stamp, op := ReadRank(&d.Reader), wire.ReadStamp(&d.Reader), lens.Op{}
+	late, kept, stamp, op := ReadRank(&d.Reader), ReadRank(&d.Reader), wire.ReadStamp(&d.Reader), lens.Op{}
 	wire.ReadOp(&op, &d.Reader)
 	a := NewActor(&op, stamp)
+	a.Kept = kept
 	if d.actors = append(d.actors, a); late.Position != 0 {
 		a.First = late
 	}
@@ -73,6 +74,7 @@ func (d *Decoder) Actor() *Actor {
 const (
 	originalFlag = 1 << (3 + iota)
 	slidFlag
+	onRejectedFlag
 	kindMask = originalFlag - 1
 )
 
@@ -82,6 +84,9 @@ func (e *Encoder) Book(b Book) {
 		flags := uint64(c.kind)
 		if c.original {
 			flags |= originalFlag
+		}
+		if c.onRejected {
+			flags |= onRejectedFlag
 		}
 		if c.slid {
 			flags |= slidFlag
@@ -97,6 +102,8 @@ func (e *Encoder) Book(b Book) {
 		writeEach(e, t.additions.all(), func(a addition) {
 			e.Uint(a.position, a.writer, a.seq, uint64(a.slot))
 			e.value(a.total)
+			e.Uint(a.epoch)
+			writeEach(e, a.former, func(c lens.Cursor) { e.Uint(c.Epoch, c.Position) })
 			writeEach(e, a.before, func(f figure) { e.Uint(uint64(f.slot)); e.value(f.value) })
 		})
 	})
@@ -121,6 +128,7 @@ func (d *Decoder) Book() (b Book) {
 	b.claims = readEach(d, func() claim {
 		by, flags := d.Actor(), d.Uint()
 		c := claim{by: by, kind: kind(flags & kindMask), original: flags&originalFlag != 0, slid: flags&slidFlag != 0, slot: d.Uint32(), from: int32(d.Uint32())}
+		c.onRejected = flags&onRejectedFlag != 0
 		c.to, c.value = c.from+int32(d.Uint32()), value.Raw(d.Text())
 		return c
 	})
@@ -129,6 +137,7 @@ func (d *Decoder) Book() (b Book) {
 	b.tallies = readEach(d, func() tally {
 		return tally{d.Uint32(), readJournal(d, func() addition {
 			a := addition{position: d.Uint(), writer: d.Uint(), seq: d.Uint(), slot: d.Uint32(), total: number(d.Value().Decode())}
+			a.epoch, a.former = d.Uint(), readEach(d, func() lens.Cursor { return wire.ReadCursor(&d.Reader) })
 			a.before = readEach(d, func() figure { return figure{d.Uint32(), d.Value().Decode()} })
 			return a
 		})}

@@ -10,7 +10,7 @@ import (
 
 // giveWay drops the changes that would end a later claim, and reports whether all are left.
 func (r *resolution) giveWay() (isWhole bool) {
-	if !r.w.By.IsLate() {
+	if !r.w.By.IsLate() && !slices.ContainsFunc(r.made, r.retriesMembers) {
 		return true
 	}
 	isWhole = true
@@ -30,7 +30,14 @@ func (r *resolution) giveWay() (isWhole bool) {
 	return isWhole
 }
 
-func (r *resolution) isLater(other *Actor) bool { return r.w.By.First.Before(other.First) }
+// retriesMembers reports whether a change to a set comes again. Its author may since have removed a member that it adds.
+func (r *resolution) retriesMembers(c change) bool {
+	return r.w.By.Repeats && c.rule == schema.MergeSet
+}
+
+func (r *resolution) isLater(other *Actor) bool {
+	return r.w.By.First.Before(other.Made()) && other.Op != r.w.By.Op
+}
 
 // mayMake reports whether a change leaves every later claim standing.
 func (r *resolution) mayMake(c change) bool {
@@ -65,7 +72,7 @@ func (r *resolution) withoutLaterPieces(c change) (_ change, isWhole bool) {
 	}
 	var blocked []decided
 	for _, piece := range added {
-		if gone, ok := r.book.removed.last(hashOf(id, piece)); ok && r.isLater(gone.by) && !r.before.has(c.slot, piece) {
+		if gone, ok := r.book.removed.last(hashOf(id, piece)); ok && (r.isLater(gone.by) || r.retriesMembers(c) && r.w.SeenBy(gone.by)) && !r.before.has(c.slot, piece) {
 			blocked = append(blocked, decided{gone.by, piece})
 		}
 	}

@@ -2,6 +2,7 @@ package field
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
@@ -17,13 +18,26 @@ func (r *resolution) addClaims() {
 			continue
 		}
 		merges = true
-		if r.addClaim(claim{slot: id, kind: share}); c.rule != schema.MergeSum {
+		if r.addClaim(claim{slot: id, kind: share, onRejected: r.mayBeOnRejected(c)}); c.rule != schema.MergeSum {
 			r.claimPieces(c)
 		}
 	}
 	if !merges && len(r.made) > 0 {
 		r.claimSideEffects()
 	}
+}
+
+// mayBeOnRejected reports whether a text differs from a change's base by more than what colleagues have added in one place.
+func (r *resolution) mayBeOnRejected(c change) bool {
+	base, now := text(c.base), text(r.now[c.slot].Value)
+	if c.rule != schema.MergeText || base == now {
+		return false
+	}
+	start, _ := sharedEnds(base, now)
+	for start < min(len(base), len(now)) && base[start] == now[start] {
+		start++
+	}
+	return !strings.HasSuffix(now[start:], base[start:]) || !r.missesAny()
 }
 
 // addClaim adds a claim of the write. That takes the place of its writer's earlier claim on the same thing, or of the oldest of too many.
@@ -35,7 +49,7 @@ func (r *resolution) addClaim(c claim) {
 		if other.kind != c.kind || other.slot != c.slot || other.from != c.from || other.to != c.to || other.value != c.value {
 			continue
 		} else if other.by.Op.Writer == c.by.Op.Writer && other.by.Op.Seq <= c.by.Op.Seq && !c.by.First.Before(other.by.First) {
-			displaced, count = i, maxClaimants
+			displaced, count, c.onRejected = i, maxClaimants, c.onRejected || other.onRejected
 			break
 		} else if count++; count == 1 {
 			displaced = i

@@ -188,9 +188,10 @@ func (r *resolution) checkRetry(c change, merged any) {
 		return
 	}
 	now := r.now[c.slot].Value
-	if other := threeway.OtherText(c.base, now, c.value); other != merged {
+	isOnTop := r.book.claims[i].onRejected
+	if other := threeway.OtherText(c.base, now, c.value); isOnTop && other != merged {
 		r.lose(r.book.claims[i].by, c.slot, encode(other))
-	} else if threeway.Adjoins(text(c.base), text(now), text(c.value)) || keepsCutWord(c, now, merged) {
+	} else if isOnTop && threeway.Adjoins(text(c.base), text(now), text(c.value)) || keepsCutWord(c, now, merged) {
 		r.lose(r.book.claims[i].by, c.slot, r.before.raw(c.slot))
 	}
 }

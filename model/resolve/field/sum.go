@@ -64,10 +64,11 @@ type tally struct {
 
 // An addition is one write to a sum.
 type addition struct {
-	position uint64
-	before   []figure // each form of the sum, just before the write
-	writer   uint64
-	seq      uint64
+	position, epoch uint64
+	former          []lens.Cursor // as in an [Actor]
+	before          []figure      // each form of the sum, just before the write
+	writer          uint64
+	seq             uint64
 	// slot is what was written. total is the differences of this write and of its writer's earlier ones, in those units.
 	slot  uint32
 	total float64
@@ -99,7 +100,7 @@ func (r *resolution) tally(next State) {
 			i, r.book.tallies = len(r.book.tallies), append(r.book.tallies, tally{slot: r.slots[forms[0]].ID})
 		}
 		additions, by := &r.book.tallies[i].additions, r.w.By
-		a := addition{position: by.Position, writer: by.Op.Writer, seq: by.Op.Seq, slot: r.slots[forms[0]].ID}
+		a := addition{position: by.Position, epoch: by.Epoch, former: by.Former, writer: by.Op.Writer, seq: by.Op.Seq, slot: r.slots[forms[0]].ID}
 		for _, s := range forms {
 			a.before = append(a.before, figure{r.slots[s].ID, r.now[s].Value})
 		}
@@ -128,11 +129,15 @@ func (r *resolution) isDoubtful(c change) bool {
 	}
 	cursor, isKnown := w.View.position()
 	i := r.tallyOf(w.Slot)
-	if w.By.Create || !isKnown || i < 0 {
+	if w.By.Create || w.View.NoCursor || i < 0 {
 		return true
 	}
 	additions := r.book.tallies[i].additions
-	shown, own := r.stateAt(additions.all(), cursor), 0.0
+	own := 0.0
+	if !isKnown {
+		cursor, own = r.readAcrossRestore(additions.all())
+	}
+	shown := r.stateAt(additions.all(), cursor)
 	if w.BeforeBirth {
 		shown = r.initial
 	}
@@ -149,6 +154,35 @@ func (r *resolution) isDoubtful(c change) bool {
 		return !equal(shown[w.Slot].Value, w.Base) && len(additions.find(mine.Writer)) == 0
 	}
 	return !isNear(number(shown[w.Slot].Value)+own, w.Base)
+}
+
+// readAcrossRestore is for an author whose cursors are from another epoch. It returns the position up to which they had read every
+// addition, and what their colleagues have added since by ops that they had read in a lost history.
+func (r *resolution) readAcrossRestore(additions []addition) (position uint64, added float64) {
+	view, slot := &r.w.View, r.w.Slot
+	actor := func(a *addition) Actor {
+		return Actor{Stamp: lens.Stamp{Epoch: a.epoch, Position: a.position, Subject: r.w.By.Subject, Op: lens.OpKey{Writer: a.writer, Seq: a.seq}}, Former: a.former}
+	}
+	first := sort.Search(len(additions), func(i int) bool { return !view.hadRead(&Actor{Stamp: actor(&additions[i]).Stamp}) })
+	if first > 0 {
+		position = additions[first-1].position
+	}
+	for i := first; i < len(additions); i++ {
+		if by := actor(&additions[i]); by.Former != nil && !view.made(&by) && view.hadRead(&by) {
+			added += r.figureBefore(additions[i+1:], slot) - r.figureBefore(additions[i:], slot)
+		}
+	}
+	return position, added
+}
+
+// figureBefore returns what a slot showed before the last additions.
+func (r *resolution) figureBefore(last []addition, slot int) float64 {
+	for i := 0; len(last) > 0 && i < len(last[0].before); i++ {
+		if f := last[0].before[i]; f.slot == r.slots[slot].ID {
+			return number(f.value)
+		}
+	}
+	return number(r.stateAt(last, 0)[slot].Value)
 }
 
 // stateAt returns the state with the sum's figures as they were at a position.

@@ -8,7 +8,7 @@ import { DELETED, HIDDEN, idOfConflict, nameOfConflict, OVERWRITE, STRAY } from 
 import type { ConflictId, Settlement, SlotValue, Stamp } from "../lens/index.js";
 import { idsOf, same } from "../lens/items/index.js";
 import type { RowWrite } from "../storage/storage.js";
-import { dismissKept, hideConflict, isHidden } from "../store/conflicts.js";
+import { dismissKept, endNotice, hideConflict, isHidden, lastingName } from "../store/conflicts.js";
 import {
   ARRIVALS,
   BUNDLES,
@@ -47,10 +47,16 @@ export class Conflicts {
     [this.stale, this.hasSettlements] = [false, false];
     const { rows } = this.store;
     const open = [...rows.all(CONFLICTS).values()].filter((row) => {
-      const isThere = mayRead(rows, row.space, this.user) && placeOf(rows, row) === row.space;
+      const isThere =
+        mayRead(rows, row.space, this.user) && (row.notice || placeOf(rows, row) === row.space);
       return isThere && !isHidden(rows, row) && !this.isBeingSettled(row);
     });
+    // A notice stands in for a conflict only while the device has no record with it.
+    const withRecords = new Set(
+      open.some((row) => row.notice) ? open.filter((row) => !row.notice).map(lastingName) : [],
+    );
     const list = open
+      .filter((row) => !row.notice || !withRecords.has(lastingName(row)))
       .sort((a, b) => positionOf(a) - positionOf(b))
       .flatMap((row) => entry(this.items, row, () => this.present(row)) ?? []);
     const isSame = list.length === this.list.length && list.every((x, i) => x === this.list[i]);
@@ -91,12 +97,18 @@ export class Conflicts {
         key: `${nameOfAddress(row)} ${nameOfConflict(idOfConflict(row))}`,
         space: row.space,
         ...freeze(named),
+        ...(row.settled && { settled: true }),
         outcome:
           row.kind === STRAY || this.share(row.won.stamp) < this.share(row.lost.stamp)
             ? "lost"
             : "won",
         dismiss: () => this.store.transact((tx) => hideConflict(tx, row)),
-        keep: (side) => this.keep(row, side),
+        keep: async (side) => {
+          const edit = await this.keep(row, side);
+          // The edit is safe, and a notice that stays can be dismissed.
+          await this.store.transact((tx) => endNotice(tx, row)).catch(() => {});
+          return edit;
+        },
       }
     );
   }
@@ -115,6 +127,7 @@ export class Conflicts {
   /** The leader has the writes that bring back the lost side, so the op only names the conflict. */
   private async keep(row: StoredConflict, side: unknown): Promise<Edit> {
     if (side !== "lost" && side !== "won") throw invalid('keep "lost" or "won"');
+    if (row.notice) return this.settle(row, row.space, side === "lost");
     const space = placeOf(this.store.rows, row);
     if (row.unapplied && side === "lost") {
       const edit = await this.settle(row, space, true);
@@ -148,18 +161,21 @@ export class Conflicts {
     return this.editor.edit(space, (write) => {
       view.refresh();
       const { table, id, home } = row;
-      const effects = lost
-        ? {
-            shows: shownIfKept(view, row),
-            in: row.kind === STRAY ? holderOf(view, row) : undefined,
-          }
-        : {};
+      const effects =
+        lost && !row.notice
+          ? {
+              shows: shownIfKept(view, row),
+              in: row.kind === STRAY ? holderOf(view, row) : undefined,
+            }
+          : {};
+      const { epoch } = device(this.store.rows);
+      const cursor = row.notice ? { epoch, position: positionOf(row) } : undefined;
       write([
         {
           shape: view.shape(table)!,
           id,
           writes: [],
-          settle: { conflict: idOfConflict(row), lost, home, ...effects },
+          settle: { conflict: idOfConflict(row), lost, home, cursor, ...effects },
         },
       ]);
     });

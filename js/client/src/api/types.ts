@@ -145,6 +145,8 @@ export interface Conflict {
   readonly work?: readonly NamedOp[];
   /** The lost change has not been made, since the record did not have its item. */
   readonly rejected?: boolean;
+  /** Somebody else has kept the winner, so the lost side can no longer be kept. Only the loser still sees the conflict. */
+  readonly settled?: boolean;
   /** Makes one side stand, and closes the conflict for everybody. To keep what lost to a delete restores the record. */
   keep(side: "lost" | "won"): Promise<Edit>;
   /** Hides it on this device only. */

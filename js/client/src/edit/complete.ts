@@ -46,7 +46,13 @@ export interface Intent {
   /** The move of an item to the record with the id `to`. */
   move?: Omit<ItemMove, "to" | "toNeeds"> & { to: string; carries: SlotValue[] };
   /** `home` is that of the conflict's record, which the device may no longer show. */
-  settle?: Omit<Settlement, "in"> & { home: string; in?: string; shows?: SlotValue[] };
+  settle?: Omit<Settlement, "in"> & {
+    home: string;
+    in?: string;
+    shows?: SlotValue[];
+    /** What the user had seen of a record of which she has only a notice. */
+    cursor?: OwnOp["seen"]["cursor"];
+  };
 }
 
 /** Bounds the search for a record's ancestors, since references may go round in a circle. */
@@ -99,6 +105,7 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
       in: settle.in ? addressOf(shape.slot, settle.in) : undefined,
     };
     op.shows = settle.shows;
+    if (settle.cursor) op.seen = { cursor: settle.cursor };
   }
 
   const parents: Parent[] = [];

@@ -42,6 +42,8 @@ export interface Effect {
   closed?: ConflictId[];
   /** In a put, these are all the record's conflicts. */
   opened?: Conflict[];
+  /** For the losers of conflicts that the space is about to lose. They have no values. */
+  notices?: Conflict[];
   whole?: StoredRecord;
   /** Where the record of a put has come from, or that of a drop has gone. */
   space?: string;

@@ -138,6 +138,8 @@ export interface Conflict {
   unapplied?: boolean;
   /** The record to which the item of a stray had moved, with its home. */
   leftFor?: Address;
+  /** In a notice, somebody else has kept the winner. Without it, the conflict is open in another space. */
+  settled?: boolean;
 }
 
 /** One of the two ops of a conflict. */

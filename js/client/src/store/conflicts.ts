@@ -2,7 +2,7 @@
 // listing them reads no record, and installing a write does not depend on how many its record has.
 
 import { idOfConflict, nameOfConflict, nameOfKey } from "../lens/index.js";
-import type { Conflict, ConflictId, Key, Numbered } from "../lens/index.js";
+import type { Address, Conflict, ConflictId, Key, Numbered } from "../lens/index.js";
 import { decodedConflict } from "../wire/record.js";
 import type { Readable } from "./buckets.js";
 import {
@@ -24,7 +24,7 @@ const rowKey = (space: string, record: Key, id: ConflictId) =>
   JSON.stringify([space, nameOfKey(record), nameOfConflict(id)]);
 
 /** Names a conflict in the same way wherever its record goes. */
-const lastingName = (conflict: StoredConflict) =>
+export const lastingName = (conflict: StoredConflict) =>
   JSON.stringify([nameOfAddress(conflict), nameOfConflict(idOfConflict(conflict))]);
 
 type Made = { op: Numbered; time: number };
@@ -54,25 +54,65 @@ export function openConflicts(
   }
 }
 
-export function closeConflict(tx: Transaction, space: string, record: Key, id: ConflictId): void {
-  if (tx.get(CONFLICTS, rowKey(space, record, id))) tx.delete(CONFLICTS, rowKey(space, record, id));
+/** With `endsNotice`, the loser needs none from any space that the record has left. */
+export function closeConflict(
+  tx: Transaction,
+  space: string,
+  record: Key,
+  id: ConflictId,
+  endsNotice = false,
+): void {
+  const row = tx.get(CONFLICTS, rowKey(space, record, id));
+  if (!row) return;
+  tx.delete(CONFLICTS, rowKey(space, record, id));
+  if (endsNotice) endNotice(tx, row);
 }
 
-/** Drops the conflicts of some of a space's records. */
+const noticeKey = (conflict: StoredConflict) => `notice ${lastingName(conflict)}`;
+
+/** Keeps a notice that is for this device. It comes just before its conflict goes, whose values it takes if the device has them. */
+export function takeNotice(
+  tx: Transaction,
+  space: string,
+  { table, id, home }: Address,
+  notice: Conflict,
+): void {
+  if (notice.lost.stamp.author !== device(tx).author) return;
+  const bare = { ...decodedConflict(notice), space, table, id, home: home || space };
+  if (isHidden(tx, bare) || tx.get(HIDDEN_CONFLICTS, noticeKey(bare))) return;
+  const [open, known] = [rowKey(space, bare, idOfConflict(bare)), noticeKey(bare)].map((key) =>
+    tx.get(CONFLICTS, key),
+  );
+  const settled = !!(notice.settled || known?.settled);
+  tx.put(CONFLICTS, noticeKey(bare), { ...(open ?? known ?? bare), space, notice: true, settled });
+}
+
+/** Drops any notice of a conflict, even one that is still on its way. */
+export function endNotice(tx: Transaction, conflict: StoredConflict): void {
+  if (conflict.lost.stamp.author === device(tx).author)
+    hideConflict(tx, conflict, noticeKey(conflict));
+}
+
+/** Drops the conflicts of some of a space's records, or else all that it has given, with its notices. */
 export function dropConflicts(
   tx: Transaction,
   space: string,
-  isOf: (record: Key) => boolean,
+  isOf?: (record: Key) => boolean,
 ): void {
   for (const [key, row] of tx.all(CONFLICTS))
-    if (row.space === space && isOf(row)) tx.delete(CONFLICTS, key);
+    if (row.space === space && (!isOf || (!row.notice && isOf(row)))) tx.delete(CONFLICTS, key);
 }
 
 /** Hides a conflict on this device, even if a move or a download brings it again. */
-export function hideConflict(tx: Transaction, conflict: StoredConflict): void {
+export function hideConflict(
+  tx: Transaction,
+  conflict: StoredConflict,
+  name = lastingName(conflict),
+): void {
+  tx.delete(CONFLICTS, noticeKey(conflict));
   const last = (tx.get(COUNTERS, HIDDEN_CONFLICTS)?.last ?? 0) + 1;
   tx.put(COUNTERS, HIDDEN_CONFLICTS, { last });
-  tx.put(HIDDEN_CONFLICTS, lastingName(conflict), { number: last });
+  tx.put(HIDDEN_CONFLICTS, name, { number: last });
   if (tx.before.all(HIDDEN_CONFLICTS).size < MAX_HIDDEN) return;
   for (const [key, { number }] of tx.all(HIDDEN_CONFLICTS))
     if (number <= last - MAX_HIDDEN) tx.delete(HIDDEN_CONFLICTS, key);

@@ -42,7 +42,7 @@ export function forget(tx: Transaction, space: string): void {
   tx.records.clear(space);
   tx.clear(history(space));
   for (const bucket of [SPACES, DAMAGED, FORMER, READERS]) tx.delete(bucket, space);
-  dropConflicts(tx, space, () => true);
+  dropConflicts(tx, space);
   const isKept = (key: Key) => [...tx.all(SPACES)].some(([other]) => tx.records.peek(other, key));
   forgetArrivals(tx, space, isKept);
   addToHistory(tx, dropApplied(tx));

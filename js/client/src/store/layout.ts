@@ -117,6 +117,8 @@ export interface StoredRejection extends WrittenEdit, Grounds {
 /** An open conflict of one record, in which this device took part. */
 export interface StoredConflict extends Conflict, Required<Address> {
   space: string;
+  /** The space no longer has it, and has told this device that it lost. */
+  notice?: boolean;
 }
 
 /** The last place at which a record is known to have arrived. */

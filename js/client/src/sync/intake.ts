@@ -3,7 +3,7 @@
 import { entry } from "../base/data.js";
 import { DROP, ERASE, install, nameOfKey, prune, PUT, stepsOf, STRAY } from "../lens/index.js";
 import type { Key, Slot, StoredRecord, Translator } from "../lens/index.js";
-import { closeConflict, dropConflicts, openConflicts } from "../store/conflicts.js";
+import { closeConflict, dropConflicts, openConflicts, takeNotice } from "../store/conflicts.js";
 import { discardPages, keep } from "../store/copies.js";
 import { beginDownload, getStaged, install as installDownload } from "../store/download.js";
 import { stagedAsOf, stagePage, updateDownload } from "../store/download.js";
@@ -168,6 +168,7 @@ export class Intake {
     );
     for (const step of entries.flatMap(stepsOf)) {
       const [{ table, id }, { kind, closed = [] }] = [step.record, step.effect];
+      for (const notice of step.effect.notices ?? []) takeNotice(tx, space, step.record, notice);
       if (kind === ERASE)
         this.erasures.push({ table, id, home: step.record.home || undefined, space });
       if (!table || !id || step.stamp.position <= target.asOf(table, id)) continue;
@@ -184,7 +185,8 @@ export class Intake {
         this.replaced.records.add(nameOfKey(step.record));
       if (kind === PUT || kind === DROP)
         dropConflicts(tx, space, (key: Key) => key.table === table && key.id === id);
-      for (const each of closed) closeConflict(tx, space, step.record, each);
+      for (const each of closed)
+        closeConflict(tx, space, step.record, each, record.arrived > 0 && !step.effect.notices);
       if (opened.length > 0) openConflicts(tx, space, step.record, record.home, opened);
     }
     for (const [table, records] of touched) {

@@ -197,7 +197,9 @@ function describeWork(
   asWritten: (set: SlotValue) => SlotValue,
 ): NamedOp[] {
   const [{ table, id }, { stamp, sets }] = [conflict.below ?? conflict, conflict.lost];
-  const writes = sets.filter(({ slot }) => slot !== DELETED).map(asWritten);
+  const writes = sets
+    .filter(({ slot }) => slot !== DELETED && !conflict.lost.omitted)
+    .map(asWritten);
   return reader.shape(stamp.version, table)
     ? [describe(reader, stamp.version, { table, id, writes })]
     : [];

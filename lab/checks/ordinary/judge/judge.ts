@@ -67,6 +67,11 @@ class Judge {
         return this.sync(event);
       case "move-job":
         return this.moveJob(event.job, event.refusal);
+      case "absence": {
+        const expected = `a conflict for ${event.user}, although ${event.cause} before she synced`;
+        const finding = { step: this.step, job: "", items: [], expected, read: "none" };
+        return void (event.isTold || this.findings.push({ kind: "untold", ...finding }));
+      }
       case "backup":
         return void (this.backupStep = this.step);
       case "restore":

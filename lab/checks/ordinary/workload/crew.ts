@@ -6,6 +6,7 @@ import type { App, Client, Device, DeviceOptions } from "../../../harness/device
 import { Random } from "../../../harness/random.ts";
 import { DISPATCHER, LISTS, type Event } from "../history.ts";
 import { CLIENTS, type IsOn } from "../switches.ts";
+import { playAbsences } from "./absence.ts";
 import { Markers } from "./compose.ts";
 import { Dispatcher } from "./dispatcher.ts";
 import { Member, type Site } from "./member.ts";
@@ -94,6 +95,9 @@ export class Crew {
       this.members.push(new Member(this.site, user, device, app.version));
     }
     await this.syncAll();
+    if (!(["sdk", "offline", "keeps", "job-moves"] as const).every(isOn)) return;
+    const client = this.laggard % 2 === 0 && isOn("go") ? "go" : "sdk";
+    this.history.push(...(await playAbsences(this.world, this.name, client)));
   }
 
   /** Works until the crew has made this many saves in all, or has deleted every job. */

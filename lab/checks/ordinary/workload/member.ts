@@ -204,7 +204,9 @@ export class Member {
 
   /** A conflict over the hours offers a typed total, which says nothing about whose additions were meant to count. */
   private conflictsOf(job?: string): ShownConflict[] {
-    return this.conflicts.filter((conflict) => conflict.job === job && conflict.topic !== "hours");
+    return this.conflicts.filter(
+      (conflict) => conflict.job === job && conflict.topic !== "hours" && !conflict.settled,
+    );
   }
 
   private async insist(job?: string): Promise<void> {

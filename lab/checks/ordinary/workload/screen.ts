@@ -100,6 +100,7 @@ export function shownConflict(conflict: Conflict): ShownConflict {
     topic: named && [...named][0],
     lost: lost.subject,
     won: won.subject,
+    settled: conflict.settled,
     times: [lost, won].map(({ time }) => new Date(time ?? 0).getTime()).join(),
     markers: markersIn(JSON.stringify(lost.value)),
   };
