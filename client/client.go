@@ -81,9 +81,11 @@ type Client struct {
 	held        []*Edit         // those that a rule has held, and about which this connection has yet to ask
 	lastID      uint64
 	hasUnplaced bool
-	restores    uint64 // how many this launch has been told of
+	requeues    uint64 // how often this launch has queued decided edits again, for a restore or a new token
 
 	status session.Status
+	// writable are the patterns of the spaces that the last token may write.
+	writable []string
 	// subjectIsSure is set once this connection can only be for the subject that identity has for the user.
 	subjectIsSure bool
 	pushed        bool // this launch has given the session edits, which it may send again
@@ -131,7 +133,7 @@ func Open(config Config) (*Client, error) {
 	if c.version = c.translator.Catalog().Version(config.Bundle.Version); c.version == nil {
 		return nil, fmt.Errorf("the bundle lacks its own version, %d", config.Bundle.Version)
 	}
-	c.session = session.New(config.Network, (*device)(c))
+	c.session = session.New(c.network(), (*device)(c))
 	for name, s := range c.spaces {
 		if s.followed {
 			c.session.Follow(name)
@@ -191,7 +193,7 @@ func (c *Client) Sync(ctx context.Context) error {
 	defer cancel(nil)
 	defer context.AfterFunc(c.closed, func() { cancel(ErrClosed) })()
 	for {
-		restores := locked(c, &c.restores)
+		requeues := locked(c, &c.requeues)
 		for _, edit := range c.Pending() {
 			if _, err := edit.Wait(ctx); err != nil {
 				return err
@@ -201,7 +203,7 @@ func (c *Client) Sync(ctx context.Context) error {
 		err := c.session.Sync(ctx)
 		if err = cmp.Or(c.place(unplaced, err == nil), err); err != nil {
 			return err
-		} else if locked(c, &c.restores) == restores { // a restore meanwhile has taken verdicts back
+		} else if locked(c, &c.requeues) == requeues {
 			return c.askAboutErasures(ctx)
 		}
 	}

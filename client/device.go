@@ -80,6 +80,7 @@ func (d *device) Status(status session.Status) {
 
 func (d *device) Welcome(welcome *wire.Welcome) error {
 	c := (*Client)(d)
+	defer c.retryAllowed()
 	return c.update(func() error {
 		c.subjectIsSure = true
 		subject, known := c.identity.Subjects[c.config.User]

@@ -57,20 +57,24 @@ func (c *Client) Retry(e *Edit) (again *Edit, err error) {
 		if !c.has(e) || !e.isRejected() {
 			return errors.New("the edit is not rejected, or has been dismissed or retried")
 		}
-		var parts []*Edit
-		for i, ops := range e.edit.Retry() {
-			parts = append(parts, c.space(e.Space).newEdit(i, e.Version, e.notes.Fingerprint))
-			if parts[i].edit.Ops = ops; e.edit.Showed != nil {
-				parts[i].edit.AssumeHeld()
-			}
-		}
-		if err := c.enqueue(parts, e); err != nil {
-			return err
-		}
-		again = parts[len(parts)-1]
-		return nil
+		again, err = c.retry(e)
+		return err
 	})
 	return again, err
+}
+
+func (c *Client) retry(e *Edit) (last *Edit, _ error) {
+	var parts []*Edit
+	for i, ops := range e.edit.Retry() {
+		parts = append(parts, c.space(e.Space).newEdit(i, e.Version, e.notes.Fingerprint))
+		if parts[i].edit.Ops = ops; e.edit.Showed != nil {
+			parts[i].edit.AssumeHeld()
+		}
+	}
+	if err := c.enqueue(parts, e); err != nil {
+		return nil, err
+	}
+	return parts[len(parts)-1], nil
 }
 
 // SetAside takes a pending edit whose version is not published out of the line, so that the edits

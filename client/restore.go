@@ -78,7 +78,7 @@ func (c *Client) startOver(epoch uint64) error {
 		c.dropNotices(s.name)
 		c.saveSpace(s)
 	}
-	c.identity.Epoch, c.restores, c.held = epoch, c.restores+1, nil
+	c.identity.Epoch, c.requeues, c.held = epoch, c.requeues+1, nil
 	c.shown.SetEpoch(epoch)
 	c.saveIdentity()
 	for _, e := range c.editsWhere(func(e *Edit) bool { return e.edit.Verdict != nil || epoch == 0 }) {

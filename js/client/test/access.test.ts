@@ -132,6 +132,20 @@ test.each([
   expect([db.user, inspections.count(), db.unsent]).toEqual([user, count, { [user]: 1 }]);
 });
 
+test("a failing token function opens a shared tablet as nobody's, unless the app names the user", async () => {
+  const { db, options } = await anasTablet();
+  await db.close();
+  const bo = await launch(1, { ...options, token: signed({ ...NORTH, sub: "bo" }) });
+  await bo.db.synced();
+  await bo.db.close();
+  const offline = { ...options, connect: false, token: () => Promise.reject(new Error("offline")) };
+  const stranger = await launch(1, offline);
+  expect([stranger.db.user, stranger.inspections.count()]).toEqual(["", 0]);
+  await stranger.db.close();
+  const ana = await launch(1, { ...offline, user: "ana" });
+  expect(ana.inspections.count()).toBe(1);
+});
+
 test("the last user is remembered if the app ends before the token comes", async () => {
   const { db, options } = await reopened();
   await db.close();

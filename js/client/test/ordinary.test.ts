@@ -216,9 +216,9 @@ test("a retry does not bring back a tag that its author has since removed", asyn
     tx.jobs.update("j", { tags: ["gas", "urgent"] });
   });
   await jobs.update("j", { tags: ["gas"] });
-  await jobs.create({ id: "missing" });
   db.connect();
   await db.synced();
+  await jobs.create({ id: "missing" });
   await db.rejected[0].retry();
   await db.synced();
   expect([jobs.get("j").tags, db.conflicts]).toEqual([["gas"], []]);

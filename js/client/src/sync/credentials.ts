@@ -4,7 +4,7 @@
 import { isFull } from "../base/errors.js";
 import { decodeUtf8 } from "../base/platform.js";
 import { hashText } from "../base/hash.js";
-import { device, TOKENS } from "../store/layout.js";
+import { device, READERS, TOKENS } from "../store/layout.js";
 import { signIn } from "../store/readers.js";
 import { withRoom } from "../store/repair.js";
 import type { Transaction } from "../store/rows.js";
@@ -96,7 +96,8 @@ export class Credentials {
     try {
       token = (typeof source === "function" ? await source() : source) ?? "";
     } catch (error) {
-      this.endDoubt(); // it may be offline, and the last user must be able to work
+      // It may be offline, and a device's only user must be able to work. Of several, any may be holding it.
+      if (!this.isShared) this.endDoubt();
       throw error;
     }
     if (uses !== this.uses) return this.token();
@@ -139,6 +140,14 @@ export class Credentials {
     if (last && (last.hash === hashText(given) || last.issued > issued)) return false;
     tx.put(TOKENS, user, { hash: hashText(given), issued });
     return !!last;
+  }
+
+  private get isShared(): boolean {
+    const { rows } = this.store;
+    const readers = [...rows.all(READERS).values()].flatMap(({ users }) => users);
+    return [...rows.all(TOKENS).keys(), ...readers].some(
+      (user) => user && user !== device(rows).user,
+    );
   }
 
   private endDoubt(): void {

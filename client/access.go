@@ -1,0 +1,94 @@
+package client
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/json"
+	"path"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/client/session"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// An edit that was rejected only because the token could not write to its space is sent again once the user has a token that can.
+
+// noAccess begins the reason of such a rejection. The code [lens.Forbidden] has other causes too.
+const noAccess = "the token does not allow writing to "
+
+// network returns the configured one, with a source of tokens that notes what each may write.
+func (c *Client) network() session.Network {
+	network := c.config.Network
+	if source := network.Token; source != nil {
+		network.Token = func(ctx context.Context) (string, error) {
+			token, err := source(ctx)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.writable = writable(token)
+			return token, err
+		}
+	}
+	return network
+}
+
+// retryAllowed follows a Welcome. A retry goes to the back of the queue, so one that would there undo a later edit is left to the app.
+func (c *Client) retryAllowed() {
+	isAllowed := func(e *Edit) bool {
+		v := e.edit.Verdict
+		return c.own(e) && v != nil && v.Code == lens.Forbidden && strings.HasPrefix(v.Reason, noAccess) && !e.notes.Overtaken &&
+			slices.ContainsFunc(c.writable, func(pattern string) bool { ok, _ := path.Match(pattern, e.Space); return ok })
+	}
+	hasRetried := false
+	_ = c.update(func() error { // with no room, the edits stay rejected until the next Welcome
+		for _, e := range c.editsWhere(isAllowed) {
+			undoes := func(later *Edit) bool {
+				return c.own(later) && later.id > e.id && later.edit.Ops[0].Again == nil && overlap(e, later)
+			}
+			if e.notes.Overtaken = slices.ContainsFunc(c.queue, func(later *Edit) bool { return len(later.edit.Ops) > 0 && undoes(later) }); e.notes.Overtaken {
+				c.saveEdit(e)
+			} else if _, err := c.retry(e); err != nil {
+				return err
+			} else {
+				hasRetried, c.requeues = true, c.requeues+1
+			}
+		}
+		return nil
+	})
+	if hasRetried {
+		c.session.Wake()
+	}
+}
+
+// overlap reports whether two edits may write one field. Two versions may keep it in different slots.
+func overlap(a, b *Edit) bool {
+	return a.Space == b.Space && slices.ContainsFunc(a.edit.Ops, func(x lens.Op) bool {
+		return slices.ContainsFunc(b.edit.Ops, func(y lens.Op) bool {
+			isShared := func(w lens.Write) bool { return w.Slot == lens.DeletedSlot || y.Find(w.Slot) != nil }
+			return x.Key == y.Key && (a.Version != b.Version || slices.ContainsFunc(x.Writes, isShared))
+		})
+	})
+}
+
+// writable reads the patterns that a token lists for writing. A mistake here costs only a second rejection, or leaves the retry to the app.
+func writable(token string) []string {
+	_, rest, _ := strings.Cut(token, ".")
+	encoded, _, _ := strings.Cut(rest, ".")
+	payload, _ := base64.RawURLEncoding.DecodeString(encoded)
+	var claims map[string]any
+	_ = json.Unmarshal(payload, &claims)
+	spaces, _ := claims["spaces"].(map[string]any)
+	if text, ok := claims["spaces"].(string); ok {
+		_ = json.Unmarshal([]byte(text), &spaces)
+	}
+	return patternsIn([]any{spaces["write"], claims["spaces_write"]})
+}
+
+func patternsIn(claim any) (patterns []string) {
+	list, _ := claim.([]any)
+	for _, item := range list {
+		patterns = append(patterns, patternsIn(item)...)
+	}
+	text, _ := claim.(string)
+	return append(patterns, strings.Fields(strings.ReplaceAll(text, ",", " "))...)
+}

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+	"encoding/base64"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+func TestAnEditThatLackedAccessIsSentAgainWithATokenThatHasIt(t *testing.T) {
+	const retried, kept = "1 pending, 0 rejected, 0 aside, 0 conflicts", "0 pending, 1 rejected, 0 aside, 0 conflicts"
+	for _, story := range []struct {
+		claims, reason, want string
+		isOvertaken          bool
+	}{
+		{`{"spaces": {"write": ["*"]}}`, noAccess + here, retried, false},
+		{`{"spaces": "{\"write\": [\"` + here + `\"]}"}`, noAccess + here, retried, false},
+		{`{"spaces_write": "elsewhere:*, *:*"}`, noAccess + here, retried, false},
+		{`{"spaces": {"read": ["*"], "write": ["elsewhere:*"]}}`, noAccess + here, kept, false},
+		{`{"spaces": {"write": ["*"]}}`, "this writer is cut off", kept, false},
+		{`{"spaces": {"write": ["*"]}}`, noAccess + here, "1 pending, 1 rejected, 0 aside, 0 conflicts", true},
+	} {
+		c := offline(t, NewMemory(), bundle(t, 1), here)
+		must.Do(t, answer(c, create(t, c.Space(here), fields{"title": "Valve"}), wire.Verdict{Code: lens.Forbidden, Reason: story.reason}))
+		if story.isOvertaken {
+			create(t, c.Space(here), fields{"title": "Pump"})
+		}
+		c.config.Network.Token = func(context.Context) (string, error) {
+			return "e30." + base64.RawURLEncoding.EncodeToString([]byte(story.claims)) + ".x", nil
+		}
+		must.Get(c.network().Token(t.Context()))
+		must.Do(t, (*device)(c).Welcome(&wire.Welcome{Cluster: 1, Epoch: c.Epoch()}))
+		counts(t, c, story.want)
+	}
+}
