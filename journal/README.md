@@ -37,6 +37,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [One command for everything](leader-transactions.md) | What is left for a replica to do once the leader decides, and what does a transaction cost? |
 | [Folds on the leader](leader-folds.md) | Where do ledgers and conflicts rest, and how does a fold stay cheap while history grows? |
 | [Expiry at the leader](expiry-at-the-leader.md) | Which of the first design's rules for expiry are still needed? |
+| [Figures that were true, and losers who are told](telling-losers.md) | What does a sum show while its copy may hold a pending change, and how does an absent loser hear? |
 | [The leader resolves each write once](resolving-once.md) | Who merges, what is logged, and what happens to a write that meets a delete? |
 | [Claims come from the history](derived-claims.md) | How does a replica keep what it needs to find conflicts, without deciding anything, and what does a racing write cost? |
 | [Deciding without reading the record](marks.md) | How does a leader give the resolver's result without the record, and what does an edit cost it? |
@@ -51,6 +52,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [The promise check on the second core](promises-on-the-second-core.md) | Which of its violations are intended, which are faults, and was any edit lost? |
 | [How a device knows what its user had seen](device-views.md) | How does a save of plain data say which writes were on show? |
 | [The SDK on the second core](sdk-on-plain-cells.md) | What is left of a device once it merges nothing, and what does a long absence cost it? |
+| [Tests of values and conflicts whose expectations changed](changed-value-tests.md) | Which expectations did kept figures and notices change? |
 | [The SDK's tests whose expectations changed](changed-sdk-tests.md) | What does an app see that differs from release 0.1, and why? |
 | [Converting release 0.1](converting-release-0.1.md) | How does what the first core stored become the second's, and how do we know that nothing was lost? |
 | [Converting devices' stores](converting-devices.md) | How does an old queue keep its meaning, when the device cannot know the server's new ids? |

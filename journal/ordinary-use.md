@@ -128,7 +128,7 @@ resolve contested arrays on every read. There are two syncs for three saves, eac
 ## What it leaves out
 
 - **The judge can still be too strict,** since most new seeds have shown it a rare case. Read the trace before believing a finding.
-- It does not blame a conflict that the winner settles before the loser syncs, and every device follows both spaces, so a conflict never leaves with its job. [`untold.test.ts`](../js/client/test/untold.test.ts) has both cases.
+- Every member of a crew follows both spaces. So a conflict that leaves with its job is played apart, once for each crew, in [`absence.ts`](../lab/checks/ordinary/workload/absence.ts).
 - Two devices of one crew never sync at once, and a `keep` is never made offline. Only the SDK keeps a side. The other two clients dismiss.
 - An order is not judged once two reorderings have met unawares. Nobody unticks, removes words or corrects a sum, and a conflict over a sum is only dismissed.
 - Nobody saves a stale whole copy by id, which 0.1 documents as undoing colleagues' work.

@@ -157,3 +157,31 @@ func BenchmarkSaveOnTopOfABacklog(b *testing.B) {
 		w.saveIn(w.a, n)
 	}
 }
+
+func TestAnAdditionBetweenTheNewsOfARestoreAndTheDownloadCountsAlone(t *testing.T) {
+	w := newWorld(t)
+	applied := w.save(addFive)
+	w.log(applied)
+	w.SetEpoch(0) // the cluster may use its positions again, so the edit can name none
+	applied.AssumeHeld()
+	applied.Resend()
+	applied.DropPositions()
+	w.Add(applied)
+	w.wrote(w.save(update(`{"count": 7}`)), `{"count": 7}`, `{"count": 5}`)
+}
+
+func TestAPendingEditOutlivesTheErasureOfAnotherRecordWithItsID(t *testing.T) {
+	w := newWorld(t)
+	e := w.save(addFive)
+	w.Erase([]*pending.Edit{e}, []lens.Address{{Key: w.key("j"), Home: "b"}})
+	w.expect(w.job()["count"], 5.0)
+}
+
+func TestAFormKeepsItsCursorThroughTheErasureOfAnotherRecord(t *testing.T) {
+	w := newWorld(t)
+	form := w.job()
+	w.colleague(1, update(`{"count": 30}`))
+	w.Erase(nil, []lens.Address{{Key: w.key("other"), Home: "a"}})
+	e, _ := w.saveForm(form, `{"count": 4}`)
+	w.expect(e.Ops[0].Seen, lens.Sight{Cursor: at(1)})
+}

@@ -121,11 +121,12 @@ func (c *court) hear(step *lens.Step) {
 	d := c.deeds[step.Stamp.Op]
 	law(!d.isApplied, countsOnce, d.key)
 	d.isApplied, d.first = true, cmp.Or(c.firsts[step.Stamp.Position], step.Stamp.Position)
+	d.made = d.first
 	changes := d.changes
 	if d.settle != nil {
 		conflicts := c.public.Record(step.Key.Table, d.id).Conflicts
 		if i := slices.IndexFunc(conflicts, func(open lens.Conflict) bool { return open.ID() == d.settle.Conflict }); i >= 0 && d.settle.Lost {
-			changes, d.first = c.lostSide(&conflicts[i]), max(c.deeds[d.settle.Conflict.Lost].first, c.deeds[d.settle.Conflict.Won].first)
+			changes, d.first = c.lostSide(&conflicts[i]), max(c.deeds[d.settle.Conflict.Lost].made, c.deeds[d.settle.Conflict.Won].made)
 		}
 	}
 	c.judges[d.id].apply(d, changes, &c.verdictBook)

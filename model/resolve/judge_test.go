@@ -90,8 +90,9 @@ type deed struct {
 	isCreate, isCopy bool
 	isIncrement      bool
 	settle           *lens.Settlement
-	first            uint64
-	isApplied        bool
+	// made is where it was first applied. It gives way to what was made after first, which for a keep is its conflict.
+	first, made uint64
+	isApplied   bool
 }
 
 type claimant struct {
@@ -204,7 +205,7 @@ func (j *jobJudge) set(x claimant, book *verdictBook) {
 	for _, o := range j.owners[x.fact] {
 		if o.holds(next) {
 			kept = append(kept, o)
-		} else if ended = append(ended, o); o.first > x.first {
+		} else if ended = append(ended, o); o.made > x.first {
 			givesWay = true
 			book.allow(x.deed, o.deed)
 			isExcused := x.fact == "deleted" || o.user == x.user || o.screens[o.id].could(x.topic, x.key) || j.hasRewritten(o, x.fact) || o.value == ""

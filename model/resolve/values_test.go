@@ -51,6 +51,7 @@ type meaning struct {
 	changes []fieldChange
 	knew    knowledge
 	at      uint64
+	number  int // in the order of saving
 }
 
 // An owner has made a change that stands.
@@ -67,6 +68,7 @@ type known struct {
 	values           map[*spelling][]string
 	owners, everyone []*owner
 	total            int
+	removers         map[string]*meaning // the last of each member
 }
 
 type loss struct {
@@ -83,7 +85,7 @@ type valuesJudge struct {
 
 func (j *valuesJudge) of(f *fact) *known {
 	if j.facts[f] == nil {
-		j.facts[f] = &known{values: map[*spelling][]string{}}
+		j.facts[f] = &known{values: map[*spelling][]string{}, removers: map[string]*meaning{}}
 	}
 	return j.facts[f]
 }
@@ -141,7 +143,14 @@ func (j *valuesJudge) apply(change fieldChange, edit *meaning) {
 			}
 			return slices.Contains(gone, o.value)
 		})
+		for _, member := range gone {
+			bag.removers[member] = edit
+		}
 		for _, member := range without(members(change.value), members(change.shown)) {
+			if last := bag.removers[member]; c.kind != "text" && last != nil && last.author == edit.author && last.number > edit.number &&
+				!slices.ContainsFunc(bag.owners, func(o *owner) bool { return o.value == member }) {
+				continue // this is a retry, and its author has since changed her mind
+			}
 			bag.owners = append(bag.owners, &owner{author: edit.author, at: edit.at, value: member})
 		}
 	}
@@ -322,7 +331,7 @@ func (w *valuesWorld) fresh(c *column, shown any) any {
 
 // save changes some fields of a form. A form with no view creates the record.
 func (w *valuesWorld) save(p *person, f form) {
-	fields, named, m := w.versions[f.version-1], update("c", "r", map[string]any{}), &meaning{author: p.Name, knew: f.knew}
+	fields, named, m := w.versions[f.version-1], update("c", "r", map[string]any{}), &meaning{author: p.Name, knew: f.knew, number: len(w.meant)}
 	var shown map[string]any
 	if f.view == nil {
 		named[0].Op = "create"

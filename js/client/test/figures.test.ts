@@ -7,7 +7,7 @@ import { encodeRecord } from "../src/wire/record.js";
 import { launch, SPACE, tokenFor } from "./support/device.js";
 import { connected, job, JOBS, logged, step } from "./support/jobs.js";
 import { inline } from "./support/schemas.js";
-import { CREATE, effects, recordOf, scripted, UPDATE, verdicts } from "./support/script.js";
+import { close, CREATE, effects, recordOf, scripted, UPDATE, verdicts } from "./support/script.js";
 import { encodePage } from "./support/wire.js";
 
 const OTHER = "south:depot";
@@ -141,4 +141,43 @@ test.each(
     42,
     { cursor: { epoch: 1, position: 2 } },
   ]);
+});
+
+test("an addition that is sent again after a restore shows once, and one made before the download counts alone", async () => {
+  const { jobs, line, schema, server, hours, download } = await adding();
+  await line.say(
+    line.echo({ ...line.runs[0], edits: logged(schema, 3, [hours(18)]).edits }, 3, "ana"),
+  );
+  await line.say(close("restored", { epoch: 2 }));
+  expect(jobs.get("a").hours).toBe(18);
+  await jobs.update("a", { hours: 20 });
+  const next = await server.accept();
+  await next.welcome({ epoch: 2, schema, subject: "ana" });
+  await next.say(download(8));
+  expect(jobs.get("a").hours).toBe(20);
+  await next.say(verdicts([{ through: 10 }]));
+  await next.say(
+    next.echo({ ...next.runs[0], seq: 2, edits: logged(schema, 10, [hours(10)]).edits }, 10, "ana"),
+  );
+  expect(jobs.get("a").hours).toBe(10);
+});
+
+test("an edit that the log had refused shows again after a restore, which may have lost the refusal", async () => {
+  const { jobs, line } = await adding();
+  await line.say({
+    ...line.echo(line.runs[0], 3, "ana"),
+    results: [{ code: "rule_refused", effects: [] }],
+  });
+  expect(jobs.get("a").hours).toBe(13);
+  await line.say(close("restored", { epoch: 2 }));
+  expect(jobs.get("a").hours).toBe(18);
+});
+
+test("a pending edit stays off another space's job with its id, and outlives the erasure of that", async () => {
+  const { db, jobs, line, schema, record, hours, leave } = await adding();
+  await db.follow(OTHER);
+  await line.say({ ...logged(schema, 1, [hours(100, CREATE)]), space: OTHER }, leave);
+  expect([jobs.get("a"), db.space(OTHER).jobs.get("a").hours]).toEqual([undefined, 100]);
+  await line.say({ ...effects(2, { kind: ERASE, record }), space: OTHER });
+  expect(db.pending).toMatchObject([{ ops: [{ set: { hours: 8 } }] }]);
 });
