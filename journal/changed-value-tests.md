@@ -9,7 +9,7 @@
 | `moves`, a pending figure after an amendment | The typed 11 | The -79 that it showed before the move, and that the server gives with a conflict | The same |
 | The judge in `model/resolve/court_test.go` | A keep ranked at its conflict, for other late ops too | It ranks for them where it was applied | A keep must not undo another in silence |
 | The judge in `model/resolve/values_test.go` | A retry added back a member that its author had since removed | It does not | The check of ordinary use counts that as a silent loss |
-| The judge of ordinary use | A loser need not be told if the winner had kept his side | She must | It is stricter |
+| The judge of ordinary use | A loser need not be told if the winner had kept his side | She must, unless she writes over HTTP | It is stricter |
 | `package`, the size of the core | It passed | The bound is unchanged, and the assertion is expected to fail | The fixes added code |
 
 ## Stories of reused ids and restores

@@ -159,3 +159,31 @@ test("a delete of an entity is rejected if it would hide a job that its user had
   await cy.db.synced();
   expect([statuses.get("open"), cy.db.rejected.length]).toEqual([undefined, 1]);
 });
+
+test.fails(
+  "a program can read that it lost, even if the winner has kept her own side",
+  async () => {
+    const { cluster, ana } = await crew({ status: "open" });
+    const at = `${cluster.url}/v1/spaces/${SPACE}`;
+    ana.db.disconnect();
+    await ana.jobs.update("j", { status: "done" });
+    const ops = [
+      {
+        op: "update",
+        collection: "jobs",
+        id: "j",
+        set: { status: "unsafe" },
+        base: { status: "open" },
+      },
+    ];
+    await fetch(`${at}/edits`, {
+      method: "POST",
+      body: JSON.stringify({ version: 1, writer: "office", edits: [{ seq: 1, ops }] }),
+    });
+    await reconnect(ana);
+    await ana.db.conflicts[0].keep("won");
+    await ana.db.synced();
+    const { conflicts } = await (await fetch(`${at}/conflicts?version=1`)).json();
+    expect(conflicts).toHaveLength(1);
+  },
+);
