@@ -7,7 +7,9 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -19,6 +21,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/lab/fleet"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/report"
 	"github.com/shapeshift-sync/shapeshift/lab/fleet/scenario"
+	"github.com/shapeshift-sync/shapeshift/lab/history"
 )
 
 const scenarios, clinic = "../../lab/scenarios/", "../../lab/fleet/testdata/clinic.yaml"
@@ -52,6 +55,24 @@ func TestAVerySmallStormWithFieldsThatMerge(t *testing.T) {
 		"waves=[{devices: 15, edits: 200, over: 1s, keep_editing: true}]", "checks.replicas=0.2"))
 	if r := pass(t, s, options); r.EditsRejected > 0 || r.HistoryEdits < r.EditsApplied {
 		t.Errorf("not every edit was applied and judged:\n%v", r)
+	}
+}
+
+func TestARunCanLeaveItsHistoryToBeCheckedLater(t *testing.T) {
+	options := startCluster(t, 1)
+	options.History, options.CheckLater = filepath.Join(t.TempDir(), "part.jsonl"), true
+	s := must.Get(scenario.Load(scenarios+"hot-crew-merging.yaml", 1, "fleet={devices: 8, crew_size: 8}", "data={crew_records: 50, depot_records: 0}",
+		"live.rate=0", "warmup=0s", "edits.depot=0", "waves=[{devices: 6, edits: 50, over: 100ms}]"))
+	if r := must.Get(fleet.Run(t.Context(), s, options)); r.Violations > 0 || r.HistoryEdits > 0 {
+		t.Fatalf("\n%v", r)
+	}
+	if checked := history.Check(must.Get(history.Load(options.History))); !checked.OK() || checked.Conflicts == 0 {
+		t.Error(checked)
+	}
+	spoiled := history.New()
+	must.Do(t, spoiled.AddPart(bytes.NewReader(regexp.MustCompile(`,"conflicts":.*\]`).ReplaceAll(must.Get(os.ReadFile(options.History)), nil))))
+	if checked := history.Check(spoiled); checked.Broken[history.NoQuietOverwrite] == 0 {
+		t.Errorf("without its conflicts: %v", checked)
 	}
 }
 

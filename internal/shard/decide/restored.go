@@ -57,7 +57,11 @@ func (w *work) doubtCreates(e *edit) {
 			continue
 		}
 		// A device also gives no bases for a record that it has and does not show.
-		if w.marks.Record(op.Table, op.ID).Last(lens.DeletedSlot) == nil && !w.tx.Translator().HidesIn(w.run.Version, op.Table) {
+		hides := func(earlier lens.Op) bool {
+			return earlier.Key == op.Key && earlier.Kind() == lens.Delete && earlier.Seen.Cursor.Position != 0
+		}
+		if !slices.ContainsFunc(w.edit.Ops[:i], hides) &&
+			w.marks.Record(op.Table, op.ID).Last(lens.DeletedSlot) == nil && !w.tx.Translator().HidesIn(w.run.Version, op.Table) {
 			op.Seen.Except = append(slices.Clip(op.Seen.Except), lens.Exception{})
 			w.rewrite(e)
 		}

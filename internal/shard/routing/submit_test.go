@@ -76,3 +76,11 @@ func TestARunThatCannotBeUnpackedIsMalformed(t *testing.T) {
 	_, err := ana.Submit(t.Context(), ana.Submission)
 	ana.expect(errors.Is(err, wire.ErrMalformed), true)
 }
+
+func TestAnEditThatDeletesARecordAndCreatesItAgainHasSeenIt(t *testing.T) {
+	n, ana := withJobs(t)
+	n.expect(ana.push(ana.edit(update("j", `"count": 5`))), "ok")
+	bo := n.tablet("bo", a)
+	n.expect(bo.push(bo.edit(`{"op": "delete", "collection": "jobs", "id": "j"}`, create("j", `"count": 2`), `{"op": "restore", "collection": "jobs", "id": "j"}`)), "ok")
+	n.expect(n.field(a, "j", "count"), "2")
+}
