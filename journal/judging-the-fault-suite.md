@@ -18,7 +18,7 @@ The second core logs the leader's results, so the work falls into two halves. Re
 given the record just before. The log's `frames=true` was added for this, since a follower may be sent a download in place of entries.
 
 The judge cuts any value into pieces, which are words, members or whole plain values, and remembers who put each there. If a piece vanishes through a write whose author had not seen that, some conflict must bring it back.
-That one rule needs no knowledge of lenses or claims, and it found every fault below.
+That one rule needs no knowledge of lenses or claims, and it found the first five faults below.
 
 ## What it found in the product
 
@@ -30,11 +30,18 @@ The laws of `model/resolve` had passed on all of these. [Each now has a story](.
 4. The words of a merged text had no claim if they had come from a write of the whole value.
 5. Nor had they once a neighbouring part had changed.
 
+Its rule that a conflict needs a reason found two more. A create conflicted with its own author's pending create. And an edit that deleted a record and created it again added its figure to the sum that it meant to replace.
+
+One is open. Where two lenses split one text, a write through one can rewrite a part of the other, whose author then has no claim on what is left. Two long runs had 13 violations in 287,000 edits.
+We traced three. One was this, one looks like it, and in one the conflict's lost values undid each other when read in order.
+
 The runs also explained two delays.
 
 - **A verdict that took 30 s.** An edit that follows its record takes three commits, and took as many again when it was sent again, since only the record's seat had its receipt. A run is answered whole, and a try lasts 10 s.
   So a long run never ended, while the feed gave verdicts on its other edits. The edit's own space now keeps the verdict too, in a commit that the next edit needs anyway. Partial answers would also do, but change the protocol and both clients.
 - **A run of 40 s that took 403 s.** The Go client read its whole store again after each edit that a full disk refused. We first blamed the checker, which took 3 s.
+
+The promise check's device that never finished syncing may have had the first of these causes. That is not proved, so it stays a known issue.
 
 ## Wrong guesses in the judge
 
