@@ -11,3 +11,4 @@
 | `NamingAnotherSpacesRecordIsNoWayIn` | The record's space gave the verdict, and nobody kept the edit | The edit's own space gives it, and keeps the edit. The record's space is still untouched | A restore that undoes a move puts honest edits in this position |
 | Two stories of entities in `doubts.yaml` | The delete counted as applied, and was left out | It is rejected as `record_in_use`. The records are as before | Its user was not told |
 | `AnErasureSaysThatAFieldIsInsideAnArray` | The erasure was refused | It is refused only while something has the values | [Such a field can be erased](bugs/field-of-item-cannot-be-erased.md) |
+| `ForbiddenEditsAreListedFirstAndInPages` | Any subject's were listed | Only those of a subject who has written there, and a stranger's must not be | Any token could fill the list |

@@ -344,7 +344,10 @@ func TestForbiddenEditsAreListedFirstAndInPages(t *testing.T) {
 	s := start(t)
 	missing := update("missing", `{"notes": "x"}`)
 	s.write(1, "w", 1, missing).verdicts("record_missing")
-	for _, name := range []string{"ana", "bob"} {
+	for _, name := range []string{"ana", "bob", "eve"} {
+		if name != "eve" { // who is a stranger, and is not listed
+			s.as(auth.Grant{Subject: name, Write: []string{"*"}}).write(1, "earlier-"+name, 1, create(name, `{"title": "Pump"}`)).verdicts("applied")
+		}
 		s.as(auth.Grant{Subject: name, Read: []string{"*"}}).write(2, name, 1, missing, missing).verdicts("forbidden", "forbidden")
 	}
 	after := ""

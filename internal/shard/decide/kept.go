@@ -41,11 +41,13 @@ func readStanding(tx *lead.Tx, subject string) standing {
 	all := standingsOf(tx)
 	s, ok := all[subject]
 	if !ok {
-		tx.Decode(standingRows, subject, func(r *wire.Reader) { s = standing{r.Uint(), r.Uint()} })
+		tx.Decode(standingRows, subject, s.read)
 		all[strings.Clone(subject)] = s
 	}
 	return s
 }
+
+func (s *standing) read(r *wire.Reader) { *s = standing{r.Uint(), r.Uint()} }
 
 func (s standing) save(tx *lead.Tx, subject string) {
 	standingsOf(tx)[strings.Clone(subject)] = s

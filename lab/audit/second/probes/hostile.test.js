@@ -102,9 +102,7 @@ attack("100,000 forbidden edits, repeats of the first, and large forbidden bodie
   const body = Buffer.from(JSON.stringify({ version: 1, writer: "big", edits: [{ seq: 1, ops }] }));
   await Promise.all(range(15).map(() => s.mallory.once(`/v1/spaces/${VICTIM}/edits`, body)));
   const listed = await s.list(VICTIM, "rejections");
-  await s.t.test("none is among the victim's rejections", { todo: "a known issue" }, () =>
-    assert.equal(listed.length, 0),
-  );
+  assert.equal(listed.length, 0);
 });
 
 attack("250 unread answers of a huge record", async ({ mallory, cluster, path }) => {
