@@ -135,7 +135,7 @@ The review listed twelve things that a checker let pass, C1 to C12.
 | C5 | A ticket that is sometimes deleted could be absent from any read | It needs a delete that no read has shown to be undone |
 | C7 | The second audit trusted what a client said that it had seen | It goes by the value that the app displayed, now without exception |
 | C9 | No stall failed a run | A shard with a healthy quorum that gives no verdict for 30 s fails the fault suite and the second audit |
-| C3 | The reference took the server's merges of text and of arrays | It has its own merge of arrays with ids, and cuts words itself. A merged text or a rebased value must be within [bounds](../lab/history/reference/bounds.go): what must stay, what must go, in what order, and when a clash is due or is not. Five bugs planted in `model/threeway` all passed its tests before, and all fail them now. It still takes from the server the guess at which item with no id is which, and how an amendment carries an item's change |
+| C3 | The reference took the server's merges of text and of arrays | It has its own merge of arrays with ids, and cuts words itself. A merged text or a rebased value must be within bounds: what must stay, what must go, in what order, and when a clash is due or is not. Five bugs planted in `model/threeway` all passed its tests before, and all fail them now. It still takes from the server the guess at which item with no id is which, and how an amendment carries an item's change |
 | C6 | The checker of moves skipped a device's read while an edit was on its way | It checks those reads. In one run it had skipped 5,405, and now skips 20. One with over six edits that the device made to records that it did not have is still skipped, since it may show any of them. Only the Go client can make those |
 | C6 | It let a device withhold a record that had arrived | The device must have had another copy or an edit, and must show the record after any sync. Until then it may withhold it, since [it cannot know which of its edits the record holds](one-copy.md#what-a-device-cannot-know) |
 | C7 | The history checker trusted an edit's `seen` | It may not be beyond the cursor of the device's next read, whose records are checked. That is exact while the device is offline. An edit's list of the edits that were on show is still its own word, but each read must show those edits |
