@@ -17,7 +17,7 @@ trap 'kill $node; wait' EXIT
 isNew=$([ -d "$dir" ] || echo yes)
 serve "$old" serve
 [ -z "$isNew" ] || "$old" fleet load "$1/lab/scenarios/fernhollow.yaml" --url "$url" --set fleet.devices=$(($3 * 10)) --set fleet.depots=1
-du -sh "$dir"
+du -sh "$dir" 2> /dev/null || true # a compaction may delete a file meanwhile
 
 SECONDS=0
 kill $node && wait $node
@@ -26,4 +26,4 @@ echo "stopped after $SECONDS s"
 echo "converted after $SECONDS s"
 serve bin/shapeshift serve
 echo "ready after $SECONDS s"
-du -sh "$dir"
+du -sh "$dir" 2> /dev/null || true # a compaction may delete a file meanwhile

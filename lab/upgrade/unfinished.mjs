@@ -6,6 +6,7 @@ import { fileURLToPath } from "node:url";
 import { picture, sha256, sleep, until } from "../released/drive.mjs";
 import {
   add,
+  amend,
   copy,
   newWorld,
   OLD,
@@ -76,7 +77,7 @@ async function prepare(w) {
       notes: "valve leaks",
       parts: parts(1, 1),
     }),
-    ...["retried", "stays", "went"].map((id) => valve(id)),
+    ...["retried", "stays", "went", "held"].map((id) => valve(id)),
   ]);
   const seen = (w.notes.seen = (await w.http(recordAt(A, "job"))).cursor);
   const base = { tags: ["old"], notes: "valve leaks", parts: parts(1, 1) };
@@ -120,7 +121,15 @@ async function prepare(w) {
 
   await w.send("ana", A, 3, [add("retried", 4, { status: "done" })]);
   w.command("space", "reapply", A, (await keptOn(w, "retried")).position);
-  for (const id of ["retried", "went", "secret"]) await move(w, id, A, B);
+  await w.send("bo", A, 3, [add("held", 16, { priority: 0 })]);
+  for (const id of ["retried", "went", "secret", "held"])
+    await move(w, id, A, B);
+  amend(w, "6.9"); // after which the held edit is tried again, and follows its record
+  await until(
+    "the held edit",
+    async () =>
+      (await w.pages(`spaces/${B}/rejections`, "rejections")).length > 0,
+  );
   await w.write(
     "cy",
     A,

@@ -3,8 +3,17 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import fs from "node:fs";
 import { test } from "node:test";
+import { until } from "../released/drive.mjs";
 import { afterwards, cutAt, FIXTURE, keptOn, parts } from "./unfinished.mjs";
-import { newWorld, op, PROMPT, recordAt, settle, SPACES } from "./world.mjs";
+import {
+  newWorld,
+  op,
+  PROMPT,
+  publishRules,
+  recordAt,
+  settle,
+  SPACES,
+} from "./world.mjs";
 
 const [A, B] = SPACES;
 const w = await newWorld();
@@ -109,4 +118,13 @@ test("a cursor of the space that a record has left hides no conflict in its new 
     conflicts.map((c) => c.lost.value),
     ["Sue's title"],
   );
+});
+
+test("a held edit that two spaces keep, since it has followed its record, counts once", async (t) => {
+  await upgrade(t);
+  const bolts = async () => (await w.must(recordAt(B, "held"))).bolts;
+  publishRules(w, true);
+  await until("the held edit", bolts);
+  w.command("space", "reapply", A, (await keptOn(w, "held")).position);
+  assert.equal(await bolts(), 16);
 });

@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -9,25 +10,45 @@ import (
 
 // These give a record what an upgrade brings from release 0.1.
 
-// TicketSeq is the number in the key of an op that is known only by a ticket. No writer gets so far.
-const TicketSeq = 1 << 32
+// Release 0.1 knew a rejected edit by a ticket: the sum of its device's launch and its number, or its position if a program made it.
+// Each move added a multiple of 2^32. The key of an op that is known only so has the ticket as its writer, and one of these numbers,
+// which no writer reaches. The second says that the ticket has been given the form that it has in every space.
+const TicketSeq, WholeTicketSeq = 1 << 32, 2 << 32
 
-// ticketKey returns the key under which a record notes an edit that it had before the upgrade. Release 0.1 knew an edit by a ticket,
-// which is the sum of its writer and its number, and of which a move kept only the low 32 bits.
-func ticketKey(ticket uint64) lens.OpKey {
-	return lens.OpKey{Writer: TicketSeq + ticket%TicketSeq, Seq: TicketSeq}
+// everyOp is the index in a key that stands for a whole edit.
+const everyOp = lens.MaxOps - 1
+
+func isTicket(key lens.OpKey) bool { return key.Seq == TicketSeq || key.Seq == WholeTicketSeq }
+
+// findByTicket returns the offset of an entry that has a key, when either of the two is known only by its ticket.
+func (index *historyIndex) findByTicket(key lens.OpKey) (offset int, ok bool) {
+	if !isTicket(key) && !index.hasTickets {
+		return 0, false
+	}
+	for other, at := range index.ops {
+		isSame := uint32(key.Writer+key.Seq) == uint32(other.Writer+other.Seq) && (isTicket(key) || isTicket(other.OpKey))
+		if key.Seq == WholeTicketSeq && other.Seq == WholeTicketSeq {
+			isSame = key.Writer == other.Writer
+		}
+		if isSame && (other.Index == key.Index || other.Index == everyOp) && (!ok || at < offset) {
+			offset, ok = at, true
+		}
+	}
+	return offset, ok
+}
+
+// AdoptTickets notes that the edits with some tickets had been applied to a record by a cursor, so that none is applied again.
+func AdoptTickets(r *Record, tickets []lens.OpKey, by lens.Cursor) {
+	slices.SortFunc(tickets, func(a, b lens.OpKey) int { return cmp.Compare(a.Writer, b.Writer) })
+	for _, key := range slices.Compact(tickets) {
+		key.Index = everyOp
+		r.append(&entry{kind: keyEntry, stamp: lens.Stamp{Epoch: by.Epoch, Position: by.Position, Op: key}, op: &lens.Op{}})
+	}
 }
 
 // bySettlement stands for the subject of an op whose hidden work a settlement has kept. If release 0.1 had rejected that work, the
 // settlement has written it, and a retry must not. A conflict of that release names the first op of its edit, whichever did the work.
 const bySettlement = "\x00settlement"
-
-// AdoptTickets notes that the edits with some tickets had been applied to a record by a cursor, so that none is applied again.
-func AdoptTickets(r *Record, tickets []uint64, by lens.Cursor) {
-	for _, ticket := range slices.Compact(slices.Sorted(slices.Values(tickets))) {
-		r.append(&entry{kind: keyEntry, stamp: lens.Stamp{Epoch: by.Epoch, Position: by.Position, Op: ticketKey(ticket)}, op: &lens.Op{}})
-	}
-}
 
 // An Attribution says whose work the value of one field is, where its history is not known. It is a history that would have led to that value.
 type Attribution struct {

@@ -194,6 +194,8 @@ type historyIndex struct {
 	ops    map[subjectKey]int // the offset of each op's entry
 	// keptLost says, of each conflict that an op has closed, whether its lost side was kept.
 	keptLost map[lens.ConflictID]bool
+	// hasTickets says that some op is known only by a ticket: see [TicketSeq].
+	hasTickets bool
 }
 
 type subjectKey struct {
@@ -222,6 +224,7 @@ func (index *historyIndex) add(e *entry, offset int) {
 		return
 	} else if e.op != nil {
 		index.ops[subjectKey{e.stamp.Subject, e.stamp.Op}] = offset
+		index.hasTickets = index.hasTickets || isTicket(e.stamp.Op)
 		if s := e.op.Settle; s != nil && s.Lost && s.Conflict.Kind == lens.Hidden && len(e.effect.Closed) > 0 {
 			index.ops[subjectKey{bySettlement, s.Conflict.Lost}] = offset
 		}
@@ -233,10 +236,10 @@ func (index *historyIndex) add(e *entry, offset int) {
 
 // find returns the entry of an op that was applied to the record before a position, or nil.
 func (r *Record) find(subject string, key lens.OpKey, position uint64) *entry {
-	ops := r.indexed(position).ops
-	offset, ok := ops[subjectKey{subject, key}]
+	index := r.indexed(position)
+	offset, ok := index.ops[subjectKey{subject, key}]
 	if !ok {
-		offset, ok = ops[subjectKey{OpKey: ticketKey(key.Writer + key.Seq)}]
+		offset, ok = index.findByTicket(key)
 	}
 	if ok {
 		for _, raw := range r.entries(offset) {

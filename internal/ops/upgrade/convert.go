@@ -46,7 +46,7 @@ type converter struct {
 
 	// These are gathered for the records, which are converted last. tickets are those of the edits that must not be applied again.
 	conflicts map[oldwire.Key][]oldlens.Conflict
-	tickets   map[oldwire.Key][]uint64
+	tickets   map[oldwire.Key][]lens.OpKey
 	// erasing has the addresses whose erasure is under way.
 	erasing map[lens.Address]bool
 	// sources has the spaces from which each file that has yet to arrive may come.
@@ -55,7 +55,7 @@ type converter struct {
 
 // convertSpace writes an old space into a scratch shard, and checks it.
 func convertSpace(ctx context.Context, old *oldlens.Translator, name string, view *oldspace.View, shard *scratchShard) (Report, error) {
-	c := &converter{name: name, view: view, was: view, all: view.Records(), tenures: view.Tenures(), bornElsewhere: view.BornElsewhere(), tickets: view.Tickets()}
+	c := &converter{name: name, view: view, was: view, all: view.Records(), tenures: view.Tenures(), bornElsewhere: view.BornElsewhere()}
 	c.Converter = cells.Converter{Old: old, Epoch: shard.epoch, Program: func(subject, author string) uint64 { return writerOf(subject, author, 0, name) }}
 	if view.Bytes() <= heldBytes {
 		c.hold()
@@ -89,6 +89,7 @@ func (c *converter) hold() {
 func (c *converter) convert(tx *lead.Tx) error {
 	c.New, c.resolver, c.report = tx.Translator(), tx.Facts().Resolver, Report{Spaces: 1}
 	c.erasures(tx)
+	c.gatherTickets()
 	c.gatherConflicts()
 	c.gatherAwaitedFiles()
 	tx.BeginAfter(c.view.Floor())

@@ -80,8 +80,8 @@ func (c *converter) kept(old *oldspace.Kept, asOf uint64, firsts map[uint64]lens
 	}
 	c.report.KeptEdits++
 	firsts[old.Ticket(c.name)] = lens.OpKey{Writer: kept.Writer, Seq: kept.Seq}
-	if old.Launch == 0 && !kept.IsHeld() { // the ticket of a program's edit is its position
-		firsts[old.Position] = lens.OpKey{Writer: old.Position, Seq: resolve.TicketSeq}
+	if old.Launch == 0 && old.Claims == "" { // the ticket of a program's edit is its position
+		firsts[old.Position] = c.ticketKey(old.Position)
 	}
 	var edit oldwire.Edit
 	if old.JSON != "" {
@@ -99,13 +99,13 @@ func (c *converter) keptBody(kept *oldspace.Kept, old *oldwire.Edit, asOf uint64
 	for i := range old.Ops {
 		was, key := &old.Ops[i], cells.KeyOf(old.Ops[i].Table, old.Ops[i].ID)
 		record, ticket := c.oldRecord(key).Clone(), cmp.Or(was.Repeats(), kept.Ticket(c.name))
-		again, rest := cmp.Or(firsts[ticket], lens.OpKey{Writer: ticket, Seq: resolve.TicketSeq}), *was
+		again, rest := cmp.Or(firsts[ticket], c.ticketKey(ticket)), *was
 		if skipped := c.skipRetried(ticket, &rest); kept.Reapplied == 0 && skipped > 0 && skipped < len(was.Sets) {
 			// Its record has its ticket, so what is left of it needs another.
-			was, again = &rest, lens.OpKey{Writer: ticket ^ resolve.TicketSeq/2, Seq: resolve.TicketSeq}
+			was, again = &rest, c.ticketKey(ticket^resolve.TicketSeq/2)
 		}
 		op := c.Op(was, c.addressAt(key, asOf), from, record.Cells, c.Cells(key, record))
-		if again.Index = uint32(i); again.Seq == resolve.TicketSeq || was.Repeats() != 0 {
+		if again.Index = uint32(i); again.Seq == resolve.WholeTicketSeq || was.Repeats() != 0 {
 			op.Again = &lens.Again{Key: again}
 		}
 		for _, link := range c.resolver.Parents(key.Table) {
@@ -117,7 +117,7 @@ func (c *converter) keptBody(kept *oldspace.Kept, old *oldwire.Edit, asOf uint64
 			}
 		}
 		if edit.Ops = append(edit.Ops, op); kept.Reapplied != 0 {
-			c.tickets[cells.OldKey(key)] = append(c.tickets[cells.OldKey(key)], ticket)
+			c.tickets[cells.OldKey(key)] = append(c.tickets[cells.OldKey(key)], c.ticketKey(ticket))
 		}
 	}
 	return wire.Freeze(edit.Append(nil))
@@ -148,4 +148,19 @@ func (c *converter) skipRetried(ticket uint64, op *oldlens.Op) (count int) {
 		}
 	}
 	return count
+}
+
+// gatherTickets finds the rejected edits that have been retried on each record.
+func (c *converter) gatherTickets() {
+	c.tickets = map[oldwire.Key][]lens.OpKey{}
+	for record, tickets := range c.view.Tickets() {
+		for _, ticket := range tickets {
+			c.tickets[record] = append(c.tickets[record], c.ticketKey(ticket))
+		}
+	}
+}
+
+// ticketKey returns the key by which every space knows the edit that has a ticket in this one.
+func (c *converter) ticketKey(ticket uint64) lens.OpKey {
+	return lens.OpKey{Writer: oldlens.MoveTicket(ticket, c.name, ""), Seq: resolve.WholeTicketSeq}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/resolve"
 )
 
 // homeOf returns the home of a record that has moved. Release 0.1 let another record take its id in the space that it left, and
@@ -131,7 +132,7 @@ func (p *replay) noteFollowed(change *oldwire.Change, edit *oldwire.Edit, from *
 		op := &edit.Ops[i]
 		note := func(s *oldlens.Stamp, sentTo string) {
 			if key := (oldwire.Key{Table: op.Table, ID: op.ID}); s.Launch != oldlens.RetryLaunch {
-				p.tickets[key] = append(p.tickets[key], writerOf(s.Subject, s.Author, s.Launch, sentTo)+s.Seq)
+				p.tickets[key] = append(p.tickets[key], lens.OpKey{Writer: (writerOf(s.Subject, s.Author, s.Launch, sentTo) + s.Seq) % resolve.TicketSeq, Seq: resolve.TicketSeq})
 			}
 		}
 		if op.Kind != oldlens.Forward && change.Author != "" {

@@ -36,12 +36,13 @@ func AdoptDigests(tx *lead.Tx, subject string, writer, first uint64, digests []u
 	tx.Put(programRows, digestRow+writerRow(subject, writer)+space.Number(first+uint64(len(digests))-1), wire.Freeze(row))
 }
 
-// AdoptKept keeps a rejected edit. One that is held is due to be decided again.
+// AdoptKept keeps a rejected edit. One that is held is due to be decided again, unless it has no claims: it has then
+// expired, or is held in the space to which its record has moved.
 func AdoptKept(tx *lead.Tx, kept *Kept) {
 	kept.Epoch = tx.Epoch()
 	s := readStanding(tx, kept.Subject)
 	s.kept, s.rejected = s.kept+kept.size(), max(s.rejected, kept.Position)
-	if s.save(tx, kept.Subject); kept.IsHeld() {
+	if s.save(tx, kept.Subject); kept.IsHeld() && kept.Claims != "" {
 		hold(tx, kept, 0, lens.Key{})
 	}
 	kept.save(tx)
