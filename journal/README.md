@@ -56,6 +56,7 @@ Each entry describes the system as it was when the entry was written. One that a
 | [The SDK's tests whose expectations changed](changed-sdk-tests.md) | What does an app see that differs from release 0.1, and why? |
 | [Converting release 0.1](converting-release-0.1.md) | How does what the first core stored become the second's, and how do we know that nothing was lost? |
 | [Converting devices' stores](converting-devices.md) | How does an old queue keep its meaning, when the device cannot know the server's new ids? |
+| [Finishing the upgrade](finishing-the-upgrade.md) | What becomes of work that was under way in 0.1, how is its reader frozen, and how long is the downtime? |
 | [The HTTP API on the second core](http-on-the-leader.md) | How does the leader act as the device of a writer that has none, and how does a read find the past? |
 | [The HTTP tests whose expectations changed](changed-http-tests.md) | Which answers over HTTP differ from release 0.1, and why? |
 | [Addresses, seats and moves](seats.md) | How does a late edit reach the record that its author meant, and who may still make one? |

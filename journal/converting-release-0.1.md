@@ -48,9 +48,9 @@ step, and the rows are written by the packages that own them.
 - **"Only a server writes a purge."** An erasure turns each op on its record into one, in the writer's own change. The feed announced the erasure at the record's create.
 - **"Epochs rise."** A writer's receipts are stored as differences. After a restore of an upgraded cluster, the difference from its random first epoch was negative.
 
-## Not converted
+## Not converted at first
 
-Each of these stops the upgrade with a message, and changes nothing:
+[Finishing the upgrade](finishing-the-upgrade.md) says what became of these. Each of them stopped the upgrade with a message:
 
 - A move, a forwarded edit, an erasure, a split or a restore that is under way, and a file that is still owed to another space.
 - A create that followed a moved record, where the old space has an address for it and no tenure.
@@ -70,6 +70,3 @@ These are left behind on purpose, or are approximate:
 - Which items an erased record had given to others, and the marks of items that had left a space with a record. The hashes of its own items are converted, with no test.
 - Tombstones of expired ids, the rules' excerpts, the day's quotas, the clocks of expiry, and the traces by which expired edits kept files.
 - The copies of departed records that a repair after `cluster abandon` would use. Release 0.1 had none.
-
-Devices' stores have [an entry of their own](converting-devices.md). A `dev` directory, an S3 store and the sink's tables have not been tried.
-The old packages are not yet moved under `internal/release01` and frozen. That package also reads the Raft log with the live `internal/replication`.
