@@ -70,3 +70,5 @@ These are left behind on purpose, or are approximate:
 - Which items an erased record had given to others, and the marks of items that had left a space with a record. The hashes of its own items are converted, with no test.
 - Tombstones of expired ids, the rules' excerpts, the day's quotas, the clocks of expiry, and the traces by which expired edits kept files.
 - The copies of departed records that a repair after `cluster abandon` would use. Release 0.1 had none.
+
+Devices' stores have [an entry of their own](converting-devices.md).

@@ -97,21 +97,24 @@ export async function snapshot(w) {
             ] = record;
     }
     // Release 0.1 also lists a conflict in the spaces that its record has left, and has one for each field of an op.
-    for (const { kind, id, record, lost, won } of await w.pages(
+    // An overwrite is compared by what to keep its lost side would change.
+    for (const { kind, id, lost, won } of await w.pages(
       `spaces/${space}/conflicts?version=3`,
       "conflicts",
-    ))
-      if (
-        ["", "deleted "].some(
-          (how) => all[`${id} ${space} v3 ${how}inspections ${id}`],
-        )
-      )
-        Object.assign(
-          (all[
-            `${record ?? id} ${space} ${kind} of ${lost.subject} ${lost.deviceTime} by ${won.subject} ${won.deviceTime}`
-          ] ??= {}),
-          kind === "overwrite" && lost.set,
-        );
+    )) {
+      const record =
+        all[`${id} ${space} v3 inspections ${id}`] ??
+        all[`${id} ${space} v3 deleted inspections ${id}`];
+      if (!record) continue;
+      const changes = (all[
+        `${id} ${space} ${kind} of ${lost.subject} ${lost.deviceTime} by ${won.subject} ${won.deviceTime}`
+      ] ??= {});
+      for (const [field, value] of Object.entries(
+        kind === "overwrite" ? lost.set : {},
+      ))
+        if (differences(canonical(record[field]), canonical(value)).length > 0)
+          changes[field] = value;
+    }
     for (const kept of await w.pages(
       `spaces/${space}/rejections`,
       "rejections",
