@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/ops/upgrade/cells"
@@ -50,7 +51,13 @@ func (c *converter) readsAlike(version uint32, table *schema.Table, id string, w
 	if !cells.ReadsAlike(id, before, after) || c.Old.Visible(version, oldShape, id, was, c.was) != c.New.Visible(version, shape, id, is, now) {
 		return false
 	}
-	isSameRow := func(a oldlens.Row, b lens.Row) bool { return a.ID == b.ID }
+	// The row of an item that now shows an id of its own has that id.
+	taken := map[string]bool{}
+	isSameRow := func(a oldlens.Row, b lens.Row) bool {
+		isOwn := !taken[b.ID]
+		taken[b.ID] = true
+		return isOwn && (a.ID == b.ID || lens.IsDerivedIn(id, a.ID) && !reflect.DeepEqual(before, after))
+	}
 	if table.Source != nil && !slices.EqualFunc(c.Old.RowsIn(version, oldShape, id, was, c.was), c.New.RowsIn(version, shape, id, is, now), isSameRow) {
 		return false
 	}
