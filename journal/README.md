@@ -45,6 +45,8 @@ Each entry describes the system as it was when the entry was written. One that a
 | [The stories about values that changed](changed-stories.md) | Which expectations differ from release 0.1, and why? |
 | [Hidden ids](hidden-ids.md) | How does a tick find its checklist item, and why are items not records? |
 | [The server resolves an array item by item](resolving-items.md) | How do two changes to one checklist merge across versions, and what does a tick cost? |
+| [Each item remembers the order that its author wanted](order-of-items.md) | How does a list keep its order when edits return from a restore in any order? |
+| [Expectations about arrays that changed](changed-array-laws.md) | Where was the judge of the arrays' laws wrong? |
 | [The stories about items that changed](changed-item-stories.md) | Which expectations about arrays differ from release 0.1, and why? |
 | [The fleet's judge](fleet-judge.md) | How is a storm checked by what its authors meant, and how did the second core fare in its first? |
 | [The promise check's expectations that changed](changed-promise-check.md) | How does it judge the second core, and what did it find? |

@@ -52,7 +52,7 @@ CI plays 60 seeds. I made the first 1,500 pass, and took that for done. **Of the
 - A device that showed a twin under both its ids lost the item if it removed one.
 - A pending keep showed a fragment of an item that had since been removed, and a form then saved that.
 
-Of those 6,000, 35 still fail. So did 19 of 4,000 more, before the last fix. `TestLawsOnSeedsThatStillFail` has one of most kinds.
+Of those 6,000, 35 still failed. So did 19 of 4,000 more, before the last fix. [They have since been explained](#closing-the-laws).
 
 | Still failing | Of 6,000 | What I saw |
 |---|---|---|
@@ -74,6 +74,31 @@ To see that the tests can fail, I planted 24 bugs by hand, one at a time. Each b
 
 The laws miss twins and fields that are cut into parts, which their schema lacks. They also miss a placement that is lost in silence, and a conflict that a move leaves behind.
 The stories miss an item that comes back without its hidden values.
+
+## Closing the laws
+
+I had guessed that most of the remaining failures were the judge's. [Many were](changed-array-laws.md), but reading each one also showed these faults of the product.
+
+| Cause | What happened | The fix |
+|---|---|---|
+| A stray landed by other steps than a write takes | A removal that had waited replaced its whole plain list, though it names one item (seed 2301) | It replaces nothing |
+| | Strays landed twice, if the first added a step (19251) | Each is taken from the list as that now is |
+| | A replica dropped the strays that a `keep` had landed, and derived other claims than its leader (13693) | A replay forgets only the conflict that was settled |
+| | An item that landed removed and then put back kept its conflicts (2641) | They close |
+| A pending edit hid a value, and its device did not say so | A pending `keep` showed an old copy of a removed item, and a save replaced a colleague's photo in silence (18329) | It gives the zero cursor |
+| | A pending move left behind the cursors of the item's old record (18298) | They go with it |
+| The search for an item stopped early, so a `keep` added a second | It lost an alias at a move (2470), or began only where a pending move showed the item (11886, 28783) | It carries the id, and has three starts |
+| An item was on show under two aliases | To remove one removed the item (3121) | One rule for any number of ids |
+| The server had forgotten a move | A second create added the item again (2052) | That cannot be decided, so it is a stray |
+| A held op had the wrong rank | It counted as of the epoch in which it was released (16270), and a held `keep` as new (22263) | Both rank where they were held |
+
+RESULTS
+
+Three choices came from the same work:
+
+- **The lost side of a guess is the item as it was.** It could instead have been "these were two items". But most guesses are right, and somebody who keeps her own side by habit would then make a double.
+- **A stray names the record to which its item went,** so a device can send the change after it. To let the settlement itself follow would need one commit in two spaces.
+- **The leader, and not the lowering of a program's edit, says whether a match by label is a guess.** It knows what the item has held. A tick that agreed with a colleague's had been a conflict.
 
 ## The ordinary-use check
 

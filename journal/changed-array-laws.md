@@ -1,0 +1,34 @@
+# Expectations about arrays that changed
+
+[Resolving items](resolving-items.md#closing-the-laws) has the faults of the product that the same histories showed. A model made these changes, and wrote the fixes too.
+
+## Tests
+
+| Test | Before | Now | Why |
+|---|---|---|---|
+| `arrays.test.ts`, "an item that may be another" | The sides are `omitted` | The lost side is the item as it was, and to keep it brings that back | A wrong guess could not be undone |
+| `forms_test.go`, "two who add one key" | Two items | One item and a conflict, as in release 0.1 | It was a silent double |
+| `ordinary.test.ts`, a kept tick on an item whose rewording was refused. It was expected to fail | Three items after the `keep` | Four after the `keep`. After the retry exactly the three that were saved, with the tick and no conflict | A copy that turns `a b c` into `c a new` is the same bytes whether it rewords `b` or replaces it. To take `b` away would be an effect of a rejected edit |
+
+## The judge of `TestLaws`
+
+| Seeds | It wanted | It now wants | Why |
+|---|---|---|---|
+| 2, 32 | Two items change places only if the op placed one | Or if that op also meets somebody's wish, and neither of the two was added beside the other | [The order is mended](order-of-items.md). A new random test asserts the exact order |
+| 2810 | A retried op's whole order | Except for pairs that other authors have wanted the other way | The neighbour had been moved without her knowledge |
+| 2052, 3127 | A second create adds each item that the record lacks | After an expiry, a stray may stand for it | The item may have moved |
+| 2346, 2909, 3313, 12559, 16668 | A conflict for each removal that lands | None if a waiting return puts the item back in the same step | Nothing is hidden |
+| 3342 | No conflict between two ops of one device | Unless the later is from a form of another writer that is older than the earlier | The form had not shown it, as in a second tab |
+| 5521, 10121, 18926, 20070 | It took an item that a device shows under two ids for a change from one to the other | The one that the user changed, or else left, is meant | Nobody had made that change |
+| 7360 | A retried addition is born again, although a `keep` has added its item, which has since moved | A stray | It would be a double |
+| 20657 | A retried addition of a step that a `keep` has added writes nothing | It writes its fields, and a difference is a conflict | Two people gave different values |
+| 11544, 22740 | It did not know a removed item under the id that a whole copy gave it | It does | The judge's own slip |
+| 13648, 18099 | A change has lost to a removal that landed after it | Only to those that stood when it was made | Its own author removed it |
+| 11742, 12504, 45581 | Each unseen guess or write is reported | Not if its author did the same again, and that was seen or had seen the change | Nobody acted unawares |
+| 12385 | A value under a pending `keep` is unseen | Not the one that won that very conflict | She chose against it |
+| 44307, 45698 | A band is unseen if the grade behind it has changed | Only if the band itself was not on show | It was on show |
+| 10194, 29360, 41523 | A step's order or stray never meets a guess at its item, or that item's removal | It may | A change to a step is work on its item |
+| 14638 | A pending move hides only what its source's pending edits do | Also what its destination's do | A device keeps those cursors |
+| 14723, 15134, 15288, 16373 | A second create never removes an item | It replaces the list if the same device made the first. Its removals and writes are judged as any others | A create of a record that exists is an update |
+
+It became stricter in two ways. A `keep` that hides a colleague's later work must tell her, and so must a move to where the item has been removed.

@@ -1,0 +1,51 @@
+package array_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/model/items"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// guess judges a guess. It must be told if the item has a value that its author cannot see, or work that she had not seen.
+func (e *edit) guess(id string) {
+	x, hides := e.truths[id], false
+	for _, o := range slices.Concat(e.workOn(id), x.owners["removed"]) {
+		if e.allow(e.by, o); !e.couldSee(e.by, o) && !o.isShared && !e.by.isVague && o.item == id && o.first <= e.by.first {
+			e.dues = append(e.dues, due{law: "a guess crosses work in silence", lost: o.author, won: e.by.key, item: id, fact: "guessed", isLens: true})
+		}
+	}
+	for other, x := range e.truths {
+		if grade, _ := x.facts["grade"].(string); other == id || x.isLive && strings.HasPrefix(other, id+"/") {
+			for _, o := range x.owners["placed"] {
+				e.allow(e.by, o)
+			}
+			hides = hides || e.version == 1 && x.facts["photo"] != nil || e.version > 1 && grade != "" && !strings.HasSuffix(grade, "0")
+		}
+	}
+	if e.count(fmt.Sprint("guesses about hidden values: ", hides)); hides {
+		e.may[[2]lens.OpKey{e.by.key, e.by.key}] = true
+		for _, o := range e.workOn(id) {
+			e.may[[2]lens.OpKey{o.key, e.by.key}] = true
+		}
+		law(e.isWrong || slices.ContainsFunc(e.opened(), func(c conflict) bool {
+			return (c.Won.Op == e.by.key || c.Lost.Op == e.by.key) && (c.Item == "" || items.RowID(c.record.ID, c.Item) == topOf(id))
+		}), "a guess about hidden values is silent", id)
+	}
+	x.owners["guessed"] = append(x.owners["guessed"], e.owner(id))
+	e.made[change{e.by.key, id}] = true
+}
+
+func (e *edit) crossGuesses(id string, x *truth) {
+	for _, o := range x.owners["guessed"] {
+		// The guesser may since have seen this change, before a restore, and have saved the item again.
+		hasSeen := func(again owner) bool {
+			return again.author == o.author && again.first > e.by.first && e.couldSee(again.actor, e.owner(id))
+		}
+		if e.allow(e.by, o); !e.couldSee(e.by, o) && !e.by.isVague && !e.adopts && o.first <= e.by.first && !slices.ContainsFunc(x.owners["guessed"], hasSeen) {
+			e.dues = append(e.dues, due{law: "a change crosses a guess in silence", lost: o.author, won: e.by.key, item: id, fact: "guessed"})
+		}
+	}
+}
