@@ -92,8 +92,6 @@ I had guessed that most of the remaining failures were the judge's. [Many were](
 | The server had forgotten a move | A second create added the item again (2052) | That cannot be decided, so it is a stray |
 | A held op had the wrong rank | It counted as of the epoch in which it was released (16270), and a held `keep` as new (22263) | Both rank where they were held |
 
-RESULTS
-
 Three choices came from the same work:
 
 - **The lost side of a guess is the item as it was.** It could instead have been "these were two items". But most guesses are right, and somebody who keeps her own side by habit would then make a double.

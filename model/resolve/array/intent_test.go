@@ -129,6 +129,10 @@ func (e *edit) change(parent, id string, old, new any) (isBorn bool) {
 		e.bear(id, new)
 		return true
 	case x == nil && new == nil && e.undoes:
+		if e.adopts { // a kept removal goes on waiting for its item
+			w := &waiting{*e, parent, id, old, new}
+			w.edit.undoes, w.edit.adopts, e.waiting[e.job] = false, false, append(e.waiting[e.job], w)
+		}
 		return false
 	case x == nil:
 		return e.stray(parent, id, old, new)
@@ -259,7 +263,7 @@ func (e *edit) write(id string, x *truth, name string, shown, v any) {
 	for _, o := range ended {
 		isCovered := e.isCalm && !by.isVague && !e.undoes && o.author != by.author && !by.isSure(o.change) && !wasShown(x.facts[fact]) && !o.holds(shownFact) && !o.isShared && !e.hasGivenUp(o)
 		isUndone := by.isCopy && o.author != by.author && !o.isShared && name == "done" && slices.Contains(x.past[fact], v)
-		if e.allow(by, o); e.adopts && o.author != by.author {
+		if e.allow(by, o); (e.adopts || e.undoes && !wasShown(x.facts[fact])) && o.author != by.author {
 			e.may[[2]lens.OpKey{o.key, by.key}] = true
 		}
 		isKnown := slices.ContainsFunc(ended, func(again owner) bool { // its author may have written the same again

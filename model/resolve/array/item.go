@@ -221,10 +221,15 @@ func (r *resolution) add(st *site, p path, item any) {
 	r.claimAll(e, r.form, p, item, claim{by: r.by, atBirth: true, vague: r.by.Create})
 }
 
-// stray keeps a change to an item that the record does not have.
-func (r *resolution) stray(p path, old, new any, to lens.Address) {
+// wait keeps a change until its item arrives.
+func (r *resolution) wait(p path, old, new any, to lens.Address) {
 	t, e := r.typeOf(r.form), r.book.entry(r.keyOf(p.top()))
 	e.strays = append(slices.Clip(e.strays), stray{r.by, r.slots[r.form].ID, p, part(t, p, old), part(t, p, new), r.guessed[p.last().key], to})
+}
+
+// stray keeps and reports a change to an item that the record does not have.
+func (r *resolution) stray(p path, old, new any, to lens.Address) {
+	r.wait(p, old, new, to)
 	r.losses = append(r.losses, loss{kind: lens.Stray, lost: r.by, won: r.by, form: r.form, path: p, lostItem: new, wonItem: old})
 	r.result.Strayed = r.result.Strayed || r.by == r.By
 }

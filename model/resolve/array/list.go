@@ -100,6 +100,8 @@ func (l *listing) make(key string, old, new any) {
 	case new == nil && item == nil && !isRemoved:
 		if l.isRelisted = true; !l.isUndo || l.adopts && l.book.get(l.keyOf(p.top())).hasLeft() {
 			l.stray(p, old, nil, lens.Address{})
+		} else if l.adopts { // the removal has been kept, so it holds if the item's addition is retried
+			l.wait(p, old, nil, lens.Address{})
 		}
 	case new == nil:
 		l.isRelisted = true

@@ -53,7 +53,7 @@ func (a arrangement) follows(by, other *field.Actor) bool {
 
 // supersedes reports whether a placement follows the present op.
 func (a arrangement) supersedes(p placement) bool {
-	return a.by.First.Before(p.by.First) && a.follows(p.by, a.by)
+	return p.wish != nil && a.by.First.Before(p.by.First) && a.follows(p.by, a.by)
 }
 
 // honour notes the author's wish for the items that she has placed, each of which is true if it is new. It returns the order,
@@ -77,11 +77,11 @@ func (a arrangement) honour(order []string, placed map[string]bool, shown, wante
 			e.places[a.name(a.form, p)] = placement{own, isBirth}
 		}
 	}
-	return a.mend(order, placed)
+	return a.mend(order, own, placed)
 }
 
 // mend makes true the pairs that are due, as far as it can without breaking a pair that is true already.
-func (a arrangement) mend(order []string, involved map[string]bool) []string {
+func (a arrangement) mend(order []string, own *wish, involved map[string]bool) []string {
 	met, due := a.pairs(order)
 	if len(due) == 0 {
 		return order
@@ -91,7 +91,10 @@ func (a arrangement) mend(order []string, involved map[string]bool) []string {
 		_, isInvolved[i] = involved[id]
 	}
 	line := newLine(isInvolved)
-	for _, p := range append(met, due...) {
+	reversed := slices.DeleteFunc(own.passed(order, isInvolved), func(p pair) bool {
+		return a.supersedes(a.placementOf(order[p[0]])) || a.supersedes(a.placementOf(order[p[1]]))
+	})
+	for _, p := range slices.Concat(reversed, met, due) {
 		line.require(p)
 	}
 	mended := make([]string, len(order))
@@ -99,6 +102,21 @@ func (a arrangement) mend(order []string, involved map[string]bool) []string {
 		mended[at] = order[i]
 	}
 	return mended
+}
+
+// passed returns the pairs of an order, near to some items, that the author has reversed. They are what her reordering was for,
+// whoever else has moved the other item.
+func (w *wish) passed(order []string, isOwn []bool) (pairs []pair) {
+	wanted, shown := indexesOf(w.wanted), indexesOf(w.shown)
+	for i, first := range order {
+		for j := i + 1; j < min(i+1+reach, len(order)); j++ {
+			from, wasShown := shown[order[j]]
+			if (isOwn[i] || isOwn[j]) && wasShown && from < shown[first] && wanted[first] < wanted[order[j]] {
+				pairs = append(pairs, pair{i, j})
+			}
+		}
+	}
+	return pairs
 }
 
 // pairs returns the wanted pairs that an order has, and those that it lacks and that are due. Only the op's own are due,

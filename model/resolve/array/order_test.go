@@ -92,6 +92,11 @@ func TestReorderingsThatMeet(t *testing.T) {
 		ana.keepAll()
 		w.expect(w.list("j"))("Seal, Valve, Meter")
 	})
+	tell(t, "a swap that a colleague has made too stays, although its neighbours have moved", four, func(w *world) {
+		ana, bo := w.tablet(1).edit(shift(0, 1)), w.tablet(1).edit(shift(1, 2), shift(0, 2))
+		w.sync(bo, ana)
+		w.expect(w.list("j"))("Meter, Seal, Valve, Vent")
+	})
 	tell(t, "a retried addition to a plain list leaves its author's later work", plain, func(w *world) {
 		ana := w.tablet(1)
 		refused := ana.edit(insert(1, "Vent")).risk()

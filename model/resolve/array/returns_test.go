@@ -111,3 +111,22 @@ func TestWhatAPendingEditHides(t *testing.T) {
 		w.expect(w.list("k"), cy.lost())(`Seal "by Ana"`, 1)
 	})
 }
+
+func TestKeepsOfItems(t *testing.T) {
+	tell(t, "a keep tells a colleague whose keep of another conflict it undoes", three, func(w *world) {
+		remark := func(text string) *tablet { return w.tablet(1).edit(set(0, "remark", text)) }
+		ana, bo, cy := remark("by Ana"), remark("by Bo"), remark("by Cy")
+		w.sync(ana, bo, cy)
+		ana.keepOwn() // it meets Cy's later remark
+		ana.keepOwn()
+		bo.keepOwn()
+		w.expect(w.list("j"), ana.lost())(`Valve "by Bo", Seal, Meter`, 1)
+	})
+	tell(t, "a kept removal of a refused addition holds when that is retried", three, func(w *world) {
+		ana := w.tablet(1)
+		refused := ana.edit(add(task("Vent"))).risk()
+		ana.edit(remove(3)).keepOwn()
+		ana.Retry(refused, 1)
+		w.expect(ana.sync().list("j"), w.told())("Valve, Seal, Meter", "")
+	})
+}

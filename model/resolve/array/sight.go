@@ -53,6 +53,8 @@ func (r *resolution) saw(st *site, paths []path, c *claim, hides bool) bool {
 	id := topOf(paths)
 	if r.sight == byBase {
 		return !c.by.IsColleague(r.by) || r.shows(st, id, paths, c, hides)
+	} else if r.sight == byRecord && c.kind == wrote && !hides && c.by.IsColleague(r.by) && !r.shows(st, id, paths, c, false) {
+		return false // she chose against the winning value, and not against one that another settlement has put there
 	}
 	array := r.view(r.by)
 	if array.Saw(c.by) {
