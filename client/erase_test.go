@@ -16,7 +16,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	named "github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -178,13 +177,13 @@ func TestAPendingEditOutlivesTheErasureOfAnItemThatItOnlyPlaces(t *testing.T) {
 	ana, hers := w.open(w.config(1, client.NewMemory()))
 	operator := admin.New(w.url, "")
 	must.Get(hers.Create(inspections, "x", fields{"title": "Boiler"}))
-	must.Get(hers.Edit(named.NamedOp{Op: "create", Collection: photos, ID: "p", Parent: "x"}))
+	must.Get(hers.Edit(lens.NamedOp{Op: "create", Collection: photos, ID: "p", Parent: "x"}))
 	w.sync(ana)
 	must.Get(operator.Quarantine(w.ctx, blocked, true))
 	must.Get(ana.Space(blocked).Create(inspections, "z", fields{"title": "Other"}))
 	edit := must.Get(hers.Edit(
-		named.NamedOp{Op: "update", Collection: photos, ID: "p", Position: "a1"},
-		named.NamedOp{Op: "create", Collection: photos, ID: "q", Parent: "x", Position: "a0"}))
+		lens.NamedOp{Op: "update", Collection: photos, ID: "p", Position: "a1"},
+		lens.NamedOp{Op: "create", Collection: photos, ID: "q", Parent: "x", Position: "a0"}))
 	must.Get(operator.EraseRecord(w.ctx, w.space, photos, "p", 1, model.Erase{}))
 	head := must.Get(operator.Log(w.ctx, w.space, 0)).Head
 	ana.Connect()

@@ -11,50 +11,45 @@ import { loadSdk, SdkDevice } from "../../harness/devices/sdk.ts";
 import { findProduct } from "../../harness/product.ts";
 import { publishApp } from "./game.ts";
 
-test(
-  "the server keeps a contractor's edit to a job whose move a restore undid",
-  async (t) => {
-    const setting = {
-      product: findProduct(),
-      dir: fs.mkdtempSync(`${tmpdir()}/lifecycle-`),
-      nodes: 1,
-    };
-    const cluster = await Cluster.start(setting);
-    const [api, app] = [
-      new Api(cluster.urls, cluster.adminToken),
-      await publishApp(setting, cluster),
-    ];
-    const [home, away, backup] = ["a:crew", "b:crew", `${setting.dir}/backup`];
-    const options = {
-      user: "cy",
-      token: cluster.token("cy", [away]),
-      urls: cluster.urls,
-      spaces: [away],
-      app,
-    };
-    const cy = await SdkDevice.open(await loadSdk(setting.product), options);
-    t.after(async () => {
-      await cy.close();
-      await cluster.close();
-      fs.rmSync(setting.dir, { recursive: true });
-    });
+test("the server keeps a contractor's edit to a job whose move a restore undid", async (t) => {
+  const setting = {
+    product: findProduct(),
+    dir: fs.mkdtempSync(`${tmpdir()}/lifecycle-`),
+    nodes: 1,
+  };
+  const cluster = await Cluster.start(setting);
+  const [api, app] = [
+    new Api(cluster.urls, cluster.adminToken),
+    await publishApp(setting, cluster),
+  ];
+  const [home, away, backup] = ["a:crew", "b:crew", `${setting.dir}/backup`];
+  const options = {
+    user: "cy",
+    token: cluster.token("cy", [away]),
+    urls: cluster.urls,
+    spaces: [away],
+    app,
+  };
+  const cy = await SdkDevice.open(await loadSdk(setting.product), options);
+  t.after(async () => {
+    await cy.close();
+    await cluster.close();
+    fs.rmSync(setting.dir, { recursive: true });
+  });
 
-    const edits = [{ seq: 1, ops: [{ op: "create", collection: "jobs", id: "j" }] }];
-    await api.must(`/v1/spaces/${home}/edits`, { version: 1, writer: "office", edits });
-    await cluster.command("backup", backup);
-    await api.must(`/v1/spaces/${home}/records/jobs/j/move?version=1`, { to: away });
-    await cy.sync();
-    const [shown] = (await cy.read())[away].jobs;
-    const change = (job: Row) => void (job.tag = "op-1");
-    await cy.save(away, [{ op: "update", collection: "jobs", shown, change }], "spread");
-    await cy.sync();
+  const edits = [{ seq: 1, ops: [{ op: "create", collection: "jobs", id: "j" }] }];
+  await api.must(`/v1/spaces/${home}/edits`, { version: 1, writer: "office", edits });
+  await cluster.command("backup", backup);
+  await api.must(`/v1/spaces/${home}/records/jobs/j/move?version=1`, { to: away });
+  await cy.sync();
+  const [shown] = (await cy.read())[away].jobs;
+  const change = (job: Row) => void (job.tag = "op-1");
+  await cy.save(away, [{ op: "update", collection: "jobs", shown, change }], "spread");
+  await cy.sync();
 
-    await cluster.wipe();
-    await cluster.command("restore", backup);
-    await cy.sync();
-    const logs = await Promise.all(
-      [home, away].map((space) => api.must(`/v1/spaces/${space}/log`)),
-    );
-    assert.match(JSON.stringify(logs), /op-1/);
-  },
-);
+  await cluster.wipe();
+  await cluster.command("restore", backup);
+  await cy.sync();
+  const logs = await Promise.all([home, away].map((space) => api.must(`/v1/spaces/${space}/log`)));
+  assert.match(JSON.stringify(logs), /op-1/);
+});

@@ -1,4 +1,4 @@
-// A ticket is a token's last 24 bytes, which stand for it on a very bad link (docs/protocol.md).
+// A ticket is a token's last 24 bytes, which stand for it on a very bad link (spec/protocol.md).
 // These probes send hand-made frames, to a node other than the one that was given the token.
 
 import assert from "node:assert/strict";
