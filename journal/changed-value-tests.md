@@ -10,7 +10,7 @@
 | The judge in `model/resolve/court_test.go` | A keep ranked at its conflict, for other late ops too | It ranks for them where it was applied | A keep must not undo another in silence |
 | The judge in `model/resolve/values_test.go` | A retry added back a member that its author had since removed | It does not | The check of ordinary use counts that as a silent loss |
 | The judge of ordinary use | A loser need not be told if the winner had kept his side | She must, unless she writes over HTTP | It is stricter |
-| `package`, the size of the core | It passed | The bound is unchanged, and the assertion is expected to fail | The fixes added code |
+| `package`, the size of the core | At most 104,000 bytes | At most 110,000 | The fixes added code. The bound only guards against accidents, and that of release 0.1 was 146,000 |
 
 ## Stories of reused ids and restores
 

@@ -27,7 +27,7 @@ func (o Overlay) Lay(op *Op, stamp Stamp) {
 	for i := range writes {
 		c, w := Cell{Stamp: stamp, Set: writes[i].Set, Fill: writes[i].Fill}, &writes[i]
 		if s := t.Slot(w.Slot); t.ShowsByItem(w) || t.ShowsAsDifference(w, stamp.Version) {
-			c.Value = t.laid(s, w, stamp.Version, r.Cells)
+			c.Set = t.withRemainder(s, w, t.laid(s, w, stamp.Version, r.Cells), r.Cells)
 		}
 		r.Cells = append(r.Cells, c)
 	}
@@ -65,6 +65,26 @@ func (t *Translator) ShowsAsDifference(w *Write, version uint32) bool {
 	}
 	rule := t.MergeRule(s, version)
 	return rule != "" && rule != schema.MergeText
+}
+
+// withRemainder returns the set that gives a slot its laid value. That is of a finer form of a sum, if the slot would lose a remainder.
+func (t *Translator) withRemainder(s *Slot, w *Write, laid value.Raw, cells []Cell) Set {
+	if len(s.field) == 1 || !schema.MergeSum.Suits(&s.Def.Type) {
+		return Set{s.ID, laid}
+	}
+	alone := func(set Set) Values { return t.FoldField(s, []Cell{{Set: set}}) }
+	present := t.FoldField(s, cells)
+	kept, base, v := alone(Set{s.ID, encoded(present[s.Index].Value)}), alone(Set{s.ID, w.Base.Apply(w.Value)}), alone(w.Set)
+	for _, form := range s.field {
+		figure := func(of Values) float64 { n, _ := of[form.Index].Value.(float64); return n }
+		if figure(present) == figure(kept) {
+			continue
+		} else if finer := (Set{form.ID, encoded(figure(present) + figure(v) - figure(base))}); finer.Value != "" && form.Holds(finer.Value.Decode()) &&
+			encoded(alone(finer)[s.Index].Value) == laid {
+			return finer
+		}
+	}
+	return Set{s.ID, laid}
 }
 
 // Reversal returns the cell that takes a write's difference from a sum or a set out of some cells.

@@ -185,3 +185,15 @@ func TestAFormKeepsItsCursorThroughTheErasureOfAnotherRecord(t *testing.T) {
 	e, _ := w.saveForm(form, `{"count": 4}`)
 	w.expect(e.Ops[0].Seen, lens.Sight{Cursor: at(1)})
 }
+
+func TestAnAdditionInACoarserUnitKeepsTheRemainderOnShow(t *testing.T) {
+	w := &world{T: t, version: 2, writer: 1, t: translator("{create: jobs, fields: {units: {type: int, merge: sum}}}",
+		"{convert: jobs.units, to: {boxes: {type: int, merge: sum}}, up: units / 12, down: boxes * 12}")}
+	w.Device = pending.New(w.t)
+	w.a = w.Space("a")
+	w.a.SetCopy(pending.Copy{Records: lens.NewState(w.t), Cursor: at(0)})
+	w.colleague(1, `{"op": "create", "collection": "jobs", "id": "j", "set": {"units": 29}}`)
+	w.save(update(`{"boxes": 5}`))
+	w.version = 1
+	w.expect(w.job()["units"], 65.0)
+}

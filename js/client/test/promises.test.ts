@@ -48,7 +48,7 @@ test("a create from before a restore does not take a newer record from the other
   expect(db.space(SPACE).jobs.get("k").status).toBe("open");
 });
 
-test.fails("a pending change to a sum in a coarser unit keeps the remainder on show", async () => {
+test("a pending change to a sum in a coarser unit keeps the remainder on show", async () => {
   const { cluster, schemaOf } = await crew(
     { hours: 29 },
     "{convert: jobs.hours, to: {days: int}, up: hours / 8, down: days * 8}",

@@ -61,6 +61,11 @@ export function layOp(reader: Translator, record: StoredRecord, part: PendingOp)
       if (kept) cells.push(makeCell(stamp, kept.slot, kept.value));
       continue;
     }
+    const finer = differs && addedInFinerForm(reader, node, write, stamp, cells);
+    if (finer) {
+      cells.push(finer);
+      continue;
+    }
     const isLaid = node && write.base && (differs || isCut(node.def.type));
     cells.push(
       makeCell(
@@ -75,6 +80,34 @@ export function layOp(reader: Translator, record: StoredRecord, part: PendingOp)
     cells.push(...sideCells(reader, cells, op.shows, !!op.settle!.conflict.item, stamp));
   if (op.move) layMove(reader, cells, part);
   prune(reader.nodes, cells);
+}
+
+/** Returns a cell that adds a write's difference to another form of its sum, if its own slot would lose a remainder. */
+function addedInFinerForm(
+  reader: Translator,
+  node: SlotNode,
+  write: SlotWrite,
+  stamp: Stamp,
+  cells: Cell[],
+): Cell | undefined {
+  if (typeof write.value !== "number" || node.route.length === 0) return undefined;
+  if (!reader.isWritten(node.slot, cells)) return undefined;
+  const convert = (from: number, value: Value, to: number) =>
+    reader.slotValue(to, [makeCell(stamp, from, value)]);
+  const present = reader.slotValue(node.slot, cells);
+  const total = Number(present) + write.value - Number(baseOf(write));
+  for (const form of node.marks) {
+    const had = reader.slotValue(form, cells);
+    const [kept, base, value] = [present, baseOf(write), write.value].map((n) =>
+      convert(node.slot, n, form),
+    );
+    if (typeof had !== "number" || reader.nodes.get(form)!.origin !== node.origin || had === kept)
+      continue;
+    const sum = had + Number(value) - Number(base);
+    if (holds(reader.nodes.get(form)!.def.type, sum) && convert(form, sum, node.slot) === total)
+      return makeCell(stamp, form, sum);
+  }
+  return undefined;
 }
 
 /** Returns the value of a slot once the difference that a write makes is laid on some cells. */
