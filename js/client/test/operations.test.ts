@@ -445,12 +445,14 @@ test("every version agrees on a customer whose delete races with an old app's or
   await settle();
   expectOrders("a", "b");
 
-  // The order comes first, and the delete is left out.
+  // The order comes first, and the delete is rejected.
   v2.db.disconnect();
   await v2.space.customers.delete("Wile");
   await v1.space.orders.create({ id: "c", customer: "Wile" });
   await v1.db.synced();
   v2.db.connect();
   await settle();
+  expect(v2.db.rejected.map((edit) => edit.code)).toEqual(["record_in_use"]);
+  await v2.db.rejected[0].dismiss();
   expectOrders("a", "b", "c");
 });
