@@ -26,7 +26,7 @@ launch used, and reading the edited records. None of that is needed for a right 
 A live query with no limit must make every document. The first benchmark had none, and so did not show that one froze the screen for 955 ms at the end of a download. It is now run in slices too, and
 sorted in runs that are then merged, which left 40 to 90 ms.
 
-[The performance page](../docs/performance.md#on-a-slow-tablet) has every figure, with PouchDB and Jazz 2 beside them. In Chromium the download takes 1.7 s and a cold open 0.33 s, and
+[The performance page](performance-of-0.1.md#on-a-slow-tablet) has every figure, with PouchDB and Jazz 2 beside them. In Chromium the download takes 1.7 s and a cold open 0.33 s, and
 neither blocks for more than 40 ms. A `list` of all 50,000 records still blocked for over half a second, until [its records were made lazily](long-results.md).
 
 ## What else was considered

@@ -64,3 +64,15 @@ those ops merged. We rejected a limit for each record, which leaves a hot space 
 Histories could rest in layers, as conflicts do, so that a fold only appends to them. By the profile that would save about 40% of a fold in a space with
 a full history, nothing in a young one, and would keep the tail short. But the resolver checkpoints a record's claims every 32 ops and needs the
 history for that, so nearly every page would still be unpacked. It is the next thing to try, together with a shorter encoding of a history's stamps.
+
+## The benchmarks when the cores changed places
+
+These are for one space of 5,000 records, with disks in memory and no network, on two cores of a shared AMD EPYC. Each is the range of three runs of
+`go test ./internal/shard/machine -run '^$' -bench .`.
+
+| | Time | Bytes |
+|---|---|---|
+| Storing a live edit on three replicas | 31 to 38 µs | 294 in Raft's log |
+| Folding, for each of a space's first 30,000 edits | 9 to 12 µs | 136 to each follower |
+| Folding, for each of its first 200,000 | 17 to 21 µs | 284 to each follower |
+| A whole download | 0.7 to 0.9 ms | 1.2 MB |

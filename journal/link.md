@@ -4,7 +4,7 @@
 through in 200 s. A push counted only when all of it had arrived, so each connection sent the same bytes again. Smaller pushes alone gave about 120 s, because the wait between
 connections kept growing while the device made progress. On a steady 256 kbit link, a live edit's ack waited 3.4 s behind bulk data.
 
-[The protocol](../spec/protocol.md#the-link) has the rules that replaced this, and [the performance page](../docs/performance.md#on-a-slow-link) has the results, at `6e2d1e3`. The tunnel now takes 19 s. The slow storm then took 14.3 s, with acks of about 530 ms, and missed both its targets. [Sending fewer bases](bases.md) brought it to 10.7 s and 494 ms, and [a smaller window for bursts](#what-a-verdict-waited-behind) took the acks well under their target. This entry has the choices.
+[The protocol](../spec/protocol.md#the-link) has the rules that replaced this, and [the performance page](performance-of-0.1.md#on-a-slow-link) has the results, at `6e2d1e3`. The tunnel now takes 19 s. The slow storm then took 14.3 s, with acks of about 530 ms, and missed both its targets. [Sending fewer bases](bases.md) brought it to 10.7 s and 494 ms, and [a smaller window for bursts](#what-a-verdict-waited-behind) took the acks well under their target. This entry has the choices.
 
 ## Parts, or small pushes
 

@@ -208,7 +208,7 @@ An edit of the storm took 114 µs, where it had taken 142 on 10 nodes. A server 
 **The doubled storm was far worse than on 30 nodes.** Three of the ten had given way, and went on resting while the rest were overloaded. Heirs now hand shards back, and in the last pass one node of 30 rested.
 
 Two trade-offs were tried later, on local nodes only. [Taking turns](fairness.md) between groups and spaces cut the synced p99 of a hot
-depot's neighbours from about 3 s to 0.2. [Compressing each message](compression.md) halved the wait on a slow link but cost CPU, and has since been [replaced](../docs/performance.md#on-a-slow-link).
+depot's neighbours from about 3 s to 0.2. [Compressing each message](compression.md) halved the wait on a slow link but cost CPU, and has since been [replaced](performance-of-0.1.md#on-a-slow-link).
 
 ## Off the cluster
 
@@ -219,7 +219,7 @@ depot's neighbours from about 3 s to 0.2. [Compressing each message](compression
 | TypeScript: edits through 5 lenses | 300,000 a second | 916,000 to 992,000; [on Fernhollow's record](sdk-margins.md), 342,000 to 410,000 | Met in four runs of four. The worst single sample was 236,000. Merging and marked fallbacks have since cost about a quarter: on one busy machine, in turn, Fernhollow's record gave 305,000 to 374,000 against 444,000 to 475,000 before |
 | First download of 5,000 records | Faster than both | 209-227 ms; Jazz 2 439-474; PouchDB 1,771-1,902 | Met |
 | Cold open, and offline upgrade | 300 ms | 180 and 207 ms; [with two photos a record](sdk-margins.md#the-cold-open), 209 to 273, and 168 to 229 | Met in all 56 opens. On a busy machine, one of 56 took 353 |
-| SDK core, minified and gzipped | 40 KB | 34.9 KB then, and [more now](../docs/performance.md#on-a-slow-tablet) | Met then |
+| SDK core, minified and gzipped | 40 KB | 34.9 KB then, and [more now](performance-of-0.1.md#on-a-slow-tablet) | Met then |
 | 6,000 idle connections | 300 MB | 229 MB; 265 with TLS | Met |
 | [HTTP reads](http-reads.md) of one record, a CPU-second | | 5,300 at version 1; 6,100 at version 5 | |
 

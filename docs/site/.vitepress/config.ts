@@ -25,11 +25,11 @@ const SECTIONS = {
   "Build an app": docs("spaces sign-in sdk files rules moves http office"),
   "Change the data's shape": docs("migrations cookbook shipping-migrations"),
   "Run it": [
-    ...docs("cli cluster operations"),
+    ...docs("cli cluster operations backups upgrading"),
     "deploy/README.md",
     ...docs("console erasure security limits"),
   ],
-  "Understand it": docs("promises architecture protocol performance testing fleet"),
+  "Understand it": docs("promises known-issues architecture performance testing fleet"),
 };
 const unlisted = markdownIn("docs").filter(
   (page) => !Object.values(SECTIONS).flat().includes(page),

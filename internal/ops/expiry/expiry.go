@@ -1,5 +1,5 @@
 // Package expiry drops what has outlived the retention, so that a space does not grow for ever: deleted records, records' histories,
-// old conflicts and rejected edits. docs/storage.md states the rules, and journal/expiry-at-the-leader.md says why.
+// old conflicts and rejected edits. docs/limits.md states the rules, and journal/expiry-at-the-leader.md says why.
 //
 // Age is never read from a wall clock, which may be wrong by any amount. Each shard counts the time for which it has been running,
 // by its leader's monotonic clock. When it changes leaders it loses up to one tick, and things only expire later. Now and then a
