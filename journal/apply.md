@@ -1,5 +1,7 @@
 # Apply appends, and a fold pays later
 
+> **Replaced** in the second core: see [the leader's transactions](leader-transactions.md).
+>
 > **Partly replaced.** Apply still appends. But a fold now writes [pages](pages.md), the index of ids is [packed into blocks](index-blocks.md), and Apply's writes are [held in memory](live-edits.md) for some seconds.
 
 ## The problem

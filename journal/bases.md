@@ -1,5 +1,7 @@
 # Bases: send only those that can be used
 
+> **Replaced** in the second core: see [the device's views](device-views.md).
+
 **Decision.** A device keeps every base, and sends only those of fields that have a lens or a rule in its catalog. It marks such a push as *trimmed*.
 A shard that needs a missing base stops at that edit, and the device sends it again.
 

@@ -1,5 +1,7 @@
 # Migrations beyond one record
 
+> **Partly replaced** in the second core. The steps stand, but an array's items are now identified and merged in another way: see [hidden ids](hidden-ids.md) and [resolving items](resolving-items.md).
+
 ## The problem
 
 We set 280 changes from the histories of four offline apps (Simple, tldraw, Joplin and StreetComplete) against the language. Of the 82 that are more than

@@ -1,5 +1,7 @@
 # The conflict rule
 
+> **Replaced** in the second core: see [claims](derived-claims.md).
+>
 > **Partly replaced.** Writes that this entry refuses to blend now [merge](merging.md) when their authors changed different parts. The rest still conflict by this rule.
 
 **Decision.** The later write in the log wins, field by field. It is reported as a conflict with each

@@ -1,5 +1,7 @@
 # One budget, and quotas that a shard can decide
 
+> **Partly replaced** in the second core. The budget stands, but it no longer prices merges or rules, and the leader now judges quotas: see [receipts and held edits](verdicts.md).
+
 ## The problem
 
 [The first defences](hostile-clients.md) gave each resource its own limit. A review then found six ways round them, all within the documented limits. Two accepted

@@ -1,5 +1,7 @@
 # A tablet that is shared, damaged, or ahead of a backup
 
+> **Partly replaced** in the second core. Edits that a restore lost now return by themselves: see [edits that return](returning-edits.md).
+
 Three decisions about what a device keeps. All were reasoned and then tested against a real node; none was a matter of speed.
 
 ## Who sees a copy

@@ -1,5 +1,7 @@
 # From drafts to ops
 
+> **Partly replaced** in the second core. Drafts stand, but an array's items now have ids of their own: see [hidden ids](hidden-ids.md).
+
 **The problem.** Apps assign whole forms and whole lists. Written as given, these destroy what the writer's
 version cannot see. In Cambria, an old client that rewrites a photo list blanks the captions. Nothing here was
 decided by a measurement.

@@ -1,5 +1,7 @@
 # Erasure
 
+> **Partly replaced** in the second core. The way that values leave the disks stands, but an erasure now finds a record's copies by its address: see [erasing by address](erasing-by-address.md).
+
 **The problem.** Nothing here ever rewrote data, so a deleted name stayed readable in history. A test that writes a marked value in eleven ways, and then searches the nodes' raw files, finds all eleven.
 They rest in pages, the log, conflicts, rejected edits, the reasons for rejections, the rules' excerpts, an earlier space, a photo, the write-ahead log and obsolete tables. Moves, rules and files had each just added a place, so a patch for each place would have been out of date within a week.
 

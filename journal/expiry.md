@@ -1,5 +1,7 @@
 # What a server may forget
 
+> **Partly replaced** in the second core. Shards still count their running time, but the leader now expires records, and writers never expire: see [expiry at the leader](expiry-at-the-leader.md).
+
 ## The problem
 
 Nothing was ever forgotten. After a million creates and deletes, a new device needed 1.4 GB for an empty space, and every launch of every app

@@ -1,5 +1,7 @@
 # Fault testing
 
+> **Partly replaced** in the second core. The faults stand, but histories are now judged in another way: see [the fault suite's judge](judging-the-fault-suite.md).
+
 **Decision.** Take the server's own log as a claimed order of the edits, and verify that claim against everything that clients recorded. Inject faults into real
 processes, through the interfaces that production uses. [Testing](../docs/testing.md) says how to run the suite.
 

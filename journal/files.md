@@ -1,5 +1,7 @@
 # Files
 
+> **Partly replaced** in the second core. Uploads and collection stand, but files now follow a moved record in another way: see [pulling files](pulling-files.md).
+
 A field-service app could not ship without photos. They are taken offline, are a thousand times the size of an edit, and cross the same links.
 The plan was a small reference in a cell, with the bytes travelling apart. [The guide](../docs/files.md) describes the result. This page has the choices.
 

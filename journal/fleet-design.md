@@ -1,5 +1,7 @@
 # A load generator that checks every edit
 
+> **Partly replaced** in the second core. The load stands, but a run is now judged in another way: see [the fleet's judge](fleet-judge.md).
+
 The storm has 180,000 sockets, about 500,000 edits a second going out and ten times that coming back. The generators have about 60 cores. They should not need to talk to each other, and their reports should stay under 64 MiB. Every run must be
 checked all the same. All figures here are from one 32-core machine that others were using (load 19 to 47), over
 loopback. Nothing below was run at full size.

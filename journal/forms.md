@@ -1,5 +1,7 @@
 # Saving a form that was open during a sync
 
+> **Replaced** in the second core: see [the device's views](device-views.md).
+
 **The problem.** `update(id, values)` compares with the record as it is now. A form that was opened before a colleague's change arrived still holds
 the old values, so saving it put them back and deleted the colleague's new photo. No conflict was recorded, because the edit's `seen` was the
 device's present cursor. `update(shown, values)` fixes the first half by comparing with `shown`. The question was where to get `seen`.

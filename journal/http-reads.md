@@ -1,5 +1,7 @@
 # What a read through the HTTP API costs
 
+> **Measured on the first core,** which has been [replaced](the-switch.md).
+
 `go run ./lab/bench/node reads` reads a space of 5,000 records, written at version 1 with two photos each, with auth on.
 At version 1 a record includes its photos. At version 5 they are a collection of their own, and five lenses run.
 

@@ -1,5 +1,7 @@
 # An index of few keys
 
+> **Replaced** in the second core: see [marks](marks.md).
+
 **Decision.** A space's index of record ids is stored in blocks of a few hundred entries, and not as one key for each record.
 
 ## The problem

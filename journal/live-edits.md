@@ -1,5 +1,7 @@
 # Halving the CPU for a live edit
 
+> **Partly replaced** in the second core. A shard still buffers its writes. The figures are from before the leader decided each edit: see [the leader's transactions](leader-transactions.md).
+
 **Decision.** A shard holds its writes in memory, and gives them to Pebble in one batch every 10 s. With cheaper delivery, fewer garbage collections and huge pages, that
 brought a live edit to half of the old server's CPU. [The first attempt](cache-misses.md) had not been enough.
 

@@ -1,5 +1,7 @@
 # Merging: a change means the same in every version
 
+> **Replaced** in the second core: see [resolving each write once](resolving-once.md).
+
 **Decision.** Every update has a *base*, the value that its author saw. Two writes to the same slot of a field with a rule
 are merged at once, when they are applied. Writes that meet through a lens are merged in the fold, each time the record is read.
 

@@ -1,5 +1,7 @@
 # Moves
 
+> **Replaced** in the second core: see [seats](seats.md).
+
 **Decision.** The old space freezes the record, the new space decides the move, and the old space then drops the record and keeps an
 address. A late edit is numbered by the old space, and decided as an ordinary run by the space that has the record now. Positions
 are renumbered by rank, so no reader needs to know that a cell has come from elsewhere.

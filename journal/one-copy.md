@@ -1,5 +1,7 @@
 # One copy of a moving record
 
+> **Replaced** in the second core: see [seats](seats.md) and [the SDK on plain cells](sdk-on-plain-cells.md).
+
 **Decision.** Suppose that a record moves into a space, and that a device already has another copy of it, or edits to it. The device *withholds* the new copy from the app until it has passed a *barrier*: it sends
 a Sync, which the server answers once the device has everything that was acknowledged before, and any move under way has finished.
 

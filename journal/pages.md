@@ -1,5 +1,7 @@
 # Pages that are sent as they lie
 
+> **Partly replaced** in the second core. Records still rest in pages, but only the leader computes them: see [folds on the leader](leader-folds.md).
+
 ## The problem
 
 A device that has been away for two weeks is past the end of its space's log, and needs the records. The server used to build those for it,

@@ -1,5 +1,7 @@
 # The fold and pruning
 
+> **Partly replaced** in the second core. Pruning stands, but the leader now bounds how many cells a field keeps: see [resolving each write once](resolving-once.md).
+
 **Decision.** A route belongs to a slot. Reading and pruning both walk a record's cells *backwards*
 with one set of wanted slots. Reading then runs only the hops that it found; pruning drops the cells
 that nothing wanted.

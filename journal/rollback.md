@@ -1,5 +1,7 @@
 # A rollback after ten million edits
 
+> **Measured on the first core,** which has been [replaced](the-switch.md).
+
 Two claims were to be shown. After 10 million edits under Fernhollow's bad version 6, its rollback with the
 amendment, late backlogs and version 7, every record is right at versions 1, 5, 6 and 7. And the rollback takes
 effect within 5 s, in a time that does not grow from 100,000 edits to 10 million.

@@ -1,5 +1,7 @@
 # Rules that read a record, in a shard that reads none
 
+> **Partly replaced** in the second core. What a rule means stands. The leader now reads the records that it judges, so the costs here are out of date: see [receipts and held edits](verdicts.md).
+
 ## The problem
 
 A rule such as "only its inspector may change an inspection" needs the record as it is at the edit's place in the log. But [apply reads no record](apply.md): that

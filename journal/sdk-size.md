@@ -1,5 +1,7 @@
 # The size of the SDK's core
 
+> **Partly replaced** in the second core. The SDK no longer has code for merging, so these sizes are out of date: see [the SDK on plain cells](sdk-on-plain-cells.md).
+
 **The problem.** The core was 35 KB gzipped, and was allowed to grow to 60. Pages, parts, compression, the index, the shared tablet, merging and the new migration steps
 took it to **77.7 KB at `2c7090b`, which misses the target.** With Brotli, which most servers offer, that was 69.0 KB. At `0deda9c` it is 79.8 KB, or 90.8 with the code for files, which is loaded on demand. Each option below was measured at `2c7090b`, with esbuild and gzip.
 

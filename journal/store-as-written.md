@@ -1,5 +1,7 @@
 # Store as written, translate on read
 
+> **Partly replaced** in the second core. Edits are still logged as written, but readers no longer merge them: see [resolving each write once](resolving-once.md).
+
 **Decision.** An edit is logged in its writer's version and never rewritten. Each version's view is
 computed from those edits, through the lenses, when somebody reads.
 

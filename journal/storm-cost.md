@@ -1,5 +1,7 @@
 # What a storm's edit costs
 
+> **Replaced** in the second core: see [folds on the leader](leader-folds.md).
+
 ## The problem
 
 The target is half of the CPU that the server of `073fe4a` spent on each edit of the storm, with folding paid. The first attempt missed it, and [the second](#the-second-attempt) is at the end of this page. [Pages](pages.md) made catching up

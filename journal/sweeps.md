@@ -1,5 +1,7 @@
 # The order of folds
 
+> **Replaced** in the second core: see [folds on the leader](leader-folds.md).
+>
 > **Partly replaced.** These measurements are from when each record was its own key. A fold now rewrites [pages](pages.md).
 
 ## The problem

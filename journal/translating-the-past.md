@@ -1,5 +1,7 @@
 # Translating an edit that is no longer the latest
 
+> **Replaced** in the second core: see [HTTP on the leader](http-on-the-leader.md).
+
 ## The problem
 
 The changes stream and a record's history show old edits at the reader's version. An op cannot always be

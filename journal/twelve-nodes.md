@@ -1,5 +1,7 @@
 # The whole fleet on twelve nodes
 
+> **Measured on the first core,** which has been [replaced](the-switch.md).
+
 ## The problem
 
 The fleet had run on 30 nodes of 4 cores, and now had 12. Each then holds 15,000 devices and 22 million records, and takes 3,300 live edits a
