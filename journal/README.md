@@ -4,133 +4,86 @@ One file for each key decision: the problem and how we knew it, the options with
 why we chose as we did. Each says what was measured and what was only reasoned. The *prototypes* that some mention
 were throwaway programs, written before this repository and not kept in it.
 
-If you read four, read [store as written](store-as-written.md), [merging](merging.md), [apply](apply.md) and [demoting a silent voter](demotion.md).
+If you read five, read [store as written](store-as-written.md), [why patching did not converge](why-patching-failed.md), [resolving each write once](resolving-once.md),
+[hidden ids](hidden-ids.md) and [demoting a silent voter](demotion.md).
 
-[The bugs](bugs/README.md) have a folder of their own, with one file for each.
+Each entry describes the system as it was when the entry was written, figures included. One that a later decision replaced says so at its top, and here.
+[The decisions that stand](#decisions-that-stand) come first, then [history](#history), and then [the journal's words](#words). [The bugs](bugs/README.md) have a folder of their own.
 
-Each entry describes the system as it was when the entry was written. One that a later decision replaced says so at its top, and here.
-[The architecture](../docs/architecture.md#words) explains the project's words. The journal also uses these:
+## Decisions that stand
 
-| Word | Meaning |
-|---|---|
-| Fernhollow | [The made-up inspection company](../examples/fernhollow) whose schema and traffic we test with. A *crew* shares a space, and a *depot* is a group of crews |
-| the fleet | [The load generator](../docs/fleet.md), which simulates Fernhollow's 180,000 devices |
-| the storm | Its main scenario: 60,000 devices return within two minutes, with 57 million edits |
-| live edit, ack | An edit that a connected device makes, and the verdict that acknowledges it |
-| seal | To pack the newest entries of a space's log into a compressed *segment* |
-| Pebble, memtable, flush, compaction | The key-value store on each node; its buffer in memory; writing that buffer to a file; and merging those files |
-| the old server | The server at `073fe4a`, which later work is measured against |
-| a quiet machine, a busy one | A machine that ran only the measurement, and one that was shared with other heavy work |
-| violation | A broken promise, as a checker reports it |
-| fold | In entries about the server, writing the log into records. In entries about lenses, replaying a record's cells to read it |
-
-## The second core
+### Merging and conflicts
 
 | | The question |
 |---|---|
 | [Why patching did not converge](why-patching-failed.md) | Why did 800 fixes leave more bugs open than before? |
-| [Formats before release 0.1](formats-before-0.1.md) | What did the fixes to the first core change in formats and protocols? |
-| [Switching to the second core](the-switch.md) | Should the cores change places before or after the checkers were ported, and how fast was each then? |
-| [Changed tests of the screens and of `dev`](changed-screens.md) | Which expectations of the console, the example app and drafts changed with the core? |
-| [Repairing in the background](repairing-in-the-background.md) | How do merged values follow an amended lens, when devices no longer merge? |
-| [A protocol that can grow](growing-protocol.md) | How can frames and ops gain fields that last year's SDK has never heard of? |
-| [One command for everything](leader-transactions.md) | What is left for a replica to do once the leader decides, and what does a transaction cost? |
-| [Folds on the leader](leader-folds.md) | Where do ledgers and conflicts rest, and how does a fold stay cheap while history grows? |
-| [Expiry at the leader](expiry-at-the-leader.md) | Which of the first design's rules for expiry are still needed? |
-| [Figures that were true, and losers who are told](telling-losers.md) | What does a sum show while its copy may hold a pending change, and how does an absent loser hear? |
 | [The leader resolves each write once](resolving-once.md) | Who merges, what is logged, and what happens to a write that meets a delete? |
 | [Claims come from the history](derived-claims.md) | How does a replica keep what it needs to find conflicts, without deciding anything, and what does a racing write cost? |
-| [Deciding without reading the record](marks.md) | How does a leader give the resolver's result without the record, and what does an edit cost it? |
-| [Receipts, held edits and quotas](verdicts.md) | What is left of them once the leader can read what it needs? |
-| [The stories about values that changed](changed-stories.md) | Which expectations differ from release 0.1, and why? |
 | [Hidden ids](hidden-ids.md) | How does a tick find its checklist item, and why are items not records? |
 | [The server resolves an array item by item](resolving-items.md) | How do two changes to one checklist merge across versions, and what does a tick cost? |
 | [Each item remembers the order that its author wanted](order-of-items.md) | How does a list keep its order when edits return from a restore in any order? |
-| [Expectations about arrays that changed](changed-array-laws.md) | Where was the judge of the arrays' laws wrong? |
-| [The stories about items that changed](changed-item-stories.md) | Which expectations about arrays differ from release 0.1, and why? |
-| [The fleet's judge](fleet-judge.md) | How is a storm checked by what its authors meant, and how did the second core fare in its first? |
-| [The promise check's expectations that changed](changed-promise-check.md) | How does it judge the second core, and what did it find? |
-| [The promise check of release 0.1](promises-of-release-01.md) | Which promises did the first core keep? |
-| [The promise check on the second core](promises-on-the-second-core.md) | Which of its violations are intended, which are faults, and was any edit lost? |
-| [How a device knows what its user had seen](device-views.md) | How does a save of plain data say which writes were on show? |
-| [The SDK on the second core](sdk-on-plain-cells.md) | What is left of a device once it merges nothing, and what does a long absence cost it? |
-| [Tests of values and conflicts whose expectations changed](changed-value-tests.md) | Which expectations did kept figures and notices change? |
-| [The SDK's tests whose expectations changed](changed-sdk-tests.md) | What does an app see that differs from release 0.1, and why? |
-| [Converting release 0.1](converting-release-0.1.md) | How does what the first core stored become the second's, and how do we know that nothing was lost? |
-| [Converting devices' stores](converting-devices.md) | How does an old queue keep its meaning, when the device cannot know the server's new ids? |
-| [Finishing the upgrade](finishing-the-upgrade.md) | What becomes of work that was under way in 0.1, how is its reader frozen, and how long is the downtime? |
-| [The HTTP API on the second core](http-on-the-leader.md) | How does the leader act as the device of a writer that has none, and how does a read find the past? |
-| [The HTTP tests whose expectations changed](changed-http-tests.md) | Which answers over HTTP differ from release 0.1, and why? |
-| [Addresses, seats and moves](seats.md) | How does a late edit reach the record that its author meant, and who may still make one? |
-| [Mending a move of which half was lost](half-lost-moves.md) | Where is a record after each shard has been put back to a different moment? |
-| [Edits that return after a restore](returning-edits.md) | Which of two lost writes is the later, and what must a restore not undo? |
-| [Erasing by address](erasing-by-address.md) | How does an erasure find every copy of a value, without following its record's past? |
-| [Pulling files](pulling-files.md) | How does a photo follow its record, when it may still be on a tablet? |
-| [The tests of files and erasure that changed](changed-erasure-tests.md) | Which expectations about files and erasure differ from release 0.1, and why? |
-| [Revocations and erasures that come after a backup](outliving-a-restore.md) | How does a restore learn of them, and what does it do if it cannot? |
-| [The first core's stories, told to the second](retold-stories.md) | Did the old shard's tests guard anything that the new core gets wrong? |
-| [The tests of verdicts that changed](changed-verdict-tests.md) | Which expectations changed with the fixes to verdicts, restores and erasure? |
-| [The audits' expectations that changed](changed-audits.md) | How do the audits judge the second core, and what did they find? |
-| [The tests of moves and restores that changed](changed-lifecycle-tests.md) | Which expectations about moves, restores and reused ids differ from release 0.1, and why? |
+| [Figures that were true, and losers who are told](telling-losers.md) | What does a sum show while its copy may hold a pending change, and how does an absent loser hear? |
+| [Receipts, held edits and quotas](verdicts.md) | What is left of them once the leader can read what it needs? |
+| [Repairing in the background](repairing-in-the-background.md) | How do merged values follow an amended lens, when devices no longer merge? |
 
-## Lenses and migrations
+### Lenses and migrations
 
 | | The question |
 |---|---|
-| [Store as written](store-as-written.md) | Translate an edit when it arrives, or when it is read? |
+| [Store as written](store-as-written.md) | Translate an edit when it arrives, or when it is read? *Partly replaced by [resolving each write once](resolving-once.md).* |
 | [Slot identity](slot-identity.md) | What makes a field the same field, when files are compiled months apart? |
-| [Pruning](pruning.md) | Which old writes can go, if a lens may yet be amended? |
-| [The conflict rule](conflict-rule.md) | Who wins, and who is told, when two versions write one field under different names? *Partly replaced.* |
-| [Merging](merging.md) | How can two people's changes both stay, whichever versions they use, without freezing a lens? |
-| [Bases](bases.md) | Which bases must a device send, and how can a rejected edit be made again and count once? |
+| [Pruning](pruning.md) | Which old writes can go, if a lens may yet be amended? *Partly replaced by [resolving each write once](resolving-once.md).* |
 | [The expression language](expression-language.md) | How does an old app run next year's migration, to the same bits as the server? |
 | [Checking a migration](migration-check.md) | Which lenses should be refused, when nearly every useful one shows less? |
-| [Beyond one record](beyond-one-record.md) | How can a version split, join or extract collections, when old apps go on writing where the values were? |
+| [Beyond one record](beyond-one-record.md) | How can a version split, join or extract collections, when old apps go on writing where the values were? *Partly replaced by [hidden ids](hidden-ids.md) and [resolving items](resolving-items.md).* |
 | [Writing a migration](authoring.md) | How can a published version be rewritten on a laptop, when no cluster can do that? |
-| [Translating the past](translating-the-past.md) | How is an old edit shown at another version, once its record has moved on? |
 
-## The server
+### Moves, restores, erasure and files
 
 | | The question |
 |---|---|
-| [Apply](apply.md) | How can a shard take a storm of backlogs without rewriting a record for each edit? *Partly replaced.* |
-| [Pages](pages.md) | How can a device catch up without the server opening a single record? |
-| [Expiry](expiry.md) | What may a server forget, when a device can come back after any time? |
-| [Rules](rules.md) | How can a rule read a record, in a shard that reads none? |
-| [Moves](moves.md) | How does a record change shards without losing the edits that are still on their way to it? |
-| [One copy](one-copy.md) | What does a device show when a record is in two of its spaces at once? |
-| [Erasure](erasure.md) | How does a value leave every place where it rests, in a system that never rewrites data? |
-| [Files](files.md) | How does a photo resume on any node, stay out of the way of edits, and get collected safely? |
+| [Addresses, seats and moves](seats.md) | How does a late edit reach the record that its author meant, and who may still make one? |
+| [Mending a move of which half was lost](half-lost-moves.md) | Where is a record after each shard has been put back to a different moment? |
+| [Backup](backup.md) | What must be copied for a verdict to stay the same in another cluster? |
+| [Edits that return after a restore](returning-edits.md) | Which of two lost writes is the later, and what must a restore not undo? |
+| [Revocations and erasures that come after a backup](outliving-a-restore.md) | How does a restore learn of them, and what does it do if it cannot? |
+| [Erasing by address](erasing-by-address.md) | How does an erasure find every copy of a value, without following its record's past? |
+| [Erasure](erasure.md) | How does a value leave every place where it rests, in a system that never rewrites data? *Partly replaced by [erasing by address](erasing-by-address.md).* |
+| [Expiry at the leader](expiry-at-the-leader.md) | Which of the first design's rules for expiry are still needed? |
+| [Expiry](expiry.md) | What may a server forget, when a device can come back after any time? *Partly replaced by [expiry at the leader](expiry-at-the-leader.md).* |
+| [Pulling files](pulling-files.md) | How does a photo follow its record, when it may still be on a tablet? |
+| [Files](files.md) | How does a photo resume on any node, stay out of the way of edits, and get collected safely? *Partly replaced by [pulling files](pulling-files.md).* |
+
+### The server
+
+| | The question |
+|---|---|
+| [One command for everything](leader-transactions.md) | What is left for a replica to do once the leader decides, and what does a transaction cost? |
+| [Folds on the leader](leader-folds.md) | Where do ledgers and conflicts rest, and how does a fold stay cheap while history grows? |
+| [Deciding without reading the record](marks.md) | How does a leader give the resolver's result without the record, and what does an edit cost it? |
+| [The HTTP API on the second core](http-on-the-leader.md) | How does the leader act as the device of a writer that has none, and how does a read find the past? |
+| [Pages](pages.md) | How can a device catch up without the server opening a single record? *Partly replaced by [folds on the leader](leader-folds.md).* |
+| [Rules](rules.md) | How can a rule read a record, in a shard that reads none? *Partly replaced by [receipts and held edits](verdicts.md).* |
 | [Imports](imports.md) | How can a file as people save it give the right records, with no guess? |
 | [Proxies and poolers](surroundings.md) | What must change for nginx's defaults, PgBouncer and Kubernetes? |
 | [The sink](sink.md) | How can SQL tables equal a version's view of 18,000 spaces, through amendments, splits and restores? |
-| [When to fold](when-to-fold.md) | When should the work that apply puts off be done? *Replaced by [pages](pages.md).* |
 | [Overload](overload.md) | What gives way, when more arrives than a node can take? *Partly replaced by [pressure](pressure.md).* |
-| [A storm's CPU](storm-cost.md) | Where does the CPU for a storm's edit go, and why do followers fold less often than their leader? |
-| [An index of few keys](index-blocks.md) | Why did compactions cost so much, when most bytes were at rest? |
-| [CPU on real machines](cache-misses.md) | What did the profiles of twelve nodes show, and which work could be removed? *Partly replaced.* |
-| [Live edits](live-edits.md) | How was the CPU for a live edit halved, and why does a shard hold its writes in memory? |
+| [Live edits](live-edits.md) | How was the CPU for a live edit halved, and why does a shard hold its writes in memory? *Partly replaced by [the leader's transactions](leader-transactions.md).* |
 | [Background work](background-work.md) | What made the slowest acks slow on an ordinary day? *Partly replaced.* |
-| [Sweeps](sweeps.md) | In what order should spaces be folded? *Partly replaced.* |
 | [The feed](feed.md) | How do changes reach devices without gaps, through any failure? |
 | [Sockets](sockets.md) | What does it cost to hold a device's connection, and to write to it? |
-| [Snapshots](snapshots.md) | How can a download resume on another node, and still be exact? *Replaced by [pages](pages.md).* |
 | [HTTP verdicts](http-verdicts.md) | Where does a bad request end, and a bad edit begin? |
 | [Presence](presence.md) | Who would retiring a version shut out? |
-| [Hostile clients](hostile-clients.md) | What can one token make a node spend? *Replaced by [containment](containment.md).* |
-| [Containment](containment.md) | How can what one token costs be bounded everywhere, and not attack by attack? |
+| [Containment](containment.md) | How can what one token costs be bounded everywhere, and not attack by attack? *Partly replaced by [receipts and held edits](verdicts.md).* |
 | [Fairness](fairness.md) | Who waits when one crew or depot brings far more than the others on its shard? |
-| [A hot crew](hot-crew.md) | Why did 150 devices in one space take half a minute to catch up? *Replaced by [pages](pages.md).* |
 | [The link](link.md) | How does a device sync when every connection is cut after a few seconds, and why does it send a ticket in place of its token? |
-| [Compression](compression.md) | Why was compressing each WebSocket message not enough? *Replaced by [the link](link.md).* |
 | [The console](console.md) | How does a binary built with Go alone serve a web app? |
+| [Pressure](pressure.md) | How does a node know that it is short of CPU, and who takes over from one that fails? |
 
-## The cluster
+### The cluster
 
 | | The question |
 |---|---|
-| [The engine](engine.md) | Which Raft library, and what did we have to write around it? *Replaced by [the core](core.md).* |
-| [The first fence](fence.md) | What stops a node with an old or empty disk from voting data away? *Replaced by [demotion](demotion.md).* |
 | [Splitting a shard](splits.md) | How can a cluster gain shards without a new case in the fence's proof? |
 | [Lost files](lost-files.md) | How can a node notice that any one of its files has gone, without a guard for each? |
 | [A core without I/O](core.md) | Was it worth replacing that library, and what should the log, the heartbeats and the simulator look like? |
@@ -144,50 +97,131 @@ Each entry describes the system as it was when the entry was written. One that a
 | [Drills](drills.md) | What broke when real processes were restarted, emptied, filled up, and run 150 at once? |
 | [Returning nodes](returning-nodes.md) | Why did a zone's return cost more than its loss? *Partly replaced.* |
 | [Slow nodes](slow-nodes.md) | Why did one slow machine hold up 600 devices for a minute, and should it go on leading? *Partly replaced.* |
-| [Backup](backup.md) | What must be copied for a verdict to stay the same in another cluster? |
 | [Local clusters](local-clusters.md) | How can a cluster on one machine be broken by hand, and put back? |
+| [Safe defaults](safe-defaults.md) | What should a node or a device do when it cannot know which cluster, store or user is meant? |
 
-## The device
+### The device
 
 | | The question |
 |---|---|
+| [How a device knows what its user had seen](device-views.md) | How does a save of plain data say which writes were on show? |
+| [The SDK on the second core](sdk-on-plain-cells.md) | What is left of a device once it merges nothing, and what does a long absence cost it? |
 | [Device storage](device-storage.md) | What is stored, so that no kill or upgrade loses an edit? *Partly replaced.* |
 | [Fifty thousand records on a tablet](device-index.md) | How can a large store open and answer without freezing the screen? *Partly replaced.* |
 | [A list of every record](long-results.md) | How can a synchronous query return 50,000 records within 100 ms? |
-| [The size of the SDK's core](sdk-size.md) | Could it have stayed under 60 KB? |
-| [Saving a form](forms.md) | How does an edit know what its author had seen, given only a copy of the record? |
-| [Sharing, damage and restores on a device](device-recovery.md) | Who sees a copy, and how are edits got back from a broken file or a restored cluster? |
-| [The SDK's margins](sdk-margins.md) | Where does the time go in a cold open, and through five lenses? |
-| [Drafts](drafts.md) | How does saving a whole form leave hidden fields alone? |
+| [The size of the SDK's core](sdk-size.md) | Could it have stayed under 60 KB? *Partly replaced by [the SDK on plain cells](sdk-on-plain-cells.md).* |
+| [Sharing, damage and restores on a device](device-recovery.md) | Who sees a copy, and how are edits got back from a broken file or a restored cluster? *Partly replaced by [edits that return](returning-edits.md).* |
+| [Drafts](drafts.md) | How does saving a whole form leave hidden fields alone? *Partly replaced by [hidden ids](hidden-ids.md).* |
 | [A different cluster](cluster-id.md) | How does a device tell the wrong cluster from its own after a restore? |
 | [Tabs](tabs.md) | How do tabs on different versions share one queue? |
 
-## Testing and measuring
+### Releases and upgrades
 
 | | The question |
 |---|---|
+| [Switching to the second core](the-switch.md) | Should the cores change places before or after the checkers were ported, and how fast was each then? |
+| [A protocol that can grow](growing-protocol.md) | How can frames and ops gain fields that last year's SDK has never heard of? |
+| [Converting release 0.1](converting-release-0.1.md) | How does what the first core stored become the second's, and how do we know that nothing was lost? |
+| [Converting devices' stores](converting-devices.md) | How does an old queue keep its meaning, when the device cannot know the server's new ids? |
+| [Finishing the upgrade](finishing-the-upgrade.md) | What becomes of work that was under way in 0.1, how is its reader frozen, and how long is the downtime? |
+
+### Testing
+
+| | The question |
+|---|---|
+| [The check of ordinary use](ordinary-use.md) | Does each user get what she meant, and how can a judge tell without restating the specification? |
+| [The fleet's judge](fleet-judge.md) | How is a storm checked by what its authors meant, and how did the second core fare in its first? |
 | [Judging the fault suite](judging-the-fault-suite.md) | How is a history judged without restating the specification, and what did that find? |
-| [The fault suite's expectations that changed](changed-fault-suite.md) | Which checks of the fault suite, the simulator and the node differ from release 0.1, and why? |
-| [Fault testing](fault-testing.md) | How are millions of edits held to the promises, and what did that find? |
-| [Changes to the fault tests](test-changes.md) | Did any change make a fault test weaker? |
-| [The reviews](review.md) | What did people who had not written the code find in it? |
+| [Fault testing](fault-testing.md) | How are millions of edits held to the promises, and what did that find? *Partly replaced by [the fault suite's judge](judging-the-fault-suite.md).* |
 | [The time that `make test` takes](test-time.md) | Where do ten minutes on two cores go? |
-| [The fleet](fleet-design.md) | How can a load generator check every edit of 180,000 devices? |
+| [The fleet](fleet-design.md) | How can a load generator check every edit of 180,000 devices? *Partly replaced by [the fleet's judge](fleet-judge.md).* |
 | [Absences](absences.md) | How does a simulated device miss two weeks of edits, and what did that cost the old server? |
 | [The audit](audit.md) | Do the promises hold when somebody who has not read the code checks them? |
 | [The second audit](second-audit.md) | Do they hold when moves, files, merging and erasure are used together? |
 | [The third audit](third-audit.md) | Do they hold in the newest parts: the packed index, late edits, tickets, and fields that are recomputed? |
-| [The check of ordinary use](ordinary-use.md) | Does each user get what she meant, and how can a judge tell without restating the specification? |
 | [Mutants](mutants.md) | Which wrong code would the tests let through? |
-| [What was suspected](suspicions.md) | Which of the faults that were only reasoned turned out to be real? |
-| [The rollback](rollback.md) | After ten million edits under a wrong lens, is every record right, and how soon? |
-| [Packets](packets.md) | At full size the server was half idle and acks were slow. Where did the time go? *Partly replaced.* |
-| [Twelve nodes](twelve-nodes.md) | What did it take to serve the whole fleet from 12 machines, and what is still missed? |
-| [Pressure](pressure.md) | How does a node know that it is short of CPU, and who takes over from one that fails? |
-| [HTTP reads](http-reads.md) | What does a read cost when the server translates? |
-| [The peers](peers.md) | How does one node compare with PouchDB and Jazz 2? |
-| [Thirty nodes](thirty-nodes.md) | How did the earlier design fare with the whole fleet? *Replaced by [twelve nodes](twelve-nodes.md).* |
-| [The baseline](baseline.md) | How fast was the first version that worked? |
 | [The example app](example-app.md) | Do files, rules, moves and a real identity provider work together for a new user? |
 | [The first run](first-run.md) | What works on a machine that nobody has prepared? |
-| [Safe defaults](safe-defaults.md) | What should a node or a device do when it cannot know which cluster, store or user is meant? |
+
+## History
+
+### Decisions that were replaced
+
+| | The question |
+|---|---|
+| [The conflict rule](conflict-rule.md) | Who wins, and who is told, when two versions write one field under different names? *Replaced by [claims](derived-claims.md).* |
+| [Merging](merging.md) | How can two people's changes both stay, whichever versions they use, without freezing a lens? *Replaced by [resolving each write once](resolving-once.md).* |
+| [Bases](bases.md) | Which bases must a device send, and how can a rejected edit be made again and count once? *Replaced by [the device's views](device-views.md).* |
+| [Translating the past](translating-the-past.md) | How is an old edit shown at another version, once its record has moved on? *Replaced by [HTTP on the leader](http-on-the-leader.md).* |
+| [Apply](apply.md) | How can a shard take a storm of backlogs without rewriting a record for each edit? *Replaced by [the leader's transactions](leader-transactions.md).* |
+| [Moves](moves.md) | How does a record change shards without losing the edits that are still on their way to it? *Replaced by [seats](seats.md).* |
+| [One copy](one-copy.md) | What does a device show when a record is in two of its spaces at once? *Replaced by [seats](seats.md) and [the SDK on plain cells](sdk-on-plain-cells.md).* |
+| [When to fold](when-to-fold.md) | When should the work that apply puts off be done? *Replaced by [pages](pages.md).* |
+| [A storm's CPU](storm-cost.md) | Where does the CPU for a storm's edit go, and why do followers fold less often than their leader? *Replaced by [folds on the leader](leader-folds.md).* |
+| [An index of few keys](index-blocks.md) | Why did compactions cost so much, when most bytes were at rest? *Replaced by [marks](marks.md).* |
+| [Sweeps](sweeps.md) | In what order should spaces be folded? *Replaced by [folds on the leader](leader-folds.md).* |
+| [Snapshots](snapshots.md) | How can a download resume on another node, and still be exact? *Replaced by [pages](pages.md).* |
+| [Hostile clients](hostile-clients.md) | What can one token make a node spend? *Replaced by [containment](containment.md).* |
+| [A hot crew](hot-crew.md) | Why did 150 devices in one space take half a minute to catch up? *Replaced by [pages](pages.md).* |
+| [Compression](compression.md) | Why was compressing each WebSocket message not enough? *Replaced by [the link](link.md).* |
+| [The engine](engine.md) | Which Raft library, and what did we have to write around it? *Replaced by [the core](core.md).* |
+| [The first fence](fence.md) | What stops a node with an old or empty disk from voting data away? *Replaced by [demotion](demotion.md).* |
+| [Saving a form](forms.md) | How does an edit know what its author had seen, given only a copy of the record? *Replaced by [the device's views](device-views.md).* |
+
+### Measurements and reviews of the first core
+
+| | The question |
+|---|---|
+| [The first core's figures](performance-of-0.1.md) | How fast was release 0.1, and which targets did it miss? |
+| [Twelve nodes](twelve-nodes.md) | What did it take to serve the whole fleet from 12 machines, and what is still missed? |
+| [Thirty nodes](thirty-nodes.md) | How did the earlier design fare with the whole fleet? *Replaced by [twelve nodes](twelve-nodes.md).* |
+| [Packets](packets.md) | At full size the server was half idle and acks were slow. Where did the time go? *Partly replaced.* |
+| [CPU on real machines](cache-misses.md) | What did the profiles of twelve nodes show, and which work could be removed? *Partly replaced.* |
+| [The baseline](baseline.md) | How fast was the first version that worked? |
+| [The peers](peers.md) | How does one node compare with PouchDB and Jazz 2? |
+| [The rollback](rollback.md) | After ten million edits under a wrong lens, is every record right, and how soon? |
+| [HTTP reads](http-reads.md) | What does a read cost when the server translates? |
+| [The SDK's margins](sdk-margins.md) | Where does the time go in a cold open, and through five lenses? |
+| [The promise check of release 0.1](promises-of-release-01.md) | Which promises did the first core keep? |
+| [Formats before release 0.1](formats-before-0.1.md) | What did the fixes to the first core change in formats and protocols? |
+| [The reviews](review.md) | What did people who had not written the code find in it? |
+| [What was suspected](suspicions.md) | Which of the faults that were only reasoned turned out to be real? |
+| [Changes to the fault tests](test-changes.md) | Did any change make a fault test weaker? |
+
+### Tests whose expectations changed with the second core
+
+| | The question |
+|---|---|
+| [Changed tests of the screens and of `dev`](changed-screens.md) | Which expectations of the console, the example app and drafts changed with the core? |
+| [The stories about values that changed](changed-stories.md) | Which expectations differ from release 0.1, and why? |
+| [Expectations about arrays that changed](changed-array-laws.md) | Where was the judge of the arrays' laws wrong? |
+| [The stories about items that changed](changed-item-stories.md) | Which expectations about arrays differ from release 0.1, and why? |
+| [The promise check's expectations that changed](changed-promise-check.md) | How does it judge the second core, and what did it find? |
+| [Tests of values and conflicts whose expectations changed](changed-value-tests.md) | Which expectations did kept figures and notices change? |
+| [The SDK's tests whose expectations changed](changed-sdk-tests.md) | What does an app see that differs from release 0.1, and why? |
+| [The HTTP tests whose expectations changed](changed-http-tests.md) | Which answers over HTTP differ from release 0.1, and why? |
+| [The tests of files and erasure that changed](changed-erasure-tests.md) | Which expectations about files and erasure differ from release 0.1, and why? |
+| [The tests of verdicts that changed](changed-verdict-tests.md) | Which expectations changed with the fixes to verdicts, restores and erasure? |
+| [The audits' expectations that changed](changed-audits.md) | How do the audits judge the second core, and what did they find? |
+| [The tests of moves and restores that changed](changed-lifecycle-tests.md) | Which expectations about moves, restores and reused ids differ from release 0.1, and why? |
+| [The fault suite's expectations that changed](changed-fault-suite.md) | Which checks of the fault suite, the simulator and the node differ from release 0.1, and why? |
+| [The first core's stories, told to the second](retold-stories.md) | Did the old shard's tests guard anything that the new core gets wrong? |
+| [The promise check on the second core](promises-on-the-second-core.md) | Which of its violations are intended, which are faults, and was any edit lost? |
+
+## Words
+
+[The architecture](../docs/architecture.md#words) explains the project's words. The journal also uses these:
+
+| Word | Meaning |
+|---|---|
+| Fernhollow | [The made-up inspection company](../examples/fernhollow) whose schema and traffic we test with. A *crew* shares a space, and a *depot* is a group of crews |
+| the fleet | [The load generator](../docs/fleet.md), which simulates Fernhollow's 180,000 devices |
+| the storm | Its main scenario: 60,000 devices return within two minutes, with 57 million edits |
+| live edit, ack | An edit that a connected device makes, and the verdict that acknowledges it |
+| seal | To pack the newest entries of a space's log into a compressed *segment* |
+| Pebble, memtable, flush, compaction | The key-value store on each node; its buffer in memory; writing that buffer to a file; and merging those files |
+| the first core, the second core | How edits were decided and stored in release 0.1, and how they are now |
+| the old server | The server at `073fe4a`, which later work is measured against |
+| a quiet machine, a busy one | A machine that ran only the measurement, and one that was shared with other heavy work |
+| violation | A broken promise, as a checker reports it |
+| fold | In entries about the server, writing the log into records. In entries about lenses, replaying a record's cells to read it |

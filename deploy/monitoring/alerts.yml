@@ -34,7 +34,7 @@ groups:
         expr: increase(shapeshift_scrub_mismatches_total[1h]) > 0
         labels: { severity: page }
         annotations:
-          summary: "Two replicas held different records at one position. Read the log of {{ $labels.instance }}, and suspect bad memory or a bug."
+          summary: "Two replicas held different bytes at one revision of a space. Read the log of {{ $labels.instance }}, and suspect bad memory or a bug."
 
       - alert: ShapeshiftReplicaRebuilt
         expr: increase(shapeshift_cluster_rebuilds_total[1h]) > 0

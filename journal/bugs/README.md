@@ -2,7 +2,8 @@
 
 A review of `343d60c` reproduced 169 bugs. Each has a file here that says how it showed, what caused it, how it was fixed, which test shows it, and what
 the fix cost. Within each topic the worst come first. A paragraph headed *Review* says what somebody else then tried against the fix, so a file without one
-has not had that yet. [The README](../../README.md#known-issues) lists the bugs that are still open.
+has not had that yet. Most of these fixes were to the first core, which has been [replaced](../why-patching-failed.md).
+[The known issues](../../docs/known-issues.md) lists the bugs that are still open.
 
 ## Lenses, merges and rollbacks
 

@@ -115,7 +115,7 @@ func newMigratePublishCommand(r *remote) *cobra.Command {
 func newMigrateAmendCommand(r *remote) *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "amend FILE",
-		Short: "Replace a published version's lens functions, which repairs every view at once",
+		Short: "Replace a published version's lens functions, which repairs every view",
 		Args:  cobra.ExactArgs(1),
 	}
 	return evolveCommand(r, cmd, func(client *admin.Client, args []string) (outcome, error) {

@@ -101,7 +101,7 @@ func (s *settings) bindLimits(f *pflag.FlagSet) {
 	f.DurationVar(&s.node.EraseWithin, "erase-within", store.DefaultEraseWithin,
 		"how soon erased values leave the disk; a node that is away for over a quarter of this may be refilled by a copy")
 	f.DurationVar(&s.node.Retention, "retention", expiry.DefaultRetention,
-		"how long a deleted record can be restored, an idle writer is remembered, and an unused file is kept")
+		"how long deleted records, records' histories, rejected edits and unused files are kept")
 	f.Int64Var(&s.node.CacheBytes, "cache-bytes", store.DefaultCacheBytes, "the size of the cache of disk blocks")
 	f.Int64Var(&s.indexedIDs, "indexed-ids", defaultIndexedIDs(),
 		"bounds what leaders remember of their spaces, in units of 60 bytes; the default would fill a quarter of this machine's memory")

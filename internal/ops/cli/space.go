@@ -96,8 +96,8 @@ func newReapplyCommand(r *remote) *cobra.Command {
 	var how model.Reapply
 	cmd := &cobra.Command{
 		Use:   "reapply SPACE POSITION",
-		Short: "Apply a rejected edit again, as a new edit of yours",
-		Long: `Apply the rejected edit at a position again, as a new edit under your own subject. Whatever it overwrites that
+		Short: "Apply a rejected edit again, under its author's name",
+		Long: `Apply the rejected edit at a position again, as a new entry in the log under its author's name. Whatever it overwrites that
 its author had not seen is recorded as a conflict. An edit is applied only once, however often you ask.`,
 		Example: "  shapeshift space reapply north:crew-12 4711 --restore",
 		Args:    cobra.ExactArgs(2),
