@@ -37,8 +37,8 @@ func (f *fitter) fit(e edit) model.Edit {
 	fitted := model.Edit{Version: v.Number, Seen: model.Cursor{Position: e.Seen, Epoch: f.epoch}, Ops: []lens.NamedOp{}}
 	for _, op := range e.Ops {
 		t := v.Table(op.Collection)
-		if op.Op == "purge" {
-			continue // the record stays deleted
+		if isLeftOut(op) {
+			continue
 		} else if t == nil {
 			f.left["writes to "+op.Collection]++
 			continue

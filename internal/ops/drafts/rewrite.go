@@ -178,9 +178,13 @@ func settled(ctx context.Context, client *admin.Client, catalog *schema.Catalog,
 	return logged, err
 }
 
+// isLeftOut reports whether an op is the server's own, and needless in the new cluster. There an expired record stays deleted,
+// and the edits of a repaired one are merged with the amended lens.
+func isLeftOut(op lens.NamedOp) bool { return op.Op == "purge" || op.Op == "repair" }
+
 // isSpecial reports whether an op can be neither made again nor left out.
 func isSpecial(op lens.NamedOp) bool {
-	return op.Op != "purge" && !slices.ContainsFunc([]lens.OpKind{lens.Create, lens.Update, lens.Delete, lens.Restore},
+	return !isLeftOut(op) && !slices.ContainsFunc([]lens.OpKind{lens.Create, lens.Update, lens.Delete, lens.Restore},
 		func(kind lens.OpKind) bool { return kind.String() == op.Op })
 }
 
