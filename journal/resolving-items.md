@@ -92,6 +92,28 @@ I had guessed that most of the remaining failures were the judge's. [Many were](
 | The server had forgotten a move | A second create added the item again (2052) | That cannot be decided, so it is a stray |
 | A held op had the wrong rank | It counted as of the epoch in which it was released (16270), and a held `keep` as new (22263) | Both rank where they were held |
 
+**The laws do not pass yet.** Of the 30,000 new seeds from 200,000, 17 fail, where about 170 would have. `TestLawsOnSeedsThatStillFail` has them all.
+
+| Seeds | Law | What I saw |
+|---|---|---|
+| 200859 | A kept stray does nothing | A colleague's removal was waiting for the item that the `keep` added. The product is right |
+| 204637, 206283, 214862 | A value is wrong | In the first, the judge seems to cut a returning item against the wrong one of its author's two removals. The second is also a return. The third is not read |
+| 204697, 211756, 221262, 229703, 229359, 229857 | The order changes unasked, or is not its author's | Not explained. These may come from [mending the order](order-of-items.md) |
+| 201684, 223914 | A removal does nothing | The first is a retried `keep` of a plain list. Not explained |
+| 201076, 208439, 220976, 211222 | A conflict is missing | Not explained |
+| 203213 | A conflict is needless | A `keep` gave way to its own author's later edit. Not explained |
+
+The check of ordinary use ran four times between the fixes, on three nodes, with seeds 9001 to 9004. In 221,056 saves no item was misplaced by a restore, and no `keep` failed. It still counted 12 errors:
+
+| Errors | Cause |
+|---|---|
+| 3 | Faults about items, each since fixed with a story: a move to where the item had been removed, a kept removal that a retry undid, and a mended order that broke its own op's swap |
+| 1 | Probably a `keep` that undid a colleague's `keep` of an item's field. A story confirmed that fault, and it is fixed |
+| 5 | The judge's, by my reading: a tick whose loser was told while its job was deleted, a moved item whose former job was deleted, the removal of a tick that two people had made, and two additions between items that an unseen `keep` had swapped |
+| 3 | A retried tag, which is no item |
+
+Needless conflicts were 8.5 to 11.4 in 10,000 saves. The check has not been run after the last of those fixes.
+
 Three choices came from the same work:
 
 - **The lost side of a guess is the item as it was.** It could instead have been "these were two items". But most guesses are right, and somebody who keeps her own side by habit would then make a double.

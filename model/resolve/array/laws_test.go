@@ -76,6 +76,18 @@ func TestLawsOnSeedsThatHaveFailed(t *testing.T) {
 	}
 }
 
+// These are the seeds from 200,000 to 229,999 that break a law. The fault may be the judge's.
+func TestLawsOnSeedsThatStillFail(t *testing.T) {
+	for _, seed := range []uint64{200859, 201076, 201684, 203213, 204637, 204697, 206283, 208439, 211222, 211756, 214862, 220976, 221262, 223914, 229359, 229703, 229857} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if broken := play(t, seed, map[string]int{}); broken != nil {
+				must.KnownBug(t, "%v", broken)
+			}
+			t.Error("the seed passes, so take it off the list")
+		})
+	}
+}
+
 // A run is one history.
 type run struct {
 	*story.Space
