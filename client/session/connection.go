@@ -49,6 +49,7 @@ type connection struct {
 	node         uint64
 	epoch        uint64
 	welcomed     time.Time
+	refusal      string    // of the Welcome
 	renewAt      time.Time // zero if the token never expires
 	pushAt       time.Time // no push before then
 	syncSent     uint64
@@ -71,7 +72,7 @@ func (c *connection) run(ctx context.Context) error {
 	}
 	defer c.socket.CloseNow()
 	c.opened = time.Now()
-	hello := &wire.Hello{Protocol: wire.Protocol, Token: token, Level: expr.Level, Home: c.route.home(), SDK: sdk}
+	hello := &wire.Hello{Protocol: wire.Protocol, Token: token, Level: expr.Level, Home: c.route.home(), SDK: sdk, Can: wire.OurCapabilities}
 	c.device.Hello(hello)
 	c.author = hello.Author
 	c.queue(c.route.brevity.greeting(hello)...)

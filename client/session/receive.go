@@ -323,7 +323,7 @@ func (c *connection) welcome(f *wire.Welcome) error {
 		return err
 	}
 	c.mu.Lock()
-	c.subject, c.node, c.epoch = f.Subject, f.Node, f.Epoch
+	c.subject, c.node, c.epoch, c.refusal = f.Subject, f.Node, f.Epoch, f.Refusal
 	first := c.welcomed.IsZero()
 	if first {
 		c.welcomed = time.Now()

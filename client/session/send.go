@@ -97,7 +97,11 @@ func (c *connection) plan(now time.Time) (time.Time, error) {
 	c.queue(c.pushes.drops...)
 	c.pongs, c.pushes.drops = nil, nil
 	c.planFeeds()
-	more := !now.Before(c.pushAt) && c.planPushes()
+	mayPush := !now.Before(c.pushAt)
+	more := mayPush && c.planPushes()
+	if isDelivered := mayPush && !more && c.window.Open() && len(c.pushes.flights) == 0; isDelivered && c.refusal != "" {
+		return now, &wire.Close{Cause: wire.UpgradeRequired, Reason: c.refusal}
+	}
 	if c.window.Pings() == 0 {
 		c.pinged = now // in case this message has a Ping
 	}

@@ -126,3 +126,17 @@ func (t *Table) PathOf(slot Slot) string {
 	}
 	return ""
 }
+
+// Level returns the lowest level of the expression language that can run the entry's lenses, formulas and rules.
+func (e *Entry) Level() int {
+	level := 1
+	if e.Version != nil {
+		level = max(level, e.Version.Level)
+	}
+	if e.Rules != nil {
+		for _, rule := range e.Rules.List {
+			level = max(level, rule.Test.Level())
+		}
+	}
+	return level
+}

@@ -82,6 +82,18 @@ func (r *Reader) Done() error {
 	return r.Err()
 }
 
+// End is [Reader.Done] for a command, a call between nodes or a stored row. It skips the fields that a later release has added at
+// the end, each a tag other than 0 and a string. spec/compatibility.md says which fields may be added so.
+func (r *Reader) End() error {
+	for r.More() {
+		if r.Uint() == 0 {
+			r.Fail()
+		}
+		r.Text()
+	}
+	return r.Err()
+}
+
 // Uint reads a number.
 func (r *Reader) Uint() uint64 {
 	if rest := r.rest; len(rest) > 0 && rest[0] < 0x80 {

@@ -9,8 +9,11 @@ import (
 // Lower ones are those of release 0.1 and before, which are told to upgrade.
 const Protocol = 8
 
-// Capabilities are bits, each for a feature that one end may use only if the other has it. There are none yet.
+// Capabilities are bits, each for a feature that one end may use only if the other has it.
 type Capabilities uint64
+
+// OurCapabilities are those of this release. There are none yet.
+const OurCapabilities Capabilities = 0
 
 // Path is where a node accepts devices.
 const Path = "/v1/sync"

@@ -7,21 +7,24 @@ type Welcome struct {
 	Cluster   uint64 // never changes, even in a restore
 	Epoch     uint64 // changes whenever acknowledged edits may have been lost
 	Subject   string
-	ExpiresIn uint64 // milliseconds until the token expires, by the server's clock; 0 for never
-	Node      uint64 // identifies the node, for [Begin]
-	Can       Capabilities
+	ExpiresIn uint64       // milliseconds until the token expires, by the server's clock; 0 for never
+	Node      uint64       // identifies the node, for [Begin]
+	Can       Capabilities // those of the Hello that the cluster has too
+	// Refusal, unless it is empty, says why the SDK is too old to be sent anything but verdicts. The device delivers its queue,
+	// and then ends the connection as if it had been closed with [UpgradeRequired].
+	Refusal string
 }
 
 func (*Welcome) kind() byte { return kindWelcome }
 
 func (f *Welcome) append(b []byte) []byte {
 	b = AppendString(AppendUint(AppendUint(b, f.Cluster), f.Epoch), f.Subject)
-	return AppendUint(AppendUint(AppendUint(b, f.ExpiresIn), f.Node), uint64(f.Can))
+	return AppendString(AppendUint(AppendUint(AppendUint(b, f.ExpiresIn), f.Node), uint64(f.Can)), f.Refusal)
 }
 
 func (f *Welcome) read(r *Reader) {
 	f.Cluster, f.Epoch, f.Subject, f.ExpiresIn, f.Node = r.Uint(), r.Uint(), r.Text(), r.Uint(), r.Uint()
-	f.Can = Capabilities(r.Uint())
+	f.Can, f.Refusal = Capabilities(r.Uint()), r.Text()
 }
 
 // Catalog carries the device's next catalog entry. It comes before any frame that needs it.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/check"
+	"github.com/shapeshift-sync/shapeshift/internal/replication/cluster"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
@@ -57,6 +58,9 @@ func (s *Server) evolve(ctx context.Context, by string, command command) (change
 	var entry schema.Entry
 	err = s.Shards.Evolve(ctx, func(catalog *schema.Catalog) (_ schema.Entry, _ bool, err error) {
 		if entry, changed, err = command(catalog); err != nil {
+			return entry, false, refused(err)
+		}
+		if err := s.Cluster.Require(cluster.ExpressionGates[entry.Level()-1]); err != nil {
 			return entry, false, refused(err)
 		}
 		entry.Time, entry.By = time.Now().UnixMilli(), by

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
@@ -91,7 +92,8 @@ func (s *Server) runCheck(c *call, in model.Check) error {
 		return err
 	}
 	if last := len(report.Versions) - 1; last >= 0 {
-		report.Versions[last].Warnings = append(report.Versions[last].Warnings, misfits(catalog, run.Proposed...)...)
+		report.Versions[last].Warnings = slices.Concat(report.Versions[last].Warnings,
+			misfits(catalog, run.Proposed...), s.outgrownSDKs(c.ctx, catalog, run.Proposed))
 	}
 	if !c.grant.Admin {
 		report.Redact()

@@ -3,9 +3,14 @@ package api
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 func (s *Server) census(c *call) error {
@@ -34,4 +39,34 @@ func (s *Server) devices(c *call) error {
 		return err
 	}
 	return c.reply(page)
+}
+
+// liveDays is how lately a device must have connected for its SDK to count as live.
+const liveDays = 90
+
+// outgrownSDKs returns a warning for each live SDK that cannot run some entries. Apps of retired versions do not count.
+func (s *Server) outgrownSDKs(ctx context.Context, catalog *schema.Catalog, entries []schema.Entry) (warnings []string) {
+	q := presence.SDKQuestion{Since: time.Now().AddDate(0, 0, -liveDays)}
+	for _, entry := range entries {
+		q.Level = max(q.Level, entry.Level())
+	}
+	if q.Level <= 1 { // every SDK runs that
+		return nil
+	}
+	for _, v := range catalog.Versions() {
+		if catalog.Retired(v.Number) {
+			q.Retired = append(q.Retired, v.Number)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Wait)
+	defer cancel()
+	devices, err := presence.SDKsBelow(ctx, s.Shards, q)
+	if err != nil {
+		return []string{fmt.Sprintf("this needs level %d of the expression language, and the SDKs in use could not be listed: %v", q.Level, err)}
+	}
+	for _, sdk := range slices.Sorted(maps.Keys(devices)) {
+		warnings = append(warnings, fmt.Sprintf("SDK %q cannot run level %d of the expression language. Devices seen with it in the last %d days: %d. "+
+			"They still deliver their edits, but receive nothing until their app has a newer SDK", sdk, q.Level, liveDays, devices[sdk]))
+	}
+	return warnings
 }

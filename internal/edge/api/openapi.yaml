@@ -1635,6 +1635,7 @@ components:
         version: { type: integer }
         lastSeen: { type: string, format: date-time }
         refused: { type: string }
+        sdk: { type: string, description: "The library and its release, such as js/0.2.0." }
 
     Live:
       type: object

@@ -143,6 +143,7 @@ func misfits(catalog *schema.Catalog, entries ...schema.Entry) (warnings []strin
 func (s *Server) replyEvolved(c *call, results ...model.Result) error {
 	catalog := s.Shards.Translator().Catalog()
 	out := model.Evolved{Revision: catalog.Revision(), Results: results, Warnings: misfits(catalog)}
+	out.Warnings = append(out.Warnings, s.outgrownSDKs(c.ctx, catalog, catalog.Entries())...)
 	for _, warning := range out.Warnings {
 		s.Logger.Warn(warning)
 	}

@@ -80,12 +80,18 @@ func (c *conn) refusal(catalog *schema.Catalog) *wire.Close {
 	case catalog.Retired(number):
 		return upgradeRequired("version %d is retired", number)
 	}
-	for _, version := range catalog.Versions() {
-		if version.Level > int(c.hello.Level) {
-			return upgradeRequired("version %d needs a newer SDK", version.Number)
+	return nil
+}
+
+// whyTooOld says why the device's SDK cannot follow any space under a catalog, if it cannot. Its edits still mean what they did,
+// so they are taken. A release that stops serving old SDKs says so here.
+func (c *conn) whyTooOld(catalog *schema.Catalog) string {
+	for i, sent := range c.gateway.catalog.of(catalog) {
+		if sent.level > int(c.hello.Level) {
+			return fmt.Sprintf("version %d needs a newer SDK", catalog.Entries()[i].Number)
 		}
 	}
-	return nil
+	return ""
 }
 
 // evolve sends the device the catalog entries that it lacks, unless they shut it out.
@@ -104,6 +110,12 @@ func (c *conn) evolveLocked() {
 		c.closeLocked(refusal)
 		return
 	}
+	if why := c.whyTooOld(catalog); why != "" {
+		if c.tooOld == "" { // its next connection delivers its queue
+			c.closeLocked(busy(why))
+		}
+		return
+	}
 	for _, entry := range c.gateway.catalog.of(catalog)[c.revision:] {
 		c.enqueue(entry.frame)
 	}
@@ -119,6 +131,7 @@ type catalogFrames struct {
 type sentEntry struct {
 	frame  string
 	digest uint64
+	level  int // of the expression language
 }
 
 func (cf *catalogFrames) of(catalog *schema.Catalog) []sentEntry {
@@ -132,7 +145,7 @@ func (cf *catalogFrames) of(catalog *schema.Catalog) []sentEntry {
 		}
 		sent.Digest = 1 + xxh3.HashStringSeed(marshal(withoutUnits(sent)), before)%value.MaxSafeInt
 		sent.Slots, sent.ItemFields = entry.Slots, entry.ItemFields // outside the digest, which devices that were never sent these still hold
-		cf.entries = append(cf.entries, sentEntry{encode(&wire.Catalog{Entry: marshal(sent)}), sent.Digest})
+		cf.entries = append(cf.entries, sentEntry{encode(&wire.Catalog{Entry: marshal(sent)}), sent.Digest, entry.Level()})
 	}
 	return cf.entries[:catalog.Revision()]
 }

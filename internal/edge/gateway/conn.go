@@ -38,7 +38,8 @@ type conn struct {
 	// These are set by Hello, before any other goroutine has reason to read them.
 	hello    wire.Hello
 	subject  *subject
-	readOnly bool // the token in the Hello may write to no space
+	readOnly bool   // the token in the Hello may write to no space
+	tooOld   string // why its SDK may only deliver its queue, if that is so
 
 	// What a change touches lies together, from here through feeds.
 	gateway *Gateway
@@ -224,6 +225,12 @@ func (r heardReader) Read(p []byte) (int, error) {
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func (c *conn) handle(frame wire.Frame) error {
+	switch frame.(type) {
+	case *wire.Follow, *wire.Sync:
+		if c.tooOld != "" {
+			return nil
+		}
+	}
 	switch frame := frame.(type) {
 	case *wire.Push:
 		return c.push(frame)

@@ -67,7 +67,6 @@ func TestWhoIsTurnedAway(t *testing.T) {
 		"no author":           {func(h *wire.Hello) { h.Author = "" }, wire.Malformed},
 		"another protocol":    {func(h *wire.Hello) { h.Protocol++ }, wire.UpgradeRequired},
 		"protocol 1":          {func(h *wire.Hello) { h.Protocol = 1 }, wire.UpgradeRequired},
-		"an old SDK":          {func(h *wire.Hello) { h.Level = 0 }, wire.UpgradeRequired},
 		"a retired version":   {func(h *wire.Hello) { *h = *hello(h.Token, 1) }, wire.UpgradeRequired},
 		"a future version":    {func(h *wire.Hello) { *h = *hello(h.Token, 6) }, wire.Held},
 		"another fingerprint": {func(h *wire.Hello) { h.Fingerprint = "x" }, wire.Held},

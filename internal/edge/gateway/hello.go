@@ -14,6 +14,9 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
+// maxSDKName is how many characters are kept of the name that a device gives its SDK.
+const maxSDKName = 40
+
 // lapse returns the Close for a grant that has expired or been revoked, or else nil.
 func lapse(grant *auth.Grant, now time.Time) *wire.Close {
 	if !grant.Expires.IsZero() && now.After(grant.Expires) {
@@ -53,6 +56,7 @@ func (c *conn) greet(hello *wire.Hello) error {
 	c.hello = wire.Hello{
 		Protocol: hello.Protocol, Author: strings.Clone(hello.Author), Version: hello.Version,
 		Fingerprint: strings.Clone(hello.Fingerprint), Level: hello.Level,
+		SDK: fmt.Sprintf("%.*s", maxSDKName, hello.SDK), Can: hello.Can & wire.OurCapabilities,
 	}
 	if err := c.checkHistory(hello); err != nil {
 		return err
@@ -69,6 +73,7 @@ func (c *conn) greet(hello *wire.Hello) error {
 		g.tickets.offer(hello.Token)
 	}
 	c.readOnly = !grant.Admin && len(grant.Write) == 0
+	c.tooOld = c.whyTooOld(g.Shards.Translator().Catalog())
 	c.sight()
 	if refusal := c.refusal(g.Shards.Translator().Catalog()); refusal != nil {
 		return refusal
@@ -133,6 +138,7 @@ func (c *conn) welcome(grant *auth.Grant) {
 	first := c.grant == nil
 	c.grant, c.heard = grant, time.Now()
 	welcome := &wire.Welcome{Cluster: c.gateway.clusterID(), Epoch: c.epoch, Subject: grant.Subject, Node: c.gateway.uploads.node}
+	welcome.Can, welcome.Refusal = c.hello.Can, c.tooOld
 	if !grant.Expires.IsZero() {
 		welcome.ExpiresIn = uint64(max(time.Until(grant.Expires).Milliseconds(), 1))
 	}

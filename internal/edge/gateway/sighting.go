@@ -18,6 +18,7 @@ const readOnlyDevices = "(read-only)"
 // elsewhere, on another version. It does not wait. The caller holds c.mu.
 func (c *conn) sight() {
 	s := census.Sighting{Author: c.hello.Author, Subject: c.subject.name, Version: c.hello.Version, Time: c.heard}
+	s.SDK, s.Level, s.Refused = c.hello.SDK, c.hello.Level, c.tooOld
 	if c.readOnly {
 		s.Author = readOnlyDevices
 	} else {

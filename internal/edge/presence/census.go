@@ -17,7 +17,7 @@ import (
 )
 
 // Reads are the reads that a census needs every store to have.
-var Reads = []query.Runner{count, list, absent}
+var Reads = []query.Runner{count, list, absent, sdksBelow}
 
 // latest ranges over the last sighting of each device after a place. A device has one for each of its users.
 func latest(r *space.Reader, after place) iter.Seq[census.Sighting] {
@@ -111,7 +111,7 @@ func listDevices(r *space.Reader, q question) (page []model.Device, _ error) {
 		}
 		if s.Version == q.Version {
 			page = append(page, model.Device{
-				Author: s.Author, Subject: s.Subject, Version: s.Version, LastSeen: s.Time, Refused: s.Refused,
+				Author: s.Author, Subject: s.Subject, Version: s.Version, LastSeen: s.Time, Refused: s.Refused, SDK: s.SDK,
 			})
 		}
 	}

@@ -38,7 +38,7 @@ func newVersionCommand() *cobra.Command {
 			b := build{
 				Version: release, Commit: commit(), Go: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH,
 				DeviceProtocol: wire.Protocol, NodeProtocol: peer.ThisRelease.Newest,
-				DiskFormat: cluster.DiskFormat, BackupFormat: machine.BackupFormat,
+				DiskFormat: cluster.DatedFormat, BackupFormat: machine.BackupFormat,
 			}
 			if asJSON {
 				return printJSON(cmd.OutOrStdout(), b)

@@ -138,7 +138,10 @@ func (all *conversion) fill(ctx context.Context, shard *scratchShard, old oldspa
 	}
 	return shard.leader.Do(ctx, 0, space.Own, func(tx *lead.Tx) error {
 		for _, sighting := range devices {
-			census.Adopt(tx, census.Sighting(sighting))
+			census.Adopt(tx, census.Sighting{
+				Author: sighting.Author, Subject: sighting.Subject, Version: sighting.Version,
+				Time: sighting.Time, Refused: sighting.Refused, Spaces: sighting.Spaces,
+			})
 		}
 		return nil
 	})

@@ -89,7 +89,7 @@ func (c *copier) fetch(t replica.Task) (base replica.Base, _ io.Reader, err erro
 func (c *copier) readBase(encoded []byte) error {
 	r := wire.NewReader(wire.Freeze(encoded))
 	c.base = replica.ReadBase(&r)
-	return r.Done()
+	return r.End()
 }
 
 func (c *copier) Read(p []byte) (int, error) {
@@ -136,7 +136,7 @@ func (n *Node) serveCopy(ctx context.Context, stream *peer.Stream) {
 	asked, err := receiveWithin(ctx, stream, offerTimeout)
 	r := wire.NewReader(wire.Freeze(asked))
 	group, index := r.Uint(), r.Uint()
-	if err != nil || r.Done() != nil {
+	if err != nil || r.End() != nil {
 		return
 	}
 	sent := make(chan struct{})

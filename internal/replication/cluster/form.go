@@ -343,23 +343,3 @@ func (n *Node) belong(m *placement.Map) error {
 	n.layout.Store(m)
 	return nil
 }
-
-// speaks fails unless this release speaks the protocol that a map says the cluster does.
-func (n *Node) speaks(m *placement.Map) error {
-	switch ours := n.config.Protocols; {
-	case m.Protocol > ours.Newest:
-		return fmt.Errorf("the cluster has moved on to protocol %d, and this release speaks only up to %d", m.Protocol, ours.Newest)
-	case m.Protocol < ours.Oldest:
-		return fmt.Errorf("the cluster speaks protocol %d, and this release only from %d: upgrade to one in between first", m.Protocol, ours.Oldest)
-	}
-	return nil
-}
-
-// Protocol returns the newest version that every node speaks, or zero until the node is formed. Whatever a later
-// version adds, to a command or to any call, may be used only once this has reached it.
-func (n *Node) Protocol() uint64 {
-	if m := n.layout.Load(); m != nil {
-		return m.Protocol
-	}
-	return 0
-}

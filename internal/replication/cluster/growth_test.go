@@ -3,7 +3,6 @@ package cluster_test
 import (
 	"context"
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -95,6 +94,7 @@ func TestAClusterIsUpgradedNodeByNode(t *testing.T) {
 		<-f.node(i).Done()
 		must.Do(t, wantError(f.node(i).Err(), why))
 	}
+	gate := cluster.Gate{Name: "a new command", Protocol: newer.Newest}
 	stops(0, newest, "one in between")
 	for _, step := range []struct {
 		node    int
@@ -105,15 +105,11 @@ func TestAClusterIsUpgradedNodeByNode(t *testing.T) {
 		if got := f.settle().Protocol; got != older.Newest {
 			t.Fatalf("with an old node left, the protocol is %d", got)
 		}
+		must.Do(t, wantError(f.node(step.node).Require(gate), gate.Name))
 	}
 	restart(1, newer)
 	for _, i := range f.running() {
-		f.eventually(func() error {
-			if got := f.node(i).Protocol(); got != newer.Newest {
-				return fmt.Errorf("node %d speaks protocol %d", i, got)
-			}
-			return nil
-		})
+		f.eventually(func() error { return f.node(i).Require(gate) })
 	}
 	stops(1, older, "has moved on")
 	restart(1, newest)

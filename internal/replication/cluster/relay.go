@@ -52,7 +52,7 @@ func (n *Node) isDown(addr string) bool {
 func (n *Node) serveRelay(ctx context.Context, wrapped []byte) ([]byte, error) {
 	r := wire.NewReader(wire.Freeze(wrapped))
 	addr, method, request := strings.Clone(r.Text()), r.Text(), r.Text()
-	if err := r.Done(); err != nil {
+	if err := r.End(); err != nil {
 		return nil, err
 	} else if method == methodRelay || method == methodRelayDownload || n.layout.Load().Node(addr) == nil || n.isDown(addr) {
 		return nil, replica.ErrNotHere

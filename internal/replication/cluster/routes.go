@@ -97,7 +97,7 @@ func (n *Node) askClaim(group uint64, addr string) {
 	defer cancel()
 	claim, err := relay{n, group}.Call(ctx, addr, methodLeads, addressed(group, nil))
 	r := wire.NewReader(wire.Freeze(claim))
-	if term, silence := r.Uint(), r.Uint32(); err == nil && r.Done() == nil {
+	if term, silence := r.Uint(), r.Uint32(); err == nil && r.End() == nil {
 		if n.groups[group].route.learn(addr, term); group != placement.Directory {
 			n.loop.reach.note(int(silence))
 		}

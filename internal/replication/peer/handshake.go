@@ -16,9 +16,10 @@ import (
 // commands and queries too. Two nodes talk if they have one in common.
 type Protocols struct{ Oldest, Newest uint64 }
 
-// ThisRelease is what this release speaks. One that adds anything raises Newest, and uses the addition only once
-// the whole cluster has that version. It may raise Oldest as far as the Newest of the release before.
-var ThisRelease = Protocols{Oldest: 18, Newest: 18}
+// ThisRelease is what this release speaks. One that adds anything which the last cannot ignore raises Newest, and
+// puts the addition behind a gate of package cluster. It may raise Oldest as far as the Newest of the release before.
+// Release 0.1 spoke 18.
+var ThisRelease = Protocols{Oldest: 19, Newest: 19}
 
 // Includes reports whether a version is one of them.
 func (p Protocols) Includes(version uint64) bool { return p.Oldest <= version && version <= p.Newest }
@@ -178,6 +179,8 @@ func (l *link) exchangeHellos(conn net.Conn, reader *frameReader) (theirs hello,
 	} else if theirs, err = readHello(reader, ours.protocols); err == nil {
 		ours.superseded = n.supersededFor(theirs.process)
 		_, err = conn.Write(ours.frame())
+	} else if errors.Is(err, errProtocol) {
+		_, _ = conn.Write(ours.frame()) // so that the caller too can say why it is refused
 	}
 	if errors.Is(err, errProtocol) {
 		n.refusals.Do(func() { n.config.Logger.Error("a node is refused: its release is too far from this one", "error", err) })

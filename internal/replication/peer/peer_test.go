@@ -259,12 +259,16 @@ func TestANodeOfAnotherProtocolIsRefusedAndReported(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	old := hello{protocols: Protocols{1, ThisRelease.Oldest - 1}, addr: "old:1"}
+	old := hello{protocols: Protocols{18, 18}, addr: "old:1"} // release 0.1
 	if _, err := conn.Write(old.frame()); err != nil {
 		t.Fatal(err)
 	}
-	if answered, _ := conn.Read(make([]byte, 1)); answered > 0 {
-		t.Error("it was answered")
+	answers := &frameReader{in: bufio.NewReader(conn)}
+	if _, err := readHello(answers, old.protocols); !errors.Is(err, errProtocol) {
+		t.Errorf("the old node can say only this: %v", err)
+	}
+	if _, err := answers.readFrame(); err == nil {
+		t.Error("it got more than a hello")
 	}
 	if n.Close(); !strings.Contains(log.String(), "old:1") {
 		t.Errorf("the log has %q", log.String())

@@ -155,7 +155,7 @@ func (m *Message) Decode(encoded []byte) error {
 	default:
 		r.Fail()
 	}
-	return r.Done()
+	return r.End()
 }
 
 func (beat *Beat) append(b []byte) []byte {

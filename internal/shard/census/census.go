@@ -44,6 +44,8 @@ type Sighting struct {
 	Version         uint32    // of the app
 	Time            time.Time // when it was last heard
 	Refused         string    // why it was turned away, if it was
+	SDK             string    // its library and release
+	Level           uint32    // of the expression language, that the SDK runs
 	// Spaces has the [Tag] of each space that it has followed, the latest first. Its offline edits may name their files.
 	Spaces []uint32
 }
@@ -68,12 +70,13 @@ func (s *Sighting) Inherit(earlier *Sighting) {
 func (s *Sighting) append(b []byte) []byte {
 	b = wire.AppendString(wire.AppendString(b, s.Author), s.Subject)
 	b = wire.AppendUint(wire.AppendUint(b, s.Version), uint64(min(max(s.Time.UnixMicro(), 0), value.MaxSafeInt)))
-	return wire.AppendList(wire.AppendString(b, s.Refused), s.Spaces, func(tag *uint32, b []byte) []byte { return wire.AppendUint(b, *tag) })
+	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, s.Refused), s.SDK), s.Level)
+	return wire.AppendList(b, s.Spaces, func(tag *uint32, b []byte) []byte { return wire.AppendUint(b, *tag) })
 }
 
 func (s *Sighting) read(r *wire.Reader) {
 	s.Author, s.Subject, s.Version = r.Text(), r.Text(), r.Uint32()
-	s.Time, s.Refused = time.UnixMicro(int64(r.Uint())).UTC(), r.Text()
+	s.Time, s.Refused, s.SDK, s.Level = time.UnixMicro(int64(r.Uint())).UTC(), r.Text(), r.Text(), r.Uint32()
 	s.Spaces = wire.ReadList(r, func(tag *uint32, r *wire.Reader) { *tag = r.Uint32() })
 }
 
@@ -92,7 +95,7 @@ func Serve(leader *lead.Leader) {
 	leader.Handle(method, func(ctx context.Context, shard uint32, request []byte) ([]byte, error) {
 		in := wire.NewReader(wire.Freeze(request))
 		sightings := wire.ReadList(&in, (*Sighting).read)
-		if err := in.Done(); err != nil {
+		if err := in.End(); err != nil {
 			return nil, err
 		}
 		return nil, leader.Do(ctx, shard, space.Own, func(tx *lead.Tx) error {
@@ -146,7 +149,7 @@ func Sightings(r *space.Reader, after Sighting) iter.Seq[Sighting] {
 func decode(stored string) (s Sighting, _ error) {
 	r := wire.NewReader(stored)
 	s.read(&r)
-	return s, r.Done()
+	return s, r.End()
 }
 
 // In returns the sighting that an item of a backup holds, or nil if it is none. A restore imports it into [Sighting.Home].

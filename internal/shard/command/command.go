@@ -58,7 +58,7 @@ func Decode(encoded []byte) (Command, error) {
 	}
 	r := wire.NewReader(wire.Freeze(encoded[1:]))
 	c.read(&r)
-	return c, r.Done()
+	return c, r.End()
 }
 
 // MayWait reports whether a command is to wait while its shard outpaces a copy of it.
@@ -76,8 +76,8 @@ func CatalogEntry(entry schema.Entry) ([]byte, error) {
 }
 
 // Encode implements [Command].
-func (c *Catalog) Encode() []byte      { return append([]byte{kindCatalog}, c.JSON...) }
-func (c *Catalog) read(r *wire.Reader) { c.JSON = r.Rest() }
+func (c *Catalog) Encode() []byte      { return wire.AppendString([]byte{kindCatalog}, c.JSON) }
+func (c *Catalog) read(r *wire.Reader) { c.JSON = r.Text() }
 
 // An Epochs command appends, to the shard's lineage, those of some epochs that it lacks.
 type Epochs []uint64
@@ -156,5 +156,5 @@ func (res Result) Encode() []byte {
 func DecodeResult(encoded []byte) (Result, error) {
 	r := wire.NewReader(wire.Freeze(encoded))
 	res := Result{Refusal(r.Uint32()), r.Uint()}
-	return res, r.Done()
+	return res, r.End()
 }

@@ -148,14 +148,14 @@ func (t *Transaction) Commands(maxBytes int, attempt func() uint64) (commands []
 // Encode implements [Command].
 func (p *Part) Encode() []byte {
 	b := wire.AppendUint(wire.AppendString([]byte{kindPart}, p.Space), p.Revision)
-	return append(wire.AppendUint(wire.AppendUint(b, p.Attempt), p.Index), p.Data...)
+	return wire.AppendString(wire.AppendUint(wire.AppendUint(b, p.Attempt), p.Index), p.Data)
 }
 
 // maxParts bounds what a replica does on the word of a count.
 const maxParts = 1 << 16
 
 func (p *Part) read(r *wire.Reader) {
-	if *p = (Part{r.Text(), r.Uint(), r.Uint(), r.Uint32(), r.Rest()}); p.Index >= maxParts {
+	if *p = (Part{r.Text(), r.Uint(), r.Uint(), r.Uint32(), r.Text()}); p.Index >= maxParts {
 		r.Fail()
 	}
 }

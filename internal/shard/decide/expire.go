@@ -2,7 +2,6 @@ package decide
 
 import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -26,7 +25,7 @@ func ExpireReceipts(tx *lead.Tx, through uint64, after string, most int) (last s
 		for _, v := range rs.rows(isVerdict, 0, rs.next) {
 			if v.Code != "" && v.At.Position != 0 && v.Space == "" && isOld(v) && len(v.Reason) > len(expiredReason) {
 				v.Reason = expiredReason
-				tx.Put(verdictRows, rs.row+isVerdict+space.Number(v.Seq+v.Count-1), wire.Freeze(v.Append(nil)))
+				rs.put(tx, isVerdict, &v)
 			}
 		}
 	}

@@ -123,7 +123,7 @@ func KeptAfter(v *space.View, position uint64) iter.Seq[*Kept] {
 		for _, stored := range v.Rows(keptRows, "", space.Number(position+1)) {
 			kept, r := new(Kept), wire.NewReader(stored)
 			kept.Read(&r)
-			if v.Unreadable(r.Done()); v.Err() != nil || !yield(kept) {
+			if v.Unreadable(r.End()); v.Err() != nil || !yield(kept) {
 				return
 			}
 		}

@@ -135,7 +135,7 @@ func (w *work) checkNumbers(rs *receipts) Stop {
 	for row, stored := range w.tx.Rows(programRows, digestRow+rs.row, digestRow+rs.row+space.Number(seq)) {
 		r := wire.NewReader(stored)
 		digests := wire.ReadList(&r, func(digest *uint64, r *wire.Reader) { *digest = readDigest(r) })
-		w.tx.Unreadable(r.Done())
+		w.tx.Unreadable(r.End())
 		last := lastNumber(row)
 		first := last + 1 - uint64(len(digests))
 		for ; first <= seq && seq <= last && seq < end && digests[seq-first] == run.Drafts[seq-run.Seq].Digest; seq++ {

@@ -89,7 +89,7 @@ func (rs *receipts) spilled(from uint64) iter.Seq2[string, []wire.Verdict] {
 		for row, stored := range rs.view.Rows(spanRows, rs.row, rs.row+space.Number(from)) {
 			r := wire.NewReader(stored)
 			spans := readSpans(&r)
-			if rs.view.Unreadable(r.Done()); rs.view.Err() != nil || !yield(row, spans) {
+			if rs.view.Unreadable(r.End()); rs.view.Err() != nil || !yield(row, spans) {
 				return
 			}
 		}
@@ -130,8 +130,9 @@ func (rs *receipts) add(tx *lead.Tx, verdicts []wire.Verdict) {
 
 func (rs *receipts) put(tx *lead.Tx, kind string, v *wire.Verdict) {
 	rs.hasRows = true
-	b := v.Append(nil)
-	if v.Code == lens.Forbidden && v.At.Position == 0 && rs.by.Author != "" {
+	isTrespass := v.Code == lens.Forbidden && v.At.Position == 0 && rs.by.Author != ""
+	b := wire.AppendBool(v.Append(nil), isTrespass)
+	if isTrespass {
 		b = rs.by.append(b)
 	}
 	tx.Put(verdictRows, rs.row+kind+space.Number(v.Seq+v.Count-1), wire.Freeze(b))

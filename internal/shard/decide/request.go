@@ -170,6 +170,7 @@ func (q *Request) Encode() []byte {
 	}
 	b := wire.AppendUint(q.Caller.append(make([]byte, 0, size)), q.AppVersion)
 	b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, q.Unmetered), q.OnlyNew), q.Runs, (*Run).append)
+	b = wire.AppendBool(b, q.Visit != nil)
 	if v := q.Visit; v != nil {
 		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(wire.AppendString(b, v.Space), v.Stay), v.Apart), v.IsPart)
 		b = wire.AppendBool(b, v.IsTurnedAway)
@@ -182,7 +183,7 @@ func (q *Request) decode(encoded []byte) error {
 	r := wire.NewReader(wire.Freeze(encoded))
 	q.Caller.read(&r)
 	q.AppVersion, q.Unmetered, q.OnlyNew, q.Runs = r.Uint32(), r.Bool(), r.Bool(), wire.ReadList(&r, (*Run).read)
-	if r.More() {
+	if r.Bool() {
 		q.Visit = &Visit{
 			Space: r.Text(), Stay: r.Uint(), Apart: r.Bool(), IsPart: r.Bool(), IsTurnedAway: r.Bool(),
 			Allowed: r.Bool(), Overtaken: r.Bool(), Named: wire.ReadList(&r, readAddress),
@@ -191,7 +192,7 @@ func (q *Request) decode(encoded []byte) error {
 			r.Fail()
 		}
 	}
-	return r.Done()
+	return r.End()
 }
 
 // A Stop is a reason for which a leader has not decided an edit, nor any after it. It is never a verdict.
@@ -264,5 +265,5 @@ func DecodeReply(encoded []byte) (a Reply, _ error) {
 	r := wire.NewReader(wire.Freeze(encoded))
 	a.Outcomes, a.Stop, a.Ops = wire.ReadList(&r, (*wire.Outcome).Read), Stop(r.Uint32()), int(r.Uint32())
 	a.Search.read(&r)
-	return a, r.Done()
+	return a, r.End()
 }

@@ -34,7 +34,7 @@ func Trespasses(v *space.View, after string) iter.Seq2[string, *Trespass] {
 		for row, stored := range v.Rows(verdictRows, "", after+"\x00") {
 			key, r := wire.NewReader(row), wire.NewReader(stored)
 			found := Trespass{Subject: key.Text(), Writer: key.Uint()}
-			if found.Verdict.Read(&r); !r.More() {
+			if found.Verdict.Read(&r); !r.Bool() {
 				continue
 			} else if _, isKnown := isMember[found.Subject]; !isKnown {
 				isMember[found.Subject] = hasHadAccess(v, found.Subject)
@@ -43,7 +43,7 @@ func Trespasses(v *space.View, after string) iter.Seq2[string, *Trespass] {
 				continue
 			}
 			found.sender = sender{r.Text(), r.Uint32(), r.Uint()}
-			if v.Unreadable(r.Done()); v.Err() != nil || !yield(row, &found) {
+			if v.Unreadable(r.End()); v.Err() != nil || !yield(row, &found) {
 				return
 			}
 		}

@@ -116,7 +116,7 @@ func After(v *space.View, position uint64) iter.Seq[*Erasure] {
 		for row, stored := range v.Rows(listRows, "", space.Number(position+1)) {
 			r := wire.NewReader(row[8:] + stored)
 			e := &Erasure{wire.ReadAddress(&r), binary.BigEndian.Uint64([]byte(row)), r.Text(), r.Uint(), wire.ReadList(&r, readText), wire.ReadList(&r, readText)}
-			if v.Unreadable(r.Done()); v.Err() != nil || !yield(e) {
+			if v.Unreadable(r.End()); v.Err() != nil || !yield(e) {
 				return
 			}
 		}

@@ -49,7 +49,7 @@ func (m message) send(stream *peer.Stream) {
 
 func decodeMessage(encoded string) (message, error) {
 	r := wire.NewReader(encoded)
-	return message{r.Uint(), r.Uint32(), r.Text(), r.Uint()}, r.Done()
+	return message{r.Uint(), r.Uint32(), r.Text(), r.Uint()}, r.End()
 }
 
 // Replicas is what a source needs of the replicas on its node.

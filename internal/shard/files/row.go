@@ -116,7 +116,7 @@ func After(v *space.View, hash string) iter.Seq[File] {
 		for row, stored := range v.Rows(Rows, fileRow, fileRow+hash+"\x00") {
 			f, r := File{Hash: row[len(fileRow):]}, wire.NewReader(stored)
 			f.read(&r)
-			if v.Unreadable(r.Done()); v.Err() != nil || !yield(f) {
+			if v.Unreadable(r.End()); v.Err() != nil || !yield(f) {
 				return
 			}
 		}
@@ -169,5 +169,5 @@ func In(item command.Item) (f File, ok bool) {
 	r := wire.NewReader(item.Value)
 	f.Hash = key[len(fileRow):]
 	f.read(&r)
-	return f, r.Done() == nil
+	return f, r.End() == nil
 }

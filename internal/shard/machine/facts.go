@@ -39,7 +39,7 @@ func decodeState(stored string) (space.Facts, error) {
 	r := wire.NewReader(stored)
 	(*command.Epochs)(&f.Epochs).Read(&r)
 	f.Bounds, f.Backup, f.Importing = space.Bounds{r.Uint(), r.Uint(), r.Uint()}, command.Backup(r.Text()), r.Bool()
-	return f, r.Done()
+	return f, r.End()
 }
 
 // load reads the shard's facts, and tells upkeep of each space.

@@ -80,7 +80,7 @@ func DepartedRecords(v *space.View) iter.Seq2[lens.Key, *resolve.Record] {
 			var t Traveller
 			r := wire.NewReader(stored)
 			t.read(&r)
-			if v.Unreadable(r.Done()); v.Err() != nil || !yield(t.Key, t.Record) {
+			if v.Unreadable(r.End()); v.Err() != nil || !yield(t.Key, t.Record) {
 				return
 			}
 		}
@@ -93,7 +93,7 @@ func EraseSlots(tx *lead.Tx, slots []schema.Slot) {
 		var t Traveller
 		r := wire.NewReader(stored)
 		t.read(&r)
-		if tx.Unreadable(r.Done()); t.Record.Exists() && tx.Facts().Resolver.EraseSlots(t.Table, t.Record, slots) {
+		if tx.Unreadable(r.End()); t.Record.Exists() && tx.Facts().Resolver.EraseSlots(t.Table, t.Record, slots) {
 			t.ledger = tx.Facts().Resolver.Pack(t.Table, t.Record)
 			tx.Put(departedRows, row, wire.Freeze(t.append(nil)))
 		}

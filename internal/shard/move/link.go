@@ -41,7 +41,7 @@ func Links(v *space.View) iter.Seq2[string, Link] {
 			var l Link
 			r := wire.NewReader(stored)
 			l.read(&r)
-			if v.Unreadable(r.Done()); v.Err() != nil || !yield(other, l) {
+			if v.Unreadable(r.End()); v.Err() != nil || !yield(other, l) {
 				return
 			}
 		}

@@ -114,5 +114,5 @@ func DecodeParcel(encoded []byte) (*Parcel, error) {
 	p.read(&r)
 	p.From, p.Epoch, p.Revision = r.Text(), r.Uint(), r.Uint()
 	p.Travellers, p.Staying = wire.ReadList(&r, (*Traveller).read), ReadAddresses(&r)
-	return p, r.Done()
+	return p, r.End()
 }

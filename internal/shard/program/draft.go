@@ -71,5 +71,5 @@ func Decode(text string) (d Draft, _ error) {
 	d.Follows = wire.ReadList(&r, func(c *Create, r *wire.Reader) {
 		*c = Create{lens.Name{Collection: r.Text(), ID: r.Text()}, r.Uint()}
 	})
-	return d, r.Done()
+	return d, r.End()
 }

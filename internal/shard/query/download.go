@@ -77,7 +77,7 @@ func (d *download) parse(scope, token string) bool {
 		*n = r.Uint()
 	}
 	d.after = wire.ReadKey(&r)
-	return ok && r.Done() == nil && d.after.Compare(wire.LastKey) <= 0
+	return ok && r.End() == nil && d.after.Compare(wire.LastKey) <= 0
 }
 
 // A sender answers one pull with the next steps of a download.

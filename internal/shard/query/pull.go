@@ -79,7 +79,7 @@ func DecodePulled(encoded []byte) (Pulled, error) {
 	frames := encoded[:binary.BigEndian.Uint32(encoded[end:])]
 	r := wire.NewReader(wire.Freeze(encoded[len(frames):end]))
 	p := Pulled{wire.Freeze(frames), r.Uint(), r.Uint(), r.Bool(), r.Uint(), r.Text(), r.Uint()}
-	return p, r.Done()
+	return p, r.End()
 }
 
 // gatherings holds buffers for answers whose size is not known beforehand. One that grew each time would be copied a dozen times.

@@ -127,8 +127,8 @@ func (s *Server) Answer(replica *space.Replica, query []byte) ([]byte, error) {
 	switch kind := in.Uint(); kind {
 	case queryPull:
 		var pull Pull
-		if pull.read(&in); in.Done() != nil {
-			return nil, in.Done()
+		if pull.read(&in); in.End() != nil {
+			return nil, in.End()
 		}
 		return s.answer(replica, true, pull.Space, pull.Payer, func(r *space.Reader) ([]byte, error) {
 			v := r.Space(pull.Space)

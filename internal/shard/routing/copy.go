@@ -62,7 +62,7 @@ func sendCopy(out *pager, replicas *machine.Store) error {
 	}
 	r := wire.NewReader(string(request))
 	shard, index := r.Uint32(), r.Uint()
-	if err := r.Done(); err != nil {
+	if err := r.End(); err != nil {
 		return err
 	}
 	packer, err := zstd.NewWriter(out, zstd.WithEncoderConcurrency(1),

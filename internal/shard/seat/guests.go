@@ -33,7 +33,7 @@ func Next(v *space.View, a lens.Address, subject string, writer, seq uint64) (ve
 	for _, stored := range v.Rows(guestRows, prefix, prefix+space.Number(seq)) {
 		r := wire.NewReader(stored)
 		verdict.Read(&r)
-		v.Unreadable(r.Done())
+		v.Unreadable(r.End())
 		return verdict, true
 	}
 	return verdict, false
@@ -60,7 +60,7 @@ func Receipts(v *space.View, a lens.Address) iter.Seq[*Receipt] {
 			key, r := wire.NewReader(row[len(prefix):]), wire.NewReader(stored)
 			receipt := &Receipt{Subject: key.Text(), Writer: key.Uint()}
 			receipt.Read(&r)
-			if v.Unreadable(r.Done()); v.Err() != nil || !yield(receipt) {
+			if v.Unreadable(r.End()); v.Err() != nil || !yield(receipt) {
 				return
 			}
 		}

@@ -103,7 +103,7 @@ func After(v *space.View, last lens.Key) iter.Seq2[lens.Key, Seats] {
 			r := wire.NewReader(row + stored)
 			key := wire.ReadKey(&r)
 			all.read(&r)
-			if v.Unreadable(r.Done()); v.Err() != nil || !yield(key, all) {
+			if v.Unreadable(r.End()); v.Err() != nil || !yield(key, all) {
 				return
 			}
 		}

@@ -55,10 +55,7 @@ func (l *Layout) encode() string {
 	for _, n := range l.Sizes.numbers() {
 		b = wire.AppendUint(b, *n)
 	}
-	if b = wire.AppendBool(b, l.Quarantined); l.Converted != 0 {
-		b = wire.AppendUint(b, l.Converted)
-	}
-	return wire.Freeze(b)
+	return wire.Freeze(wire.AppendUint(wire.AppendBool(b, l.Quarantined), l.Converted))
 }
 
 // DecodeLayout decodes [store.Header.Layout].
@@ -73,13 +70,11 @@ func DecodeLayout(encoded string) (l Layout, _ error) {
 	for _, n := range l.Sizes.numbers() {
 		*n = r.Uint()
 	}
-	if l.Quarantined = r.Bool(); r.More() {
-		l.Converted = r.Uint()
-	}
+	l.Quarantined, l.Converted = r.Bool(), r.Uint()
 	if l.Floor > l.Folded || l.Folded > l.Newest || l.FloorEnd > l.FoldedEnd {
 		r.Fail()
 	}
-	return l, store.Unreadable(r.Done())
+	return l, store.Unreadable(r.End())
 }
 
 // randomNumber returns one that is not zero, and that can be encoded.

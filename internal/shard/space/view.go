@@ -99,7 +99,7 @@ func (v *View) Decode(kind Kind, key string, read func(*wire.Reader)) (found boo
 	if found {
 		r := wire.NewReader(stored)
 		read(&r)
-		v.Unreadable(r.Done())
+		v.Unreadable(r.End())
 	}
 	return found
 }

@@ -136,5 +136,5 @@ func decodeHeader(stored string) (h Header, _ error) {
 	}
 	r := wire.NewReader(stored)
 	h.Revision, h.Head, h.End, h.Loose, h.parts, h.Layout = r.Uint(), r.Uint(), r.Uint(), r.Uint(), r.Uint32(), r.Text()
-	return h, Unreadable(r.Done())
+	return h, Unreadable(r.End())
 }

@@ -156,7 +156,15 @@ const SENT = {
 const RECEIVED = {
   ...BOTH_WAYS,
   Begin: { name, size: 3000, offset: 1000 },
-  Welcome: { cluster: 77, epoch: 99, subject: "tech-1", expiresIn: 60_000, node: 5 },
+  Welcome: {
+    cluster: 77,
+    epoch: 99,
+    subject: "tech-1",
+    expiresIn: 60_000,
+    node: 5,
+    can: 3,
+    refusal: "too old",
+  },
   Catalog: { entry: '{"revision":6,"kind":"retire","number":1}' },
   Change: change,
   Snapshot: {

@@ -42,6 +42,7 @@ type Device struct {
 	Version  uint32    `json:"version"`
 	LastSeen time.Time `json:"lastSeen"`
 	Refused  string    `json:"refused,omitempty"` // why, if it was
+	SDK      string    `json:"sdk,omitempty"`
 }
 
 // Impact is what amending or rolling back a version touches.

@@ -289,6 +289,8 @@ export class Connection {
       if ((this.nextAttemptMs -= TICK_MS) <= 0) this.attempt(() => this.race());
       return;
     }
+    const { refusal } = this.session;
+    if (refusal) return this.end({ cause: "upgrade_required", reason: refusal });
     this.stuckMs = this.session.stuck ? this.stuckMs + TICK_MS : 0;
     if (this.stuckMs >= STUCK_MS) return this.fail("the storage is full");
     const [{ pinged }, { patienceMs }] = [this.channel, this.options.route];

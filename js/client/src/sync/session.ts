@@ -146,6 +146,15 @@ export class Session {
     return (this.starved || pushes.passedOver !== "") && !pushes.waiting;
   }
 
+  /** Why the server refuses this SDK, once the queue has been delivered. */
+  get refusal(): string | undefined {
+    return this.welcome?.refusal && this.isDelivered() ? this.welcome.refusal : undefined;
+  }
+
+  private isDelivered(): boolean {
+    return !!undecided(this.rows, this.carried.pushes.user)[Symbol.iterator]().next().done;
+  }
+
   /** Reports whether the server owes an answer. */
   get waiting(): boolean {
     const behind = [...this.feeds.values()].some((feed) => !feed.caughtUp);
@@ -187,8 +196,7 @@ export class Session {
     frames.push(...this.questions.plan());
     inbox.reached((space) => (wanted.has(space) ? cursorOf(this.rows, space) : Infinity));
     if (!this.waiting) inbox.settled();
-    if (this.blocked && undecided(this.rows, pushes.user)[Symbol.iterator]().next().done)
-      this.blocked = false;
+    if (this.blocked && this.isDelivered()) this.blocked = false;
 
     // A barrier covers only the spaces that are followed when it arrives.
     const allFollowed = ![...this.leaving.keys()].some((space) => wanted.has(space));

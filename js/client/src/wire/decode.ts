@@ -36,6 +36,8 @@ const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
     subject: r.text(),
     expiresIn: r.number(),
     node: r.number(),
+    can: r.number(),
+    refusal: r.text(),
   }),
   66: (r) => ({ kind: "catalog", entry: decodeUtf8(readUnpacked(r)) }),
   [CHANGE]: (r) => ({

@@ -172,6 +172,10 @@ export interface Welcome {
   subject: string;
   expiresIn: number;
   node: number;
+  /** The bits of the Hello's `can` that the cluster has too. */
+  can?: number;
+  /** Unless it is empty, why this SDK is too old to do more than deliver its queue. */
+  refusal?: string;
 }
 
 /** Stands for a change that is a run of the device's own, which it still has. */

@@ -40,6 +40,7 @@ function writeFrame(w: Writer, f: Exclude<ServerFrame, LinkFrame>): number {
   switch (f.kind) {
     case "welcome":
       w.number(f.cluster).number(f.epoch).text(f.subject).number(f.expiresIn).number(f.node);
+      w.number(f.can ?? 0).text(f.refusal ?? "");
       return 65;
     case "catalog":
       writePacked(w, pack(new TextEncoder().encode(f.entry)));
