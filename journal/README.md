@@ -121,6 +121,7 @@ Each entry describes the system as it was when the entry was written, figures in
 |---|---|
 | [Switching to the second core](the-switch.md) | Should the cores change places before or after the checkers were ported, and how fast was each then? |
 | [A protocol that can grow](growing-protocol.md) | How can frames and ops gain fields that last year's SDK has never heard of? |
+| [Nodes of two releases in one cluster](growing-nodes.md) | How do commands and rows gain fields, and what happens to an SDK that is too old? |
 | [Converting release 0.1](converting-release-0.1.md) | How does what the first core stored become the second's, and how do we know that nothing was lost? |
 | [Converting devices' stores](converting-devices.md) | How does an old queue keep its meaning, when the device cannot know the server's new ids? |
 | [Finishing the upgrade](finishing-the-upgrade.md) | What becomes of work that was under way in 0.1, how is its reader frozen, and how long is the downtime? |
@@ -199,6 +200,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The promise check's expectations that changed](changed-promise-check.md) | How does it judge the second core, and what did it find? |
 | [Tests of values and conflicts whose expectations changed](changed-value-tests.md) | Which expectations did kept figures and notices change? |
 | [The SDK's tests whose expectations changed](changed-sdk-tests.md) | What does an app see that differs from release 0.1, and why? |
+| [The tests that changed so that releases can run together](changed-release-tests.md) | What do an old SDK and an old node now get? |
 | [The HTTP tests whose expectations changed](changed-http-tests.md) | Which answers over HTTP differ from release 0.1, and why? |
 | [The tests of files and erasure that changed](changed-erasure-tests.md) | Which expectations about files and erasure differ from release 0.1, and why? |
 | [The tests of verdicts that changed](changed-verdict-tests.md) | Which expectations changed with the fixes to verdicts, restores and erasure? |

@@ -205,7 +205,7 @@ func TestStrangersCannotFillANode(t *testing.T) {
 const anyScope = "scope"
 
 // lastPhase follows the scope in a forged token that claims to have all the pages of a snapshot.
-var lastPhase = string(wire.AppendKey(make([]byte, 9), wire.LastKey))
+var lastPhase = string(wire.AppendKey(make([]byte, 10), wire.LastKey))
 
 // scope reads the node's in a token, as any device can, and checks that the forged token is then taken.
 func (s server) scope(t testing.TB, target string) string {
