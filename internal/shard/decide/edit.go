@@ -220,6 +220,7 @@ func (w *work) apply(e *edit) *lens.Error {
 		}
 	}
 	w.noteCreates()
+	w.bindCreated()
 	w.written, w.reply.Ops = w.written+uint64(len(e.body)+len(ops)*quota.OpBytes), w.reply.Ops+len(ops)-1
 	e.verdict = w.verdictAt(e, w.stamp.Position)
 	e.verdict.Stray = out.Stray

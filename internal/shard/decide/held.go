@@ -53,19 +53,28 @@ func (k *Kept) rowsOf(op *lens.Op) (rows []string) {
 	return rows
 }
 
-// heldWrites returns what the run's program has written to a record in edits that are held, in order.
+// heldWrites returns what the run's program has written to a record in edits that are held, here or on the record's way here, in order.
 func (w *work) heldWrites(record lens.Key) (all []HeldWrite) {
-	if !w.holdsAny() {
-		return nil
+	if visit := w.request.Visit; visit != nil {
+		if i := slices.IndexFunc(visit.Held, func(h HeldElsewhere) bool { return h.Key == record }); i >= 0 {
+			all = visit.Held[i].writes()
+		}
 	}
+	if w.holdsAny() {
+		all = append(all, heldWrites(w.tx.View, w.run.Writer, record)...)
+	}
+	return all
+}
+
+func heldWrites(v *space.View, writer uint64, record lens.Key) (all []HeldWrite) {
 	var positions []uint64
-	for row := range w.tx.Rows(HeldRows, rowsAbout(changerRow, record)+space.Number(w.run.Writer), "") {
+	for row := range v.Rows(HeldRows, rowsAbout(changerRow, record)+space.Number(writer), "") {
 		positions = append(positions, lastNumber(row))
 	}
 	// Each has put back what those before it had written, so a program that saves one form over and over needs only the last few.
 	const most = 64
 	for _, position := range positions[max(len(positions)-most, 0):] {
-		kept := cmp.Or(KeptAt(w.tx.View, position), new(Kept))
+		kept := cmp.Or(KeptAt(v, position), new(Kept))
 		for _, op := range kept.ops() {
 			for i := 0; op.Key == record && i < len(op.Writes); i++ {
 				all = append(all, HeldWrite{op.Writes[i], kept.Version})
@@ -74,6 +83,38 @@ func (w *work) heldWrites(record lens.Key) (all []HeldWrite) {
 	}
 	return all
 }
+
+// HeldElsewhere is what a program has written to a record in edits that are held in spaces which the record has left.
+type HeldElsewhere struct {
+	lens.Key
+	// Writes joins what [EncodeHeld] has returned in each of those spaces.
+	Writes string
+}
+
+// EncodeHeld returns what a program has written to a record in the edits that a space holds.
+func EncodeHeld(v *space.View, writer uint64, record lens.Key) (b []byte) {
+	for _, held := range heldWrites(v, writer, record) {
+		edit := wire.Edit{Ops: []lens.Op{{Address: lens.Address{Key: record}, Writes: []lens.Write{held.Write}}}}
+		b = wire.AppendString(wire.AppendUint(b, held.Version), wire.Freeze(edit.Append(nil)))
+	}
+	return b
+}
+
+func (h *HeldElsewhere) writes() (all []HeldWrite) {
+	for r := wire.NewReader(h.Writes); r.More(); {
+		var edit wire.Edit
+		if version := r.Uint32(); edit.Decode(r.Text()) == nil {
+			all = append(all, HeldWrite{edit.Ops[0].Writes[0], version})
+		}
+	}
+	return all
+}
+
+func (h *HeldElsewhere) append(b []byte) []byte {
+	return wire.AppendString(wire.AppendKey(b, h.Key), h.Writes)
+}
+
+func (h *HeldElsewhere) read(r *wire.Reader) { *h = HeldElsewhere{wire.ReadKey(r), r.Text()} }
 
 // hasValues reports whether any op of a kept edit would do something.
 func (k *Kept) hasValues() bool {

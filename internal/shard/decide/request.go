@@ -160,6 +160,8 @@ type Visit struct {
 	IsTurnedAway bool
 	// Named is that of the [Search].
 	Named []lens.Address
+	// Held is empty unless the edit is a program's.
+	Held []HeldElsewhere
 }
 
 // Encode returns the request for [Method].
@@ -175,6 +177,7 @@ func (q *Request) Encode() []byte {
 		b = wire.AppendBool(wire.AppendBool(wire.AppendUint(wire.AppendString(b, v.Space), v.Stay), v.Apart), v.IsPart)
 		b = wire.AppendBool(b, v.IsTurnedAway)
 		b = wire.AppendList(wire.AppendBool(wire.AppendBool(b, v.Allowed), v.Overtaken), v.Named, wire.AppendAddress)
+		b = wire.AppendList(b, v.Held, (*HeldElsewhere).append)
 	}
 	return b
 }
@@ -186,7 +189,7 @@ func (q *Request) decode(encoded []byte) error {
 	if r.Bool() {
 		q.Visit = &Visit{
 			Space: r.Text(), Stay: r.Uint(), Apart: r.Bool(), IsPart: r.Bool(), IsTurnedAway: r.Bool(),
-			Allowed: r.Bool(), Overtaken: r.Bool(), Named: wire.ReadList(&r, readAddress),
+			Allowed: r.Bool(), Overtaken: r.Bool(), Named: wire.ReadList(&r, readAddress), Held: wire.ReadList(&r, (*HeldElsewhere).read),
 		}
 		if len(q.Runs) != 1 || q.Runs[0].Count() != 1 {
 			r.Fail()

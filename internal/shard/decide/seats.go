@@ -264,3 +264,15 @@ func (w *work) condemnFiles(before, after string) {
 		w.written += uint64(len(lost) * quota.OpBytes)
 	}
 }
+
+// bindCreated gives their ids for ever to the records that the edit just applied has created on seats which came here for that.
+func (w *work) bindCreated() {
+	for i := range w.edit.Ops {
+		if op := &w.edit.Ops[i]; op.Create && !w.seats.IsEmpty() {
+			if s := w.seatOf(op.Address); s.Stay != 0 && !s.Bound && !s.Erased {
+				s.Bound = true
+				seat.Put(w.tx, op.Key, s)
+			}
+		}
+	}
+}

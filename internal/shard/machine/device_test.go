@@ -25,7 +25,7 @@ type device struct {
 }
 
 // counts says what a device has been sent.
-type counts struct{ downloads, kept, pages, pieces, between, bytes int }
+type counts struct{ downloads, kept, pages, pieces, between, bytes, largest int }
 
 func (w *world) device(author string) *device {
 	return &device{w: w, pull: query.Pull{Space: w.name, Author: author}, records: map[lens.Key]*lens.Record{}}
@@ -43,7 +43,7 @@ func (d *device) step(from *shardtest.Node, frames int) bool {
 		} else {
 			d.pull.Cursor = d.install(d.records, rest[:len(rest)-len(after)], d.pull.Cursor, func(lens.Key, uint64) bool { return true })
 		}
-		rest = after
+		rest, d.largest = after, max(d.largest, len(rest)-len(after))
 	}
 	if rest == "" {
 		d.w.expect("where the device stands", []any{d.pull.Cursor, d.pull.Resume == ""}, []any{pulled.Cursor, pulled.Resume == ""})

@@ -100,7 +100,7 @@ type Reply struct {
 
 // Freeze begins a move of some seats that are here, unless they are too much for one. No move may be unfinished.
 func Freeze(tx *lead.Tx, m Move, addresses []lens.Address) (*Parcel, Obstacle) {
-	parcel := newParcel(tx.View, m)
+	parcel, addresses := newParcel(tx.View, m), withUnbornNamesakes(tx.View, addresses)
 	if len(addresses) > MaxRecords || !parcel.fill(tx.View, addresses, MaxBytes) {
 		return nil, TooLarge
 	}
@@ -161,13 +161,13 @@ func Accept(tx *lead.Tx, parcel *Parcel, objection Obstacle) (reply Reply, isNew
 // obstacleIn never refuses seats that have no records: their creates get the verdict. It refuses a child whose other parent stays behind,
 // if a stranger with that parent's id would take its place.
 func (p *Parcel) obstacleIn(v *space.View) Obstacle {
-	obstacle, hasRecords := None, p.HasRecords()
+	obstacle, hasRecords, unborn := None, p.HasRecords(), p.unbornNamesakes()
 	for i := range p.Travellers {
 		t := &p.Travellers[i]
 		a := seat.Rebase(t.Address, "", v.Name())
 		if s := seat.Read(v, a.Key).Of(a.Home); s.IsHere() {
 			return StillLeaving
-		} else if hasRecords && !MayHave(v, a) {
+		} else if hasRecords && !unborn[t.Address] && !mayTake(v, t.Address, unborn) {
 			obstacle = IDTaken
 		}
 	}
@@ -192,10 +192,12 @@ func MayHave(v *space.View, a lens.Address) bool {
 func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 	first = max(tx.Head(), parcel.Number) + 1
 	isFree := make([]bool, len(parcel.Travellers)) // all is read before the log grows, since a read indexes what it has gained
-	for i := range parcel.Travellers {
-		isFree[i] = MayHave(tx.View, seat.Rebase(parcel.Travellers[i].Address, "", tx.Name()))
+	unborn := parcel.unbornNamesakes()
+	for i, t := range parcel.Travellers {
+		isFree[i] = !unborn[t.Address] && mayTake(tx.View, t.Address, unborn)
 	}
-	if mover := ""; parcel.HasRecords() {
+	hasRecords := parcel.HasRecords() // otherwise the seats have come for creates, which take their ids only if they are applied
+	if mover := ""; hasRecords {
 		if parcel.Metered {
 			mover = parcel.Subject
 		}
@@ -213,7 +215,7 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 	for i := range parcel.Travellers {
 		t := &parcel.Travellers[i]
 		a := seat.Rebase(t.Address, "", tx.Name())
-		s := seat.Seat{Home: a.Home, Stay: position, Bound: isFree[i], Moved: t.Moved, Follows: parcel.Follows}
+		s := seat.Seat{Home: a.Home, Stay: position, Bound: isFree[i] && (hasRecords || t.Moved || t.Erased), Moved: t.Moved, Follows: parcel.Follows}
 		if s.Erased = t.Erased || seat.Read(tx.View, a.Key).Of(a.Home).Erased; t.Record.Exists() && isFree[i] && !s.Erased {
 			record := t.settle(tx.Facts(), a, position)
 			notes = append(notes, space.Note{Op: len(effects), Text: tx.Facts().Resolver.Pack(a.Table, record)})

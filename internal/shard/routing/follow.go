@@ -33,12 +33,16 @@ type Place struct {
 	Exists bool
 	// IsCutOff says that some move on the way there has cut off the writers of the space that it left.
 	IsCutOff bool `json:"-"`
+	// Held is what the spaces on the way there hold of the writes of the program that asked: see [decide.HeldElsewhere].
+	Held []byte `json:",omitempty"`
 }
 
 type seatQuestion struct {
 	Space string
 	// Addresses name their homes. They travel as bytes, since a rejected edit's ids need not be text.
 	Addresses []byte
+	// Program is the writer for which the question is asked, if that is a program, or else 0.
+	Program uint64 `json:",omitempty"`
 }
 
 var readSeats = query.Read[seatQuestion, []Place]{
@@ -52,6 +56,8 @@ var readSeats = query.Read[seatQuestion, []Place]{
 			if place.IsHere() {
 				record := v.Record(a.Table, a.ID)
 				place.Exists = record.Exists() && record.Home == a.Home
+			} else if q.Program != 0 && place.Bound {
+				place.Held = decide.EncodeHeld(v, q.Program, a.Key)
 			}
 			places = append(places, place)
 		}
@@ -64,6 +70,10 @@ const maxHops = 1 << 10
 
 // Locate follows pointers from a space to the seats of some addresses, which name their homes.
 func (c *Client) Locate(ctx context.Context, account *budget.Account, from string, addresses ...lens.Address) ([]Place, error) {
+	return c.locate(ctx, account, from, 0, addresses)
+}
+
+func (c *Client) locate(ctx context.Context, account *budget.Account, from string, program uint64, addresses []lens.Address) ([]Place, error) {
 	places := make([]Place, len(addresses))
 	for i := range places {
 		places[i].Pointer = from
@@ -73,7 +83,7 @@ func (c *Client) Locate(ctx context.Context, account *budget.Account, from strin
 		if next < 0 {
 			return places, nil
 		}
-		q, asked := seatQuestion{Space: places[next].Pointer}, []int(nil)
+		q, asked := seatQuestion{Space: places[next].Pointer, Program: program}, []int(nil)
 		for i := range places {
 			if places[i].Pointer == q.Space {
 				q.Addresses, asked = wire.AppendAddress(&addresses[i], q.Addresses), append(asked, i)
@@ -88,6 +98,7 @@ func (c *Client) Locate(ctx context.Context, account *budget.Account, from strin
 		}
 		for j, i := range asked {
 			answers[j].IsCutOff = places[i].IsCutOff || !answers[j].IsHere() && !answers[j].Follows
+			answers[j].Held = append(places[i].Held, answers[j].Held...)
 			places[i] = answers[j]
 		}
 	}
@@ -101,6 +112,7 @@ type finding struct {
 	// allowed says that the edit may be applied wherever its records are.
 	allowed bool
 	places  map[lens.Address]Place
+	held    []decide.HeldElsewhere
 }
 
 // follow takes the next step with an edit that its own space cannot decide by itself. The reply has no outcomes.
@@ -121,7 +133,7 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 	}
 	reply, err := k.send(ctx, found.Space, []Run{run}, &decide.Visit{
 		Space: found.Space, Stay: found.Stay, Apart: found.apart, Overtaken: run.Redo == nil && run.IsOvertaken(run.Seq, k.begun.Next),
-		Allowed: found.allowed, Named: search.Named,
+		Allowed: found.allowed, Named: search.Named, Held: found.held,
 	})
 	if err == nil && reply.Stop == decide.NotStopped && !run.Forbidden && run.Redo == nil {
 		// Its author may have had the record, in a history that a restore has lost.
@@ -162,7 +174,11 @@ func (k *carrier) bringHome(run *Run, verdict *wire.Verdict) error {
 // An address that has never been in the edit's space counts as cut off from it.
 func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply, error) {
 	run := &k.rest[0]
-	places, err := k.Locate(ctx, k.Account, run.Space, search.Named...)
+	var program uint64
+	if len(run.Drafts) > 0 {
+		program = run.Writer
+	}
+	places, err := k.locate(ctx, k.Account, run.Space, program, search.Named)
 	if err != nil {
 		return decide.Reply{}, err
 	}
@@ -172,6 +188,9 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 	found := &finding{Place: places[0], allowed: !slices.ContainsFunc(places, isForbidden), places: map[lens.Address]Place{}}
 	for i, a := range search.Named {
 		found.places[a], found.apart = places[i], found.apart || places[i].Space != found.Space
+		if len(places[i].Held) > 0 {
+			found.held = append(found.held, decide.HeldElsewhere{Key: a.Key, Writes: string(places[i].Held)})
+		}
 	}
 	if found.apart && found.allowed && !run.Forbidden {
 		if children, parent, from, to := apartFromParent(search, found.places); children != nil {

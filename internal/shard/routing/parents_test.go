@@ -108,3 +108,32 @@ func (n *node) waits(d *tablet, op string) {
 	request := decide.Request{Caller: decide.Caller{Subject: d.Subject, Author: d.Author}, AppVersion: 1, Runs: []routing.Run{d.run(d.edit(op))}}
 	n.expect(must.Get(decide.DecodeReply(must.Get(n.leader.Call(n.Context(), n.Of(a), decide.Method, request.Encode())))).Stop, decide.Moving)
 }
+
+func TestARejectedCreateOfAChildDoesNotKeepItsJobFromMovingBack(t *testing.T) {
+	for _, route := range [][]string{{b, a, b}, {b, c, a, c}} {
+		t.Run(fmt.Sprint(route), func(t *testing.T) {
+			n, ana := withJobs(t)
+			n.moveJob("j", a, b)
+			bo, late := n.tablet("bo", b), ana.edit(newPhoto("p", "j"))
+			n.expect([]string{bo.push(bo.edit(newPhoto("p", "j"))), ana.push(late)}, []string{"ok", "id_taken@b"})
+			photos := n.field(b, "j", "photos")
+			for i, to := range route[1:] {
+				n.moveJob("j", route[i], to)
+				retried, _, _ := strings.Cut(ana.push(ana.retry(late.Retry()[0])), "@")
+				n.expect([]string{ana.push(late), retried, n.field(to, "j", "photos")}, []string{"id_taken@b", "id_taken", photos})
+			}
+		})
+	}
+}
+
+func TestARejectedCreateOfAChildLeavesItsIDFreeInTheJobsNewSpace(t *testing.T) {
+	n, ana := withJobs(t)
+	n.rules(`{name: small, collection: jobs, valid: count < 100}`)
+	n.moveJob("j", a, b)
+	n.expect(ana.push(ana.edit(newPhoto("p", "j"), update("j", `"count": 500`))), "rule_refused@b")
+	bo := n.tablet("bo", b)
+	n.expect(bo.push(bo.edit(newPhoto("p", "j"))), "ok")
+	photos := n.field(b, "j", "photos")
+	n.moveJob("j", b, a)
+	n.expect(n.field(a, "j", "photos"), photos)
+}

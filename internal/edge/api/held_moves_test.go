@@ -1,0 +1,49 @@
+package api_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/must"
+)
+
+// saveAfterMoves has the office's change of a job's hours held once the job has made so many of its two moves. After both, the office
+// saves the old hours again through a space. It returns the job as it is once the held edit has been applied.
+func saveAfterMoves(t *testing.T, heldAfter int, through string) answer {
+	t.Parallel()
+	admin, route := start(t), []string{"north:crew", "north:second", "north:third"}
+	steps := `{version: 6, steps: [{create: jobs, fields: {risk: int, title: string, hours: string}},
+		{convert: jobs.hours, to: {hours: number}, up: double(hours), down: string(hours)}]}`
+	admin.do("POST", "/v1/admin/catalog/publish", `{"files": [`+fileJSON("%s", steps)+`]}`).has(`{}`)
+	office := admin.member("office", nil).desk("office", route[0])
+	office.send(6, op("create", "jobs", "j", `{"hours": 2, "risk": 1}`)).verdicts("applied")
+	admin.publishRules(6, `{name: risk, collection: jobs, on: update, allow: 100 / after.risk > 0}`).has(`{}`)
+	for i, to := range route[1:] {
+		if i == heldAfter {
+			office.send(6, op("update", "jobs", "j", `{"hours": 3, "risk": 0}`)).verdicts("rule_undecided")
+		}
+		admin.do("POST", "/v1/spaces/"+route[i]+"/records/jobs/j/move?version=6", fmt.Sprintf(`{"to": %q}`, to)).has(`{}`)
+	}
+	if through != route[0] {
+		office = admin.member("office", nil).desk("office", through)
+	}
+	office.send(6, op("update", "jobs", "j", `{"title": "Pump", "hours": 2}`)).verdicts("applied")
+	admin.publishRules(6).has(`{}`)
+	eventually(t, "no edit to be held", func() bool { return len(decode[model.Rules](admin.get("/v1/admin/rules").body).Held) == 0 })
+	return admin.get("/v1/spaces/" + route[2] + "/records/jobs/j?version=6").has(`{"risk": 0, "title": "Pump"}`)
+}
+
+func TestAWholeSaveUndoesItsWritersHeldEditAfterTheRecordHasMoved(t *testing.T) {
+	for moves := range 2 {
+		t.Run(fmt.Sprint("held after ", moves, " moves"), func(t *testing.T) {
+			saveAfterMoves(t, moves, "north:crew").has(`{"hours": 2}`)
+		})
+	}
+}
+
+func TestAWholeSaveToTheNewSpaceUndoesAnEditThatTheOldOneHolds(t *testing.T) {
+	if job := saveAfterMoves(t, 0, "north:third"); decode[map[string]any](job.body)["hours"] != 2.0 {
+		must.KnownBug(t, "the held edit has won: %s", job.body)
+	}
+}
