@@ -2,12 +2,15 @@ package client_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
 	"net"
+	"net/http"
+	neturl "net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,6 +23,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/node"
 	"github.com/shapeshift-sync/shapeshift/internal/node/nodetest"
+	"github.com/shapeshift-sync/shapeshift/internal/ops/admin"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 )
 
@@ -78,8 +82,8 @@ func (r *roamer) find(t *testing.T, spaces []string, id string) (fields, *client
 	return nil, nil
 }
 
-// Devices on two versions edit records while the log is trimmed, and none ever shows an addition of its own twice. At the end
-// each has drained on the same bad link, and has the sums and the conflicts that a fresh download gives it.
+// Devices on two versions edit records that move, while feeds are held back and the log is trimmed. None ever shows an addition of its
+// own twice. At the end each has drained on the same bad link, and has the conflicts that the server lists and a fresh download gives.
 func TestDevicesOnBadLinksAgreeWithTheServer(t *testing.T) {
 	t.Parallel()
 	dir, ctx, random := t.TempDir(), t.Context(), rand.New(rand.NewPCG(*roamingSeed, 0))
@@ -119,8 +123,10 @@ func TestDevicesOnBadLinksAgreeWithTheServer(t *testing.T) {
 	}
 	office := must.Get(client.Open(client.Config{Network: session.Network{URLs: []string{url}}, Bundle: catalog.Bundle(1), Storage: client.NewMemory()}))
 	defer office.Close()
-	for i, id := range ids {
-		must.Get(office.Space(spaces[i]).Create("jobs", id, fields{"address": "1 Elm, York", "hours": 0}))
+	operator, homes, heldBack := admin.New(url, ""), map[string]string{}, ""
+	for _, id := range ids {
+		homes[id] = spaces[0]
+		must.Get(office.Space(spaces[0]).Create("jobs", id, fields{"address": "1 Elm, York", "hours": 0}))
 	}
 	must.Do(t, office.Sync(ctx))
 	syncAll()
@@ -131,7 +137,7 @@ func TestDevicesOnBadLinksAgreeWithTheServer(t *testing.T) {
 			each.find(t, spaces, id)
 		}
 		job, s := r.find(t, spaces, id)
-		part := fmt.Sprint("Part ", step)
+		part, space := fmt.Sprint("Part ", step), spaces[n%3]
 		switch {
 		case action == 0:
 			r.Disconnect()
@@ -140,7 +146,18 @@ func TestDevicesOnBadLinksAgreeWithTheServer(t *testing.T) {
 		case action == 4 && n%4 == 0:
 			must.Do(t, r.Close())
 			launch(r)
+		case action == 5 && heldBack == "":
+			heldBack = space
+			must.Get(operator.Quarantine(ctx, heldBack, true))
+		case action == 5:
+			must.Get(operator.Quarantine(ctx, heldBack, false))
+			heldBack = ""
+		case action == 6 && space != homes[id] && heldBack != space && heldBack != homes[id]:
+			must.Do(t, office.Space(homes[id]).Move(ctx, "jobs", id, space))
+			homes[id] = space
 		case job == nil:
+		case action < 11 && n%2 == 0:
+			r.assign(t, spaces, id)
 		case action < 11:
 			field, by := map[uint32]string{1: "hours", 2: "minutes"}[r.version], map[uint32]float64{1: r.unit, 2: 60 * r.unit}[r.version]
 			must.Get(s.Increment("jobs", id, field, by))
@@ -156,13 +173,17 @@ func TestDevicesOnBadLinksAgreeWithTheServer(t *testing.T) {
 			}
 			must.Get(s.Update("jobs", id, fields{"notes": notes.String()}))
 		}
-		if n%16 == 0 && r.Status().State != session.Offline { // so that the devices get on, however busy the machine is
+		if n%16 == 0 && heldBack == "" && r.Status().State != session.Offline { // so that the devices get on, however busy the machine is
 			must.Do(t, r.Sync(ctx))
 		}
+	}
+	if heldBack != "" {
+		must.Get(operator.Quarantine(ctx, heldBack, false))
 	}
 
 	syncAll()
 	for _, r := range devices {
+		r.checkConflicts(t, url, spaces)
 		state := func() (lines []string) {
 			for _, id := range ids {
 				job, _ := r.find(t, spaces, id)
@@ -189,5 +210,59 @@ func TestDevicesOnBadLinksAgreeWithTheServer(t *testing.T) {
 		if downloaded := state(); !slices.Equal(followed, downloaded) || len(r.Rejected()) > 0 {
 			t.Errorf("a device has %d rejected edits, and showed\n%v\nwhere a download has\n%v", len(r.Rejected()), followed, downloaded)
 		}
+	}
+}
+
+// assign works offline, so that nothing changes the sum between reading it and writing it.
+func (r *roamer) assign(t *testing.T, spaces []string, id string) {
+	if r.Status().State != session.Offline {
+		r.Disconnect()
+		defer r.Connect()
+	}
+	if job, s := r.find(t, spaces, id); job != nil {
+		hours := hoursOf(job) + r.unit
+		must.Get(s.Update("jobs", id, map[uint32]fields{1: {"hours": hours}, 2: {"minutes": 60 * hours}}[r.version]))
+		r.added[id]++
+	}
+}
+
+func allConflicts(url, space string, version uint32) (all []listedConflict) {
+	for after := new(string); after != nil; {
+		var page struct {
+			Conflicts []listedConflict
+			Next      *string
+		}
+		answer := must.Get(http.Get(fmt.Sprintf("%s/v1/spaces/%s/conflicts?version=%d&after=%s", url, space, version, neturl.QueryEscape(*after))))
+		must.Get(0, errors.Join(json.NewDecoder(answer.Body).Decode(&page), answer.Body.Close()))
+		all, after = append(all, page.Conflicts...), page.Next
+	}
+	return all
+}
+
+type listedConflict struct {
+	ID        string
+	Lost, Won struct {
+		Author string
+		Value  any
+	}
+}
+
+// checkConflicts fails unless the device has just the conflicts that the server lists for it.
+func (r *roamer) checkConflicts(t *testing.T, url string, spaces []string) {
+	const line = "%s: %.20v lost to %.20v\n"
+	var shown, listed []string
+	for _, c := range r.Conflicts() {
+		shown = append(shown, fmt.Sprintf(line, c.ID, c.Lost.Value, c.Won.Value))
+	}
+	for _, space := range spaces {
+		for _, c := range allConflicts(url, space, r.version) {
+			if c.Lost.Author == r.Author() || c.Won.Author == r.Author() {
+				listed = append(listed, fmt.Sprintf(line, c.ID, c.Lost.Value, c.Won.Value))
+			}
+		}
+	}
+	slices.Sort(shown)
+	if slices.Sort(listed); !slices.Equal(shown, listed) {
+		t.Errorf("a device shows\n%v\nwhere the server lists\n%v", shown, listed)
 	}
 }

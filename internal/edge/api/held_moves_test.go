@@ -13,25 +13,28 @@ import (
 func saveAfterMoves(t *testing.T, heldAfter int, through string) answer {
 	t.Parallel()
 	admin, route := start(t), []string{"north:crew", "north:second", "north:third"}
-	steps := `{version: 6, steps: [{create: jobs, fields: {risk: int, title: string, hours: string}},
-		{convert: jobs.hours, to: {hours: number}, up: double(hours), down: string(hours)}]}`
-	admin.do("POST", "/v1/admin/catalog/publish", `{"files": [`+fileJSON("%s", steps)+`]}`).has(`{}`)
+	for _, steps := range []string{
+		`{version: 6, steps: [{create: jobs, fields: {risk: int, title: string, hours: string}}]}`,
+		`{version: 7, steps: [{convert: jobs.hours, to: {hours: number}, up: double(hours), down: string(hours)}]}`,
+	} {
+		admin.do("POST", "/v1/admin/catalog/publish", `{"files": [`+fileJSON("%s", steps)+`]}`).has(`{}`)
+	}
 	office := admin.member("office", nil).desk("office", route[0])
-	office.send(6, op("create", "jobs", "j", `{"hours": 2, "risk": 1}`)).verdicts("applied")
+	office.send(6, op("create", "jobs", "j", `{"hours": "2.0", "risk": 1}`)).verdicts("applied")
 	admin.publishRules(6, `{name: risk, collection: jobs, on: update, allow: 100 / after.risk > 0}`).has(`{}`)
 	for i, to := range route[1:] {
 		if i == heldAfter {
-			office.send(6, op("update", "jobs", "j", `{"hours": 3, "risk": 0}`)).verdicts("rule_undecided")
+			office.look().send(7, op("update", "jobs", "j", `{"hours": 3, "risk": 0}`)).verdicts("rule_undecided")
 		}
 		admin.do("POST", "/v1/spaces/"+route[i]+"/records/jobs/j/move?version=6", fmt.Sprintf(`{"to": %q}`, to)).has(`{}`)
 	}
 	if through != route[0] {
 		office = admin.member("office", nil).desk("office", through)
 	}
-	office.send(6, op("update", "jobs", "j", `{"title": "Pump", "hours": 2}`)).verdicts("applied")
+	office.look().send(7, op("update", "jobs", "j", `{"title": "Pump", "hours": 2}`)).verdicts("applied")
 	admin.publishRules(6).has(`{}`)
 	eventually(t, "no edit to be held", func() bool { return len(decode[model.Rules](admin.get("/v1/admin/rules").body).Held) == 0 })
-	return admin.get("/v1/spaces/" + route[2] + "/records/jobs/j?version=6").has(`{"risk": 0, "title": "Pump"}`)
+	return admin.get("/v1/spaces/" + route[2] + "/records/jobs/j?version=7").has(`{"risk": 0, "title": "Pump"}`)
 }
 
 func TestAWholeSaveUndoesItsWritersHeldEditAfterTheRecordHasMoved(t *testing.T) {
