@@ -141,9 +141,13 @@ func (w saving) tellBelow(q queued, v *View) {
 	for found := []descendant{{Key: op.Key}}; len(found) > 0; found = found[1:] {
 		for _, link := range w.device.t.Below(found[0].Table) {
 			children := maps.Collect(w.Children(link.Table, link.Slot, found[0].ID))
+			maps.DeleteFunc(children, func(_ string, r *lens.Record) bool { return r.Text(link.Slot) != found[0].ID })
+			for id := range w.overlay().Under.Children(link.Table, link.Slot, found[0].ID) {
+				children[id] = w.Record(link.Table, id) // a pending write may hide the colleague's that has put it here
+			}
 			for _, id := range slices.Sorted(maps.Keys(children)) {
 				child := descendant{lens.Key{Table: link.Table, ID: id}, found[0].hidden}
-				if met[child.Key] || children[id].Text(link.Slot) != found[0].ID {
+				if met[child.Key] {
 					continue
 				}
 				look := w.sightOf(v, child.Key)

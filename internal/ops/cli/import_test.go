@@ -125,6 +125,8 @@ func TestAFileAsPeopleSaveItGivesTheRightRecords(t *testing.T) {
 			{"id,due_date\n1,4-Mar-2027\n2,2027-03-05 00:00:00\n", "", "{due_date:2027-03-04} {due_date:2027-03-05}"},
 			{"id,seen\n1,2027-03-04T09:30:00+0100\n2,3/14/2027 12:05 AM\n", "", "{seen:2027-03-04T09:30:00+01:00} {seen:2027-03-14T00:05:00Z}"},
 			{"id;seen\n1;2027-01-01 10:00:00,1234567891+02\n2;2027-01-01 10:00:00.50\n", "", "{seen:2027-01-01T10:00:00.1234567891+02:00} {seen:2027-01-01T10:00:00.5Z}"},
+			{"id,seen\n1,2027-01-01 10:00:00.1234567891\n2,2027-01-01 10:00:00.000\n", "", "{seen:2027-01-01T10:00:00.1234567891Z} {seen:2027-01-01T10:00:00Z}"},
+			{"\ufefftitle,notes\r\n\r\n\"y\",\"4\r\n\"\r\n\n\"5\n\",\"6\r\n7\"", "", `{notes:4\r\n,title:y} {notes:6\r\n7,title:5\n}`},
 			{"id,seen\n1,2027-07-01 09:00\n", "--time-zone Europe/London", "{seen:2027-07-01T09:00:00+01:00}"},
 			{"id,status,active,hours\n1,Open,YES,NULL\n2,None,N/A,\\N\n", "", "{active:true,status:open} {status:none}"},
 			{"id,title,notes\n1,NA,NULL\n", "--null NULL", "{title:NA}"},
