@@ -476,14 +476,8 @@ export function check(events, judged = () => true) {
       erasures.get(id)?.t0 < t ||
       !surelyIn(id, space, t0, t) ||
       byJob.get(`${id}/${own}`)?.some((e) => e.t <= t && !(e.verdict?.t < t0));
-    // A device's own new child stays behind until its verdict, if the parent has left for where the device cannot see it.
-    const leftBehind = (id) => {
-      const [, child, job] = /^orphan (\S+) of (\S+)$/.exec(id) ?? [],
-        create = history.get(`${job}/caption:${child}`)?.[0].e;
-      return create && awaited(create) && !surelyIn(job, space, t0, t);
-    };
     for (const id of here.keys())
-      if (!jobs[id] && !leftBehind(id))
+      if (!jobs[id])
         bad(
           "P2",
           id.endsWith(" of ")
