@@ -2,7 +2,7 @@ package program
 
 import (
 	"encoding/json"
-	"slices"
+	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/erase"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -30,9 +30,13 @@ func (l *lowering) keptText() string {
 		for key := range shown {
 			values := l.t.Fold(key.Table, l.Records.Record(key.Table, key.ID).Cells)
 			array := l.t.Slot(l.version.Sources(collection)[0].Field(schema.ItemsField).Slot)
+			hiddenIDs := map[string]string{}
 			for hidden, id := range erase.ItemsOf(key, values[array.Index].Value) {
-				if _, isNamed := slices.BinarySearch(shown[key], id); isNamed {
-					meant[lens.Name{Collection: collection, ID: id}] = erase.HashOf(hidden)
+				hiddenIDs[id] = hidden
+			}
+			for _, row := range shown[key] {
+				if hidden := itemOfRow(hiddenIDs, row); hidden != "" {
+					meant[lens.Name{Collection: collection, ID: row}] = erase.HashOf(hidden)
 				}
 			}
 		}
@@ -52,4 +56,14 @@ func (l *lowering) keptText() string {
 func (l *lowering) hasItems(collection string) bool {
 	sources := l.version.Sources(collection)
 	return len(sources) > 0 && sources[0].Source.Kind == schema.Items
+}
+
+// itemOfRow looks up a row's item by its id. If other items share that id, the row's has marks after it, as in "p@job-1".
+func itemOfRow(byID map[string]string, row string) string {
+	for at := len(row); at > 0; at = strings.LastIndex(row[:at], "@") {
+		if hidden := byID[row[:at]]; hidden != "" {
+			return hidden
+		}
+	}
+	return ""
 }
