@@ -95,6 +95,7 @@ test("a conflict that is settled for the side that stands is settled for everybo
   await ana.holds("conflict");
   await ana.type("Notes", "Checked");
   await cleo.shows({ Notes: "Checked" });
+  await cleo.holds("conflict", "A colleague has settled it");
   expect(await cleo.screen.getByRole("button", { name: "Keep mine" }).count()).toBe(0);
 });
 

@@ -17,7 +17,9 @@ export function Clash({ conflict }: { conflict: Conflict }) {
   const inspection = collection === "inspections" ? id : "";
   const live = useRecord(inspections, inspection);
   const [deleted] = useQuery(inspections, { where: { id: inspection }, deleted: true });
-  const { what, since, choices } = (kind === "delete" ? deletion : overwrite)(conflict, live);
+  const card = (kind === "delete" ? deletion : overwrite)(conflict, live);
+  const settled: Card = { what: card.what, since: "A colleague has settled it that way." };
+  const { what, since, choices } = conflict.settled ? settled : card;
   return (
     <li className="conflict">
       <GitMerge />
