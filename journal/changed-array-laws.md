@@ -32,3 +32,12 @@
 | 14723, 15134, 15288, 16373 | A second create never removes an item | It replaces the list if the same device made the first. Its removals and writes are judged as any others | A create of a record that exists is an update |
 
 It became stricter in two ways. A `keep` that hides a colleague's later work must tell her, and so must a move to where the item has been removed.
+
+## A second reading
+
+A model that wrote neither the core nor these changes compared the three tests with their differences. It read the judge's rows, but not the judge's code, and did not replay their seeds.
+
+The first two tests are stricter. The third is sound: the user sees a fourth item only while her rewording is among the rejections, and the retry gives exactly what she saved.
+
+No row of the judge lets a value go untold. Most allow a conflict where none was wanted, and those that drop one are cases in which the user had seen the value or nothing is hidden.
+But the author of the fixes bent the judge in sixteen places, each for a seed or a few, so it is no longer independent of the code. [The check of ordinary use](ordinary-use.md) is, and should have the last word.

@@ -82,3 +82,20 @@ To list only the subjects who had written to the space was tried, and withdrawn:
 
 One wrong guess is worth keeping. When 411 edits of one launch were rejected as `record_missing`, it looked like a lost record. But the rule had refused the create of the launch's mark, and each later edit created that mark again.
 A create on top of a pending create needs that one, although it has every field. Each edit was kept, and its device told, so the workload now spares a launch's first edit.
+
+## A second reading
+
+A model that wrote neither the core nor these changes read each row, the new judge in `intent.js`, and the differences in the second run's checker, `chase` and `lab/bugs`. It did not run the audits.
+
+The rows follow from the design, and the stories in `lab/bugs` now assert more than they did. These are the looser ones:
+
+| Looser | Verdict |
+|---|---|
+| Any reading of a text that can be cut in several ways | Sound. Only a part that holds the separator opens the choice, and whoever loses a part must still be told |
+| A raced array may stay as written | Sound for values. But `makesChange` only counts items, so it would miss a wrong order after a race or a rejection. The laws of arrays check that |
+| A sum with a pending change may lack colleagues' newest additions | Sound. It is a figure that was true, it never falls, and the final one is exact |
+| A conflict between a delete and an undelete | Sound, since one of two wishes has lost. The excuse is wider than that: it passes any conflict with no field on such a ticket, and does not ask whether the two ops raced |
+| A doubt about a sum after a rejected addition | Sound, and again wider than it must be: any earlier rejection of that writer's on that ticket excuses it. Both excuses can hide only a needless conflict, and never a loss |
+| A value that repeats a rejected edit's is not written | Sound. Its author has the rejection, and a retry applies it |
+
+Strangers' forbidden edits have since been left out of the list, in the way that is withdrawn above. [That has its cost](changed-verdict-tests.md#a-second-reading). Who may follow a moved record was not part of this reading.

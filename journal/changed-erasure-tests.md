@@ -37,3 +37,15 @@ Not ported:
 | `TheCopiesThatMovesMakeCountTowardsTheMoversQuota`, `AMoveTakesItsFiles…` | A file could not be read until it was copied | It can, and only the copy waits | The new space reads the old one's bytes |
 | `AnErasureLetsAFileFollowAnotherRecordThatHasMoved` | The old space stopped serving the shared photo | It serves it until the other record is erased too | Its copy of that record names the photo |
 | `ARemovalLosesToAnEdit…`, `ASpaceThatOnceErasedAFile…`, `ABackupAsksAgainForAFile…` | | Gone | They tested commands and debts that no longer exist |
+
+## A second reading
+
+A model that wrote neither the core nor these changes compared the Go tests of erasure and files with release 0.1's. It compared by name, and line by line where 0.1 kept a test in a file about those.
+
+The changed rows are sound. Where another verdict has replaced `record_erased`, the test still waits until the values are gone. A file that stays longer is one that a history or a moved record's copy still names.
+
+**One test that was not ported hid a bug.** `AnErasureTellsItemsWithOneIDApart` was left out for a known issue, and not brought back when that was fixed. It failed on 26 of 60 seeds.
+If items share an id, their rows are named like `p@job-1`. A rejected HTTP edit to such a row did not note its item, so its values outlived the erasure, with no word to the admin.
+That is fixed, and 120 seeds pass. As in its sibling, the test's rejected edits have an unknown field in place of a wrong type. It no longer avoids jobs that share an id.
+
+`AChildNeverOutlastsItsErasedParent` stands for `purge_test.go`. The two tests that used the old protocol have still not been retold.

@@ -14,3 +14,12 @@
 | Planted: `informed-author-saw-all`, `skip-keeps-cursor`, `pinned-twice`, `lost-pin-ignored`, `no-trail`, `delivery-not-awaited` | Planted | Replaced by bugs in seats, receipts, parcels, deletes and repairs | Their code is gone |
 | Planted: `no-freeze` | Caught as P2 | Caught as P16 | The log now shows the freeze |
 | Six tests in `internal/node` of a command on which every replica panics | It was refused | They have no counterpart there. `TestWorkThatFailsOrPanicsLeavesNothingAndHarmsNoOther` and `TestAPanicInAHandlerFailsOneCall` cover a panic at the leader | Replicas run no logic, and the shard's machine no longer refuses commands |
+
+## A second reading
+
+A model that wrote neither the core nor these changes read the rows, and checked that each deleted test of the suite and of `internal/node` is accounted for. It did not read `lab/history` line by line, or run the suite.
+
+The rows follow from the design. One is looser than it must be: a pending sum after a move or a download is not compared at all, so this suite would miss an addition that shows twice.
+The promise check and [the Go client's roaming test](changed-go-client-tests.md) would catch that.
+
+A rejected create of a child no longer takes an id for ever. The suite still accepts any `id_taken` for a move, so only the tests in `internal/shard/routing` guard that.

@@ -38,3 +38,5 @@ The rows follow from the design. Where a removal now stands against a late chang
 - **"Another item does not inherit it" now expects that it does,** with a conflict. On real nodes `keep("lost")` leaves the hidden value on the wrong item. It is a known issue, with a test in [`untold.test.ts`](../js/client/test/untold.test.ts).
 - **An item that keeps its label is sure,** so a copy that replaces an item with one of the same label passes on its hidden values unreported. The design lists this among what cannot be told from a deliberate edit. The stories now change the label, so they no longer pin this case.
 - **"One that leaves no trace of the other"** tells nobody that two additions became one item. No value is lost, so that is sound.
+
+A later reader found the first of those three fixed: `keep("lost")` takes the hidden value off the wrong item, and its test passes. Since the switch, only the two stories of [entities](changed-verdict-tests.md) have changed in `spec/vectors`.

@@ -26,3 +26,10 @@ No test had a device during a rebuild. `js/client/test/drafts.test.ts` does, and
 | `drafts_erased` | It waited for an `erase` op in the log | It waits until the log lacks the value | The erasure of a field is only in the catalog |
 
 The React tests are no longer type-checked, since the SDK's test support, which they import, has no types.
+
+## A second reading
+
+A model that wrote neither the core nor these changes compared each row with the differences in the tests. It did not run the browsers.
+
+Every row follows from the design, and no other expectation has changed. Where a conflict or a rejection has gone from a screen, the test finds the same work in the other list, also after a reload.
+The two tests of a stale `keep` are stricter than before, since they demand that later work stays.

@@ -19,3 +19,12 @@ a refused edit shows again after a restore, and a pending edit stays off another
 
 The other dropped tests were sorted by their titles alone. Most need a second record under a used id, or assert fields of the first protocol. These may still apply, and have not been retold:
 a restore whose queue does not fit a second time, pending children of a parent that a restore has lost, and pending writes to a lost entity.
+
+## A second reading
+
+A model that wrote neither the core nor these changes compared each row with the differences in the tests.
+
+They are sound. A device that shows -79 shows what the server will store, and the conflict then offers the typed 11. The judges are stricter.
+The last row is out of date: the bound on the core's size has since been raised from 104,000 to 110,000 bytes.
+
+Pending work on a lost parent and a lost entity is now retold in [`lost-history.test.ts`](../js/client/test/lost-history.test.ts). It is kept, and counts once when they return. A restore whose queue does not fit a second time is still not retold.

@@ -12,3 +12,13 @@
 | Two stories of entities in `doubts.yaml` | The delete counted as applied, and was left out | It is rejected as `record_in_use`. The records are as before | Its user was not told |
 | `AnErasureSaysThatAFieldIsInsideAnArray` | The erasure was refused | It is refused only while something has the values | [Such a field can be erased](bugs/field-of-item-cannot-be-erased.md) |
 | `ForbiddenEditsAreListedFirstAndInPages` | Any subject's were listed | Only those of a subject who has written there, and a stranger's must not be | Any token could fill the list |
+
+## A second reading
+
+A model that wrote neither the core nor these changes compared each row with the differences in the tests.
+
+The first five rows and those on kept edits, entities and fields are stricter than before. To delete the old file store keeps the two tests of erasing again on the path that they were written for.
+
+The last row gives an admin less than release 0.1 did. The forbidden edits of a colleague who has only ever been able to read are no longer listed. No work is lost: the server never kept those edits' content, and her device keeps them and tells her.
+
+One test had been missed. "Every version agrees on a customer whose delete races…", in `operations.test.ts`, still expected no rejection. It now demands `record_in_use`, and the same records.

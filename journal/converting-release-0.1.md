@@ -72,3 +72,20 @@ These are left behind on purpose, or are approximate:
 - The copies of departed records that a repair after `cluster abandon` would use. Release 0.1 had none.
 
 Devices' stores have [an entry of their own](converting-devices.md).
+
+## A second reading
+
+A model that wrote neither the converter nor its checks read what those allow. It did not run them.
+
+**The released fixture.** `fixture.tar.xz` and `expected.json` are byte for byte those that were made with release 0.1. The story and the observer differ only in layout, exports and options.
+Each rule in `allowed.mjs` is one of the four changes that the design foresaw, and puts one exact value in place of another. Two compare less: Tom's offline rows are matched by record and `sku`, and the new conflict on `keyed`
+is compared by its kind, its loser and the two quantities. Neither has an old value to compare with. The checker has become stricter about conflicts after a restore.
+
+| What else is allowed | Verdict |
+|---|---|
+| `lab/upgrade` compares a conflict only in its record's present space | Sound for the work, which can still be kept there. A loser who had not synced and does not follow that space is not told, as she would be after a move under this release. The guide says where conflicts are listed |
+| It compares an overwrite by what `keep("lost")` would change | Sound, since that is what a user can have back. It does not compare the winner's values, or the work in a `delete` conflict. The released fixture does |
+| An item with a missing or repeated id gets its own | Sound, and in the guide. All its other values must be equal. For `items 291` the test compares only the number of rows and their `value` |
+| The upgrade's own check ignores marks in a record with an array that is stored as a whole field | Wider than it must be: it ignores the marks on that record's other fields too. Values are still compared, and the marks are a known issue |
+
+`TestReadsWhatTheLastReleaseRead` went with the old core, and no page said so. It compared the two cores' readings of random histories. `TestEveryRecordedStateReadsAsItDid` does that for over 2,000 recorded states, but not for each op's changes.
