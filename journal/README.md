@@ -201,6 +201,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Tests of values and conflicts whose expectations changed](changed-value-tests.md) | Which expectations did kept figures and notices change? |
 | [The SDK's tests whose expectations changed](changed-sdk-tests.md) | What does an app see that differs from release 0.1, and why? |
 | [The tests that changed so that releases can run together](changed-release-tests.md) | What do an old SDK and an old node now get? |
+| [The Go client's tests, and other tests that were deleted](changed-go-client-tests.md) | Which of their stories are still told, and what did the others hide? |
 | [The HTTP tests whose expectations changed](changed-http-tests.md) | Which answers over HTTP differ from release 0.1, and why? |
 | [The tests of files and erasure that changed](changed-erasure-tests.md) | Which expectations about files and erasure differ from release 0.1, and why? |
 | [The tests of verdicts that changed](changed-verdict-tests.md) | Which expectations changed with the fixes to verdicts, restores and erasure? |

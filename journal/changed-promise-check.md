@@ -54,3 +54,19 @@ Five of these nine need a restore. The core no longer compares positions to tell
 
 The first guess at the child without its parent was that the erasure had the wrong home for a child that a late edit had created. The record showed otherwise: the children that stayed were just those missing from one old space's list.
 For the sync that never ended, we also thought of answering a push in slices, and of shrinking pushes on the device. The first cannot divide a run, and the second gives up the resumption of uploads. Neither was built.
+
+## A second reading
+
+A model that wrote neither the core nor these changes read each row, and the differences in the three checkers. It played the doubtful rows on real nodes, and made the main run twice with seed 27101. **Both runs failed,** on views that were wrong for a moment. Their final states were right.
+
+Most rows follow from the design, or are stricter. Three hid something that a technician would call a bug, and each is now [a known issue](../docs/known-issues.md).
+
+| Row | What was found |
+|---|---|
+| A device's own child may show without its parent | The plain case is fixed in both clients, so the excuse has been removed. The second run then found one that the excuse would have hidden, for half a second. Its six other lone children were colleagues', below a job whose children were being erased |
+| A sum with a pending addition has only the additions of the last sync | As a rule that is sound, but the SDK does not meet it. If its user adds again while a sync is under way and the job moves, the old figure outlasts that sync. Each run had one short sum, and the second was traced: 111 for 120 |
+| A loser in a lost history may go untold | Ana writes "unsafe" and goes offline. Bo overwrites that unseen, Cy replaces his value, and a restore loses all three. In four of the six orders of their return, Ana is never told. Without the restore she would be |
+
+The last follows from two rules of the design: no conflict of a lost history survives, and a late op gives way in silence to one whose cursor had reached it. So the run of restores keeps its excuse, and [a test](../js/client/test/lost-history.test.ts) has the strict expectation.
+
+Who may follow a moved record was not part of this reading.

@@ -9,3 +9,7 @@
 | `TestFramesChangeOnlyWithTheProtocolVersion` | The hello has 18 | It has 19 | Release 0.1 spoke 18 |
 | `TestAClusterIsUpgradedNodeByNode` | `Node.Protocol` rises at the end | A gate is shut at every step before that, and then open | Gates have names |
 | The example of Welcome | It ends with the capabilities | It ends with a refusal | A new field |
+
+## A second reading
+
+A model that did not make these changes read the rows, and the first test. They are sound. The old SDK is still refused, and its user's work now arrives as well. The other rows change no promise to a user.
