@@ -34,9 +34,6 @@ const (
 	perEdit = 25 * time.Microsecond
 	perOp   = 10 * time.Microsecond
 	perByte = 100 * time.Nanosecond
-
-	perMergedByte = 5 * time.Nanosecond
-	perSkippedOp  = 500 * time.Nanosecond
 )
 
 // Edits returns the price of deciding edits that come in so many runs, and take so many bytes unpacked.
@@ -46,18 +43,6 @@ func Edits(runs, edits, bytes int) time.Duration {
 
 // Ops returns the price of so many ops, beyond the first of each edit.
 func Ops(count int) time.Duration { return time.Duration(count) * perOp }
-
-// Chains returns the further price of so many ops, each of which may have to look at the most ancestors that any does.
-func Chains(count int) time.Duration { return 3 * Ops(count) }
-
-// Merges returns the price of merges that may have to read so many stored bytes. It is the most that they can
-// cost, since they are made later, and on other nodes.
-func Merges(bytes int) time.Duration { return time.Duration(bytes) * perMergedByte }
-
-// Skips returns the price of taking so many ops past so many spaces, which are told of the records that some create.
-func Skips(spaces, ops, creates int) time.Duration {
-	return time.Duration(spaces) * (time.Duration(ops)*perSkippedOp + Ops(creates))
-}
 
 // Frame returns the price of reading a frame of so many bytes from a device.
 func Frame(bytes int) time.Duration { return perFrame + time.Duration(bytes)*perReadByte }
@@ -79,12 +64,6 @@ var Processors = Lane{}
 
 // Writes returns the lane of the edits for a shard.
 func Writes(shard uint32) Lane { return Lane{'w', shard} }
-
-// Applies returns the lane of those edits that have turned out, once unpacked, to hold many ops or merges.
-func Applies(shard uint32) Lane { return Lane{'a', shard} }
-
-// Rules returns the lane of those edits that have turned out to take the rules many steps.
-func Rules(shard uint32) Lane { return Lane{'u', shard} }
 
 // Moves returns the lane of the records that move. There is one for all shards, since each move takes two.
 func Moves() Lane { return Lane{'m', 0} }
@@ -173,12 +152,6 @@ func (a *Account) pace(ctx context.Context, work, burst time.Duration) error {
 // The caller calls done once the shard has answered.
 func (a *Account) Turn(ctx context.Context, lane Lane, work time.Duration) (done func(), err error) {
 	return a.turn(ctx, lane, lane.weight(work), work)
-}
-
-// TurnToMeasure waits until the subject may have a shard measure a space. All of its edits to the space may ask at
-// once, and only the first has much to read if they go one at a time. The work is charged where it runs.
-func (a *Account) TurnToMeasure(ctx context.Context, shard uint32) (done func(), err error) {
-	return a.turn(ctx, Lane{'q', shard}, window, 0)
 }
 
 // TurnToStore waits until the subject may write so many bytes to the file store. Large writes go one at a time, since

@@ -134,7 +134,9 @@ func (d *Decider) decide(ctx context.Context, shard uint32, q *Request, runs []R
 	err = d.config.Leader.Do(ctx, shard, name, func(tx *lead.Tx) (err error) {
 		w = work{Decider: d, tx: tx, request: q, now: uint64(max(now.UnixMilli(), 1)), today: d.meter.Add(now, shard, q.Subject, 0)}
 		if w.compiled, err = d.compiled(shard, tx); err == nil {
+			began := time.Now()
 			w.decideAll(runs, unpacked)
+			w.reply.Work += time.Since(began)
 		}
 		return err
 	})
@@ -150,7 +152,7 @@ func (d *Decider) decide(ctx context.Context, shard uint32, q *Request, runs []R
 		d.unblocked.Store(shard, true)
 	}
 	reply.Outcomes, reply.Stop, reply.Search = append(reply.Outcomes, w.reply.Outcomes...), w.reply.Stop, w.reply.Search
-	reply.Ops += w.reply.Ops
+	reply.Work += w.reply.Work
 	return nil
 }
 

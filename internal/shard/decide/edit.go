@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
@@ -221,7 +222,7 @@ func (w *work) apply(e *edit) *lens.Error {
 	}
 	w.noteCreates()
 	w.bindCreated()
-	w.written, w.reply.Ops = w.written+uint64(len(e.body)+len(ops)*quota.OpBytes), w.reply.Ops+len(ops)-1
+	w.written, w.reply.Work = w.written+uint64(len(e.body)+len(ops)*quota.OpBytes), w.reply.Work+budget.Ops(max(len(ops)-1, 0))
 	e.verdict = w.verdictAt(e, w.stamp.Position)
 	e.verdict.Stray = out.Stray
 	for _, position := range out.AppliedAt {

@@ -1,6 +1,8 @@
 package decide
 
 import (
+	"time"
+
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -227,8 +229,8 @@ type Reply struct {
 	Stop     Stop
 	// Search is set if Stop is [Elsewhere].
 	Search Search
-	// Ops counts the ops that were decided beyond the first of each edit, which the sender could not see in packed edits.
-	Ops int
+	// Work is what the sender could not price from the edits' sizes: their ops beyond the first, and the time for which they held their spaces.
+	Work time.Duration
 }
 
 // A Search is what the carrier of an edit must find before the edit can be decided. Its addresses all name their homes.
@@ -260,13 +262,13 @@ func (s *Search) read(r *wire.Reader) {
 
 func (a *Reply) encode() []byte {
 	b := wire.AppendList(make([]byte, 0, 64), a.Outcomes, (*wire.Outcome).Append)
-	return a.Search.append(wire.AppendUint(wire.AppendUint(b, a.Stop), a.Ops))
+	return a.Search.append(wire.AppendUint(wire.AppendUint(b, a.Stop), a.Work.Microseconds()))
 }
 
 // DecodeReply decodes the answer of [Method], and keeps the bytes.
 func DecodeReply(encoded []byte) (a Reply, _ error) {
 	r := wire.NewReader(wire.Freeze(encoded))
-	a.Outcomes, a.Stop, a.Ops = wire.ReadList(&r, (*wire.Outcome).Read), Stop(r.Uint32()), int(r.Uint32())
+	a.Outcomes, a.Stop, a.Work = wire.ReadList(&r, (*wire.Outcome).Read), Stop(r.Uint32()), time.Duration(r.Uint32())*time.Microsecond
 	a.Search.read(&r)
 	return a, r.End()
 }

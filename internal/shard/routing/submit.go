@@ -142,8 +142,8 @@ func (k *carrier) send(ctx context.Context, name string, runs []Run, visit *deci
 	if err != nil {
 		return reply, err
 	}
-	if reply, err = decide.DecodeReply(encoded); reply.Ops > 0 {
-		k.Account.Spend(budget.Ops(reply.Ops))
+	if reply, err = decide.DecodeReply(encoded); err == nil {
+		k.Account.Spend(reply.Work)
 	}
 	switch {
 	case err != nil:

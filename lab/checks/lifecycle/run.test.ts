@@ -45,7 +45,7 @@ test("each op counts once through moves, retries, erasures, kills and a restore"
     spoil(copy);
     judgeEnding(ledger, copy);
     assert.ok(
-      ledger.findings.splice(0).some((each) => each.startsWith(`${kind}:`)),
+      ledger.findings.splice(0).some((each: string) => each.startsWith(`${kind}:`)),
       kind,
     );
   }
