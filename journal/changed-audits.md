@@ -49,7 +49,7 @@ The design's summary of what users see does not have these, but its rules do.
 
 | Where | Before | Now | Why |
 |---|---|---|---|
-| `combinations` | Somebody who had never used the old space could not edit a moved record | Nobody can, if the move has `cutOff` | Without it, any writer of the old space may follow for the retention. **That default is more open than release 0.1's** |
+| `combinations` | Somebody who had never used the old space could not edit a moved record | The same, but the edit is `forbidden`, and is kept in the new space. `cutOff` is checked too | For a time only `cutOff` stopped that writer. [That was undone](seats.md#cutting-off-writers) |
 | `limits` | An edit that follows a move after the retention is kept in the old space | It is `forbidden`, and kept in the new one | A pointer is for ever |
 | `churn` | A write to an expired box is `record_deleted`. For an item, either code was excused | It is `record_missing` only if the delete is older than the retention | An expired id leaves no trace |
 | The second run, `chase` | A device's sum or set always has every change that its copy has | While it awaits the result of its own change, it may lack colleagues' newest ones. It may never lose one that it showed, or show one twice | A record that comes whole may or may not hold an edit that has no verdict |

@@ -25,7 +25,7 @@ The same tester made the fixes below, so nobody else has checked those.
 | Restores | A namesake takes the id of a job that has moved | It is `id_taken`. If a restore has undone the move, the two creates are one record, and values that collide must be a conflict | An id is taken for ever |
 | Restores | No create ends on the other side of a partition | The create of a record that was on show may, since it is an update | The check was wrong |
 | Story D50 | A late child with the id of the new space's own is `forbidden` | It is `id_taken` | An id belongs to one address |
-| Story D50 | A writer who first used the old space after the move is not forwarded | That writer is stopped only by `cutOff`, and the edit is kept | **This promise is weaker.** [The design of moves](seats.md) dropped it on purpose |
+| Story D50 | A writer who first used the old space after the move is not forwarded | The same, but the edit is `forbidden`, and is kept in the new space. `cutOff` is checked too | For a time only `cutOff` stopped that writer. [That was undone](seats.md#cutting-off-writers) |
 
 `load.mjs` speaks protocol 8. The main run's `--tamper` has two more planted faults, for the rules on hidden work and on children without parents. The list of promises has gained D92 to D95.
 

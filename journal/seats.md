@@ -38,7 +38,18 @@ If the destination has yet to finish the move by which a seat left it, the sourc
 A pointer says whether the old space's writers may follow it. The first draft asked only the edit's own space, as the model does. But a job that goes from a contractor to the office, and is only then moved on with the cut-off, would stay open to the contractor.
 So every pointer on the way must allow it. For the same reason a child that is created late leaves on its parent's terms: otherwise anybody who may write to both spaces would open a door by adding a photo.
 
-The first core also required that the old space had met the subject before the move, which cost a commit on a first read and stopped nobody who had a token then. That is gone.
+The first core also required that the old space had met the subject before the move. We dropped that, since it cost a commit on a first read. That was wrong: somebody who joined a crew could then edit every job that had left it in 90 days, unless each move had asked otherwise. These options were weighed on paper.
+
+| Who may follow a record | Outcome |
+|---|---|
+| Those who had written to the space | It rejects a new technician whose first edit is the late one |
+| Those whose edit has a cursor from before the move | A writer can make one up |
+| Those whose token is from before the move | An honest device returns with a new token |
+| Those in the census of devices | It loses sightings, and knows nothing of HTTP readers or of rights |
+| Those with a signed proof of a read | It alone would survive a restore. It needs a cluster's secret, and a change to both clients and to every HTTP caller |
+| **Those whom the space had met** | Chosen again. A first edit notes it in a row that the leader reads anyway. A first read costs one commit, and a reconnection one row's read. An upgrade carries the rows of 0.1 over |
+
+A restore loses the meetings since its backup. So if a record moves before a technician who was new since then has reconnected, her edit is rejected and kept, as it was in 0.1.
 
 ## What the model had left out
 

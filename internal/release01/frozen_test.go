@@ -11,7 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
-const checksum = "27e9d3933cac4e80ce99cf3e0498512a5e5db5d845524c3e5ef886eeaf66abdf"
+const checksum = "2f5f5eed47c148bfc786d9617fdc09a01cc0bf4813a9ae1693b107c1e0768736"
 
 func TestTheCodeIsFrozen(t *testing.T) {
 	hash := sha256.New()

@@ -682,10 +682,12 @@ const stories = {
       (await Promise.all(edits.map((e) => e.verdict))).map((v) => v.code ?? v.status),
       ["applied", "id_taken"],
     );
-    await c.must(`/v1/spaces/${S}/records/jobs/j/move?version=1`, { to: away, cutOff: true });
     const stranger = await post(c, S, { op: "update", set: { note: "eve" } }, w.token("eve", [S]));
     same(stranger.body.verdicts[0].code, "forbidden");
     same((await c.all(away, "rejections", "rejections")).at(-1).ops[0].set, { note: "eve" });
+    await c.must(`/v1/spaces/${S}/records/jobs/j/move?version=1`, { to: away, cutOff: true });
+    const cutOff = await post(c, S, { op: "update", set: { note: "cut off" } }, token);
+    same(cutOff.body.verdicts[0].code, "forbidden");
     same(
       [(await get(c, away)).note, (await get(c, away, "own")).photos[0].url],
       ["late", "theirs"],

@@ -101,10 +101,26 @@ test("late edits meet old writes, follow old moves, and leave erased ids alone",
       .map(({ lost }) => [lost.subject, lost.value]),
     [["sue", "Sue's title"]],
   );
-  assert.deepEqual(
-    await late(op("update", "moved", { bolts: 15 }, { bolts: 10 })),
-    ["applied"],
-  );
+  // Release 0.1 had met Sue before the move, and had never met Sam.
+  const follow = op("update", "moved", { bolts: 15 }, { bolts: 10 });
+  for (const [subject, verdict] of [
+    ["sam", "forbidden"],
+    ["sue", "applied"],
+  ]) {
+    const token = w.offline(
+      "token",
+      "--key",
+      w.key,
+      "--subject",
+      subject,
+      "--write",
+      A,
+    );
+    const edits = [{ seq: 1, seen: cursor, ops: [follow] }];
+    const body = { version: 2, writer: `${subject}-late`, edits };
+    const [got] = (await w.must(`spaces/${A}/edits`, { token, body })).verdicts;
+    assert.equal(got.code ?? got.status, verdict);
+  }
   assert.equal((await read(w, "moved", 7, B)).bolts, 15);
   assert.deepEqual(await late(op("create", "erased", { title: "Again" })), [
     "record_erased",

@@ -223,6 +223,27 @@ func TestMoves(t *testing.T) {
 		s.job(b, "goes", 1).has(`{"notes": null}`)
 	})
 
+	run("only those who had used the old space follow a record out of it", func(s *server, a, b, c string) {
+		writer, reader, newcomer := s.desk("writer", a), s.desk("reader", a), s.desk("newcomer", a)
+		writer.send(1, create("x", `{"title": "Pump"}`), create("y", `{"title": "Pump"}`))
+		reader.look()
+		onlooker := &desk{server: s.as(auth.Grant{Subject: "onlooker", Read: []string{a}}), space: a, name: "viewer", seen: "0"}
+		onlooker.look().send(1, update("x", `{"notes": "theirs"}`))
+		s.tour("x", a, b, c)
+
+		newcomer.look().send(1, create("own", `{"title": "Valve"}`), update("x", `{"notes": "theirs"}`), photo("q", "x", "")).
+			verdicts("applied", "forbidden", "forbidden")
+		s.desk("onlooker", a).send(1, update("x", `{"notes": "theirs"}`)).verdicts("forbidden")
+		writer.send(1, update("x", `{"title": "Big pump"}`)).verdicts("applied")
+		reader.send(1, photo("p", "x", "")).verdicts("applied")
+		newcomer.send(1, op("delete", "inspections.photos", "p", "")).verdicts("forbidden")
+		s.job(c, "x", 1).has(`{"title": "Big pump", "notes": null, "photos": [{"id": "p"}]}`)
+		s.get("/v1/spaces/" + c + "/rejections").has(`{"rejections": [{"subject": "newcomer"}, {"subject": "onlooker"}, {"subject": "newcomer"}]}`)
+
+		s.tour("y", a, b)
+		newcomer.send(1, update("y", `{"notes": "mine"}`)).verdicts("applied")
+	})
+
 	run("writers can be cut off and their edits are kept", func(s *server, a, b, c string) {
 		cutOff := func(id, from, to string) {
 			s.do("POST", "/v1/spaces/"+from+"/records/inspections/"+id+"/move?version=1", fmt.Sprintf(`{"to": %q, "cutOff": true}`, to)).has(`{"cutOff": true}`)

@@ -111,7 +111,7 @@ func askSpace[T any](
 	s *Server, c *call, read query.Read[reads.Question, reads.Answer[T]], q reads.Question,
 ) (answer reads.Answer[T], _ error) {
 	c.tab.Settle() // the page before has been sent
-	q.Payer, q.Wait = c.grant.Payer(), s.Wait
+	q.Payer, q.Wait, q.MayWrite = c.grant.Payer(), s.Wait, c.grant.IsWriterOf(q.Space)
 	ctx, cancel := context.WithTimeout(c.ctx, s.waitFor(&q))
 	defer cancel()
 	ask := func() error {
@@ -136,6 +136,8 @@ func askSpace[T any](
 	} else if answer.Long && !q.Patient {
 		q.Patient = true
 		return askSpace(s, c, read, q)
+	} else if answer.IsStranger {
+		s.Shards.Meet(ctx, q.Space, q.Payer, answer.Head.Position)
 	}
 	if err := c.tab.Add(2 * answer.Size); err != nil { // the answer, and the body made from it
 		return reads.Answer[T]{}, err

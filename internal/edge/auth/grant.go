@@ -93,6 +93,9 @@ func (g *Grant) CanRead(space string) bool { return g.CanWrite(space) || matchAn
 // CanWrite reports whether g may edit space.
 func (g *Grant) CanWrite(space string) bool { return g.Admin || matchAny(g.Write, space) }
 
+// IsWriterOf reports whether g may edit space, and is not an admin's, which may edit any.
+func (g *Grant) IsWriterOf(space string) bool { return !g.Admin && g.CanWrite(space) }
+
 func matchAny(patterns []string, space string) bool {
 	return slices.ContainsFunc(patterns, func(pattern string) bool { return match(pattern, space) })
 }

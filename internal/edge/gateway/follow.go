@@ -56,14 +56,16 @@ type follow struct {
 	conn   *conn
 	cancel func()
 
-	next     query.Pull // its Cursor is the last position queued for the device
-	head     uint64     // the highest position heard of
-	end      flow.Mark  // of its last frames in the outbox
-	pulling  bool
-	caughtUp bool   // CaughtUp has been sent
-	synced   uint64 // the last Sync that it does not hold up
-	left     bool
-	pulled   int // bytes
+	next      query.Pull // its Cursor is the last position queued for the device
+	head      uint64     // the highest position heard of
+	end       flow.Mark  // of its last frames in the outbox
+	pulling   bool
+	caughtUp  bool   // CaughtUp has been sent
+	synced    uint64 // the last Sync that it does not hold up
+	left      bool
+	isPullDue bool // even if the device is level
+	isMet     bool // the space is known to have met the subject
+	pulled    int  // bytes
 }
 
 func (c *conn) follow(frame *wire.Follow) error {
@@ -218,11 +220,26 @@ func (f *follow) change(u feed.Update) {
 	f.head = max(f.head, u.Head)
 	switch {
 	case f.left || f.pulling || u.Head <= f.next.Cursor:
+	case f.next.MayWrite: // a pull has the space meet the subject
+		f.startPulling()
 	case u.Continues(f.next.Cursor) && u.Revision <= c.revision && c.queued < roomyBytes && c.afford(len(u.Frame)):
 		f.offer(u.Frame)
 		f.next.Cursor = u.Head
 	default:
 		f.startPulling()
+	}
+}
+
+// isToBeMet reports whether the subject may write to the space, and that may have yet to meet it. The caller holds conn.mu.
+func (f *follow) isToBeMet() bool { return !f.isMet && f.conn.grant.IsWriterOf(f.next.Space) }
+
+// meetAll is for a new token, which may write to spaces that the last could only read. The caller holds c.mu.
+func (c *conn) meetAll() {
+	for _, f := range c.follows {
+		if f.isToBeMet() {
+			f.isPullDue = true
+			f.startPulling()
+		}
 	}
 }
 
@@ -245,7 +262,7 @@ func (f *follow) catchUp() {
 	defer c.gateway.metrics.catchingUp.Dec()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for !f.caughtUp || f.synced < c.syncAsked || f.next.Cursor < f.head {
+	for !f.caughtUp || f.synced < c.syncAsked || f.next.Cursor < f.head || f.isPullDue {
 		// The first page is a linearizable read that starts after this Sync arrived, so its head
 		// covers all that the Sync asks for.
 		sync := c.syncAsked
@@ -291,6 +308,7 @@ func (f *follow) pull() (head, move uint64, ok bool) {
 			return 0, 0, false
 		}
 		c.pulls++
+		f.next.MayWrite, f.isPullDue = f.isToBeMet(), false
 		page, err := f.fetchAfforded()
 		f.awaitTurn(len(page.Frames))
 		c.pulls--
@@ -317,6 +335,9 @@ func (f *follow) pull() (head, move uint64, ok bool) {
 		}
 		c.settle()
 		f.next.Cursor, f.next.Resume = page.Cursor, strings.Clone(page.Resume)
+		if f.next.MayWrite && !page.IsStranger {
+			f.next.MayWrite, f.isMet = false, true
+		}
 		f.pulled += len(page.Frames)
 		f.next.Sliced = f.next.Sliced && f.pulled < slicedBytes
 		f.next.Snapshot, f.next.Tail, f.next.Time = false, false, 0

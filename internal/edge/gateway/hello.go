@@ -164,6 +164,7 @@ func (c *conn) renew(token string) error {
 			c.deny(space)
 		}
 	}
+	c.locked(c.meetAll)
 	return nil
 }
 

@@ -6,8 +6,10 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -49,5 +51,30 @@ func TestVerdictsOnLateEditsWaitForADeviceWhoseLinkHasDropped(t *testing.T) {
 	d = s.dial(t, hello("ana:north", 1), late)
 	if got := await[*wire.Verdicts](d).Outcomes; len(got) != 1 || got[0].Verdicts[0].Space != away {
 		t.Errorf("the outcomes are %+v", got)
+	}
+}
+
+func TestOnlyASubjectsFirstReadOfASpaceChangesIt(t *testing.T) {
+	t.Parallel()
+	s := startNodes(t, 1, nil)[0]
+	connect := func() (revision uint64, isMet bool) {
+		await[*wire.Synced](s.dial(t, hello("ana:north", 5), &wire.Follow{Space: crew}, &wire.Sync{ID: 1}))
+		must.Do(t, s.Leader.Do(t.Context(), s.Shards.Of(crew), crew, func(tx *lead.Tx) error {
+			revision, isMet = tx.Revision(), decide.HadMet(tx.View, "ana", tx.Head()+1)
+			return nil
+		}))
+		return revision, isMet
+	}
+	if revision, _ := connect(); revision != 0 {
+		t.Error("a read has brought a space into being")
+	}
+	s.dial(t, hello("bo:north", 5)).push(run(crew, 1, 1, create("a", "a")))
+	awaitText(t, "true", func() string {
+		_, isMet := connect()
+		return fmt.Sprint(isMet)
+	})
+	pull := query.Pull{Space: crew, Subject: "ana", Cursor: 1, MayWrite: true}
+	if must.Get(query.DecodePulled(must.Get(s.Cluster.Query(t.Context(), s.Shards.Of(crew), pull.Query())))).IsStranger {
+		t.Error("a reconnection would cost a commit")
 	}
 }

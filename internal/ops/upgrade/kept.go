@@ -55,6 +55,9 @@ func (c *converter) verdicts(tx *lead.Tx) {
 		rejections[old.Writer] = append(rejections[old.Writer],
 			wire.Verdict{Seq: kept.Seq, Count: 1, Code: kept.Code, Reason: kept.Reason, At: lens.Cursor{Epoch: c.Epoch, Position: kept.Position}})
 	}
+	for subject, head := range c.view.Met() {
+		decide.Meet(tx, subject, head)
+	}
 	for _, f := range c.view.Forgotten() {
 		decide.AdoptForgotten(tx, f.Subject, f.Author, f.Through, f.Made)
 	}

@@ -174,3 +174,12 @@ func (v *View) Following() (all []Following) {
 	}
 	return all
 }
+
+// Met returns, for each subject that the space has met, the head of its log when it first did.
+func (v *View) Met() map[string]uint64 {
+	all, prefix := map[string]uint64{}, v.movesKey(movesKnown)
+	for k, stored := range v.reader.scan(prefix, nil) {
+		v.reader.fail(decode(string(stored), func(r *wire.Reader) { all[string(k[len(prefix):])] = r.Uint() }))
+	}
+	return all
+}

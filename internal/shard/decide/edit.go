@@ -53,6 +53,7 @@ func (w *work) decideEdit(e *edit) Stop {
 	if w.isSpent() {
 		return Spent
 	}
+	w.meet()
 	problem := w.decode(e)
 	if _, ok := w.anchor(); ok {
 		objection, stop := w.checkSeats(e)

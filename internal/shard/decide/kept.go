@@ -19,15 +19,17 @@ var (
 	standingRows = space.NewKind('F', "standings")  // a subject -> its standing
 )
 
-// A standing is what a space knows of a subject's rejections.
+// A standing is what a space knows of a subject.
 type standing struct {
 	// kept is the size of its kept edits.
 	kept uint64
 	// rejected is a position at or after that of its last rejection, or 0.
 	rejected uint64
+	// met is the first position after the space met the subject, or 0 if it has not: see [Meet].
+	met uint64
 }
 
-// standings are those that the leader has read. Nearly every subject has no row, and to find that out is slow.
+// standings are those that the leader has read. To read one for every push would be slow.
 type standings map[string]standing
 
 // Bytes implements [lead.Sized].
@@ -47,11 +49,11 @@ func readStanding(tx *lead.Tx, subject string) standing {
 	return s
 }
 
-func (s *standing) read(r *wire.Reader) { *s = standing{r.Uint(), r.Uint()} }
+func (s *standing) read(r *wire.Reader) { *s = standing{r.Uint(), r.Uint(), r.Uint()} }
 
 func (s standing) save(tx *lead.Tx, subject string) {
 	standingsOf(tx)[strings.Clone(subject)] = s
-	tx.Put(standingRows, subject, wire.Freeze(wire.AppendUint(wire.AppendUint(nil, s.kept), s.rejected)))
+	tx.Put(standingRows, subject, wire.Freeze(wire.AppendUint(wire.AppendUint(wire.AppendUint(nil, s.kept), s.rejected), s.met)))
 }
 
 // A Kept edit is one that was rejected.
@@ -235,7 +237,7 @@ func (w *work) reject(e *edit, problem *lens.Error) Stop {
 		erase.Search(w.tx, kept.Position-1)
 	}
 	w.addToLog(e, kept.Code, nil, nil)
-	w.standing, w.written = standing{w.standing.kept + kept.size(), kept.Position}, w.written+kept.size()
+	w.standing, w.written = standing{w.standing.kept + kept.size(), kept.Position, w.standing.met}, w.written+kept.size()
 	e.verdict = w.verdictAt(e, kept.Position)
 	e.verdict.Code, e.verdict.Reason = kept.Code, kept.Reason
 	return NotStopped

@@ -230,6 +230,7 @@ func HasWritten(v *space.View, subject string) bool {
 	for range v.Rows(writerRows, wire.Freeze(wire.AppendString(nil, subject)), "") {
 		return true
 	}
-	_, found := v.Get(standingRows, subject)
-	return found
+	var s standing
+	v.Decode(standingRows, subject, s.read)
+	return s.rejected != 0
 }

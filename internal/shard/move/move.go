@@ -45,7 +45,7 @@ type Move struct {
 	To, Subject string
 	// Metered says that the subject has a daily quota.
 	Metered bool
-	// Follows says that whoever may write to the source may still edit the records.
+	// Follows says that the writers whom the source has met may still edit the records.
 	Follows bool
 	// Joins is 0 unless the seats follow a parent. It is then the position at which that left, and they count as having left with it.
 	Joins uint64

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"sync"
 
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -32,6 +33,8 @@ type Pull struct {
 	Time uint64
 	// Sliced asks for a download in small steps. The device's connections are too short to bring a page before a fold rewrites it.
 	Sliced bool
+	// MayWrite asks whether the space has yet to meet the subject: see [decide.Meet].
+	MayWrite bool
 }
 
 // Query encodes p for a shard. The answer is a [Pulled].
@@ -39,13 +42,14 @@ func (p *Pull) Query() []byte {
 	b := wire.AppendString(append(make([]byte, 0, 128), queryPull), p.Space)
 	b = wire.AppendUint(wire.AppendString(wire.AppendString(b, p.Subject), p.Author), p.Cursor)
 	b = wire.AppendBool(wire.AppendBool(wire.AppendString(b, p.Resume), p.Snapshot), p.Tail)
-	return wire.AppendBool(wire.AppendString(wire.AppendUint(wire.AppendBool(b, p.Lone), p.Time), p.Payer), p.Sliced)
+	b = wire.AppendString(wire.AppendUint(wire.AppendBool(b, p.Lone), p.Time), p.Payer)
+	return wire.AppendBool(wire.AppendBool(b, p.Sliced), p.MayWrite)
 }
 
 func (p *Pull) read(r *wire.Reader) {
 	p.Space, p.Subject, p.Author, p.Cursor = r.Text(), r.Text(), r.Text(), r.Uint()
 	p.Resume, p.Snapshot, p.Tail = r.Text(), r.Bool(), r.Bool()
-	p.Lone, p.Time, p.Payer, p.Sliced = r.Bool(), r.Uint(), r.Text(), r.Bool()
+	p.Lone, p.Time, p.Payer, p.Sliced, p.MayWrite = r.Bool(), r.Uint(), r.Text(), r.Bool(), r.Bool()
 }
 
 // Pulled is the answer to a [Pull].
@@ -60,13 +64,15 @@ type Pulled struct {
 	// Move is the position at which the space began a move that it has yet to finish, or 0. The other space may
 	// have taken edits to what is moving already.
 	Move uint64
+	// IsStranger says that the subject may write to the space, which has yet to meet it.
+	IsStranger bool
 }
 
 // appendTo ends an answer that begins with its frames, which are then never copied: it appends the
 // other fields, and then the length of the frames.
 func (p *Pulled) appendTo(frames []byte) []byte {
 	b := wire.AppendBool(wire.AppendUint(wire.AppendUint(frames, p.Revision), p.Head), p.Forked)
-	b = wire.AppendUint(wire.AppendString(wire.AppendUint(b, p.Cursor), p.Resume), p.Move)
+	b = wire.AppendBool(wire.AppendUint(wire.AppendString(wire.AppendUint(b, p.Cursor), p.Resume), p.Move), p.IsStranger)
 	return binary.BigEndian.AppendUint32(b, uint32(len(frames)))
 }
 
@@ -78,7 +84,7 @@ func DecodePulled(encoded []byte) (Pulled, error) {
 	}
 	frames := encoded[:binary.BigEndian.Uint32(encoded[end:])]
 	r := wire.NewReader(wire.Freeze(encoded[len(frames):end]))
-	p := Pulled{wire.Freeze(frames), r.Uint(), r.Uint(), r.Bool(), r.Uint(), r.Text(), r.Uint()}
+	p := Pulled{wire.Freeze(frames), r.Uint(), r.Uint(), r.Bool(), r.Uint(), r.Text(), r.Uint(), r.Bool()}
 	return p, r.End()
 }
 
@@ -89,6 +95,7 @@ func (s *Server) pull(v *space.View, p *Pull) []byte {
 	forked, unsure := checkCursor(v, p)
 	answer := Pulled{Revision: v.Facts().Revision(), Head: v.Head(), Forked: forked, Cursor: p.Cursor, Move: move.Leaving(v).Number}
 	var frames []byte
+	answer.IsStranger = p.MayWrite && !decide.HadMet(v, p.Subject, v.Head()+1)
 	switch whole := p.Snapshot || unsure || p.Cursor > v.Head() || p.Resume != ""; {
 	case p.Tail:
 		answer.Cursor = v.Head()

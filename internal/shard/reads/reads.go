@@ -19,6 +19,7 @@ import (
 	"github.com/segmentio/encoding/json"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
@@ -75,6 +76,8 @@ type Question struct {
 	AsJSON bool
 	// Following says that the asker has been level with the log before, and now only waits for more of it.
 	Following bool `json:",omitempty"`
+	// MayWrite asks whether the space has yet to meet the subject that pays: see [decide.Meet].
+	MayWrite bool `json:",omitempty"`
 	query.PaidFor
 }
 
@@ -88,6 +91,8 @@ type Answer[T any] struct {
 	// Move is the position at which the space began a move that it has yet to finish, if the answer may show what is
 	// moving. The other space may have taken edits to that already.
 	Move uint64
+	// IsStranger says that the asker may write to the space, which has yet to meet it.
+	IsStranger bool `json:",omitempty"`
 	// Bytes are the items of the reads that return many, each as a line of JSON. They are written
 	// once, here, as the API will send them.
 	query.Verbatim
@@ -127,6 +132,7 @@ func define[T any](name string, run func(*scene) (T, *model.Problem)) query.Read
 	answer := func(r *space.Reader, q Question) (Answer[T], error) {
 		s := &scene{Question: q, View: r.Space(q.Space), t: r.Translator(), reader: r}
 		a := Answer[T]{Head: *s.cursor(s.Head()), Revision: s.t.Catalog().Revision(), Problem: s.resolve()}
+		a.IsStranger = q.MayWrite && !decide.HadMet(s.View, q.Payer, s.Head()+1)
 		if a.Problem == nil {
 			a.Body, a.Problem = run(s)
 			a.Move = s.move

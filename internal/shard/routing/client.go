@@ -44,6 +44,7 @@ type Client struct {
 	leader *lead.Leader
 
 	informing singleflight.Group
+	meeting   singleflight.Group
 	informed  sync.Map                // shardInEpoch -> a revision that it is known to have
 	gathered  atomic.Uint64           // the last epoch in which the directory was given the shards' catalog
 	restored  atomic.Pointer[Restore] // nil until it is known to be final
@@ -53,6 +54,7 @@ type Client struct {
 func New(node Node, catalog *Catalog, leader *lead.Leader) *Client {
 	c := &Client{Catalog: catalog, Pause: pause.For, node: node, leader: leader}
 	quarantine.Handle(leader, c.setQuarantined)
+	meet.Handle(leader, c.noteMeeting)
 	return c
 }
 
@@ -119,6 +121,9 @@ func (c *Client) Pull(ctx context.Context, pull *query.Pull) (page query.Pulled,
 		}
 		return err
 	})
+	if err == nil && page.IsStranger {
+		page.IsStranger = !c.Meet(ctx, pull.Space, pull.Subject, page.Head)
+	}
 	return page, err
 }
 

@@ -31,8 +31,9 @@ type Place struct {
 	seat.Seat
 	// Exists says that the address has a record, deleted or not.
 	Exists bool
-	// IsCutOff says that some move on the way there has cut off the writers of the space that it left.
-	IsCutOff bool `json:"-"`
+	// IsCutOff says that some move on the way there has cut off the writers of the space that it left, or that the first
+	// was before that space met the subject who is looking.
+	IsCutOff bool `json:",omitempty"`
 	// Held is what the spaces on the way there hold of the writes of the program that asked: see [decide.HeldElsewhere].
 	Held []byte `json:",omitempty"`
 }
@@ -41,6 +42,8 @@ type seatQuestion struct {
 	Space string
 	// Addresses name their homes. They travel as bytes, since a rejected edit's ids need not be text.
 	Addresses []byte
+	// Subject, unless it is empty, has sent an edit to this space.
+	Subject string `json:",omitempty"`
 	// Program is the writer for which the question is asked, if that is a program, or else 0.
 	Program uint64 `json:",omitempty"`
 }
@@ -59,6 +62,7 @@ var readSeats = query.Read[seatQuestion, []Place]{
 			} else if q.Program != 0 && place.Bound {
 				place.Held = decide.EncodeHeld(v, q.Program, a.Key)
 			}
+			place.IsCutOff = !place.IsHere() && (!place.Follows || q.Subject != "" && !decide.HadMet(v, q.Subject, place.Left))
 			places = append(places, place)
 		}
 		return places, in.Err()
@@ -70,10 +74,10 @@ const maxHops = 1 << 10
 
 // Locate follows pointers from a space to the seats of some addresses, which name their homes.
 func (c *Client) Locate(ctx context.Context, account *budget.Account, from string, addresses ...lens.Address) ([]Place, error) {
-	return c.locate(ctx, account, from, 0, addresses)
+	return c.locate(ctx, account, from, "", 0, addresses)
 }
 
-func (c *Client) locate(ctx context.Context, account *budget.Account, from string, program uint64, addresses []lens.Address) ([]Place, error) {
+func (c *Client) locate(ctx context.Context, account *budget.Account, from, subject string, program uint64, addresses []lens.Address) ([]Place, error) {
 	places := make([]Place, len(addresses))
 	for i := range places {
 		places[i].Pointer = from
@@ -84,6 +88,9 @@ func (c *Client) locate(ctx context.Context, account *budget.Account, from strin
 			return places, nil
 		}
 		q, asked := seatQuestion{Space: places[next].Pointer, Program: program}, []int(nil)
+		if q.Space == from {
+			q.Subject = subject
+		}
 		for i := range places {
 			if places[i].Pointer == q.Space {
 				q.Addresses, asked = wire.AppendAddress(&addresses[i], q.Addresses), append(asked, i)
@@ -97,7 +104,7 @@ func (c *Client) locate(ctx context.Context, account *budget.Account, from strin
 			return nil, err
 		}
 		for j, i := range asked {
-			answers[j].IsCutOff = places[i].IsCutOff || !answers[j].IsHere() && !answers[j].Follows
+			answers[j].IsCutOff = places[i].IsCutOff || answers[j].IsCutOff
 			answers[j].Held = append(places[i].Held, answers[j].Held...)
 			places[i] = answers[j]
 		}
@@ -173,12 +180,15 @@ func (k *carrier) bringHome(run *Run, verdict *wire.Verdict) error {
 // find looks for an edit's records. If it creates one below a parent in another space, that seat is first taken there.
 // An address that has never been in the edit's space counts as cut off from it.
 func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply, error) {
-	run := &k.rest[0]
+	run, subject := &k.rest[0], k.Subject
+	if run.Redo != nil { // a held edit has reached its records before, and any other has an admin's consent
+		subject = ""
+	}
 	var program uint64
 	if len(run.Drafts) > 0 {
 		program = run.Writer
 	}
-	places, err := k.locate(ctx, k.Account, run.Space, program, search.Named)
+	places, err := k.locate(ctx, k.Account, run.Space, subject, program, search.Named)
 	if err != nil {
 		return decide.Reply{}, err
 	}

@@ -126,6 +126,7 @@ func (n *node) tablet(name, space string) *tablet {
 				records.Put(key, record)
 			}
 		}
+		decide.Meet(tx, name, tx.Head())
 		d.device.SetEpoch(tx.Epoch())
 		d.device.Space(space).SetCopy(pending.Copy{Records: records, Cursor: lens.Cursor{Epoch: tx.Epoch(), Position: tx.Head()}})
 	})

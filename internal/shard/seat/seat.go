@@ -34,8 +34,8 @@ type Seat struct {
 	Bound bool
 	// Moved says that the record has been in another space, so it cannot be created again.
 	Moved bool
-	// Follows says, of a seat that has left, that whoever may write to this space may still edit the record. Of one that is here, it
-	// says the same of the space from which it came.
+	// Follows says, of a seat that has left, that the writers whom this space had met by then may still edit the record. Of one that
+	// is here, it says the same of the space from which it came.
 	Follows bool
 	Erased  bool
 	// Left is the position at which the seat left, and Arrived that at which it arrived in the space of its Pointer.

@@ -175,3 +175,39 @@ test("a move can cut off the old space's writers, whose edits are then kept", as
   await cy.db.synced();
   expect(["taken", "lent"].map((id) => cy.inspections.get(id).title)).toEqual(["Pump", "Late"]);
 });
+
+test("an edit follows its record only if its author had used the old space before the move", async () => {
+  const [spaces, url] = [["north:old-crew"], cluster.url];
+  const join = async (subject: string, token = sign(subject, spaces[0])) => {
+    const device = await launch(1, { url, spaces, token: await token });
+    await device.db.synced();
+    return device;
+  };
+  const office = await join("office", sign("office", "*"));
+  const early = await join("early"); // while the space is empty
+  await office.inspections.create({ id: "pump", title: "Pump" });
+  await until(() => early.inspections.get("pump"));
+  const promoted = await join(
+    "promoted",
+    shapeshift("token", "--key", key, "--subject", "promoted", "--read", spaces[0]),
+  );
+  promoted.db.setToken(await sign("promoted", spaces[0]));
+  await promoted.db.synced();
+  const crew = [early, promoted, await join("reader")];
+  for (const { db } of crew) db.disconnect();
+  await office.inspections.move("pump", "south:new-crew");
+
+  for (const [i, { db, inspections }] of crew.entries()) {
+    const edit = await inspections.update("pump", { title: `Late ${i}` });
+    db.connect();
+    expect(await edit.verdict).toMatchObject({ status: "applied" });
+  }
+  await join("newcomer");
+  const ops = [{ op: "update", collection: "inspections", id: "pump", set: { title: "Mine" } }];
+  const answer = await fetch(`${url}/v1/spaces/${spaces[0]}/edits`, {
+    method: "POST",
+    headers: { authorization: `Bearer ${await sign("newcomer", spaces[0])}` },
+    body: JSON.stringify({ version: 1, writer: "newcomer", edits: [{ seq: 1, seen: "1", ops }] }),
+  });
+  expect(await answer.json()).toMatchObject({ verdicts: [{ code: "forbidden" }] });
+});

@@ -212,15 +212,28 @@ story("a late edit cannot pull a file out of the new space by its hash", {}, asy
 });
 
 story("nobody can write through a space whose writers a move has cut off", {}, async (s) => {
-  await s.admin.edit(A, 1, create("x"));
+  const contractor = s.cluster.caller("contractor", [A]);
+  await contractor.edit(A, 1, create("x"));
   await s.admin.ok(`${s.path(A, "x")}/move?version=1`, { to: B, cutOff: true });
-  const mallory = s.cluster.caller("mallory", [A]);
-  await mallory.call(`${s.path(A, "x")}?version=1`);
-  await mallory.edit(A, 1, create("own"));
-  await mallory.edit(A, 1, update("x", { gauge: 1 }));
-  await mallory.edit(A, 1, create("x", { gauge: 2 }));
+  await contractor.edit(A, 1, update("x", { gauge: 1 }));
+  await contractor.edit(A, 1, create("x", { gauge: 2 }));
   assert.equal((await s.read(B, "x")).gauge, null);
 });
+
+story(
+  "a writer who first uses the old space after a move cannot write through it",
+  {},
+  async (s) => {
+    await s.admin.edit(A, 1, create("x"));
+    await s.move(A, "x", B);
+    const mallory = s.cluster.caller("mallory", [A]);
+    await mallory.call(`${s.path(A, "x")}?version=1`);
+    await mallory.edit(A, 1, create("own"));
+    await mallory.edit(A, 1, update("x", { gauge: 1 }));
+    await mallory.edit(A, 1, create("x", { gauge: 2 }));
+    assert.equal((await s.read(B, "x")).gauge, null);
+  },
+);
 
 story(
   "P15: forty devices that each add to a sum and a text offline lose nothing",
