@@ -686,7 +686,9 @@ const stories = {
     same(stranger.body.verdicts[0].code, "forbidden");
     same((await c.all(away, "rejections", "rejections")).at(-1).ops[0].set, { note: "eve" });
     await c.must(`/v1/spaces/${S}/records/jobs/j/move?version=1`, { to: away, cutOff: true });
-    const cutOff = await post(c, S, { op: "update", set: { note: "cut off" } }, token);
+    const change = { op: "update", collection: "jobs", id: "j", set: { note: "cut off" } },
+      body = { version: 1, writer: "ana", edits: [{ seq: 1, ops: [change] }] },
+      cutOff = await c.call(`/v1/spaces/${S}/edits`, body, { token });
     same(cutOff.body.verdicts[0].code, "forbidden");
     same(
       [(await get(c, away)).note, (await get(c, away, "own")).photos[0].url],

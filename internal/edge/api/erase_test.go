@@ -203,6 +203,7 @@ func TestErasureReachesEverySpaceOfARecordThatWentRoundInCircles(t *testing.T) {
 	s.desk("ana", spaces[0]).send(1, create("x", `{"title": "gone-first."}`))
 	route := []int{0, 1, 2, 0, 2, 1}
 	for i := range route[1:] {
+		s.desk("bo", spaces[route[i]]).look()
 		s.carry("x", spaces[route[i]], spaces[route[i+1]])
 	}
 	s.erase(spaces[0], "x").has(`{}`)

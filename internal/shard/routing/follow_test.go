@@ -92,6 +92,7 @@ func TestNamingAnotherSpacesRecordIsNoWayIn(t *testing.T) {
 func TestAnIDNeverPassesToAnotherRecord(t *testing.T) {
 	n, _ := withJobs(t)
 	bo := n.tablet("bo", b)
+	n.tablet("cy", a) // so the space has met him
 	n.moveJob("j", a, b)
 	cy := n.tablet("cy", a)
 	n.expect([]string{bo.push(bo.edit(create("j", ``))), cy.push(cy.edit(create("j", ``)))}, []string{"id_taken", "id_taken@b"})
