@@ -32,7 +32,7 @@ steps:
       due_date: date
       seen: timestamp
       active: bool
-      status: {type: enum, values: [open, done, none]}
+      status: {type: enum, values: [open, done, none, à voir]}
   - create: kits
     fields:
       title: {type: string, required: true}
@@ -130,6 +130,7 @@ func TestAFileAsPeopleSaveItGivesTheRightRecords(t *testing.T) {
 			{"id,seen\n1,2027-07-01 09:00\n", "--time-zone Europe/London", "{seen:2027-07-01T09:00:00+01:00}"},
 			{"id,status,active,hours\n1,Open,YES,NULL\n2,None,N/A,\\N\n", "", "{active:true,status:open} {status:none}"},
 			{"id,title,notes\n1,NA,NULL\n", "--null NULL", "{title:NA}"},
+			{"id,status\n1,a\u0300 voir\n2,À\u00a0voir\n", "", "{status:à voir} {status:à voir}"},
 			{"id,title\n1,NULL\n", "--null=", "{title:NULL}"},
 			{"title,hours\nTotal,2\n", "--keep-totals", "{hours:2,title:Total}"},
 		} {
@@ -235,4 +236,9 @@ func TestAProposalFitsAFileAsPeopleSaveIt(t *testing.T) {
 	d := importDesk{t, localtest.Binary(t), "north:a", "parts", admin.New("http://127.0.0.1:1", "")}
 	d.succeed("a.csv", "Parts list\ntitle;hours;count;due;phone\nValve, big;1,5;NULL;28.02.2027;+4411\nPump;2;3;01.03.2027;+4412\n",
 		"title: string\n      hours: number\n      count: int\n      due: date\n      phone: string\n", "--propose")
+}
+
+func TestAProposalMakesPlainNamesOfPastedHeadings(t *testing.T) {
+	d := importDesk{t, localtest.Binary(t), "north:a", "parts", admin.New("http://127.0.0.1:1", "")}
+	d.succeed("parts.csv", "id,Dure\u0301e,Prix\u00a0HT,“q”,मात्रा\n1,2,3,4,5\n", "Durée: int\n      prix_ht: int\n      q: int\n      मात्रा: int\n", "--propose")
 }

@@ -16,9 +16,12 @@ import (
 
 var notInName = regexp.MustCompile(`[^\pL\pN_-]+`)
 
+// pasted matches the spaces, invisible characters and curly quotes that a name may have, but that nobody would type in one.
+var pasted = regexp.MustCompile(`[\pZ\p{Cf}\p{Pi}\p{Pf}\p{Ps}]`)
+
 // fieldName makes a name of a column's heading: "Due date" becomes due_date.
 func fieldName(column string) string {
-	if schema.CheckName(column) == nil {
+	if column = norm.NFC.String(column); schema.CheckName(column) == nil && !pasted.MatchString(column) {
 		return column
 	}
 	name := strings.ToLower(strings.Trim(notInName.ReplaceAllString(column, "_"), "_"))

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/text/unicode/norm"
+
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
@@ -57,12 +59,15 @@ func (t *target) choice(text string) (string, bool) {
 	if t.slot == nil || slices.Contains(t.slot.Type.Values, text) {
 		return text, t.slot != nil
 	}
-	same := slices.DeleteFunc(slices.Clone(t.slot.Type.Values), func(v string) bool { return !strings.EqualFold(v, strings.TrimSpace(text)) })
+	same := slices.DeleteFunc(slices.Clone(t.slot.Type.Values), func(v string) bool { return !strings.EqualFold(plainText(v), plainText(text)) })
 	if len(same) != 1 {
 		return text, false
 	}
 	return same[0], true
 }
+
+// plainText composes a text's accents, and leaves one plain space between its words.
+func plainText(text string) string { return strings.Join(strings.Fields(norm.NFC.String(text)), " ") }
 
 func isUsualNull(text string) bool {
 	return slices.Contains(usualNulls, strings.ToLower(strings.TrimSpace(text)))

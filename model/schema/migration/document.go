@@ -24,12 +24,15 @@ func parseDocument(data []byte) *node {
 	case json.Valid(data):
 		r := jsonReader{decoder: json.NewDecoder(bytes.NewReader(data)), data: data, line: 1}
 		r.decoder.UseNumber()
-		return r.read(0).expect(mapping)
+		root := r.read(0).expect(mapping)
+		checkLetters(data, root)
+		return root
 	}
 	r, document := yamlReader{bytesLeft: MaxFileBytes}, parseYAML(data)
 	root := r.read(document, 0)
 	checkSpelling(data, document)
-	return root.expect(mapping)
+	checkLetters(data, root.expect(mapping))
+	return root
 }
 
 var yamlError = regexp.MustCompile(`(?s)^(?:yaml: )?(?:line (\d+): )?(.*)$`)

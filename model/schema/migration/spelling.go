@@ -22,6 +22,7 @@ var (
 	lineBreak = regexp.MustCompile("\r\n|[\r\n\u0085\u2028\u2029]")
 	// A comment whose # is joined to a word, as in "Room #4".
 	joinedComment = regexp.MustCompile(`^\s*#[^\s#]`)
+	curlyQuoted   = regexp.MustCompile(`^[‘’‚“”„]`)
 	leadingZero   = regexp.MustCompile(`^[-+]?0[0-9_]+$`)
 )
 
@@ -80,6 +81,9 @@ func (s speller) check(y *yaml.Node, isText bool) {
 	}
 	for i, child := range y.Content {
 		isValue := y.Kind == yaml.MappingNode && i%2 == 1
+		if child.Style == 0 && curlyQuoted.MatchString(child.Value) && !(isValue && isProse(y.Content[i-1].Value)) {
+			(&node{line: child.Line}).fail("use straight quotes", "YAML takes curly quotes for a part of the value")
+		}
 		s.check(child, isText && y.Kind == yaml.SequenceNode || isValue && slices.Contains(freeText, y.Content[i-1].Value))
 	}
 }

@@ -38,22 +38,27 @@ func says(t *testing.T, input string, err error, want string) {
 func TestARuleMeansWhatWasTyped(t *testing.T) {
 	c := must.Get(catalogOfTexts(jobsWithReadings))
 	for lines, want := range map[string]string{
-		`allow: ! (after.title == "x")`:                  "for a tag",
-		`allow: !after.approved || true`:                 "!",
-		`allow: !has(auth.guest)`:                        "for a tag",
-		"allow:\n      ! (after.title == 'é')":           "for a tag",
-		`allow: &a ! (after.title == "x")`:               "for a tag",
-		`allow: ! "after.approved"`:                      "for a tag",
-		"allow: true\n    message: Use form #4":          "for a comment",
-		"allow: true\n    message: #1 is closed":         "for a comment",
-		"allow: true\n    message: &more words":          "for an anchor",
-		"allow: after.title != 'Ferm\xe9'":               "not UTF-8",
-		"allow: after.title != 'Ferm\ufffd'":             "not UTF-8",
-		`allow: "after.title.matches('\bx')"`:            "control characters",
-		`allow: '! (after.title == "x")'`:                "",
-		"allow: >\n      !has(auth.guest)":               "",
-		"allow: true #always\n    message: No # comment": "",
-		"allow: true\n    message: 'Form #4' #quoted":    "",
+		`allow: ! (after.title == "x")`:                                                "for a tag",
+		`allow: !after.approved || true`:                                               "!",
+		`allow: !has(auth.guest)`:                                                      "for a tag",
+		"allow:\n      ! (after.title == 'é')":                                         "for a tag",
+		`allow: &a ! (after.title == "x")`:                                             "for a tag",
+		`allow: ! "after.approved"`:                                                    "for a tag",
+		"allow: true\n    message: Use form #4":                                        "for a comment",
+		"allow: true\n    message: #1 is closed":                                       "for a comment",
+		"allow: true\n    message: &more words":                                        "for an anchor",
+		"allow: after.title != 'Ferm\xe9'":                                             "not UTF-8",
+		"allow: after.title != 'Ferm\ufffd'":                                           "not UTF-8",
+		`allow: "after.title.matches('\bx')"`:                                          "control characters",
+		"allow: after.title != 'Ferme\u0301'":                                          `write "Fermé"`,
+		"allow: after.title != 'in\u00a0hand'":                                         "U+00A0",
+		"allow: after.title != 'done\u200b'":                                           "U+200B",
+		`allow: after.title != 'Ferme\u0301'`:                                          "",
+		"allow: after.title != 'Fermé' # ferme\u0301\n    message: Ferme\u0301\u00a0!": "",
+		`allow: '! (after.title == "x")'`:                                              "",
+		"allow: >\n      !has(auth.guest)":                                             "",
+		"allow: true #always\n    message: No # comment":                               "",
+		"allow: true\n    message: 'Form #4' #quoted":                                  "",
 	} {
 		text := "version: 1\nrules:\n  - name: r\n    collection: jobs\n    on: create\n    " + lines + "\n"
 		for _, saved := range []string{text, "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n"), strings.ReplaceAll(text, "\n", "\r")} {
@@ -65,17 +70,21 @@ func TestARuleMeansWhatWasTyped(t *testing.T) {
 
 func TestAMigrationMeansWhatWasTyped(t *testing.T) {
 	for lines, want := range map[string]string{
-		"type: bool\n    from: ! (title == 'x')":               "for a tag",
-		"type: int\n    default: 010":                          "octal",
-		"type: json\n    default: [1234567890123456789]":       "more digits",
-		"type: string\n    default: #fff":                      "for a comment",
-		"type: string\n    default: Room #4":                   "for a comment",
-		"type: string\n    default: |":                         "block of text",
-		"type: enum\n    values:\n      - Bay #1":              "for a comment",
-		"type: enum\n    values: [01, 02]\n    default: 01":    "",
-		"type: decimal\n    default: 12345678901234567.89":     "",
-		"type: string #text\n    default: !!str 010":           "",
-		"type: string\n    default: &a x\n    description: *a": "",
+		"type: bool\n    from: ! (title == 'x')":                              "for a tag",
+		"type: enum\n    values: [ouvert, ferme\u0301]":                       `write "fermé"`,
+		"type: enum\n    values: [ouvert, fermé, \"ferme\\u0301\"]":           "",
+		"type: string\n    default: “open”":                                   "curly quotes",
+		"type: string\n    default: '“open”'\n    description: “open” or not": "",
+		"type: int\n    default: 010":                                         "octal",
+		"type: json\n    default: [1234567890123456789]":                      "more digits",
+		"type: string\n    default: #fff":                                     "for a comment",
+		"type: string\n    default: Room #4":                                  "for a comment",
+		"type: string\n    default: |":                                        "block of text",
+		"type: enum\n    values:\n      - Bay #1":                             "for a comment",
+		"type: enum\n    values: [01, 02]\n    default: 01":                   "",
+		"type: decimal\n    default: 12345678901234567.89":                    "",
+		"type: string #text\n    default: !!str 010":                          "",
+		"type: string\n    default: &a x\n    description: *a":                "",
 	} {
 		_, err := catalogOfTexts(jobsWithReadings, "version: 2\nsteps:\n  - add: jobs.extra\n    "+lines+"\n")
 		says(t, lines, err, want)
@@ -123,5 +132,13 @@ func TestARuleThatIsPublishedAgainKeepsItsReach(t *testing.T) {
 		must.Do(t, err)
 		_, _, err = migration.Rules(must.Get(catalog.Apply(entry)), "rules.yaml", []byte("{version: 2, rules: ["+c.after+"]}"))
 		says(t, c.step+" and "+c.after, err, c.want)
+	}
+}
+
+func TestJSONIsRefusedForLettersThatNobodyWouldType(t *testing.T) {
+	for value, want := range map[string]string{"ferme\u0301": `write "fermé"`, `ferme\u0301`: "", "fermé": ""} {
+		text := `{"version": 1, "description": "` + "e\u0301" + `", "steps": [{"create": "jobs", "fields": {"state": {"type": "enum", "values": ["` + value + `"]}}}]}`
+		_, err := catalogOfTexts(text)
+		says(t, text, err, want)
 	}
 }
