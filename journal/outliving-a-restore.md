@@ -22,11 +22,13 @@ These were weighed on paper.
 | Note each in the file store before confirming it | Chosen. A cluster's store is a bucket or a shared mount, which usually outlives its nodes. It costs one small object for each erasure or revocation |
 
 A backup notes since when the lists are complete, so a restore can tell "nothing was revoked" from "this is not the store". At first an erasure failed if the store was full. It now deletes that note instead.
-Where there is no store, the first two options apply in the forms that break nothing: a question at a terminal, and revoking every token if the newest list is over five minutes old.
+Where there is no store, the first two options apply in the forms that break nothing: a question at a terminal, and revoking every token.
+
+At first a list under five minutes old counted as complete, so that a planned move signed nobody out. That made safety depend on a stopwatch and on two machines' clocks, and a quick rehearsal behaved unlike the real thing. A planned move can name the old cluster, so the exception is gone.
 
 ## What is left
 
-- A token that is revoked within five minutes of the last backup works again, if the cluster and its store are lost and the restore begins in those same minutes. That is the price of planned moves.
+- A backup of 0.1 keeps its tokens, as it did in that release. No store has its lists, so otherwise every upgrade by restore would sign the whole fleet out. A token that was revoked after such a backup works again, unless `--since` is given.
 - A store cannot know that a later cluster has run on another. The operator must name that one.
 - The erasures are applied just after the cluster opens, so a device may be sent the values and then their erasure.
 

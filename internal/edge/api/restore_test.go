@@ -4,7 +4,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/auth"
@@ -46,9 +45,7 @@ func TestARevocationOutlivesARestore(t *testing.T) {
 			case "its file store":
 				must.Do(t, b.LearnFromFileStores(t.Context(), restored.client()))
 			}
-			if !strings.Contains(knownTo, "backup") {
-				b.ListsAsOf = b.ListsAsOf.Add(-6 * time.Minute)
-			}
+			b.KeepTokens = strings.Contains(knownTo, "backup")
 			must.Do(t, b.Restore(t.Context(), restored.client(), quiet))
 			if restored.get(crew + "/log").has(`{}`); knownTo == "nothing that is left" {
 				other.get(crew + "/log").fails(model.NeedsAuth)

@@ -21,13 +21,9 @@ import (
 // Lists are what a restore must not undo. They only grow, so a restore takes the union of every copy that it can find.
 type Lists model.Lists
 
-// recentLists is how old a copy of the lists may be, and still count as the last. It lets a cluster be moved by a backup and a restore
-// without signing anybody out.
-const recentLists = 5 * time.Minute
-
 // RevokesAll reports whether a restore is to revoke all tokens, because it cannot know which have been revoked.
 func (b *Backup) RevokesAll() bool {
-	return !b.KeepTokens && !b.HasAllRevoked && b.opened.Sub(b.ListsAsOf) > recentLists
+	return !b.KeepTokens && !b.HasAllRevoked
 }
 
 func listsOf(ctx context.Context, client *admin.Client, info *model.BackupInfo) (Lists, error) {

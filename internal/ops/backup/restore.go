@@ -38,7 +38,6 @@ type Backup struct {
 	SetAside bool
 	// dir is the backup's directory. parts is the same, unless they have been converted from an earlier format.
 	dir, parts string
-	opened     time.Time
 }
 
 // Open reads the manifest in dir.
@@ -50,7 +49,7 @@ func Open(dir string) (*Backup, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	b := &Backup{dir: dir, parts: dir, opened: time.Now()}
+	b := &Backup{dir: dir, parts: dir}
 	if err := b.decode(data); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

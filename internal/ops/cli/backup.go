@@ -81,7 +81,7 @@ undo those edits, give --set-aside.
 Tokens stay revoked, and records and fields stay erased, if the backup knows of that, or any other
 backup of the cluster beside it, or the old cluster's file store, or whatever --since names. If only
 backups are left, later erasures are undone, so at a terminal the command asks first. It then also
-revokes every token but yours, unless the last backup is less than five minutes old.`,
+revokes every token but yours, unless you give --keep-tokens or the backup is of release 0.1.`,
 		Args: cobra.ExactArgs(1),
 		RunE: r.run(func(cmd *cobra.Command, client *admin.Client, args []string) error {
 			b, discard, err := openBackup(cmd, args[0])
@@ -125,8 +125,12 @@ revokes every token but yours, unless the last backup is less than five minutes 
 
 // askToUndoErasures returns an error unless the operator agrees.
 func askToUndoErasures(cmd *cobra.Command, b *backup.Backup) error {
-	fmt.Fprintf(cmd.ErrOrStderr(), "Nothing says what was erased after %s, so that would come back. If anything is left of the old\n"+
-		"cluster, name it with --since. Restore all the same? [y/N] ", b.ListsAsOf.UTC().Format(time.RFC3339))
+	undone := "erased"
+	if b.KeepTokens && !b.HasAllRevoked {
+		undone = "erased or revoked"
+	}
+	fmt.Fprintf(cmd.ErrOrStderr(), "Nothing says what was %s after %s, so that would come back. If anything is left of the old\n"+
+		"cluster, name it with --since. Restore all the same? [y/N] ", undone, b.ListsAsOf.UTC().Format(time.RFC3339))
 	answer, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n') // no answer is a no
 	if !slices.Contains([]string{"y", "yes"}, strings.ToLower(strings.TrimSpace(answer))) {
 		return errors.New("nothing was restored")
