@@ -3,6 +3,7 @@ package auth
 import (
 	"encoding/json"
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 
@@ -57,14 +58,15 @@ type spaceLists struct {
 }
 
 // UnmarshalJSON takes an object, or a string that holds one as JSON. It refuses an object that has only other
-// keys, which would otherwise pass for the withdrawal of all access.
+// keys, or a misspelt one, which would otherwise pass for the withdrawal of access.
 func (s *spaceLists) UnmarshalJSON(data []byte) error {
 	var text string
 	if json.Unmarshal(data, &text) == nil {
 		data = []byte(text)
 	}
 	var members map[string]json.RawMessage
-	if json.Unmarshal(data, &members) != nil || len(members) > 0 && members["read"] == nil && members["write"] == nil {
+	if json.Unmarshal(data, &members) != nil || len(members) > 0 && members["read"] == nil && members["write"] == nil ||
+		slices.ContainsFunc(slices.Collect(maps.Keys(members)), isMisspelt) {
 		return errors.New(`spaces must be an object such as {"read": ["north:*"], "write": ["north:crew-12"]}`)
 	}
 	for key, list := range map[string]*words{"read": &s.Read, "write": &s.Write} {
@@ -77,17 +79,25 @@ func (s *spaceLists) UnmarshalJSON(data []byte) error {
 	return nil
 }
 
-// words is a list of strings, or one string with blanks between its words. Some providers write a list of one as a string.
+func isMisspelt(key string) bool {
+	meant := strings.TrimSuffix(strings.ToLower(key), "s")
+	return key != meant && (meant == "read" || meant == "write")
+}
+
+// words is a list of names. Providers give it as an array, as a string of JSON, or as text with blanks or commas, which no space's name has.
+// An item of an array is never split, since it may hold text that a user chose.
 type words []string
 
 func (w *words) UnmarshalJSON(data []byte) error {
-	if json.Unmarshal(data, (*[]string)(w)) == nil {
-		return nil
-	}
 	var text string
-	if json.Unmarshal(data, &text) != nil {
-		return errors.New("spaces are listed in an array of strings, or in one string with blanks between them")
+	var list []string
+	if json.Unmarshal(data, &list) != nil {
+		if json.Unmarshal(data, &text) != nil {
+			return errors.New("spaces are listed in an array of strings, or in one string with blanks or commas between them")
+		} else if json.Unmarshal([]byte(text), &list) != nil {
+			list = append([]string{}, strings.Fields(strings.ReplaceAll(text, ",", " "))...)
+		}
 	}
-	*w = append(words{}, strings.Fields(text)...)
+	*w = list
 	return nil
 }

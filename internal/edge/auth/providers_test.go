@@ -12,6 +12,8 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -73,24 +75,29 @@ func TestTheShapesOfProvidersTokens(t *testing.T) {
 	p.publish(key)
 	const crew, admin, none, noClaim = "writes", "is an admin", "has no access", "has no claim"
 	for name, c := range map[string]struct{ members, want string }{
-		"Entra ID, a user":          {`"ver": "2.0", "scp": "sync user.read", "roles": ["Technician"], "spaces_write": ["north:crew-12"]`, crew},
-		"Entra ID, an operator":     {`"scp": "sync shapeshift:admin"`, admin},
-		"Entra ID, a program":       {`"idtyp": "app", "roles": ["shapeshift:admin"]`, admin},
-		"Okta, a user":              {`"ver": 1, "scp": ["openid"], "spaces": "{\"write\": [\"north:*\"]}"`, crew},
-		"Okta, a program":           {`"scp": ["shapeshift:admin"]`, admin},
-		"Auth0":                     {`"aud": ["shapeshift", "https://id/userinfo"], "scope": "openid", "spaces": {"write": ["north:*"]}`, crew},
-		"Keycloak, single values":   {`"aud": ["account", "shapeshift"], "realm_access": {"roles": []}, "spaces": {"write": "north:crew-12"}`, crew},
-		"Duende, a user":            {`"scope": ["openid", "profile"], "amr": ["pwd"], "spaces_write": "south:* north:*"`, crew},
-		"Duende, a program":         {`"scope": ["shapeshift:admin"]`, admin},
-		"roles of another use":      {`"roles": {"shapeshift:admin": true}, "scp": 7, "spaces": {"write": ["*"]}`, crew},
-		"a role that has the words": {`"roles": ["not shapeshift:admin"], "spaces": {}`, none},
-		"an empty list":             {`"spaces_write": []`, none},
-		"an ID token":               {`"nonce": "n"`, noClaim},
-		"a hook that gave nothing":  {`"spaces": null`, noClaim},
-		"a misspelt key":            {`"spaces": {"Write": ["*"]}`, "spaces must be an object"},
-		"a bare list":               {`"spaces": ["north:*"]`, "spaces must be an object"},
-		"another customer's":        {`"iss": "other", "scope": "shapeshift:admin"`, `another issuer, "other"`},
-		"another app's":             {`"aud": "other", "scope": "shapeshift:admin"`, `another audience, ["other"]`},
+		"Entra ID, a user":           {`"ver": "2.0", "scp": "sync user.read", "roles": ["Technician"], "spaces_write": ["north:crew-12"]`, crew},
+		"Entra ID, an operator":      {`"scp": "sync shapeshift:admin"`, admin},
+		"Entra ID, a program":        {`"idtyp": "app", "roles": ["shapeshift:admin"]`, admin},
+		"Okta, a user":               {`"ver": 1, "scp": ["openid"], "spaces": "{\"write\": [\"north:*\"]}"`, crew},
+		"Okta, a program":            {`"scp": ["shapeshift:admin"]`, admin},
+		"Auth0":                      {`"aud": ["shapeshift", "https://id/userinfo"], "scope": "openid", "spaces": {"write": ["north:*"]}`, crew},
+		"Keycloak, single values":    {`"aud": ["account", "shapeshift"], "realm_access": {"roles": []}, "spaces": {"write": "north:crew-12"}`, crew},
+		"Duende, a user":             {`"scope": ["openid", "profile"], "amr": ["pwd"], "spaces_write": "south:* north:*"`, crew},
+		"Duende, a program":          {`"scope": ["shapeshift:admin"]`, admin},
+		"roles of another use":       {`"roles": {"shapeshift:admin": true}, "scp": 7, "spaces": {"write": ["*"]}`, crew},
+		"a role that has the words":  {`"roles": ["not shapeshift:admin"], "spaces": {}`, none},
+		"an empty list":              {`"spaces_write": []`, none},
+		"an ID token":                {`"nonce": "n"`, noClaim},
+		"a hook that gave nothing":   {`"spaces": null`, noClaim},
+		"a misspelt key":             {`"spaces": {"Write": ["*"]}`, "spaces must be an object"},
+		"one misspelt key of two":    {`"spaces": {"read": ["north:*"], "Writes": ["north:*"]}`, "spaces must be an object"},
+		"a key of another use":       {`"spaces": {"write": ["north:*"], "home": "north:crew-12"}`, crew},
+		"names with commas":          {`"spaces_write": "north:crew-12, south:*"`, crew},
+		"a user's name with a comma": {`"spaces": {"write": ["users:x,north:crew-12"]}`, none},
+		"a list as a string of JSON": {`"spaces_write": "[\"north:crew-12\"]"`, crew},
+		"a bare list":                {`"spaces": ["north:*"]`, "spaces must be an object"},
+		"another customer's":         {`"iss": "other", "scope": "shapeshift:admin"`, `another issuer, "other"`},
+		"another app's":              {`"aud": "other", "scope": "shapeshift:admin"`, `another audience, ["other"]`},
 	} {
 		got := none
 		switch grant, err := p.Verify(t.Context(), mint(key, time.Now().Add(-5*time.Minute), c.members)); {
@@ -193,6 +200,18 @@ func TestAKeySetThatCannotBeFetchedIsExplained(t *testing.T) {
 		Maintain(ctx, p.Verifier, slog.New(slog.NewTextHandler(log, nil)))
 		if slices.ContainsFunc([]string{"ERROR", "--auth-jwks", want}, func(s string) bool { return !strings.Contains(log.String(), s) }) {
 			t.Errorf("the log does not say %q: %s", want, log)
+		}
+	}
+}
+
+// A provider's keys may have been saved to a file, for nodes that cannot reach it.
+func TestAKeyFileAloneTrustsNoTokenThatIsForAnotherApp(t *testing.T) {
+	key, file := rsaKey("one"), filepath.Join(t.TempDir(), "keys.json")
+	must.Do(t, os.WriteFile(file, must.Get(json.Marshal(key.Public())), 0o600))
+	v := must.Get(NewVerifier(Config{KeyFile: file}))
+	for audience, isTrusted := range map[string]bool{`"shapeshift"`: true, `[]`: true, `"payroll"`: false} {
+		if _, err := v.Verify(t.Context(), mint(key, time.Now(), `"scope": "shapeshift:admin", "aud": `+audience)); (err == nil) != isTrusted {
+			t.Errorf("a token for %s got %v", audience, err)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,9 @@ const (
 	// clockSlack is how far the issuer's clock may be ahead of ours. Expiry gets no slack.
 	clockSlack = time.Minute
 )
+
+// DefaultAudience is the one that a token must name, if it names any and [Config.Audience] is not set.
+const DefaultAudience = "shapeshift"
 
 // algorithms are those accepted. A key's type limits them further, so a public key can never be
 // passed off as an HMAC secret.
@@ -143,8 +147,8 @@ func (v *verifier) grant(signed *signature, now time.Time) (*Grant, error) {
 		return nil, invalid("it is not valid yet")
 	case v.config.Issuer != "" && claims.Issuer != v.config.Issuer:
 		return nil, invalid(fmt.Sprintf("it is from another issuer, %.200q", claims.Issuer))
-	case v.config.Audience != "" && !claims.Audience.Contains(v.config.Audience):
-		return nil, invalid(fmt.Sprintf("it is for another audience, %.200q", []string(claims.Audience)))
+	case (v.config.Audience != "" || len(claims.Audience) > 0) && !claims.Audience.Contains(cmp.Or(v.config.Audience, DefaultAudience)):
+		return nil, invalid(fmt.Sprintf("it is for another audience, %.200q; see --auth-audience", []string(claims.Audience)))
 	}
 	scopes := claims.scopes()
 	spaces, hasSpaces := claims.spaces()

@@ -40,7 +40,7 @@ func (s *settings) bindAccess(f *pflag.FlagSet) {
 	f.StringVar(&s.auth.KeyFile, "auth-key", "", "trust tokens signed by a key in this `file` (PEM, JWK or JWK set)")
 	f.StringVar(&s.auth.JWKSURL, "auth-jwks", "", "trust tokens signed by a key at this `URL`; it needs the next two flags")
 	f.StringVar(&s.auth.Issuer, "auth-issuer", "", "the iss that tokens must have")
-	f.StringVar(&s.auth.Audience, "auth-audience", "", "the aud that tokens must have")
+	f.StringVar(&s.auth.Audience, "auth-audience", "", "the aud that tokens must have (default none, or "+auth.DefaultAudience+")")
 	f.DurationVar(&s.maxLifetime, "auth-max-lifetime", auth.DefaultMaxLifetime, "refuse tokens that last longer than this; 0 is no limit")
 	f.BoolVar(&s.noAuth, "no-auth", false, "let anyone who can connect do anything")
 	f.StringSliceVar(&s.node.API.Origins, "cors-origins", nil,
