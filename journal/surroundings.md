@@ -19,7 +19,7 @@ A body's pieces go one at a time, so each 960 KiB costs a round trip. A sink's c
 
 A node says that a stream is incomplete by breaking the connection. nginx speaks HTTP/1.0 to it by default, in which a close is the normal end, and so passes on a well-formed answer.
 An export then lacked records and exited with 0, and `sink --once` could stop early. Trailers do not pass through HTTP/1.0 either. The commands now ask for an empty last line.
-It is not the default, since a reader that parses every line would fail on it. For the same reason a quiet NDJSON feed of one space sends nothing, and nginx ends it after 60 s.
+It is not the default, since a reader that parses every line would fail on it. For the same reason a quiet NDJSON feed at first sent nothing, and nginx ended it after 60 s. It now sends spaces, which JSON allows before the next line. If it ends first, it finishes that line as a change with no ops.
 
 ## The sink in a pool
 

@@ -103,21 +103,23 @@ func TestAnIdleDeviceAndAnIdleFeedOutlastTheProxysTimeout(t *testing.T) {
 	}))
 	defer device.Close()
 	must.Do(t, device.Sync(t.Context()))
-	request := must.Get(http.NewRequest(http.MethodGet, s.url+"/v1/spaces/north:a/changes?version=1", nil))
-	request.Header.Set("Accept", "text/event-stream")
-	feed := must.Get(http.DefaultClient.Do(request))
-	defer feed.Body.Close()
-	arrived := make(chan bool, 1)
-	go func() {
-		lines := bufio.NewScanner(feed.Body)
-		for lines.Buffer(nil, 1<<20); lines.Scan() && !strings.Contains(lines.Text(), "after the quiet"); {
-		}
-		arrived <- strings.Contains(lines.Text(), "after the quiet")
-	}()
+	arrived := make(chan bool, 2)
+	for _, format := range []string{"text/event-stream", "application/x-ndjson"} {
+		request := must.Get(http.NewRequest(http.MethodGet, s.url+"/v1/spaces/north:a/changes?version=1", nil))
+		request.Header.Set("Accept", format)
+		feed := must.Get(http.DefaultClient.Do(request))
+		defer feed.Body.Close()
+		go func() {
+			lines := bufio.NewScanner(feed.Body)
+			for lines.Buffer(nil, 1<<20); lines.Scan() && !strings.Contains(lines.Text(), "after the quiet"); {
+			}
+			arrived <- strings.Contains(lines.Text(), "after the quiet")
+		}()
+	}
 	pause.For(t.Context(), proxyTimeout+10*time.Second)
 	s.write("late", "after the quiet")
 	must.Do(t, device.Sync(t.Context()))
-	if !<-arrived || s.sockets.Load() != 1 {
+	if first, second := <-arrived, <-arrived; !first || !second || s.sockets.Load() != 1 {
 		t.Errorf("the feed ended, or the device connected more than once: %d times", s.sockets.Load())
 	}
 }

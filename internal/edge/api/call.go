@@ -161,6 +161,11 @@ func (c *call) stream(contentType string, data []byte) error {
 			c.w.Header().Set(endHeader, emptyLine)
 		}
 	}
+	return c.write(data)
+}
+
+// write sends more of a stream that has begun.
+func (c *call) write(data []byte) error {
 	control := http.NewResponseController(c.w)
 	_ = control.SetWriteDeadline(time.Now().Add(writeTimeout))
 	defer control.SetWriteDeadline(time.Time{})

@@ -21,8 +21,7 @@ const (
 	ndjson      = "application/x-ndjson"
 	eventStream = "text/event-stream"
 
-	// idleBeat is how often a quiet stream looks at its log unasked. As events, it also sends a
-	// comment, to keep proxies from closing it. NDJSON has no line that every reader ignores.
+	// idleBeat is how often a quiet stream looks at its log unasked. It also sends something, to keep proxies from closing it.
 	idleBeat = 15 * time.Second
 	// tokenCheck is how often a quiet stream asks whether its token has been revoked.
 	tokenCheck = time.Second
@@ -34,12 +33,14 @@ const (
 // A follower is one stream of a space's changes.
 type follower struct {
 	*Server
-	call     *call
-	question reads.Question // After is the last position sent
-	format   string
-	left     int    // changes still to send; negative for no limit
-	revision uint64 // of the shard's catalog, at the last page
-	woken    chan struct{}
+	call        *call
+	question    reads.Question // After is the last position sent
+	format      string
+	left        int    // changes still to send; negative for no limit
+	revision    uint64 // of the shard's catalog, at the last page
+	woken       chan struct{}
+	last        model.Cursor // of the last line sent, or else the caller's
+	isLineBegun bool         // with spaces
 }
 
 // changes streams a space's applied edits, translated.
@@ -53,6 +54,7 @@ func (s *Server) changes(c *call) error {
 		return model.BadRequest.With("follow must be true or false")
 	}
 	f := &follower{Server: s, call: c, question: q, format: ndjson, left: cmp.Or(q.Limit, -1), woken: make(chan struct{}, 1)}
+	f.last = model.Cursor{Position: q.After, Epoch: q.Epoch, Time: q.AfterTime}
 	if strings.Contains(c.r.Header.Get("Accept"), eventStream) {
 		f.format = eventStream
 	}
@@ -87,9 +89,10 @@ func (f *follower) follow() error {
 		c.ctx, cancel = context.WithDeadline(ctx, c.grant.Expires)
 		defer cancel()
 	}
+	defer f.endLine()
 	for {
 		evolved := f.Shards.Changed() // the version may be retired
-		err, wait := f.catchUp(), idleBeat
+		err, wait := f.catchUp(), cmp.Or(f.IdleBeat, idleBeat)
 		problem, final := errors.AsType[*model.Problem](err)
 		final = final && problem.Status != http.StatusTooManyRequests
 		c.tab.Settle()
@@ -105,7 +108,7 @@ func (f *follower) follow() error {
 		case <-f.woken:
 		case <-evolved:
 		case <-time.After(wait):
-			if f.format == eventStream && c.stream(f.format, []byte(":\n\n")) != nil {
+			if f.beat() != nil {
 				return nil
 			}
 		case <-f.draining:
@@ -113,6 +116,23 @@ func (f *follower) follow() error {
 		case <-c.ctx.Done():
 			return nil
 		}
+	}
+}
+
+// beat shows that a quiet stream is alive. NDJSON has no line that every reader ignores, but its next line may begin with spaces.
+func (f *follower) beat() error {
+	if f.format == eventStream {
+		return f.call.stream(f.format, []byte(":\n\n"))
+	}
+	f.isLineBegun = true
+	return f.call.stream(f.format, []byte(" "))
+}
+
+// endLine makes a change with no ops of the spaces that a stream would end with. It tells nothing, so it needs no valid token.
+func (f *follower) endLine() {
+	if f.isLineBegun {
+		line, _ := appendJSON(nil, model.Change{Cursor: f.last, Origin: model.Origin{Position: f.last.Position}, Ops: []model.Translated{}})
+		_ = f.call.write(line) // the stream ends either way
 	}
 }
 
@@ -132,6 +152,9 @@ func (f *follower) catchUp() error {
 		}
 		f.question.After, f.left = answer.Body.Through, f.left-len(answer.Body.Cursors)
 		f.question.AfterTime, f.revision = 0, answer.Revision // only the caller's cursor needs checking
+		if n := len(answer.Body.Cursors); n > 0 {
+			f.last = answer.Body.Cursors[n-1]
+		}
 		if end = cmp.Or(end, answer.Head.Position); f.question.After >= end {
 			f.question.Following = true
 			break
@@ -143,6 +166,7 @@ func (f *follower) catchUp() error {
 // send passes on lines of changes, which have these cursors.
 func (f *follower) send(lines []byte, cursors []model.Cursor) error {
 	if f.format == ndjson {
+		f.isLineBegun = f.isLineBegun && len(lines) == 0
 		return f.call.stream(f.format, lines)
 	}
 	var events []byte

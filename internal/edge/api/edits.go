@@ -46,6 +46,7 @@ func (s *Server) edits(c *call) error {
 	if err := s.checkVersions(c.ctx, space, &in); err != nil {
 		return err
 	}
+	in.readMarks(s.Shards.Translator().Catalog(), s.Cluster.Identity().Epoch)
 	if !c.grant.CanWrite(space) {
 		s.audit(signedIn, c, model.Forbidden.With("the token does not allow writing to %s", space))
 	} else if err := s.forgetLostCursors(c, space, in.Edits); err != nil {
@@ -118,7 +119,7 @@ func (s *Server) forgetLostCursors(c *call, space string, edits []unreadEdit) er
 	identity, isLost := s.Cluster.Identity(), map[model.Cursor]bool{}
 	firstEpoch := s.Shards.Translator().Catalog().FirstEpoch()
 	for i := range edits {
-		if seen := edits[i].Seen; seen.Position > 0 && cmp.Or(seen.Epoch, firstEpoch) == identity.Epoch {
+		if seen := edits[i].Seen.Cursor; seen.Position > 0 && cmp.Or(seen.Epoch, firstEpoch) == identity.Epoch {
 			isLost[seen] = false
 		}
 	}
@@ -140,8 +141,8 @@ func (s *Server) forgetLostCursors(c *call, space string, edits []unreadEdit) er
 		}
 	}
 	for i := range edits {
-		if isLost[edits[i].Seen] {
-			edits[i].Seen = model.Cursor{}
+		if isLost[edits[i].Seen.Cursor] {
+			edits[i].Seen.Cursor = model.Cursor{}
 		}
 	}
 	return nil

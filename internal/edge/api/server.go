@@ -49,6 +49,8 @@ var openAPI []byte
 
 // Options are the settings of the API that an operator chooses.
 type Options struct {
+	// IdleBeat, unless it is 0, is how often a quiet stream of changes shows that it is alive.
+	IdleBeat time.Duration
 	// Origins are the web origins that may call the API; * stands for any text. The default is any
 	// origin, since a page gains nothing without a token. With no auth, it is pages on loopback.
 	Origins []string

@@ -5,9 +5,12 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"sync"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
@@ -25,6 +28,9 @@ const maxDraftBytes = 4 * wire.MaxEditBytes
 // maxKeepBytes is far more than the key of any conflict takes.
 const maxKeepBytes = 64 << 10
 
+// maxMarkBytes is more than any cursor of the feed takes.
+const maxMarkBytes = 1 << 20
+
 // A submission is [model.Edits] with each edit's ops still unread, since what is wrong with those
 // is the verdict on one edit, and not a fault of the request.
 type submission struct {
@@ -38,11 +44,38 @@ type submission struct {
 type unreadEdit struct {
 	Seq     uint64          `json:"seq"`
 	Version uint32          `json:"version"`
-	Seen    model.Cursor    `json:"seen"`
+	Seen    seen            `json:"seen"`
 	Ops     json.RawMessage `json:"ops"`
 	Keep    *model.Keep     `json:"keep"`
 
 	weight int // of Ops, by weighJSON
+}
+
+// A seen is what the author of an edit had read. If that was the feed of all spaces, it has a mark, from which its cursor is worked out.
+type seen struct {
+	model.Cursor
+	mark *reads.Mark
+}
+
+// UnmarshalJSON takes a cursor of either kind.
+func (s *seen) UnmarshalJSON(data []byte) error {
+	err := s.Cursor.UnmarshalJSON(data)
+	if err != nil && len(data) <= maxMarkBytes {
+		if mark, ok := reads.ParseMark(string(bytes.Trim(data, `"`))); ok {
+			s.mark, err = &mark, nil
+		}
+	}
+	return err
+}
+
+// readMarks gives a cursor to each edit that has a mark.
+func (s *submission) readMarks(catalog *schema.Catalog, epoch uint64) {
+	outlooks := sync.OnceValue(func() map[uint64]bool { return reads.Outlooks(catalog, epoch) })
+	for i := range s.Edits {
+		if seen := &s.Edits[i].Seen; seen.mark != nil {
+			seen.Cursor = seen.mark.Seen(outlooks(), epoch)
+		}
+	}
 }
 
 func (e *unreadEdit) tooLarge() bool { return len(e.Ops) > maxOpsBytes || e.weight > maxOpsWeight }

@@ -56,6 +56,17 @@ func ParseMark(text string) (m Mark, ok bool) {
 	return m, m.String() == text
 }
 
+// Seen returns how much of the log a reader with this mark has all of. That is nothing, once its copy must be made again.
+func (m Mark) Seen(outlooks map[uint64]bool, epoch uint64) model.Cursor {
+	switch {
+	case !outlooks[m.Outlook]:
+		return model.Cursor{}
+	case m.isWhole():
+		return model.Cursor{Position: m.Position, Epoch: epoch, Time: m.Time}
+	}
+	return model.Cursor{Position: m.Whole, Epoch: epoch}
+}
+
 func (m Mark) isWhole() bool { return len(m.Scans)+len(m.Gaps) == 0 }
 
 // problem names the collections that have gaps, if any have.
@@ -76,4 +87,13 @@ func outlook(catalog *schema.Catalog, version uint32, epoch uint64) uint64 {
 		}
 	}
 	return xxh3.HashString(text) | 1 // that of the zero Mark never matches
+}
+
+// Outlooks returns those under which a copy is still good, at any version.
+func Outlooks(catalog *schema.Catalog, epoch uint64) map[uint64]bool {
+	all := map[uint64]bool{}
+	for _, v := range catalog.Versions() {
+		all[outlook(catalog, v.Number, epoch)] = true
+	}
+	return all
 }
