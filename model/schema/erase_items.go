@@ -63,6 +63,14 @@ func (f ItemField) Equal(other ItemField) bool {
 	return f.Slot == other.Slot && slices.Equal(f.Path, other.Path)
 }
 
+// FullPath returns the full path of one of a table's fields. An array that has been extracted goes by the name of its collection.
+func (t *Table) FullPath(f Field) string {
+	if t.Source != nil && t.Source.Kind == Items {
+		return t.Collection()
+	}
+	return t.Collection() + "." + f.Path
+}
+
 // ItemFieldsOf is [Catalog.SlotsOf] for a field that version n has inside an array or a map, such as "inspections.photos.caption".
 // It fails if the values may also be in a slot from which they cannot be taken alone.
 func (c *Catalog) ItemFieldsOf(n uint32, path string) (fields []ItemField, _ error) {
@@ -75,11 +83,7 @@ func (c *Catalog) ItemFieldsOf(n uint32, path string) (fields []ItemField, _ err
 	}
 	for _, table := range c.Version(n).Tables {
 		for _, field := range table.Fields {
-			whole := table.Collection() + "." + field.Path
-			if table.Source != nil && table.Source.Kind == Items {
-				whole = table.Collection()
-			}
-			if rest, isInside := strings.CutPrefix(path, whole+"."); isInside {
+			if rest, isInside := strings.CutPrefix(path, table.FullPath(field)+"."); isInside {
 				add(strings.Split(rest, "."), field.Slot)
 			}
 		}

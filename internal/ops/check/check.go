@@ -187,7 +187,7 @@ func (t *Trial) unseen(v *schema.Version) (all []model.Unseen) {
 		for _, f := range hidden(t.proposed, writer, reader) {
 			names = append(names, f.Path)
 		}
-		if names != nil {
+		if names = append(names, hiddenInItems(t.proposed, writer, reader)...); names != nil {
 			all = append(all, model.Unseen{Version: reader, Fields: names})
 		}
 	}
