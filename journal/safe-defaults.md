@@ -62,3 +62,20 @@ A `#` that is joined to a word is refused only after values that are free text, 
 
 At a later version a rule no longer reached a list that had become a collection. We could have made rules on a parent guard every extracted child. That changes the verdicts of rules that are already published,
 and nothing could turn it off. So publishing is refused until the file says what holds for the new collection. A partition had the same fault.
+
+## Text that only looks the same
+
+A rule or an enum with a decomposed accent never matched what users type. To compose it silently would change what a published file means, and to compare strings in a normal form would need Unicode's tables, at one version, on every device.
+So such text is refused unless it is written as an escape. Values that users write are still compared by their code points.
+
+## A key file's audience
+
+`--auth-key` also takes a provider's key set, and then had the fault of `--auth-jwks`. To require an audience would break the tokens of `shapeshift token`, which have none. So a token that names one must name ours, as RFC 7519 asks.
+
+## Changed tests
+
+| Test | Before | Now | Why |
+|---|---|---|---|
+| `TestARevocationOutlivesARestore` | It aged the backup by six minutes | A fresh backup revokes all, and the cases that know only backups keep their tokens by the option | [The exception is gone](outliving-a-restore.md) |
+| `lab/released`: late edits follow old moves | Sam, who is new, was applied | With tokens for the old space alone, Sam is `forbidden` and Sue is applied | [Only the old crew follows](seats.md#cutting-off-writers) |
+| The tablets in `routing`, and the erasure of a record that went round in circles | They had not read the space in a way that it could note | They have, and expect the same | The same |

@@ -137,8 +137,12 @@ func (c *Client) try(ctx context.Context, base, method, path, contentType string
 	if failure, ok := errors.AsType[*url.Error](err); ok {
 		return nil, fmt.Errorf("%w from %s: %w", errNoAnswer, base, failure.Err)
 	}
-	if err != nil || response.StatusCode < http.StatusMultipleChoices {
-		return response, err
+	if err != nil {
+		return nil, err
+	} else if err := checkSender(base, method, response); err != nil {
+		return nil, errors.Join(err, response.Body.Close())
+	} else if response.StatusCode < http.StatusMultipleChoices {
+		return response, nil
 	}
 	defer response.Body.Close()
 	problem := &model.Problem{Status: response.StatusCode, Detail: base + " answered " + response.Status}
@@ -148,6 +152,16 @@ func (c *Client) try(ctx context.Context, base, method, path, contentType string
 	// What is not a problem document, such as a proxy's page, leaves the words above.
 	_ = json.NewDecoder(io.LimitReader(response.Body, maxProblemBytes)).Decode(problem)
 	return response, problem
+}
+
+// checkSender returns an error if something in front of the nodes has kept a request from them, without saying that it failed.
+func checkSender(base, method string, response *http.Response) error {
+	if last := response.Request; last != nil && last.Method != method {
+		return fmt.Errorf("%s redirects to %s, which drops the request's body: give the cluster's own URL", base, last.URL.Redacted())
+	} else if response.StatusCode == http.StatusOK && strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") {
+		return fmt.Errorf("%s answered with a web page, and not as a node: check the URL, and whether a proxy asks for a sign-in", base)
+	}
+	return nil
 }
 
 // call sends a request, and decodes its answer.

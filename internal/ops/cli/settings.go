@@ -88,6 +88,8 @@ func (s *settings) files() (filestore.Store, error) {
 		return nil, fmt.Errorf("--quota-file must be from 0 to %d", int64(filestore.MaxFileBytes))
 	} else if s.fileStore == "" && s.seeds != "" {
 		return nil, nil
+	} else if first := s.missingFilesRoot(); first != "" {
+		return nil, fmt.Errorf("--files: there is no directory %q here: give a full path or, for a bucket, begin it with https://", first)
 	}
 	s.node.Files.InDataDirectory = s.fileStore == ""
 	store, err := filestore.OpenStore(cmp.Or(s.fileStore, filepath.Join(s.node.Cluster.Dir, "files")))
@@ -95,6 +97,17 @@ func (s *settings) files() (filestore.Store, error) {
 		return nil, fmt.Errorf("--files: %w", err)
 	}
 	return store, nil
+}
+
+// missingFilesRoot returns the first of several parts of a relative --files, if that is no directory. It may be a ~ that no shell
+// has expanded, or a bucket's host, and to create it would put the files where nobody looks after them.
+func (s *settings) missingFilesRoot() string {
+	first, _, hasMore := strings.Cut(filepath.Clean(s.fileStore), "/")
+	ofData, _, _ := strings.Cut(filepath.Clean(s.node.Cluster.Dir), "/")
+	if _, err := os.Stat(first); err == nil || !hasMore || first == ofData || strings.Contains(s.fileStore, "://") {
+		return ""
+	}
+	return first
 }
 
 func (s *settings) logger(out io.Writer) (*slog.Logger, error) {

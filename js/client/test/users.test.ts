@@ -186,7 +186,7 @@ test("an edit follows its record only if its author had used the old space befor
   const office = await join("office", sign("office", "*"));
   const early = await join("early"); // while the space is empty
   await office.inspections.create({ id: "pump", title: "Pump" });
-  await until(() => early.inspections.get("pump"));
+  await new Promise((resolve) => early.inspections.watch({}, (all) => all.length && resolve(all)));
   const promoted = await join(
     "promoted",
     shapeshift("token", "--key", key, "--subject", "promoted", "--read", spaces[0]),
