@@ -38,6 +38,7 @@ type follower struct {
 	format      string
 	left        int    // changes still to send; negative for no limit
 	revision    uint64 // of the shard's catalog, at the last page
+	beatDue     time.Time
 	woken       chan struct{}
 	last        model.Cursor // of the last line sent, or else the caller's
 	isLineBegun bool         // with spaces
@@ -89,10 +90,11 @@ func (f *follower) follow() error {
 		c.ctx, cancel = context.WithDeadline(ctx, c.grant.Expires)
 		defer cancel()
 	}
+	f.putOffBeat()
 	defer f.endLine()
 	for {
 		evolved := f.Shards.Changed() // the version may be retired
-		err, wait := f.catchUp(), cmp.Or(f.IdleBeat, idleBeat)
+		err, wait := f.catchUp(), time.Until(f.beatDue)
 		problem, final := errors.AsType[*model.Problem](err)
 		final = final && problem.Status != http.StatusTooManyRequests
 		c.tab.Settle()
@@ -121,12 +123,18 @@ func (f *follower) follow() error {
 
 // beat shows that a quiet stream is alive. NDJSON has no line that every reader ignores, but its next line may begin with spaces.
 func (f *follower) beat() error {
+	if time.Now().Before(f.beatDue) {
+		return nil
+	}
+	f.putOffBeat()
 	if f.format == eventStream {
 		return f.call.stream(f.format, []byte(":\n\n"))
 	}
 	f.isLineBegun = true
 	return f.call.stream(f.format, []byte(" "))
 }
+
+func (f *follower) putOffBeat() { f.beatDue = time.Now().Add(cmp.Or(f.IdleBeat, idleBeat)) }
 
 // endLine makes a change with no ops of the spaces that a stream would end with. It tells nothing, so it needs no valid token.
 func (f *follower) endLine() {
@@ -154,6 +162,7 @@ func (f *follower) catchUp() error {
 		f.question.AfterTime, f.revision = 0, answer.Revision // only the caller's cursor needs checking
 		if n := len(answer.Body.Cursors); n > 0 {
 			f.last = answer.Body.Cursors[n-1]
+			f.putOffBeat()
 		}
 		if end = cmp.Or(end, answer.Head.Position); f.question.After >= end {
 			f.question.Following = true

@@ -34,7 +34,7 @@ func startSiteOf(t *testing.T, nodes int) *site {
 	key, s := newKey(t), &site{dirs: []string{t.TempDir()}}
 	n := nodetest.Start(t, nodes, func(config *node.Config) {
 		config.Cluster.Shards, config.API, config.EraseWithin = 2, api.Options{Wait: patience}, 4*time.Second
-		config.Verifier = must.Get(auth.NewVerifier(auth.Config{KeyFile: key + ".pub", Audience: "sync"}))
+		config.Verifier = must.Get(auth.NewVerifier(auth.Config{KeyFile: key + ".pub", Audience: auth.DefaultAudience}))
 		config.Migrations, config.Files.Store = must.Get(migration.Load(fernhollow+"migrations")), filestore.Dir{Path: s.dirs[0]}
 		s.dirs = append(s.dirs, config.Cluster.Dir)
 	})[0]

@@ -50,7 +50,7 @@ func start(t testing.TB, adjust ...func(*node.Config)) *server {
 	key := newKey(t)
 	n := nodetest.Start(t, 1, func(config *node.Config) {
 		config.Cluster.Shards, config.API = 2, api.Options{Wait: patience}
-		config.Verifier = must.Get(auth.NewVerifier(auth.Config{KeyFile: key + ".pub", Audience: "sync"}))
+		config.Verifier = must.Get(auth.NewVerifier(auth.Config{KeyFile: key + ".pub", Audience: auth.DefaultAudience}))
 		config.Migrations = must.Get(migration.Load(fernhollow + "migrations"))
 		for _, f := range adjust {
 			f(config)
@@ -74,7 +74,7 @@ func (s *server) as(grant auth.Grant) *server {
 		grant.Expires = time.Now().Add(time.Hour)
 	}
 	other := *s
-	other.token = must.Get(s.signer.Sign(auth.Claims{Grant: grant, Audience: "sync"}))
+	other.token = must.Get(s.signer.Sign(auth.Claims{Grant: grant, Audience: auth.DefaultAudience}))
 	return &other
 }
 

@@ -18,7 +18,7 @@ const ownership = `{name: own, collection: inspections, on: [update, delete], al
 
 func (s *server) member(subject string, claims map[string]any) *server {
 	other, grant := *s, auth.Grant{Subject: subject, Write: []string{"north:*"}, Expires: time.Now().Add(time.Hour)}
-	other.token = must.Get(s.signer.Sign(auth.Claims{Grant: grant, Audience: "sync", Extra: claims}))
+	other.token = must.Get(s.signer.Sign(auth.Claims{Grant: grant, Audience: auth.DefaultAudience, Extra: claims}))
 	return &other
 }
 
