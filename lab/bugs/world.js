@@ -83,7 +83,7 @@ export class World {
     await this.ended;
     fs.rmSync(join(this.dir, "cluster"), { recursive: true });
     await this.serve();
-    this.cli("restore", join(this.dir, "backup"));
+    this.cli("restore", join(this.dir, "backup"), "--keep-tokens");
     for (const device of this.devices) {
       device.options.url = this.url;
       await device.launch();

@@ -514,7 +514,7 @@ const stories = {
     await c.destroy();
     c = await Cluster.found(w, 1);
     endings.push(() => c.destroy());
-    await c.cli("restore", `${w.dir}/backup`);
+    await c.cli("restore", `${w.dir}/backup`, "--keep-tokens");
     sink = pg.sink(c, 3);
     await level("a restore");
 

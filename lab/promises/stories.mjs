@@ -166,7 +166,7 @@ async function restoreStory(S, ...flags) {
   await assert.rejects(one.cli("restore", backup));
   db.disconnect();
   await wipe();
-  await one.cli("restore", backup, ...flags);
+  await one.cli("restore", backup, "--keep-tokens", ...flags);
   await one.cli("erase", "again", `${w.dir}/erasures`);
   db.connect();
   await db.synced();

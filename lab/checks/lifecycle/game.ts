@@ -144,7 +144,7 @@ class Game {
     this.ledger.note("restores", backup);
     for (const op of this.ledger.additions.values()) op.reapplied &&= "perhaps";
     for (const job of this.ledger.lately) this.ledger.unmoved.add(job);
-    const restore = this.cluster.command("restore", backup);
+    const restore = this.cluster.command("restore", backup, "--keep-tokens");
     const eager = this.technicians.filter(() => this.random.chance(0.4));
     await Promise.all([
       restore,

@@ -48,7 +48,7 @@ test("the server keeps a contractor's edit to a job whose move a restore undid",
   await cy.sync();
 
   await cluster.wipe();
-  await cluster.command("restore", backup);
+  await cluster.command("restore", backup, "--keep-tokens");
   await cy.sync();
   const logs = await Promise.all([home, away].map((space) => api.must(`/v1/spaces/${space}/log`)));
   assert.match(JSON.stringify(logs), /op-1/);

@@ -88,7 +88,7 @@ export class Faults {
     }
     if (stretch !== this.restoreAt) return;
     await cluster.wipe();
-    await cluster.command("restore", backup);
+    await cluster.command("restore", backup, "--keep-tokens");
     const lost = this.plan.filter((r) => r.stretch >= this.backupAt && r.stretch < stretch);
     for (const release of lost) await cluster.command(...release.command);
     return "restore";

@@ -240,7 +240,12 @@ for (let round = 0; round < Number(opt.rounds); round++) {
   log("emptied");
   c.heal();
   await settle();
-  await beside(["kill-one", "kill-all", "pause-one", "cut-off"], "restore", backups.at(-1));
+  await beside(
+    ["kill-one", "kill-all", "pause-one", "cut-off"],
+    "restore",
+    backups.at(-1),
+    "--keep-tokens",
+  );
   say("restored");
   await sleep(r.int(500, 6000));
 }

@@ -467,7 +467,7 @@ story(
     await s.cluster.stop(node);
     for (const path of [node.data, `${s.cluster.dir}/files`]) fs.rmSync(path, { recursive: true });
     s.cluster.start(node);
-    await s.cluster.must("restore", `${s.cluster.dir}/backup`);
+    await s.cluster.must("restore", `${s.cluster.dir}/backup`, "--keep-tokens");
     await sync(ana);
     assert.deepEqual([ana.details.restores, ana.setAside.length], [1, 0]);
     const { used_cm, notes } = await s.read(B, "x");
