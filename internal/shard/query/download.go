@@ -158,14 +158,14 @@ func (s *sender) goRoundAgain() {
 	}
 }
 
-// keepAheadOfTrimming brings the ranges that have been sent through the older half of the log.
+// keepAheadOfTrimming brings the ranges that have been sent through the older three quarters of the log, which is more than a fold trims.
 func (s *sender) keepAheadOfTrimming() {
-	from, half := max(s.exact, s.since), s.Floor+(s.Folded-s.Floor)/2
-	if s.Floor == 0 || from < s.Floor || from >= half || s.after == (lens.Key{}) || s.offset != 0 {
+	from, safe := max(s.exact, s.since), s.Folded-(s.Folded-s.Floor)/4
+	if s.Floor == 0 || from < s.Floor || from >= safe || s.after == (lens.Key{}) || s.offset != 0 {
 		return
 	}
 	for e := range s.view.Entries(from) {
-		if from >= half || e.Last > s.Folded || s.room <= 0 {
+		if from >= safe || e.Last > s.Folded || s.room <= 0 {
 			return
 		}
 		step := wire.Snapshot{Log: e.Frame, Cursor: from, Through: s.after}

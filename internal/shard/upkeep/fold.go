@@ -29,9 +29,10 @@ var ErrOvertaken = errors.New("the space's pages have been rewritten meanwhile")
 
 // interval returns by how many bytes a log should grow between two folds. Ledgers count, since a fold rewrites them. So a
 // record whose history grows is folded ever more seldom, and its cost for each edit stays the same.
+// Each fold trims as much of a full log as it adds, so it must add well under the whole, or no download could keep ahead of it.
 func (u *Upkeep) interval(l *space.Layout) uint64 {
 	interval := max((l.RecordBytes+l.LedgerBytes/space.LedgerDiscount)/foldShare, minFoldBytes)
-	return min(interval, maxFoldBytes, uint64(u.config.LogBytes))
+	return min(interval, maxFoldBytes, uint64(u.config.LogBytes+1)/2)
 }
 
 // tailIntervals returns how long a space's tail is, in intervals. A fold falls due at about 1.
