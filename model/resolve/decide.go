@@ -76,6 +76,8 @@ type decision struct {
 	// changed has the index of each record in out.Changed. adopted has those among them that have been given a parent.
 	changed map[lens.Key]int
 	adopted map[family][]string
+	// inSight has records that are neither deleted nor below a deleted one, with all their ancestors. It spares the ops on a long chain from each walking it.
+	inSight map[lens.Key]bool
 
 	// These are about the op that is being decided. The first step is on its own record.
 	index int
@@ -196,7 +198,9 @@ func (d *decision) commit() *lens.Error {
 		if i > 0 || len(e.Omitted)+len(e.Overwrote)+len(e.Cells)+len(e.Opened)+len(e.Closed) > 0 {
 			d.out.Effects = append(d.out.Effects, *e)
 		}
-		d.put(s.key, s.record)
+		if d.put(s.key, s.record); d.inSight[s.key] {
+			d.inSight = nil
+		}
 	}
 	for i, s := range d.steps {
 		if d.edit.Judge != nil && (i == 0 || len(s.effect.Cells) > 0 && !s.revives()) {

@@ -1,6 +1,7 @@
 package resolve
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -103,20 +104,26 @@ func (d *decision) deletedAbove(key lens.Key, r *lens.Record) (deleted []lens.Ke
 	if len(d.parents[key.Table]) == 0 {
 		return nil
 	}
-	visited := map[lens.Key]bool{key: true}
+	visited, isCircle := map[lens.Key]bool{key: true}, false
 	for queue := []lens.Key{key}; len(queue) > 0; queue = queue[1:] {
 		if queue[0] != key {
 			r = d.Record(queue[0].Table, queue[0].ID)
 		}
 		for _, link := range d.parents[queue[0].Table] {
 			parent := lens.Key{Table: link.Table, ID: r.Text(link.Slot)}
-			if parent.ID == "" || visited[parent] {
+			if isCircle = isCircle || parent == key; parent.ID == "" || visited[parent] || d.inSight[parent] {
 				continue
 			}
 			if visited[parent], queue = true, append(queue, parent); d.Record(parent.Table, parent.ID).Deleted() {
 				deleted = append(deleted, parent)
 			}
 		}
+	}
+	if delete(visited, key); len(deleted) == 0 && !isCircle && len(d.edit.Ops) > 1 {
+		if d.inSight == nil {
+			d.inSight = map[lens.Key]bool{}
+		}
+		maps.Copy(d.inSight, visited)
 	}
 	return deleted
 }
