@@ -100,8 +100,8 @@ test-js: build $(SQLITE)
 # The tests of lenses, expressions and rules on random input, ten or more times as long as in `make test`.
 test-long: build $(NODE_MODULES)
 	go test ./model/lens -timeout 1h -run 'TestLaws$$' -rapid.checks=300
-	cd js && LENS_FUZZ_EDITS=30000 EXPR_CASES=300000 RULES_HISTORIES=100 \
-		npm test -w client -- lens-agreement expr-differential rules
+	cd js && EXPR_CASES=300000 RULES_HISTORIES=100 \
+		npm test -w client -- expr-differential rules
 
 # The app and the tutorial, in Chromium. The tutorial runs make as its reader would.
 test-examples: examples

@@ -60,11 +60,11 @@ func TestTheJournalsIndexesAreComplete(t *testing.T) {
 }
 
 func TestTheKnownIssuesListEveryExpectedFailure(t *testing.T) {
-	listed := links(t, "docs/known-issues.md")
+	listed := append(links(t, "docs/known-issues.md"), links(t, "docs/limits.md")...)
 	for _, file := range files(t, ".go", ".js", ".mjs", ".ts", ".tsx") {
 		isKnown := strings.HasSuffix(file, "known_test.go") || strings.Contains(file, ".test.") && expectedFailure.MatchString(read(t, file))
 		if isKnown && !slices.Contains(listed, file) {
-			t.Errorf("docs/known-issues.md does not list %s", file)
+			t.Errorf("neither docs/known-issues.md nor docs/limits.md lists %s", file)
 		}
 	}
 }

@@ -819,31 +819,24 @@ has not had that yet. Most of these fixes were to the first core, which has been
 - [A writer could have a photo that had moved away counted as erased, which emptied others' edits to it](writer-erases-a-moved-child.md)
 - [Each edit of many writes to a long chain blocked a colleague for seconds](writes-to-a-long-chain.md)
 
-## Still open
+## Closed with the second core
 
-Each file says what was tried, or why no fix is possible. A few bugs above were fixed only in part, and the README lists what is left of those too.
+These were open in release 0.1. Each is gone, or its user is now told: see [their outcomes and tests](../known-issues-of-0.1.md).
 
 - [An amendment did not repair an item that was moved to another record](amend-misses-a-moved-item.md)
 - [An amendment does not repair an item that has come back, if its removal had dropped its cell](amend-misses-an-item-whose-cell-has-gone.md)
-- [The second audit blames a device that was put back to an old copy twice](audit-overlooks-a-second-old-copy.md)
 - [A write whose `seen` is a bare position changes a record that a restore has brought back](bare-position-hides-a-lost-namesake.md)
 - [An HTTP edit that changes an item and deletes it misses a move in silence](change-and-delete-miss-a-move.md)
 - [A change to one item was a conflict with four writes to other items](change-to-an-item-conflicts-with-seed-12100.md)
 - [The check of clashes does not judge where an item is, if its episode has any conflict](clashes-check-excuses-a-misplaced-item.md)
 - [A cleared field of an item is filled in silence, if four others have written the list in between](clearing-behind-four-writes.md)
 - [A colleague's change to an item is taken for an equal one that was rejected](colleagues-change-is-taken-for-a-rejected-one.md)
-- [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
 - [A form that is saved again from a fresh copy adds its item a second time](copied-form-doubles-its-item.md)
-- [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
 - [A correction of a figure that no rule refuses counts as a difference](correction-counts-as-a-difference.md)
 - [A create of an item whose parent has come back is a conflict with its author's own earlier write](create-below-a-returned-parent-conflicts-with-its-author.md)
 - [A pending create merges with a record that its author saw leave, if that comes back first](create-merges-with-a-returned-record.md)
-- [After a restore, an acknowledged create shows on a lost record from the other side of a partition](create-shows-on-a-lost-record-across-a-partition.md)
-- [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
 - [A delete conflicts with writes that its author saw, if a record below has been deleted](delete-above-a-deleted-child-conflicts.md)
 - [A delete hides a covered write below a record that a colleague has deleted and restored](delete-hides-a-write-below-a-restored-record.md)
-- [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
-- [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
 - [A write that the server disputes overwrites its field, if more than four others have written that](disputed-write-overwrites-many.md)
 - [One run of restores ended with an edit on a namesake](edit-ends-on-a-namesake-with-seed-11551.md)
 - [An edit that was rejected before its record was made again outlives that record's erasure](edit-kept-before-a-remaking-outlives-erasure.md)
@@ -851,7 +844,6 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [A chain of merges that nobody ends fills the quota of its record](endless-chain.md)
 - [An erasure empties a rejected edit to another item that its record has had under the same id](erasure-takes-edit-to-an-earlier-item.md)
 - [An erasure empties a rejected edit to an item that was given on, if another with its id has been erased](erasure-takes-edit-to-an-item-given-on.md)
-- [Erasures can hold a shard's edits back until its copy ends](erasures-starve-edits-during-a-copy.md)
 - [A field of an array's items cannot be erased](field-of-item-cannot-be-erased.md)
 - [A retry is hidden on a record that was made anew, if it had been forbidden](forbidden-retry-is-hidden.md)
 - [A form that saves a second value from the same shown record adds its item again](forms-second-value-doubles-its-item.md)
@@ -868,12 +860,10 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [After a restore, an HTTP edit is rejected because another record's id had changed hands](lost-cursor-rejects-a-bystanders-edit.md)
 - [A move is refused because two items have one id that no app chose](move-is-refused-for-a-derived-id.md)
 - [A device does not always recognise an item that has moved](moved-item-is-not-recognised.md)
-- [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
 - [An edit can reach the wrong one of two moved items that have one id](namesakes-are-confused.md)
 - [An ordinary move out of a busy array was rejected](ordinary-move-meets-the-bound.md)
 - [A late edit is forbidden, if it links two records that reached one space by different ways](parents-by-different-ways.md)
 - [After a restore, a device hides a pending edit if the record that will take it has moved](pending-edit-is-hidden-where-a-device-cannot-tell.md)
-- [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
 - [A rejected change comes along with its item after a move or an upgrade](rejected-change-comes-from-afar.md)
 - [An old app's late removal of an item with no key does nothing if a colleague has changed all of it](removal-of-a-wholly-changed-item.md)
 - [A late edit is rejected for removing an item that is now in another space](removal-of-an-item-in-another-space-is-rejected.md)
@@ -889,9 +879,30 @@ Each file says what was tried, or why no fix is possible. A few bugs above were 
 - [An array that was written afresh still grew too large for a rule to read](rewritten-array-outgrows-a-rule.md)
 - [To keep a side over HTTP can copy an item, or fail to name it](side-of-an-item-is-kept-by-hand.md)
 - [A small edit is rejected as `too_large`, because its space is too large to search](small-edit-is-too-large-for-a-search.md)
-- [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
 - [A new app's removal of a much changed item does nothing, and its change reaches one of two replacements](stranger-is-misjudged.md)
 - [A busy space's stream of changes stalls on an overloaded machine](stream-of-a-busy-space-stalls.md)
 - [A device that does not remember a departure lets its create merge with that of the record which left](successor-of-a-forgotten-record.md)
 - [Two forms in one request of two versions overwrite each other with no conflict](two-forms-in-a-mixed-request.md)
 - [A value that is sent back with no base is written, if its record has moved](value-is-sent-back-to-a-moved-record.md)
+
+## Limits
+
+[The manual](../../docs/limits.md) states each of these.
+
+- [A slow copy of a shard keeps erased values past the hour](copy-keeps-erased-values.md)
+- [Seeds on empty or early disks began a second history while they were cut off](cut-off-founders-begin-a-second-history.md)
+- [Two nodes of three wait for an operator, if one of them had lost its vote](demoted-node-needs-an-operator.md)
+- [A browser that was over its quota can hide its own applied edits until it syncs](discarded-edits-are-hidden-until-a-sync.md)
+- [Erasures can hold a shard's edits back until its copy ends](erasures-starve-edits-during-a-copy.md)
+
+## Still open
+
+Each file says what was tried. [The known issues](../../docs/known-issues.md) also has the bugs that have no file here.
+
+- [The second audit blames a device that was put back to an old copy twice](audit-overlooks-a-second-old-copy.md)
+- [A conflict names a collection that the app does not have](conflict-names-a-hidden-collection.md)
+- [After a restore, an acknowledged create shows on a lost record from the other side of a partition](create-shows-on-a-lost-record-across-a-partition.md)
+- [An array's item outlives the erasure of its record, if it once had another](moved-item-outlives-erasure.md)
+- [After a bug in Apply, a shard waits if a voter fails just after it has stored the command](refusal-waits-for-a-voter.md)
+- [In WebKit, a page that stops while it stores a file holds up the others](stopped-page-blocks-webkit.md)
+- [In Firefox, one lost file of a large row made every launch fail](lost-file-stops-firefox.md)

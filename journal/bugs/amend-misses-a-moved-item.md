@@ -1,5 +1,7 @@
 # An amendment did not repair an item that was moved to another record
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** An old app measured a part as 200 mm. Under a wrong divisor, a new app moved the part to another job. After the amendment it read 2,000 mm.
 
 **Cause.** A move adds the item to the other array as the mover's version shows it. That record has no earlier cell for it, so each of its values counted as typed by the mover.

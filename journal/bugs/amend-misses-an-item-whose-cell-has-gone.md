@@ -1,5 +1,7 @@
 # An amendment does not repair an item that has come back, if its removal had dropped its cell
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In the random races for [the fix that restates such items](amend-misses-an-item-that-came-back.md). A wrong lens shows a pipe of 200 mm as 200 cm. Bo removes it, and Ana's late change brings it back. After the amendment it reads 2,000 mm.
 It takes a removal that empties the array, or one by the version that had measured the pipe, whose write replaces that version's cell. `migrate amend` fails, and names the record.
 If Ana's change was made under the wrong lens and arrives after the amendment, the record gets the same note, which `migrate impact` lists, and the removal is a conflict.

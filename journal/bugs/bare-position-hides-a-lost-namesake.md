@@ -1,5 +1,7 @@
 # A write whose `seen` is a bare position changes a record that a restore has brought back
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** While [cursors with no time](cursor-with-no-time-reaches-a-namesake.md) were mended. After a backup, a job leaves and a second takes its id. An HTTP writer reads the second, and keeps only the position from its cursor.
 The restore brings the first job back, and the writer's edit changes that one.
 

@@ -1,5 +1,7 @@
 # A cleared field of an item is filled in silence, if four others have written the list in between
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In a review of [the fix for one such write](later-write-hides-a-cleared-field.md). Ana's removal of a seal is rejected, and Bo clears its quantity in another version. Four colleagues who have not seen that each add an item.
 Ana then adds the seal with a quantity. The field is filled, and there is no conflict.
 

@@ -1,5 +1,7 @@
 # A colleague's change to an item is taken for an equal one that was rejected
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In the review of [the fix that takes rejected changes out of a write](rejected-change-comes-with-its-item.md), which causes it. Ana and a colleague both change a part's quantity from 1 to 7, and hers is rejected.
 She reads the colleague's edit, but not as far as her own. Somebody removes the part, and her change to its bin brings it back with a quantity of 1. That is a conflict with the removal, and her device keeps the rejected 7.
 

@@ -1,5 +1,7 @@
 # A form that is saved again from a fresh copy adds its item a second time
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** Ana's form adds a line to an extracted array with no key, and Bo writes a field that her version lacks. She saves the form again, and passes a new copy of the record that it had first shown. She has the line twice, with no conflict.
 
 **Cause.** The record cannot tell whether the line that it shows came from this form or from a colleague, since Bo's cell has taken the place of Ana's.

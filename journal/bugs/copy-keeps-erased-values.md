@@ -1,5 +1,7 @@
 # A slow copy of a shard keeps erased values past the hour
 
+**Now stated as a limit.** See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** By reading, and then in a test. A node that sends a shard keeps its store's tables as they were when the copy began, for all of its shards. The receiver has the values too, and so may the leader's log. [A backup did the same](backup-keeps-erased-values.md).
 
 **Cause.** A copy was of one moment, and may take any time. At its slowest pace of 16 MiB/s it takes an hour for 56 GiB, but a slow link has no such bound.

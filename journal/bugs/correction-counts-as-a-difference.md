@@ -1,5 +1,7 @@
 # A correction of a figure that no rule refuses counts as a difference
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** It is what remains of [a correction that made a sum negative](corrected-sum-goes-negative.md). A sum is 10. Offline, a technician mistypes 500, in an edit that is rejected for another of its ops, and corrects it to 12.
 No rule refuses 500. The sum reads -478 with no conflict. Her device does list the rejected edit, and to retry its addition makes 12.
 It is the same if the only rule against 500 reads the sum in `before`, and the record has a write to the sum that the correction's author had not seen. After a restore, a correction that is sent again has seen none.

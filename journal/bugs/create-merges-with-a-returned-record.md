@@ -1,5 +1,7 @@
 # A pending create merges with a record that its author saw leave, if that comes back first
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** As D49, in [the same run and story](create-overwrites-a-returned-record.md) as a loss that has been fixed. The new job and the one that has come back become one, and the device's edits to the new one go to that.
 
 **Cause.** A create changes whichever record has its id. Only after a restore is it rejected if that is one which its author saw leave.

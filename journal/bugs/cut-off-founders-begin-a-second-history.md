@@ -1,5 +1,7 @@
 # Seeds on empty or early disks began a second history while they were cut off
 
+**Now stated as a limit.** See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** The zone that the cluster began in was emptied, or put back to copies from before it grew, and started while it could hear no other. It acknowledged edits that the real cluster never got.
 
 **Cause.** Nothing on those disks, and nothing that the nodes could hear, differed from a first start or a loss of power.

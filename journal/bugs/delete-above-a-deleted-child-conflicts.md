@@ -1,5 +1,7 @@
 # A delete conflicts with writes that its author saw, if a record below has been deleted
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** The first audit, with `--seed 11901 --nodes 5`, had one violation: "P15 tablet-7.9#1004 is logged as having seen 6535, and saw 9427,9427". The audit is right.
 The tablet had changed a loan's borrower and hours when its cursor was 6461. That edit was still pending when it received the office's write to another field of the loan, at 6536, and the office's delete of the loan, at 6840.
 It then deleted the loan's work, and claimed to have seen only 6535. [The protocol](../../spec/protocol.md#writing) allows that only for a write that the edit replaces and that a pending edit had kept off the screen. Here the office's own delete had done that.

@@ -1,5 +1,7 @@
 # A delete hides a covered write below a record that a colleague has deleted and restored
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In a review of [a fix for needless conflicts](delete-above-a-deleted-child-conflicts.md), in 6 of 500 stories, with that fix and without it.
 Ana's pending edit covered Bo's write to a reading, and he then deleted the reading's visit. She deleted the visit's job, he restored the visit before her delete was logged, and her first edit was rejected.
 Her delete hid his write with no conflict, which breaks P12. The write is still stored, and shows again if the job is restored.

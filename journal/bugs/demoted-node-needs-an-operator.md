@@ -1,5 +1,7 @@
 # Two nodes of three wait for an operator, if one of them had lost its vote
 
+**Now stated as a limit.** See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** C was away for four seconds, A died, and C returned. The shard took no edit until A was back, or an operator ran `cluster destroyed`.
 
 **Cause.** Only both voters can promote C, and A may only be cut off.

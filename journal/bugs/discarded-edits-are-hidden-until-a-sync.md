@@ -1,5 +1,7 @@
 # A browser that was over its quota can hide its own applied edits until it syncs
 
+**Now stated as a limit.** See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** It is the price of [the fix that lets such a browser sync again](download-rewrites-a-full-queue.md). The app is closed after the SDK has deleted its applied edits, and before it has stored the records that hold them.
 The next launch shows those records without the edits, against P2 and P6, until it has synced. The server has them all.
 

@@ -1,5 +1,7 @@
 # A write that the server disputes overwrites its field, if more than four others have written that
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In a review of [the fix for a second addition](second-resent-addition-undoes-a-removal.md), in two ways. Five people add words to a text, in a case that an old version cannot show. A lost addition is then sent again in that version, and disputed. All their words change case.
 And if five people have written a set, and two lost additions each undo one person's removal, that person is told only of the first.
 

@@ -1,5 +1,7 @@
 # An edit that was rejected before its record was made again outlives that record's erasure
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In the review of [the fix for edits that name another identity](edit-by-another-name-outlives-erasure.md). A restore loses a job, so an edit to it is rejected and kept. A colleague's create then makes the job again, and it is erased.
 The kept edit still had its values (P18), although a retry would have gone to that job.
 

@@ -1,5 +1,7 @@
 # An edit that was made on a rejected create is hidden on a newcomer that a download has brought
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** As the rest of [an earlier bug](edit-on-a-rejected-create-is-hidden-on-a-newcomer.md), with a scripted server. Ana's create of a job is rejected, and she has since downloaded the space. A colleague's job there has moved in, or has taken the id of one that left. Her pending change does not show on it until it has been applied.
 So it is with a retry, and with an update that gives a record that job as its parent.
 

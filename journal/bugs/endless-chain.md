@@ -1,5 +1,7 @@
 # A chain of merges that nobody ends fills the quota of its record
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** Two versions took turns on one value, and each write missed the one before. After about 3,500, the next such write was rejected as `quota_exceeded`, and kept.
 
 **Cause.** A record keeps a merged write until later ones that missed nothing have replaced all that it could affect. That never happens if every write of the version that sees the whole value races. Nor does it if both versions see parts, and one part is never written.

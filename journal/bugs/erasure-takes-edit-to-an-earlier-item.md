@@ -1,5 +1,7 @@
 # An erasure empties a rejected edit to another item that its record has had under the same id
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In the stories for [items with one id](erasure-takes-edit-to-an-item-with-the-same-id.md). A job gives its photo away, gets another with the same id, and is erased. An HTTP edit to the first photo, which had been too wrong to be encoded, loses its values (P16).
 The same can happen if two jobs with one id have each had such a photo, or if the space could not find the edit's item, as when that had been removed before the edit came.
 

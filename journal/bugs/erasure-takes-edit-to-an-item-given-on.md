@@ -1,5 +1,7 @@
 # An erasure empties a rejected edit to an item that was given on, if another with its id has been erased
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In 2 of 60 longer stories of `TestAnErasureTellsItemsWithOneIDApart`. A photo is given to a second job, which leaves the space and gives it to a third. In the first space, another job's photo with the same id is erased.
 The erasure of the second job then empties a kept HTTP edit to the first photo, which still lives (P16).
 

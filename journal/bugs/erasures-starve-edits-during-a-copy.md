@@ -1,5 +1,7 @@
 # Erasures can hold a shard's edits back until its copy ends
 
+**Now stated as a limit.** See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** On three real nodes, when [the pacing of copies](copy-keeps-erased-values.md) was reviewed. With a record erased every 0.6 s, no edit was decided for up to 17 s, at a scale where that stands for four hours (P14). Nothing was lost.
 
 **Cause.** While a copy is paced, edits wait whenever the shard has written more than a quarter of what the pass has sent. Erasures never wait, but what they write counts too, so they can use up the whole allowance.

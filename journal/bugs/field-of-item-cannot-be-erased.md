@@ -1,5 +1,7 @@
 # A field of an array's items cannot be erased
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** `photos.caption`, a field of an extracted array, was removed, and the versions that showed it were retired. `shapeshift erase field photos.caption --version 2` answered that version 2 has no such field, and so did `jobs.photos.caption` at version 1. A field of a union gets the same answer. That one can be erased under the names of its sources, such as `contacts.calls.who`, but neither the error nor the page on erasure says so.
 
 **Cause.** A field of a union or of an entity was looked for only under the name of its source. A field of an array's items has no slot: the array is one value, and an erasure removes whole values.

@@ -1,5 +1,7 @@
 # A retry is hidden on a record that was made anew, if it had been forbidden
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In the review of [an earlier fix](retry-is-hidden-on-a-record-made-anew.md), with a scripted server. Ana's create of a job was rejected, and her change to it and its photo were rejected as `forbidden`. She created the job again, and retried those two.
 They are listed as pending, but are not shown until the feed brings them. If she retries the create too, its job is the one that they name.
 

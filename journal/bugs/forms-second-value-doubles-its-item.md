@@ -1,5 +1,7 @@
 # A form that saves a second value from the same shown record adds its item again
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In the review of [the fix for a form's second save](forms-second-save-is-dropped.md). Ana's form added a line to an extracted array with no key, and Bo then removed another line. She removed that one too, and saved with the same shown record. She had her line twice, with no conflict.
 Before that fix, this save was left out, since the record had that value already. A second save of any other value doubled the line then too, and so could double words in a merged text.
 

@@ -1,5 +1,7 @@
 # In Go, a form that showed a dismissed edit conflicts with a write that its user had seen
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** Ana wrote over Bo's notes, and opened a form. Her edit was rejected, and she dismissed it. When she saved the form, his notes were listed as lost to hers, although she had seen them. No value is wrong.
 
 **Cause.** The device [works out from a form's base](go-form-undoes-a-colleagues-write.md) which writes its user has missed. Once the edit was dismissed, nothing accounted for that base, so the last write counted as unseen.

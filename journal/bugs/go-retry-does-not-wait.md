@@ -1,5 +1,7 @@
 # In Go, a retry does not wait for a pending change to its item
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** Ana's form shows a saw whose addition is then rejected. She saves it as worn, and retries the addition before that change has been decided. The saw reads as new again, or is there twice if the items have no key. That is listed as a conflict.
 So it is if the proof is of no use because the record has moved, or the cluster has been restored, since the change.
 

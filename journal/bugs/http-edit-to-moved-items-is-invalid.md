@@ -1,5 +1,7 @@
 # A valid HTTP edit to the items of a moved record is rejected as `invalid`
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In a second reading of the grounds for rejection. One HTTP edit changes an item of a job that has left the space, and one of a job that has left and come back. It is rejected as `invalid`, with the advice to send two edits.
 So is an edit that changes an item of a job that has left, if a rule cannot judge its other op. That one should have been held.
 

@@ -1,5 +1,7 @@
 # An HTTP writer that uses two versions has a needless conflict with itself
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** An office writes the hours "3" at version 1. It reads them as 3 at version 2, and writes 4 with that base, but with the cursor that it had at first. The hours become 4, and "3" is listed as lost.
 With no cursor it happens only if the second version cannot show all of the first write, as with "3.0". It happened in 16 of 500 random histories, and never with a fresh cursor.
 

@@ -1,5 +1,7 @@
 # An addition to an int over fractions reads one off, if it is on top of a pending edit or crosses zero
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In 12 of 200 random histories of a sum in cents, as a breach of law 9. Somebody who had seen everything wrote 26,735 on top of a pending edit, and read 26,734. The sum was 267.35, which is right, and which the lens truncates.
 In one of about 13,000 histories of other sums, an addition that crossed zero read two nearer to it, where the law allows one.
 

@@ -1,5 +1,7 @@
 # A late change to an item with no key can go to a similar one, and nobody is told
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In the same histories as [another fault](change-goes-to-an-item-added-in-the-same-backlog.md). An old app removed a part and added a similar one, in an array that no new app had written. A new app's unseen change to the first went to the second.
 And a colleague changed two values of a part, and added one that was more like the first as it had been. An old app's unseen change went to the new part. Neither was a conflict.
 

@@ -1,5 +1,7 @@
 # A writer can erase a file that an admin has uploaded and has yet to name
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** An admin uploaded a photo. Before its edit named the photo, Mallory, who knew the hash, named it in an edit to an erased record. Its bytes were deleted within seconds.
 
 **Cause.** An admin uploads files for other people's edits too, so [its upload does not protect a file](late-edit-erases-an-unnamed-file.md).

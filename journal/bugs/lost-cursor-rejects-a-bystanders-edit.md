@@ -1,5 +1,7 @@
 # After a restore, an HTTP edit is rejected because another record's id had changed hands
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In a second reading of the grounds for rejection. After a backup, job b moves away and another takes its id. A form then reads job a, and the cluster is restored. The form's save is rejected as `record_missing`, although nothing has ever happened to job a.
 
 **Cause.** It is the cost of [an earlier fix](http-write-to-a-lost-record-reaches-a-namesake.md). A cursor says when some id in the space last changed hands, but not which. The restored space has lost that edit, so any record may be the one.

@@ -1,5 +1,7 @@
 # A move is refused because two items have one id that no app chose
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** The second audit's probe "every copy agrees after random edits and moves, seed 1" fails at `4e60632f`, each time: a move answers 409 `id_taken`. The probe picks among each collection's deleted records, so
 [the fix to that list](deleted-lists-live-records.md) changed its random choices. With the list empty for those collections, as it was, the probe passes. Nothing is lost, and the move changes nothing.
 

@@ -1,5 +1,7 @@
 # A device does not always recognise an item that has moved
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In random tests of the fixes to [`keep`](keep-copies-a-moved-item.md) and to [pending changes](pending-change-doubles-a-moved-item.md). An old app changed an item with no key, while a new app changed and moved it. `keep("lost")` then left it in both records.
 And an old app with a pending change showed an item twice, when a new app had made it, moved it and then changed it. To delete the new copy would still remove the item altogether.
 The search can also find the wrong item. An old app had a pending change to order a's bun, which a colleague removed. The colleague also made a bun in order b, and moved another line there. Until its verdict, the change showed on b's bun.

@@ -1,5 +1,7 @@
 # An edit can reach the wrong one of two moved items that have one id
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** Jobs a and b each had a part `p`. After four or five offline moves and changes of those two, 5 of 20,000 random histories ended wrongly, with no conflict. A change had gone to the other part, a move had been dropped, or a part had been doubled.
 
 **Cause.** A departure names an item by its id, and a move gives that a suffix only while its author sees a namesake. There are three ways to go wrong.

@@ -1,5 +1,7 @@
 # An ordinary move out of a busy array was rejected
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** A job had 1,000 parts, and colleagues changed 20 of them offline. A move of another part was rejected as `too_large`, and kept. So it was with 200 parts and 100 changes. A review of [the bound on a relocation](relocation-holds-a-shard.md) found it.
 
 **Cause.** Each racing write merges whenever the array is folded, so the fold passed the bound. The server then could not tell whether somebody had removed the item, which the move would have brought back.

@@ -1,5 +1,7 @@
 # After a restore, a device hides a pending edit if the record that will take it has moved
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** With a scripted server, as the rest of [another bug](edit-to-a-remade-record-is-hidden.md). A restore has lost a job, another writer's create has made it again, and that job has since moved.
 Ana's pending edit to the lost job is hidden. The server applies it, and it is listed as pending until it shows.
 

@@ -1,5 +1,7 @@
 # A rejected change comes along with its item after a move or an upgrade
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In attempts to break [the fix for a rejected change that came with its item](rejected-change-comes-with-its-item.md). Offline, Ana adds a part, changes its quantity, and changes its bin, and the first two edits are rejected.
 If the job has moved meanwhile, or her app was upgraded to another form of the array before the third edit, the part is stored with the rejected quantity. Her device keeps both rejected edits.
 

@@ -1,5 +1,7 @@
 # A late edit is rejected for removing an item that is now in another space
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In a second reading of the grounds for rejection. Offline, Ana gives job a a title, and removes its saw. Meanwhile the office gives the saw to job b, and moves job b to another space. Her whole edit is rejected as `record_missing`, and kept, although job a is where it was.
 If she had changed the saw, her edit would have been applied, with a conflict.
 

@@ -1,5 +1,7 @@
 # A value that repeats another version's pending write is left out
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In a review of [the Go client's unchanged values](go-writes-unchanged-values.md). Ana's old app changed an address to "Oak, York", in an edit that was to be rejected. Still offline, she upgraded the app, and saved the street "Oak" with new notes.
 That edit was applied, but the street stayed "Elm". Both clients do this. She is told of the rejection, and that edit keeps the address, but nothing says that her second edit lacks the street. That breaks P1, since the guide says that an unchanged value is written if its field has a pending edit.
 

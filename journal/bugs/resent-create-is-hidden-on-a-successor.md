@@ -1,5 +1,7 @@
 # After a restore, a device hides a pending create that will merge, if its id has been used before
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In the review of [another fix](edit-on-a-resent-create-reaches-a-namesake.md), which lists it as a cost. A job leaves, and Ana creates another with its id. A restore follows, and a colleague creates that id too. Ana's device shows the colleague's job without her values until the server has merged the two. Nothing is lost, and her create is listed as pending.
 
 **Cause.** The server rejects such a create if the other record has taken in a create from before the restore, and otherwise merges it. Either way the record says only that it is a successor.

@@ -1,5 +1,7 @@
 # A space does not always know where the history of a create's author parted from its own
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In the review of [identities](positions-cannot-tell-namesakes-apart.md). A create that is sent after a restore is for the record that has its id, unless its author had seen that one leave. The space tells which by a restore point, and two cases lack the right one.
 
 - A single node starts on an old disk, and nobody orders an unsafe recovery. A create then changes the earlier record that has come back.

@@ -1,5 +1,7 @@
 # A retried word comes back in its first place, though its device has moved another word past it
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In 2 of 6,000 random backlogs. "the seal" became "the very seal" in an edit that was rejected, then "very seal", and then "very the seal". The retry gave "the very seal", and there was no conflict. No word is lost.
 
 **Cause.** Without the rejected word, the two later edits leave the text as it was. The retry so meets no change to merge with.

@@ -1,5 +1,7 @@
 # After an array is written afresh, some authors of lost values are still not told
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In the random histories for [the fix that spares each writer's last edit](rewritten-array-names-the-mover.md). An old app changes a converted part, and a new app moves thirty others into its job.
 A late change then replaces the old app's value. The conflict names the mover, and the old app's device never hears of it.
 

@@ -1,5 +1,7 @@
 # An array that was written afresh still grew too large for a rule to read
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** A lens converted the parts of a job, and a rule counted them. A device that had missed nothing moved fifty small parts into the job, and the 34th move was held as `rule_undecided`. Had it missed a write, all fifty would have been applied.
 A review of [the fix for that case](restatements-hold-edits-under-a-rule.md) found it.
 

@@ -1,5 +1,7 @@
 # To keep a side over HTTP can copy an item, or fail to name it
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In 9 of 150 random conflicts over items, which were settled by an update with a side's `set`, as the guide to HTTP says. In five the winner had moved the item, and the update left it in both records, with no conflict.
 In four, an old app had given the items of two records one id. The conflict named the item `1`, which its collection showed as `1@a`, so the update was rejected. No bystander's item changed.
 

@@ -1,5 +1,7 @@
 # A small edit is rejected as `too_large`, because its space is too large to search
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In a second reading of the grounds for rejection. In a space with over about 60,000 orders, a device's delete of a customer is rejected if the device has missed any edit at all.
 A late edit that adds an item to a moved record is rejected if the records that have that array take over 256 MiB in the new space. Both are kept. Both spaces are far within their quota.
 

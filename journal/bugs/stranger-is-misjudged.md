@@ -1,5 +1,7 @@
 # A new app's removal of a much changed item does nothing, and its change reaches one of two replacements
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In the review of [a fix for items with no key](keyless-item-is-missed-or-mistaken.md). Neither case is a conflict, and in both only old apps have written the array so far.
 
 - Bo's old app changes half the values of one part, and replaces another. Ana's new app, offline, removes the first, and it stays. Before that fix it went, with a conflict.

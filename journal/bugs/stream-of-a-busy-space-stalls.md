@@ -1,5 +1,7 @@
 # A busy space's stream of changes stalls on an overloaded machine
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** In the main run of [the promise check](../../lab/promises) on three nodes, with seed 11608 and `--skip load`, as D16. The machine had a load of 260 on 32 cores.
 A reader followed the busiest space at version 2. It cut off each request after 4 s, and resumed from its cursor on any node. For 136 s, none of its requests brought anything after position 515, and it had just stood about as long at 509.
 When the edits had stopped, one request got 429. The next brought 180 more positions before the check cut it off after 30 s, so the reader had 695 of the space's 1,069. They were in order, with no gap and no repeat.

@@ -1,5 +1,7 @@
 # Two forms in one request of two versions overwrite each other with no conflict
 
+**No longer open.** This entry describes release 0.1. See [the outcome on the second core](../known-issues-of-0.1.md).
+
 **How it showed.** One HTTP writer sends two saves with the same base in one request, and gives them different versions. Both set the title. The second wins, and there is no conflict. Each still makes only its own change to an array or a split.
 It is the same if an earlier edit of the request has created the record, or is invalid. Two requests are right.
 

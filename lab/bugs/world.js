@@ -1,12 +1,14 @@
 // A real node and real devices, for the tests beside this file.
 import assert from "node:assert";
 import { execFileSync, spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { once } from "node:events";
 import fs from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { fileURLToPath, pathToFileURL } from "node:url";
 import { open } from "../../js/client/dist/index.js";
 import { NodeSocket } from "../../js/client/dist/node-socket.js";
@@ -14,6 +16,7 @@ import { memory } from "../../js/client/dist/storage/memory.js";
 
 const BIN = fileURLToPath(new URL("../../bin/shapeshift", import.meta.url));
 export const SPACE = "g:s";
+const BLOCKED = "h:blocked";
 const worlds = new Set();
 
 export const show = (value) => JSON.stringify(value);
@@ -183,9 +186,9 @@ export class World {
   }
 
   /** Starts a device, and lets it sync. */
-  async device(version, spaces = [SPACE]) {
+  async device(version, spaces = [SPACE], token = undefined) {
     const schema = await this.schema(version);
-    const device = new Device({ url: this.url, schema, spaces, storage: memory() });
+    const device = new Device(this, { url: this.url, schema, spaces, token, storage: memory() });
     await device.launch();
     this.devices.push(device);
     await device.sync();
@@ -195,6 +198,11 @@ export class World {
   /** Brings every device online, and waits until each has everybody's edits. */
   async settle() {
     for (const device of [...this.devices, ...this.devices]) await device.sync();
+  }
+
+  /** Resolves once something holds. The test's own limit ends the wait. */
+  async until(holds) {
+    while (worlds.has(this) && !(await holds())) await setTimeout(10);
   }
 
   async stop() {
@@ -210,7 +218,8 @@ class Device {
   online = true;
   sockets = new Set();
 
-  constructor(options) {
+  constructor(world, options) {
+    this.world = world;
     this.options = options;
   }
 
@@ -236,6 +245,38 @@ class Device {
   /** The device's view of the space. */
   get s() {
     return this.db.space(SPACE);
+  }
+
+  transact(write) {
+    return this.db.transact(SPACE, (s) => void write(s));
+  }
+
+  /** Makes an edit that is rejected for as long as there is no job called "missing". */
+  doomed(write) {
+    return this.transact((s) => [write(s), s.jobs.delete("missing")]);
+  }
+
+  /** Keeps the device's later edits pending even while it is online, behind one to a quarantined space. */
+  async block() {
+    await this.world.post(
+      1,
+      { op: "create", collection: "jobs", id: "b" },
+      { space: BLOCKED, writer: randomUUID() },
+    );
+    await this.world.quarantine(BLOCKED, true);
+    await this.db.space(BLOCKED).jobs.create({});
+  }
+
+  unblock() {
+    return this.world.quarantine(BLOCKED, false);
+  }
+
+  /** Waits until a blocked device has read all of the space's log. */
+  async catchUp() {
+    const id = randomUUID();
+    await this.world.post(1, { op: "create", collection: "jobs", id }, { writer: id });
+    this.on();
+    await this.world.until(() => this.s.jobs.get(id));
   }
 
   off() {

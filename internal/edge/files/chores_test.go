@@ -254,3 +254,14 @@ func TestALeaderDeletesTheBytesOfAnErasedFileThatADeadNodeHasLeft(t *testing.T) 
 		t.Error("the store still has the bytes")
 	}
 }
+
+func TestALateEditSparesAFileThatAnAdminHasYetToName(t *testing.T) {
+	s := start(t, 1, files.Options{})
+	s.write(1, 0, "create", "gone", nil)
+	s.erase(crew, "gone")
+	f := s.as(auth.Grant{Subject: "ops", Admin: true}).put(crew, newFile(100))
+	s.put(crew, f)
+	s.write(2, 0, "update", "gone", fields{"signatures": []any{f.String()}})
+	s.chores()
+	s.reads(crew, f, "")
+}

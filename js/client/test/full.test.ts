@@ -87,14 +87,14 @@ describe("after a restore, a device whose storage can record nothing", () => {
   const restored = close("restored", { epoch: 2 });
 
   /** It has a backlog of 1.5 MB, and perhaps keeps an edit that was applied before that. */
-  async function full(keepsOne = false) {
+  async function full(keepsOne = false, canDelete = true) {
     const [server, storage] = [scripted(), quota(Infinity)];
     const deletions = { after: Promise.resolve() };
     const open = async () => {
       const opened = await storage.open();
       const discard: typeof opened.discard = (rows, expected) =>
         deletions.after.then(() => opened.discard!(rows, expected));
-      return { ...opened, discard };
+      return { ...opened, discard: canDelete ? discard : undefined };
     };
     const { db, inspections } = await launch(1, { storage: { open }, ...server.options });
     const first = await server.accept();
@@ -181,8 +181,8 @@ describe("after a restore, a device whose storage can record nothing", () => {
     expect((await launch(1, { storage })).db.pending).toHaveLength(50);
   });
 
-  test("sends first the edit that it keeps from before", async () => {
-    const { relay } = await full(true);
+  test.each([true, false])("sends first the edit that it keeps (can delete: %s)", async (can) => {
+    const { relay } = await full(true, can);
     expect([relay.sent("push")[0].runs[0].seq, await applyAll(relay)]).toEqual([1, 51]);
   });
 });

@@ -281,7 +281,7 @@ function judge({ id, kind, events, views, conflicts, told, kept }, fail) {
   for (const [tool, place] of end.places ?? []) {
     const moves = applied.filter((x) => x.act.item === tool && x.act.to),
       last = moves.filter((x) => !moves.some((y) => saw(y, x))).map((x) => x.act.to);
-    if (!(last.length ? last : [`${id}a`]).includes(place) && !conflicts.length)
+    if (!(last.length ? last : [`${id}a`]).includes(place))
       fail("D44", "an item is not where it was put", `${tool} is in ${place}, and not in ${last}`);
   }
 }
