@@ -88,7 +88,8 @@ type Client struct {
 	writable []string
 	// subjectIsSure is set once this connection can only be for the subject that identity has for the user.
 	subjectIsSure bool
-	pushed        bool // this launch has given the session edits, which it may send again
+	backlog       uint64 // the id of the last edit from before this connection
+	pushed        bool   // this launch has given the session edits, which it may send again
 
 	unsaved map[string][]byte // writes that no commit has taken yet
 	// repairs are those of them that undo the commit of a new edit, which may have been made although it failed.
@@ -301,6 +302,7 @@ func (c *Client) settle() error {
 			c.absorb(e)
 		}
 	}
+	c.savePlaces()
 	for _, revised := range c.shown.Revised() {
 		if e := c.edits[stamp{revised.Space, revised.Writer, revised.Seq}]; e != nil {
 			c.saveEdit(e)

@@ -31,7 +31,15 @@ func (d *device) Hello(hello *wire.Hello) {
 	// Under another subject the server would take an edit that it has decided for a new one.
 	subject, known := c.identity.Subjects[c.config.User]
 	hello.Subject, hello.Pinned = subject, known && (c.pushed || len(c.held) > 0 || slices.ContainsFunc(c.queue, c.isSendable))
-	c.subjectIsSure = hello.Pinned
+	c.subjectIsSure, c.backlog = hello.Pinned, c.lastID
+}
+
+// Defers has a download after a restore wait for the backlog's verdicts. Without those, the device could not tell which edits the new copy holds.
+func (d *device) Defers(space string) bool {
+	c := (*Client)(d)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.space(space).former != nil && slices.ContainsFunc(c.queue, func(e *Edit) bool { return e.id <= c.backlog && c.isSendable(e) })
 }
 
 func (d *device) Follow(follow *wire.Follow) {

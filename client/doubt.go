@@ -7,7 +7,9 @@ import (
 )
 
 // doubt has every user's edits keep the figures that they show, just before some records come or go whole: see [pending.Device.Doubt].
+// The copies that those records hide stay hidden.
 func (c *Client) doubt(isReplaced func(record lens.Key, in string) bool) {
+	c.shown.NotePlaces(isReplaced)
 	byUser := map[string][]*pending.Edit{}
 	for _, e := range c.editsWhere(func(e *Edit) bool { return !e.isAbsorbed && !e.notes.Aside && !e.isReturned() && c.canRead(e) }) {
 		byUser[e.notes.User] = append(byUser[e.notes.User], &e.edit)

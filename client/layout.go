@@ -24,6 +24,7 @@ const (
 	kindVerdict   = "verdict"   // /id: whether that edit is absorbed, and its verdict as on the wire
 	kindSpace     = "space"     // /space: a place, as JSON
 	kindRecord    = "record"    // /space/table/id: a record's body
+	kindWhere     = "where"     // /address, in hexadecimal: the last space and position at which a record that has moved is known to have been
 	kindConflict  = "conflict"  // /space/name: a conflict with the key of its record, as on the wire
 	kindNotice    = "notice"    // /name: the space that gave a notice, and its address and conflict as on the wire
 	kindDismissed = "dismissed" // /name: a conflict that has been dismissed
@@ -111,6 +112,15 @@ func (c *Client) saveRecord(space string, key lens.Key, record *lens.Record) {
 	name := fmt.Sprintf("%s/%s/%x/%s", kindRecord, space, key.Table, key.ID)
 	if c.unsaved[name] = nil; record != nil {
 		c.unsaved[name] = wire.AppendRecord(nil, record)
+	}
+}
+
+func (c *Client) savePlaces() {
+	for a, p := range c.shown.Placed() {
+		key := fmt.Sprintf("%s/%x", kindWhere, wire.AppendAddress(&a, nil))
+		if c.unsaved[key] = nil; p != (pending.Place{}) {
+			c.saveJSON(key, p)
+		}
 	}
 }
 

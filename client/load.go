@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"crypto/rand"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"maps"
@@ -51,7 +52,7 @@ func (c *Client) load(stored map[string][]byte, known map[uint64]*Edit) error {
 	for _, s := range c.spaces {
 		s.held = held{replica: replica.New(translator, c.identity.Author)}
 	}
-	if err := cmp.Or(l.each(keys, kindSpace, kindRecord, kindStaged, kindEdit, kindDismissed, kindNotice, kindReserve), l.each(keys, kindConflict)); err != nil {
+	if err := cmp.Or(l.each(keys, kindSpace, kindRecord, kindWhere, kindStaged, kindEdit, kindDismissed, kindNotice, kindReserve), l.each(keys, kindConflict)); err != nil {
 		return err
 	}
 	for _, s := range c.spaces {
@@ -128,6 +129,8 @@ func (l loader) loadKey(kind, rest string, data []byte) (err error) {
 		}
 	case kindRecord:
 		return loadRecord(l.space(name).replica, within, data)
+	case kindWhere:
+		return l.loadPlace(rest, data)
 	case kindConflict:
 		var found wire.KeyedConflict
 		r := wire.NewReader(string(data))
@@ -178,6 +181,17 @@ func (l loader) loadEdit(number string, data []byte) error {
 		l.placeSoon()
 	}
 	return nil
+}
+
+func (l loader) loadPlace(name string, data []byte) error {
+	var p pending.Place
+	address, err := hex.DecodeString(name)
+	if err = cmp.Or(err, json.Unmarshal(data, &p)); err != nil {
+		return err
+	}
+	r := wire.NewReader(string(address))
+	l.shown.SetPlace(wire.ReadAddress(&r), p)
+	return r.Done()
 }
 
 // loadStep drops a step that is damaged, and those after it, which the server will send again.

@@ -242,3 +242,50 @@ func TestASumKeepsItsFigureWhileItsRecordMoves(t *testing.T) {
 		t.Errorf("the form from before the move has conflicts: %v", ana.Conflicts())
 	}
 }
+
+// lag has Ana hear nothing more from her own crew, once the office has made some moves.
+func (r *relay) lag(moves func()) {
+	r.ana.Disconnect()
+	moves()
+	must.Do(r.T, r.office.Leave(northCrew))
+	must.Get(admin.New(r.url, "").Quarantine(r.ctx, northCrew, true))
+}
+
+func TestAnOldCopyStaysHiddenOnceTheNewerOneHasMovedOn(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew, southCrew)
+	r.lag(func() { r.move("x", northCrew, southCrew) })
+	r.hear(southCrew)
+	r.move("x", southCrew, westCrew)
+	r.await(r.ana, southCrew, "title", nil)
+	r.expect(northCrew, "title", nil)
+	r.ana.Close()
+	r.ana, _ = r.open(r.tablet)
+	r.expect(northCrew, "title", nil)
+}
+
+func TestAnErasedChildDoesNotShowAloneWhereItsParentWas(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew, southCrew)
+	must.Get(r.ana.Space(northCrew).Create("photos", "p", fields{"job": "x"}))
+	r.sync(r.ana)
+	r.lag(func() {
+		must.Get(admin.New(r.url, "").EraseRecord(r.ctx, northCrew, "photos", "p", 1, model.Erase{}))
+		r.move("x", northCrew, southCrew)
+	})
+	if r.hear(southCrew); len(r.ana.Space(northCrew).List("photos")) > 0 {
+		t.Error("the photo shows without its job")
+	}
+}
+
+func TestARecordShowsWhenItReturnsFromWhereAnOwnEditWasApplied(t *testing.T) {
+	t.Parallel()
+	r := newRelay(t, northCrew, southCrew)
+	r.ana.Disconnect()
+	must.Get(r.ana.Space(northCrew).Update(inspections, "x", fields{"title": "Ana's"}))
+	r.move("x", northCrew, southCrew)
+	r.move("x", southCrew, westCrew)
+	r.sync(r.ana)
+	r.move("x", westCrew, southCrew)
+	r.await(r.ana, southCrew, "title", "Ana's")
+}

@@ -60,7 +60,7 @@ func (c *Client) AdoptCluster() error {
 // startOver forgets all that the device believed about the cluster's history, and queues all its edits again. Its records stay
 // on show until downloads replace them, so the old lenses stay too. Epoch 0 says that positions may be used again.
 func (c *Client) startOver(epoch uint64) error {
-	fingerprints := c.keepFormerCatalog()
+	fingerprints, ended := c.keepFormerCatalog(), c.identity.Epoch
 	clear(c.unsavedEntries)
 	for revision := range c.catalog.Revision() {
 		c.unsaved[entryKey(revision+1)] = nil
@@ -79,7 +79,9 @@ func (c *Client) startOver(epoch uint64) error {
 		c.saveSpace(s)
 	}
 	c.identity.Epoch, c.requeues, c.held = epoch, c.requeues+1, nil
-	c.shown.SetEpoch(epoch)
+	if c.shown.SetEpoch(epoch); epoch == 0 {
+		c.shown.ForgetPlaces()
+	}
 	c.saveIdentity()
 	for _, e := range c.editsWhere(func(e *Edit) bool { return e.edit.Verdict != nil || epoch == 0 }) {
 		c.untrack(e)
@@ -91,7 +93,7 @@ func (c *Client) startOver(epoch uint64) error {
 		if e.isAbsorbed {
 			e.edit.AssumeHeld()
 		}
-		if e.edit.Resend(); epoch == 0 {
+		if e.edit.Resend(ended); epoch == 0 {
 			e.edit.DropPositions()
 		}
 		e.body, e.isAbsorbed, e.notes.InCopy = e.edit.Body(), false, false

@@ -381,7 +381,7 @@ func (c *connection) verdicts(f *wire.Verdicts) error {
 		c.inbox.Reached(runs[i].Space, reached)
 	}
 	c.pushes.answered(f.Outcomes)
-	c.pushAt = time.Now().Add(wait)
+	c.pushAt, c.stalled = time.Now().Add(wait), c.stalled || decided == 0
 	return nil
 }
 

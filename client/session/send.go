@@ -166,7 +166,7 @@ func (c *connection) planFeeds() {
 		}
 		switch {
 		case !f.wanted || f.open || f.denied:
-		case f.barrier > c.syncAnswered:
+		case f.barrier > c.syncAnswered || c.defers(f.space):
 			blocked = true
 		default:
 			follow := &wire.Follow{Space: f.space}
@@ -194,6 +194,11 @@ func (c *connection) planFeeds() {
 			c.queue(&wire.Sync{ID: call.id, Spaces: call.spaces})
 		}
 	}
+}
+
+func (c *connection) defers(space string) bool {
+	device, ok := c.device.(Deferrer)
+	return ok && !c.stalled && device.Defers(space)
 }
 
 // planPing pings a server that owes an answer and has been quiet for a while, and gives up on one that has

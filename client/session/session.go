@@ -80,6 +80,12 @@ type Leaver interface {
 	Cursors() []wire.Frame
 }
 
+// A Deferrer is a [Device] that may want verdicts before a feed starts.
+type Deferrer interface {
+	// Defers reports whether the feed of a space is to wait for the queue. None waits for a queue that the server holds up.
+	Defers(space string) bool
+}
+
 // State is what a device can tell its user about its connection.
 type State string
 

@@ -99,7 +99,7 @@ test("a conflict that is settled for the side that stands is settled for everybo
   expect(await cleo.screen.getByRole("button", { name: "Keep mine" }).count()).toBe(0);
 });
 
-test.fails("a tablet learns that an admin has applied its rejected edit", async () => {
+test("a tablet learns that an admin has applied its rejected edit", async () => {
   const { app, visit } = await start();
   const [ana] = await crew(await visit());
   await ana.type("Status", "Closed");

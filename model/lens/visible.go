@@ -46,7 +46,7 @@ func (sh *shape) hiddenByParents(r *Record, src Source) bool { return anyDeleted
 // hiddenByRefs is hiddenByParents for an item of a list whose own parent is known to show.
 func (sh *shape) hiddenByRefs(r *Record, src Source) bool { return anyDeleted(sh.ties[1:], r, src) }
 
-// anyDeleted reports whether these ties lead from r, through any number of others, to a deleted
+// anyDeleted reports whether these ties lead from r, through any number of others, to a deleted or superseded
 // record. References may go round in a circle, so it visits each record once.
 func anyDeleted(ties []tie, r *Record, src Source) bool {
 	type step struct {
@@ -61,7 +61,7 @@ func anyDeleted(ties []tie, r *Record, src Source) bool {
 				continue
 			}
 			parent := src.Record(k.Table, k.ID)
-			if parent.Deleted() {
+			if parent.Deleted() || parent != nil && parent.Superseded && !parent.Exists() {
 				return true
 			} else if parent.IsLive() && len(tie.to.ties) > 0 {
 				if visited == nil {

@@ -33,6 +33,8 @@ type Device struct {
 	revised []*Edit               // see [Device.Revised]
 	moved   map[lens.Key]bool     // the records of which some copy has come from another space, or is not in its home
 	stale   map[lens.Key]bool     // the records that must be laid again before they are read
+
+	places, placed map[lens.Address]Place // see [Device.Placed]
 }
 
 // A Copy is what a device holds of one space.
@@ -45,7 +47,10 @@ type Copy struct {
 
 // New returns a device with no copies and no edits.
 func New(t *lens.Translator) *Device {
-	return &Device{t: t, spaces: map[string]*Space{}, ops: map[lens.Key][]queued{}, moved: map[lens.Key]bool{}, stale: map[lens.Key]bool{}}
+	return &Device{
+		t: t, spaces: map[string]*Space{}, ops: map[lens.Key][]queued{}, moved: map[lens.Key]bool{}, stale: map[lens.Key]bool{},
+		places: map[lens.Address]Place{},
+	}
 }
 
 // Translator returns the translator that the device reads with.
@@ -186,6 +191,7 @@ func (d *Device) absorb(position uint64) {
 
 func (d *Device) reach(e *Edit) {
 	d.endDoubtsUnder(e)
+	d.noteWhereApplied(e)
 	d.Remove(e)
 	d.reached = append(d.reached, e)
 }
@@ -208,6 +214,13 @@ func (d *Device) hasReached(e *Edit) bool {
 // hasVerdictOf reports whether the copy that shows an applied op's record has reached the op, or no copy ever will.
 func (d *Device) hasVerdictOf(q queued) bool {
 	s, r := d.newest(q.address())
+	if op := q.op(); s == nil && (op.Create || op.Needs != (lens.OpKey{})) { // a new record shows below its parent's copy
+		for _, parent := range d.createdBelow(q) {
+			if s, r = d.newest(parent.Address); s != nil {
+				break
+			}
+		}
+	}
 	if s == nil {
 		if s = d.spaces[cmp.Or(q.Verdict.Space, q.Space)]; s == nil || s.copy.Records == nil {
 			return true

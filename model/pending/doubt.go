@@ -63,7 +63,7 @@ func (d *Device) differences(q queued) []lens.Write {
 // copy or "". The edits are all of one user's that no copy has reached, oldest first, whether or not they are on show.
 func (d *Device) Doubt(edits []*Edit, isReplaced func(record lens.Key, in string) bool) {
 	show := New(d.t)
-	show.epoch, show.moved = d.epoch, d.moved
+	show.epoch, show.moved, show.places = d.epoch, d.moved, d.places
 	for name, s := range d.spaces {
 		show.Space(name).copy = s.copy
 	}
@@ -87,7 +87,7 @@ func (d *Device) Doubt(edits []*Edit, isReplaced func(record lens.Key, in string
 // figuresAfter returns what the op that was laid last has left on show. If its record is not on show, that is what it last showed.
 func (d *Device) figuresAfter(q queued) Figures {
 	key, s := q.op().Key, d.placeOf(q.address(), 0)
-	if s != nil && s.overlay().Record(key.Table, key.ID) == nil {
+	if s != nil && !s.overlay().Record(key.Table, key.ID).Exists() {
 		s = nil
 	}
 	if kept, ok := q.Showed[q.index]; ok && s == nil {
@@ -115,10 +115,11 @@ func (d *Device) figure(id schema.Slot, r *lens.Record) []byte {
 	return []byte(raw)
 }
 
-// asShown returns an op with its figures, if it is in doubt, in place of its differences.
-func (d *Device) asShown(q queued) *lens.Op {
+// asShown returns an op with its figures, if it is in doubt, in place of its differences. One with no figures is taken to be
+// in the copy of its record, if there is one.
+func (d *Device) asShown(q queued, hasCopy bool) *lens.Op {
 	figures, isDoubted := q.Showed[q.index]
-	if !isDoubted {
+	if !isDoubted || !hasCopy && figures.Values == nil {
 		return q.op()
 	}
 	op := *q.op()

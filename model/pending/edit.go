@@ -52,7 +52,9 @@ func (e *Edit) Retry() [][]lens.Op {
 
 // Resend takes back the verdict of an edit, because the cluster has been restored from a backup. The edit is to be sent again
 // under its own number, and its ops now say what became of them. It must not be on show.
-func (e *Edit) Resend() {
+//
+// An op that has outlived a restore was at its position in later epochs than that of its verdict, which the caller gives.
+func (e *Edit) Resend(later ...uint64) {
 	if e.Verdict == nil {
 		return
 	}
@@ -64,8 +66,12 @@ func (e *Edit) Resend() {
 		}
 		if v.Code != "" && v.Code != lens.RuleUndecided {
 			again.Rejected = v.Code
-		} else if again.Rejected, again.First = "", cmp.Or(again.First, at); v.Code == "" && !v.Stray && at.Position != 0 && !slices.Contains(again.Former, at) {
-			again.Former = append(slices.Clip(again.Former), at)
+		} else if again.Rejected, again.First = "", cmp.Or(again.First, at); v.Code == "" && !v.Stray && at.Position != 0 {
+			for _, at.Epoch = range append([]uint64{at.Epoch}, later...) {
+				if !slices.Contains(again.Former, at) {
+					again.Former = append(slices.Clip(again.Former), at)
+				}
+			}
 		}
 		ops[i].Again = &again
 	}

@@ -79,7 +79,7 @@ func (s *Space) isCurrent() bool { return s.copy.Cursor.Epoch == s.device.epoch 
 func (d *Device) newest(a lens.Address) (in *Space, newest *lens.Record) {
 	holds := func(s *Space) bool {
 		r := s.stored(a.Key)
-		return r.Exists() && cmp.Or(r.Home, s.name) == a.Home
+		return r.Exists() && cmp.Or(r.Home, s.name) == a.Home && !s.hasLeft(a, r)
 	}
 	if home := d.spaces[a.Home]; !d.moved[a.Key] && home != nil && holds(home) {
 		return home, home.stored(a.Key)
@@ -185,10 +185,8 @@ func (d *Device) uncover(key lens.Key) {
 	for _, s := range d.spaces {
 		s.top.Put(key, nil)
 		delete(s.looks, key)
-		if r := s.stored(key); d.moved[key] && r.Exists() {
-			if newest, _ := d.newest(lens.Address{Key: key, Home: cmp.Or(r.Home, s.name)}); newest != s {
-				s.top.Put(key, new(lens.Record))
-			}
+		if s.isOutranked(key) {
+			s.top.Put(key, &lens.Record{Superseded: true})
 		}
 	}
 }
@@ -211,7 +209,7 @@ func (d *Device) lay(q queued) {
 		}
 		s.looks[key] = &look
 	}
-	s.overlay().Lay(d.asShown(q), d.stampOf(q))
+	s.overlay().Lay(d.asShown(q, r.Exists()), d.stampOf(q))
 }
 
 func (d *Device) stampOf(q queued) lens.Stamp {

@@ -83,6 +83,8 @@ type Verdict struct {
 	Stray bool
 	// Earlier is empty unless a record already had one of the edit's ops. It then says where each op was applied. Count is then 1.
 	Earlier []lens.Cursor
+	// Inexact says that At may be later than the edits' own place, so their records may have left the space by then.
+	Inexact bool
 }
 
 // The fields of a verdict's details.
@@ -92,6 +94,7 @@ const (
 	verdictSpace
 	verdictStray
 	verdictEarlier
+	verdictInexact
 )
 
 // Append appends v.
@@ -101,7 +104,10 @@ func (v *Verdict) Append(b []byte) []byte {
 	if b = appendTextField(b, verdictSpace, v.Space); v.Stray {
 		b = append(b, byte(verdictStray), 0)
 	}
-	return end(appendFields(b, verdictEarlier, v.Earlier, AppendCursor), start)
+	if b = appendFields(b, verdictEarlier, v.Earlier, AppendCursor); v.Inexact {
+		b = append(b, byte(verdictInexact), 0)
+	}
+	return end(b, start)
 }
 
 // Read reads what Append wrote.
@@ -117,6 +123,8 @@ func (v *Verdict) Read(r *Reader) {
 			v.Space = r.Rest()
 		case verdictStray:
 			v.Stray = true
+		case verdictInexact:
+			v.Inexact = true
 		case verdictEarlier:
 			v.Earlier = append(v.Earlier, ReadCursor(r))
 		}
@@ -149,7 +157,7 @@ func AddVerdict(all []Verdict, v Verdict) []Verdict {
 	if len(all) > 0 {
 		last := &all[len(all)-1]
 		if next := last.Of(last.Seq + last.Count); next.Seq == v.Seq && next.At == v.At && next.Code == v.Code && next.Reason == v.Reason &&
-			next.Space == v.Space && !next.Stray && !v.Stray && next.Earlier == nil && v.Earlier == nil {
+			next.Space == v.Space && next.Inexact == v.Inexact && !next.Stray && !v.Stray && next.Earlier == nil && v.Earlier == nil {
 			last.Count += v.Count
 			return all
 		}

@@ -191,7 +191,7 @@ func (rs *receipts) between(from, to uint64) (found []wire.Verdict) {
 		} else if v := seek(&spans, seq); v != nil {
 			found = wire.AddVerdict(found, v.Of(seq))
 		} else if seek(&gaps, seq) == nil {
-			found = wire.AddVerdict(found, wire.Verdict{Seq: seq, Count: 1, At: rs.expired})
+			found = wire.AddVerdict(found, wire.Verdict{Seq: seq, Count: 1, At: rs.expired, Inexact: true})
 		}
 	}
 	return found

@@ -4,9 +4,10 @@ import { expect, test } from "vitest";
 import { DROP, FREEZE, PUT } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
 import { SPACE } from "./support/device.js";
-import { connected, job, JOBS, logged } from "./support/jobs.js";
+import { connected, job, JOBS, logged, step } from "./support/jobs.js";
 import { inline } from "./support/schemas.js";
 import { CREATE, effects, recordOf, scripted, UPDATE, verdicts } from "./support/script.js";
+import { encodeServerFrames } from "./support/wire.js";
 
 const OTHER = "south:depot";
 const READINGS = "{create: readings, fields: {of: {type: ref, to: jobs, on_delete: cascade}}}";
@@ -29,7 +30,7 @@ async function moving() {
     leave: effects(3, { kind: DROP, record, space: OTHER }),
   };
   const shown = () => [jobs, db.space(OTHER).jobs].map((each) => each.get("a")?.hours);
-  return { db, jobs, line, schema, storage, shown, ...steps };
+  return { db, jobs, line, schema, storage, shown, put, ...steps };
 }
 
 test("only the newest copy shows, with a pending addition on it once", async () => {
@@ -82,4 +83,48 @@ test("an older copy stays hidden after the device has left the space of the newe
   await line.say(arrive);
   await db.leave(OTHER);
   expect(shown()).toEqual([undefined, undefined]);
+});
+
+test("an unfinished download does not bring back the old copy of a record that has returned", async () => {
+  const { line, schema, shown, put, arrive } = await moving();
+  await line.say(arrive);
+  const later = { ...job(schema, UPDATE, "a", "hours", 20), home: SPACE };
+  await line.say({ ...logged(schema, 6, [later]), space: OTHER });
+  expect(shown()).toEqual([undefined, 20]);
+
+  const whole = { ...recordOf(job(schema, CREATE, "a", "hours", 30)), arrived: 9 };
+  const back = { kind: PUT, record: { ...put.record, home: "" }, whole, space: OTHER };
+  const log = encodeServerFrames([{ ...effects(9, back), revision: 1 }]);
+  await line.say(step({ keep: true, resume: "1" }));
+  await line.say(step({ first: false, resume: "2", log, cursor: 8 }));
+  expect(shown()).toEqual([undefined, 20]);
+  await line.say(step({ first: false, cursor: 9 }));
+  expect(shown()).toEqual([30, undefined]);
+});
+
+test("a new child stays below an old copy of its parent when it is applied elsewhere", async () => {
+  const { db, line, freeze, leave } = await moving();
+  const { readings } = db.space(SPACE);
+  await readings.create({ of: "a" });
+  await line.say(verdicts([{ through: 6, space: "west:unfollowed" }]));
+  expect(readings.count()).toBe(1);
+  await line.say(freeze, leave);
+  expect(readings.count()).toBe(0);
+});
+
+test("a feed that lags does not show a copy from before the device's own applied edit", async () => {
+  const { jobs, line, shown, freeze, arrive, leave } = await moving();
+  await jobs.increment("a", "hours", 5);
+  await line.say(freeze, leave);
+  await line.say(verdicts([{ through: 9, space: "west:unfollowed" }]));
+  await line.say(arrive);
+  expect(shown()).toEqual([undefined, undefined]);
+});
+
+test("a sum keeps its figure if its record is away for a while", async () => {
+  const { jobs, line, shown, freeze, arrive, leave } = await moving();
+  await jobs.increment("a", "hours", 5);
+  await line.say(freeze, leave);
+  await line.say(arrive);
+  expect(shown()).toEqual([undefined, 15]);
 });

@@ -281,24 +281,21 @@ test("a child never outlasts its erased parent, though a space that the parent h
   expect([jobs.count(), photos.count()]).toEqual([0, 0]);
 });
 
-test.fails(
-  "an erased child does not show alone in the space that its parent has since left",
-  async () => {
-    const { ana, bo, admin } = await crewWithPhotos();
-    const { jobs, photos } = ana.db.space(SPACE);
-    await photos.create({ id: "p", job: "j" });
-    await ana.db.synced();
-    ana.db.disconnect();
-    await admin("erase", "record", SPACE, "photos", "p", "--version", "2");
-    await bo.jobs.move("j", AWAY);
-    await admin("space", "quarantine", SPACE); // so that its feed lags
-    ana.db.connect();
-    await new Promise((resolve) =>
-      ana.db.space(AWAY).jobs.watchOne("j", (job) => job && resolve(job)),
-    );
-    expect(photos.count()).toBe(jobs.count());
-  },
-);
+test("an erased child does not show alone in the space that its parent has since left", async () => {
+  const { ana, bo, admin } = await crewWithPhotos();
+  const { jobs, photos } = ana.db.space(SPACE);
+  await photos.create({ id: "p", job: "j" });
+  await ana.db.synced();
+  ana.db.disconnect();
+  await admin("erase", "record", SPACE, "photos", "p", "--version", "2");
+  await bo.jobs.move("j", AWAY);
+  await admin("space", "quarantine", SPACE); // so that its feed lags
+  ana.db.connect();
+  await new Promise((resolve) =>
+    ana.db.space(AWAY).jobs.watchOne("j", (job) => job && resolve(job)),
+  );
+  expect(photos.count()).toBe(jobs.count());
+});
 
 test("a new child of an erased record is rejected as erased, although the device hears of that first", async () => {
   const { cluster, erase, device } = await start(MIGRATIONS);

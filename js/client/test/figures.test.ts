@@ -153,6 +153,7 @@ test("an addition that is sent again after a restore shows once, and one made be
   await jobs.update("a", { hours: 20 });
   const next = await server.accept();
   await next.welcome({ epoch: 2, schema, subject: "ana" });
+  await next.stall();
   await next.say(download(8));
   expect(jobs.get("a").hours).toBe(20);
   await next.say(verdicts([{ through: 10 }]));

@@ -120,6 +120,8 @@ describe("after a restore, a device whose storage can record nothing", () => {
     expect([await applyAll(relay), relay.sent("follow")]).toEqual([50, []]);
     await (await server.accept()).say(restored);
     const next = await server.accept();
+    await next.welcome({ epoch: 2 });
+    await next.stall();
     expect([next.hello.epoch, db.details.restores, next.sent("follow").length]).toEqual([2, 1, 1]);
     expect([db.pending.length, inspections.get("a").notes.trim()]).toEqual([50, "49"]);
   });

@@ -63,28 +63,26 @@ test("a pending change to a sum in a coarser unit keeps the remainder on show", 
   expect(older.jobs.get("j").hours).toBe(37);
 });
 
-test.fails(
-  "a figure that was typed after a refusal is in no doubt once an admin has applied the refused edit",
-  async () => {
-    const { cluster, ana } = await crew({ hours: 10 });
-    const post = (path: string, body: object) =>
-      fetch(`${cluster.url}/v1/admin/${path}`, { method: "POST", body: JSON.stringify(body) });
-    const publish = (rules: string) =>
-      post("rules/publish", {
-        file: { name: "r.yaml", source: `{version: 1, rules: [${rules}]}` },
-      });
-    await publish("{name: few, collection: jobs, valid: hours < 50}");
-    await ana.jobs.update("j", { hours: 60 });
-    await ana.db.synced();
-    ana.db.disconnect();
-    await ana.jobs.update("j", { hours: 12 });
-    await publish("");
-    await post(`spaces/${SPACE}/rejections/2/apply`, {});
-    ana.db.connect();
-    await ana.db.synced();
-    expect([ana.jobs.get("j").hours, ana.db.conflicts.length]).toEqual([62, 0]);
-  },
-);
+test("a figure that was typed after a refusal is in no doubt once an admin has applied the refused edit", async () => {
+  const { cluster, ana } = await crew({ hours: 10 });
+  const post = (path: string, body: object) =>
+    fetch(`${cluster.url}/v1/admin/${path}`, { method: "POST", body: JSON.stringify(body) });
+  const publish = (rules: string) =>
+    post("rules/publish", {
+      file: { name: "r.yaml", source: `{version: 1, rules: [${rules}]}` },
+    });
+  await publish("{name: few, collection: jobs, valid: hours < 50}");
+  await ana.jobs.update("j", { hours: 60 });
+  await ana.db.synced();
+  ana.db.disconnect();
+  await ana.jobs.update("j", { hours: 12 });
+  await publish("");
+  await post(`spaces/${SPACE}/rejections/2/apply`, {});
+  ana.db.connect();
+  await ana.db.synced();
+  expect([ana.jobs.get("j").hours, ana.db.conflicts.length]).toEqual([62, 0]);
+  expect([ana.db.rejected, ana.db.pending]).toEqual([[], []]);
+});
 
 /** Ana adds 5 hours to the job "j", in an edit that also changes a job which is then erased. */
 async function editBesideAnErasure(isSentFirst: boolean) {
@@ -157,26 +155,23 @@ test("a sum that starts from a formula counts each lost edit once, in whatever o
   expect(shown).toEqual([80, 88]);
 });
 
-test.fails(
-  "a job and its child stay together on a device that has yet to download one space after a restore",
-  async () => {
-    const { cluster, schemaOf, backUp } = await crew(
-      {},
-      "{create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}",
-    );
-    const [restore, away] = [await backUp(), "south:crew-1"];
-    const app = { schema: schemaOf(2), storage: memory(), spaces: [SPACE, away] };
-    const before = await launch(2, { url: cluster.url, ...app });
-    await before.db.synced();
-    await before.jobs.move("j", away);
-    await before.db.space(away).photos.create({ job: "j" });
-    await before.db.synced();
-    await before.db.close();
+test("a job and its child stay together on a device that has yet to download one space after a restore", async () => {
+  const { cluster, schemaOf, backUp } = await crew(
+    {},
+    "{create: photos, fields: {job: {type: ref, to: jobs, on_delete: cascade}}}",
+  );
+  const [restore, away] = [await backUp(), "south:crew-1"];
+  const app = { schema: schemaOf(2), storage: memory(), spaces: [SPACE, away] };
+  const before = await launch(2, { url: cluster.url, ...app });
+  await before.db.synced();
+  await before.jobs.move("j", away);
+  await before.db.space(away).photos.create({ job: "j" });
+  await before.db.synced();
+  await before.db.close();
 
-    const { url } = await restore();
-    await shapeshift("space", "quarantine", away, "--url", url); // so that its download lags
-    const { db, jobs } = await launch(2, { url, ...app });
-    await new Promise((resolve) => jobs.watchOne("j", (job) => job && resolve(job)));
-    expect(db.space(away).photos.count()).toBe(db.space(away).jobs.count());
-  },
-);
+  const { url } = await restore();
+  await shapeshift("space", "quarantine", away, "--url", url); // so that its download lags
+  const { db, jobs } = await launch(2, { url, ...app });
+  await new Promise((resolve) => jobs.watchOne("j", (job) => job && resolve(job)));
+  expect(db.space(away).photos.count()).toBe(db.space(away).jobs.count());
+});

@@ -21,17 +21,23 @@ async function withAddition() {
   const hours: number[] = [];
   jobs.watchOne("a", (record) => hours.push(record.hours));
   /** Returns the next connection, once it has been welcomed. */
-  const restore = async (epoch = 2) => {
+  const reconnect = async (epoch = 2) => {
     await line.say(close("restored", { epoch }));
     const next = await server.accept();
     await next.welcome({ epoch: epoch || 1, schema });
+    return next;
+  };
+  /** The same, but the server makes the queue wait once, so that a download can come before the verdicts. */
+  const restore = async (epoch = 2) => {
+    const next = await reconnect(epoch);
+    await next.stall();
     return next;
   };
   const download = (...changes) => [
     step({ resume: "1", log: encodeServerFrames(changes) }),
     step({ first: false, cursor: changes.length }),
   ];
-  return { db, jobs, line, schema, storage, created, run, hours, restore, download };
+  return { db, jobs, line, schema, storage, created, run, hours, reconnect, restore, download };
 }
 
 async function queued(storage) {
@@ -60,6 +66,29 @@ test.each([
   await next.say(verdicts([{ through: 2 }]));
   if (!has) await next.say(again);
   expect([hours, db.pending]).toEqual([[15], []]);
+});
+
+test("the download is asked for once the edits that are sent again have their verdicts", async () => {
+  const { jobs, reconnect } = await withAddition();
+  const next = await reconnect();
+  await jobs.update("a", { status: "made since" });
+  expect([next.sent("follow"), next.sent("sync")]).toEqual([[], []]);
+  await next.say(verdicts([{ through: 2 }]));
+  expect([next.sent("follow"), next.sent("sync")]).toMatchObject([[{ cursor: 0 }], [{}]]);
+});
+
+test("a job that the backup lacks shows with its additions until they are decided again", async () => {
+  const { jobs, line, created, restore, download } = await withAddition();
+  const saves = [() => jobs.create({ id: "b", hours: 1 }), () => jobs.increment("b", "hours", 2)];
+  for (const [i, save] of saves.entries()) {
+    await save();
+    await line.say(
+      { ...line.echo(line.runs[0], 3 + i), revision: 1 },
+      verdicts([{ through: 3 + i }]),
+    );
+  }
+  await (await restore()).say(...download(created));
+  expect(jobs.get("b").hours).toBe(3);
 });
 
 test("a rejected edit is sent again with its code, and is neither shown nor listed twice", async () => {

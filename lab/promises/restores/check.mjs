@@ -47,7 +47,7 @@ export function check(record) {
   const heard = new Map();
   for (const x of [...of("read"), ...of("final")])
     for (const [key, code] of x.rejected)
-      if (code === "id_taken" && !heard.has(key)) heard.set(key, x.t);
+      if (["id_taken", "record_in_use"].includes(code) && !heard.has(key)) heard.set(key, x.t);
   const orphaned = (key) => {
     const e = edits.get(key);
     return [...heard].some(([create, t]) => {
@@ -84,6 +84,14 @@ export function check(record) {
   for (const x of of("verdict"))
     if (isNamesake(x.key) && x.code !== "id_taken" && x.t < firstLoss)
       wrong("D92", "the id of a job that had moved was used again", x.key);
+  // A customer cannot be deleted for an order that its deleter had not seen.
+  const isInUse = (key, code) => {
+    const { op, c, space, id } = edits.get(key),
+      refers = (e) => e.space === space && e.set?.customer === id;
+    return (
+      code === "record_in_use" && op === "delete" && c === "customers" && of("edit").some(refers)
+    );
+  };
   for (const x of of("gap"))
     if (x.next > x.sent || x.t < firstLoss) wrong("D3", "a gap has no ground", JSON.stringify(x));
   for (const x of of("crash")) wrong("D20", "a process failed", `${x.a}: ${x.error}`);
@@ -98,7 +106,8 @@ export function check(record) {
         : x.code === "record_deleted"
           ? !sendsAgain(x.key) && deletes(x.key).some((e) => e.t < x.t)
           : x.code === "record_missing" && (x.t > firstLoss || orphaned(x.key));
-    if (!fair) wrong("P3", `a rejection as ${x.code} has no ground`, `${x.key}: ${x.reason}`);
+    if (!fair && !isInUse(x.key, x.code))
+      wrong("P3", `a rejection as ${x.code} has no ground`, `${x.key}: ${x.reason}`);
   }
 
   // A device shows what it can of a pending edit that is bound to be rejected, so that edit's record is not judged meanwhile.
@@ -193,7 +202,14 @@ export function check(record) {
     };
   for (const [key, code] of rejected)
     if (applied.has(key)) wrong("P3", "a rejected edit has an effect", `${key} ${code}`);
-    else if (code !== "id_taken" && retries(key) && !mobile(key) && !orphaned(key) && !bereft(key))
+    else if (
+      code !== "id_taken" &&
+      !isInUse(key, code) &&
+      retries(key) &&
+      !mobile(key) &&
+      !orphaned(key) &&
+      !bereft(key)
+    )
       wrong("D24", "a retry is still rejected", `${key} ${code}`);
   for (const { key } of of("failed"))
     if (applied.has(key)) wrong("D20", "a call that failed has an effect", key);

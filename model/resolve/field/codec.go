@@ -102,6 +102,7 @@ func (e *Encoder) Book(b Book) {
 		writeEach(e, t.additions.all(), func(a addition) {
 			e.Uint(a.position, a.writer, a.seq, uint64(a.slot))
 			e.value(a.total)
+			e.Bytes = wire.AppendBool(e.Bytes, a.repeats)
 			e.Uint(a.epoch)
 			writeEach(e, a.former, func(c lens.Cursor) { e.Uint(c.Epoch, c.Position) })
 			writeEach(e, a.before, func(f figure) { e.Uint(uint64(f.slot)); e.value(f.value) })
@@ -137,7 +138,7 @@ func (d *Decoder) Book() (b Book) {
 	b.tallies = readEach(d, func() tally {
 		return tally{d.Uint32(), readJournal(d, func() addition {
 			a := addition{position: d.Uint(), writer: d.Uint(), seq: d.Uint(), slot: d.Uint32(), total: number(d.Value().Decode())}
-			a.epoch, a.former = d.Uint(), readEach(d, func() lens.Cursor { return wire.ReadCursor(&d.Reader) })
+			a.repeats, a.epoch, a.former = d.Bool(), d.Uint(), readEach(d, func() lens.Cursor { return wire.ReadCursor(&d.Reader) })
 			a.before = readEach(d, func() figure { return figure{d.Uint32(), d.Value().Decode()} })
 			return a
 		})}

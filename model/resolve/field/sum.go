@@ -69,6 +69,7 @@ type addition struct {
 	before          []figure      // each form of the sum, just before the write
 	writer          uint64
 	seq             uint64
+	repeats         bool // as in an [Actor]
 	// slot is what was written. total is the differences of this write and of its writer's earlier ones, in those units.
 	slot  uint32
 	total float64
@@ -100,7 +101,7 @@ func (r *resolution) tally(next State) {
 			i, r.book.tallies = len(r.book.tallies), append(r.book.tallies, tally{slot: r.slots[forms[0]].ID})
 		}
 		additions, by := &r.book.tallies[i].additions, r.w.By
-		a := addition{position: by.Position, epoch: by.Epoch, former: by.Former, writer: by.Op.Writer, seq: by.Op.Seq, slot: r.slots[forms[0]].ID}
+		a := addition{position: by.Position, epoch: by.Epoch, former: by.Former, writer: by.Op.Writer, seq: by.Op.Seq, repeats: by.Repeats, slot: r.slots[forms[0]].ID}
 		for _, s := range forms {
 			a.before = append(a.before, figure{r.slots[s].ID, r.now[s].Value})
 		}
@@ -127,13 +128,27 @@ func (r *resolution) isDoubtful(c change) bool {
 	if c.rule != schema.MergeSum || w.Increment || w.Keeps || !r.isForm(w.Slot, c.slot) || isNear(r.now[w.Slot].Value, w.Base) {
 		return false
 	}
-	cursor, isKnown := w.View.position()
 	i := r.tallyOf(w.Slot)
 	if w.By.Create || w.View.NoCursor || i < 0 {
 		return true
 	}
-	additions := r.book.tallies[i].additions
-	own := 0.0
+	// The author's own refused or held edits had left her show, oldest first, as their verdicts came. Some may have been applied since.
+	for unshown := 0; unshown <= maxUnshown; unshown++ {
+		if r.isExplained(r.book.tallies[i].additions, unshown) {
+			return false
+		}
+	}
+	return true
+}
+
+// maxUnshown bounds the search for the edits that an author's figure left out.
+const maxUnshown = 8
+
+// isExplained reports whether the write's base is the figure at its cursor, with its author's own additions since. So many of
+// those that repeat an earlier edit are left out.
+func (r *resolution) isExplained(additions journal[addition], unshown int) bool {
+	w, own := r.w, 0.0
+	cursor, isKnown := w.View.position()
 	if !isKnown {
 		cursor, own = r.readAcrossRestore(additions.all())
 	}
@@ -143,7 +158,7 @@ func (r *resolution) isDoubtful(c change) bool {
 	}
 	mine := lens.Numbered{Writer: w.By.Op.Writer, Seq: w.By.Op.Seq}
 	for _, pending := range append(slices.Clip(w.By.Seen.Mine), mine) {
-		slot, added := addedSince(additions, cursor, pending)
+		slot, added := addedSince(additions, cursor, pending, &unshown)
 		if s := r.Index(slot); s == w.Slot {
 			own += added
 		} else if s >= 0 && added != 0 {
@@ -151,9 +166,9 @@ func (r *resolution) isDoubtful(c change) bool {
 		}
 	}
 	if !schema.MergeSum.Suits(r.slots[w.Slot].Type) { // only a figure that no pending write has altered can be checked
-		return !equal(shown[w.Slot].Value, w.Base) && len(additions.find(mine.Writer)) == 0
+		return equal(shown[w.Slot].Value, w.Base) || len(additions.find(mine.Writer)) > 0
 	}
-	return !isNear(number(shown[w.Slot].Value)+own, w.Base)
+	return isNear(number(shown[w.Slot].Value)+own, w.Base)
 }
 
 // readAcrossRestore is for an author whose cursors are from another epoch. It returns the position up to which they had read every
@@ -207,16 +222,27 @@ func (r *resolution) stateAt(additions []addition, position uint64) State {
 }
 
 // addedSince returns what a writer's edits, up to some number, have added after a position, and the slot whose units that is in.
-func addedSince(additions journal[addition], position uint64, upTo lens.Numbered) (slot uint32, added float64) {
+// It leaves out the first few that repeat an earlier edit, and counts them off unshown.
+func addedSince(additions journal[addition], position uint64, upTo lens.Numbered, unshown *int) (slot uint32, added float64) {
 	all, own := additions.all(), additions.find(upTo.Writer)
 	from := sort.Search(len(own), func(i int) bool { return all[own[i]].position > position })
 	to := sort.Search(len(own), func(i int) bool { return all[own[i]].seq > upTo.Seq })
 	if to <= from {
 		return 0, 0
-	} else if from > 0 {
-		added = -all[own[from-1]].total
 	}
-	return all[own[to-1]].slot, added + all[own[to-1]].total
+	totalBefore := func(i int) float64 {
+		if i == 0 {
+			return 0
+		}
+		return all[own[i-1]].total
+	}
+	added = totalBefore(to) - totalBefore(from)
+	for i := from; i < to && *unshown > 0; i++ {
+		if all[own[i]].repeats {
+			added, *unshown = added-(totalBefore(i+1)-totalBefore(i)), *unshown-1
+		}
+	}
+	return all[own[to-1]].slot, added
 }
 
 // isNear compares two figures. Fractions may differ by the rounding of additions that were made in another order.

@@ -23,7 +23,7 @@ export function visible(
   source: Source,
 ): boolean {
   if (!record?.born || isDeleted(record) || !shows(shape, id, record, source)) return false;
-  if (shape.part) return !anyDeleted(shape.siblings[0].ties, record, source);
+  if (shape.part) return !anyHiding(shape.siblings[0].ties, record, source);
   if (!shape.list) return true;
   const parent = text(record, shape.link!.slot);
   return visible(shape.parent!, parent, source.record(shape.link!.table, parent), source);
@@ -33,7 +33,7 @@ export function visible(
 function shows(shape: Shape, id: string, record: StoredRecord, source: Source): boolean {
   const { ties, list } = shape;
   if (!meets(shape, id, record.cells, source)) return false;
-  return ties.length === (list ? 1 : 0) || !anyDeleted(list ? ties.slice(1) : ties, record, source);
+  return ties.length === (list ? 1 : 0) || !anyHiding(list ? ties.slice(1) : ties, record, source);
 }
 
 /** Reports whether a record meets a shape's conditions. */
@@ -45,11 +45,23 @@ export function meets(shape: Shape, id: string, cells: readonly Cell[], source: 
   );
 }
 
+type Records = Pick<Source, "record">;
+
+const hidesChildren = (record: StoredRecord) =>
+  record.born ? isDeleted(record) : !!record.superseded;
+
+const anyHiding = (ties: Shape["ties"], record: StoredRecord, source: Records) =>
+  anyAncestor(ties, record, source, hidesChildren);
+
+export const anyDeleted = (ties: Shape["ties"], record: StoredRecord, source: Records) =>
+  anyAncestor(ties, record, source, (parent) => parent.born > 0 && isDeleted(parent));
+
 /** Follows ties through any number of records. They may go round in a circle. */
-export function anyDeleted(
+function anyAncestor(
   first: Shape["ties"],
   start: StoredRecord,
-  source: Pick<Source, "record">,
+  source: Records,
+  test: (ancestor: StoredRecord) => boolean,
 ) {
   const queue = [{ ties: first, record: start }];
   let visited: Set<string> | undefined;
@@ -57,8 +69,8 @@ export function anyDeleted(
     for (const { slot, to } of ties) {
       const id = text(record, slot);
       const parent = id && source.record(to.slot, id);
+      if (parent && test(parent)) return true;
       if (!parent || !parent.born) continue;
-      if (isDeleted(parent)) return true;
       if (to.ties.length === 0 || visited?.has(`${to.slot} ${id}`)) continue;
       (visited ??= new Set()).add(`${to.slot} ${id}`);
       queue.push({ ties: to.ties, record: parent });

@@ -70,6 +70,8 @@ export interface StoredRecord {
   /** The position at which it began to move out, or 0. A frozen copy is current only up to there. */
   frozen: number;
   cells: Cell[];
+  /** It is missing only because another space has a newer copy. Its children here are as old, so it hides them. */
+  superseded?: boolean;
   /** What a replica has noted about how it came by the record. Views pass it on unread. */
   basis?: object;
 }

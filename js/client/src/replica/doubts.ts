@@ -91,17 +91,24 @@ class EarlierShow {
     const space = placeOf(replica.rows, address);
     const { reader } = replica.lenses.of(space);
     const kept = new Map<number, Cursor>(); // by slot, how far the figures that earlier ops keep are current
-    replica.look(space, address.table, address.id, undefined, ({ op, stamp }, { cells, basis }) => {
-      const slots = op.writes.flatMap((w) =>
-        isDifference(reader, w, stamp.version) ? w.slot : [],
-      );
-      for (const { slot } of op.showed?.values ?? []) kept.set(slot, op.showed!.cursor!);
-      const older = [...kept].find(([under]) => slots.some((slot) => reader.marks(under, slot)));
-      figures.set(op, {
-        values: slots.map((slot) => ({ slot, value: reader.slotValue(slot, cells) })),
-        cursor: older?.[1] ?? basis.cursor ?? replica.cursor(space),
-      });
-    });
+    replica.look(
+      space,
+      address.table,
+      address.id,
+      undefined,
+      ({ op, stamp }, { born, cells, basis }) => {
+        if (!born) return;
+        const slots = op.writes.flatMap((w) =>
+          isDifference(reader, w, stamp.version) ? w.slot : [],
+        );
+        for (const { slot } of op.showed?.values ?? []) kept.set(slot, op.showed!.cursor!);
+        const older = [...kept].find(([under]) => slots.some((slot) => reader.marks(under, slot)));
+        figures.set(op, {
+          values: slots.map((slot) => ({ slot, value: reader.slotValue(slot, cells) })),
+          cursor: older?.[1] ?? basis.cursor ?? replica.cursor(space),
+        });
+      },
+    );
     return figures;
   }
 }

@@ -25,7 +25,7 @@ import type {
 import type { Type, Value } from "../lens/index.js";
 import { at, idOf, idsOf, insert, isCut, isList, lay, listOf } from "../lens/items/index.js";
 import { typeAt, withMember, type Item } from "../lens/items/index.js";
-import type { PendingOp } from "./pending.js";
+import { FIRST_PENDING_POSITION, type PendingOp } from "./pending.js";
 
 const bases = new WeakMap<SlotWrite, Value>();
 
@@ -53,11 +53,14 @@ export function layOp(reader: Translator, record: StoredRecord, part: PendingOp)
   const writes =
     op.create && record.born ? reader.formulas.createAgain(cells, op.writes) : op.writes;
   if (op.create) record.born ||= stamp.position * MAX_OPS + part.index;
+  // An op with no figures is taken to be in the copy, if there is one.
+  const showed =
+    op.showed?.cursor || record.born < FIRST_PENDING_POSITION * MAX_OPS ? op.showed : undefined;
   for (const write of writes) {
     const node = reader.nodes.get(write.slot);
     const differs = node && isDifference(reader, write, stamp.version);
-    if (differs && op.showed) {
-      const kept = op.showed.values.find(({ slot }) => slot === write.slot);
+    if (differs && showed) {
+      const kept = showed.values.find(({ slot }) => slot === write.slot);
       if (kept) cells.push(makeCell(stamp, kept.slot, kept.value));
       continue;
     }

@@ -99,7 +99,7 @@ export class Replica {
     const lenses = this.lenses.of(space);
     let record = lenses.decode(stored.get(id));
     if (record.born && placeOf(this.rows, { table, id, home: record.home || space }) !== space)
-      record = missingRecord();
+      record = { ...missingRecord(), superseded: true };
     const parts = this.pending.in(table).get(id);
     const here =
       record.born || !parts ? undefined : [...parts].find((part) => this.showsIn(part) === space);
@@ -235,7 +235,8 @@ export class Replica {
 
   /** Returns the space that shows an op's record, given that the device has no copy of it there. */
   private showsIn({ address, op, layer }: PendingOp, depth = 0): string | undefined {
-    if (!op.under || this.rows.get(ARRIVALS, nameOfAddress(address))) {
+    const arrival = this.rows.get(ARRIVALS, nameOfAddress(address));
+    if (!op.under || arrival?.epoch === device(this.rows).epoch) {
       // Any other op goes wherever the create of its record does.
       const create = op.create ? undefined : this.createOf(address);
       return create ? this.showsIn(create, depth) : placeOf(this.rows, address);

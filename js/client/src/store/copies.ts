@@ -5,6 +5,7 @@ import { dropConflicts } from "./conflicts.js";
 import { NO_FIGURES, withFigures } from "./figures.js";
 import { addToHistory, afterRestore, takeHistory, type DecidedEdit } from "./history.js";
 import {
+  ARRIVALS,
   BUNDLES,
   CATALOG,
   chunks,
@@ -95,6 +96,8 @@ export function changeEpoch(
     if (copy.epoch === ended) tx.put(SPACES, space, { ...copy, epoch: former });
     rewind(tx, space);
   }
+  for (const [name, arrival] of tx.all(ARRIVALS))
+    if (arrival.epoch === ended) tx.put(ARRIVALS, name, { ...arrival, epoch: former });
   // Every row changes, so those that a full storage had given up are stored again.
   for (const [key, edit] of tx.all(QUEUE))
     tx.put(QUEUE, key, { ...edit, read: undefined, refused: undefined, restores: restores + 1 });

@@ -17,6 +17,7 @@ import {
   SPACES,
   type Download,
 } from "./layout.js";
+import { forgetFormerArrivals } from "./places.js";
 import type { Transaction } from "./rows.js";
 
 const downloadOf = (tx: Transaction, space: string) => tx.get(SPACES, space)!.download!;
@@ -111,6 +112,7 @@ export function install(tx: Transaction, { space, cursor, time }: Snapshot): boo
     noteErasure(tx);
   }
   tx.delete(DAMAGED, space);
+  if (tx.get(FORMER, space)) forgetFormerArrivals(tx, space);
   tx.delete(FORMER, space);
   tx.put(SPACES, space, { cursor, epoch: device(tx).epoch, time });
   return true;

@@ -8,7 +8,7 @@ import { changeHistory } from "./history.js";
 import { CONFLICTS, FILES, nameOfAddress, noteErasure, QUEUE, REJECTED, SENT } from "./layout.js";
 import { SPACES, UPLOADS, type OwnOp, type WrittenEdit } from "./layout.js";
 import { placeOf } from "./places.js";
-import { filesIn, withoutValues } from "./queue.js";
+import { createdBelow, filesIn, withoutValues } from "./queue.js";
 import { redactor } from "./redact.js";
 import type { Transaction } from "./rows.js";
 
@@ -77,10 +77,8 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
       names.has(nameOfAddress({ table, id, home }));
     const ops = edit.ops.map((op): OwnOp => {
       // A record that is not born yet goes with its parent, and an item with the record that it was moving to.
-      const above =
-        op.create || op.needs ? [...(op.parents ?? []), ...(op.under ? [op.under] : [])] : [];
       const goes =
-        [op, ...above, ...(op.move ? [op.move.to] : [])].some(isErased) ||
+        [op, ...createdBelow(op), ...(op.move ? [op.move.to] : [])].some(isErased) ||
         (op.move && !stays(op.move));
       if (goes && op.create) names.add(nameOfAddress({ home: edit.space, ...op }));
       if (goes && !op.places) return { ...withoutValues(op), parents: parentsOf(op), erased: true };

@@ -3,7 +3,7 @@
 
 import { ShapeshiftError } from "../base/errors.js";
 import type { Address, Bundle, Code, Conflict, Cursor, Entry, Numbered } from "../lens/index.js";
-import type { Op, Parent, SlotValue } from "../lens/index.js";
+import type { Key, Op, Parent, SlotValue } from "../lens/index.js";
 import { CHUNKS_PREFIX } from "../storage/storage.js";
 import type { Range } from "../wire/pages.js";
 import type { Bucket, Readable, Writable } from "./buckets.js";
@@ -80,6 +80,8 @@ export interface Applied {
   space?: string;
   /** A change found no item, so nobody has seen it. */
   strayed?: boolean;
+  /** The server has forgotten its position, and has given a later one. */
+  inexact?: boolean;
 }
 
 /** Its version was not published, or a restore lost it and the operator has asked for such edits to be set aside. */
@@ -121,7 +123,7 @@ export interface StoredConflict extends Conflict, Required<Address> {
   notice?: boolean;
 }
 
-/** The last place at which a record is known to have arrived. */
+/** The last place at which a record is known to have been. */
 export interface Arrival extends Required<Address>, Cursor {
   space: string;
 }
@@ -266,6 +268,9 @@ export const spaceOfHistory = (bucket: string) => /^history (.*)/.exec(bucket)?.
 
 /** The front of a page that is too large for one frame, by offset. */
 export const pieces = (space: string): Bucket<Uint8Array> => `pieces ${space}`;
+
+/** By `nameOfKey`, the records of a download whose arrivals are to be noted once it is installed. */
+export const arriving = (space: string): Bucket<Key> => `arriving ${space}`;
 
 /** Caches that make queries quick. Each key starts with that of a chunk, followed by a blank. */
 export const indexes = (space: string): Bucket<Uint8Array> => `indexes ${space}`;

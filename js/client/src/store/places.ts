@@ -4,20 +4,24 @@
 
 import type { Address, Cursor, Key, StoredRecord } from "../lens/index.js";
 import type { Readable, Writable } from "./buckets.js";
-import { ARRIVALS, device, heldUpTo, nameOfAddress, SPACES } from "./layout.js";
+import { ARRIVALS, device, heldUpTo, nameOfAddress, SPACES, type Arrival } from "./layout.js";
 
 /** Returns the space in which the device would have the newest copy of a record. */
 export function placeOf(rows: Readable, address: Required<Address>): string {
-  const arrival = rows.get(ARRIVALS, nameOfAddress(address));
-  if (!arrival) return address.home;
-  // A restore may have undone the move. Once its home has been downloaded again, only a new arrival counts.
-  const { epoch } = device(rows);
-  return arrival.epoch !== epoch && heldUpTo(rows, address.home).epoch === epoch
-    ? address.home
-    : arrival.space;
+  return rows.get(ARRIVALS, nameOfAddress(address))?.space ?? address.home;
 }
 
-/** Takes note of a record that a space has been sent whole, in case it has ever moved. */
+/** Reports whether another space may have a copy of a record. A restore can bring one that had moved back to its home. */
+export function hasTravelled(rows: Readable, space: string, key: Key, record: StoredRecord) {
+  const { table, id } = key;
+  return !!(
+    record.arrived ||
+    record.home ||
+    rows.get(ARRIVALS, nameOfAddress({ table, id, home: space }))
+  );
+}
+
+/** Takes note of a record that the app can now read in a space, in case it has ever moved. */
 export function noteArrival(
   tx: Writable,
   space: string,
@@ -25,17 +29,22 @@ export function noteArrival(
   record: StoredRecord,
   epoch = device(tx).epoch,
 ): void {
-  // One that was born away from home has arrived all the same.
-  if (!record.arrived && !record.home) return;
-  const address = { table, id, home: record.home || space };
-  const known = tx.get(ARRIVALS, nameOfAddress(address));
-  if (known?.epoch !== epoch || known.position < record.arrived)
-    tx.put(ARRIVALS, nameOfAddress(address), {
-      ...address,
-      space,
-      epoch,
-      position: record.arrived,
-    });
+  if (!hasTravelled(tx, space, { table, id }, record)) return;
+  notePlace(tx, { table, id, home: record.home || space, space, epoch, position: record.arrived });
+}
+
+/** Takes note that a record was in a space at a position. That hides any copy which arrived elsewhere before then. */
+export function notePlace(tx: Writable, place: Arrival): void {
+  const known = tx.get(ARRIVALS, nameOfAddress(place));
+  if (known?.epoch !== place.epoch || known.position < place.position)
+    tx.put(ARRIVALS, nameOfAddress(place), place);
+}
+
+/** Forgets the arrivals in a space that are from before a restore, once it has been downloaded again. */
+export function forgetFormerArrivals(tx: Writable, space: string): void {
+  const { epoch } = device(tx);
+  for (const [name, arrival] of tx.all(ARRIVALS))
+    if (arrival.space === space && arrival.epoch !== epoch) tx.delete(ARRIVALS, name);
 }
 
 /** Forgets the arrivals in a space that the device no longer keeps, unless an older copy elsewhere would then show. */

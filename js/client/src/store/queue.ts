@@ -5,7 +5,7 @@
 // copy. The second happens in the transaction that moves the cursor, so a view never flickers back.
 
 import { extended } from "../base/data.js";
-import { DELETED, nameOfKey, type Cursor, type Op } from "../lens/index.js";
+import { DELETED, nameOfKey, type Cursor, type Op, type Parent } from "../lens/index.js";
 import { decodeHead, decodeRecord } from "../wire/record.js";
 import type { Readable } from "./buckets.js";
 import { withFigures } from "./figures.js";
@@ -21,8 +21,8 @@ import {
   SPACES,
 } from "./layout.js";
 import { updateDevice, UPLOADS, WRITERS, type Applied, type Grounds } from "./layout.js";
-import type { QueuedEdit, StoredRejection, Upload, WrittenEdit } from "./layout.js";
-import { hasReached, placeOf } from "./places.js";
+import type { OwnOp, QueuedEdit, StoredRejection, Upload, WrittenEdit } from "./layout.js";
+import { hasReached, notePlace, placeOf } from "./places.js";
 import type { Transaction } from "./rows.js";
 
 /** How many dismissed rejections are remembered. */
@@ -199,17 +199,40 @@ export function dropSetAside(tx: Transaction, key: string): void {
   updateDevice(tx, { forgotten: device(tx).forgotten + 1 });
 }
 
+/** Returns the parents that an op names for its record, if that was not born yet. */
+export function createdBelow({ create, needs, under, parents = [] }: OwnOp): readonly Parent[] {
+  return !create && !needs ? [] : under ? [under, ...parents] : parents;
+}
+
 /** Reports whether the device's copies hold an applied edit, as far as it keeps any that will. */
 export function isHeld(tx: Transaction, { space, ops }: WrittenEdit, applied: Applied): boolean {
   const decider = applied.space ?? space;
-  return ops.every(({ table, id, home = space }, i) => {
-    const place = placeOf(tx, { table, id, home });
-    // Until a copy has gone from the space that the record has left, it needs the edit on top.
-    const record =
-      place !== decider ? decodeHead(tx.records.peek(place, { table, id })) : undefined;
-    if (record?.born) return hasReached(tx, place, applied.at[i], record.frozen);
+  return ops.every((op, i) => {
+    // Until a copy has gone from the space that the record has left, it needs the edit on top. So does that of a new record's parent.
+    for (const { table, id, home = space } of [op, ...createdBelow(op)]) {
+      const place = placeOf(tx, { table, id, home });
+      const record = decodeHead(tx.records.peek(place, { table, id }));
+      if (record.born)
+        return hasReached(tx, place, applied.at[i], place === decider ? 0 : record.frozen);
+    }
     return !tx.get(SPACES, decider) || hasReached(tx, decider, applied.at[i]);
   });
+}
+
+/** A feed that lags may yet bring a copy from before an edit, if the device has none now. That one must not show. */
+function noteWhereApplied(tx: Transaction, edit: WrittenEdit, applied: Applied): void {
+  const { at, space = edit.space } = applied;
+  if (applied.inexact || (space === edit.space && !tx.get(SPACES, space))) return;
+  for (const [i, { table, id, home = edit.space, erased, provisional }] of edit.ops.entries()) {
+    const address = { table, id, home };
+    if (
+      !erased &&
+      !provisional &&
+      at[i].epoch === device(tx).epoch &&
+      !tx.records.peek(placeOf(tx, address), address)
+    )
+      notePlace(tx, { ...address, space, ...at[i] });
+  }
 }
 
 /** Takes out the applied edits that need no longer be shown, and returns them for the history. */
@@ -219,6 +242,7 @@ export function dropApplied(tx: Transaction): [string, DecidedEdit][] {
     if (key > lastDecided) break;
     if (!edit.applied || !isHeld(tx, edit, edit.applied)) continue;
     tx.delete(QUEUE, key);
+    noteWhereApplied(tx, edit, edit.applied);
     dropped.push([
       key,
       extended(asWritten(withFigures(edit, undefined)), { applied: edit.applied }),

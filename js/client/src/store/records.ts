@@ -8,7 +8,7 @@ import { ShapeshiftError } from "../base/errors.js";
 import type { Key, Slot } from "../lens/index.js";
 import type { Readable, Writable } from "./buckets.js";
 import { CHUNK_BYTES, cut, encodeChunk, type Chunk, type NamedBytes } from "./chunk.js";
-import { chunks, COUNTERS, indexes, numbered, pieces, STAGED } from "./layout.js";
+import { arriving, chunks, COUNTERS, indexes, numbered, pieces, STAGED } from "./layout.js";
 import { Copy, type Table } from "./table.js";
 
 /** This many chunks that are less than a quarter full are merged. */
@@ -137,6 +137,7 @@ export class RecordWrites {
     this.staged.delete(space);
     this.drop(space, (key) => key >= from);
     this.tx.delete(STAGED, space);
+    this.tx.clear(arriving(space));
     this.tx.clear(pieces(space));
   }
 

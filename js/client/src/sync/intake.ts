@@ -8,10 +8,10 @@ import { discardPages, keep } from "../store/copies.js";
 import { beginDownload, getStaged, install as installDownload } from "../store/download.js";
 import { stagedAsOf, stagePage, updateDownload } from "../store/download.js";
 import type { Erasure } from "../store/erase.js";
-import { NO_FIGURES, withFigures } from "../store/figures.js";
-import { cursorOf, device, QUEUE, REJECTED, SPACES, STAGED } from "../store/layout.js";
-import { noteArrival } from "../store/places.js";
-import { acknowledge, askAboutHeld } from "../store/queue.js";
+import { arriving, cursorOf, device, QUEUE, REJECTED, SPACES, STAGED } from "../store/layout.js";
+import type { WrittenEdit } from "../store/layout.js";
+import { hasTravelled, noteArrival } from "../store/places.js";
+import { acknowledge, askAboutHeld, asWritten } from "../store/queue.js";
 import type { Transaction } from "../store/rows.js";
 import { entryOf, type Change } from "../wire/change.js";
 import { ProtocolError } from "../wire/codec.js";
@@ -59,6 +59,8 @@ interface Target {
   get(table: Slot, id: string): Uint8Array | undefined;
   /** Without a body, it removes the record. */
   put(table: Slot, id: string, body: Uint8Array | undefined): void;
+  /** Hears of a record that may be the newest copy. */
+  arrive(key: Key, record: StoredRecord): void;
 }
 
 /** Takes the frames of one transaction. */
@@ -95,6 +97,7 @@ export class Intake {
       asOf: () => cursor,
       get: (table, id) => tx.records.get(space, table, id),
       put: (table, id, body) => tx.records.put(space, table, id, body),
+      arrive: (key, record) => noteArrival(tx, space, key, record),
     });
     tx.put(SPACES, space, {
       cursor: lastOf(last),
@@ -127,6 +130,7 @@ export class Intake {
       },
       get: (table, id) => getStaged(tx, space, table, id),
       put: (table, id, body) => tx.records.stage(space, table, id, body),
+      arrive: (key, record) => this.stageArrival(space, key, record),
     });
     if (step.log.length > 0) updateDownload(tx, space, { logged: true });
     const erasedFields = [
@@ -140,6 +144,7 @@ export class Intake {
     if (step.cursor < known) return discardPages(tx, space);
     if (!installDownload(tx, step)) return;
     this.replaced.spaces.add(space);
+    this.installArrivals(space);
     askAboutHeld(tx, this.by.user);
     this.erasures.push(...erasedFields.map((table) => ({ table, id: "", space })));
   }
@@ -153,11 +158,25 @@ export class Intake {
       space,
       (key) => compareKeys(page.after, key) < 0 && compareKeys(key, page.through) <= 0,
     );
-    for (const record of page.records) {
-      const head = decodeHead(record.body);
-      noteArrival(tx, space, record, head);
-      if (head.arrived) this.replaced.records.add(nameOfKey(record)); // any older copy is hidden at once
+    for (const record of page.records) this.stageArrival(space, record, decodeHead(record.body));
+  }
+
+  /** A staged record hides no other copy, since the app still reads its space's old records. */
+  private stageArrival(space: string, { table, id }: Key, record: StoredRecord): void {
+    const key = { table, id };
+    if (hasTravelled(this.tx, space, key, record))
+      this.tx.put(arriving(space), nameOfKey(key), key);
+  }
+
+  private installArrivals(space: string): void {
+    const { tx } = this;
+    for (const [name, key] of tx.all(arriving(space))) {
+      const record = decodeHead(tx.records.peek(space, key));
+      if (!record.born) continue;
+      noteArrival(tx, space, key, record);
+      this.replaced.records.add(name);
     }
+    tx.clear(arriving(space));
   }
 
   /** Installs what the records lack of some changes. No value is decoded, unless it is in one of the device's conflicts. */
@@ -193,7 +212,7 @@ export class Intake {
       for (const [id, record] of records) {
         prune(this.translator().nodes, record.cells);
         target.put(table, id, record.born ? encodeRecord(record) : undefined);
-        noteArrival(tx, space, { table, id }, record);
+        if (record.born) target.arrive({ table, id }, record);
       }
     }
   }
@@ -213,27 +232,34 @@ export class Intake {
     const { tx, by } = this;
     const user = subject === by.subject ? by.user : subject;
     const isAnybodys = subject === "" && by.subject === ""; // the server checks no tokens
-    let unknown = edits.filter((_, i) => !results[i]?.code).length;
-    for (const [key, edit] of tx.all(QUEUE)) {
-      if (edit.writer !== writer || (edit.user !== user && !isAnybodys)) continue;
-      if (edit.space !== (via || space)) continue; // a launch of release 0.1 had one writer for all its spaces
-      const index = edit.seq - seq;
-      if (index >= edits.length) break; // the rest of a backlog is later still
-      if (results[index]?.code) tx.put(QUEUE, key, { ...edit, refused: true });
-      if (index < 0 || results[index]?.code) continue;
-      unknown--;
-      if (edit.applied) continue;
+    // A launch of release 0.1 had one writer for all its spaces.
+    const isOfWriter = (edit: WrittenEdit) =>
+      edit.writer === writer && (edit.user === user || isAnybodys) && edit.space === (via || space);
+    const apply = (key: string, edit: WrittenEdit, index: number) => {
       const strayed = results[index]?.effects.some(({ opened }) =>
         opened?.some(({ kind }) => kind === STRAY),
       );
       const at = edit.ops.map(() => ({ epoch, position: position + index }));
       acknowledge(tx, key, { at, ...(via && { space }), ...(strayed && { strayed }) });
+    };
+    let unknown = edits.filter((_, i) => !results[i]?.code).length;
+    for (const [key, edit] of tx.all(QUEUE)) {
+      if (!isOfWriter(edit)) continue;
+      const index = edit.seq - seq;
+      if (index >= edits.length) break; // the rest of a backlog is later still
+      if (results[index]?.code) tx.put(QUEUE, key, { ...edit, refused: true });
+      if (index < 0 || results[index]?.code) continue;
+      unknown--;
+      if (!edit.applied) apply(key, edit, index);
     }
     if (unknown <= 0) return;
     // An admin may have applied a rejected edit, or the server may have released one that a rule held.
-    for (const [key, edit] of tx.all(REJECTED))
-      if (edit.writer === writer && edits[edit.seq - seq] && !results[edit.seq - seq]?.code)
-        tx.put(REJECTED, key, withFigures(edit, NO_FIGURES));
+    for (const [key, edit] of tx.all(REJECTED)) {
+      const index = edit.seq - seq;
+      if (!isOfWriter(edit) || !edits[index] || results[index]?.code) continue;
+      tx.put(QUEUE, key, { ...asWritten(edit), quiet: true });
+      apply(key, edit, index);
+    }
     askAboutHeld(tx, by.user);
   }
 }

@@ -13,7 +13,16 @@ import type { Lenses } from "../replica/lenses.js";
 import { changeEpoch, discardPages, keep } from "../store/copies.js";
 import { erase, erasuresIn } from "../store/erase.js";
 import { addToHistory, dropHistory, type DecidedEdit } from "../store/history.js";
-import { CATALOG, cursorOf, DAMAGED, device, numbered, QUEUE, SPACES } from "../store/layout.js";
+import {
+  CATALOG,
+  cursorOf,
+  DAMAGED,
+  device,
+  FORMER,
+  numbered,
+  QUEUE,
+  SPACES,
+} from "../store/layout.js";
 import { placeOf } from "../store/places.js";
 import { askAboutHeld, dropApplied, undecided } from "../store/queue.js";
 import { addReader, removeReader } from "../store/readers.js";
@@ -102,6 +111,8 @@ export class Session {
   private readonly questions: Questions;
   private blocked = false;
   private toldCursors = false;
+  /** The key of the last edit from before this connection, or "" once the queue has had to wait. */
+  private backlog: string;
   /** The storage is too full to keep applied edits in case of a restore. */
   private frugal: boolean;
   /** It is too full for the feeds as well, so the connection only sends the queue. */
@@ -115,6 +126,7 @@ export class Session {
     const { user } = carried.pushes;
     this.speaker = { user, subject: user };
     this.restores = device(rows).restores;
+    this.backlog = numbered(device(rows).edits);
     this.questions = new Questions(rows, user, carried.goals, (space) => this.feeds.has(space));
     // In a browser, a large commit that is refused leaves garbage. So it does not try those again.
     this.frugal = this.mayDiscard = carried.shortage.reconnect();
@@ -199,7 +211,9 @@ export class Session {
     if (this.blocked && this.isDelivered()) this.blocked = false;
 
     // A barrier covers only the spaces that are followed when it arrives.
-    const allFollowed = ![...this.leaving.keys()].some((space) => wanted.has(space));
+    const allFollowed = [...wanted].every(
+      (space) => this.feeds.has(space) || this.denied.has(space),
+    );
     const due = allFollowed && [...wants].some(([tab, want]) => want.barrier !== this.asked[tab]);
     if (due) this.asked = barriers();
     if (due || leaves.length > 0) {
@@ -385,6 +399,7 @@ export class Session {
     this.blocked = outcomes.at(-1)?.status === UNPUBLISHED;
     pushes.paused = this.blocked || wait > 0 || outcomes.length === 0;
     pushes.answered(outcomes);
+    if (outcomes[0]?.status !== DECIDED || pushes.passedOver) this.backlog = "";
   }
 
   private planLeaves(wanted: Set<string>): DeviceFrame[] {
@@ -404,10 +419,18 @@ export class Session {
     return frames;
   }
 
+  /** After a restore, a download waits for the backlog's verdicts. Without those, the device could not tell which edits the new copy holds. */
+  private isDeferred(space: string): boolean {
+    if (!this.rows.get(FORMER, space)) return false;
+    const [front] = undecided(this.rows, this.speaker.user);
+    return !!front && front[0] <= this.backlog;
+  }
+
   private planFollows(wanted: Set<string>): DeviceFrame[] {
     const frames: DeviceFrame[] = [];
     for (const space of wanted) {
       if (this.feeds.has(space) || this.leaving.has(space) || this.denied.has(space)) continue;
+      if (this.isDeferred(space)) continue;
       if (this.feeds.size === MAX_FOLLOWS) {
         this.denied.set(space, `a device follows at most ${MAX_FOLLOWS} spaces`);
         continue;

@@ -41,7 +41,7 @@ export const lastPosition = ({ verdicts }: Outcome) =>
 
 /** Says where each of an edit's ops was applied. */
 export function appliedBy(
-  { at, earlier, space, stray }: Verdicts,
+  { at, earlier, space, stray, inexact }: Verdicts,
   ops: readonly unknown[],
 ): Applied {
   const placeOf = (i: number): Cursor => (earlier?.[i]?.position ? earlier[i] : at);
@@ -49,6 +49,7 @@ export function appliedBy(
     at: ops.map((_, i) => placeOf(i)),
     ...(space && { space }),
     ...(stray && { strayed: true }),
+    ...(inexact && { inexact }),
   };
 }
 

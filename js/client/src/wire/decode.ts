@@ -14,7 +14,7 @@ import { readConflict } from "./record.js";
 export const CHANGE = 67;
 const SEGMENT = 80;
 /** The tags of a verdict's details. */
-const [CODE, REASON, SPACE, STRAY, EARLIER] = [1, 2, 3, 4, 5];
+const [CODE, REASON, SPACE, STRAY, EARLIER, INEXACT] = [1, 2, 3, 4, 5, 6];
 
 const READERS: Record<number, ((r: Reader) => ServerFrame) | undefined> = {
   32: () => ({ kind: "ping" }),
@@ -167,6 +167,7 @@ function readVerdicts(r: Reader): Verdicts {
     else if (tag === REASON) v.reason = field.restAsText();
     else if (tag === SPACE) v.space = field.restAsText();
     else if (tag === STRAY) v.stray = true;
+    else if (tag === INEXACT) v.inexact = true;
     else if (tag === EARLIER) (v.earlier ??= []).push(readCursor(field));
   });
   return v;

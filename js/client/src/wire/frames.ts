@@ -154,6 +154,8 @@ export interface Verdicts {
   stray?: boolean;
   /** Where each op was applied, if a record already had one of them. */
   earlier?: Cursor[];
+  /** The position may be later than their own. */
+  inexact?: boolean;
 }
 
 export interface Close {

@@ -142,6 +142,12 @@ export class Line implements Socket {
     return this.say({ kind: "caughtUp", space, cursor }, { kind: "synced", id });
   }
 
+  /** Makes the queue wait, until the device sends it again. */
+  async stall(): Promise<void> {
+    await this.say(verdicts([], 100));
+    await pass(1000);
+  }
+
   /** Returns a run of the device's own as the log would carry it. */
   echo(run: Run, position: number, subject = ""): Change {
     return { ...change(position, []), ...run, subject, author: this.hello.author };

@@ -1,0 +1,97 @@
+package pending
+
+import (
+	"cmp"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// Each space has its own feed. So a device may still hold, or may yet be sent, a copy of a record that is older than one which
+// it has shown, or than its own applied edit. It remembers where the record has been since, and so its view never goes back.
+
+// A Place says that a record was in a space at a position. It hides any copy that had arrived elsewhere before then.
+type Place struct {
+	Space string
+	lens.Cursor
+}
+
+// SetPlace gives the device a place that [Device.Placed] has returned.
+func (d *Device) SetPlace(a lens.Address, p Place) {
+	d.places[a], d.moved[a.Key], d.stale[a.Key] = p, true, true
+}
+
+// Placed returns the places that have changed since the last call, with a zero for each that has gone. The caller must store them.
+func (d *Device) Placed() (changed map[lens.Address]Place) {
+	changed, d.placed = d.placed, nil
+	return changed
+}
+
+// ForgetPlaces is for a cluster that may use their positions again.
+func (d *Device) ForgetPlaces() {
+	for a := range d.places {
+		d.changePlace(a, Place{})
+	}
+	clear(d.places)
+}
+
+// NotePlaces must be called just before copies of records go. isReplaced is as for [Device.Doubt].
+func (d *Device) NotePlaces(isReplaced func(record lens.Key, in string) bool) {
+	for key := range d.moved {
+		for _, s := range d.spaces {
+			if !s.isOutranked(key) {
+				continue
+			}
+			a := lens.Address{Key: key, Home: cmp.Or(s.stored(key).Home, s.name)}
+			if in, r := d.newest(a); in != nil && isReplaced(key, in.name) {
+				d.notePlace(a, Place{in.name, lens.Cursor{Epoch: in.copy.Cursor.Epoch, Position: r.Arrived}})
+			}
+		}
+	}
+}
+
+// noteWhereApplied comes as an applied edit leaves the show. It is only needed for the records of which the device has no copy.
+func (d *Device) noteWhereApplied(e *Edit) {
+	if own := d.spaces[e.Space]; e.Verdict.Inexact || e.Verdict.Space == "" && (own == nil || own.copy.Records == nil) {
+		return
+	}
+	for i := range e.Ops {
+		q := queued{e, i}
+		if s, _ := d.newest(q.address()); s == nil && !q.op().IsBare() && !q.op().Provisional {
+			d.notePlace(q.address(), Place{cmp.Or(e.Verdict.Space, e.Space), q.appliedAt()})
+		}
+	}
+}
+
+func (d *Device) notePlace(a lens.Address, p Place) {
+	if known := d.places[a]; p.Epoch == d.epoch && (known.Epoch != p.Epoch || known.Position < p.Position) {
+		d.changePlace(a, p)
+	}
+}
+
+func (d *Device) changePlace(a lens.Address, p Place) {
+	if d.SetPlace(a, p); d.placed == nil {
+		d.placed = map[lens.Address]Place{}
+	}
+	d.placed[a] = p
+}
+
+// hasLeft reports whether a record is known to have been elsewhere since a copy of it arrived in the space.
+func (s *Space) hasLeft(a lens.Address, r *lens.Record) bool {
+	p, ok := s.device.places[a]
+	if !ok || p.Space == s.name {
+		return false
+	} else if p.Epoch != s.copy.Cursor.Epoch {
+		return p.Epoch == s.device.epoch
+	}
+	return r.Arrived < p.Position
+}
+
+// isOutranked reports whether the space has a copy of a record that is not the newest.
+func (s *Space) isOutranked(key lens.Key) bool {
+	r := s.stored(key)
+	if !s.device.moved[key] || !r.Exists() {
+		return false
+	}
+	newest, _ := s.device.newest(lens.Address{Key: key, Home: cmp.Or(r.Home, s.name)})
+	return newest != s
+}
