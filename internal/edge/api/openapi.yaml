@@ -258,6 +258,10 @@ paths:
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
+        - name: writer
+          in: query
+          description: Also list the conflicts that this writer has lost, and that somebody else has settled or whose records have left the space.
+          schema: { type: string }
       responses:
         "200":
           description: A page, in the log order of the writes that won.
@@ -1303,6 +1307,8 @@ components:
           type: array
           items: { $ref: "#/components/schemas/Op" }
         rejected: { type: boolean, description: "The lost change has not been made, since the record did not have its item." }
+        settled: { type: boolean, description: Somebody else has kept the winner. It is listed only for the `writer` that lost. }
+        moved: { type: boolean, description: The record had left the space. It is listed only for the `writer` that lost. }
 
     Origin:
       type: object

@@ -58,7 +58,7 @@ func (s *Server) question(c *call, form form) (q reads.Question, err error) {
 		q.EvenIfRetired = c.grant.Admin && c.query.Get("retired") == "true"
 	}
 	q.Deleted, q.Bases = form&deleted != 0 && c.query.Get("deleted") == "true", c.query.Get("bases") == "true"
-	q.Frames = c.query.Get("frames") == "true"
+	q.Frames, q.Writer = c.query.Get("frames") == "true", c.query.Get("writer")
 	if form&afterKey != 0 {
 		q.AfterKey = c.after()
 	}

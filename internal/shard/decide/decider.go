@@ -49,6 +49,7 @@ type Decider struct {
 	meter     quota.Meter
 	catalogs  sync.Map                   // shard -> *compiled
 	unblocked sync.Map                   // shard -> true, if some of its held edits have lately become due
+	noticed   sync.Map                   // shard -> true, if it has lately queued notices for other spaces
 	reported  atomic.Pointer[rules.Book] // the last that Misfits was asked about
 	// shortcuts and resolved count the edits that were applied from marks alone, and by the full steps.
 	shortcuts, resolved atomic.Uint64
@@ -150,6 +151,9 @@ func (d *Decider) decide(ctx context.Context, shard uint32, q *Request, runs []R
 	d.resolved.Add(w.resolved)
 	if d.meter.Add(now, shard, q.Subject, w.written); w.hasUnblocked {
 		d.unblocked.Store(shard, true)
+	}
+	if w.hasNotices {
+		d.noticed.Store(shard, true)
 	}
 	reply.Outcomes, reply.Stop, reply.Search = append(reply.Outcomes, w.reply.Outcomes...), w.reply.Stop, w.reply.Search
 	reply.Work += w.reply.Work

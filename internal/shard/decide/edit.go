@@ -9,7 +9,6 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/budget"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide/marks"
-	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -216,11 +215,7 @@ func (w *work) apply(e *edit) *lens.Error {
 	if w.applied++; !isShortcut {
 		w.resolved++
 	}
-	for i := range out.Effects {
-		if effect := &out.Effects[i]; effect.Notices != nil {
-			notice.Keep(w.tx, w.stamp.Position, ops[effect.Op].Address, effect.Notices)
-		}
-	}
+	w.noteLosers(out.Effects)
 	w.noteCreates()
 	w.bindCreated()
 	w.written, w.reply.Work = w.written+uint64(len(e.body)+len(ops)*quota.OpBytes), w.reply.Work+budget.Ops(max(len(ops)-1, 0))

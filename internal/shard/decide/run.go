@@ -27,6 +27,9 @@ type work struct {
 	// today is how many bytes the subject had written today before this work, and written how many it adds.
 	today, written uint64
 	hasUnblocked   bool
+	// conflicted has the moved records on which the work has opened conflicts, each with the position of the first.
+	conflicted map[lens.Key]uint64
+	hasNotices bool // for other spaces
 	// applied counts its edits, and resolved those of them that took the full steps.
 	applied, resolved uint64
 	// resultBytes is the size of the results that it has logged.
@@ -68,7 +71,7 @@ func (w *work) decideAll(runs []Run, unpacked []wire.Edits) {
 		}
 		w.reply.Outcomes = append(w.reply.Outcomes, outcome)
 	}
-	if w.standing != began {
+	if w.tellLosers(); w.standing != began {
 		w.standing.save(w.tx, w.request.Subject)
 	}
 	if w.marks != nil {

@@ -176,7 +176,7 @@ func (w *work) findGuestReceipt(e *edit, anchor lens.Address) {
 // keepGuestReceipt puts the verdict on a guest on its seats.
 func (w *work) keepGuestReceipt(e *edit) {
 	if anchor, ok := w.anchor(); ok && w.isGuest() {
-		receipt := &seat.Receipt{Subject: w.request.Subject, Writer: w.run.Writer, Verdict: e.verdict}
+		receipt := &seat.Receipt{Subject: w.request.Subject, Writer: w.run.Writer, Verdict: e.verdict, Via: w.run.Space}
 		if receipt.Code == lens.Invalid { // the reason may quote a value, and no erasure could follow it
 			receipt.Reason = "the edit does not fit its version; its kept copy says how"
 		}

@@ -223,6 +223,7 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 			s.Moved, size = true, size+record.Weight()+record.LedgerBytes()
 		}
 		seat.Put(tx, a.Key, s)
+		seat.PutPast(tx, a, t.past.Leaving(parcel.From, parcel.Number))
 		Forget(tx, a)
 		for _, receipt := range t.Receipts {
 			seat.PutReceipt(tx, a, receipt)
@@ -314,6 +315,7 @@ func depart(tx *lead.Tx, m Move, addresses []lens.Address, arrived uint64) (left
 			Left: left, Arrived: arrived,
 		})
 		seat.DeleteReceipts(tx, a)
+		seat.DeletePast(tx, a)
 		keepCopy(tx, a, left, t)
 	}
 	return left

@@ -35,6 +35,7 @@ type Traveller struct {
 	Record   *resolve.Record
 	ledger   string
 	Receipts []*seat.Receipt
+	past     seat.Past
 }
 
 func newParcel(v *space.View, m Move) *Parcel {
@@ -63,7 +64,7 @@ func (p *Parcel) fill(v *space.View, addresses []lens.Address, most int) (fits b
 	var scratch []byte
 	for _, a := range addresses {
 		s := seat.Read(v, a.Key).Of(a.Home)
-		t := Traveller{Address: seat.Rebase(a, v.Name(), ""), Moved: s.Moved, Erased: s.Erased, Record: v.Whole(a.Key)}
+		t := Traveller{Address: seat.Rebase(a, v.Name(), ""), Moved: s.Moved, Erased: s.Erased, Record: v.Whole(a.Key), past: seat.PastOf(v, a)}
 		if t.Record.Home != a.Home {
 			t.Record = new(resolve.Record)
 		}
@@ -81,7 +82,7 @@ func (p *Parcel) fill(v *space.View, addresses []lens.Address, most int) (fits b
 func (t *Traveller) append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendBool(wire.AppendAddress(&t.Address, b), t.Moved), t.Erased)
 	b = wire.AppendString(wire.AppendEffect(&lens.Effect{Kind: lens.Put, Whole: &t.Record.Record}, b), t.ledger)
-	return wire.AppendList(b, t.Receipts, func(receipt **seat.Receipt, b []byte) []byte {
+	return wire.AppendList(t.past.Append(b), t.Receipts, func(receipt **seat.Receipt, b []byte) []byte {
 		return (*receipt).Append(wire.AppendUint(wire.AppendString(b, (*receipt).Subject), (*receipt).Writer))
 	})
 }
@@ -96,6 +97,7 @@ func (t *Traveller) read(r *wire.Reader) {
 			r.Fail()
 		}
 	}
+	t.past.Read(r)
 	t.Receipts = wire.ReadList(r, func(receipt **seat.Receipt, r *wire.Reader) {
 		*receipt = &seat.Receipt{Subject: r.Text(), Writer: r.Uint()}
 		(*receipt).Read(r)

@@ -14,6 +14,9 @@ import (
 
 var rows = space.NewKind('L', "notices for losers") // the loser's author, the position, an address, the conflict's id -> an effect
 
+// Enough is how many notices are read or carried at once.
+const Enough = 256
+
 func rowsOf(author string) string { return wire.Freeze(wire.AppendString(nil, author)) }
 
 func positionOf(row string) uint64 {
@@ -33,10 +36,9 @@ func Keep(tx *lead.Tx, position uint64, record lens.Address, notices []lens.Conf
 
 // Between returns, as effects, an author's first notices after one position and up to another. They are all that there are up to last.
 func Between(v *space.View, author string, after, through uint64) (effects []lens.Effect, last uint64) {
-	const enough = 256
 	for row, stored := range v.Rows(rows, rowsOf(author), rowsOf(author)+space.Number(after+1)) {
 		position := positionOf(row)
-		if position > through || len(effects) >= enough && position != last {
+		if position > through || len(effects) >= Enough && position != last {
 			break
 		}
 		r := wire.NewReader(strings.Clone(stored))

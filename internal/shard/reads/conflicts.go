@@ -5,13 +5,14 @@ import (
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/notice"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/program"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
-// Conflicts reads the open conflicts that entries after After have opened or brought.
+// Conflicts reads the open conflicts that entries after After have opened or brought, and the notices that they have for Writer.
 var Conflicts = define("conflicts", func(s *scene) (page model.Conflicts, _ *model.Problem) {
 	openings := s.Openings(s.After)
 	for key, seats := range seat.All(s.View) {
@@ -19,12 +20,35 @@ var Conflicts = define("conflicts", func(s *scene) (page model.Conflicts, _ *mod
 			openings = append(openings, space.Opening{Record: key, Position: owner.Stay})
 		}
 	}
-	var through uint64
-	if page.Conflicts, through = s.conflicts(openings, s.Head()); through < s.Head() {
+	through := s.Head()
+	if some, last := notice.Between(s.View, s.Writer, s.After, through); s.Writer != "" && len(some) >= notice.Enough {
+		through = last
+	}
+	if page.Conflicts, through = s.conflicts(openings, through); through < s.Head() {
 		page.Next = s.cursor(through)
+	}
+	if s.Writer != "" {
+		page.Conflicts = append(page.Conflicts, s.notices(through)...)
 	}
 	return page, nil
 })
+
+// notices returns the writer's last notice of each conflict, up to a position. It leaves out those that are open here again.
+func (s *scene) notices(through uint64) (page []model.Conflict) {
+	effects, _ := notice.Between(s.View, s.Writer, s.After, through)
+	for _, effect := range effects {
+		key, c := effect.Record.Key, &effect.Notices[0]
+		if at := seat.Read(s.View, key).Of(effect.Record.Home); at.Erased || at.IsHere() && !c.Settled {
+			continue
+		}
+		if named, shown := s.t.TranslateConflict(key, nil, c, s.Version, nil); shown {
+			name := program.ConflictKey(key, c.ID())
+			page = slices.DeleteFunc(page, func(earlier model.Conflict) bool { return earlier.Key == name })
+			page = append(page, model.Conflict{Key: name, NamedConflict: named, Settled: c.Settled, Moved: !c.Settled})
+		}
+	}
+	return page
+}
 
 // listedAt returns the position by which a conflict is listed: that of its later side, or of its record's arrival if that is later.
 func listedAt(c *lens.Conflict, record *lens.Record) uint64 {

@@ -47,6 +47,8 @@ type Question struct {
 	// Reserve is that of a [model.Erase].
 	Reserve        bool `json:",omitempty"`
 	Collection, ID string
+	// Writer is the program whose notices [Conflicts] is to list too.
+	Writer string `json:",omitempty"`
 	// IDs are those that [Known] is asked about.
 	IDs []string `json:",omitempty"`
 	// Deleted asks for deleted records instead of live ones, and Bases for what each logged op's author saw.

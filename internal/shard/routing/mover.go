@@ -80,6 +80,7 @@ func NewMover(c *Client, decider *decide.Decider, fileQuota uint64) *Mover {
 	m := &Mover{Client: c, decider: decider, fileQuota: fileQuota}
 	moveMethod.Handle(c.leader, m.move)
 	acceptMethod.Handle(c.leader, m.accept)
+	noticesMethod.Handle(c.leader, m.receiveNotices)
 	mendMethod.Handle(c.leader, m.mend)
 	holdMethod.Handle(c.leader, func(_ context.Context, shard uint32, hold bool) (none struct{}, _ error) {
 		if m.held.Delete(shard); hold {
@@ -269,13 +270,10 @@ func (m *Mover) Run(ctx context.Context, logger *slog.Logger) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	running.Go(func() { m.runRepairs(ctx, logger) })
+	running.Go(func() { m.runNotices(ctx, logger) })
 	for searched := map[shardInEpoch]bool{}; pause.For(ctx, unfinishedPoll); {
-		for shard := range uint32(m.Count()) {
-			if now := m.now(shard); !m.node.Leads(shard) {
-				delete(searched, now)
-			} else {
-				searched[now] = m.search(ctx, shard, searched[now])
-			}
+		for _, name := range m.searchAll(ctx, readLeaving, searched, func(uint32) bool { return false }) {
+			m.unfinished.Store(name, nil)
 		}
 		for key := range m.unfinished.Range {
 			name := key.(string)
@@ -290,25 +288,33 @@ func (m *Mover) Run(ctx context.Context, logger *slog.Logger) {
 	}
 }
 
-// search notes a shard's unfinished moves. A new leader reads them all. After that a cheaper and older view will do, since it is only
-// for those that another node began while it led the shard between two polls.
-func (m *Mover) search(ctx context.Context, shard uint32, hasSearched bool) bool {
-	var names []string
-	var err error
+// searchAll returns the spaces that a read finds in the shards which this node leads. A new leader reads a shard as it is now, and so
+// does one that has news of it. Otherwise a cheaper and older view will do, since it is only for work that has failed once, or that
+// another node began while it led the shard between two polls.
+func (m *Mover) searchAll(ctx context.Context, read query.Read[struct{}, []string], searched map[shardInEpoch]bool, hasNews func(shard uint32) bool) (all []string) {
+	for shard := range uint32(m.Count()) {
+		if now := m.now(shard); !m.node.Leads(shard) {
+			delete(searched, now)
+		} else {
+			names, err := m.search(ctx, shard, read, !hasNews(shard) && searched[now])
+			all, searched[now] = append(all, names...), err == nil
+		}
+	}
+	return all
+}
+
+func (m *Mover) search(ctx context.Context, shard uint32, read query.Read[struct{}, []string], hasSearched bool) (names []string, err error) {
 	if hasSearched {
 		err = m.leader.Replica(shard).ReadStored(func(r *space.Reader) (err error) {
-			names, err = readLeaving.Run(r, struct{}{})
+			names, err = read.Run(r, struct{}{})
 			return err
 		})
 	} else {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
-		names, err = Ask(ctx, m.Client, shard, readLeaving, struct{}{})
+		names, err = Ask(ctx, m.Client, shard, read, struct{}{})
 	}
-	for _, name := range names {
-		m.unfinished.Store(name, nil)
-	}
-	return err == nil
+	return names, err
 }
 
 // Finish carries a space's move to its end, if it has one.

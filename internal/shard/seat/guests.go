@@ -12,13 +12,26 @@ import (
 // An edit that is decided outside the space to which it was sent is a guest. Its receipt goes on the seat of its first op's record,
 // and travels with that. So a late edit takes one commit, and whoever carries it again finds its verdict. If it was applied, each other
 // record that it wrote has the receipt too, which tells after a recovery whether that record has kept the edit.
-var guestRows = space.NewKind('B', "receipts on seats") // an address, a subject, a writer, a number -> a verdict
+var guestRows = space.NewKind('B', "receipts on seats") // an address, a subject, a writer, a number -> a verdict, and the edit's own space
 
 // A Receipt is the verdict on a guest. It always names the space that gave it.
 type Receipt struct {
 	Subject string
 	Writer  uint64
 	wire.Verdict
+	// Via is the space to which the edit was sent.
+	Via string
+}
+
+// Append appends all but the subject and the writer.
+func (receipt *Receipt) Append(b []byte) []byte {
+	return wire.AppendString(receipt.Verdict.Append(b), receipt.Via)
+}
+
+// Read undoes Append.
+func (receipt *Receipt) Read(r *wire.Reader) {
+	receipt.Verdict.Read(r)
+	receipt.Via = r.Text()
 }
 
 func receiptsOn(a lens.Address) []byte { return wire.AppendString(wire.AppendKey(nil, a.Key), a.Home) }
@@ -29,14 +42,27 @@ func receiptsOf(a lens.Address, subject string, writer uint64) string {
 
 // Next returns the first verdict on a seat that a writer has for a number or a later one.
 func Next(v *space.View, a lens.Address, subject string, writer, seq uint64) (verdict wire.Verdict, found bool) {
+	receipt, found := next(v, a, subject, writer, seq)
+	return receipt.Verdict, found
+}
+
+// Via returns the space to which the edit with a stamp was sent, if it was a guest on a seat. Otherwise it returns "".
+func Via(v *space.View, a lens.Address, stamp *lens.Stamp) string {
+	if receipt, _ := next(v, a, stamp.Subject, stamp.Op.Writer, stamp.Op.Seq); receipt.Seq == stamp.Op.Seq {
+		return receipt.Via
+	}
+	return ""
+}
+
+func next(v *space.View, a lens.Address, subject string, writer, seq uint64) (receipt Receipt, found bool) {
 	prefix := receiptsOf(a, subject, writer)
 	for _, stored := range v.Rows(guestRows, prefix, prefix+space.Number(seq)) {
 		r := wire.NewReader(stored)
-		verdict.Read(&r)
+		receipt.Read(&r)
 		v.Unreadable(r.End())
-		return verdict, true
+		return receipt, true
 	}
-	return verdict, false
+	return receipt, false
 }
 
 // HasGuest reports whether a seat has any receipt of a subject's.
@@ -49,7 +75,7 @@ func HasGuest(v *space.View, a lens.Address, subject string) bool {
 
 // PutReceipt stores a receipt on a seat.
 func PutReceipt(tx *lead.Tx, a lens.Address, receipt *Receipt) {
-	tx.Put(guestRows, receiptsOf(a, receipt.Subject, receipt.Writer)+space.Number(receipt.Seq), wire.Freeze(receipt.Verdict.Append(nil)))
+	tx.Put(guestRows, receiptsOf(a, receipt.Subject, receipt.Writer)+space.Number(receipt.Seq), wire.Freeze(receipt.Append(nil)))
 }
 
 // Receipts ranges over the receipts on a seat, which a move must take along.

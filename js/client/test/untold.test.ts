@@ -3,7 +3,7 @@
 import { randomBytes } from "node:crypto";
 import { describe, expect, test } from "vitest";
 import { crew, items, texts } from "./support/crew.js";
-import { SPACE } from "./support/device.js";
+import { SPACE, until } from "./support/device.js";
 
 type Device = Awaited<ReturnType<typeof crew>>["ana"];
 
@@ -91,15 +91,41 @@ test("a loser who follows the job has its conflict once, and none when her side 
   expect(ana.db.conflicts).toEqual([]);
 });
 
-test.fails("a loser is told even if she loses only after the job has left her space", async () => {
+test("a loser is told even if she loses only after the job has left her space", async () => {
   const { ana, bo } = await crew({ status: "open" });
   bo.db.disconnect();
   await bo.jobs.update("j", { status: "done" });
   await ana.jobs.update("j", { status: "unsafe" });
   await ana.jobs.move("j", SOUTH);
   await reconnect(bo);
+  await until(ana.db, () => ana.db.conflicts.length > 0);
+  expect(ana.db.conflicts).toMatchObject([{ id: "j", fields: ["status"] }]);
+  await ana.db.conflicts[0].keep("lost");
+  await ana.db.follow(SOUTH);
   await ana.db.synced();
-  expect(ana.db.conflicts).toHaveLength(1);
+  expect([ana.db.space(SOUTH).jobs.get("j").status, ana.db.conflicts]).toEqual(["unsafe", []]);
+});
+
+test("a late edit's author is told if it loses two moves later, and the old space's reads go on working", async () => {
+  const { cluster, ana, bo, cy } = await crew({ status: "open" });
+  for (const { db } of [bo, cy]) db.disconnect();
+  await bo.jobs.update("j", { status: "unsafe" });
+  await cy.jobs.update("j", { status: "done" });
+  await ana.jobs.move("j", SOUTH);
+  await reconnect(bo);
+  await ana.db.follow(SOUTH);
+  await ana.db.synced();
+  await ana.db.space(SOUTH).jobs.move("j", "west:crew-1");
+  await reconnect(cy);
+  await until(bo.db, () => bo.db.conflicts.length > 0);
+  expect([bo.db.conflicts, bo.jobs.list()]).toMatchObject([[{ id: "j" }], []]);
+  const read = async (path: string) => {
+    const answer = await fetch(`${cluster.url}/v1/spaces/${SPACE}/${path}?version=1`);
+    expect(answer.status).toBe(200);
+    return answer.text();
+  };
+  for (const path of ["log", "records/jobs", "conflicts"])
+    expect(await read(path)).not.toContain("unsafe");
 });
 
 test("a program's addition of an item whose key a colleague has added unseen is no silent double", async () => {
@@ -160,30 +186,27 @@ test("a delete of an entity is rejected if it would hide a job that its user had
   expect([statuses.get("open"), cy.db.rejected.length]).toEqual([undefined, 1]);
 });
 
-test.fails(
-  "a program can read that it lost, even if the winner has kept her own side",
-  async () => {
-    const { cluster, ana } = await crew({ status: "open" });
-    const at = `${cluster.url}/v1/spaces/${SPACE}`;
-    ana.db.disconnect();
-    await ana.jobs.update("j", { status: "done" });
-    const ops = [
-      {
-        op: "update",
-        collection: "jobs",
-        id: "j",
-        set: { status: "unsafe" },
-        base: { status: "open" },
-      },
-    ];
-    await fetch(`${at}/edits`, {
-      method: "POST",
-      body: JSON.stringify({ version: 1, writer: "office", edits: [{ seq: 1, ops }] }),
-    });
-    await reconnect(ana);
-    await ana.db.conflicts[0].keep("won");
-    await ana.db.synced();
-    const { conflicts } = await (await fetch(`${at}/conflicts?version=1`)).json();
-    expect(conflicts).toHaveLength(1);
-  },
-);
+test("a program can read that it lost, even if the winner has kept her own side", async () => {
+  const { cluster, ana } = await crew({ status: "open" });
+  const at = `${cluster.url}/v1/spaces/${SPACE}`;
+  ana.db.disconnect();
+  await ana.jobs.update("j", { status: "done" });
+  const ops = [
+    {
+      op: "update",
+      collection: "jobs",
+      id: "j",
+      set: { status: "unsafe" },
+      base: { status: "open" },
+    },
+  ];
+  await fetch(`${at}/edits`, {
+    method: "POST",
+    body: JSON.stringify({ version: 1, writer: "office", edits: [{ seq: 1, ops }] }),
+  });
+  await reconnect(ana);
+  await ana.db.conflicts[0].keep("won");
+  await ana.db.synced();
+  const { conflicts } = await (await fetch(`${at}/conflicts?version=1&writer=office`)).json();
+  expect(conflicts).toMatchObject([{ id: "j", settled: true, lost: { author: "office" } }]);
+});

@@ -105,11 +105,11 @@ export class HttpDevice implements Device {
 
   /** Reads a space's records, and returns its conflicts. */
   private async download(space: string): Promise<JsonConflict[]> {
-    const list = <T>(path: string, key: string) =>
-      this.api.list<T>(`/v1/spaces/${space}/${path}?version=${this.app.version}`, key);
+    const list = <T>(path: string, key: string, query = "") =>
+      this.api.list<T>(`/v1/spaces/${space}/${path}?version=${this.app.version}${query}`, key);
     const { collections } = this.app;
     const [conflicts, ...pages] = await Promise.all([
-      list<JsonConflict>("conflicts", "conflicts"),
+      list<JsonConflict>("conflicts", "conflicts", `&writer=${this.options.user}`),
       ...collections.map((name) => list<Row>(`records/${name}`, "records")),
     ]);
     const records = Object.fromEntries(collections.map((name, i) => [name, pages[i].items]));

@@ -43,6 +43,9 @@ type Conflict struct {
 	// Key names the conflict in a [Keep].
 	Key string `json:"conflict"`
 	lens.NamedConflict
+	// These are set in a notice for the loser. Somebody else has kept the winner, or else the record has left the space.
+	Settled bool `json:"settled,omitempty"`
+	Moved   bool `json:"moved,omitempty"`
 }
 
 // Records is a page of a collection, in order of id.

@@ -109,9 +109,8 @@ export class Losses {
     for (const loss of this.losses.values()) {
       const { entry, keys } = loss;
       const kept = conflicts.filter((c) => c.lost === entry.user && this.ledger.concerns(c, entry));
-      // A device must tell her even if somebody else has kept the winner first. That a program does not is a known issue.
-      const isOwed = loss.state === "untold" && side === "won" && !entry.delivery.save.unrepeatable;
-      if (kept.length === 0 || isOwed) continue;
+      // She must be told even if somebody else has kept the winner first.
+      if (kept.length === 0 || (loss.state === "untold" && side === "won")) continue;
       const isAsked = loss.state === "told" && user === entry.user && side === "lost";
       const isWhole = keys.every((key) => kept.some((conflict) => conflict.key === key));
       loss.state = isAsked && isWhole && !this.hasBeenTouched(loss) ? "asked" : "closed";

@@ -1,0 +1,93 @@
+package notice
+
+import (
+	"strings"
+
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+// A change can lose after its record has left the space to which it was sent, and its author may follow only that one. So the
+// deciding space queues a notice in the same commit, and its leader carries that back. One that comes twice does no harm.
+
+// OutgoingRows are the notices that are still to be carried.
+var OutgoingRows = space.NewKind('Q', "notices for other spaces") // that space, an address, the conflict's id -> an effect
+
+// Send queues a notice about a record that is here, unless the lost edit was sent to this space. It reports whether it has.
+func Send(tx *lead.Tx, record lens.Address, c lens.Conflict) bool {
+	written := record
+	if c.Below.ID != "" {
+		owner, _ := seat.Read(tx.View, c.Below).Owner()
+		written = lens.Address{Key: c.Below, Home: owner.Home}
+	}
+	to := seat.Via(tx.View, written, &c.Lost.Stamp)
+	if to == "" {
+		to = seat.PastOf(tx.View, written).SpaceAt(c.Lost.Position)
+	}
+	if to == "" || to == tx.Name() {
+		return false
+	}
+	if seat.Via(tx.View, record, &c.Won.Stamp) != to { // that space's readers have no business knowing who writes here
+		c.Won.Subject, c.Won.Author = "", ""
+	}
+	effect := lens.Effect{Record: seat.Rebase(record, tx.Name(), to), Notices: []lens.Conflict{c}}
+	row := wire.AppendConflictID(new(c.ID()), wire.AppendAddress(&effect.Record, wire.AppendString(nil, to)))
+	tx.Put(OutgoingRows, wire.Freeze(row), wire.Freeze(wire.AppendEffect(&effect, nil)))
+	return true
+}
+
+// A Batch is some queued notices for one space.
+type Batch struct {
+	To      string
+	Effects []byte
+	rows    map[string]string
+}
+
+// Outgoing returns the first batch that a space has queued. Its To is empty if there is none.
+func Outgoing(v *space.View) Batch {
+	b := Batch{rows: map[string]string{}}
+	for row, stored := range v.Rows(OutgoingRows, "", "") {
+		to := new(wire.NewReader(row)).Text()
+		if len(b.rows) == Enough || len(b.rows) > 0 && to != b.To {
+			break
+		}
+		b.To, b.Effects, b.rows[strings.Clone(row)] = strings.Clone(to), append(b.Effects, stored...), strings.Clone(stored)
+	}
+	return b
+}
+
+// Receive logs a batch in the space that it is for.
+func (b *Batch) Receive(tx *lead.Tx) error {
+	var effects []lens.Effect
+	r := wire.NewReader(string(b.Effects))
+	for r.More() {
+		effect := lens.Effect{}
+		if wire.ReadEffect(&effect, &r); !seat.Read(tx.View, effect.Record.Key).Of(effect.Record.Home).Erased {
+			effects = append(effects, lens.Effect{Record: effect.Record, Notices: effect.Notices})
+		}
+	}
+	if r.Err() != nil || effects == nil {
+		return r.Err()
+	}
+	change := wire.OwnChange(effects...)
+	change.Position = tx.Head() + 1
+	tx.Append(&change)
+	for i := range effects {
+		Keep(tx, tx.Head(), effects[i].Record, effects[i].Notices)
+	}
+	return nil
+}
+
+// Done takes a batch that has been received out of the queue. A notice whose conflict has since been settled stays.
+func (b *Batch) Done(tx *lead.Tx) {
+	for row, sent := range b.rows {
+		for _, stored := range tx.Rows(OutgoingRows, row, "") {
+			if stored == sent {
+				tx.Delete(OutgoingRows, row)
+			}
+		}
+	}
+}

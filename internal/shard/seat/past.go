@@ -1,0 +1,60 @@
+package seat
+
+import (
+	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/wire"
+)
+
+var pastRows = space.NewKind('K', "earlier spaces of seats") // an address -> a Past
+
+// maxPast is how many of its last moves a seat remembers.
+const maxPast = 32
+
+// A Past is the spaces that a seat has left, oldest first. It travels with the seat.
+type Past []exit
+
+type exit struct {
+	space    string
+	position uint64
+}
+
+// Leaving returns the past of a seat that was frozen in a space at a position, and has left it.
+func (p Past) Leaving(space string, frozen uint64) Past {
+	return append(p[max(len(p)+1-maxPast, 0):len(p):len(p)], exit{space, frozen})
+}
+
+// SpaceAt returns where the seat was at a position, or "" if that is after its last move. Positions rise along a seat's life.
+func (p Past) SpaceAt(position uint64) string {
+	for _, e := range p {
+		if position <= e.position {
+			return e.space
+		}
+	}
+	return ""
+}
+
+// Append appends the past's bytes.
+func (p Past) Append(b []byte) []byte {
+	return wire.AppendList(b, p, func(e *exit, b []byte) []byte { return wire.AppendUint(wire.AppendString(b, e.space), e.position) })
+}
+
+// Read undoes Append.
+func (p *Past) Read(r *wire.Reader) {
+	*p = wire.ReadList(r, func(e *exit, r *wire.Reader) { *e = exit{r.Text(), r.Uint()} })
+}
+
+// PastOf returns the past of a seat that is here.
+func PastOf(v *space.View, a lens.Address) (p Past) {
+	v.Decode(pastRows, wire.Freeze(receiptsOn(a)), p.Read)
+	return p
+}
+
+// PutPast stores the past of a seat that has arrived.
+func PutPast(tx *lead.Tx, a lens.Address, p Past) {
+	tx.Put(pastRows, wire.Freeze(receiptsOn(a)), wire.Freeze(p.Append(nil)))
+}
+
+// DeletePast deletes that of one that has left.
+func DeletePast(tx *lead.Tx, a lens.Address) { tx.Delete(pastRows, wire.Freeze(receiptsOn(a))) }
