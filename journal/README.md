@@ -23,6 +23,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The server resolves an array item by item](resolving-items.md) | How do two changes to one checklist merge across versions, and what does a tick cost? |
 | [Each item remembers the order that its author wanted](order-of-items.md) | How does a list keep its order when edits return from a restore in any order? |
 | [Figures that were true, and losers who are told](telling-losers.md) | What does a sum show while its copy may hold a pending change, and how does an absent loser hear? |
+| [Which copy shows](which-copy-shows.md) | How does a view keep from going back while records move, and how does a notice follow a record backwards? |
 | [Receipts, held edits and quotas](verdicts.md) | What is left of them once the leader can read what it needs? |
 | [Repairing in the background](repairing-in-the-background.md) | How do merged values follow an amended lens, when devices no longer merge? |
 
@@ -204,6 +205,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The Go client's tests, and other tests that were deleted](changed-go-client-tests.md) | Which of their stories are still told, and what did the others hide? |
 | [The HTTP tests whose expectations changed](changed-http-tests.md) | Which answers over HTTP differ from release 0.1, and why? |
 | [The tests of files and erasure that changed](changed-erasure-tests.md) | Which expectations about files and erasure differ from release 0.1, and why? |
+| [The tests of copies and notices that changed](changed-copy-tests.md) | Which expectations changed when downloads began to wait for verdicts? |
 | [The tests of verdicts that changed](changed-verdict-tests.md) | Which expectations changed with the fixes to verdicts, restores and erasure? |
 | [The known issues of release 0.1](known-issues-of-0.1.md) | Which are gone on the second core, and did any older bug come back? |
 | [The audits' expectations that changed](changed-audits.md) | How do the audits judge the second core, and what did they find? |

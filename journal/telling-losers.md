@@ -30,7 +30,7 @@ The needless conflicts of stale forms had two causes. An erasure forgot every vi
 
 A notice has no values. So erasure need not search for it, and it is made only of what its own space had. A device that reads the log takes the values from its copy of the conflict.
 
-**This is not complete.** A conflict that opens after the move is in another space, and nothing yet carries a notice back. Devices need no change for that. The stricter check of ordinary use also found 4 untold losers in 20,096 saves. Three were programs, since HTTP lists no notices. Both are known issues, and the check now holds only devices to the new rule.
+**This is not complete.** A conflict that opens after the move is in another space, and nothing yet carries a notice back. Devices need no change for that. The stricter check of ordinary use also found 4 untold losers in 20,096 saves. Three were programs, since HTTP lists no notices. [Both have since been fixed](which-copy-shows.md#notices-that-go-back).
 
 ## Smaller rules
 

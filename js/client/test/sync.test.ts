@@ -44,7 +44,7 @@ describe("verdicts and the feed", () => {
     expect([line.closed, db.status]).toEqual([false, "synced"]);
   });
 
-  test("a held edit is asked about again when the log has one of the device's that it does not know", async () => {
+  test("a held edit is no longer rejected once the log has it as applied", async () => {
     const { db, line, run, titles } = await editing();
     await line.say(
       verdicts([{ through: 2, rejections: [{ ...deleted, code: "rule_undecided" }] }]),
@@ -52,7 +52,6 @@ describe("verdicts and the feed", () => {
     await line.say({ ...line.echo(run, 2), results: [{ code: "rule_undecided" }] });
     expect([db.rejected.length, line.sent("push").length]).toEqual([1, 1]);
     await line.say(line.echo(run, 3));
-    await line.say(verdicts([{ through: 3 }]));
     expect([db.rejected, db.pending, titles.at(-1)]).toEqual([[], [], "New"]);
   });
 

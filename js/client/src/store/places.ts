@@ -4,7 +4,7 @@
 
 import type { Address, Cursor, Key, StoredRecord } from "../lens/index.js";
 import type { Readable, Writable } from "./buckets.js";
-import { ARRIVALS, device, heldUpTo, nameOfAddress, SPACES, type Arrival } from "./layout.js";
+import { ARRIVALS, device, nameOfAddress, SPACES, type Arrival } from "./layout.js";
 
 /** Returns the space in which the device would have the newest copy of a record. */
 export function placeOf(rows: Readable, address: Required<Address>): string {

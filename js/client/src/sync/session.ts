@@ -200,7 +200,7 @@ export class Session {
     ]);
     if (this.starved) return this.planLeaves(new Set());
     const leaves = this.planLeaves(wanted);
-    const { inbox, pushes, goals } = this.carried;
+    const { inbox, goals } = this.carried;
     const barriers = () => Object.fromEntries([...wants].map(([tab, want]) => [tab, want.barrier]));
     if (!this.toldCursors) goals.begin(this.rows, barriers());
     const frames = [...leaves, ...this.planFollows(wanted), ...this.planCursors()];
