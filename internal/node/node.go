@@ -174,7 +174,7 @@ func Start(config Config) (*Node, error) {
 	})
 	n.api = api.New(api.Config{
 		Options: config.API, Cluster: member, Shards: n.Shards, Hub: hub, Verifier: verifier, Budget: shared, Trail: audit,
-		Files: n.Files, Eraser: eraser, Revocations: revoked, Repairs: sweeper, Retention: cmp.Or(config.Retention, expiry.DefaultRetention), Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
+		Files: n.Files, Eraser: eraser, Revocations: revoked, Repairs: sweeper, Ready: n.Ready, Logger: config.Cluster.Logger, Metrics: registry,
 	})
 	n.registerMetrics(registry, shared, sweeper, decider)
 	registry.MustRegister(config.Collectors...)

@@ -73,6 +73,7 @@ declare namespace Api {
     only: { field: string; values: number }[];
     records: number;
     sampled: boolean;
+    moreUnrepaired?: boolean;
     unrepaired?: { space: string; collection: string; id: string }[];
     complete: boolean;
   };

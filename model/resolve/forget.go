@@ -2,7 +2,6 @@ package resolve
 
 import (
 	"iter"
-	"maps"
 	"math"
 	"slices"
 
@@ -58,14 +57,21 @@ func (r *Record) oldest(kind entryKind) uint64 {
 // dropHistory drops the steps up to a position, and all that was derived.
 func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) {
 	res.prune(table, r)
-	start, resolved := r.start(), maps.Collect(r.Outlived())
+	type use struct {
+		slot     schema.Slot
+		revision uint64
+	}
+	start, resolved := r.start(), []use(nil)
+	for slot, revision := range r.Outlived() {
+		resolved = append(resolved, use{slot, revision})
+	}
 	r.rewrite(func(e *entry) bool {
 		if e.kind != stepEntry || e.stamp.Position > position {
 			return e.kind != outlivedEntry && e.kind != trimmedEntry
 		}
-		for _, slot := range e.resolvedSlots() {
-			if s := res.t.Slot(slot); s != nil && len(s.Field()) > 1 {
-				resolved[slot] = max(e.revision, r.sound)
+		for _, slot := range res.resolvedSlots(e, start) {
+			if s, u := res.t.Slot(slot), (use{slot, max(e.revision, r.sound)}); s != nil && len(s.Field()) > 1 && !slices.Contains(resolved, u) {
+				resolved = append(resolved, u)
 			}
 		}
 		start = res.t.Prune(table, e.cellsAfter(start))
@@ -73,23 +79,33 @@ func (res *Resolver) dropHistory(table schema.Slot, r *Record, position uint64) 
 		*e = entry{kind: keyEntry, stamp: e.stamp, op: e.op, note: (&note{first: n.first, items: expireItemNote(n.items)}).encode()}
 		return e.op != nil && (e.op.Create || e.op.Again != nil) || e.note != ""
 	})
-	for _, slot := range slices.Sorted(maps.Keys(resolved)) {
-		r.append(&entry{kind: outlivedEntry, revision: resolved[slot], effect: lens.Effect{Omitted: []schema.Slot{slot}}})
+	for _, u := range resolved {
+		r.append(&entry{kind: outlivedEntry, revision: u.revision, effect: lens.Effect{Omitted: []schema.Slot{u.slot}}})
 	}
 	r.startWith(start)
 }
 
-// resolvedSlots returns the slots in which an entry's cells are not its writes.
-func (e *entry) resolvedSlots() []schema.Slot {
+// resolvedSlots returns the slots in which an entry's cells are not its writes, or in which it replaced a value of some earlier cells
+// that was not its base. Another lens might have merged the two.
+func (res *Resolver) resolvedSlots(e *entry, before []lens.Cell) []schema.Slot {
 	slots := slices.Clone(e.effect.Omitted)
 	for i := range e.effect.Cells {
 		slots = append(slots, e.effect.Cells[i].Slot)
 	}
+	for i := 0; e.op != nil && i < len(e.op.Writes); i++ {
+		w := &e.op.Writes[i]
+		s, isRival := res.t.Slot(w.Slot), func(c lens.Cell) bool { return res.sameField(c.Slot, w.Slot) }
+		if s == nil || len(s.Field()) == 1 || w.Base == "" || slices.Contains(slots, w.Slot) || !slices.ContainsFunc(before, isRival) {
+			continue
+		} else if encode(res.t.FoldField(s, before)[s.Index].Value) != w.Base.Apply(w.Value) {
+			slots = append(slots, w.Slot)
+		}
+	}
 	return slots
 }
 
-// Outlived ranges over the slots with lenses in which expired ops were resolved, each with the last revision of the catalog that was used.
-// An amendment after that revision cannot repair them.
+// Outlived ranges over the slots with lenses in which expired ops were resolved, once with each revision of the catalog that was used.
+// An amendment after such a revision cannot repair them.
 func (r *Record) Outlived() iter.Seq2[schema.Slot, uint64] {
 	return func(yield func(schema.Slot, uint64) bool) {
 		for _, raw := range r.entries(0) {

@@ -90,7 +90,7 @@ func (s *Server) evolveOne(c *call, version uint32, done string, command command
 			return err
 		}
 	} else if strings.HasPrefix(done, "amended") {
-		result.MayMissItems = check.MayHaveOutlived(s.Shards.Translator(), version, s.Retention)
+		result.MayMissItems = check.HasWrongLenses(s.Shards.Translator(), version)
 		if !s.awaitRepairs(c.ctx) {
 			result.Note += "; merged values are still being repaired, and the same command says when they have been"
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
 	"github.com/shapeshift-sync/shapeshift/internal/edge/presence"
 	"github.com/shapeshift-sync/shapeshift/internal/ops/check"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
@@ -62,9 +63,9 @@ func (s *Server) impact(c *call) error {
 		}
 		impact.Records, impact.Sampled = impact.Records+counts.Records, impact.Sampled || counts.Next != nil
 	})
-	if answered && check.MayHaveOutlived(t, version, s.Retention) {
-		answered = survey(c.ctx, s, check.Unrepaired, version, func(records []model.Unrepaired) {
-			impact.Unrepaired = append(impact.Unrepaired, records...)
+	if answered && check.HasWrongLenses(t, version) {
+		answered = survey(c.ctx, s, check.Unrepaired, check.Inquiry{Version: version}, func(page check.Listed) {
+			impact.Unrepaired, impact.MoreUnrepaired = append(impact.Unrepaired, page.Records...), impact.MoreUnrepaired || page.Next != nil
 		})
 	}
 	impact.Complete = counting.Wait() == nil && answered
@@ -74,25 +75,50 @@ func (s *Server) impact(c *call) error {
 	return c.reply(impact)
 }
 
-// review answers with the first shard, from the place given, that has anything to say.
-func (s *Server) review(c *call) (err error) {
-	var q check.Inquiry
-	if q.Version, err = s.published(c); err != nil {
+// unrepaired answers with a page of the records that an amendment of a version cannot repair.
+func (s *Server) unrepaired(c *call) (err error) {
+	page := model.UnrepairedRecords{Unrepaired: []model.Unrepaired{}}
+	page.Next, err = inquire(c, s, check.Unrepaired, func(part check.Listed) (*check.Place, int) {
+		page.Unrepaired = append(page.Unrepaired, part.Records...)
+		return part.Next, len(part.Records)
+	})
+	if err != nil {
 		return err
 	}
-	page := model.Review{Edits: []model.Suspect{}, Next: new(c.after())}
-	for began := time.Now(); ; {
-		if q.After, err = s.place(*page.Next); err != nil {
-			return err
-		}
-		part, err := ask(c.ctx, s, q.After.Shard, check.Review, q)
-		if err != nil {
-			return err
-		}
+	return c.reply(page)
+}
+
+func (s *Server) review(c *call) (err error) {
+	page := model.Review{Edits: []model.Suspect{}}
+	page.Next, err = inquire(c, s, check.Review, func(part check.Reviewed) (*check.Place, int) {
 		page.Edits, page.Trimmed = append(page.Edits, part.Edits...), append(page.Trimmed, part.Trimmed...)
-		page.Next = s.nextPlace(q.After, part.Next)
-		if page.Next == nil || len(page.Edits) > 0 || time.Since(began) > s.Wait/surveyShare {
-			return c.reply(page)
+		return part.Next, len(part.Edits)
+	})
+	if err != nil {
+		return err
+	}
+	return c.reply(page)
+}
+
+// inquire asks the shards about a request's version, from the place that it gives, until take has found something in an answer.
+// It returns where the next page starts.
+func inquire[A any](c *call, s *Server, read query.Read[check.Inquiry, A], take func(A) (within *check.Place, found int)) (next *string, err error) {
+	var q check.Inquiry
+	if q.Version, err = s.published(c); err != nil {
+		return nil, err
+	}
+	next = new(c.after())
+	for began := time.Now(); ; {
+		if q.After, err = s.place(*next); err != nil {
+			return nil, err
+		}
+		part, err := ask(c.ctx, s, q.After.Shard, read, q)
+		if err != nil {
+			return nil, err
+		}
+		within, found := take(part)
+		if next = s.nextPlace(q.After, within); next == nil || found > 0 || time.Since(began) > s.Wait/surveyShare {
+			return next, nil
 		}
 	}
 }

@@ -581,6 +581,19 @@ paths:
           content: { application/json: { schema: { $ref: "#/components/schemas/Impact" } } }
         default: *problem
 
+  /v1/admin/catalog/unrepaired:
+    get:
+      operationId: listUnrepaired
+      summary: List the records that an amendment of a version cannot repair
+      parameters:
+        - $ref: "#/components/parameters/version"
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200":
+          description: A page.
+          content: { application/json: { schema: { $ref: "#/components/schemas/UnrepairedRecords" } } }
+        default: *problem
+
   /v1/admin/catalog/review:
     get:
       operationId: review
@@ -1566,7 +1579,22 @@ components:
         only: { type: array, items: { $ref: "#/components/schemas/Held" } }
         records: { type: integer }
         sampled: { type: boolean }
+        unrepaired: { type: array, items: { $ref: "#/components/schemas/Unrepaired" } }
+        moreUnrepaired: { type: boolean }
         complete: { type: boolean }
+    UnrepairedRecords:
+      type: object
+      required: [unrepaired, next]
+      properties:
+        unrepaired: { type: array, items: { $ref: "#/components/schemas/Unrepaired" } }
+        next: { $ref: "#/components/schemas/Next" }
+    Unrepaired:
+      type: object
+      required: [space, collection, id]
+      properties:
+        space: { type: string }
+        collection: { type: string }
+        id: { type: string }
     Usage:
       type: object
       required: [version, edits, devices]

@@ -78,8 +78,6 @@ type Config struct {
 	Trail       *trail.Trail
 	Revocations *revocation.List
 	Repairs     *repair.Sweeper
-	// Retention is how long the histories of records are kept.
-	Retention time.Duration
 	// Ready returns nil once the node should be sent traffic.
 	Ready   func() error
 	Logger  *slog.Logger
@@ -188,6 +186,7 @@ func (s *Server) routes() []route {
 		{post, "/v1/admin/catalog/erase", operator, s.formed(s.eraseField)},
 		{get, "/v1/admin/erasures", operator, s.formed(s.erasures)},
 		{get, "/v1/admin/catalog/impact", operator, s.formed(s.impact)},
+		{get, "/v1/admin/catalog/unrepaired", operator, s.formed(s.unrepaired)},
 		{get, "/v1/admin/catalog/review", operator, s.formed(s.review)},
 		{get, "/v1/admin/catalog/devices", operator, s.formed(s.devices)},
 		{get, "/v1/admin/rules", operator, s.formed(s.rules)},

@@ -32,6 +32,18 @@ func (c *Client) Impact(ctx context.Context, version uint32) (model.Impact, erro
 	return Get[model.Impact](ctx, c, about("impact", version, ""))
 }
 
+// Unrepaired returns all the records that an amendment of a version cannot repair.
+func (c *Client) Unrepaired(ctx context.Context, version uint32) (all []model.Unrepaired, _ error) {
+	for after := new(string); after != nil; {
+		page, err := Get[model.UnrepairedRecords](ctx, c, about("unrepaired", version, *after))
+		if err != nil {
+			return nil, err
+		}
+		all, after = append(all, page.Unrepaired...), page.Next
+	}
+	return all, nil
+}
+
 // Review returns a page of the edits that a version's wrong lenses may have misled.
 func (c *Client) Review(ctx context.Context, version uint32, after string) (model.Review, error) {
 	return Get[model.Review](ctx, c, about("review", version, after))

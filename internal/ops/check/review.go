@@ -20,7 +20,7 @@ const (
 	reviewPageBytes = 256 << 10
 )
 
-// An Inquiry asks a shard for the page of a version's review that follows After.
+// An Inquiry asks a shard for the page of a version's [Review] or [Unrepaired] that follows After.
 type Inquiry struct {
 	Version uint32
 	After   Place

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,8 @@ type outcome struct {
 	model.Evolved
 	Impact  *model.Impact `json:"impact,omitempty"`
 	ShutOut *model.Cohort `json:"shutOut,omitempty"`
+	// Unrepaired has every record that an amendment could not repair.
+	Unrepaired []model.Unrepaired `json:"unrepaired,omitempty"`
 }
 
 func (r *remote) printOutcome(out io.Writer, o outcome) error {
@@ -50,6 +53,8 @@ func (r *remote) printOutcome(out io.Writer, o outcome) error {
 		}
 		if o.Impact != nil {
 			printImpact(out, *o.Impact)
+		} else {
+			printUnrepaired(out, o.Unrepaired)
 		}
 		if o.ShutOut != nil {
 			printShutOut(out, *o.ShutOut)
@@ -73,21 +78,22 @@ func evolveCommand(r *remote, cmd *cobra.Command, change func(*admin.Client, []s
 		if err != nil {
 			return err
 		}
-		return errors.Join(r.printOutcome(cmd.OutOrStdout(), o), o.unrepaired())
+		err = o.findUnrepaired(cmd.Context(), client)
+		return errors.Join(r.printOutcome(cmd.OutOrStdout(), o), err)
 	})
 	return cmd
 }
 
-// unrepaired returns an error if an amendment has left some values as they were, or if that could not be checked.
-func (o *outcome) unrepaired() error {
-	switch {
-	case len(o.Results) == 0 || !o.Results[0].MayMissItems:
+// findUnrepaired lists the records that an amendment has left as they were. It fails if there are any, or if that cannot be checked.
+func (o *outcome) findUnrepaired(ctx context.Context, client *admin.Client) (err error) {
+	if len(o.Results) == 0 || !o.Results[0].MayMissItems {
 		return nil
-	case o.Impact != nil && len(o.Impact.Unrepaired) > 0:
+	}
+	version := o.Results[0].Version
+	if o.Unrepaired, err = allUnrepaired(ctx, client, version, cmp.Or(o.Impact, new(model.Impact))); err != nil {
+		return fmt.Errorf("the amendment has taken effect, but whether it has repaired every record could not be checked: run `shapeshift migrate impact %d`: %w", version, err)
+	} else if len(o.Unrepaired) > 0 {
 		return errors.New("the amendment has taken effect, but may not have repaired some values that the wrong lens had merged: check the records listed")
-	case o.Impact == nil || !o.Impact.Complete:
-		return fmt.Errorf("the amendment has taken effect, but whether it has repaired every record could not be checked: run `shapeshift migrate impact %d`",
-			o.Results[0].Version)
 	}
 	return nil
 }

@@ -152,8 +152,29 @@ func newMigrateImpactCommand(r *remote) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return r.print(cmd.OutOrStdout(), impact, func() { printImpact(cmd.OutOrStdout(), impact) })
+			if _, err = allUnrepaired(cmd.Context(), client, version, &impact); err != nil {
+				err = fmt.Errorf("the records that an amendment cannot repair could not all be listed: %w", err)
+			}
+			return errors.Join(r.print(cmd.OutOrStdout(), impact, func() { printImpact(cmd.OutOrStdout(), impact) }), err)
 		}),
+	}
+}
+
+// allUnrepaired completes an impact's list of the records that an amendment cannot repair, and returns it.
+func allUnrepaired(ctx context.Context, client *admin.Client, version uint32, impact *model.Impact) ([]model.Unrepaired, error) {
+	if !impact.Complete || impact.MoreUnrepaired {
+		all, err := client.Unrepaired(ctx, version)
+		if err != nil {
+			return nil, err
+		}
+		impact.Unrepaired, impact.MoreUnrepaired = all, false
+	}
+	return impact.Unrepaired, nil
+}
+
+func printUnrepaired(out io.Writer, records []model.Unrepaired) {
+	for _, record := range records {
+		fmt.Fprintf(out, "  an amendment may not repair every value of %s %q in %s\n", record.Collection, record.ID, record.Space)
 	}
 }
 
@@ -168,9 +189,7 @@ func printImpact(out io.Writer, impact model.Impact) {
 		fmt.Fprintf(out, "  no other version sees %s%s: %s%s\n", when(held.Partly, "all of "), held.Field, plural(held.Values, "value"),
 			when(impact.Sampled, " in a sample of "+plural(impact.Records, "record")))
 	}
-	for _, record := range impact.Unrepaired {
-		fmt.Fprintf(out, "  an amendment may not repair every value of %s %q in %s\n", record.Collection, record.ID, record.Space)
-	}
+	printUnrepaired(out, impact.Unrepaired)
 	version := impact.Versions[0].Version
 	if !impact.Complete {
 		fmt.Fprintf(out,

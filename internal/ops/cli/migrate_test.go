@@ -49,7 +49,10 @@ func TestAnAmendmentFailsUnlessItHasRepairedEveryMovedItem(t *testing.T) {
 		`"complete": false`: "could not be checked",
 		`"complete": true, "unrepaired": [{"space": "crew:1", "collection": "jobs", "id": "b"}]`: `every value of jobs "b" in crew:1`,
 	} {
-		cluster := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		cluster := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if strings.HasSuffix(r.URL.Path, "/unrepaired") { // so the rest of an incomplete list cannot be had
+				w.WriteHeader(http.StatusForbidden)
+			}
 			_, _ = w.Write([]byte(`{"results": [{"version": 2, "mayMissItems": true}], "versions": [{"version": 2}], ` + impact + `}`))
 		}))
 		out, err := exec.Command(localtest.Binary(t), "migrate", "amend", file, "--url", cluster.URL).CombinedOutput()

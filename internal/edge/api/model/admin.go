@@ -69,7 +69,7 @@ type Result struct {
 	Version uint32 `json:"version"`
 	Changed bool   `json:"changed"`
 	Note    string `json:"note"`
-	// MayMissItems says that an amendment may have left moved items as they were. The version's [Impact] lists their records.
+	// MayMissItems says that an amendment may have left some values as they were. [UnrepairedRecords] lists any such records.
 	MayMissItems bool `json:"mayMissItems,omitempty"`
 }
 

@@ -53,13 +53,21 @@ type Impact struct {
 	// Records is how many were looked at to count their values: all, unless Sampled.
 	Records uint64 `json:"records"`
 	Sampled bool   `json:"sampled"`
-	// Unrepaired has records with a moved item that an amendment of the version does not repair: the first hundred of each shard.
+	// Unrepaired has records that an amendment of the version cannot repair: the first page of each shard.
 	Unrepaired []Unrepaired `json:"unrepaired,omitempty"`
+	// MoreUnrepaired says that some shard has further pages. [UnrepairedRecords] has them all.
+	MoreUnrepaired bool `json:"moreUnrepaired,omitempty"`
 	// Complete is false if some shard did not answer in time. The counts are then too low.
 	Complete bool `json:"complete"`
 }
 
-// Unrepaired names a record that has an item whose converted values were copied as they were shown.
+// UnrepairedRecords is a page of the records that an amendment of a version cannot repair.
+type UnrepairedRecords struct {
+	Unrepaired []Unrepaired `json:"unrepaired"`
+	Next       *string      `json:"next"`
+}
+
+// Unrepaired names a record with a write that was decided with a wrong lens, and that its history no longer has.
 type Unrepaired struct {
 	Space      string `json:"space"`
 	Collection string `json:"collection"`

@@ -98,7 +98,7 @@ async function shutOut(version) {
 async function impact(version) {
   /** @type {Api.Impact} */
   const answer = await get("admin/catalog/impact", { version });
-  const { versions, only, records, sampled, complete, unrepaired } = answer;
+  const { versions, only, records, sampled, complete, unrepaired, moreUnrepaired } = answer;
   /** @param {"edits" | "devices"} figure */
   const sum = (figure) => count(versions.reduce((total, usage) => total + usage[figure], 0));
   const held = (only ?? []).map(({ field, values }) => [
@@ -122,8 +122,15 @@ async function impact(version) {
     unrepaired &&
       notice(
         "bad",
-        "An amendment may not repair every item that was moved or brought back to these records: ",
+        "An amendment may not repair every value of these records: ",
         unrepaired.map(({ space, collection, id }) => `${collection} ${id} in ${space}`).join(", "),
+      ),
+    moreUnrepaired &&
+      notice(
+        "warn",
+        "Not every record was checked for values that an amendment cannot repair. Run ",
+        h("code", `shapeshift migrate impact ${version}`),
+        " for the whole list.",
       ),
     held.length > 0 &&
       notice(
