@@ -26,7 +26,7 @@ TOGETHER := --jobs=$(JOBS) --keep-going --no-print-directory \
 	$(if $(filter output-sync,$(.FEATURES)),--output-sync=target)
 
 .PHONY: build demo app sdk packages postgres examples clean
-.PHONY: release image test-image site
+.PHONY: release freeze image test-image site
 .PHONY: test test-go test-js test-long test-examples test-audit test-known test-browsers test-native test-upgrade test-s3 test-surroundings
 .PHONY: lint lint-go lint-js lint-examples lint-audit
 .PHONY: ordinary lifecycle test-checks lint-checks lab-godevice
@@ -140,6 +140,11 @@ test-upgrade: build $(RELEASE_01)/$(BIN)
 CREWS ?= 2000
 bench-upgrade: build $(RELEASE_01)/$(BIN)
 	lab/upgrade/downtime.sh $(RELEASE_01) $(RELEASE_01)/data $(CREWS) 11740; status=$$?; rm -rf $(RELEASE_01)/data; exit $$status
+
+# Records again what the unreleased release stores and sends, for lab/compat. CONTRIBUTING.md says when to raise UNRELEASED.
+UNRELEASED := 0.2
+freeze: build $(SDK) $(SQLITE)
+	SHAPESHIFT_BIN=$(abspath $(BIN)) go test ./lab/compat -count 1 -run Frozen -freeze $(UNRELEASED)
 
 # The commands behind nginx, and the sink behind PgBouncer. On Debian it installs them if they are missing.
 test-surroundings: export PATH := $(PATH):/usr/sbin
@@ -337,8 +342,8 @@ lint-audit: $(NODE_MODULES)
 	cd lab/promises && ../../js/node_modules/.bin/oxlint --deny-warnings -c ../../js/.oxlintrc.json
 
 lint-checks: $(NODE_MODULES)
-	js/node_modules/.bin/prettier --check lab/harness lab/checks "lab/released/**/*.mjs" "lab/upgrade/*.mjs"
-	js/node_modules/.bin/oxlint --deny-warnings -c js/.oxlintrc.json lab/harness lab/checks lab/released lab/upgrade
+	js/node_modules/.bin/prettier --check lab/harness lab/checks "lab/released/**/*.mjs" "lab/upgrade/*.mjs" "lab/compat/*.mjs"
+	js/node_modules/.bin/oxlint --deny-warnings -c js/.oxlintrc.json lab/harness lab/checks lab/released lab/upgrade lab/compat
 	js/node_modules/.bin/tsc -p lab/checks
 
 $(NODE_MODULES) $(EXAMPLE_MODULES) $(EXPO_MODULES) $(SITE_MODULES): %/node_modules/.package-lock.json: %/package-lock.json

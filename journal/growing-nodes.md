@@ -46,7 +46,7 @@ It used to be closed at its Hello, with its edits unsent, though they meant what
 
 ## What the test showed
 
-In a rolling upgrade of three nodes with two kills and one step back, at about 500 edits a second, no edit was lost or wrong, and the longest stall was 106 to 285 ms in two runs on a busy machine.
+In a rolling upgrade of three nodes with two kills and one step back, at about 500 edits a second, no edit was lost or wrong, and the longest stall was 106, 203, 246, 358 and 1,100 ms in five runs on a busy machine, the last four on two cores. That counts the kills.
 
 Its first run reported twelve conflicts that differed between a device and a download. We had made the next release add a detail whenever it encoded a conflict, even one that each replica and device derives for itself from an overwrite.
 That is a change which a real release must not make either: whatever is new about a conflict has to be in the leader's result. With the detail there, the judge found nothing.

@@ -20,6 +20,12 @@ func lengthen(file, bytes string) []overlay.Change {
 	return replace(file, bytes, "append("+bytes+", "+laterField+")")
 }
 
+// lengthenMethod appends laterField to the bytes that a method returns.
+func lengthenMethod(file, receiver, name string) []overlay.Change {
+	head := func(name string) string { return "func (" + receiver + ") " + name + "() []byte {" }
+	return replace(file, head(name), head(name)+" return append("+receiver[:1]+".shorter(), "+laterField+") }\n"+head("shorter"))
+}
+
 // nextRelease changes this release in each of the ways that spec/compatibility.md allows.
 var nextRelease = slices.Concat(
 	// A merge rule: where two people add words in one place, the later one's come first.
@@ -40,9 +46,9 @@ var nextRelease = slices.Concat(
 	replace("model/wire/frame.go", "OurCapabilities Capabilities = ", "OurCapabilities Capabilities = 1<<40 | "),
 
 	// A command, and a call between nodes with its answer.
-	lengthen("internal/shard/command/transaction.go", "wire.AppendString(wire.AppendList(b, t.Entries, (*Entry).Append), t.Layout)"),
-	replace("internal/shard/decide/request.go", "\treturn b\n}\n\nfunc (q *Request) decode", "\treturn append(b, "+laterField+")\n}\n\nfunc (q *Request) decode"),
-	lengthen("internal/shard/decide/request.go", "a.Search.append(wire.AppendUint(wire.AppendUint(b, a.Stop), a.Ops))"),
+	lengthenMethod("internal/shard/command/transaction.go", "t *Transaction", "Encode"),
+	lengthenMethod("internal/shard/decide/request.go", "q *Request", "Encode"),
+	lengthenMethod("internal/shard/decide/request.go", "a *Reply", "encode"),
 
 	// A stored row: a writer's receipts repeat its next number. The row is unreadable if an older leader has left that stale.
 	replace("internal/shard/decide/receipts.go", "appendSpans(wire.AppendCursor(&rs.expired, b), rs.recent)",

@@ -44,7 +44,7 @@ func Between(v *space.View, author string, after, through uint64) (effects []len
 		r := wire.NewReader(strings.Clone(stored))
 		effects, last = append(effects, lens.Effect{}), position
 		wire.ReadEffect(&effects[len(effects)-1], &r)
-		v.Unreadable(r.Done())
+		v.Unreadable(r.End())
 	}
 	return effects, last
 }

@@ -23,6 +23,17 @@ describe("connecting", () => {
     expect(next.runs).toEqual([run]);
   });
 
+  test("an SDK that is too old stops only once its queue has verdicts", async () => {
+    const { db, line } = await editing();
+    const welcome = { kind: "welcome", cluster: 1, epoch: 1, subject: "", node: 1 } as const;
+    await line.say({ ...welcome, expiresIn: 0, refusal: "too old" });
+    await pass(900);
+    expect(db.status).not.toBe("upgrade-required");
+    await line.say(verdicts([{ through: 1 }]));
+    await pass(900);
+    expect([db.status, db.details.reason]).toEqual(["upgrade-required", "too old"]);
+  });
+
   test("a socket that never opens is told from one that is lost", async () => {
     const { db, line, server } = await editing();
     await line.emit("close");
