@@ -12,6 +12,8 @@ We switched first. Because the paths mirrored each other, the move took one scri
 One guess was wrong. We had counted the console, the example app and `dev` as independent of the core, since they use only public interfaces. Ten of their tests failed, because they expected a late change to a deleted record to be rejected, or read the log's ops.
 They should have run on the second core as soon as it had an HTTP API.
 
+The first core had also left code in packages that both shared. `deadcode` found 600 lines of it, mostly the old merging of items in `model/threeway`. Two cases of `TestCorners` went with that.
+
 ## Measured
 
 These are three runs each of `lab/bench/storm.sh`, on three nodes of one quiet machine with 32 AMD EPYC cores. Every edit was checked, and no run had a violation.

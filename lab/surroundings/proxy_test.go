@@ -46,16 +46,6 @@ type site struct {
 	sockets    atomic.Int64
 }
 
-func onBothCores(t *testing.T, test func(t *testing.T, binary string)) {
-	t.Parallel()
-	for name, binary := range map[string]string{"first": localtest.Binary(t), "second": localtest.Binary(t)} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			test(t, binary)
-		})
-	}
-}
-
 func newSite(t *testing.T, binary string, nodes int) *site {
 	urls := localtest.Start(t, local.Config{Binary: binary, Nodes: nodes, Shards: 1}).URLs()
 	s := &site{T: t, binary: binary, direct: &admin.Client{URLs: urls, Patience: patience}}
@@ -137,43 +127,43 @@ func (s *site) notes() (all []string) {
 }
 
 func TestAnImportABackupAndARestorePassAProxyThatLimitsBodiesAndSometimesFails(t *testing.T) {
-	onBothCores(t, func(t *testing.T, binary string) {
-		const rows = 300
-		old, fresh, photo := newSite(t, binary, 1), newSite(t, binary, 3), noise(2_500_000)
-		old.dropEvery.Store(3)
-		fresh.dropEvery.Store(4)
-		hash := fmt.Sprintf("%x", sha256.Sum256(photo))
-		old.fill(rows, fmt.Sprintf("sha256:%s:%d:", hash, len(photo)))
-		must.Do(t, old.direct.UploadFile(t.Context(), "north:a", hash, old.file("photo", photo)))
-		dir := filepath.Join(t.TempDir(), "backup")
-		old.run("backup", dir)
-		fresh.run("restore", dir)
-		if got := fresh.notes(); len(got) != rows || !slices.Equal(got, old.notes()) {
-			t.Errorf("%d records were restored, and they are not the %d that were imported", len(got), rows)
-		}
-		response := must.Get(fresh.direct.Do(t.Context(), http.MethodGet, "/v1/spaces/north:a/files/"+hash, nil))
-		defer response.Body.Close()
-		if !bytes.Equal(must.Get(io.ReadAll(response.Body)), photo) {
-			t.Error("the photo was not restored")
-		}
-	})
+	t.Parallel()
+	binary := localtest.Binary(t)
+	const rows = 300
+	old, fresh, photo := newSite(t, binary, 1), newSite(t, binary, 3), noise(2_500_000)
+	old.dropEvery.Store(3)
+	fresh.dropEvery.Store(4)
+	hash := fmt.Sprintf("%x", sha256.Sum256(photo))
+	old.fill(rows, fmt.Sprintf("sha256:%s:%d:", hash, len(photo)))
+	must.Do(t, old.direct.UploadFile(t.Context(), "north:a", hash, old.file("photo", photo)))
+	dir := filepath.Join(t.TempDir(), "backup")
+	old.run("backup", dir)
+	fresh.run("restore", dir)
+	if got := fresh.notes(); len(got) != rows || !slices.Equal(got, old.notes()) {
+		t.Errorf("%d records were restored, and they are not the %d that were imported", len(got), rows)
+	}
+	response := must.Get(fresh.direct.Do(t.Context(), http.MethodGet, "/v1/spaces/north:a/files/"+hash, nil))
+	defer response.Body.Close()
+	if !bytes.Equal(must.Get(io.ReadAll(response.Body)), photo) {
+		t.Error("the photo was not restored")
+	}
 }
 
 func TestAStreamThatBreaksOffBehindAProxyIsNotTakenForComplete(t *testing.T) {
-	onBothCores(t, func(t *testing.T, binary string) {
-		s := newSite(t, binary, 1)
-		s.fill(3, "")
-		client := admin.New(s.url, "")
-		for _, cut := range []bool{false, true} {
-			s.cutStreams.Store(cut)
-			var exportErr, feedErr error
-			for _, exportErr = range client.Export(t.Context(), "", 1) {
-			}
-			for _, feedErr = range client.Feed(t.Context(), model.Feed{Version: 1, Once: true}) {
-			}
-			if (exportErr != nil) != cut || (feedErr != nil) != cut {
-				t.Errorf("with cut=%v, the export ended with %v and the feed with %v", cut, exportErr, feedErr)
-			}
+	t.Parallel()
+	binary := localtest.Binary(t)
+	s := newSite(t, binary, 1)
+	s.fill(3, "")
+	client := admin.New(s.url, "")
+	for _, cut := range []bool{false, true} {
+		s.cutStreams.Store(cut)
+		var exportErr, feedErr error
+		for _, exportErr = range client.Export(t.Context(), "", 1) {
 		}
-	})
+		for _, feedErr = range client.Feed(t.Context(), model.Feed{Version: 1, Once: true}) {
+		}
+		if (exportErr != nil) != cut || (feedErr != nil) != cut {
+			t.Errorf("with cut=%v, the export ended with %v and the feed with %v", cut, exportErr, feedErr)
+		}
+	}
 }

@@ -130,48 +130,48 @@ func (s *site) write(id, notes string) {
 }
 
 func TestASinkAndAQueryWorkThroughPgBouncerAndLeaveNothingBehind(t *testing.T) {
-	onBothCores(t, func(t *testing.T, binary string) {
-		server := must.Get(postgres.Start("fsync=off", "statement_timeout=30s"))
-		t.Cleanup(func() { _ = server.Close() })
-		direct := must.Get(server.NewDatabase(t.Context()))
-		at := must.Get(url.Parse(direct))
-		pooled := "postgres://postgres@" + startProgram(t, func(_ string, port int) (string, []string) {
-			return fmt.Sprintf("[databases]\noffice = host=%s dbname=%s user=postgres\n[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = %d\n"+
-				"unix_socket_dir =\nauth_type = any\npool_mode = transaction\ndefault_pool_size = 2\n", at.Query().Get("host"), at.Path[1:], port), []string{"pgbouncer", "config"}
-		}) + "/office?sslmode=disable"
-		s := newSite(t, binary, 1)
-		s.fill(100, "")
-		s.dropEvery.Store(3)
-		agree := func() error {
-			_, err := sinktest.Compare(t.Context(), s.direct, 1, "", direct, "public")
-			return err
-		}
+	t.Parallel()
+	binary := localtest.Binary(t)
+	server := must.Get(postgres.Start("fsync=off", "statement_timeout=30s"))
+	t.Cleanup(func() { _ = server.Close() })
+	direct := must.Get(server.NewDatabase(t.Context()))
+	at := must.Get(url.Parse(direct))
+	pooled := "postgres://postgres@" + startProgram(t, func(_ string, port int) (string, []string) {
+		return fmt.Sprintf("[databases]\noffice = host=%s dbname=%s user=postgres\n[pgbouncer]\nlisten_addr = 127.0.0.1\nlisten_port = %d\n"+
+			"unix_socket_dir =\nauth_type = any\npool_mode = transaction\ndefault_pool_size = 2\n", at.Query().Get("host"), at.Path[1:], port), []string{"pgbouncer", "config"}
+	}) + "/office?sslmode=disable"
+	s := newSite(t, binary, 1)
+	s.fill(100, "")
+	s.dropEvery.Store(3)
+	agree := func() error {
+		_, err := sinktest.Compare(t.Context(), s.direct, 1, "", direct, "public")
+		return err
+	}
 
-		sink := []string{"sink", "postgres", "--version", "1", "--to", pooled}
-		killed := exec.Command(binary, append(sink, "--url", s.url)...)
-		must.Do(t, killed.Start())
-		defer killed.Process.Kill()
-		eventually(t, agree)
-		s.write("second", "while it follows")
-		eventually(t, agree)
-		must.Do(t, killed.Process.Kill())
-		_ = killed.Wait()
-		s.write("third", "after it was killed")
-		s.run(append(sink, "--once")...)
-		must.Do(t, agree())
-		for range 2 {
-			s.run("import", "--from", pooled, "--query", "SELECT id, notes FROM jobs", "--version", "1", "--collection", "jobs", "--space", "north:b")
-		}
+	sink := []string{"sink", "postgres", "--version", "1", "--to", pooled}
+	killed := exec.Command(binary, append(sink, "--url", s.url)...)
+	must.Do(t, killed.Start())
+	defer killed.Process.Kill()
+	eventually(t, agree)
+	s.write("second", "while it follows")
+	eventually(t, agree)
+	must.Do(t, killed.Process.Kill())
+	_ = killed.Wait()
+	s.write("third", "after it was killed")
+	s.run(append(sink, "--once")...)
+	must.Do(t, agree())
+	for range 2 {
+		s.run("import", "--from", pooled, "--query", "SELECT id, notes FROM jobs", "--version", "1", "--collection", "jobs", "--space", "north:b")
+	}
 
-		for range 2 { // an open transaction on each of the pool's connections
-			conn := must.Get(pgx.Connect(t.Context(), pooled+"&default_query_exec_mode=simple_protocol"))
-			defer conn.Close(t.Context())
-			var state string
-			must.Do(t, must.Get(conn.Begin(t.Context())).QueryRow(t.Context(), `SELECT concat_ws(' ', current_setting('statement_timeout'), current_setting('enable_seqscan'),
+	for range 2 { // an open transaction on each of the pool's connections
+		conn := must.Get(pgx.Connect(t.Context(), pooled+"&default_query_exec_mode=simple_protocol"))
+		defer conn.Close(t.Context())
+		var state string
+		must.Do(t, must.Get(conn.Begin(t.Context())).QueryRow(t.Context(), `SELECT concat_ws(' ', current_setting('statement_timeout'), current_setting('enable_seqscan'),
 				(SELECT count(*) FROM pg_prepared_statements), (SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'))`).Scan(&state))
-			if state != "30s on 0 0" {
-				t.Errorf("another client of the pool finds the timeout, scans, statements and locks to be %q", state)
-			}
+		if state != "30s on 0 0" {
+			t.Errorf("another client of the pool finds the timeout, scans, statements and locks to be %q", state)
 		}
-	})
+	}
 }

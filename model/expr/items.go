@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"strings"
 )
 
 // The items of an array have no identity. These functions give them one, so that what a newer
@@ -24,12 +23,6 @@ const (
 
 // guessedMark starts an id that was made from all of an item's content, and not from a key.
 const guessedMark = "~_"
-
-// IsGuessed reports whether an id says only what its item held, so that two items which were made apart may share it.
-func IsGuessed(id string) bool { return strings.HasPrefix(id, guessedMark) }
-
-// KeyID returns the id that identify gives to the first item whose key has a value.
-func KeyID(key any) string { return "~" + hashOf(toJSON(key)) }
 
 func hashOf(text string) string {
 	hash := fnv.New32a()

@@ -115,17 +115,6 @@ const derivedMark = "~"
 
 func isDerived(id string) bool { return strings.LastIndex(id, derivedMark) == 0 }
 
-// HoldersNamedBy returns the records that the id of an item's row says that it is in, or began in.
-func HoldersNamedBy(id string) (records []string) {
-	if i := strings.LastIndex(id, derivedMark); i > 0 {
-		records = append(records, id[:i])
-	}
-	if i := strings.LastIndex(id, "@"); i > 0 {
-		records = append(records, id[i+1:])
-	}
-	return records
-}
-
 // IsDerivedIn reports whether the id of an item's row is one that was derived in some record, and not chosen.
 func IsDerivedIn(record, id string) bool {
 	rest, ok := strings.CutPrefix(id, record)

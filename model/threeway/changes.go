@@ -1,6 +1,7 @@
 package threeway
 
 import (
+	"maps"
 	"reflect"
 	"slices"
 
@@ -153,4 +154,34 @@ func weave(lead, other []int, items map[int]any) []any {
 		}
 	}
 	return append(woven, waiting...)
+}
+
+// Pair returns the index of the former item that each item is, or -1. It goes by id if all of them have one.
+func Pair(items, former []any) []int {
+	for _, all := range [...][]any{items, former} {
+		for _, item := range all {
+			if object, _ := item.(map[string]any); object["id"] == nil {
+				return expr.Align(items, former, "")
+			}
+		}
+	}
+	return expr.Align(items, former, "id")
+}
+
+// either returns the fields of both.
+func either(a, b map[string]any) map[string]any {
+	all := map[string]any{}
+	maps.Copy(all, a)
+	maps.Copy(all, b)
+	return all
+}
+
+// differ takes a field that is null for one that is absent.
+func differ(a, b map[string]any) bool {
+	for name := range either(a, b) {
+		if !reflect.DeepEqual(a[name], b[name]) {
+			return true
+		}
+	}
+	return false
 }

@@ -106,14 +106,6 @@ func compare(was, is map[string]any) (kept []string, changed int) {
 	return kept, changed
 }
 
-// HasStrangers reports whether any array in v has an object with no id. Only such an item, or a key, can leave a doubt.
-func HasStrangers(v any) bool {
-	members, _ := v.(map[string]any)
-	items, _ := v.([]any)
-	return slices.ContainsFunc(objects(items), func(item map[string]any) bool { return item["id"] == nil }) ||
-		slices.ContainsFunc(slices.AppendSeq(slices.Clip(items), maps.Values(members)), HasStrangers)
-}
-
 // objects returns nothing unless all the items are objects.
 func objects(items []any) (all []map[string]any) {
 	for _, item := range items {

@@ -213,17 +213,6 @@ func words(s string) iter.Seq[string] {
 	}
 }
 
-// ContentWords ranges over the words of a text, but for spaces and punctuation marks.
-func ContentWords(s string) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for word := range words(s) {
-			if isContent(word) && !yield(word) {
-				return
-			}
-		}
-	}
-}
-
 func firstWord(s string) string {
 	end := min(1, len(s))
 	for !isCut(s, end) {

@@ -3,24 +3,14 @@
 //
 // Each function takes values that are null or of one type, and says whether it has a result. A result
 // that may lack a part of one side's change has clashed, and is a conflict too. spec/server.md, section 5, is
-// the normative text, and js/client/src/lens has the same functions. Package lens decides when to call them.
+// the normative text. Package resolve decides when to call them.
 package threeway
 
 import (
-	"math"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
-
-// Sum adds our difference to their value. It takes an empty base for zero. To clear the field is not a difference, so it cannot merge.
-func Sum(base, theirs, ours any) (merged any, clashed, ok bool) {
-	b, _ := base.(float64)
-	t, theirsSet := theirs.(float64)
-	o, oursSet := ours.(float64)
-	sum := t + (o - b)
-	return sum, false, theirsSet && oursSet && !math.IsInf(sum, 0)
-}
 
 // Set keeps a member of the base unless a side removed it, and adds what either side added.
 //

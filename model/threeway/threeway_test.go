@@ -13,15 +13,9 @@ func TestCorners(t *testing.T) {
 		merge rule
 		sides string // the base, theirs, ours, the result, and whether it clashed
 	}{
-		"to clear a set keeps what they added": {Set, `[[1], [1, 2], null, [2], false]`},
-		"an emptied set is not null":           {Set, `[[1, 2], [1], [2], [], false]`},
-		"a member that both add is there once": {Set, `[[1], [1, 2, 3], [1, 2], [1, 2, 3], false]`},
-		"an item that they removed and we changed comes back": {
-			Items, `[[{"id": "a", "n": 1}], [], [{"id": "a", "n": 2}], [{"id": "a", "n": 2}], true]`,
-		},
-		"a field that we cleared is absent": {
-			Items, `[[{"id": "a", "n": 1}], [{"id": "a", "n": 1, "m": 1}], [{"id": "a"}], [{"id": "a", "m": 1}], false]`,
-		},
+		"to clear a set keeps what they added":             {Set, `[[1], [1, 2], null, [2], false]`},
+		"an emptied set is not null":                       {Set, `[[1, 2], [1], [2], [], false]`},
+		"a member that both add is there once":             {Set, `[[1], [1, 2, 3], [1, 2], [1, 2, 3], false]`},
 		"a word has moved with the first word of the text": {Text, `["a b. c d e.", ". c d e. a b", "a x. c d e.", ". c d e. a x", true]`},
 		"only the start of a phrase has moved":             {Text, `["a b c d e", "c d e a x", "c d e", "c d e a x", true]`},
 	} {

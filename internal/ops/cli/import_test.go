@@ -50,17 +50,12 @@ type importDesk struct {
 	client                    *admin.Client
 }
 
-// onBothCores runs a test against a node of each binary.
-func onBothCores(t *testing.T, test func(importDesk)) {
+// atDesk runs a test against a node of its own.
+func atDesk(t *testing.T, test func(importDesk)) {
 	t.Parallel()
-	for name, binary := range map[string]string{"first": localtest.Binary(t), "second": localtest.Binary(t)} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			client := &admin.Client{URLs: localtest.Start(t, local.Config{Shards: 1, Binary: binary}).URLs(), Patience: patience}
-			must.Get(client.Publish(t.Context(), model.File{Name: "001.yaml", Source: partsMigration}))
-			test(importDesk{t, binary, "north:a", "parts", client})
-		})
-	}
+	client := &admin.Client{URLs: localtest.Start(t, local.Config{Shards: 1}).URLs(), Patience: patience}
+	must.Get(client.Publish(t.Context(), model.File{Name: "001.yaml", Source: partsMigration}))
+	test(importDesk{t, localtest.Binary(t), "north:a", "parts", client})
 }
 
 func (d importDesk) run(name, content string, flags ...string) (string, error) {
@@ -97,7 +92,7 @@ func (d importDesk) records() string {
 
 func TestAFileAsPeopleSaveItGivesTheRightRecords(t *testing.T) {
 	const two = "{hours:1.5,title:Pump} {hours:2,title:Valve}"
-	onBothCores(t, func(d importDesk) {
+	atDesk(t, func(d importDesk) {
 		for i, c := range []struct{ file, flags, want string }{
 			{"id,title,hours\r1,Pump,1.5\r2,Valve,2\r", "", two},
 			{"id,title,hours\r\r\n1,Pump,1.5\r\r\n2,Valve,\"2\"\r\r\n", "", two},
@@ -143,7 +138,7 @@ func TestAFileAsPeopleSaveItGivesTheRightRecords(t *testing.T) {
 }
 
 func TestAnAmbiguousFileStopsTheImportBeforeItWrites(t *testing.T) {
-	onBothCores(t, func(d importDesk) {
+	atDesk(t, func(d importDesk) {
 		for _, c := range []struct{ name, file, flags, want string }{
 			{"a.tsv", "id\tlitres\n1\t750\n2\t25.000\n", "", `line 3: litres: "25.000" may be 25.000 or 25000: give --decimal`},
 			{"a.csv", "id,litres\n1,750\n2,25.000\n3,1.5\n", "", "--decimal"},
@@ -170,7 +165,7 @@ func TestAnAmbiguousFileStopsTheImportBeforeItWrites(t *testing.T) {
 }
 
 func TestAFileWithNoIDsIsNotDoubled(t *testing.T) {
-	onBothCores(t, func(d importDesk) {
+	atDesk(t, func(d importDesk) {
 		d.succeed("a.csv", "title,hours,price,active,due_date\nValve,1.50,2.50,true,2027-02-28\n", "1 record imported")
 		d.succeed("a.csv", "Price;Title;Hours;Active;Due date\r\n2,5;Valve;1,5;TRUE;28.02.2027\r\n;Pump;;;", "1 record imported, 1 already there")
 
@@ -191,7 +186,7 @@ func (d importDesk) edit(op lens.NamedOp) {
 }
 
 func TestAnUpsertChangesWhatDiffersAndNothingElse(t *testing.T) {
-	onBothCores(t, func(d importDesk) {
+	atDesk(t, func(d importDesk) {
 		d.collection = "kits"
 		d.succeed("a.csv", "id,title,price,stock,site_city\na,A,1.50,7,York\nb,B,2,7,York\nc,C,3,7,York\ngone,G,4,7,York\n", "4 records imported")
 		d.edit(lens.NamedOp{Op: "update", ID: "a", Set: map[string]any{"notes": "mine", "site.street": "High St"}})

@@ -220,11 +220,6 @@ func Repeated(v *space.View, subject string, writer, seq, count uint64) (_ wire.
 	return wire.Outcome{Next: rs.next, Verdicts: found}, count == 0
 }
 
-// Next returns the number after the last of a writer's that has a receipt in its own space.
-func Next(v *space.View, subject string, writer uint64) uint64 {
-	return readReceipts(v, subject, writer).next
-}
-
 // HasWritten reports whether a subject has sent any edit to a space, or has had one rejected there.
 func HasWritten(v *space.View, subject string) bool {
 	for range v.Rows(writerRows, wire.Freeze(wire.AppendString(nil, subject)), "") {

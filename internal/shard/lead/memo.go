@@ -1,8 +1,6 @@
 package lead
 
 import (
-	"slices"
-
 	"github.com/shapeshift-sync/shapeshift/internal/shard/command"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 )
@@ -39,11 +37,6 @@ func Memo[T Sized](tx *Tx, build func() T) T {
 	memo := build()
 	tx.memos.all = append(tx.memos.all, memo)
 	return memo
-}
-
-// DropMemo drops the space's memo of a type.
-func DropMemo[T Sized](tx *Tx) {
-	tx.memos.all = slices.DeleteFunc(tx.memos.all, func(m Sized) bool { _, ok := m.(T); return ok })
 }
 
 // DropMemos is for work that changes a space in a way which its log does not show.

@@ -10,7 +10,6 @@ package itemwise
 import (
 	"maps"
 	"slices"
-	"strconv"
 
 	"github.com/shapeshift-sync/shapeshift/model/expr"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
@@ -60,28 +59,8 @@ func (d *Direction) Run(in, out []any) {
 	}
 }
 
-// RunBlank is Run for a lens whose expressions all give null. A field then has a value only on the side where somebody wrote it.
-func (d *Direction) RunBlank(in, out []any) {
-	forth, back := *d, *d.back
-	forth.blank, forth.back, back.blank, back.back = true, &back, true, &forth
-	forth.Run(in, out)
-}
-
 // Computes reports whether the direction has expressions, which may fail or be wrong.
 func (d *Direction) Computes() bool { return len(d.compute) > 0 }
-
-// Changes returns the fields of the outermost items that the lens takes away, gives or changes inside.
-func (d *Direction) Changes() []string {
-	if len(d.Route) > 0 {
-		return d.Route[:1]
-	}
-	return slices.Concat(d.from, d.to)
-}
-
-// DropsIDs reports whether the direction leads to items that have no ids of their own.
-func (d *Direction) DropsIDs() bool {
-	return d.source.Keyed && slices.Contains(d.from, "id") && len(d.Route) == 0
-}
 
 func (d *Direction) translate(v, memory any) any {
 	if d.back.wraps() {
@@ -244,61 +223,6 @@ type Gap struct {
 	// From are the names of the fields that could not be translated, and Values what those hold.
 	From   []string
 	Values []any
-}
-
-// Gaps compares what the two sides hold now, so it finds a gap whichever side wrote last.
-func (d *Direction) Gaps(source, target any) (gaps []Gap) {
-	p := &pass{d, passBudget}
-	var search func(t schema.Type, route, path []string, source, target any)
-	search = func(t schema.Type, route, path []string, source, target any) {
-		switch path = slices.Clip(path); {
-		case source == nil || target == nil:
-		case t.Kind == schema.Array:
-			from, to := source.([]any), target.([]any)
-			for i := 0; len(from) == len(to) && i < len(to); i++ {
-				search(*t.Of, route, append(path, strconv.Itoa(i)), from[i], to[i])
-			}
-		case t.Kind == schema.Map:
-			for _, key := range slices.Sorted(maps.Keys(target.(map[string]any))) {
-				search(*t.Of, route, append(path, key), field(source, key), field(target, key))
-			}
-		case len(route) > 0:
-			search(t.Fields[route[0]], route[1:], append(path, route[0]), field(source, route[0]), field(target, route[0]))
-		default:
-			inputs := fields(source, d.from)
-			for i, program := range d.compute {
-				if name := d.to[i]; field(target, name) == nil && slices.ContainsFunc(inputs, func(v any) bool { return v != nil }) {
-					if _, ok := p.evaluate(program, inputs, t.Fields[name]); !ok {
-						gaps = append(gaps, Gap{path, name, d.from, inputs})
-					}
-				}
-			}
-		}
-	}
-	search(d.target, d.Route, nil, source, target)
-	return gaps
-}
-
-// Follow returns the paths that a path into the source becomes in the target: none if its field is removed.
-func (d *Direction) Follow(path []string) (paths [][]string) {
-	if d.back.wraps() {
-		return nil
-	}
-	t, route, at := d.source, d.Route, 0
-	for ; at < len(path) && (t.Of != nil || len(route) > 0 && path[at] == route[0]); at++ {
-		if t.Of != nil {
-			t = *t.Of
-		} else {
-			t, route = t.Fields[route[0]], route[1:]
-		}
-	}
-	if at == len(path) || len(route) > 0 || !slices.Contains(d.from, path[at]) {
-		return [][]string{path}
-	}
-	for _, name := range d.to {
-		paths = append(paths, slices.Concat(path[:at], []string{name}, path[at+1:]))
-	}
-	return paths
 }
 
 func field(object any, name string) any {
