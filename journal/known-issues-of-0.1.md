@@ -109,7 +109,7 @@ Of those, 168 passed, 4 failed and 22 could not do their steps. **Three were reg
 |---|---|---|
 | `trims-restart-a-download`: a download of 111 MB had no records after 130 s and 266 MB | A large space was folded every 16 MiB, which is all of the log that it keeps. So each fold trimmed past every download. Folds now come every half log, and a download keeps ahead of three quarters. It then ended in 27 s. Spaces of over 32 MiB are folded up to twice as often, whose cost we did not measure. A storm puts folds off, so a download may still go round again during one | [`UpkeepFoldsOftenEnoughForADownloadToKeepAheadOfItsTrims`](../internal/shard/machine/trimming_test.go) |
 | `long-chain-breaks-crewmates-conflicts`: a request that made 8,000 nested folders got 503 | Each op walked all its ancestors. An edit now remembers those that are in sight, and the script takes 2 s. Each edit still walks once, and again after it changes an ancestor | [`long-chain`](../lab/bugs/long-chain.test.js) |
-| `rejected-late-edit-claims-an-id`: a writer of the old space took over a photo of the new one, and could then read it | The script had stopped early, at `id_taken` in place of `forbidden`. With that code changed it showed the bug. It no longer did once a rejected child's id was freed, which was done for another symptom. We did not trace it further | [Records](../lab/bugs/late-edits-to-records.test.js) |
+| `rejected-late-edit-claims-an-id`: a writer of the old space took over a photo of the new one, and could then read it | The script had stopped early, at `id_taken` in place of `forbidden`. With that code changed it showed the bug. It no longer did once a rejected child's id was freed, which was done for another symptom. [A part of it remained](bugs/unborn-seat-takes-an-id.md) | [Records](../lab/bugs/late-edits-to-records.test.js) |
 
 | The others that did not pass | Why | What tells the story now |
 |---|---|---|

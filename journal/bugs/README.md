@@ -525,6 +525,7 @@ has not had that yet. Most of these fixes were to the first core, which has been
 - [A cleared field of an item is filled in silence, if another version has written the list in between](later-write-hides-a-cleared-field.md)
 - [The laws failed in one run of seven, on an array that nobody had written](law-expects-memory-of-a-hash.md)
 - [Edits to a space that a device had left went unchecked to a node on an older disk](left-space-has-no-cursor.md)
+- [A seat with no record took an id in another crew's space](unborn-seat-takes-an-id.md)
 - [An HTTP update of one field was acknowledged and left out](lone-value-is-taken-as-sent-back.md)
 - [A few edits of thousands of merging writes stalled a crewmate's device](long-chain-stalls-devices.md)
 - [The long comparison of Go and TypeScript seemed to hang](long-comparison-cannot-end.md)

@@ -237,13 +237,13 @@ type Reply struct {
 type Search struct {
 	// Named are the edit's records, beginning with that of its first op.
 	Named []lens.Address
-	// Births are the records that it creates below others.
+	// Births are the records that it creates.
 	Births []Birth
 	// Doubted are the records that it writes, if a recovery may have left it on only some of them.
 	Doubted []Target
 }
 
-// A Birth is a create of a record below a parent.
+// A Birth is a create of a record. One with no parent stands for its own.
 type Birth struct{ Child, Parent lens.Address }
 
 func readAddress(a *lens.Address, r *wire.Reader) { *a = wire.ReadAddress(r) }

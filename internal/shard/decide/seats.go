@@ -203,6 +203,8 @@ func (w *work) search() Search {
 		}
 		if parent, _ := w.parentOf(op); op.Create && parent.ID != "" {
 			search.Births = append(search.Births, Birth{absolute(op.Address), absolute(parent.Address)})
+		} else if op.Create && op.Home == "" {
+			search.Births = append(search.Births, Birth{absolute(op.Address), absolute(op.Address)})
 		}
 	}
 	return search

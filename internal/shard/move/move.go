@@ -114,7 +114,7 @@ func Freeze(tx *lead.Tx, m Move, addresses []lens.Address) (*Parcel, Obstacle) {
 func begin(tx *lead.Tx, m Move, addresses []lens.Address) {
 	for _, a := range addresses {
 		s := seat.Read(tx.View, a.Key).Of(a.Home)
-		s.Frozen, s.Bound = m.Number, s.Bound || MayHave(tx.View, a)
+		s.Frozen, s.Bound = m.Number, s.Bound || keepsID(tx.View, a)
 		seat.Put(tx, a.Key, s)
 	}
 	tx.Put(LeavingRows, moveRow, wire.Freeze(m.append(nil)))
@@ -296,7 +296,7 @@ func depart(tx *lead.Tx, m Move, addresses []lens.Address, arrived uint64) (left
 	parcel.fill(tx.View, addresses, math.MaxInt)
 	isOwn := make([]bool, len(addresses))
 	for i, a := range addresses {
-		isOwn[i] = MayHave(tx.View, a)
+		isOwn[i] = keepsID(tx.View, a)
 	}
 	drops := effectsOn(tx.View, addresses, lens.Effect{Kind: lens.Drop, Space: m.To})
 	for i := range drops {

@@ -8,9 +8,16 @@ import (
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 )
 
-// The seat of a new child goes to its parent's space before the create is decided, so the space that it leaves keeps the id for it.
+// The seat of a new child goes to its parent's space before the create is decided, so its home keeps the id for it.
 // If the create is rejected, the seat is unborn, and another record may have the id. The seat then travels with that record, which
 // proves to each space that the id is free.
+
+// keepsID reports whether a space keeps the id of a seat that is leaving it. An unborn seat that has only passed through has no right to
+// its id here: the space's programs would mean that address by it, and so create their own records in another space.
+func keepsID(v *space.View, a lens.Address) bool {
+	s := seat.Read(v, a.Key).Of(a.Home)
+	return MayHave(v, a) && (a.Home == "" || s.Bound || s.Moved || s.Erased || v.Record(a.Table, a.ID).Exists())
+}
 
 // withUnbornNamesakes adds to some addresses the unborn seats here that have the id of any of their records.
 func withUnbornNamesakes(v *space.View, addresses []lens.Address) []lens.Address {

@@ -202,7 +202,7 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 			found.held = append(found.held, decide.HeldElsewhere{Key: a.Key, Writes: string(places[i].Held)})
 		}
 	}
-	if found.apart && found.allowed && !run.Forbidden {
+	if found.allowed && !run.Forbidden {
 		if children, parent, from, to := apartFromParent(search, found.places); children != nil {
 			return decide.Reply{Stop: decide.Moving}, k.fetch(ctx, children, parent, from, to)
 		}
@@ -212,10 +212,14 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 }
 
 // apartFromParent returns some records that an edit creates, whose seats are in one space while their parent's is in another.
+// One with no parent belongs at its home, which an earlier, rejected create may have taken its seat from.
 func apartFromParent(search *decide.Search, placeOf map[lens.Address]Place) (children []lens.Address, parent lens.Address, from, to string) {
 	isSeen := map[lens.Address]bool{}
 	for _, birth := range search.Births {
 		child, above := placeOf[birth.Child], placeOf[birth.Parent]
+		if birth.Parent == birth.Child && !child.Bound { // an entity can move with no record, and is then bound
+			above.Space = birth.Child.Home
+		}
 		isWanted := !isSeen[birth.Child] && !child.Exists && !child.Erased && !child.Moved && child.Space != above.Space
 		if isSeen[birth.Child] = true; isWanted && (children == nil || birth.Parent == parent && child.Space == from) {
 			children, parent, from, to = append(children, birth.Child), birth.Parent, child.Space, above.Space
