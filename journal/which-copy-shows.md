@@ -48,3 +48,8 @@ Devices needed no change. A conflict that a repair opens is not carried, and nor
 
 The check of a sum's base counted all of an author's earlier edits as having been on show, even one that had been refused and that an admin then applied.
 To accept any part of her edits would hide a real doubt: with 5 added, and 5 taken away by a rejected edit, her base is the old figure. So only edits that were decided twice may be left out.
+
+## Needless conflicts over sums
+
+With little log, the second audit had 50 sums that conflicted with themselves, in chains. An op that was typed over a kept figure names that figure's cursor. When its own figure was kept in turn, later ops named both cursors,
+and the leader went by the older. A kept figure now has only its own. A verdict also ends the doubt at once, and no longer only when the copy reaches it.

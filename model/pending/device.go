@@ -166,6 +166,7 @@ func (d *Device) Decide(e *Edit, v wire.Verdict) {
 	case d.hasReached(e):
 		d.reach(e)
 	default:
+		d.endDecidedDoubts(e)
 		for i := range e.Ops {
 			d.invalidate(queued{e, i}.keys()...)
 		}

@@ -11,7 +11,7 @@ import (
 
 // A device meets its own edits in the log, so it usually knows whether a copy holds an op. But a record that has moved, or has been
 // downloaded, comes whole. An op on it that has no verdict is then in doubt, and its difference could show twice. So its sums and
-// sets keep the figures that they showed, until the op leaves the show.
+// sets keep the figures that they showed, until its verdict.
 
 // Figures are what some sums and sets showed just after an op. The op does not show in any other that it changes.
 type Figures struct {
@@ -99,12 +99,13 @@ func (d *Device) figuresAfter(q queued) Figures {
 			figures.Values[w.Slot] = d.figure(w.Slot, s.overlay().Record(key.Table, key.ID))
 		}
 	}
+	older := q.op().Seen.Except
 	if s != nil {
 		look := s.lookAt(key)
-		figures.Cursor = look.cursor
-		if i := slices.IndexFunc(look.covers, func(x lens.Exception) bool { return figures.Values[x.Slot] != nil }); i >= 0 {
-			figures.Cursor = look.covers[i].Cursor
-		}
+		figures.Cursor, older = look.cursor, look.covers
+	}
+	if i := slices.IndexFunc(older, func(x lens.Exception) bool { return figures.Values[x.Slot] != nil }); i >= 0 {
+		figures.Cursor = older[i].Cursor
 	}
 	return figures
 }
@@ -132,6 +133,17 @@ func (d *Device) asShown(q queued, hasCopy bool) *lens.Op {
 		}
 	}
 	return &op
+}
+
+// endDecidedDoubts is for an applied edit. Its position says whether a copy holds it, unless the copy is from before a restore.
+func (d *Device) endDecidedDoubts(e *Edit) {
+	for i, figures := range e.Showed {
+		s, _ := d.newest(queued{e, i}.address())
+		if figures.PassedIn == 0 && e.Verdict.At.Position != 0 && !e.Verdict.Inexact && (s == nil || s.isCurrent()) {
+			delete(e.Showed, i)
+			d.revised = append(d.revised, e)
+		}
+	}
 }
 
 // endDoubtsUnder takes note that the copies hold an edit. A user's edits are decided in order, so they hold the earlier ones too.

@@ -73,8 +73,10 @@ func (look *sight) cover(t *lens.Translator, q queued, record lens.Key) {
 			hide(w.Slot, lens.Cursor{}, op.Seen.Cursor)
 		case !t.ShowsAsDifference(w, q.Version), isDoubted && t.MergeRule(t.Slot(w.Slot), q.Version) != schema.MergeSum:
 			hide(w.Slot, op.Seen.Cursor)
-		case figures.Values != nil:
-			hide(w.Slot, figures.Cursor)
+		case figures.Values != nil: // a kept figure is exactly as current as its own cursor, whatever its op was typed over
+			for _, reached := range slotsSetBy(t, w.Slot) {
+				look.covers = withCover(look.covers, lens.Exception{Slot: reached, Cursor: figures.Cursor})
+			}
 		}
 	}
 	if op.Move != nil {

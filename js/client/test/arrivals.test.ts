@@ -128,3 +128,17 @@ test("a sum keeps its figure if its record is away for a while", async () => {
   await line.say(arrive);
   expect(shown()).toEqual([undefined, 15]);
 });
+
+test("a child with no verdict does not show alone once it has passed through a space with its parent", async () => {
+  const { db, line, storage, put, freeze, leave } = await moving();
+  await db.space(SPACE).readings.create({ id: "r", of: "a" });
+  const { rows } = await (await storage.open()).load();
+  const [create] = rows.find(([bucket]) => bucket === "queue")[2].ops;
+  const record = { table: create.table, id: "r", home: SPACE };
+  const child = { ...put, record, whole: { ...recordOf(create), home: SPACE, arrived: 5 } };
+  await line.say(freeze, leave, { ...effects(5, put, child), space: OTHER, skipped: 4 });
+  expect(db.space(OTHER).readings.count()).toBe(1);
+  const drops = [put, child].map((each) => ({ kind: DROP, record: each.record, space: "west:a" }));
+  await line.say({ ...effects(6, ...drops), space: OTHER });
+  expect(db.space(OTHER).readings.count()).toBe(0);
+});

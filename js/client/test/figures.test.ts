@@ -48,6 +48,14 @@ test.each(["is downloaded", "comes back"])(
   },
 );
 
+test("a verdict beyond the copy shows the addition as a difference again", async () => {
+  const { jobs, line, download } = await adding();
+  await line.say(download(44));
+  expect(jobs.get("a").hours).toBe(18);
+  await line.say(verdicts([{ through: 50 }]));
+  expect(jobs.get("a").hours).toBe(49);
+});
+
 test("it keeps its figure through a download by another user of the device", async () => {
   const { db, schema, storage, server, download } = await adding();
   await db.close();
@@ -112,6 +120,17 @@ async function lastSight(storage) {
   const { rows } = await (await storage.open()).load();
   return rows.findLast(([bucket]) => bucket === "queue")[2].ops[0].seen;
 }
+
+test("a kept figure does not take the cursor of an earlier one that it was typed over", async () => {
+  const { jobs, line, storage, download, arrive, leave } = await adding();
+  await line.say(download(44));
+  await jobs.update("a", { hours: 20 });
+  await line.say(verdicts([{ through: 5 }]));
+  expect(jobs.get("a").hours).toBe(46);
+  await line.say({ ...leave, position: 10 }, { ...arrive(50, SPACE, 0), position: 11 });
+  await jobs.update("a", { hours: 47 });
+  expect((await lastSight(storage)).except).toMatchObject([{ cursor: { position: 9 } }]);
+});
 
 test("a figure that is typed over a kept one says how far that was current", async () => {
   const { jobs, line, storage, download } = await adding();

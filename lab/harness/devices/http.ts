@@ -54,7 +54,9 @@ export class HttpDevice implements Device {
     const { spaces, user } = this.options;
     const conflicts = await Promise.all(spaces.map((space) => this.download(space)));
     const isOwn = ({ lost, won }: JsonConflict) => lost.subject === user || won.subject === user;
-    this.open = conflicts.flat().filter(isOwn).map(keyedConflict);
+    // A notice that names no winner repeats what another of the program's spaces lists.
+    const isWhole = ({ won }: JsonConflict) => !!won.subject;
+    this.open = conflicts.flat().filter(isOwn).filter(isWhole).map(keyedConflict);
   }
 
   async rejected() {

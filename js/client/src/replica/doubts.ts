@@ -1,12 +1,12 @@
 // Ops that a copy may or may not hold. A device meets its own edits in the log, so it usually knows. But a record that has moved,
 // or has been downloaded, comes whole. An op on it that has no verdict is then in doubt, and its difference could show twice.
-// So its sums and sets keep the figures that they showed, until the op leaves the show.
+// So its sums and sets keep the figures that they showed, until its verdict.
 
 import { entry } from "../base/data.js";
 import { makeCell, makeDiff, NOBODY, type Address, type Bundle } from "../lens/index.js";
 import type { Cursor, SlotValue } from "../lens/index.js";
 import { NO_FIGURES } from "../store/figures.js";
-import { device, nameOfAddress, QUEUE, REJECTED } from "../store/layout.js";
+import { device, FORMER, nameOfAddress, QUEUE, REJECTED } from "../store/layout.js";
 import type { Figures, OwnOp, QueuedEdit, WrittenEdit } from "../store/layout.js";
 import { placeOf } from "../store/places.js";
 import { isPending } from "../store/queue.js";
@@ -61,9 +61,10 @@ export function doubt(
       const show = entry(shows, edit.user, () => new EarlierShow(tx, lenses.bundle, edit.user));
       // An op that is not on show last showed what it wrote.
       const written = differencesOf(lenses, edit, op).map(({ slot, value }) => ({ slot, value }));
+      const older = op.seen.except?.find(({ slot }) => written.some((each) => each.slot === slot));
       return (
         show.after(addressOf(edit, op), op) ??
-        op.showed ?? { values: written, cursor: op.seen.cursor }
+        op.showed ?? { values: written, cursor: older?.cursor ?? op.seen.cursor }
       );
     });
   }
@@ -113,12 +114,26 @@ class EarlierShow {
   }
 }
 
+/** A verdict's position says whether a copy holds an op, unless the copy is from before a restore. */
+function endDecidedDoubts(tx: Transaction): void {
+  const { lastDecided } = device(tx);
+  for (const [key, edit] of tx.all(QUEUE)) {
+    if (key > lastDecided) break;
+    const isSure = (op: OwnOp) =>
+      op.showed && !op.showed.passedIn && !tx.get(FORMER, placeOf(tx, addressOf(edit, op)));
+    if (!edit.applied?.at[0]?.position || edit.applied.inexact || !edit.ops.some(isSure)) continue;
+    const ops = edit.ops.map((op) => (isSure(op) ? { ...op, showed: undefined } : op));
+    tx.put(QUEUE, key, { ...edit, ops });
+  }
+}
+
 /** Corrects the figures that ops keep, once some edits have left the queue. */
 export function reviseDoubts(
   tx: Transaction,
   lenses: () => Lenses,
   left: readonly [string, QueuedEdit][],
 ): void {
+  endDecidedDoubts(tx);
   // A user's edits are decided in order, so a copy that holds one holds the earlier ones on its record.
   const passed: Figures = { ...NO_FIGURES, passedIn: device(tx).epoch };
   const lastHeld = new Map<string, string>();

@@ -235,14 +235,16 @@ export class Replica {
 
   /** Returns the space that shows an op's record, given that the device has no copy of it there. */
   private showsIn({ address, op, layer }: PendingOp, depth = 0): string | undefined {
-    const arrival = this.rows.get(ARRIVALS, nameOfAddress(address));
-    if (!op.under || arrival?.epoch === device(this.rows).epoch) {
+    if (!op.under) {
       // Any other op goes wherever the create of its record does.
       const create = op.create ? undefined : this.createOf(address);
       return create ? this.showsIn(create, depth) : placeOf(this.rows, address);
     }
     const parent = { ...op.under, home: op.under.home ?? layer.space };
     const place = placeOf(this.rows, parent);
+    // It may have been born already, and have gone elsewhere with another parent.
+    const arrival = this.rows.get(ARRIVALS, nameOfAddress(address));
+    if (arrival?.epoch === device(this.rows).epoch && arrival.space !== place) return undefined;
     if (this.stored(place, parent.table).get(parent.id)) return place;
     const create = depth < MAX_DEPTH && this.createOf(parent);
     return create ? this.showsIn(create, depth + 1) : undefined;

@@ -119,7 +119,9 @@ export class SightBuilder {
       for (const write of op.writes) {
         if (write.returned) this.cover(laid, write.slot, wanted, record, START);
         else if (op.showed && this.isAddition(laid, write)) {
-          if (op.showed.cursor) this.cover(laid, write.slot, wanted, record, op.showed.cursor);
+          // A kept figure is exactly as current as its own cursor, whatever its op was typed over.
+          for (const slot of op.showed.cursor ? this.marks(write.slot) : [])
+            if (!wanted || wanted.has(slot)) this.except(record, slot, op.showed.cursor);
         } else if (isOlder && this.hides(laid, write, writes))
           this.cover(laid, write.slot, wanted, record);
       }
