@@ -80,5 +80,6 @@ function overwrite(conflict: Conflict, live?: object): Card {
 }
 
 function byline({ subject, time }: Conflict["lost"]): string {
-  return time ? `${subject} at ${new Date(time).toLocaleTimeString()}` : subject;
+  const who = subject || "another crew";
+  return time ? `${who} at ${new Date(time).toLocaleTimeString()}` : who;
 }
