@@ -32,8 +32,15 @@ The laws of `model/resolve` had passed on all of these. [Each now has a story](.
 
 Its rule that a conflict needs a reason found two more. A create conflicted with its own author's pending create. And an edit that deleted a record and created it again added its figure to the sum that it meant to replace.
 
-One is open. Where two lenses split one text, a write through one can rewrite a part of the other, whose author then has no claim on what is left. Two long runs had 13 violations in 287,000 edits.
-We traced three. One was this, one looks like it, and in one the conflict's lost values undid each other when read in order.
+A last one needed long runs, two of which had 13 violations in 287,000 edits. Where two lenses split one text, a write through one could rewrite a part of the other, whose author then had no claim on what was left.
+[A random test](../lab/judge/splits_test.go) now shows the same judge eight writes to such a text. It failed on 47 of 3,000 seeds, for four reasons, and now passes 100,000.
+
+1. A claim ended when its part was marked as untranslated, although only a neighbour had failed and the value was still on show.
+2. What another lens had made of a value was only a side effect, even once it was all that was left of the value.
+3. A conflict's lost values undid each other when read in order, since the second went through the other lens.
+4. A part was lost only on a clash. But a base that cannot show the part cannot clash over it.
+
+The first guess was to report every side effect that a clash reaches. That raised the failures to 455, by the third fault.
 
 The runs also explained two delays.
 

@@ -108,7 +108,6 @@ func TestACreateHasSeenItsAuthorsPendingCreate(t *testing.T) {
 	}
 }
 
-// This bug is still open. See docs/known-issues.md.
 func TestWhatAnotherLensLeavesOfAPartIsStillItsAuthors(t *testing.T) {
 	s := newJobs()
 	ana := s.NewDevice("ana")
@@ -117,9 +116,5 @@ func TestWhatAnotherLensLeavesOfAPartIsStillItsAuthors(t *testing.T) {
 	saveJob(ana, 3, "update", values{"x": "88, by the gate"})
 	saveJob(s.NewDevice("bo"), 2, "update", values{"north": 53})
 	saveJob(cy, 1, "update", values{"point": "elsewhere"})
-	for _, record := range s.Public.All {
-		if !slices.ContainsFunc(record.Conflicts, func(c lens.Conflict) bool { return c.Lost.Author == "ana" }) {
-			must.KnownBug(t, "Ana is not told that her 88 is gone")
-		}
-	}
+	needLoser(t, s, "ana")
 }

@@ -101,6 +101,7 @@ func (r *resolution) updateBook() {
 	old, reported := r.book.claims, len(r.losses)
 	kept := make([]claim, 0, len(old)+len(r.made)+4)
 	var lostPieces []pieceLoss
+	var ended []*Actor
 	var text *rewording
 	var textSlot uint32
 	for i := range old {
@@ -121,12 +122,17 @@ func (r *resolution) updateBook() {
 		switch slot := r.Index(c.slot); {
 		case !isEnded:
 		case c.kind == exact || c.kind == vague:
-			kept = r.endValue(c, clashed, kept)
+			kept, ended = r.endValue(c, clashed, kept), append(ended, c.by)
 		case !r.misses(c):
 		case c.kind > share:
 			lostPieces = addPieceLoss(lostPieces, c.by, slot, r.lostPieces(c, &r.after))
 		case c.kind == share && !r.same(slot, r.now, r.after.state) || c.kind == side && slices.Contains(clashed, slot):
 			r.lose(c.by, slot, r.before.raw(slot))
+		}
+	}
+	for i := range kept { // what another lens has made of a value is now all that is left of it
+		if c := &kept[i]; c.kind == side && slices.Contains(ended, c.by) {
+			c.kind = vague
 		}
 	}
 	r.reportPieces(r.findReturns(lostPieces))
@@ -143,7 +149,7 @@ func (r *resolution) endValue(c *claim, clashed []int, kept []claim) []claim {
 	parts, lostPart := r.partsOf(c), false
 	// A cell whose history has expired may hold a colleague's part, even if it is the author's own.
 	mayHoldOthers := c.original && !c.by.Create && len(r.slots) > 1 && !r.w.View.NoCursor && !r.w.View.hadRead(c.by)
-	isLost := len(clashed) > 0 && mayHoldOthers || r.misses(c) && (len(clashed) > 0 || c.kind == exact && len(parts) == 0)
+	isLost := len(clashed) > 0 && mayHoldOthers || r.misses(c) && (len(clashed) > 0 || c.kind == exact && len(parts) == 0 || r.isOutOfSight(c))
 	for _, s := range parts {
 		if part := (claim{by: c.by, slot: r.slots[s].ID, value: r.before.raw(s), kind: vague, original: c.original}); r.after.stands(&part) {
 			kept = append(kept, part)
@@ -156,6 +162,12 @@ func (r *resolution) endValue(c *claim, clashed []int, kept []claim) []claim {
 		r.lose(c.by, r.Index(c.slot), c.value)
 	}
 	return kept
+}
+
+// isOutOfSight reports whether a claimed value is gone even if the writer's slot is put back as it was. The lack of a clash then proves nothing.
+func (r *resolution) isOutOfSight(c *claim) bool {
+	undone := snapshot{Graph: r.Graph, state: r.put(r.after.state, r.w.Slot, r.now[r.w.Slot].Value)}
+	return c.value != value.Null && !undone.stands(c)
 }
 
 // partsOf returns the parts of a value that was claimed whole. One that is joined to others and cut again has parts only if it fills several.

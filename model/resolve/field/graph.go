@@ -52,6 +52,7 @@ type slot struct {
 	forms   []int // the slot, and those behind lenses of one input and one output
 	rule    schema.MergeRule
 	isRest  bool // it is the hidden rest of a wrap, in which null and [] mean the same
+	isPart  bool // a lens cuts another slot into it and others
 	fansOut bool // its route cuts it into parts
 }
 
@@ -98,6 +99,9 @@ func (g *Graph) compileHop(h *hop) {
 	remembers := slices.ContainsFunc(slices.Concat(h.from, h.to), func(s int) bool { return g.slots[s].Memory })
 	if h.fansOut = len(h.to) > 1 && !remembers; !h.fansOut {
 		return
+	}
+	for _, s := range h.to {
+		g.slots[s].isPart = true
 	}
 	h.rebuild = g.route(h.to...)
 	if h.wraps() {

@@ -67,8 +67,8 @@ func (s *snapshot) stands(c *claim) bool {
 		return true
 	case c.kind == member:
 		return s.has(slot, string(c.value))
-	default:
-		return !s.state[slot].Untranslated && s.raw(slot) == c.value
+	default: // a part is marked as untranslated if a lens has failed on its neighbour, and still shows what was written
+		return s.raw(slot) == c.value && (!s.state[slot].Untranslated || s.slots[slot].isPart && c.value != value.Null)
 	}
 }
 

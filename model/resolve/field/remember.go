@@ -123,7 +123,7 @@ func (r *resolution) claimSideEffects() {
 	w, next := r.w, r.after.state
 	for _, h := range r.slots[w.Slot].route {
 		for _, s := range h.to {
-			if !h.fansOut || next[s].Untranslated || r.same(s, r.now, next) || slices.ContainsFunc(r.made, func(c change) bool { return c.slot == s }) {
+			if !h.fansOut || next[s].Untranslated && next[s].Value == nil || r.same(s, r.now, next) || slices.ContainsFunc(r.made, func(c change) bool { return c.slot == s }) {
 				continue
 			}
 			slid := !equal(next[w.Slot].Value, w.Value) && !r.same(s, next, r.Plain(r.now, w.Slot, w.Value))

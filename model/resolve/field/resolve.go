@@ -261,10 +261,21 @@ func (r *resolution) cause(slot int) int {
 	return slot
 }
 
-func (r *resolution) finishLosses() []Loss {
-	for i := range r.losses {
-		won := &r.losses[i].Won
-		won.Value = encode(r.after.state[won.Slot].Value)
+// finishLosses gives each loss its winner's value. It leaves out a value that the same op's others bring back, since to write that
+// through another lens could undo those.
+func (r *resolution) finishLosses() (losses []Loss) {
+	restored := map[[2]*Actor]State{}
+	for _, l := range r.losses {
+		pair := [2]*Actor{l.Lost.By, l.Won.By}
+		state := restored[pair]
+		if state == nil {
+			state = r.after.state
+		} else if encode(state[l.Lost.Slot].Value) == l.Lost.Value {
+			continue
+		}
+		restored[pair] = r.Plain(state, l.Lost.Slot, l.Lost.Value.Decode())
+		l.Won.Value = encode(r.after.state[l.Won.Slot].Value)
+		losses = append(losses, l)
 	}
-	return r.losses
+	return losses
 }
