@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/shapeshift-sync/shapeshift/internal/edge/api/model"
-	"github.com/shapeshift-sync/shapeshift/internal/must"
 )
 
 // saveAfterMoves has the office's change of a job's hours held once the job has made so many of its two moves. After both, the office
@@ -34,19 +33,19 @@ func saveAfterMoves(t *testing.T, heldAfter int, through string) answer {
 	office.look().send(7, op("update", "jobs", "j", `{"title": "Pump", "hours": 2}`)).verdicts("applied")
 	admin.publishRules(6).has(`{}`)
 	eventually(t, "no edit to be held", func() bool { return len(decode[model.Rules](admin.get("/v1/admin/rules").body).Held) == 0 })
-	return admin.get("/v1/spaces/" + route[2] + "/records/jobs/j?version=7").has(`{"risk": 0, "title": "Pump"}`)
+	job := "/v1/spaces/" + route[2] + "/records/jobs/j?version=7"
+	admin.get(job).has(`{"risk": 0, "title": "Pump"}`)
+	// The first of these finds that nothing is held any more, and the second need not ask.
+	office.look().send(7, op("update", "jobs", "j", `{"risk": 4}`), op("update", "jobs", "j", `{"title": "Valve"}`)).verdicts("applied", "applied")
+	return admin.get(job).has(`{"risk": 4, "title": "Valve"}`)
 }
 
 func TestAWholeSaveUndoesItsWritersHeldEditAfterTheRecordHasMoved(t *testing.T) {
 	for moves := range 2 {
-		t.Run(fmt.Sprint("held after ", moves, " moves"), func(t *testing.T) {
-			saveAfterMoves(t, moves, "north:crew").has(`{"hours": 2}`)
-		})
-	}
-}
-
-func TestAWholeSaveToTheNewSpaceUndoesAnEditThatTheOldOneHolds(t *testing.T) {
-	if job := saveAfterMoves(t, 0, "north:third"); decode[map[string]any](job.body)["hours"] != 2.0 {
-		must.KnownBug(t, "the held edit has won: %s", job.body)
+		for _, through := range []string{"north:crew", "north:third"} {
+			t.Run(fmt.Sprint("held after ", moves, " moves and saved through ", through), func(t *testing.T) {
+				saveAfterMoves(t, moves, through).has(`{"hours": 2}`)
+			})
+		}
 	}
 }

@@ -5,10 +5,13 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/value"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
@@ -19,14 +22,13 @@ import (
 // An admin's reapply is the same, but for any kept edit, and as of now. In both, each op keeps its key, and so counts only once.
 
 // HeldRows is the kind of row that a space has only while it holds edits.
-var HeldRows = space.NewKind('G', "held edits")
+var HeldRows = seat.HeldRows
 
-// The rows of that kind.
+// The rows of that kind, besides [seat.ChangerRows].
 const (
 	heldRow    = "h" // a position -> the catalog's revision at which the edit was last tried, or 0, and the record that it awaits
 	creatorRow = "c" // a record, the position of a held edit that would create it -> nothing
 	waiterRow  = "w" // a record, the position of a held edit that awaits it -> nothing
-	changerRow = "p" // a record, a program, the position of its held edit that would change the record -> nothing
 )
 
 func rowsAbout(kind string, record lens.Key) string {
@@ -48,12 +50,41 @@ func (k *Kept) rowsOf(op *lens.Op) (rows []string) {
 		rows = append(rows, rowsAbout(creatorRow, op.Key)+space.Number(k.Position))
 	}
 	if op.Program {
-		rows = append(rows, rowsAbout(changerRow, op.Key)+space.Number(k.Writer)+space.Number(k.Position))
+		rows = append(rows, seat.ChangerRows(op.Key)+space.Number(ProgramOf(k.Subject, k.Author))+space.Number(k.Position))
 	}
 	return rows
 }
 
-// heldWrites returns what the run's program has written to a record in edits that are held, here or on the record's way here, in order.
+// ProgramOf returns the number by which every space knows a subject's program.
+func ProgramOf(subject, name string) uint64 {
+	return 1 + xxh3.Hash(wire.AppendString(wire.AppendString(nil, subject), name))%(value.MaxSafeInt-1)
+}
+
+// mustAskHolders reports whether spaces that a record has left may hold the program's edits to it, and no carrier has asked them.
+// If one has found none, the seat forgets those spaces, so that the program's next edit need not wait for them.
+func (w *work) mustAskHolders(a lens.Address) bool {
+	if len(w.run.Drafts) == 0 {
+		return false
+	}
+	stay := w.seatOf(a).Stay
+	if stay == 0 {
+		return false
+	}
+	past, program, visit := seat.PastOf(w.tx.View, a), ProgramOf(w.request.Subject, w.request.Author), w.request.Visit
+	if past.Holders(program) == nil {
+		return false
+	} else if visit == nil {
+		return true
+	}
+	wasAsked := stay <= visit.Stay && slices.Contains(visit.Named, seat.Rebase(a, w.tx.Name(), ""))
+	if wasAsked && !slices.ContainsFunc(visit.Held, func(h HeldElsewhere) bool { return h.Key == a.Key }) {
+		past.ForgetHolders(program)
+		seat.PutPast(w.tx, a, past)
+	}
+	return false
+}
+
+// heldWrites returns what the run's program has written to a record in edits that are held, here or where the record was before, in order.
 func (w *work) heldWrites(record lens.Key) (all []HeldWrite) {
 	if visit := w.request.Visit; visit != nil {
 		if i := slices.IndexFunc(visit.Held, func(h HeldElsewhere) bool { return h.Key == record }); i >= 0 {
@@ -61,14 +92,14 @@ func (w *work) heldWrites(record lens.Key) (all []HeldWrite) {
 		}
 	}
 	if w.holdsAny() {
-		all = append(all, heldWrites(w.tx.View, w.run.Writer, record)...)
+		all = append(all, heldWrites(w.tx.View, ProgramOf(w.request.Subject, w.request.Author), record)...)
 	}
 	return all
 }
 
-func heldWrites(v *space.View, writer uint64, record lens.Key) (all []HeldWrite) {
+func heldWrites(v *space.View, program uint64, record lens.Key) (all []HeldWrite) {
 	var positions []uint64
-	for row := range v.Rows(HeldRows, rowsAbout(changerRow, record)+space.Number(writer), "") {
+	for row := range v.Rows(HeldRows, seat.ChangerRows(record)+space.Number(program), "") {
 		positions = append(positions, lastNumber(row))
 	}
 	// Each has put back what those before it had written, so a program that saves one form over and over needs only the last few.
@@ -92,8 +123,8 @@ type HeldElsewhere struct {
 }
 
 // EncodeHeld returns what a program has written to a record in the edits that a space holds.
-func EncodeHeld(v *space.View, writer uint64, record lens.Key) (b []byte) {
-	for _, held := range heldWrites(v, writer, record) {
+func EncodeHeld(v *space.View, program uint64, record lens.Key) (b []byte) {
+	for _, held := range heldWrites(v, program, record) {
 		edit := wire.Edit{Ops: []lens.Op{{Address: lens.Address{Key: record}, Writes: []lens.Write{held.Write}}}}
 		b = wire.AppendString(wire.AppendUint(b, held.Version), wire.Freeze(edit.Append(nil)))
 	}

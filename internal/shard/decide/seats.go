@@ -155,6 +155,8 @@ func (w *work) checkSeats(e *edit) (*lens.Error, Stop) {
 		return nil, w.sendElsewhere(e)
 	case isApart && !visit.Apart:
 		return nil, Moving
+	case slices.ContainsFunc(w.edit.Ops, func(op lens.Op) bool { return w.mustAskHolders(op.Address) }):
+		return nil, w.sendElsewhere(e)
 	}
 	e.isOvertaken = e.isOvertaken || visit != nil && visit.Overtaken
 	return w.objection(e, isApart), NotStopped

@@ -223,7 +223,7 @@ func arrive(tx *lead.Tx, parcel *Parcel) (first uint64) {
 			s.Moved, size = true, size+record.Weight()+record.LedgerBytes()
 		}
 		seat.Put(tx, a.Key, s)
-		seat.PutPast(tx, a, t.past.Leaving(parcel.From, parcel.Number))
+		seat.PutPast(tx, a, t.past.Leaving(parcel.From, parcel.Number, t.held))
 		Forget(tx, a)
 		for _, receipt := range t.Receipts {
 			seat.PutReceipt(tx, a, receipt)

@@ -36,6 +36,8 @@ type Traveller struct {
 	ledger   string
 	Receipts []*seat.Receipt
 	past     seat.Past
+	// held has the programs whose edits to the record stay held in the source.
+	held []uint64
 }
 
 func newParcel(v *space.View, m Move) *Parcel {
@@ -68,6 +70,7 @@ func (p *Parcel) fill(v *space.View, addresses []lens.Address, most int) (fits b
 		if t.Record.Home != a.Home {
 			t.Record = new(resolve.Record)
 		}
+		t.held = seat.HeldPrograms(v, a.Key)
 		family.leave(a.Key, t.Record)
 		t.ledger, t.Receipts = v.Facts().Resolver.Pack(a.Table, t.Record), slices.Collect(seat.Receipts(v, a))
 		scratch = t.append(scratch[:0])
@@ -82,7 +85,7 @@ func (p *Parcel) fill(v *space.View, addresses []lens.Address, most int) (fits b
 func (t *Traveller) append(b []byte) []byte {
 	b = wire.AppendBool(wire.AppendBool(wire.AppendAddress(&t.Address, b), t.Moved), t.Erased)
 	b = wire.AppendString(wire.AppendEffect(&lens.Effect{Kind: lens.Put, Whole: &t.Record.Record}, b), t.ledger)
-	return wire.AppendList(t.past.Append(b), t.Receipts, func(receipt **seat.Receipt, b []byte) []byte {
+	return wire.AppendList(seat.AppendPrograms(t.past.Append(b), t.held), t.Receipts, func(receipt **seat.Receipt, b []byte) []byte {
 		return (*receipt).Append(wire.AppendUint(wire.AppendString(b, (*receipt).Subject), (*receipt).Writer))
 	})
 }
@@ -98,6 +101,7 @@ func (t *Traveller) read(r *wire.Reader) {
 		}
 	}
 	t.past.Read(r)
+	t.held = seat.ReadPrograms(r)
 	t.Receipts = wire.ReadList(r, func(receipt **seat.Receipt, r *wire.Reader) {
 		*receipt = &seat.Receipt{Subject: r.Text(), Writer: r.Uint()}
 		(*receipt).Read(r)

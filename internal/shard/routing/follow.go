@@ -36,6 +36,8 @@ type Place struct {
 	IsCutOff bool `json:",omitempty"`
 	// Held is what the spaces on the way there hold of the writes of the program that asked: see [decide.HeldElsewhere].
 	Held []byte `json:",omitempty"`
+	// Holders are the spaces that were holding such writes when the record left them. They need not be on the way.
+	Holders []string `json:",omitempty"`
 }
 
 type seatQuestion struct {
@@ -44,7 +46,7 @@ type seatQuestion struct {
 	Addresses []byte
 	// Subject, unless it is empty, has sent an edit to this space.
 	Subject string `json:",omitempty"`
-	// Program is the writer for which the question is asked, if that is a program, or else 0.
+	// Program is the [decide.ProgramOf] for which the question is asked, or 0.
 	Program uint64 `json:",omitempty"`
 }
 
@@ -59,6 +61,9 @@ var readSeats = query.Read[seatQuestion, []Place]{
 			if place.IsHere() {
 				record := v.Record(a.Table, a.ID)
 				place.Exists = record.Exists() && record.Home == a.Home
+				if q.Program != 0 {
+					place.Holders = seat.PastOf(v, a).Holders(q.Program)
+				}
 			} else if q.Program != 0 && place.Bound {
 				place.Held = decide.EncodeHeld(v, q.Program, a.Key)
 			}
@@ -186,9 +191,12 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 	}
 	var program uint64
 	if len(run.Drafts) > 0 {
-		program = run.Writer
+		program = decide.ProgramOf(k.Subject, k.Author)
 	}
 	places, err := k.locate(ctx, k.Account, run.Space, subject, program, search.Named)
+	if err == nil {
+		err = k.askHolders(ctx, program, search.Named, places)
+	}
 	if err != nil {
 		return decide.Reply{}, err
 	}
@@ -209,6 +217,24 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 	}
 	k.found = found
 	return decide.Reply{}, nil
+}
+
+// askHolders adds to some places what their Holders hold. One that was also on the way repeats its writes, which changes nothing.
+func (k *carrier) askHolders(ctx context.Context, program uint64, addresses []lens.Address, places []Place) error {
+	for i := range places {
+		for _, holder := range slices.Backward(places[i].Holders) {
+			if err := k.Account.Pace(ctx, budget.Query); err != nil {
+				return err
+			}
+			q := seatQuestion{Space: holder, Addresses: wire.AppendAddress(&addresses[i], nil), Program: program}
+			answers, err := AskAbout(ctx, k.Client, holder, readSeats, q)
+			if err != nil {
+				return err
+			}
+			places[i].Held = append(answers[0].Held, places[i].Held...)
+		}
+	}
+	return nil
 }
 
 // apartFromParent returns some records that an edit creates, whose seats are in one space while their parent's is in another.

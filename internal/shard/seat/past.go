@@ -1,6 +1,8 @@
 package seat
 
 import (
+	"slices"
+
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -18,11 +20,13 @@ type Past []exit
 type exit struct {
 	space    string
 	position uint64
+	// held has the programs whose edits to the record the space was holding.
+	held []uint64
 }
 
 // Leaving returns the past of a seat that was frozen in a space at a position, and has left it.
-func (p Past) Leaving(space string, frozen uint64) Past {
-	return append(p[max(len(p)+1-maxPast, 0):len(p):len(p)], exit{space, frozen})
+func (p Past) Leaving(space string, frozen uint64, held []uint64) Past {
+	return append(p[max(len(p)+1-maxPast, 0):len(p):len(p)], exit{space, frozen, held})
 }
 
 // SpaceAt returns where the seat was at a position, or "" if that is after its last move. Positions rise along a seat's life.
@@ -35,14 +39,43 @@ func (p Past) SpaceAt(position uint64) string {
 	return ""
 }
 
+// Holders returns the spaces that may still hold a program's edits to the record, oldest first.
+func (p Past) Holders(program uint64) (spaces []string) {
+	for _, e := range p {
+		if slices.Contains(e.held, program) && !slices.Contains(spaces, e.space) {
+			spaces = append(spaces, e.space)
+		}
+	}
+	return spaces
+}
+
+// ForgetHolders notes that none of them does.
+func (p Past) ForgetHolders(program uint64) {
+	for i := range p {
+		p[i].held = slices.DeleteFunc(p[i].held, func(other uint64) bool { return other == program })
+	}
+}
+
+// AppendPrograms appends the numbers of some programs.
+func AppendPrograms(b []byte, programs []uint64) []byte {
+	return wire.AppendList(b, programs, func(n *uint64, b []byte) []byte { return wire.AppendUint(b, *n) })
+}
+
+// ReadPrograms undoes [AppendPrograms].
+func ReadPrograms(r *wire.Reader) []uint64 {
+	return wire.ReadList(r, func(n *uint64, r *wire.Reader) { *n = r.Uint() })
+}
+
 // Append appends the past's bytes.
 func (p Past) Append(b []byte) []byte {
-	return wire.AppendList(b, p, func(e *exit, b []byte) []byte { return wire.AppendUint(wire.AppendString(b, e.space), e.position) })
+	return wire.AppendList(b, p, func(e *exit, b []byte) []byte {
+		return AppendPrograms(wire.AppendUint(wire.AppendString(b, e.space), e.position), e.held)
+	})
 }
 
 // Read undoes Append.
 func (p *Past) Read(r *wire.Reader) {
-	*p = wire.ReadList(r, func(e *exit, r *wire.Reader) { *e = exit{r.Text(), r.Uint()} })
+	*p = wire.ReadList(r, func(e *exit, r *wire.Reader) { *e = exit{r.Text(), r.Uint(), ReadPrograms(r)} })
 }
 
 // PastOf returns the past of a seat that is here.
