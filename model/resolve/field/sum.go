@@ -226,7 +226,7 @@ func (r *resolution) stateAt(additions []addition, position uint64) State {
 func addedSince(additions journal[addition], position uint64, upTo lens.Numbered, unshown *int) (slot uint32, added float64) {
 	all, own := additions.all(), additions.find(upTo.Writer)
 	from := sort.Search(len(own), func(i int) bool { return all[own[i]].position > position })
-	to := sort.Search(len(own), func(i int) bool { return all[own[i]].seq > upTo.Seq })
+	to := len(own)
 	if to <= from {
 		return 0, 0
 	}
@@ -237,8 +237,14 @@ func addedSince(additions journal[addition], position uint64, upTo lens.Numbered
 		return all[own[i-1]].total
 	}
 	added = totalBefore(to) - totalBefore(from)
+	// A repeat keeps its number, so only the others are in order.
+	for i := to - 1; i >= from && (all[own[i]].repeats || all[own[i]].seq > upTo.Seq); i-- {
+		if all[own[i]].seq > upTo.Seq {
+			added -= totalBefore(i+1) - totalBefore(i)
+		}
+	}
 	for i := from; i < to && *unshown > 0; i++ {
-		if all[own[i]].repeats {
+		if all[own[i]].repeats && all[own[i]].seq <= upTo.Seq {
 			added, *unshown = added-(totalBefore(i+1)-totalBefore(i)), *unshown-1
 		}
 	}
