@@ -11,3 +11,4 @@
 | `untold.test.ts`, a program that lost. It was expected to fail | `/conflicts` lists it | `/conflicts?writer=` does | A notice is for one writer, and the plain list must stay that of the open conflicts |
 | `lab/promises/restores/check.mjs` | `record_in_use` had no ground | It has one for the delete of a customer to whom an order has referred. An edit on top of such a delete may be `record_missing`, as after `id_taken` | The code is new, and the promises list it. The check does not verify that the order was unseen |
 | `lab/checks/ordinary` | A program need not be told if the winner was kept first | It must be, as a device must | Programs can now read notices |
+| `lab/promises/check.mjs` | A notice was a false conflict, since it has no values | It is judged as the server's conflict with the same record, loser and positions. With none it is still false | A loser now gets a notice from a space that she does not follow |

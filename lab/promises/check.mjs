@@ -676,9 +676,13 @@ export function check(events, judged = () => true) {
     { a: "the server", conflicts: of("space").flatMap((x) => x.conflicts) },
     ...of("final"),
   ];
+  // A notice has no values, so it stands for the server's conflict between the same two edits, if there is one.
+  const nameOf = (x) => [x.kind, x.id, x.lost.subject, x.lost.position, x.won.position].join(),
+    withValues = (x) =>
+      (x.lost.omitted && holders[0].conflicts.find((y) => nameOf(y) === nameOf(x))) || x;
   for (const { a, conflicts } of holders) {
     const has = new Set();
-    for (const x of conflicts) {
+    for (const x of conflicts.map(withValues)) {
       const pair = `${x.lost.value}<${x.won.value}`,
         detail = `${a}: ${short({ id: x.id, fields: x.fields, lost: [x.lost.subject, x.lost.version, x.lost.position], won: [x.won.subject, x.won.version, x.won.position], values: [x.lost.value, x.won.value], work: x.lost.work })}`;
       const key = `${x.id}${x.lost.subject}${x.won.subject}${x.lost.position ?? pair}${x.won.position}`;

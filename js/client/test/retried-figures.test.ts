@@ -25,4 +25,4 @@ async function retriesBoth(between: number) {
 
 test("two rejected figures are retried with no conflict", () => retriesBoth(0));
 
-test.fails("and also after their author has added to the sum again", () => retriesBoth(1));
+test("and also after their author has added to the sum again", () => retriesBoth(1));
