@@ -2,6 +2,7 @@ package resolve
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
@@ -110,7 +111,6 @@ func (d *decision) holderOf(c *lens.Conflict, to lens.Key) (_ lens.Key, item str
 
 // keepElsewhere makes the change of a stray in the record where its item now is, if any. to is where the change moves the item, if it does.
 func (d *decision) keepElsewhere(c *lens.Conflict, in lens.Key, id string, to lens.Address) *lens.Error {
-	lost, base := c.Lost.Sets[0], c.Won.Sets[0].Value
 	if to.Home == d.edit.Space {
 		to.Home = ""
 	}
@@ -119,24 +119,30 @@ func (d *decision) keepElsewhere(c *lens.Conflict, in lens.Key, id string, to le
 			return err
 		}
 	}
-	if to.ID != "" && in.ID == "" { // the item is nowhere, so it is added where it was to go
-		in, to, base = to.Key, lens.Address{}, encode([]any{})
+	isNowhere := to.ID != "" && in.ID == ""
+	if isNowhere { // so the item is added where it was to go
+		in, to = to.Key, lens.Address{}
 	}
-	there := array.Rehome(d.t.Catalog(), lens.Conflict{Item: c.Item, Lost: lens.Side{Sets: []lens.Set{lost, {Slot: lost.Slot, Value: base}}}}, d.op.ID, in.ID)
+	there := array.Rehome(d.t.Catalog(), *c, d.op.ID, in.ID)
 	if id != "" {
 		there = array.Rename(there, id)
+	} else if isNowhere {
+		there.Won.Sets[0].Value = encode([]any{})
 	}
-	lost, base = there.Lost.Sets[0], there.Lost.Sets[1].Value
-	if to.ID == "" {
-		d.step(in).actFirst(&itemNote{slot: lost.Slot, lands: new(undoWrite(lost, base))})
+	if lost := there.Lost.Sets[0]; to.ID == "" {
+		d.step(in).actFirst(&itemNote{slot: lost.Slot, lands: undoWrites(&there)})
 	} else if _, item := items.Take(lost.Value.Decode(), there.Item); item != nil {
 		d.move(d.step(in), &lens.ItemMove{Slot: lost.Slot, Item: there.Item, Value: encode(item), To: to})
 	}
 	return nil
 }
 
-func undoWrite(lost lens.Set, won value.Raw) lens.Write {
-	return lens.Write{Set: lost, Base: value.MakeDiff(won, lost.Value)}
+// undoWrites returns the writes that bring back the lost side of a conflict about items, one for each form.
+func undoWrites(c *lens.Conflict) (writes []lens.Write) {
+	for i, lost := range c.Lost.Sets[:min(len(c.Lost.Sets), len(c.Won.Sets))] {
+		writes = append(writes, lens.Write{Set: lost, Base: value.MakeDiff(c.Won.Sets[i].Value, lost.Value)})
+	}
+	return writes
 }
 
 // An itemNote is what a step does to an item, where that does not follow from its op's writes. It has one of leaves, arrives and lands.
@@ -146,7 +152,7 @@ type itemNote struct {
 	leaves  *lens.ItemMove
 	arrives *array.Parcel
 	order   []string
-	lands   *lens.Write
+	lands   []lens.Write
 	// expired is all that is left of a move once it has left the history.
 	expired *passage
 }
@@ -186,6 +192,12 @@ func (s *step) actFirst(n *itemNote) *array.Parcel {
 
 // act does what a note says. It returns the item that has left, if one has.
 func (s *step) act(n *itemNote) (parcel *array.Parcel) {
+	if len(n.lands) > 1 {
+		for i, w := range n.lands {
+			s.act(&itemNote{slot: w.Slot, lands: n.lands[i : i+1]})
+		}
+		return nil
+	}
 	f, slot := s.fieldOf(n.slot), s.t.Slot(n.slot)
 	own := s.claims.take(f)
 	scene := s.scene(f, &own, s.formulaStarts(f))
@@ -196,7 +208,8 @@ func (s *step) act(n *itemNote) (parcel *array.Parcel) {
 	case n.arrives != nil:
 		result = f.items.Put(scene, slot, n.arrives, n.order, s.isAmended(f))
 	default:
-		result = f.items.Write(scene, &array.Write{Slot: slot, Base: n.lands.Base.Apply(n.lands.Value).Decode(), Value: n.lands.Value.Decode(), Purpose: array.Land})
+		w := n.lands[0]
+		result = f.items.Write(scene, &array.Write{Slot: slot, Base: w.Base.Apply(w.Value).Decode(), Value: w.Value.Decode(), Purpose: array.Land})
 	}
 	s.adopt(f, &own, nil, result)
 	s.claims.fields = append(s.claims.fields, own)
@@ -249,7 +262,9 @@ func (n *itemNote) encode() string {
 		e.Text(n.expired.item)
 	default:
 		e.Uint(changeLands)
-		e.Bytes = wire.AppendString(append(e.Bytes, n.lands.Value...), n.lands.Base)
+		e.Bytes = wire.AppendList(e.Bytes, n.lands, func(w *lens.Write, b []byte) []byte {
+			return wire.AppendString(append(binary.AppendUvarint(b, uint64(w.Slot)), w.Value...), w.Base)
+		})
 	}
 	return wire.Freeze(e.Bytes)
 }
@@ -266,7 +281,9 @@ func decodeItemNote(s string) *itemNote {
 		n.arrives = array.DecodeParcel(&d)
 		n.order = wire.ReadList(&d.Reader, func(id *string, in *wire.Reader) { *id = in.Text() })
 	default:
-		n.lands = &lens.Write{Set: lens.Set{Slot: n.slot, Value: d.Value()}, Base: value.Diff(d.Text())}
+		n.lands = wire.ReadList(&d.Reader, func(w *lens.Write, in *wire.Reader) {
+			w.Slot, w.Value, w.Base = schema.Slot(in.Uint32()), in.Value(), value.Diff(in.Text())
+		})
 	}
 	mustBeSound(d.Err())
 	return n
@@ -297,14 +314,15 @@ func (e *eraser) itemNote(note string) string {
 		return ""
 	} else if n.arrives != nil {
 		n.arrives.Redact(&e.Redactor)
-	} else if n.lands != nil {
-		e.Write(n.lands)
+	}
+	for i := range n.lands {
+		e.Write(&n.lands[i])
 	}
 	return n.encode()
 }
 
 // itemNoteSets returns the values in the items of a note.
-func itemNoteSets(note string) []lens.Set {
+func itemNoteSets(note string) (sets []lens.Set) {
 	if note == "" {
 		return nil
 	}
@@ -316,6 +334,9 @@ func itemNoteSets(note string) []lens.Set {
 	case n.expired != nil:
 		return nil
 	default:
-		return []lens.Set{n.lands.Set}
+		for _, w := range n.lands {
+			sets = append(sets, w.Set)
+		}
+		return sets
 	}
 }

@@ -143,10 +143,7 @@ func (d *decision) settleItem(s *step, c *lens.Conflict) *lens.Error {
 	if !settle.Lost {
 		return nil
 	}
-	var writes []lens.Write
-	for i := 0; i < len(c.Lost.Sets) && i < len(c.Won.Sets); i++ {
-		writes = append(writes, undoWrite(c.Lost.Sets[i], c.Won.Sets[i].Value))
-	}
+	writes := undoWrites(c)
 	if c.Kind == lens.Stray && len(writes) > 0 {
 		in, id, err := d.holderOf(c, to.Key)
 		// A device's change strays again where its item left the space. That conflict names the record to which it can send the change.

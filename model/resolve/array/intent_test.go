@@ -158,10 +158,12 @@ func (e *edit) change(parent, id string, old, new any) (isBorn bool) {
 	return false
 }
 
+const strayIsTold = "a change vanishes in silence"
+
 func (e *edit) stray(parent, id string, old, new any) (isBorn bool) {
 	w := &waiting{*e, parent, id, old, new}
 	w.edit.creates, e.hasStrayed[e.by.key], e.waiting[e.job] = false, true, append(e.waiting[e.job], w)
-	e.must(due{law: "a change vanishes in silence", lost: e.by.author, won: e.by.key, item: id}, e.by.key)
+	e.must(due{law: strayIsTold, lost: e.by.author, won: e.by.key, item: id}, e.by.key)
 	return false
 }
 
@@ -261,7 +263,7 @@ func (e *edit) write(id string, x *truth, name string, shown, v any) {
 		return
 	}
 	for _, o := range ended {
-		isCovered := e.isCalm && !by.isVague && !e.undoes && o.author != by.author && !by.isSure(o.change) && !wasShown(x.facts[fact]) && !o.holds(shownFact) && !o.isShared && !e.hasGivenUp(o)
+		isCovered := e.isCalm && !by.isVague && !e.undoes && o.author != by.author && !by.isSure(o.change) && !wasShown(x.facts[fact]) && !o.holds(shownFact) && !o.isShared && !e.hasGivenUp(o, fact)
 		isUndone := by.isCopy && o.author != by.author && !o.isShared && name == "done" && slices.Contains(x.past[fact], v)
 		if e.allow(by, o); (e.adopts || e.undoes && !wasShown(x.facts[fact])) && o.author != by.author {
 			e.may[[2]lens.OpKey{o.key, by.key}] = true
@@ -322,9 +324,14 @@ func (e *edit) remove(id string, x *truth, shown any) {
 			e.must(due{law: "a removal hides work in silence", lost: o.author, won: e.by.key, item: id, isLens: true}, o.key)
 		}
 	}
-	maps.DeleteFunc(x.takenOut, func(name string, _ any) bool { return strings.HasPrefix(name, e.by.author) })
 	others := slices.DeleteFunc(slices.Clone(x.owners["removed"]), func(o owner) bool { return o.author == e.by.author && o.first <= e.by.first })
-	x.isLive, x.owners["removed"], x.takenOut[fmt.Sprint(e.by.author, e.version)] = false, append(others, e.owner(id)), shown
+	if !slices.ContainsFunc(others, func(o owner) bool { return o.author == e.by.author }) {
+		maps.DeleteFunc(x.takenOut, func(name string, _ any) bool { return strings.HasPrefix(name, e.by.author) })
+	}
+	if name := fmt.Sprint(e.by.author, e.version); x.takenOut[name] == nil { // to keep an older list does not change the item that she took out
+		x.takenOut[name] = shown
+	}
+	x.isLive, x.owners["removed"] = false, append(others, e.owner(id))
 }
 
 func (e *edit) putBack(id string, x *truth, item any) {

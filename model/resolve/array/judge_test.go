@@ -97,8 +97,8 @@ type judge struct {
 	screens      map[lens.OpKey]screen
 	isRetried    map[lens.OpKey]bool
 	hasStrayed   map[lens.OpKey]bool
-	// givenUp has, for each keep, the winner of its conflict.
-	givenUp map[lens.OpKey]lens.OpKey
+	// givenUp has, for each keep, its conflict.
+	givenUp map[lens.OpKey]conflict
 	// overrulers are the ops that have replaced a plain list, and so may have removed items that they do not name.
 	overrulers map[lens.OpKey]bool
 	// isCalm says that no op is ever late and nothing expires, so no conflict may be needless.
@@ -116,6 +116,7 @@ type judge struct {
 	leftFor map[string]string     // by job and item
 	wanted  map[[2]string]bool    // the pairs of items that an author has put in that order
 	totals  map[string]float64
+	counted map[string][]owner // the differences in each total
 	work    map[string][]owner // the visits of each job
 	now     *snapshot
 	// unrepaired are the conflicts that were due under the wrong lens.
@@ -125,7 +126,7 @@ type judge struct {
 func newJudge(s *story.Space, counts map[string]int) *judge {
 	jobs := s.Translator().Catalog().Version(1).Table("jobs")
 	j := &judge{server: s, table: jobs.Slot, hours: jobs.Field("hours").Slot, counts: counts, screens: map[lens.OpKey]screen{},
-		isRetried: map[lens.OpKey]bool{}, overrulers: map[lens.OpKey]bool{}, hasStrayed: map[lens.OpKey]bool{}, givenUp: map[lens.OpKey]lens.OpKey{}}
+		isRetried: map[lens.OpKey]bool{}, overrulers: map[lens.OpKey]bool{}, hasStrayed: map[lens.OpKey]bool{}, givenUp: map[lens.OpKey]conflict{}}
 	j.rewind(nil)
 	return j
 }
@@ -137,7 +138,7 @@ func (j *judge) rewind(events []*event) {
 	j.events, j.made, j.truths, j.aliases, j.firsts = slices.Clone(events), changes{}, map[string]*truth{}, map[string]string{}, map[lens.OpKey]uint64{}
 	j.waiting, j.moves, j.totals, j.work, j.now, j.unrepaired = map[string][]*waiting{}, map[lens.OpKey]string{}, map[string]float64{}, map[string][]owner{}, &snapshot{}, nil
 	counts := j.counts
-	j.leftFor, j.wanted = map[string]string{}, map[[2]string]bool{}
+	j.leftFor, j.wanted, j.counted = map[string]string{}, map[[2]string]bool{}, map[string][]owner{}
 	j.counts = map[string]int{}
 	for _, e := range events {
 		j.try(e)
@@ -253,7 +254,8 @@ func (j *judge) try(e *event) {
 			base = w.Base.Apply(w.Value).Decode()
 		}
 		if edit.replacesOwnCreate(w) {
-			base, edit.creates, j.totals[op.ID] = edit.renderAll(), false, 0
+			base, edit.creates = edit.renderAll(), false
+			edit.replaceHours()
 		}
 		edit.list("", base, w.Value.Decode())
 	}
@@ -269,6 +271,7 @@ func (t *trial) record(by *actor) {
 	op, job := t.op, t.op.ID
 	if w := op.Find(t.hours); w != nil && w.Base != "" {
 		figure := func(v any) float64 { n, _ := v.(float64); return n }
+		t.counted[job] = append(t.counted[job], owner{actor: by, change: change{op: by.key}})
 		t.totals[job] += figure(w.Value.Decode()) - figure(w.Base.Apply(w.Value).Decode())
 	}
 	if op.Table != t.table {
@@ -306,8 +309,13 @@ func (d *due) isMetBy(c conflict) bool {
 	if !isPair || d.item != "" && c.Item != "" && items.RowID(c.record.ID, c.Item) != topOf(d.item) {
 		return false
 	}
-	return d.holds == nil || slices.ContainsFunc(c.Lost.Sets, func(set lens.Set) bool {
-		item := flatten(c.record.ID, set.Value.Decode(), nil)[d.item]
+	return d.holds == nil || d.isIn(c.record.ID, c.Lost.Sets)
+}
+
+// isIn reports whether a side of a conflict in a job has the value.
+func (d *due) isIn(job string, side []lens.Set) bool {
+	return slices.ContainsFunc(side, func(set lens.Set) bool {
+		item := flatten(job, set.Value.Decode(), nil)[d.item]
 		if band, ok := item["band"].(string); ok && d.fact == "grade" {
 			return d.holds(band + "0")
 		}

@@ -49,7 +49,7 @@ func (r *resolution) report(after forms) {
 	var pairs []pair
 	byPair, isTold := map[pair][]loss{}, map[pairAndItem]bool{}
 	for _, l := range r.losses {
-		if l.kind != lens.Guess && l.kind != lens.Stray && l.outer == nil {
+		if (l.kind == lens.Overwrite || l.kind == lens.Hidden) && l.outer == nil { // two lists may come out equal, and are then no conflict
 			isTold[pairAndItem{pair{l.lost.Op, l.won.Op}, l.path.top()}] = true
 			isTold[pairAndItem{pair{l.won.Op, l.lost.Op}, l.path.top()}] = true
 		}
@@ -173,8 +173,11 @@ func (r *resolution) reportGroup(id lens.ConflictID, losses []loss, after forms)
 			c.Lost.Sets, c.Won.Sets = append(c.Lost.Sets, r.set(form, lost)), append(c.Won.Sets, r.set(form, won))
 		}
 	}
-	if len(c.Lost.Sets) > 0 || slices.ContainsFunc(losses, func(l loss) bool { return l.kind == lens.Guess }) {
+	if len(c.Lost.Sets) > 0 {
 		r.open(c)
+	} else if slices.ContainsFunc(losses, func(l loss) bool { return l.kind == lens.Guess }) {
+		c.Kind = lens.Guess
+		r.reportGuess(c, after)
 	}
 }
 

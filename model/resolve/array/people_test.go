@@ -294,7 +294,7 @@ func (p *person) keep() {
 		c := pick(p.run, open...)
 		s := p.screenOf(c.record.ID)
 		e := must.Get(p.Settle(p.version, c.record, c.ID(), p.run.chance(0.75)))
-		p.run.givenUp[e.Key(0)] = c.Won.Op
+		p.run.givenUp[e.Key(0)] = c
 		p.note(e, s)
 	}
 }

@@ -34,7 +34,10 @@ func (e *edit) once(parent string, base, value []any) (_, _ []any) {
 	isOther := func(item any) bool { return meant[e.idOf(parent, item)] != items.ID(item) }
 	for _, item := range value {
 		if isOther(item) && weights[items.ID(item)] >= changed {
-			e.may[[2]lens.OpKey{e.by.key, e.by.key}] = true
+			_, old := items.Take(base, items.ID(item))
+			if e.may[[2]lens.OpKey{e.by.key, e.by.key}] = true; !isSame(old, item) {
+				e.dues = append(e.dues, due{law: "a change under a second id vanishes in silence", lost: e.by.author, won: e.by.key})
+			}
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(base), isOther), slices.DeleteFunc(slices.Clone(value), isOther)
@@ -50,6 +53,16 @@ func (e *edit) replacesOwnCreate(w *lens.Write) bool {
 		!slices.ContainsFunc(e.opened(), func(c conflict) bool { return c.Kind == lens.Relisted })
 }
 
+// replaceHours judges a create that replaces a sum. Each colleague whose difference its author had not seen must be told.
+func (e *edit) replaceHours() {
+	for _, o := range e.counted[e.job] {
+		if e.totals[e.job] != 0 && !e.couldSee(e.by, o) {
+			e.dues = append(e.dues, due{law: "a create replaces a sum in silence", lost: o.author, won: e.by.key})
+		}
+	}
+	e.totals[e.job], e.counted[e.job] = 0, nil
+}
+
 func (e *edit) renderAll() (all []any) {
 	for _, id := range e.now.lists[e.job] {
 		item := e.render(id).(object)
@@ -59,14 +72,19 @@ func (e *edit) renderAll() (all []any) {
 }
 
 // awaitsReturn reports whether a stray is about to put an item back, which closes the conflicts over its removal.
+// The item must really come back, unless another stray then removes it, or it is a step of an item that is out of sight.
 func (e *edit) awaitsReturn(id string) bool {
-	return slices.ContainsFunc(e.waiting[e.job], func(w *waiting) bool { return w.id == id && w.old == nil })
+	all := e.waiting[e.job]
+	i := slices.IndexFunc(all, func(w *waiting) bool { return w.id == id && w.old == nil })
+	return i >= 0 && (e.after.items[id] != nil || topOf(id) != id && e.after.items[topOf(id)] == nil ||
+		slices.ContainsFunc(all[i:], func(w *waiting) bool { return w.id == id && w.new == nil }))
 }
 
-// hasGivenUp reports whether the author has a pending keep of a conflict that a change had won. She has then seen the change.
-func (e *edit) hasGivenUp(o owner) bool {
+// hasGivenUp reports whether the author has a pending keep of a conflict whose winning side has a change's value. She has then seen that.
+func (e *edit) hasGivenUp(o owner, fact string) bool {
+	value := due{item: o.item, fact: fact, holds: o.holds}
 	for key := range e.by.under {
-		if e.givenUp[key] == o.key {
+		if c := e.givenUp[key]; c.Won.Op == o.key && value.isIn(c.record.ID, c.Won.Sets) {
 			return true
 		}
 	}
@@ -85,11 +103,14 @@ func (e *edit) land(top string) {
 		e.waiting[e.job] = slices.DeleteFunc(e.waiting[e.job], func(other *waiting) bool { return other == w })
 		e.isSimple = false
 		e.count("strays that landed")
+		e.dues = slices.DeleteFunc(e.dues, func(d due) bool { return d.law == strayIsTold && d.won == by.key && d.item == id }) // it has not had to wait
 		if w.old != nil && slices.Contains(late.Guessed, items.ID(w.old)) {
 			late.guess(id)
 		}
 		for _, remover := range e.truths[top].owners["removed"] { // a change to a step is work on its item
-			e.may[[2]lens.OpKey{by.key, remover.key}] = true
+			if e.may[[2]lens.OpKey{by.key, remover.key}] = true; id != top && e.after.items[top] == nil && remover.first <= by.first && !e.awaitsReturn(top) {
+				e.dues = append(e.dues, due{law: "a change to a step of a removed item is silent", lost: by.author, won: remover.key, item: id})
+			}
 		}
 		for _, guesser := range e.truths[top].owners["guessed"] {
 			e.allow(&by, guesser)

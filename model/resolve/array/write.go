@@ -67,12 +67,12 @@ type session struct {
 	finder
 	book   *editor
 	result Result
-	// landing has the actors of the strays that have landed. What strays again waits for the next arrival.
-	landing map[*field.Actor]bool
+	// landing has the actors of the strays that have landed, each with the depth of its item. Only what strays deeper may land again.
+	landing map[*field.Actor]int
 }
 
 func (s *Scene) start() *session {
-	return &session{Scene: s, finder: finder{}, book: s.Book.edit(), landing: map[*field.Actor]bool{}}
+	return &session{Scene: s, finder: finder{}, book: s.Book.edit(), landing: map[*field.Actor]int{}}
 }
 
 // Write resolves a write to a slot that the field [Field.Has].
@@ -149,7 +149,7 @@ func (r *resolution) resolve(base, value any) (after forms, isPlain bool) {
 func (r *resolution) landStrays(state forms) (_ forms, landed bool) {
 	canLand := func(s stray) bool {
 		form := r.Family.form(s.slot)
-		return s.to.ID == "" && form >= 0 && !r.landing[s.by] && r.hasItem(state, form, s.path)
+		return s.to.ID == "" && form >= 0 && len(s.path) > r.landing[s.by] && r.hasItem(state, form, s.path)
 	}
 	for _, id := range r.arrived {
 		for { // one that adds an item lands others itself
@@ -162,7 +162,7 @@ func (r *resolution) landStrays(state forms) (_ forms, landed bool) {
 			r.closeStray(r.keyOf(id), &waiting)
 			by := *waiting.by
 			by.Epoch, by.Position, by.First = r.by.Epoch, r.by.Position, field.Later(by.First, r.by.First)
-			r.landing[&by] = true
+			r.landing[&by] = len(waiting.path)
 			late := r.resolution(r.Family, state, form)
 			key := waiting.path.last().key
 			late.by, late.isPartial, late.guessed[key], late.returned[key] = &by, true, waiting.isGuess, true
@@ -189,8 +189,9 @@ func (s *session) closeStray(key entryKey, done *stray) {
 	e.strays = slices.DeleteFunc(slices.Clone(e.strays), func(other stray) bool {
 		return other.by == done.by && slices.Equal(other.path, done.path)
 	})
-	if !slices.ContainsFunc(e.strays, func(other stray) bool { return other.by == done.by }) {
+	if !slices.ContainsFunc(e.strays, func(other stray) bool { return other.by.Op == done.by.Op }) {
 		s.result.Closed = append(s.result.Closed, done.conflict())
+		s.result.Opened = slices.DeleteFunc(s.result.Opened, func(c lens.Conflict) bool { return c.ID() == done.conflict() })
 	}
 }
 
