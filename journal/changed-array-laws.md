@@ -41,3 +41,51 @@ The first two tests are stricter. The third is sound: the user sees a fourth ite
 
 No row of the judge lets a value go untold. Most allow a conflict where none was wanted, and those that drop one are cases in which the user had seen the value or nothing is hidden.
 But the author of the fixes bent the judge in sixteen places, each for a seed or a few, so it is no longer independent of the code. [The check of ordinary use](ordinary-use.md) is, and should have the last word.
+
+## A second reading
+
+Another model, which wrote none of the resolver or its judge, asked of each change whether a silent loss, a change on the wrong item or a double could now pass.
+The three changed tests are sound. The third shows a double for a while, but only to the user who asked for the item. Of the judge's 16 changes, five were too loose, and have been tightened.
+
+| Seeds | What could pass | It now wants |
+|---|---|---|
+| 2346 and others | A removal that hides work in silence, if a return waited but gave way | The item really comes back, unless a later stray removes it or it is a step of a removed item |
+| 5521 and others | She changes an item under both ids, and one change vanishes | That change is a conflict |
+| 12385 | A silent overwrite of anything else that the winning op wrote, in any item | Only a value on the conflict's winning side counts as seen |
+| 10194 and others | A waiting change to a step lands in a removed item, and its conflict just closes | It loses to the removal |
+| 14723 and others | The second create resets the sum, with a colleague's hours in it | She is told, unless its author had seen them |
+
+The other eleven stand.
+
+- Those of 2 and 2810 are about order alone. They are loose, since one mended pair excuses the others that its op reverses.
+- That of 3342 only allows a conflict.
+- Those of 2052, 7360 and 20657 each require a conflict that holds the value, and prevent a double.
+- That of 11544 knows an item by its text, so it cannot tell two of one text apart. Nor can a whole copy.
+- In that of 13648, the later removal is judged by its own rule.
+- In those of 11742 and 44307, the author had the value or the guess on show.
+- That of 14638 allows more conflicts. It excuses one only where the judge cannot tell which form was saved, and then an overwritten value must have been in the base.
+
+The tighter judge found no new fault on the seeds above, or on 1,000 fresh ones. Seven faults were planted, one at a time, and the default seeds of the laws caught six:
+an unseen overwrite, a landed removal that tells nobody, a landed change to a removed item's steps that tells nobody, a crossed guess, a return that never lands, and a forgotten alias.
+They missed the seventh, which drops the change under a second id. No fault was planted for the rules of 12385 and 14723.
+
+### The seeds that still failed
+
+Of the seeds from 200,000 to 229,999, 17 failed. So do 2810, and 300282 of the fresh ones, with or without the tighter rules. The 30,000 were not played again.
+
+| Seeds | What happens | Verdict |
+|---|---|---|
+| 223914 | A stray has changes in two forms, and is kept in another record. Only the first form was written | **A silent loss. Fixed** |
+| 220976 | A guess was left to a conflict about the list of steps. The two lists came out equal, so there was none | **A missing conflict. Fixed** |
+| 214862 | A tick and the addition of its step both wait for their item. The tick came first, and strayed again | It was told, but needless. **Fixed** |
+| 204637, 206283, 208439 | She removes an item, keeps an older list without it, and puts it back as it was. The judge took its old values for new ones | The judge's mistake. Fixed |
+| 200859 | A kept stray adds its item, and a removal that has waited for it since a restore lands at once | The judge's mistake |
+| 201076 | A delete hides work that its author had seen before a restore. The judge remembers only her last download | The judge's mistake |
+| 201684 | A retried `keep` gives way to its own author's later `keep` | The judge's mistake |
+| 300282 | A waiting removal gives way to a later return. The item stays, and the remover is told | The judge's mistake |
+| 211222 | A move names its item by an alias. The item has gone to that record already, and been removed | The mover is told, as of a stray and not of a removal |
+| 203213 | A `keep` of a list gives way to its own author's later reordering | A needless conflict |
+| 204697, 221262, 229703, 211756 | Meeting a wish reverses two items that the op did not place. The first three follow a restore | An order that nobody asked for. No item or value is lost |
+| 229359, 229857, 2810 | An addition is not where its author put it. In the first it was retried after a `keep` had added its step | The same |
+
+Only the last edits of the seeds about order were read, so which wish won in each is not known.

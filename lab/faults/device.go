@@ -51,6 +51,8 @@ type device struct {
 	unseen map[string][]*history.Edit // by space, those that the witness has not seen
 	last   map[history.EditID]uint64  // by writer, the last number recorded
 	unsure *history.Edit              // an edit during which the app died; it has no number yet
+	// hiddenNumbers counts the numbers that it has left out of edits to records which it did not show.
+	hiddenNumbers int
 
 	backup     *client.Memory
 	backupTime history.Time

@@ -72,6 +72,12 @@ func (d *device) checkLeftOut(edit *client.Edit, asked []lens.NamedOp, before []
 				return reflect.DeepEqual(held, v)
 			}
 			isRepeat := func(op lens.NamedOp) bool { return op.ID == made.ID }
+			// A deleted record may hold the number that the dice have drawn, but only once in a million times.
+			if _, isNumber := v.(float64); isNumber && before[i] == nil && !slices.ContainsFunc(asked[:i], isRepeat) {
+				if d.hiddenNumbers++; d.hiddenNumbers > 1 {
+					return fmt.Errorf("%s left out %s = %v of %s, which it did not show, and has done so before", d.name, path, v, made.ID)
+				}
+			}
 			if !shows(before[i]) && !shows(d.recordsOf(edit.Space, asked[i:i+1])[0]) && !slices.ContainsFunc(asked[:i], isRepeat) &&
 				d.client.Space(edit.Space).Cursor() == cursor {
 				return fmt.Errorf("%s left out %s = %v of %s, which it showed as %v", d.name, path, v, made.ID, before[i])

@@ -116,6 +116,29 @@ func (r *replay) doubtedFields(rd *read, pending []shownEdit) (names []string) {
 	return names
 }
 
+// showsTwice reports whether a read of a record shows a sum with a pending difference that the copy has already.
+// The figure that an edit typed is no double, and nor is a difference on top of an empty sum.
+func (r *replay) showsTwice(rd *read, t *lens.Translator, got map[string]any, pending []shownEdit) bool {
+	table := r.versions.latest().Catalog().Version(rd.Version).Table(rd.Collection)
+	record, figure := r.record(lens.Key{Table: table.Slot, ID: rd.ID}), func(v any) float64 { n, _ := v.(float64); return n }
+	for _, e := range pending {
+		for i := 0; record != nil && e.mayBeGone && !e.rejected() && i < len(e.ops); i++ {
+			for _, field := range table.Fields {
+				w, slot := e.ops[i].Find(field.Slot), t.Slot(field.Slot)
+				if e.ops[i].ID != rd.ID || w == nil || slot == nil || !t.ShowsAsDifference(w, e.Version) {
+					continue
+				}
+				held, typed := figure(t.FoldField(slot, record.Cells)[slot.Index].Value), figure(w.Value.Decode())
+				doubled := held + (typed - figure(w.Base.Apply(w.Value).Decode()))
+				if got[field.Path] == doubled && held != 0 && doubled != typed && doubled != held {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
 // without returns some records without some fields.
 func without(records documents, fields []string) documents {
 	for _, record := range records {

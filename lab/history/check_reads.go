@@ -27,6 +27,10 @@ func (r *replay) checkRead(rd *read) (done bool) {
 		return true
 	}
 	eras, pending := r.erasOf(rd), r.pendingOf(rd)
+	if r.showsTwice(rd, eras[len(eras)-1], got[rd.ID], pending) {
+		r.fail(Visible, "a pending difference shows on top of a copy that has it", rd)
+		return true
+	}
 	rd.doubted = r.doubtedFields(rd, pending)
 	got = without(got, rd.doubted)
 	for shown := range waysToShow(pending) {
