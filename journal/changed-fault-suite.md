@@ -23,3 +23,16 @@ The rows follow from the design. One is looser than it must be: a pending sum af
 The promise check and [the Go client's roaming test](changed-go-client-tests.md) would catch that.
 
 A rejected create of a child no longer takes an id for ever. The suite still accepts any `id_taken` for a move, so only the tests in `internal/shard/routing` guard that.
+
+## A second reading
+
+Another model, which wrote none of these changes, asked whether each could let a silent loss, a change on the wrong record or a double pass. Three rules were looser, and two of them could.
+
+| Rule | Verdict | The planted fault |
+|---|---|---|
+| A pending sum is not compared | It let a difference show twice, which is the very fault that the device's doubt is there to prevent. A read now fails if it shows the copy's figure plus a difference that the copy has. Other wrong figures, and sets, still pass until the verdict | A device that never doubts. One run with moves caught it, as P2 |
+| A value is left out of an edit to a record that is not on show | It let a device drop all of such an edit. The dice repeat a number once in a million draws, so a device may now leave out only one. Other types are still excused, since they repeat | A device that drops its writes to deleted records. A run caught it in 8 s |
+| A move may fail as `id_taken` | It stands. The record and its edits are still checked where they are, so it could hide only a needless refusal | None |
+
+The reader also changed one rule, which nobody else has checked. A run failed on an edit that deleted a job and restored it, since the checker wanted conflicts over work that was never out of sight.
+It now judges the last delete that outlasts its edit, by the same rule.

@@ -117,7 +117,7 @@ func (r *replay) install(p *place) {
 		r.checkDecision(p, entry.Ops)
 	}
 	var before *lens.Record
-	steps := stepsOf(entry)
+	steps, hidden := stepsOf(entry), map[lens.Key]lens.OpKey{}
 	for i := range steps {
 		step := &steps[i]
 		if len(entry.Ops) == 0 {
@@ -132,7 +132,27 @@ func (r *replay) install(p *place) {
 			}
 		}
 		if r.state.Install(step); i+1 == len(steps) || steps[i+1].Index != step.Index {
-			r.judgeOp(t, p, op, lens.OpKey{Writer: p.writer, Seq: p.Seq, Index: uint32(step.Index)}, before)
+			key := lens.OpKey{Writer: p.writer, Seq: p.Seq, Index: uint32(step.Index)}
+			r.judgeOp(t, p, op, key, before)
+			if _, wasHidden := hidden[op.Key]; !r.record(op.Key).Deleted() {
+				delete(hidden, op.Key)
+			} else if !before.Deleted() || wasHidden && op.Kind() == lens.Delete {
+				hidden[op.Key] = key
+			}
+		}
+	}
+	for record, by := range hidden { // an edit is applied whole, so only a delete that outlasts it hides anything
+		r.judgeDelete(t, by, record)
+	}
+}
+
+// judgeDelete shows the judge each record that a delete has hidden.
+func (r *replay) judgeDelete(t *lens.Translator, by lens.OpKey, key lens.Key) {
+	deleted := r.record(key)
+	r.judge.Buried(t, by, deleted, key, deleted)
+	for child, record := range r.children(key) {
+		if record.IsLive() {
+			r.judge.Buried(t, by, deleted, child, record)
 		}
 	}
 }
@@ -159,14 +179,7 @@ func (r *replay) judgeOp(t *lens.Translator, p *place, op *lens.Op, key lens.OpK
 	for _, link := range t.LinksOf(p.Version, op.Table) {
 		above = append(above, r.state.Record(link.Table, after.Text(link.Slot)))
 	}
-	if r.judge.Step(t, key, before, after, above); after.Deleted() && !before.Deleted() {
-		r.judge.Buried(t, key, after, op.Key, after)
-		for child, record := range r.children(op.Key) {
-			if record.IsLive() {
-				r.judge.Buried(t, key, after, child, record)
-			}
-		}
-	}
+	r.judge.Step(t, key, before, after, above)
 	if places := r.touched[op.ID]; len(places) == 0 || places[len(places)-1] != p {
 		r.touched[op.ID] = append(places, p)
 	}
