@@ -46,6 +46,8 @@ type notes struct {
 	Aside bool `json:"aside,omitempty"`
 	// InCopy says that release 0.1 had met the edit in the log, so it is not shown on top of that.
 	InCopy bool `json:"inCopy,omitempty"`
+	// MayBeErased says that a record has been erased which one of its provisional ops may mean.
+	MayBeErased bool `json:"mayBeErased,omitempty"`
 	// Overtaken says that it was rejected for want of access, and that to retry it unasked would undo a later edit.
 	Overtaken bool `json:"overtaken,omitempty"`
 	// Rejection is the verdict that it had before a restore, if that was one. It stands until the edit is decided again.

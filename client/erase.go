@@ -45,12 +45,20 @@ func (c *Client) erase(space string, announced []lens.Address, had func(lens.Key
 	}
 	var edits, redacted []*pending.Edit
 	for _, e := range c.editsWhere(anyEdit) {
-		edits = append(edits, &e.edit)
+		if edits = append(edits, &e.edit); !e.notes.MayBeErased && mayMeanAny(e, erased) {
+			e.notes.MayBeErased = true
+			c.saveEdit(e)
+		}
 		if ops := redactedOps(&inside, e); ops != nil {
 			e.edit.Ops, redacted = ops, append(redacted, &e.edit)
 		}
 	}
-	for _, changed := range append(c.shown.Erase(edits, erased), redacted...) {
+	c.saveBlanked(append(c.shown.Erase(edits, erased), redacted...))
+}
+
+// saveBlanked stores some edits that have lost values.
+func (c *Client) saveBlanked(edits []*pending.Edit) {
+	for _, changed := range edits {
 		e := c.edits[stamp{changed.Space, changed.Writer, changed.Seq}]
 		if e.notes.Rejection != nil && e.notes.Rejection.Code == lens.Invalid {
 			e.notes.Rejection = &Verdict{lens.Invalid, pending.ErasedReason}
@@ -83,6 +91,7 @@ func (c *Client) askAboutErasures(ctx context.Context) error {
 			answer, err := c.session.Erased(ctx, name, some)
 			if err == nil {
 				err = c.update(func() error {
+					c.eraseProvisional(name, answer.Records)
 					kept := slices.DeleteFunc(answer.Records, func(a lens.Address) bool { return !c.keepsValuesOf(a) })
 					c.erase(name, kept, func(lens.Key) bool { return false })
 					return nil
@@ -101,12 +110,18 @@ func (c *Client) unwatched() map[string]map[lens.Address]bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	records := map[string]map[lens.Address]bool{}
+	add := func(name string, a lens.Address) {
+		if records[name] == nil {
+			records[name] = map[lens.Address]bool{}
+		}
+		records[name][a] = true
+	}
 	for _, e := range c.edits {
 		name := e.Space
 		if e.edit.Verdict != nil {
 			name = cmp.Or(e.edit.Verdict.Space, name)
 		}
-		if s := c.spaces[name]; s != nil && s.followed && s.denied == "" && (e.verdict() == nil || e.verdict().Code != lens.RecordErased) {
+		if s := c.spaces[name]; s != nil && s.followed && s.denied == "" && !e.notes.MayBeErased && (e.verdict() == nil || e.verdict().Code != lens.RecordErased) {
 			continue
 		}
 		for _, op := range e.edit.Ops {
@@ -114,10 +129,12 @@ func (c *Client) unwatched() map[string]map[lens.Address]bool {
 				if a.Home = cmp.Or(a.Home, e.Space); a.Home == name {
 					a.Home = ""
 				}
-				if records[name] == nil {
-					records[name] = map[lens.Address]bool{}
+				if !op.Provisional {
+					add(name, a)
 				}
-				records[name][a] = true
+				for _, asked := range provisionalRecords(&op) {
+					add(e.Space, asked)
+				}
 			}
 		}
 	}

@@ -125,6 +125,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Nodes of two releases in one cluster](growing-nodes.md) | How do commands and rows gain fields, and what happens to an SDK that is too old? |
 | [Converting release 0.1](converting-release-0.1.md) | How does what the first core stored become the second's, and how do we know that nothing was lost? |
 | [Converting devices' stores](converting-devices.md) | How does an old queue keep its meaning, when the device cannot know the server's new ids? |
+| [Records that release 0.1 had moved](records-that-had-moved.md) | How do spaces and devices that were converted alone find them, and which records can no amendment repair? |
 | [Finishing the upgrade](finishing-the-upgrade.md) | What becomes of work that was under way in 0.1, how is its reader frozen, and how long is the downtime? |
 
 ### Testing

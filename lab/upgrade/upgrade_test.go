@@ -35,6 +35,12 @@ func TestUnfinishedWorkGoesOn(t *testing.T) {
 	run(t, "node", "lab/upgrade/unfinished.test.mjs")
 }
 
+func TestRecordsThatHadMovedAreFound(t *testing.T) {
+	t.Chdir("../..")
+	t.Setenv("SHAPESHIFT_BIN", localtest.Binary(t))
+	run(t, "node", "lab/upgrade/travels.test.mjs")
+}
+
 // unpack returns a folder with what testdata/surroundings.sh has recorded.
 func unpack(t *testing.T) string {
 	dir := t.TempDir()

@@ -31,6 +31,11 @@ func (g *graph) approaches(s *Slot, leaving *Hop) (all []approach) {
 	return all
 }
 
+// ConvertsItems reports whether a write to s reaches a lens that has expressions over items.
+func (s *Slot) ConvertsItems() bool {
+	return slices.ContainsFunc(s.route, func(h *Hop) bool { return h.Items != nil && h.Items.Computes() && len(h.From) > 1 })
+}
+
 // gaps returns the fields, inside the items of f, on which a lens fails. Each offers what the other side holds there.
 func (t *Translator) gaps(f *field, folded *fold, cells []Cell) (untranslated []Untranslated) {
 	for _, a := range f.approaches {

@@ -136,6 +136,10 @@ type ItemNotes struct {
 // ConvertedHome starts the home of each record that release 0.1 has moved. Its identity in that release follows, in base 36.
 const ConvertedHome = "release-0.1:"
 
+// SeenAt follows the home in a question about the record of a provisional op, and is followed by the position of that op's cursor.
+// No space has it in its name.
+const SeenAt = " at "
+
 // A Parent is a record that an op's record is below.
 type Parent struct {
 	// Slot is the link, or the reference that cascades.

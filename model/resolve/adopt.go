@@ -46,6 +46,11 @@ func AdoptTickets(r *Record, tickets []lens.OpKey, by lens.Cursor) {
 	}
 }
 
+// AdoptOutlived notes that a record's history does not have all that an amendment needs to repair a field: see [Record.Outlived].
+func (res *Resolver) AdoptOutlived(r *Record, slot schema.Slot) {
+	r.append(&entry{kind: outlivedEntry, revision: res.revision, effect: lens.Effect{Omitted: []schema.Slot{slot}}})
+}
+
 // bySettlement stands for the subject of an op whose hidden work a settlement has kept. If release 0.1 had rejected that work, the
 // settlement has written it, and a retry must not. A conflict of that release names the first op of its edit, whichever did the work.
 const bySettlement = "\x00settlement"

@@ -60,10 +60,10 @@ var Unrepaired = query.Read[Inquiry, Listed]{Name: "unrepaired", Run: func(r *sp
 	return page, nil
 }}
 
-// mayLackHistory ranges in order over the records after one that may have lost part of their history. Until a space has dropped any,
-// those are the records that have come from another.
+// mayLackHistory ranges in order over the records after one that may have lost part of their history. Unless a space has dropped any,
+// or comes from release 0.1, those are the records that have come from another.
 func mayLackHistory(v *space.View, after lens.Key) iter.Seq[lens.Key] {
-	if upkeep.HistoryFloor(v) > 0 {
+	if upkeep.HistoryFloor(v) > 0 || v.Layout().Converted > 0 {
 		return func(yield func(lens.Key) bool) {
 			v.Keys(after)(func(key lens.Key, _ *space.Page) bool { return yield(key) })
 		}

@@ -89,6 +89,8 @@ type Order struct {
 	OnlyUnborn bool
 	// CheckedGifts is how many items that the records have had from others have been looked into.
 	CheckedGifts int
+	// From is the space whose pointers have led to this one, if any have.
+	From string `json:",omitempty"`
 }
 
 // ErrUnknown says that a space has no trace of the record that was to be erased.
@@ -172,7 +174,9 @@ func (e *Eraser) send(ctx context.Context, order *Order) (answer orderAnswer, er
 		} else if visited = append(visited, order.Space); slices.Contains(visited, answer.Pointer) && !pause.For(ctx, rest) {
 			return answer, fmt.Errorf("the record is moving to another space: %w", ctx.Err())
 		}
-		order.Space = answer.Pointer
+		if answer.Pointer != order.Space {
+			order.From, order.Space = visited[0], answer.Pointer
+		}
 	}
 }
 

@@ -34,6 +34,9 @@ func (e *Eraser) takeOrder(ctx context.Context, shard uint32, order Order) (answ
 	s := &site{e, ctx, shard, order.Space}
 	var hasTrace, needsTrace bool
 	work := func(tx *lead.Tx) {
+		if order.From != "" {
+			order.Home = seat.Renamed(tx.View, lens.Address{Key: order.Record, Home: order.Home}, order.From).Home
+		}
 		a, isKnown := addressOf(tx.View, &order)
 		own := seatOf(tx.View, a)
 		answer = orderAnswer{Home: cmp.Or(a.Home, s.name), Pointer: own.Pointer}

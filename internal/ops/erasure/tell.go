@@ -48,16 +48,19 @@ func decodeAddresses(encoded []byte) []lens.Address {
 // readHolders returns a notice for each space of a shard that has a row for any of some addresses.
 var readHolders = query.Read[[]byte, []notice]{Name: "holders", Run: func(r *space.Reader, encoded []byte) (found []notice, _ error) {
 	addresses, isWanted := decodeAddresses(encoded), map[lens.Address]bool{}
+	isConverted := map[lens.Key]bool{}
 	for _, a := range addresses {
-		isWanted[a] = true
+		isWanted[a], isConverted[a.Key] = true, isConverted[a.Key] || seat.IsConverted(a.Home)
 	}
 	for name := range seat.Spaces(r) {
-		var held []lens.Address
+		var held, doubted []lens.Address
 		v := r.Space(name)
 		look := func(key lens.Key, seats seat.Seats) {
 			for _, s := range seats {
 				if a := (lens.Address{Key: key, Home: cmp.Or(s.Home, name)}); isWanted[a] {
 					held = append(held, a)
+				} else if isConverted[key] && seat.IsConverted(s.Home) && !s.IsHere() && !s.Erased { // see [seat.Renamed]
+					doubted = append(doubted, a)
 				}
 			}
 		}
@@ -72,6 +75,9 @@ var readHolders = query.Read[[]byte, []notice]{Name: "holders", Run: func(r *spa
 		}
 		if len(held) > 0 {
 			found = append(found, notice{Space: name, Addresses: encodeAddresses(held)})
+		}
+		if len(doubted) > 0 {
+			found = append(found, notice{Space: name, Addresses: encodeAddresses(doubted), OnlyWatch: true})
 		}
 	}
 	return found, nil

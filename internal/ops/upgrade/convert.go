@@ -2,7 +2,7 @@
 // a part of a backup in the present format, so no other package ever reads an old byte. docs/upgrading.md is the guide.
 //
 // convert.go converts a space. records.go, claims.go and package cells do its records, log.go its retained log, kept.go its rejected
-// edits and receipts, and moves.go, erased.go and files.go the rest. Work that was under way becomes this release's own unfinished work.
+// edits and receipts, and moves.go, traces.go, erased.go and files.go the rest. Work that was under way becomes this release's own unfinished work.
 // check.go compares the result with what the old code reads.
 //
 // shards.go converts many spaces at once, for backup.go or for a stopped node in directory.go. join.go fills the new cluster from such nodes.
@@ -18,6 +18,7 @@ import (
 	oldspace "github.com/shapeshift-sync/shapeshift/internal/release01/space"
 	oldwire "github.com/shapeshift-sync/shapeshift/internal/release01/wire"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
@@ -47,6 +48,8 @@ type converter struct {
 	// These are gathered for the records, which are converted last. tickets are those of the edits that must not be applied again.
 	conflicts map[oldwire.Key][]oldlens.Conflict
 	tickets   map[oldwire.Key][]lens.OpKey
+	// traces has what other spaces may ask about the records that have come or gone.
+	traces map[oldwire.Key]*seat.Trace
 	// erasing has the addresses whose erasure is under way.
 	erasing map[lens.Address]bool
 	// sources has the spaces from which each file that has yet to arrive may come.
@@ -90,6 +93,7 @@ func (c *converter) convert(tx *lead.Tx) error {
 	c.New, c.resolver, c.report = tx.Translator(), tx.Facts().Resolver, Report{Spaces: 1}
 	c.erasures(tx)
 	c.gatherTickets()
+	c.gatherWays()
 	c.gatherConflicts()
 	c.gatherAwaitedFiles()
 	tx.BeginAfter(c.view.Floor())
@@ -99,6 +103,7 @@ func (c *converter) convert(tx *lead.Tx) error {
 	}
 	c.verdicts(tx)
 	c.seats(tx)
+	c.putTraces(tx)
 	if c.files(tx); tx.Head() == 0 {
 		return nil
 	}

@@ -91,7 +91,7 @@ func (p *replay) edit(change *oldwire.Change, edit *oldwire.Edit, from *oldlens.
 		old := &edit.Ops[i]
 		at := lens.Address{Key: cells.KeyOf(old.Table, old.ID)}
 		at.Home = p.homeAt(at.Key, from.Position)
-		switch {
+		switch p.trace(change, old, &from.Stamp); {
 		case old.Kind == oldlens.Forward:
 		case old.Kind == oldlens.Purge && change.Author != "": // it is what an erasure has left of an op
 			ops = append(ops, lens.Op{Address: at})

@@ -11,6 +11,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/program"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/resolve"
+	"github.com/shapeshift-sync/shapeshift/model/schema"
 )
 
 // writerOf returns the number of a writer that sent its edits to a space. That of a device is its launch.
@@ -45,9 +46,24 @@ func (c *converter) wholeRecord(old oldwire.Key, was *oldlens.Record, home strin
 			c.report.Conflicts++
 		}
 	}
+	for _, field := range c.unrepairable(was) {
+		c.resolver.AdoptOutlived(r, field.ID)
+	}
 	c.resolver.Attribute(key.Table, r, c.attributions(was, &r.Record))
 	c.report.Records++
 	return r
+}
+
+// unrepairable returns the arrays of a record that have been changed behind a lens which converts their items. Release 0.1 told such items
+// apart by their converted values, and so has the upgrade. If the lens is wrong, so may their hidden ids be, and no amendment changes those.
+func (c *converter) unrepairable(old *oldlens.Record) (fields []*lens.Slot) {
+	for _, cell := range old.Cells {
+		s := c.New.Slot(schema.Slot(cell.Slot))
+		if s != nil && cell.Position != old.Born/lens.MaxOps && !slices.Contains(fields, s.Field()[0]) && s.ConvertsItems() {
+			fields = append(fields, s.Field()[0])
+		}
+	}
+	return fields
 }
 
 // gatherConflicts finds each conflict that release 0.1 lists. Its server never heard that one was settled.

@@ -2,6 +2,7 @@ package decide
 
 import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/space"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -78,7 +79,7 @@ func (w *work) mayBeForgotten() (isWithin bool) {
 // dropForeignCursor takes its cursor from an op that has followed a move of release 0.1, and reports whether it did. That release
 // renumbered a record as it moved, so a position in the space that it left says nothing of what was seen. Only a base can.
 func (w *work) dropForeignCursor(op *lens.Op) bool {
-	if !w.isGuest() || !isConverted(op.Home) || op.Seen.Cursor.Position == 0 ||
+	if !w.isGuest() || !seat.IsConverted(op.Home) || op.Seen.Cursor.Position == 0 ||
 		w.seatOf(op.Address).Stay > w.tx.Layout().Converted && op.Seen.Cursor.Position <= w.tx.Head() {
 		return false
 	}

@@ -2,7 +2,6 @@ package decide
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
 	"github.com/shapeshift-sync/shapeshift/model/items"
@@ -20,20 +19,19 @@ func (w *work) findHomes(e *edit) {
 	for i := range w.edit.Ops {
 		op := &w.edit.Ops[i]
 		if !op.Provisional {
+			hasAny = w.request.Visit != nil && w.rename(op) || hasAny
 			continue
 		}
 		hasAny = true
-		if parent, isSpelled := w.parentOf(op); parent.ID != "" && !isSpelled && w.homeSeen(op, parent.Key) != "" {
+		if parent, isSpelled := w.parentOf(op); parent.ID != "" && !isSpelled && w.homeMeant(op, parent.Address) != "" {
 			op.Parents = append(slices.Clip(op.Parents), parent)
 		}
 		for a := range addressesIn(op) {
-			if a.Home == "" {
-				a.Home = w.homeSeen(op, a.Key)
-			}
+			a.Home = w.homeMeant(op, *a)
 		}
 		// In release 0.1 the positions of two spaces had nothing to do with each other, and nor had those of two epochs. Only the bases
 		// then say what was seen.
-		if w.isGuest() && isConverted(op.Home) || !slices.Contains(w.tx.Epochs(), op.Seen.Cursor.Epoch) {
+		if w.isGuest() && seat.IsConverted(op.Home) || !slices.Contains(w.tx.Epochs(), op.Seen.Cursor.Epoch) {
 			op.Seen = lens.Sight{Mine: op.Seen.Mine, Except: []lens.Exception{{NoCursor: true}}}
 		}
 	}
@@ -42,29 +40,38 @@ func (w *work) findHomes(e *edit) {
 	}
 }
 
-func isConverted(home string) bool { return strings.HasPrefix(home, lens.ConvertedHome) }
+// homeMeant returns the home of the record that a provisional op means by an address.
+func (w *work) homeMeant(op *lens.Op, a lens.Address) string {
+	if !w.isGuest() {
+		a.Home = w.seats.Read(w.tx.View, a.Key).HomeMeant(a.Home, op.Seen.Cursor.Position)
+	}
+	if w.isGuest() && a.Home == "" || seat.IsConverted(a.Home) {
+		return w.homeFound(a)
+	}
+	return a.Home
+}
 
-// homeSeen returns the home of the record that had an id in the edit's space at an op's cursor, if release 0.1 ever moved it.
-func (w *work) homeSeen(op *lens.Op, key lens.Key) string {
-	if w.isGuest() {
-		for _, a := range w.request.Visit.Named {
-			if a.Key == key && isConverted(a.Home) {
-				return a.Home
+// rename gives an op the homes under which its records have been found, and reports whether that changes any.
+func (w *work) rename(op *lens.Op) (isChanged bool) {
+	for a := range addressesIn(op) {
+		if home := a.Home; seat.IsConverted(home) {
+			a.Home = w.homeFound(*a)
+			isChanged = isChanged || a.Home != home
+		}
+	}
+	return isChanged
+}
+
+// homeFound returns the home under which a carrier has found a record that release 0.1 had moved: see [seat.Renamed].
+func (w *work) homeFound(a lens.Address) string {
+	if visit := w.request.Visit; visit != nil && !slices.Contains(visit.Named, a) {
+		for _, found := range visit.Named {
+			if found.Key == a.Key && seat.IsConverted(found.Home) {
+				return found.Home
 			}
 		}
-		return ""
 	}
-	seats, seen := w.seats.Read(w.tx.View, key), op.Seen.Cursor.Position
-	var next seat.Seat // the first to leave after the cursor
-	for _, s := range seats {
-		if isConverted(s.Home) && seen != 0 && s.Left > seen && (next.Left == 0 || s.Left < next.Left) {
-			next = s
-		}
-	}
-	if owner, _ := seats.Owner(); next.Left == 0 && isConverted(owner.Home) {
-		return owner.Home
-	}
-	return next.Home
+	return a.Home
 }
 
 // findItems gives provisional ops the ids that their items and conflicts have in the present records.

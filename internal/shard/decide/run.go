@@ -95,7 +95,8 @@ func (w *work) decideRun(bodies wire.Edits) (outcome wire.Outcome) {
 			return outcome
 		}
 	}
-	if run.Seq > rs.next && !w.isGuest() { // the edits in the gap may have been rejected in another space
+	isExplained := run.Seq == rs.next+1 && run.Before != nil && run.Before.Code == ""
+	if run.Seq > rs.next && !w.isGuest() && !isExplained { // the edits in the gap may have been rejected in another space
 		w.standing.rejected = max(w.standing.rejected, w.tx.Head()+1)
 	}
 	var fresh []wire.Verdict

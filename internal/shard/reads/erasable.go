@@ -71,7 +71,8 @@ var Erased = query.Read[ErasedQuestion, []byte]{
 		mayAsk := q.MayRead || decide.HasWritten(v, q.Subject)
 		for _, a := range asked.Records {
 			local := seat.Rebase(a, q.Space, q.Space)
-			if seat.Read(v, a.Key).Of(local.Home).Erased && (mayAsk || seat.HasGuest(v, local, q.Subject)) {
+			seats := seat.Read(v, a.Key)
+			if local.Home = seats.HomeAsked(local.Home); seats.Of(local.Home).Erased && (mayAsk || seat.HasGuest(v, local, q.Subject)) {
 				answer.Records = append(answer.Records, a)
 			}
 		}

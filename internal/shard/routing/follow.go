@@ -40,12 +40,19 @@ type Place struct {
 	Holders []string `json:",omitempty"`
 }
 
+// addressOf returns the address of the seat, with its home.
+func (p *Place) addressOf(key lens.Key) lens.Address {
+	return seat.Rebase(lens.Address{Key: key, Home: p.Home}, p.Space, "")
+}
+
 type seatQuestion struct {
 	Space string
 	// Addresses name their homes. They travel as bytes, since a rejected edit's ids need not be text.
 	Addresses []byte
 	// Subject, unless it is empty, has sent an edit to this space.
 	Subject string `json:",omitempty"`
+	// From is the space whose pointers have led here. It is empty in the first question, which is to that space.
+	From string `json:",omitempty"`
 	// Program is the [decide.ProgramOf] for which the question is asked, or 0.
 	Program uint64 `json:",omitempty"`
 }
@@ -57,6 +64,9 @@ var readSeats = query.Read[seatQuestion, []Place]{
 		v, in := r.Space(q.Space), wire.NewReader(string(q.Addresses))
 		for in.More() {
 			a := seat.Rebase(wire.ReadAddress(&in), "", q.Space)
+			if q.From != "" {
+				a = seat.Renamed(v, a, q.From)
+			}
 			place := Place{Space: q.Space, Seat: seat.Read(v, a.Key).Of(a.Home)}
 			if place.IsHere() {
 				record := v.Record(a.Table, a.ID)
@@ -83,11 +93,11 @@ func (c *Client) Locate(ctx context.Context, account *budget.Account, from strin
 }
 
 func (c *Client) locate(ctx context.Context, account *budget.Account, from, subject string, program uint64, addresses []lens.Address) ([]Place, error) {
-	places := make([]Place, len(addresses))
+	places, addresses := make([]Place, len(addresses)), slices.Clone(addresses)
 	for i := range places {
 		places[i].Pointer = from
 	}
-	for range maxHops + len(addresses) {
+	for hop := range maxHops + len(addresses) {
 		next := slices.IndexFunc(places, func(p Place) bool { return !p.IsHere() })
 		if next < 0 {
 			return places, nil
@@ -95,6 +105,9 @@ func (c *Client) locate(ctx context.Context, account *budget.Account, from, subj
 		q, asked := seatQuestion{Space: places[next].Pointer, Program: program}, []int(nil)
 		if q.Space == from {
 			q.Subject = subject
+		}
+		if hop > 0 {
+			q.From = from
 		}
 		for i := range places {
 			if places[i].Pointer == q.Space {
@@ -111,7 +124,7 @@ func (c *Client) locate(ctx context.Context, account *budget.Account, from, subj
 		for j, i := range asked {
 			answers[j].IsCutOff = places[i].IsCutOff || answers[j].IsCutOff
 			answers[j].Held = append(places[i].Held, answers[j].Held...)
-			places[i] = answers[j]
+			places[i], addresses[i] = answers[j], answers[j].addressOf(addresses[i].Key)
 		}
 	}
 	return nil, fmt.Errorf("a record is still not found after %d spaces", maxHops)
@@ -125,6 +138,7 @@ type finding struct {
 	allowed bool
 	places  map[lens.Address]Place
 	held    []decide.HeldElsewhere
+	named   []lens.Address // those of the search, as their seats have them
 }
 
 // follow takes the next step with an edit that its own space cannot decide by itself. The reply has no outcomes.
@@ -145,7 +159,7 @@ func (k *carrier) follow(ctx context.Context, search *decide.Search) (decide.Rep
 	}
 	reply, err := k.send(ctx, found.Space, []Run{run}, &decide.Visit{
 		Space: found.Space, Stay: found.Stay, Apart: found.apart, Overtaken: run.Redo == nil && run.IsOvertaken(run.Seq, k.begun.Next),
-		Allowed: found.allowed, Named: search.Named, Held: found.held,
+		Allowed: found.allowed, Named: found.named, Held: found.held,
 	})
 	if err == nil && reply.Stop == decide.NotStopped && !run.Forbidden && run.Redo == nil {
 		// Its author may have had the record, in a history that a restore has lost.
@@ -206,7 +220,7 @@ func (k *carrier) find(ctx context.Context, search *decide.Search) (decide.Reply
 	found := &finding{Place: places[0], allowed: !slices.ContainsFunc(places, isForbidden), places: map[lens.Address]Place{}}
 	for i, a := range search.Named {
 		found.places[a], found.apart = places[i], found.apart || places[i].Space != found.Space
-		if len(places[i].Held) > 0 {
+		if found.named = append(found.named, places[i].addressOf(a.Key)); len(places[i].Held) > 0 {
 			found.held = append(found.held, decide.HeldElsewhere{Key: a.Key, Writes: string(places[i].Held)})
 		}
 	}

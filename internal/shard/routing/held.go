@@ -77,8 +77,14 @@ func (c *Client) Reapply(ctx context.Context, name string, position uint64, clai
 		return wire.Verdict{}, ErrNotKept
 	}
 	kept, t := found[0], c.Translator()
+	run := kept.Again(name, t, false, first...)
+	if kept.IsHeld() {
+		if err := c.skipApplied(ctx, &run); err != nil {
+			return wire.Verdict{}, err
+		}
+	}
 	outcomes, err := c.Submit(ctx, Submission{
-		Subject: kept.Subject, Author: kept.Author, Caller: t.Catalog().Head(), Runs: []Run{kept.Again(name, t, false, first...)},
+		Subject: kept.Subject, Author: kept.Author, Caller: t.Catalog().Head(), Runs: []Run{run},
 		Claims: claims, Admin: true, CanWrite: func(string) bool { return true },
 	})
 	if err != nil {
@@ -110,9 +116,6 @@ type dueSpaces struct {
 func (c *Client) RetryHeld(ctx context.Context, decider *decide.Decider, logger *slog.Logger) {
 	settled := map[shardInEpoch]uint64{} // the revision at which a shard had none that was due
 	for pause.For(ctx, catalogPoll) {
-		if c.Translator().Catalog().Rules() == nil {
-			continue
-		}
 		for shard := range uint32(c.Count()) {
 			if now := c.now(shard); !c.node.Leads(shard) {
 				delete(settled, now)
@@ -156,7 +159,11 @@ func (c *Client) releaseSome(ctx context.Context, name string) (bool, error) {
 	}
 	s := Submission{Subject: by.Subject, Author: by.Author, Caller: t.Catalog().Head(), Claims: by.Claims, Admin: by.Admin}
 	for _, kept := range due {
-		s.Runs = append(s.Runs, kept.Again(name, t, true))
+		run := kept.Again(name, t, true)
+		if err := c.skipApplied(ctx, &run); err != nil {
+			return false, err
+		}
+		s.Runs = append(s.Runs, run)
 	}
 	_, err = c.Submit(ctx, s)
 	return err == nil, err

@@ -6,9 +6,9 @@ import { decodeHead, decodeRecord, encodeRecord } from "../wire/record.js";
 import type { Readable } from "./buckets.js";
 import { changeHistory } from "./history.js";
 import { CONFLICTS, FILES, nameOfAddress, noteErasure, QUEUE, REJECTED, SENT } from "./layout.js";
-import { SPACES, UPLOADS, type OwnOp, type WrittenEdit } from "./layout.js";
+import { DOUBTED, SPACES, UPLOADS, type OwnOp, type WrittenEdit } from "./layout.js";
 import { placeOf } from "./places.js";
-import { createdBelow, filesIn, withoutValues } from "./queue.js";
+import { createdBelow, filesIn, flagged, withoutValues } from "./queue.js";
 import { redactor } from "./redact.js";
 import type { Transaction } from "./rows.js";
 
@@ -17,12 +17,25 @@ export interface Erasure extends Address {
   space: string;
 }
 
+/**
+ * Returns the address by which to ask about a record of an op. A provisional op may not have the real home, so the server goes by its cursor.
+ */
+const asked = ({ provisional, seen }: OwnOp, { table, id, home }: Address): Address => ({
+  table,
+  id,
+  home: provisional ? `${home ?? ""} at ${seen.cursor.position}` : home,
+});
+
+const nameIn = (space: string, address: Address) =>
+  `${space} ${nameOfAddress({ home: space, ...address })}`;
+
 /** Yields each value, with its record, in the conflicts and in the edits that are rejected or set aside. */
 function* keptValues(rows: Readable): Iterable<[space: string, record: Address, set: SlotValue]> {
   const edits = [...rows.all(REJECTED), ...[...rows.all(QUEUE)].filter(([, edit]) => edit.aside)];
-  for (const [, { space, ops }] of edits)
-    for (const op of ops)
-      for (const set of [...valuesOf(op), ...(op.carries ?? [])]) yield [space, op, set];
+  for (const [, edit] of edits)
+    for (const op of flagged(rows, edit))
+      for (const set of [...valuesOf(op), ...(op.carries ?? [])])
+        yield [edit.space, asked(op, op), set];
   for (const [, c] of rows.all(CONFLICTS))
     for (const set of [...c.lost.sets, ...c.won.sets]) yield [c.space, c, set];
 }
@@ -33,8 +46,11 @@ const valuesOf = ({ writes, move, shows = [] }: OwnOp): SlotValue[] =>
 /** Returns questions about the records whose values the device keeps, in the spaces from which no feed brings erasures. */
 export function erasureQuestions(rows: Readable, hasFeed: (space: string) => boolean): Erased[] {
   const bySpace = new Map<string, Map<string, Address>>();
-  for (const [space, { table, id, home = space }] of keptValues(rows)) {
-    if (hasFeed(space)) continue;
+  const unwatched: [string, Address, SlotValue?][] = [...keptValues(rows)].filter(
+    ([space]) => !hasFeed(space),
+  );
+  for (const [, each] of rows.all(DOUBTED)) unwatched.push([each.space, each]);
+  for (const [space, { table, id, home = space }] of unwatched) {
     const address = { table, id, ...(home !== space && { home }) };
     bySpace.set(
       space,
@@ -51,13 +67,14 @@ export function erasureQuestions(rows: Readable, hasFeed: (space: string) => boo
 
 /** Returns what the answer to one calls for. Every answer names all the erased fields, so most call for nothing. */
 export function erasuresIn(rows: Readable, { space, records }: Erased): Erasure[] {
+  const all = records.map((address) => ({ ...address, space }));
+  if (records.some((address) => rows.get(DOUBTED, nameIn(space, address)))) return all;
   const erased = new Set(records.map(nameOfKey));
   const { finds } = redactor(rows);
   const isErased = (record: Address, set: SlotValue) =>
     erased.has(nameOfKey(record)) || erased.has(`${set.slot} `) || finds(set);
   for (const [within, record, set] of records.length > 0 ? keptValues(rows) : [])
-    if (within === space && isErased(record, set))
-      return records.map((address) => ({ ...address, space }));
+    if (within === space && isErased(record, set)) return all;
   return [];
 }
 
@@ -71,11 +88,24 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
   const fields = new Set(erasures.flatMap(({ table, id }) => (id ? [] : table)));
   const stays = ({ slot }: SlotValue) => !fields.has(slot);
   const inside = redactor(tx);
+  const answered = new Set(records.map((record) => nameIn(record.space, record)));
+  const converted = new Set(
+    records.filter(({ home }) => home.startsWith("release-0.1:")).map(nameOfKey),
+  );
+  for (const name of answered) if (tx.get(DOUBTED, name)) tx.delete(DOUBTED, name);
 
   const redact = <T extends WrittenEdit>(edit: T): T => {
-    const isErased = ({ table, id, home = edit.space }: Address) =>
-      names.has(nameOfAddress({ table, id, home }));
-    const ops = edit.ops.map((op): OwnOp => {
+    const [{ space }, asSent] = [edit, flagged(tx, edit)];
+    const ops = edit.ops.map((op, i): OwnOp => {
+      const isErased = (address: Address) => {
+        if (names.has(nameOfAddress({ ...address, home: address.home ?? space }))) return true;
+        if (!asSent[i].provisional) return false;
+        const question = { ...asked(asSent[i], address), space };
+        const name = nameIn(space, question);
+        if (converted.has(nameOfKey(address)) && !answered.has(name) && !op.erased)
+          tx.put(DOUBTED, name, question);
+        return answered.has(name);
+      };
       // A record that is not born yet goes with its parent, and an item with the record that it was moving to.
       const goes =
         [op, ...createdBelow(op), ...(op.move ? [op.move.to] : [])].some(isErased) ||

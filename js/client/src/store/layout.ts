@@ -245,6 +245,8 @@ export const SENT: Bucket<{ space: string; user: string }> = "sent";
 export const FILES: Bucket<StoredFile> = "files";
 /** By space, how far release 0.1 had read it. An op that has seen no more is provisional. */
 export const CONVERTED: Bucket<Cursor> = "converted";
+/** The records of provisional ops that have the id of an erased one. Only their spaces can say whether they are the same. */
+export const DOUBTED: Bucket<Address & { space: string }> = "doubted";
 /**
  * Its one row stops a tab of release 0.1 that is still open when the store is converted. That tab checks the format only as
  * it opens. But it is not told what the conversion wrote, so it loads the store again, takes this row for damage, and writes no more.

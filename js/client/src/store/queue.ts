@@ -47,7 +47,7 @@ export function enqueue(tx: Transaction, edit: QueuedEdit): string {
 }
 
 /** Returns an edit's ops. Those that were made on a copy from release 0.1 are provisional. */
-function flagged(rows: Readable, { space, ops, made }: WrittenEdit): WrittenEdit["ops"] {
+export function flagged(rows: Readable, { space, ops, made }: WrittenEdit): WrittenEdit["ops"] {
   const copy = rows.get(CONVERTED, space);
   if (!copy) return ops;
   const isOld = ({ epoch, position }: Cursor) => epoch === copy.epoch && position <= copy.position;

@@ -236,6 +236,8 @@ export class Session {
     while (taken < frames.length && !(taken > 0 && enough())) {
       // Figures are taken from what was on show before the transaction, so no rejection may share one with a new doubt.
       if (frames[taken].kind === "verdicts" ? intake.hasReplaced : decided.length > 0) break;
+      // The questions that follow a barrier come from the rows before its transaction, and an erasure can add to those.
+      if (frames[taken].kind === "synced" && intake.erasures.length > 0) break;
       const frame = frames[taken++];
       if ("space" in frame && frame.kind !== "erased") {
         if (this.starved || !this.feeds.has(frame.space)) continue;
