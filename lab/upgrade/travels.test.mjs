@@ -155,16 +155,24 @@ for (const user of USERS) {
     });
 }
 
-test("a sum is not doubted because the edit before it has followed a record", async (t) => {
+/** Tom changes a record that has left, and then a sum. Returns how many conflicts that has. */
+async function changeSumAfter(t, set) {
   const w = await upgrade(t);
-  await w.launch("tom", async (db) => {
-    await db.space(A).inspections.update("tom-unseen", { title: "Later" });
+  const count = await w.launch("tom", async (db) => {
+    await db.space(A).inspections.update("tom-unseen", set);
     await db.space(A).inspections.update("tom-namesake", { bolts: 11 });
     await w.sync(db);
-    assert.deepEqual(
-      db.conflicts.filter(({ lost }) => lost.set?.bolts).length,
-      0,
-    );
+    return db.conflicts.filter(({ lost }) => lost.set?.bolts).length;
   });
   assert.equal((await w.must(recordAt(A, "tom-namesake"))).bolts, 31);
+  return count;
+}
+
+test("a sum is not doubted because the edit before it has followed a record", async (t) =>
+  assert.equal(await changeSumAfter(t, { title: "Later" }), 0));
+
+// This is expected to fail: see docs/known-issues.md.
+test("known issue: it is if that edit ends a push", async (t) => {
+  const count = await changeSumAfter(t, { title: "Later".repeat(120_000) });
+  assert.throws(() => assert.equal(count, 0));
 });
