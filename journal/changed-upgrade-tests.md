@@ -3,3 +3,4 @@
 | Test | Was | Is | Why |
 |---|---|---|---|
 | `TestAnAmendmentFailsUnlessItHasRepairedEveryMovedItem` | The command fails if the impact is incomplete | It fails if the impact is incomplete and the mock also refuses the full list | The command now asks for that list, page by page |
+| The story of `lab/released` | An admin applies Bo's refused edit. He syncs, and then retries it | He syncs, the admin applies it, and he retries it. Every expected value is the same | A device that has synced no longer lists such an edit as rejected |
