@@ -12,3 +12,11 @@
 | `lab/promises/restores/check.mjs` | `record_in_use` had no ground | It has one for the delete of a customer to whom an order has referred. An edit on top of such a delete may be `record_missing`, as after `id_taken` | The code is new, and the promises list it. The check does not verify that the order was unseen |
 | `lab/checks/ordinary` | A program need not be told if the winner was kept first | It must be, as a device must | Programs can now read notices |
 | `lab/promises/check.mjs` | A notice was a false conflict, since it has no values | It is judged as the server's conflict with the same record, loser and positions. With none it is still false | A loser now gets a notice from a space that she does not follow |
+
+## A second reading
+
+A tester who had not made these changes compared the three checkers' old and new rules, and sampled the changes to the SDK's tests.
+The judging of notices is as strict as before, and the check of ordinary use is stricter. **The checker of restores, as of `50a59411`, is weaker in two ways.**
+
+- Its rule that a retry must succeed (D24) leaves out `record_in_use`, which the table does not say. That rule had found that [such a retry is always rejected again](../js/client/test/entity-retry.test.ts).
+- It accepts `record_in_use` if any order ever named the customer, so it would pass a server that rejected nearly every such delete.
