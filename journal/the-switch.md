@@ -25,3 +25,20 @@ The small storm was timed in turn with release 0.1, with six cores for the nodes
 | `small-storm`: p99 time to synced | 146, 163, 164 ms | 184, 186, 229 ms | |
 | `hot-crew`: p99 time to synced | Not run | 3.1, 3.4, 3.8 s | 3 s |
 | `hot-crew-merging`: the same | Not run | 12.2, 12.5, 15.5 s | 3 s |
+
+## What the fixes after the switch cost
+
+The table above is from before the switch. Some sixty fixes followed, and none of these comparisons shows a cost beyond the noise. Each pair was timed in turn, on the same kind of machine, with no violation or wrong answer.
+
+| | Before | After |
+|---|---|---|
+| `small-storm`, the servers' CPU | Release 0.1: 44.1, 49.4, 50.8 s | `5f623750`: 39.1, 44.4, 45.2 s |
+| `hot-crew`, p99 | `b32a4bfa`: 3.6, 3.7, 3.8 s | `ff18a02d`: 3.6, 3.7, 3.8 s |
+| A device's return with 2,000 racing edits, the worst of nine cases | `a01032a6`: 4.0, 4.4 s | `c57162e1`: 3.6, 4.4 s |
+
+The last row has only two runs of each. A limit of two minutes on the whole script, which was too tight, cut off the third.
+
+## Charging for the leader's time
+
+The first core priced an edit's merges, rules and chains of ancestors, each by an estimate of its own. The second dropped those calls with the code around them, and no test noticed. A reading of the guide to limits against the code did.
+Since one leader now does all that work in one place, it measures the time and returns it with the verdicts, and the estimates are gone. This is among the changes in the `hot-crew` row. Its effect on `make bench-contain` has not been measured.
