@@ -36,3 +36,6 @@ Another model, which wrote none of these changes, asked whether each could let a
 
 The reader also changed one rule, which nobody else has checked. A run failed on an edit that deleted a job and restored it, since the checker wanted conflicts over work that was never out of sight.
 It now judges the last delete that outlasts its edit, by the same rule.
+
+Runs with moves failed too, since the checker did not know notices. It now accepts an entry that has only those, and a device's conflict that a notice in the log names for its user.
+It neither requires a notice nor compares its values. Nobody else has checked this change either.

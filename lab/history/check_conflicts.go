@@ -1,9 +1,28 @@
 package history
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/shapeshift-sync/shapeshift/model/lens"
+)
+
+// A notice tells a loser of a conflict whose record has left the space. It names the positions of the two sides.
+type notice struct {
+	loser     string
+	lost, won uint64
+}
+
+func (r *replay) noteNotices(e *lens.Effect) {
+	if r.notices == nil {
+		r.notices = map[notice]bool{}
+	}
+	for _, c := range e.Notices {
+		r.notices[notice{c.Lost.Author, c.Lost.Position, c.Won.Position}] = true
+	}
+}
 
 // checkConflicts checks that the server lists exactly the conflicts that the log has left open, and that each device which follows the
-// space has exactly those that concern it. The judge says whether they are the right ones.
+// space has exactly those that concern it, besides its notices. The judge says whether they are the right ones.
 func (r *replay) checkConflicts() {
 	r.checkTold("the server", "", r.audit.Version, r.audit.Conflicts)
 	for name, a := range r.authors {
@@ -27,7 +46,8 @@ func (r *replay) checkTold(by, author string, version uint32, told []Conflict) {
 		}
 	}
 	for _, c := range told {
-		if c.Space == r.name {
+		isNotice := owed[compact(c)] <= 0 && author != "" && r.notices[notice{author, c.Lost, c.Won}]
+		if c.Space == r.name && !isNotice {
 			owed[compact(c)]--
 		}
 	}

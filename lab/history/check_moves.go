@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -91,7 +92,8 @@ func (r *replay) checkOwnStep(p *place, step *lens.Step) {
 	e, key, present := step.Effect, step.Key, r.record(step.Key)
 	t, isAmended := r.versions.at(p.Revision), r.versions.isAmendedBy(p.Revision)
 	fail := func(format string) { r.fail(WorkIsKept, fmt.Sprintf(format, key.ID), r.story(key.ID, p)...) }
-	switch {
+	switch r.noteNotices(e); {
+	case len(e.Notices) > 0 && reflect.DeepEqual(*e, lens.Effect{Record: e.Record, Notices: e.Notices}):
 	case e.Kind == lens.Freeze:
 		r.frozen[key] = present.Clone()
 	case e.Kind == lens.Thaw:

@@ -24,6 +24,9 @@ type trial struct {
 
 // A replay takes one space through its log, and stops at each position that somebody read.
 type replay struct {
+	// notices are those in the log so far.
+	notices map[notice]bool
+
 	*trial
 	*space
 	state        *lens.State
