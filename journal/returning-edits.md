@@ -20,6 +20,18 @@ So a rank has an epoch, which counts only if one of the two ops was first applie
 
 A returning edit is also never `overtaken`. A backup can have a writer's later edit without an earlier one that followed its record to another shard, and the rank already protects the later work.
 
+## Two rivals that both give way
+
+Bo overwrites Ana's status unseen, and Cy, who has seen both, replaces it. If a restore loses all three and Cy is not the last to return, Ana's and Bo's writes never meet, since a field has only the claims that stand. Ana was not told in four of the six orders.
+
+| Option | Outcome |
+|---|---|
+| Count Ana's write as seen only if it was Cy's base | Not built. Any chain of three writes that returned out of order would be a false conflict |
+| Keep ended claims in the field's book | Not built. It is a second copy of the history, with its own codec, expiry and erasure |
+| Compare a write that gives way with its neighbours by rank in the history | Chosen. It stores nothing. Ana is told in all six orders, and in none if Bo had seen her write |
+
+The rule holds only where each write replaces the one before it. The loser of a part may be any number of writes back, and to find her takes a replay of the history in order of rank. That case, and writes to different forms of one field, stay [open](../docs/known-issues.md).
+
 ## Setting edits aside
 
 The leader must know that the restore asked for it. A row in each space misses the spaces that the backup lacks, and a row in the shard is lost in a split. So it is an epoch in the directory's record of the restore, which a node reads when the first such edit arrives.

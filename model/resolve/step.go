@@ -157,6 +157,9 @@ func (s *step) writeValue(f *compiledField, own *fieldClaims, w *lens.Write) {
 			s.report(lens.Conflict{Lost: side(loss.Lost), Won: side(loss.Won)})
 		}
 	}
+	if s.by.First.IsLost && !s.writesFromNote() && len(result.Cell) == 0 {
+		s.meetNeighbours(f, w, now)
+	}
 }
 
 // fieldWrite returns a write as package field takes it.

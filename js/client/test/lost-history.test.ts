@@ -7,39 +7,77 @@ import { launch, SPACE } from "./support/device.js";
 
 type Name = "ana" | "bo" | "cy";
 
-/** Bo overwrites Ana's status while she is away, and Cy replaces his. A restore loses all three, and they return in some order. */
-async function tellsAna(...order: Name[]) {
-  const { ana, bo, cy, backUp } = await crew({ status: "open" });
+const ORDERS: Name[][] = [
+  ["ana", "bo", "cy"],
+  ["bo", "ana", "cy"],
+  ["bo", "cy", "ana"],
+  ["cy", "ana", "bo"],
+  ["ana", "cy", "bo"],
+  ["cy", "bo", "ana"],
+];
+
+const inStatus = (status: string) => ({ status });
+const inItem = (text: string) => ({ parts: [{ text, done: false }] });
+
+/**
+ * Bo overwrites Ana's value while she is away, and Cy replaces his. A restore loses all three, and they return in some order.
+ * The result is Ana's conflicts.
+ */
+async function conflictsOfAna(
+  order: Name[],
+  set: (value: string) => object,
+  { hasBoSeen, later }: { hasBoSeen?: boolean; later?: string } = {},
+) {
+  const { ana, bo, cy, backUp } = await crew(set("open"), later);
   const restore = await backUp();
-  bo.db.disconnect();
-  await bo.jobs.update("j", { status: "done" });
-  await ana.jobs.update("j", { status: "unsafe" });
+  if (!hasBoSeen) bo.db.disconnect();
+  await ana.jobs.update("j", set("unsafe"));
   await ana.db.synced();
   ana.db.disconnect();
+  if (hasBoSeen) await bo.db.synced();
+  await bo.jobs.update("j", set("done"));
   bo.db.connect();
   for (const { db } of [bo, cy]) await db.synced();
-  await cy.jobs.update("j", { status: "billed" });
+  await cy.jobs.update("j", set("billed"));
   await cy.db.synced();
   const reopen = await restore();
   const back = [];
   for (const name of order) back.push(await reopen(name));
   const { db, jobs } = back[order.indexOf("ana")];
   await db.synced();
-  expect(jobs.get("j").status).toBe("billed");
-  expect(db.conflicts.map(({ lost }) => lost.value)).toEqual(["unsafe"]);
+  expect(jobs.get("j")).toMatchObject(set("billed"));
+  return db.conflicts;
 }
 
-test.each<Name[]>([
-  ["ana", "bo", "cy"],
-  ["bo", "ana", "cy"],
-])("a loser in a lost history is told if they return as %s, %s and %s", tellsAna);
+test.each(ORDERS)(
+  "a loser in a lost history is told if they return as %s, %s and %s",
+  async (...order) => {
+    const conflicts = await conflictsOfAna(order, inStatus);
+    expect(conflicts.map(({ lost }) => lost.value)).toEqual(["unsafe"]);
+  },
+);
 
-test.fails.each<Name[]>([
-  ["bo", "cy", "ana"],
-  ["cy", "ana", "bo"],
-  ["ana", "cy", "bo"],
-  ["cy", "bo", "ana"],
-])("and if they return as %s, %s and %s", tellsAna);
+test.each(ORDERS)(
+  "a value that had been seen is no conflict if they return as %s, %s and %s",
+  async (...order) =>
+    expect(await conflictsOfAna(order, inStatus, { hasBoSeen: true })).toEqual([]),
+);
+
+test.each(ORDERS)(
+  "the loser of an item's value is told if they return as %s, %s and %s",
+  async (...order) => expect(await conflictsOfAna(order, inItem)).toHaveLength(1),
+);
+
+const SPLIT = '{split: jobs.status, into: [state, place], separator: ", "}';
+const inPart = (state: string) => ({ status: `${state}, Dover` });
+
+test("the loser of a part is told if the newest write returns last", async () => {
+  expect(await conflictsOfAna(["bo", "ana", "cy"], inPart, { later: SPLIT })).toHaveLength(1);
+});
+
+test.fails("and if it does not", async () => {
+  expect(await conflictsOfAna(["bo", "cy", "ana"], inPart, { later: SPLIT })).toHaveLength(1);
+});
 
 test("pending work on a parent and an entity that a restore has lost is kept until those return", async () => {
   const { cluster, ana, backUp, schemaOf } = await crew(
