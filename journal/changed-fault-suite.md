@@ -39,3 +39,6 @@ It now judges the last delete that outlasts its edit, by the same rule.
 
 Runs with moves failed too, since the checker did not know notices. It now accepts an entry that has only those, and a device's conflict that a notice in the log names for its user.
 It neither requires a notice nor compares its values. Nobody else has checked this change either.
+
+A third model read the second reader's own two changes. A delete that its edit undoes hides nothing, so that rule is sound. A notice is accepted only if the log has it for that author and those positions, so no false conflict passes.
+But this checker does not require a notice, and so it cannot find a loser who is untold after a move. The check of ordinary use does that.

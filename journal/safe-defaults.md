@@ -80,3 +80,5 @@ So such text is refused unless it is written as an escape. Values that users wri
 | `lab/released`: late edits follow old moves | Sam, who is new, was applied | With tokens for the old space alone, Sam is `forbidden` and Sue is applied | [Only the old crew follows](seats.md#cutting-off-writers) |
 | The tablets in `routing`, and the erasure of a record that went round in circles | They had not read the space in a way that it could note | They have, and expect the same | The same |
 | The checks that wipe a cluster with its file store, and then reuse their tokens | They relied on a fresh backup | They give `--keep-tokens` | The exception is gone |
+
+A model that did not make these changes read the table, and not the tests. Each row makes the product stricter, and asserts that.
