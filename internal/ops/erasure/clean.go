@@ -156,16 +156,11 @@ func (s *site) revisePages(fields []schema.Slot) (head uint64, _ error) {
 func (s *site) blankEdits(after uint64, dropsNotes bool) error {
 	var gone *targets
 	var kept, logged []uint64
-	var folded uint64
-	alter := func(change *wire.Change, notes *space.Notes) bool {
-		isAltered := gone.blankChange(change)
-		if (isAltered || dropsNotes) && len(*notes) > 0 && change.Last() <= folded { // only a fold needs them
-			*notes, isAltered = nil, true
-		}
-		return isAltered
+	blank := func(change *wire.Change, notes space.Notes) bool {
+		return gone.blankChange(change) || dropsNotes && len(notes) > 0
 	}
 	err := s.read(func(v *space.View) {
-		if gone, folded = readTargets(v), v.Folded(); len(gone.records)+len(gone.fields) == 0 {
+		if gone = readTargets(v); len(gone.records)+len(gone.fields) == 0 {
 			return
 		}
 		for edit := range decide.KeptAfter(v, after) {
@@ -174,7 +169,7 @@ func (s *site) blankEdits(after uint64, dropsNotes bool) error {
 			}
 		}
 		for change, notes := range v.Log(after) {
-			if alter(change, &notes) {
+			if blank(change, notes) {
 				logged = append(logged, change.Position)
 			}
 		}
@@ -206,15 +201,41 @@ func (s *site) blankEdits(after uint64, dropsNotes bool) error {
 	}
 	for len(logged) > 0 && err == nil {
 		var through uint64
-		err = s.do(func(tx *lead.Tx) {
-			through = tx.RewriteLog(logged[0]-1, 1, alter)
-			tx.DropMemos()
-			erase.NoteRewrite(tx)
-		})
+		through, err = s.rewriteEntry(logged[0], blank)
 		logged = slices.DeleteFunc(logged, func(position uint64) bool { return position <= through })
 	}
 	if err != nil {
 		return err
 	}
 	return s.do(condemn)
+}
+
+// rewriteEntry blanks the changes in the log's entry that has a position, and returns where the entry ends.
+//
+// A change that is blanked loses its notes in the same step, since no later search could tell that they have erased values.
+// A fold needs those notes, so it must come first.
+func (s *site) rewriteEntry(position uint64, blank func(*wire.Change, space.Notes) bool) (through uint64, _ error) {
+	for {
+		var unfolded uint64
+		err := s.do(func(tx *lead.Tx) {
+			through = tx.RewriteLog(position-1, 1, func(change *wire.Change, notes *space.Notes) bool {
+				blanked := *change
+				if !blank(&blanked, *notes) {
+					return false
+				} else if len(*notes) > 0 && change.Last() > tx.Folded() {
+					unfolded = change.Last()
+					return false
+				}
+				*change, *notes = blanked, nil
+				return true
+			})
+			tx.DropMemos()
+			erase.NoteRewrite(tx)
+		})
+		if err != nil || unfolded == 0 {
+			return through, err
+		} else if err := s.fold(unfolded); err != nil {
+			return 0, err
+		}
+	}
 }
