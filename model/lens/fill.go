@@ -28,6 +28,16 @@ func (s *Slot) fills() bool {
 	return s.amendable && !s.IsStarted()
 }
 
+// IsChosen reports whether a cell has a value that its author gave. A fill can, since a create of a record on show sends the values
+// that it repeats as fills. Those become cells if the create that had put the record on show is rejected.
+func (t *Translator) IsChosen(c *Cell) bool {
+	if !c.Fill {
+		return true
+	}
+	s := t.Slot(c.Slot)
+	return s != nil && s.condition == nil && c.Value != s.fallback && c.Value != value.Null
+}
+
 // findIdle notes whether s starts with its default, and is one part of an older field that starts empty.
 func (s *Slot) findIdle() {
 	s.idle = s.fallback != value.Null && s.initial == s.fallback && slices.ContainsFunc(s.graph.slots, func(older *Slot) bool {

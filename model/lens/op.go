@@ -119,7 +119,7 @@ type Write struct {
 	Base value.Diff
 	// Increment says that the author meant to add the difference between Base and Value, whatever the figure is.
 	Increment bool
-	// Fill says that the author left the field out of a create, and that the value is its default.
+	// Fill says that the author left the field out of a create, and that the value is its default, or else that the value was on show.
 	Fill bool
 	// Items is nil unless the value has items of which there is more to say.
 	Items *ItemNotes

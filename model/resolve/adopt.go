@@ -75,7 +75,7 @@ func (res *Resolver) Attribute(table schema.Slot, r *Record, all []Attribution) 
 	kept := res.claimsOf(table, r).clone()
 	for _, a := range all {
 		isPart := func(f fieldClaims) bool { return res.sameField(f.slot, a.Slot) }
-		supposed := new(Record).claimsOn(a.Claimed)
+		supposed := new(Record).claimsOn(res.t, a.Claimed)
 		supposed.cells = slices.Concat(r.Cells, a.Undone, a.Claimed)
 		for _, step := range a.Steps {
 			res.follow(table, supposed, &entry{revision: res.revision, stamp: step.Stamp, op: step.Op})

@@ -34,7 +34,7 @@ func (res *Resolver) claimsOf(table schema.Slot, r *Record) *claims {
 	if r.claims == nil && r.checkpoint != "" {
 		r.claims = decodeClaims(r.checkpoint)
 	} else if r.claims == nil {
-		r.claims = r.originalClaims()
+		r.claims = r.claimsOn(res.t, r.start())
 	}
 	if r.claims.offset == len(r.history) {
 		return r.claims
@@ -61,11 +61,8 @@ func (c *claims) scratch() *claims {
 	return own
 }
 
-// originalClaims gives each original cell's op a claim on its value.
-func (r *Record) originalClaims() *claims { return r.claimsOn(r.start()) }
-
-// claimsOn is originalClaims for some of those cells.
-func (r *Record) claimsOn(cells []lens.Cell) *claims {
+// claimsOn gives the op of each of some original cells a claim on its value, if its author chose that.
+func (r *Record) claimsOn(t *lens.Translator, cells []lens.Cell) *claims {
 	c := &claims{cells: cells}
 	for _, raw := range r.entries(0) {
 		if raw.kind() == birthEntry {
@@ -85,7 +82,7 @@ func (r *Record) claimsOn(cells []lens.Cell) *claims {
 		for set := range cell.All {
 			book = book.Imply(uint32(set.Slot), set.Value, by)
 		}
-		if !cell.Fill {
+		if t.IsChosen(cell) {
 			c.fields = append(c.fields, fieldClaims{slot: cell.Slot, book: book})
 		}
 	}

@@ -58,7 +58,7 @@ func (res *Resolver) HeadOf(table schema.Slot, r *Record, slot schema.Slot) Head
 	if c == nil && r.checkpoint != "" {
 		c = decodeClaims(r.checkpoint)
 	} else if c == nil {
-		c = r.claimsOn(keeping(r.start(), func(c *lens.Cell) bool { return h.has(c.Slot) }))
+		c = r.claimsOn(res.t, keeping(r.start(), func(c *lens.Cell) bool { return h.has(c.Slot) }))
 	}
 	var own []*entry
 	for _, raw := range r.entries(c.offset) {

@@ -172,6 +172,7 @@ func (s *step) fieldWrite(f *compiledField, w *lens.Write, now field.State) fiel
 			return view.Saw(s.by)
 		},
 	}
+	write.View.HasBase = w.Base != ""
 	write.BeforeBirth = s.claims.birth != nil && !s.by.Program && !write.View.Saw(s.claims.birth)
 	if w.Base != "" {
 		write.Base = w.Base.Apply(w.Value).Decode()

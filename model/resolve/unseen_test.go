@@ -8,6 +8,7 @@ import (
 
 	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
+	"github.com/shapeshift-sync/shapeshift/model/pending"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/schema/migration"
 	"github.com/shapeshift-sync/shapeshift/model/story"
@@ -116,5 +117,39 @@ func TestWhatAnotherLensLeavesOfAPartIsStillItsAuthors(t *testing.T) {
 	saveJob(ana, 3, "update", values{"x": "88, by the gate"})
 	saveJob(s.NewDevice("bo"), 2, "update", values{"north": 53})
 	saveJob(cy, 1, "update", values{"point": "elsewhere"})
+	needLoser(t, s, "ana")
+}
+
+func draftJob(d *story.Device, op string, set values) *pending.Edit {
+	return must.Get(d.Edit(1, []lens.NamedOp{{Op: op, Collection: "jobs", ID: "j", Set: set}}, false))
+}
+
+func TestACreateHasSeenItsAuthorsEditsUnderARejectedOne(t *testing.T) {
+	s := newJobs()
+	ana := s.NewDevice("ana")
+	saveJob(s.NewDevice("bo"), 1, "create", nil)
+	blind, first := draftJob(ana, "update", values{"title": "Pump"}), draftJob(ana, "create", values{"title": "Pump"})
+	refused, second := draftJob(ana, "update", values{"title": "Tap"}), draftJob(ana, "create", values{"title": "Valve"})
+	ana.Send(blind, "")
+	ana.Send(first, "")
+	ana.Send(refused, lens.RuleRefused)
+	ana.Send(second, "")
+	if job, _ := s.Public.Get(1, "jobs", "j"); job["title"] != "Valve" {
+		t.Errorf("the job is %v", job)
+	}
+	for _, record := range s.Public.All {
+		if len(record.Conflicts) > 0 {
+			t.Errorf("she has the conflicts %v", record.Conflicts)
+		}
+	}
+}
+
+func TestAValueThatIsTypedAgainAfterARejectedCreateIsItsAuthors(t *testing.T) {
+	s := newJobs()
+	ana, bo := s.NewDevice("ana"), s.NewDevice("bo")
+	refused, second := draftJob(ana, "create", values{"title": "Pump"}), draftJob(ana, "create", values{"title": "Pump"})
+	ana.Send(refused, lens.RuleRefused)
+	ana.Send(second, "")
+	saveJob(bo, 1, "create", values{"title": "Valve"})
 	needLoser(t, s, "ana")
 }

@@ -69,6 +69,8 @@ type View struct {
 	older   []lens.Cursor // of the exceptions that apply
 	// NoCursor says that only a write's base shows what its author had seen of other writers.
 	NoCursor bool
+	// HasBase says that the op gives a base for the thing. Its record was then on show, with its author's pending edits.
+	HasBase bool
 }
 
 // View returns what the op's author had seen of the thing that these of its exceptions are about.
@@ -97,7 +99,7 @@ func (v *View) IsOwnProgram(other *Actor) bool {
 func (v *View) made(other *Actor) bool {
 	mine, theirs := v.by.Op, other.Op
 	if mine.Writer == theirs.Writer && v.by.Subject == other.Subject {
-		return theirs.Seq == mine.Seq || theirs.Seq < mine.Seq && !v.by.Program && !(v.by.Create && v.SawNothing())
+		return theirs.Seq == mine.Seq || theirs.Seq < mine.Seq && !v.by.Program && (v.HasBase || !v.by.Create || !v.SawNothing())
 	}
 	return slices.ContainsFunc(v.by.Seen.Mine, func(n lens.Numbered) bool { return n.Writer == theirs.Writer && theirs.Seq <= n.Seq })
 }
