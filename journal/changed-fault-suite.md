@@ -42,3 +42,22 @@ It neither requires a notice nor compares its values. Nobody else has checked th
 
 A third model read the second reader's own two changes. A delete that its edit undoes hides nothing, so that rule is sound. A notice is accepted only if the log has it for that author and those positions, so no false conflict passes.
 But this checker does not require a notice, and so it cannot find a loser who is untold after a move. The check of ordinary use does that.
+
+## The short run on a busy machine
+
+With six side by side, 11 of 12 runs of `TestShortRun`'s configuration failed. A slow machine gives devices long backlogs, so more creates lie on top of edits that are later rejected. Two causes were the product's:
+
+| Runs | Symptom | Cause and fix |
+|---|---|---|
+| 10 | A device's second create conflicted with its own earlier edit | An exception with the zero cursor was taken to mean that nothing was on show, but a write inherits one from any pending write to a record that the device lacked. A write that has a base has now seen its writer's edits |
+| 2 | A status was overwritten in silence | Its author had typed it again over her pending create, so it was sent as a fill. That create was rejected, and a fill had no claim. A fill that is no default, null or pin now has one. To ask the lenses which defaults a create would fill in failed, since an amendment then gave a follower other claims than the leader's |
+
+Three rules of the checker changed. Nobody else has checked these changes yet.
+
+| Runs | Before | Now | Why |
+|---|---|---|---|
+| 2 | A device's create had seen whatever its cursor had reached | It has seen nothing if it gives no base, although its record exists and has never been deleted | A pending delete, later rejected, had hidden the record. The leader notes this in the logged op, but the judge reads the device's bytes. It works the fact out for itself, and now requires a conflict for each colleague's value that such a create replaces |
+| 1 | A rejected edit with no verdict showed whole or not at all | It may also lack exactly those ops whose records have had a later edit by its author | [The device's specification](../spec/device.md#7-showing-pending-edits) takes an op off the show at that moment |
+| 0 | A first create's fill of null needed a conflict if it was replaced unseen | It needs none | Its author left the field empty, as it was on show. This was found by reading, and three histories had one such fill in all |
+
+The kept histories of the first two rows failed before these changes, and those violations are gone after them. The changes have no smaller tests.

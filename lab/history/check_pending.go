@@ -57,6 +57,19 @@ func (r *replay) has(rd *read, e *edit, op *lens.Op) bool {
 	return e.place.Position <= r.position || !rd.Local
 }
 
+// withoutPassedOps leaves out each op of a rejected edit whose record has had a later edit by its author. A device takes that op off
+// the show at once, and the edit's others when it has the verdict.
+func (r *replay) withoutPassedOps(pending []shownEdit) []shownEdit {
+	pending = slices.Clone(pending)
+	for i, e := range pending {
+		if e.rejected() && e.place != nil {
+			isLater := func(p *place) bool { return p.Author == e.Author && p.Position > e.place.Position }
+			pending[i].ops = slices.DeleteFunc(slices.Clone(e.ops), func(op lens.Op) bool { return slices.ContainsFunc(r.touched[op.ID], isLater) })
+		}
+	}
+	return pending
+}
+
 // maxDoubts is how many doubts about a read are tried in every combination.
 const maxDoubts = 10
 

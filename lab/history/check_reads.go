@@ -33,10 +33,12 @@ func (r *replay) checkRead(rd *read) (done bool) {
 	}
 	rd.doubted = r.doubtedFields(rd, pending)
 	got = without(got, rd.doubted)
-	for shown := range waysToShow(pending) {
-		if slices.ContainsFunc(eras, func(t *lens.Translator) bool { return reflect.DeepEqual(got, r.view(t, rd, shown)) }) {
-			r.checkWindow(rd)
-			return true
+	for _, edits := range [][]shownEdit{pending, r.withoutPassedOps(pending)} {
+		for shown := range waysToShow(edits) {
+			if slices.ContainsFunc(eras, func(t *lens.Translator) bool { return reflect.DeepEqual(got, r.view(t, rd, shown)) }) {
+				r.checkWindow(rd)
+				return true
+			}
 		}
 	}
 	if r.position < min(rd.CursorAfter, r.audit.Head) {

@@ -94,7 +94,9 @@ func (r *record) judgeValue(writes []change) {
 			}
 			return !stays || !agrees || old.by.Writer == w.by.Writer
 		})
-		standing = append(standing, w)
+		if w.value != value.Null || !w.by.Find(w.slot.ID).Fill { // a create that left a field empty has nothing to lose there
+			standing = append(standing, w)
+		}
 	}
 	r.needValue(writes[len(writes)-1])
 }

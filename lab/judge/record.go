@@ -82,7 +82,19 @@ func (r *record) changesOf(o *op) (changes []change) {
 }
 
 // sawCreate reports whether the author of o knew of a record, whichever of its fields were hidden from it.
-func (o *op) sawCreate(create *op) bool { return o.saw(create, []*lens.Slot{}...) }
+func (o *op) sawCreate(create *op) bool {
+	return o.saw(create, []*lens.Slot{}...) && !slices.Contains(o.Seen.Except, sawNothing)
+}
+
+// sawNothing is the exception of an author who had nothing of a record on show.
+var sawNothing lens.Exception
+
+// createsBlindly reports whether o creates a record that its device did not show, whatever its cursor says. It gives no base, although
+// nothing in the log has hidden the record. A pending delete that is later rejected does that.
+func (o *op) createsBlindly(t *lens.Translator, before *lens.Record) bool {
+	return o.Create && !o.Program && o.Seen.Cursor.Position > 0 && before.Exists() && before.Last(lens.DeletedSlot) == nil &&
+		!t.HidesIn(o.version, o.Table) && !slices.ContainsFunc(o.Writes, func(w lens.Write) bool { return w.Base != "" })
+}
 
 // judgeConflict requires a reason for a conflict, and that both its authors are told.
 func (r *record) judgeConflict(c *conflict) {

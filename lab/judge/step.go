@@ -68,6 +68,9 @@ func (j *Judge) Step(t *lens.Translator, key lens.OpKey, before, after *lens.Rec
 	if j.watched[o.Key] == nil {
 		j.watched[o.Key] = &watch{o, map[schema.Slot]*fieldWatch{}}
 	}
+	if o.createsBlindly(t, before) {
+		o.Seen.Except = append(slices.Clip(o.Seen.Except), sawNothing)
+	}
 	s, w := step{j.watch(t, o.Key, after), j.watch(t, o.Key, before), o}, j.watched[o.Key]
 	written := map[schema.Slot][]change{}
 	for _, c := range s.changesOf(o) {
