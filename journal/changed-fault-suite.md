@@ -61,3 +61,6 @@ Three rules of the checker changed. Nobody else has checked these changes yet.
 | 0 | A first create's fill of null needed a conflict if it was replaced unseen | It needs none | Its author left the field empty, as it was on show. This was found by reading, and three histories had one such fill in all |
 
 The kept histories of the first two rows failed before these changes, and those violations are gone after them. The changes have no smaller tests.
+
+A fourth rule changed after 2 of the next 24 runs had failed on it, and nobody else has checked that either. Only a write to a sum could be in doubt. Now a write to a merged text can too, if its author has had an edit to the record rejected, and its base has a word that the record lacks.
+In one run "ls-1, 84320, 53.5" was typed over a rejected text and became "ls-1 84320 53.5", so the server was right to tell its author. A test shows that the same conflict is still refused without the rejection.

@@ -210,7 +210,7 @@ type op struct {
 	*edit
 	key lens.OpKey
 	// These are known only if its step was judged. isStale says that some base was not the record's value, and isDoubtful that its
-	// base for a sum was not the sum's figure either then or at its cursor.
+	// base for a sum was not the sum's figure either then or at its cursor, or that its base for a text may have words of a rejected edit.
 	isStale, isDoubtful bool
 }
 

@@ -57,6 +57,10 @@ func (s step) judgeMerge(f *fieldWatch, c change, present, result value.Raw) {
 		s.fail("P1", "%v changed %s from %s to %s, and it has gone from %s to %s, which %s %q",
 			s.by, c.slot.Def.Name, show(c.base), show(c.value), show(present), show(result), problem, text)
 	}
+	isAbsent := func(text string) bool { return countPiece(c.base, text) > countPiece(present, text) }
+	if s.mergesText(c.slot) && s.followsRejection() && slices.ContainsFunc(piecesOf(c.base), isAbsent) {
+		s.by.isDoubtful = true
+	}
 	was, is := s.before.piecesIn(c.slot), s.piecesIn(c.slot)
 	for _, text := range piecesOf(c.value) {
 		if s.tally.Words++; !hasPiece(c.base, text) && !slices.Contains(is, text) {
@@ -89,6 +93,13 @@ func (s step) judgeMerge(f *fieldWatch, c change, present, result value.Raw) {
 	if cuts := cutsOf(c.slot); len(cuts) == 1 && cuts[0].Lens.Text != nil {
 		s.judgeCut(cuts[0], c, present)
 	}
+}
+
+// mergesText reports whether a slot merges as text, or sets one that does.
+func (s step) mergesText(slot *lens.Slot) bool {
+	return slices.ContainsFunc(slot.Field(), func(other *lens.Slot) bool {
+		return s.ruleOf(other) == schema.MergeText && (other == slot || slot.Sets(other))
+	})
 }
 
 // hasWon reports whether the op is the winning side of any conflict.
