@@ -153,3 +153,20 @@ func TestAValueThatIsTypedAgainAfterARejectedCreateIsItsAuthors(t *testing.T) {
 	saveJob(bo, 1, "create", values{"title": "Valve"})
 	needLoser(t, s, "ana")
 }
+
+func TestAConflictHasALostPartThatIsCutFurther(t *testing.T) {
+	s := story.NewSpace(translator(`{create: jobs, fields: {address: string}}`,
+		`{split: jobs.address, into: [street, city, postcode], separator: ", "}`,
+		`{split: jobs.postcode, into: [district, sector], pattern: '^(?P<district>[a-z]+)-(?P<sector>[0-9]+)$'}`))
+	ana, bo := s.NewDevice("ana"), s.NewDevice("bo")
+	saveJob(ana, 1, "create", values{"address": "12 Elm, Hull, HU1"})
+	saveJob(bo, 1, "update", values{"address": "5 Oak"})
+	for _, record := range s.Public.All {
+		for _, set := range record.Conflicts[0].Lost.Sets {
+			record.Cells = append(record.Cells, lens.Cell{Set: set})
+		}
+	}
+	if job, _ := s.Public.Get(1, "jobs", "j"); job["address"] != "12 Elm, Hull, HU1" {
+		t.Errorf("her side is %v", job)
+	}
+}

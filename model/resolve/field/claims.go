@@ -153,7 +153,7 @@ func (r *resolution) endValue(c *claim, clashed []int, kept []claim) []claim {
 	for _, s := range parts {
 		if part := (claim{by: c.by, slot: r.slots[s].ID, value: r.before.raw(s), kind: vague, original: c.original}); r.after.stands(&part) {
 			kept = append(kept, part)
-		} else if isLost && slices.Contains(clashed, s) && !r.now[s].Untranslated {
+		} else if isLost && r.hasClash(s, clashed) && !r.now[s].Untranslated {
 			lostPart = true
 			r.lose(c.by, s, part.value)
 		}
@@ -162,6 +162,13 @@ func (r *resolution) endValue(c *claim, clashed []int, kept []claim) []claim {
 		r.lose(c.by, r.Index(c.slot), c.value)
 	}
 	return kept
+}
+
+// hasClash reports whether a part has clashed, or any of those into which it is cut further.
+func (r *resolution) hasClash(part int, clashed []int) bool {
+	return slices.Contains(clashed, part) || slices.ContainsFunc(r.slots[part].route, func(h *hop) bool {
+		return h.fansOut && len(h.from) == 1 && r.isForm(part, h.from[0]) && slices.ContainsFunc(h.to, func(s int) bool { return r.hasClash(s, clashed) })
+	})
 }
 
 // isOutOfSight reports whether a claimed value is gone even if the writer's slot is put back as it was. The lack of a clash then proves nothing.
