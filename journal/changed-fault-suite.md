@@ -64,3 +64,6 @@ The kept histories of the first two rows failed before these changes, and those 
 
 A fourth rule changed after 2 of the next 24 runs had failed on it, and nobody else has checked that either. Only a write to a sum could be in doubt. Now a write to a merged text can too, if its author has had an edit to the record rejected, and its base has a word that the record lacks.
 In one run "ls-1, 84320, 53.5" was typed over a rejected text and became "ls-1 84320 53.5", so the server was right to tell its author. A test shows that the same conflict is still refused without the rejection.
+
+Later runs found a third bug in the product. An address is split into parts, and its postcode is split again. If the postcode filled only one of its own parts, that did not count as a part of the address.
+So a conflict lacked the postcode, or its author was not told at all. The first fix looked for a clash in the finer parts, and mended only the former: 29 of 4,000 short random histories of that tree still failed the judge. Now the parts of a part are parts, and none does.

@@ -154,10 +154,23 @@ func TestAValueThatIsTypedAgainAfterARejectedCreateIsItsAuthors(t *testing.T) {
 	needLoser(t, s, "ana")
 }
 
-func TestAConflictHasALostPartThatIsCutFurther(t *testing.T) {
-	s := story.NewSpace(translator(`{create: jobs, fields: {address: string}}`,
+func newAddresses() *story.Space {
+	return story.NewSpace(translator(`{create: jobs, fields: {address: string}}`,
 		`{split: jobs.address, into: [street, city, postcode], separator: ", "}`,
 		`{split: jobs.postcode, into: [district, sector], pattern: '^(?P<district>[a-z]+)-(?P<sector>[0-9]+)$'}`))
+}
+
+func TestAPartOfAPartIsStillItsAuthorsOnceAnotherIsAdded(t *testing.T) {
+	s := newAddresses()
+	ana, cy := s.NewDevice("ana"), s.NewDevice("cy")
+	saveJob(ana, 1, "create", values{"address": "12 Elm, Hull, 7"})
+	saveJob(s.NewDevice("bo"), 3, "update", values{"district": "hu"})
+	saveJob(cy, 2, "update", values{"postcode": "ls-1"})
+	needLoser(t, s, "ana")
+}
+
+func TestAConflictHasALostPartThatIsCutFurther(t *testing.T) {
+	s := newAddresses()
 	ana, bo := s.NewDevice("ana"), s.NewDevice("bo")
 	saveJob(ana, 1, "create", values{"address": "12 Elm, Hull, HU1"})
 	saveJob(bo, 1, "update", values{"address": "5 Oak"})

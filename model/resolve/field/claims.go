@@ -153,7 +153,7 @@ func (r *resolution) endValue(c *claim, clashed []int, kept []claim) []claim {
 	for _, s := range parts {
 		if part := (claim{by: c.by, slot: r.slots[s].ID, value: r.before.raw(s), kind: vague, original: c.original}); r.after.stands(&part) {
 			kept = append(kept, part)
-		} else if isLost && r.hasClash(s, clashed) && !r.now[s].Untranslated {
+		} else if isLost && slices.Contains(clashed, s) && !r.now[s].Untranslated {
 			lostPart = true
 			r.lose(c.by, s, part.value)
 		}
@@ -164,20 +164,13 @@ func (r *resolution) endValue(c *claim, clashed []int, kept []claim) []claim {
 	return kept
 }
 
-// hasClash reports whether a part has clashed, or any of those into which it is cut further.
-func (r *resolution) hasClash(part int, clashed []int) bool {
-	return slices.Contains(clashed, part) || slices.ContainsFunc(r.slots[part].route, func(h *hop) bool {
-		return h.fansOut && len(h.from) == 1 && r.isForm(part, h.from[0]) && slices.ContainsFunc(h.to, func(s int) bool { return r.hasClash(s, clashed) })
-	})
-}
-
 // isOutOfSight reports whether a claimed value is gone even if the writer's slot is put back as it was. The lack of a clash then proves nothing.
 func (r *resolution) isOutOfSight(c *claim) bool {
 	undone := snapshot{Graph: r.Graph, state: r.put(r.after.state, r.w.Slot, r.now[r.w.Slot].Value)}
 	return c.value != value.Null && !undone.stands(c)
 }
 
-// partsOf returns the parts of a value that was claimed whole. One that is joined to others and cut again has parts only if it fills several.
+// partsOf returns the parts of a value that was claimed whole, and their parts. One that is joined to others and cut again has parts only if it fills several.
 // A list of one item has both of a wrap's parts, since its author may have removed the rest.
 func (r *resolution) partsOf(c *claim) (parts []int) {
 	slot := r.Index(c.slot)
@@ -193,7 +186,8 @@ func (r *resolution) partsOf(c *claim) (parts []int) {
 				filled++
 			}
 		}
-		if h.fansOut && (filled > 1 || filled == 1 && (h.wraps() || r.isForm(slot, h.from[0]))) {
+		isCut := func(whole int) bool { return r.isForm(whole, h.from[0]) }
+		if h.fansOut && (filled > 1 || filled == 1 && (h.wraps() || isCut(slot) || slices.ContainsFunc(parts, isCut))) {
 			parts = append(parts, h.to...)
 		}
 	}
