@@ -67,3 +67,5 @@ In one run "ls-1, 84320, 53.5" was typed over a rejected text and became "ls-1 8
 
 Later runs found a third bug in the product. An address is split into parts, and its postcode is split again. If the postcode filled only one of its own parts, that did not count as a part of the address.
 So a conflict lacked the postcode, or its author was not told at all. The first fix looked for a clash in the finer parts, and mended only the former: 29 of 4,000 short random histories of that tree still failed the judge. Now the parts of a part are parts, and none does.
+
+A fifth rule changed after one more run, again with no second reader. An op that only gave a position to a missing entry of a list had to be rejected. Now it must be skipped, as [the specification](../spec/server.md#21-verdicts) says. Only that run's history has tested the change.

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/shapeshift-sync/shapeshift/lab/judge"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -82,7 +83,10 @@ func (r *replay) groundsFor(t *lens.Translator, p *place, ops []lens.Op) (ground
 	}
 	for i := range ops {
 		op, record := &ops[i], r.record(ops[i].Key)
-		if !op.Create {
+		if record == nil && judge.OnlyPlaces(t, op) && !r.shouldFollow(p, op.Address) {
+			isAllDeleted = false
+			continue
+		} else if !op.Create {
 			need(op.Address, op.Needs, false)
 		} else if r.hasMoved(op.Key, r.position) {
 			grounds = append(grounds, lens.IDTaken)

@@ -169,6 +169,9 @@ func (j *Judge) Judge(records *lens.State) Tally {
 			continue
 		}
 		for _, o := range e.decode() {
+			if lives[o.Key] == nil && e.position != 0 && OnlyPlaces(j.Last, o.Op) {
+				continue
+			}
 			j.ops[o.key], lives[o.Key] = o, append(lives[o.Key], o)
 			if e.position == 0 {
 				j.excluded[o.Key] = true
@@ -187,6 +190,15 @@ func (j *Judge) Judge(records *lens.State) Tally {
 		}
 	}
 	return j.tally
+}
+
+// OnlyPlaces reports whether an op only gives a position to an entry of a list. It is skipped if the entry is missing.
+func OnlyPlaces(t *lens.Translator, op *lens.Op) bool {
+	if op.Create || len(op.Writes) != 1 {
+		return false
+	}
+	s := t.Slot(op.Writes[0].Slot)
+	return s != nil && s.IsOrder()
 }
 
 func (j *Judge) inOrder() []*edit {
