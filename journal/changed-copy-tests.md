@@ -18,5 +18,5 @@
 A tester who had not made these changes compared the three checkers' old and new rules, and sampled the changes to the SDK's tests.
 The judging of notices is as strict as before, and the check of ordinary use is stricter. **The checker of restores, as of `50a59411`, is weaker in two ways.**
 
-- Its rule that a retry must succeed (D24) leaves out `record_in_use`, which the table does not say. That rule had found that [such a retry is always rejected again](../js/client/test/entity-retry.test.ts).
+- Its rule that a retry must succeed (D24) leaves out `record_in_use`, which the table does not say. That rule had found that [such a retry is always rejected again](../js/client/test/entity-retry.test.ts). The rule is strict again.
 - It accepts `record_in_use` if any order ever named the customer, so it would pass a server that rejected nearly every such delete.

@@ -202,14 +202,7 @@ export function check(record) {
     };
   for (const [key, code] of rejected)
     if (applied.has(key)) wrong("P3", "a rejected edit has an effect", `${key} ${code}`);
-    else if (
-      code !== "id_taken" &&
-      !isInUse(key, code) &&
-      retries(key) &&
-      !mobile(key) &&
-      !orphaned(key) &&
-      !bereft(key)
-    )
+    else if (code !== "id_taken" && retries(key) && !mobile(key) && !orphaned(key) && !bereft(key))
       wrong("D24", "a retry is still rejected", `${key} ${code}`);
   for (const { key } of of("failed"))
     if (applied.has(key)) wrong("D20", "a call that failed has an effect", key);
