@@ -69,3 +69,5 @@ Later runs found a third bug in the product. An address is split into parts, and
 So a conflict lacked the postcode, or its author was not told at all. The first fix looked for a clash in the finer parts, and mended only the former: 29 of 4,000 short random histories of that tree still failed the judge. Now the parts of a part are parts, and none does.
 
 A fifth rule changed after one more run, again with no second reader. An op that only gave a position to a missing entry of a list had to be rejected. Now it must be skipped, as [the specification](../spec/server.md#21-verdicts) says. Only that run's history has tested the change.
+
+So did a sixth. Somebody knowingly replaced the status "other" with a text that the enum lacks, whose fallback is also "other", and the judge took the first value to be still there. It now ends if an author who had seen it replaces it, and the enum shows only a fallback.

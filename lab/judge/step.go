@@ -191,6 +191,9 @@ func (s step) judgeStanding(p piece, changes []change) (stands bool) {
 	if stood := hasPiece(s.before.read(slot), p.text); !stood || hasPiece(s.read(slot), p.text) {
 		// One who writes it again makes it theirs too, and may then take it back.
 		return stood && !slices.ContainsFunc(changes, func(c change) bool {
+			if hasPiece(c.base, p.text) && !hasPiece(c.value, p.text) && s.by.saw(p.by, c.slot) { // an enum's fallback may spell what was replaced
+				return slot.Def.Type.Kind == schema.Enum && s.fold(slot, nil)[slot.Index].Untranslated
+			}
 			return hasPiece(c.value, p.text) && (!hasPiece(c.base, p.text) || !s.merges(c.slot) && s.read(c.slot) == c.value)
 		})
 	} else if slices.Contains(s.piecesIn(slot), p.text) { // as when a set has a new first member
