@@ -215,6 +215,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The tests of amendments and upgrades that changed](changed-upgrade-tests.md) | Which of their expectations changed, and why? |
 | [The first core's stories, told to the second](retold-stories.md) | Did the old shard's tests guard anything that the new core gets wrong? |
 | [The promise check on the second core](promises-on-the-second-core.md) | Which of its violations are intended, which are faults, and was any edit lost? |
+| [An independent check of the second core](independent-check-of-the-second-core.md) | Does it pass every check on new seeds, and what fails? |
 
 ## Words
 
