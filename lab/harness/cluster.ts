@@ -15,7 +15,7 @@ export interface ClusterOptions {
   /** An existing folder for the key, the nodes' data and their logs. */
   dir: string;
   nodes: number;
-  /** The nodes take two ports each, from this one on. By default the kernel picks them. */
+  /** The nodes take two ports each, from this one on. By default they are picked at random. */
   firstPort?: number;
 }
 
@@ -53,7 +53,9 @@ export class Cluster {
     const token = await command(product, "token", "--key", key, "--subject", "admin", "--admin");
     cluster.adminToken = token.trim();
 
-    const ports = await reservePorts(2 * nodes, firstPort);
+    const ports = await (firstPort
+      ? reservePorts(2 * nodes, firstPort)
+      : reserveAnyPorts(2 * nodes));
     for (let i = 0; i < nodes; i++) {
       const [port, peerPort] = ports.numbers.slice(2 * i);
       const proxy = await Proxy.start(port);
@@ -151,10 +153,24 @@ export class Cluster {
 
 const urlOf = (node: Node) => `http://127.0.0.1:${node.port}`;
 
+/** Stays below the ports that the kernel hands out, one of which could be taken while its node is down. */
+async function reserveAnyPorts(count: number) {
+  const [lowest, range, tries] = [29_000, 3_700, 10];
+  for (let i = 1; ; i++) {
+    try {
+      return await reservePorts(count, lowest + Math.floor(Math.random() * range));
+    } catch (error) {
+      if (i === tries) throw error;
+    }
+  }
+}
+
 /** Holds free ports until `release`, so that nothing else is given them meanwhile. */
-async function reservePorts(count: number, first?: number) {
+async function reservePorts(count: number, first: number) {
   const servers = Array.from({ length: count }, (_, i) =>
-    createServer().listen(first ? first + i : 0, "127.0.0.1"),
+    createServer()
+      .unref()
+      .listen(first + i, "127.0.0.1"),
   );
   await Promise.all(servers.map((server) => once(server, "listening")));
   return {
