@@ -548,14 +548,14 @@ async function afterwards(w, online, see) {
   );
   await until("the held edit", async () => (await read("held")).priority === 0);
 
-  // An admin applies Bo's refused edit, and Bo retries his copy before he hears of that. The sum gains 2 once.
+  // An admin applies Bo's refused edit, and Bo retries his copy. The sum gains 2 once.
   const kept = (await w.pages(`spaces/${A}/rejections`, "rejections")).find(
     (r) => r.ops?.[0].id === "refused",
   );
-  await online("bo", (db) => {
-    w.command("space", "reapply", A, kept.position);
-    return db.rejected.find((edit) => edit.ops[0].id === "refused").retry();
-  });
+  w.command("space", "reapply", A, kept.position);
+  await online("bo", (db) =>
+    db.rejected.find((edit) => edit.ops[0].id === "refused").retry(),
+  );
 
   await online("cy", (db) =>
     db.conflicts

@@ -104,15 +104,15 @@ test("an edit that a download has passed over does not cover a later one", async
 
 test.each([
   ["shows as a difference", false, 18],
-  ["is not offered once an admin has applied the edit", true, 18],
+  ["adds nothing once an admin has applied the edit", true, 18],
 ])("a retry %s", async (_, isApplied, figure) => {
   const { db, jobs, line, schema, hours } = await adding();
   const [run] = line.runs;
   await line.say(verdicts([{ rejections: [{ seq: 1, code: "rule_refused", reason: "no" }] }]));
   if (isApplied)
     await line.say(line.echo({ ...run, edits: logged(schema, 3, [hours(18)]).edits }, 3, "ana"));
-  expect(db.rejected).toHaveLength(isApplied ? 0 : 1);
-  await db.rejected[0]?.retry();
+  expect(db.rejected.map((edit) => !!edit.reapplied)).toEqual([isApplied]);
+  await db.rejected[0].retry();
   expect(jobs.get("a").hours).toBe(figure);
 });
 

@@ -81,7 +81,9 @@ test("a figure that was typed after a refusal is in no doubt once an admin has a
   ana.db.connect();
   await ana.db.synced();
   expect([ana.jobs.get("j").hours, ana.db.conflicts.length]).toEqual([62, 0]);
-  expect([ana.db.rejected, ana.db.pending]).toEqual([[], []]);
+  expect(ana.db.rejected).toMatchObject([{ reapplied: true }]);
+  await ana.db.rejected[0].retry();
+  expect([ana.jobs.get("j").hours, ana.db.rejected, ana.db.pending]).toEqual([62, [], []]);
 });
 
 /** Ana adds 5 hours to the job "j", in an edit that also changes a job which is then erased. */

@@ -39,14 +39,15 @@ export function Outbox() {
 function Rejection({ edit }: { edit: RejectedEdit }) {
   // The server has kept such an edit, and applies it once the office has mended a rule.
   const held = edit.code === "rule_undecided";
+  const state = held ? "Saved, and waiting for the office" : `Rejected: ${edit.reason}`;
   return (
     <li className="rejected">
       <CircleX />
       <p>
-        <b>{held ? "Saved, and waiting for the office" : `Rejected: ${edit.reason}`}</b>
+        <b>{edit.reapplied ? "The office has applied this after all" : state}</b>
         {describe(edit.ops)}
       </p>
-      {!held && <button onClick={() => edit.retry()}>Retry</button>}
+      {!held && !edit.reapplied && <button onClick={() => edit.retry()}>Retry</button>}
       <button onClick={() => edit.dismiss()}>Dismiss</button>
     </li>
   );

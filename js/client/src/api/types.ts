@@ -120,6 +120,8 @@ export interface SetAsideEdit extends EditInfo {
 export interface RejectedEdit extends EditInfo {
   readonly code: RejectionCode;
   readonly reason: string;
+  /** An admin has applied it since, so a retry only dismisses it. */
+  readonly reapplied?: boolean;
   dismiss(): Promise<void>;
   /** Queues it again, as it was written, behind all other edits. After `parted`, each op goes as an edit of its own. */
   retry(): Promise<Edit>;

@@ -112,7 +112,7 @@ function requeue(tx: Transaction, ended: number, adopts: boolean): void {
   const decided = takeHistory(tx);
   if (adopts) decided.clear();
   for (const [key, edit] of decided) decided.set(key, withFigures(edit, NO_FIGURES)); // the old copies hold them
-  for (const [key, edit] of adopts ? [] : tx.all(REJECTED))
+  for (const [key, edit] of adopts ? [] : [...tx.all(REJECTED)].filter(([, e]) => !e.reapplied))
     decided.set(key, { ...asWritten(edit), code: edit.code, held: edit.held });
   for (const [key, { applied, quiet, ...edit }] of tx.all(QUEUE)) {
     if (applied) decided.set(key, { ...asWritten(edit), applied });

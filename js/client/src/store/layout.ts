@@ -114,6 +114,8 @@ export interface StoredRejection extends WrittenEdit, Grounds {
   held?: Cursor;
   /** The token could not write to its space, and it is retried once one can. */
   awaitsAccess?: boolean;
+  /** An admin has applied it since. The row stays only to tell the user. */
+  reapplied?: boolean;
 }
 
 /** An open conflict of one record, in which this device took part. */

@@ -259,6 +259,8 @@ export class Intake {
       if (!isOfWriter(edit) || !edits[index] || results[index]?.code) continue;
       tx.put(QUEUE, key, { ...asWritten(edit), quiet: true });
       apply(key, edit, index);
+      if (edit.code !== "rule_undecided")
+        tx.put(REJECTED, key, { ...edit, awaitsAccess: false, reapplied: true });
     }
     askAboutHeld(tx, by.user);
   }
