@@ -83,8 +83,8 @@ test("known issue: not if the parent had been through one space twice", (t) =>
 for (const space of [A, B, D])
   test(`an erasure of such a child in ${space} reaches every space on its way`, async (t) => {
     const [w, id] = [await upgrade(t), "left-thrice"];
-    await w.must(childAt(space, id, "/erase"), { body: {} });
-    // The answer leaves out a space that the leader's background work has told first, so the logs are asked.
+    const { spaces } = await w.must(childAt(space, id, "/erase"), { body: {} });
+    assert.deepEqual(spaces.toSorted(), [A, B, C, D].toSorted());
     for (const each of [A, B, C, D]) {
       const { edits } = await w.must(`spaces/${each}/log?limit=1000`);
       const ops = edits.flatMap((edit) => edit.ops);

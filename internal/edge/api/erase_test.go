@@ -126,10 +126,7 @@ rules:
 	ana.erase(north, "x").fails(model.Forbidden)
 	s.erase(north, "nobody").fails(model.NoRecord)
 	before := cleo.look().seen
-	// A leader carries on with any erasure that it finds open, and may be the first to reach the earlier space.
-	if got := s.erase(north, "x").has(`{}`); !strings.Contains(string(got.body), fmt.Sprintf(`"spaces":[%q]`, south)) {
-		got.has(fmt.Sprintf(`{"spaces": [%q, %q]}`, south, north))
-	}
+	s.erase(north, "x").has(fmt.Sprintf(`{"spaces": [%q, %q]}`, south, north))
 	s.erase(south, "x").has(`{"spaces": []}`)
 	s.job(south, "x", 5).fails(model.NoRecord)
 	s.get("/v1/spaces/" + south + "/changes?version=5&follow=false&after=" + before).says(`"erased":true`)

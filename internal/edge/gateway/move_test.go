@@ -10,6 +10,7 @@ import (
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/move"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/query"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/reads"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/routing"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
 	"github.com/shapeshift-sync/shapeshift/model/wire"
@@ -65,14 +66,19 @@ func TestOnlyASubjectsFirstReadOfASpaceChangesIt(t *testing.T) {
 		}))
 		return revision, isMet
 	}
-	if revision, _ := connect(); revision != 0 {
+	var first uint64
+	awaitText(t, "true", func() string {
+		revision, isMet := connect()
+		first = revision
+		return fmt.Sprint(isMet)
+	})
+	if revision, _ := connect(); revision != first {
+		t.Error("a second read has changed the space")
+	}
+	if listed := must.Get(routing.Ask(t.Context(), s.Shards, s.Shards.Of(crew), reads.Spaces, reads.Question{Limit: 1})); len(listed.Spaces) > 0 {
 		t.Error("a read has brought a space into being")
 	}
 	s.dial(t, hello("bo:north", 5)).push(run(crew, 1, 1, create("a", "a")))
-	awaitText(t, "true", func() string {
-		_, isMet := connect()
-		return fmt.Sprint(isMet)
-	})
 	pull := query.Pull{Space: crew, Subject: "ana", Cursor: 1, MayWrite: true}
 	if must.Get(query.DecodePulled(must.Get(s.Cluster.Query(t.Context(), s.Shards.Of(crew), pull.Query())))).IsStranger {
 		t.Error("a reconnection would cost a commit")

@@ -105,7 +105,7 @@ type Refusal struct {
 func (r *Refusal) Error() string { return r.Reason }
 
 // Erase returns once no record, log or kept edit has the values, and their files are deleted. It gives the spaces in which it has
-// marked something. After any error but [ErrUnknown] and a [*Refusal], the erasure may yet be finished. To ask again is safe.
+// taken effect. After any error but [ErrUnknown] and a [*Refusal], the erasure may yet be finished. To ask again is safe.
 func (e *Eraser) Erase(ctx context.Context, order Order) (spaces []string, _ error) {
 	var giver string
 	answer, err := e.send(ctx, &order)
@@ -124,44 +124,57 @@ func (e *Eraser) Erase(ctx context.Context, order Order) (spaces []string, _ err
 		return nil, ErrUnknown
 	case answer.Refusal != nil:
 		return nil, answer.Refusal
-	case answer.IsNew:
-		spaces = append(spaces, order.Space)
 	}
 	noting := e.note(ctx, order)
-	marked, err := e.finishAll(ctx, order)
+	spaces, err = e.finishAll(ctx, order, answer.Marked)
 	if err = cmp.Or(err, noting); err == nil && giver != "" {
 		err = &Refusal{IsErased: true, Reason: "the earlier values of one of its items remain in the history of a record that had it before, " +
 			giver + ": only an erasure of that one removes them"}
 	}
-	return append(spaces, marked...), err
+	return spaces, err
 }
 
 // finishAll finishes an erasure in the space that has its seat, in each other that holds its record, and wherever those lead.
-func (e *Eraser) finishAll(ctx context.Context, order Order) (marked []string, _ error) {
-	due := []string{order.Space}
-	add := func(names ...string) {
-		for _, name := range names {
-			if !slices.Contains(due[1:], name) {
-				due = append(due, name)
-			}
-		}
+// It returns the spaces in which that was news. If the order has begun the erasure of a family, so it was in all that hold any of those,
+// even if the leader's background work has told them first.
+func (e *Eraser) finishAll(ctx context.Context, order Order, family []byte) (marked []string, _ error) {
+	done, err := routing.Call(ctx, e.Shards, order.Space, finishMethod, order.Space)
+	if err != nil {
+		return nil, err
 	}
-	for isFirst := true; len(due) > 0; due, isFirst = due[1:], false {
-		done, err := routing.Call(ctx, e.Shards, due[0], finishMethod, due[0])
-		var holders []notice
-		if err == nil && isFirst { // a leader or an earlier request may have told them
-			holders, err = e.holdersOf(ctx, []lens.Address{{Key: order.Record, Home: order.Home}})
-		}
+	addresses, due := []lens.Address{{Key: order.Record, Home: order.Home}}, []string(nil)
+	if family != nil {
+		addresses = decodeAddresses(family)
+	}
+	for some := range slices.Chunk(addresses, addressesAtOnce) {
+		holders, err := e.holdersOf(ctx, some)
 		if err != nil {
 			return nil, err
 		}
 		for _, n := range holders {
-			add(n.Space)
+			due = appendNew(due, n.Space)
 		}
-		add(slices.Concat(done.Marked, done.Sources)...)
-		marked = append(marked, done.Marked...)
 	}
-	return slices.Compact(slices.Sorted(slices.Values(marked))), nil
+	if slices.Sort(due); family != nil {
+		marked = appendNew([]string{order.Space}, due...)
+	}
+	for ; err == nil; due = due[1:] {
+		if marked, due = appendNew(marked, done.Marked...), appendNew(due, slices.Concat(done.Marked, done.Sources)...); len(due) == 0 {
+			return marked, nil
+		}
+		done, err = routing.Call(ctx, e.Shards, due[0], finishMethod, due[0])
+	}
+	return nil, err
+}
+
+// appendNew appends those of some names that a list lacks.
+func appendNew(list []string, names ...string) []string {
+	for _, name := range names {
+		if !slices.Contains(list, name) {
+			list = append(list, name)
+		}
+	}
+	return list
 }
 
 // send takes an order to the seat of its record, and leaves it naming that space and the record's home.

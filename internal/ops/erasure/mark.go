@@ -23,9 +23,11 @@ var orderMethod = lead.Method[Order, orderAnswer]{Name: "erase a record"}
 type orderAnswer struct {
 	Home string
 	// Pointer is empty unless the order must go to another space, or come here again once a move has ended.
-	Pointer          string
-	IsNew, IsUnknown bool
-	Refusal          *Refusal
+	Pointer string
+	// Marked has the addresses that this order has erased, as a [notice] does. It is nil if there are none.
+	Marked    []byte
+	IsUnknown bool
+	Refusal   *Refusal
 	// Gifts are nil unless nothing was done, because their givers must be looked for first.
 	Gifts *gifts
 }
@@ -51,9 +53,14 @@ func (e *Eraser) takeOrder(ctx context.Context, shard uint32, order Order) (answ
 		} else if answer.Gifts = giftsTo(tx.View, family); answer.Gifts != nil && len(answer.Gifts.Items) > order.CheckedGifts {
 			return
 		}
-		if answer.Gifts, answer.IsNew = nil, mark(tx, order.Subject, family, nil); !answer.IsNew {
+		if answer.Gifts = nil; !mark(tx, order.Subject, family, nil) {
 			answer.Pointer = s.name
+			return
 		}
+		for i := range family {
+			family[i] = seat.Rebase(family[i], s.name, "")
+		}
+		answer.Marked = encodeAddresses(family)
 	}
 	if err := s.do(work); err != nil || !needsTrace {
 		return answer, err

@@ -57,9 +57,10 @@ var readHolders = query.Read[[]byte, []notice]{Name: "holders", Run: func(r *spa
 		v := r.Space(name)
 		look := func(key lens.Key, seats seat.Seats) {
 			for _, s := range seats {
-				if a := (lens.Address{Key: key, Home: cmp.Or(s.Home, name)}); isWanted[a] {
+				isDoubted := isConverted[key] && seat.IsConverted(s.Home) && !s.IsHere() // see [seat.Renamed]
+				if a := (lens.Address{Key: key, Home: cmp.Or(s.Home, name)}); isWanted[a] || isDoubted && s.Erased {
 					held = append(held, a)
-				} else if isConverted[key] && seat.IsConverted(s.Home) && !s.IsHere() && !s.Erased { // see [seat.Renamed]
+				} else if isDoubted {
 					doubted = append(doubted, a)
 				}
 			}

@@ -65,6 +65,7 @@ func New(config Config) *Decider {
 	}
 	d := &Decider{config: config}
 	config.Leader.Handle(Method, d.answer)
+	MeetMethod.Handle(config.Leader, d.noteMeeting)
 	return d
 }
 

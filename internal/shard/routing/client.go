@@ -54,7 +54,6 @@ type Client struct {
 func New(node Node, catalog *Catalog, leader *lead.Leader) *Client {
 	c := &Client{Catalog: catalog, Pause: pause.For, node: node, leader: leader}
 	quarantine.Handle(leader, c.setQuarantined)
-	meet.Handle(leader, c.noteMeeting)
 	return c
 }
 

@@ -14,16 +14,7 @@ test("each op counts once through moves, retries, erasures, kills and a restore"
   t.after(() => fs.rmSync(dir, { recursive: true }));
   const setting = { product: findProduct(), dir, seed: "test", nodes: 3, restores: 1 };
   const { ledger, ending } = await play(setting);
-  // Cy works offline from the start, with ids that others use too, and so meets two of the known issues in some runs.
-  const findings = ledger.findings.splice(0);
-  const isKnown = (each: string) => /^(an op is lost|a rejection has no ground): cy's/.test(each);
-  assert.deepEqual(
-    findings.filter((each) => !isKnown(each)),
-    [],
-  );
-  await t.test("so do those of a contractor who began offline", { todo: true }, () =>
-    assert.deepEqual(findings, []),
-  );
+  assert.deepEqual(ledger.findings, []);
   for (const what of ["moves", "cut-offs", "parted", "retries", "revocations"])
     assert.ok(ledger.activity[what] > 0, `there were no ${what}`);
 

@@ -21,7 +21,7 @@ import type {
   SlotValue,
 } from "../lens/index.js";
 import type { Sight, SlotWrite } from "../lens/index.js";
-import type { Layer } from "../replica/pending.js";
+import type { Layer, PendingOp } from "../replica/pending.js";
 import { cursorOf, SightBuilder, type Basis } from "../replica/sight.js";
 import type { OwnOp } from "../store/layout.js";
 import type { SpaceView } from "../view/space-view.js";
@@ -111,17 +111,24 @@ export function complete(view: SpaceView, layer: Layer, intent: Intent): OwnOp {
   const parents: Parent[] = [];
   for (const [slot, table] of tiesOf(shape)) {
     const written = writes.find((write) => write.slot === slot);
-    const parent = written
-      ? (written.value as string | null)
-      : op.needs && text({ cells: basis.create!.op.writes }, slot);
+    if (!written && op.needs) parents.push(...parentGivenBy(basis.create!, slot, table, layer));
+    const parent = written?.value as string | null | undefined;
     if (!parent) continue;
     const [address, needs] = [addressOf(table, parent), needsOf(table, parent)];
-    if (!written || needs || address.home) parents.push({ slot, ...address, needs });
+    if (needs || address.home) parents.push({ slot, ...address, needs });
     if (create && view.record(table, parent).born) op.under ??= { slot, ...address };
   }
   if (parents.length > 0) op.parents = parents;
   if (!settle && !redo) mustBeLive(view, shape, op);
   return op;
+}
+
+/** Returns any parent that a pending create names in a slot, as a layer spells it. Another record may be on show under that id by now. */
+function parentGivenBy(create: PendingOp, slot: number, table: number, { space }: Layer): Parent[] {
+  const id = text({ cells: create.op.writes }, slot);
+  const { home = create.layer.space, needs } =
+    create.op.parents?.find((parent) => parent.slot === slot) ?? {};
+  return id ? [{ slot, table, id, ...(home !== space && { home }), needs }] : [];
 }
 
 /** Returns the slots by which a version hides a table's records with others, each with the table of those. */

@@ -266,6 +266,8 @@ export class Editor {
 function again(tx: Transaction, edit: WrittenEdit): WrittenEdit {
   const ops = edit.ops.map((op, i) => ({
     ...op,
+    // A create that has lost its values would make an empty record. An op that rests on that create can make none.
+    ...(op.erased && op.create && { create: false, needs: keyOfOp(edit, op, i) }),
     again: { key: keyOfOp(edit, op, i), former: op.again?.former },
   }));
   // With a new time, the server can tell it from any edit that it has had and forgotten.

@@ -1,0 +1,69 @@
+// What the game of a record's life has found about erasures and ids that two crews use, reduced to a few steps.
+import assert from "node:assert/strict";
+import { show, SPACE, story, World } from "./world.js";
+
+const AWAY = "h:s";
+const APP = [
+  [
+    `{create: jobs, fields: {title: string}}`,
+    `{create: notes, fields: {job: {type: ref, to: jobs, on_delete: cascade}, text: string}}`,
+  ],
+];
+const createJob = { op: "create", collection: "jobs", id: "j" };
+const codesOf = ({ db }) => db.rejected.map(({ code }) => code);
+
+story("a rejected note outlives the erasure of another job with its job's id", async () => {
+  const w = await World.start(APP);
+  const cy = (await w.device(1)).off();
+  await cy.s.jobs.create({ id: "j" });
+  await cy.s.notes.create({ id: "n", job: "j", text: "first" });
+  await w.post(1, createJob, { space: AWAY });
+  await w.http("records/jobs/j/move?version=1", { to: SPACE }, { space: AWAY });
+  await cy.sync();
+  assert.deepEqual(codesOf(cy), ["id_taken", "record_missing"]);
+
+  await cy.off().db.rejected[1].retry();
+  await cy.s.notes.update("n", { text: "second" });
+  await cy.sync();
+  await w.http("records/jobs/j/erase?version=1", {});
+  await cy.sync();
+  for (const kept of [cy.db.rejected, await w.http("rejections?version=1")])
+    for (const text of [/first/, /second/]) assert.match(show(kept), text);
+});
+
+for (const isOnShow of [true, false])
+  story(`a retry makes no empty note of an erased job (on show: ${isOnShow})`, async () => {
+    const w = await World.start(APP);
+    await w.post(1, createJob);
+    const bo = (await w.device(1)).off();
+    await w.http("records/jobs/j/erase?version=1", {});
+    if (!isOnShow) await bo.sync();
+    await bo.s.notes.create({ id: "n", job: "j", text: "late" });
+    await bo.sync();
+    assert.deepEqual(codesOf(bo), ["record_erased"]);
+
+    await bo.db.rejected[0].retry();
+    await bo.sync();
+    assert.deepEqual(await w.list(1, "notes"), []);
+    assert.equal(codesOf(bo).length, 1);
+  });
+
+for (const isRestored of [false, true])
+  story(`a writer who synced an empty space is not cut off (restored: ${isRestored})`, async () => {
+    const w = await World.start(APP, { auth: true });
+    const cy = (await w.device(1, [SPACE], w.token("cy", "--write", SPACE))).off();
+    if (isRestored) {
+      w.backup();
+      await w.restore();
+    }
+    await cy.transact(({ jobs }) => ["j", "k"].map((id) => jobs.create({ id })));
+    await w.post(1, createJob);
+    await w.http("records/jobs/j/move?version=1", { to: AWAY });
+    await cy.sync();
+    assert.deepEqual(codesOf(cy), ["parted"]);
+
+    await cy.db.rejected[0].retry();
+    await cy.sync();
+    assert.deepEqual(codesOf(cy), ["id_taken"]);
+    assert.ok(await w.get(1, "jobs", "k"));
+  });
