@@ -124,7 +124,8 @@ func (d *Device) Add(e *Edit) {
 		for _, key := range keys {
 			d.ops[key] = append(d.ops[key], q)
 		}
-		if slices.ContainsFunc(keys, func(key lens.Key) bool { return d.stale[key] }) {
+		mayTakeID := q.op().Create && slices.ContainsFunc(d.ops[q.op().Key], func(earlier queued) bool { return earlier.address() != q.address() })
+		if mayTakeID || slices.ContainsFunc(keys, func(key lens.Key) bool { return d.stale[key] }) {
 			d.invalidate(keys...)
 		} else {
 			d.lay(q) // so that a long queue is not laid again for each edit

@@ -133,6 +133,21 @@ func (d *Device) placeOf(a lens.Address, depth int) *Space {
 	return nil
 }
 
+// homeOf returns the home of the record that an id means in the space: that of its copy, or else of the first pending create that shows there.
+func (s *Space) homeOf(key lens.Key) string {
+	if r := s.stored(key); r.Exists() {
+		return cmp.Or(r.Home, s.name)
+	} else if look := s.looks[key]; look != nil && !look.needs.IsZero() {
+		return look.home
+	}
+	for _, q := range s.device.ops[key] {
+		if q.op().Create && s.device.placeOf(q.address(), 0) == s {
+			return q.address().Home
+		}
+	}
+	return s.name
+}
+
 // parentsOf returns all the parents that an op names, including those that it need not list.
 func (d *Device) parentsOf(q queued) []lens.Parent {
 	op := q.op()
@@ -196,7 +211,7 @@ func (d *Device) lay(q queued) {
 	op, address := q.op(), q.address()
 	s := cmp.Or(d.placeOf(address, 0), d.Space(q.Space))
 	r := s.stored(op.Key)
-	isAnother := r.Exists() && cmp.Or(r.Home, s.name) != address.Home
+	isAnother := s.homeOf(op.Key) != address.Home
 	if isAnother || q.isPassedIn(s.cursorOf(r).Epoch) ||
 		q.Verdict != nil && (q.Verdict.Code != "" || d.hasVerdictOf(q)) || op.Again != nil && wasDecided(op.Again, s.cursorOf(r)) {
 		return
