@@ -183,3 +183,25 @@ func TestAConflictHasALostPartThatIsCutFurther(t *testing.T) {
 		t.Errorf("her side is %v", job)
 	}
 }
+
+// Ana first wrote to the job when she lacked it, so her later writes there inherit the zero cursor.
+func TestACreateHasSeenItsAuthorsWordsBesideAColleagues(t *testing.T) {
+	s := newJobs()
+	ana, bo := s.NewDevice("ana"), s.NewDevice("bo")
+	write := func(op, note string) *pending.Edit {
+		return must.Get(ana.Edit(2, []lens.NamedOp{{Op: op, Collection: "jobs", ID: "j", Set: values{"note": note}}}, false))
+	}
+	blind := write("update", "leaks")
+	saveJob(bo, 2, "create", nil)
+	ana.Pull()
+	write("create", "drips")
+	write("create", "dry")
+	ana.Send(blind, "")
+	saveJob(bo, 2, "update", values{"note": "today"})
+	ana.Sync()
+	for _, record := range s.Public.All {
+		if job, _ := s.Public.Get(2, "jobs", "j"); job["note"] != "dry today" || len(record.Conflicts) > 0 {
+			t.Errorf("the job is %v, with the conflicts %v", job, record.Conflicts)
+		}
+	}
+}
