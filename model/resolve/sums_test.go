@@ -34,3 +34,34 @@ func TestCentsAddUpExactlyAboveASumInDollars(t *testing.T) {
 		law(len(t.server.Record(t.server.Keys()[0].Table, "r").Conflicts) == 0, conflictsAreReal)
 	})
 }
+
+// 1,001 grams are 1.001 kilos, which convert back to 1000.9999999999999 grams. That is no remainder, and must not spoil the next figure.
+func TestAFigureThatMeetsNoRaceReadsExactlyInEveryUnit(t *testing.T) {
+	units := translator(`{create: c, fields: {n: {type: number, merge: sum}}}`,
+		`{convert: c.n, to: {n: number}, up: n * 1000.0, down: n / 1000.0}`, `{convert: c.n, to: {n: number}, up: n / 28.35, down: n * 28.35}`)
+	holdTo(t, 120, func(t *trial) {
+		t.server = story.NewSpace(units)
+		d := t.server.NewDevice("ana")
+		for i := range 50 {
+			version := uint32(1 + t.IntN(3))
+			figure := map[string]any{"n": float64(t.IntN(pick[int](t.dice, 2, 1e3, 1e9))) / pick(t.dice, 1.0, 8, 10)}
+			ops, fresh := update("c", "r", figure), story.NewSpace(units)
+			ops[0].Op = "create"
+			bo := fresh.NewDevice("bo")
+			must.Get(bo.Edit(version, ops, false))
+			if bo.Sync(); i > 0 {
+				ops = update("c", "r", figure)
+			}
+			if shown, _, _ := d.Get(version, "c", "r"); shown["n"] == figure["n"] {
+				continue
+			}
+			must.Get(d.Edit(version, ops, false))
+			d.Sync()
+			for reader := uint32(1); reader <= 3; reader++ {
+				got, _ := t.server.Public.Get(reader, "c", "r")
+				want, _ := fresh.Public.Get(reader, "c", "r")
+				law(got["n"] == want["n"], addsExactly, figure, "at version", version, "reads as", got, "at", reader, "and not as", want)
+			}
+		}
+	})
+}

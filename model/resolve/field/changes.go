@@ -86,7 +86,7 @@ func (r *resolution) merging(rule schema.MergeRule, slot int, was, is State) (c 
 			continue
 		}
 		returns := func(state State) bool { return form == slot || g.same(slot, g.alone(form, state[form].Value), state) }
-		holds = len(forms) == 1 || !narrows && returns(was) && returns(is) && g.agree(forms, g.alone(form, r.now[form].Value), r.now)
+		holds = len(forms) == 1 || !narrows && returns(was) && returns(is) && g.givesEveryForm(form, r.now)
 		if holds || meet < 0 {
 			meet = form
 		}

@@ -23,6 +23,20 @@ func (g *Graph) narrows(slot int) bool {
 	})
 }
 
+// givesEveryForm reports whether one form of a value leaves no remainder in the others. An error in a fraction's last bits is none:
+// 1,001 grams are 1.001 kilos, although those convert back to 1000.9999999999999 grams.
+func (g *Graph) givesEveryForm(slot int, state State) bool {
+	given := g.alone(slot, state[slot].Value)
+	return !slices.ContainsFunc(g.slots[slot].forms, func(s int) bool {
+		x, y := number(given[s].Value), number(state[s].Value)
+		isRounding := math.Abs(x-y) < lastBits*math.Abs(y) && !(value.IsSafeInt(x) && value.IsSafeInt(y))
+		return !g.same(s, given, state) && !isRounding
+	})
+}
+
+// lastBits is the relative error that a figure may gather in sixteen conversions.
+const lastBits = 0x1p-49
+
 // carry gives one form of a sum a new figure, and adds the difference to each finer form, which so keeps its remainder.
 func (g *Graph) carry(state State, slot int, figure any) State {
 	next := slices.Clone(state)
