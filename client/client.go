@@ -309,10 +309,10 @@ func (c *Client) settle() error {
 		}
 	}
 	err := c.commit()
-	if err == nil {
-		return nil
-	}
-	if c.dropHistory() && c.commit() == nil {
+	if err == nil || c.dropHistory() && c.commit() == nil || c.unstage() && c.commit() == nil {
+		for _, s := range c.spaces {
+			s.download = s.replica.Download
+		}
 		return nil
 	}
 	return errors.Join(err, c.rewind())

@@ -184,11 +184,14 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 	return d.onFeed(step.Space, func(c *Client, s *Space) error {
 		if step.First {
 			c.dropStaged(s)
+		} else if step.Resume == "" {
+			s.replica.Download = s.replica.Download.Clone()
 		}
 		if err := s.replica.Download.Add(step); err != nil {
 			return err
 		} else if step.Resume != "" {
-			c.unsaved[stagedKey(s.name, s.replica.Download.Steps-1)] = wire.AppendFrame(nil, step)
+			s.download = s.replica.Download
+			c.unsaved[stagedKey(s.name, s.download.Steps-1)] = wire.AppendFrame(nil, step)
 			return nil
 		}
 		old := *s.replica

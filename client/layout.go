@@ -162,13 +162,6 @@ func (c *Client) saveState(space string, state *lens.State, keep bool) {
 	}
 }
 
-func (c *Client) dropStaged(s *Space) {
-	for step := range s.replica.Download.Steps {
-		c.unsaved[stagedKey(s.name, step)] = nil
-	}
-	s.replica.Download = replica.Download{}
-}
-
 // commit saves what is unsaved. If that fails while there are edits to get through, it is given the reserve.
 func (c *Client) commit() error {
 	err := c.commitBesideReserve()

@@ -59,6 +59,7 @@ func (c *Client) load(stored map[string][]byte, known map[uint64]*Edit) error {
 		for _, record := range s.replica.All {
 			slices.SortStableFunc(record.Conflicts, func(a, b lens.Conflict) int { return cmp.Compare(a.Position(), b.Position()) })
 		}
+		c.resumeDownload(s)
 		s.showCopy()
 	}
 	c.showEdits()

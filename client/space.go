@@ -19,6 +19,8 @@ type Space struct {
 	// The rest is guarded by client.mu.
 	writer, seq uint64 // of this launch, and its last edit
 	denied      string // why the feed was refused
+	// download is that of the replica, without its last step. It outlasts an event that cannot be saved: see staging.go.
+	download replica.Download
 	held
 }
 

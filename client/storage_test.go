@@ -144,3 +144,46 @@ func TestABacklogGetsThroughAlthoughTheFeedHasTakenAllTheRoom(t *testing.T) {
 		})
 	}
 }
+
+// A cramped storage has no room for the values of one kind while it holds, or is given, the steps of a download.
+type cramped struct {
+	*client.Memory
+	kind     string
+	refusals int
+}
+
+func (s *cramped) Commit(writes map[string][]byte) error {
+	has := func(values map[string][]byte, kind string) bool {
+		for key, value := range values {
+			if value != nil && strings.HasPrefix(key, kind+"/") {
+				return true
+			}
+		}
+		return false
+	}
+	if has(writes, s.kind) && (has(writes, "staged") || has(must.Get(s.Load()), "staged")) {
+		s.refusals++
+		return syscall.ENOSPC
+	}
+	return s.Memory.Commit(writes)
+}
+
+func TestADownloadEndsAlthoughItsStepsFindNoRoomOrTakeItAll(t *testing.T) {
+	t.Parallel()
+	w := &world{t, t.Context(), startNode(t), "north:crew"}
+	bo, his := w.open(w.config(1, client.NewMemory()))
+	noise := make([]byte, 100<<10)
+	must.Get(rand.NewChaCha8([32]byte{}).Read(noise))
+	must.Get(his.Create(inspections, "a", fields{"title": "Valve", "notes": hex.EncodeToString(noise)}))
+	w.sync(bo)
+	for _, kind := range []string{"staged", "record"} {
+		storage := &cramped{Memory: client.NewMemory(), kind: kind}
+		c, _ := w.open(w.config(1, storage))
+		w.sync(c)
+		if must.Do(t, c.Close()); storage.refusals == 0 {
+			t.Errorf("there was room for every %s value", kind)
+		}
+		_, s := w.open(w.config(1, storage))
+		w.shows(s, "a", "title", "Valve")
+	}
+}

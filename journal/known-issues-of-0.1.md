@@ -118,7 +118,7 @@ Of those, 168 passed, 4 failed and 22 could not do their steps. **Three were reg
 | `applied-but-half-rejected`, `forwarded-edit-applied-again` | Such an edit is `parted` | [`AnEditWhoseRecordsHavePartedIsRetriedInParts`](../internal/shard/routing/follow_test.go) |
 | `on-top-of-rejected`, `rejected-item-appears` | A write to a deleted record is no longer rejected | Lines 17, 21 and 27 |
 | `history-repeats-conflict`, `erasure-of-skipped-space-misses-child`, `erasure-in-skipped-space` | A rejected edit is no conflict, and a skipped space has no pointer | [Records](../lab/bugs/late-edits-to-records.test.js) |
-| `expiry-purges-items-of-new-parent` | Such a job [does not expire](../docs/limits.md#what-expires) | No new test |
+| `expiry-purges-items-of-new-parent` | Such a job [does not expire](../docs/limits.md#what-expires) | [`AnEntryDoesNotExpireWithANamesakeOfItsParent`](../internal/ops/expiry/expiry_test.go) |
 | `forged-ticket-voids-a-retry`, `marks-freeze-a-move`, `move-freezes-space-for-ever`, `reapply-crashes-node` | The old protocol | [`forged_test.go`](../internal/shard/routing/forged_test.go) |
 | `held-edit-number-overflows` | The old protocol | [`NoEditGetsANumberThatCannotBeReadBack`](../internal/shard/decide/verdicts_test.go) |
 | `rejected-edit-fills-memory` | The old protocol | [`ARejectionWithNoRoomIsListedWithoutItsContent`](../internal/shard/decide/quota_test.go), which does not measure memory |
@@ -130,4 +130,4 @@ Of those, 168 passed, 4 failed and 22 could not do their steps. **Three were reg
 | `prepared-excerpt-is-stale` | The old internals | [`RulesJudgeTheMergedResult`](../internal/shard/routing/held_test.go) |
 
 **A pass can mean nothing.** `small-edits-make-gigabytes-of-conflicts` and `late-edits-swell-an-erasure` passed because the server refused their protocol, and so may others that write raw frames, such as `reapply-panics-in-the-handler` and `erased-hashes-block-downloads`.
-`forged_test.go` retells the first and the third. The two about thousands of files in a late edit to an erased record have not been retold.
+`forged_test.go` retells the first and the third. The two about thousands of files in a late edit to an erased record are retold by [`EditsToAnErasedRecordWriteOnly...`](../internal/shard/decide/quota_test.go) and [`TheFilesThatLateEditsInvent...`](../internal/edge/files/late_test.go), which count bytes. The second core had neither bug.

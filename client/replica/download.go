@@ -79,6 +79,20 @@ func (d *Download) Add(step *wire.Snapshot) error {
 	return nil
 }
 
+// Clone returns a download to which a step can be added without changing this one.
+func (d *Download) Clone() Download {
+	clone := *d
+	if clone.ranges, clone.log = slices.Clone(d.ranges), slices.Clip(d.log); d.last != nil {
+		clone.last = &page{d.last.Page, slices.Clip(d.last.conflicts)}
+	}
+	for i := range clone.ranges {
+		if clone.ranges[i].page == d.last {
+			clone.ranges[i].page = clone.last
+		}
+	}
+	return clone
+}
+
 // cover lays a page over the ranges of earlier ones.
 func (d *Download) cover(page *page) {
 	first := sort.Search(len(d.ranges), func(i int) bool { return d.ranges[i].through.Compare(page.After) > 0 })

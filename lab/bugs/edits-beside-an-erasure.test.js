@@ -67,3 +67,16 @@ for (const isRestored of [false, true])
     assert.deepEqual(codesOf(cy), ["id_taken"]);
     assert.ok(await w.get(1, "jobs", "k"));
   });
+
+story("an erasure names every space that it reaches, however eager the leader is", async () => {
+  const w = await World.start(APP, { settings: ["--erase-within", "1s"] });
+  const ids = Array.from({ length: 20 }, (_, i) => `j${i}`);
+  for (const id of ids) {
+    await w.post(1, { ...createJob, id });
+    await w.http(`records/jobs/${id}/move?version=1`, { to: AWAY });
+  }
+  const erase = (id) => w.http(`records/jobs/${id}/erase?version=1`, {});
+  for (const { spaces } of await Promise.all(ids.map(erase)))
+    assert.deepEqual(spaces, [AWAY, SPACE]);
+  assert.deepEqual((await erase(ids[0])).spaces, []);
+});

@@ -35,10 +35,12 @@ type rig struct {
 	seq        uint64
 }
 
-func start(t *testing.T, config Config) *rig {
-	empty := schema.NewCatalog()
-	entry, _, err := migration.Publish(empty, must.Get(migration.Parse("0001_jobs.yaml", []byte(tables))))
-	catalog := must.Get(empty.Apply(must.Get(entry, err)))
+func start(t *testing.T, config Config, laterVersions ...string) *rig {
+	catalog := schema.NewCatalog()
+	for _, source := range append([]string{tables}, laterVersions...) {
+		entry, _, err := migration.Publish(catalog, must.Get(migration.Parse("jobs.yaml", []byte(source))))
+		catalog = must.Get(catalog.Apply(must.Get(entry, err)))
+	}
 	r := &rig{Shard: shardtest.New(t, catalog, shardtest.Config{Replicas: 2}), t: t, translator: must.Get(lens.New(catalog))}
 	config.Leader, config.Upkeep, config.Retention = r.Leader, r.Leading().Store.Upkeep, milestones*time.Hour
 	r.keeper = newKeeper(config)
@@ -132,6 +134,20 @@ func TestADeletedRecordStaysWhileItHidesAnything(t *testing.T) {
 	r.retitle("edited since", "work that arrived late")
 	r.pass(aRetention - almost)
 	r.expectJobs(6, "edited since", "in conflict", "latest", "moving", "visited")
+}
+
+// The photos of jobs become those of sites, by the same field. A site has the id of a deleted job.
+func TestAnEntryDoesNotExpireWithANamesakeOfItsParent(t *testing.T) {
+	r := start(t, Config{keptDeletes: 1},
+		`{version: 2, steps: [{create: sites}, {extract: jobs.photos, into: photos, parent: owner}]}`,
+		`{version: 3, steps: [{embed: photos, into: sites.photos, parent: owner}]}`)
+	site := lens.NamedOp{Op: "create", Collection: "sites", ID: "7", Set: map[string]any{"photos": []any{map[string]any{"url": "gate"}}}}
+	r.log(must.Get(r.translator.Resolve(3, []lens.NamedOp{site})))
+	for _, id := range []string{"7", "8", "latest"} {
+		r.deleted(id, nil)
+	}
+	r.pass(aRetention)
+	r.expectJobs(4, "7", "latest")
 }
 
 func TestAHistoryExpiresAndNoValueChanges(t *testing.T) {

@@ -5,9 +5,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/shapeshift-sync/shapeshift/internal/must"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/decide"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/lead"
 	"github.com/shapeshift-sync/shapeshift/internal/shard/quota"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/seat"
+	"github.com/shapeshift-sync/shapeshift/internal/shard/shardtest"
 	"github.com/shapeshift-sync/shapeshift/model/pending"
 )
 
@@ -109,4 +112,36 @@ func TestOneSubjectsRejectionsDoNotCrowdOutAnothers(t *testing.T) {
 		d.push(d.edit(update("missing", text("title", 0, 1000))))
 	}
 	r.expect([]bool{r.kept()[1].Body == "", r.kept()[2].Body == ""}, []bool{true, false})
+}
+
+func TestEditsToAnErasedRecordWriteOnlyTheFilesThatEachNames(t *testing.T) {
+	const many, small, bytesEach = 2000, 200, 512
+	r := newRig(t, quota.Default)
+	ana := r.tablet("ana")
+	ana.push(ana.edit(create("j", ``)))
+	r.Do(crew, func(tx *lead.Tx) { seat.Put(tx, r.key("j"), seat.Seat{Bound: true, Erased: true}) })
+	var refs []string
+	for i := range many + small {
+		refs = append(refs, fmt.Sprintf("sha256:%064x:1: ", i))
+	}
+	var edits []*pending.Edit
+	for _, named := range append([]string{strings.Join(refs[:many], "")}, refs[many:]...) {
+		edits = append(edits, ana.edit(update("j", fmt.Sprintf(`"title": %q`, named))))
+	}
+	written := 0
+	r.Intercept = func(proposal []byte) ([]byte, error) {
+		written += len(proposal)
+		return r.Propose(proposal)
+	}
+	r.expect(strings.Count(ana.push(edits...), "record_erased"), len(edits))
+	if written < len(refs)*32 || written > len(refs)*bytesEach {
+		t.Errorf("the names of %d files took %d bytes", len(refs), written)
+	}
+}
+
+func TestReadsOfEmptySpacesCountAgainstTheQuota(t *testing.T) {
+	r := newRig(t, quota.Quotas{Subject: 2 * quota.SpaceBytes})
+	for i, want := range []bool{true, true, false} {
+		r.expect(must.Get(decide.MeetMethod.Call(t.Context(), r.Leader, shardtest.ID, decide.Meeting{Space: fmt.Sprint(crew, i), Subject: "ana"})), want)
+	}
 }
