@@ -303,11 +303,6 @@ func (c *Client) settle() error {
 		}
 	}
 	c.savePlaces()
-	for _, revised := range c.shown.Revised() {
-		if e := c.edits[stamp{revised.Space, revised.Writer, revised.Seq}]; e != nil {
-			c.saveEdit(e)
-		}
-	}
 	err := c.commit()
 	if err == nil || c.dropHistory() && c.commit() == nil || c.unstage() && c.commit() == nil {
 		for _, s := range c.spaces {

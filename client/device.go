@@ -34,12 +34,14 @@ func (d *device) Hello(hello *wire.Hello) {
 	c.subjectIsSure, c.backlog = hello.Pinned, c.lastID
 }
 
-// Defers has a download after a restore wait for the backlog's verdicts. Without those, the device could not tell which edits the new copy holds.
+// Defers has a download after a restore or an upgrade wait for the backlog's verdicts, since records may not list edits that are so old.
 func (d *device) Defers(space string) bool {
 	c := (*Client)(d)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.space(space).former != nil && slices.ContainsFunc(c.queue, func(e *Edit) bool { return e.id <= c.backlog && c.isSendable(e) })
+	s := c.space(space)
+	isOld := s.former != nil || s.converted.Position != 0 && s.replica.Cursor == 0
+	return isOld && slices.ContainsFunc(c.queue, func(e *Edit) bool { return e.id <= c.backlog && c.isSendable(e) })
 }
 
 func (d *device) Follow(follow *wire.Follow) {
@@ -144,7 +146,7 @@ func (d *device) onFeed(name string, handle func(*Client, *Space) error) error {
 
 func (d *device) Change(change *wire.Change) error {
 	return d.onFeed(change.Space, func(c *Client, s *Space) error {
-		c.doubtMoved(s, change)
+		c.noteMoved(s, change)
 		news, err := s.replica.Advance(change)
 		if err != nil {
 			return err
@@ -202,7 +204,7 @@ func (d *device) Snapshot(step *wire.Snapshot) error {
 		if err != nil {
 			return err
 		}
-		c.doubt(func(key lens.Key, in string) bool { return in == s.name || s.replica.Record(key.Table, key.ID) != nil }) // the old records are still on show
+		c.shown.NotePlaces(func(key lens.Key, in string) bool { return in == s.name || s.replica.Record(key.Table, key.ID) != nil }) // the old records are still on show
 		c.saveState(s.name, old.State, false)
 		c.saveState(s.name, s.replica.State, true)
 		s.former = nil

@@ -159,7 +159,7 @@ func (l loader) loadEdit(number string, data []byte) error {
 	if err = cmp.Or(err, json.Unmarshal(data, &stored), body.Decode(string(stored.Body))); err != nil {
 		return err
 	}
-	e, edit := l.known[id], pending.Edit{Space: stored.Space, Writer: stored.Writer, Seq: stored.Seq, Version: stored.Version, Time: body.Time, Ops: body.Ops, Showed: stored.Showed}
+	e, edit := l.known[id], pending.Edit{Space: stored.Space, Writer: stored.Writer, Seq: stored.Seq, Version: stored.Version, Time: body.Time, Ops: body.Ops}
 	if e == nil {
 		e = &Edit{Space: stored.Space, Version: stored.Version, client: l.Client, id: id, promise: newPromise()}
 	}

@@ -67,9 +67,7 @@ func (c *Client) retry(e *Edit) (last *Edit, _ error) {
 	var parts []*Edit
 	for i, ops := range e.edit.Retry() {
 		parts = append(parts, c.space(e.Space).newEdit(i, e.Version, e.notes.Fingerprint))
-		if parts[i].edit.Ops = ops; e.edit.Showed != nil {
-			parts[i].edit.AssumeHeld()
-		}
+		parts[i].edit.Ops = ops
 	}
 	if err := c.enqueue(parts, e); err != nil {
 		return nil, err

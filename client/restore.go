@@ -90,9 +90,6 @@ func (c *Client) startOver(epoch uint64) error {
 		} else {
 			e.notes.Rejection = e.verdict()
 		}
-		if e.isAbsorbed {
-			e.edit.AssumeHeld()
-		}
 		if e.edit.Resend(ended); epoch == 0 {
 			e.edit.DropPositions()
 		}

@@ -168,7 +168,7 @@ func (c *Client) Leave(name string) error {
 		if !s.followed {
 			return nil
 		}
-		c.doubt(func(_ lens.Key, in string) bool { return in == name })
+		c.shown.NotePlaces(func(_ lens.Key, in string) bool { return in == name })
 		c.erasing = true // it will hear of no erasure there, so no old copy may stay in the file
 		c.dropStaged(s)
 		c.dropNotices(name)

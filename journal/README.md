@@ -215,6 +215,8 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The tests of amendments and upgrades that changed](changed-upgrade-tests.md) | Which of their expectations changed, and why? |
 | [The first core's stories, told to the second](retold-stories.md) | Did the old shard's tests guard anything that the new core gets wrong? |
 | [The promise check on the second core](promises-on-the-second-core.md) | Which of its violations are intended, which are faults, and was any edit lost? |
+| [What a copy holds](what-a-copy-holds.md) | How does a device know whether a downloaded or moved record has its undecided edit? |
+| [Changed tests of kept figures](changed-figure-tests.md) | Which expectations changed when records came to list their writers? |
 | [An independent check of the second core](independent-check-of-the-second-core.md) | Does it pass every check on new seeds, and what fails? |
 
 ## Words

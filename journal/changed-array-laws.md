@@ -85,7 +85,7 @@ Of the seeds from 200,000 to 229,999, 17 failed. So do 2810, and 300282 of the f
 | 300282 | A waiting removal gives way to a later return. The item stays, and the remover is told | The judge's mistake |
 | 211222 | A move names its item by an alias. The item has gone to that record already, and been removed | The mover is told, as of a stray and not of a removal |
 | 203213 | A `keep` of a list gives way to its own author's later reordering | A needless conflict |
-| 204697, 221262, 229703, 211756 | Meeting a wish reverses two items that the op did not place. The first three follow a restore | An order that nobody asked for. No item or value is lost |
+| 204697, 221262, 229703, 211756 | Meeting a wish reverses two items that the op did not place. The first three follow a restore, and the first two pass since [records list their writers](what-a-copy-holds.md) | An order that nobody asked for. No item or value is lost |
 | 229359, 229857, 2810 | An addition is not where its author put it. In the first it was retried after a `keep` had added its step | The same |
 
 Only the last edits of the seeds about order were read, so which wish won in each is not known.

@@ -29,7 +29,7 @@ A download used to race the edits that were being sent again, so the device coul
 Only the last was built. The restores check also found that the Go client laid an edit twice after a *second* restore, and that a resent addition did not show on a job which the backup lacked.
 
 **That check still fails.** It wants a sum or a set to agree with the records beside it at every read. [A kept figure](telling-losers.md) does not, if a move or a download meets an undecided change, and the device then goes offline.
-The exact cure is for a whole copy to list the writers whose additions it holds. It could travel only in moves and downloads, and we have not built it.
+The exact cure is for a whole copy to list the writers whose additions it holds. It could travel only in moves and downloads, and we had not built it. [A later entry](what-a-copy-holds.md) did.
 
 ## Notices that go back
 

@@ -9,7 +9,6 @@ import (
 	"reflect"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,7 +17,6 @@ import (
 	"github.com/shapeshift-sync/shapeshift/lab/faults/rig"
 	"github.com/shapeshift-sync/shapeshift/lab/history"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/wire"
 )
 
 const (
@@ -42,11 +40,10 @@ type device struct {
 	spaces  []string
 	version uint32
 
-	client    *client.Client
-	flash     *flash
-	link      atomic.Pointer[rig.Link]
-	conn      atomic.Pointer[net.Conn] // the latest
-	downloads sync.Map                 // a space -> the cursor of a download that has not been recorded
+	client *client.Client
+	flash  *flash
+	link   atomic.Pointer[rig.Link]
+	conn   atomic.Pointer[net.Conn] // the latest
 
 	unseen map[string][]*history.Edit // by space, those that the witness has not seen
 	last   map[history.EditID]uint64  // by writer, the last number recorded
@@ -80,11 +77,6 @@ func (d *device) launch(stored *client.Memory, backupTime history.Time) (err err
 					EditID: d.idOf(e), Code: string(v.Code), Reason: v.Reason, Time: d.recorder.Now()}})
 			}
 		},
-	}
-	config.Network.Trace = func(_ bool, f wire.Frame) {
-		if step, ok := f.(*wire.Snapshot); ok && step.Resume == "" {
-			d.downloads.Store(strings.Clone(step.Space), step.Cursor)
-		}
 	}
 	if d.dice.oneIn(2) {
 		config.Network.Home = d.spaces[0]
@@ -296,9 +288,6 @@ func (d *device) readSpace(read history.Read) history.Read {
 	}
 	if after := space.Cursor(); after != read.Cursor {
 		read.CursorAfter = after
-	}
-	if at, ok := d.downloads.Load(read.Space); ok && at.(uint64) <= space.Cursor() && d.downloads.CompareAndDelete(read.Space, at) {
-		d.recorder.Record(history.Event{Download: &history.Download{Author: d.client.Author(), Time: d.recorder.Now()}})
 	}
 	read.Author, read.Version, read.End = d.client.Author(), d.version, d.recorder.Now()
 	return read

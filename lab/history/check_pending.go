@@ -3,7 +3,6 @@ package history
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/lens"
@@ -105,30 +104,6 @@ func eachCombination(shown, rest []shownEdit, doubts int, yield func([]shownEdit
 		eachCombination(slices.Concat(shown, rest[:next]), rest[next+1:], doubts-1, yield)
 }
 
-// doubtedFields returns the sums and sets that a read's device has changed in an edit with no verdict, if it has since been sent the
-// record whole. It cannot tell whether that copy has the change, and so shows an earlier value.
-func (r *replay) doubtedFields(rd *read, pending []shownEdit) (names []string) {
-	t := r.versions.latest()
-	table := t.Catalog().Version(rd.Version).Table(rd.Collection)
-	for _, e := range pending {
-		isDownloaded := slices.ContainsFunc(r.authors[rd.Author].downloads, func(at Time) bool { return e.Start < at && at < rd.End })
-		for _, op := range e.ops {
-			hasMoved := slices.ContainsFunc(r.crossings[op.Key], func(c crossing) bool { return c.Position > op.Seen.Cursor.Position })
-			if e.hasVerdict || op.ID != rd.ID || !isDownloaded && !hasMoved {
-				continue
-			}
-			for _, field := range table.Fields {
-				if slices.ContainsFunc(op.Writes, func(w lens.Write) bool {
-					return t.ShowsAsDifference(&w, e.Version) && (w.Slot == field.Slot || t.Moves(w.Slot, field.Slot))
-				}) {
-					names = append(names, field.Path)
-				}
-			}
-		}
-	}
-	return names
-}
-
 // showsTwice reports whether a read of a record shows a sum with a pending difference that the copy has already.
 // The figure that an edit typed is no double, and nor is a difference on top of an empty sum.
 func (r *replay) showsTwice(rd *read, t *lens.Translator, got map[string]any, pending []shownEdit) bool {
@@ -150,14 +125,6 @@ func (r *replay) showsTwice(rd *read, t *lens.Translator, got map[string]any, pe
 		}
 	}
 	return false
-}
-
-// without returns some records without some fields.
-func without(records documents, fields []string) documents {
-	for _, record := range records {
-		maps.DeleteFunc(record, func(name string, _ any) bool { return slices.Contains(fields, name) })
-	}
-	return records
 }
 
 // liesHere reports whether a pending op is for a record that shows in the space. It adds to homes, which has those of pending records.
@@ -221,5 +188,5 @@ func (r *replay) view(t *lens.Translator, rd *read, pending []shownEdit) documen
 			found[id] = doc
 		}
 	}
-	return without(found, rd.doubted)
+	return found
 }

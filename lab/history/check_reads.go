@@ -31,8 +31,6 @@ func (r *replay) checkRead(rd *read) (done bool) {
 		r.fail(Visible, "a pending difference shows on top of a copy that has it", rd)
 		return true
 	}
-	rd.doubted = r.doubtedFields(rd, pending)
-	got = without(got, rd.doubted)
 	for _, edits := range [][]shownEdit{pending, r.withoutPassedOps(pending)} {
 		for shown := range waysToShow(edits) {
 			if slices.ContainsFunc(eras, func(t *lens.Translator) bool { return reflect.DeepEqual(got, r.view(t, rd, shown)) }) {

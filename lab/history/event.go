@@ -25,17 +25,16 @@ type Time int64
 
 // An Event is one line of a history. Exactly one field is set.
 type Event struct {
-	Edit     *Edit     `json:"edit,omitempty"`
-	Verdict  *Verdict  `json:"verdict,omitempty"`
-	Read     *Read     `json:"read,omitempty"`
-	Launch   *Launch   `json:"launch,omitempty"`
-	Download *Download `json:"download,omitempty"`
-	Refusal  *Refusal  `json:"refusal,omitempty"`
-	Settled  *Settled  `json:"settled,omitempty"`
-	Catalog  *Catalog  `json:"catalog,omitempty"`
-	Logged   *Logged   `json:"logged,omitempty"`
-	Audit    *Audit    `json:"audit,omitempty"`
-	Fault    *Fault    `json:"fault,omitempty"`
+	Edit    *Edit    `json:"edit,omitempty"`
+	Verdict *Verdict `json:"verdict,omitempty"`
+	Read    *Read    `json:"read,omitempty"`
+	Launch  *Launch  `json:"launch,omitempty"`
+	Refusal *Refusal `json:"refusal,omitempty"`
+	Settled *Settled `json:"settled,omitempty"`
+	Catalog *Catalog `json:"catalog,omitempty"`
+	Logged  *Logged  `json:"logged,omitempty"`
+	Audit   *Audit   `json:"audit,omitempty"`
+	Fault   *Fault   `json:"fault,omitempty"`
 	// Case is a whole space of a fleet, whose run has made every check but the judge's.
 	Case *judge.Case `json:"case,omitempty"`
 }
@@ -115,12 +114,6 @@ type Launch struct {
 	Time    Time   `json:"time"`
 	// Backup is when the copy was taken, if the device was put back to one.
 	Backup Time `json:"backup,omitempty"`
-}
-
-// A Download says that a device has been sent a whole space, in place of the edits that it had missed.
-type Download struct {
-	Author string `json:"author"`
-	Time   Time   `json:"time"` // after it had that, and before the first read of it ended
 }
 
 // A Refusal says that a client was told to upgrade.

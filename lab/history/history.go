@@ -68,9 +68,8 @@ type (
 		Read
 		Records  json.RawMessage `json:"records"`
 		part     int
-		made     int      // how many edits its device had made, in all spaces
-		doubted  []string // the fields that are not compared
-		launches int      // how many times its device had been launched
+		made     int // how many edits its device had made, in all spaces
+		launches int // how many times its device had been launched
 	}
 )
 
@@ -87,11 +86,10 @@ type space struct {
 }
 
 type author struct {
-	edits     []*edit // in the order made, in all spaces
-	launches  []Launch
-	downloads []Time
-	settled   *Settled
-	touches   map[string][]int // by family, the indexes of its edits
+	edits    []*edit // in the order made, in all spaces
+	launches []Launch
+	settled  *Settled
+	touches  map[string][]int // by family, the indexes of its edits
 }
 
 // New returns an empty history.
@@ -179,9 +177,6 @@ func (h *History) add(l *line, part int) error {
 	case l.Launch != nil:
 		a := h.author(l.Launch.Author)
 		a.launches = append(a.launches, *l.Launch)
-	case l.Download != nil:
-		a := h.author(l.Download.Author)
-		a.downloads = append(a.downloads, l.Download.Time)
 	case l.Settled != nil:
 		h.author(l.Settled.Author).settled = l.Settled
 	case l.Refusal != nil:

@@ -129,6 +129,9 @@ func installResolved(r *Record, s *Step, e *Effect) {
 		if op.Create && r.Born == 0 {
 			r.Home, r.Born = op.Home, s.Stamp.Position*MaxOps+uint64(s.Index)
 		}
+		if !op.Program && s.Stamp.Op.Writer != 0 {
+			r.Writers = r.Writers.after(op, s.Stamp.Op)
+		}
 		if len(e.Overwrote) > 0 {
 			openOverwrites(r, s, e.Overwrote)
 		}

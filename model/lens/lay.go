@@ -87,13 +87,6 @@ func (t *Translator) withRemainder(s *Slot, w *Write, laid value.Raw, cells []Ce
 	return Set{s.ID, laid}
 }
 
-// Reversal returns the cell that takes a write's difference from a sum or a set out of some cells.
-func (t *Translator) Reversal(w *Write, version uint32, cells []Cell) Cell {
-	base := w.Base.Apply(w.Value)
-	reverse := Write{Set: Set{w.Slot, base}, Base: value.MakeDiff(w.Value, base)}
-	return Cell{Set: Set{w.Slot, t.laid(t.Slot(w.Slot), &reverse, version, cells)}}
-}
-
 // laid returns the value of a slot once the difference that a write makes is laid on some cells.
 func (t *Translator) laid(s *Slot, w *Write, version uint32, cells []Cell) value.Raw {
 	present := t.FoldField(s, cells)[s.Index]

@@ -73,6 +73,8 @@ type Record struct {
 	Arrived uint64
 	// Frozen is the position at which it began to move out, or 0. A frozen copy is current only up to there.
 	Frozen uint64
+	// Writers says which ops it holds.
+	Writers Writers
 	// Superseded says that a device shows it as missing only because another space has had a newer copy. Its children here are
 	// as old, so it hides them. It is never stored or sent.
 	Superseded bool

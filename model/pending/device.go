@@ -30,7 +30,6 @@ type Device struct {
 	ops     map[lens.Key][]queued // in the order of their edits. An item's move is under both of its records.
 	applied []*Edit               // those that have been applied, and that some copy has yet to reach
 	reached []*Edit               // see [Device.Absorbed]
-	revised []*Edit               // see [Device.Revised]
 	moved   map[lens.Key]bool     // the records of which some copy has come from another space, or is not in its home
 	stale   map[lens.Key]bool     // the records that must be laid again before they are read
 
@@ -162,21 +161,16 @@ func (d *Device) Decide(e *Edit, v wire.Verdict) {
 	switch {
 	case e.order == 0:
 	case v.Code != "":
-		d.takeOutOfFigures(e)
 		d.Remove(e)
 	case d.hasReached(e):
 		d.reach(e)
 	default:
-		d.endDecidedDoubts(e)
 		for i := range e.Ops {
 			d.invalidate(queued{e, i}.keys()...)
 		}
 		if !e.isListed {
 			e.isListed, d.applied = true, append(d.applied, e)
 		}
-	}
-	if v.Code != "" && e.Showed != nil {
-		e.Showed, d.revised = nil, append(d.revised, e)
 	}
 }
 
@@ -192,7 +186,6 @@ func (d *Device) absorb(position uint64) {
 }
 
 func (d *Device) reach(e *Edit) {
-	d.endDoubtsUnder(e)
 	d.noteWhereApplied(e)
 	d.Remove(e)
 	d.reached = append(d.reached, e)

@@ -16,8 +16,6 @@ type Edit struct {
 	Time        uint64 // in Unix milliseconds
 	Ops         []lens.Op
 	Verdict     *wire.Verdict // nil until it has one
-	// Showed has, by index, the ops that the copies of their records may hold: see [Device.Doubt].
-	Showed map[int]Figures
 
 	order    uint64 // its place among the edits on show, or 0
 	isListed bool   // in Device.applied

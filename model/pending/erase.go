@@ -1,12 +1,10 @@
 package pending
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/shapeshift-sync/shapeshift/model/items"
 	"github.com/shapeshift-sync/shapeshift/model/lens"
-	"github.com/shapeshift-sync/shapeshift/model/schema"
 	"github.com/shapeshift-sync/shapeshift/model/value"
 )
 
@@ -36,7 +34,6 @@ func (d *Device) Erase(edits []*Edit, addresses []lens.Address) (changed []*Edit
 				erased[q.address()] = true
 			}
 			isChanged = d.blank(&ops[i], q, erased) || isChanged
-			maps.DeleteFunc(e.Showed[i].Values, func(slot schema.Slot, _ []byte) bool { return ops[i].Find(slot) == nil })
 		}
 		if !isChanged {
 			continue

@@ -34,7 +34,7 @@ func (d *Device) ForgetPlaces() {
 	clear(d.places)
 }
 
-// NotePlaces must be called just before copies of records go. isReplaced is as for [Device.Doubt].
+// NotePlaces must be called just before copies of records go. isReplaced is given a record, and the space that has its copy.
 func (d *Device) NotePlaces(isReplaced func(record lens.Key, in string) bool) {
 	for key := range d.moved {
 		for _, s := range d.spaces {

@@ -66,17 +66,12 @@ func (look *sight) cover(t *lens.Translator, q queued, record lens.Key) {
 			}
 		}
 	}
-	figures, isDoubted := q.Showed[q.index]
 	for i := range op.Writes {
 		switch w := &op.Writes[i]; {
 		case w.Items != nil && len(w.Items.Returned) > 0: // the device has no copy of such an item
 			hide(w.Slot, lens.Cursor{}, op.Seen.Cursor)
-		case !t.ShowsAsDifference(w, q.Version), isDoubted && t.MergeRule(t.Slot(w.Slot), q.Version) != schema.MergeSum:
+		case !t.ShowsAsDifference(w, q.Version):
 			hide(w.Slot, op.Seen.Cursor)
-		case figures.Values != nil: // a kept figure is exactly as current as its own cursor, whatever its op was typed over
-			for _, reached := range slotsSetBy(t, w.Slot) {
-				look.covers = withCover(look.covers, lens.Exception{Slot: reached, Cursor: figures.Cursor})
-			}
 		}
 	}
 	if op.Move != nil {

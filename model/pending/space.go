@@ -212,7 +212,7 @@ func (d *Device) lay(q queued) {
 	s := cmp.Or(d.placeOf(address, 0), d.Space(q.Space))
 	r := s.stored(op.Key)
 	isAnother := s.homeOf(op.Key) != address.Home
-	if isAnother || q.isPassedIn(s.cursorOf(r).Epoch) ||
+	if isAnother || s.lists(q, r) ||
 		q.Verdict != nil && (q.Verdict.Code != "" || d.hasVerdictOf(q)) || op.Again != nil && wasDecided(op.Again, s.cursorOf(r)) {
 		return
 	}
@@ -224,7 +224,14 @@ func (d *Device) lay(q queued) {
 		}
 		s.looks[key] = &look
 	}
-	s.overlay().Lay(d.asShown(q, r.Exists()), d.stampOf(q))
+	s.overlay().Lay(op, d.stampOf(q))
+}
+
+// lists reports whether the copy of an op's record, which may be nil, says that it has whatever effect the op had.
+func (s *Space) lists(q queued, r *lens.Record) bool {
+	// A held edit is applied after later ones, so a verdict's position says more than they do.
+	isPlaced := q.Verdict != nil && q.Verdict.At.Position != 0 && !q.Verdict.Inexact && s.isCurrent()
+	return r != nil && (r.Writers.HasRepeated(q.Key(q.index)) || !isPlaced && r.Writers.HasPassed(lens.Numbered{Writer: q.Writer, Seq: q.Seq}))
 }
 
 func (d *Device) stampOf(q queued) lens.Stamp {

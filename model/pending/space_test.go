@@ -21,56 +21,77 @@ func TestSumsSetsAndArraysShowAsDifferences(t *testing.T) {
 	w.expect([]any{e.Ops[0].Writes[0].Increment, e.Ops[0].Seen}, []any{true, lens.Sight{Cursor: at(2)}})
 }
 
-func everything(lens.Key, string) bool { return true }
-
-// download replaces the copy with one in which the job has some count.
-func (w *world) download(position uint64, count string, edits ...*pending.Edit) {
-	w.Doubt(edits, everything)
+// download replaces the copy with one that holds some edits, and in which the job has some count.
+func (w *world) download(position uint64, count string, held ...*pending.Edit) {
+	for _, e := range held {
+		for step := range lens.Steps(e.Ops, nil, lens.Stamp{Epoch: epoch, Position: w.position, Version: e.Version, Op: e.Key(0)}) {
+			w.a.Copy().Records.Install(step)
+		}
+	}
 	w.colleague(1, update(`{"count": `+count+`}`))
 	w.position = position
 	w.a.SetCopy(pending.Copy{Records: w.a.Copy().Records, Cursor: at(position)})
 }
 
-func TestASumKeepsItsFigureWhileADownloadMayHoldItsAddition(t *testing.T) {
+func TestAnAdditionShowsOnceWhetherOrNotADownloadHoldsIt(t *testing.T) {
 	w := newWorld(t)
 	e := w.save(addFive)
-	w.colleague(1, update(`{"count": 30}`))
-	w.download(9, "47", e)
+	w.download(9, "30")
 	w.expect(w.job()["count"], 35.0)
 	later := w.save(update(`{"count": 36}`))
-	w.expect(later.Ops[0].Seen.Except, []lens.Exception{{Slot: w.slot(1, "count"), Cursor: at(2)}})
-	w.download(12, "48", e, later)
-	w.expect([]any{w.job()["count"], later.Showed[0].Cursor}, []any{36.0, at(2)})
+	w.expect(later.Ops[0].Seen, lens.Sight{Cursor: at(9)})
+	w.download(12, "47", e)
+	w.expect(w.job()["count"], 48.0)
+	w.download(15, "50", later)
+	w.expect(w.job()["count"], 50.0)
 
-	w.Decide(e, wire.Verdict{At: at(5)})
-	w.Decide(later, wire.Verdict{At: at(10)})
-	w.expect([]any{w.job()["count"], w.Absorbed()}, []any{48.0, []*pending.Edit{e, later}})
+	w.Decide(e, wire.Verdict{At: at(10)})
+	w.Decide(later, wire.Verdict{At: at(13)})
+	w.expect([]any{w.job()["count"], w.Absorbed()}, []any{50.0, []*pending.Edit{e, later}})
 }
 
-func TestAKeptFigureLosesARejectedAddition(t *testing.T) {
+func TestADownloadedSumLosesARejectedAddition(t *testing.T) {
 	w := newWorld(t)
-	first, second := w.save(addFive), w.save(update(`{"count": 7}`))
-	w.colleague(1, update(`{"count": 30}`))
-	w.download(9, "40", first, second)
+	first, _ := w.save(addFive), w.save(update(`{"count": 7}`))
+	w.download(9, "40")
 	w.Decide(first, wire.Verdict{Code: lens.RuleRefused})
-	w.expect(w.job()["count"], 32.0)
+	w.expect(w.job()["count"], 42.0)
 }
 
-func TestALaterEditInTheLogEndsTheDoubtAboutAnEarlierOne(t *testing.T) {
+func TestARetryShowsUnlessTheDownloadHoldsThatVeryOp(t *testing.T) {
 	w := newWorld(t)
-	w.download(9, "35", w.save(addFive))
-	later := w.save(update(`{"note": "x"}`))
-	w.expect(w.job()["count"], 5.0)
-	w.log(later)
-	w.expect(w.job()["count"], 35.0)
+	first, later := w.save(addFive), w.save(update(`{"note": "x"}`))
+	w.Decide(first, wire.Verdict{Code: lens.RuleRefused})
+	w.download(9, "40", later)
+	retry := w.newEdit()
+	retry.Space, retry.Ops = "a", first.Retry()[0]
+	w.Add(retry)
+	w.expect(w.job()["count"], 45.0)
+	w.download(12, "46", &pending.Edit{Writer: first.Writer, Seq: first.Seq, Version: 1, Ops: retry.Ops}) // as an admin applies it
+	w.expect(w.job()["count"], 46.0)
 }
 
-func TestAnEditThatADownloadHasPassedOverDoesNotCoverALaterOne(t *testing.T) {
+func TestAReleasedEditShowsAlthoughTheCopyHoldsALaterOne(t *testing.T) {
+	w := newWorld(t)
+	held, later := w.save(addFive), w.save(update(`{"note": "x"}`))
+	w.log(later)
+	w.Decide(held, wire.Verdict{At: at(50)})
+	w.expect(w.job()["count"], 5.0)
+}
+
+func TestAnEditThatADownloadHoldsDoesNotCoverALaterOne(t *testing.T) {
 	w := newWorld(t)
 	w.download(9, "0", w.save(update(`{"note": "begun"}`)))
-	later := w.save(update(`{"note": "done"}`))
 	w.colleague(1, update(`{"note": "done"}`))
-	w.Decide(later, wire.Verdict{At: at(10)})
+	w.expect(w.job()["note"], "done")
+}
+
+func TestAnEditWhoseRejectionIsUnheardDoesNotCoverOneOfALaterLaunch(t *testing.T) {
+	w := newWorld(t)
+	w.save(update(`{"note": "begun"}`))
+	w.download(9, "0")
+	w.writer = 2
+	w.log(w.save(update(`{"note": "done"}`)))
 	w.expect(w.job()["note"], "done")
 }
 
@@ -145,9 +166,8 @@ func TestAnEditThatIsSentAgainShowsOnlyWhereItIsMissing(t *testing.T) {
 	w.expect(applied.Ops[0].Again, &lens.Again{Key: applied.Key(0), First: at(2), Former: []lens.Cursor{at(2)}})
 	w.expect(rejected.Ops[0].Again, &lens.Again{Key: rejected.Key(0), Rejected: lens.RuleRefused})
 	w.expect([]any{w.job()["count"], w.job()["note"]}, []any{8.0, nil})
-	w.Doubt([]*pending.Edit{applied, rejected}, everything)
 	w.a.SetCopy(pending.Copy{Records: backup, Cursor: lens.Cursor{Epoch: epoch + 1, Position: 1}})
-	w.expect([]any{w.job()["count"], w.job()["note"]}, []any{8.0, nil})
+	w.expect([]any{w.job()["count"], w.job()["note"]}, []any{5.0, nil})
 }
 
 func BenchmarkSaveOnTopOfABacklog(b *testing.B) {
@@ -163,7 +183,6 @@ func TestAnAdditionBetweenTheNewsOfARestoreAndTheDownloadCountsAlone(t *testing.
 	applied := w.save(addFive)
 	w.log(applied)
 	w.SetEpoch(0) // the cluster may use its positions again, so the edit can name none
-	applied.AssumeHeld()
 	applied.Resend()
 	applied.DropPositions()
 	w.Add(applied)

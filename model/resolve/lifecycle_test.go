@@ -127,7 +127,7 @@ func (c *crew) look(w *worker, id string) *screen {
 	maps.Copy(s.any, w.trace[id])
 	var own []*deed
 	for _, e := range w.Edits {
-		if d := c.deeds[e.Key(0)]; e.Verdict == nil && d.id == id && (e.Ops[0].Again == nil || e.Ops[0].Again.Rejected == "") {
+		if d := c.deeds[e.Key(0)]; e.Verdict == nil && d.id == id && !w.trace[id][d.key] && (e.Ops[0].Again == nil || e.Ops[0].Again.Rejected == "") {
 			own = append(own, d)
 			maps.DeleteFunc(s.sure, func(key lens.OpKey, _ bool) bool { return !d.screens[id].sure[key] })
 		}

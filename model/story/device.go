@@ -82,7 +82,6 @@ func (d *Device) download() {
 		d.device.Remove(e)
 		e.Resend()
 	}
-	d.device.Doubt(d.Edits, func(lens.Key, string) bool { return true })
 	d.device.SetEpoch(head.Epoch)
 	d.SetCopy(pending.Copy{Records: records, Cursor: head})
 	for _, e := range d.Edits {

@@ -10,6 +10,7 @@ const (
 	recordHome tag = iota + 1
 	recordArrived
 	recordFrozen
+	recordWriters
 )
 
 // AppendRecord appends the body of a record. That leaves out its conflicts, which rest and travel apart.
@@ -17,6 +18,7 @@ func AppendRecord(b []byte, record *lens.Record) []byte {
 	b, start := begin(AppendUint(b, record.Born))
 	b = appendTextField(b, recordHome, record.Home)
 	b = appendNumberField(appendNumberField(b, recordArrived, record.Arrived), recordFrozen, record.Frozen)
+	b = appendTextField(b, recordWriters, string(record.Writers))
 	return AppendCells(end(b, start), record.Cells)
 }
 
@@ -41,6 +43,8 @@ func readRecordDetails(record *lens.Record, details string) bool {
 			record.Arrived = r.Uint()
 		case recordFrozen:
 			record.Frozen = r.Uint()
+		case recordWriters:
+			record.Writers = lens.Writers(r.Rest())
 		}
 		return true
 	})

@@ -4,6 +4,7 @@ import { expect, test } from "vitest";
 import { DROP, ERASE, PUT } from "../src/lens/index.js";
 import { memory } from "../src/storage/memory.js";
 import { encodeRecord } from "../src/wire/record.js";
+import { listOp } from "../src/wire/writers.js";
 import { launch, SPACE, tokenFor } from "./support/device.js";
 import { connected, job, JOBS, logged, step } from "./support/jobs.js";
 import { inline } from "./support/schemas.js";
@@ -22,84 +23,104 @@ async function adding() {
   await line.say(logged(schema, 2, [hours(13)]));
   expect(jobs.get("a").hours).toBe(18);
   const record = { table: hours(0).table, id: "a" };
-  const download = (n: number) => {
+  const [{ writer }] = line.runs;
+  /** `held` is the number of the last of Ana's edits that the copy holds. */
+  const copy = (n: number, held = 0, isRepeat = false) => {
+    const whole = recordOf(hours(n));
+    const key = { writer, seq: held, index: 0 };
+    if (held) listOp(whole, key, isRepeat ? { key } : {});
+    return whole;
+  };
+  const download = (n: number, held = 0, isRepeat = false) => {
     const page = encodePage({ ...record, id: "" }, record, 9, [
-      { ...record, body: encodeRecord(recordOf(hours(n))) },
+      { ...record, body: encodeRecord(copy(n, held, isRepeat)) },
     ]);
     return step({ page, pageBytes: page.length, cursor: 9 });
   };
-  const arrive = (n: number, space: string, skipped: number) => {
-    const whole = { ...recordOf(hours(n)), home: space === SPACE ? "" : SPACE, arrived: 9 };
+  const arrive = (n: number, space: string, skipped: number, held = 0) => {
+    const whole = { ...copy(n, held), home: space === SPACE ? "" : SPACE, arrived: 9 };
     return { ...effects(9, { kind: PUT, record, whole }), space, skipped };
   };
   const leave = effects(3, { kind: DROP, record, space: OTHER });
   return { db, jobs, line, schema, storage, server, record, hours, download, arrive, leave };
 }
 
-test.each(["is downloaded", "comes back"])(
-  "a sum keeps its figure if its job %s before the verdict",
-  async (how) => {
-    const { jobs, line, download, arrive, leave } = await adding();
-    for (const frame of how === "comes back" ? [leave, arrive(44, SPACE, 5)] : [download(44)])
-      await line.say(frame);
-    expect(jobs.get("a").hours).toBe(18);
-    await line.say(verdicts([{ through: 5 }]));
-    expect(jobs.get("a").hours).toBe(44);
+test.each([
+  ["is downloaded", "with", 44],
+  ["is downloaded", "without", 49],
+  ["comes back", "with", 44],
+  ["comes back", "without", 49],
+])("a sum is right before the verdict if its job %s %s the addition", async (how, has, figure) => {
+  const { jobs, line, download, arrive, leave } = await adding();
+  const held = Number(has === "with");
+  for (const frame of how === "comes back"
+    ? [leave, arrive(44, SPACE, 5, held)]
+    : [download(44, held)])
+    await line.say(frame);
+  expect(jobs.get("a").hours).toBe(figure);
+  await line.say(verdicts([{ through: held ? 5 : 50 }]));
+  expect(jobs.get("a").hours).toBe(figure);
+});
+
+test.each([
+  [0, 49],
+  [1, 44],
+])(
+  "it is right after a download by another user of the device, which holds %i edits",
+  async (held, figure) => {
+    const { db, schema, storage, server, download } = await adding();
+    await db.close();
+    const bo = await connected(server, schema, storage, "bo");
+    await bo.line.say(download(44, held));
+    expect(bo.jobs.get("a").hours).toBe(44);
+    await bo.db.close();
+    const { jobs } = await launch(1, { schema, storage, token: tokenFor("ana") });
+    expect(jobs.get("a").hours).toBe(figure);
   },
 );
 
-test("a verdict beyond the copy shows the addition as a difference again", async () => {
-  const { jobs, line, download } = await adding();
-  await line.say(download(44));
-  expect(jobs.get("a").hours).toBe(18);
-  await line.say(verdicts([{ through: 50 }]));
-  expect(jobs.get("a").hours).toBe(49);
-});
-
-test("it keeps its figure through a download by another user of the device", async () => {
-  const { db, schema, storage, server, download } = await adding();
-  await db.close();
-  const bo = await connected(server, schema, storage, "bo");
-  await bo.line.say(download(44));
-  expect(bo.jobs.get("a").hours).toBe(44);
-  await bo.db.close();
-  const { jobs } = await launch(1, { schema, storage, token: tokenFor("ana") });
-  expect(jobs.get("a").hours).toBe(18);
-});
+const REFUSAL = { rejections: [{ seq: 1, code: "rule_refused", reason: "no" }] };
 
 test.each(["before", "after"])(
-  "a kept figure lacks an addition that is rejected just %s the download",
+  "a sum lacks an addition that is rejected just %s the download",
   async (when) => {
     const { jobs, line, download } = await adding();
     await jobs.increment("a", "hours", 100);
-    const rejection = verdicts([
-      { through: 5, rejections: [{ seq: 1, code: "rule_refused", reason: "no" }] },
-    ]);
+    const rejection = verdicts([{ through: 5, ...REFUSAL }]);
     await line.say(...(when === "after" ? [download(44), rejection] : [rejection, download(44)]));
-    expect(jobs.get("a").hours).toBe(113);
+    expect(jobs.get("a").hours).toBe(144);
   },
 );
 
-test("a later edit in the log ends the doubt about an earlier one", async () => {
-  const { jobs, line, schema, hours, download } = await adding();
-  const [run] = line.runs;
-  await line.say(download(44));
-  await jobs.increment("a", "hours", 1);
-  expect(jobs.get("a").hours).toBe(19);
-  const { edits } = logged(schema, 10, [hours(45)]);
-  await line.say(line.echo({ ...run, seq: 2, edits }, 10, "ana"));
-  expect(jobs.get("a").hours).toBe(45);
+test("an edit that a download holds does not cover a later one", async () => {
+  const { jobs, line, schema, download } = await adding();
+  await jobs.update("a", { status: "begun" });
+  await line.say(download(44, 2));
+  await line.say(logged(schema, 10, [job(schema, UPDATE, "a", "status", "done")]));
+  expect(jobs.get("a")).toMatchObject({ status: "done", hours: 44 });
 });
 
-test("an edit that a download has passed over does not cover a later one", async () => {
-  const { jobs, line, schema, download } = await adding();
-  const [run] = line.runs;
-  await jobs.update("a", { status: "begun" });
+test("an edit whose rejection a download has passed over does not cover one of a later launch", async () => {
+  const { db, line, schema, storage, server, hours, download } = await adding();
   await line.say(download(44));
-  await jobs.update("a", { status: "done" });
-  const { edits } = logged(schema, 10, [job(schema, UPDATE, "a", "status", "done")]);
-  await line.say(line.echo({ ...run, seq: 3, edits }, 10, "ana"));
-  expect(jobs.get("a").status).toBe("done");
+  await db.close();
+  const next = await connected(server, schema, storage, "ana");
+  await next.jobs.increment("a", "hours", 1);
+  await next.line.stall();
+  await next.line.say(logged(schema, 10, [hours(50)]));
+  await next.line.say(next.line.echo(next.line.runs.at(-1), 11, "ana"));
+  expect(next.jobs.get("a").hours).toBe(50);
+});
+
+test.each([
+  ["a later edit", 2, false, 49],
+  ["the edit, from an admin", 1, true, 44],
+])("a retry counts once after a download that holds %s", async (_, held, isRepeat, figure) => {
+  const { db, jobs, line, download } = await adding();
+  await line.say(verdicts([REFUSAL]));
+  await line.say(download(44, held, isRepeat));
+  await db.rejected[0].retry();
+  expect(jobs.get("a").hours).toBe(figure);
 });
 
 test.each([
@@ -121,22 +142,11 @@ async function lastSight(storage) {
   return rows.findLast(([bucket]) => bucket === "queue")[2].ops[0].seen;
 }
 
-test("a kept figure does not take the cursor of an earlier one that it was typed over", async () => {
-  const { jobs, line, storage, download, arrive, leave } = await adding();
-  await line.say(download(44));
-  await jobs.update("a", { hours: 20 });
-  await line.say(verdicts([{ through: 5 }]));
-  expect(jobs.get("a").hours).toBe(46);
-  await line.say({ ...leave, position: 10 }, { ...arrive(50, SPACE, 0), position: 11 });
-  await jobs.update("a", { hours: 47 });
-  expect((await lastSight(storage)).except).toMatchObject([{ cursor: { position: 9 } }]);
-});
-
-test("a figure that is typed over a kept one says how far that was current", async () => {
+test("a figure that is typed after a download has seen all of that", async () => {
   const { jobs, line, storage, download } = await adding();
   await line.say(download(44));
   await jobs.update("a", { hours: 20 });
-  expect((await lastSight(storage)).except).toMatchObject([{ cursor: { position: 2 } }]);
+  expect(await lastSight(storage)).toEqual({ cursor: { epoch: 1, position: 9 } });
 });
 
 test.each(
@@ -174,8 +184,8 @@ test("an addition that is sent again after a restore shows once, and one made be
   const next = await server.accept();
   await next.welcome({ epoch: 2, schema, subject: "ana" });
   await next.stall();
-  await next.say(download(8));
-  expect(jobs.get("a").hours).toBe(20);
+  await next.say(download(8, 1));
+  expect(jobs.get("a").hours).toBe(10);
   await next.say(verdicts([{ through: 10 }]));
   await next.say(
     next.echo({ ...next.runs[0], seq: 2, edits: logged(schema, 10, [hours(10)]).edits }, 10, "ana"),

@@ -6,6 +6,7 @@ import {
   nameOfOp,
   type Address,
   type ConflictId,
+  type Numbered,
   type OpKey,
   type SlotValue,
 } from "./op.js";
@@ -55,6 +56,8 @@ export interface LoggedOp extends Address {
   writes: (SlotValue & { fill: boolean })[];
   /** It is set if an earlier edit had the op. */
   key?: OpKey;
+  /** The edits of its device's other writers that it names. */
+  mine?: Numbered[];
 }
 
 /** An applied edit in a log. Its stamp has the edit's writer and number. */

@@ -69,6 +69,8 @@ export interface StoredRecord {
   arrived: number;
   /** The position at which it began to move out, or 0. A frozen copy is current only up to there. */
   frozen: number;
+  /** Which ops it holds, still encoded: see wire/writers.ts. */
+  writers?: Uint8Array;
   cells: Cell[];
   /** It is missing only because another space has a newer copy. Its children here are as old, so it hides them. */
   superseded?: boolean;
@@ -81,6 +83,7 @@ export const missingRecord = (): StoredRecord => ({
   born: 0,
   arrived: 0,
   frozen: 0,
+  writers: undefined,
   cells: [],
 });
 

@@ -25,7 +25,7 @@ import type {
 import type { Type, Value } from "../lens/index.js";
 import { at, idOf, idsOf, insert, isCut, isList, lay, listOf } from "../lens/items/index.js";
 import { typeAt, withMember, type Item } from "../lens/items/index.js";
-import { FIRST_PENDING_POSITION, type PendingOp } from "./pending.js";
+import type { PendingOp } from "./pending.js";
 
 const bases = new WeakMap<SlotWrite, Value>();
 
@@ -44,8 +44,8 @@ export function isDifference(
 }
 
 /**
- * Lays an op on a record, in place. An array shows item by item. A change to a sum or a set shows as a difference,
- * unless the op keeps its figures. Anything else shows as it was written.
+ * Lays an op on a record, in place. An array shows item by item. A change to a sum or a set shows as a difference.
+ * Anything else shows as it was written.
  */
 export function layOp(reader: Translator, record: StoredRecord, part: PendingOp): void {
   const { op, stamp } = part;
@@ -53,17 +53,9 @@ export function layOp(reader: Translator, record: StoredRecord, part: PendingOp)
   const writes =
     op.create && record.born ? reader.formulas.createAgain(cells, op.writes) : op.writes;
   if (op.create) record.born ||= stamp.position * MAX_OPS + part.index;
-  // An op with no figures is taken to be in the copy, if there is one.
-  const showed =
-    op.showed?.cursor || record.born < FIRST_PENDING_POSITION * MAX_OPS ? op.showed : undefined;
   for (const write of writes) {
     const node = reader.nodes.get(write.slot);
     const differs = node && isDifference(reader, write, stamp.version);
-    if (differs && showed) {
-      const kept = showed.values.find(({ slot }) => slot === write.slot);
-      if (kept) cells.push(makeCell(stamp, kept.slot, kept.value));
-      continue;
-    }
     const finer = differs && addedInFinerForm(reader, node, write, stamp, cells);
     if (finer) {
       cells.push(finer);
@@ -114,7 +106,7 @@ function addedInFinerForm(
 }
 
 /** Returns the value of a slot once the difference that a write makes is laid on some cells. */
-export function laid(
+function laid(
   reader: Translator,
   node: SlotNode,
   write: SlotWrite,

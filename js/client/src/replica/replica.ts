@@ -2,8 +2,7 @@
 //
 // It caches nothing but the order of those ops. Whoever caches records is told which may have changed.
 
-import { equal } from "../base/data.js";
-import { missingRecord, START } from "../lens/index.js";
+import { keyOfOp, missingRecord, START } from "../lens/index.js";
 import type { Address, Bundle, Cursor, Key, Slot, StoredRecord } from "../lens/index.js";
 import type { RowWrite } from "../storage/storage.js";
 import {
@@ -23,6 +22,7 @@ import { isOwn } from "../store/queue.js";
 import { mayRead } from "../store/readers.js";
 import { changedCopy, type Rows } from "../store/rows.js";
 import { Table } from "../store/table.js";
+import { hasPassed, hasRepeated } from "../wire/writers.js";
 import { idsOf } from "../lens/items/index.js";
 import { formsOf, layOp, mayAdd } from "./lay.js";
 import { Lenses } from "./lenses.js";
@@ -87,13 +87,7 @@ export class Replica {
   }
 
   /** Returns a record as a space shows it, given its table there. It is missing if its newest copy is elsewhere. */
-  look(
-    space: string,
-    table: Slot,
-    id: string,
-    stored = this.stored(space, table),
-    afterEach?: (part: PendingOp, soFar: Look) => void,
-  ): Look {
+  look(space: string, table: Slot, id: string, stored = this.stored(space, table)): Look {
     const pinned = this.pins.size > 0 && this.pins.get(`${space} ${table} ${id}`);
     if (pinned) return pinned;
     const lenses = this.lenses.of(space);
@@ -110,10 +104,7 @@ export class Replica {
         ? { ...this.cursor(space), position: record.frozen }
         : undefined;
     const look = Object.assign(record, { home, basis: { home, cursor } });
-    for (const part of record.born || here ? (parts ?? []) : []) {
-      this.lay(space, look, part);
-      afterEach?.(part, look);
-    }
+    for (const part of record.born || here ? (parts ?? []) : []) this.lay(space, look, part);
     return look;
   }
 
@@ -272,26 +263,39 @@ export class Replica {
       hasReached(this.rows, space, applied.at[index], look.frozen)
     )
       return false;
-    if (epoch !== undefined && op.showed?.passedIn === epoch && !part.arrives) return false;
+    if (!part.arrives && this.lists(space, look, part)) return false;
     if (part.arrives && !this.hasItemFor(space, part)) return false;
     // A copy from before a restore holds the edits that are being sent again.
     const isFormer = isLogged && epoch !== device(this.rows).epoch;
     if (isFormer && op.again?.former?.some((at) => at.epoch === epoch && at.position <= cursor))
       return false;
-    look.basis = withOp(look.basis, part, !op.showed, !!op.create && !look.born);
+    look.basis = withOp(look.basis, part, true, !!op.create && !look.born);
     layOp(this.lenses.of(space).reader, look, part);
     return true;
   }
 
+  /** Reports whether the copy of an op's record says that it has whatever effect the op had. */
+  private lists(space: string, record: StoredRecord, { layer, op, index }: PendingOp): boolean {
+    const { applied } = layer;
+    // A held edit is applied after later ones, so a verdict's position says more than they do.
+    const isPlaced =
+      applied?.at[index].position && !applied.inexact && !this.rows.get(FORMER, space);
+    return (
+      hasRepeated(record, keyOfOp(layer, op, index)) || (!isPlaced && hasPassed(record, layer))
+    );
+  }
+
   /** Reports whether the record from which an item moves still has it. A colleague may have moved or removed it first. */
-  private hasItemFor(space: string, { op, layer, index }: PendingOp): boolean {
+  private hasItemFor(space: string, move: PendingOp): boolean {
+    const { op, layer, index } = move;
     const [{ table, id }, { slot, item }, lenses] = [op, op.move!, this.lenses.of(space)];
+    const record = lenses.decode(this.stored(space, table).get(id));
+    if (this.lists(space, record, move)) return false;
     for (const part of this.pending.in(table).get(id) ?? []) {
       if (part.layer === layer && part.index === index) break;
       if (mayAdd(part, item)) return true;
     }
-    const { cells } = lenses.decode(this.stored(space, table).get(id));
-    return idsOf(formsOf(lenses.reader, id, cells, [slot])[0]).includes(item);
+    return idsOf(formsOf(lenses.reader, id, record.cells, [slot])[0]).includes(item);
   }
 
   /** The name of an address is its home, its table and its id. */
@@ -318,8 +322,6 @@ export class Replica {
     } else if (!layer) {
       if (key <= this.lastKey || this.unsaved.size > 0) return false;
       this.queued.set((this.lastKey = key), this.show(edit));
-    } else if (layer.ops.some((op, i) => !equal(op.showed, edit.ops[i].showed))) {
-      return false;
     } else if (layer.applied !== edit.applied) {
       layer.applied = edit.applied;
       for (const { address } of layer.parts) this.watcher.onRecord(address);

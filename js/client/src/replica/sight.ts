@@ -73,8 +73,7 @@ function isRepeated({ op, stamp }: PendingOp, later: PendingOp): boolean {
     !op.shows &&
     kindOf(op) === kindOf(later.op) &&
     op.writes.every(isAlike) &&
-    equal(op.seen, later.op.seen) &&
-    equal(op.showed?.cursor, later.op.showed?.cursor)
+    equal(op.seen, later.op.seen)
   );
 }
 
@@ -118,11 +117,7 @@ export class SightBuilder {
       for (const { slot } of op.shows ?? []) this.cover(laid, slot, wanted, record, kept);
       for (const write of op.writes) {
         if (write.returned) this.cover(laid, write.slot, wanted, record, START);
-        else if (op.showed && this.isAddition(laid, write)) {
-          // A kept figure is exactly as current as its own cursor, whatever its op was typed over.
-          for (const slot of op.showed.cursor ? this.marks(write.slot) : [])
-            if (!wanted || wanted.has(slot)) this.except(record, slot, op.showed.cursor);
-        } else if (isOlder && this.hides(laid, write, writes))
+        else if (isOlder && this.hides(laid, write, writes))
           this.cover(laid, write.slot, wanted, record);
       }
     }
@@ -161,10 +156,6 @@ export class SightBuilder {
 
   private marks(slot: Slot): Slot[] {
     return [...(this.reader.nodes.get(slot)?.marks ?? [slot])];
-  }
-
-  private isAddition({ part }: Laid, write: SlotWrite): boolean {
-    return typeof write.value === "number" && isDifference(this.reader, write, part.stamp.version);
   }
 
   /** A difference from a set hides only a colleague's change to the same members. */

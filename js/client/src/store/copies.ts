@@ -2,7 +2,6 @@
 
 import { START, type Cursor, type Key, type Op, type Version } from "../lens/index.js";
 import { dropConflicts } from "./conflicts.js";
-import { NO_FIGURES, withFigures } from "./figures.js";
 import { addToHistory, afterRestore, takeHistory, type DecidedEdit } from "./history.js";
 import {
   ARRIVALS,
@@ -111,7 +110,6 @@ export function changeEpoch(
 function requeue(tx: Transaction, ended: number, adopts: boolean): void {
   const decided = takeHistory(tx);
   if (adopts) decided.clear();
-  for (const [key, edit] of decided) decided.set(key, withFigures(edit, NO_FIGURES)); // the old copies hold them
   for (const [key, edit] of adopts ? [] : [...tx.all(REJECTED)].filter(([, e]) => !e.reapplied))
     decided.set(key, { ...asWritten(edit), code: edit.code, held: edit.held });
   for (const [key, { applied, quiet, ...edit }] of tx.all(QUEUE)) {

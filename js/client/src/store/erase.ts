@@ -113,9 +113,8 @@ export function erase(tx: Transaction, erasures: readonly Erasure[]): void {
       if (goes && op.create) names.add(nameOfAddress({ home: edit.space, ...op }));
       if (goes && !op.places) return { ...withoutValues(op), parents: parentsOf(op), erased: true };
       if (fields.size === 0) return op;
-      const showed = op.showed && { ...op.showed, values: op.showed.values.filter(stays) };
       const [writes, shows] = [op.writes.filter(stays), op.shows?.filter(stays)];
-      return inside.op({ ...op, writes, shows, showed });
+      return inside.op({ ...op, writes, shows });
     });
     return { ...edit, ops };
   };

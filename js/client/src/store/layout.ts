@@ -44,17 +44,6 @@ export interface OwnOp extends Op {
   places?: boolean;
   /** Its record has been erased. It is still sent, with no values, but is shown nowhere. */
   erased?: boolean;
-  /** It is set once the copy of its record may hold the op, whose differences from sums and sets could then show twice. */
-  showed?: Figures;
-}
-
-/** What some sums and sets showed just after an op. The op does not show in any other that it changes. */
-export interface Figures {
-  values: SlotValue[];
-  /** How far they were current. */
-  cursor?: Cursor;
-  /** The epoch whose copies have reached a later op on the record. None of this one shows on those. */
-  passedIn?: number;
 }
 
 /** An edit as it was made. */

@@ -8,7 +8,6 @@ import { extended } from "../base/data.js";
 import { DELETED, nameOfKey, type Cursor, type Op, type Parent } from "../lens/index.js";
 import { decodeHead, decodeRecord } from "../wire/record.js";
 import type { Readable } from "./buckets.js";
-import { withFigures } from "./figures.js";
 import type { DecidedEdit } from "./history.js";
 import {
   CONVERTED,
@@ -123,7 +122,7 @@ export function reject(
   { code, reason }: Grounds,
   at: Cursor,
 ): DecidedEdit | undefined {
-  const queued = withFigures(tx.get(QUEUE, key)!, undefined);
+  const queued = tx.get(QUEUE, key)!;
   if (code === "restored" && !queued.quiet)
     return void tx.put(QUEUE, key, { ...queued, aside: "restored" });
   const edit = asWritten(queued);
@@ -243,10 +242,7 @@ export function dropApplied(tx: Transaction): [string, DecidedEdit][] {
     if (!edit.applied || !isHeld(tx, edit, edit.applied)) continue;
     tx.delete(QUEUE, key);
     noteWhereApplied(tx, edit, edit.applied);
-    dropped.push([
-      key,
-      extended(asWritten(withFigures(edit, undefined)), { applied: edit.applied }),
-    ]);
+    dropped.push([key, extended(asWritten(edit), { applied: edit.applied })]);
   }
   return dropped;
 }

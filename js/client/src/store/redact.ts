@@ -32,7 +32,6 @@ export function redactor(rows: Readable) {
     ...own,
     writes: own.writes.map(set),
     shows: own.shows?.map(set),
-    showed: own.showed && { ...own.showed, values: own.showed.values.map(set) },
     carries: own.carries?.map(set),
     move: move && { ...move, value: clean(move.slot, [move.value])[0] },
   });

@@ -19,6 +19,7 @@ import { changesIn } from "../wire/decode.js";
 import type { ServerFrame, Snapshot } from "../wire/frames.js";
 import { compareKeys } from "../wire/pages.js";
 import { decodeHead, decodeRecord, encodeRecord } from "../wire/record.js";
+import { listOp } from "../wire/writers.js";
 
 /** Who a connection speaks for. */
 export interface Speaker {
@@ -67,18 +68,12 @@ interface Target {
 export class Intake {
   /** The caller carries these out, once all else is in its place. */
   readonly erasures: Erasure[] = [];
-  /** The spaces, and by `nameOfKey` the records, whose copies have come or gone whole. */
-  readonly replaced = { spaces: new Set<string>(), records: new Set<string>() };
 
   constructor(
     private readonly tx: Transaction,
     private readonly translator: () => Translator,
     private readonly by: Speaker,
   ) {}
-
-  get hasReplaced(): boolean {
-    return this.replaced.spaces.size + this.replaced.records.size > 0;
-  }
 
   /** Edits at or before the cursor are skipped: another process may have stored them already. */
   changes(all: Change[]): void {
@@ -143,7 +138,6 @@ export class Intake {
     // A view never goes back, even if another process has got further meanwhile.
     if (step.cursor < known) return discardPages(tx, space);
     if (!installDownload(tx, step)) return;
-    this.replaced.spaces.add(space);
     this.installArrivals(space);
     askAboutHeld(tx, this.by.user);
     this.erasures.push(...erasedFields.map((table) => ({ table, id: "", space })));
@@ -170,11 +164,9 @@ export class Intake {
 
   private installArrivals(space: string): void {
     const { tx } = this;
-    for (const [name, key] of tx.all(arriving(space))) {
+    for (const [, key] of tx.all(arriving(space))) {
       const record = decodeHead(tx.records.peek(space, key));
-      if (!record.born) continue;
-      noteArrival(tx, space, key, record);
-      this.replaced.records.add(name);
+      if (record.born) noteArrival(tx, space, key, record);
     }
     tx.clear(arriving(space));
   }
@@ -182,6 +174,7 @@ export class Intake {
   /** Installs what the records lack of some changes. No value is decoded, unless it is in one of the device's conflicts. */
   private installAll(space: string, changes: Change[], target: Target): void {
     const [{ tx }, touched] = [this, new Map<Slot, Map<string, StoredRecord>>()];
+    const { author } = device(tx);
     const entries = changes.flatMap((change) =>
       change.edits.flatMap((_, i) => entryOf(change, i) ?? []),
     );
@@ -198,10 +191,8 @@ export class Intake {
       );
       // An erasure may name a record that has left, and whose id another has had here.
       if (kind === ERASE && (step.record.home ?? "") !== record.home) continue;
-      const { born, arrived } = record;
       const opened = install(record, step);
-      if ((kind === PUT || kind === DROP) && (born !== record.born || arrived !== record.arrived))
-        this.replaced.records.add(nameOfKey(step.record));
+      if (step.op && step.stamp.author === author) listOp(record, step.stamp.op, step.op);
       if (kind === PUT || kind === DROP)
         dropConflicts(tx, space, (key: Key) => key.table === table && key.id === id);
       for (const each of closed)

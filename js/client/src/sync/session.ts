@@ -7,14 +7,13 @@
 // carried over only saves bytes. Pushes are sent by the channel, which lies under the session.
 
 import { LEVEL } from "../expr/index.js";
-import { nameOfKey } from "../lens/index.js";
-import { doubt, reviseDoubts } from "../replica/doubts.js";
 import type { Lenses } from "../replica/lenses.js";
 import { changeEpoch, discardPages, keep } from "../store/copies.js";
 import { erase, erasuresIn } from "../store/erase.js";
 import { addToHistory, dropHistory, type DecidedEdit } from "../store/history.js";
 import {
   CATALOG,
+  CONVERTED,
   cursorOf,
   DAMAGED,
   device,
@@ -23,7 +22,6 @@ import {
   QUEUE,
   SPACES,
 } from "../store/layout.js";
-import { placeOf } from "../store/places.js";
 import { askAboutHeld, dropApplied, undecided } from "../store/queue.js";
 import { addReader, removeReader } from "../store/readers.js";
 import type { Rows, Transaction } from "../store/rows.js";
@@ -234,8 +232,6 @@ export class Session {
     const decided: [string, DecidedEdit][] = [];
     let [taken, answered] = [0, 0];
     while (taken < frames.length && !(taken > 0 && enough())) {
-      // Figures are taken from what was on show before the transaction, so no rejection may share one with a new doubt.
-      if (frames[taken].kind === "verdicts" ? intake.hasReplaced : decided.length > 0) break;
       // The questions that follow a barrier come from the rows before its transaction, and an erasure can add to those.
       if (frames[taken].kind === "synced" && intake.erasures.length > 0) break;
       const frame = frames[taken++];
@@ -260,11 +256,7 @@ export class Session {
       }
     }
     if (!this.starved) this.carried.shortage.record(tx);
-    const { spaces, records } = intake.replaced;
-    if (intake.hasReplaced)
-      doubt(tx, this.lenses(), (at) => records.has(nameOfKey(at)) || spaces.has(placeOf(tx, at)));
     decided.push(...dropApplied(tx));
-    reviseDoubts(tx, this.lenses, decided);
     if (!this.frugal) addToHistory(tx, decided);
     else if (!this.starved) dropHistory(tx); // or a frame that it skips would need room too
     erase(tx, intake.erasures);
@@ -421,9 +413,10 @@ export class Session {
     return frames;
   }
 
-  /** After a restore, a download waits for the backlog's verdicts. Without those, the device could not tell which edits the new copy holds. */
+  /** After a restore or an upgrade, a download waits for the backlog's verdicts, since records may not list edits that are so old. */
   private isDeferred(space: string): boolean {
-    if (!this.rows.get(FORMER, space)) return false;
+    const isConverted = this.rows.get(CONVERTED, space) && this.rows.get(SPACES, space)?.refetch;
+    if (!this.rows.get(FORMER, space) && !isConverted) return false;
     const [front] = undecided(this.rows, this.speaker.user);
     return !!front && front[0] <= this.backlog;
   }

@@ -108,6 +108,7 @@ function readLoggedOp(r: Reader): LoggedOp {
   const op: LoggedOp = { table, id, home: "", create: !!(flags & CREATE), writes, key: undefined };
   r.fields(details, (tag, field) => {
     if (tag === HOME) op.home = field.restAsText();
+    else if (tag === MINE) (op.mine ??= []).push({ writer: field.number(), seq: field.number() });
     else if (tag === AGAIN) op.key = readOpKey(field);
     else if (tag === FILL) writes[field.number()].fill = true;
   });

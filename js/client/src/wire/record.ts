@@ -7,19 +7,21 @@ import { decoded, Reader, Writer } from "./codec.js";
 import { readAddress, readKey, readOpKey, writeOpKey } from "./names.js";
 
 /** The tags of the details of a record, of a cell, and of a conflict. */
-const [HOME, ARRIVED, FROZEN] = [1, 2, 3];
+const [HOME, ARRIVED, FROZEN, WRITERS] = [1, 2, 3, 4];
 const [FILL, SET, FAILURE] = [1, 2, 3];
 const [ITEM, BELOW, UNAPPLIED, LEFT_FOR, SETTLED] = [1, 2, 3, 4, 5];
 
 /** Catching up encodes thousands of records, and growing a new buffer for each would cost as much again. */
 const recordWriter = new Writer();
 
-export function encodeRecord({ born, home, arrived, frozen, cells }: StoredRecord): Uint8Array {
+export function encodeRecord(record: StoredRecord): Uint8Array {
+  const { born, home, arrived, frozen, writers, cells } = record;
   const w = recordWriter.clear().number(born);
   w.sized(() => {
     if (home) w.number(HOME).text(home);
     if (arrived) w.field(ARRIVED, () => w.number(arrived));
     if (frozen) w.field(FROZEN, () => w.number(frozen));
+    if (writers) w.number(WRITERS).bytes(writers);
   });
   for (let start = 0, end = 1; start < cells.length; start = end++) {
     while (cells[end]?.stamp === cells[start].stamp) end++;
@@ -52,6 +54,7 @@ function readHead(r: Reader): StoredRecord {
     if (tag === HOME) record.home = field.restAsText();
     else if (tag === ARRIVED) record.arrived = field.number();
     else if (tag === FROZEN) record.frozen = field.number();
+    else if (tag === WRITERS) record.writers = field.rest();
   });
   return record;
 }

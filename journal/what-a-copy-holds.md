@@ -1,0 +1,51 @@
+# What a copy holds
+
+## The problem
+
+A record that has moved, or has been downloaded, comes whole. A device with an undecided addition could not tell whether that copy held it, so [it kept the figure that was on show](telling-losers.md) until the verdict.
+Each such figure had once been true, but it was a wrong answer beside the newer records around it. The checks of restores reported D43 460 times with seed 23211, and 277 times with 23212. The main promise check failed on it with seeds 27101, 23206 and 23207.
+
+The rule had also grown to five: keep the figure, take a rejected op out of later figures, end the doubt at a later op, end it at a verdict, and give a retry no figure. It did nothing for a text or an array, whose old op lay on a copy that had newer words.
+
+## The options
+
+Only the last was built. The costs of the others come from reading the code.
+
+| Option | Why it lost or won |
+|---|---|
+| Hold back a whole copy until the device has its verdicts | One shard that is down would stall every feed, and nobody can ask about the edits of a device's other user |
+| End a download with the space's receipts for the device | A receipt stays in the space that gave it, so it says nothing of a record that has moved in |
+| The device asks about its undecided ops | It takes a round trip after each move, and the answer can be lost like the verdict |
+| Keep each device's list in a section of its own beside the page, as conflicts are | A download would carry no other device's list. But every fold would regroup the lists, a move would need them all, and the device would need a second kind of state |
+| One entry for each device, with a counter that rises across its launches | A device that is put back to an old copy uses those numbers again, and would hide its new edits |
+| List only the ops that change sums and sets | To install the log would need the catalog, and old texts would still cover new ones |
+| **Each record lists its writers** | The answer travels in the copy, through moves, folds, repairs and restores. The device stores nothing about doubt, and pages are still sent unopened |
+
+We had turned that down before, since a busy counter has thousands of writers and retries need exact keys. The first is met by a bound, and the second by the flag that retried, reapplied and resent ops already had.
+
+## What it costs
+
+These are packed bytes for each record, in a page of 500 synthetic records with ten short fields. Each edit changes one field, from a launch that is drawn at random.
+
+| Edits after the create | Launches | Without the list | With it |
+|---|---|---|---|
+| 0 | 60 | 65 | 67 |
+| 3 | 60 | 113 | 127 |
+| 20 | 60 | 200 | 263 |
+| 20 | 1,000 | 216 | 293 |
+
+So each launch that changes a record adds about 4 bytes to every download of it. Further edits of that launch add nothing, and nor do those of programs.
+To list an op took 0.1 µs with one writer, 4.5 µs with 150 that take turns, and 29 µs with 1,024, in one run on a busy machine.
+
+No entry expires, since a device that has missed a verdict may be away for any length of time. If downloads need the bytes back, the sections of the fourth option would give them, with no loss of exactness.
+
+## What is not exact
+
+- The list keeps 1,024 entries, so that a token cannot make a record grow by inventing writers. [The limits](../docs/limits.md#what-a-device-cannot-know-or-keep) say what happens beyond that.
+- Records of release 0.1 have no full list, and a restore can fill a list with repeated ops. So a download after either waits for the backlog's verdicts.
+- An entry has no subject. A colleague who may write a record could use another device's writer, and so keep that device's edits to it off the show until they are decided. No edit is lost by that.
+
+## Wrong guesses
+
+- We took the last number of each writer to be enough. But an op of an earlier launch, whose rejection a download has passed over, would then lie on the same user's later, applied value. An op already names the other writers' edits that it was made on, so those are listed with it.
+- A higher number does not always mean that the copy holds an edit, since a held one is applied after later ones. An exact verdict therefore outranks the number.

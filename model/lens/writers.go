@@ -1,0 +1,87 @@
+package lens
+
+import (
+	"encoding/binary"
+	"strings"
+)
+
+// Writers says which of the devices' ops a record holds. A copy that has moved or has been downloaded comes whole, so this is how a
+// device knows whether to show an op that has no verdict.
+//
+// A writer's edits are decided in order, so the last one stands for them all. A repeated op may come at any time, and is listed by itself.
+// Each entry is three varints, and the latest comes first: a writer, a number, and 0 or else a repeated op's index plus 1.
+type Writers string
+
+// MaxWriters is how many entries a record keeps.
+const MaxWriters = 1024
+
+type writerEntry struct{ writer, seq, repeated uint64 }
+
+// next returns the first entry and the rest. Bytes that make no entry end the list.
+func (w Writers) next() (writerEntry, Writers) {
+	var numbers [3]uint64
+	for i := range numbers {
+		n, size := binary.Uvarint([]byte(w[:min(len(w), binary.MaxVarintLen64)]))
+		if size <= 0 {
+			return writerEntry{}, ""
+		}
+		numbers[i], w = n, w[size:]
+	}
+	return writerEntry{numbers[0], numbers[1], numbers[2]}, w
+}
+
+// maxEarlierWriters is how many of the other writers that one op names are listed with it.
+const maxEarlierWriters = 8
+
+// after returns the list once an op has been installed. The other writers' edits that it names were before it in its device's queue.
+func (w Writers) after(op *Op, key OpKey) Writers {
+	for _, earlier := range op.Seen.Mine[:min(len(op.Seen.Mine), maxEarlierWriters)] {
+		w = w.with(OpKey{Writer: earlier.Writer, Seq: earlier.Seq}, false)
+	}
+	return w.with(key, op.Again != nil)
+}
+
+func (w Writers) with(key OpKey, isRepeat bool) Writers {
+	added, before, after := writerEntry{writer: key.Writer, seq: key.Seq}, w, Writers("")
+	if isRepeat {
+		added.repeated = uint64(key.Index) + 1
+	}
+	for count, rest := 1, w; rest != ""; count++ {
+		e, next := rest.next()
+		if e == added || !isRepeat && e.repeated == 0 && e.writer == added.writer {
+			added.seq, before, after = max(added.seq, e.seq), w[:len(w)-len(rest)], next
+			break
+		} else if count == MaxWriters {
+			before = w[:len(w)-len(rest)]
+			break
+		}
+		rest = next
+	}
+	head := make([]byte, 0, 3*binary.MaxVarintLen64)
+	head = binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(head, added.writer), added.seq), added.repeated)
+	var b strings.Builder
+	b.Grow(len(head) + len(before) + len(after))
+	b.Write(head)
+	b.WriteString(string(before))
+	b.WriteString(string(after))
+	return Writers(b.String())
+}
+
+// HasRepeated reports whether the record holds an op as a retry, from an admin, or from after a restore.
+func (w Writers) HasRepeated(key OpKey) bool {
+	return w.has(func(e writerEntry) bool { return e == writerEntry{key.Writer, key.Seq, uint64(key.Index) + 1} })
+}
+
+// HasPassed reports whether the record has whatever effect an edit had on it, since it holds that or a later one of its writer.
+func (w Writers) HasPassed(edit Numbered) bool {
+	return w.has(func(e writerEntry) bool { return e.writer == edit.Writer && e.repeated == 0 && e.seq >= edit.Seq })
+}
+
+func (w Writers) has(test func(writerEntry) bool) bool {
+	for e := (writerEntry{}); w != ""; {
+		if e, w = w.next(); test(e) {
+			return true
+		}
+	}
+	return false
+}
