@@ -104,9 +104,10 @@ test("an edit whose rejection a download has passed over does not cover one of a
   const { db, line, schema, storage, server, hours, download } = await adding();
   await line.say(download(44));
   await db.close();
+  const offline = await launch(1, { schema, storage, token: tokenFor("ana") });
+  await offline.jobs.increment("a", "hours", 1);
+  await offline.db.close();
   const next = await connected(server, schema, storage, "ana");
-  await next.jobs.increment("a", "hours", 1);
-  await next.line.stall();
   await next.line.say(logged(schema, 10, [hours(50)]));
   await next.line.say(next.line.echo(next.line.runs.at(-1), 11, "ana"));
   expect(next.jobs.get("a").hours).toBe(50);
