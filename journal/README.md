@@ -198,6 +198,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [Changed tests of the screens and of `dev`](changed-screens.md) | Which expectations of the console, the example app and drafts changed with the core? |
 | [The stories about values that changed](changed-stories.md) | Which expectations differ from release 0.1, and why? |
 | [Expectations about arrays that changed](changed-array-laws.md) | Where was the judge of the arrays' laws wrong? |
+| [The last silent errors about items](changed-ordinary-check.md) | Which were the product's, and where was the judge of ordinary use wrong? |
 | [The stories about items that changed](changed-item-stories.md) | Which expectations about arrays differ from release 0.1, and why? |
 | [The promise check's expectations that changed](changed-promise-check.md) | How does it judge the second core, and what did it find? |
 | [Tests of values and conflicts whose expectations changed](changed-value-tests.md) | Which expectations did kept figures and notices change? |

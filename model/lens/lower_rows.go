@@ -160,10 +160,6 @@ func (d *draft) addToItem(c *composite, kind OpKind, n NamedOp) error {
 	if parent == "" || kind == Delete || parent == seenIn && (exists || kind == Update) {
 		parent = holder
 	}
-	if !exists && kind == Delete && d.Program && sh.givesIDs() { // no record has it, so a colleague has removed it too
-		d.push(Op{Address: Address{Key: Key{sh.Slot, holder}}})
-		return nil
-	}
 	b := d.newBuilder(sh, kind, &n)
 	b.op.ID, b.repeats = holder, n.Set["id"] != nil
 	stored, err := d.array(sh, holder)

@@ -43,6 +43,15 @@ func TestALateEditToAnItemOfADeletedRecordIsKept(t *testing.T) {
 	s.get("/v1/spaces/" + spaces[1] + "/rejections").says("Leaks")
 }
 
+func TestADeleteOfAnItemThatHasLeftWithAnotherRecordIsAConflict(t *testing.T) {
+	s, office, spaces := startWithMovedPhotos(t)
+	s.desk("bo", spaces[0]).send(2, create("van", `{}`), op("update", "photos", "of-stays", `{"job": "van"}`)).verdicts("applied", "applied")
+	s.tour("van", spaces[0], spaces[1])
+	office.send(2, based("delete", "photos", "of-stays", `{}`, `{"job": "stays", "url": "stays"}`)).verdicts("applied")
+	s.conflictsIn(spaces[0]).has(`{"conflicts": [{"id": "stays", "rejected": true, "lost": {"author": "office"}}]}`)
+	s.get("/v1/spaces/" + spaces[1] + "/records/photos/of-stays?version=2").has(`{"job": "van"}`)
+}
+
 func TestAPartDoesNotMove(t *testing.T) {
 	t.Parallel()
 	s := startTwoVersions(t, `{create: jobs, fields: {cost: int}}`, `{extract: jobs, fields: [cost], into: bills, parent: job_id}`)

@@ -14,6 +14,7 @@ import (
 const (
 	vagueFlag = 1 << (3 + iota)
 	atBirthFlag
+	discardedFlag
 	kindMask = vagueFlag - 1
 )
 
@@ -232,6 +233,9 @@ func (e encoder) claim(c claim) {
 	if c.atBirth {
 		flags |= atBirthFlag
 	}
+	if c.discarded {
+		flags |= discardedFlag
+	}
 	e.Actor(c.by)
 	if e.Uint(flags); c.kind == wrote {
 		e.Uint(uint64(c.slot))
@@ -244,7 +248,7 @@ func (e encoder) claim(c claim) {
 
 func (d decoder) claim() claim {
 	by, flags := d.Actor(), d.Uint()
-	c := claim{by: by, kind: claimKind(flags & kindMask), vague: flags&vagueFlag != 0, atBirth: flags&atBirthFlag != 0}
+	c := claim{by: by, kind: claimKind(flags & kindMask), vague: flags&vagueFlag != 0, atBirth: flags&atBirthFlag != 0, discarded: flags&discardedFlag != 0}
 	if c.kind == wrote {
 		c.slot, c.field = d.slot(), d.Text()
 	} else if c.kind == removed {

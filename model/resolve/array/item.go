@@ -152,9 +152,12 @@ func (r *resolution) remove(st *site, p path, shown any, among []string) bool {
 			st.gone = map[*node]bool{}
 		}
 		st.gone[inner] = true
-		for _, c := range inner.claims {
-			// Whoever replaces a plain list, or keeps an earlier one, has not chosen to remove this work, whatever her cursor says.
-			isIncidental := (shown == nil || r.isLater(&c)) && !c.vague && c.by.IsColleague(r.by)
+		for i, c := range inner.claims {
+			// Whoever replaces a plain list has not chosen to remove this work, even if it is her own, and whatever her cursor says.
+			// Nor has one who keeps an earlier list chosen to remove a colleague's later work.
+			isOwn := !c.by.IsColleague(r.by)
+			isIncidental := !c.vague && (shown == nil && !(isOwn && c.discarded) || r.isLater(&c) && !isOwn)
+			inner.claims[i].discarded = c.discarded || isOwn && shown != nil
 			if innerPaths := r.pathsOf(inner); !c.isWork() || innerPaths == nil || !isIncidental && !r.isStale(&c) && r.saw(st, innerPaths, &c, true) {
 				continue
 			}

@@ -18,6 +18,24 @@ func TestWorkThatGoesWithAPlainList(t *testing.T) {
 		cy.keepOwn()
 		w.expect(w.list("j"))("Valve, Seal, Meter, Pipe+, Vent")
 	})
+	tell(t, "an author is told if her own list takes away her tick, which had come back unseen", plain, func(w *world) {
+		ana, bo := w.tablet(1).edit(tick(1)), w.tablet(1).edit(add(task("Vent")))
+		w.sync(w.tablet(1).edit(remove(1)), ana, bo)
+		w.expect(w.list("j"), w.told())("Valve, Seal+, Meter, Vent", "list")
+		w.expect(ana.edit(remove(0)).lost(), w.list("j"))(1, "Meter")
+		ana.keepOwn()
+		w.expect(w.list("j"))("Seal+, Meter")
+	})
+	tell(t, "an author is told if her own list takes away her item, which had come back unseen", plain, func(w *world) {
+		bo, ana := w.tablet(1).edit(add(task("Pipe"))), w.tablet(1).edit(add(task("Vent"))).sync()
+		w.sync(bo, ana, w.tablet(1).edit(add(task("Flue"))))
+		w.expect(ana.edit(remove(0)).lost(), w.list("j"))(2, "Seal, Meter, Pipe")
+	})
+	tell(t, "an author is not told of her work in an item that she had removed herself", plain, func(w *world) {
+		ana := w.tablet(1).edit(tick(1), remove(1))
+		w.sync(ana, w.tablet(1).edit(add(task("Vent"))))
+		w.expect(ana.edit(remove(0)).sync().list("j"), w.told())("Meter", "list list")
+	})
 }
 
 func TestItemsThatAreHardToFind(t *testing.T) {
@@ -128,5 +146,14 @@ func TestKeepsOfItems(t *testing.T) {
 		ana.edit(remove(3)).keepOwn()
 		ana.Retry(refused, 1)
 		w.expect(ana.sync().list("j"), w.told())("Valve, Seal, Meter", "")
+	})
+	tell(t, "a removal that its author has decided against does not hold when the addition is retried", three, func(w *world) {
+		ana := w.tablet(1)
+		refused := ana.edit(add(task("Vent"))).risk()
+		c := ana.edit(remove(3)).sync().conflicts()[0]
+		w.expect(spell(c.Lost.Sets[0].Value.Decode().([]any)), spell(c.Won.Sets[0].Value.Decode().([]any)))("", "Vent")
+		ana.keep(c, false)
+		ana.Retry(refused, 1)
+		w.expect(ana.sync().list("j"), w.told())("Valve, Seal, Meter, Vent", "")
 	})
 }

@@ -51,6 +51,8 @@ export class Losses {
   private readonly pairs = new Map<Entry, [string, string][]>();
   /** The actions that no screen has been able to judge since the restore. */
   private readonly replayed = new Set<Entry>();
+  /** The removals that their authors have been told did not count, and have not asked for again. */
+  private readonly forgone = new Set<Entry>();
 
   constructor(
     private readonly ledger: Ledger,
@@ -70,6 +72,7 @@ export class Losses {
       const isOver = !isShown && this.wentWithItsHolder(entry, screen);
       if (!isOver) this.replayed.delete(entry);
       if (isShown) {
+        if (this.isRepeated(entry)) this.forgone.add(entry);
         if (this.losses.get(entry)?.state === "asked") this.recovered++;
         this.losses.delete(entry);
         this.lastShown.set(entry, step);
@@ -115,6 +118,10 @@ export class Losses {
       const isWhole = keys.every((key) => kept.some((conflict) => conflict.key === key));
       loss.state = isAsked && isWhole && !this.hasBeenTouched(loss) ? "asked" : "closed";
     }
+    for (const entry of side === "won" ? this.ledger.entries : []) {
+      if (entry.user === user && conflicts.some((conflict) => this.isStrayOf(entry, conflict)))
+        this.forgone.add(entry);
+    }
     // To keep a side of a list may put its items in that side's order.
     for (const entry of this.pairs.keys()) {
       if (this.losses.get(entry)?.state === "asked") continue;
@@ -150,7 +157,28 @@ export class Losses {
       mayBeApplied(other) &&
       knew(other, entry);
     if (!isApplied(entry) || entry.incidental || this.ledger.isReplaced(entry)) return false;
-    return !this.ledger.on(entry.item).some(isOwnRemoval);
+    return !this.forgone.has(entry) && !this.ledger.on(entry.item).some(isOwnRemoval);
+  }
+
+  /** Reports whether a removal had lost with a conflict, and a later change to its plain list stands in its place. That one is judged instead. */
+  private isRepeated(entry: Entry): boolean {
+    const loss = this.losses.get(entry);
+    if (entry.verb !== "remove" || !loss?.keys.length || loss.state === "asked") return false;
+    const isLater = (other: Entry) => isApplied(other) && other.delivery.step > loss.step;
+    return isInPlainList(entry) && this.ledger.inTopic(entry).filter(changesList).some(isLater);
+  }
+
+  /** Reports whether a conflict told the author of a removal that it had found no item, whose addition was rejected. Its winning side has the item. */
+  private isStrayOf(entry: Entry, conflict: ShownConflict): boolean {
+    const { verb, user, delivery } = entry;
+    if (verb !== "remove" || conflict.lost !== user || conflict.won !== user) return false;
+    const notice = this.notices.find((n) => n.user === user && n.key === conflict.key);
+    const isRejected = (other: Entry) => other.verb === "add" && !isApplied(other);
+    return (
+      notice?.step === delivery.step &&
+      this.ledger.concerns(conflict, entry) &&
+      this.ledger.on(entry.fact).some(isRejected)
+    );
   }
 
   private checkTold(loss: Loss, own: readonly Notice[]): void {
