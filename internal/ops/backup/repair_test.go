@@ -226,3 +226,33 @@ func TestAProgramThatRepeatsATornEditIsTold(t *testing.T) {
 		}
 	}
 }
+
+// Ana's edit from before a restore is parted, and a rule refuses one part of her retry. The edit then arrives once more.
+func TestAPartedEditIsNotTakenForTornOnceAPartOfItHasBeenRetried(t *testing.T) {
+	t.Parallel()
+	g, home := newGame(t, 0), lawSpaces[0]
+	var both []lens.NamedOp
+	for risk, id := range []string{"x", "y"} {
+		must.Get(g.tablets[0].Space(home).Create("jobs", id, nil))
+		both = append(both, lens.NamedOp{Op: "update", Collection: "jobs", ID: id, Set: fields{"tag": id, "total": 5, "risk": risk}})
+	}
+	g.sync(g.tablets[0])
+	g.tablets[0].Disconnect()
+	must.Get(g.tablets[0].Space(home).Edit(both...))
+	unheard := g.storages[0].(*client.Memory).Clone()
+	must.Get(g.Move(g.ctx, home, "jobs", "x", 1, lawSpaces[1]))
+	g.backups = []string{g.backUpTo()}
+	g.restore(false)
+
+	must.Do(t, g.setRules("strict"))
+	g.sync(g.tablets[0])
+	must.Get(g.tablets[0].Retry(g.tablets[0].Rejected()[0]))
+	g.sync(g.tablets[0])
+	must.Do(t, g.setRules("open"))
+	g.storages[0] = unheard
+	g.launch(0)
+	g.sync(g.tablets[0])
+	if jobs := must.Get(g.AllRecords(g.ctx, home, "jobs", 1)); jobs[0]["total"] != 0.0 || len(g.tablets[0].Rejected()) != 1 {
+		t.Errorf("the rejected part has been applied: %v%v", jobs, g.verdictsOn("y"))
+	}
+}

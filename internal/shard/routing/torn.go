@@ -31,7 +31,8 @@ type trace struct {
 }
 
 // readTraces looks for a receipt on each seat, which a guest leaves for ever. An edit that was decided in its own space has left none.
-// But if that space has lost its receipt, the edit is recent, and so the record's history has the op.
+// But if that space has lost its receipt, the edit is recent, and so the record's history has the op. One that it has had only
+// since the recovery shows no tear, as it may be the retry of a part.
 var readTraces = query.Read[traceQuestion, []trace]{
 	Name: "traces of an edit",
 	Only: func(q traceQuestion) string { return q.Space },
@@ -42,7 +43,7 @@ var readTraces = query.Read[traceQuestion, []trace]{
 			traces[i].HasLeft = seat.Read(v, a.Key).Of(a.Home).Pointer != ""
 			if receipt, found := seat.Next(v, a, q.Subject, q.Writer, q.Seq); found && receipt.Seq == q.Seq && receipt.Code == "" {
 				traces[i].Applied = &receipt
-			} else if at := v.Whole(a.Key).Applied(q.Subject, key); at.Position != 0 {
+			} else if at := v.Whole(a.Key).Applied(q.Subject, key); at.Position != 0 && at.Epoch != r.Epoch() {
 				traces[i].Applied = &wire.Verdict{Seq: q.Seq, Count: 1, At: at, Space: q.Space}
 			}
 		}
