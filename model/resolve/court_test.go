@@ -121,7 +121,10 @@ func (c *court) hear(step *lens.Step) {
 	d := c.deeds[step.Stamp.Op]
 	law(!d.isApplied, countsOnce, d.key)
 	d.isApplied, d.first = true, cmp.Or(c.firsts[step.Stamp.Position], step.Stamp.Position)
-	d.made = d.first
+	d.made, d.again = d.first, *cmp.Or(step.Op.Again, &lens.Again{})
+	if cursor := step.Op.Seen.Cursor; cursor.Epoch != 0 && cursor.Epoch != step.Stamp.Epoch {
+		d.read, d.lostAt = &cursor, c.ends[cursor.Epoch-1]
+	}
 	changes := d.changes
 	if d.settle != nil {
 		conflicts := c.public.Record(step.Key.Table, d.id).Conflicts

@@ -86,6 +86,9 @@ func (e *entry) storedOp() lens.Op {
 	op.Address, op.Needs, op.Parents = lens.Address{}, lens.OpKey{}, nil
 	if e.kind != stepEntry {
 		op = lens.Op{Create: op.Create, Program: op.Program, Again: op.Again}
+		if cursor := e.op.Seen.Cursor; cursor.Epoch != e.stamp.Epoch { // it may have been applied in a lost history too
+			op.Seen.Cursor = cursor
+		}
 	}
 	return op
 }

@@ -1,6 +1,7 @@
 package resolve_test
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strings"
@@ -93,6 +94,30 @@ type deed struct {
 	// made is where it was first applied. It gives way to what was made after first, which for a keep is its conflict.
 	first, made uint64
 	isApplied   bool
+	// read is how far its author had read, if a restore has come since, and lostAt is where that history ended.
+	read   *lens.Cursor
+	lostAt uint64
+	again  lens.Again
+}
+
+// mayKnow reports whether a deed's author may have read another in a lost history, although that counts as made after it.
+func (d *deed) mayKnow(o *deed) bool {
+	if d.read == nil || d.isCreate || d.settle != nil || o.made <= d.lostAt {
+		return false
+	} else if i := slices.IndexFunc(o.again.Former, func(at lens.Cursor) bool { return at.Epoch == d.read.Epoch }); i >= 0 {
+		return o.again.Former[i].Position <= d.read.Position
+	}
+	return d.user != o.user && o.read != nil && cmp.Or(cmp.Compare(o.read.Epoch, d.read.Epoch), cmp.Compare(o.read.Position, d.read.Position)) < 0
+}
+
+// outranks reports whether a deed's changes stand against those of one that arrives after it.
+func (d *deed) outranks(o *deed) bool {
+	if d.mayKnow(o) || o.mayKnow(d) {
+		return !o.mayKnow(d)
+	} else if o.again.First.Position != 0 && o.made < d.made {
+		return d.first >= o.made
+	}
+	return d.made > o.first
 }
 
 type claimant struct {
@@ -205,7 +230,7 @@ func (j *jobJudge) set(x claimant, book *verdictBook) {
 	for _, o := range j.owners[x.fact] {
 		if o.holds(next) {
 			kept = append(kept, o)
-		} else if ended = append(ended, o); o.made > x.first {
+		} else if ended = append(ended, o); o.outranks(x.deed) {
 			givesWay = true
 			book.allow(x.deed, o.deed)
 			isExcused := x.fact == "deleted" || o.user == x.user || o.screens[o.id].could(x.topic, x.key) || j.hasRewritten(o, x.fact) || o.value == ""

@@ -71,6 +71,8 @@ type crew struct {
 	tokens          int
 	// firsts has, by position, where a late op was first applied or held.
 	firsts map[uint64]uint64
+	// ends has the last position before each restore.
+	ends []uint64
 }
 
 type worker struct {
@@ -336,6 +338,7 @@ func (c *crew) amend() {
 
 func (c *crew) restore() {
 	if len(c.backups) > 0 {
+		c.ends = append(c.ends, c.server.Head().Position)
 		c.server.Restore(pick(c.dice, c.backups...))
 		c.tell("restore, to %d entries", len(c.server.Log))
 		c.isCalm = false

@@ -11,11 +11,12 @@ import (
 // maxCells is how many cells one field may have before the next is of the whole field, and so replaces them all.
 const maxCells = 16
 
-// A step is the work of one op on one record. It is taken in three ways:
+// A step is the work of one op on one record. It is taken in four ways:
 //
 //   - To decide a new op. Only then is there a decision, through which it may read other records.
 //   - To replay an op after an amendment. It has its record, and its note.
 //   - To derive claims from a logged op. It has its note and its logged effect, and no record. Its own effect is thrown away.
+//   - To find the conflicts of a lost history: see [step.meetRivals]. It has only its note.
 type step struct {
 	*Resolver
 	key      lens.Key // it has no id while claims are derived
@@ -157,8 +158,8 @@ func (s *step) writeValue(f *compiledField, own *fieldClaims, w *lens.Write) {
 			s.report(lens.Conflict{Lost: side(loss.Lost), Won: side(loss.Won)})
 		}
 	}
-	if s.by.First.IsLost && !s.writesFromNote() && len(result.Cell) == 0 {
-		s.meetNeighbours(f, w, now)
+	if result.IsOvertaken && s.by.Made().IsLost && s.record != nil && f != deletedField && f.Rule(write.Slot) == "" {
+		s.meetRivals(f, result.Next)
 	}
 }
 

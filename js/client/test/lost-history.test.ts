@@ -71,13 +71,9 @@ test.each(ORDERS)(
 const SPLIT = '{split: jobs.status, into: [state, place], separator: ", "}';
 const inPart = (state: string) => ({ status: `${state}, Dover` });
 
-test("the loser of a part is told if the newest write returns last", async () => {
-  expect(await conflictsOfAna(["bo", "ana", "cy"], inPart, { later: SPLIT })).toHaveLength(1);
-});
-
-test.fails("and if it does not", async () => {
-  expect(await conflictsOfAna(["bo", "cy", "ana"], inPart, { later: SPLIT })).toHaveLength(1);
-});
+test.each(ORDERS)("the loser of a part is told if they return as %s, %s and %s", async (...order) =>
+  expect(await conflictsOfAna(order, inPart, { later: SPLIT })).toHaveLength(1),
+);
 
 test("pending work on a parent and an entity that a restore has lost is kept until those return", async () => {
   const { cluster, ana, backUp, schemaOf } = await crew(

@@ -43,7 +43,7 @@ test("a removal outlives a restore, although it returns before the addition", ()
 
 test("and also if the job had moved between the two", () => keepsRemoval(SOUTH));
 
-test.fails("and also if the addition's author had never heard its verdict", async () => {
+test("and also if the addition's author had never heard its verdict", async () => {
   const { cluster, bo, backUp, schemaOf } = await crew({ notes: "valve" });
   const restore = await backUp();
   const app = { schema: schemaOf(1), storage: memory() };

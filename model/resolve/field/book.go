@@ -58,9 +58,19 @@ type claim struct {
 
 // A removal is the last op that took a word or a member out of a slot.
 type removal struct {
-	hash uint64
-	by   *Actor
+	hash   uint64
+	by     *Actor
+	extent extent
 }
+
+// An extent says which copies of a word a removal was meant for.
+type extent uint8
+
+const (
+	everyCopy   extent = iota
+	presentCopy        // its author left another copy, and the text had one to cut
+	absentCopy         // its author left another copy, and the text lacked the one to cut
+)
 
 func (r removal) key() uint64 { return r.hash }
 

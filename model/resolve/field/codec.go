@@ -95,7 +95,7 @@ func (e *Encoder) Book(b Book) {
 		e.Uint(flags, uint64(c.slot), uint64(c.from), uint64(c.to-c.from))
 		e.Text(string(c.value))
 	})
-	writeEach(e, b.removed.latest(), func(r removal) { e.Uint(r.hash); e.Actor(r.by) })
+	writeEach(e, b.removed.latest(), func(r removal) { e.Uint(r.hash); e.Actor(r.by); e.Uint(uint64(r.extent)) })
 	writeEach(e, b.replaced.latest(), func(r replacement) { e.Uint(r.hash, r.position) })
 	writeEach(e, b.tallies, func(t tally) {
 		e.Uint(uint64(t.slot))
@@ -133,7 +133,7 @@ func (d *Decoder) Book() (b Book) {
 		c.to, c.value = c.from+int32(d.Uint32()), value.Raw(d.Text())
 		return c
 	})
-	b.removed = readJournal(d, func() removal { return removal{d.Uint(), d.Actor()} })
+	b.removed = readJournal(d, func() removal { return removal{d.Uint(), d.Actor(), extent(d.Uint())} })
 	b.replaced = readJournal(d, func() replacement { return replacement{d.Uint(), d.Uint()} })
 	b.tallies = readEach(d, func() tally {
 		return tally{d.Uint32(), readJournal(d, func() addition {

@@ -10,7 +10,7 @@ import (
 
 // giveWay drops the changes that would end a later claim, and reports whether all are left.
 func (r *resolution) giveWay() (isWhole bool) {
-	if !r.w.By.IsLate() && !slices.ContainsFunc(r.made, r.retriesMembers) {
+	if !r.w.By.mayGiveWay() && !slices.ContainsFunc(r.made, r.retriesMembers) {
 		return true
 	}
 	isWhole = true
@@ -35,9 +35,7 @@ func (r *resolution) retriesMembers(c change) bool {
 	return r.w.By.Repeats && c.rule == schema.MergeSet
 }
 
-func (r *resolution) isLater(other *Actor) bool {
-	return r.w.By.First.Before(other.Made()) && other.Op != r.w.By.Op
-}
+func (r *resolution) isLater(other *Actor) bool { return r.w.By.GivesWayTo(other) }
 
 // mayMake reports whether a change leaves every later claim standing.
 func (r *resolution) mayMake(c change) bool {
@@ -45,21 +43,29 @@ func (r *resolution) mayMake(c change) bool {
 	for i := range r.book.claims {
 		if later := &r.book.claims[i]; r.isLater(later.by) && r.ends(later, &trial, []change{c}) {
 			may = false
-			r.yield(later, Side{r.w.By, c.slot, trial.raw(c.slot)})
+			r.yield(later, Side{r.w.By, c.slot, trial.raw(c.slot)}, false)
 		}
 	}
 	return may
 }
 
-// yield reports a change that has given way, unless the later op's author had seen it, and so meant to replace it.
-func (r *resolution) yield(later *claim, lost Side) {
-	if later.by.WholeCopy || !r.w.SeenBy(later.by) {
+// yield reports a change that has given way, unless the later op's author had seen it, and surely meant to replace it.
+func (r *resolution) yield(later *claim, lost Side, isGuess bool) {
+	if isGuess || later.by.WholeCopy || !r.w.SeenBy(later.by) {
 		won := Side{By: later.by, Slot: lost.Slot}
 		if s := r.Index(later.slot); r.isForm(lost.Slot, s) {
 			won.Slot = s
 		}
 		r.report(Loss{Lost: lost, Won: won})
 	}
+}
+
+// keepsOut reports whether a removal was meant for a piece that a change adds only now.
+func (r *resolution) keepsOut(gone removal, c change, piece string) bool {
+	if gone.extent == presentCopy || !r.isLater(gone.by) && !(r.retriesMembers(c) && r.w.SeenBy(gone.by)) {
+		return false
+	}
+	return !r.before.has(c.slot, piece) || c.rule == schema.MergeText && (r.w.SeenBy(gone.by) || gone.extent == absentCopy && gone.by.mayRestOn(r.w.By))
 }
 
 // withoutLaterPieces returns a change to a text or a set without the words or members that later ops have decided otherwise.
@@ -71,9 +77,12 @@ func (r *resolution) withoutLaterPieces(c change) (_ change, isWhole bool) {
 		piece string
 	}
 	var blocked []decided
+	var guessed []*Actor
 	for _, piece := range added {
-		if gone, ok := r.book.removed.last(hashOf(id, piece)); ok && (r.isLater(gone.by) || r.retriesMembers(c) && r.w.SeenBy(gone.by)) && !r.before.has(c.slot, piece) {
-			blocked = append(blocked, decided{gone.by, piece})
+		if gone, ok := r.book.removed.last(hashOf(id, piece)); ok && r.keepsOut(gone, c, piece) {
+			if blocked = append(blocked, decided{gone.by, piece}); gone.extent == absentCopy {
+				guessed = append(guessed, gone.by)
+			}
 		}
 	}
 	for i := range r.book.claims {
@@ -99,7 +108,7 @@ func (r *resolution) withoutLaterPieces(c change) (_ change, isWhole bool) {
 	for i, b := range blocked {
 		if i == 0 || b.by != blocked[i-1].by {
 			wanted, _ := merge(leavingOut(b.by), r.now[c.slot].Value)
-			r.yield(&claim{by: b.by, slot: id}, Side{r.w.By, c.slot, encode(wanted)})
+			r.yield(&claim{by: b.by, slot: id}, Side{r.w.By, c.slot, encode(wanted)}, slices.Contains(guessed, b.by))
 		}
 	}
 	if len(blocked) == 0 {

@@ -19,12 +19,56 @@ func RankOf(stamp *lens.Stamp) Rank {
 	return Rank{Cursor: lens.Cursor{Epoch: stamp.Epoch, Position: stamp.Position}}
 }
 
-// Before reports whether r is earlier than another rank. Positions rise along a record's life, so only a lost one needs its epoch.
-func (r Rank) Before(other Rank) bool {
+// Before reports whether r is earlier than another rank.
+func (r Rank) Before(other Rank) bool { return r.Compare(other) < 0 }
+
+// Compare orders two ranks. Positions rise along a record's life, so only a lost one needs its epoch.
+func (r Rank) Compare(other Rank) int {
 	if !r.IsLost && !other.IsLost {
-		return r.Position < other.Position
+		return cmp.Compare(r.Position, other.Position)
 	}
-	return cmp.Or(cmp.Compare(dateOf(r.Epoch), dateOf(other.Epoch)), cmp.Compare(r.Position, other.Position)) < 0
+	return compareCursors(r.Cursor, other.Cursor)
+}
+
+func compareCursors(a, b lens.Cursor) int {
+	return cmp.Or(cmp.Compare(dateOf(a.Epoch), dateOf(b.Epoch)), cmp.Compare(a.Position, b.Position))
+}
+
+// GivesWayTo reports whether an op must leave the changes of another standing. Ops return from a restore in any order, so the
+// answer does not depend on which of two has arrived first.
+func (a *Actor) GivesWayTo(other *Actor) bool {
+	switch {
+	case a.Op == other.Op || a.mayRestOn(other):
+		return false
+	case other.mayRestOn(a):
+		return true
+	case a.Made().IsLost && a.Made().Before(other.Made()): // the other would have met this one, and a keep might have given way
+		return !other.First.Before(a.Made())
+	}
+	return a.First.Before(other.Made())
+}
+
+// mayGiveWay is false if the op gives way to none that has been applied.
+func (a *Actor) mayGiveWay() bool { return a.IsLate() || a.crossesRestore() }
+
+// mayRestOn reports whether an op's author may have read another op in a lost history, although that ranks after all of that history.
+// An op does so if its device never heard its verdict there, or has had to retry it since.
+func (a *Actor) mayRestOn(other *Actor) bool {
+	read := a.Seen.Cursor
+	if !a.crossesRestore() || a.Create || a.Kept.Position != 0 || dateOf(read.Epoch) >= dateOf(other.Made().Epoch) {
+		return false
+	}
+	for _, at := range other.Former {
+		if at.Epoch == read.Epoch {
+			return at.Position <= read.Position
+		}
+	}
+	return a.IsColleague(other) && other.crossesRestore() && compareCursors(other.Seen.Cursor, read) < 0
+}
+
+// crossesRestore reports whether the op was made in another epoch than that in which it is applied.
+func (a *Actor) crossesRestore() bool {
+	return a.Seen.Cursor.Epoch != 0 && a.Seen.Cursor.Epoch != a.Epoch
 }
 
 // dateOf returns when an epoch began, in Unix milliseconds. The first epoch of a cluster that release 0.1 founded is a random number

@@ -66,8 +66,8 @@ func (r *resolution) claimPieces(c change) {
 	id := r.slots[c.slot].ID
 	added, removed := difference(c)
 	for _, piece := range removed {
-		gone := removal{hashOf(id, piece), r.w.By}
-		if gone.by.IsLate() { // a late op does not take the place of a later one
+		gone := removal{hashOf(id, piece), r.w.By, r.extentOf(c, piece)}
+		if gone.by.mayGiveWay() { // a late op does not take the place of a later one
 			if last, ok := r.book.removed.last(gone.hash); ok && r.isLater(last.by) {
 				continue
 			}
@@ -85,6 +85,20 @@ func (r *resolution) claimPieces(c change) {
 			r.book.claims = append(r.book.claims, own)
 		}
 	}
+}
+
+// extentOf says which copies of a piece a change has removed.
+func (r *resolution) extentOf(c change, piece string) extent {
+	if c.rule != schema.MergeText || !hasWord(text(c.value), piece) {
+		return everyCopy
+	}
+	change := r.reworded(&r.after, c.slot)
+	for i, word := range change.old {
+		if change.moved[i] < 0 && word.Text == piece {
+			return presentCopy
+		}
+	}
+	return absentCopy
 }
 
 // claimWords claims the words that are new in a text. An added word that is not new is one that somebody else had added in the same place.

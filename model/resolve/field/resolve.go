@@ -43,7 +43,9 @@ type Result struct {
 	Cell []int
 	// AsWritten says that the cell is the write itself.
 	AsWritten bool
-	Losses    []Loss
+	// IsOvertaken says that the write has met the claim of a later op.
+	IsOvertaken bool
+	Losses      []Loss
 }
 
 // A Loss is something that one op wrote, and that the field does not show because of another. The two are the same op in a doubt.
@@ -95,6 +97,7 @@ func (g *Graph) Resolve(book Book, now State, w *Write) Result {
 	if w.Logged == nil {
 		result = r.cellFor(r.makeAll(isWhole))
 	}
+	result.IsOvertaken = w.By.IsLate() && slices.ContainsFunc(r.book.claims, func(c claim) bool { return w.By.GivesWayTo(c.by) })
 	r.after = snapshot{Graph: g, state: result.Next}
 	r.updateBook()
 	if result.Book = r.book; w.Logged == nil && !g.slots[w.Slot].Quiet {
