@@ -213,6 +213,7 @@ Each entry describes the system as it was when the entry was written, figures in
 | [The audits' expectations that changed](changed-audits.md) | How do the audits judge the second core, and what did they find? |
 | [The tests of moves and restores that changed](changed-lifecycle-tests.md) | Which expectations about moves, restores and reused ids differ from release 0.1, and why? |
 | [The fault suite's expectations that changed](changed-fault-suite.md) | Which checks of the fault suite, the simulator and the node differ from release 0.1, and why? |
+| [The laws of restores that changed](changed-restore-laws.md) | Which expectations about returning edits changed, and why? |
 | [The tests of amendments and upgrades that changed](changed-upgrade-tests.md) | Which of their expectations changed, and why? |
 | [The first core's stories, told to the second](retold-stories.md) | Did the old shard's tests guard anything that the new core gets wrong? |
 | [The promise check on the second core](promises-on-the-second-core.md) | Which of its violations are intended, which are faults, and was any edit lost? |

@@ -28,9 +28,33 @@ Bo overwrites Ana's status unseen, and Cy, who has seen both, replaces it. If a 
 |---|---|
 | Count Ana's write as seen only if it was Cy's base | Not built. Any chain of three writes that returned out of order would be a false conflict |
 | Keep ended claims in the field's book | Not built. It is a second copy of the history, with its own codec, expiry and erasure |
-| Compare a write that gives way with its neighbours by rank in the history | Chosen. It stores nothing. Ana is told in all six orders, and in none if Bo had seen her write |
+| Compare a write that gives way with its neighbours by rank in the history | Built first (`a8160ce2` has it). Ana is told in all six orders, but only in two if the field has parts or several forms, since the loser of a part may be any number of writes back |
+| Try the field's last writes again in order of rank, and keep only the conflicts | Chosen. It stores nothing, and has no rule of its own for what a conflict is. Ana is told in all six orders for parts and forms too, and in none if Bo had seen her write |
 
-The rule holds only where each write replaces the one before it. The loser of a part may be any number of writes back, and to find her takes a replay of the history in order of rank. That case, and writes to different forms of one field, stay [open](../docs/known-issues.md).
+It reads the last 128 ops of a record, and only for a returning write that has been overtaken. Its cost has not been measured.
+
+## One order for each pair
+
+An independent check found three more faults. In each, the winner of two ops was whichever returned first, or whichever had heard less.
+
+- A keep has two ranks: it gives way by its conflict's, and others gave way to it by its own. A write between the two won if it returned first, and lost in silence if it returned second.
+- A device that never heard a verdict sends its edit as a new one, which then outranked the removal of its own word.
+- A create did the same to the renaming of its own record. This looked like a fault of two restores, but its device had only been killed before the verdict.
+
+One function, `Actor.GivesWayTo`, now orders a pair. The server cannot know whether an edit with no verdict had been applied, so it must choose.
+
+| Rank of an edit with no verdict | Outcome |
+|---|---|
+| After everything | It was so. A removed word comes back in silence |
+| The device notes that it has sent the edit | Not built. It costs a write to disk before each push, and still does not say whether or where the edit was applied |
+| Before any op whose base has its value | Not built. It needs a journal of missing bases, a special case for creates, and fails on a chain of three. To count that as having seen it loses a real change in silence if two people wrote one value |
+| At its cursor | Not built. An edit from a week offline would lose to all work since, even to that in the backup or after the restore |
+| Before each op whose author had read further in the lost history | Chosen. It needs only the cursors, and a create's is stored only if it crosses a restore |
+
+The price is a conflict for an author whose edit had in truth been seen, and that an edit which was never sent can lose a race that it would have won. Its author is told.
+
+Reading the rule for removed words showed a fourth fault, which no checker could find, since their words are all different. "Seal not tight and hose is not safe" became "seal tight and hose is safe" if the removal of the first "not" returned before the second was added.
+A removal now remembers whether its author left a copy, and whether it found one to cut.
 
 ## Setting edits aside
 

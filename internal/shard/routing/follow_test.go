@@ -75,6 +75,18 @@ func TestAnEditThatIsCutOffFromItsRecordIsKept(t *testing.T) {
 	n.expect(n.field(b, "j", "title"), "a contractor's")
 }
 
+// A restore forgets whom a space had met since the backup, and a cursor from before the move proves nothing, since anybody can write one.
+func TestTheLateEditOfSomebodyWhomTheSpaceHadNotMetIsKept(t *testing.T) {
+	n, ana := withJobs(t)
+	forgotten := n.tablet("bo", a)
+	forgotten.Subject = "new since the backup"
+	late := forgotten.edit(update("j", `"title": "honest"`))
+	n.moveJob("j", a, b)
+	n.expect([]string{forgotten.push(late), ana.push(ana.edit(update("j", `"count": 1`)))}, []string{"forbidden@b", "ok@b"})
+	n.expect(must.Get(n.Reapply(n.Context(), b, n.kept(b)[0].Position, "")).Code, lens.Code(""))
+	n.expect(n.field(b, "j", "title"), "honest")
+}
+
 func TestNamingAnotherSpacesRecordIsNoWayIn(t *testing.T) {
 	n, ana := withJobs(t)
 	e := ana.edit(update("j", `"title": "not hers"`))
